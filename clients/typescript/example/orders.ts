@@ -1,7 +1,6 @@
 // The list of orders. It shows the book and nothing else, so every tab and reload shows the same.
 
 import { Cancelled, type Client, type Entry, formatAddress, Held, type Order, Unsettled, type Wallet } from "../src/index.js";
-import { Fees } from "./fees.js";
 import { amountText, element, part } from "./forms.js";
 import { type Action, certifiedFork, remarksOn, signingMs, timeOf, type View, viewOf } from "./views.js";
 
@@ -14,9 +13,6 @@ const forkEveryMs = 2000;
 const closedListed = 50;
 
 export class Orders {
-  /** The account's nonces below this are used for good. */
-  finalNonce = 0n;
-  readonly #fees: Fees;
   /** How many calls this tab has under way for each key. */
   readonly #working = new Map<string, number>();
   readonly #problems = new Map<string, unknown>();
@@ -30,9 +26,7 @@ export class Orders {
   constructor(
     private readonly client: Client,
     private readonly wallet: Wallet,
-  ) {
-    this.#fees = new Fees(client, wallet.address);
-  }
+  ) {}
 
   /** Waits only for a certificate, which the book then shows in every tab. The rest is left to refresh. */
   pay(order: Order & { key: string }): Promise<unknown> {
@@ -43,12 +37,13 @@ export class Orders {
   async refresh(): Promise<void> {
     const entries = await this.wallet.orders();
     for (const { key, state, payment } of entries) {
-      if (!payment || (state !== "sent" && state !== "cancelling") || this.#working.get(key)) continue;
+      if ((state !== "sent" && state !== "cancelling") || this.#working.get(key)) continue;
       if (performance.now() < (this.#nextTry.get(key) ?? 0)) continue;
       this.#nextTry.set(key, performance.now() + patienceMs);
       void this.#work(key, async (signal) => {
+        if (state === "cancelling" || !payment) return this.wallet.cancel(key, { signal });
         await this.wallet.settle(payment, "committed", { signal }); // Only what a call waits for gets into the book.
-        await this.wallet.settle(payment, "final", { signal });
+        return this.wallet.settle(payment, "final", { signal });
       });
     }
     if (entries.some((entry) => certifiedFork(entry) !== undefined)) this.#watchForReset();
@@ -87,8 +82,8 @@ export class Orders {
     }
   }
 
-  #act({ key, to, amount, reference, match }: Entry, action: Action): Promise<unknown> {
-    const order = { key, to, amount, reference };
+  #act(order: Entry, action: Action): Promise<unknown> {
+    const { key, match } = order;
     this.#problems.delete(key);
     this.#rest(true);
     setTimeout(() => this.#rest(false), restMs);
@@ -107,10 +102,9 @@ export class Orders {
 
   #show(entries: Entry[], locks: Set<string | undefined>): void {
     const rows = new Map<string, HTMLElement>();
-    const voidCosts = this.#fees.costs(entries, this.finalNonce);
     for (const entry of entries) {
       const name = this.#lockOf(entry.key);
-      const facts = { working: locks.has(name), cancelAsked: name in localStorage, voidCost: voidCosts.get(entry.key) };
+      const facts = { working: locks.has(name), cancelAsked: name in localStorage };
       const view = viewOf(entry, { ...facts, fork: this.#fork, fee: this.client.genesis.fee });
       const id = entry.payment ? `Payment ${this.client.idOf(entry.payment)}` : "";
       const remarks = { id, time: timeOf(entry), ...remarksOn(entry, this.#problems.get(entry.key)) };
@@ -127,7 +121,8 @@ export class Orders {
 
   #row(entry: Entry, [state, detail, ...actions]: View, remarks: Record<string, string>): HTMLElement {
     const row = element<HTMLTemplateElement>("row").content.firstElementChild?.cloneNode(true) as HTMLElement;
-    const reference = entry.reference ? `with reference ${entry.reference}` : "";
+    const named = entry.key.startsWith("auto-") || /^[0-9a-f]{64}$/.test(entry.key) ? "" : `named ${entry.key}`;
+    const reference = `${entry.reference ? `with reference ${entry.reference}` : ""} ${named}`;
     const texts = { amount: amountText(entry.amount), to: formatAddress(entry.to), reference, state, detail, ...remarks };
     row.dataset.state = entry.state;
     for (const [name, text] of Object.entries(texts)) part(row, name).textContent = text;

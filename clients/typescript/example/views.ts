@@ -1,7 +1,6 @@
 // What the list says of an order.
 
-import { type Entry, expiryOf, GaveUp, type State } from "../src/index.js";
-import type { VoidCost } from "./fees.js";
+import { type Entry, expiryOf, GaveUp, KeyReused, kindOf, type State } from "../src/index.js";
 import { amountText, messageOf } from "./forms.js";
 
 /** How long an order waits for a node before it is signed. It starts afresh if that is cut short. */
@@ -17,42 +16,45 @@ export interface Facts {
   /** The newest fork that the anchor is known to require. */
   fork: bigint;
   fee: bigint;
-  /** What the void that took the place of its payment cost, if there is one. */
-  voidCost: VoidCost | undefined;
   /** A cancel was asked for in this browser. */
   cancelAsked: boolean;
 }
 
 const views: Record<State, View> = {
-  recorded: ["Not sent", "Nothing has been sent, and nothing will be unless you ask.", "Send", "Cancel"],
+  recorded: ["Not sent", "Nothing has been sent, and nothing will be unless you ask. A cancel costs the fee.", "Send", "Cancel"],
   signed: ["Not sent", "It is signed, and this wallet has not sent it.", "Send", "Cancel"],
   held: [
     "Held",
-    "It may have been paid from elsewhere, by a payment that another order has taken, or that can't be checked since it is too old or a node is down.",
+    "An earlier wallet may have paid it, by a payment that no node still shows.",
     "Check again",
     "Pay anyway",
     "Cancel",
   ],
   sent: ["Sending", "It may have paid, or may yet. Don't enter it again.", "Cancel"],
   cancelling: ["Cancelling", "It may still pay, if it gets there first."],
-  lapsed: ["Not paid", "Its payment expired or was replaced.", "Pay again", "Cancel"],
+  lapsed: ["Not paid", "Its payment expired.", "Pay again", "Cancel"],
+  unverified: [
+    "Paid, on unknown terms",
+    "An order of this name has paid, but no node still shows how much or to whom.",
+    "Check again",
+  ],
   paid: ["PAID", ""],
   dropped: ["NOT PAID", "The balance was too low."],
   cancelled: ["CANCELLED", ""],
 };
 
-const costText = (cost: VoidCost, fee: bigint) =>
-  ({
-    fee: `cost the fee of ${amountText(fee)}`,
-    nothing: "cost nothing",
-    unknown: `may have cost the fee of ${amountText(fee)}`,
-  })[cost];
+/** A void is free if the balance does not cover its fee. */
+function cancelCost({ outcome, void: signed }: Entry, fee: string): string {
+  if (outcome && kindOf(outcome.payment) === "void")
+    return outcome.status === "final" ? `The cancel cost the fee of ${fee}.` : "The cancel cost nothing.";
+  return signed || outcome ? `The cancel may have cost the fee of ${fee}.` : "";
+}
 
 /** The fork of the block that an open order's payment was last proven to be in. */
 export const certifiedFork = ({ state, outcome }: Entry) =>
   state === "sent" && (outcome?.status === "committed" || outcome?.status === "failed") ? outcome.block.fork : undefined;
 
-export function viewOf(entry: Entry, { working, fork, fee, voidCost, cancelAsked }: Facts): View {
+export function viewOf(entry: Entry, { working, fork, fee, cancelAsked }: Facts): View {
   const { state, match, outcome } = entry;
   const certified = certifiedFork(entry);
   if (certified !== undefined && certified < fork)
@@ -74,18 +76,14 @@ export function viewOf(entry: Entry, { working, fork, fee, voidCost, cancelAsked
       `${views[state][1]} If not, the cancel costs the fee of ${amountText(fee)}, if the balance covers it.`,
     ];
   if (state === "paid" && cancelAsked) return [views[state][0], "The cancel came too late."];
-  if (state === "cancelled" && voidCost) return [views[state][0], `The cancel ${costText(voidCost, fee)}.`];
-  if (state === "lapsed" && voidCost) {
-    const [label, detail, ...actions] = views[state];
-    return [label, `${detail} Freeing its place for later payments ${costText(voidCost, fee)}.`, ...actions];
-  }
+  if (state === "cancelled") return [views[state][0], cancelCost(entry, amountText(fee))];
   if (state === "held" && match) {
     // A payment enters a block at most an hour before it expires.
     const earliest = new Date(Number(expiryOf(match) - 3600n) * 1000).toLocaleString();
     const reference = match.reference ? `reference ${match.reference}` : "no reference";
     return [
       "Held",
-      `This amount was sent to this payee with ${reference} some time after ${earliest}, and within an hour of that, from another device or before this browser lost its data. There may be older payments like it.`,
+      `This amount was sent to this payee with ${reference} some time after ${earliest}, and within an hour of that, by an earlier wallet. There may be older payments like it.`,
       "That was this order",
       "Pay anyway",
       "Cancel",
@@ -97,6 +95,8 @@ export function viewOf(entry: Entry, { working, fork, fee, voidCost, cancelAsked
 /** A call that ran out of time has not ended a payment that was sent, since the page calls again. */
 export function remarksOn(entry: Entry, error: unknown): { waiting: string; problem: string } {
   const { state } = entry;
+  if (error instanceof KeyReused)
+    return { waiting: "", problem: "This name was used before, for this payment. What you entered has not been paid." };
   if (!error || ["paid", "dropped", "cancelled"].includes(state)) return { waiting: "", problem: "" };
   if (!(error instanceof GaveUp) || (state !== "sent" && state !== "cancelling"))
     return { waiting: "", problem: messageOf(error) };

@@ -1,12 +1,14 @@
 // A wallet's page: the balance, a form that records orders, and their list.
 
-import { alike, type Client, formatAddress, newSeed, parseAddress, Unknown, Wallet } from "../src/index.js";
+import { alike, type Client, formatAddress, needsConversion, parseAddress, Unknown, Wallet } from "../src/index.js";
 import { amountText, element, messageOf, onSubmit, parseWhole } from "./forms.js";
+import { History } from "./history.js";
 import { Orders } from "./orders.js";
 import { lock, setUp } from "./setup.js";
 
 const refreshMs = 500;
 const balanceMs = 5000;
+const noHistory = "The final payments can't be read";
 
 const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 
@@ -25,8 +27,11 @@ function takeOrders(client: Client, wallet: Wallet, orders: Orders): void {
     const to = await field("to", readPayee);
     const amount = await field("amount", parseAmount);
     const reference = await field("reference", (text) => (text.trim() ? parseWhole(text) : 0n));
+    const key = (await field("order", (text) => text.trim())) || wallet.newKey();
     // No other tab may enter an order between the look at the book and the write to it.
-    await navigator.locks.request(`kestrel-entering/${wallet.address}`, () => enter(wallet, orders, { to, amount, reference }));
+    await navigator.locks.request(`kestrel-entering/${wallet.address}`, () =>
+      enter(wallet, orders, key, { to, amount, reference }),
+    );
   });
 }
 
@@ -44,10 +49,17 @@ const hasAccount = (client: Client, address: string) =>
   );
 
 /** Returns once the book has the order. From then on the list answers for it. */
-async function enter(wallet: Wallet, orders: Orders, terms: { to: string; amount: bigint; reference: bigint }): Promise<void> {
+async function enter(
+  wallet: Wallet,
+  orders: Orders,
+  key: string,
+  terms: { to: string; amount: bigint; reference: bigint },
+): Promise<void> {
   if ((await wallet.pending()).some((open) => alike(open, terms)))
     throw new Error("An equal order is still open below. Let it end or cancel it, or give both a reference of their own.");
-  const key = newSeed();
+  const known = await wallet.order(key);
+  if (known)
+    throw new Error(`There is already an order of this name, for ${amountText(known.amount)}, and it is ${known.state}.`);
   let ended: unknown;
   void orders.pay({ key, ...terms }).then((error) => {
     ended = error;
@@ -60,7 +72,7 @@ async function enter(wallet: Wallet, orders: Orders, terms: { to: string; amount
 }
 
 /** Each of these troubles is shown for as long as it lasts. */
-const troubles = { book: "", balance: "" };
+const troubles = { book: "", balance: "", history: "" };
 
 async function watched(what: keyof typeof troubles, heading: string, work: Promise<void>): Promise<void> {
   troubles[what] = await work.then(
@@ -82,15 +94,16 @@ async function showFinalBalance(client: Client, address: string): Promise<void> 
   show("balance", `Balance (final): ${amountText(balance)}`);
 }
 
-async function showCommittedBalance(client: Client, address: string, orders: Orders): Promise<void> {
+async function showCommittedBalance(client: Client, address: string): Promise<void> {
   const account = await client.account(address, { signal: AbortSignal.timeout(balanceMs) }).catch(() => undefined);
   show("committed", `Committed, which a reset can undo: ${account ? amountText(account.committed.balance) : "not known now"}`);
-  if (account) orders.finalNonce = account.final.nonce;
+  if (account) element("converting").hidden = !needsConversion(account.committed);
 }
 
 /** Reads the balance when an event says that it may have changed. Events stop in an outage, so it also does so on a timer. */
-async function followBalance(client: Client, address: string, orders: Orders): Promise<void> {
+async function followBalance(client: Client, address: string, history: History): Promise<void> {
   let wake = () => {};
+  let reading = false;
   void (async () => {
     for await (const { type } of client.events(address)) if (type === "payment" || type === "gap") wake();
   })();
@@ -98,9 +111,14 @@ async function followBalance(client: Client, address: string, orders: Orders): P
     const changed = new Promise<void>((resolve) => {
       wake = resolve;
     });
+    // Ten proofs may take longer than the balance, which must not wait for them.
+    if (!reading) {
+      reading = true;
+      void watched("history", noHistory, history.refresh()).then(() => (reading = false));
+    }
     await Promise.all([
       watched("balance", "The balance can't be read, and may be out of date", showFinalBalance(client, address)),
-      showCommittedBalance(client, address, orders),
+      showCommittedBalance(client, address),
     ]);
     await Promise.race([changed, pause(balanceMs)]);
   }
@@ -109,13 +127,15 @@ async function followBalance(client: Client, address: string, orders: Orders): P
 const { client, signer } = await setUp();
 const wallet = new Wallet(client, signer);
 const orders = new Orders(client, wallet);
+const history = new History(client, wallet.address);
+element("more").onclick = () => void watched("history", noHistory, history.more());
 element("chain").textContent = client.genesis.name;
 element("fee").textContent = amountText(client.genesis.fee);
 element("address").textContent = formatAddress(wallet.address);
 element("lock").onclick = lock;
 takeOrders(client, wallet, orders);
 element("opened").hidden = false;
-void followBalance(client, wallet.address, orders);
+void followBalance(client, wallet.address, history);
 void (async () => {
   for (; ; await pause(refreshMs)) await watched("book", "The orders can't be read", orders.refresh());
 })();

@@ -1,12 +1,12 @@
 import { type Chain, compare, floorNow, type Position } from "./chain.js";
-import { hasCode, Unknown } from "./errors.js";
+import { ensure, hasCode, Refusal, Unknown } from "./errors.js";
 import { retry } from "./failover.js";
 import { Watchdog, within } from "./http.js";
-import type { Node } from "./node.js";
+import { cutOff, type Node } from "./node.js";
 import { verifyBalance } from "./proof.js";
 import { BalanceProof, type Hex, type Holding, States, toJSON } from "./shapes.js";
 
-/** An account's balance and next nonce. Only the final half can't be rolled back. */
+/** An account's balance and nonce. Only the final half can't be rolled back. */
 export interface Account {
   committed: Holding;
   final: Holding;
@@ -40,11 +40,41 @@ export async function provenBalance(chain: Chain, address: Hex, signal: AbortSig
   });
 }
 
-/** A Sight is an account with the blocks at which it had its figures. */
-export type Sight = Account & { at: Position; finalHeight: bigint };
+/**
+ * Asks all nodes at once whether a payer has an account, which also sets the clock. One yes is enough, since nothing rests on it.
+ * A payment from no account would wait, and pay unasked once there is one.
+ */
+export function glance({ nodes, patienceMs }: Chain, address: Hex, signal: AbortSignal): Promise<void> {
+  const began = performance.now();
+  const look = async (asking: AbortSignal, watchdog: Watchdog) => {
+    const hear = async (node: Node) => {
+      const { said, covers } = await node.ask(`/v1/accounts/${address}`, States, asking);
+      ensure(!covers.cutOff, cutOff);
+      // An account that a reset has undone counts as absent until it is back.
+      if (!said.committed.exists) return absent;
+      watchdog.allow(patienceMs / 6);
+      return undefined;
+    };
+    const answers = new Map(
+      await Promise.all(nodes.all.map(async (node) => [node, await hear(node).catch((error) => error)] as const)),
+    );
+    const heard = nodes.all.find((node) => answers.get(node) === undefined);
+    if (heard) return nodes.startAt(heard);
+    // It may just have been paid.
+    if (
+      [...answers.values()].filter((answer) => answer === absent).length >= nodes.witnesses &&
+      performance.now() - began >= patienceMs
+    )
+      throw new Refusal("unknown_sender", "this wallet has never been paid, so nothing was signed");
+    throw nodes.verdict(answers);
+  };
+  return retry(signal, () => within(signal, patienceMs, look));
+}
+
+const absent = "it knows no such account";
 
 /** Returns the newest figures that enough nodes give, of those that are neither cut off nor behind. */
-export async function sightAccount(chain: Chain, address: Hex, signal: AbortSignal): Promise<Sight> {
+export async function sightAccount(chain: Chain, address: Hex, signal: AbortSignal): Promise<Account> {
   const { nodes, patienceMs } = chain;
   const graceMs = patienceMs / 6;
   // Reads must go on while the anchor is down.
@@ -83,8 +113,7 @@ export async function sightAccount(chain: Chain, address: Hex, signal: AbortSign
     // If a lone node is truly ahead, the others catch up or find themselves cut off within this time. If not, it lies.
     if ((heads.outdates(committed) || finals.outdates(final)) && performance.now() - began < patienceMs) throw verdict;
     const holding = ({ balance, nonce }: Holding) => ({ balance, nonce });
-    const at = { fork: committed.fork, height: committed.height };
-    return { committed: holding(committed), final: holding(final), at, finalHeight: final.height };
+    return { committed: holding(committed), final: holding(final) };
   });
 }
 

@@ -1,19 +1,19 @@
 import { type Account, provenBalance, sightAccount } from "./accounts.js";
 import { Ancestry } from "./ancestry.js";
 import { Anchor } from "./anchor.js";
-import { type Chain, Floor } from "./chain.js";
-import { messageOf } from "./errors.js";
+import { type Chain, Floor, floorNow } from "./chain.js";
+import { messageOf, Unknown } from "./errors.js";
 import { type ChainEvent, events } from "./events.js";
 import { Nodes, retry } from "./failover.js";
 import type { Genesis } from "./genesis.js";
 import { paymentID } from "./hashes.js";
+import { type HistoryPage, type HistoryQuery, pageAt, placeOfCursor, userAt } from "./history.js";
 import { cleanURL } from "./http.js";
 import { Members } from "./members.js";
 import { Node } from "./node.js";
 import type { Outcome, Proven } from "./proof.js";
 import { type Firmness, presentOutcome, Wait } from "./receipts.js";
 import { Anything, Hash, type Header, type Hex, type Holding, type Payment, parsePayment, shaped, toJSON } from "./shapes.js";
-import { findUser } from "./survey.js";
 
 export interface Config {
   genesis: Genesis;
@@ -91,8 +91,7 @@ export class Client {
 
   /** Returns the committed and final figures on which enough nodes that are up to date agree. */
   async account(address: Hex, options: CallOptions = {}): Promise<Account> {
-    const { committed, final } = await sightAccount(this.chain, shaped(Hash, address, "the address"), signalOf(options));
-    return { committed, final };
+    return sightAccount(this.chain, shaped(Hash, address, "the address"), signalOf(options));
   }
 
   /** Returns the fork that the anchor requires now. A reset has undone every block of an earlier one that was not anchored. */
@@ -108,7 +107,31 @@ export class Client {
 
   /** Returns the payment that used a sender's nonce, with its proven outcome. */
   async byNonce(sender: Hex, nonce: bigint, options: CallOptions = {}): Promise<Proven> {
-    return findUser({ chain: this.chain, address: shaped(Hash, sender, "the address") }, nonce, false, signalOf(options));
+    const [{ chain }, address, signal] = [this, shaped(Hash, sender, "the address"), signalOf(options)];
+    return chain.nodes.sweep(signal, (node) => userAt(chain, node, address, nonce, signal));
+  }
+
+  /** Returns a page of the anchored payments to and from an account, each with its proof. It throws Unknown if the cursor is pruned. */
+  async history(account: Hex, query: HistoryQuery = {}, options: CallOptions = {}): Promise<HistoryPage> {
+    const [{ chain }, address, signal, { cursor, limit = 100 }] = [
+      this,
+      shaped(Hash, account, "the address"),
+      signalOf(options),
+      query,
+    ];
+    if (cursor) placeOfCursor(cursor);
+    if (!Number.isInteger(limit) || limit < 1 || limit > 1000) throw new RangeError(`the limit is ${limit}; want 1 to 1,000`);
+    const floor = floorNow(chain);
+    const read = async (node: Node) => {
+      const { page, covers } = await pageAt(chain, node, address, query, signal);
+      floor.check(covers);
+      return page;
+    };
+    return retry(signal, () => chain.nodes.sweep(signal, read)).catch((error: unknown) => {
+      throw error instanceof Unknown
+        ? new Unknown("every node has pruned that history, so name an archive", { cause: error })
+        : error;
+    });
   }
 
   /** Returns once a payment that anyone sent has an outcome that is proven that firm. Check its status. */

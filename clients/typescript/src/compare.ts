@@ -1,189 +1,136 @@
-// Comparing the book with the account's payments. An old copy of the book and a second device look alike.
-// Only an anchored proof tells a book who used a nonce. Any signed payment, from any node, may hold an order.
+// The one comparison: whether a key that has converted had paid an order by nonce. Those payments don't name their orders.
 
 import * as v from "valibot";
-import { type Sight, sightAccount } from "./accounts.js";
-import { isProvenExpired, isStrange, lacksVoid, maxStrangers, notice, openNonces } from "./book.js";
-import { Floor } from "./chain.js";
-import type { Desk } from "./desk.js";
-import { ensure, hasCode, messageOf } from "./errors.js";
-import { expiryOf } from "./expiry.js";
-import { Nodes, retry } from "./failover.js";
-import { paymentID } from "./hashes.js";
-import { sleep, staysInPatiences, Watchdog } from "./http.js";
-import { signed } from "./key.js";
-import type { Node } from "./node.js";
-import { has, lacking, newestFirst, sizeOf } from "./ranges.js";
-import { Payment, Uint } from "./shapes.js";
-import { anchoredLedger, dateUnsure, findUser, learnUsers, Pruned, survey } from "./survey.js";
+import { type Entry, isClosed } from "./entry.js";
+import { ensure, Held } from "./errors.js";
+import { digest } from "./hashes.js";
+import { samePayment, sameTerms, type Terms } from "./identity.js";
+import { saltOf } from "./kinds.js";
+import { Proven } from "./proof.js";
+import type { Released } from "./released.js";
+import type { Search } from "./search.js";
+import type { Payment } from "./shapes.js";
+import type { Store } from "./store.js";
+import { Text } from "./text.js";
 
-/** For how many patiences a node that may be an archive is waited for, when the others have pruned something. */
-const absence = 4;
-
-const Unanchored = v.object({ payments: v.nullish(v.array(Payment), []), next: v.optional(Uint), resetting: v.boolean() });
-
-/** What a comparison could not see: how many used nonces, and which nodes never said whether they have them. */
-export interface Unseen {
-  nonces: bigint;
-  silent: string[];
-  /** The nodes that gave no list of waiting payments, if the book is unsure. */
-  unheard: string[];
-  /** Whether some node was silent for all the time that it was given. */
-  waitedOut: boolean;
+/** What a caller has said of an order that was held. */
+export interface Ruling {
+  /** "pay" if no nonce payment was this order, or "skip" if one was. */
+  ifHeld?: "pay" | "skip" | undefined;
+  /** The payment that "skip" takes, from Held. Without it, "skip" takes the last Held's match. */
+  accept?: Payment | undefined;
 }
 
-/** Notes each payment by this key that the book doesn't know. It saves as it goes, so a call that gives up is not wasted. */
-export async function compare(desk: Desk, first: Sight, signal: AbortSignal): Promise<{ sight: Sight; unseen: Unseen }> {
-  await desk.record.recallShelved(signal);
-  let [tries, unheard, hung] = [0, [] as string[], false];
-  const sight = await retry(signal, async () => {
-    const sight = tries++ ? await survey(desk, signal) : first;
-    const asked = performance.now();
-    unheard = await meetUnanchored(desk, sight, signal);
-    hung = Math.ceil(performance.now() - asked) >= desk.chain.patienceMs;
-    return sight;
-  });
-  const silent = await meetAnchored(desk, sight, signal);
-  if (await isSure(desk, sight, unheard, signal)) unheard = [];
-  const nonces = await countUnseen(desk, sight, signal);
-  return { sight, unseen: { nonces, silent, unheard, waitedOut: hung || silent.length > 0 } };
-}
+/** Any more count as unseen. */
+const mostFetched = 1000;
+const savedAtOnce = 25;
 
-async function countUnseen(desk: Desk, sight: Sight, signal: AbortSignal): Promise<bigint> {
-  const book = await desk.record.read(signal);
-  const left = lacking(book.known, sight.final.nonce);
-  const own = [...openNonces(book)].filter(([nonce, fork]) => fork === sight.at.fork && has(left, nonce));
-  return sizeOf(left) - BigInt(own.length);
-}
+const Seen = v.object({
+  /** The nonce payments that have been fetched. */
+  users: v.optional(v.array(Proven), []),
+  waived: v.optional(v.boolean(), false),
+});
+type Seen = v.InferOutput<typeof Seen>;
 
-/** Shows the book what one node has, and counts what it lacks. The book keeps only what is signed or proven. */
-export async function compareAt(desk: Desk, node: Node, sight: Sight, signal: AbortSignal): Promise<bigint> {
-  const alone = { ...desk, chain: { ...desk.chain, nodes: new Nodes([node], 1) } };
-  await desk.record.recallShelved(signal);
-  await meetUnanchored(alone, sight, signal);
-  await meetAnchored(alone, sight, signal);
-  return countUnseen(desk, sight, signal);
-}
+/** Two may be one debt if they differ only in that one has no reference. */
+export const alike = (a: Terms, b: Terms): boolean =>
+  a.to === b.to && a.amount === b.amount && (a.reference === b.reference || a.reference === 0n || b.reference === 0n);
 
-/** Takes in the anchored payments that the book lacks, back to one that is pruned. It names the nodes that never said if they have that. */
-async function meetAnchored(desk: Desk, sight: Sight, signal: AbortSignal): Promise<string[]> {
-  const before = await desk.record.read(signal);
-  const [open, unknown] = [openNonces(before), [] as bigint[]];
-  const proven = before.strangers.filter(({ nonce }) => has(before.known, nonce));
-  for (const nonce of newestFirst(lacking(before.known, sight.final.nonce))) {
-    if (unknown.length + proven.filter((stranger) => stranger.nonce > nonce).length >= maxStrangers) break;
-    if (open.get(nonce) !== sight.at.fork) unknown.push(nonce);
+/** The last release drew a payment's salt from its order's key. */
+export const releasedSalt = ({ from, nonce }: Pick<Payment, "from" | "nonce">, key: string): bigint =>
+  BigInt(`0x${digest("kestrel/order/v1", [from, digest(key)], [nonce]).slice(0, 8)}`) % 2n ** 21n;
+
+export class Comparison {
+  readonly #text: Text<Seen>;
+
+  constructor(
+    store: Store,
+    name: string,
+    private readonly released: Released,
+  ) {
+    this.#text = new Text(store, name, Seen);
   }
-  let silent: string[] = [];
-  await learnUsers(desk, unknown, signal, (nonce) => {
-    const until = performance.now() + absence * desk.chain.patienceMs;
-    return retry(signal, () =>
-      findUser(desk, nonce, true, signal).catch((error: unknown) => {
-        if (!(error instanceof Pruned) || (error.silent.length && performance.now() < until)) throw error;
-        silent = error.silent;
-        return undefined;
-      }),
-    );
-  });
-  return silent;
-}
 
-/**
- * A book that is new, or that meets a payment which it lacks, may not be the key's only one, and the other may have left more
- * at a single node. It is unsure from then on, until it has heard every node, or until whatever was signed by then has expired.
- */
-async function isSure(desk: Desk, sight: Sight, unheard: string[], signal: AbortSignal): Promise<boolean> {
-  const { record, chain } = desk;
-  const { unsureUntil } = await record.read(signal);
-  if (!unsureUntil) return true;
-  const now = chain.nodes.now();
-  // A clock may be fast, so the ledger must say so too.
-  const ledger =
-    unheard.length && now > unsureUntil ? await anchoredLedger(desk, sight, signal).catch(() => undefined) : undefined;
-  const sure = !unheard.length || (!!ledger && ledger.time / 1000n > unsureUntil && ledger.nonce <= sight.committed.nonce);
-  if (sure) await record.edit(signal, (book) => Object.assign(book, { unsureUntil: 0n }));
-  else await dateUnsure(desk, signal);
-  return sure;
-}
-
-/** Takes in what any node has of the key's payments that are not anchored, and names the nodes that were not heard. */
-async function meetUnanchored(desk: Desk, sight: Sight, signal: AbortSignal): Promise<string[]> {
-  const { chain, address, record } = desk;
-  const book = await record.read(signal);
-  const open = openNonces(book);
-  let from = sight.final.nonce;
-  while (from < sight.committed.nonce && (open.get(from) === sight.at.fork || has(book.known, from))) from++;
-
-  const { found, unheard } = await listUnanchored(desk, sight, from, signal);
-  const now = await record.read(signal);
-  const isDead = (payment: Payment) =>
-    isProvenExpired(now, payment) || (payment.nonce >= sight.committed.nonce && expiryOf(payment) < now.anchoredSecond);
-  const strangers = found
-    .filter((payment) => payment.from === address && payment.nonce >= from && !isDead(payment))
-    .filter((payment) => isStrange(now, payment) || lacksVoid(now, payment))
-    .filter((payment) => signed(address, paymentID(chain.genesis.chainID, payment), payment.signature));
-  if (strangers.length) await record.edit(signal, (book) => strangers.map((payment) => notice(book, payment)));
-  return unheard;
-}
-
-/** Returns those of some nonces that have no stranger, or one that no node which is up to date has. */
-export async function deserted(desk: Desk, nonces: bigint[], signal: AbortSignal): Promise<bigint[]> {
-  const book = await desk.record.read(signal);
-  const others = new Set(book.strangers.map(({ nonce }) => nonce));
-  for (const nonce of openNonces(book).keys()) others.delete(nonce);
-  if (!nonces.some((nonce) => others.has(nonce))) return nonces;
-  const sight = await sightAccount(desk.chain, desk.address, signal);
-  const { current } = await listUnanchored(desk, sight, sight.committed.nonce, signal);
-  const listed = new Set(current.filter((payment) => expiryOf(payment) >= desk.chain.nodes.now()).map(({ nonce }) => nonce));
-  return nonces.filter((nonce) => !others.has(nonce) || (nonce >= sight.committed.nonce && !listed.has(nonce)));
-}
-
-/**
- * Returns what the nodes say are the key's payments from a nonce on: in blocks, reverted or waiting. Enough nodes
- * must be on the account's fork and done with its reset, before which they may lack payments that it will bring back.
- * What those list is current. It names the nodes that gave no list, or only a part.
- */
-async function listUnanchored({ chain, address }: Desk, sight: Sight, from: bigint, signal: AbortSignal) {
-  const { nodes, patienceMs, genesis } = chain;
-  const found = new Map<string, Payment>();
-  const watchdog = new Watchdog(signal, 2 * staysInPatiences * patienceMs);
-  const unheard = new Set(nodes.all);
-  let [whole, current] = [0, [] as Payment[]];
-  const ask = async (node: Node, path: string) => {
-    const own = AbortSignal.any([watchdog.signal]);
-    for (const began = performance.now(); ; await sleep(patienceMs / 6, own)) {
-      try {
-        return await node.ask(path, Unanchored, own);
-      } catch (error) {
-        if (!hasCode(error, "overloaded") || own.aborted || performance.now() - began > patienceMs) throw error;
-      }
+  /** Returns the nonce payment that decided an order, or nothing if it is still to be paid. It throws Held if it can't tell. */
+  async decide(search: Search, entry: Entry, nonces: bigint | undefined, ruling: Ruling): Promise<Proven | undefined> {
+    const old = await this.released.find(entry.key, search.signal);
+    if (old && isClosed(old) && old.outcome?.place) return old.outcome;
+    if (old?.payment && old.outcome?.status !== "dropped" && (nonces === undefined || old.payment.nonce < nonces)) {
+      const user = await this.#user(search, old.payment.nonce);
+      if (samePayment(user.payment, old.payment)) return user;
     }
-  };
-  const list = async (node: Node) => {
-    const pages = [];
-    for (let next: bigint | undefined = from; next !== undefined; ) {
-      const path: string = `/v1/accounts/${address}/unanchored?from=${next}`;
-      const { said, covers } = await ask(node, path);
-      for (const payment of said.payments) found.set(paymentID(genesis.chainID, payment) + payment.signature, payment);
-      pages.push({ payments: said.payments, covers, resetting: said.resetting || covers.fork > sight.at.fork });
-      ensure(said.next === undefined || said.next > next, "its list does not end");
-      next = said.next;
+    const { suspects, unseen } = await this.#suspects(search, nonces);
+    const like = suspects.filter((payment) => alike(payment, entry));
+    const signedFor = like.find((payment) => sameTerms(payment, entry) && saltOf(payment) === releasedSalt(payment, entry.key));
+    const wanted = ruling.ifHeld === "skip" ? (ruling.accept ?? entry.match) : undefined;
+    const chosen = signedFor ?? like.find((payment) => wanted && samePayment(payment, wanted));
+    if (!chosen && (ruling.ifHeld === "pay" || !(like.length || unseen || ruling.accept))) return undefined;
+    if (!chosen) throw new Held(entry.key, like.at(-1), unseen, like.slice(0, -1), unseen ? search.conclude() : "");
+    const user = await this.#user(search, chosen.nonce);
+    // Only a released book's word made it a suspect, and now that it is fetched it is none.
+    ensure(user.status === "final" && samePayment(user.payment, chosen), `nonce ${chosen.nonce} did not pay`);
+    return user;
+  }
+
+  /** Gives up the nonce payments that can't be seen, and returns how many those are. */
+  async waive(search: Search, nonces: bigint | undefined, beforehand: () => void): Promise<bigint> {
+    const { unseen } = await this.#suspects(search, nonces);
+    beforehand();
+    await this.#change(search, (seen) => ({ ...seen, waived: true }));
+    return unseen;
+  }
+
+  /** Returns the nonce payments that may have paid and that no order owns, oldest first, and counts those that can't be seen. */
+  async #suspects(search: Search, nonces: bigint | undefined): Promise<{ suspects: Payment[]; unseen: bigint }> {
+    const { knows, proofs, owned, strangers, taken, forgotten } = await this.released.knowledge(search.signal);
+    let seen = await this.#change(search, (seen) => seen);
+    const fetched = new Set(seen.users.map(nonceOf));
+    const lacked: bigint[] = [];
+    for (let nonce = (nonces ?? 0n) - 1n; nonce >= 0n && !seen.waived; nonce--)
+      if (!knows(nonce) && !fetched.has(nonce)) lacked.push(nonce);
+    for (let more = true; more && lacked.length && seen.users.length < mostFetched; ) {
+      const users = await this.#fetch(search, lacked.slice(0, savedAtOnce), proofs);
+      seen = await this.#save(search, users);
+      more = lacked.splice(0, users.length).length === savedAtOnce;
     }
-    unheard.delete(node);
-    for (const { covers, resetting } of pages) {
-      ensure(!resetting, "a reset is under way, and may bring payments back");
-      new Floor(sight.at).check(covers);
+    const isIn = (payments: Payment[], payment: Payment) => payments.some((other) => samePayment(other, payment));
+    const isOpen = ({ nonce }: Payment) => (nonces === undefined || nonce < nonces) && !seen.users.map(nonceOf).includes(nonce);
+    const paid = seen.users.filter(({ status }) => status === "final").map(({ payment }) => payment);
+    const suspects = [...[...strangers, ...taken].filter(isOpen), ...paid].filter((p) => !isIn(owned, p) || isIn(taken, p));
+    // Without the conversion's own proof, there is no telling how many came before it.
+    const unseen = seen.waived ? 0n : BigInt(lacked.length) + forgotten + (nonces === undefined ? 1n : 0n);
+    return { suspects: suspects.sort((a, b) => Number(a.nonce - b.nonce)), unseen };
+  }
+
+  async #user(search: Search, nonce: bigint): Promise<Proven> {
+    const saved = (await this.#text.read(search.signal))?.users.find((user) => nonceOf(user) === nonce);
+    const [user] = saved ? [saved] : await this.#fetch(search, [nonce], (await this.released.knowledge(search.signal)).proofs);
+    if (!user) return search.lacks(`no node shows whether the key's payment with nonce ${nonce} has paid`);
+    await this.#save(search, [user]);
+    return user;
+  }
+
+  /** Returns the users of some nonces, up to the first that neither a released book's proofs nor any node shows. */
+  async #fetch(search: Search, nonces: bigint[], proofs: Proven[]): Promise<Proven[]> {
+    const users: Proven[] = [];
+    for (const nonce of nonces) {
+      let user: Proven | undefined;
+      for (const certified of proofs.filter((proven) => nonceOf(proven) === nonce)) user ??= await search.settle(certified);
+      user ??= await search.user(nonce);
+      if (!user) break;
+      users.push(user);
     }
-    current = current.concat(pages.flatMap(({ payments }) => payments));
-    // A payment may wait at one node alone, so each gets its full patience.
-    if (++whole === nodes.witnesses) watchdog.allow(patienceMs);
-    return [];
-  };
-  const failures = await Promise.all(
-    nodes.all.map((node) => list(node).catch((error) => [`  ${node.url}: ${messageOf(error)}`])),
-  );
-  watchdog.end();
-  const listed = whole >= nodes.witnesses && !signal.aborted;
-  ensure(listed, `the payments that are not yet anchored can't be listed:\n${failures.flat().join("\n")}`);
-  return { found: [...found.values()], current, unheard: [...unheard].map(({ url }) => url) };
+    return users;
+  }
+
+  #save(search: Search, found: Proven[]): Promise<Seen> {
+    const unique = (users: Proven[]) => [...new Map(users.map((user) => [user.id, user])).values()];
+    return this.#change(search, (seen) => ({ ...seen, users: unique([...seen.users, ...found]) }));
+  }
+
+  #change({ signal }: Search, change: (seen: Seen) => Seen): Promise<Seen> {
+    return this.#text.change(signal, (seen = v.parse(Seen, {})) => change(seen));
+  }
 }
+
+const nonceOf = ({ payment }: Proven) => payment.nonce;

@@ -1,38 +1,59 @@
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { Book } from "./book.js";
 import type { Chain } from "./chain.js";
-import { saltedFor } from "./expiry.js";
+import { Comparison } from "./compare.js";
+import type { Entry } from "./entry.js";
+import { Lasting, messageOf } from "./errors.js";
 import { paymentID } from "./hashes.js";
 import { orGiveUp } from "./http.js";
 import { type Signer, signed } from "./key.js";
-import type { Terms } from "./orders.js";
-import type { Record } from "./record.js";
+import { kindOf, namesOrder, type Unsigned } from "./kinds.js";
+import type { Proven } from "./proof.js";
+import { isSettled } from "./receipts.js";
+import { Registrar } from "./register.js";
+import { Released } from "./released.js";
 import type { Hex, Payment } from "./shapes.js";
+import type { Store } from "./store.js";
 
-/** A Desk is what the parts of one wallet share. */
-export interface Desk {
-  chain: Chain;
-  address: Hex;
-  signer: Signer;
-  record: Record;
-}
+/** A Desk is what the calls of one wallet share. */
+export class Desk {
+  readonly book: Book;
+  readonly registrar: Registrar;
+  readonly comparison: Comparison;
 
-export const defaultExpirySeconds = 1200;
-export const maxExpirySeconds = 3600;
-/** A payment may be dated this much too late by a clock that is too little wrong to be set right. */
-export const clockSlackSeconds = 5n;
+  constructor(
+    readonly chain: Chain,
+    readonly address: Hex,
+    private readonly signer: Signer,
+    store: Store,
+  ) {
+    const name = `${chain.genesis.chainID}/${address}`;
+    const released = new Released(store, name);
+    this.book = new Book(store, `${name}-orders`, released);
+    this.registrar = new Registrar(store, `${name}-register`);
+    this.comparison = new Comparison(store, `${name}-nonces`, released);
+  }
 
-/** An order's expiry is drawn and salted, since nothing else can differ between equal orders on two devices. */
-export function drawExpires({ chain, address }: Desk, key: string, nonce: bigint, expirySeconds: number): bigint {
-  const early = Math.floor(Math.random() * (Math.floor(expirySeconds / 2) + 1));
-  return saltedFor({ from: address, nonce, expires: chain.nodes.now() + BigInt(expirySeconds - early) }, key);
-}
+  async sign(unsigned: Unsigned, signal: AbortSignal): Promise<Payment> {
+    const id = paymentID(this.chain.genesis.chainID, unsigned);
+    // A person who declines on a device must not be asked again and again.
+    const declined = (cause: unknown) => Promise.reject(new Lasting(`the signer: ${messageOf(cause)}`, { cause }));
+    const signing = (async () => bytesToHex(await this.signer.sign(hexToBytes(id))))().catch(declined);
+    const signature = await orGiveUp(signing, signal, "the signer");
+    if (signature.length !== 128 || !signed(this.address, id, signature))
+      throw new Lasting("the signer's signature is not its address's");
+    return { ...unsigned, signature };
+  }
 
-export async function signPayment(desk: Desk, terms: Terms, nonce: bigint, expires: bigint, signal: AbortSignal) {
-  const { chain, address, signer } = desk;
-  const unsigned = { from: address, to: terms.to, amount: terms.amount, nonce, expires, reference: terms.reference };
-  const id = paymentID(chain.genesis.chainID, unsigned);
-  const signature = bytesToHex(await orGiveUp(Promise.resolve(signer.sign(hexToBytes(id))), signal, "the signer"));
-  // No node would take such a payment, so nothing could ever prove that it had not paid.
-  if (signature.length !== 128 || !signed(address, id, signature)) throw new Error("the signer's signature is not its address's");
-  return { ...unsigned, signature } satisfies Payment;
+  /** Saves what is proven of the payment or void that decided an order, and closes the order if that is anchored. */
+  async conclude(entry: Entry, outcome: Proven, signal: AbortSignal): Promise<Entry> {
+    if (!isSettled(outcome.status)) return this.book.change(entry, signal, () => ({ outcome }));
+    const { payment } = outcome;
+    if (namesOrder(payment)) await this.registrar.learn(outcome, signal);
+    if (kindOf(payment) === "void") return this.book.change(entry, signal, () => ({ state: "cancelled", outcome }));
+    // The ledger's terms are the order's, whatever this book was told. A nonce payment may only be like its order.
+    const { to, amount, reference } = namesOrder(payment) ? payment : entry;
+    const state = outcome.status === "final" ? "paid" : "dropped";
+    return this.book.change(entry, signal, () => ({ state, to, amount, reference, payment, outcome, match: undefined }));
+  }
 }

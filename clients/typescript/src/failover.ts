@@ -1,4 +1,4 @@
-import { GaveUp, messageOf, Refusal, Unknown } from "./errors.js";
+import { GaveUp, Lasting, messageOf, Refusal, Unknown } from "./errors.js";
 import { sleep } from "./http.js";
 import type { Node } from "./node.js";
 
@@ -6,17 +6,19 @@ import type { Node } from "./node.js";
 const readingLastsMs = 60_000;
 
 const passing = ["overloaded", "not_ready", "cut_off", "internal", "no_proof"];
+/** A payment that gets one of these may have entered before the node's history begins. */
+export const spent = ["nonce_used", "order_closed", "key_converted"];
 /** These say only what one node lacks, so they are no witness of what the others have. */
-const abstaining = ["not_found", "gone", "wrong_chain", "nonce_used"];
+const abstaining = ["not_found", "gone", "wrong_chain", ...spent];
 
-/** Repeats an attempt until it succeeds, is refused, or the signal ends. The pauses grow to the second that a busy node asks for. */
+/** Repeats an attempt until it succeeds, fails for good, or the signal ends. The pauses grow to the second that a busy node asks for. */
 export async function retry<T>(signal: AbortSignal, attempt: () => Promise<T>): Promise<T> {
   let last: unknown;
   for (let pause = 50; !signal.aborted; pause = Math.min(2 * pause, 1000)) {
     try {
       return await attempt();
     } catch (error) {
-      if (error instanceof Refusal || error instanceof Unknown) throw error;
+      if (error instanceof Lasting) throw error;
       // An attempt that was cut short says less.
       if (!signal.aborted || !last) last = error;
     }
@@ -50,13 +52,17 @@ export class Nodes {
     return BigInt(Math.floor((Date.now() + Math.max(slowMs, 0) + Math.min(fastMs, 0)) / 1000));
   }
 
+  startAt(node: Node): void {
+    this.#first = this.all.indexOf(node);
+  }
+
   /** Tries each node once, until one succeeds. */
   async sweep<T>(signal: AbortSignal, attempt: (node: Node) => Promise<T>): Promise<T> {
     const failures = new Map<Node, unknown>();
     for (const node of [...this.all.slice(this.#first), ...this.all.slice(0, this.#first)]) {
       try {
         const result = await attempt(node);
-        this.#first = this.all.indexOf(node);
+        this.startAt(node);
         return result;
       } catch (error) {
         failures.set(node, error);

@@ -1,17 +1,18 @@
-// A client for wallets in browsers. It trusts the genesis file and no single node: see docs/typescript.md.
+// A client for wallets in browsers and in Node. It trusts the genesis file and no single node: see docs/typescript.md.
 
 export type { Account } from "./accounts.js";
 export { formatAddress, parseAddress } from "./address.js";
 export { type Balance, type CallOptions, Client, type Config, type WaitOptions } from "./client.js";
-export { Cancelled, GaveUp, Held, KeyReused, Refusal, Unknown, Unsettled } from "./errors.js";
+export { alike } from "./compare.js";
+export type { Entry, State } from "./entry.js";
+export { Cancelled, GaveUp, Held, KeyReused, NeedsArchive, Refusal, Unknown, Unsettled } from "./errors.js";
 export type { ChainEvent } from "./events.js";
-export { expiryOf } from "./expiry.js";
 export { type Genesis, parseGenesis } from "./genesis.js";
+export type { HistoryPage, HistoryQuery } from "./history.js";
 export { newSeed, type Signer, signerOf } from "./key.js";
-export type { Entry, State } from "./orders.js";
-export { alike } from "./orders.js";
+export { expiryOf, kindOf, needsConversion, sentBy } from "./kinds.js";
 export type { Outcome, Proven } from "./proof.js";
 export type { Firmness } from "./receipts.js";
 export { type Header, type Hex, type Payment, parsePayment, type Status, toJSON } from "./shapes.js";
 export { browserStore, memoryStore, type Store } from "./store.js";
-export { type Order, type Result, Wallet } from "./wallet.js";
+export { type Order, type PayOptions, type Result, Wallet } from "./wallet.js";

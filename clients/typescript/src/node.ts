@@ -1,7 +1,6 @@
-import * as v from "valibot";
 import { ensure, Refusal } from "./errors.js";
 import { request, staysInPatiences, textOf, within } from "./http.js";
-import { Failure, fromJSON, type Hex, type Payment, type Shape, toJSON } from "./shapes.js";
+import { Failure, fromJSON, type Hex, type Shape } from "./shapes.js";
 
 /** How much of the chain a node had when it answered. */
 export interface Covers {
@@ -14,13 +13,8 @@ export interface Covers {
 
 export const cutOff = "it is cut off from the validators, so what it knows may be stale";
 
-const tooLarge = 413;
 const tooManyRequests = 429;
-/** No gateway is taken to refuse a post of so few payments, unless it says so. */
-const smallestGuess = 32;
 const longestRestMs = 30_000;
-/** How much of a post a slow link is expected to carry in one patience, during which nothing comes back. */
-const uploadPerPatience = 128 << 10;
 
 const coversForm = /^chain=(\w{64}) fork=(\d{1,20}) first=(\d{1,20}) final=(\d{1,20}) height=(\d{1,20}) cut_off=(true|false)/;
 
@@ -34,8 +28,6 @@ export class Node {
   #clock: { least: number; most: number } | undefined;
   /** Until when a busy node wants no posts, and no reads. */
   readonly #busy = new Map<boolean, { until: number; refusal: Error }>();
-  /** The most payments to put in one post, once its gateway has answered 413. */
-  #mostPosted = Number.POSITIVE_INFINITY;
 
   constructor(
     readonly url: string,
@@ -52,7 +44,7 @@ export class Node {
   /** Asks once, until the node falls silent, so that a slow link costs only time. A post names how long it may hold its answer. */
   ask<T>(path: string, shape: Shape<T>, signal: AbortSignal, post?: { body: string; heldMs: number }) {
     const { patienceMs } = this;
-    const heldMs = post ? post.heldMs + patienceMs * Math.floor(post.body.length / uploadPerPatience) : 0;
+    const heldMs = post?.heldMs ?? 0;
     return within(signal, heldMs + staysInPatiences * patienceMs, (stay) =>
       within(stay, heldMs + patienceMs, async (signal, silence) => {
         const { response, covers } = await this.open(path, signal, post?.body);
@@ -60,27 +52,6 @@ export class Node {
         return { said: fromJSON(shape, await textOf(response, () => silence.allow(patienceMs))), covers };
       }),
     );
-  }
-
-  /** Returns an answer to each payment, from as many posts as a limit on bodies calls for. */
-  async postAll<T>(payments: Payment[], shape: Shape<T>, signal: AbortSignal, heldMs: number): Promise<T[]> {
-    const answers: T[] = [];
-    for (let most = this.#mostPosted; answers.length < payments.length; ) {
-      const part = payments.slice(answers.length, answers.length + most);
-      try {
-        const { said } = await this.ask("/v1/payments", v.array(shape), signal, { body: toJSON(part), heldMs });
-        ensure(said.length === part.length, "it answered for other payments");
-        answers.push(...said);
-      } catch (error) {
-        // A browser hides a gateway's 413, which has no CORS header, behind the TypeError of any failed request.
-        const mayFit =
-          error instanceof TypeError ? part.length > smallestGuess : (error as Error).cause === tooLarge && part.length > 1;
-        if (!mayFit) throw error;
-        most = Math.floor(part.length / 2);
-        if (!(error instanceof TypeError)) this.#mostPosted = most;
-      }
-    }
-    return answers;
   }
 
   /** Returns an answer whose body is unread, if it is a success. */
@@ -100,9 +71,9 @@ export class Node {
       cutOff: isCutOff === "true",
     };
     if (response.status === 200) return { response, covers };
-    const { code, message, send_first, retry_after_ms = 0n } = fromJSON(Failure, await textOf(response)).error;
+    const { code, message, retry_after_ms = 0n } = fromJSON(Failure, await textOf(response)).error;
     ensure(!covers.cutOff || (code !== "not_found" && code !== "gone"), cutOff);
-    const refusal = new Refusal(code, message, covers.first, send_first);
+    const refusal = new Refusal(code, message, covers.first);
     const until = performance.now() + Math.min(Number(retry_after_ms), longestRestMs);
     if (response.status === tooManyRequests) this.#busy.set(!!body, { until, refusal });
     throw refusal;
@@ -110,7 +81,7 @@ export class Node {
 
   /** Returns the error for an answer that is not the node's own. After a 429, nothing is sent for as long as it asks. */
   #fromGateway({ status, headers }: Response): Error {
-    const refusal = new Error(`HTTP status ${status}, with no Kestrel-Covers header`, { cause: status });
+    const refusal = new Error(`HTTP status ${status}, with no Kestrel-Covers header`);
     if (status !== tooManyRequests) return refusal;
     const until = performance.now() + Math.min(1000 * (Number(headers.get("Retry-After")) || 1), longestRestMs);
     for (const posts of [true, false]) this.#busy.set(posts, { until, refusal });

@@ -3,12 +3,11 @@
 import * as v from "valibot";
 import { type BatchRef, notAncestor } from "./ancestry.js";
 import { ensure } from "./errors.js";
-import { expiryOf } from "./expiry.js";
 import type { Genesis } from "./genesis.js";
 import { batchID, blockHash, digest, entryHash, merkleRoot, paymentID, ranked, setHash, termsHash, voteHash } from "./hashes.js";
 import { signed } from "./key.js";
+import { byAccount, byRival, byTable, reasons } from "./reasons.js";
 import {
-  type AccountProof,
   type BalanceProof,
   type Batch,
   type Certificate,
@@ -18,20 +17,22 @@ import {
   type Hex,
   type Holding,
   max,
+  type OrdersProof,
   Payment,
   type Proof,
   type Terms,
   Uint,
 } from "./shapes.js";
+import { View, verifyAccount } from "./table.js";
 
 export const Proven = v.object({
   id: Hash,
   /** Only committed and final mean that money moved, and only final and dropped never change. */
   status: v.picklist(["committed", "failed", "final", "dropped"]),
-  reason: v.exactOptional(v.picklist(["insufficient_funds", "replaced", "expired"])),
+  reason: v.exactOptional(v.picklist(reasons)),
   /** The proof covers every field but the signature. */
   payment: Payment,
-  /** The payment that used the nonce of a dropped one, if the proof shows that. */
+  /** The payment that kept a dropped one out, if the proof shows that. */
   rival: v.exactOptional(Payment),
   /** The batch's time is in Unix milliseconds. A payment that entered no batch has no place. */
   place: v.exactOptional(v.object({ batch: Hash, seq: Uint, index: Uint, time: Uint })),
@@ -62,7 +63,7 @@ export function verifyProof(genesis: Genesis, proof: Proof, id: Hex, terms?: Ter
   if (anchored) verifyEntry(genesis, anchored);
   if (!certificate) return { proven: { id, payment, block, ...fact }, last };
 
-  ensure(fact.place, "only an anchored block can show that a payment was replaced or has expired");
+  ensure(fact.place, "only an anchored block can show that a payment can never enter");
   ensure(
     !parent || (blockHash(parent) === block.parent && parent.tip.seq < batch.seq),
     "the certificate is not that of the block that added the payment",
@@ -73,15 +74,13 @@ export function verifyProof(genesis: Genesis, proof: Proof, id: Hex, terms?: Ter
 
 /** Returns the outcome that holds if the batch is anchored. */
 function verifyFact(genesis: Genesis, proof: Proof, id: Hex, batch: Batch): Omit<Proven, "id" | "payment" | "block"> {
-  const { payment, inclusion, account } = proof;
-  const expired = batch.time / 1000n > expiryOf(payment);
-  if (account && !inclusion) {
-    ensure(expired, "the batch is not dated past the payment's expiry");
-    const sender = verifyAccount(account, batch, payment.from);
-    ensure(sender.nonce <= payment.nonce, "the payment's nonce is used, perhaps by the payment itself");
-    return { status: "dropped", reason: "expired" };
-  }
-  ensure(inclusion && !account, "the proof must have either an inclusion or an account");
+  const { payment, inclusion, account, orders } = proof;
+  const second = batch.time / 1000n;
+  const oneFact = "the proof must have just one of an inclusion, an account and orders";
+  ensure([inclusion, account, orders].filter(Boolean).length === 1, oneFact);
+  if (account) return { status: "dropped", reason: byAccount(payment, verifyAccount(account, batch, payment.from), second) };
+  if (orders) return { status: "dropped", reason: byTable(payment, new View(orders, batch, payment.from)) };
+  ensure(inclusion, oneFact);
   const { rival, paid, index, path } = inclusion;
   const included = rival ? paymentID(genesis.chainID, rival) : id;
   ensure(
@@ -89,11 +88,8 @@ function verifyFact(genesis: Genesis, proof: Proof, id: Hex, batch: Batch): Omit
     "the Merkle path does not lead to the batch's receipts root",
   );
   if (rival) {
-    ensure(
-      included !== id && rival.from === payment.from && rival.nonce === payment.nonce,
-      "the rival is not a different payment with the same sender and nonce",
-    );
-    return { status: "dropped", reason: expired ? "expired" : "replaced", rival };
+    ensure(included !== id, "the rival is not a different payment");
+    return { status: "dropped", reason: byRival(payment, rival, second, paid), rival };
   }
   const place = { batch: batchID(batch), seq: batch.seq, index, time: batch.time };
   return paid ? { status: "final", place } : { status: "dropped", reason: "insufficient_funds", place };
@@ -107,16 +103,6 @@ function verifyBatches(first: Batch, later: Batch[], { tip }: Header): BatchRef 
   }
   ensure(last.id === tip.id ? last.seq === tip.seq : last.seq < tip.seq, notAncestor);
   return last;
-}
-
-function verifyAccount(proof: AccountProof, batch: Batch, address: Hex): Holding {
-  const holding = proof.accounts[proof.addresses.indexOf(address)];
-  ensure(holding && proof.accounts.length === proof.addresses.length, `the proof holds no account for ${address}`);
-  const figures = proof.accounts.flatMap(({ balance, nonce }) => [balance, nonce]);
-  const leaf = digest("kestrel/accounts/v1", [digest("kestrel/addresses/v1", proof.addresses)], figures);
-  const root = digest("kestrel/ledger/v1", [merkleRoot(leaf, proof.leaf, proof.path)], [proof.total]);
-  ensure(root === batch.ledger_root, "the account's proof does not lead to the ledger root");
-  return holding;
 }
 
 export function verifyEntry({ chainID, anchor }: Genesis, entry: Entry): void {
@@ -161,8 +147,18 @@ export const continues = ({ since }: Terms, { log }: Terms): boolean =>
 
 /** Returns an account, and the anchored block at which it held that. The caller must see that the block is recent. */
 export function verifyBalance(genesis: Genesis, proof: BalanceProof, address: Hex): Holding & { block: Header } {
-  if (proof.anchored) verifyEntry(genesis, proof.anchored);
-  const block = proof.anchored?.proof ?? genesis.block;
-  ensure(verifyBatches(proof.batch, [], block).id === block.tip.id, notAncestor);
+  const block = verifyTip(genesis, proof);
   return { ...verifyAccount(proof.account, proof.batch, address), block };
+}
+
+/** Returns what a proof shows of a payer's orders, and the anchored block at which that was so. */
+export function verifyOrders(genesis: Genesis, proof: OrdersProof, payer: Hex): { view: View; block: Header } {
+  return { block: verifyTip(genesis, proof), view: new View(proof.orders, proof.batch, payer) };
+}
+
+function verifyTip(genesis: Genesis, { batch, anchored }: BalanceProof | OrdersProof): Header {
+  if (anchored) verifyEntry(genesis, anchored);
+  const block = anchored?.proof ?? genesis.block;
+  ensure(verifyBatches(batch, [], block).id === block.tip.id, notAncestor);
+  return block;
 }

@@ -3,7 +3,8 @@
 import { headersInProof } from "./ancestry.js";
 import type { Chain } from "./chain.js";
 import { ensure, hasCode, messageOf, Refusal } from "./errors.js";
-import { retry } from "./failover.js";
+import { retry, spent } from "./failover.js";
+import { paymentID } from "./hashes.js";
 import { sleep } from "./http.js";
 import { cutOff, type Node } from "./node.js";
 import { type Outcome, type Proven, verifyProof } from "./proof.js";
@@ -23,11 +24,21 @@ export function checkFirmness(want: Firmness): void {
 }
 
 /** A node may hold a new sender's payment for three blocks. */
-export const holdOf = (chain: Chain) => Math.min(Math.max(3 * chain.genesis.blockIntervalMs, 1000), 20_000);
+const holdOf = (chain: Chain) => Math.min(Math.max(3 * chain.genesis.blockIntervalMs, 1000), 20_000);
 
 /** Gets a proof from one node and checks it. It is outdated if the anchor has passed its batch, so a firmer one exists. */
 export async function prove(chain: Chain, node: Node, id: Hex, signal: AbortSignal) {
   const { said } = await node.ask(`/v1/payments/${id}/proof?headers=${headersInProof}`, Proof, signal);
+  return checkProof(chain, node, said, signal, id);
+}
+
+export async function checkProof(
+  chain: Chain,
+  node: Node,
+  said: Proof,
+  signal: AbortSignal,
+  id = paymentID(chain.genesis.chainID, said.payment),
+) {
   // A certificate outlives its fork, so it counts only against terms that are newer than it.
   const terms = said.certificate && (await chain.anchor.terms(signal, said.certificate.header.set_cursor));
   const { proven, last } = verifyProof(chain.genesis, said, id, terms);
@@ -75,10 +86,6 @@ export interface Wish {
   /** If given, it is sent to each node that is asked. */
   payment?: Payment;
   onChange?: ((outcome: Outcome) => void) | undefined;
-  /** Is told of the lowest nonce that the payment was last said to wait for. It may end the wait's signal. */
-  beforePost?: (node: Node, waitsFor?: bigint) => Promise<void>;
-  /** Is told the first time that a node says which nonce the payment waits for. */
-  onGap?: (node: Node, waitsFor: bigint) => Promise<void>;
 }
 
 /** A Wait follows one payment from node to node. */
@@ -88,9 +95,10 @@ export class Wait {
   #shown?: Outcome;
   /** How long a node gets. Each node forwards what it is sent, so this grows when the cluster is slow. */
   #stayMs: number;
-  #waitsFor: bigint | undefined;
-  #toldOfGap = false;
-  /** The nodes whose history begins after the payment's nonce was used. */
+  /** Whether some node, in the last round, said that the payment can enter no block as things stand. */
+  wasTurnedAway = false;
+  readonly id: Hex;
+  /** The nodes whose history begins after the payment's nonce or order was used. */
   readonly #tooYoung = new Set<Node>();
 
   constructor(
@@ -99,22 +107,40 @@ export class Wait {
     private readonly signal: AbortSignal,
   ) {
     checkFirmness(wish.want);
+    this.id = wish.id;
     this.#taken = !wish.payment;
     this.#stayMs = chain.patienceMs;
   }
 
   untilProven(): Promise<Proven> {
-    const attempt = async (node: Node) => {
-      await this.#send(node);
-      return this.#poll(node);
-    };
     return retry(this.signal, () =>
-      this.chain.nodes.sweep(this.signal, attempt).catch((error: unknown) => {
-        if (this.#tooYoung.size === this.chain.nodes.all.length) throw error;
-        // One that has expired may have been sent before, and has a proof as soon as a later batch is anchored.
-        throw this.#taken || hasCode(error, "expired") ? new Error(messageOf(error)) : error;
-      }),
+      this.chain.nodes
+        .sweep(this.signal, (node) => this.#visit(node))
+        .catch((error: unknown) => {
+          if (this.#tooYoung.size === this.chain.nodes.all.length) throw error;
+          // One that has expired may have been sent before, and has a proof as soon as a later batch is anchored.
+          throw this.#taken || hasCode(error, "expired") ? new Error(messageOf(error)) : error;
+        }),
     );
+  }
+
+  /** Tries each node once. It returns nothing as soon as the payment is no longer wanted. */
+  round(isWanted = async () => true): Promise<Proven | undefined> {
+    this.wasTurnedAway = false;
+    const visit = async (node: Node) => ((await isWanted()) ? this.#visit(node) : undefined);
+    return this.chain.nodes.sweep(this.signal, visit).catch((error: unknown) => {
+      throw this.#taken || this.wasTurnedAway ? new Error(messageOf(error)) : error;
+    });
+  }
+
+  async #visit(node: Node): Promise<Proven> {
+    try {
+      await this.#send(node);
+      return await this.#poll(node);
+    } catch (error) {
+      if (hasCode(error, ...spent, "expired", "needs_conversion", "gone", "not_found")) this.wasTurnedAway = true;
+      throw error;
+    }
   }
 
   async #send(node: Node): Promise<void> {
@@ -122,16 +148,12 @@ export class Wait {
     // A browser won't tell a post that never left from one whose answer was lost. So a node
     // that is down must not be posted to, or the others' refusal could never be believed.
     if (!node.reachable) await node.ask("/v1/status", Anything, this.signal);
-    await this.wish.beforePost?.(node, this.#waitsFor);
-    this.signal.throwIfAborted();
     try {
       await node.ask("/v1/payments", Anything, this.signal, { body: toJSON(this.wish.payment), heldMs: holdOf(this.chain) });
       this.#taken = true;
     } catch (error) {
       this.#taken ||= !(error instanceof Refusal);
-      if (hasCode(error, "nonce_used")) this.#tooYoung.add(node);
-      if (hasCode(error, "nonce_too_far")) this.#waitsFor = 0n;
-      if (error instanceof Refusal && error.sendFirst !== undefined) this.#waitsFor = error.sendFirst;
+      if (hasCode(error, ...spent)) this.#tooYoung.add(node);
       throw error;
     }
   }
@@ -142,7 +164,6 @@ export class Wait {
     const { id, want, onChange } = this.wish;
     for (const began = performance.now(); ; await sleep(Math.min(this.#stayMs / 30, 1000), signal)) {
       const { said, covers } = await node.ask(`/v1/payments/${id}`, Receipt, signal);
-      this.#waitsFor = said.waits_for_nonce;
       if (meets(said.status, want)) {
         const { proven } = await prove(chain, node, id, signal);
         ensure(meets(proven.status, want), `it says ${said.status}, but proves only ${proven.status}`);
@@ -151,10 +172,6 @@ export class Wait {
       }
       ensure(!covers.cutOff, cutOff);
       if (onChange) await this.#showProgress(node, said);
-      if (this.#waitsFor !== undefined && !this.#toldOfGap) {
-        this.#toldOfGap = true;
-        await this.wish.onGap?.(node, this.#waitsFor);
-      }
       ensure(said.reason !== "given_up", "it is overloaded, and has given the payment up");
       if (performance.now() - began > this.#stayMs) {
         this.#stayMs = Math.max(chain.patienceMs, Math.min(1.5 * this.#stayMs, longestStayMs));

@@ -25,7 +25,7 @@ export const Uint = v.pipe(
   v.maxValue(maxUint64),
 );
 /** Go writes an empty list as null. */
-const list = <Item extends v.GenericSchema>(item: Item) => v.nullish(v.array(item), []);
+export const list = <Item extends v.GenericSchema>(item: Item) => v.nullish(v.array(item), []);
 
 export const Payment = v.object({
   from: Hash,
@@ -69,16 +69,37 @@ export type Certificate = v.InferOutput<typeof Certificate>;
 export const Entry = v.object({ index: Uint, prev: Hash, time: Uint, proof: Header, signature: Signature });
 export type Entry = v.InferOutput<typeof Entry>;
 
-const Holding = v.object({ balance: Uint, nonce: Uint });
+export const Holding = v.object({ balance: Uint, nonce: Uint });
 export type Holding = v.InferOutput<typeof Holding>;
 
 const AccountProof = v.object({ total: Uint, leaf: Uint, addresses: list(Hash), accounts: list(Holding), path: list(Hash) });
 export type AccountProof = v.InferOutput<typeof AccountProof>;
 
+const Span = v.object({
+  count: Uint,
+  start: Uint,
+  last: Uint,
+  leaves: list(v.object({ index: Uint, records: list(hex(16)) })),
+  siblings: list(Hash),
+});
+export type Span = v.InferOutput<typeof Span>;
+
+const Table = v.object({
+  before: v.object({ hash: Hash, records: Uint, last: Uint }),
+  spans: list(Span),
+  floor: Uint,
+  kept_spans: Uint,
+  rules: v.optional(Hash),
+  deposits: v.optional(Hash),
+});
+const OrderProof = v.object({ account: AccountProof, table: v.optional(Table) });
+export type OrderProof = v.InferOutput<typeof OrderProof>;
+
 export const Proof = v.object({
   payment: Payment,
   inclusion: v.optional(v.object({ rival: v.optional(Payment), paid: v.boolean(), index: Uint, path: list(Hash) })),
   account: v.optional(AccountProof),
+  orders: v.optional(OrderProof),
   batches: list(Batch),
   certificate: v.optional(Certificate),
   anchored: v.optional(Entry),
@@ -88,6 +109,9 @@ export type Proof = v.InferOutput<typeof Proof>;
 
 export const BalanceProof = v.object({ account: AccountProof, batch: Batch, anchored: v.optional(Entry) });
 export type BalanceProof = v.InferOutput<typeof BalanceProof>;
+
+export const OrdersProof = v.object({ orders: OrderProof, batch: Batch, anchored: v.optional(Entry) });
+export type OrdersProof = v.InferOutput<typeof OrdersProof>;
 
 export type Validator = { key: Hex; stake: bigint };
 
@@ -120,11 +144,11 @@ export const Receipt = v.object({
 });
 export type Receipt = v.InferOutput<typeof Receipt>;
 
-const State = v.object({ ...Holding.entries, height: Uint });
+const State = v.object({ ...Holding.entries, height: Uint, exists: v.optional(v.boolean()) });
 export const States = v.object({ committed: State, final: State });
 
 export const Failure = v.object({
-  error: v.object({ code: v.string(), message: v.string(), send_first: v.optional(Uint), retry_after_ms: v.optional(Uint) }),
+  error: v.object({ code: v.string(), message: v.string(), retry_after_ms: v.optional(Uint) }),
 });
 export const Anything = v.unknown();
 

@@ -4,7 +4,7 @@
 export interface Store {
   /** Replaces a text in one step, with no other update in between, and resolves once the new one is saved. */
   update(name: string, change: (text: string | undefined) => string): Promise<void>;
-  /** Lists the names that start with a prefix. Only a book of the last release that has shelved orders needs it, once. */
+  /** Lists the names that start with a prefix. Only the oldest books with over 100 orders need it. */
   names?(prefix: string): Promise<string[]>;
 }
 
@@ -33,7 +33,7 @@ export function browserStore(): Store {
   };
 }
 
-/** Keeps texts only as long as the program runs, so its wallet forgets its orders. */
+/** Keeps texts only as long as the program runs, so its wallet must ask the chain again. */
 export function memoryStore(): Store {
   const texts = new Map<string, string>();
   return { update: async (name, change) => void texts.set(name, change(texts.get(name))) };

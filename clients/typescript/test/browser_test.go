@@ -11,6 +11,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
@@ -21,7 +22,7 @@ const (
 	payBob     = `wallet.pay({to: bob, amount: 5n}, "committed")`
 	paid       = `.then((o) => ["committed", "final"].includes(o.status))`
 	status     = `.then((o) => o.status)`
-	chainNonce = `client.account(wallet.address).then((a) => a.committed.nonce)`
+	entered = `client.account(wallet.address).then((a) => kestrel.sentBy(a.committed))`
 	// listen gathers events, and names each stream by its node's place in the config.
 	listen = `void (async () => {
 		window.heard = [];
@@ -37,28 +38,38 @@ func TestPaying(t *testing.T) {
 	defer stories.Wait()
 	run := func(name string, test func(*testing.T)) { stories.run(t, name, test) }
 
-	run("two tabs never take one nonce", func(t *testing.T) {
-		tabs := []tab{site.connect(t, net, 1, net.URLs...), site.connect(t, net, 1, net.URLs...)}
+	run("tabs and devices that ask for the same orders at once pay each once", func(t *testing.T) {
+		tabs := []tab{site.connect(t, net, 1, net.URLs...), site.connect(t, net, 1, net.URLs...), site.fresh().connect(t, net, 1, net.URLs[2:]...)}
+		placed := time.Now().UnixMilli()
 		for _, p := range tabs {
-			p.get(`void (window.all = Promise.all(Array.from({length: 10}, () => wallet.pay({to: bob, amount: 1n, expirySeconds: 600}, "final"))))`)
+			p.get(fmt.Sprintf(`void (window.all = Promise.all(Array.from({length: 10}, (_, i) =>
+				wallet.pay({key: "k" + i, ...(i %% 2 && {placed: new Date(%d)}), to: bob, amount: 1n}, "final"))))`, placed))
 		}
 		for _, p := range tabs {
-			p.want(`all.then((outcomes) => outcomes.every((o) => o.status === "final"))`, "true")
+			p.want(`all.then((outcomes) => outcomes.map((o) => o.status + o.id))`, tabs[0].get(`all.then((outcomes) => outcomes.map((o) => "final" + o.id))`))
 		}
-		tabs[0].want(`client.balance(wallet.address).then((b) => [b.balance, b.nonce])`, fmt.Sprintf("%d,20", opening-20*(1+net.Genesis.Fee)))
+		tabs[0].want(`client.balance(wallet.address).then((b) => [b.balance, kestrel.sentBy(b)])`, fmt.Sprintf("%d,10", opening-10*(1+net.Genesis.Fee)))
 		tabs[0].want(`wallet.unsettled().then((open) => open.length)`, "0")
+		for _, newestFirst := range []bool{false, true} {
+			tabs[0].want(fmt.Sprintf(`(async (ids) => {
+				for (let page = {more: true}; page.more; ids.push(...page.rows.map((row) => row.id)))
+					page = await client.history(wallet.address, {cursor: page.next, limit: 3, newestFirst: %t});
+				return ids.sort();
+			})([])`, newestFirst), tabs[0].get(`all.then((outcomes) => outcomes.map((o) => o.id).sort())`))
+		}
 	})
 
 	run("each way not to pay is proven", func(t *testing.T) {
 		p := site.connect(t, net, 2, net.URLs...)
-		const outcome = `.then((o) => o.status + " " + o.reason + " " + o.payment.nonce)`
-		p.get(`new kestrel.Wallet(client, signer, kestrel.memoryStore()).sign({to: bob, amount: 1n}).then((p) => window.rival = p)`)
-		p.want(`wallet.pay({to: bob, amount: 2n ** 63n + 1n}, "final")`+outcome, "dropped insufficient_funds 0")
-		p.want(`client.settle(rival, "final")`+outcome, "dropped replaced 0")
-		p.get(`wallet.sign({to: bob, amount: 1n, expirySeconds: 1}).then((p) => window.late = p)`)
-		p.await(`Date.now() / 1000 > Number(late.expires % 2n ** 32n) + 2`)
-		p.want(`wallet.settle(late, "final")`+outcome, "dropped expired 1")
-		p.want(payBob+`.then((o) => o.payment.nonce)`, "1")
+		const outcome = `.then((o) => o.status + " " + o.reason)`
+		p.get(`window.signElsewhere = (order) => new kestrel.Wallet(client, signer, kestrel.memoryStore()).sign({...order, to: bob, amount: 1n})`)
+		p.get(`Promise.all(["a", "b", "c"].map((key) => signElsewhere({key, placed: window.placed ??= new Date()}))).then((all) => window.rivals = all)`)
+		p.want(`wallet.pay({key: "a", placed, to: bob, amount: 2n ** 63n + 1n}, "final")`+outcome, "dropped insufficient_funds")
+		p.want(`wallet.pay({key: "b", placed, to: bob, amount: 2n}, "final")`+status, "final")
+		p.want(`wallet.cancel({key: "c", placed, to: bob, amount: 1n}).then((o) => o.state)`, "cancelled")
+		p.want(`Promise.all(rivals.map((p) => client.settle(p, "final")`+outcome+`))`, "dropped replaced,dropped already_paid,dropped cancelled")
+		p.wantError(`signElsewhere({key: "b"}).then(() => new kestrel.Wallet(client, signer, kestrel.memoryStore()).pay({key: "b", placed, to: bob, amount: 1n}, "final"))`, "KeyReused", "order of 2")
+		p.want(`client.balance(wallet.address).then((b) => b.balance)`, fmt.Sprint(opening-2-2*net.Genesis.Fee))
 	})
 
 	run("bad input and refusals", func(t *testing.T) {
@@ -69,6 +80,9 @@ func TestPaying(t *testing.T) {
 		p.wantError(`client.balance(wallet.address)`, "Unknown", "has no final account")
 		p.wantError(`wallet.pay({to: bob, amount: 5}, "final")`, "RangeError", "want a bigint")
 		p.wantError(`wallet.pay({to: bob, amount: 2n ** 64n}, "final")`, "RangeError", "want a bigint")
+		p.wantError(`wallet.pay({to: bob, amount: 5n, expirySeconds: 60}, "final")`, "RangeError", "lasts 20 minutes")
+		p.wantError(`wallet.pay({key: "a", placed: "today", to: bob, amount: 5n}, "final")`, "RangeError", "want a Date")
+		p.wantError(`client.history(bob, {cursor: "a&b"})`, "TypeError", "cursor")
 		p.wantError(`wallet.pay({to: bob, amount: 5n}, "done")`, "TypeError", "want committed or final")
 		p.wantError(`new kestrel.Client({...config, nodes: ["a", " a/"], witnesses: 2})`, "RangeError", "among 1 nodes")
 		p.wantError(`new kestrel.Client({...config, nodes: config.nodes.slice(1), genesis: {...config.genesis, chainID: bob}}).account(bob)`, "Refusal", "wrong_chain")
@@ -77,52 +91,39 @@ func TestPaying(t *testing.T) {
 	run("a call ends with its own signal, and signs nothing afterwards", func(t *testing.T) {
 		p := site.connect(t, net, 4, net.URLs...)
 		p.get(`wallet = new kestrel.Wallet(client, {...signer, sign: (id) => new Promise((resolve) => window.allow = () => resolve(signer.sign(id)))})`)
-		p.get(`void (window.slow = wallet.sign({to: bob, amount: 1n}))`)
-		p.await(`"allow" in window`)
-		p.wantError(`wallet.pay({to: bob, amount: 2n}, "final", {signal: AbortSignal.timeout(200)})`, "GaveUp", "gave up waiting")
-		p.want(`(allow(), slow).then(() => wallet.orders()).then((all) => all.filter((o) => o.payment).map((o) => o.amount))`, "1")
-		p.wantError(`wallet.pay({to: bob, amount: 2n}, "final", {signal: AbortSignal.timeout(200)})`, "GaveUp", "gave up")
+		p.givesUp(`wallet.pay({key: "a", to: bob, amount: 2n}, "final", options)`, "waiting for the signer")
+		p.want(`(allow(), wallet.resume("final")).then(() => wallet.orders()).then((all) => all.map((o) => o.state + " " + o.payment))`, "recorded undefined")
 	})
 
-	run("a payment whose tab has closed is sent again, and no node can free its nonce early", func(t *testing.T) {
-		swallowing := newLiar(t, net.URLs[0], showing("pending", "")).url
-		p := site.connect(t, net, 5, swallowing)
+	run("a payment whose tab has closed is sent again, and no node's word ends it", func(t *testing.T) {
+		p := site.connect(t, net, 5, newLiar(t, net.URLs[0], showing("pending", "")).url)
 		p.get(`wallet.sign({to: bob, amount: 1n}).then((p) => window.lost = p)`)
-		p.wantError(`wallet.settle(lost, "final", {signal: AbortSignal.timeout(100)})`, "Unsettled", "may have paid")
 		p.await(`wallet.settle(lost, "final", {signal: AbortSignal.timeout(500)}).catch(() => wallet.unsettled()).then((open) => open.length === 1)`)
-		p = site.connect(t, net, 5, newLiar(t, net.URLs[0], callingExpired).url)
+		p.wantError(`wallet.settle(lost, "final", {signal: AbortSignal.timeout(500)})`, "Unsettled", "may have paid")
+		p = site.connect(t, net, 5, newLiar(t, net.URLs[0], callingExpired).url, newLiar(t, net.URLs[1], callingExpired).url)
 		p.givesUp(`wallet.resume("final", options)`, "expired")
 		p = site.connect(t, net, 5, net.URLs...)
-		p.want(payBob+`.then((o) => o.payment.nonce)`, "1")
+		p.want(payBob+paid, "true")
 		p.want(`wallet.resume("final").then(() => wallet.orders()).then((all) => all.map((o) => o.state))`, "paid,paid")
 	})
 
-	run("only a cancel or a proof takes the nonce of a payment that no node has", func(t *testing.T) {
+	run("a cancel ends an order that no node has, for every device", func(t *testing.T) {
 		p := site.connect(t, net, 7, net.URLs...)
 		p.get(`wallet.sign({key: "a", to: bob, amount: 9n}).then((p) => window.lost = p)`)
-		p.want(`wallet.cancel("a").then((o) => o.state + " " + o.outcome.reason)`, "cancelled replaced")
+		p.want(`wallet.cancel("a").then((o) => o.state + " " + o.outcome.status)`, "cancelled final")
 		p.want(`client.settle(lost, "final")`+status, "dropped")
+		site.fresh().connect(t, net, 7, net.URLs...).wantError(`wallet.pay({key: "a", to: bob, amount: 9n}, "final")`, "Cancelled", "")
 		p.want(`client.balance(wallet.address).then((b) => b.balance)`, fmt.Sprint(opening-net.Genesis.Fee))
-
-		// One that has expired by the clock keeps its nonce until that is proven, whatever nodes say.
-		p.get(`wallet.sign({key: "late", to: bob, amount: 1n, expirySeconds: 1}).then((p) => window.late = p)`)
-		p.await(`Date.now() / 1000 > Number(late.expires % 2n ** 32n) + 2`)
-		const settle = `wallet.order("late").then((o) => wallet.settle(o.payment, "final", options))`
-		const nextNonce = `wallet.sign({to: bob, amount: 2n}).then((p) => p.nonce)`
-		lied := site.connect(t, net, 7, newLiar(t, net.URLs[0], callingExpired).url, newLiar(t, net.URLs[1], callingExpired).url)
-		lied.givesUp(settle, "expired")
-		lied.want(nextNonce, "2")
-		p.want(`wallet.settle(late, "final").then((o) => o.status + " " + o.reason)`, "dropped expired")
-		p.want(nextNonce, "1")
 	})
 
-	run("a second device with a slow clock pays, but holds an order that the first has paid", func(t *testing.T) {
+	run("a second device with a slow clock pays, and finds an order that the first has paid", func(t *testing.T) {
 		p := site.connect(t, net, 8, net.URLs...)
 		id := p.get(`wallet.pay(window.order = {key: "rent", to: bob, amount: 9n}, "committed").then((o) => o.id)`)
 		p.get(`(wallet = new kestrel.Wallet(client, signer, kestrel.memoryStore()), Date.now = ((now) => () => now() - 25 * 60_000)(Date.now))`)
-		p.wantError(`wallet.pay(order, "final")`, "Held", "nonce 0")
-		p.want(`wallet.pay({...order, ifHeld: "skip"}, "final").then((o) => o.id)`, id)
-		p.want(`wallet.pay({...order, key: "food", amount: 4n}, "final").then((o) => o.status + " " + o.payment.nonce)`, "final 1")
+		p.want(`wallet.pay(order, "final").then((o) => o.id)`, id)
+		p.want(`wallet.pay({to: bob, amount: 9n}, "final")`+status, "final")
+		p.want(`wallet.pay({key: "old", placed: new Date(1000), to: bob, amount: 9n}, "final")`+status, "final")
+		p.want(entered, "3")
 	})
 
 	run("the browser is asked to keep the book", func(t *testing.T) {
@@ -153,20 +154,21 @@ func TestPaying(t *testing.T) {
 
 	run("the record of version 0.1 opens whole", func(t *testing.T) {
 		p := site.connect(t, net, 0, net.URLs...)
-		p.get(`new kestrel.Wallet(client, signer, kestrel.memoryStore()).pay({to: bob, amount: 7n}, "committed")`)
+		must.Get(net.Client().Settle(net.Context, byNonce(net, 0, 0, 7), client.Final))
 		p.get(`(async () => {
-			const lender = new kestrel.Wallet(client, signer, kestrel.memoryStore());
-			window.claims = [{payment: await lender.sign({to: bob, amount: 2n}), sent: true}, {payment: await lender.sign({to: bob, amount: 3n}), sent: false}];
+			window.claims = [{payment: kestrel.parsePayment(` + "`" + text(byNonce(net, 0, 1, 2)) + "`" + `), sent: true},
+				{payment: kestrel.parsePayment(` + "`" + text(byNonce(net, 0, 2, 3)) + "`" + `), sent: false}];
 			const opening = indexedDB.open("kestrel");
 			opening.onupgradeneeded = () => opening.result.createObjectStore("records")
 				.put(kestrel.toJSON({floor: 1n, claims}), client.genesis.chainID + "/" + wallet.address);
 			await new Promise((resolve) => opening.onsuccess = resolve);
 			opening.result.close();
 		})()`)
-		const orders = `wallet.orders().then((all) => all.map((o) => o.amount + " " + o.state + " " + o.payment.nonce))`
-		p.want(`wallet.resume("final").then(() => `+orders+`)`, "2 paid 1,3 signed 2")
+		const orders = `wallet.orders().then((all) => all.map((o) => o.amount + " " + o.state))`
+		p.want(`wallet.resume("final").then(() => `+orders+`)`, "2 paid,3 signed")
 		p.want(`Promise.all([wallet.settle(claims[1].payment, "final"), wallet.pay({key: "a", to: bob, amount: 1n}, "final")]).then(() => `+orders+`)`,
-			"2 paid 1,3 paid 2,1 paid 3")
+			"2 paid,3 paid,1 paid")
+		p.want(`client.balance(wallet.address).then((b) => b.balance)`, fmt.Sprint(opening-13-5*net.Genesis.Fee)) // with the conversion
 	})
 
 	run("an anchor that has lost the start of its log is asked anew", func(t *testing.T) {
@@ -230,7 +232,8 @@ func TestPaying(t *testing.T) {
 			liar := newLiar(t, net.URLs[0], lie)
 			p := site.connect(t, net, 3, liar.url, net.URLs[1], net.URLs[2])
 			p.get(`wallet = new kestrel.Wallet(new kestrel.Client({...config, patienceMs: 1000}), signer)`)
-			p.want(payBob+`.then((o) => o.payment.nonce + " " + o.reason)`, fmt.Sprintf("%d undefined", i+1))
+			p.want(payBob+paid, "true")
+			p.want(`client.wait(` + "`${(await wallet.orders()).at(-1).outcome.id}`" + `, "final").then(() => client.balance(wallet.address)).then(kestrel.sentBy)`, fmt.Sprint(i+2))
 			if liar.calls.Load() < 2 {
 				t.Errorf("liar %d was hardly asked", i)
 			}
@@ -252,32 +255,25 @@ func TestACutOffNodeAndARestart(t *testing.T) {
 	p.await(`heard.includes("gap 1")`)
 	p.want(payBob+paid, "true")
 	p.await(`heard.includes("payment")`)
-	p.want(chainNonce, "1")
+	p.want(entered, "1")
 	alone.givesUp(`client.account(wallet.address, options)`, "cut off|not_ready")
 	heal()
 
-	// A node forgets its pending payments when it restarts. This one is held up by the nonce before it.
+	// A node forgets its pending payments when it restarts. This one waits for its date.
 	alone.get(listen)
-	alone.get(`(async () => {
-		window.first = await wallet.sign({to: bob, amount: 1n});
-		window.began = performance.now();
-		window.waiting = wallet.pay({to: bob, amount: 2n}, "final", {onChange: (o) => window.gap = o.waitsForNonce});
-	})()`)
-	alone.await(`window.gap === 1n && heard.includes("block")`)
+	alone.get(`void (window.waiting = wallet.pay({key: "k", placed: new Date(Date.now() + 4000), to: bob, amount: 2n}, "final", {onChange: () => window.taken = true}))`)
+	alone.await(`window.taken && heard.includes("block")`)
 	net.Process(0).Kill()
 	must.Pass(t, net.Start(0))
-	// Only a restart that takes over 10 s may get its nonce voided.
-	alone.want(`wallet.settle(first, "committed").then((o) =>
-		["committed", "final"].includes(o.status) || (o.rival?.amount === 0n && performance.now() - began >= 10_000))`, "true")
 	alone.want(`waiting.then((o) => window.done = o)`+status, "final")
 	alone.await(`heard.lastIndexOf("gap 0") > 0 && heard.lastIndexOf("block") > heard.lastIndexOf("gap 0")`)
-	alone.want(chainNonce, "3")
+	alone.want(entered, "2")
 
 	// The anchor's signature outlives the anchor.
 	net.Process(devnet.Anchor).Kill()
 	alone.want(`client.receipt(done.id)`+status, "final")
-	alone.get(`void wallet.pay(window.last = {key: "last", to: bob, amount: 3n}, "committed").catch(() => {}).then(() => window.ended = true)`)
-	alone.await(chainNonce + `.then((nonce) => nonce === 4n)`)
+	alone.get(`void wallet.pay(window.last = {key: "last", placed: new Date(), to: bob, amount: 3n}, "committed").catch(() => {}).then(() => window.ended = true)`)
+	alone.await(entered + `.then((count) => count === 3n)`)
 	alone.givesUp(`wallet.pay(last, "committed", options)`, "(?s)^Unsettled.*the anchor")
 	alone.want(`window.ended === undefined`, "true")
 }
@@ -288,7 +284,7 @@ func TestAReset(t *testing.T) {
 	p := site.connect(t, net, 0, net.URLs...)
 	p.get(listen)
 	net.Hold()
-	p.get(`void (window.seen = [], window.paying = wallet.pay({to: bob, amount: 5n}, "final", {onChange: (o) => {
+	p.get(`void (window.seen = [], window.paying = wallet.pay({key: "a", to: bob, amount: 5n}, "final", {onChange: (o) => {
 		window.id = o.id;
 		if (o.block) seen.push(o.status + " " + o.block.fork);
 	}}))`)
@@ -320,14 +316,14 @@ func TestAReset(t *testing.T) {
 	word.Store("committed")
 	replay.givesUp(`client.wait("`+id+`", "committed", options)`, "not of the fork")
 
-	// The chain's nonce may have fallen back, and then only the record tells a new wallet that nonce 0 is taken.
-	p.get(`void (window.second = new kestrel.Wallet(client, signer).pay({to: bob, amount: 5n}, "final"))`)
+	// The order may be in no block now, and a wallet with no book must still not pay it again.
+	p.get(`void (window.second = new kestrel.Wallet(client, signer, kestrel.memoryStore()).pay({key: "a", to: bob, amount: 5n}, "final"))`)
 	net.Release()
 	p.want(`paying`+status, "final")
-	p.want(`second.then((o) => o.status + " " + o.payment.nonce)`, "final 1")
+	p.want(`second.then((o) => o.status + " " + o.id)`, "final "+id)
 	p.want(`seen.at(-1).startsWith("final") && seen.at(-1) !== "final 0"`, "true")
 	p.await(`heard.includes("reset")`)
-	p.want(`client.balance(bob).then((b) => b.balance)`, fmt.Sprint(net.Manifest.Balance+10))
+	p.want(`client.balance(bob).then((b) => b.balance)`, fmt.Sprint(net.Manifest.Balance+5))
 }
 
 func TestPrunedHistory(t *testing.T) {
@@ -338,7 +334,7 @@ func TestPrunedHistory(t *testing.T) {
 		Configure: func(config *home.Config) { config.Storage.SnapshotEvery, config.Storage.Retain = 2, 0 },
 	})
 	p := site.connect(t, net, 0, net.URLs...)
-	p.want(`wallet.sign({to: bob, amount: 5n}).then((p) => client.settle(window.old = p, "final"))`+status, "final")
+	p.want(`wallet.sign({key: "a", to: bob, amount: 5n}).then((p) => client.settle(window.old = p, "final"))`+status, "final")
 	anchored := p.get(`client.balance(wallet.address).then((b) => b.block.height)`)
 	for _, node := range net.URLs {
 		devnettest.Eventually(t, "pruning", func() bool {
@@ -349,8 +345,17 @@ func TestPrunedHistory(t *testing.T) {
 	}
 	// It paid, so nothing may read as if it had not.
 	p.wantError(`client.receipt(client.idOf(old))`, "Unknown", "they keep nothing older")
-	p.wantError(`wallet.settle(old, "final")`, "Unsettled", "only an archive can tell")
-	p.wantError(`new kestrel.Wallet(client, signer, kestrel.memoryStore()).pay({key: "a", to: bob, amount: 5n}, "final")`, "Held", "can't be compared")
+	p.wantError(`wallet.settle(old, "final")`, "Unsettled", "has paid this order")
+	p.get(`wallet = new kestrel.Wallet(client, signer, kestrel.memoryStore())`)
+	p.wantError(`wallet.pay({key: "a", to: bob, amount: 5n}, "final")`, "NeedsArchive", "has paid this order")
 	p.want(`client.balance(bob).then((b) => b.balance)`, fmt.Sprint(net.Manifest.Balance+5))
-	p.want(`wallet.sign({to: bob, amount: 5n}).then((p) => p.nonce)`, "1")
+	// The ledger's table still shows that this one is new.
+	p.want(`wallet.pay({key: "b", to: bob, amount: 5n}, "final")`+status, "final")
+}
+
+// byNonce is a payment to bob, as a released wallet would sign it.
+func byNonce(net *devnettest.Net, wallet int, nonce, amount uint64) *chain.Payment {
+	p := chain.Payment{To: devnettest.Wallet(9).Public(), Amount: amount, Nonce: nonce, Expires: uint64(time.Now().Unix()) + 600}
+	p.Sign(net.Genesis.ChainID(), devnettest.Wallet(wallet))
+	return &p
 }

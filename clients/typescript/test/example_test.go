@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/keys"
@@ -154,37 +155,41 @@ func TestTheExample(t *testing.T) {
 		d.spent(0, 1)
 	})
 
-	run("an order that another device has paid is held", func(d desk) {
+	run("a name pays once from any browser, and a new one shows what was paid", func(d desk) {
 		d = d.load().unlock()
-		d.submit("pay", "to", payee, "amount", "40")
+		d.submit("pay", "to", payee, "amount", "40", "order", "invoice 7")
 		d.lists("40 PAID")
-		d.site = d.site.fresh()
-		d = d.load().unlock()
-		d.submit("pay", "to", payee, "amount", "5")
+		d.submit("pay", "to", payee, "amount", "40", "order", "invoice 7")
+		d.says("#pay .problem", "already an order of this name")
+		for _, amount := range []string{"40", "41"} {
+			d.site = d.site.fresh()
+			d = d.load().unlock()
+			d.says("#payments", "paid 40 to "+payee)
+			d.submit("pay", "to", payee, "amount", amount, "order", "invoice 7")
+			d.lists("40 PAID")
+		}
+		d.says("#orders", "What you entered has not been paid")
 		d.submit("pay", "to", payee, "amount", "40")
-		d.lists("40 Held, 5 PAID")
-		d.says("#orders", "with no reference some time after ")
-		d.picture("held")
-		d.press("That was this order")
-		d.lists("40 PAID, 5 PAID")
-		d.spent(45, 2)
+		d.lists("40 PAID, 40 PAID")
+		d.spent(80, 2)
+		d.await(`payments.children.length === 2`)
+		d.picture("named")
 	})
 
-	run("a payment that one held order has taken is not offered to another", func(d desk) {
+	run("a key that has paid by nonce says that it will convert, and holds a like order", func(d desk) {
+		must.Get(net.Client().Settle(net.Context, byNonce(net, d.wallet, 0, 40), client.Final))
 		d = d.load().unlock()
-		d.submit("pay", "to", payee, "amount", "40", "reference", "7")
-		d.lists("40 PAID")
-		d.site = d.site.fresh()
-		d = d.load().unlock()
-		d.submit("pay", "to", payee, "amount", "40")
+		d.await(`!converting.hidden`)
+		d.picture("converting")
+		d.submit("pay", "to", keys.FormatAddress(devnettest.Wallet(9).Public()), "amount", "40", "order", "rent")
 		d.lists("40 Held")
-		// The page refuses a like order while one is open, so this one comes from a program.
-		d.site.connect(d.t, net, d.wallet, d.node.url).wantError(`wallet.pay({key: "k", to: "`+payee+`", amount: 40n, reference: 7n}, "final")`, "Held", "")
-		d.lists("40 Held, 40 Held")
+		d.says("#orders", "with no reference some time after ")
+		d.says("#payments", "converted this key")
+		d.picture("held")
 		d.press("That was this order")
-		d.lists("40 PAID, 40 Held")
-		d.want(`[...orders.querySelectorAll("button")].map((button) => button.textContent)`, "Check again,Pay anyway,Cancel") // a skip would now pay
-		d.spent(40, 1)
+		d.lists("40 PAID")
+		d.spent(40, 2)
+		d.await(`converting.hidden`)
 	})
 
 	run("a bad field is named, and what was typed stays", func(d desk) {

@@ -40,8 +40,8 @@ func esbuild(t *testing.T, args ...string) (dir string) {
 		t.Skip("needs npm ci in clients/typescript")
 	}
 	// Go would reuse an old result unless the test itself has looked at the files that changed.
-	for _, source := range slices.Concat(must.Get(filepath.Glob("../*/*.ts")), must.Get(filepath.Glob("model/*.ts")),
-		[]string{"../package-lock.json", "../../../client/testdata/book.json", "../../../client/testdata/bc27dc4/typescript.json"}) {
+	for _, source := range slices.Concat(must.Get(filepath.Glob("../*/*.ts")), must.Get(filepath.Glob("model/*.ts")), must.Get(filepath.Glob("testdata/*")),
+		[]string{"../package-lock.json", "../../../chain/testdata/orders.json"}) {
 		must.Get(os.Stat(source))
 	}
 	dir = t.TempDir()

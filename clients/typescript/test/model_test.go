@@ -45,7 +45,8 @@ func TestTheBookOfOrders(t *testing.T) {
 	}
 	t.Log(played.Seen)
 	for _, what := range []string{
-		"paid", "crash", "Unsettled", "cancel: cancelled", "cancel: paid", "dropped expired", "held for a match", "held for the unseen",
+		"paid", "crash", "Unsettled", "cancel: cancelled", "cancel: paid", "dropped insufficient_funds", "held for a match",
+		"paid by nonce", "KeyReused", "NeedsArchive",
 	} {
 		if *seeds >= 25 && played.Seen[what] == 0 {
 			t.Errorf("no seed reached %q", what)

@@ -8,7 +8,7 @@ import { retry } from "../src/failover.js";
 import { batchID } from "../src/hashes.js";
 import { sleep } from "../src/http.js";
 import { Node } from "../src/node.js";
-import { Anything, type Batch, type Payment, toJSON } from "../src/shapes.js";
+import { Anything, type Batch, toJSON } from "../src/shapes.js";
 
 const hash = (n: number) => n.toString(16).padStart(64, "0");
 const patienceMs = 1000;
@@ -44,23 +44,6 @@ export const cases: Record<string, (signal: AbortSignal) => Promise<void>> = {
   async "an answer that keeps coming is waited for"(signal) {
     await mockNode(() => [..."[1, 2, 3, 4, 5, 6, 7]"], patienceMs / 10).ask("/", Anything, signal);
     ensure(await fails(mockNode(() => ["["], 0, true).ask("/", Anything, signal)), "a silent node was believed");
-  },
-
-  async "posts shrink to what a gateway lets through"(signal) {
-    const payments = Array.from({ length: 100 }, (_, i) => ({ nonce: BigInt(i) }) as Payment);
-    // A browser hides a refusal that has no CORS header.
-    for (const refuse of [
-      async () => new Response("Too large", { status: 413 }),
-      () => Promise.reject(new TypeError("Failed to fetch")),
-    ]) {
-      const node = mockNode(() => [], 0);
-      let refusals = 0;
-      const fetch = (_: string, { body }: { body: string }) =>
-        JSON.parse(body).length > 30 && ++refusals ? refuse() : new Response(body, { headers });
-      Object.assign(globalThis, { fetch });
-      const said = await node.postAll(payments, Anything, signal, 0);
-      ensure(toJSON(said) === toJSON(payments) && refusals === 2, `${said.length} answers after ${refusals} refusals`);
-    }
   },
 
   async "a gateway's 429 is obeyed"(signal) {

@@ -107,16 +107,15 @@ func TestTheExampleSaysOnlyWhatIsTrue(t *testing.T) {
 		d.spent(0, 0)
 	})
 
-	run("a first order is held while a node is frozen, and can be checked again", func(d desk) {
+	run("a new browser pays while one of three nodes is frozen", func(d desk) {
 		d = d.load()
 		d.submit("setup", "anchor", d.net.Manifest.Anchor.API, "nodes", d.node.url+","+strings.Join(d.net.URLs[:2], ","), "seed", seedOf(d.wallet))
 		d.spent(0, 0)
 		d.node.set(frozen)
-		d.submit("pay", "to", payee, "amount", "5")
-		d.lists("5 Held")
-		d.node.set(noFault)
-		d.press("Check again")
+		d.submit("pay", "to", payee, "amount", "5", "order", "rent")
 		d.lists("5 PAID")
+		d.submit("pay", "to", payee, "amount", "6")
+		d.lists("6 PAID, 5 PAID")
 	})
 
 	run("a new tab lists the orders in an outage", func(d desk) {
@@ -133,19 +132,7 @@ func TestTheExampleSaysOnlyWhatIsTrue(t *testing.T) {
 
 	run("a list that may be cut short says so", func(d desk) {
 		p := d.site.connect(d.t, d.net, d.wallet, d.node.url)
-		d.node.set(outage)
-		p.want(`(async () => {
-			for (let i = 0; i < 60; i++) {
-				const [key, call] = ["k" + i, new AbortController()];
-				const paying = wallet.pay({key, to: bob, amount: 1n}, "final", call).catch(() => {});
-				while (!(await wallet.order(key)));
-				call.abort();
-				await paying;
-				await wallet.cancel(key);
-			}
-			return (await wallet.pending()).length;
-		})()`, "0")
-		d.node.set(noFault)
+		p.want(`Promise.all(Array.from({length: 60}, () => wallet.pay({to: bob, amount: 1n}, "final"))).then(() => wallet.orders()).then((all) => all.length)`, "50")
 		d.load().unlock().await(`document.querySelector("#older")?.hidden === false`)
 	})
 }
@@ -179,19 +166,16 @@ func TestTheExampleAccountsForEveryFeeAndWait(t *testing.T) {
 		d.says("#orders", "The cancel cost nothing")
 	})
 
-	run("an expired order shows the fee of the void that took its place", func(d desk) {
+	run("a cancel of an order that was never sent shows its fee", func(d desk) {
 		p := d.site.connect(d.t, net, d.wallet, d.node.url)
-		p.want(`wallet.sign({key: "k", to: bob, amount: 5n, expirySeconds: 1}).then((p) => (window.old = p, "signed"))`, "signed")
-		p.want(`wallet.sign({key: "behind", to: bob, amount: 7n}).then(() => "signed")`, "signed")
-		p.await(`Date.now() / 1000 > Number(kestrel.expiryOf(old)) + 1`)
-		must.Get(net.Client().Wallet(devnettest.Wallet(9)).Pay(net.Context, client.Order{To: devnettest.Wallet(8).Public(), Amount: 1}, client.Final))
-		p.want(`wallet.settle(old, "final").then(({reason}) => reason)`, "expired")
-		p.want(`wallet.cancel("k").then(({state}) => state)`, "cancelled")
+		p.want(`wallet.sign({key: "k", to: bob, amount: 5n}).then(() => wallet.cancel("k")).then(({state}) => state)`, "cancelled")
 		p.want(`wallet.pay({key: "behind", to: bob, amount: 7n}, "final")`+status, "final")
 		d = d.load().unlock()
 		d.lists("7 PAID, 5 CANCELLED")
 		d.spent(7, 2)
 		d.says("#orders", "cost the fee of 1")
+		d.says("#payments", "cancelled an order, which cost the fee of 1")
+		d.picture("cancelled")
 	})
 
 	run("a row has its payment's ID and time, and 0 is not paid", func(d desk) {

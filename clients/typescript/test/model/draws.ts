@@ -1,70 +1,39 @@
-// The seeded model: wallets under drawn calls and faults, and what must hold of them.
+// The seeded model: wallets under drawn calls and faults. No order may be paid twice, unasked or not at all, and no answer may be false.
 
-import { bytesToHex } from "@noble/hashes/utils.js";
 import { ensure } from "../../src/errors.js";
-import { digest } from "../../src/hashes.js";
 import * as kestrel from "../../src/index.js";
-import { isClosed, isLive } from "../../src/orders.js";
 import { Cluster } from "./cluster.js";
-import { idOf, payer, type Use } from "./ledger.js";
+import { payer } from "./ledger.js";
+import { byNonce, day, minute, to } from "./scene.js";
 import type { Time } from "./time.js";
 
-const settleWithinMs = 120_000;
+/** Each order has a reference of its own, by which the chain shows it. */
+type Debt = kestrel.Order & { key: string; reference: bigint };
 
-/** One life of a book. Putting back an old copy, or losing it, starts another. */
-class Copy {
-  closed = new Map<string, string>();
-  /** The references that it has said will not be paid. */
-  denied = new Set<bigint>();
-  cut = false;
-  constructor(public texts = new Map<string, string>()) {}
+interface Device {
+  texts: Map<string, string>;
+  backup: Map<string, string>;
+  tabs: { wallet: kestrel.Wallet; life: AbortController }[];
 }
 
-interface Call {
-  reference: bigint;
-  began: number;
-  /** The payments that waited at a node when it began. */
-  waiting: string[];
-}
-
-interface Tab {
-  wallet: kestrel.Wallet;
-  copy: Copy;
-  life: AbortController;
-  /** The calls that may sign. */
-  calls: Set<Call>;
-}
-
-class Device {
-  copy = new Copy();
-  backup = new Map<string, string>();
-  tabs: Tab[] = [];
-
-  replace(copy: Copy): void {
-    for (const tab of this.tabs) tab.life.abort();
-    this.copy = copy;
-  }
-}
-
-function checkAlone(before: string | undefined, after: string): void {
-  const [was, is] = [JSON.parse(before || after), JSON.parse(after)];
-  ensure(!is.strangers.length && (was.unsureUntil !== "0" || is.unsureUntil === "0"), `an intact book has met another: ${after}`);
-}
+const overdraft = 1_000_000n;
+const expected =
+  /^(Unsettled|GaveUp|Refusal|Held|Cancelled|KeyReused|NeedsArchive)|no order with|is damaged|timed out|still to come|has not ended/;
 
 export class Model {
   readonly #cluster: Cluster;
-  readonly #devices: Device[];
-  /** Whether there is one book, and it stays whole. */
-  readonly #intact: boolean;
-  readonly #signed = new Map<string, { copy: Copy; calls: Call[]; lastTrouble: number }>();
-  readonly #askedToSend = new Set<bigint>();
+  readonly #devices: Device[] = [0, 1, 2].map(() => ({ texts: new Map(), backup: new Map(), tabs: [] }));
+  readonly #debts: Debt[] = [];
+  /** Payments that a released wallet signed, and those that sign has handed out. */
+  readonly #byNonce: kestrel.Payment[] = [];
   readonly #handedOut: kestrel.Payment[] = [];
-  readonly #running: Promise<void>[] = [];
+  readonly #asked = new Set<bigint>();
+  readonly #cancelled = new Set<bigint>();
+  /** What wallets have said for good, by reference: the amount that was paid, or 0. */
+  readonly #words: [reference: bigint, amount: bigint][] = [];
   readonly #broken: unknown[] = [];
-  #crashRate = 0.01;
+  #crashRate = 0.005;
   #clients = 0;
-  #lastFault = 0;
-  #references = 100n;
 
   constructor(
     private readonly time: Time,
@@ -72,125 +41,130 @@ export class Model {
     private readonly saw: (what: string) => void,
   ) {
     this.#cluster = new Cluster(time, time.pick([0n, 10_000n, 10_000n, 10_000n]));
-    this.#intact = time.chance(0.5);
-    this.#devices = this.#intact ? [new Device()] : [new Device(), new Device()];
+    this.#cluster.ledger.tableSize = time.pick([1, 3, 10_000]);
+    for (let i = 0; i < 6; i++) this.#newDebt();
+    if (!time.chance(0.4)) return;
+    for (const [nonce, debt] of this.#debts.slice(0, 4).entries()) {
+      this.#byNonce.push(byNonce(nonce, time.chance(0.7) ? debt : { amount: debt.amount, reference: debt.reference }));
+      this.#asked.add(debt.reference);
+    }
+    this.#cluster.replay(this.#byNonce.slice(0, time.upTo(3)));
   }
 
   async run(): Promise<void> {
+    const running = [];
     for (let step = 0; step < 60; step++) {
       if (this.time.chance(0.35)) this.#fault();
-      else this.#running.push(this.#call());
+      else running.push(this.#call());
       await this.time.pass(this.time.pick([0, 0, 30, 400, 3000]));
     }
-    await Promise.all(this.#running);
+    await Promise.all(running);
     await this.#heal();
     if (this.#broken.length) throw this.#broken[0];
     ensure(!this.#cluster.hasty, "a post came before the time that the node had asked for");
-    const paid = this.#cluster.ledger.uses.filter(({ paid, payment }) => paid && payment.to !== payer);
-    for (const use of paid) this.#checkPaid(use, paid);
+    for (const debt of this.#debts) this.#judge(debt);
   }
 
-  #tab(device: Device): Tab {
+  #judge({ reference, amount }: Debt): void {
+    const uses = this.#cluster.ledger.uses.filter(({ payment }) => payment.to === to && payment.reference === reference);
+    const paid = uses.filter(({ paid }) => paid).map(({ payment }) => payment.amount);
+    ensure(paid.length <= 1, `order ${reference} was paid twice`);
+    ensure(!paid.length || this.#asked.has(reference), `order ${reference} was paid unasked`);
+    const excused = !this.#asked.has(reference) || this.#cancelled.has(reference) || amount === overdraft;
+    ensure(paid.length || excused, `order ${reference} was not paid`);
+    for (const [, said] of this.#words.filter(([of]) => of === reference))
+      ensure(said === (paid[0] ?? 0n), `order ${reference} paid ${said} by a wallet's word, and ${paid[0] ?? 0} by the chain's`);
+    if (paid.length) this.saw(kestrel.kindOf(uses[0]?.payment ?? { nonce: 0n }) === "nonce" ? "paid by nonce" : "paid");
+  }
+
+  #newDebt(): Debt {
+    const [{ time }, reference] = [this, BigInt(this.#debts.length + 1)];
+    const debt = { key: `order ${reference}`, to, amount: time.chance(0.1) && reference > 4 ? overdraft : 5n, reference };
+    this.#debts.push(time.chance(0.5) ? { ...debt, placed: new Date(time.now - time.pick([0, 0, day])) } : debt);
+    return this.#debts.at(-1) as Debt;
+  }
+
+  #tab(device: Device): Device["tabs"][number] {
     device.tabs = device.tabs.filter((tab) => !tab.life.signal.aborted);
     if (device.tabs.length === 2 || (device.tabs.length && this.time.chance(0.7))) return this.time.pick(device.tabs);
-    const { copy } = device;
-    const [life, calls, key]: [AbortController, Tab["calls"], kestrel.Signer] = [
-      new AbortController(),
-      new Set(),
-      kestrel.signerOf(payer),
-    ];
-    const crash = (rate: number) => {
-      if (this.time.chance(rate)) life.abort(new Error("crashed"));
+    const life = new AbortController();
+    const crash = () => {
+      if (this.time.chance(this.#crashRate)) life.abort(new Error("crashed"));
       life.signal.throwIfAborted();
     };
     const update: kestrel.Store["update"] = async (name, change) => {
       await this.time.pass(this.time.upTo(5));
-      const text = change(copy.texts.get(name));
-      const rate = text === (copy.texts.get(name) ?? "") ? 0 : this.#crashRate;
-      if (rate && this.#intact) this.#check(() => checkAlone(copy.texts.get(name), text));
-      crash(rate);
-      copy.texts.set(name, text);
-      if (rate) this.#check(() => this.#checkBook(copy, JSON.parse(text).orders));
-      crash(rate);
+      const text = change(device.texts.get(name));
+      if (text === (device.texts.get(name) ?? "")) return;
+      crash();
+      device.texts.set(name, text);
+      crash();
     };
-    const sign = (id: Uint8Array<ArrayBuffer>) => {
-      const hex = bytesToHex(id);
-      if (!this.#signed.has(hex))
-        this.#signed.set(hex, { copy, calls: [...calls], lastTrouble: Math.max(this.#lastFault, this.#cluster.lastLoss) });
-      return key.sign(id);
-    };
-    const client = new kestrel.Client(this.#cluster.config(this.#clients++));
-    const tab = { wallet: new kestrel.Wallet(client, { address: payer, sign }, { update }), copy, life, calls };
-    device.tabs.push(tab);
-    return tab;
-  }
-
-  /** Each order has a reference of its own, by which the chain shows it. */
-  #order(): kestrel.Order & { reference: bigint } {
-    const keyed = this.time.chance(0.8);
-    const reference = keyed ? BigInt(this.time.upTo(14)) : this.#references++;
-    // A gap that another copy leaves is nobody's to fill, so a payment behind it has to expire.
-    const expirySeconds = this.time.pick([2, 6, 40, this.#intact ? 1200 : 40]);
-    const order = { to: digest("bob"), amount: reference === 13n ? 1_000_000n : 5n, reference, expirySeconds };
-    return keyed ? { ...order, key: `order ${reference}` } : order;
+    const wallet = new kestrel.Wallet(new kestrel.Client(this.#cluster.config(this.#clients++)), kestrel.signerOf(payer), {
+      update,
+    });
+    device.tabs.push({ wallet, life });
+    return { wallet, life };
   }
 
   async #call(): Promise<void> {
     const { time } = this;
-    const tab = this.#tab(time.pick(this.#devices));
-    const { wallet, copy } = tab;
-    const options = {
-      signal: AbortSignal.any([tab.life.signal, AbortSignal.timeout(time.pick([100, 300, 2000, 30_000, 30_000]))]),
-    };
-    const [order, want] = [this.#order(), time.pick(["committed", "final"] as const)];
-    const call = { reference: order.reference, began: time.now, waiting: this.#cluster.waiting() };
-    const kind = time.pick(["pay", "pay", "pay", "pay", "pay", "sign", "settle", "cancel", "cancel", "resume"] as const);
+    const { wallet, life } = this.#tab(time.pick(this.#devices));
+    const options = { signal: AbortSignal.any([life.signal, AbortSignal.timeout(time.pick([100, 300, 2000, 30_000, 30_000]))]) };
+    const [debt, want] = [
+      time.chance(0.2) ? this.#newDebt() : time.pick(this.#debts),
+      time.pick(["committed", "final"] as const),
+    ];
+    // A nonce payment with other terms is another debt, so only the later orders are misstated.
+    const order = debt.reference > 4n && debt.amount < overdraft && time.chance(0.1) ? { ...debt, amount: 6n } : debt;
+    const kind = time.pick(["pay", "pay", "pay", "pay", "pay", "pay", "sign", "settle", "cancel", "resume"] as const);
+    const payment = time.pick(this.#handedOut) as kestrel.Payment | undefined;
     try {
-      if (kind === "pay" || kind === "sign") tab.calls.add(call);
-      if (kind === "pay") this.#answered(await this.#pay(tab, order, want, options));
+      if (kind === "pay") await this.#pay(wallet, order, want, options);
       if (kind === "sign") this.#handedOut.push(await wallet.sign(order, options));
-      if (kind === "resume") await wallet.resume(want, options);
-      if (kind === "cancel" && order.key) {
-        const cancelled = await wallet.cancel(order.key, options);
-        ensure(isClosed(cancelled), `a cancel left its order ${cancelled.state}`);
-        this.saw(`cancel: ${cancelled.state}`);
+      if (kind === "resume") this.#hear(...(await wallet.resume(want, options)));
+      // Cancelling an order that may be like a nonce payment is its caller's ruling that it was not that.
+      if (kind === "cancel" && (debt.reference > 4n || !this.#byNonce.length)) {
+        this.#cancelled.add(debt.reference);
+        const entry = await wallet.cancel(time.chance(0.5) ? order : order.key, options);
+        ensure(["paid", "dropped", "cancelled"].includes(entry.state), `a cancel left its order ${entry.state}`);
+        this.#hear(entry);
+        this.saw(`cancel: ${entry.state}`);
       }
-      if (kind === "settle" && this.#handedOut.length) {
-        const payment = time.pick(this.#handedOut);
-        this.#askedToSend.add(payment.reference);
-        this.#answered(await wallet.settle(payment, want, options));
+      if (kind === "settle" && payment) {
+        this.#asked.add(payment.reference);
+        await wallet.settle(payment, want, options);
       }
     } catch (error) {
-      if (tab.life.signal.aborted) return this.saw("crash");
-      const { name, message } = error as Error;
-      this.saw(name);
-      const expected =
-        /^(Unsettled|GaveUp|Refusal|Held|Cancelled)$/.test(name) || /no order with|is damaged|timed out/.test(message);
-      if (!expected) this.#broken.push(error);
-      if (name === "Cancelled" && kind === "pay") copy.denied.add(order.reference);
-      if (name !== "Unsettled" && kind === "pay" && !order.key) copy.denied.add(order.reference);
-    } finally {
-      tab.calls.delete(call);
+      this.saw(life.signal.aborted ? "crash" : (error as Error).name);
+      if (!life.signal.aborted && !expected.test(String(error))) this.#broken.push(error);
     }
   }
 
   /** Answers a hold as someone would who had looked at the payee's books. */
-  async #pay(
-    { wallet }: Tab,
-    order: kestrel.Order & { reference: bigint },
-    want: kestrel.Firmness,
-    options: kestrel.CallOptions,
-  ) {
-    this.#askedToSend.add(order.reference);
+  async #pay(wallet: kestrel.Wallet, order: Debt, want: kestrel.Firmness, options: kestrel.CallOptions): Promise<void> {
+    this.#asked.add(order.reference);
     try {
-      return await wallet.pay(order, want, options);
+      const { status, reason, payment } = await wallet.pay(order, want, options);
+      ensure(
+        payment.amount === order.amount && payment.reference === order.reference,
+        "another order's payment was taken for it",
+      );
+      this.saw(`${status} ${reason ?? ""}`.trim());
+      if (status === "final" || status === "dropped") this.#words.push([order.reference, status === "final" ? order.amount : 0n]);
     } catch (error) {
-      if (!(error instanceof kestrel.Held) || this.time.chance(0.3)) throw error;
+      if (error instanceof kestrel.Cancelled) this.#words.push([order.reference, 0n]);
+      if (!(error instanceof kestrel.Held) || order.ifHeld) throw error;
       this.saw(error.match ? "held for a match" : "held for the unseen");
-      if (error.match?.reference === order.reference) return wallet.pay({ ...order, ifHeld: "skip" }, want, options);
+      if (error.match) return this.#pay(wallet, { ...order, ifHeld: "skip", accept: error.match }, want, options);
       if (this.#cluster.ledger.uses.some(({ payment }) => payment.reference === order.reference)) throw error;
-      return wallet.pay({ ...order, ifHeld: "pay" }, want, options);
+      return this.#pay(wallet, { ...order, ifHeld: "pay" }, want, options);
     }
+  }
+
+  #hear(...entries: kestrel.Entry[]): void {
+    for (const { state, reference, amount } of entries)
+      if (["paid", "dropped", "cancelled"].includes(state)) this.#words.push([reference, state === "paid" ? amount : 0n]);
   }
 
   #fault(): void {
@@ -200,104 +174,64 @@ export class Model {
       target[field] = value;
       time.after(time.pick([500, 4000, 15_000]), () => Object.assign(target as object, { [field]: normal }));
     };
-    this.#lastFault = time.now;
-    const faults = [
+    const name = time.pick([...device.texts.keys()]);
+    time.pick<() => unknown>([
       () => awhile(node, "down", true, false),
       () => cluster.nodes.map((node) => awhile(node, "down", true, false)),
       () => cluster.nodes.map((node) => awhile(node, "busy", true, false)),
+      () => awhile(node, "lying", true, false),
+      () => cluster.nodes.map((node) => awhile(node, "lying", true, false)),
       () => cluster.nodes.map((node) => node.pool.clear()),
       () => node.restart(),
+      () =>
+        cluster.replay(
+          [...this.#byNonce, ...cluster.posted].filter(() => time.chance(0.7)),
+          node,
+        ),
       () => awhile(cluster, "loss", 0.25, 0),
       () => awhile(cluster, "stalled", true, false),
       () => awhile(cluster, "anchorHeld", true, false),
       () => awhile(cluster, "anchorDown", true, false),
       () => cluster.reset(time.pick([0, 0.5, 1])),
       () => cluster.resetAndCarry(),
-      () => cluster.nodes.some(({ stranded }) => stranded) || awhile(node, "stranded", cluster.ledger.copy(), undefined),
+      () => awhile(node, "stranded", cluster.ledger.copy(), undefined),
       () => awhile(cluster, "anchorDelayMs", 600, 0),
       () => awhile(cluster, "dateAheadMs", 45_000, 0),
-      () => cluster.prune(),
-      () => Object.assign(cluster.ledger, { deposit: 1000n }),
+      () => cluster.prune(time.chance(0.5) ? cluster.nodes : [node]),
+      () => Object.assign(cluster.ledger, { deposit: 1000n, strangers: 2 }),
+      () => time.jump(time.pick([19 * minute, 21 * minute, 2 * day])),
       () => Object.assign(time, { skewMs: time.pick([0, -1_500_000, 7_200_000]) }),
-    ];
-    const ofBooks = [
-      () => device.copy.cut || Object.assign(device, { backup: new Map(device.copy.texts) }),
-      () => device.replace(new Copy(new Map(device.backup))),
-      () => {
-        const cut = new Copy(
-          new Map([...device.copy.texts].map(([name, text]) => [name, text.slice(0, time.upTo(text.length))])),
-        );
-        device.replace(Object.assign(cut, { cut: true }));
-        time.after(3000, () => device.replace(new Copy()));
-      },
-    ];
-    time.pick(this.#intact ? faults : [...faults, ...ofBooks])();
+      // These befall a store under its running tabs.
+      () => Object.assign(device, { backup: new Map(device.texts) }),
+      () => Object.assign(device, { texts: new Map(time.pick(this.#devices).backup) }),
+      () => device.texts.clear(),
+      () => device.texts.delete(name),
+      () => name && device.texts.set(name, "{") && time.after(3000, () => device.texts.delete(name)),
+    ])();
   }
 
-  /** Ends the faults, brings an archive, and demands that every order which may have been sent is settled. */
+  /** Ends the faults, brings an archive, and demands an answer for every order that was asked for, from old books and a new one. */
   async #heal(): Promise<void> {
+    const [cluster, within] = [this.#cluster, () => ({ signal: AbortSignal.timeout(2 * minute) })];
     await this.time.pass(15_000);
     this.#crashRate = 0;
-    this.#cluster.first = 1;
-    this.#cluster.ledger.deposit = 1000n;
-    await this.time.pass(1000);
-    for (const device of this.#devices) {
-      if (device.copy.cut) device.replace(new Copy());
-      const { wallet, copy } = this.#tab(device);
-      await wallet.resume("final", { signal: AbortSignal.timeout(settleWithinMs) });
-      const orders = await wallet.orders();
-      this.#checkBook(copy, orders);
-      ensure(!orders.some((order) => isLive(order) && order.state !== "signed"), "an order is still open");
-    }
+    cluster.nodes[2].first = 1;
+    cluster.ledger.deposit = 1000n;
     await this.time.pass(3000);
-  }
-
-  #check(check: () => void): void {
-    try {
-      check();
-    } catch (error) {
-      this.#broken.push(error);
+    for (const device of this.#devices) {
+      for (const [name, text] of device.texts) if (text === "{") device.texts.delete(name);
+      const { wallet } = this.#tab(device);
+      await wallet.resume("final", within());
+      const orders = await wallet.orders();
+      this.#hear(...orders);
+      ensure(!orders.some(({ state }) => state === "sent" || state === "cancelling"), "an order is still open");
     }
-  }
-
-  #answered({ status, reason, payment }: kestrel.Result): void {
-    this.saw(`${status} ${reason ?? ""}`.trim());
-    if (status === "final" || status === "dropped") this.#check(() => this.#checkWord(status, payment));
-  }
-
-  /** The ledger's final and dropped never change, so an answer that matches one never does. */
-  #checkWord(status: string, payment: kestrel.Payment): void {
-    const truth = this.#cluster.ledger.decided(payment)?.status;
-    ensure(truth === status, `order ${payment.reference} is ${status} by the wallet's word, and ${truth} by the chain's`);
-  }
-
-  #checkBook(copy: Copy, orders: kestrel.Entry[]): void {
-    for (const order of orders) {
-      const { key, state } = order;
-      const [was, is] = [copy.closed.get(key), `${state} ${order.payment?.signature}`];
-      ensure(!was || was === is, `${key} was closed as ${was}, and is now ${is}`);
-      if (was || !(isClosed(order) || state === "lapsed")) continue;
-      if (isClosed(order)) copy.closed.set(key, is);
-      if (order.payment)
-        this.#checkWord(state === "paid" ? "final" : "dropped", kestrel.parsePayment(kestrel.toJSON(order.payment)));
-      if (state === "cancelled" && !key.startsWith("auto-")) copy.denied.add(BigInt(order.reference));
-    }
-  }
-
-  #checkPaid({ id, payment }: Use, paid: Use[]): void {
-    const { reference } = payment;
-    const origin = this.#signed.get(id);
-    const asks = origin?.calls.filter((call) => call.reference === reference) ?? [];
-    ensure(origin && asks.length && this.#askedToSend.has(reference), `order ${reference} was paid unasked`);
-    ensure(!origin.copy.denied.has(reference), `order ${reference} was paid, though the wallet said that it would not be`);
-    const began = Math.min(...asks.map((call) => call.began));
-    for (const earlier of paid.filter((use) => use.payment.reference === reference && use.payment.nonce < payment.nonce)) {
-      // The risk that remains: another copy's payment that was in no block when this one was asked for, and that no node could list.
-      const listed = origin.lastTrouble < began && asks.every(({ waiting }) => waiting.includes(earlier.id));
-      const hidden = earlier.block.batch.time >= began && !listed;
-      ensure(this.#signed.get(idOf(earlier.payment))?.copy !== origin.copy && hidden, `order ${reference} was paid twice`);
-      this.saw("paid twice by two copies, as is allowed");
-    }
-    this.saw("paid");
+    const { wallet } = this.#tab({ texts: new Map(), backup: new Map(), tabs: [] });
+    for (const debt of this.#debts.filter(({ reference }) => this.#asked.has(reference)))
+      await this.#pay(wallet, debt, "final", within()).catch((error) =>
+        ensure(/^(Cancelled|KeyReused)/.test(error), String(error)),
+      );
+    cluster.replay([...this.#byNonce, ...cluster.posted]);
+    await this.time.pass(3000);
   }
 }

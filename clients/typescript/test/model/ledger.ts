@@ -1,34 +1,48 @@
-// A chain with one validator and one paying account, which makes true proofs.
+// A chain with one validator and one paying account, which keeps the rule for orders and makes true proofs.
 
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { expiryOf } from "../../src/expiry.js";
 import type { Genesis } from "../../src/genesis.js";
 import { batchID, digest, entryHash, paymentID, setHash, termsHash, voteHash, zero } from "../../src/hashes.js";
 import { signerOf } from "../../src/key.js";
+import { expiryOf, isConversion, keyOf, kindOf, sinceOf } from "../../src/kinds.js";
 import type { Batch, Header, Hex, Holding, Payment } from "../../src/shapes.js";
+import { Table } from "./table.js";
 
 export const payer = digest("payer");
 const [chainID, anchorKey, validator] = [digest("chain"), digest("anchor"), digest("validator")];
 const validators = [{ key: validator, stake: 1n }];
 const set_hash = setHash(validators);
-const sign = (key: Hex, hash: Hex) => bytesToHex(signerOf(key).sign(hexToBytes(hash)) as Uint8Array);
+const [usedNonces, converted] = [1n << 51n, 1n << 52n];
 
-export const idOf = (payment: Payment): Hex => paymentID(chainID, payment);
+export const sign = (key: Hex, hash: Hex) => bytesToHex(signerOf(key).sign(hexToBytes(hash)) as Uint8Array);
+export const idOf = (payment: Omit<Payment, "signature">): Hex => paymentID(chainID, payment);
 
 /** A payment in a block. */
 export interface Use {
   id: Hex;
   payment: Payment;
   paid: boolean;
+  index: number;
   block: Block;
 }
 
-interface Block extends Holding {
+export interface Block extends Holding {
   header: Header;
   batch: Batch;
+  table: Table;
   /** The levels of the receipts' tree, from the leaves up. */
   tree: Hex[][];
   uses: Use[];
+}
+
+/** Reports whether a payment may enter on top of a block, whatever the time. */
+export function mayEnter(payment: Payment, { nonce, table, uses }: Block, withUses = false): boolean {
+  if (kindOf(payment) === "nonce") return payment.nonce === nonce;
+  const [key, since] = [keyOf(payment), sinceOf(payment)];
+  if (since <= table.floor || table.bars(key, since)) return false;
+  const isRival = (other: Payment) => keyOf(other) === key || (isConversion(other) && sinceOf(other) >= since);
+  if (withUses && uses.some((use) => kindOf(use.payment) !== "nonce" && isRival(use.payment))) return false;
+  return isConversion(payment) ? nonce === payment.reference : nonce === 0n || nonce >= converted;
 }
 
 export class Ledger {
@@ -36,12 +50,15 @@ export class Ledger {
   fork = 0n;
   anchored = 0;
   blocks: Block[] = [];
-  /** What a block adds to the account. */
-  deposit = 0n;
+  /** What the next block adds to the account, and how many orders of other payers it has. */
+  deposit: bigint;
+  strangers = 0;
+  /** How many records the table keeps. */
+  tableSize = 10_000;
 
   constructor(balance: bigint, now: number) {
     this.deposit = balance;
-    this.commit(now, () => undefined);
+    this.commit(now, []);
     this.genesis = { chainID, name: "model", anchor: anchorKey, fee: 1n, blockIntervalMs: 1000, block: this.head.header };
   }
 
@@ -53,24 +70,31 @@ export class Ledger {
     return this.blocks[this.anchored] as Block;
   }
 
-  /** Every payment in a block. Its place in the list is its nonce. */
-  uses: Use[] = [];
+  get uses(): Use[] {
+    return this.blocks.flatMap(({ uses }) => uses);
+  }
 
   isFinal = (use: Use): boolean => use.block.header.height <= this.anchored;
 
-  commit(now: number, waiting: (nonce: bigint) => Payment | undefined): void {
-    const last = this.blocks.at(-1);
-    const block = { balance: (last?.balance ?? 0n) + this.deposit, nonce: last?.nonce ?? 0n, uses: [] as Use[] } as Block;
-    this.deposit = 0n;
-    for (let payment = waiting(block.nonce); payment; payment = waiting(block.nonce)) {
+  commit(now: number, waiting: Payment[]): void {
+    const [last, second] = [this.blocks.at(-1), BigInt(Math.floor(now / 1000))];
+    const before = { balance: (last?.balance ?? 0n) + this.deposit, nonce: last?.nonce ?? 0n, table: last?.table ?? new Table() };
+    const block = { ...before, uses: [] as Use[] } as Block;
+    for (const payment of block.balance + block.nonce ? waiting : []) {
+      const isOrder = kindOf(payment) !== "nonce";
+      if (second > expiryOf(payment) || (isOrder && second < sinceOf(payment)) || !mayEnter(payment, block, true)) continue;
       const paid = payment.amount + 1n <= block.balance;
       if (paid) block.balance -= payment.amount + 1n;
-      block.uses.push({ id: idOf(payment), payment, paid, block });
-      block.nonce++;
+      block.uses.push({ id: idOf(payment), payment, paid, index: block.uses.length, block });
+      block.nonce = (block.nonce + 1n) | (isOrder ? converted : 0n) | (isConversion(payment) ? usedNonces : 0n);
     }
+    const orders = block.uses.filter(({ payment }) => kindOf(payment) !== "nonce");
+    block.table = block.table.with(second, orders, this.strangers, this.tableSize);
+    [this.deposit, this.strangers] = [0n, 0];
     block.tree = treeOf(block.uses.map(({ id, paid }) => digest("kestrel/receipt", [id], [paid])));
     const seq = BigInt(this.blocks.length);
     const leaf = digest("kestrel/accounts/v1", [digest("kestrel/addresses/v1", [payer])], [block.balance, block.nonce]);
+    const { annex } = block.table;
     block.batch = {
       parent: last?.header.tip.id ?? zero,
       seq,
@@ -78,29 +102,18 @@ export class Ledger {
       count: BigInt(block.uses.length),
       body_hash: zero,
       receipts_root: block.tree.at(-1)?.[0] ?? zero,
-      ledger_root: digest("kestrel/ledger/v1", [leaf], [1n]),
+      ledger_root: digest("kestrel/ledger/v1", [annex ? digest("\x01", [leaf, annex]) : leaf], [1n]),
     };
     const tip = { id: batchID(block.batch), seq };
-    block.header = {
-      fork: this.fork,
-      height: seq,
-      parent: zero,
-      cursor: 0n,
-      cursor_hash: zero,
-      set_cursor: 0n,
-      set_hash,
-      tip,
-      carrying: false,
-    };
+    const fixed = { parent: zero, cursor: 0n, cursor_hash: zero, set_cursor: 0n, set_hash, carrying: false };
+    block.header = { fork: this.fork, height: seq, tip, ...fixed };
     this.blocks.push(block);
-    this.uses.push(...block.uses);
   }
 
-  /** Discards the blocks that are not anchored, and returns their payments. */
-  reset(): Payment[] {
+  /** Discards the blocks that are not anchored, and returns them. */
+  reset(): Block[] {
     this.fork++;
-    this.blocks.length = this.anchored + 1;
-    return this.uses.splice(Number(this.final.nonce)).map(({ payment }) => payment);
+    return this.blocks.splice(this.anchored + 1);
   }
 
   carry(blocks: Block[]): void {
@@ -108,23 +121,17 @@ export class Ledger {
       const block = { ...old, header: { ...old.header, fork: this.fork } };
       block.uses = old.uses.map((use) => ({ ...use, block }));
       this.blocks.push(block);
-      this.uses.push(...block.uses);
     }
   }
 
   copy(): Ledger {
-    const copy = Object.assign(new Ledger(0n, 0), this);
-    return Object.assign(copy, {
-      blocks: [...this.blocks],
-      uses: [...this.uses],
-      isFinal: (use: Use) => use.block.header.height <= copy.anchored,
-    });
+    const copy = Object.assign(new Ledger(0n, 0), this, { blocks: [...this.blocks] });
+    return Object.assign(copy, { isFinal: (use: Use) => use.block.header.height <= copy.anchored });
   }
 
-  balanceProof(): object {
-    const { batch, balance, nonce } = this.final;
-    const account = { total: 1, leaf: 0, addresses: [payer], accounts: [{ balance, nonce }], path: [] };
-    return { account, batch, anchored: this.entryOf(this.final) };
+  accountProof() {
+    const { balance, nonce, table } = this.final;
+    return { total: 1, leaf: 0, addresses: [payer], accounts: [{ balance, nonce }], path: table.annex ? [table.annex] : [] };
   }
 
   entryOf({ header }: Block): object {
@@ -132,40 +139,25 @@ export class Ledger {
     return { ...entry, signature: sign(anchorKey, entryHash(chainID, entry)) };
   }
 
-  /** Returns a payment's status and proof, if the chain has decided it. */
-  decided(payment: Payment): { status: string; proof: object } | undefined {
-    const use = this.uses[Number(payment.nonce)];
-    if (use && (use.id === idOf(payment) || this.isFinal(use))) {
-      const index = use.block.uses.indexOf(use);
-      const path = use.block.tree.slice(0, -1).map((level, depth) => level[(index >> depth) ^ 1] ?? zero);
-      const rival = use.id === idOf(payment) ? undefined : use.payment;
-      const statuses = this.isFinal(use) ? ["dropped", "final"] : ["failed", "committed"];
-      const proof = { payment, inclusion: { rival, paid: use.paid, index, path }, ...this.#seal(use.block) };
-      return { status: statuses[Number(use.paid && !rival)] as string, proof };
-    }
-    const { batch, balance, nonce } = this.final;
-    if (batch.time / 1000n <= expiryOf(payment)) return undefined;
-    const account = { total: 1, leaf: 0, addresses: [payer], accounts: [{ balance, nonce }], path: [] };
-    return { status: "dropped", proof: { payment, account, ...this.#seal(this.final) } };
+  statusOf(use: Use): string {
+    return (this.isFinal(use) ? ["dropped", "final"] : ["failed", "committed"])[Number(use.paid)] as string;
+  }
+
+  /** Returns the proof that a payment has entered, or that a rival has. */
+  inclusion(use: Use, payment = use.payment): object {
+    const path = use.block.tree.slice(0, -1).map((level, depth) => level[(use.index >> depth) ^ 1] ?? zero);
+    const rival = payment === use.payment ? undefined : use.payment;
+    return { payment, inclusion: { rival, paid: use.paid, index: use.index, path }, ...this.seal(use.block) };
   }
 
   terms(challenge: Hex, history: Hex): object {
     const log = { len: 1n, hash: history };
-    const terms = {
-      challenge,
-      log,
-      since: log,
-      fork: this.fork,
-      checkpoint: this.final.header,
-      set_hash,
-      validators,
-      signature: "",
-    };
-    const whole = { ...terms, required: 0n, registrations: 0n, cursor: 0n };
+    const terms = { challenge, log, since: log, fork: this.fork, checkpoint: this.final.header, set_hash, validators };
+    const whole = { ...terms, required: 0n, registrations: 0n, cursor: 0n, signature: "" };
     return { ...whole, signature: sign(anchorKey, termsHash(chainID, whole)) };
   }
 
-  #seal(block: Block): object {
+  seal(block: Block): object {
     const { header, batch } = block;
     if (header.height <= this.anchored) return { batches: [batch], anchored: this.entryOf(block) };
     const vote = { header, round: 0n, step: 3n, signers: [0n], signatures: [] };

@@ -1,11 +1,11 @@
 // Prints how each story ended, for model_test.go. Its arguments are the first seed and how many to play.
 
-import { cases, Scene } from "./cases.js";
+import { cases } from "./cases.js";
+import { converting } from "./converting.js";
+import { devices } from "./devices.js";
 import { Model } from "./draws.js";
-import { faults } from "./faults.js";
-import { secondBook } from "./second_book.js";
+import { Scene } from "./scene.js";
 import { Time } from "./time.js";
-import { runVectors } from "./vectors.js";
 
 declare const process: { argv: string[] };
 
@@ -25,8 +25,7 @@ function saw(what: string): void {
 }
 
 const [first = 0, count = 0] = process.argv.slice(2).map(Number);
-await play("the shared vectors", 0, async () => runVectors());
-for (const [name, story] of Object.entries({ ...cases, ...faults, ...secondBook }))
+for (const [name, story] of Object.entries({ ...cases, ...devices, ...converting }))
   await play(name, 0, (time) => story(new Scene(time)));
 for (let seed = first; seed < first + count; seed++) await play(`seed ${seed}`, seed, (time) => new Model(time, saw).run());
 console.log(JSON.stringify({ endings, seen }));

@@ -12,6 +12,7 @@ export class Time {
   now = 1_800_000_000_000;
   /** How wrong the wallets' clock is. */
   skewMs = 0;
+  #limit = this.now + 7_200_000;
   #timers: Timer[] = [];
   #state: number;
 
@@ -46,6 +47,12 @@ export class Time {
   pick = <T>(items: readonly T[]): T => items[this.upTo(items.length)] as T;
   pass = (ms: number): Promise<void> => new Promise((resolve) => this.after(ms, resolve));
 
+  /** Lets a long time go by in which nothing runs. */
+  jump(ms: number): void {
+    this.now += ms;
+    this.#limit += ms;
+  }
+
   after(ms: number, wake: () => void): Timer {
     const timer = { at: this.now + Math.ceil(ms), wake };
     this.#timers.splice(this.#timers.findLastIndex((t) => t.at <= timer.at) + 1, 0, timer);
@@ -59,12 +66,12 @@ export class Time {
       ended = true;
     };
     story.then(end, end);
-    for (const limit = this.now + 7_200_000; ; ) {
+    for (;;) {
       await new Promise<void>(setImmediate);
       if (ended) return story;
       const timer = this.#timers.shift();
-      if (!timer || timer.at > limit) throw new Error("the story is stuck");
-      this.now = timer.at;
+      if (!timer || timer.at > this.#limit) throw new Error("the story is stuck");
+      this.now = Math.max(this.now, timer.at);
       timer.wake();
     }
   }

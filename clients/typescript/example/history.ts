@@ -1,0 +1,46 @@
+// The account's final payments, from the chain. A browser that has lost its orders still shows these.
+
+import { type Client, formatAddress, type Hex, kindOf, type Proven } from "../src/index.js";
+import { amountText, element } from "./forms.js";
+
+const perPage = 10;
+const patienceMs = 10_000;
+
+export class History {
+  #limit = perPage;
+
+  constructor(
+    private readonly client: Client,
+    private readonly address: Hex,
+  ) {}
+
+  more(): Promise<void> {
+    this.#limit = Math.min(this.#limit + perPage, 1000);
+    return this.refresh();
+  }
+
+  async refresh(): Promise<void> {
+    const query = { newestFirst: true, limit: this.#limit };
+    const { rows, more, fromHeight } = await this.client.history(this.address, query, {
+      signal: AbortSignal.timeout(patienceMs),
+    });
+    const lines = rows.map((row) => `${new Date(Number(row.place?.time)).toLocaleString()}: ${this.#describe(row)}`);
+    element("payments").replaceChildren(
+      ...lines.map((textContent) => Object.assign(document.createElement("li"), { textContent })),
+    );
+    element("more").hidden = !more;
+    element("pruned").hidden = more || fromHeight <= 1n;
+  }
+
+  #describe({ payment, status }: Proven): string {
+    const { from, to, amount, reference } = payment;
+    const sum = amountText(amount) + (reference ? ` with reference ${reference}` : "");
+    const fee = status === "final" ? `the fee of ${amountText(this.client.genesis.fee)}` : "nothing";
+    if (from !== this.address) return `received ${sum} from ${formatAddress(from)}`;
+    if (kindOf(payment) === "void") return `cancelled an order, which cost ${fee}`;
+    if (kindOf(payment) === "stop") return `converted this key or stopped a payroll, which cost ${fee}`;
+    return status === "final"
+      ? `paid ${sum} to ${formatAddress(to)}, and ${fee}`
+      : `had too little to pay ${sum} to ${formatAddress(to)}`;
+  }
+}

@@ -1,0 +1,208 @@
+// Seeing one order through. A payment or void is signed only from the order's own date, or from an anchored proof that it is open.
+
+import type { Ruling } from "./compare.js";
+import type { Desk } from "./desk.js";
+import { type Entry, isClosed, secondOf } from "./entry.js";
+import { Held } from "./errors.js";
+import { retry } from "./failover.js";
+import { paymentID } from "./hashes.js";
+import { conversionOf, Identity } from "./identity.js";
+import { expiryOf, namesOrder, sinceOf } from "./kinds.js";
+import type { Outcome, Proven } from "./proof.js";
+import type { Reason } from "./reasons.js";
+import { type Firmness, Wait } from "./receipts.js";
+import { type Finding, review } from "./review.js";
+import { isWithin, type Moment, Search, settled } from "./search.js";
+import { max, type Payment } from "./shapes.js";
+
+export interface Task extends Ruling {
+  /** "pay" signs again for as long as it takes. "follow" lets an order lapse once its payment has expired. "sign" sends nothing. */
+  goal: "pay" | "follow" | "sign";
+  want: Firmness;
+  signal: AbortSignal;
+  onChange?: ((outcome: Outcome) => void) | undefined;
+  onConverting?: (() => void) | undefined;
+}
+
+export class Errand {
+  readonly #order: Identity;
+  readonly #began = performance.now();
+  /** The wait for the payment or void that is being posted. It remembers what the caller has been shown. */
+  #wait: Wait | undefined;
+  /** Whether the next step reviews the order, because a node has said that its payment can't enter. */
+  #doubted: boolean;
+  #toldOfConversion = false;
+
+  constructor(
+    private readonly desk: Desk,
+    /** The order as this call last saw it. A store that loses its data meanwhile gets it back. */
+    public entry: Entry,
+    private readonly task: Task,
+  ) {
+    this.#order = new Identity(desk.address, entry.key, secondOf(entry.placed));
+    // No node will be there to say that the payment has expired.
+    this.#doubted =
+      task.goal === "sign" && expiryOf(entry.payment ?? this.#order.void(this.#order.placed)) < desk.chain.nodes.now();
+  }
+
+  /** Returns the order once it is closed, or has got as far as the task asks. */
+  run(): Promise<Entry> {
+    return retry(this.task.signal, async () => {
+      while (!(await this.#step()));
+      return this.entry;
+    });
+  }
+
+  /** Reports whether the errand is done. */
+  async #step(): Promise<boolean> {
+    const { goal, signal } = this.task;
+    this.entry = (await this.desk.book.find(this.entry.key, signal)) ?? this.entry;
+    const { state } = this.entry;
+    if (isClosed(this.entry) || (goal === "follow" && state === "lapsed") || (goal === "sign" && state === "cancelling"))
+      return true;
+    const own =
+      state === "cancelling" ? this.entry.void : state === "signed" || state === "sent" ? this.entry.payment : undefined;
+    if (this.#doubted || !own || !namesOrder(own)) {
+      const since = this.#doubted || own ? undefined : this.#sinceWithoutProof();
+      // A review that fails must not keep a payment from being posted, since the doubt may be a liar's.
+      if (goal !== "sign") this.#doubted = false;
+      await (since === undefined ? this.#review() : this.#sign(since, false));
+      return false;
+    }
+    if (goal === "sign") return true;
+    if (state !== "signed") return this.#post(own);
+    await this.#change((now) => (now.state === "signed" ? { state: "sent" } : undefined));
+    return false;
+  }
+
+  /** A new order goes by its date, and a void by the payment that it races. */
+  #sinceWithoutProof(): bigint | undefined {
+    const { state, payment } = this.entry;
+    if (state !== "recorded" && state !== "cancelling") return undefined;
+    if (payment) return namesOrder(payment) ? sinceOf(payment) : undefined;
+    return this.#order.placed || undefined;
+  }
+
+  async #post(payment: Payment): Promise<boolean> {
+    const [{ chain, book }, { want, signal, onChange }, { key, state }] = [this.desk, this.task, this.entry];
+    const id = paymentID(chain.genesis.chainID, payment);
+    // A cancel can be lost or won again in a reset, so only an anchored block ends it.
+    const wish = state === "cancelling" ? ({ want: "final" } as const) : { want, onChange };
+    if (this.#wait?.id !== id) this.#wait = new Wait(chain, { id, payment, ...wish }, signal);
+    const wait = this.#wait;
+    const proven = await wait
+      .round(async () => ((await book.find(key, signal))?.state ?? state) === state)
+      .catch((error: unknown) => {
+        this.#doubted = wait.wasTurnedAway;
+        throw error;
+      });
+    if (!proven) return false;
+    if (!proven.place) {
+      this.#doubted = true;
+      throw new Error(`its payment is dropped as ${proven.reason}, and no anchored proof has yet shown more of the order`);
+    }
+    this.entry = await this.desk.conclude(this.entry, { ...proven, payment }, signal);
+    await this.#closeAnchored(undefined);
+    return true;
+  }
+
+  async #review(): Promise<void> {
+    const [{ chain, address }, { signal }, reviewed] = [this.desk, this.task, this.entry];
+    const search = await Search.begin(chain, address, signal, this.#began);
+    await this.#closeAnchored(search);
+    const finding = await review(this.desk, search, reviewed, this.#order, this.task).catch(async (error: unknown) => {
+      if (error instanceof Held)
+        await this.#change((now) =>
+          now.compared || now.state === "cancelling" ? undefined : { state: "held", match: error.match },
+        );
+      throw error;
+    });
+    this.#doubted = finding.is === "unconverted";
+    await this.#act(finding, search);
+  }
+
+  async #act(finding: Finding, search: Search): Promise<unknown> {
+    const { signal, goal } = this.task;
+    const { state, payment } = this.entry;
+    switch (finding.is) {
+      case "decided":
+        return this.desk.conclude(this.entry, finding.outcome, signal);
+      case "unconverted":
+        return this.#convert(finding.at);
+      case "voided":
+        return this.#change(() => ({ state: "cancelled", outcome: undefined }));
+      case "failed":
+        return this.#change(() => ({ state: "dropped", outcome: this.#dropped("insufficient_funds", finding.at) }));
+      case "paid":
+        search.conclude();
+        await this.#change(() => ({ state: "unverified" }));
+        return search.lacks("the ledger has paid this order, but no node still shows on what terms");
+      case "clear": {
+        const { at, compared } = finding;
+        if (goal !== "follow" || state === "cancelling" || !payment || at.second <= expiryOf(payment))
+          return this.#sign(max(at.second, this.#order.placed), compared);
+        const lapse = { state: "lapsed", outcome: this.#dropped("expired", at) } as const;
+        return this.#change((now) => (now.state === state && now.payment?.expires === payment.expires ? lapse : undefined));
+      }
+    }
+  }
+
+  /** Saves a new payment or void, unless another call has saved a later one or begun to cancel. */
+  async #sign(since: bigint, compared: boolean): Promise<void> {
+    const [order, entry] = [this.#order, this.entry];
+    const field = entry.state === "cancelling" ? "void" : "payment";
+    const unsigned = field === "void" ? order.void(since) : order.payment(entry, since);
+    const signed = await this.desk.sign(unsigned, this.task.signal);
+    await this.#change((now) => {
+      const former = now[field];
+      const latest = former && namesOrder(former) && sinceOf(former) >= since ? former : signed;
+      if (now.state === "cancelling") return field === "void" ? { void: latest } : undefined;
+      const state = this.task.goal === "sign" && now.state !== "sent" ? "signed" : "sent";
+      const outcome = now.outcome?.place ? now.outcome : undefined;
+      return field === "void"
+        ? undefined
+        : { state, payment: latest, outcome, match: undefined, compared: now.compared || compared };
+    });
+  }
+
+  /** If a nonce payment or another device's conversion gets there first, the next review sees that. */
+  async #convert({ account, second }: Moment): Promise<void> {
+    const [{ chain, address, registrar }, { signal, onConverting }] = [this.desk, this.task];
+    const payment = await this.desk.sign(conversionOf(address, account.nonce, second), signal);
+    if (onConverting && !this.#toldOfConversion) queueMicrotask(onConverting);
+    this.#toldOfConversion = true;
+    const proven = await new Wait(
+      chain,
+      { id: paymentID(chain.genesis.chainID, payment), payment, want: "final" },
+      signal,
+    ).round();
+    if (proven?.place) await registrar.learn(proven, signal);
+  }
+
+  /** Closes the orders that calls left at committed, while no node need remember them. Only a search goes back past a reset. */
+  async #closeAnchored(search: Search | undefined): Promise<void> {
+    const [{ chain, book }, { signal }] = [this.desk, this.task];
+    const checkpoint = chain.anchor.last?.checkpoint;
+    for (const entry of checkpoint ? await book.certifiedBy(checkpoint, signal) : []) {
+      if (!checkpoint || !entry.outcome?.place) continue;
+      const outcome = isWithin(entry.outcome, checkpoint)
+        ? settled(entry.outcome, checkpoint)
+        : await search?.settle(entry.outcome);
+      if (outcome) await this.desk.conclude(entry, outcome, signal);
+    }
+  }
+
+  /** Returns the outcome of the order's payment, which a proof at that moment rules out. If none was signed, it has no signature. */
+  #dropped(reason: Reason, { block, second }: Moment): Proven {
+    const payment = this.entry.payment ?? { ...this.#order.payment(this.entry, second), signature: "0".repeat(128) };
+    return { id: paymentID(this.desk.chain.genesis.chainID, payment), status: "dropped", reason, payment, block };
+  }
+
+  async #change(change: (entry: Entry) => Partial<Entry> | undefined): Promise<void> {
+    this.entry = await this.desk.book.change(this.entry, this.task.signal, (now) => {
+      // A store that fails may still have saved it, and the call's error must allow for that.
+      this.entry = { ...now, ...change(now) };
+      return this.entry;
+    });
+  }
+}

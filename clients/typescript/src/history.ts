@@ -1,0 +1,86 @@
+// An account's anchored payments. Every row is proven, but that none is missing is one node's word.
+
+import * as v from "valibot";
+import type { Chain } from "./chain.js";
+import { ensure } from "./errors.js";
+import { paymentID } from "./hashes.js";
+import type { Node } from "./node.js";
+import type { Proven } from "./proof.js";
+import { isSettled, prove } from "./receipts.js";
+import { type Hex, list, Payment, Uint } from "./shapes.js";
+
+export interface HistoryQuery {
+  /** The last page's next. It holds on every node, through resets and restarts. */
+  cursor?: string | undefined;
+  /** From 1 to 1,000. The default is 100. */
+  limit?: number;
+  newestFirst?: boolean;
+  /** Leaves out the payments to the account. */
+  sentOnly?: boolean;
+}
+
+export interface HistoryPage {
+  /** Check each status, since the account's own overdrafts are listed as dropped. */
+  rows: Proven[];
+  next: string;
+  /** Whether it is worth asking again now. A page can be short or empty and still have more behind it. */
+  more: boolean;
+  /** The first block that the node keeps. A list with no cursor starts there. */
+  fromHeight: bigint;
+}
+
+const Listed = v.object({ payment: Payment });
+const Page = v.object({ payments: list(Listed), next: v.string(), more: v.boolean(), from_height: Uint });
+
+/** A browser has six connections to a node, and other calls need some. */
+const atOnce = 4;
+
+const position = (seq: bigint, index: bigint) => (seq << 32n) + index;
+
+export function placeOfCursor(cursor: string): { seq: bigint; index: bigint } {
+  const [, seq, index] = /^(\d{1,20})-(\d{1,10})-[0-9a-f]{16}$/.exec(cursor) ?? [];
+  if (!seq || !index) throw new TypeError("the cursor is not the next of a page");
+  return { seq: BigInt(seq), index: BigInt(index) };
+}
+
+/** Returns one node's page. The rows whose IDs the caller already knows are left out. */
+export async function pageAt(chain: Chain, node: Node, address: Hex, query: HistoryQuery, signal: AbortSignal, known?: Set<Hex>) {
+  const { cursor, limit = 100, newestFirst = false, sentOnly = false } = query;
+  const wanted = `status=final&order=${newestFirst ? "newest" : "oldest"}&limit=${limit}&sent=${sentOnly}`;
+  const { said, covers } = await node.ask(
+    `/v1/accounts/${address}/payments?${wanted}${cursor ? `&cursor=${cursor}` : ""}`,
+    Page,
+    signal,
+  );
+  ensure(said.payments.length <= limit, "its page is longer than was asked for");
+  const payments = said.payments.map(({ payment }) => payment).filter((p) => !known?.has(paymentID(chain.genesis.chainID, p)));
+  const rows: Proven[] = [];
+  for (let from = 0; from < payments.length; from += atOnce)
+    rows.push(...(await Promise.all(payments.slice(from, from + atOnce).map((p) => proveEntered(chain, node, p, signal)))));
+  ensure(
+    rows.every(({ payment, status }) => isSettled(status) && (payment.from === address || (payment.to === address && !sentOnly))),
+    "it lists a payment that is not anchored, or is another account's",
+  );
+  // A row that came again, on this page or the next, could be credited twice.
+  const places = [cursor && placeOfCursor(cursor), ...rows.map(({ place }) => place), placeOfCursor(said.next)];
+  const path = places.flatMap((place) => (place ? [position(place.seq, place.index) * (newestFirst ? -1n : 1n)] : []));
+  const isLast = (i: number) => i === path.length - 1;
+  ensure(
+    path.every((at, i) => i === 0 || at > (path[i - 1] ?? 0n) || (isLast(i) && at === path[i - 1])),
+    "its page is out of order",
+  );
+  return { covers, page: { rows, next: said.next, more: said.more, fromHeight: said.from_height } satisfies HistoryPage };
+}
+
+/** Asks one node for the payment that used a sender's nonce. */
+export async function userAt(chain: Chain, node: Node, sender: Hex, nonce: bigint, signal: AbortSignal): Promise<Proven> {
+  const { payment } = (await node.ask(`/v1/accounts/${sender}/nonces/${nonce}`, Listed, signal)).said;
+  ensure(payment.from === sender && payment.nonce === nonce, "it gave another payment");
+  return proveEntered(chain, node, payment, signal);
+}
+
+async function proveEntered(chain: Chain, node: Node, payment: Payment, signal: AbortSignal): Promise<Proven> {
+  const { proven } = await prove(chain, node, paymentID(chain.genesis.chainID, payment), signal);
+  ensure(proven.place, "it gave a payment that is in no block");
+  return proven;
+}

@@ -1,0 +1,80 @@
+// The payments that can be signed for an order, and what any payment is to it.
+
+import { digest } from "./hashes.js";
+import {
+  conversionKey,
+  keyOf,
+  namesOrder,
+  naming,
+  numbers,
+  type OrderKey,
+  seriesFlag,
+  sinceOf,
+  stopKeyOf,
+  type Unsigned,
+} from "./kinds.js";
+import { type Hex, max, type Payment } from "./shapes.js";
+
+export type Terms = Pick<Payment, "to" | "amount" | "reference">;
+
+export const sameTerms = (a: Terms, b: Terms): boolean => a.to === b.to && a.amount === b.amount && a.reference === b.reference;
+/** A proof doesn't cover the signature, so this leaves it out. */
+export const samePayment = (a: Unsigned, b: Unsigned): boolean =>
+  a.from === b.from && a.nonce === b.nonce && a.expires === b.expires && sameTerms(a, b);
+
+/** "conflicts" is the same order with other terms, or another order with the same short hash. */
+export type Relation = "unrelated" | "pays" | "voids" | "stops" | "conflicts";
+
+const bytesAt = (hash: Hex, from: number, count: number) => BigInt(`0x${hash.slice(2 * from, 2 * (from + count))}`);
+
+/** An Identity names a debt that the ledger pays at most once. */
+export class Identity {
+  readonly key: OrderKey;
+  readonly #seriesHash: Hex;
+  readonly #hash: Hex;
+
+  constructor(
+    readonly payer: Hex,
+    readonly id: string,
+    /** The order's own date in Unix seconds, or 0 if it has none. */
+    readonly placed: bigint,
+    /** Empty for a single order. One stop ends all the orders of a series. */
+    readonly series = "",
+  ) {
+    this.#seriesHash = digest("kestrel/series/v1", [payer, digest(series)], [placed]);
+    this.#hash = digest("kestrel/order/v1", [this.#seriesHash, digest(id)]);
+    const salt = bytesAt(series ? this.#seriesHash : this.#hash, 0, 4) % seriesFlag;
+    this.key = (series ? salt + seriesFlag : salt) * numbers + max(bytesAt(this.#hash, 8, 8) % numbers, 1n);
+  }
+
+  /** Whoever signs this gives their word that the ledger has no outcome for the order from before since. */
+  payment({ to, amount, reference }: Terms, since: bigint): Unsigned {
+    return { from: this.payer, to, amount, reference, ...naming("order", this.key, since) };
+  }
+
+  void(since: bigint): Unsigned {
+    return { ...toSelf(this.payer, bytesAt(this.#hash, 16, 8)), ...naming("void", this.key, since) };
+  }
+
+  stop(since: bigint): Unsigned {
+    const fields = naming("stop", stopKeyOf(this.key), max(since, this.placed));
+    return { ...toSelf(this.payer, bytesAt(this.#seriesHash, 16, 8)), ...fields };
+  }
+
+  relate(payment: Unsigned, terms: Terms): Relation {
+    if (payment.from !== this.payer || !namesOrder(payment)) return "unrelated";
+    const since = max(sinceOf(payment), this.placed);
+    if (this.series && samePayment(payment, this.stop(since))) return "stops";
+    if (keyOf(payment) !== this.key) return "unrelated";
+    if (samePayment(payment, this.payment(terms, since))) return "pays";
+    return samePayment(payment, this.void(since)) ? "voids" : "conflicts";
+  }
+}
+
+/** Returns the stop that converts a key whose next nonce is given. It bars the orders that are dated up to since. */
+export const conversionOf = (payer: Hex, next: bigint, since: bigint): Unsigned => ({
+  ...toSelf(payer, next),
+  ...naming("stop", conversionKey, since),
+});
+
+const toSelf = (payer: Hex, reference: bigint) => ({ from: payer, to: payer, amount: 0n, reference });

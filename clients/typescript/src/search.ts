@@ -1,0 +1,160 @@
+// Asking the nodes for anchored facts about one payer. One node's proof is enough, and only a lack needs every node.
+
+import * as v from "valibot";
+import { headersInProof } from "./ancestry.js";
+import { type Chain, floorNow } from "./chain.js";
+import { hasCode, messageOf, NeedsArchive } from "./errors.js";
+import { userAt } from "./history.js";
+import { formatKey, keyOf, namesOrder, type OrderKey } from "./kinds.js";
+import type { Node } from "./node.js";
+import { type Proven, verifyBalance, verifyOrders } from "./proof.js";
+import { checkProof, isSettled } from "./receipts.js";
+import { BalanceProof, type Header, type Hex, type Holding, OrdersProof, Proof } from "./shapes.js";
+import type { View } from "./table.js";
+
+/** A payer's account after the last batch of an anchored block, and that batch's second. */
+export interface Moment {
+  account: Holding;
+  block: Header;
+  second: bigint;
+}
+
+/** For how many patiences a silent node is waited for, in case it is the archive that has what the others lack. */
+const absence = 4;
+
+const List = v.object({ table: OrdersProof });
+const Report = v.object({ proof: v.optional(Proof) });
+
+/** A Search is one attempt. What it throws is worth another, unless it is Lasting. */
+export class Search {
+  /** The nodes that did not say whether they have something which was not found. */
+  readonly silent = new Set<Node>();
+  /** An old proof is as true as a new one, but a payment that is signed from it may have expired. */
+  readonly floor;
+
+  private constructor(
+    readonly chain: Chain,
+    readonly payer: Hex,
+    readonly signal: AbortSignal,
+    /** When the call made its first attempt. */
+    private readonly began: number,
+    private readonly anchorTrouble: unknown,
+  ) {
+    this.floor = floorNow(chain);
+  }
+
+  /** Asks the anchor how far the chain has come, but goes on without it, since payments must while it is down. */
+  static async begin(chain: Chain, payer: Hex, signal: AbortSignal, began = performance.now()): Promise<Search> {
+    const trouble = await chain.anchor.terms(signal).then(
+      () => undefined,
+      (error: unknown) => error,
+    );
+    return new Search(chain, payer, signal, began, trouble);
+  }
+
+  /** Returns the first node's answer that is not nothing. It returns nothing if some node lacks it and no other has it. */
+  async seek<T>(attempt: (node: Node) => Promise<T | undefined>): Promise<T | undefined> {
+    const silent = new Set(this.chain.nodes.all);
+    const ask = async (node: Node) => {
+      const found = await attempt(node).catch((error) =>
+        hasCode(error, "gone", "too_large") ? undefined : Promise.reject(error),
+      );
+      if (found !== undefined) return found;
+      silent.delete(node);
+      throw new Error("it no longer has that");
+    };
+    return this.chain.nodes.sweep(this.signal, ask).catch((error: unknown) => {
+      if (this.signal.aborted || silent.size === this.chain.nodes.all.length) throw new Error(messageOf(error));
+      for (const node of silent) this.silent.add(node);
+      return undefined;
+    });
+  }
+
+  /** Throws unless the nodes have had time enough to show what was not found. It returns what the user can do. */
+  conclude(): string {
+    // The anchor may be able to settle what the nodes have pruned.
+    if (this.anchorTrouble) throw this.anchorTrouble;
+    const { nodes, patienceMs } = this.chain;
+    const silent = [...this.silent].map(({ url }) => url).join(" or ");
+    const waited =
+      nodes.all.length - this.silent.size >= nodes.witnesses && performance.now() - this.began > absence * patienceMs;
+    if (silent && !waited) throw new Error(`some nodes have pruned what is needed, and there is no answer from ${silent}`);
+    return silent ? `ask again once ${silent} answers, or name an archive` : "name an archive among the nodes";
+  }
+
+  lacks(what: string): never {
+    throw new NeedsArchive(`${what}; ${this.conclude()}`);
+  }
+
+  async moment(): Promise<Moment> {
+    const prove = async (node: Node) => {
+      const { said } = await node.ask(`/v1/accounts/${this.payer}/proof`, BalanceProof, this.signal);
+      const { block, ...account } = verifyBalance(this.chain.genesis, said, this.payer);
+      this.floor.checkFinal(block.height);
+      this.floor.raise(block, true);
+      return { account, block, second: said.batch.time / 1000n };
+    };
+    return this.chain.nodes.sweep(this.signal, prove).catch((error: unknown) => Promise.reject(new Error(messageOf(error))));
+  }
+
+  /** Reads the payer's records from a second on, for one key or for all. A proof that does not cover the reading counts for nothing. */
+  table<T>(since: bigint, key: OrderKey | "all", read: (view: View) => T): Promise<{ moment: Moment; found: T } | undefined> {
+    const range = key === "all" ? "" : `&first=${formatKey(key)}&last=${formatKey(key)}`;
+    return this.seek(async (node) => {
+      const { said } = await node.ask(`/v1/accounts/${this.payer}/orders?since=${since}${range}`, List, this.signal);
+      const { view, block } = verifyOrders(this.chain.genesis, said.table, this.payer);
+      this.floor.checkFinal(block.height);
+      return { moment: { account: view.account, block, second: view.second }, found: read(view) };
+    });
+  }
+
+  /** Returns an anchored payment or void that has an order's key, and that the caller accepts. */
+  entered(key: OrderKey, since: bigint, accepts: (proven: Proven) => boolean): Promise<Proven | undefined> {
+    return this.seek(async (node) => {
+      const path = `/v1/accounts/${this.payer}/orders/${formatKey(key)}?since=${since}&headers=${headersInProof}`;
+      const { said, covers } = await node.ask(path, Report, this.signal);
+      this.floor.checkFinal(covers.final);
+      if (!said.proof?.anchored) return undefined;
+      const { proven } = await checkProof(this.chain, node, said.proof, this.signal);
+      const { payment, place } = proven;
+      const isOwn = place && payment.from === this.payer && namesOrder(payment) && keyOf(payment) === key;
+      return isOwn && accepts(proven) ? proven : undefined;
+    });
+  }
+
+  /** Returns the anchored payment that used a nonce. */
+  user(nonce: bigint): Promise<Proven | undefined> {
+    return this.seek(async (node) => {
+      const proven = await userAt(this.chain, node, this.payer, nonce, this.signal);
+      if (isSettled(proven.status)) return proven;
+      throw new Error(`it is behind: nonce ${nonce} is anchored, and not yet final there`);
+    });
+  }
+
+  /**
+   * Returns a certified outcome as it stands for good, if it is now anchored. Nodes may have pruned it,
+   * but the anchor keeps every proof, and so can show that its block was anchored or that its batch was carried.
+   */
+  async settle(certified: Proven): Promise<Proven | undefined> {
+    const [{ anchor, ancestry, nodes }, { block, place }] = [this.chain, certified];
+    const checkpoint = anchor.last?.checkpoint;
+    if (isSettled(certified.status)) return certified;
+    if (!checkpoint || !place || checkpoint.height < block.height || checkpoint.tip.seq < place.seq) return undefined;
+    if (checkpoint.fork === block.fork) return settled(certified, checkpoint);
+    const first = await anchor.firstProof(block.height, place.seq, this.signal);
+    const carried = (node: Node) =>
+      ancestry.check(node, { id: place.batch, seq: place.seq }, first.tip, this.signal).then(() => true);
+    const holds = isWithin(certified, first) || (await nodes.sweep(this.signal, carried).catch(() => false));
+    return holds ? settled(certified, first) : undefined;
+  }
+}
+
+/** Reports whether a certified block is an anchored one, or one of its ancestors. */
+export const isWithin = ({ block }: Proven, anchored: Header): boolean =>
+  block.fork === anchored.fork && block.height <= anchored.height;
+
+export const settled = (certified: Proven, block: Header): Proven => ({
+  ...certified,
+  block,
+  status: certified.status === "committed" || certified.status === "final" ? "final" : "dropped",
+});

@@ -1,0 +1,137 @@
+// Stories of a key that has paid by nonces.
+
+import { digest } from "../../src/hashes.js";
+import * as kestrel from "../../src/index.js";
+import version3 from "../testdata/bc27dc4.json" with { type: "json" };
+import { payer } from "./ledger.js";
+import { briefly, byNonce, fails, minute, order, type Scene, type Stories, same, to } from "./scene.js";
+
+const nameIn = (s: Scene) => `${s.cluster.ledger.genesis.chainID}/${payer}`;
+
+function release(s: Scene, book: object): void {
+  s.texts.set(nameIn(s), kestrel.toJSON({ version: "4", ...book }));
+}
+
+const entry = (n: number, state: string, payment?: kestrel.Payment, more = {}) => ({
+  ...order(n),
+  reference: 0n,
+  state,
+  payment,
+  ...more,
+});
+
+export const converting: Stories = {
+  async "a key converts once, and says so first"(s) {
+    await s.enter(byNonce(0, order(1)));
+    let told = 0;
+    await s.wallet.pay({ to, amount: 1n }, "final", { onConverting: () => same(s.cluster.ledger.uses.length, String(++told)) });
+    await Promise.all([2, 3].map((n) => s.open().pay(order(n), "final", { onConverting: () => told++ })));
+    same(told, "1");
+    same(s.cluster.ledger.uses.length, "5");
+  },
+
+  async "a nonce payment that beats the conversion is found"(s) {
+    await s.enter(byNonce(0, order(1)));
+    s.cluster.anchorHeld = true;
+    await s.enter(byNonce(1, order(2)));
+    s.time.after(4000, () => Object.assign(s.cluster, { anchorHeld: false }));
+    same((await s.wallet.pay(order(2), "final")).payment.nonce, "1");
+    await s.paid("1,2,0");
+  },
+
+  async "so is one that beats a new key's first order"(s) {
+    await s.lose(s.dated(1));
+    await s.enter(byNonce(0, order(1)));
+    same((await s.wallet.pay(s.dated(1), "final")).payment.nonce, "0");
+    await s.paid("1,0");
+  },
+
+  async "one that the conversion strands is paid as an order"(s) {
+    await s.enter(byNonce(0, order(1)));
+    const hidden = byNonce(1, order(2));
+    await s.wallet.pay(order(2), "final");
+    await s.enter(hidden);
+    await s.paid("1,0,2");
+  },
+
+  async "with no book, a like payment holds an order until its caller rules"(s) {
+    await s.enter(...[0, 1].map((nonce) => byNonce(nonce, { amount: 1n })), byNonce(2, { amount: 2n, reference: 7n }));
+    await fails(s.wallet.pay(order(1), "final"), /^Held.*nonce 1.*1 older, from nonce 0/);
+    await fails(s.wallet.pay(order(1, { ifHeld: "skip", accept: byNonce(2, { amount: 2n }) }), "final"), /^Held/);
+    same((await s.wallet.pay(order(1, { ifHeld: "skip" }), "final")).payment.nonce, "1");
+    await s.wallet.pay(order(1, { key: "another", ifHeld: "pay" }), "final");
+    await fails(s.wallet.pay(order(1, { key: "a third", ifHeld: "skip" }), "final"), /^Held/);
+    await fails(s.wallet.pay(order(2), "final"), /^Held.*nonce 2/);
+    await s.states("paid,paid,held,held");
+    await s.paid("1,1,2,0,1");
+  },
+
+  async "a payment that was signed for an order closes it, whatever is asked"(s) {
+    await s.enter(byNonce(0, order(1)));
+    same((await s.open().cancel(order(1))).state, "paid");
+    await s.open().pay(order(1, { ifHeld: "pay" }), "final");
+    await s.paid("1,0");
+  },
+
+  async "pruned nonce payments hold only the orders that they may have paid, until they are waived"(s) {
+    await s.enter(byNonce(0, order(1)), byNonce(1, order(9)));
+    s.cluster.prune();
+    await fails(s.wallet.pay(order(1), "final"), /^Held: 2 of this key's.*name an archive/);
+    await s.wallet.pay(order(2, { placed: new Date(s.time.now) }), "final");
+    same(await s.wallet.waiveUnseen(), "2");
+    await s.wallet.pay(order(3), "final");
+    await s.paid("1,9,0,2,3");
+  },
+
+  async "a book of version 3 opens whole, and is not changed"(s) {
+    for (const [name, text] of Object.entries(version3.texts)) s.texts.set(name, text);
+    await s.enter(...version3.payments.map(kestrel.parsePayment));
+    await s.states("paid,cancelled,dropped,held,sent,sent,signed");
+    await s.wallet.resume("final");
+    for (const n of [1, 2, 4, 5, 500_000]) await s.wallet.pay(order(n), "final");
+    await fails(s.wallet.pay(order(3), "final"), /^Cancelled/);
+    await fails(s.wallet.pay(order(9), "final"), /^Held.*nonce 0/);
+    await s.wallet.pay(order(9, { ifHeld: "skip" }), "final");
+    await s.wallet.pay(order(1, { key: "new" }), "final");
+    same(s.cluster.ledger.uses.flatMap(({ paid, payment }) => (paid && payment.amount) || []).sort(), "1,1,2,4,5,9");
+    same(s.texts.get(nameIn(s)), Object.values(version3.texts)[0] ?? "");
+  },
+
+  async "a released book that is whole needs no archive, and knows its shelved orders"(s) {
+    const payments = [1, 2].map((n) => byNonce(n - 1, order(n)));
+    const client = s.client();
+    const shelved = entry(1, "paid", payments[0], { outcome: await client.settle(payments[0] as kestrel.Payment, "final") });
+    s.cluster.anchorHeld = true;
+    const outcome = await client.settle(payments[1] as kestrel.Payment, "committed");
+    s.cluster.anchorHeld = false;
+    await s.forget();
+    for (const book of [{ known: [[0n, 1n]] }, { version: "3" }]) {
+      s.texts.clear();
+      release(s, { ...book, orders: [entry(2, "sent", payments[1], { outcome })] });
+      s.texts.set(`${nameIn(s)}.${digest("k1")}`, kestrel.toJSON(shelved));
+      await s.wallet.pay(order(1, { key: `next month ${Object.keys(book)}` }), "final");
+      for (const n of [1, 2]) same((await s.wallet.pay(order(n), "final")).payment.nonce, String(n - 1));
+    }
+    await s.paid("1,2,0,1,1");
+  },
+
+  async "a released order whose fate is pruned is not paid again"(s) {
+    const payment = byNonce(0, order(1));
+    await s.enter(payment);
+    s.cluster.prune();
+    release(s, { orders: [entry(1, "sent", payment)] });
+    await fails(s.wallet.pay(order(1, { ifHeld: "pay" }), "final"), /^Unsettled.*nonce 0 has paid; name an archive/);
+    await s.paid("1,0");
+  },
+
+  async "a resume pays a released order only if its payment had not expired, and finishes its cancels"(s) {
+    await s.enter(byNonce(0, order(9)));
+    const expired = byNonce(1, order(1));
+    await s.later(21 * minute);
+    const [sent, cancelling, recalled] = [2, 3, 4].map((n) => byNonce(n, order(n)));
+    const orders = [entry(1, "sent", expired), entry(2, "sent", sent), entry(3, "cancelling", cancelling)];
+    release(s, { orders: [...orders, entry(4, "cancelling", recalled, { recalled: true })] });
+    await s.wallet.resume("final", briefly(30_000));
+    await s.states("lapsed,paid,cancelled,paid");
+  },
+};
