@@ -17,7 +17,7 @@ import { max, type Payment } from "./shapes.js";
 
 export interface Task extends Ruling {
   /** "pay" signs again for as long as it takes. "follow" lets an order lapse once its payment has expired. "sign" sends nothing. */
-  goal: "pay" | "follow" | "sign";
+  goal: "pay" | "follow" | "sign" | "cancel";
   want: Firmness;
   signal: AbortSignal;
   onChange?: ((outcome: Outcome) => void) | undefined;
@@ -57,6 +57,9 @@ export class Errand {
   async #step(): Promise<boolean> {
     const { goal, signal } = this.task;
     this.entry = (await this.desk.book.find(this.entry.key, signal)) ?? this.entry;
+    // Each step sees to this, since the store may have gone back to an older copy.
+    if (goal === "cancel" && !isClosed(this.entry) && this.entry.state !== "cancelling")
+      await this.#change(() => ({ state: "cancelling" }));
     const { state } = this.entry;
     if (isClosed(this.entry) || (goal === "follow" && state === "lapsed") || (goal === "sign" && state === "cancelling"))
       return true;

@@ -1,18 +1,7 @@
-// The payments that can be signed for an order, and what any payment is to it.
+// The payments that can be signed for an order.
 
 import { digest } from "./hashes.js";
-import {
-  conversionKey,
-  keyOf,
-  namesOrder,
-  naming,
-  numbers,
-  type OrderKey,
-  seriesFlag,
-  sinceOf,
-  stopKeyOf,
-  type Unsigned,
-} from "./kinds.js";
+import { conversionKey, naming, numbers, type OrderKey, seriesFlag, type Unsigned } from "./kinds.js";
 import { type Hex, max, type Payment } from "./shapes.js";
 
 export type Terms = Pick<Payment, "to" | "amount" | "reference">;
@@ -22,28 +11,24 @@ export const sameTerms = (a: Terms, b: Terms): boolean => a.to === b.to && a.amo
 export const samePayment = (a: Unsigned, b: Unsigned): boolean =>
   a.from === b.from && a.nonce === b.nonce && a.expires === b.expires && sameTerms(a, b);
 
-/** "conflicts" is the same order with other terms, or another order with the same short hash. */
-export type Relation = "unrelated" | "pays" | "voids" | "stops" | "conflicts";
-
 const bytesAt = (hash: Hex, from: number, count: number) => BigInt(`0x${hash.slice(2 * from, 2 * (from + count))}`);
 
 /** An Identity names a debt that the ledger pays at most once. */
 export class Identity {
   readonly key: OrderKey;
-  readonly #seriesHash: Hex;
   readonly #hash: Hex;
 
   constructor(
     readonly payer: Hex,
-    readonly id: string,
+    id: string,
     /** The order's own date in Unix seconds, or 0 if it has none. */
     readonly placed: bigint,
     /** Empty for a single order. One stop ends all the orders of a series. */
-    readonly series = "",
+    series = "",
   ) {
-    this.#seriesHash = digest("kestrel/series/v1", [payer, digest(series)], [placed]);
-    this.#hash = digest("kestrel/order/v1", [this.#seriesHash, digest(id)]);
-    const salt = bytesAt(series ? this.#seriesHash : this.#hash, 0, 4) % seriesFlag;
+    const seriesHash = digest("kestrel/series/v1", [payer, digest(series)], [placed]);
+    this.#hash = digest("kestrel/order/v1", [seriesHash, digest(id)]);
+    const salt = bytesAt(series ? seriesHash : this.#hash, 0, 4) % seriesFlag;
     this.key = (series ? salt + seriesFlag : salt) * numbers + max(bytesAt(this.#hash, 8, 8) % numbers, 1n);
   }
 
@@ -54,20 +39,6 @@ export class Identity {
 
   void(since: bigint): Unsigned {
     return { ...toSelf(this.payer, bytesAt(this.#hash, 16, 8)), ...naming("void", this.key, since) };
-  }
-
-  stop(since: bigint): Unsigned {
-    const fields = naming("stop", stopKeyOf(this.key), max(since, this.placed));
-    return { ...toSelf(this.payer, bytesAt(this.#seriesHash, 16, 8)), ...fields };
-  }
-
-  relate(payment: Unsigned, terms: Terms): Relation {
-    if (payment.from !== this.payer || !namesOrder(payment)) return "unrelated";
-    const since = max(sinceOf(payment), this.placed);
-    if (this.series && samePayment(payment, this.stop(since))) return "stops";
-    if (keyOf(payment) !== this.key) return "unrelated";
-    if (samePayment(payment, this.payment(terms, since))) return "pays";
-    return samePayment(payment, this.void(since)) ? "voids" : "conflicts";
   }
 }
 

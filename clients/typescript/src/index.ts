@@ -10,7 +10,7 @@ export type { ChainEvent } from "./events.js";
 export { type Genesis, parseGenesis } from "./genesis.js";
 export type { HistoryPage, HistoryQuery } from "./history.js";
 export { newSeed, type Signer, signerOf } from "./key.js";
-export { expiryOf, kindOf, needsConversion, sentBy } from "./kinds.js";
+export { expiryOf, isConversion, kindOf, needsConversion, sentBy } from "./kinds.js";
 export type { Outcome, Proven } from "./proof.js";
 export type { Firmness } from "./receipts.js";
 export { type Header, type Hex, type Payment, parsePayment, type Status, toJSON } from "./shapes.js";

@@ -111,12 +111,8 @@ export class Wallet {
    */
   async cancel(order: string | (Order & { key: string }), options: PayOptions = {}): Promise<Entry> {
     const signal = signalOf(options);
-    const found = await (typeof order === "string" ? this.#existing(order, signal) : this.#enter(order, signal));
-    const entry = await this.#desk.book.change(found, signal, ({ state }) =>
-      state === "unverified" ? undefined : { state: "cancelling" },
-    );
-    if (!isClosed(entry) && !entry.payment) await this.#glance(signal);
-    return this.#run(entry, { ...options, goal: "follow", want: "final", signal });
+    const entry = await (typeof order === "string" ? this.#existing(order, signal) : this.#enter(order, signal));
+    return this.#run(entry, { ...options, goal: "cancel", want: "final", signal });
   }
 
   /**

@@ -19,9 +19,9 @@ import (
 )
 
 const (
-	payBob     = `wallet.pay({to: bob, amount: 5n}, "committed")`
-	paid       = `.then((o) => ["committed", "final"].includes(o.status))`
-	status     = `.then((o) => o.status)`
+	payBob  = `wallet.pay({to: bob, amount: 5n}, "committed")`
+	paid    = `.then((o) => ["committed", "final"].includes(o.status))`
+	status  = `.then((o) => o.status)`
 	entered = `client.account(wallet.address).then((a) => kestrel.sentBy(a.committed))`
 	// listen gathers events, and names each stream by its node's place in the config.
 	listen = `void (async () => {
@@ -233,7 +233,7 @@ func TestPaying(t *testing.T) {
 			p := site.connect(t, net, 3, liar.url, net.URLs[1], net.URLs[2])
 			p.get(`wallet = new kestrel.Wallet(new kestrel.Client({...config, patienceMs: 1000}), signer)`)
 			p.want(payBob+paid, "true")
-			p.want(`client.wait(` + "`${(await wallet.orders()).at(-1).outcome.id}`" + `, "final").then(() => client.balance(wallet.address)).then(kestrel.sentBy)`, fmt.Sprint(i+2))
+			p.want(`client.wait(`+"`${(await wallet.orders()).at(-1).outcome.id}`"+`, "final").then(() => client.balance(wallet.address)).then(kestrel.sentBy)`, fmt.Sprint(i+2))
 			if liar.calls.Load() < 2 {
 				t.Errorf("liar %d was hardly asked", i)
 			}

@@ -3,7 +3,6 @@ package test
 import (
 	"flag"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -37,9 +36,7 @@ func (d desk) load() desk {
 }
 
 func (d desk) choose(genesis *chain.Genesis) {
-	file := filepath.Join(d.t.TempDir(), "genesis.toml")
-	must.Pass(d.t, os.WriteFile(file, []byte(fileOf(genesis)), 0o600))
-	d.MustElement("[name=genesis]").MustSetFiles(file)
+	d.MustElement("[name=genesis]").MustSetFiles(writeFile(d.t, "genesis.toml", fileOf(genesis)))
 }
 
 func (d desk) unlock() desk {

@@ -116,6 +116,12 @@ func (s site) connect(t *testing.T, net *devnettest.Net, wallet int, nodes ...st
 
 func fileOf(g *chain.Genesis) string { return string(must.Get(genesis.Marshal("genesis.toml", g))) }
 
+func writeFile(t *testing.T, name, content string) (path string) {
+	path = filepath.Join(t.TempDir(), name)
+	must.Pass(t, os.WriteFile(path, []byte(content), 0o600))
+	return path
+}
+
 func seedOf(wallet int) string { return chain.Hash(devnettest.Wallet(wallet).Seed()).String() }
 
 // get awaits an expression, and returns its value or its error as text.

@@ -32,11 +32,12 @@ func TestTimings(t *testing.T) {
 	site, net := openSite(t), devnettest.Start(t, time.Minute)
 	p := site.connect(t, net, 0, net.URLs[:3]...)
 	p.time("pay, committed", `wallet.pay({key: kestrel.newSeed(), to: bob, amount: 5n}, "committed")`)
+	p.time("pay a dated order, committed", `wallet.pay({key: kestrel.newSeed(), placed: new Date(), to: bob, amount: 5n}, "committed")`)
 	p.time("pay, final", `wallet.pay({to: bob, amount: 5n}, "final").then((o) => window.done = o)`)
 	for _, call := range []string{
 		`client.receipt(done.id)`, `client.wait(done.id, "final")`, `client.settle(done.payment, "final")`, `client.balance(bob)`, `client.account(bob)`,
 		`(async () => { for await (const e of client.events(bob)) break })()`,
-		`wallet.orders()`,
+		`wallet.orders()`, `client.history(bob, {limit: 10})`,
 	} {
 		p.time(call, call)
 	}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -62,7 +61,7 @@ func misspelt(value any) (texts []string) {
 			for i := range node {
 				walk(node[i], func(v any) { node[i] = v })
 			}
-			set(node[:len(node)-1])
+			set(node[:max(len(node), 1)-1])
 		case bool:
 			set(!node)
 		case json.Number:
@@ -236,9 +235,8 @@ func (s *story) genesisQuestions(t *testing.T) (questions []question) {
 		edited("\nfee =", "\nFee ="), edited("\nstake =", "\nSTAKE ="),
 		edited(g.Anchor.String(), " 0x"+strings.ToUpper(g.Anchor.String())),
 	} {
-		path, answer := filepath.Join(t.TempDir(), "genesis.toml"), ""
-		must.Pass(t, os.WriteFile(path, []byte(file), 0o600))
-		got, err := genesis.Read(path)
+		var answer string
+		got, err := genesis.Read(writeFile(t, "genesis.toml", file))
 		if err == nil {
 			block := got.Header()
 			answer = fmt.Sprintf("%s %s", got.ChainID(), block.Hash())
@@ -252,10 +250,13 @@ func (s *story) genesisQuestions(t *testing.T) (questions []question) {
 func TestTheClientAnswersAsTheGoSideDoes(t *testing.T) {
 	t.Parallel()
 	s := newStory(6)
-	questions := slices.Concat(s.proofQuestions(t), s.termsAndBalanceQuestions(), s.keyQuestions(), s.genesisQuestions(t))
+	wantAnswers(t, fileOf(s.Genesis), slices.Concat(s.proofQuestions(t), s.termsAndBalanceQuestions(), s.keyQuestions(), s.genesisQuestions(t)))
+}
+
+func wantAnswers(t *testing.T, genesisFile string, questions []question) {
 	node := exec.CommandContext(t.Context(), "node", "--require", filepath.Join(esbuild(t, "page.ts"), "page.js"), "--eval",
 		`answer(...JSON.parse(fs.readFileSync(0))).then((answers) => console.log(JSON.stringify(answers)))`)
-	node.Stdin, node.Stderr = strings.NewReader(text([]any{fileOf(s.Genesis), questions})), t.Output()
+	node.Stdin, node.Stderr = strings.NewReader(text([]any{genesisFile, questions})), t.Output()
 	out, err := node.Output()
 	must.Pass(t, err)
 	answers, refusals := *read[[]string](string(out)), 0

@@ -2,6 +2,7 @@
 
 import { digest } from "../../src/hashes.js";
 import * as kestrel from "../../src/index.js";
+import version4 from "../testdata/10d83d2.json" with { type: "json" };
 import version3 from "../testdata/bc27dc4.json" with { type: "json" };
 import { payer } from "./ledger.js";
 import { briefly, byNonce, fails, minute, order, type Scene, type Stories, same, to } from "./scene.js";
@@ -19,6 +20,21 @@ const entry = (n: number, state: string, payment?: kestrel.Payment, more = {}) =
   payment,
   ...more,
 });
+
+/** The book was written by that release, and the payments are those that had entered the chain. */
+async function opensWhole(s: Scene, released: typeof version3): Promise<void> {
+  for (const [name, text] of Object.entries(released.texts)) s.texts.set(name, text);
+  await s.enter(...released.payments.map(kestrel.parsePayment));
+  await s.states("paid,cancelled,dropped,held,sent,sent,signed");
+  await s.wallet.resume("final");
+  for (const n of [1, 2, 4, 5, 500_000]) await s.wallet.pay(order(n), "final");
+  await fails(s.wallet.pay(order(3), "final"), /^Cancelled/);
+  await fails(s.wallet.pay(order(9), "final"), /^Held.*nonce 0/);
+  await s.wallet.pay(order(9, { ifHeld: "skip" }), "final");
+  await s.wallet.pay(order(1, { key: "new" }), "final");
+  same(s.cluster.ledger.uses.flatMap(({ paid, payment }) => (paid && payment.amount) || []).sort(), "1,1,2,4,5,9");
+  same(s.texts.get(nameIn(s)), Object.values(released.texts)[0] ?? "");
+}
 
 export const converting: Stories = {
   async "a key converts once, and says so first"(s) {
@@ -83,19 +99,8 @@ export const converting: Stories = {
     await s.paid("1,9,0,2,3");
   },
 
-  async "a book of version 3 opens whole, and is not changed"(s) {
-    for (const [name, text] of Object.entries(version3.texts)) s.texts.set(name, text);
-    await s.enter(...version3.payments.map(kestrel.parsePayment));
-    await s.states("paid,cancelled,dropped,held,sent,sent,signed");
-    await s.wallet.resume("final");
-    for (const n of [1, 2, 4, 5, 500_000]) await s.wallet.pay(order(n), "final");
-    await fails(s.wallet.pay(order(3), "final"), /^Cancelled/);
-    await fails(s.wallet.pay(order(9), "final"), /^Held.*nonce 0/);
-    await s.wallet.pay(order(9, { ifHeld: "skip" }), "final");
-    await s.wallet.pay(order(1, { key: "new" }), "final");
-    same(s.cluster.ledger.uses.flatMap(({ paid, payment }) => (paid && payment.amount) || []).sort(), "1,1,2,4,5,9");
-    same(s.texts.get(nameIn(s)), Object.values(version3.texts)[0] ?? "");
-  },
+  "a book of version 3 opens whole, and is not changed": (s) => opensWhole(s, version3),
+  "so does one of version 4": (s) => opensWhole(s, version4),
 
   async "a released book that is whole needs no archive, and knows its shelved orders"(s) {
     const payments = [1, 2].map((n) => byNonce(n - 1, order(n)));

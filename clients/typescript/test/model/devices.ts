@@ -167,6 +167,19 @@ export const devices: Stories = {
     await s.paid("1,2,3");
   },
 
+  async "a cancel pays nothing if an older book is put back meanwhile"(s) {
+    await s.wallet.sign(order(1));
+    const backup = new Map(s.texts);
+    s.cluster.stalled = true;
+    const cancelling = s.wallet.cancel("k1");
+    await s.time.pass(1000);
+    for (const [name, text] of backup) s.texts.set(name, text);
+    for (const node of s.cluster.nodes) node.restart();
+    await s.time.pass(10_000);
+    s.cluster.stalled = false;
+    same((await cancelling).state, "cancelled");
+  },
+
   async "a waiver lets new orders through, but not one that this book had sent"(s) {
     await s.enter(await s.lose(order(1)));
     await s.forget();
