@@ -12,6 +12,6 @@
 
 In all five the page stated as a fact what it had only assumed.
 
-**What is left.** An order that is paid again forgets its first nonce, so the fee of a void for that nonce has no row. The balance is right.
+**Since then** the wallet has [moved to orders](../typescript-orders.md). A void is then its own order's outcome, and the page lists the account's final payments, so every fee has a row.
 
 **Tests.** `TestTheExampleAccountsForEveryFeeAndWait` and `TestTheExampleShowsWhatIsOnlyCommitted`. Each case failed before the fix.

@@ -1,6 +1,7 @@
 // Stories of a book that is lost, old or one of several, and of nodes that have forgotten.
 
 import type * as kestrel from "../../src/index.js";
+import type { Use } from "./ledger.js";
 import { briefly, day, fails, minute, order, type Scene, type Stories, same, to } from "./scene.js";
 
 /** Plays a story with an order that has no date, and then with one that has. */
@@ -105,6 +106,17 @@ const eitherWay: Record<string, Parameters<typeof bothWays>[0]> = {
     };
     await fails(s.wallet.pay(debt(3), "final"), /no node shows all/);
     await s.paid("1,2");
+  },
+
+  async "nor is one that gives the proof of another order with the same terms"(s, debt) {
+    await s.open().pay(debt(1), "final");
+    await s.forget();
+    const { ledger, nodes } = s.cluster;
+    Object.assign(nodes[0], { first: 1, lying: true });
+    s.cluster.lie = (url, truth) =>
+      /orders\/\d/.test(url.pathname) ? [200, { proof: ledger.inclusion(ledger.uses[0] as Use) }] : truth;
+    await s.wallet.pay({ ...debt(1), key: "next month" }, "final");
+    await s.paid("1,1");
   },
 
   async "an intact book needs no archive, after a reset, a carry, a void and a slow anchor"(s, debt) {
