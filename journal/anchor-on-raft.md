@@ -75,6 +75,7 @@ With `-group`, 500 seeds passed, over 9 simulated hours. An earlier 500 found on
 | The roll call's wait | "the members sign one history" |
 | Replicating taken proofs | "what the anchor acknowledged stays" |
 | The check that a leader still leads | `TestADeposedLeaderSignsNothing` |
+| Handing a notice back | Nothing, at first, since provers sent the block again. "anchored blocks stay" now looks as soon as the roll call ends. |
 | Withdrawing a late notice | Nothing, at first. `TestNoChangeOfLeaderUndoesADeadline` was written for it. |
 
 ## Two halts that went with it

@@ -64,11 +64,15 @@ func (s *server) setFaults(faults *remote.Faults) error {
 }
 
 func (s *server) send(ctx context.Context, method, path, mediaType string, body []byte) *httptest.ResponseRecorder {
+	return sendTo(ctx, s.routes(fromClient), method, path, mediaType, body)
+}
+
+func sendTo(ctx context.Context, routes http.Handler, method, path, mediaType string, body []byte) *httptest.ResponseRecorder {
 	request := httptest.NewRequestWithContext(ctx, method, path, bytes.NewReader(body))
 	request.Header.Set("Authorization", "Bearer t")
 	request.Header.Set("Content-Type", mediaType)
 	answer := httptest.NewRecorder()
-	s.routes(fromClient).ServeHTTP(answer, request)
+	routes.ServeHTTP(answer, request)
 	return answer
 }
 

@@ -43,6 +43,7 @@ type restart struct {
 	wallOff atomic.Int64
 	stopped error
 	stop    func()
+	mux     http.Handler
 	cfg     Config
 }
 
@@ -71,6 +72,7 @@ func startWith(t *testing.T, c *anchortest.Chain, token string, dir disk.Dir, he
 
 func (r *restart) launch() {
 	r.server, r.stop = launch(r.T, r.cfg, func(err error) { r.stopped = err })
+	r.mux = r.routes(fromClient)
 	synctest.Wait()
 }
 
@@ -81,7 +83,7 @@ func (r *restart) isSigning() bool { return r.latest.Load().Stage.Signs() }
 // send, register and prove return once the group has done all that follows.
 func (r *restart) send(ctx context.Context, method, path, mediaType string, body []byte) *httptest.ResponseRecorder {
 	defer synctest.Wait()
-	return r.server.send(ctx, method, path, mediaType, body)
+	return sendTo(ctx, r.mux, method, path, mediaType, body)
 }
 
 func (r *restart) register(registrations []chain.Registration) ([]remote.Reply, error) {

@@ -51,8 +51,11 @@ func (c *anchorClient) call(serve serving, failed func(error)) {
 				retry(via.timeToFail())
 				return
 			}
-			life, ended := leader.life, false
-			holds := func() bool { return !ended && via.leaderInReach() == leader && leader.life == life }
+			life, ended, broken := leader.life, false, false
+			holds := func() bool {
+				broken = broken || via.leaderInReach() != leader || leader.life != life
+				return !ended && !broken
+			}
 			var watch func()
 			watch = func() {
 				if holds() {

@@ -325,6 +325,30 @@ func TestABackupFromBeforeTheGroupGrewJoinsIt(t *testing.T) {
 	})
 }
 
+// Nodes lag by up to a second, so one may have read what the rest have not. The checks see that no final block goes with that.
+func TestRestoresThatLoseEntriesKeepEveryFinalBlock(t *testing.T) {
+	seen := map[string]int{}
+	for _, anchors := range []int{1, 3} {
+		playWithGroup(t, 6, anchors, func(p *plan) { p.maxLag, p.relay = time.Second, false }, func(w *world, g *anchorGroup) {
+			for range 4 {
+				g.backUpSome()
+				restart := loseEveryDisk(w)
+				w.runFor(4 * time.Second)
+				restart()
+				w.runFor(25 * time.Second)
+				w.within(wholeLimit, "the group is restored", g.isWhole)
+				w.finalizeBlock()
+			}
+			for event, count := range w.counts {
+				seen[event] += count
+			}
+		})
+	}
+	if seen["restore lost entries"] == 0 || seen["waiver"] == 0 {
+		t.Errorf("%d restores lost entries, and %d nodes got a waiver", seen["restore lost entries"], seen["waiver"])
+	}
+}
+
 // Nodes keep only the newest entries, so the restore leaves a gap, which a new member must copy too.
 func TestAWipedMemberCopiesALogThatHasAGap(t *testing.T) {
 	playWithGroup(t, 2, 3, func(p *plan) { p.summaries, p.snapshotEvery = anchor.Period{Batches: 2}, 2 }, func(w *world, g *anchorGroup) {
@@ -332,9 +356,8 @@ func TestAWipedMemberCopiesALogThatHasAGap(t *testing.T) {
 		w.within(2*time.Minute, "nodes forget the backup's entries", func() bool {
 			return !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.process.replica.Anchor().First() <= 10 })
 		})
-		var restart func()
-		w.within(commitLimit, "every disk is lost", func() bool { restart = loseEveryDisk(w); return restart != nil })
-		restart()
+		w.within(commitLimit, "a quorum has the whole log", func() bool { safe, _ := w.copiedEntries(); return safe == w.model.entries })
+		onGroup((*anchorGroup).restoreAll)(w)()
 		w.within(wholeLimit, "the group is restored", g.isWhole)
 		leader, wiped := g.leader(), g.follower()
 		w.expect(leader.life.Authority().LostBefore() > 0, "there is no gap")

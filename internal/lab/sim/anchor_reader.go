@@ -87,8 +87,16 @@ func (r *anchorReader) poll() {
 		read.Noted = n.Block.Height
 	}
 	r.call(func(m *anchorMember, reply func(func())) {
+		life := m.life
 		m.servePoll(read, func(page remote.Page, err error) {
-			reply(func() { r.onLoop(r.lag, func() { r.take(read, page, err) }) })
+			reply(func() {
+				r.onLoop(r.lag, func() {
+					if m.life != life { // the anchor holds a lagged answer back, and so it dies with the process
+						err = errAnchorUnreachable
+					}
+					r.take(read, page, err)
+				})
+			})
 		})
 	}, r.retry)
 }
@@ -105,7 +113,7 @@ func (m *anchorMember) servePoll(read *service.Read, done func(remote.Page, erro
 			life.HearOffer(&read.Holding)
 			_, err = life.View().Check(read)
 		}
-		if service.IsDenial(err) && life.View().Stage.Signs() {
+		if service.IsDenial(err) && life.View().Stage.Signs() && !m.g.checks.lost[read.Hash] {
 			w.fail(checkOneHistory, "%s signs, and tells a node: %v", m, err)
 		}
 		done(remote.Page{}, errors.Join(err, errAskAgain))
@@ -133,7 +141,7 @@ func (m *anchorMember) servePassed(read *service.Read, done func(remote.Page, er
 	var look func(woken bool)
 	look = func(woken bool) {
 		view := life.View()
-		if answered || m.life != life || !m.awake() {
+		if answered || m.life != life {
 			return
 		}
 		page, hold, err := view.Page(read, held)
@@ -171,15 +179,15 @@ func (r *anchorReader) take(read *service.Read, page remote.Page, err error) {
 	log := r.replica.Anchor()
 	known := log.Len()
 	if page.Summary != nil && page.Gap {
-		r.w.must(r.replica.AnchorGap(page.Summary, page.Bridge))
+		r.mustFit(r.replica.AnchorGap(page.Summary, page.Bridge))
 	} else if page.Summary != nil {
-		r.w.must(r.replica.AnchorSummary(page.Summary, page.Bridge))
+		r.mustFit(r.replica.AnchorSummary(page.Summary, page.Bridge))
 	}
 	if log.Len() > known {
 		r.w.note("skipped to a summary", r.process)
 		r.skippedTo = log.FirstFork()
 	}
-	r.w.must(r.replica.AnchorEntries(page.Entries))
+	r.mustFit(r.replica.AnchorEntries(page.Entries))
 	if log.First() < page.LostBefore && page.LostBefore <= log.Len() {
 		count := min(page.LostBefore-log.First(), handBackPage)
 		r.send(read.Holding, remote.HandBack{Refill: true, Entries: log.Entries(page.LostBefore-count, int(count))}, func(remote.HandedBack, error) {})
@@ -194,6 +202,13 @@ func (r *anchorReader) take(read *service.Read, page remote.Page, err error) {
 	}
 }
 
+// mustFit lets only a node that holds lost entries refuse what the anchor sends.
+func (r *anchorReader) mustFit(refusal error) {
+	if !r.g.checks.lost[r.replica.Anchor().Hash()] {
+		r.w.must(refusal)
+	}
+}
+
 func (r *anchorReader) keepNotice(n *anchor.Notice) {
 	log := r.replica.Anchor()
 	switch {
@@ -202,7 +217,7 @@ func (r *anchorReader) keepNotice(n *anchor.Notice) {
 	case r.replica.AnchorSaved() < log.LenFor(n.Block):
 		r.onLoop(savePoll, func() { r.keepNotice(n) })
 	default:
-		r.w.must(log.CheckNotice(r.w.verifier(), n))
+		r.mustFit(log.CheckNotice(r.w.verifier(), n))
 		r.save(promises{*n, r.saved.Roll})
 	}
 }
@@ -218,6 +233,11 @@ func (r *anchorReader) handBack(held remote.Holding) {
 	r.w.note("hand-back", r.process)
 	r.send(held, page, func(back remote.HandedBack, err error) {
 		switch {
+		case err == nil && back.Waiver != nil:
+			r.onLoop(0, func() { r.retry(r.replica.AnchorWaiver(back.Waiver)) })
+		case err == nil && back.Roll != nil:
+			r.answering = *back.Roll
+			r.retry(nil)
 		case err == nil && back.WantsSummary:
 			r.send(held, summary, func(_ remote.HandedBack, err error) { r.retry(err) })
 		case err == nil && back.Entries > has:
@@ -253,7 +273,7 @@ func (r *anchorReader) askHead() {
 	}
 	r.head(r.challenge, func(head anchor.Head) {
 		r.onLoop(r.lag, func() {
-			r.w.must(r.replica.AnchorHead(head))
+			r.mustFit(r.replica.AnchorHead(head))
 			r.checkHeadLater(head)
 		})
 	}, again)

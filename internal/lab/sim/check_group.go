@@ -29,6 +29,9 @@ type groupChecks struct {
 	// mayCall is set by the faults that take a majority's witnesses.
 	mayCall bool
 	proof   acknowledgedProof
+	// mayLoseFrom is the first entry that the restore under way may lose, or 0. lost holds the hashes of those that were.
+	mayLoseFrom uint64
+	lost        map[chain.Hash]bool
 }
 
 type acknowledgedProof struct {
@@ -38,7 +41,7 @@ type acknowledgedProof struct {
 }
 
 func newGroupChecks() groupChecks {
-	return groupChecks{drafted: map[chain.Time]chain.Time{}, mayCall: true}
+	return groupChecks{drafted: map[chain.Time]chain.Time{}, mayCall: true, lost: map[chain.Hash]bool{}}
 }
 
 // A watchedPort notes when a member drafts a change.
@@ -58,8 +61,20 @@ func (c *groupChecks) watch(m *anchorMember) {
 		return
 	}
 	log := a.Log()
-	if shared := min(log.Len(), w.model.entries); shared > 0 && shared >= log.First() && log.HashAt(shared) != w.model.log[shared-1].Hash(w.chainID) {
-		w.fail(checkOneHistory, "the first %d entries of %s are not those that were signed before", shared, m)
+	if c.lost[log.Hash()] && !(view.Leads && view.Stage.Signs()) { // a backup's, which it must drop
+		return
+	}
+	differs := func(count uint64) bool {
+		return count > 0 && count >= log.First() && log.HashAt(count) != w.model.log[count-1].Hash(w.chainID)
+	}
+	if shared := min(log.Len(), w.model.entries); differs(shared) {
+		for differs(shared) {
+			shared--
+		}
+		if c.mayLoseFrom == 0 || shared < c.mayLoseFrom {
+			w.fail(checkOneHistory, "entry %d of %s is not the one that was signed before", shared, m)
+		}
+		c.loseFrom(w, shared)
 	}
 	if fresh := log.Entries(w.model.entries, math.MaxInt); len(fresh) > 0 {
 		for i := range fresh {
@@ -69,8 +84,14 @@ func (c *groupChecks) watch(m *anchorMember) {
 		}
 		w.model.readLog(w.anchor.authority.Log())
 	}
+	kept := log.Checkpoint()
 	if p := a.Pending(); p != nil && view.Leads {
-		w.model.decide(p.Block)
+		if w.model.decide(p.Block); p.Inherited {
+			kept = p.Block
+		}
+	}
+	if final := w.model.checkpoint(); view.Leads && view.Stage.Signs() && log.Len() == w.model.entries && kept.Height < final.Height {
+		w.fail(checkFinality, "%s signs on without %s, which was final", m, describeBlock(final))
 	}
 	if view.Leads && !view.Stage.Signs() {
 		if c.epochBegan = 0; !c.mayCall {
@@ -83,6 +104,17 @@ func (c *groupChecks) watch(m *anchorMember) {
 	}
 }
 
+// loseFrom takes the model's log back. Its final blocks stay, so the anchor must log them again.
+func (c *groupChecks) loseFrom(w *world, kept uint64) {
+	m, mirror := w.model, w.anchor.authority
+	w.note("restore lost entries", m.entries-kept)
+	for _, e := range m.log[kept:] {
+		c.lost[e.Hash(w.chainID)] = true
+	}
+	w.must(mirror.Apply(mirror.DraftDrop(w.now, kept)))
+	m.entries, m.log, m.epoch = kept, m.log[:kept], mirror.Log().Epoch().Number
+}
+
 // checkTimes is shown each entry before the mirror has it.
 func (c *groupChecks) checkTimes(w *world, e *anchor.Entry) {
 	at, log := c.drafted[e.Time], w.anchor.authority.Log()
@@ -90,6 +122,7 @@ func (c *groupChecks) checkTimes(w *world, e *anchor.Entry) {
 	switch {
 	case e.Token != nil:
 		w.note("roll call ended")
+		c.mayLoseFrom = 0
 	case e.Epoch != nil && c.epochBegan > 0 && at < deadline:
 		w.fail(checkWholeEpoch, "epoch %d began %s after the one before", e.Epoch.Number, at.Sub(c.epochBegan))
 	case e.Epoch != nil:

@@ -216,20 +216,53 @@ func (g *anchorGroup) cutPowerWithAnOldDisk() {
 	}
 }
 
-// loseEveryDisk waits for a moment at which a restore is promised to lose nothing: a quorum of each set that may sign
-// has saved the whole log, and no registration waits. Notices may be anywhere on their way.
+// loseEveryDisk strikes soon, if it can while some entry has yet to reach a quorum. Nodes that hold that entry may miss the roll call.
 func loseEveryDisk(w *world) func() {
-	log := w.anchor.authority.Log()
-	set := log.SetAt(log.Registrations())
-	saved := set.StakeOf(func(key chain.Key) bool {
-		return slices.ContainsFunc(w.byKey[key], func(n *node) bool {
-			return n.running() && !n.faulty() && n.process.replica.AnchorSaved() == log.Len()
-		})
-	})
-	if !set.IsQuorum(saved) || log.Checkpoint().SetCursor < log.Registrations() {
+	g, ended, restart := w.group, false, func() {}
+	if !g.isWhole() || g.spared {
 		return nil
 	}
-	return onGroup((*anchorGroup).restoreAll)(w)
+	patience, awaitsHolder := w.now.Add(pick(w.dice, 0, 3*time.Second, 3*time.Second)), w.dice.chance(0.6)
+	var strike func()
+	strike = func() {
+		safe, mayLose := w.copiedEntries()
+		holders := w.nodesWhere(func(n *node) bool { return n.running() && n.process.replica.AnchorSaved() > safe })
+		switch isEarly := safe == w.model.entries || (awaitsHolder && len(holders) == 0); {
+		case ended || !g.isWhole():
+		case !mayLose || (isEarly && w.now < patience):
+			w.after(w.dice.span(time.Millisecond, 20*time.Millisecond), strike)
+		default:
+			w.note("restore", safe, "of", w.model.entries, "entries are copied")
+			g.checks.mayLoseFrom = safe
+			if restart = onGroup((*anchorGroup).restoreAll)(w); w.dice.chance(0.7) {
+				for _, n := range holders {
+					w.after(w.dice.span(15*time.Second, 25*time.Second), w.untilHealed(crash(n)))
+				}
+			}
+		}
+	}
+	strike()
+	return func() { ended = true; restart() }
+}
+
+// copiedEntries counts those that a quorum has saved, and so any restore keeps. It also reports that the model could
+// bear to lose the rest, which holds if those change no set, fork or signer. No final block may be lost with them.
+func (w *world) copiedEntries() (safe uint64, mayLoseRest bool) {
+	log := w.anchor.authority.Log()
+	set := log.SetAt(log.Registrations())
+	if log.Checkpoint().SetCursor < log.Registrations() {
+		return 0, false
+	}
+	for safe = log.Len(); !set.IsQuorum(set.StakeOf(func(key chain.Key) bool {
+		return slices.ContainsFunc(w.byKey[key], func(n *node) bool {
+			return n.running() && !n.faulty() && n.process.replica.AnchorSaved() >= safe && !w.group.checks.lost[n.process.replica.Anchor().Hash()]
+		})
+	})); safe-- {
+		if e := w.model.log[safe-1]; safe == 1 || e.ForkBlock != nil || (e.Proof == nil && e.Epoch == nil) {
+			return 0, false
+		}
+	}
+	return safe, true
 }
 
 func (g *anchorGroup) restoreAll() {

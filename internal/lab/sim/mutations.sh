@@ -120,6 +120,10 @@ echo "without the changes that an earlier group may have committed"
 mutate internal/anchor/service/machine.go 'if len(c.Change.Entries) > 0 {' 'if false {'
 directed TestAGroupKeepsASetThatOnlyItHasHeardOf 'the members sign one history'
 
+echo "without the hand-back of notices"
+mutate internal/anchor/service/rollcall.go 'if h.Noted > call.Noted() &&' 'if false &&'
+directed TestRestoresThatLoseEntriesKeepEveryFinalBlock 'anchored blocks stay'
+
 echo "without the withdrawal of a late notice"
 mutate internal/anchor/authority/epochs.go 'return now.Add(a.timing.overrun)' 'return false && now.Add(a.timing.overrun)'
 directed TestNoChangeOfLeaderUndoesADeadline 'no deadline is undone'

@@ -14,6 +14,7 @@ import (
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica"
+	"harbor.example/kestrel/internal/replica/anchorcopy"
 )
 
 // maxStepsAtOnce is far more than any burst of work needs, so more means a busy loop.
@@ -119,6 +120,9 @@ func (p *process) survives(err error) bool {
 		pick(p.w.dice, p.cutPower, p.kill)()
 	case errors.Is(err, errDiskFull):
 		p.w.note("stopped by a full disk", p, err)
+		p.kill()
+	case errors.Is(err, anchorcopy.ErrWaived):
+		p.w.note("waiver", p)
 		p.kill()
 	case err != nil && p.damaged:
 		p.w.note("stopped by a damaged file", p, err)
