@@ -66,7 +66,7 @@ A power cut of all members looks exactly like a restore of all their disks from 
 
 ## Can the checks fail?
 
-With `-group`, 500 seeds passed, over 9 simulated hours. An earlier 500 found one fault in the product: a member said that it was ready while Raft's configuration was still joint with its old self. Losing the leader in that round trip cost 6 s and a roll call.
+With `-group`, 1,500 seeds passed, over 27 simulated hours. They held 146 restores of every disk, of which 54 lost entries. An earlier 500 found one fault in the product: a member said that it was ready while Raft's configuration was still joint with its old self. Losing the leader in that round trip cost 6 s and a roll call.
 
 | Taken out | Caught by |
 |---|---|
@@ -75,7 +75,7 @@ With `-group`, 500 seeds passed, over 9 simulated hours. An earlier 500 found on
 | The roll call's wait | "the members sign one history" |
 | Replicating taken proofs | "what the anchor acknowledged stays" |
 | The check that a leader still leads | `TestADeposedLeaderSignsNothing` |
-| Handing a notice back | Nothing, at first, since provers sent the block again. "anchored blocks stay" now looks as soon as the roll call ends. |
+| Handing a notice back | Nothing, at first, since provers sent the block again and old backups drew the notice out with the entries. "anchored blocks stay" now looks as soon as the roll call ends, and a test restores fresh backups. |
 | Withdrawing a late notice | Nothing, at first. `TestNoChangeOfLeaderUndoesADeadline` was written for it. |
 
 ## Two halts that went with it

@@ -331,7 +331,10 @@ func TestRestoresThatLoseEntriesKeepEveryFinalBlock(t *testing.T) {
 	for _, anchors := range []int{1, 3} {
 		playWithGroup(t, 6, anchors, func(p *plan) { p.maxLag, p.relay = time.Second, false }, func(w *world, g *anchorGroup) {
 			for range 4 {
-				g.backUpSome()
+				if g.backUpSome(); w.dice.chance(0.5) { // then only the notice may be left to hand back
+					w.within(commitLimit, "a notice is out", func() bool { return g.leader().life.Authority().Pending() != nil })
+					g.each(func(m *anchorMember) { m.backup = new(m.disks.clone()) })
+				}
 				restart := loseEveryDisk(w)
 				w.runFor(4 * time.Second)
 				restart()

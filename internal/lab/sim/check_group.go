@@ -61,7 +61,7 @@ func (c *groupChecks) watch(m *anchorMember) {
 		return
 	}
 	log := a.Log()
-	if c.lost[log.Hash()] && !(view.Leads && view.Stage.Signs()) { // a backup's, which it must drop
+	if c.lost[log.Hash()] && view.MustSign() != nil { // a backup's, which it must drop
 		return
 	}
 	differs := func(count uint64) bool {
