@@ -19,6 +19,7 @@ type chores struct {
 	// slowest is the longest that one has lately taken, and slowestAt when it ended.
 	slowest   time.Duration
 	slowestAt time.Time
+	lastWrite time.Duration
 }
 
 func (m *Member) write(w Write) {
@@ -54,6 +55,7 @@ func (m *Member) finish(queue *[]chore) (chore, bool) {
 func (m *Member) Saved(now time.Time, writes int) {
 	m.now = now
 	for range writes {
+		m.chores.lastWrite = now.Sub(m.chores.writes[0].began)
 		switch c, current := m.finish(&m.chores.writes); {
 		case current && m.phase == promising:
 			m.startRaft(&raftLog{})

@@ -10,6 +10,8 @@ const (
 	sickFrom = 400 * time.Millisecond
 	// grudge is how long a slow write counts against a member, so that the lead does not bounce among the sick.
 	grudge = 30 * time.Second
+	// stuckFrom is the age of a leader's unfinished write at which it holds no grudge against others.
+	stuckFrom = 1500 * time.Millisecond
 )
 
 // health is how slow a member would be as a leader.
@@ -17,6 +19,8 @@ type health struct {
 	// Waiting is the age of its oldest unfinished write or task, and Disk the longest that one has lately taken.
 	Waiting time.Duration `json:"waiting"`
 	Disk    time.Duration `json:"disk"`
+	// LastWrite is how long its newest finished write took.
+	LastWrite time.Duration `json:"last_write"`
 	// Reach is the round trip to the nearest majority.
 	Reach time.Duration `json:"reach"`
 }
@@ -24,6 +28,12 @@ type health struct {
 func (h health) delay() time.Duration { return h.Disk + h.Reach }
 
 func (h health) isSick() bool { return h.delay() >= sickFrom }
+
+// outruns reports that a member has lately been twice as fast as its leader, or is now four times as fast as a stuck one.
+func (h health) outruns(leader health) bool {
+	present := max(h.Waiting, h.LastWrite) + h.Reach
+	return h.delay() < leader.delay()/2 || (leader.Waiting >= stuckFrom && present < leader.Waiting/4)
+}
 
 // isHung members count as absent, or one could hold up a new group for ever.
 func (h health) isHung() bool { return h.Waiting >= patience }
@@ -41,7 +51,7 @@ func (m *Member) health() (h health) {
 			h.Waiting = max(h.Waiting, m.now.Sub(queue[0].began))
 		}
 	}
-	h.Disk = max(h.Waiting, m.chores.lately(m.now))
+	h.Disk, h.LastWrite = max(h.Waiting, m.chores.lately(m.now)), m.chores.lastWrite
 	trips := []time.Duration{0}
 	for _, seat := range m.known.Seats {
 		if seat.Votes && m.helloOf(seat.Name) != nil {

@@ -2,7 +2,6 @@ package group
 
 import (
 	"encoding/binary"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -118,17 +117,17 @@ func (m *Member) isCaughtUp(t ticket) (caughtUp bool) {
 // yieldIfSick passes the lead on if much faster members can do without this one.
 func (m *Member) yieldIfSick() bool {
 	own := m.health()
-	isFit := func(t ticket) bool { return t != m.ticket && m.isCaughtUp(t) && m.delayOf(t) < own.delay()/2 }
+	isFit := func(t ticket) bool { return t != m.ticket && m.isCaughtUp(t) && m.healthOf(t).outruns(own) }
 	return own.isSick() && m.lineup.isQuorum(isFit) && m.handOver()
 }
 
-func (m *Member) delayOf(t ticket) time.Duration { return m.helloOf(m.lineup.nameOf(t)).Health.delay() }
+func (m *Member) healthOf(t ticket) health { return m.helloOf(m.lineup.nameOf(t)).Health }
 
 // handOver passes the lead to the fastest voter that is caught up, and reports whether there is one.
 func (m *Member) handOver() bool {
 	var heir ticket
 	for _, t := range m.lineup.voters() {
-		if t != m.ticket && m.isCaughtUp(t) && (heir == 0 || m.delayOf(t) < m.delayOf(heir)) {
+		if t != m.ticket && m.isCaughtUp(t) && (heir == 0 || m.healthOf(t).delay() < m.healthOf(heir).delay()) {
 			heir = t
 		}
 	}

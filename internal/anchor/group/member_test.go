@@ -182,6 +182,33 @@ func TestTheLeadDoesNotBounceAmongTheSick(t *testing.T) {
 	w.await("progress on slow disks", 15*time.Second, func() bool { return w.length > length+4 })
 }
 
+func TestTheLeadStaysWhenAllDisksTakeSeconds(t *testing.T) {
+	t.Parallel()
+	w := steadyWorld(t, 1, 3)
+	for range 20 {
+		for _, h := range w.hosts {
+			h.diskDelay = w.between(2*time.Second, 3*time.Second)
+		}
+		w.run(3 * time.Second)
+	}
+	if w.seen["turn"] > 1 {
+		t.Errorf("the lead moved %d times", w.seen["turn"])
+	}
+}
+
+func TestAHungLeaderIsReplacedThoughAnotherDiskHungLately(t *testing.T) {
+	t.Parallel()
+	w := steadyWorld(t, 1, 3)
+	for range 4 {
+		h := w.leader()
+		h.hung = true
+		w.run(10 * time.Second)
+		h.hung = false
+		w.run(5 * time.Second)
+	}
+	w.demandNoPauseOver(3 * time.Second)
+}
+
 func TestAHungDiskDoesNotHoldUpANewGroup(t *testing.T) {
 	for i := range 3 {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
