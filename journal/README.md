@@ -27,6 +27,9 @@ These twelve decisions shaped Kestrel most.
 - [anchor-rules](anchor-rules.md): the log, epochs and validator sets.
 - [anchor-service](anchor-service.md): serving floods of registrations and readers.
 - [absent-joiners](absent-joiners.md): when a registration enters a block.
+- [anchor-group](anchor-group.md): Raft for the anchor, and the rule for old disks.
+- [anchor-on-raft](anchor-on-raft.md): signing only what the group has committed.
+- [group-model](group-model.md): a search of that rule, with weaker rules that fail.
 
 ## The reset
 
@@ -41,6 +44,7 @@ These twelve decisions shaped Kestrel most.
 - [starting-a-large-set](starting-a-large-set.md): what swamped 500 validators as they linked.
 - [gathering-votes](gathering-votes.md): collectors, for 1,000 validators.
 - [peer-links](peer-links.md): what a message costs, and how links share bandwidth.
+- [one-way-to-transfer](one-way-to-transfer.md): one window, a refusal, and a limit on silence that counts bytes.
 - [shards](shards.md): the choice of erasure code.
 
 ## The cost of a payment
@@ -58,6 +62,8 @@ These twelve decisions shaped Kestrel most.
 ## Answers and wallets
 
 - [receipts](receipts.md): an index that a reset does not touch.
+- [orders-through-a-node](orders-through-a-node.md): orders from the door to their receipts.
+- [typescript-orders](typescript-orders.md): the TypeScript wallet on orders.
 - [archive](archive.md): keeping every final payment.
 - [client](client.md): what a client can believe.
 - [stale-answers](stale-answers.md): telling a stale, partial or foreign answer from the truth.
@@ -71,6 +77,7 @@ These twelve decisions shaped Kestrel most.
 
 - [launch-ceremony](launch-ceremony.md): starting a real chain with no shared key.
 - [health](health.md): one judgement for the status, the probes and the alerts.
+- [real-networks](real-networks.md): slow names, silent connections, gateways and failover.
 - [silent-faults](silent-faults.md): alarms for slow payments, dead validators and stuck starts.
 - [misplaced-bytes](misplaced-bytes.md): what each checksum covers, and how released files were carried over.
 - [disk-room](disk-room.md): going on when the disk fills.
@@ -80,6 +87,8 @@ These twelve decisions shaped Kestrel most.
 ## The code and its tests
 
 - [taking-replica-apart](taking-replica-apart.md): splitting the core into machines, with the simulator's traces as the check.
+- [formats](formats.md): entries, batches and payments that can grow.
+- [faster-ci](faster-ci.md): where CI's time went.
 - [simulator-findings](simulator-findings.md): the bugs that random faults found.
 - [coalition](coalition.md): hostile validators that act as one.
 - [failures-of-other-chains](failures-of-other-chains.md): faults that broke other chains, and the test of each.
