@@ -34,7 +34,7 @@ func (a *audit) checkPages() {
 	for height := uint64(1); a.final[height].Height == height; height++ {
 		for _, id := range a.final[height].Batches {
 			for _, result := range a.batches[id].Payments {
-				if result.From == a.Pages[0].Address || (result.To == a.Pages[0].Address && result.Paid) {
+				if result.From == a.Pages[0].Address || (result.To == a.Pages[0].Address && (result.Paid || a.Version < 5)) { // older nodes listed those too
 					due = append(due, result.ID)
 				}
 			}
