@@ -52,7 +52,7 @@ type Config struct {
 	Say      func(string)
 }
 
-// A run is one load in progress. The tracker's lock guards agenda, aged, answers and rolledBack.
+// A run is one load in progress. The tracker's lock guards agenda, aged, answers, rolledBack and transcribing.
 type run struct {
 	Config
 	*tracker
@@ -73,7 +73,9 @@ type run struct {
 	errands    atomic.Int32
 	// listing has a channel for each batch, which is closed when the first try to list it is over.
 	listing sync.Map
-	tasks   sync.WaitGroup
+	// transcribing has one for each batch too, which is closed when the transcript has it or has given up.
+	transcribing []chan struct{}
+	tasks        sync.WaitGroup
 }
 
 // Run sends the load, waits until it is final or the drain is over, and returns
@@ -108,6 +110,7 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 	r.sendAll(running, sending)
 	stopSending()
 	r.drain(running)
+	r.finishTranscript()
 	err = context.Cause(running)
 	r.with(func() { r.record.End = r.now() })
 	finish(nil)

@@ -79,6 +79,15 @@ func (r *run) transcribe(ctx context.Context, batch chain.Hash, listing api.List
 	}
 }
 
+// finishTranscript waits for all the batches so far, since a replay needs those without this part's payments too.
+func (r *run) finishTranscript() {
+	var begun []chan struct{}
+	r.with(func() { begun = r.transcribing })
+	for _, done := range begun {
+		<-done
+	}
+}
+
 // TranscriptSuffix makes the name of a record's transcript from the record's.
 const TranscriptSuffix = ".chain"
 

@@ -135,15 +135,12 @@ func (r *run) learnBatch(ctx context.Context, url string, id chain.Hash) error {
 	if err != nil || !r.addBatch(id, listing) || r.record.Transcript == nil {
 		return err
 	}
-	// Blocks never stop coming, so the drain waits only for those with this part's payments.
-	start := r.tasks.Go
-	if listing.Len() > 0 {
-		start = r.errand
-	}
 	if !whole {
 		listing = nil
 	}
-	start(func() { r.transcribe(ctx, id, listing) })
+	done := make(chan struct{})
+	r.with(func() { r.transcribing = append(r.transcribing, done) })
+	r.tasks.Go(func() { defer close(done); r.transcribe(ctx, id, listing) })
 	return nil
 }
 
