@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/node/home"
@@ -29,7 +30,8 @@ func (c *registerCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	// A member that answers only its probes uses up a whole timeout before the next is asked.
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(len(api.SplitURLs(h.Config.Anchor.URL)))*remote.TransferTimeout)
 	defer cancel()
 	client := remote.NewClient(h.Config.Anchor.URL, chain.Key{})
 	defer client.Close()
