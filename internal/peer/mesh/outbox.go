@@ -4,6 +4,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"harbor.example/kestrel/internal/peer/wire"
 )
@@ -16,6 +17,10 @@ const allBulkBytes = 128 << 20
 
 // bulkTurn is how often a write takes bulk ahead of other data, so that no flow of that can starve a peer that is catching up.
 const bulkTurn = 8
+
+// sparingFor is how long a queue in which a message has gone stale takes such messages only while it is empty.
+// Their receiver's link is too slow for them, and needs its room for the block.
+const sparingFor = 10 * time.Second
 
 // An outbox holds what a link has yet to send.
 type outbox struct {
@@ -31,7 +36,8 @@ type queue struct {
 	head    int
 	bytes   int
 	// sending is what was last taken, which may be far from written.
-	sending answer
+	sending      answer
+	sparingUntil time.Time
 }
 
 // holds reports that a peer has asked again for what is still waiting here. On a slow link the copies would crowd out all else.
@@ -45,7 +51,7 @@ func (l *link) enqueue(p *parcel) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	q := &o.queues[p.stream]
-	if q.holds(p.answer) {
+	if q.holds(p.answer) || (q.bytes > 0 && !p.staleAt.IsZero() && time.Now().Before(q.sparingUntil)) {
 		return
 	}
 	crowded := p.stream == bulk && q.bytes > 0 && l.mesh.bulkQueued.Load() >= allBulkBytes
@@ -76,6 +82,12 @@ func (l *link) dequeue(s stream) *parcel {
 	}
 	l.charge(s, -p.weight)
 	return p
+}
+
+func (l *link) spare(s stream) {
+	l.outbox.mu.Lock()
+	defer l.outbox.mu.Unlock()
+	l.outbox.queues[s].sparingUntil = time.Now().Add(sparingFor)
 }
 
 // charge counts bytes against a stream's limits. The caller holds the outbox's lock.
@@ -139,6 +151,10 @@ func (l *link) fill(record []byte, s stream, unsent *[]byte) []byte {
 			p := l.dequeue(s)
 			if p == nil {
 				break
+			}
+			if p.isStale() {
+				l.spare(s)
+				continue
 			}
 			*unsent = p.bytes()
 			if len(*unsent) > l.mesh.maxMessage {

@@ -1,7 +1,9 @@
 package mesh
 
 import (
+	"bytes"
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/store"
@@ -45,5 +47,31 @@ func TestBlocksDataCannotStarveCatchingUp(t *testing.T) {
 	}
 	if passed > ahead/2 {
 		t.Errorf("the batch waited for %d messages", passed)
+	}
+}
+
+func TestOnceAnOfferHasMissedItsTurnALinkTakesOnlyTheStartOfEach(t *testing.T) {
+	t.Parallel()
+	a, b := linkedPair(t)
+	offer := func(number byte) *wire.Message {
+		return &wire.Message{Payments: bytes.Repeat([]byte{number}, 2*recordSize)}
+	}
+	// send returns the offers that arrive ahead of a hand-over, which shares their stream.
+	send := func(pause time.Duration, numbers ...byte) (arrived []byte) {
+		a.Hold()
+		for _, number := range numbers {
+			a.Send(b.self, offer(number))
+		}
+		a.Send(b.self, &wire.Message{Handed: []byte{1}})
+		time.Sleep(pause)
+		a.Release()
+		for m := b.expect(Received, a); m.Handed == nil; m = b.expect(Received, a) {
+			arrived = append(arrived, m.Payments[0])
+		}
+		return arrived
+	}
+	prompt, late, after := send(0, 1, 2), send(offer(0).Life()+time.Millisecond, 3, 4), send(0, 5, 6)
+	if !bytes.Equal(prompt, []byte{1, 2}) || len(late) > 0 || !bytes.Equal(after, []byte{5}) {
+		t.Errorf("the offers %v, %v and %v arrived", prompt, late, after)
 	}
 }

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"sync"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/codec"
@@ -15,6 +16,8 @@ type parcel struct {
 	stream  stream
 	weight  int
 	answer  answer
+	// staleAt, unless it is zero, is when it is no longer worth sending.
+	staleAt time.Time
 
 	once    sync.Once
 	encoded []byte
@@ -41,8 +44,14 @@ func answerOf(m *wire.Message) answer {
 var ping = &parcel{weight: headerSize}
 
 func newParcel(message *wire.Message) *parcel {
-	return &parcel{message: message, stream: message.Priority(), weight: message.Weight(), answer: answerOf(message)}
+	p := &parcel{message: message, stream: message.Priority(), weight: message.Weight(), answer: answerOf(message)}
+	if life := message.Life(); life > 0 {
+		p.staleAt = time.Now().Add(life)
+	}
+	return p
 }
+
+func (p *parcel) isStale() bool { return !p.staleAt.IsZero() && time.Now().After(p.staleAt) }
 
 func (p *parcel) bytes() []byte {
 	p.once.Do(func() {

@@ -1,6 +1,10 @@
 package wire
 
-import "harbor.example/kestrel/chain"
+import (
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
 
 // A Priority is what a message waits behind on its link: all those of a lower number.
 type Priority int
@@ -34,6 +38,15 @@ func (m *Message) Priority() Priority {
 		return ForBlock
 	}
 	return Urgent
+}
+
+// Life is how long the message is worth sending, or 0 for ever. An offer is for a turn that is just ahead, and the
+// next turn is offered the same again. So on a slow link offers would pile up, and crowd out the blocks that drain them.
+func (m *Message) Life() time.Duration {
+	if len(m.Payments) > 0 {
+		return 600 * time.Millisecond
+	}
+	return 0
 }
 
 // Weight estimates a message's size without encoding it.

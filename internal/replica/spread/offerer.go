@@ -17,6 +17,8 @@ const (
 	// messageGap is the mean time between messages at the proposer, from all nodes together.
 	// Each costs it a wake-up or more, just when it needs its cores for signatures.
 	messageGap = 400 * time.Microsecond
+	// offeredAtOnce keeps a message short, since a link can drop only those that it has not begun.
+	offeredAtOnce = 256
 )
 
 // An Offerer sends this node's clients' payments to the coming proposers, while no owner has them.
@@ -63,7 +65,9 @@ func (o *Offerer) Next(round Round) SendJob {
 			case t.proposer == o.Self:
 				own = append(own, ledger.NewLot(o.ChainID, payments, nil))
 			default:
-				out.ToEach = append(out.ToEach, Send{t.proposer, &wire.Message{Payments: appendPayments(nil, payments)}})
+				for some := range slices.Chunk(payments, offeredAtOnce) {
+					out.ToEach = append(out.ToEach, Send{t.proposer, &wire.Message{Payments: appendPayments(nil, some)}})
+				}
 			}
 		}
 		return func() Outgoing {

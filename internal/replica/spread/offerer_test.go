@@ -1,9 +1,11 @@
 package spread
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -24,5 +26,25 @@ func TestAProposerThatIsFetchingOrphansIsOfferedNothingUntilItHasThem(t *testing
 	}
 	if fetching, level := offers(10), offers(carried); fetching != 0 || level != 1 {
 		t.Errorf("it was sent %d offers while it fetched, and %d after", fetching, level)
+	}
+}
+
+func TestALargeOfferComesInShortMessages(t *testing.T) {
+	r := newRigOf(self, 1<<17, equalStakes...)
+	for sender := range 2*offeredAtOnce + 1 {
+		r.submit(t, pay(sender, 0))
+	}
+	var counts []int
+	for range 15 {
+		r.Wait(time.Second)
+		r.Owner.NextBeat(r.planner)
+		if job := r.Offerer.Next(Round{NextDue: r.Clock.Now().Add(time.Hour)}); job != nil {
+			for _, send := range job()().ToEach {
+				counts = append(counts, len(send.Message.Payments)/chain.PaymentSize)
+			}
+		}
+	}
+	if !slices.Equal(counts, []int{offeredAtOnce, offeredAtOnce, 1}) {
+		t.Errorf("the messages have %v payments", counts)
 	}
 }
