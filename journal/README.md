@@ -62,6 +62,7 @@ These twelve decisions shaped Kestrel most.
 ## Answers and wallets
 
 - [receipts](receipts.md): an index that a reset does not touch.
+- [orders-in-the-ledger](orders-in-the-ledger.md): the rule for orders, its table, and what they cost.
 - [orders-through-a-node](orders-through-a-node.md): orders from the door to their receipts.
 - [typescript-orders](typescript-orders.md): the TypeScript wallet on orders.
 - [archive](archive.md): keeping every final payment.
