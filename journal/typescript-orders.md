@@ -24,12 +24,26 @@ The aim was a third less code. These are lines of `src`, formatted alike.
 
 | Part | Before | After |
 |---|---|---|
-| The wallet | 1,742 | 1,372 |
+| The wallet | 1,742 | 1,392 |
 | Checking the table's proofs, kinds of payment, and history, all new | 0 | 347 |
-| Transport, failover and the other proofs | 1,982 | 2,041 |
-| All | 3,724 | 3,760 |
+| Transport, failover and the other proofs | 1,982 | 2,042 |
+| All | 3,724 | 3,781 |
 
-The bundle went from 44 to 45 KB gzipped. Surveys, recalls, shields and the filling of gaps are gone. But this client never had payrolls, where most of the guessing was. And three jobs are new: proving that an undated order is open (about 410 lines), comparing a converted key's nonce payments (136), and reading four formats of released book (95). A wallet that took only dated orders on new keys could leave out most of those. What was gained is the guarantee, and not size.
+The bundle went from 44 to 45 KB gzipped. Surveys, recalls, shields and the filling of gaps are gone. But this client never had payrolls, where most of the guessing was. And three jobs are new: proving that an undated order is open (about 430 lines), comparing a converted key's nonce payments (138), and reading four formats of released book (95). A wallet that took only dated orders on new keys could leave out most of those. What was gained is the guarantee, and not size.
+
+## What it costs
+
+Three alternating runs in Chromium, against four validators on the same four cores of a busy machine. Each figure is the median of 11 calls, but for the hundred.
+
+| Call | Before, in ms | After, in ms |
+|---|---|---|
+| Pay a key until committed | 502, 503, 498 | 500, 488, 466 |
+| Pay until final | 1,985, 1,994, 2,030 | 2,020, 2,034, 2,010 |
+| Pay 100 keys at once until final | 4,317, 4,441, 4,536 | 3,786, 3,766, 4,100 |
+| Sign, with 500 open orders | 99, 102, 84 | 22, 21, 15 |
+| List the orders | 1.3, 2.6, 1.4 | 17, 17, 13 |
+
+Listing got slower, since each order now has a text of its own. The later runs also listed 33 orders where the earlier listed 22.
 
 ## How it was checked
 
@@ -42,5 +56,7 @@ The stories found three faults in the first version, none of which was released:
 - A slow anchor made an intact book ask for an archive, because the wallet gave up on the anchor after half a second and so could not settle its own committed payments.
 - A store that saved a payment and then failed gave a plain error, though a later `resume` would send that payment.
 - A cancel sent the order's payment if an older book was put back during the call.
+
+A tester, a model, found three more on a real cluster. A cancel skipped the comparison's doubts, so with no book it called an order cancelled that a nonce payment had paid, and its user would have paid again under a new key. The seeds had missed it because they left such cancels out, on the wrong guess that a cancel is its caller's ruling. The void now leaves, and the answer is `Held`. A `resume` on an old copy of a released book paid an order that a later copy had cancelled, because its payment had not expired; one whose nonce another payment took now lapses. And a key that the last release had paid was paid again if the amount differed; its salt now holds the order.
 
 The client of the last release also wrote a book in Chromium's IndexedDB, with 107 paid orders and one each that was sent, being cancelled and only signed. The new client finished those three, and repeated six orders with and without that book. The payee's balance was exact. That was one run by hand; the tests keep books of two releases as files.

@@ -89,7 +89,9 @@ export class Orders {
     setTimeout(() => this.#rest(false), restMs);
     if (action === "Cancel") {
       localStorage.setItem(this.#lockOf(key), "cancel"); // The book forgets a cancel that loses.
-      return this.#work(key, (signal) => this.wallet.cancel(key, { signal }));
+      return this.#work(key, (signal) =>
+        this.wallet.cancel(order.state === "held" ? { ...order, ifHeld: "pay" } : key, { signal }),
+      );
     }
     if (action === "Pay anyway") return this.pay({ ...order, ifHeld: "pay" });
     return this.pay(action === "That was this order" ? { ...order, ifHeld: "skip", accept: match } : order);

@@ -32,7 +32,7 @@ const views: Record<State, View> = {
   ],
   sent: ["Sending", "It may have paid, or may yet. Don't enter it again.", "Cancel"],
   cancelling: ["Cancelling", "It may still pay, if it gets there first."],
-  lapsed: ["Not paid", "Its payment expired.", "Pay again", "Cancel"],
+  lapsed: ["Not paid", "Its payment expired or was replaced.", "Pay again", "Cancel"],
   unverified: [
     "Paid, on unknown terms",
     "An order of this name has paid, but no node still shows how much or to whom.",
@@ -83,7 +83,7 @@ export function viewOf(entry: Entry, { working, fork, fee, cancelAsked }: Facts)
     const reference = match.reference ? `reference ${match.reference}` : "no reference";
     return [
       "Held",
-      `This amount was sent to this payee with ${reference} some time after ${earliest}, and within an hour of that, by an earlier wallet. There may be older payments like it.`,
+      `${amountText(match.amount)} was sent to ${match.to === entry.to ? "this" : "another"} payee with ${reference} some time after ${earliest}, and within an hour of that, by an earlier wallet. There may be older payments like it.`,
       "That was this order",
       "Pay anyway",
       "Cancel",

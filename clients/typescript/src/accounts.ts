@@ -66,7 +66,8 @@ export function glance({ nodes, patienceMs }: Chain, address: Hex, signal: Abort
       performance.now() - began >= patienceMs
     )
       throw new Refusal("unknown_sender", "this wallet has never been paid, so nothing was signed");
-    throw nodes.verdict(answers);
+    const verdict = nodes.verdict(answers);
+    throw hasCode(verdict, "wrong_chain") ? verdict : new Error(verdict.message);
   };
   return retry(signal, () => within(signal, patienceMs, look));
 }

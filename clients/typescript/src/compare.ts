@@ -60,8 +60,10 @@ export class Comparison {
       if (samePayment(user.payment, old.payment)) return user;
     }
     const { suspects, unseen } = await this.#suspects(search, nonces);
-    const like = suspects.filter((payment) => alike(payment, entry));
-    const signedFor = like.find((payment) => sameTerms(payment, entry) && saltOf(payment) === releasedSalt(payment, entry.key));
+    // A salt is short enough to match by chance, so it counts only beside the payee or the amount.
+    const hasSalt = (p: Payment) => (p.to === entry.to || p.amount === entry.amount) && saltOf(p) === releasedSalt(p, entry.key);
+    const like = suspects.filter((payment) => alike(payment, entry) || hasSalt(payment));
+    const signedFor = like.find((payment) => sameTerms(payment, entry) && hasSalt(payment));
     const wanted = ruling.ifHeld === "skip" ? (ruling.accept ?? entry.match) : undefined;
     const chosen = signedFor ?? like.find((payment) => wanted && samePayment(payment, wanted));
     if (!chosen && (ruling.ifHeld === "pay" || !(like.length || unseen || ruling.accept))) return undefined;

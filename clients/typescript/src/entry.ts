@@ -23,7 +23,7 @@ export const Entry = v.object({
   outcome: v.optional(Proven),
   /** The nonce payment that a held order resembles. */
   match: v.optional(Payment),
-  /** Whether the key's nonce payments are known not to have paid it, or its caller has said so. */
+  /** Whether the key's nonce payments are known not to have paid it, or its caller has said so. False if a void left in doubt. */
   compared: v.optional(v.boolean()),
 });
 export type Entry = v.InferOutput<typeof Entry>;

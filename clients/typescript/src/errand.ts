@@ -16,7 +16,7 @@ import { isWithin, type Moment, Search, settled } from "./search.js";
 import { max, type Payment } from "./shapes.js";
 
 export interface Task extends Ruling {
-  /** "pay" signs again for as long as it takes. "follow" lets an order lapse once its payment has expired. "sign" sends nothing. */
+  /** "pay" signs again for as long as it takes. "follow" lets an order lapse once its payment has expired or was replaced. "sign" sends nothing. */
   goal: "pay" | "follow" | "sign" | "cancel";
   want: Firmness;
   signal: AbortSignal;
@@ -69,7 +69,7 @@ export class Errand {
       const since = this.#doubted || own ? undefined : this.#sinceWithoutProof();
       // A review that fails must not keep a payment from being posted, since the doubt may be a liar's.
       if (goal !== "sign") this.#doubted = false;
-      await (since === undefined ? this.#review() : this.#sign(since, false));
+      await (since === undefined ? this.#review() : this.#sign(since));
       return false;
     }
     if (goal === "sign") return true;
@@ -104,6 +104,9 @@ export class Errand {
       this.#doubted = true;
       throw new Error(`its payment is dropped as ${proven.reason}, and no anchored proof has yet shown more of the order`);
     }
+    // The void has entered, but a nonce payment may have paid the order before.
+    this.#doubted = this.entry.compared === false && state === "cancelling";
+    if (this.#doubted) return false;
     this.entry = await this.desk.conclude(this.entry, { ...proven, payment }, signal);
     await this.#closeAnchored(undefined);
     return true;
@@ -114,10 +117,7 @@ export class Errand {
     const search = await Search.begin(chain, address, signal, this.#began);
     await this.#closeAnchored(search);
     const finding = await review(this.desk, search, reviewed, this.#order, this.task).catch(async (error: unknown) => {
-      if (error instanceof Held)
-        await this.#change((now) =>
-          now.compared || now.state === "cancelling" ? undefined : { state: "held", match: error.match },
-        );
+      if (error instanceof Held) await this.#change((now) => (now.compared ? undefined : { state: "held", match: error.match }));
       throw error;
     });
     this.#doubted = finding.is === "unconverted";
@@ -141,17 +141,20 @@ export class Errand {
         await this.#change(() => ({ state: "unverified" }));
         return search.lacks("the ledger has paid this order, but no node still shows on what terms");
       case "clear": {
-        const { at, compared } = finding;
-        if (goal !== "follow" || state === "cancelling" || !payment || at.second <= expiryOf(payment))
+        const { at, compared, nonces } = finding;
+        // What took a released payment's nonce may have been its cancel, by a later copy of the book.
+        const reason =
+          payment && (payment.nonce < nonces && !namesOrder(payment) ? "replaced" : at.second > expiryOf(payment) && "expired");
+        if (goal !== "follow" || state === "cancelling" || !payment || !reason)
           return this.#sign(max(at.second, this.#order.placed), compared);
-        const lapse = { state: "lapsed", outcome: this.#dropped("expired", at) } as const;
+        const lapse = { state: "lapsed", outcome: this.#dropped(reason, at) } as const;
         return this.#change((now) => (now.state === state && now.payment?.expires === payment.expires ? lapse : undefined));
       }
     }
   }
 
   /** Saves a new payment or void, unless another call has saved a later one or begun to cancel. */
-  async #sign(since: bigint, compared: boolean): Promise<void> {
+  async #sign(since: bigint, compared?: boolean): Promise<void> {
     const [order, entry] = [this.#order, this.entry];
     const field = entry.state === "cancelling" ? "void" : "payment";
     const unsigned = field === "void" ? order.void(since) : order.payment(entry, since);
@@ -159,7 +162,8 @@ export class Errand {
     await this.#change((now) => {
       const former = now[field];
       const latest = former && namesOrder(former) && sinceOf(former) >= since ? former : signed;
-      if (now.state === "cancelling") return field === "void" ? { void: latest } : undefined;
+      if (now.state === "cancelling")
+        return field === "void" ? { void: latest, compared: now.compared || (compared ?? now.compared) } : undefined;
       const state = this.task.goal === "sign" && now.state !== "sent" ? "signed" : "sent";
       const outcome = now.outcome?.place ? now.outcome : undefined;
       return field === "void"

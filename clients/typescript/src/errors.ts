@@ -43,12 +43,12 @@ export class Unsettled extends Error {
   }
 }
 
-/** A payment by nonce, from before the key's conversion, may have been this order. Ask for it again with ifHeld, or cancel it. */
+/** A payment by nonce, from before the key's conversion, may have been this order. Pay or cancel it again, with ifHeld. */
 export class Held extends Lasting {
   override name = "Held";
   constructor(
     readonly key: string,
-    /** The newest such payment that no order owns, with this payee and amount, and this reference or none on one side. */
+    /** The newest such payment that no order owns, and that has this payee and amount or was signed for this key. */
     readonly match: Payment | undefined,
     /** How many of the key's nonce payments could not be compared, at least. */
     readonly unseen: bigint,

@@ -3,14 +3,15 @@
 import type { Ruling } from "./compare.js";
 import type { Desk } from "./desk.js";
 import { dateInKey, type Entry } from "./entry.js";
-import { ensure } from "./errors.js";
+import { ensure, Held, NeedsArchive } from "./errors.js";
 import type { Identity } from "./identity.js";
-import { isConverted, namesOrder, needsConversion, sinceOf, usedNonces } from "./kinds.js";
+import { conversionKey, isConverted, namesOrder, needsConversion, sinceOf, usedNonces } from "./kinds.js";
 import type { Proven } from "./proof.js";
 import { verdictOf } from "./reasons.js";
 import { verdictIn, type WholeRegister } from "./register.js";
 import type { Moment, Search } from "./search.js";
-import type { Verdict } from "./table.js";
+import { maxUint64 } from "./shapes.js";
+import type { Verdict, View } from "./table.js";
 
 export type Finding =
   /** This payment or void decided the order. */
@@ -19,8 +20,8 @@ export type Finding =
   | { is: "paid" | "failed" | "voided"; at: Moment }
   /** The key must convert first. */
   | { is: "unconverted"; at: Moment }
-  /** Nothing had decided it by then, so it may be signed from that second. */
-  | { is: "clear"; at: Moment; compared: boolean };
+  /** Nothing had decided it by then, so it may be signed from that second. The key has used at most so many nonces. */
+  | { is: "clear"; at: Moment; compared: Entry["compared"]; nonces: bigint };
 
 export async function review(desk: Desk, search: Search, entry: Entry, order: Identity, ruling: Ruling): Promise<Finding> {
   const certified = entry.outcome?.place && (await search.settle(entry.outcome));
@@ -29,18 +30,26 @@ export async function review(desk: Desk, search: Search, entry: Entry, order: Id
   if ("is" in standing) return standing;
   const { verdict, at, barredThrough, register } = standing;
   if (needsConversion(at.account)) return { is: "unconverted", at };
+  let compared: boolean | undefined;
   if (register && verdict !== "paid") {
-    // Only an order that is about to be paid is held.
-    const ruled = verdict !== "open" || entry.state === "cancelling" ? ({ ifHeld: "pay" } as const) : ruling;
-    const outcome = await desk.comparison.decide(search, entry, register.conversion?.nonces, ruled);
-    if (outcome) return { is: "decided", outcome };
+    try {
+      const outcome = await desk.comparison.decide(search, entry, register.conversion?.nonces, ruling);
+      if (outcome) return { is: "decided", outcome };
+      compared = true;
+    } catch (error) {
+      // A doubt must not hold a void back. It comes up again before the order is called cancelled.
+      if (!(error instanceof Held || error instanceof NeedsArchive) || verdict !== "open" || entry.state !== "cancelling")
+        throw error;
+      compared = false;
+    }
   }
   if (verdict === "paid" || verdict === "failed" || verdict === "voided") {
     const outcome = await search.entered(order.key, order.placed, (p) => verdictOf(p.payment, p.status === "final") === verdict);
     return outcome ? { is: "decided", outcome } : { is: verdict, at };
   }
   ensure(at.second > (barredThrough ?? -1n), "no batch is anchored yet that is later than the key's conversion");
-  return { is: "clear", at, compared: !!register };
+  const nonces = usedNonces(at.account) ? (register?.conversion?.nonces ?? maxUint64) : 0n;
+  return { is: "clear", at, compared, nonces };
 }
 
 interface Standing {
@@ -56,10 +65,13 @@ async function standingOf(desk: Desk, search: Search, entry: Entry, order: Ident
   const { key, placed } = order;
   // No release that paid by nonces made such keys.
   const isDoubted = !entry.compared && !dateInKey(entry.key);
-  const table = placed ? await search.table(placed, key, (view) => view.find(key, placed)) : undefined;
-  if (table && (table.found.verdict !== "barred" || !isDoubted)) {
-    const { verdict, since } = table.found;
-    return { verdict, at: table.moment, barredThrough: verdict === "barred" ? since : undefined };
+  const read = (view: View) => ({ own: view.find(key, placed), conversion: view.find(conversionKey, placed) });
+  const table = placed ? await search.table(placed, key, read) : undefined;
+  if (table) {
+    const { own, conversion } = table.found;
+    const barredThrough = conversion.verdict === "open" ? undefined : conversion.since;
+    if (barredThrough === undefined || !isDoubted || own.verdict === "paid")
+      return { verdict: own.verdict, at: table.moment, barredThrough };
   }
   const moment = await search.moment();
   let register = await desk.registrar.byTable(search, moment);

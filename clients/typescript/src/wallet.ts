@@ -82,12 +82,13 @@ export class Wallet {
     if (payment.from !== this.address) throw new TypeError("the payment is another wallet's");
     if (!signed(this.address, this.client.idOf(payment), payment.signature))
       throw new TypeError("the payment's signature is bad");
-    const entry = (await this.orders({ signal })).find((listed) => listed.payment && samePayment(listed.payment, payment));
+    const unsettled = (key: string) => (cause: unknown) => Promise.reject(new Unsettled(payment, cause, key));
+    const listed = await this.orders({ signal }).catch(unsettled(""));
+    const entry = listed.find((order) => order.payment && samePayment(order.payment, payment));
     const ended = entry && (await this.#run(entry, { ...options, goal: "follow", want, signal }));
     if (ended && ended.state !== "cancelled" && sameTerms(ended, payment)) return resultOf(ended);
     const key = entry?.key ?? "";
-    const unsettled = (cause: unknown) => Promise.reject(new Unsettled(payment, cause, key));
-    return { ...(await this.client.settle(payment, want, { ...options, signal }).catch(unsettled)), key };
+    return { ...(await this.client.settle(payment, want, { ...options, signal }).catch(unsettled(key))), key };
   }
 
   /** Sees through every order that may have been sent, and returns them as they then stand. A page calls it when it loads. */
@@ -107,12 +108,13 @@ export class Wallet {
 
   /**
    * Closes an order for every device, by a void that costs the fee. Check the state: it is paid or dropped if the cancel came too late.
-   * A key names an order in the book. A whole order needs no book.
+   * A key names an order in the book. A whole order needs no book, and can carry the answer to Held.
    */
   async cancel(order: string | (Order & { key: string }), options: PayOptions = {}): Promise<Entry> {
     const signal = signalOf(options);
+    const ruling = typeof order === "string" ? {} : rulingOf(order);
     const entry = await (typeof order === "string" ? this.#existing(order, signal) : this.#enter(order, signal));
-    return this.#run(entry, { ...options, goal: "cancel", want: "final", signal });
+    return this.#run(entry, { ...options, ...ruling, goal: "cancel", want: "final", signal });
   }
 
   /**

@@ -1,6 +1,7 @@
 // Three nodes and an anchor, which answer in place of fetch.
 
 import { digest } from "../../src/hashes.js";
+import { kindOf } from "../../src/kinds.js";
 import { type Payment, parsePayment, toJSON } from "../../src/shapes.js";
 import { type Block, idOf, Ledger } from "./ledger.js";
 import { type Answer, ModelNode, refusal, restMs } from "./node.js";
@@ -83,7 +84,7 @@ export class Cluster {
     const waiting = this.nodes.flatMap((node) => (node.down || node.stranded || node.lying ? [] : [...node.pool.values()]));
     const drawn = waiting.map((payment) => ({ payment, lot: time.random() }));
     drawn.sort((a, b) =>
-      a.payment.nonce < 1000n && b.payment.nonce < 1000n ? Number(a.payment.nonce - b.payment.nonce) : a.lot - b.lot,
+      kindOf(a.payment) === "nonce" && kindOf(b.payment) === "nonce" ? Number(a.payment.nonce - b.payment.nonce) : a.lot - b.lot,
     );
     ledger.commit(
       time.now,

@@ -89,6 +89,36 @@ export const converting: Stories = {
     await s.paid("1,0");
   },
 
+  async "an order that a nonce payment may have paid is voided, but not called cancelled on any device"(s) {
+    await s.enter(byNonce(0, { amount: 1n }), byNonce(1, { amount: 2n }));
+    for (const debt of [order(1), s.dated(2)]) {
+      for (let tries = 0; tries < 2; tries++) await fails(s.wallet.cancel(debt), /^Held/);
+      await fails(s.open().pay(debt, "final"), /^Held/);
+      await fails(s.open().pay({ ...debt, ifHeld: "pay" }, "final"), /^Cancelled/);
+      same(
+        (await s.open().pay({ ...debt, ifHeld: "skip", accept: (await s.wallet.order(debt.key))?.match }, "final")).status,
+        "final",
+      );
+      same((await s.wallet.cancel({ ...debt, ifHeld: "pay" })).state, "cancelled");
+    }
+    await s.paid("1,2,0,0,0");
+  },
+
+  async "a payment that was signed for an order's key holds it, even on other terms"(s) {
+    await s.enter(byNonce(0, order(1)));
+    await fails(s.wallet.pay(order(1, { amount: 2n }), "final"), /^Held.*nonce 0/);
+  },
+
+  async "an old copy of a released book does not resume an order whose nonce a void has taken"(s) {
+    release(s, { orders: [entry(1, "sent", byNonce(0, order(1)))] });
+    await s.enter(byNonce(0, { amount: 0n }));
+    same(
+      (await s.wallet.resume("final")).map(({ state, outcome }) => `${state} ${outcome?.reason}`),
+      "lapsed replaced",
+    );
+    await s.paid("0,0");
+  },
+
   async "pruned nonce payments hold only the orders that they may have paid, until they are waived"(s) {
     await s.enter(byNonce(0, order(1)), byNonce(1, order(9)));
     s.cluster.prune();
@@ -97,6 +127,13 @@ export const converting: Stories = {
     same(await s.wallet.waiveUnseen(), "2");
     await s.wallet.pay(order(3), "final");
     await s.paid("1,9,0,2,3");
+  },
+
+  async "more nonce payments than can be compared hold an order too"(s) {
+    await s.enter(...Array.from({ length: 1030 }, (_, nonce) => byNonce(nonce, { amount: 2n })));
+    await fails(s.wallet.pay(order(1), "final", briefly(10 * minute)), /^Held: 30 of this key's/);
+    same(await s.wallet.waiveUnseen(), "30");
+    await s.wallet.pay(order(1), "final");
   },
 
   "a book of version 3 opens whole, and is not changed": (s) => opensWhole(s, version3),
@@ -117,6 +154,10 @@ export const converting: Stories = {
       await s.wallet.pay(order(1, { key: `next month ${Object.keys(book)}` }), "final");
       for (const n of [1, 2]) same((await s.wallet.pay(order(n), "final")).payment.nonce, String(n - 1));
     }
+    // Only a store that lists its names can show a book of version 3 what it has shelved.
+    s.texts.delete(`${nameIn(s)}-nonces`);
+    const update: kestrel.Store["update"] = async (name, change) => void s.texts.set(name, change(s.texts.get(name)));
+    await fails(new kestrel.Wallet(client, kestrel.signerOf(payer), { update }).pay(order(3), "final"), /^Held: 1 of/);
     await s.paid("1,2,0,1,1");
   },
 

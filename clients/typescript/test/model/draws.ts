@@ -123,8 +123,7 @@ export class Model {
       if (kind === "pay") await this.#pay(wallet, order, want, options);
       if (kind === "sign") this.#handedOut.push(await wallet.sign(order, options));
       if (kind === "resume") this.#hear(...(await wallet.resume(want, options)));
-      // Cancelling an order that may be like a nonce payment is its caller's ruling that it was not that.
-      if (kind === "cancel" && (debt.reference > 4n || !this.#byNonce.length)) {
+      if (kind === "cancel") {
         this.#cancelled.add(debt.reference);
         const entry = await wallet.cancel(time.chance(0.5) ? order : order.key, options);
         ensure(["paid", "dropped", "cancelled"].includes(entry.state), `a cancel left its order ${entry.state}`);
