@@ -181,7 +181,11 @@ func TestLargeLedgersFollowTheModel(t *testing.T) {
 	for _, wallets := range []int{pageLen - 300, 4*pageLen - 1} {
 		t.Run(fmt.Sprint(wallets), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(uint64(wallets), 2))
-			w := newWalk(t, ledgertest.NewModel(wallets, 1000, 1).WithOrders(wallets/4))
+			m := ledgertest.NewModel(wallets, 1000, 1)
+			if wallets < pageLen { // the model hashes orders slowly
+				m.WithOrders(wallets / 4)
+			}
+			w := newWalk(t, m)
 			for range 25 {
 				w.move(t, rng, 6000)
 			}

@@ -226,8 +226,11 @@ func runOffice(t *testing.T, seed uint64, w weakness, seen map[string]int) error
 const officeSeeds = 600
 
 func TestNoOrderPaysTwiceOrPassesItsStop(t *testing.T) {
-	seen := map[string]int{}
-	for seed := range uint64(officeSeeds) {
+	seen, seeds := map[string]int{}, uint64(officeSeeds)
+	if testing.Short() {
+		seeds /= 10
+	}
+	for seed := range seeds {
 		if err := runOffice(t, seed, sound, seen); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
