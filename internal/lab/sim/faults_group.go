@@ -273,17 +273,21 @@ func (g *anchorGroup) restoreAll() {
 	})
 }
 
-// registerInFlight has keys with the least stake register for a while. They are too small to tip any set's budget of faults.
+// registerInFlight has validators register their present stakes again for a while, so that a leader may fail with one
+// in flight. Any other stake, however small, could tip a set's budget of faults.
 func registerInFlight(w *world) func() {
-	client, key, on := &anchorClient{w.group, w.dice.IntN(len(w.group.members))}, w.newKey(), true
+	client, on := &anchorClient{w.group, w.dice.IntN(len(w.group.members))}, true
 	var post func()
 	post = func() {
-		if on {
-			r := chain.Registration{Stake: 1 - w.members.stakeOf(key.Public()), Address: peerAddress, Nonce: w.members.nonces[key.Public()]}
-			r.Sign(w.chainID, key)
-			client.register(r)
-			w.after(w.dice.span(0, 300*time.Millisecond), post)
+		if !on {
+			return
 		}
+		w.withAny(isMember, func(n *node) {
+			r := chain.Registration{Stake: w.members.stakeOf(n.id), Address: peerAddress, Nonce: w.members.nonces[n.id]}
+			r.Sign(w.chainID, n.key)
+			client.register(r)
+		})
+		w.after(w.dice.span(0, 300*time.Millisecond), post)
 	}
 	post()
 	return func() { on = false }
