@@ -66,7 +66,7 @@ A power cut of all members looks exactly like a restore of all their disks from 
 
 ## Can the checks fail?
 
-With `-group`, 1,500 seeds passed, over 27 simulated hours. They held 146 restores of every disk, of which 54 lost entries. An earlier 500 found one fault in the product: a member said that it was ready while Raft's configuration was still joint with its old self. Losing the leader in that round trip cost 6 s and a roll call.
+With `-group`, 1,500 seeds passed, over 27 simulated hours. They held 146 restores of every disk, of which 54 lost entries. An earlier 500 found one fault in the product: a member said that it was ready while Raft's configuration was still joint with its old self. Losing the leader in that round trip cost 6 s and a roll call. A seed with 40 validators found another: a member that had slept through another's change of ticket counted that one as gone, gave up its own too soon, and so brought a needless roll call.
 
 | Taken out | Caught by |
 |---|---|

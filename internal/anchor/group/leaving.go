@@ -74,7 +74,13 @@ func (m *Member) isAbandoned() bool {
 			}
 		}
 	}
-	return (m.founder != 0 && !m.mayBeHeld(m.founder)) || !m.lineup.isQuorum(m.mayBeHeld)
+	return (m.founder != 0 && !m.mayBeHeld(m.founder)) || !m.lineup.isQuorum(m.seatMayVote)
+}
+
+// seatMayVote also counts a member that votes under a later ticket, since this one's lineup may be behind.
+func (m *Member) seatMayVote(t ticket) bool {
+	h := m.helloOf(m.lineup.nameOf(t))
+	return m.mayBeHeld(t) || (h != nil && h.Group == m.group && h.Votes)
 }
 
 // mayBeHeld is false once the member at a ticket's seat has shown another, or has bound it to another group.

@@ -342,3 +342,23 @@ func TestAMemberIsAddedAgainBeforeItsRemovalHasEnded(t *testing.T) {
 	w.copiesNothing = false
 	w.demandProgress()
 }
+
+// No more than two of five are ever out, but by its own lineup the sleeper sees three tickets given up.
+func TestAMemberThatMissedASwapOfTicketsDoesNotGiveTheGroupUp(t *testing.T) {
+	t.Parallel()
+	w := steadyWorld(t, 1, 5)
+	leader := w.leader()
+	others := w.others(leader, 3)
+	sleeper, swapped, rebooted := others[0], others[1], others[2]
+	w.kill(sleeper)
+	w.cutPower(swapped)
+	w.heal(swapped)
+	w.run(3 * time.Second)
+	for _, h := range []*host{leader, rebooted} {
+		w.cutPower(h)
+		w.heal(h)
+	}
+	w.heal(sleeper)
+	w.demandProgress()
+	w.demandNoPauseOver(2500 * time.Millisecond) // the election needs the sleeper, which has only just started
+}
