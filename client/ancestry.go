@@ -103,3 +103,20 @@ func (c *Client) headers(ctx context.Context, node string, newest chain.BatchRef
 	}
 	return page.Headers, nil
 }
+
+// firstAnchored returns the first block that the anchor accepted at or past both a height and a batch's seq.
+func (c *Client) firstAnchored(ctx context.Context, height chain.Height, seq uint64) (*chain.Header, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.patience)
+	defer cancel()
+	entry, err := c.anchor.FirstProof(ctx, height, seq)
+	if err != nil {
+		return nil, err
+	} else if entry.Proof == nil {
+		return nil, errors.New("its entry holds no proof")
+	}
+	return entry.Proof, entry.Verify(c.ChainID(), c.checker.Anchor, c.checker.Verifier)
+}
+
+func (c *Client) leadsTo(ctx context.Context, batch, tip chain.BatchRef) bool {
+	return !batch.ID.IsZero() && batch.Seq <= tip.Seq && c.sweep(ctx, func(node string) error { return c.checkAncestor(ctx, node, batch, tip) }) == nil
+}

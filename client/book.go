@@ -8,165 +8,123 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// keylessKept is for how many more orders a closed one with no key of its caller's is remembered: see summary.
+// keylessKept is for how many more orders a closed one with a made-up key is remembered.
 const keylessKept = 10_000
 
-// A book is all that a wallet remembers. It knows no clock and no network.
+// A book is a wallet's open orders, and a cache of anchored facts. It knows no clock and no network.
 type book struct {
+	payer   chain.Key
+	chainID chain.Hash
+
 	orders map[string]*Entry
-	// live has the keys of the orders whose payments hold a nonce.
-	live map[uint64][]string
-	// gaps are the nonces that the book's own payments have left unused or are to leave.
-	// A void pays nothing to the wallet itself, and so only uses up its nonce.
-	gaps map[uint64]gapNote
-	// strangers are the key's payments that no order owns, and that have paid or may yet, by rising nonce.
-	strangers map[terms][]stranger
-	// unproven has, by nonce, those that have no receipt.
-	unproven map[uint64][]chain.Payment
-	// references has, by bare terms, the references that strangers have had.
-	references map[terms]map[uint64]bool
-	// adopters has, by bare terms, the keys of the orders that are an adopter.
-	adopters map[terms]map[string]bool
-	// unsureUntil is 0 unless every node must be heard before a keyed order is signed: see passUnheard.
-	unsureUntil chain.Time
-	// accounted has the nonces from compared on whose anchored payment is known.
-	accounted map[uint64]bool
-	// sources has the Source of each payroll.
-	sources map[string]string
-	// asked is true for a payroll whose last run was stopped only by another. Its rows may go with that one's repeat, and with nothing else.
-	asked map[string]bool
-	marks
-	// Fork is the one that the anchor last required. A restore can lower it.
-	Fork chain.Fork
+	// open has the keys of the orders that are not closed, by what the ledger calls them, and byFormer by the nonce of their Former.
+	open     map[chain.OrderKey]string
+	byFormer map[uint64]map[string]bool
+	payrolls map[string]payrollNote
+	register
+	former
+	notes
 
 	// unsaved is what has changed since the last save, and outdated counts the entries that saves have replaced.
-	unsaved  page
-	changed  bool
+	unsaved  []page
 	outdated int
 }
 
-// marks only ever rise.
-type marks struct {
-	// Floor says that anchored payments have used every nonce below it.
-	Floor uint64 `json:"floor,omitempty"`
-	// Compared says that the book knows the payment of every nonce below it, or was told to do without.
-	Compared uint64 `json:"compared,omitempty"`
-	// Count is the newest Number of an order or a stranger.
+// notes are a book's small facts. The last that were written hold.
+type notes struct {
+	// Count is the newest Number of an order.
 	Count uint64 `json:"count,omitempty"`
-	// Anchored is a time that the anchored ledger has reached.
-	Anchored chain.Time `json:"anchored,omitempty"`
+	// Fork is the one that the anchor last required.
+	Fork chain.Fork `json:"fork,omitempty"`
+	// Released says which state of a released wallet's files the book has read.
+	Released string `json:"released,omitempty"`
 }
 
-type stranger struct {
-	Payment chain.Payment `json:"payment"`
-	// Time is the Receipt's, or else when the book met it or it expired, whichever came first.
-	// Receipt is nil until it is proven final.
-	Time    chain.Time     `json:"time"`
-	Receipt *chain.Receipt `json:"receipt,omitempty"`
-	// Number and Unrelated are as an Entry's.
-	Number    uint64 `json:"number,omitempty"`
-	Unrelated bool   `json:"unrelated,omitempty"`
+type payrollNote struct {
+	Placed uint64 `json:"placed,omitempty"`
+	// Source is the Payroll's, or nil if no run has recorded all of its rows.
+	Source *string `json:"source,omitempty"`
+	// Stop is that of a cancel which is under way.
+	Stop *stopNote `json:"stop,omitempty"`
 }
 
-type gapNote struct {
-	Nonce uint64         `json:"nonce"`
-	Void  *chain.Payment `json:"void,omitempty"`
-	// Certified is the block that has the void, if one is proven.
-	Certified *Certified `json:"certified,omitempty"`
-	// Expired is the latest expiry that is proven to have passed with the nonce unused.
-	Expired uint64 `json:"expired,omitempty"`
+type stopNote struct {
+	Round int    `json:"round"`
+	Since uint64 `json:"since"`
 }
 
-func (g gapNote) with(void *chain.Payment, block *Certified) gapNote {
-	g.Void, g.Certified = void, block
-	return g
-}
-
-// A page is a change to a book. It is saved as one line, and so wholly or not at all.
+// A page is a change to a book.
 type page struct {
-	Orders    []*Entry   `json:"orders,omitempty"`
-	Withdrawn []string   `json:"withdrawn,omitempty"`
-	Gaps      []gapNote  `json:"gaps,omitempty"`
+	Orders    []*Entry               `json:"orders,omitempty"`
+	Withdrawn []string               `json:"withdrawn,omitempty"`
+	Payrolls  map[string]payrollNote `json:"payrolls,omitempty"`
+	Records   []record               `json:"records,omitempty"`
+	horizon
+	Nonces    *uint64    `json:"nonces,omitempty"`
+	Compared  uint64     `json:"compared,omitempty"`
+	Accounted []uint64   `json:"accounted,omitempty"`
 	Strangers []stranger `json:"strangers,omitempty"`
-	// Dismissed are strangers that can never pay.
-	Dismissed []chain.Payment   `json:"dismissed,omitempty"`
-	Accounted []uint64          `json:"accounted,omitempty"`
-	Sources   map[string]string `json:"sources,omitempty"`
-	Asked     map[string]bool   `json:"asked,omitempty"`
-	// Fork and UnsureUntil are nil for no change.
-	Fork        *chain.Fork `json:"fork,omitempty"`
-	UnsureUntil *chain.Time `json:"unsure_until,omitempty"`
-	marks
+	notes
 }
 
-func newBook() *book {
+func newBook(payer chain.Key, chainID chain.Hash) *book {
 	return &book{
-		orders: map[string]*Entry{}, live: map[uint64][]string{}, gaps: map[uint64]gapNote{}, unproven: map[uint64][]chain.Payment{},
-		strangers: map[terms][]stranger{}, references: map[terms]map[uint64]bool{}, accounted: map[uint64]bool{}, sources: map[string]string{},
-		asked: map[string]bool{}, adopters: map[terms]map[string]bool{}, unsureUntil: undated,
+		payer: payer, chainID: chainID, orders: map[string]*Entry{}, open: map[chain.OrderKey]string{},
+		byFormer: map[uint64]map[string]bool{}, payrolls: map[string]payrollNote{},
+		register: register{records: map[uint32]map[uint64][]record{}},
+		former:   former{accounted: map[uint64]bool{}, strangers: map[terms][]stranger{}},
 	}
 }
 
 // write makes a change, which is saved when the book is put back.
 func (b *book) write(p page) {
+	p.notes = b.notes
 	b.apply(&p)
-	u := &b.unsaved
-	u.Orders, u.Withdrawn = append(u.Orders, p.Orders...), append(u.Withdrawn, p.Withdrawn...)
-	u.Gaps, u.Strangers = append(u.Gaps, p.Gaps...), append(u.Strangers, p.Strangers...)
-	u.Dismissed, u.Accounted, u.marks = append(u.Dismissed, p.Dismissed...), append(u.Accounted, p.Accounted...), b.marks
-	if p.Sources != nil {
-		u.Sources = b.sources
+	b.unsaved = append(b.unsaved, p)
+}
+
+// put saves an entry, unless it is the book's own. One with no Number gets the next.
+func (b *book) put(e *Entry) *Entry {
+	if b.orders[e.Key] == e {
+		return e
 	}
-	if p.Asked != nil {
-		u.Asked = b.asked
+	if e.Number == 0 {
+		b.Count++
+		e = e.in(e.State)
+		e.Number = b.Count
 	}
-	u.Fork, u.UnsureUntil = cmp.Or(p.Fork, u.Fork), cmp.Or(p.UnsureUntil, u.UnsureUntil)
-	b.changed = true
+	b.write(page{Orders: []*Entry{e}})
+	return e
 }
 
 func (b *book) apply(p *page) {
-	for _, s := range p.Strangers {
-		b.addStranger(s)
-	}
-	for i := range p.Dismissed {
-		b.dropStranger(&p.Dismissed[i])
+	for _, key := range p.Withdrawn {
+		b.remove(key)
 	}
 	for _, e := range p.Orders {
 		b.remove(e.Key)
 		b.orders[e.Key] = e
-		if e.State.live() {
-			b.live[e.Payment.Nonce] = append(b.live[e.Payment.Nonce], e.Key)
+		if !e.State.Closed() {
+			b.open[e.order(b.payer).Key()] = e.Key
 		}
-		if e.State.live() && !e.Foreign {
-			b.dropStranger(e.Payment)
-		}
-		if bare := e.terms().bare(); e.adopter() {
-			if b.adopters[bare] == nil {
-				b.adopters[bare] = map[string]bool{}
+		if e.Former != nil {
+			if b.byFormer[e.Former.Nonce] == nil {
+				b.byFormer[e.Former.Nonce] = map[string]bool{}
 			}
-			b.adopters[bare][e.Key] = true
+			b.byFormer[e.Former.Nonce][e.Key] = true
 		}
 	}
-	for _, key := range p.Withdrawn {
-		b.remove(key)
+	maps.Copy(b.payrolls, p.Payrolls)
+	for _, r := range p.Records {
+		b.add(r)
 	}
-	for _, g := range p.Gaps {
-		b.gaps[g.Nonce] = g
+	b.moveTo(p.horizon)
+	b.nonces = cmp.Or(b.nonces, p.Nonces)
+	b.account(p.Compared, p.Accounted)
+	for _, s := range p.Strangers {
+		b.meet(s)
 	}
-	for _, nonce := range p.Accounted {
-		if nonce >= b.Compared {
-			b.accounted[nonce] = true
-		}
-		delete(b.gaps, nonce)
-	}
-	maps.Copy(b.sources, p.Sources)
-	maps.Copy(b.asked, p.Asked)
-	b.unsureUntil = *cmp.Or(p.UnsureUntil, &b.unsureUntil)
-	b.marks = marks{max(b.Floor, p.Floor), max(b.Compared, p.Compared), max(b.Count, p.Count), max(b.Anchored, p.Anchored)}
-	b.Fork = *cmp.Or(p.Fork, &b.Fork)
-	for ; b.accounted[b.Compared]; b.Compared++ {
-		delete(b.accounted, b.Compared)
-	}
+	b.notes = p.notes
 }
 
 func (b *book) remove(key string) {
@@ -176,88 +134,31 @@ func (b *book) remove(key string) {
 	}
 	delete(b.orders, key)
 	b.outdated++
-	if e.State.live() {
-		deleteFrom(b.live, e.Payment.Nonce, func(other string) bool { return other == key })
+	if !e.State.Closed() {
+		delete(b.open, e.order(b.payer).Key())
 	}
-	delete(b.adopters[e.terms().bare()], key)
-}
-
-func (b *book) addStranger(s stranger) {
-	b.dropStranger(&s.Payment)
-	equals := b.strangers[termsOf(&s.Payment)]
-	at, _ := slices.BinarySearchFunc(equals, s.Payment.Nonce, func(s stranger, nonce uint64) int { return cmp.Compare(s.Payment.Nonce, nonce) })
-	b.strangers[termsOf(&s.Payment)] = slices.Insert(equals, at, s)
-	if s.Receipt == nil {
-		b.unproven[s.Payment.Nonce] = append(b.unproven[s.Payment.Nonce], s.Payment)
-	}
-	bare := termsOf(&s.Payment).bare()
-	if b.references[bare] == nil {
-		b.references[bare] = map[uint64]bool{}
-	}
-	b.references[bare][s.Payment.Reference] = true
-}
-
-func (b *book) dropStranger(p *chain.Payment) {
-	deleteFrom(b.strangers, termsOf(p), func(s stranger) bool { return s.Payment.Nonce == p.Nonce && s.Payment.Expires == p.Expires })
-	deleteFrom(b.unproven, p.Nonce, func(other chain.Payment) bool { return same(&other, p) })
-}
-
-func (b *book) findStranger(p *chain.Payment) *stranger {
-	equals := b.strangers[termsOf(p)]
-	if i := slices.IndexFunc(equals, func(s stranger) bool { return s.Payment.Nonce == p.Nonce && s.Payment.Expires == p.Expires }); i >= 0 {
-		return new(equals[i])
-	}
-	return nil
-}
-
-func (b *book) gapAt(nonce uint64) gapNote {
-	gap := b.gaps[nonce]
-	gap.Nonce = nonce
-	return gap
-}
-
-// open returns the nonces of the book's payments whose fate it does not know, each with the latest block that is proven to have one, or nil.
-func (b *book) open() map[uint64]*Certified {
-	open := map[uint64]*Certified{}
-	for nonce, gap := range b.gaps {
-		if gap.Void != nil && !b.knows(nonce) {
-			open[nonce] = gap.Certified
+	if e.Former != nil {
+		if delete(b.byFormer[e.Former.Nonce], key); len(b.byFormer[e.Former.Nonce]) == 0 {
+			delete(b.byFormer, e.Former.Nonce)
 		}
 	}
-	for nonce, keys := range b.live {
-		block := open[nonce]
-		for _, key := range keys {
-			if own := b.orders[key].Certified; block == nil || (own != nil && own.Fork > block.Fork) {
-				block = own
-			}
-		}
-		open[nonce] = block
-	}
-	return open
 }
 
-func deleteFrom[K comparable, V any](lists map[K][]V, key K, match func(V) bool) {
-	lists[key] = slices.DeleteFunc(lists[key], match)
-	if len(lists[key]) == 0 {
-		delete(lists, key)
-	}
-}
-
-// summary returns one page with all that is still worth keeping. A book that serves payrolls keeps every paid order, which a row may repeat.
-func (b *book) summary(payrolls bool) page {
-	p := page{Sources: b.sources, Asked: b.asked, Fork: new(b.Fork), UnsureUntil: new(b.unsureUntil), marks: b.marks}
+// summary returns one page with all that is still worth keeping.
+func (b *book) summary() page {
+	p := page{Payrolls: b.payrolls, horizon: b.horizon, Nonces: b.nonces, Compared: b.compared, notes: b.notes}
 	p.Orders = b.entries(func(e *Entry) bool {
-		return !e.keyless() || !e.State.Closed() || e.Number+keylessKept > b.Count || (payrolls && e.State == Paid)
+		return !e.State.Closed() || e.Number+keylessKept > b.Count || madeDate(e.Key) == 0
 	})
-	for nonce, gap := range b.gaps {
-		if nonce >= b.Floor || (gap.Void != nil && !b.knows(nonce)) {
-			p.Gaps = append(p.Gaps, gap)
+	for _, numbers := range b.records {
+		for _, records := range numbers {
+			p.Records = append(p.Records, records...)
 		}
 	}
+	p.Accounted = slices.Collect(maps.Keys(b.accounted))
 	for _, equals := range b.strangers {
 		p.Strangers = append(p.Strangers, equals...)
 	}
-	p.Accounted = slices.DeleteFunc(slices.Collect(maps.Keys(b.accounted)), func(nonce uint64) bool { return nonce < b.Compared })
 	return p
 }
 
@@ -268,22 +169,36 @@ func (b *book) entries(test func(*Entry) bool) (found []*Entry) {
 			found = append(found, e)
 		}
 	}
-	slices.SortFunc(found, func(a, b *Entry) int { return cmp.Compare(a.Number, b.Number) })
+	slices.SortFunc(found, byNumber)
 	return found
 }
 
-// holders returns the live orders with a nonce.
-func (b *book) holders(nonce uint64) (found []*Entry) {
-	for _, key := range b.live[nonce] {
-		found = append(found, b.orders[key])
+// openEntries is entries for the orders that are not closed, which are few.
+func (b *book) openEntries(test func(*Entry) bool) (found []*Entry) {
+	for _, key := range b.open {
+		if e := b.orders[key]; test(e) {
+			found = append(found, e)
+		}
 	}
+	slices.SortFunc(found, byNumber)
 	return found
 }
 
-// liveEntries returns the live orders by rising nonce.
-func (b *book) liveEntries() (found []*Entry) {
-	for _, nonce := range slices.Sorted(maps.Keys(b.live)) {
-		found = append(found, b.holders(nonce)...)
+func byNumber(a, b *Entry) int { return cmp.Compare(a.Number, b.Number) }
+
+// latest returns the book's copy of an entry, or else the entry itself.
+func (b *book) latest(e *Entry) *Entry { return cmp.Or(b.orders[e.Key], e) }
+
+// joined returns changes as one page, which is saved as one line, and so wholly or not at all.
+func joined(changes []page) (all page) {
+	all.Payrolls = map[string]payrollNote{}
+	for i := range changes {
+		p := &changes[i]
+		all.Orders, all.Withdrawn = append(all.Orders, p.Orders...), append(all.Withdrawn, p.Withdrawn...)
+		all.Records, all.Strangers = append(all.Records, p.Records...), append(all.Strangers, p.Strangers...)
+		all.Accounted, all.Compared = append(all.Accounted, p.Accounted...), max(all.Compared, p.Compared)
+		all.horizon, all.Nonces, all.notes = cmp.Or(p.horizon, all.horizon), cmp.Or(all.Nonces, p.Nonces), p.notes
+		maps.Copy(all.Payrolls, p.Payrolls)
 	}
-	return found
+	return all
 }

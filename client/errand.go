@@ -1,336 +1,307 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 )
 
+// An aim is how far an errand goes. Each but the first also finishes a cancel that the book has begun.
+type aim int
+
 const (
-	// window is how many of one call's payments are open at once. It is well within one sender's share of a node's
-	// pool, and signing no further ahead keeps a long payroll's last payments from expiring before their turn.
-	window = 2 * api.MaxBulkPayments
-	// maxSignatures is how often one call signs for an order whose nonces another device keeps taking.
-	maxSignatures = 5
+	toRead   aim = iota // send nothing
+	toResend            // send what is signed, and sign no payment
+	toSign              // sign, and leave the sending to the caller
+	toPay               // sign as often as it takes
 )
 
-// ErrNeedsArchive means that a payment's nonce was used before the history that the nodes keep. Its order stays Sent.
-var ErrNeedsArchive = errors.New("the nodes have pruned the block that would show whether it paid; only an archive can tell, so name one among the nodes")
-
-// An errand is one call's work on some of a book's orders. Every call is one, so the rules are written once.
+// An errand is one call's work on one order.
 type errand struct {
-	*Wallet
-	want Firmness
-	// signs says that unsigned orders are to be paid, and compares that they have keys, so that the hold rule applies.
-	signs, compares bool
-	// payroll is the name of the one whose rows the orders are, if any.
-	payroll string
-	// resumes says that the errand is the repeat of a stopped payroll.
-	resumes bool
-	// onlyVoids says that nothing is to be posted that could pay.
-	onlyVoids bool
-	// sending is told before payments first leave, and finished of each task as it ends. Either may be nil.
-	sending  func([]*task) error
-	finished func(*task)
+	*teller
+	pace
+	aim    aim
+	want   Firmness
+	ifHeld Choice
+	// sending, if set, is told of each payment before it leaves.
+	sending func(*chain.Payment)
 
-	queue, active []*task
-	// view is nil until the first signature, and again after a sign that someone else uses the key.
-	view *view
-	// hold is how long a node may hold a wait. It grows, so that resends slow down when the cluster does.
-	hold    time.Duration
-	resting rests
-	// spreadVoids are those that the nodes have taken, and have had the time to pass on.
-	spreadVoids map[chain.Payment]bool
-	// uncompared has the keys of the orders that another book may have paid since they were signed.
-	uncompared map[string]bool
-	// toldWaiting says that Wallet.Waiting has been called.
-	toldWaiting bool
-	// halt is why the errand must not go on.
-	halt error
-}
-
-// A task is one order of an errand.
-type task struct {
-	// order has the call's wishes, and entry is the book's as last read.
-	order Order
+	// entry is the book's as last read, or else one that the book lacks until something is signed for it.
 	entry *Entry
-	row   int
-	// signatures counts the payments that this call has signed for it, and told is the last of which sending knows.
-	signatures int
-	told       *chain.Payment
-	// proof is the last that this call has got, and err is why the call has given up on the order.
-	proof *proof
-	err   error
+	// since is a second until which the order is clear, or 0 if that needs a proof.
+	since uint64
+	// told is the last payment that this call has sent, and proof the last that it has got of one entering.
+	told  *chain.Payment
+	proof *Outcome
+	// made says that this call has signed a payment.
+	made bool
 }
 
-// outcome says what is known of the order. It has a status only if that is anchored, or was proven in this call.
-func (t *task) outcome(chainID chain.Hash) (o Outcome) {
-	e := t.entry
-	switch {
-	case t.proof != nil && same(t.proof.payment, e.Payment) && (e.State.live() || t.proof.Receipt.Status.Settled()):
-		o = t.proof.Outcome
-	case e.Receipt != nil && e.Receipt.Status.Settled():
-		o.Receipt = *e.Receipt
-	case e.Payment != nil:
-		o.Receipt.ID = e.Payment.ID(chainID)
-	}
-	o.Key, o.State, o.Payment, o.Earlier = e.Key, e.State, e.Payment, e.Payment != nil && t.signatures == 0
-	return o
-}
+// errEnded is a node's word that the posted payment can't decide its order. Only a sight can bear that out.
+var errEnded = errors.New("it says that the payment can enter no more, and proves nothing")
 
-// run sees the tasks through. Those that have payments go first, since the others' nonces will follow theirs.
-func (e *errand) run(ctx context.Context, tasks []*task) error {
-	rank := func(t *task) uint64 {
-		if t.entry.State.live() {
-			return t.entry.Payment.Nonce
-		}
-		return ^uint64(0)
-	}
-	e.queue = slices.SortedStableFunc(slices.Values(tasks), func(a, b *task) int { return cmp.Compare(rank(a), rank(b)) })
-	e.hold, e.resting, e.spreadVoids = e.client.patience, rests{}, map[chain.Payment]bool{}
-	e.uncompared = e.toRecall(tasks)
-	for _, t := range tasks {
-		if !e.uncompared[t.entry.Key] {
-			e.attended.Store(t.entry.Key, nil)
-		}
-	}
-	defer func() {
-		for _, t := range tasks {
-			e.attended.Delete(t.entry.Key)
-		}
-	}()
-	if slices.ContainsFunc(tasks, func(t *task) bool { return t.entry.Certified != nil }) {
+// run sees the order through. The caller has glanced, unless it only reads.
+func (e *errand) run(ctx context.Context) error {
+	e.pace = e.client.newPace()
+	if e.entry.Certified != nil {
 		if err := e.passCheckpoint(ctx); err != nil {
 			return err
 		}
 	}
-	// No void is needed for what is decided.
-	if slices.ContainsFunc(tasks, func(t *task) bool { return t.entry.State == Cancelling }) {
-		if _, err := e.survey(ctx, false); err != nil {
-			return err
-		}
+	switch entry := e.entry; {
+	case e.aim == toRead || entry.Former != nil || e.expired(entry.clearUntil()):
+	case entry.Since != 0 && entry.State.live():
+		e.since = entry.Since
+	case entry.Since == 0 && e.glanced.Load().TakesOrders() && (e.aim != toSign || !e.glanced.Load().UsedNonces()):
+		e.since = entry.Placed
 	}
-	for len(e.queue)+len(e.active) > 0 {
-		room := min(window-len(e.active), len(e.queue))
-		e.active, e.queue = append(e.active, e.queue[:room]...), e.queue[room:]
-		postings, err := e.review(ctx)
-		switch {
-		case err != nil:
-		case len(e.active) < window && len(e.queue) > 0: // some have ended, so the window is filled again first
-		case slices.ContainsFunc(e.active, func(t *task) bool { return t.entry.State.unsigned() }):
-			err = e.sign(ctx, moveSend)
-		case len(postings) > 0:
-			err = e.pursue(ctx, postings)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	e.proveNeighbours(ctx, tasks)
-	return nil
+	return e.client.persist(ctx, func(node string) error { return e.step(ctx, node) })
 }
 
-// review reads the active orders from the book, where other calls may have moved them.
-// It ends the tasks that are done, and returns what is to be posted for the rest.
-func (e *errand) review(ctx context.Context) (postings []posting, err error) {
-	now := e.client.now()
-	err = e.lastUse(ctx, func(b *book) {
-		for _, t := range e.active {
-			t.entry = cmp.Or(b.orders[t.entry.Key], t.entry)
-			if t.entry.State == Signed && ctx.Err() == nil {
-				t.entry = b.move(t.entry, moveSend, nil, nil)
-			}
-			switch p := t.entry.Payment; {
-			case e.done(t) || !t.entry.State.live():
-			case t.entry.State != Cancelling:
-				postings = append(postings, posting{p, e.want})
-			case p.Nonce < b.Floor: // so posting it only fetches its proof
-				postings = append(postings, posting{p, Final})
-			default:
-				postings = append(postings, posting{e.void(b, p.Nonce, now), Final})
-			}
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	e.active = slices.DeleteFunc(e.active, func(t *task) bool {
-		done := e.done(t)
-		if done && e.finished != nil {
-			e.finished(t)
-		}
-		if !done && t.entry.State == Lapsed {
-			e.view = nil
-		}
-		return done
-	})
-	slices.SortStableFunc(postings, func(a, b posting) int { return byNonce(a.payment, b.payment) })
-	return postings, nil
-}
-
-func (e *errand) done(t *task) bool {
-	entry := t.entry
-	switch {
-	case t.err != nil || entry.State.Closed():
+func (e *errand) done() bool {
+	switch state := e.entry.State; {
+	case state.Closed():
 		return true
-	case entry.State.live():
-		return entry.State == Sent && t.proof != nil && same(t.proof.payment, entry.Payment) && e.want.metBy(t.proof.Receipt.Status)
-	case entry.State != Lapsed:
-		return !e.signs
+	case state == Lapsed || state == Recorded:
+		return e.aim < toSign
 	}
-	// An expiry is the caller's limit on this call's own payment.
-	outOfTime := t.signatures > 0 && entry.Receipt.Reason == chain.ReasonExpired
-	return !e.signs || entry.Chosen || outOfTime || t.signatures == maxSignatures
+	return e.entry.State == Sent && e.proof != nil && same(e.proof.Payment, e.entry.Payment) && e.want.metBy(e.proof.Receipt.Status)
 }
 
-// pursue posts payments to node after node, until one of them is proven or the book has changed.
-func (e *errand) pursue(ctx context.Context, postings []posting) error {
-	if len(e.uncompared) == 0 {
-		if err := e.announce(); err != nil {
+// step does all that it can at one node. It posts a second time if the first payment turns out to be too old.
+func (e *errand) step(ctx context.Context, node string) (err error) {
+	if err := e.update(ctx, func(b *book) *Entry { return e.entry }); err != nil || e.done() {
+		return err
+	}
+	if e.since != 0 && e.entry.State != Unverified {
+		if err := e.post(ctx, node); !errors.Is(err, errEnded) {
 			return err
 		}
 	}
-	var proofs []proof
-	tried, taken, began, pruned := false, false, time.Now(), map[string]bool{}
-	err := retry(ctx, func() error {
-		err := e.client.sweep(ctx, func(node string) error {
-			if tried && e.outdated(ctx, postings) {
-				return nil
-			}
-			tried = true
-			if err := e.resting.check(node); err != nil {
-				return err
-			}
-			if len(e.uncompared) > 0 {
-				if err := e.recallOwn(ctx, node); err != nil || e.outdated(ctx, postings) {
-					return err
-				}
-				if e.halt = e.announce(); e.halt != nil {
-					return nil //nolint:nilerr // a halt ends the sweep, and is returned below
-				}
-			}
-			if waited, err := e.shield(ctx, postings); err != nil || e.halt != nil || (waited && e.outdated(ctx, postings)) {
-				return err
-			}
-			a, err := e.client.attempt(ctx, node, postings, window/2) // so that the next rows commit while the rest are proven
-			e.resting.note(node, a.busy)
-			pruned[node] = hasCode(a.refusal, api.CodeNonceUsed)
-			taken = taken || a.next != nil
-			if err == nil && len(a.proofs) == 0 {
-				err = e.await(ctx, node, &a, postings)
-			}
-			proofs = a.proofs
-			if len(proofs) > 0 {
-				return nil
-			}
-			return err
-		})
-		// A node that has taken them, or has yet to answer, may have a proof whatever the others say.
-		if taken || (hasCode(err, api.CodeNonceUsed) && e.client.allBut(pruned) != nil && time.Since(began) < e.client.absence()) {
-			return plain(err)
-		}
+	if err := e.look(ctx, node); err != nil || e.done() || e.aim == toRead {
 		return err
+	}
+	return e.post(ctx, node)
+}
+
+// update changes the entry as the book has it now, since other calls may have moved it. An order that is new stays out of the book while nothing is signed.
+func (e *errand) update(ctx context.Context, change func(*book) *Entry) error {
+	asked := e.entry
+	var reused error
+	err := e.save(ctx, func(b *book) {
+		e.entry = b.latest(asked)
+		if reused = e.entry.differsFrom(asked); reused != nil {
+			return
+		}
+		if e.entry = change(b); b.orders[asked.Key] != nil || e.entry.State.live() || e.entry.State == Paid {
+			e.entry = b.put(e.entry)
+		}
+		reused = e.entry.differsFrom(asked)
 	})
-	if errors.Is(err, errRefused) { // The anchored ledger may settle what no node will take.
-		if _, unread := e.survey(ctx, false); unread == nil && e.outdated(ctx, postings) {
-			return e.halt
-		}
-	}
-	if hasCode(err, api.CodeNonceUsed) {
-		cause := ErrNeedsArchive
-		if silent := e.client.allBut(pruned); silent != nil {
-			cause = fmt.Errorf("%w; %s gave no answer", cause, strings.Join(silent, " and "))
-		}
-		for _, t := range e.active {
-			t.err = fmt.Errorf("nonce %d: %w", t.entry.Payment.Nonce, cause)
-		}
-		return nil
-	}
-	if errors.Is(err, errRefused) { // A caller may take a Refusal to mean that it can pay again.
-		return fmt.Errorf("the payment is open until it expires, since a node may have kept it, but it was %w", plain(err))
-	}
-	if err := cmp.Or(err, e.halt, e.learn(ctx, proofs)); err != nil {
-		return err
-	}
-	proven := map[*chain.Payment]*proof{}
-	for i := range proofs {
-		proven[proofs[i].payment] = &proofs[i]
-	}
-	for _, t := range e.active {
-		t.proof = cmp.Or(proven[t.entry.Payment], t.proof)
-	}
-	return nil
-}
-
-// allBut names the nodes that are not in a set.
-func (c *Client) allBut(set map[string]bool) (others []string) {
-	for _, node := range c.nodes {
-		if !set[node] {
-			others = append(others, api.Redact(node))
-		}
-	}
-	return others
-}
-
-func (e *errand) announce() error {
-	var fresh []*task
-	for _, t := range e.active {
-		if t.entry.State == Sent && !same(t.told, t.entry.Payment) {
-			t.told, fresh = t.entry.Payment, append(fresh, t)
-		}
-	}
-	if e.sending == nil || len(fresh) == 0 {
-		return nil
-	}
-	return e.sending(fresh)
-}
-
-// outdated reports whether the payments are no longer those to post. An error will come again in run.
-func (e *errand) outdated(ctx context.Context, postings []posting) bool {
-	now, err := e.review(ctx)
-	return err != nil || e.halt != nil || len(now) != len(e.active) || !slices.Equal(now, postings)
-}
-
-// await follows an attempt that proved nothing. It returns nil if it has added a proof to it.
-func (e *errand) await(ctx context.Context, node string, a *attempt, postings []posting) (err error) {
-	if a.refusal != nil {
-		return a.refusal
-	}
-	started := time.Now()
-	if a.next != nil && (!a.stuck || !e.takeOverWait()) {
-		var outcome Outcome
-		outcome, err = e.client.awaitAt(ctx, node, a.next.payment.ID(e.client.ChainID()), a.next.want, e.hold)
-		if err == nil {
-			a.proofs = append(a.proofs, proof{a.next.payment, outcome})
-			return nil
-		}
-		err = plain(err) // what a node says of one payment must not pass for its refusal of all
-	}
-	if a.busy != nil {
-		err = a.busy
-	}
-	first := postings[0].payment.Nonce
-	behind := a.next != nil || (a.busy != nil && a.busy.SendFirst != nil && *a.busy.SendFirst < first)
-	busy := false
-	if a.stuck && behind {
-		var inWay error
-		busy, inWay = e.unblock(ctx, node, postings)
-		err = cmp.Or(inWay, err)
-		if ctx.Err() != nil {
-			e.leftStuck.CompareAndSwap(nil, &started)
-		}
-	}
-	if busy {
-		e.hold = e.client.patience
-	} else if time.Since(started) >= e.hold {
-		e.hold = min(e.hold*3/2, max(e.client.patience, longestHold))
+	if reused != nil && e.aim >= toSign {
+		return halt(reused)
 	}
 	return err
+}
+
+// differsFrom refuses a second order under one key.
+func (e *Entry) differsFrom(asked *Entry) error {
+	switch {
+	case e.Placed != asked.Placed && e.Placed == 0:
+		return fmt.Errorf("%w: %q has no date", ErrKeyReused, e.Key)
+	case e.Placed != asked.Placed:
+		return fmt.Errorf("%w: %q is dated %s", ErrKeyReused, e.Key, dated(chain.Time(1000*e.Placed)))
+	case e.hasTerms() && asked.hasTerms() && e.terms() != asked.terms():
+		return fmt.Errorf("%w: %q is %d to %s, with reference %d", ErrKeyReused, e.Key, e.Amount, e.To, e.Reference)
+	}
+	return nil
+}
+
+// sign returns what is to be posted, once the book has it. That is nil if the order has closed meanwhile.
+func (e *errand) sign(ctx context.Context) (p *chain.Payment, err error) {
+	err = e.update(ctx, func(*book) *Entry {
+		entry, state := e.entry, Sent
+		since := max(e.since, entry.Since)
+		if e.aim == toSign && entry.State != Sent {
+			state = Signed
+		}
+		switch {
+		case e.done() || entry.State == Unverified:
+			return entry
+		case entry.State == Cancelling:
+			p, state = e.signed(entry.order(e.payer).Void(since)), Cancelling
+		case entry.State.live() && entry.Since != 0 && (since == entry.Since || e.aim == toResend):
+			p, since = entry.Payment, entry.Since
+		default:
+			p = e.signed(*entry.payment(e.payer, since))
+			entry, e.made = entry.signed(state, p), true
+		}
+		if entry.State != state || entry.Since != since {
+			entry = entry.in(state)
+			entry.Since = since
+		}
+		return entry
+	})
+	return p, err
+}
+
+// post sends the order's payment or void, and waits a while.
+func (e *errand) post(ctx context.Context, node string) error {
+	if err := e.resting.check(node); err != nil {
+		return err
+	}
+	p, err := e.sign(ctx)
+	if err == nil && p == nil && !e.done() {
+		return errEnded
+	} else if err != nil || p == nil || e.aim == toSign {
+		return err
+	}
+	if p.Kind() == chain.KindOrder && !same(p, e.told) {
+		if e.told = p; e.sending != nil {
+			e.sending(p)
+		}
+	}
+	want, began := e.want, time.Now()
+	if e.entry.State == Cancelling || (e.proof != nil && !same(e.proof.Payment, e.entry.Payment)) {
+		want = Final // a reset could still let this call's payment in
+	}
+	r, err := e.client.postOrder(ctx, node, p, want, e.hold)
+	e.waited(began)
+	e.resting.note(node, overload(err))
+	switch {
+	case hasCode(err, api.CodeNeedsConversion) || lacks(err):
+		return errEnded
+	case err != nil:
+		return err
+	}
+	if err := e.take(ctx, r); err != nil || e.done() {
+		return err
+	} else if r.ended() {
+		return errEnded
+	}
+	return holding{errors.New(r.String())}
+}
+
+// take learns from a report's proof.
+func (e *errand) take(ctx context.Context, r *report) error {
+	if r.entered == nil {
+		return nil
+	}
+	e.proof = r.entered
+	return e.update(ctx, func(b *book) *Entry {
+		b.learn(r.entered)
+		if b.orders[e.entry.Key] == nil && r.entered.Receipt.Status.Settled() {
+			return b.closedBy(e.entry, r.entered)
+		}
+		return b.latest(e.entry)
+	})
+}
+
+// ask gets the payment that has decided the order, if a node has it.
+func (e *errand) ask(ctx context.Context, node string) error {
+	r, err := e.client.getOrder(ctx, node, e.payer, e.entry.order(e.payer).Key(), e.entry.clearUntil())
+	if err != nil {
+		return err
+	}
+	return e.take(ctx, r)
+}
+
+// look closes the order by anchored facts, or else finds a second until which it is clear.
+func (e *errand) look(ctx context.Context, node string) error {
+	// An old order has most likely paid, and a node that shows how spares the wallet from reading all the others.
+	if e.entry.clearUntil() != 0 && e.expired(e.entry.clearUntil()) {
+		if err := e.ask(ctx, node); err != nil || e.done() {
+			return err
+		}
+	}
+	s, unseen := e.sight(ctx, node)
+	if unseen == nil {
+		unseen = e.settle(ctx, node, s)
+	}
+	if !errors.As(unseen, new(pruned)) {
+		return unseen
+	}
+	if err := e.ask(ctx, node); err != nil || e.done() {
+		return err
+	}
+	return unseen
+}
+
+func (e *errand) sight(ctx context.Context, node string) (sight, error) {
+	see := func() (sight, error) {
+		if e.entry.Payroll != "" {
+			return e.seePayroll(ctx, node, e.entry.Payroll, e.entry.Placed, e.entry.clearUntil())
+		}
+		key := e.entry.order(e.payer).Key()
+		return e.see(ctx, node, chain.OrderRange{First: key, Last: key}, e.entry.clearUntil())
+	}
+	if e.aim == toRead {
+		return see()
+	}
+	return e.seeConverted(ctx, node, see)
+}
+
+// settle goes by a sight of the order's key. The error is pruned if another node may know more.
+func (e *errand) settle(ctx context.Context, node string, s sight) error {
+	compares := false
+	if err := e.save(ctx, func(b *book) { compares = e.entry.Former != nil || b.barred(e.entry, s) }); err != nil {
+		return err
+	} else if compares {
+		if err := e.compare(ctx, node, s); err != nil {
+			return err
+		}
+	}
+	var obstacle error
+	err := e.update(ctx, func(b *book) *Entry {
+		entry := b.settled(e.entry, s)
+		if salted, found := b.saltedFor(entry); found && entry.hasTerms() && entry.State != Paid && entry.Former == nil && b.barred(entry, s) {
+			return b.adopt(entry, salted)
+		}
+		if obstacle = e.obstacle(b, entry, s); obstacle == nil && !entry.State.Closed() && e.aim != toRead {
+			since := b.since(entry, s)
+			if obstacle = e.checkSince(since); obstacle == nil {
+				e.since = since
+			}
+		}
+		return entry
+	})
+	if err != nil || e.done() {
+		return err
+	}
+	return obstacle
+}
+
+// obstacle says why an order that a sight has not closed can't be signed from it.
+func (e *errand) obstacle(b *book, entry *Entry, s sight) error {
+	switch {
+	case entry.State == Unverified:
+		return pruned{fmt.Errorf("the ledger has paid the order %q, but on what terms is not known: %w", entry.Key, ErrNeedsArchive)}
+	case entry.stuck(s):
+		return pruned{fmt.Errorf("the order %q was sent, and may have paid: %w", entry.Key, ErrNeedsArchive)}
+	case e.aim == toRead || e.ifHeld == PayAnyway || !b.barred(entry, s) || (entry.State == Cancelling && entry.hasTerms()):
+		return nil
+	}
+	alike := b.alike(entry.terms())
+	if salted, found := b.saltedFor(entry); found {
+		alike = []stranger{salted}
+	}
+	if len(alike) > 0 {
+		last := alike[len(alike)-1]
+		return halt(fmt.Errorf("%w: it is like payment %s of %s, which the book has no order for (%d in all, from %s on)",
+			ErrHeld, last.Receipt.ID, dated(last.Receipt.Time), len(alike), dated(alike[0].Receipt.Time)))
+	} else if b.lacksSome(s.account) {
+		return pruned{errUnseen}
+	}
+	return nil
+}
+
+// outcome says what is known of the order. began is when the call did, by the nodes' clocks.
+func (e *errand) outcome(began time.Time) Outcome {
+	o := e.entry.outcome(e.client.ChainID(), e.proof)
+	o.Earlier = o.Payment != nil && (!e.made || !same(o.Payment, e.told) || (o.Receipt.Time != 0 && o.Receipt.Time < chain.TimeOf(began.Add(-clockSlack))))
+	return o
 }

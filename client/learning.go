@@ -1,191 +1,209 @@
 package client
 
 import (
+	"maps"
 	"slices"
 
 	"harbor.example/kestrel/chain"
 )
 
-// learn takes in the proven outcome of a payment with a good signature: an order's, a void or a stranger.
-func (b *book) learn(p *chain.Payment, o *Outcome, chainID chain.Hash) {
-	receipt := o.Receipt
+// These are the only ways in which a book comes to close an order.
+
+// learn takes in the proof that one of the key's payments has entered a batch.
+func (b *book) learn(o *Outcome) {
+	p, receipt := o.Payment, &o.Receipt
 	switch {
 	case !receipt.Status.Settled():
-		b.noteCertificate(p, &receipt, Certified{o.Block.Fork, o.Block.Height, chain.BatchRef{ID: receipt.Batch, Seq: o.place.Seq}})
-	case !receipt.Batch.IsZero():
-		b.learnUser(p, &receipt, chainID)
-	case p.IsVoid() && o.Rival != nil && o.Rival.IsVoid(): // one that the book has since renewed
-		b.learnUser(o.Rival, nil, chainID)
+		b.noteCertificate(o)
+	case p.Kind() == chain.KindNonce:
+		b.learnFormer(p, receipt)
 	default:
-		b.lapse(p, &receipt)
-		if o.Rival != nil {
-			b.learnUser(o.Rival, nil, chainID)
+		r := record{chain.OrderRecord{Key: p.OrderKey(), Second: receipt.Time.Seconds(), Since: p.Since(), Outcome: p.Outcome(receipt.Status.Paid())}, o.place.Seq}
+		b.addRecords([]record{r}, r.Seq)
+		if nonces, converts := p.Converts(); converts && b.nonces == nil {
+			b.write(page{Nonces: &nonces})
+		}
+		if e := b.orders[b.open[r.Key]]; e != nil {
+			b.put(b.closedBy(e, o))
 		}
 	}
 }
 
-// lapse takes in that a payment can never enter a block.
-func (b *book) lapse(p *chain.Payment, receipt *chain.Receipt) {
-	gap := b.gapAt(p.Nonce)
-	if receipt.Reason == chain.ReasonExpired {
-		gap.Expired = max(gap.Expired, p.Expiry())
-		b.write(page{marks: marks{Anchored: chain.Time(1000 * (p.Expiry() + 1))}})
-	}
-	for _, e := range b.holders(p.Nonce) {
-		if same(e.Payment, p) {
-			b.move(e, moveLapse, nil, receipt)
-			b.write(page{Gaps: []gapNote{gap}})
+func (b *book) addRecords(records []record, seq uint64) {
+	var added []record
+	for _, r := range records {
+		if r.Seq = seq; !b.has(r.Key, r.Second) {
+			added = append(added, r)
 		}
 	}
-	if same(p, gap.Void) {
-		b.write(page{Gaps: []gapNote{gap.with(nil, nil)}})
+	if added != nil {
+		b.write(page{Records: added})
 	}
 }
 
-// learnUser takes in the payment that has used a nonce for good. With no receipt, it is a rival
-// whose signature and result are not proven, so it is left for a comparison unless it is a void.
-func (b *book) learnUser(user *chain.Payment, receipt *chain.Receipt, chainID chain.Hash) {
-	nonce, owned, unmet := user.Nonce, user.IsVoid(), b.lacks(user) || b.lacksVoid(user)
-	for _, e := range b.holders(nonce) {
-		if !same(e.Payment, user) {
-			lost := chain.Receipt{ID: e.Payment.ID(chainID), Status: chain.StatusDropped, Reason: chain.ReasonReplaced}
-			if receipt != nil && e.Payment.ExpiredAt(receipt.Time) {
-				lost.Reason = chain.ReasonExpired
-			}
-			b.move(e, moveLapse, nil, &lost)
-		} else if receipt != nil {
-			b.move(e, moveFor(receipt), nil, receipt)
-			owned = owned || !e.Foreign
-		}
+// closedBy returns an order as an anchored payment or void with its key leaves it. It takes the ledger's terms, which may be another device's.
+func (b *book) closedBy(e *Entry, o *Outcome) *Entry {
+	p, outcome := o.Payment, o.Payment.Outcome(o.Receipt.Status.Paid())
+	if outcome != chain.OrderPaid && (p.Since() > e.clearUntil() || e.Former != nil) {
+		return e // only a sight shows that nothing paid it earlier
+	} else if p.Kind() != chain.KindOrder {
+		return b.cancelled(e, outcome)
 	}
-	if nonce >= b.Floor {
-		b.write(page{marks: marks{Floor: nonce + 1}})
+	closed := e.with(closedBy[outcome], p, new(o.Receipt))
+	closed.To, closed.Amount, closed.Reference = p.To, p.Amount, p.Reference
+	return closed
+}
+
+func (b *book) cancelled(e *Entry, by chain.Outcome) *Entry {
+	if e.Payment == nil || e.givenUp() {
+		return e.in(Cancelled)
 	}
-	if b.knows(nonce) || (receipt == nil && !owned) {
+	reason := chain.ReasonCancelled
+	if by == chain.OrderStopped {
+		reason = chain.ReasonStopped
+	}
+	return e.with(Cancelled, e.Payment, &chain.Receipt{ID: e.Payment.ID(b.chainID), Status: chain.StatusDropped, Reason: reason})
+}
+
+// noteCertificate keeps the block of a committed payment, by which the anchor alone can close its order once nodes have pruned it.
+func (b *book) noteCertificate(o *Outcome) {
+	p := o.Payment
+	e := b.orders[b.open[p.OrderKey()]]
+	if p.Kind() != chain.KindOrder || e == nil || !e.State.live() || e.terms() != termsOf(p) {
 		return
 	}
-	paid := !owned && receipt.Status.Paid()
-	if paid {
-		b.meet(stranger{Payment: *user, Time: receipt.Time, Receipt: receipt})
-	} else if unmet {
-		b.becomeUnsure()
-	}
-	b.write(page{Dismissed: slices.Clone(b.unproven[nonce]), Accounted: []uint64{nonce}})
-}
-
-// learnTime takes in that the nonces from one on were unused in an anchored batch of some time.
-func (b *book) learnTime(unused uint64, at chain.Time, chainID chain.Hash) {
-	for nonce := range b.open() {
-		payments := []*chain.Payment{b.gaps[nonce].Void}
-		for _, e := range b.holders(nonce) {
-			payments = append(payments, e.Payment)
-		}
-		for _, p := range payments {
-			if p != nil && nonce >= unused && p.ExpiredAt(at) {
-				b.lapse(p, &chain.Receipt{ID: p.ID(chainID), Status: chain.StatusDropped, Reason: chain.ReasonExpired})
-			}
-		}
-	}
-	var expired []chain.Payment
-	for nonce, payments := range b.unproven {
-		for _, p := range payments {
-			if nonce >= unused && p.ExpiredAt(at) {
-				expired = append(expired, p)
-			}
-		}
-	}
-	if expired != nil {
-		b.write(page{Dismissed: expired, marks: marks{Anchored: at}})
+	block := Certified{o.Block.Fork, o.Block.Height, chain.BatchRef{ID: o.Receipt.Batch, Seq: o.place.Seq}}
+	if e.Certified == nil || *e.Certified != block {
+		noted := e.with(e.State, p, new(o.Receipt))
+		noted.Certified = &block
+		b.put(noted)
 	}
 }
 
-func (b *book) noteCertificate(p *chain.Payment, receipt *chain.Receipt, block Certified) {
-	for _, e := range b.holders(p.Nonce) {
-		if same(e.Payment, p) && (e.Receipt == nil || *e.Receipt != *receipt || e.Certified.Fork != block.Fork) {
-			noted := *e
-			noted.Receipt, noted.Certified = receipt, &block
-			b.write(page{Orders: []*Entry{&noted}})
-		}
-	}
-	if p.IsVoid() {
-		b.write(page{Gaps: []gapNote{b.gapAt(p.Nonce).with(p, &block)}})
-	}
-}
-
-// learnAnchored settles the committed payments whose blocks pass a test. Most callers
-// wait only for committed, and nodes may have pruned the payment before the wallet next runs.
-func (b *book) learnAnchored(chainID chain.Hash, anchored func(*Certified) bool) {
-	for _, e := range b.liveEntries() {
-		if e.Certified == nil || !anchored(e.Certified) {
-			continue
-		}
-		receipt := *e.Receipt
-		receipt.Status, receipt.Fork, receipt.Height = chain.StatusDropped, 0, 0
+// learnAnchored closes the committed orders whose blocks pass a test.
+func (b *book) learnAnchored(anchored func(*Certified) bool) {
+	for _, e := range b.openEntries(func(e *Entry) bool { return e.Certified != nil && anchored(e.Certified) }) {
+		o := Outcome{Payment: e.Payment, Receipt: *e.Receipt}
+		o.Receipt.Status, o.Receipt.Fork, o.Receipt.Height, o.place.Seq = chain.StatusDropped, 0, 0, e.Certified.Batch.Seq
 		if e.paid() {
-			receipt.Status = chain.StatusFinal
+			o.Receipt.Status = chain.StatusFinal
 		}
-		b.learnUser(e.Payment, &receipt, chainID)
-	}
-	for _, gap := range b.gaps {
-		if gap.Certified != nil && anchored(gap.Certified) {
-			b.learnUser(gap.Void, nil, chainID)
-		}
+		b.learn(&o)
 	}
 }
 
-// knows reports whether the book has the anchored payment of a nonce, or has been told to do without.
-func (b *book) knows(nonce uint64) bool { return nonce < b.Compared || b.accounted[nonce] }
-
-// lacks reports whether a payment of this key would be a new stranger.
-func (b *book) lacks(p *chain.Payment) bool {
-	return !b.knows(p.Nonce) && !p.IsVoid() && !b.holds(p) &&
-		!slices.ContainsFunc(b.unproven[p.Nonce], func(other chain.Payment) bool { return same(&other, p) })
-}
-
-// expired reports whether a listed payment can never pay. One below the committed nonce may have entered a block in time.
-func (b *book) expired(p *chain.Payment, committed uint64) bool {
-	return p.Expiry() <= b.gaps[p.Nonce].Expired || (p.Nonce >= committed && p.ExpiredAt(b.Anchored))
-}
-
-// lacksVoid reports whether a payment is another book's void. That is like no order, but shows that there is another book.
-func (b *book) lacksVoid(p *chain.Payment) bool {
-	return p.IsVoid() && !b.knows(p.Nonce) && b.gaps[p.Nonce].Void == nil && !b.holds(p)
-}
-
-func (b *book) holds(p *chain.Payment) bool {
-	return slices.ContainsFunc(b.holders(p.Nonce), func(e *Entry) bool { return same(e.Payment, p) })
-}
-
-// meet notes a stranger. One that is met again keeps its Number, and so the rulings on it.
-func (b *book) meet(s stranger) {
-	s.Number = b.Count + 1
-	if s.Payment.ExpiredAt(s.Time) { // it may have been in a block for days, and must not pass for a newer debt's
-		s.Time = chain.Time(1000 * s.Payment.Expiry())
-	}
-	if before := b.findStranger(&s.Payment); before != nil {
-		s.Number, s.Unrelated = before.Number, before.Unrelated
-	} else {
-		b.becomeUnsure()
-	}
-	b.write(page{Strangers: []stranger{s}, marks: marks{Count: s.Number}})
-}
-
-// adopt makes a stranger an order's payment. It returns the order as sent, since none may be called paid before the book is saved.
-func (b *book) adopt(e *Entry, s *suspect) *Entry {
-	marked := *e
-	marked.Adopted, marked.Shared = true, s.takenBy != nil
-	e = b.move(&marked, moveAdopt, &s.Payment, nil)
-	if s.Receipt != nil {
-		b.move(e, movePay, nil, s.Receipt)
-	}
-	return e
-}
-
-// claimGaps lets the book void the unused nonces below an adopted payment.
-func (b *book) claimGaps(from, below uint64) {
-	for nonce := from; nonce < min(below, from+window); nonce++ {
-		if b.live[nonce] == nil {
-			b.write(page{Gaps: []gapNote{b.gapAt(nonce)}})
+// learnFormer takes in the anchored user of a nonce.
+func (b *book) learnFormer(user *chain.Payment, receipt *chain.Receipt) {
+	owned := false
+	for _, key := range slices.Collect(maps.Keys(b.byFormer[user.Nonce])) {
+		e := b.orders[key]
+		if same(e.Former, user) {
+			owned = true
+			b.put(e.with(map[bool]State{true: Paid, false: Dropped}[receipt.Status.Paid()], user, new(*receipt)))
+		} else {
+			b.put(e.lapsed())
 		}
 	}
+	if b.knows(user.Nonce) {
+		return
+	}
+	change := page{Accounted: []uint64{user.Nonce}}
+	if !owned && receipt.Status.Paid() && !user.IsVoid() {
+		change.Strangers = []stranger{{Payment: *user, Receipt: *receipt}}
+	}
+	b.write(change)
+}
+
+// lapsed returns an order whose payment has not paid, and never can.
+func (e *Entry) lapsed() *Entry {
+	if e.State == Cancelling {
+		return e.with(Cancelling, e.Payment, nil)
+	}
+	return e.with(Lapsed, e.Payment, nil)
+}
+
+// adopt counts a stranger as an order's payment.
+func (b *book) adopt(e *Entry, s stranger) *Entry {
+	s.Taken = true
+	b.write(page{Strangers: []stranger{s}})
+	return b.put(e.with(Paid, &s.Payment, &s.Receipt))
+}
+
+// settled returns an order as a sight of its key leaves it. If that is neither closed nor doubtful, it is clear until the sight's second.
+func (b *book) settled(e *Entry, s sight) *Entry {
+	if e.State == Paid || (e.State.Closed() && e.Payroll == "") {
+		return e
+	}
+	if e.Former != nil {
+		if used, known := b.used(s.account); !known || e.Former.Nonce < used || !s.account.Converted() {
+			return e
+		}
+		e = e.lapsed()
+	}
+	r, at, found := b.lastRecord(e, s)
+	switch {
+	case e.doubtful(s) && (!found || r.Outcome == chain.OrderStopped):
+		return e
+	case !found && e.State != Cancelling && e.State.live() && s.outlasts(e.Since):
+		return e.lapsed()
+	case !found || e.State == closedBy[r.Outcome] || e.State == Unverified:
+		return e
+	case r.Outcome == chain.OrderPaid && e.Payroll == "":
+		return e.in(Unverified)
+	case closedBy[r.Outcome] == Cancelled:
+		return b.cancelled(e, r.Outcome)
+	}
+	closed := e.in(closedBy[r.Outcome])
+	closed.attempt = at
+	p := closed.payment(b.payer, r.Since)
+	if same(p, e.Payment) {
+		p = e.Payment // which has its signature
+	}
+	receipt := &chain.Receipt{ID: p.ID(b.chainID), Status: chain.StatusFinal, Time: chain.Time(1000 * r.Second)}
+	if r.Outcome == chain.OrderFailed {
+		receipt.Status, receipt.Reason = chain.StatusDropped, chain.ReasonInsufficientFunds
+	}
+	return closed.with(closed.State, p, receipt)
+}
+
+// lastRecord returns the record that decides an order. For a row it follows the attempts, to the one that paid or the last that ended.
+func (b *book) lastRecord(e *Entry, s sight) (last record, at attempt, found bool) {
+	for next := *e; ; next.attempt = at.after(last.Outcome) {
+		r, ended := b.deciding(next.order(b.payer), s)
+		if ended {
+			last, at, found = r, next.attempt, true
+		}
+		if !ended || r.Outcome == chain.OrderPaid || e.Payroll == "" {
+			return last, at, found
+		}
+	}
+}
+
+// barred reports whether a nonce payment may have paid an order, which must then be compared with those.
+func (b *book) barred(e *Entry, s sight) bool {
+	if !s.account.UsedNonces() || madeDate(e.Key) != 0 || b.Waived != 0 {
+		return false
+	}
+	_, found := b.first(chain.ConversionKey, e.clearUntil())
+	return found || e.clearUntil() == 0 || !s.account.Converted()
+}
+
+// since returns the second from which an order that a sight leaves open may be signed, or 0 while the conversion still bars that.
+func (b *book) since(e *Entry, s sight) uint64 {
+	since := max(s.second, e.clearUntil())
+	if _, bars := b.first(chain.ConversionKey, since); bars {
+		return 0
+	}
+	return since
+}
+
+// doubtful reports whether the order's own payment may have paid unseen. No waiver covers that.
+func (e *Entry) doubtful(s sight) bool {
+	return e.Former != nil || (e.State.live() && e.Payment != nil && e.Since != 0 && e.Since < s.waived)
+}
+
+// stuck is doubtful, but for a nonce payment that has yet to enter. The conversion ends that, as does the first order of a new key.
+func (e *Entry) stuck(s sight) bool {
+	waits := e.Former != nil && !s.account.Converted() && e.Former.Nonce >= s.account.Nonce
+	return e.doubtful(s) && !waits
 }

@@ -28,6 +28,8 @@ type Refusal = api.Error
 // maxAnswer bounds what a node can make a client read. No honest answer comes near it.
 const maxAnswer = 8 << 20
 
+var errLongAnswer = fmt.Errorf("its answer is over %d MiB", maxAnswer>>20)
+
 // call asks one node once. held is how long the node was told that it may hold its answer.
 func (c *Client) call(ctx context.Context, url string, held time.Duration, body, into any) error {
 	_, err := c.ask(ctx, url, held, body, into)
@@ -138,7 +140,7 @@ func decode(response *http.Response, into any) error {
 	if err != nil {
 		return err
 	} else if len(text) > maxAnswer {
-		return fmt.Errorf("its answer is over %d MiB", maxAnswer>>20)
+		return errLongAnswer
 	}
 	// Only an answer that set nothing is read twice, since pages are large.
 	if err := json.Unmarshal(text, into); err != nil || !reflect.ValueOf(into).Elem().IsZero() {

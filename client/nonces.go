@@ -14,7 +14,7 @@ import (
 func (c *Client) ByNonce(ctx context.Context, sender chain.Key, nonce uint64) (outcome Outcome, err error) {
 	err = retry(ctx, func() error {
 		return c.sweep(ctx, func(node string) (err error) {
-			outcome, _, err = c.provenUserAt(ctx, node, sender, nonce)
+			outcome, err = c.provenUserAt(ctx, node, sender, nonce)
 			return err
 		})
 	})
@@ -29,31 +29,19 @@ func (c *Client) signed(p *chain.Payment) bool {
 }
 
 // provenUserAt holds a node to its word of which payment has used a nonce.
-func (c *Client) provenUserAt(ctx context.Context, node string, sender chain.Key, nonce uint64) (Outcome, api.Coverage, error) {
+func (c *Client) provenUserAt(ctx context.Context, node string, sender chain.Key, nonce uint64) (Outcome, error) {
 	var said api.AccountPayment
-	covers, err := c.ask(ctx, fmt.Sprintf("%s/v1/accounts/%s/nonces/%d", node, sender, nonce), 0, nil, &said)
+	err := c.call(ctx, fmt.Sprintf("%s/v1/accounts/%s/nonces/%d", node, sender, nonce), 0, nil, &said)
 	if err != nil {
-		return Outcome{}, covers, err
+		return Outcome{}, err
 	}
 	if p := &said.Payment; p.From != sender || p.Nonce != nonce || !c.signed(p) {
-		return Outcome{}, covers, errors.New("it names a payment that the sender did not sign with that nonce")
+		return Outcome{}, errors.New("it names a payment that the sender did not sign with that nonce")
 	}
 	outcome, err := c.prove(ctx, node, said.Payment.ID(c.ChainID()))
 	if err == nil && outcome.Receipt.Batch.IsZero() {
 		err = errors.New("it names a payment that did not use the nonce")
 	}
 	outcome.Payment = &said.Payment
-	return outcome, covers, err
-}
-
-// earlierTry returns a payment on these terms that is proven to have used a nonce, or nil. It asks each node once.
-func (c *Client) earlierTry(ctx context.Context, sender chain.Key, nonce uint64, t terms) (earlier *chain.Payment) {
-	_ = c.sweep(ctx, func(node string) error {
-		outcome, _, err := c.provenUserAt(ctx, node, sender, nonce)
-		if err == nil && termsOf(outcome.Payment) == t {
-			earlier = outcome.Payment
-		}
-		return err
-	})
-	return earlier
+	return outcome, err
 }

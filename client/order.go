@@ -1,14 +1,11 @@
 package client
 
 import (
-	"cmp"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	mathrand "math/rand/v2"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -18,35 +15,42 @@ import (
 	"harbor.example/kestrel/keys"
 )
 
-const (
-	// DefaultExpiry is the least time that a payment gets to enter a block, unless its order says otherwise.
-	DefaultExpiry = 10 * time.Minute
-	maxKeyBytes   = 200
-	// madeKey starts the keys that a wallet makes up.
-	madeKey = "auto-"
+// The reasons why a wallet won't pay an order.
+var (
+	ErrKeyReused = errors.New("the ID belongs to an order with other terms")
+	ErrCancelled = errors.New("the order was cancelled")
+	ErrNoOrder   = errors.New("the book has no such order")
+	ErrFuture    = errors.New("the order is dated in the future")
+	// ErrNeedsArchive means that the answer lies in blocks which the nodes have pruned, from before the orders that the ledger remembers.
+	ErrNeedsArchive = errors.New("the nodes have pruned the blocks that would show what was paid; only an archive can tell, so name one among the nodes")
+	// ErrHeld means that the key paid by nonce before it converted, and that one of those payments,
+	// which no order in the book owns, may be the same debt. Order.IfHeld settles it.
+	ErrHeld = errors.New("the order is held, since it may have been paid before the key converted to orders")
 )
 
-// madeKeys is the shape of those keys, here and in the TypeScript client. Any other is a caller's.
-var madeKeys = regexp.MustCompile(`^auto-([a-z2-7]{16}|[0-9a-f]{32})$`)
+const maxKeyBytes = 200
 
-// An Order asks for one payment.
+var (
+	// madeKeys is the shape of the keys that wallets make up, here and in the TypeScript client. They carry their order's date.
+	madeKeys = regexp.MustCompile(`^auto-([1-9][0-9]{0,9})-[a-z2-7]{16}$`)
+	// bookKeys mean something only to the book that has them: a payroll's rows, and what released wallets made up.
+	bookKeys = regexp.MustCompile(`^(auto-([a-z2-7]{16}|[0-9a-f]{32})|row-[0-9a-f]{24})$`)
+)
+
+// An Order asks for one payment. The ledger knows it by its payer, Key and Placed, and pays it at most once.
 type Order struct {
-	// Key names the order, such as "invoice 7". A book pays each key once, however often it is asked.
-	// Without one, every call is a new order.
-	Key       string
+	// Key names the order, such as "invoice 7". Without one, every call is a new order.
+	Key string
+	// Placed is the order's own date, to the second. It must be the same in every call, since another date makes another order.
+	// Without it, the wallet first proves that none of the key's past orders had this Key.
+	Placed    time.Time
 	To        chain.Key
 	Amount    uint64
 	Reference uint64
-	// Expiry is at most an hour, and by default twice DefaultExpiry. The payment gets from half of it to all of it.
+	// Expiry can't be shortened, since the ledger gives every payment chain.OrderLife. Cancel an order to end it sooner.
 	Expiry time.Duration
-	// IfHeld says what to do if the chain may have paid this Key's order without the book's knowledge: see ErrHeld.
+	// IfHeld set to PayAnyway overrules ErrHeld.
 	IfHeld Choice
-	// Accept is the ID of the payment that Skip takes: see HeldError. Without it, Skip takes only one that no order has,
-	// and that was signed for this Key, or was named first when the order was last held with no IfHeld.
-	Accept string
-	// Nonce is nil for the next free one, and can't go with a Key. Of all payments with one nonce, at most
-	// one ever pays. If an earlier try on the same terms used the nonce, the outcome is that try's.
-	Nonce *uint64
 }
 
 // A Choice settles a doubt about an order. With none, the order is not paid, and the error says why.
@@ -66,40 +70,53 @@ func (c Choice) check() error {
 }
 
 func (o *Order) check() error {
-	switch expiry := o.longestExpiry(); {
-	case expiry < time.Second || expiry > chain.MaxExpiry:
-		return fmt.Errorf("the expiry is %s; want 1s to %s", expiry, chain.MaxExpiry)
-	case len(o.Key) > maxKeyBytes || !utf8.ValidString(o.Key) || strings.ContainsFunc(o.Key, unicode.IsControl):
-		return fmt.Errorf("the order's key is %.40q; want at most %d bytes of printable text", o.Key, maxKeyBytes)
-	case o.Key != "" && o.Nonce != nil:
-		return errors.New("an order has a key or a nonce, not both")
-	case o.Accept != "" && (o.IfHeld != Skip || o.Key == ""):
-		return errors.New("only an order with a key that is to be skipped can accept a payment")
+	switch {
+	case o.Expiry != 0 && (o.Expiry < chain.OrderLife || o.Expiry > chain.MaxExpiry):
+		return fmt.Errorf("the expiry is %s, but the ledger gives every payment %s; cancel an order to end it sooner", o.Expiry, chain.OrderLife)
 	case o.To.Forgeable():
 		return fmt.Errorf("anyone could spend what is paid to %s; is the payee's address missing?", o.To)
 	}
-	return errors.Join(o.IfHeld.check(), keys.CheckPayee(o.To))
+	return errors.Join(o.checkName(), o.IfHeld.check(), keys.CheckPayee(o.To))
 }
 
-func (o *Order) longestExpiry() time.Duration { return cmp.Or(o.Expiry, 2*DefaultExpiry) }
-
-// expiry is drawn at random, and then salted, since nothing else can differ between the equal orders of two devices.
-func (o *Order) expiry(now time.Time) uint64 {
-	seconds := uint64(o.longestExpiry() / time.Second)
-	return uint64(now.Unix()) + seconds - mathrand.Uint64N(seconds/2+1)
+func (o *Order) checkName() error {
+	made := madeDate(o.Key)
+	switch {
+	case len(o.Key) > maxKeyBytes || !utf8.ValidString(o.Key) || strings.ContainsFunc(o.Key, unicode.IsControl):
+		return fmt.Errorf("the order's key is %.40q; want at most %d bytes of printable text", o.Key, maxKeyBytes)
+	case o.Key == "" && !o.Placed.IsZero():
+		return errors.New("an order with a date needs a key, by which a repeat is known")
+	case made != 0 && !o.Placed.IsZero() && seconds(o.Placed) != made:
+		return fmt.Errorf("the key %q carries another date than the order's", o.Key)
+	}
+	return checkDate(o.Placed)
 }
 
-// saltedFor returns a payment's Expires with the salt of an order's key, by which a book that has lost the order knows it again.
-func saltedFor(p *chain.Payment, key string) uint64 {
-	sum := chain.Digest("kestrel/order/v1", []chain.Hash{chain.Hash(p.From), sha256.Sum256([]byte(key))}, p.Nonce)
-	return chain.Salted(p.Expiry(), uint64(binary.BigEndian.Uint32(sum[:])))
+func checkDate(placed time.Time) error {
+	if !placed.IsZero() && placed.Unix() <= 0 {
+		return fmt.Errorf("the date is %s; want one after 1970", placed.Format(time.RFC3339))
+	}
+	return nil
 }
 
-func signedFor(p *chain.Payment, key string) bool { return p.Expires == saltedFor(p, key) }
+// date returns the order's in Unix seconds, or 0.
+func (o *Order) date() uint64 { return max(madeDate(o.Key), seconds(o.Placed)) }
 
-func newKey() string { return madeKey + strings.ToLower(rand.Text()[:16]) }
+func seconds(t time.Time) uint64 { return uint64(max(t.Unix(), 0)) }
 
-// terms are what two tries of one order have in common.
+func newKey(date uint64) string {
+	return fmt.Sprintf("auto-%d-%s", date, strings.ToLower(rand.Text()[:16]))
+}
+
+// madeDate returns 0 for a key that a caller chose.
+func madeDate(key string) (date uint64) {
+	if parts := madeKeys.FindStringSubmatch(key); parts != nil {
+		date, _ = strconv.ParseUint(parts[1], 10, 64) // it matched as digits
+	}
+	return date
+}
+
+// terms are what an order is to be paid on.
 type terms struct {
 	to                chain.Key
 	amount, reference uint64
@@ -107,10 +124,14 @@ type terms struct {
 
 func (o *Order) terms() terms        { return terms{o.To, o.Amount, o.Reference} }
 func termsOf(p *chain.Payment) terms { return terms{p.To, p.Amount, p.Reference} }
+func (t terms) bare() terms          { return terms{to: t.to, amount: t.amount} }
+
+// like reports whether the same payee and amount with a reference may be the same debt.
+func (t terms) like(reference uint64) bool {
+	return t.reference == 0 || reference == 0 || reference == t.reference
+}
 
 // same reports whether two payments of one sender have one ID, which does not cover the signature.
 func same(a, b *chain.Payment) bool {
 	return a != nil && b != nil && termsOf(a) == termsOf(b) && a.Nonce == b.Nonce && a.Expires == b.Expires
 }
-
-func byNonce(a, b *chain.Payment) int { return cmp.Compare(a.Nonce, b.Nonce) }

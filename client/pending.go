@@ -3,7 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"harbor.example/kestrel/chain"
 )
@@ -11,9 +15,8 @@ import (
 // Pending returns the orders that are not closed, oldest first. It reads only the book: see Refresh.
 func (w *Wallet) Pending(ctx context.Context) (pending []Entry, err error) {
 	err = w.shelf.use(ctx, func(b *book) {
-		for _, e := range b.entries(func(e *Entry) bool { return !e.State.Closed() }) {
+		for _, e := range b.openEntries(func(*Entry) bool { return true }) {
 			shown := *e
-			shown.NonceUsed = e.State.live() && e.Payment.Nonce < max(b.Floor, w.finalNonce.Load())
 			if e.Certified != nil && e.Certified.Fork < b.Fork {
 				shown.Receipt = &chain.Receipt{ID: e.Receipt.ID, Status: chain.StatusReverted}
 			}
@@ -32,69 +35,110 @@ func (w *Wallet) Has(ctx context.Context, key string) (has bool, err error) {
 // Rows returns a payroll's orders in any state, oldest first. It reads only the book.
 func (w *Wallet) Rows(ctx context.Context, payroll string) (rows []Entry, err error) {
 	err = w.shelf.use(ctx, func(b *book) {
-		for _, e := range b.entries(func(e *Entry) bool { return payroll != "" && e.In(payroll) }) {
+		for _, e := range b.entries(func(e *Entry) bool { return e.In(payroll) }) {
 			rows = append(rows, *e)
 		}
 	})
 	return rows, err
 }
 
-// Refresh closes the orders whose fate the chain has anchored. It signs nothing, and sends nothing.
-func (w *Wallet) Refresh(ctx context.Context) error {
-	v, err := w.survey(ctx, false)
-	return cmp.Or(err, v.unproven)
+// openByPayroll returns the open orders that pass a test, with the single ones under "".
+func (w *Wallet) openByPayroll(ctx context.Context, test func(*Entry) bool) (open map[string][]*Entry, err error) {
+	if err := w.passCheckpoint(ctx); err != nil {
+		return nil, err
+	}
+	open = map[string][]*Entry{}
+	return open, w.shelf.use(ctx, func(b *book) {
+		for _, e := range b.openEntries(test) {
+			open[e.Payroll] = append(open[e.Payroll], e)
+		}
+	})
 }
 
-// Resume sees through every order that may have been sent, and returns their outcomes, even with an error.
-// It signs for no order, so one that lapses stays unpaid.
-func (w *Wallet) Resume(ctx context.Context, want Firmness) ([]Outcome, error) {
+// Refresh closes the orders whose fate the chain has anchored. It signs nothing, and sends nothing.
+func (w *Wallet) Refresh(ctx context.Context) error {
+	open, err := w.openByPayroll(ctx, func(e *Entry) bool { return e.State != Lapsed || e.Payroll != "" })
+	if err != nil {
+		return err
+	}
+	for name, entries := range open {
+		var failed error
+		if name == "" {
+			_, failed = w.runErrands(ctx, entries, toRead, Final)
+		} else {
+			failed = newPayrun(&w.teller, entries, toRead, Final).run(ctx)
+		}
+		err = cmp.Or(err, failed)
+	}
+	return err
+}
+
+// Resume sees through every order that may have been sent, and every cancel. It returns their outcomes, even with an error.
+// It signs no payment, so an order that lapses stays unpaid.
+func (w *Wallet) Resume(ctx context.Context, want Firmness) (outcomes []Outcome, err error) {
 	if err := want.check(); err != nil {
 		return nil, err
 	}
-	var tasks []*task
-	err := w.shelf.use(ctx, func(b *book) {
-		for _, e := range b.liveEntries() {
-			if e.State != Signed {
-				tasks = append(tasks, &task{entry: e})
-			}
-		}
-	})
+	unsettled := w.resumeFormer(ctx)
+	open, err := w.openByPayroll(ctx, func(e *Entry) bool { return e.State == Cancelling || (e.State == Sent && e.Former == nil) })
 	if err != nil {
 		return nil, err
 	}
-	return (&errand{Wallet: w, want: want}).seeThrough(ctx, tasks)
-}
-
-// Cancel closes orders without paying them, if it still can. One that was never signed is just closed. For one that may
-// have been sent, a payment of 0 to the wallet itself races for its nonce, and costs the fee if it wins.
-// It sends no other order, so it waits behind an earlier one that is in no block. Cancel both in one call to stop both.
-//
-// It returns the orders' outcomes, even with an error. State is Cancelled, or Paid if the payment won.
-// It is Cancelling if the call ended first: the wallet won't send that payment again, but it may still pay.
-func (w *Wallet) Cancel(ctx context.Context, keys ...string) ([]Outcome, error) {
-	var tasks []*task
-	var unknown error
-	err := w.shelf.use(ctx, func(b *book) {
-		for _, key := range keys {
-			if b.orders[key] == nil {
-				unknown = fmt.Errorf("%w as %q, so nothing was cancelled", ErrNoOrder, key)
-				return
-			}
-		}
-		for _, key := range keys {
-			tasks = append(tasks, &task{entry: b.cancel(b.orders[key])})
-		}
-	})
-	if err := cmp.Or(err, unknown); err != nil {
+	var stops map[string]payrollNote
+	if err := w.shelf.use(ctx, func(b *book) { stops = maps.Clone(b.payrolls) }); err != nil {
 		return nil, err
 	}
-	return (&errand{Wallet: w, want: Final, onlyVoids: true}).seeThrough(ctx, tasks)
+	keep := func(more []Outcome, failed error) { outcomes, err = append(outcomes, more...), cmp.Or(err, failed) }
+	for name, note := range stops {
+		if note.Stop != nil {
+			delete(open, name)
+			keep(w.CancelPayroll(ctx, name, time.Time{}))
+		}
+	}
+	var alone []*Entry
+	for name, entries := range open {
+		isAlone := func(e *Entry) bool { return name == "" || e.State == Cancelling }
+		alone = append(alone, slices.DeleteFunc(slices.Clone(entries), func(e *Entry) bool { return !isAlone(e) })...)
+		open[name] = slices.DeleteFunc(entries, isAlone)
+	}
+	keep(w.runErrands(ctx, alone, toResend, want))
+	for _, rows := range open {
+		if len(rows) > 0 {
+			run := newPayrun(&w.teller, rows, toResend, want)
+			failed := run.run(ctx)
+			keep(run.outcomes(), failed)
+		}
+	}
+	return outcomes, cmp.Or(err, unsettled)
 }
 
-func (e *errand) seeThrough(ctx context.Context, tasks []*task) (outcomes []Outcome, err error) {
-	err = e.run(ctx, tasks)
-	for _, t := range tasks {
-		outcomes, err = append(outcomes, t.outcome(e.client.ChainID())), cmp.Or(err, t.err)
+// resumeFormer sends again the nonce payments that a released wallet left open. It converts no key.
+func (w *Wallet) resumeFormer(ctx context.Context) error {
+	sent := func(e *Entry) bool { return e.Former != nil && e.State == Sent }
+	if open, err := w.openByPayroll(ctx, sent); err != nil || len(open) == 0 {
+		return err
 	}
-	return outcomes, err
+	unseen := w.Refresh(ctx)
+	open, err := w.openByPayroll(ctx, func(e *Entry) bool { return e.Former != nil && e.State != Signed })
+	entries := slices.Concat(slices.Collect(maps.Values(open))...)
+	if err != nil || unseen != nil || slices.ContainsFunc(entries, func(e *Entry) bool { return !sent(e) }) {
+		return cmp.Or(err, unseen) // a cancel goes first, and its conversion ends them all
+	}
+	slices.SortFunc(entries, func(a, b *Entry) int { return cmp.Compare(a.Former.Nonce, b.Former.Nonce) })
+	var settling errgroup.Group
+	settling.SetLimit(callsAtOnce)
+	for _, e := range entries {
+		settling.Go(func() error {
+			outcome, err := w.Settle(ctx, e.Former, Final)
+			if err != nil || !outcome.Receipt.Batch.IsZero() {
+				return plain(err)
+			}
+			return w.shelf.lastUse(ctx, func(b *book) {
+				if e := b.latest(e); e.Former != nil {
+					b.put(e.lapsed())
+				}
+			})
+		})
+	}
+	return settling.Wait()
 }

@@ -2,118 +2,172 @@ package client
 
 import (
 	"cmp"
+	"fmt"
 	"math/big"
 	"slices"
+	"time"
 
 	"harbor.example/kestrel/chain"
 )
 
-// plan finds the book's order for each of a payroll's.
-func (w *Wallet) plan(b *book, payroll *Payroll, v *view) *Preview {
+// reuseSpan is how long a payment passes for a present payroll's, if nobody chose that payroll's name.
+const reuseSpan = 24 * time.Hour
+
+// checkPayrollDate refuses a second payroll under one name.
+func (b *book) checkPayrollDate(name string, placed uint64) error {
+	if note, known := b.payrolls[name]; known {
+		return (&Entry{Key: name, Placed: note.Placed}).differsFrom(&Entry{Placed: placed})
+	}
+	return nil
+}
+
+// openRound returns a payroll's first round that is not known to be stopped.
+func (b *book) openRound(name string, placed uint64) (round int) {
+	for ; ; round++ {
+		if _, stopped := b.first(series(b.payer, name, placed, round).Key().Stop(), placed); !stopped {
+			return round
+		}
+	}
+}
+
+func (b *book) noteSource(payroll *Payroll, source string) {
+	note := b.payrolls[payroll.Name]
+	if note.Source == nil || (source != "" && source != *note.Source) {
+		note.Placed, note.Source = seconds(payroll.Placed), &source
+		b.write(page{Payrolls: map[string]payrollNote{payroll.Name: note}})
+	}
+}
+
+// plan works out what a run would do. It changes nothing.
+func (b *book) plan(payroll *Payroll, s sight, balance, fee uint64, now chain.Time) *Preview {
 	p := &Preview{
-		Total: new(big.Int), Fees: new(big.Int), Owed: new(big.Int), Balance: v.Committed.Balance, RepeatedIn: map[string]int{},
-		heldFor: map[int]*stranger{}, unshown: v.unshown(),
-		payroll: payroll, entries: make([]*Entry, len(payroll.Orders)), earlier: make([]*Entry, len(payroll.Orders)),
+		Total: new(big.Int), Fees: new(big.Int), Owed: new(big.Int), Balance: balance, RepeatedIn: map[string]int{},
+		payroll: payroll, seen: s, stopping: b.payrolls[payroll.Name].Stop != nil, adopted: map[int]stranger{},
 	}
-	if v.unheard != nil {
-		p.unheard = v.errUnheard()
-	}
-	own := b.entries(func(e *Entry) bool { return e.In(payroll.Name) })
-	fresh, now := p.matchOwn(own), chain.TimeOf(w.client.now())
+	p.findRows(b)
+	p.findMissing(b)
+	p.findReuse(b, now)
+	p.reopen(b)
 	p.findDuplicates()
-	// A payment that is in a block has no proof while the anchor is away, and an order that a row was skipped for may pay by itself.
-	asPaid := func(e *Entry) bool {
-		return e.paid() || (e.State.live() && e.Payment.Nonce < v.Committed.Nonce) || (e.Payroll != payroll.Name && e.Payment != nil && !e.givenUp())
-	}
-	if payroll.Source != "" && slices.ContainsFunc(own, asPaid) {
-		source, known := b.sources[payroll.Name] // a released record that was cut short has none, and lacks rows
-		old := slices.ContainsFunc(own, func(e *Entry) bool { return asPaid(e) && e.dayOld(now) })
-		p.Reused = (source != "" && source != payroll.Source) || (known && len(fresh) > 0) || old
-	}
-	p.match(b, v, w.client.ChainID())
-	p.count(b, v, w.client.genesis.Fee)
+	p.findRepeated(b)
+	p.findHeld(b)
+	p.count(b, fee)
+	p.Converts = !s.account.TakesOrders() && p.Due+p.Open > 0
 	return p
 }
 
-// dayOld reports whether the order's payment may be older than heldSpan.
-func (e *Entry) dayOld(now chain.Time) bool {
-	if e.paid() {
-		return now.Sub(e.Receipt.Time) > heldSpan
-	}
-	return e.Payment != nil && e.Payment.ExpiredAt(now.Add(chain.MaxExpiry-heldSpan))
-}
-
-func needsPayment(e *Entry) bool { return e == nil || e.State.unsigned() }
-
-// standing ranks the orders that could stand for a row. The lowest goes first.
-func standing(e *Entry) int {
-	state := e.State
-	if e.CalledOff {
-		state = Cancelled
-	}
-	return slices.Index([]State{Paid, Sent, Signed, Cancelling, Lapsed, Held, Recorded, Cancelled, Dropped}, state)
-}
-
-// matchOwn gives each row an order of an earlier run, and returns the rows that have none.
-func (p *Preview) matchOwn(own []*Entry) (fresh []int) {
-	earlier := map[terms][]*Entry{}
-	for _, e := range slices.SortedStableFunc(slices.Values(own), func(a, b *Entry) int { return cmp.Compare(standing(a), standing(b)) }) {
-		t := e.rowTerms(p.payroll.Name)
-		earlier[t] = append(earlier[t], e)
-	}
-	// Each replacement leaves one order with no row. Equal rows can't be told apart, so the last goes, and a cancel stays.
-	for _, e := range own {
-		if t := e.rowTerms(p.payroll.Name); !e.StandsIn(p.payroll.Name) {
-			earlier[t] = earlier[t][:len(earlier[t])-1]
-		}
-	}
-	for i := range p.entries {
+// findRows gives each row its entry, as the sight leaves it. Equal rows can't be told apart, so those that have come furthest go first.
+func (p *Preview) findRows(b *book) {
+	twins := map[terms][]*Entry{}
+	for i := range p.payroll.Orders {
 		t := p.payroll.Orders[i].terms()
-		if len(earlier[t]) > 0 {
-			p.entries[i], earlier[t] = earlier[t][0], earlier[t][1:]
-			p.earlier[i] = p.entries[i]
-		} else {
-			fresh = append(fresh, i)
-		}
-		switch e := p.entries[i]; {
-		case e == nil:
-		case e.State == Cancelled || e.CalledOff:
-			p.Cancelled = append(p.Cancelled, i)
-			if p.payroll.IfCancelled != Skip {
-				p.entries[i] = nil
-			}
-		case e.State == Dropped: // The row is still owed.
-			p.entries[i] = nil
-		}
+		twins[t] = append(twins[t], nil)
 	}
-	for _, left := range earlier {
-		for _, e := range left {
-			if !e.givenUp() && (!e.State.unsigned() || !p.withdraw(e)) {
-				p.Missing = append(p.Missing, *e)
+	for t, found := range twins {
+		for twin := 0; ; twin++ {
+			e := b.settled(b.latest(newRow(p.payroll.Name, seconds(p.payroll.Placed), t, twin)), p.seen)
+			if twin < len(found) {
+				found[twin] = e
+			} else if e.Number == 0 && e.Payment == nil {
+				break
+			} else {
+				found = append(found, e)
 			}
 		}
+		slices.SortStableFunc(found, func(a, b *Entry) int { return cmp.Compare(standing(a.State), standing(b.State)) })
+		twins[t] = found
 	}
-	slices.SortFunc(p.Missing, func(a, b Entry) int { return cmp.Compare(a.Number, b.Number) })
-	return fresh
+	for i := range p.payroll.Orders {
+		t := p.payroll.Orders[i].terms()
+		p.entries, twins[t] = append(p.entries, twins[t][0]), twins[t][1:]
+	}
 }
+
+func standing(s State) int {
+	return slices.Index([]State{Paid, Sent, Signed, Cancelling, Lapsed, Cancelled, Dropped, Recorded}, s)
+}
+
+// findMissing lists what the payroll has paid, or may yet, for rows that it no longer has.
+func (p *Preview) findMissing(b *book) {
+	name, placed := p.payroll.Name, seconds(p.payroll.Placed)
+	rows, paid := map[string]bool{}, map[chain.OrderKey]bool{}
+	note := func(e *Entry) {
+		if rows[e.Key] = true; e.State == Paid {
+			paid[e.Payment.OrderKey()] = true
+		}
+	}
+	for _, e := range p.entries {
+		note(e)
+	}
+	for _, e := range b.entries(func(e *Entry) bool { return e.In(name) && !rows[e.Key] }) {
+		e = b.settled(e, p.seen)
+		if note(e); e.State == Paid || e.State.live() {
+			p.Missing = append(p.Missing, *e)
+		} else if !e.State.Closed() {
+			p.withdrawn = append(p.withdrawn, e.Key)
+		}
+	}
+	for round := range b.openRound(name, placed) + 1 {
+		for _, records := range b.records[series(b.payer, name, placed, round).Key().Series] {
+			if r := records[len(records)-1]; r.Outcome == chain.OrderPaid && r.Meets(placed) && !paid[r.Key] {
+				p.MissingElsewhere++
+			}
+		}
+	}
+}
+
+func (p *Preview) findReuse(b *book, now chain.Time) {
+	if p.payroll.Source == "" || !slices.ContainsFunc(p.entries, (*Entry).paid) {
+		return
+	}
+	p.Reused = slices.ContainsFunc(p.entries, func(e *Entry) bool { return e.paid() && now.Sub(e.Receipt.Time) > reuseSpan })
+	if source := b.payrolls[p.payroll.Name].Source; source != nil {
+		grown := slices.ContainsFunc(p.entries, func(e *Entry) bool { return e.Number == 0 })
+		p.Reused = p.Reused || grown || (*source != "" && *source != p.payroll.Source)
+	}
+}
+
+// reopen gives a new order to each row that is still owed.
+func (p *Preview) reopen(b *book) {
+	for i, e := range p.entries {
+		if e.State == Cancelled || e.State == Cancelling {
+			p.Cancelled = append(p.Cancelled, i)
+			p.stopping = p.stopping || e.State == Cancelling
+		}
+		if e.State == Dropped || (e.State == Cancelled && p.payroll.IfCancelled != Skip) {
+			next := e.attempt
+			if r, at, ended := b.lastRecord(e, p.seen); ended {
+				next = at.after(r.Outcome)
+			}
+			p.entries[i] = e.reopened(next)
+			p.anew = append(p.anew, i)
+		} else if e.Number == 0 && e.State == Recorded {
+			p.anew = append(p.anew, i)
+		}
+	}
+}
+
+// owed reports whether a run could make the row pay.
+func (e *Entry) owed() bool { return !e.State.Closed() && e.State != Cancelling && !e.paid() }
 
 // findDuplicates lists the rows that may be the same debt as another of the payroll. Of a row with a reference and
 // one with none, that is the one with none, unless it has been sent. A row that needs a new order is doubted anew.
 func (p *Preview) findDuplicates() {
-	sent := func(e *Entry) bool { return e != nil && (e.paid() || e.State.live()) }
+	sent := func(e *Entry) bool { return e.paid() || e.State.live() }
+	isNew := func(i int) bool { _, found := slices.BinarySearch(p.anew, i); return found }
 	// These are by bare terms.
 	referenced, newlyReferenced, sentBare := map[terms]bool{}, map[terms]bool{}, map[terms]bool{}
 	for i, e := range p.entries {
-		if t := p.payroll.Orders[i].terms(); t == t.bare() {
+		if t := e.terms(); t == t.bare() {
 			sentBare[t] = sentBare[t] || sent(e)
 		} else {
-			referenced[t.bare()], newlyReferenced[t.bare()] = true, newlyReferenced[t.bare()] || e == nil
+			referenced[t.bare()], newlyReferenced[t.bare()] = true, newlyReferenced[t.bare()] || isNew(i)
 		}
 	}
 	seen := map[terms]bool{}
 	for i, e := range p.entries {
-		t := p.payroll.Orders[i].terms()
-		repeats, anew := seen[t], e == nil
+		t := e.terms()
+		repeats, anew := seen[t], isNew(i)
 		switch {
 		case repeats:
 		case t == t.bare():
@@ -121,62 +175,137 @@ func (p *Preview) findDuplicates() {
 		case anew && sentBare[t.bare()]:
 			repeats, sentBare[t.bare()] = true, false
 		}
-		if repeats && anew {
+		if repeats && anew && !e.paid() {
 			p.Duplicates = append(p.Duplicates, i)
 		}
-		if repeats && (e == nil || !e.paid()) {
+		if repeats && !e.paid() {
 			p.UnpaidDuplicates = append(p.UnpaidDuplicates, i)
 		}
 		seen[t] = true
 	}
 }
 
-// withdraw forgets an unsigned order that the payroll no longer needs. It reports false if another has it too.
-func (p *Preview) withdraw(e *Entry) bool {
-	alone := e.Payroll == p.payroll.Name && e.AlsoIn == nil
-	if alone {
-		p.withdrawn = append(p.withdrawn, e.Key)
+// findRepeated lists the unpaid rows that are like other orders in the book. A row that a run has recorded is doubted only for later ones.
+func (p *Preview) findRepeated(b *book) {
+	others, unfinished := map[terms][]*Entry{}, map[string]bool{}
+	for _, e := range b.entries(func(e *Entry) bool { return !e.In(p.payroll.Name) && !e.givenUp() }) {
+		others[e.terms().bare()] = append(others[e.terms().bare()], e)
+		unfinished[e.Payroll] = unfinished[e.Payroll] || e.owed()
 	}
-	return alone
+	type doubt struct {
+		terms
+		after uint64
+	}
+	doubted, named := map[doubt]bool{}, map[*Entry]bool{}
+	for i, e := range p.entries {
+		d := doubt{e.terms(), e.Number}
+		if _, asked := doubted[d]; e.owed() && !asked {
+			doubted[d] = false
+			for _, other := range others[d.bare()] {
+				if other.Number > e.Number && d.like(other.Reference) {
+					doubted[d], named[other] = true, true
+				}
+			}
+		}
+		if e.owed() && doubted[d] {
+			p.Repeated = append(p.Repeated, i)
+		}
+	}
+	for _, e := range b.entries(func(e *Entry) bool { return named[e] }) {
+		if e.Payroll == "" || p.RepeatedIn[e.Payroll] == 0 {
+			p.RepeatedUnder = append(p.RepeatedUnder, cmp.Or(e.Payroll, e.Key))
+		}
+		if p.RepeatedIn[e.Payroll]++; e.Payroll != "" && unfinished[e.Payroll] {
+			p.unfinished = e.Payroll
+		}
+	}
+}
+
+// findHeld is the comparison of a payroll with its key's nonce payments. A skip takes the first that fits from HeldSince on, and exact ones first.
+func (p *Preview) findHeld(b *book) {
+	var barred []int
+	for i, e := range p.entries {
+		if e.stuck(p.seen) {
+			p.stuck++
+		} else if e.owed() && b.barred(e, p.seen) {
+			barred = append(barred, i)
+		}
+	}
+	skips, taken := p.payroll.IfHeld == Skip && p.payroll.HeldSince != 0, map[uint64]bool{}
+	p.Unseen = barred != nil && b.lacksSome(p.seen.account) && (p.payroll.HeldSince == 0 || !b.showsBackTo(p.payroll.HeldSince, p.seen.account))
+	for _, exact := range []bool{true, false} {
+		for _, i := range barred {
+			for _, s := range b.alike(p.entries[i].terms()) {
+				if s.Unrelated || s.Receipt.Time < p.payroll.HeldSince {
+					continue
+				}
+				if _, paired := p.adopted[i]; skips && !paired && !taken[s.Payment.Nonce] && (!exact || termsOf(&s.Payment) == p.entries[i].terms()) {
+					p.adopted[i], taken[s.Payment.Nonce] = s, true
+				}
+				if exact && (len(p.Held) == 0 || p.Held[len(p.Held)-1] != i) {
+					p.Held = append(p.Held, i)
+				}
+				p.HeldFrom, p.HeldUntil = min(cmp.Or(p.HeldFrom, s.Receipt.Time), s.Receipt.Time), max(p.HeldUntil, s.Receipt.Time)
+			}
+		}
+	}
 }
 
 // count adds up what is left to pay.
-func (p *Preview) count(b *book, v *view, fee uint64) {
+func (p *Preview) count(b *book, fee uint64) {
 	add := func(sum *big.Int, n uint64) { sum.Add(sum, new(big.Int).SetUint64(n)) }
+	unanchored, own := new(big.Int), map[string]bool{}
+	takes := func(e *Entry) {
+		// One that overdraws by itself takes nothing.
+		if sum := map[bool]*big.Int{true: unanchored, false: p.Owed}[e.paid()]; e.Amount < max(p.Balance, p.seen.account.Balance) {
+			add(sum, e.Amount)
+			add(sum, fee)
+		}
+	}
 	for i, e := range p.entries {
-		switch {
-		case p.heldFor[i] != nil:
-			p.PaidEarlier++
-		case needsPayment(e):
-			p.Due++
-			add(p.Total, p.payroll.Orders[i].Amount)
-			add(p.Fees, fee)
-		case e.paid():
+		_, skipped := p.adopted[i]
+		switch own[e.Key] = true; {
+		case skipped || e.paid():
 			p.PaidEarlier++
 		case e.State.live():
 			p.Open++
+		case !e.State.Closed():
+			p.Due++
+			add(p.Total, e.Amount)
+			add(p.Fees, fee)
+		}
+		if e.State.live() && !skipped {
+			takes(e)
 		}
 	}
-	// Of the payments with one nonce only one pays, and a void costs the fee.
-	first := map[uint64]uint64{}
-	for nonce := range b.gaps {
-		if b.gaps[nonce].Void != nil {
-			first[nonce] = 0
+	for _, e := range b.openEntries(func(e *Entry) bool { return e.State == Sent && !own[e.Key] }) {
+		if _, entered := b.first(e.order(b.payer).Key(), e.Placed); !entered && (e.Since == 0 || !p.seen.outlasts(e.Since)) {
+			takes(e)
 		}
 	}
-	for _, e := range b.liveEntries() {
-		first[e.Payment.Nonce] = max(first[e.Payment.Nonce], map[bool]uint64{true: e.Amount}[e.State != Cancelling])
+	// A row may have committed unseen, so the anchored balance, which no open order has touched, will do as well.
+	needed := new(big.Int).Add(p.Total, p.Fees)
+	needed.Add(needed, p.Owed)
+	if anchored := new(big.Int).SetUint64(p.seen.account.Balance); p.Due > 0 && needed.Cmp(new(big.Int).SetUint64(p.Balance)) > 0 &&
+		(p.Open == 0 || unanchored.Add(unanchored, needed).Cmp(anchored) > 0) {
+		p.short = fmt.Errorf("the %d payments to be made need %d with their fees%s, but the wallet has %d, so none of them was sent", p.Due, needed, p.owedText(), p.Balance)
 	}
-	for nonce, strangers := range b.unproven {
-		for _, stranger := range strangers {
-			first[nonce] = max(first[nonce], stranger.Amount)
-		}
+}
+
+// record writes the plan into the book.
+func (p *Preview) record(b *book) {
+	if p.withdrawn != nil {
+		b.write(page{Withdrawn: p.withdrawn})
 	}
-	for nonce, amount := range first {
-		// One that overdraws by itself takes nothing.
-		if nonce >= v.Committed.Nonce && amount < v.Committed.Balance {
-			add(p.Owed, amount)
-			add(p.Owed, fee)
+	b.noteSource(p.payroll, p.payroll.Source)
+	for _, i := range p.Repeated { // so that the answer stands until a newer order is like it
+		p.entries[i] = p.entries[i].in(p.entries[i].State)
+		p.entries[i].Number = 0
+	}
+	for i, e := range p.entries {
+		if s, skipped := p.adopted[i]; skipped {
+			e = b.adopt(e, s)
 		}
+		p.entries[i] = b.put(e)
 	}
 }

@@ -1,15 +1,18 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/ask"
 )
 
@@ -51,4 +54,38 @@ func (s *postSizes) tooLarge(node string, payments int, err error) bool {
 		return true
 	}
 	return payments > smallestPost && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE))
+}
+
+// A bulkBody is payments in their binary form, which is posted as it is.
+type bulkBody []byte
+
+// postAll returns one node's answer to each payment.
+func (c *Client) postAll(ctx context.Context, node string, payments []*chain.Payment) (all []api.Outcome, err error) {
+	for most := len(payments); len(all) < len(payments); {
+		part, began := payments[len(all):min(len(all)+min(most, c.posts.at(node)), len(payments))], time.Now()
+		body := make(bulkBody, 0, len(part)*chain.PaymentSize)
+		for _, p := range part {
+			body = p.Append(body)
+		}
+		var answer api.BulkAnswer
+		err := c.call(ctx, node+"/v1/payments", api.NewSenderHold(c.genesis), body, &answer)
+		if c.posts.tooLarge(node, len(part), err) {
+			most = len(part) / 2
+			continue
+		}
+		if c.posts.timed(len(part), time.Since(began), c.patience) && hasCode(err, api.CodeBadRequest) {
+			err = plain(err) // the node gave up on the body, and a smaller one may arrive
+		}
+		if busy := overload(err); busy != nil { // so that the parts before it are waited for
+			return append(all, slices.Repeat([]api.Outcome{{Error: busy}}, len(payments)-len(all))...), nil
+		} else if err != nil {
+			return nil, err
+		}
+		outcomes, err := answer.Outcomes(len(part))
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, outcomes...)
+	}
+	return all, nil
 }

@@ -26,7 +26,7 @@ type Outcome struct {
 	// WaitsForNonce is a node's word that the payment is held up until another uses this nonce.
 	WaitsForNonce *uint64 `json:"waits_for_nonce,omitempty"`
 
-	// Key and State are the order's, if the outcome comes from a Wallet. Earlier says that this call did not sign the payment.
+	// Key and State are the order's, if the outcome comes from a Wallet. Earlier says that another call made the payment.
 	Key     string `json:"key,omitempty"`
 	State   State  `json:"state,omitempty"`
 	Earlier bool   `json:"earlier,omitempty"`
@@ -92,6 +92,11 @@ func (c *Client) prove(ctx context.Context, node string, id chain.Hash) (Outcome
 	if err := c.call(ctx, fmt.Sprintf("%s/v1/payments/%s/proof?headers=%d", node, id, headersInProof), 0, nil, &p); err != nil {
 		return Outcome{}, err
 	}
+	return c.verify(ctx, node, &p, id)
+}
+
+// verify checks a node's proof, for which it may ask that node for more headers.
+func (c *Client) verify(ctx context.Context, node string, p *receiptproof.Proof, id chain.Hash) (Outcome, error) {
 	var terms *anchor.Terms
 	if p.Certificate != nil {
 		// A certificate outlives its fork, so it counts only against terms that are newer than the proof.
@@ -101,7 +106,7 @@ func (c *Client) prove(ctx context.Context, node string, id chain.Hash) (Outcome
 			return Outcome{}, errors.New("it has a certificate, but only the anchor can tell if that still counts: " + err.Error())
 		}
 	}
-	verdict, err := c.checker.VerifyShort(&p, id, terms, func(batch, tip chain.BatchRef) error { return c.checkAncestor(ctx, node, batch, tip) })
+	verdict, err := c.checker.VerifyShort(p, id, terms, func(batch, tip chain.BatchRef) error { return c.checkAncestor(ctx, node, batch, tip) })
 	if err != nil {
 		return Outcome{}, fmt.Errorf("its proof does not hold: %w", err)
 	}

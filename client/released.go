@@ -1,193 +1,154 @@
 package client
 
 import (
-	"context"
-	"encoding/json"
-	"errors"
+	"cmp"
 	"fmt"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/sharedlog"
 )
 
-// A releasedChange is a line of the file of nonces that wallets kept before they had a book.
-type releasedChange struct {
-	Claim   *releasedClaim `json:"claim"`
-	Release *chain.Payment `json:"release"`
-	Floor   uint64         `json:"floor"`
+// Wallets that paid by nonce kept other files in the same folder. Those are read, and never changed.
+
+// A releasedPage is a line of such a wallet's book.
+type releasedPage struct {
+	Orders    []*releasedEntry `json:"orders"`
+	Withdrawn []string         `json:"withdrawn"`
+	Strangers []struct {
+		Payment   chain.Payment  `json:"payment"`
+		Receipt   *chain.Receipt `json:"receipt"`
+		Unrelated bool           `json:"unrelated"`
+	} `json:"strangers"`
+	Compared  uint64            `json:"compared"`
+	Accounted []uint64          `json:"accounted"`
+	Sources   map[string]string `json:"sources"`
 }
 
-type releasedClaim struct {
-	Payment chain.Payment `json:"payment"`
-	Sent    bool          `json:"sent"`
-	Chosen  bool          `json:"chosen"`
+type releasedEntry struct {
+	Entry
+	// AlsoIn names the later payrolls that skipped a row as the same debt, and ReplacedIn those in which another order took over its row.
+	AlsoIn        []string          `json:"also_in"`
+	ReplacedIn    []string          `json:"replaced_in"`
+	RowReferences map[string]uint64 `json:"row_references"`
+	CalledOff     bool              `json:"called_off"`
+	// Foreign marks a payment that was signed elsewhere, and Recalled a cancel that was to end only the payment.
+	Foreign  bool `json:"foreign"`
+	Recalled bool `json:"recalled"`
 }
 
-// A releasedRow is a line of a payroll's own file. Twin counts the rows on the same terms before it.
-type releasedRow struct {
-	Twin    int            `json:"twin"`
-	Payment chain.Payment  `json:"payment"`
-	Receipt *chain.Receipt `json:"receipt"`
-}
-
-// A releasedMark is a line of the list of payrolls, with a hash for each different row.
-type releasedMark struct {
-	Name string   `json:"name"`
-	Rows []uint64 `json:"fingerprints"`
-}
-
-// shutOutReleased rewrites the file of nonces in this version. Programs that kept it would pay again
-// what only the book has, and they refuse a later version's file, as they do a damaged one.
-func (w *Wallet) shutOutReleased(ctx context.Context) error {
-	nonces := sharedlog.New[json.RawMessage](w.path("nonces"))
-	unlock, err := nonces.Lock(ctx)
+// readReleased takes in a released wallet's files, if they have changed since the book last did. It may have paid on until the key converted.
+func readReleased(b *book, stem string) error {
+	name := "book"
+	info, err := os.Stat(stem + name)
 	if err != nil {
-		return err
+		name = "nonces"
+		info, err = os.Stat(stem + name)
 	}
-	defer unlock()
-	lines, exists, err := nonces.Read()
-	if errors.Is(err, sharedlog.ErrDamaged) {
+	if err != nil {
+		return nil //nolint:nilerr // there is none
+	}
+	state := fmt.Sprint(name, " ", info.Size(), " ", info.ModTime().UnixMilli())
+	if state == b.Released {
 		return nil
-	} else if err != nil || (exists && !nonces.Former()) {
-		return err
 	}
-	return nonces.Replace(lines)
-}
-
-// readReleased fills a new book from the files that wallets kept before.
-func (w *Wallet) readReleased(b *book) error {
-	changes, err := readReleasedFile[releasedChange](w.path("nonces"))
+	file := sharedlog.New[releasedPage](stem + name)
+	var pages []releasedPage
+	if name == "book" {
+		pages, _, err = file.Read()
+	} else {
+		pages, err = readBeforeBooks(stem)
+	}
 	if err != nil {
-		return err
+		return fmt.Errorf("read the record of the wallet that paid by nonce; put a backup in its place, or move it away, and orders that it may have paid will be held: %w", err)
 	}
-	claims, floor := map[chain.Payment]releasedClaim{}, uint64(0)
-	for _, c := range changes {
-		floor = max(floor, c.Floor)
-		if c.Claim != nil {
-			claims[c.Claim.Payment] = *c.Claim
-		} else if c.Release != nil {
-			delete(claims, *c.Release)
-		}
-	}
-	if err := w.readReleasedPayrolls(b, claims); err != nil {
-		return err
-	}
-	for _, c := range slices.SortedFunc(maps.Values(claims), func(a, b releasedClaim) int { return byNonce(&a.Payment, &b.Payment) }) {
-		if c.Payment.Nonce >= floor {
-			e := b.move(b.recordPayment(&c.Payment, "", c.Chosen), moveSign, &c.Payment, nil)
-			if c.Sent {
-				b.move(e, moveSend, nil, nil)
-			}
-		}
-	}
-	if floor > 0 { // It says that those nonces are used, but not by which payments.
-		b.write(page{marks: marks{Floor: floor}})
-	}
-	if b.changed { // so the book is not new
-		b.write(page{UnsureUntil: new(chain.Time)})
-	}
+	b.Released = state
+	b.takeReleased(pages, name == "book" && !file.Former())
 	return nil
 }
 
-// readReleasedPayrolls takes its rows' payments out of the claims.
-func (w *Wallet) readReleasedPayrolls(b *book, claims map[chain.Payment]releasedClaim) error {
-	marks, err := readReleasedFile[releasedMark](w.path("payrolls"))
-	if err != nil {
-		return err
-	}
-	var files []string
-	names, planned := map[string]string{}, map[string]int{}
-	for _, mark := range marks {
-		file := payrollFile(mark.Name)
-		files = append(slices.DeleteFunc(files, func(other string) bool { return other == file }), file)
-		names[file] = mark.Name
-		planned[file] += len(mark.Rows)
-	}
-	folder, err := os.ReadDir(w.dir)
-	for _, found := range folder { // one that the list has lost goes by its file's name
-		file, ours := strings.CutPrefix(found.Name(), filepath.Base(w.path("")))
-		if ours && strings.HasPrefix(file, "payroll-") && filepath.Ext(file) == "" && names[file] == "" {
-			files, names[file] = append(files, file), file
+// takeReleased believes which nonces a book knows only if it is sure. Earlier ones also counted those that they had only a node's word for.
+func (b *book) takeReleased(pages []releasedPage, sure bool) {
+	orders, change := map[string]*releasedEntry{}, page{Payrolls: map[string]payrollNote{}}
+	for i := range pages {
+		p := &pages[i]
+		for _, e := range p.Orders {
+			orders[e.Key] = e
+		}
+		for _, key := range p.Withdrawn {
+			delete(orders, key)
+		}
+		for _, s := range p.Strangers {
+			if s.Receipt != nil && s.Receipt.Status == chain.StatusFinal {
+				change.Strangers = append(change.Strangers, stranger{Payment: s.Payment, Receipt: *s.Receipt, Unrelated: s.Unrelated})
+				change.Accounted = append(change.Accounted, s.Payment.Nonce)
+			}
+		}
+		for name, source := range p.Sources {
+			if _, known := b.payrolls[name]; !known {
+				change.Payrolls[name] = payrollNote{Source: &source}
+			}
+		}
+		if sure {
+			change.Compared, change.Accounted = max(change.Compared, p.Compared), append(change.Accounted, p.Accounted...)
 		}
 	}
-	for _, file := range files {
-		rows, err := readReleasedFile[releasedRow](w.path(file))
-		if err != nil {
-			return err
-		}
-		signed := map[terms]bool{}
-		for _, row := range rows {
-			delete(claims, row.Payment)
-			signed[termsOf(&row.Payment)] = true
-		}
-		w.enterReleasedRows(b, names[file], rows)
-		if len(signed) >= planned[file] {
-			b.write(page{Sources: map[string]string{names[file]: ""}})
+	entries := slices.SortedFunc(maps.Values(orders), func(a, b *releasedEntry) int { return cmp.Compare(a.Number, b.Number) })
+	entries = slices.DeleteFunc(entries, func(e *releasedEntry) bool { return e.Foreign })
+	owned := map[uint64]bool{}
+	for _, e := range entries {
+		if r := e.Receipt; r != nil && r.Status.Settled() && !r.Batch.IsZero() {
+			change.Accounted, owned[e.Payment.Nonce] = append(change.Accounted, e.Payment.Nonce), true
 		}
 	}
-	return err
+	for i := range change.Strangers {
+		change.Strangers[i].Taken = owned[change.Strangers[i].Payment.Nonce]
+	}
+	b.write(change)
+	twins := map[string]int{}
+	for _, e := range entries {
+		for _, entry := range e.converted(twins) {
+			if own := b.orders[entry.Key]; own == nil {
+				b.put(entry)
+			} else if own.Since == 0 && own.State != Paid && own.Placed == 0 && (own.State != Cancelling || entry.State.Closed()) {
+				entry.Number = own.Number
+				b.put(entry)
+			}
+		}
+	}
 }
 
-func (w *Wallet) enterReleasedRows(b *book, payroll string, rows []releasedRow) {
-	type name struct {
-		terms
-		twin int
+// converted returns the entries that stand for a released order: itself, unless it is a row, and a row for each payroll that has it.
+func (r *releasedEntry) converted(twins map[string]int) (entries []*Entry) {
+	e := r.Entry
+	switch e.Number = 0; {
+	case e.State == "held":
+		e.State = Recorded
+	case e.State == Cancelling && r.Recalled:
+		e.State = Sent
+	case r.CalledOff:
+		e.State = Cancelled
 	}
-	latest := map[name]releasedRow{}
-	for _, row := range rows {
-		latest[name{termsOf(&row.Payment), row.Twin}] = row
+	if e.State.live() {
+		e.Former = e.Payment
 	}
-	for _, row := range slices.SortedFunc(maps.Values(latest), func(a, b releasedRow) int { return byNonce(&a.Payment, &b.Payment) }) {
-		e := b.move(b.recordPayment(&row.Payment, payroll, false), moveAdopt, &row.Payment, nil)
-		if row.Receipt == nil {
+	if e.Payroll == "" {
+		entries = append(entries, &e)
+	}
+	for _, name := range append([]string{e.Payroll}, r.AlsoIn...) {
+		if name == "" || slices.Contains(r.ReplacedIn, name) {
 			continue
 		}
-		b.move(e, moveFor(row.Receipt), nil, row.Receipt)
-		if !row.Receipt.Batch.IsZero() {
-			b.write(page{Accounted: []uint64{row.Payment.Nonce}})
-		} else if row.Receipt.Reason == chain.ReasonExpired {
-			b.write(page{Gaps: []gapNote{{Nonce: row.Payment.Nonce}}})
+		t := e.terms()
+		if reference, differs := r.RowReferences[name]; differs {
+			t.reference = reference
 		}
+		first := newRow(name, 0, t, 0).Key
+		row := newRow(name, 0, t, twins[first]).with(e.State, e.Payment, e.Receipt)
+		row.Former, row.Certified = e.Former, e.Certified
+		entries, twins[first] = append(entries, row), twins[first]+1
 	}
-}
-
-// readReleasedFile takes no lock, since a payroll that is starting holds its own file's, and nothing writes them any more.
-func readReleasedFile[T any](path string) ([]T, error) {
-	lines, _, err := sharedlog.New[T](path).Read()
-	if err != nil {
-		return nil, fmt.Errorf("read the wallet's record from before it had a book: %w", err)
-	}
-	return lines, nil
-}
-
-// mend works out afresh which nonces a book of the last release knows. That one also counted those that it had only
-// a node's word for, that an older record had passed, or that an answer for one order had waived.
-func (b *book) mend() {
-	var known []uint64
-	for _, e := range b.entries(func(*Entry) bool { return true }) {
-		// A payment that was replaced with no stranger in its place was voided.
-		if r := e.Receipt; r != nil && r.Status.Settled() && (!r.Batch.IsZero() || (r.Reason == chain.ReasonReplaced && e.State == Cancelled && b.knows(e.Payment.Nonce))) {
-			known = append(known, e.Payment.Nonce)
-		}
-		if e.Payroll != "" {
-			e.Ruled = e.Number
-		}
-	}
-	for _, nonce := range slices.Sorted(maps.Keys(b.unproven)) {
-		if b.knows(nonce) {
-			known = append(known, nonce)
-		}
-		for _, p := range slices.Clone(b.unproven[nonce]) {
-			s := b.findStranger(&p)
-			s.Number = b.Count + 1
-			b.write(page{Strangers: []stranger{*s}, marks: marks{Count: s.Number}})
-		}
-	}
-	b.Compared, b.accounted = 0, map[uint64]bool{}
-	b.write(page{Accounted: known, UnsureUntil: new(chain.Time)})
+	return entries
 }

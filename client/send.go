@@ -111,18 +111,26 @@ func (c *Client) await(ctx context.Context, id chain.Hash, want Firmness, p *cha
 }
 
 func (c *Client) awaitAt(ctx context.Context, node string, id chain.Hash, want Firmness, hold time.Duration) (Outcome, error) {
+	if err := c.hearFirm(ctx, node, id, want, hold); err != nil {
+		return Outcome{}, err
+	}
+	return c.proveFirm(ctx, node, id, want)
+}
+
+// hearFirm waits a while for a node's word that an outcome is that firm.
+func (c *Client) hearFirm(ctx context.Context, node string, id chain.Hash, want Firmness, hold time.Duration) error {
 	var said saidReceipt
 	url := fmt.Sprintf("%s/v1/payments/%s?wait=%s&timeout=%dms", node, id, want, hold.Milliseconds())
 	if err := c.call(ctx, url, hold, nil, &said); err != nil {
-		return Outcome{}, err
+		return err
 	}
 	if !want.metBy(said.Status) {
 		if said.Nonce != nil {
-			return Outcome{}, fmt.Errorf("it says %.20q, and waiting for a payment with nonce %d", said.Status, *said.Nonce)
+			return fmt.Errorf("it says %.20q, and waiting for a payment with nonce %d", said.Status, *said.Nonce)
 		}
-		return Outcome{}, fmt.Errorf("it says %.20q", said.Status)
+		return fmt.Errorf("it says %.20q", said.Status)
 	}
-	return c.proveFirm(ctx, node, id, want)
+	return nil
 }
 
 // proveFirm holds a node to its word that an outcome is that firm.

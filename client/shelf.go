@@ -3,10 +3,15 @@ package client
 import (
 	"context"
 	"fmt"
+	"time"
 )
 
-// spareEntries is how many outdated entries a book may gather before it is written afresh.
-const spareEntries = 1024
+const (
+	// spareEntries is how many outdated entries a book may gather before it is written afresh.
+	spareEntries = 1024
+	// lastWait is how long a call that has ended still waits for the book, to save what it has learned.
+	lastWait = 3 * time.Second
+)
 
 // A bookFile is a sharedlog.Log.
 type bookFile interface {
@@ -15,24 +20,18 @@ type bookFile interface {
 	Append(...page) error
 	Replace([]page) error
 	Len() int
-	Former() bool
 }
 
 // A shelf lends a book to one goroutine of one process at a time.
 type shelf struct {
 	// turn is a lock that a context can give up on.
 	turn chan struct{}
-	// open is nil if the book lasts only as long as the process.
-	open func() bookFile
-	// first fills a book that has no file yet.
-	first func(*book) error
-	// shutOut keeps programs from before the book away from one that has no file of this version yet.
-	shutOut func(context.Context) error
-	file    bookFile
-	book    *book
+	// open is nil if the book lasts only as long as the process. opened is called whenever its file has been read from the start.
+	open   func() bookFile
+	opened func(*book) error
+	file   bookFile
+	book   *book
 }
-
-func newShelf() *shelf { return &shelf{turn: make(chan struct{}, 1), book: newBook()} }
 
 // use gives f the book with all that others have saved. It returns once what f wrote would outlast a power cut.
 // Entries are never changed in place, so f may keep those that it reads.
@@ -51,15 +50,15 @@ func (s *shelf) use(ctx context.Context, f func(*book)) error {
 		s.turnPage()
 		return nil
 	}
-	if s.file == nil {
-		s.file, s.book = s.open(), newBook()
+	first := s.file == nil
+	if first {
+		s.file = s.open()
 	}
 	unlock, err := s.file.Lock(ctx)
-	if err != nil {
-		return err
+	if err == nil {
+		defer unlock()
+		err = s.read(first)
 	}
-	defer unlock()
-	err = s.read(ctx)
 	if err == nil {
 		f(s.book)
 		err = s.save()
@@ -70,39 +69,43 @@ func (s *shelf) use(ctx context.Context, f func(*book)) error {
 	return err
 }
 
-func (s *shelf) read(ctx context.Context) error {
+// lastUse is use, for what is worth saving even if the call's context has ended.
+func (s *shelf) lastUse(ctx context.Context, f func(*book)) error {
+	late, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	stop := context.AfterFunc(ctx, func() {
+		pause(late, lastWait)
+		cancel()
+	})
+	defer stop()
+	return s.use(late, f)
+}
+
+func (s *shelf) read(first bool) error {
 	pages, anew, err := s.file.Read()
 	if err != nil {
-		return fmt.Errorf("read the wallet's book; put a backup in its place, or move it away, and orders that it may have paid will be held: %w", err)
+		return fmt.Errorf("read the wallet's book; put a backup in its place, or move it away, and the wallet will ask the chain what it has paid: %w", err)
 	}
-	if s.file.Len() == 0 || s.file.Former() {
-		if err := s.shutOut(ctx); err != nil {
-			return fmt.Errorf("close the wallet's record to older programs: %w", err)
-		}
-	}
-	if anew {
-		s.book = newBook()
+	if first || anew {
+		s.book = newBook(s.book.payer, s.book.chainID)
 	}
 	for i := range pages {
 		s.book.apply(&pages[i])
 	}
-	if s.file.Former() {
-		s.book.mend()
-	}
-	if s.file.Len() == 0 && s.book.Count == 0 {
-		return s.first(s.book)
+	if first || anew {
+		return s.opened(s.book)
 	}
 	return nil
 }
 
 func (s *shelf) save() (err error) {
-	if !s.book.changed {
+	if s.book.unsaved == nil {
 		return nil
 	}
-	if p, whole := s.turnPage(); whole || s.file.Len() == 0 || s.file.Former() {
-		err = s.file.Replace([]page{s.book.summary(true)})
+	if changes, whole := s.turnPage(); whole || s.file.Len() == 0 {
+		err = s.file.Replace([]page{s.book.summary()})
 	} else {
-		err = s.file.Append(p)
+		err = s.file.Append(joined(changes))
 	}
 	if err != nil {
 		return fmt.Errorf("save the wallet's book: %w", err)
@@ -111,13 +114,13 @@ func (s *shelf) save() (err error) {
 }
 
 // turnPage takes what is unsaved. If most of what was ever written is outdated, it starts the book afresh from its summary.
-func (s *shelf) turnPage() (unsaved page, afresh bool) {
+func (s *shelf) turnPage() (unsaved []page, afresh bool) {
 	b := s.book
-	unsaved, afresh = b.unsaved, b.outdated > len(b.orders)+spareEntries
-	b.unsaved, b.changed = page{}, false
+	unsaved, afresh = b.unsaved, b.outdated > 2*len(b.orders)+spareEntries
+	b.unsaved = nil
 	if afresh {
-		s.book = newBook()
-		s.book.apply(new(b.summary(s.open != nil)))
+		s.book = newBook(b.payer, b.chainID)
+		s.book.apply(new(b.summary()))
 	}
 	return unsaved, afresh
 }

@@ -56,19 +56,20 @@ func (c *Client) Statement(ctx context.Context, address chain.Key, from, until c
 	} else if final.time < from {
 		return Statement{}, fmt.Errorf("the statement would open at %s, which has not come yet", dated(from))
 	}
+	counted := chain.Account{Balance: final.Balance, Nonce: final.Sent()}
 	g := gathering{
 		Client: c, address: address, block: final.block, since: from,
 		proved: new(provedRows), rows: map[chain.Hash]Outcome{}, lists: map[string]*list{},
 	}
 	rows, err := g.gather(ctx, func(rows []Outcome) bool {
-		r := rewind{address, c.genesis.Fee, final.Account}
+		r := rewind{address, c.genesis.Fee, counted}
 		_, err := r.statement(rows, until)
 		return err == nil && r.Account == chain.Account{}
 	})
 	if err != nil {
 		return Statement{}, err
 	}
-	r := rewind{address, c.genesis.Fee, final.Account}
+	r := rewind{address, c.genesis.Fee, counted}
 	s, err := r.statement(rows, until)
 	if err == nil && from == 0 && r.Nonce != 0 {
 		return Statement{}, errUnbalanced
@@ -110,7 +111,7 @@ func (c *Client) anchoredAccount(ctx context.Context, address chain.Key) (anchor
 	return absent, err
 }
 
-// A rewind takes an account back through its payments, newest first.
+// A rewind takes an account back through its payments, newest first. Its nonce counts those that it has sent, of any kind.
 type rewind struct {
 	address chain.Key
 	fee     uint64
@@ -139,7 +140,7 @@ func (r *rewind) undo(outcome Outcome) (Line, error) {
 	p, line := outcome.Payment, Line{Outcome: outcome, Balance: r.Balance}
 	paid := outcome.Receipt.Status.Paid()
 	if p.From == r.address {
-		if r.Nonce == 0 || p.Nonce != r.Nonce-1 {
+		if r.Nonce == 0 || (p.Kind() == chain.KindNonce && p.Nonce != r.Nonce-1) {
 			return Line{}, errUnbalanced
 		}
 		r.Nonce--

@@ -17,7 +17,7 @@ type walletCommand struct {
 	Pay        walletPayCommand        `cmd:"" help:"Pay, and wait for a proven outcome."`
 	Pending    walletPendingCommand    `cmd:"" help:"List the orders that are not yet paid for good, dropped or cancelled."`
 	Cancel     walletCancelCommand     `cmd:"" help:"Cancel orders, unless they pay first."`
-	Waive      walletWaiveCommand      `cmd:"" help:"Stop holding orders for past payments that no node shows. An order that one of them paid can then pay again."`
+	Waive      walletWaiveCommand      `cmd:"" help:"Stop refusing orders for past payments that no node shows, or that were made by nonce. An order that one of them paid can then pay again."`
 	Balance    walletBalanceCommand    `cmd:"" help:"Show an account's final and committed balances."`
 	Receipt    walletReceiptCommand    `cmd:"" help:"Show a payment's proven outcome."`
 	History    walletHistoryCommand    `cmd:"" help:"List the payments to and from an account, newest first."`

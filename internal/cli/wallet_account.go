@@ -35,7 +35,11 @@ func (c *walletBalanceCommand) Run(ctx context.Context) error {
 		rows.add("account", address)
 		rows.add(statusWords[chain.StatusFinal].label, number(account.Final.Balance))
 		rows.add(statusWords[chain.StatusCommitted].label, number(account.Committed.Balance))
-		rows.add("next nonce", account.Committed.Nonce)
+		if account.Committed.Converted() {
+			rows.add("payments sent", account.Committed.Sent())
+		} else {
+			rows.add("next nonce", account.Committed.Nonce)
+		}
 		return rows.Flush()
 	})
 }
@@ -121,7 +125,13 @@ func printHistory(address chain.Key, page client.Page) error {
 func historyCells(address chain.Key, outcome client.Outcome) (amount, other string) {
 	p := outcome.Payment
 	sign, other := "-", fmt.Sprintf("to %.12s", p.To)
-	switch {
+	switch _, converts := p.Converts(); {
+	case converts:
+		sign, other = "", "itself: converts the key to orders"
+	case p.Kind() == chain.KindStop:
+		sign, other = "", "itself: stops a payroll"
+	case p.Kind() == chain.KindVoid:
+		sign, other = "", "itself: cancels an order"
 	case p.From == p.To:
 		sign, other = "", "itself"
 	case p.To == address:

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
@@ -17,8 +17,20 @@ import (
 // bookFlags are those of the commands that use the wallet's book of orders.
 type bookFlags struct {
 	Record string `type:"path" env:"KESTREL_RECORD" placeholder:"DIR" help:"Where the wallet keeps its book of orders (default: wallet-record, beside the key file)."`
+	// bookless says that the command needs no book, and so makes no folder for one.
+	bookless bool
 	walletFlags
 	chainFlags
+}
+
+// A moment is a time as a user typed it.
+type moment struct{ time.Time }
+
+func (m *moment) UnmarshalText(text []byte) (err error) {
+	if m.Time, err = time.Parse(time.RFC3339, strings.TrimSpace(string(text))); err != nil || m.Unix() <= 0 {
+		return fmt.Errorf("%q is not a time such as 2027-01-31T09:00:00Z", text)
+	}
+	return nil
 }
 
 // An onlooker stands for the key in a command that signs nothing, which so needs no passphrase.
@@ -40,10 +52,17 @@ func (f *bookFlags) useWallet(ctx context.Context, signs bool, run func(context.
 	if err != nil {
 		return err
 	}
+	dir := cmp.Or(f.Record, filepath.Join(filepath.Dir(keyPath), "wallet-record"))
+	_, missing := os.Stat(dir)
 	return f.use(ctx, signs, func(ctx context.Context, nodes *client.Client) error {
-		wallet, err := nodes.OpenWallet(key, cmp.Or(f.Record, filepath.Join(filepath.Dir(keyPath), "wallet-record")))
-		if err != nil {
-			return fmt.Errorf("%w; name another with --record", err)
+		wallet := nodes.Wallet(key)
+		if !f.bookless || f.Record != "" || missing == nil {
+			if wallet, err = nodes.OpenWallet(key, dir); err != nil {
+				return fmt.Errorf("%w; name another with --record", err)
+			}
+		}
+		wallet.Converting = func() {
+			fmt.Fprintln(os.Stderr, "This key has paid by nonce, so it is first converted to orders, for one fee. Older wallets can't pay from it afterwards.")
 		}
 		return run(ctx, nodes, wallet)
 	})
@@ -58,8 +77,8 @@ func counted(n int, noun string) string {
 
 var stateWords = map[client.State]string{
 	client.Recorded:   "not sent",
-	client.Held:       "held: it may have been paid from elsewhere",
-	client.Lapsed:     "not paid: it expired or was replaced",
+	client.Unverified: "paid, on terms that only an archive can show",
+	client.Lapsed:     "not paid: its payment can enter no more",
 	client.Signed:     "signed, not sent",
 	client.Sent:       "sent: it may pay",
 	client.Cancelling: "being cancelled: it may pay",
@@ -111,10 +130,8 @@ func (c *walletPendingCommand) print(all []client.Entry) error {
 	rows.add("order", "to", "amount", "reference", "state")
 	for _, e := range pending {
 		g := group{e.Payroll, stateWords[e.State]}
-		if e.State == client.Sent && e.Receipt != nil && (!e.NonceUsed || e.Receipt.Status != chain.StatusReverted) {
+		if e.State == client.Sent && e.Receipt != nil {
 			g.state = statusWords[e.Receipt.Status].label
-		} else if e.NonceUsed {
-			g.state = "paid or replaced: these nodes can't show which, but an archive can"
 		}
 		if e.Payroll == "" || c.Name != "" {
 			rows.add(e.Key, e.To, number(e.Amount), e.Reference, g.state)
@@ -131,97 +148,6 @@ func (c *walletPendingCommand) print(all []client.Entry) error {
 	return rows.Flush()
 }
 
-type walletCancelCommand struct {
-	Orders []string `arg:"" optional:"" sep:"none" help:"The orders' IDs, as 'wallet pending' lists them."`
-	Name   string   `help:"Cancel the rows of this payroll that have not paid, with any orders that are given too."`
-	bookFlags
-}
-
-// cancelTally sums up a cancel. Open orders may still pay.
-type cancelTally struct {
-	Cancelled int                     `json:"cancelled"`
-	Paid      int                     `json:"paid"`
-	Open      int                     `json:"open"`
-	Orders    map[string]client.State `json:"orders"`
-}
-
-func (c *walletCancelCommand) Run(ctx context.Context) error {
-	if len(c.Orders) == 0 && c.Name == "" {
-		return errors.New("give orders' IDs, a payroll's --name, or both; 'kestrel wallet pending' lists them")
-	}
-	return c.useWallet(ctx, true, func(ctx context.Context, _ *client.Client, wallet *client.Wallet) error {
-		keys, replaced, err := c.keys(ctx, wallet)
-		if err != nil {
-			return err
-		}
-		wallet.Waiting = func(why error) { fmt.Fprintf(os.Stderr, "Still waiting: %v.\n", printable(why)) }
-		outcomes, err := wallet.Cancel(ctx, keys...)
-		if outcomes == nil {
-			return err
-		}
-		t := cancelTally{Orders: map[string]client.State{}}
-		for _, o := range outcomes {
-			t.Orders[o.Key] = o.State
-			if replaced[o.Key] {
-				continue
-			}
-			switch o.State {
-			case client.Paid:
-				t.Paid++
-			case client.Cancelling:
-				t.Open++
-			default:
-				t.Cancelled++
-			}
-		}
-		err = errors.Join(c.print(t, outcomes), err)
-		if t.Open > 0 {
-			return fmt.Errorf("%w\n%s may still pay; run the same command again", adviseUnfinished(err), counted(t.Open, "order"))
-		} else if t.Paid > 0 {
-			return fmt.Errorf("too late for %s, which paid", counted(t.Paid, "order"))
-		}
-		return err
-	})
-}
-
-// keys returns the orders to cancel, and which of them no longer stand for a row.
-func (c *walletCancelCommand) keys(ctx context.Context, wallet *client.Wallet) (keys []string, replaced map[string]bool, err error) {
-	for _, id := range c.Orders {
-		keys = append(keys, strings.TrimSpace(id))
-	}
-	if c.Name == "" {
-		return keys, nil, nil
-	}
-	rows, err := wallet.Rows(ctx, c.Name) // also those that have paid, since the result counts them
-	replaced = map[string]bool{}
-	for _, e := range rows {
-		if !slices.Contains(keys[:len(c.Orders)], e.Key) {
-			keys = append(keys, e.Key)
-		}
-		replaced[e.Key] = !e.StandsIn(c.Name)
-	}
-	if err == nil && rows == nil {
-		err = fmt.Errorf("the book has no payroll %q; see 'kestrel wallet pending'", c.Name)
-	}
-	return keys, replaced, err
-}
-
-func (c *walletCancelCommand) print(t cancelTally, outcomes []client.Outcome) error {
-	if c.JSON {
-		return printJSON(t)
-	}
-	rows := newTable()
-	for _, o := range outcomes[:len(c.Orders)] {
-		rows.add(o.Key, stateWords[o.State])
-	}
-	if c.Name != "" {
-		rows.add("CANCELLED", number(t.Cancelled))
-		rows.add("PAID before the cancel", number(t.Paid))
-		rows.add("may still pay", number(t.Open))
-	}
-	return rows.Flush()
-}
-
 type walletWaiveCommand struct{ bookFlags }
 
 func (c *walletWaiveCommand) Run(ctx context.Context) error {
@@ -232,7 +158,7 @@ func (c *walletWaiveCommand) Run(ctx context.Context) error {
 		} else if c.JSON {
 			return printJSON(map[string]uint64{"waived": waived})
 		}
-		_, err = fmt.Printf("Waived %s that no node shows. An order that one of them has paid would pay again.\n", counted(int(waived), "past payment"))
+		_, err = fmt.Printf("Waived %s that no node shows. An order that one of them has paid, or any nonce payment that the book has no order for, would pay again.\n", counted(int(waived), "past payment"))
 		return err
 	})
 }

@@ -25,18 +25,15 @@ const (
 
 // payrollFlags go with --file.
 type payrollFlags struct {
-	Name          string         `group:"Payroll" help:"The payroll's name, such as 2027-01 (default: the file's). Runs with one name pay each row once."`
-	DryRun        bool           `group:"Payroll" help:"Show what would be paid, and send nothing."`
-	Yes           bool           `group:"Payroll" short:"y" help:"Ask nothing, as without a terminal. A doubtful payroll is still refused."`
-	Repeated      *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that another payroll or order has too: pay again, or count them as the same."`
-	Duplicates    *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that equal another, if only by having no reference."`
-	Cancelled     *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that were cancelled."`
-	RepeatedSince string         `group:"Payroll" placeholder:"NAME" help:"Take what is older than this payroll or order for other debts, such as last month's."`
-	OtherDebts    []string       `group:"Payroll" sep:"none" placeholder:"NAME" help:"A payroll, order or payment that was for other debts. Repeat the flag for each."`
-	HeldSince     *span          `group:"Payroll" placeholder:"DATE" help:"Like --repeated-since, for payments that the book lacks: a day in UTC, or a time."`
-	HeldUntil     *span          `group:"Payroll" placeholder:"DATE" help:"Take the payments that the book lacks from after this day or time for other debts."`
-	Unrelated     bool           `group:"Payroll" help:"The single orders and unknown payments that the preview calls other debts are no payroll's, so never ask again."`
-	AsRead        bool           `group:"Payroll" help:"Accept a file that has two readings, or new payees with no checksum, as the preview reads it."`
+	Name       string         `group:"Payroll" help:"The payroll's name, such as 2027-01 (default: the file's). Runs with one name pay each row once."`
+	DryRun     bool           `group:"Payroll" help:"Show what would be paid, and send nothing."`
+	Yes        bool           `group:"Payroll" short:"y" help:"Ask nothing, as without a terminal. A doubtful payroll is still refused."`
+	Repeated   *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"Pay rows that another payroll or order has too, or skip those that a file of this name has paid."`
+	Duplicates *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that equal another, if only by having no reference."`
+	Cancelled  *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that were cancelled."`
+	Corrected  bool           `group:"Payroll" help:"Go on, though rows that have paid are changed or gone. A changed row is paid in full."`
+	HeldSince  *span          `group:"Payroll" placeholder:"DATE" help:"Take the key's nonce payments from before this day in UTC, or time, for other debts. --held skip needs it."`
+	AsRead     bool           `group:"Payroll" help:"Accept a file that has two readings, or new payees with no checksum, as the preview reads it."`
 }
 
 // payrollTally sums up a payroll. Unpaid rows are proven so, and open ones are not known yet.
@@ -78,8 +75,7 @@ func (c *walletPayCommand) stem() string { return strings.TrimSuffix(c.File, fil
 
 func (c *walletPayCommand) payroll(file *payrollFile) client.Payroll {
 	p := client.Payroll{Name: c.Name, Orders: file.orders, IfRepeated: given(c.Repeated), IfHeld: given(c.Held), IfCancelled: given(c.Cancelled)}
-	p.RepeatedSince, p.OtherDebts, p.HeldSince = c.RepeatedSince, c.OtherDebts, given(c.HeldSince).start
-	p.HeldUntil, p.Unrelated, p.Accept = given(c.HeldUntil).end, c.Unrelated, strings.TrimSpace(c.Accept)
+	p.Placed, p.Corrected, p.HeldSince = given(c.Placed).Time, c.Corrected, given(c.HeldSince).start
 	p.PayDuplicates = c.Duplicates != nil // those to skip have been left out
 	if c.Name == "" {
 		p.Name, p.Source = filepath.Base(c.stem()), c.stem()
@@ -95,7 +91,7 @@ func (c *walletPayCommand) runPayroll(ctx context.Context, wallet *client.Wallet
 	ctx, cancel := c.step(ctx)
 	defer cancel()
 	payroll, path := c.payroll(file), c.stem()+".outcomes.csv"
-	// Rows that are signed hold up the wallet's other orders, so a folder that takes no file must stop the run before that.
+	// A folder that takes no file must stop the run before the book has any row as sent.
 	probe, err := os.CreateTemp(filepath.Dir(path), ".outcomes")
 	if err != nil {
 		return fmt.Errorf("nothing was sent, since %s can't be written; copy the sheet to a folder that can: %w", path, err)
@@ -124,8 +120,6 @@ func (c *walletPayCommand) runPayroll(ctx context.Context, wallet *client.Wallet
 	switch left := counted(tally.Rows-tally.Paid-tally.Cancelled, "row"); {
 	case errors.Is(err, client.ErrNeedsArchive):
 		return fmt.Errorf("%w\nFor %s, run the same command with an archive in --node. Don't pay them in another way", err, left)
-	case errors.Is(err, client.ErrUnfinished):
-		return adviseUnfinished(err)
 	case err != nil || tally.Paid+tally.Cancelled < tally.Rows:
 		return errors.Join(err, fmt.Errorf("%s not known to be paid; run the same command again, which pays nobody twice, or stop with 'kestrel wallet cancel --name %q'", left, payroll.Name))
 	case tally.Cancelled > 0 && payroll.IfCancelled != client.Skip:
@@ -191,10 +185,12 @@ func writeOutcomes(w io.Writer, name string, file *payrollFile, outcomes []clien
 			paid = "earlier"
 		case o.Receipt.Status.Paid():
 			paid = "now"
-		case o.State == client.Cancelled || (o.State == client.Held && !running):
+		case o.State == client.Cancelled:
 			status, reason = string(o.State), ""
 		case running:
 			status, reason = "open", ""
+		case o.State == client.Lapsed:
+			status, reason = "not_sent", ""
 		}
 		_ = out.Write([]string{
 			fmt.Sprint(file.lines[i]), keys.FormatAddress(order.To), fmt.Sprint(order.Amount), fmt.Sprint(order.Reference),

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
-	"time"
 
 	"golang.org/x/term"
 
@@ -40,7 +39,7 @@ var (
 		{
 			err: client.ErrPayrollChanged,
 			advice: "If this is the next payroll, give it a new --name. If it is the same one, put that row back to go on.\n" +
-				"To correct it, stop its pending rows with 'kestrel wallet cancel --name NAME', and give a new --name with --repeated skip.\n" +
+				"To correct it, add --corrected; if that row may yet pay, first run 'kestrel wallet cancel --name NAME', and add --cancelled pay too.\n" +
 				"A changed row is then paid in full, on top of what it has got",
 		},
 		{
@@ -49,26 +48,19 @@ var (
 			func(c *walletPayCommand, answer client.Choice) { c.Repeated = &answer },
 		},
 		{
-			client.ErrPayrollRepeated, "If all are owed again, add --repeated pay. If any of those was for the same debts, add --repeated skip",
-			"Pay them again, or skip them as the same debts?", payOrSkip,
+			client.ErrPayrollRepeated, "If all are owed again, add --repeated pay. If a payroll was for the same debts, give that one's --name, which pays only the rest.\n" +
+				"If an order was, take its row out of the sheet",
+			"Pay them again? If any was for the same debt, stop.", []client.Choice{client.PayAnyway},
 			func(c *walletPayCommand, answer client.Choice) { c.Repeated = &answer },
 		},
-		{
-			client.ErrNotAccepted, "If all that is listed above is right, add --accept with that token. If a row is taken as paid by another debt's payment,\n" +
-				"leave that out with --other-debts, --repeated-since, --held-since or --held-until. If one that is called another debt did pay a row,\n" +
-				"use --repeated skip or --held skip. Add --unrelated if no later payroll is to ask about those either",
-			"Is all that is listed above right?", []client.Choice{"yes"},
-			func(c *walletPayCommand, _ client.Choice) { c.Accept = c.shownToken },
-		},
-		{err: client.ErrSkipSent, advice: "Stop them with 'kestrel wallet cancel --name NAME', and run this again with --cancelled pay"},
-		{err: client.ErrSkipUnpaid, advice: "First pay those, or stop them with 'kestrel wallet cancel'; 'kestrel wallet pending' lists them"},
+		{err: client.ErrStopping, advice: "Run that 'kestrel wallet cancel' again until it ends"},
+		{err: client.ErrNeedsArchive, advice: adviseArchive},
 		{
 			err: client.ErrHeldPruned,
-			advice: "Name an archive with --node. These nodes' history may begin in the middle of this payroll, and rows paid before that would pay again.\n" +
+			advice: "Name the wallet's old book with --record, or an archive with --node. These nodes' history may begin in the middle of this payroll, and rows paid before that would pay again.\n" +
 				"Only if you know that none was, give --held-since the time of this payroll's own first payment, and add --held skip.\n" +
-				"'kestrel wallet history' has the times; the first of those above may be last month's. Only if none of its rows has been paid at all, add --held pay",
+				"Only if none of its rows has been paid at all, add --held pay. " + adviseWaive,
 		},
-		{err: client.ErrHeldUnheard, advice: "Run the same command again then"},
 		{err: client.ErrUnfinished, advice: "Give that one's --name to go on with it, or first stop it with 'kestrel wallet cancel --name NAME'"},
 		{
 			client.ErrCancelled, "Add --cancelled pay or --cancelled skip",
@@ -76,9 +68,9 @@ var (
 			func(c *walletPayCommand, answer client.Choice) { c.Cancelled = &answer },
 		},
 		{
-			client.ErrHeld, "The book is an old copy, or another device has the key. Name the right book with --record, or an archive with --node.\n" +
-				"If any payment between those dates was for these rows, add --held skip. Only if none was, add --held pay",
-			"Pay them anyway, or skip, if any payment between those dates was for these rows?", payOrSkip,
+			client.ErrHeld, "Name the wallet's old book with --record. Or, if some of those payments were for these rows, add --held skip, and\n" +
+				"--held-since the time of the first of them; 'kestrel wallet history' has the times. Only if none was, add --held pay.\n" + adviseWaive,
+			"Pay them anyway? If any payment between those dates was for these rows, stop.", []client.Choice{client.PayAnyway},
 			func(c *walletPayCommand, answer client.Choice) { c.Held = &answer },
 		},
 		{
@@ -115,12 +107,11 @@ func (c *walletPayCommand) review(ctx context.Context, wallet *client.Wallet, fi
 	for {
 		preview, err := c.preview(ctx, wallet, file)
 		if err != nil {
-			return nil, err
+			return nil, advisePayroll(err)
 		}
 		if err := c.printPreview(file, preview); err != nil {
 			return nil, err
 		}
-		c.shownToken = preview.Token
 		refusal := c.refusal(file, preview)
 		d := doubtOf(refusal)
 		if asks && refusal == nil && preview.Due+preview.Open > 0 {
@@ -198,29 +189,18 @@ type shownPreview struct {
 	Cancelled   []int  `json:"cancelled,omitempty"`
 	// RepeatedUnder has names and IDs, oldest first.
 	RepeatedUnder []string `json:"repeated_under,omitempty"`
-	// Token accepts that Pairs are paid, and that Others, the rest of RepeatedUnder and any Unseen payments are other debts.
-	Pairs  []shownPair        `json:"pairs,omitempty"`
-	Others []client.Candidate `json:"others,omitempty"`
-	Unseen bool               `json:"unseen,omitempty"`
-	Token  string             `json:"token,omitempty"`
-}
-
-type shownPair struct {
-	Line int `json:"line"`
-	client.Candidate
+	// Unseen says that no node shows some of the key's nonce payments, and Converts that the key is to be converted first.
+	Unseen   bool `json:"unseen,omitempty"`
+	Converts bool `json:"converts,omitempty"`
 }
 
 func (c *walletPayCommand) printPreview(file *payrollFile, p *client.Preview) error {
 	name := c.payroll(file).Name
 	if c.DryRun && c.JSON {
-		var pairs []shownPair
-		for _, pair := range p.Pairs {
-			pairs = append(pairs, shownPair{file.lines[pair.Row], pair.Candidate})
-		}
 		return printJSON(shownPreview{
 			name, len(file.orders), p.Due, p.Total.String(), p.Fees.String(), p.Owed.String(), p.Balance, p.PaidEarlier, p.Open, linesOf(file.skipped), linesOf(file.unclear),
 			file.linesAt(p.Duplicates), file.linesAt(p.Repeated), file.linesAt(p.Held), file.linesAt(p.Cancelled), p.RepeatedUnder,
-			pairs, p.Others, p.Unseen, p.Token,
+			p.Unseen, p.Converts,
 		})
 	}
 	var out io.Writer = os.Stderr
@@ -242,55 +222,24 @@ func (c *walletPayCommand) printPreview(file *payrollFile, p *client.Preview) er
 	for _, kind := range []struct {
 		label string
 		rows  []int
-	}{{"duplicates", p.Duplicates}, {"in another payroll or order", p.Repeated}, {"paid from elsewhere, it seems", p.Held}, {"cancelled", p.Cancelled}} {
+	}{{"duplicates", p.Duplicates}, {"in another payroll or order", p.Repeated}, {"like payments made by nonce", p.Held}, {"cancelled", p.Cancelled}} {
 		if len(kind.rows) > 0 {
 			rows.add(kind.label, file.describe(kind.rows))
 		}
 	}
-	unaccepted := p.Token != "" && p.Token != c.Accept
-	if c.DryRun || unaccepted { // an answer covers only what was shown
+	if c.DryRun {
 		for _, place := range p.Places() {
 			rows.add("those match", place)
 		}
 	} else if len(p.Repeated) > 0 {
 		rows.add("those match", p.Elsewhere())
 	}
-	if c.DryRun || unaccepted {
-		addCandidates(rows, file, p)
+	if p.Converts {
+		rows.add("first", "the key is converted to orders, and older wallets can't pay from it afterwards")
 	}
 	addNotes(rows, "skipped", file.skipped)
 	addNotes(rows, "unclear", file.unclear)
 	return rows.Flush()
-}
-
-// addCandidates lists all that a token stands for, however long that is.
-func addCandidates(rows table, file *payrollFile, p *client.Preview) {
-	for _, pair := range p.Pairs {
-		rows.add(fmt.Sprintf("line %d is paid by", file.lines[pair.Row]), describeCandidate(&pair.Candidate))
-	}
-	for i := range p.Others {
-		label := "like a row, but another debt"
-		if p.Others[i].Undecided {
-			label = "like a row, and may have paid it"
-		}
-		rows.add(label, describeCandidate(&p.Others[i]))
-	}
-	if p.Unseen {
-		rows.add("taken for other debts", "all past payments that no node shows")
-	}
-}
-
-func describeCandidate(c *client.Candidate) string {
-	what, when := "the payment "+c.Name, stateWords[c.State]
-	if c.Payroll != "" {
-		what = fmt.Sprintf("the order %q of the payroll %q", c.Name, c.Payroll)
-	} else if c.State != "" {
-		what = fmt.Sprintf("the order %q", c.Name)
-	}
-	if c.Time != 0 {
-		when = time.UnixMilli(int64(c.Time)).UTC().Format(time.RFC3339)
-	}
-	return fmt.Sprintf("%s, %s to %.8s, reference %d: %s", when, number(c.Amount), c.To, c.Reference, what)
 }
 
 func sum(n *big.Int) any {

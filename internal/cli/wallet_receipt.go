@@ -52,7 +52,7 @@ type shownOutcome struct {
 	CanChange bool           `json:"can_change"`
 	Payment   *chain.Payment `json:"payment,omitempty"`
 	ProvenBy  *shownBlock    `json:"proven_by,omitempty"`
-	// Order is the order's ID, and Earlier says that an earlier run signed its payment.
+	// Order is the order's ID, and Earlier says that another run made its payment.
 	Order   string `json:"order,omitempty"`
 	Earlier bool   `json:"earlier,omitempty"`
 	// WaitsForNonce is a node's word.
@@ -81,7 +81,7 @@ func show(o client.Outcome) shownOutcome {
 var statusWords = map[chain.Status]struct{ label, meaning string }{
 	chain.StatusPending:   {"pending", "A node says that it holds the payment. Nothing is promised yet."},
 	chain.StatusCommitted: {"committed (reversible)", "Paid, but not anchored: a reset could still undo it."},
-	chain.StatusFailed:    {"failed (reversible)", "Did not pay, and used its nonce. After a reset it could still pay."},
+	chain.StatusFailed:    {"failed (reversible)", "Did not pay, since the balance was short. After a reset it could still pay."},
 	chain.StatusReverted:  {"reverted", "A node says that a reset discarded its block. It is being re-included; don't pay again."},
 	chain.StatusFinal:     {"FINAL", "Paid and anchored. Nothing can undo it."},
 	chain.StatusDropped:   {"DROPPED", "Did not pay, and never can."},

@@ -1,0 +1,120 @@
+package client
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
+
+// A former is what a book knows of the payments that its key made by nonce, before it converted.
+type former struct {
+	// nonces counts them. It is nil until the key has converted, and the book has seen how.
+	nonces *uint64
+	// The book knows which payment used every nonce below compared, and each that is accounted.
+	compared  uint64
+	accounted map[uint64]bool
+	// strangers are those that paid, and that the book had no order for. They are by bare terms, and by rising nonce.
+	strangers map[terms][]stranger
+}
+
+type stranger struct {
+	Payment chain.Payment `json:"payment"`
+	Receipt chain.Receipt `json:"receipt"`
+	// Taken says that an order has been counted as paid by it.
+	Taken bool `json:"taken,omitempty"`
+	// Unrelated says that the payer has called it no payroll's.
+	Unrelated bool `json:"unrelated,omitempty"`
+}
+
+func (f *former) knows(nonce uint64) bool { return nonce < f.compared || f.accounted[nonce] }
+
+func (f *former) account(below uint64, nonces []uint64) {
+	f.compared = max(f.compared, below)
+	for _, nonce := range nonces {
+		if nonce >= f.compared {
+			f.accounted[nonce] = true
+		}
+	}
+	for ; f.accounted[f.compared]; f.compared++ {
+		delete(f.accounted, f.compared)
+	}
+}
+
+func (f *former) meet(s stranger) {
+	bare := termsOf(&s.Payment).bare()
+	at, found := slices.BinarySearchFunc(f.strangers[bare], s.Payment.Nonce, func(known stranger, nonce uint64) int {
+		return int(known.Payment.Nonce) - int(nonce)
+	})
+	if found {
+		f.strangers[bare][at].Taken = f.strangers[bare][at].Taken || s.Taken
+	} else {
+		f.strangers[bare] = slices.Insert(f.strangers[bare], at, s)
+	}
+}
+
+// used returns how many nonce payments an anchored account has made, if that is known.
+func (f *former) used(account chain.Account) (uint64, bool) {
+	switch {
+	case !account.UsedNonces():
+		return 0, true
+	case !account.Converted():
+		return account.Nonce, true
+	case f.nonces != nil:
+		return *f.nonces, true
+	}
+	return 0, false
+}
+
+// lacksSome reports whether the book has yet to see some of an account's nonce payments.
+func (f *former) lacksSome(account chain.Account) bool {
+	used, known := f.used(account)
+	return !known || f.compared < used
+}
+
+// showsBackTo reports whether all that the book lacks of them is from before a time.
+func (f *former) showsBackTo(since chain.Time, account chain.Account) bool {
+	from, known := f.used(account)
+	for known && from > 0 && f.knows(from-1) {
+		from--
+	}
+	for _, equals := range f.strangers {
+		if known && slices.ContainsFunc(equals, func(s stranger) bool { return s.Payment.Nonce >= from && s.Receipt.Time.Seconds() <= since.Seconds() }) {
+			return true
+		}
+	}
+	return false
+}
+
+// alike returns the strangers that may have paid a debt, oldest first.
+func (f *former) alike(t terms) (found []stranger) {
+	for _, s := range f.strangers[t.bare()] {
+		if !s.Taken && t.like(s.Payment.Reference) {
+			found = append(found, s)
+		}
+	}
+	return found
+}
+
+// saltedFor returns the stranger that a released wallet signed for an order's key. With no terms, it may be another's by chance.
+func (f *former) saltedFor(e *Entry) (stranger, bool) {
+	among := f.strangers
+	if e.hasTerms() {
+		among = map[terms][]stranger{{}: f.strangers[e.terms().bare()]}
+	}
+	for _, equals := range among {
+		for _, s := range equals {
+			if (!e.hasTerms() || termsOf(&s.Payment) == e.terms()) && s.Payment.Expires == releasedSalt(&s.Payment, e.Key) {
+				return s, true
+			}
+		}
+	}
+	return stranger{}, false
+}
+
+// releasedSalt returns a nonce payment's Expires with the salt that released wallets took from an order's key.
+func releasedSalt(p *chain.Payment, key string) uint64 {
+	sum := chain.Digest("kestrel/order/v1", []chain.Hash{chain.Hash(p.From), sha256.Sum256([]byte(key))}, p.Nonce)
+	return chain.Salted(p.Expiry(), uint64(binary.BigEndian.Uint32(sum[:])))
+}

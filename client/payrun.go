@@ -1,0 +1,261 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+)
+
+const (
+	// firstWindow is small, so that a short call on a slow link still gets some rows through. Each next one is twice as large.
+	firstWindow = 256
+	// lifeToSpare is how long a row's payment must still have, or it is signed anew.
+	lifeToSpare = 60
+)
+
+// A payrun is one call's work on rows of one payroll. It posts them in windows, and closes them by proofs of their series.
+type payrun struct {
+	*teller
+	pace
+	aim  aim
+	want Firmness
+	// sending is told once, before payments first leave, and finished of each row as it ends. Either may be nil.
+	sending  func() error
+	finished func(row int)
+
+	rows []*row
+	// seen is the last sight, until which every open row is clear. It is nil before the first.
+	seen   *sight
+	window int
+}
+
+type row struct {
+	entry *Entry
+	index int
+	// proof is set once the row is proven committed, if the call wants no more.
+	proof *Outcome
+	// made says that this call has signed for it, and over that the call is done with it.
+	made, over bool
+}
+
+func newPayrun(t *teller, entries []*Entry, aim aim, want Firmness) *payrun {
+	r := &payrun{teller: t, pace: t.client.newPace(), aim: aim, want: want, window: firstWindow}
+	for i, e := range entries {
+		r.rows = append(r.rows, &row{entry: e, index: i})
+	}
+	return r
+}
+
+func (r *payrun) outcome(index int) Outcome {
+	row := r.rows[index]
+	o := row.entry.outcome(r.client.ChainID(), row.proof)
+	o.Earlier = o.Payment != nil && !row.made
+	return o
+}
+
+func (r *payrun) outcomes() (all []Outcome) {
+	for i := range r.rows {
+		all = append(all, r.outcome(i))
+	}
+	return all
+}
+
+// open ends the rows that are done, and returns the others.
+func (r *payrun) open(rows []*row) (open []*row) {
+	for _, row := range rows {
+		state := row.entry.State
+		switch {
+		case row.over:
+		case state.Closed() || row.proof != nil || (r.aim != toRead && state == Cancelling) || (r.aim == toResend && state != Sent):
+			if row.over = true; r.finished != nil {
+				r.finished(row.index)
+			}
+		default:
+			open = append(open, row)
+		}
+	}
+	return open
+}
+
+func (r *payrun) run(ctx context.Context) error {
+	if len(r.open(r.rows)) == 0 {
+		return nil
+	}
+	return r.client.persist(ctx, func(node string) error { return r.step(ctx, node) })
+}
+
+// step takes every open row through one node. A window is posted while the one before it commits, and no further ahead.
+func (r *payrun) step(ctx context.Context, node string) error {
+	if err := r.resting.check(node); err != nil {
+		return err
+	}
+	if err := r.look(ctx, node, r.rows); err != nil || r.aim == toRead {
+		return cmp.Or(err, r.doubt())
+	}
+	var posted []*row
+	var last *chain.Payment
+	var refusal error
+	for waiting := r.open(r.rows); len(waiting) > 0 && refusal == nil; r.window = min(2*r.window, api.MaxBulkPayments) {
+		window := waiting[:min(r.window, len(waiting))]
+		waiting, posted = waiting[len(window):], append(r.open(posted), window...)
+		before := last
+		taken, err := r.post(ctx, node, window)
+		if last, refusal = cmp.Or(taken, last), err; errors.As(err, new(halted)) {
+			return err
+		}
+		if before != nil && len(waiting) > 0 {
+			refusal = cmp.Or(refusal, r.await(ctx, node, before, Committed), r.look(ctx, node, posted))
+		}
+	}
+	if last == nil {
+		return cmp.Or(refusal, r.doubt(), r.unfinished())
+	}
+	err := cmp.Or(r.await(ctx, node, last, r.want), refusal)
+	if r.want == Committed {
+		err = cmp.Or(err, r.proveCommitted(ctx, node, r.open(posted)))
+	}
+	if len(r.open(r.rows)) > 0 {
+		err = cmp.Or(r.look(ctx, node, r.rows), err)
+	}
+	if errors.As(err, new(halted)) {
+		return err
+	} else if open := r.unfinished(); open != nil {
+		return holding{plain(cmp.Or(err, open))}
+	}
+	return nil
+}
+
+func (r *payrun) unfinished() error {
+	if open := r.open(r.rows); len(open) > 0 {
+		return fmt.Errorf("%d rows have no outcome yet", len(open))
+	}
+	return nil
+}
+
+// doubt is an error if some row's own payment may have paid in blocks that are pruned.
+func (r *payrun) doubt() error {
+	for _, row := range r.open(r.rows) {
+		if r.seen != nil && row.entry.stuck(*r.seen) {
+			return pruned{fmt.Errorf("the row %q was sent, and may have paid: %w", row.entry.Key, ErrNeedsArchive)}
+		}
+	}
+	return nil
+}
+
+// look takes a new sight of the series, and settles some rows by it.
+func (r *payrun) look(ctx context.Context, node string, rows []*row) error {
+	open := r.open(r.rows)
+	if len(open) == 0 {
+		return nil
+	}
+	first := slices.MinFunc(open, func(a, b *row) int { return cmp.Compare(a.entry.clearUntil(), b.entry.clearUntil()) }).entry
+	since, before := first.clearUntil(), cmp.Or(r.seen, new(sight))
+	s, err := r.seePayroll(ctx, node, first.Payroll, first.Placed, max(since, before.second))
+	switch {
+	case err != nil:
+		return err
+	case s.seq < before.seq:
+		return errors.New("it is behind the last proof of the payroll")
+	case r.aim == toPay && s.account.UsedNonces() && !before.account.UsedNonces():
+		return halt(errors.New("another program has just paid by nonce from this key; run the payroll again, which compares it with that payment"))
+	case slices.ContainsFunc(open, func(row *row) bool { return row.entry.Former != nil }):
+		if err := r.compare(ctx, node, s); err != nil {
+			return err
+		}
+	}
+	s.waived = max(s.waived, before.waived)
+	r.seen = &s
+	return r.save(ctx, func(b *book) { r.settle(b, rows) })
+}
+
+// settle leaves a row alone once another run has moved it on to a later attempt, which this one has not seen clear.
+func (r *payrun) settle(b *book, rows []*row) {
+	for _, row := range rows {
+		if e := b.latest(row.entry); !row.over && (e.attempt == row.entry.attempt || e.State == Paid) {
+			row.entry = b.put(b.settled(e, *r.seen))
+		} else if !row.over {
+			row.entry = b.settled(row.entry, *r.seen)
+		}
+	}
+}
+
+// sign returns the payments to post for some rows, once the book has them.
+func (r *payrun) sign(ctx context.Context, rows []*row) (payments []*chain.Payment, err error) {
+	var tooOld error
+	err = r.save(ctx, func(b *book) {
+		r.settle(b, rows)
+		for _, row := range rows {
+			e := row.entry
+			switch {
+			case row.over || e.State.Closed() || e.State == Cancelling || e.stuck(*r.seen) || (r.aim == toResend && e.State != Sent):
+				continue
+			case r.aim == toPay && (e.State != Sent || e.Since <= r.seen.floor || r.expired(e.Since-min(e.Since, lifeToSpare))):
+				since := b.since(e, *r.seen)
+				if tooOld = r.checkSince(since); tooOld != nil {
+					return
+				}
+				row.entry, row.made = b.put(e.signed(Sent, r.signed(*e.payment(r.payer, since)))), true
+			}
+			payments = append(payments, row.entry.Payment)
+		}
+	})
+	return payments, cmp.Or(err, tooOld)
+}
+
+// post returns the last of a window's payments that the node has taken, and its first refusal.
+func (r *payrun) post(ctx context.Context, node string, rows []*row) (last *chain.Payment, err error) {
+	payments, err := r.sign(ctx, rows)
+	if err != nil || payments == nil {
+		return nil, err
+	}
+	if sending := r.sending; sending != nil {
+		r.sending = nil
+		if err := sending(); err != nil {
+			return nil, halt(err)
+		}
+	}
+	answers, err := r.client.postAll(ctx, node, payments)
+	var refusal error
+	for i, answer := range answers {
+		switch {
+		case answer.Error == nil:
+			if last == nil || !answer.Status.Decided() {
+				last = payments[i]
+			}
+		case answer.Error.Code != api.CodeOrderClosed && answer.Error.Code != api.CodeExpired && refusal == nil: // the next sight explains those two
+			refusal = answer.Error
+			r.resting.note(node, overload(refusal))
+		}
+	}
+	return last, cmp.Or(err, refusal)
+}
+
+// await sets the pace by a node's word.
+func (r *payrun) await(ctx context.Context, node string, p *chain.Payment, want Firmness) error {
+	defer r.waited(time.Now())
+	return plain(r.client.hearFirm(ctx, node, p.ID(r.client.ChainID()), want, r.hold))
+}
+
+// proveCommitted needs a proof for each row, since the ledger's table is proven only once it is anchored.
+func (r *payrun) proveCommitted(ctx context.Context, node string, rows []*row) error {
+	payments, byPayment := []*chain.Payment{}, map[chain.Hash]*row{}
+	for _, row := range rows {
+		if p := row.entry.Payment; p != nil {
+			payments, byPayment[p.ID(r.client.ChainID())] = append(payments, p), row
+		}
+	}
+	proofs, err := r.client.proveEntered(ctx, node, payments, Committed)
+	return cmp.Or(r.save(ctx, func(b *book) {
+		for _, proof := range proofs {
+			b.learn(proof)
+			row := byPayment[proof.Receipt.ID]
+			row.entry, row.proof = b.latest(row.entry), proof
+		}
+	}), err)
+}

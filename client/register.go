@@ -1,0 +1,121 @@
+package client
+
+import (
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
+
+// A record is the ledger's of one anchored payment, void or stop. Seq is that of its batch, or of a later anchored one.
+type record struct {
+	chain.OrderRecord
+	Seq uint64 `json:"seq"`
+}
+
+// A horizon says that a register has all of the key's records from before a second, and how many they are.
+type horizon struct {
+	Through uint64 `json:"through,omitempty"`
+	Counted uint64 `json:"counted,omitempty"`
+	// Waived is the second before which the payer has told it to do without.
+	Waived uint64 `json:"waived,omitempty"`
+}
+
+// A register keeps a key's records for longer than the ledger does.
+type register struct {
+	horizon
+	// records are by series and number, oldest first.
+	records map[uint32]map[uint64][]record
+	// beyond has those from Through on.
+	beyond []record
+}
+
+// A sight says that a register has every record for some keys, up to an anchored batch.
+type sight struct {
+	// second and seq are the batch's, and account is the payer's after it.
+	second, seq uint64
+	account     chain.Account
+	// floor is the table's, or 0 if that is not known.
+	floor uint64
+	// waived is the second before which the sight has only the payer's word.
+	waived uint64
+}
+
+func (s sight) includes(r record) bool { return r.Second < s.second || r.Seq <= s.seq }
+
+// outlasts reports whether a payment that is signed from a second can enter no later batch.
+func (s sight) outlasts(since uint64) bool {
+	return since <= s.floor || s.second > since+uint64(chain.OrderLife.Seconds())
+}
+
+func (r *register) of(key chain.OrderKey) []record { return r.records[key.Series][key.Number] }
+
+// has goes by the second too, since a series may be stopped more than once.
+func (r *register) has(key chain.OrderKey, second uint64) bool {
+	return slices.ContainsFunc(r.of(key), func(known record) bool { return known.Second == second })
+}
+
+func (r *register) add(added record) {
+	key := added.Key
+	if r.has(key, added.Second) {
+		return
+	}
+	if r.records[key.Series] == nil {
+		r.records[key.Series] = map[uint64][]record{}
+	}
+	all := append(r.of(key), added)
+	slices.SortFunc(all, func(a, b record) int { return int(a.Second) - int(b.Second) })
+	r.records[key.Series][key.Number] = all
+	if added.Second >= r.Through {
+		r.beyond = append(r.beyond, added)
+	}
+}
+
+func (r *register) moveTo(h horizon) {
+	if h.Through > r.Through || h.Waived > r.Waived {
+		r.horizon = h
+		r.beyond = slices.DeleteFunc(r.beyond, func(known record) bool { return known.Second < h.Through })
+	}
+}
+
+// first returns a key's first record from a date on.
+func (r *register) first(key chain.OrderKey, date uint64) (record, bool) {
+	for _, known := range r.of(key) {
+		if known.Meets(date) {
+			return known, true
+		}
+	}
+	return record{}, false
+}
+
+// deciding returns an order's own first record, or else its stop. A stop beyond the sight does not count, since the order may have entered before it.
+func (r *register) deciding(o chain.Order, s sight) (record, bool) {
+	key := o.Key()
+	if own, found := r.first(key, o.Placed); found || !key.InSeries() {
+		return own, found
+	}
+	stop, found := r.first(key.Stop(), o.Placed)
+	return stop, found && s.includes(stop)
+}
+
+// count returns how many of the key's records the register is sure are in the sight's batch or before it.
+func (r *register) count(s sight) uint64 {
+	count := r.Counted
+	for _, known := range r.beyond {
+		if s.includes(known) {
+			count++
+		}
+	}
+	return count
+}
+
+// reaching returns the horizon of a register that has all records from before a second.
+func (r *register) reaching(second uint64) horizon {
+	h := r.horizon
+	for _, known := range r.beyond {
+		if known.Second < second {
+			h.Counted++
+		}
+	}
+	h.Through = max(h.Through, second)
+	return h
+}

@@ -1,0 +1,134 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+)
+
+// A teller is what all of a wallet's calls share: the key, and making it ready to take orders.
+type teller struct {
+	// Converting, if set, is called before the wallet converts a key that has paid by nonce. Programs that know no orders can't pay from it afterwards.
+	Converting func()
+
+	keeper
+	key chain.Signer
+	// glanced is nil until some node has said that the account exists. It is only a hint.
+	glanced       atomic.Pointer[chain.Account]
+	toldOfConvert atomic.Bool
+}
+
+func (t *teller) signed(p chain.Payment) *chain.Payment {
+	p.Sign(t.client.ChainID(), t.key)
+	return &p
+}
+
+// glance asks all nodes at once, the first time. That sets the clock, passes over nodes that are frozen, and refuses a key with no account.
+func (t *teller) glance(ctx context.Context) error {
+	if t.glanced.Load() != nil {
+		return nil
+	}
+	type answer struct {
+		node string
+		api.Account
+		err error
+	}
+	c, heard := t.client, map[string]bool{}
+	first := c.first.Load()
+	nodeAt := func(i uint64) string { return c.nodes[i%uint64(len(c.nodes))] }
+	var account *chain.Account
+	for a := range askAll(c, c.grace(), func() bool { return account != nil }, func(node string) answer {
+		a := answer{node: node}
+		a.err = c.call(ctx, node+"/v1/accounts/"+t.payer.String(), 0, nil, &a.Account)
+		return a
+	}) {
+		if a.err == nil && a.Committed.Exists {
+			if heard[a.node] = true; account == nil || account.TakesOrders() {
+				account = &a.Committed.Account
+			}
+		}
+		if heard[nodeAt(first)] && len(heard) >= c.witnesses {
+			break
+		}
+	}
+	if account == nil {
+		agreed, _, err := c.account(ctx, t.payer)
+		if err != nil {
+			return err
+		} else if !agreed.exists {
+			return api.Refuse(api.CodeUnknownSender, "the wallet %s has no account, since nobody has paid it", t.payer)
+		}
+		account, heard[agreed.node] = &agreed.figure, true
+	}
+	next := first
+	for !heard[nodeAt(next)] {
+		next++
+	}
+	c.first.CompareAndSwap(first, next)
+	t.glanced.Store(account)
+	return nil
+}
+
+// recently is a second that no node takes for the future.
+func (t *teller) recently() uint64 { return seconds(t.client.now().Add(-clockSlack)) }
+
+// expired reports whether the nodes' clocks have passed the last second of a payment that is signed from since.
+func (t *teller) expired(since uint64) bool {
+	return seconds(t.client.now().Add(-chain.OrderLife)) > since
+}
+
+// awaitDate lets no future date be signed. It waits out what may be the difference between two clocks.
+func (t *teller) awaitDate(ctx context.Context, date uint64) error {
+	now := t.client.now()
+	if date > seconds(now.Add(clockSlack)) {
+		return fmt.Errorf("%w: it is dated %s, and by the nodes' clocks it is %s", ErrFuture, dated(chain.Time(1000*date)), dated(chain.TimeOf(now)))
+	} else if date > seconds(now) {
+		pause(ctx, time.Unix(int64(date), 0).Sub(now))
+	}
+	return context.Cause(ctx)
+}
+
+// checkSince refuses a second that book.since gave, unless a payment that is signed from it can enter.
+func (t *teller) checkSince(since uint64) error {
+	switch {
+	case since == 0:
+		return errors.New("it has no anchored block from after the key's conversion yet")
+	case t.expired(since):
+		return fmt.Errorf("its last anchored block is of %s, which is too long ago to sign from; a new order with a date needs none", dated(chain.Time(1000*since)))
+	}
+	return nil
+}
+
+// seeConverted is see, once the key takes orders. A conversion enters only at the nonce that was proven, so it
+// overtakes no payment. It must be final before any order is signed, or a last nonce payment could pay the same debt.
+func (t *teller) seeConverted(ctx context.Context, node string, see func() (sight, error)) (sight, error) {
+	s, err := see()
+	if err != nil || s.account.TakesOrders() {
+		return s, err
+	}
+	if err := t.checkSince(s.second); err != nil {
+		return s, err
+	}
+	if t.Converting != nil && !t.toldOfConvert.Swap(true) {
+		t.Converting()
+	}
+	r, err := t.client.postOrder(ctx, node, t.signed(chain.Conversion(t.payer, s.account.Nonce, s.second)), Final, t.client.patience)
+	if err != nil {
+		return s, plain(err)
+	} else if r.entered != nil {
+		if err := t.learn(ctx, r.entered); err != nil {
+			return s, err
+		}
+	}
+	if s, err = see(); err == nil && !s.account.TakesOrders() {
+		return s, errors.New("the key's conversion is not final yet; it can't enter while another program goes on paying by nonce")
+	} else if err == nil {
+		t.glanced.Store(&s.account)
+	}
+	return s, err
+}

@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"harbor.example/kestrel/client"
+)
+
+type walletCancelCommand struct {
+	Orders    []string `arg:"" optional:"" sep:"none" help:"The orders' IDs, as 'wallet pending' lists them."`
+	Name      string   `help:"Cancel the rows of this payroll that have not paid, with any orders that are given too."`
+	Placed    *moment  `placeholder:"TIME" help:"The date that they were given with --placed. The book then need not know them."`
+	Elsewhere bool     `help:"They have no date, and were given to another device, so the book need not know them."`
+	bookFlags
+}
+
+// cancelTally sums up a cancel. Open orders may still pay.
+type cancelTally struct {
+	Cancelled int                     `json:"cancelled"`
+	Paid      int                     `json:"paid"`
+	Open      int                     `json:"open"`
+	Orders    map[string]client.State `json:"orders"`
+}
+
+func (c *walletCancelCommand) Run(ctx context.Context) error {
+	if len(c.Orders) == 0 && c.Name == "" {
+		return errors.New("give orders' IDs, a payroll's --name, or both; 'kestrel wallet pending' lists them")
+	}
+	for i := range c.Orders {
+		c.Orders[i] = strings.TrimSpace(c.Orders[i])
+	}
+	c.bookless = c.Placed != nil
+	return c.useWallet(ctx, true, func(ctx context.Context, _ *client.Client, wallet *client.Wallet) error {
+		if err := c.checkName(ctx, wallet); err != nil {
+			return err
+		}
+		var singles, rows []client.Outcome
+		var cancels errgroup.Group // each is racing its payments
+		cancels.Go(func() (err error) {
+			singles, err = c.cancelOrders(ctx, wallet)
+			return err
+		})
+		cancels.Go(func() (err error) {
+			if c.Name != "" {
+				rows, err = wallet.CancelPayroll(ctx, c.Name, given(c.Placed).Time)
+			}
+			return err
+		})
+		err := cancels.Wait()
+		if errors.Is(err, client.ErrNoOrder) {
+			err = fmt.Errorf("%w\nIf it was given to another device, add its --placed, or else --elsewhere", err)
+		}
+		if singles == nil && rows == nil {
+			return err
+		}
+		return c.report(singles, rows, err)
+	})
+}
+
+// checkName refuses a slip in a name, which would stop nothing and seem to have worked.
+func (c *walletCancelCommand) checkName(ctx context.Context, wallet *client.Wallet) error {
+	if c.Name == "" || c.Placed != nil || c.Elsewhere {
+		return nil
+	}
+	rows, err := wallet.Rows(ctx, c.Name)
+	if err == nil && rows == nil {
+		return fmt.Errorf("the book has no payroll %q; see 'kestrel wallet pending'. If it was given to another device, add its --placed, or else --elsewhere", c.Name)
+	}
+	return err
+}
+
+func (c *walletCancelCommand) cancelOrders(ctx context.Context, wallet *client.Wallet) ([]client.Outcome, error) {
+	if len(c.Orders) == 0 {
+		return nil, nil
+	} else if c.Placed == nil && !c.Elsewhere {
+		return wallet.Cancel(ctx, c.Orders...)
+	}
+	outcomes := make([]client.Outcome, len(c.Orders))
+	var cancels errgroup.Group
+	for i, id := range c.Orders {
+		cancels.Go(func() (err error) {
+			outcomes[i], err = wallet.CancelOrder(ctx, client.Order{Key: id, Placed: given(c.Placed).Time})
+			return err
+		})
+	}
+	err := cancels.Wait()
+	return slices.DeleteFunc(outcomes, func(o client.Outcome) bool { return o.Key == "" }), err
+}
+
+func (c *walletCancelCommand) report(singles, rows []client.Outcome, err error) error {
+	t := cancelTally{Orders: map[string]client.State{}}
+	for _, o := range slices.Concat(singles, rows) {
+		t.Orders[o.Key] = o.State
+	}
+	for _, state := range t.Orders {
+		switch {
+		case state == client.Paid || state == client.Unverified:
+			t.Paid++
+		case state.Closed():
+			t.Cancelled++
+		default:
+			t.Open++
+		}
+	}
+	switch err = errors.Join(c.print(t, singles, len(rows) > 0, err == nil), err); {
+	case t.Open > 0:
+		return errors.Join(err, fmt.Errorf("%s may still pay; run the same command again", counted(t.Open, "order")))
+	case t.Paid > 0:
+		return errors.Join(err, fmt.Errorf("too late for %s, which paid", counted(t.Paid, "order")))
+	}
+	return err
+}
+
+func (c *walletCancelCommand) print(t cancelTally, singles []client.Outcome, hasRows, done bool) error {
+	if c.JSON {
+		return printJSON(t)
+	}
+	rows := newTable()
+	for _, o := range singles {
+		rows.add(o.Key, stateWords[o.State])
+	}
+	if hasRows {
+		rows.add("CANCELLED", number(t.Cancelled))
+		rows.add("PAID before the cancel", number(t.Paid))
+		rows.add("may still pay", number(t.Open))
+	} else if c.Name != "" && done {
+		rows.add(c.Name, "STOPPED; to see which rows had paid, run its sheet with --cancelled skip")
+	}
+	return rows.Flush()
+}
