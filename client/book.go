@@ -36,6 +36,8 @@ type notes struct {
 	Count uint64 `json:"count,omitempty"`
 	// Fork is the one that the anchor last required.
 	Fork chain.Fork `json:"fork,omitempty"`
+	// Dismissed says that the payer has called the key's nonce payments other debts, but for those that an order's salt shows.
+	Dismissed bool `json:"dismissed,omitempty"`
 	// Released says which state of a released wallet's files the book has read.
 	Released string `json:"released,omitempty"`
 }
@@ -150,11 +152,7 @@ func (b *book) summary() page {
 	p.Orders = b.entries(func(e *Entry) bool {
 		return !e.State.Closed() || e.Number+keylessKept > b.Count || madeDate(e.Key) == 0
 	})
-	for _, numbers := range b.records {
-		for _, records := range numbers {
-			p.Records = append(p.Records, records...)
-		}
-	}
+	p.Records = b.all()
 	p.Accounted = slices.Collect(maps.Keys(b.accounted))
 	for _, equals := range b.strangers {
 		p.Strangers = append(p.Strangers, equals...)

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"math"
 	"net/http"
 	"strings"
 	"testing"
@@ -73,18 +74,26 @@ func TestThroughAReset(t *testing.T) {
 		must.Pass(t, err)
 		return account.Final.Balance == sent && account.Committed.Balance == sent
 	})
-	query, nonce := client.Query{Account: payee, FinalOnly: true, Limit: 7}, uint64(0)
+	query, listed := client.Query{Account: payee, FinalOnly: true, Limit: 7}, map[chain.Hash]bool{}
 	devnettest.Eventually(t, "the whole history", func() bool {
 		page, err := c.History(ctx, query)
 		must.Pass(t, err)
 		for _, outcome := range page.Outcomes {
-			if nonce++; outcome.Payment.Nonce != nonce-1 {
-				t.Fatalf("row %d has nonce %d", nonce, outcome.Payment.Nonce)
+			if listed[outcome.Receipt.ID] {
+				t.Fatalf("payment %s is listed twice", outcome.Receipt.ID)
 			}
+			listed[outcome.Receipt.ID] = true
 		}
 		query.Cursor = page.Next
-		return nonce == sent
+		return uint64(len(listed)) == sent
 	})
+}
+
+// byNonce signs as a program that knows no orders does.
+func byNonce(net *devnettest.Net, wallet int, to chain.Key, amount, nonce uint64, life time.Duration) *chain.Payment {
+	p := &chain.Payment{To: to, Amount: amount, Nonce: nonce, Expires: uint64(time.Now().Add(life).Unix())}
+	p.Sign(net.Genesis.ChainID(), devnettest.Wallet(wallet))
+	return p
 }
 
 func TestNoncesAndUnhappyOutcomes(t *testing.T) {
@@ -92,15 +101,15 @@ func TestNoncesAndUnhappyOutcomes(t *testing.T) {
 	net := devnettest.Start(t, 10*time.Second)
 	ctx, c := net.Context, net.Client()
 	order := client.Order{To: devnettest.Wallet(9).Public(), Amount: 1}
-	pays := func(t *testing.T, w *client.Wallet, nonce uint64) {
+	pays := func(t *testing.T, w *client.Wallet) {
 		t.Helper()
 		outcome, err := w.Pay(ctx, order, client.Committed)
-		if err != nil || !outcome.Receipt.Status.Paid() || outcome.Payment.Nonce != nonce {
-			t.Fatalf("want a payment with nonce %d, got %+v, %v", nonce, outcome, err)
+		if err != nil || !outcome.Receipt.Status.Paid() {
+			t.Fatalf("got %+v, %v", outcome, err)
 		}
 	}
 
-	t.Run("a refusal frees its nonce", func(t *testing.T) {
+	t.Run("a key is refused until it has an account", func(t *testing.T) {
 		key := keys.Generate()
 		w := c.Wallet(key)
 		_, err := w.Pay(ctx, order, client.Committed)
@@ -109,27 +118,33 @@ func TestNoncesAndUnhappyOutcomes(t *testing.T) {
 		}
 		_, err = c.Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{To: key.Public(), Amount: 100}, client.Committed)
 		must.Pass(t, err)
-		pays(t, w, 0)
+		pays(t, w)
 	})
 	t.Run("a rival is proven, and the wallet moves past it", func(t *testing.T) {
 		net.Hold()
-		w := c.Wallet(devnettest.Wallet(1))
-		p, err := w.Sign(ctx, client.Order{To: order.To, Amount: 2})
-		must.Pass(t, err)
-		other := c.Wallet(devnettest.Wallet(1))
-		pays(t, other, 0)
-		pays(t, other, 1)
+		w, p := c.Wallet(devnettest.Wallet(1)), byNonce(net, 1, order.To, 2, 0, time.Minute)
+		rival := byNonce(net, 1, order.To, 1, 0, time.Minute)
+		must.Get(c.Settle(ctx, rival, client.Committed))
 		must.Pass(t, c.Send(ctx, p))
 		net.Release()
 		if outcome, err := w.Settle(ctx, p, client.Committed); err != nil || outcome.Receipt.Reason != chain.ReasonReplaced {
 			t.Fatalf("got %+v, %v", outcome, err)
 		}
-		pays(t, w, 2)
+		if user, err := c.ByNonce(ctx, p.From, 0); err != nil || *user.Payment != *rival {
+			t.Errorf("got %+v, %v", user, err)
+		}
+		if _, err := c.ByNonce(ctx, p.From, 1); !errors.Is(err, client.ErrUnknown) {
+			t.Errorf("an unused nonce gave %v", err)
+		}
+		pays(t, w)
+		statement := must.Get(c.Statement(ctx, p.From, 0, math.MaxInt64))
+		if len(statement.Lines) < 2 || statement.Lines[1].Payment.Kind() != chain.KindStop || statement.Lines[1].Balance != statement.Opening-1-2*net.Genesis.Fee {
+			t.Errorf("the converted key's statement is %+v", statement)
+		}
 	})
 	t.Run("a payment behind a gap is pending, and then proven expired", func(t *testing.T) {
 		w := c.Wallet(devnettest.Wallet(2))
-		p, err := w.Sign(ctx, client.Order{To: order.To, Amount: 1, Nonce: new(uint64(1)), Expiry: 4 * time.Second})
-		must.Pass(t, err)
+		p := byNonce(net, 2, order.To, 1, 1, 4*time.Second)
 		must.Pass(t, c.Send(ctx, p))
 		if outcome, err := c.Receipt(ctx, p.ID(c.ChainID())); err != nil || outcome.Receipt.Status != chain.StatusPending || outcome.Block != nil {
 			t.Fatalf("got %+v, %v", outcome, err)
@@ -137,8 +152,7 @@ func TestNoncesAndUnhappyOutcomes(t *testing.T) {
 		if outcome, err := w.Settle(ctx, p, client.Final); err != nil || outcome.Receipt.Reason != chain.ReasonExpired {
 			t.Fatalf("got %+v, %v", outcome, err)
 		}
-		pays(t, w, 0)
-		pays(t, w, 1)
+		pays(t, w)
 	})
 	t.Run("an unknown payment is not called dropped", func(t *testing.T) {
 		if outcome, err := c.Receipt(ctx, chain.Hash{1}); !errors.Is(err, client.ErrUnknown) {
@@ -178,7 +192,8 @@ func TestBadInputIsRefusedBeforeAnyCall(t *testing.T) {
 	must.Pass(t, err)
 	for cause, order := range map[string]client.Order{
 		"anyone could spend": {Amount: 1},
-		"expiry":             {To: keys.Generate().Public(), Expiry: 2 * time.Hour},
+		"expiry":             {To: keys.Generate().Public(), Expiry: time.Minute},
+		"needs a key":        {To: keys.Generate().Public(), Placed: time.Now()},
 	} {
 		if _, err := c.Wallet(keys.Generate()).Sign(t.Context(), order); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("want %q, got %v", cause, err)

@@ -282,7 +282,7 @@ func (e *errand) obstacle(b *book, entry *Entry, s sight) error {
 		return pruned{fmt.Errorf("the ledger has paid the order %q, but on what terms is not known: %w", entry.Key, ErrNeedsArchive)}
 	case entry.stuck(s):
 		return pruned{fmt.Errorf("the order %q was sent, and may have paid: %w", entry.Key, ErrNeedsArchive)}
-	case e.aim == toRead || e.ifHeld == PayAnyway || !b.barred(entry, s) || (entry.State == Cancelling && entry.hasTerms()):
+	case e.aim == toRead || e.ifHeld == PayAnyway || b.Dismissed || !b.barred(entry, s) || (entry.State == Cancelling && entry.hasTerms()):
 		return nil
 	}
 	alike := b.alike(entry.terms())

@@ -57,8 +57,8 @@ func (k *keeper) seePayroll(ctx context.Context, node, name string, placed, sinc
 }
 
 func (k *keeper) readTable(ctx context.Context, node string, keys chain.OrderRange, since uint64) (sight, error) {
-	t := tableReading{Client: k.client, node: node, payer: k.payer, since: since, take: func(records []record, seq uint64) error {
-		return k.save(ctx, func(b *book) { b.addRecords(records, seq) })
+	t := tableReading{Client: k.client, node: node, payer: k.payer, since: since, take: func(records []record) error {
+		return k.save(ctx, func(b *book) { b.addRecords(records) })
 	}}
 	return t.read(ctx, keys)
 }
@@ -125,7 +125,7 @@ func (k *keeper) compare(ctx context.Context, node string, s sight) error {
 	lacks := func() (lacking bool, err error) {
 		err = k.save(ctx, func(b *book) {
 			used, _ := b.used(s.account)
-			lacking = b.Waived == 0 && b.lacksSome(s.account)
+			lacking = !b.Dismissed && b.lacksSome(s.account)
 			for nonce := range b.byFormer {
 				lacking = lacking || nonce < used
 			}

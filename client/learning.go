@@ -19,7 +19,7 @@ func (b *book) learn(o *Outcome) {
 		b.learnFormer(p, receipt)
 	default:
 		r := record{chain.OrderRecord{Key: p.OrderKey(), Second: receipt.Time.Seconds(), Since: p.Since(), Outcome: p.Outcome(receipt.Status.Paid())}, o.place.Seq}
-		b.addRecords([]record{r}, r.Seq)
+		b.addRecords([]record{r})
 		if nonces, converts := p.Converts(); converts && b.nonces == nil {
 			b.write(page{Nonces: &nonces})
 		}
@@ -29,14 +29,8 @@ func (b *book) learn(o *Outcome) {
 	}
 }
 
-func (b *book) addRecords(records []record, seq uint64) {
-	var added []record
-	for _, r := range records {
-		if r.Seq = seq; !b.has(r.Key, r.Second) {
-			added = append(added, r)
-		}
-	}
-	if added != nil {
+func (b *book) addRecords(records []record) {
+	if added := slices.DeleteFunc(records, func(r record) bool { return b.has(r.Key, r.Second) }); len(added) > 0 {
 		b.write(page{Records: added})
 	}
 }
@@ -181,7 +175,7 @@ func (b *book) lastRecord(e *Entry, s sight) (last record, at attempt, found boo
 
 // barred reports whether a nonce payment may have paid an order, which must then be compared with those.
 func (b *book) barred(e *Entry, s sight) bool {
-	if !s.account.UsedNonces() || madeDate(e.Key) != 0 || b.Waived != 0 {
+	if !s.account.UsedNonces() || madeDate(e.Key) != 0 {
 		return false
 	}
 	_, found := b.first(chain.ConversionKey, e.clearUntil())

@@ -204,7 +204,7 @@ func TestLyingNodes(t *testing.T) {
 		t.Run("fails over from a node that "+name, func(t *testing.T) {
 			urls := []string{mock(t, first), net.URLs[0], net.URLs[1]}
 			outcome, err := quick(t, net, urls...).Wallet(devnettest.Wallet(payer)).Pay(ctx, client.Order{To: payee, Amount: 1}, client.Committed)
-			if err != nil || outcome.Receipt.Status != chain.StatusCommitted || outcome.Payment.Nonce != 0 {
+			if err != nil || outcome.Receipt.Status != chain.StatusCommitted {
 				t.Fatalf("got %+v, %v", outcome, err)
 			}
 			if again, err := quick(t, net, urls...).Receipt(ctx, outcome.Receipt.ID); err != nil || again.Receipt != outcome.Receipt {

@@ -85,8 +85,8 @@ type tableReading struct {
 	node  string
 	payer chain.Key
 	since uint64
-	// take is given the records of each part, and its batch's seq.
-	take  func([]record, uint64) error
+	// take is given the records of each part.
+	take  func([]record) error
 	parts int
 }
 
@@ -145,11 +145,11 @@ func (t *tableReading) readPart(ctx context.Context, keys chain.OrderRange) (sig
 			return sight{}, fmt.Errorf("its proof does not hold: %w", err)
 		}
 		for _, r := range found {
-			records = append(records, record{OrderRecord: r})
+			records = append(records, record{r, block.Tip.Seq})
 		}
 	}
 	t.proven.note(&block, true)
-	return sight{second: view.Second, seq: block.Tip.Seq, account: view.Account, floor: view.Floor}, t.take(records, block.Tip.Seq)
+	return sight{second: view.Second, seq: block.Tip.Seq, account: view.Account, floor: view.Floor}, t.take(records)
 }
 
 // accountSight proves only the account.

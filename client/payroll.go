@@ -159,7 +159,7 @@ func (w *Wallet) seeRows(ctx context.Context, node string, payroll *Payroll, con
 		return s, err
 	}
 	err = w.save(ctx, func(b *book) {
-		lacking = (b.Waived == 0 && b.lacksSome(s.account)) || len(b.openEntries(func(e *Entry) bool { return e.In(payroll.Name) && b.settled(e, s).stuck(s) })) > 0
+		lacking = (!b.Dismissed && b.lacksSome(s.account)) || len(b.openEntries(func(e *Entry) bool { return e.In(payroll.Name) && b.settled(e, s).stuck(s) })) > 0
 	})
 	if lacking {
 		return s, pruned{errUnseen}

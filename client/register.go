@@ -54,6 +54,15 @@ func (r *register) has(key chain.OrderKey, second uint64) bool {
 	return slices.ContainsFunc(r.of(key), func(known record) bool { return known.Second == second })
 }
 
+func (r *register) all() (all []record) {
+	for _, numbers := range r.records {
+		for _, records := range numbers {
+			all = append(all, records...)
+		}
+	}
+	return all
+}
+
 func (r *register) add(added record) {
 	key := added.Key
 	if r.has(key, added.Second) {

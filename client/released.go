@@ -103,6 +103,13 @@ func (b *book) takeReleased(pages []releasedPage, sure bool) {
 			change.Accounted, owned[e.Payment.Nonce] = append(change.Accounted, e.Payment.Nonce), true
 		}
 	}
+	for _, e := range entries {
+		for _, name := range append([]string{e.Payroll}, e.AlsoIn...) {
+			if _, known := b.payrolls[name]; name != "" && !known {
+				change.Payrolls[name] = payrollNote{Source: change.Payrolls[name].Source} // so that the name takes no date
+			}
+		}
+	}
 	for i := range change.Strangers {
 		change.Strangers[i].Taken = owned[change.Strangers[i].Payment.Nonce]
 	}

@@ -1,122 +1,230 @@
 package client
 
 import (
-	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"os"
-	"slices"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/keys"
 )
 
-// opensReleased takes what a release wrote on a toy chain, whose payments are in chain.json, some time after that began.
+func (s story) paysByNonce(amounts ...uint64) {
+	for _, amount := range amounts {
+		s.with(func() { s.paidByNonce(invoice(amount).Key, payee, amount) })
+	}
+	time.Sleep(2 * time.Second)
+}
+
+func heldAnyway(o Order) Order {
+	o.IfHeld = PayAnyway
+	return o
+}
+
+func TestAKeyThatPaidByNonceIsConvertedAndCompared(t *testing.T) {
+	bothKinds(t, "by the salt of the same ID", func(s story, order func(uint64) Order) {
+		s.paysByNonce(1, 2)
+		w, told := s.bookless(), 0
+		w.Converting = func() {
+			if told++; len(s.posted) != 2 {
+				s.Error("it was told too late")
+			}
+		}
+		s.pays(w, order(2))
+		s.pays(w, order(3))
+		s.pays(s.bookless(), order(1))
+		if s.hasPaid(1, 2, 3); told != 1 {
+			s.Errorf("it was told %d times", told)
+		}
+	})
+	tell(t, "after a last nonce payment that races the conversion", func(s story) {
+		s.paysByNonce(1)
+		w := s.bookless()
+		w.Converting = func() { s.with(func() { s.paidByNonce(invoice(2).Key, payee, 2) }) }
+		s.pays(w, invoice(2))
+		s.hasPaid(1, 2)
+	})
+	bothKinds(t, "after a first one that races the first order", func(s story, order func(uint64) Order) {
+		w := s.bookless()
+		w.Sending = func(*chain.Payment) { s.paysByNonce(1) }
+		s.pays(w, order(1))
+		s.hasPaid(1)
+	})
+	tell(t, "and signs no order until the conversion is final", func(s story) {
+		s.paysByNonce(1)
+		s.with(func() { s.unanchored = true })
+		if o := s.fails(s.bookless(), invoice(2), context.DeadlineExceeded); o.Payment != nil {
+			s.Errorf("got %+v", o)
+		}
+	})
+	tell(t, "and an equal payment for another ID holds an order, until that is waived", func(s story) {
+		s.paysByNonce(1)
+		s.fails(s.wallet(), Order{Key: "a", To: payee, Amount: 1, Reference: 7}, ErrHeld)
+		s.pays(s.wallet(), heldAnyway(Order{Key: "a", To: payee, Amount: 1}))
+		s.pays(s.bookless(), Order{Key: "a", To: payee, Amount: 1})
+		s.pays(s.bookless(), Order{To: payee, Amount: 1})
+		s.fails(s.wallet(), Order{Key: "b", To: payee, Amount: 1}, ErrHeld)
+		must.Get(s.wallet().WaiveUnseen(s.soon()))
+		s.pays(s.wallet(), Order{Key: "b", To: payee, Amount: 1})
+		s.pays(s.wallet(), invoice(1))
+		s.hasPaid(1, 1, 1, 1)
+	})
+	tell(t, "and pruned payments hold every order that they could have paid", func(s story) {
+		s.paysByNonce(1)
+		s.prune()
+		s.fails(s.wallet(), invoice(1), ErrHeld)
+		s.runs(s.wallet(), payrollOf("a", 2), ErrHeldPruned)
+		s.pays(s.wallet(), s.dated(3))
+		s.pays(s.archived(), invoice(1))
+		s.runs(s.wallet(), payrollOf("a", 2), nil)
+		s.hasPaid(1, 2, 3)
+	})
+	tell(t, "and a cancel does not call such an order unpaid", func(s story) {
+		s.paysByNonce(1)
+		if o, err := s.bookless().CancelOrder(s.soon(), Order{Key: invoice(1).Key}); o.State == Cancelled || !errors.Is(err, ErrHeld) {
+			s.Errorf("got %+v, %v", o, err)
+		}
+	})
+	tell(t, "and a half-paid payroll whose book is lost skips only this month's payments", func(s story) {
+		s.paysByNonce(1, 2, 3)
+		s.passes(4 * week)
+		since, p := chain.TimeOf(s.clock()), payrollOf("february", 1, 2, 3)
+		s.paysByNonce(1, 2)
+		s.runs(s.wallet(), p, ErrHeld)
+		p.IfHeld = Skip
+		if s.runs(s.wallet(), p, ErrHeld); len(s.posted) != 5 {
+			s.Error("a refused payroll converted the key")
+		}
+		p.HeldSince = since
+		s.runs(s.wallet(), p, nil)
+		s.runs(s.wallet(), payrollOf("february", 1, 2, 3), nil)
+		s.runs(s.bookless(), payrollOf("february", 1, 2, 3), ErrHeld)
+		s.hasPaid(1, 1, 2, 2, 3, 3)
+	})
+}
+
+// opensReleased takes what a release wrote on a chain whose payments are in chain.json, some time after the last of them.
 func (s story) opensReleased(release string, age time.Duration) {
 	var payments []chain.Payment
 	must.Pass(s, json.Unmarshal(must.Get(os.ReadFile("testdata/"+release+"/chain.json")), &payments))
-	s.with(func() { s.commit(chain.TimeOf(s.now()), payments) })
+	s.with(func() {
+		s.ahead = max(0, time.Until(time.UnixMilli(int64(s.genesis.Time))))
+		s.commit(chain.TimeOf(s.now()), payments)
+		for range 60 { // the book names blocks of the real chain, which had one each second
+			s.commit(chain.TimeOf(s.now()), nil)
+		}
+	})
 	must.Pass(s, os.CopyFS(s.dir, os.DirFS("testdata/"+release+"/wallet-record")))
-	time.Sleep(age)
-}
-
-// The release wrote testdata/d42cbc8 on a toy chain, whose payments are in chain.json. It paid 1, and the payroll "january".
-// Of "february", 21, 21 and 22 are final, 23 and 24 paid unseen, and both 25 were lost. 31 was signed and not sent.
-func TestReleasedRecordsOpenWhole(t *testing.T) {
-	february := payrollOf("february", 21, 21, 22, 23, 24, 25, 25, 26)
-	tell(t, "whole", func(s story) {
-		s.opensReleased("d42cbc8", 2*time.Second)
-		var states []State
-		for _, e := range must.Get(s.wallet().Pending(s.soon())) {
-			states = append(states, e.State)
+	s.passes(age)
+	// Nodes may still hold every payment that the book has sent.
+	for _, e := range must.Get(s.wallet().Pending(s.soon())) {
+		if e.State == Sent {
+			s.with(func() { s.see(*e.Former) })
 		}
-		if !slices.Equal(states, []State{Sent, Sent, Sent, Sent, Signed}) {
-			s.Errorf("the pending orders are %v", states)
-		}
-		s.runs(payrollOf("copy", 11), ErrPayrollRepeated)
-		s.runs(payrollOf("january", 11, 12), nil)
-		s.runs(february, nil)
-		s.hasPaid(1, 11, 12, 21, 21, 22, 23, 24, 25, 25, 26)
-	})
-	tell(t, "a payment that the record never listed", func(s story) {
-		s.opensReleased("d42cbc8", 2*time.Second)
-		s.runs(payrollOf("copy", 1), ErrHeld)
-	})
-	tell(t, "with a payroll's file cut short", func(s story) {
-		s.opensReleased("d42cbc8", 2*time.Second)
-		must.Pass(s, os.Truncate(s.wallet().path(payrollFile("february")), 100))
-		if _, err := s.wallet().PayMany(s.soon(), february, Final); !errors.Is(err, ErrHeld) && !errors.Is(err, ErrPayrollRepeated) {
-			s.Fatalf("got %v", err)
-		}
-		settled := february
-		settled.IfHeld, settled.IfRepeated = Skip, Skip
-		settled.RepeatedSince = must.Get(s.wallet().Preview(s.soon(), settled)).RepeatedUnder[0]
-		must.Get(s.wallet().PayMany(s.within(time.Minute), accepted(s.soon(), s.wallet(), settled), Final))
-		s.hasPaid(1, 11, 12, 21, 21, 22, 23, 24, 25, 25, 26)
-	})
-}
-
-// Its programs know nothing of a book, and take only files whose first line has their version.
-func TestTheReleaseBeforeBooksIsShutOutOfOne(t *testing.T) {
-	for name, open := range map[string]func(story){
-		"its own record": func(s story) { s.opensReleased("d42cbc8", 2*time.Second) },
-		"a later book":   func(s story) { s.opensReleased("bc27dc4", 2*time.Second) },
-		"a new book":     func(s story) { s.pays(s.wallet(), "a", 1) },
-	} {
-		tell(t, name, func(s story) {
-			open(s)
-			pending := must.Get(s.wallet().Pending(s.soon()))
-			if text, err := os.ReadFile(s.wallet().path("nonces")); err != nil || !bytes.HasPrefix(text, []byte("kestrel records v4 ")) {
-				s.Errorf("its file of nonces starts %.30q: %v", text, err)
-			}
-			if name == "its own record" {
-				s.losesBook()
-				if again := must.Get(s.wallet().Pending(s.soon())); len(again) != len(pending) {
-					s.Errorf("it had %d open orders, and now has %d", len(pending), len(again))
-				}
-			}
-		})
 	}
+}
+
+func orderOf(key string, amount uint64) Order { return Order{Key: key, To: payee, Amount: amount} }
+
+// testdata/make-released-book says what the release did. Of "february", 21, 21 and 22 paid unseen, and the rest were lost.
+func TestABookOfTheLastReleaseConverts(t *testing.T) {
+	key := func(name string) *keys.Private { return must.Get(ReadKey("testdata/10d83d2/" + name + ".key")) }
+	world := toyWorld{must.Get(ReadGenesis("testdata/10d83d2/genesis.toml")), key("anchor"), key("validator"), keys.TestWallet(keys.DevnetFamily, 0), 1_000_000, 0}
+	to := keys.TestWallet(keys.DevnetFamily, 1).Public()
+	order := func(key string, amount uint64) Order { return Order{Key: key, To: to, Amount: amount} }
+	payroll := func(name string, amounts ...uint64) Payroll {
+		p := payrollOf(name, amounts...)
+		for i := range p.Orders {
+			p.Orders[i].To = to
+		}
+		return p
+	}
+	february := payroll("february", 21, 21, 22, 23, 25, 25, 26)
+	goesOn := func(s story, w *Wallet) {
+		s.fails(w, order("cancelled", 3), ErrCancelled)
+		s.fails(w, order("paid", 2), ErrKeyReused)
+		s.runs(w, february, nil)
+		s.runs(w, payroll("january", 11, 12), nil)
+		s.runs(w, payroll("copy", 11), ErrPayrollRepeated)
+		for key, amount := range map[string]uint64{"paid": 1, "committed": 2, "unseen": 4, "other-device": 9, "new": 1} {
+			s.pays(w, order(key, amount))
+		}
+		if short := s.fails(w, order("short", 1e15), nil); short.State != Dropped {
+			s.Errorf("the overdraft is %s", short.State)
+		}
+		s.pendingIs(w)
+		s.hasGot(to, 1, 1, 2, 4, 9, 11, 12, 21, 21, 22, 23, 25, 25, 26)
+	}
+	tellIn(t, "at once", world, func(s story) {
+		s.opensReleased("10d83d2", time.Minute)
+		goesOn(s, s.wallet())
+	})
+	tellIn(t, "while its lost rows race the conversion", world, func(s story) {
+		s.opensReleased("10d83d2", time.Minute)
+		w := s.wallet()
+		w.Converting = func() { s.lets(23, 25) }
+		goesOn(s, w)
+	})
+	tellIn(t, "after a resume, which converts nothing", world, func(s story) {
+		s.opensReleased("10d83d2", time.Minute)
+		w := s.wallet()
+		w.Converting = func() { s.Error("it converted") }
+		must.Get(w.Resume(s.soon(), Final))
+		s.pendingIs(w)
+		goesOn(s, s.wallet())
+	})
+	tellIn(t, "a week later, when only an archive has the blocks", world, func(s story) {
+		s.opensReleased("10d83d2", week)
+		s.prune()
+		s.runs(s.wallet(), february.but(func(p *Payroll) { p.IfHeld = PayAnyway }), ErrNeedsArchive)
+		goesOn(s, s.archived())
+	})
+	tellIn(t, "and its half-paid payroll can be cancelled", world, func(s story) {
+		s.opensReleased("10d83d2", time.Minute)
+		s.cancels(s.wallet(), "february")
+		s.runs(s.wallet(), february, ErrCancelled)
+		s.hasGot(to, 1, 2, 4, 9, 11, 12, 21, 21, 22)
+		s.runs(s.wallet(), february.but(uncancelled), nil)
+		goesOn(s, s.wallet())
+	})
 }
 
 // That release's book has an order named for each state, and has met another device's payment of 9. It paid the payroll
 // "january". Of "february", 21, 21 and 22 are final, 23 paid unseen, and both 25 were lost.
-func TestABookOfTheLastReleaseOpensWhole(t *testing.T) {
-	february := payrollOf("february", 21, 21, 22, 23, 25, 25, 26)
-	order := func(key string, amount uint64) Order { return Order{Key: key, To: payee, Amount: amount} }
-	goesOn := func(s story, w *Wallet) {
-		s.fails(w, order("cancelled", 3), ErrCancelled)
-		s.fails(w, order("paid", 2), ErrKeyReused)
-		must.Get(w.PayMany(s.within(time.Minute), february, Final))
-		must.Get(w.PayMany(s.soon(), payrollOf("january", 11, 12), Final))
-		s.runs(payrollOf("copy", 11), ErrPayrollRepeated)
-		for key, amount := range map[string]uint64{"paid": 1, "committed": 2, "signed": 31, "new": 1} {
-			s.pays(w, key, amount)
-		}
-		if short := s.fails(w, order("short", 5000), nil); short.State != Dropped {
-			s.Errorf("the overdraft is %s", short.State)
-		}
-		s.fails(w, order("held", 9), ErrHeld)
-		s.fails(w, order("held", 9).skipped(""), nil)
-		s.hasPaid(1, 1, 2, 9, 11, 12, 21, 21, 22, 23, 25, 25, 26, 31)
+func TestTheFirstBookConverts(t *testing.T) {
+	world := usualWorld()
+	world.balance = 1000
+	for name, age := range map[string]time.Duration{"at once": 2 * time.Minute, "after its payments have expired": time.Hour} {
+		tellIn(t, name, world, func(s story) {
+			s.opensReleased("bc27dc4", age)
+			w := s.wallet()
+			s.pendingIs(w, Recorded, Sent, Sent, Sent, Sent, Signed)
+			s.fails(w, orderOf("cancelled", 3), ErrCancelled)
+			s.runs(w, payrollOf("february", 21, 21, 22, 23, 25, 25, 26), nil)
+			s.runs(w, payrollOf("january", 11, 12), nil)
+			s.runs(w, payrollOf("copy", 11), ErrPayrollRepeated)
+			for key, amount := range map[string]uint64{"paid": 1, "committed": 2, "signed": 31, "new": 1} {
+				s.pays(w, orderOf(key, amount))
+			}
+			s.fails(w, orderOf("held", 9), ErrHeld)
+			s.hasPaid(1, 1, 2, 9, 11, 12, 21, 21, 22, 23, 25, 25, 26, 31)
+		})
 	}
-	tell(t, "at once", func(s story) {
-		s.opensReleased("bc27dc4", 2*time.Minute)
-		var states []State
-		for _, e := range must.Get(s.wallet().Pending(s.soon())) {
-			states = append(states, e.State)
-		}
-		if !slices.Equal(states, []State{Held, Sent, Sent, Sent, Sent, Signed}) {
-			s.Errorf("the pending orders are %v", states)
-		}
-		s.fails(s.wallet(), order("new", 1), ErrUnfinished)
-		goesOn(s, s.wallet())
-	})
-	tell(t, "after its payments have expired, and only an archive has the blocks", func(s story) {
-		s.opensReleased("bc27dc4", 3*DefaultExpiry)
-		s.prune()
-		goesOn(s, s.open(s.dir, "a", "b", "archive"))
+}
+
+// The release before books paid 1, and the payroll "january". Of "february", 21, 21 and 22 are final, 23 and 24 paid unseen, and both 25 were lost.
+func TestARecordFromBeforeBooksConverts(t *testing.T) {
+	tell(t, "with its payrolls", func(s story) {
+		s.opensReleased("d42cbc8", 2*time.Second)
+		s.pendingIs(s.wallet(), Sent, Sent, Sent, Sent)
+		s.runs(s.wallet(), payrollOf("copy", 11), ErrPayrollRepeated)
+		s.runs(s.wallet(), payrollOf("copy", 1), ErrHeld)
+		s.runs(s.wallet(), payrollOf("january", 11, 12), nil)
+		s.runs(s.wallet(), payrollOf("february", 21, 21, 22, 23, 24, 25, 25, 26), nil)
+		s.hasPaid(1, 11, 12, 21, 21, 22, 23, 24, 25, 25, 26)
 	})
 }

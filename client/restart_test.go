@@ -23,10 +23,8 @@ func TestReceiptsOutlastRestartsAndASnapshot(t *testing.T) {
 		must.Pass(t, net.Start(node))
 		must.Pass(t, net.Await(ctx, []int{node}, func(s api.Status) bool { return s.Ready }))
 	}
-	order := client.Order{To: payee, Amount: 1, Nonce: new(uint64)}
-	paid := must.Get(net.Client(net.URLs[3]).Wallet(devnettest.Wallet(0)).Pay(ctx, order, client.Final))
-	order.Amount++
-	rival := must.Get(net.Client().Wallet(devnettest.Wallet(0)).Sign(ctx, order))
+	paid := must.Get(net.Client(net.URLs[3]).Settle(ctx, byNonce(net, 0, payee, 1, 0, time.Hour), client.Final))
+	rival := byNonce(net, 0, payee, 2, 0, time.Hour)
 	wantReplaced := func() {
 		t.Helper()
 		if got, err := net.Client().Settle(ctx, rival, client.Final); err != nil || got.Receipt.Reason != chain.ReasonReplaced {

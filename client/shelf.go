@@ -86,6 +86,7 @@ func (s *shelf) read(first bool) error {
 	if err != nil {
 		return fmt.Errorf("read the wallet's book; put a backup in its place, or move it away, and the wallet will ask the chain what it has paid: %w", err)
 	}
+	known := s.book
 	if first || anew {
 		s.book = newBook(s.book.payer, s.book.chainID)
 	}
@@ -93,6 +94,8 @@ func (s *shelf) read(first bool) error {
 		s.book.apply(&pages[i])
 	}
 	if first || anew {
+		// The file may be an older copy, and a call may still go by a sight that these records were part of.
+		s.book.addRecords(known.all())
 		return s.opened(s.book)
 	}
 	return nil

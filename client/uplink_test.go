@@ -24,7 +24,7 @@ func (u uplink) RoundTrip(r *http.Request) (*http.Response, error) {
 		return u.toyChain.RoundTrip(r)
 	}
 	w := httptest.NewRecorder()
-	w.Header().Set(api.CoverageHeader, api.Coverage{ChainID: u.ID}.String())
+	w.Header().Set(api.CoverageHeader, api.Coverage{ChainID: u.id}.String())
 	api.Refuse(api.CodeBadRequest, "the body took too long").Send(w, http.StatusBadRequest)
 	return w.Result(), nil
 }
@@ -33,9 +33,9 @@ func TestPostsShrinkToWhatTheUplinkCarries(t *testing.T) {
 	for name, rate := range map[string]int64{"320 kbit": 40_000, "64 kbit": 8000} {
 		tell(t, name, func(s story) {
 			c, ctx := s.client(), s.within(3*time.Minute)
-			var rows []posting
+			var rows []*chain.Payment
 			for nonce := range uint64(4200) {
-				rows = append(rows, posting{&chain.Payment{Nonce: nonce}, Final})
+				rows = append(rows, &chain.Payment{Nonce: nonce})
 			}
 			post := func(node string) error { _, err := c.postAll(ctx, node, rows); return err }
 			c.http.Transport = uplink{s.toyChain, rate}

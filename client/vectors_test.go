@@ -3,113 +3,49 @@ package client
 import (
 	"encoding/json"
 	"os"
-	"slices"
 	"testing"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/keys"
 )
 
-type vectorPayment struct {
-	To                                byte
-	Amount, Reference, Nonce, Expires uint64
-}
-
-func (v vectorPayment) payment() *chain.Payment {
-	return &chain.Payment{To: chain.Key{v.To}, Amount: v.Amount, Reference: v.Reference, Nonce: v.Nonce, Expires: v.Expires}
-}
-
-// The TypeScript client runs the same file.
+// The TypeScript client runs the same file. A change here would let one wallet pay again what the other has paid.
 func TestSharedVectors(t *testing.T) {
 	var vectors struct {
-		Moves  []move
-		States map[State]map[move]State
-		Nonces []struct {
-			Name             string
-			Floor, Committed uint64
-			Taken, Want      []uint64
+		Payer chain.Key
+		IDs   []struct {
+			ID           string
+			Valid        bool
+			Placed, Date uint64
+			Key          chain.OrderKey
 		}
-		Holds []struct {
-			Name      string
-			Strangers []vectorPayment
-			Orders    []struct {
-				vectorPayment
-				Key    string
-				IfHeld Choice `json:"if_held"`
-				Accept *uint64
-			}
-			Unseen int
-			Want   []struct {
-				Move  move
-				Match *uint64
-			}
+		Rows []struct {
+			Entry
+			Want chain.OrderKey
 		}
-		Keys []struct {
-			Key   string
-			Valid bool
+		Salts []struct {
+			ID                     string
+			Nonce, Expiry, Expires uint64
 		}
 	}
-	must.Pass(t, json.Unmarshal(must.Get(os.ReadFile("testdata/book.json")), &vectors))
-	if len(vectors.States)*len(vectors.Moves)*len(vectors.Nonces)*len(vectors.Holds)*len(vectors.Keys) == 0 {
+	must.Pass(t, json.Unmarshal(must.Get(os.ReadFile("testdata/wallet.json")), &vectors))
+	if len(vectors.IDs)*len(vectors.Rows)*len(vectors.Salts) == 0 {
 		t.Fatal("a kind of vector is missing")
 	}
-	for state, allowed := range vectors.States {
-		for _, m := range vectors.Moves {
-			want, ok := allowed[m]
-			if !ok {
-				want = state
-			}
-			if got := newBook().move(&Entry{State: state, Payment: new(chain.Payment)}, m, nil, nil).State; got != want {
-				t.Errorf("%s, then %s: got %s, want %s", state, m, got, want)
-			}
+	for _, v := range vectors.IDs {
+		e := Entry{Key: v.ID, Placed: max(v.Placed, madeDate(v.ID))}
+		if valid := (&Order{Key: v.ID}).checkName() == nil; valid != v.Valid || (valid && (e.Placed != v.Date || e.order(vectors.Payer).Key() != v.Key)) {
+			t.Errorf("%q is valid: %t, with the date %d and the key %+v", v.ID, valid, e.Placed, e.order(vectors.Payer).Key())
 		}
 	}
-	for _, v := range vectors.Nonces {
-		b := newBook()
-		b.Floor = v.Floor
-		take := func(nonce uint64) uint64 {
-			p := &chain.Payment{Nonce: nonce}
-			return b.move(b.recordPayment(p, "", false), moveSign, p, nil).Payment.Nonce
-		}
-		for _, nonce := range v.Taken {
-			take(nonce)
-		}
-		var got []uint64
-		for range v.Want {
-			got = append(got, take(b.freeNonce(v.Committed)))
-		}
-		if !slices.Equal(got, v.Want) {
-			t.Errorf("%s: got nonces %v, want %v", v.Name, got, v.Want)
+	for _, v := range vectors.Rows {
+		if got := v.order(vectors.Payer).Key(); got != v.Want {
+			t.Errorf("the row %+v has the key %+v", v.attempt, got)
 		}
 	}
-	for _, v := range vectors.Holds {
-		b, ids := newBook(), map[uint64]string{}
-		for _, s := range v.Strangers {
-			b.meet(stranger{Payment: *s.payment()})
-			ids[s.Nonce] = s.payment().ID(chain.Hash{}).String()
-		}
-		for i, want := range v.Want {
-			o := v.Orders[i]
-			order := &Order{Key: o.Key, To: chain.Key{o.To}, Amount: o.Amount, Reference: o.Reference, IfHeld: o.IfHeld}
-			if o.Accept != nil {
-				order.Accept = ids[*o.Accept]
-			}
-			e := must.Get(b.enter(order))
-			got, match := b.judge(e, order, &view{unseen: uint64(v.Unseen)}, chain.Hash{})
-			if got == moveAdopt {
-				b.adopt(e, match)
-			} else if b.hold(e, order, match, chain.Hash{}); match != nil && match.takenBy != nil {
-				match = nil
-			}
-			if got != want.Move || (match == nil) != (want.Match == nil) || (match != nil && match.Payment.Nonce != *want.Match) {
-				t.Errorf("%s, order %d: got %s for %+v", v.Name, i, got, match)
-			}
-		}
-	}
-	for _, v := range vectors.Keys {
-		if err := (&Order{Key: v.Key, To: keys.Generate().Public()}).check(); (err == nil) != v.Valid {
-			t.Errorf("the key %q: got %v", v.Key, err)
+	for _, v := range vectors.Salts {
+		if got := releasedSalt(&chain.Payment{From: vectors.Payer, Nonce: v.Nonce, Expires: v.Expiry}, v.ID); got != v.Expires {
+			t.Errorf("%q with nonce %d expires at %d", v.ID, v.Nonce, got)
 		}
 	}
 }

@@ -19,7 +19,7 @@ func (w *Wallet) WaiveUnseen(ctx context.Context) (waived uint64, err error) {
 		}
 		lacking := false
 		if err == nil {
-			err = w.save(ctx, func(b *book) { lacking = b.Waived == 0 && b.lacksSome(s.account) })
+			err = w.save(ctx, func(b *book) { lacking = !b.Dismissed && b.lacksSome(s.account) })
 		}
 		if lacking {
 			return pruned{ErrNeedsArchive}
@@ -45,11 +45,11 @@ func (k *keeper) waive(ctx context.Context, node string) (waived uint64, err err
 		return 0, err
 	}
 	recent := map[chain.OrderRecord]bool{}
-	t := tableReading{Client: k.client, node: node, payer: k.payer, since: from.second, take: func(records []record, seq uint64) error {
+	t := tableReading{Client: k.client, node: node, payer: k.payer, since: from.second, take: func(records []record) error {
 		for _, r := range records {
 			recent[r.OrderRecord] = true
 		}
-		return k.save(ctx, func(b *book) { b.addRecords(records, seq) })
+		return k.save(ctx, func(b *book) { b.addRecords(records) })
 	}}
 	s, err := t.readPart(ctx, chain.AllOrders)
 	if err != nil {
@@ -64,10 +64,13 @@ func (k *keeper) waive(ctx context.Context, node string) (waived uint64, err err
 		}
 		nonces, _ := b.used(s.account)
 		h := horizon{from.second, s.account.Sent() - nonces - uint64(len(recent)), from.second}
-		waived = h.Counted - b.reaching(from.second).Counted
-		if known := min(b.compared+uint64(len(b.accounted)), nonces); b.Waived == 0 {
+		if waived = h.Counted - b.reaching(from.second).Counted; waived == 0 {
+			h.Waived = b.Waived
+		}
+		if known := min(b.compared+uint64(len(b.accounted)), nonces); !b.Dismissed {
 			waived += nonces - known
 		}
+		b.Dismissed = true
 		b.write(page{horizon: h, Nonces: &nonces})
 	})
 	if behind {

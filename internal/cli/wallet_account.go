@@ -71,7 +71,7 @@ func (c *walletHistoryCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if c.Cursor == "" && len(page.Outcomes)+len(page.Reverted) == 0 && page.FromHeight > 1 {
+		if c.Cursor == "" && len(page.Outcomes)+len(page.Reverted) == 0 && !page.More && page.FromHeight > 1 {
 			return fmt.Errorf("can't tell: the account has no payments from block %d on, and the nodes that answered keep none from before that; name an archive with --node", page.FromHeight)
 		}
 		if nodes.CollectsFees(address) {
@@ -104,7 +104,9 @@ func printHistory(address chain.Key, page client.Page) error {
 		amount, other := historyCells(address, outcome)
 		rows.add(statusWords[outcome.Receipt.Status].label, amount, other, p.Reference, clockTime(outcome.Receipt.Time), outcome.Receipt.ID)
 	}
-	if len(outcomes) == 0 {
+	if len(outcomes) == 0 && page.More {
+		fmt.Println("This page has only payments to the account that never paid, which are left out.")
+	} else if len(outcomes) == 0 {
 		fmt.Println("No payments.")
 	} else if err := rows.Flush(); err != nil {
 		return err
