@@ -74,7 +74,9 @@ func TestOrdersPayOnceAndStayCancelledThroughAReset(t *testing.T) {
 	before := balance()
 
 	// The key has paid by nonce, so it converts first.
-	_, err := net.Client().Wallet(w.key).Pay(net.Context, client.Order{To: w.payee, Amount: orderAmount}, client.Committed)
+	byNonce := chain.Payment{To: w.payee, Amount: orderAmount, Expires: uint64(time.Now().Add(time.Minute).Unix())}
+	byNonce.Sign(net.Genesis.ChainID(), w.key)
+	_, err := net.Client().Settle(net.Context, &byNonce, client.Committed)
 	must.Pass(t, err)
 	date := uint64(time.Now().Unix()) - 1
 	if r := w.post(0, chain.Order{Placed: date - 1}, w.sign(chain.Conversion(w.key.Public(), 1, date-1)), chain.StatusFinal); !r.Final {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/keys"
@@ -97,24 +98,54 @@ func TestAPaymentsFateIsKnown(t *testing.T) {
 		}
 		s.hasFinal(payee, 6)
 	})
-	t.Run("an order that is tried again with its nonce is paid, once", func(t *testing.T) {
+	t.Run("an order with no ID is tried again by the one that it was given, with no book", func(t *testing.T) {
 		s, payee := newPayer(t, net, 2)
 		net.Hold()
-		s.fails("wallet pay "+payee+" 10 --wait final --timeout 2s", "with nonce 0", "--id")
-		s.says("wallet pay "+payee+" 10 --nonce 0", "committed (reversible)")
+		_, notes, _ := s.run("wallet", "pay", payee, "10", "--wait", "final", "--timeout", "2s")
+		id := " --id " + regexp.MustCompile(`as order "(.*)"`).FindStringSubmatch(notes)[1]
+		s.says("wallet pay "+payee+" 10 --record second"+id, "committed (reversible)")
 		net.Release()
-		s.says("wallet pay "+payee+" 10 --nonce 0 --wait final", "FINAL")
+		s.says("wallet pay "+payee+" 10 --record third --wait final"+id, "FINAL")
+		s.fails("wallet pay "+payee+" 11 --record fourth"+id, "other terms")
 		s.hasFinal(payee, 10)
-		out, _, err := s.run("wallet", "pay", payee, "11", "--nonce", "0")
-		if err == nil || !strings.Contains(out, "replaced") {
-			t.Fatalf("another order with that nonce: %v\n%s", err, out)
-		}
-		s.fails("wallet receipt --wait final "+regexp.MustCompile(`id +(\w{64})`).FindStringSubmatch(out)[1], "DROPPED")
 	})
-	t.Run("a payment behind a gap says so", func(t *testing.T) {
+	t.Run("a nonce payment behind a gap says so, and is dropped by its key's conversion", func(t *testing.T) {
 		s, payee := newPayer(t, net, 3)
-		_, notes, _ := s.run("wallet", "pay", payee, "1", "--nonce", "2", "--timeout", "1s")
-		s.says("wallet receipt "+regexp.MustCompile(`payment (\w{64})`).FindStringSubmatch(notes)[1], "waits for a payment with nonce 0")
+		byNonce := func(nonce uint64) *chain.Payment {
+			p := &chain.Payment{To: must.Get(keys.ParseAddress(payee)), Amount: 1, Nonce: nonce, Expires: uint64(time.Now().Add(time.Hour).Unix())}
+			p.Sign(net.Genesis.ChainID(), devnettest.Wallet(3))
+			return p
+		}
+		must.Get(net.Client().Settle(net.Context, byNonce(0), client.Final))
+		must.Pass(t, net.Client().Send(net.Context, byNonce(2)))
+		id := byNonce(2).ID(net.Genesis.ChainID()).String()
+		s.says("wallet receipt "+id, "waits for a payment with nonce 1")
+		s.fails("wallet pay "+payee+" 1 --id again", "Older wallets can't pay from it", "is held", "--held pay")
+		s.says("wallet pay "+payee+" 1 --id again --held pay --wait final", "FINAL")
+		s.fails("wallet receipt --wait final "+id, "DROPPED")
+		s.says("wallet history", "converts the key")
+		s.says("wallet balance", "payments sent 3")
+		s.says("wallet history --csv", ",999999999995,")
+		s.hasFinal(payee, 2)
+	})
+	t.Run("workers with no book repeat an order with a date", func(t *testing.T) {
+		s, payee := newPayer(t, net, 4)
+		placed := " --placed " + time.Now().Format(time.RFC3339)
+		var workers sync.WaitGroup
+		for range 4 {
+			workers.Go(func() { s.says("wallet pay "+payee+" 10 --id payout --wait final"+placed, "FINAL") })
+		}
+		workers.Wait()
+		s.fails("wallet pay "+payee+" 11 --id payout"+placed, `other terms: "payout" is 10`)
+		s.says("wallet cancel later"+placed, "later CANCELLED")
+		s.fails("wallet pay "+payee+" 11 --id later"+placed, "was cancelled")
+		s.fails("wallet pay "+payee+" 11"+placed, "--placed needs an --id")
+		s.fails("wallet pay "+payee+" 11 --id soon --placed 2099-01-01T00:00:00Z", "in the future")
+		s.fails("wallet pay "+payee+" 11 --id soon --placed today", "not a time such as")
+		s.hasFinal(payee, 10)
+		if _, err := os.Stat(filepath.Join(s.dir, "wallet-record")); err == nil {
+			t.Error("it made a book")
+		}
 	})
 }
 
@@ -136,13 +167,12 @@ func TestAPayrollPaysNobodyTwiceThroughACrashAndAReset(t *testing.T) {
 	killed.Dir = s.dir
 	must.Pass(t, killed.Start())
 	s.eventually("wallet history --limit 1 "+payee, "+2")
-	s.fails("wallet pay --file pay.csv", "by another run")
 	must.Pass(t, killed.Process.Kill())
 	_ = killed.Wait()
-	s.fails("wallet pay --file pay.csv --duplicates pay --record elsewhere --wait committed --timeout 20s", "is held")
 	if outcomes := string(must.Get(os.ReadFile(filepath.Join(s.dir, "pay.outcomes.csv")))); strings.Count(outcomes, ",open,") != rows {
 		t.Errorf("any row of a killed run may have paid, but the outcomes are %.500s", outcomes)
 	}
+	s.says("wallet pay --file pay.csv --duplicates pay --record elsewhere --wait committed", "paid (reversible) 1,100")
 	net.Register()
 	net.AwaitFork(0, 1)
 	net.Release()
@@ -153,14 +183,14 @@ func TestAPayrollPaysNobodyTwiceThroughACrashAndAReset(t *testing.T) {
 	s.fails("wallet pay --duplicates pay --file copy.csv", `another payroll, "pay"`)
 	s.write("mended.csv", strings.Replace(file, "2;Ann", "3;Ann", 1))
 	s.fails("wallet pay --duplicates pay --file mended.csv", "1099 of its 1100", `another payroll, "pay"`)
-	s.fails("wallet pay --duplicates pay --file pay.csv --record elsewhere", "for 1100 of its 1100 orders, the order is held")
+	s.says("wallet pay --file pay.csv --record lost", "paid now 0 paid earlier 1,100")
 	s.write("pay.csv", strings.Replace(file, "2;Ann", "3;Ann", 1))
 	s.fails("wallet pay --file pay.csv", "lost or changed an order")
-	s.fails("wallet pay --duplicates pay --file pay.csv --name pay --record elsewhere", "the order is held")
+	s.fails("wallet pay --duplicates pay --file pay.csv --name pay --record another", "lost or changed an order")
 	must.Pass(t, os.CopyFS(filepath.Join(s.dir, "backup"), os.DirFS(filepath.Join(s.dir, "wallet-record"))))
 	s.write("pay.csv", file+"1000;Bo;"+payee)
 	s.says("wallet pay --file pay.csv --name pay", "paid now 1 paid earlier 1,100 paid, FINAL 1,101")
-	s.fails("wallet pay --file pay.csv --name pay --record backup", "for 1 of its 1101 orders, the order is held")
+	s.says("wallet pay --file pay.csv --name pay --record backup", "paid now 0 paid earlier 1,101")
 	s.hasFinal(payee, 2*rows+1000)
 	if outcomes := string(must.Get(os.ReadFile(filepath.Join(s.dir, "pay.outcomes.csv")))); strings.Count(outcomes, ",final,") != rows+1 {
 		t.Errorf("the outcomes are %.500s", outcomes)

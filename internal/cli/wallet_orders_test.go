@@ -5,10 +5,8 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"regexp"
 	"runtime"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -46,14 +44,14 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 		s.says(pay+" --wait final --json", `"status": "final"`, `"earlier": true`)
 		s.fails("wallet pay "+payee+" 6 --id rent", "other terms")
 		s.fails("wallet pay "+payee+" 6 --id=", "--id is empty")
-		s.fails(pay+" --record laptop", "is held", "--held skip")
-		s.says("wallet pending --record laptop", "rent "+strings.ToLower(payee)+" 5 0 held")
-		s.says(pay+" --record laptop --held skip", "FINAL")
+		s.says(pay+" --record laptop", "FINAL")
+		s.fails("wallet cancel rent --record third", "no such order", "--elsewhere")
+		s.fails("wallet cancel rent --record third --elsewhere", "PAID", "too late")
 		s.fails("wallet cancel rent", "PAID", "too late")
 		s.says("wallet pending", "No orders are pending")
 		s.hasFinal(payee, 5)
 	})
-	run("a cancel wins the nonce of a payment that waits", func(t *testing.T, s shell, payee string) {
+	run("a cancel beats a payment that waits", func(t *testing.T, s shell, payee string) {
 		s.fails("wallet pay "+payee+" 5 --id lost --timeout 2s --node "+swallowing(t, net.URLs[0]), "may still pay")
 		s.says("wallet pending", "sent: it may pay")
 		s.fails("wallet cancel lost typo", "nothing was cancelled")
@@ -72,12 +70,13 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 		s.write("wrong.csv", payrollOf(columns, payee, 100, 200))
 		s.write("right.csv", payrollOf(columns, payee, 1, 2))
 		s.fails("wallet pay --file wrong.csv --timeout 2s --node "+swallowing(t, net.URLs[0]), "open or not sent 2")
-		s.fails("wallet pay --file right.csv", `2 rows of "wrong"`, "wallet cancel --name")
+		s.says("wallet pay --file right.csv", "paid now 2")
+		s.fails("wallet cancel --name typo", "no payroll")
 		s.says("wallet pending", `2 rows of the payroll "wrong" sent`)
 		s.fails("wallet pending --wait --name right", "every payroll")
 		s.says("wallet cancel --name wrong", "CANCELLED 2 PAID before the cancel 0")
 		s.fails("wallet pay --file wrong.csv", "was cancelled", "--cancelled pay")
-		s.says("wallet pay --file right.csv", "paid now 2")
+		s.fails("wallet pay --file wrong.csv --record laptop", "was cancelled")
 		s.hasFinal(payee, 3)
 	})
 	run("rows that were paid under another name", func(t *testing.T, s shell, payee string) {
@@ -88,17 +87,14 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 		s.fails("wallet pay --file renamed.csv", "2 of its 2")
 		s.write("pasted.csv", payrollOf(columns, payee, 4, 2))
 		s.fails("wallet pay --file pasted.csv --name other", "1 of its 2")
-		s.accepts("wallet pay --file pasted.csv --name other --repeated skip", "paid now 1 paid earlier 1")
+		s.fails("wallet pay --file pasted.csv --name other --repeated skip", "give that one's --name")
+		s.fails("wallet pay --file pasted.csv --name 2027-02", "--corrected")
+		s.says("wallet pay --file pasted.csv --name 2027-02 --corrected", "paid now 1 paid earlier 1")
 		s.says("wallet pay --file pay.csv --name 2027-03 --repeated pay", "paid now 2 paid earlier 0")
 		s.says("wallet pay "+payee+" 5 --id rent --wait final", "FINAL")
 		s.write("rent.csv", payrollOf(columns, payee, 5, 6))
-		s.accepts("wallet pay --file rent.csv --repeated skip --dry-run", `the order "id:rent"`)
-		s.accepts("wallet pay --file rent.csv --repeated skip", "paid now 1 paid earlier 1")
-		outcomes := string(must.Get(os.ReadFile(filepath.Join(s.dir, "rent.outcomes.csv"))))
-		if !strings.Contains(outcomes, ",5,0,final,") || !strings.Contains(outcomes, ",6,7,final,") {
-			t.Errorf("the outcomes lack the references that the payee saw:\n%s", outcomes)
-		}
-		s.hasFinal(payee, 21)
+		s.fails("wallet pay --file rent.csv --dry-run", `those match the order "rent"`, "take its row out")
+		s.hasFinal(payee, 15)
 	})
 	run("next month's file of the same name", func(t *testing.T, s shell, payee string) {
 		must.Pass(t, os.Mkdir(filepath.Join(s.dir, "february"), 0o700))
@@ -121,11 +117,9 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 		s.fails("wallet pay --file payroll.csv", "If this is the next payroll, give it a new --name.")
 		s.says("wallet pay --file payroll.csv --name feb --repeated pay", "paid now 2")
 		s.write("payroll.csv", payrollOf(columns, payee, 1, 4, 2))
-		s.fails("wallet pay --file payroll.csv --name feb --repeated skip", "--repeated-since")
-		s.fails("wallet pay --file payroll.csv --name feb --record laptop", "--held skip", "like a row, and may have paid it")
-		s.fails("wallet pay --file payroll.csv --name feb --record laptop --held skip", "--held-since")
-		s.accepts("wallet pay --file payroll.csv --name feb --record laptop --held-since 2999-01-01 --dry-run", "to pay now 3", "like a row, but another debt")
-		s.accepts("wallet pay --file payroll.csv --name feb --repeated-since feb", "paid now 1 paid earlier 2")
+		s.fails("wallet pay --file payroll.csv --name feb", `another payroll, "payroll"`)
+		s.says("wallet pay --file payroll.csv --name feb --repeated pay", "paid now 1 paid earlier 2")
+		s.says("wallet pay --file payroll.csv --name feb --record laptop", "paid now 0 paid earlier 3")
 		s.hasFinal(payee, 10)
 	})
 	run("a cancel counts the rows that had paid", func(t *testing.T, s shell, payee string) {
@@ -177,33 +171,6 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 	})
 }
 
-func TestADryRunNamesEveryOrderThatASkipCouldStartAt(t *testing.T) {
-	t.Parallel()
-	s, payee := newPayer(t, devnettest.Start(t, time.Minute), 0)
-	amounts := []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13}
-	s.write("pay.csv", payrollOf(columns, payee, amounts...))
-	s.says("wallet pay --file pay.csv --name jan --wait committed", "paid now 13")
-	var advances sync.WaitGroup
-	s.says("wallet pay "+payee+" 1 --id first", "order first")
-	for _, amount := range amounts[1:12] {
-		advances.Go(func() { s.says(fmt.Sprintf("wallet pay %s %d", payee, amount), "order") })
-	}
-	advances.Wait()
-	feb := "wallet pay --file pay.csv --name feb --repeated skip"
-	s.fails(feb, `those match the order "first"`, "line 2 is paid by", "--accept")
-	s.fails(feb+" --dry-run", `those match the order "first"`)
-	s.accepts(feb+" --repeated-since first --dry-run --json", `"repeated_under": [ "jan", "first",`, `"pairs": [ { "line": 2, "name": "first",`)
-	s.accepts(feb+" --repeated-since first", "paid now 1 paid earlier 12")
-	s.hasFinal(payee, 182)
-
-	// Had "first" been an advance on March, the later orders would be other debts.
-	s.write("pay.csv", payrollOf(columns, payee, 1, 13))
-	march := "wallet pay --file pay.csv --name march --repeated skip"
-	s.fails(march, `those match the order "first"`, `those match "feb"`, "--other-debts")
-	s.accepts(march+" --repeated-since first --other-debts feb", "paid now 1 paid earlier 1")
-	s.hasFinal(payee, 195)
-}
-
 func TestTheLimitOnSigningEndsNoRepeat(t *testing.T) {
 	t.Parallel()
 	net := devnettest.Start(t, time.Minute)
@@ -216,17 +183,6 @@ func TestTheLimitOnSigningEndsNoRepeat(t *testing.T) {
 		pay += " --node " + frozen.Listener.Addr().String()
 	}
 	s.says(pay+" --node "+net.URLs[0], "FINAL")
-}
-
-// accepts repeats a payroll's command with the token that its refusal gives.
-func (s shell) accepts(line string, words ...string) {
-	s.t.Helper()
-	out, refusal, _ := s.run(strings.Fields(line)...)
-	token := regexp.MustCompile(`its token is (\w+)`).FindStringSubmatch(out + refusal)
-	if token == nil {
-		s.t.Fatalf("%s asks for no token:\n%s%s", line, out, refusal)
-	}
-	s.says(line+" --accept "+token[1], words...)
 }
 
 func TestAPayrollWhoseOutcomesCannotBeWrittenHoldsUpNothing(t *testing.T) {

@@ -26,6 +26,8 @@ type Report struct {
 	HostileRun int `json:"longest_hostile_run"`
 	// FinalityPauses give, for each expect-finality step, the longest time in which no block became final.
 	FinalityPauses []check.Seconds `json:"finality_pauses_s,omitempty"`
+	// Payouts is nil unless the scenario has some, and each was paid exactly once.
+	Payouts *PayoutFigures `json:"payouts,omitempty"`
 	// Crashes counts the kills of crash-loop steps.
 	Crashes  int64   `json:"crash_loop_kills"`
 	Timeline []Event `json:"timeline"`
@@ -47,6 +49,9 @@ func (r *Report) Summary() string {
 	}
 	if len(r.FinalityPauses) > 0 {
 		line("Finality", fmt.Sprintf("it paused for %s at most", slices.Max(r.FinalityPauses)))
+	}
+	if p := r.Payouts; p != nil {
+		line("Payouts", fmt.Sprintf("%d orders paid once each, by %d calls and through %d crashes of workers", p.Orders, p.Calls, p.Crashes))
 	}
 	if r.HostileRun > 0 {
 		line("Hostile", fmt.Sprintf("the longest run of turns was %d", r.HostileRun))

@@ -232,7 +232,10 @@ func (r *run) play(ctx context.Context) error {
 			stopStepping(errors.New("a process stopped by itself"))
 		}
 	})
+	var payouts sync.WaitGroup
+	payouts.Go(func() { r.unmet(r.payOut(loading)) })
 	record, err := load.Run(loading, r.loadConfig(stepping.Done()))
+	payouts.Wait()
 	stopWatching()
 	wg.Wait()
 	if ctx.Err() != nil {

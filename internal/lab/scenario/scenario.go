@@ -29,6 +29,7 @@ type Scenario struct {
 	Description string  `toml:"description"`
 	Cluster     Cluster `toml:"cluster"`
 	Load        Load    `toml:"load"`
+	Payouts     Payouts `toml:"payouts"`
 	Timeline    `toml:"timeline"`
 	Expect      Expect `toml:"expect"`
 }
@@ -106,6 +107,7 @@ func (s *Scenario) check() error {
 	err := errors.Join(
 		devnet.CheckMembers(int(s.Cluster.Anchors)),
 		s.Load.check(s.Cluster.Wallets),
+		s.Payouts.check(s),
 		s.Cluster.Cold.check("cluster.cold", s.size()),
 		s.Load.Nodes.check("load.nodes", s.size()),
 		s.Expect.Voting.check("expect.voting", s.size()))

@@ -77,11 +77,11 @@ func TestLookingThingsUp(t *testing.T) {
 		page.see("#found", "DROPPED")
 	}
 
-	early := chain.Payment{From: payer.Public(), To: payee, Amount: 1, Nonce: 3, Expires: uint64(time.Now().Add(time.Hour).Unix())}
-	early.Sign(net.Client().ChainID(), payer)
+	early := chain.Payment{To: payee, Amount: 1, Nonce: 3, Expires: uint64(time.Now().Add(time.Hour).Unix())}
+	early.Sign(net.Client().ChainID(), devnettest.Wallet(4))
 	must.Pass(t, net.Client(net.URLs[0]).Send(net.Context, &early))
 	page.lookUp(early.ID(net.Client().ChainID()).String())
-	page.see("#found", "Waits forThe payer's payment with nonce 1,")
+	page.see("#found", "Waits forThe payer's payment with nonce 0,")
 	page.lookUp(devnettest.Wallet(8).Public().String())
 	page.see("#found", "Pending ones are not listed, and may still pay")
 
