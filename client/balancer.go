@@ -53,13 +53,6 @@ func (d *depths) again(address string, first chain.Height, cutShort bool, tries 
 	return first > h.lowest
 }
 
-func (d *depths) mixed(address string) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	h := d.nodes[nodeOf(address)]
-	return h != nil && h.mixed
-}
-
 func nodeOf(address string) string {
 	root, _, _ := strings.Cut(address, "/v1/")
 	return root

@@ -101,13 +101,13 @@ func (k *keeper) recount(ctx context.Context, node string, since uint64) (sight,
 		func() error { return k.passCheckpoint(ctx) },
 		func() error { return k.readHistory(ctx, node, since, false) },
 		func() error { return k.passFormerForks(ctx) },
+		func() error { return k.compare(ctx, node, s) },
 	} {
 		if err := fill(); err != nil {
 			return s, err
 		}
 		err := k.save(ctx, func(b *book) {
-			nonces, _ := b.used(s.account)
-			if missing = int64(s.account.Sent() - nonces - b.count(s)); s.second < b.Through {
+			if missing = int64(s.account.Sent() - b.uncounted(s.account) - b.count(s)); s.second < b.Through {
 				missing = -1
 			}
 		})

@@ -173,6 +173,14 @@ func (b *book) lastRecord(e *Entry, s sight) (last record, at attempt, found boo
 	}
 }
 
+// uncounted returns how many of an account's nonce payments the register's count leaves out, as far as that is known.
+func (b *book) uncounted(account chain.Account) (nonces uint64) {
+	if b.Waived == 0 {
+		nonces, _ = b.used(account)
+	}
+	return nonces
+}
+
 // barred reports whether a nonce payment may have paid an order, which must then be compared with those.
 func (b *book) barred(e *Entry, s sight) bool {
 	if !s.account.UsedNonces() || madeDate(e.Key) != 0 {

@@ -77,7 +77,7 @@ func (c *Client) postAll(ctx context.Context, node string, payments []*chain.Pay
 			err = plain(err) // the node gave up on the body, and a smaller one may arrive
 		}
 		if busy := overload(err); busy != nil { // so that the parts before it are waited for
-			return append(all, slices.Repeat([]api.Outcome{{Error: busy}}, len(payments)-len(all))...), nil
+			return append(all, slices.Repeat([]api.Outcome{{Error: busy}}, len(payments)-len(all))...), nil //nolint:nilerr // it is in each outcome
 		} else if err != nil {
 			return nil, err
 		}

@@ -77,7 +77,7 @@ type Preview struct {
 // Err returns the first reason why PayMany would refuse the payroll.
 func (p *Preview) Err() error {
 	payroll, rows := p.payroll, len(p.entries)
-	open := slices.IndexFunc(p.Missing, func(e Entry) bool { return e.State != Paid })
+	open := slices.IndexFunc(p.Missing, func(e Entry) bool { return !e.paid() })
 	switch {
 	case len(p.Duplicates) > 0 && !payroll.PayDuplicates:
 		return fmt.Errorf("%w: %d of its %d orders, such as order %d", ErrDuplicates, len(p.Duplicates), rows, p.Duplicates[0])

@@ -16,7 +16,7 @@ type record struct {
 type horizon struct {
 	Through uint64 `json:"through,omitempty"`
 	Counted uint64 `json:"counted,omitempty"`
-	// Waived is the second before which the payer has told it to do without.
+	// Waived is the second before which the payer has told it to do without. Counted then includes the nonce payments.
 	Waived uint64 `json:"waived,omitempty"`
 }
 

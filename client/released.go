@@ -50,7 +50,7 @@ func readReleased(b *book, stem string) error {
 	if err != nil {
 		return nil //nolint:nilerr // there is none
 	}
-	state := fmt.Sprint(name, " ", info.Size(), " ", info.ModTime().UnixMilli())
+	state := fmt.Sprint(name, " ", info.Size())
 	if state == b.Released {
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -132,7 +133,11 @@ func orderOf(key string, amount uint64) Order { return Order{Key: key, To: payee
 
 // testdata/make-released-book says what the release did. Of "february", 21, 21 and 22 paid unseen, and the rest were lost.
 func TestABookOfTheLastReleaseConverts(t *testing.T) {
-	key := func(name string) *keys.Private { return must.Get(ReadKey("testdata/10d83d2/" + name + ".key")) }
+	key := func(name string) *keys.Private {
+		private := filepath.Join(t.TempDir(), name) // a checkout's files are readable by all
+		must.Pass(t, os.WriteFile(private, must.Get(os.ReadFile("testdata/10d83d2/"+name+".key")), 0o600))
+		return must.Get(ReadKey(private))
+	}
 	world := toyWorld{must.Get(ReadGenesis("testdata/10d83d2/genesis.toml")), key("anchor"), key("validator"), keys.TestWallet(keys.DevnetFamily, 0), 1_000_000, 0}
 	to := keys.TestWallet(keys.DevnetFamily, 1).Public()
 	order := func(key string, amount uint64) Order { return Order{Key: key, To: to, Amount: amount} }
@@ -182,6 +187,16 @@ func TestABookOfTheLastReleaseConverts(t *testing.T) {
 		s.prune()
 		s.runs(s.wallet(), february.but(func(p *Payroll) { p.IfHeld = PayAnyway }), ErrNeedsArchive)
 		goesOn(s, s.archived())
+	})
+	tellIn(t, "and a waiver does not free its open orders, if another device has converted the key", world, func(s story) {
+		s.opensReleased("10d83d2", time.Minute)
+		s.pays(s.bookless(), order("new", 7))
+		s.passes(week)
+		s.prune()
+		must.Get(s.wallet().WaiveUnseen(s.soon()))
+		s.runs(s.wallet(), february, ErrNeedsArchive)
+		s.pays(s.wallet(), order("newer", 8))
+		s.hasGot(to, 1, 2, 4, 7, 8, 9, 11, 12, 21, 21, 22)
 	})
 	tellIn(t, "and its half-paid payroll can be cancelled", world, func(s story) {
 		s.opensReleased("10d83d2", time.Minute)

@@ -108,6 +108,9 @@ func (t *teller) checkSince(since uint64) error {
 // overtakes no payment. It must be final before any order is signed, or a last nonce payment could pay the same debt.
 func (t *teller) seeConverted(ctx context.Context, node string, see func() (sight, error)) (sight, error) {
 	s, err := see()
+	if err == nil && s.account.Converted() {
+		t.glanced.Store(&s.account)
+	}
 	if err != nil || s.account.TakesOrders() {
 		return s, err
 	}
@@ -127,8 +130,6 @@ func (t *teller) seeConverted(ctx context.Context, node string, see func() (sigh
 	}
 	if s, err = see(); err == nil && !s.account.TakesOrders() {
 		return s, errors.New("the key's conversion is not final yet; it can't enter while another program goes on paying by nonce")
-	} else if err == nil {
-		t.glanced.Store(&s.account)
 	}
 	return s, err
 }

@@ -62,16 +62,15 @@ func (k *keeper) waive(ctx context.Context, node string) (waived uint64, err err
 		if behind = from.second < b.Through; behind {
 			return
 		}
-		nonces, _ := b.used(s.account)
-		h := horizon{from.second, s.account.Sent() - nonces - uint64(len(recent)), from.second}
-		if waived = h.Counted - b.reaching(from.second).Counted; waived == 0 {
-			h.Waived = b.Waived
+		h, before := b.reaching(from.second), s.account.Sent()-uint64(len(recent))
+		if waived = before - b.uncounted(s.account) - h.Counted; waived > 0 {
+			h = horizon{from.second, before, from.second}
 		}
-		if known := min(b.compared+uint64(len(b.accounted)), nonces); !b.Dismissed {
-			waived += nonces - known
+		if nonces, _ := b.used(s.account); !b.Dismissed {
+			waived += nonces - min(b.compared+uint64(len(b.accounted)), nonces)
 		}
 		b.Dismissed = true
-		b.write(page{horizon: h, Nonces: &nonces})
+		b.write(page{horizon: h})
 	})
 	if behind {
 		return 0, errors.New("it is behind what the wallet's book has seen")
