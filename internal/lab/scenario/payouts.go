@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,13 +33,16 @@ type Payouts struct {
 	Orders  int `toml:"orders"`
 	// Over is the time in which the orders are placed, evenly.
 	Over tomlfile.Duration `toml:"over"`
+	// MinRolledBack is how many must have been committed on one fork, and final on a later one.
+	MinRolledBack int `toml:"min_rolled_back"`
 }
 
 // PayoutFigures say what the workers went through.
 type PayoutFigures struct {
-	Orders  int   `json:"orders"`
-	Calls   int64 `json:"calls"`
-	Crashes int64 `json:"crashes"`
+	Orders     int   `json:"orders"`
+	Calls      int64 `json:"calls"`
+	Crashes    int64 `json:"crashes"`
+	RolledBack int   `json:"rolled_back"`
 }
 
 func (p *Payouts) check(s *Scenario) error {
@@ -61,6 +65,13 @@ type fleet struct {
 	payee          chain.Key
 	began          time.Time
 	calls, crashes atomic.Int64
+	// returned has the fork that proved each call which has returned.
+	returned sync.Map
+}
+
+type payoutCall struct {
+	order int
+	want  client.Firmness
 }
 
 // payOut returns an error unless every order has paid exactly once.
@@ -88,14 +99,13 @@ func (r *run) payOut(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("payouts: %w", err)
 	}
-	r.report.Payouts = &PayoutFigures{f.Orders, f.calls.Load(), f.crashes.Load()}
+	r.report.Payouts = &PayoutFigures{f.Orders, f.calls.Load(), f.crashes.Load(), f.rolledBack()}
 	return nil
 }
 
 // work sees the worker's own orders committed, and its neighbour's final. A crash leaves it only which calls have returned.
 func (f *fleet) work(ctx context.Context, worker int, random *rand.Rand) error {
 	first := map[client.Firmness]int{client.Committed: worker, client.Final: (worker + 1) % f.Workers}
-	var returned sync.Map
 	for {
 		config := f.config
 		start := random.IntN(len(config.Nodes))
@@ -107,7 +117,7 @@ func (f *fleet) work(ctx context.Context, worker int, random *rand.Rand) error {
 		life, crash := context.WithTimeout(ctx, shortestLife+time.Duration(random.Int64N(int64(2*shortestLife))))
 		wallet, queues := c.Wallet(f.key), new(errgroup.Group)
 		for want, i := range first {
-			queues.Go(func() error { return f.payQueue(life, wallet, i, want, &returned) })
+			queues.Go(func() error { return f.payQueue(life, wallet, i, want) })
 		}
 		err = queues.Wait()
 		crashed := life.Err() != nil && ctx.Err() == nil
@@ -120,13 +130,13 @@ func (f *fleet) work(ctx context.Context, worker int, random *rand.Rand) error {
 	}
 }
 
-func (f *fleet) payQueue(ctx context.Context, wallet *client.Wallet, first int, want client.Firmness, returned *sync.Map) error {
+func (f *fleet) payQueue(ctx context.Context, wallet *client.Wallet, first int, want client.Firmness) error {
 	var calls errgroup.Group
 	calls.SetLimit(callsPerWorker)
 	for i := first; i < f.Orders; i += f.Workers {
 		order := client.Order{Key: fmt.Sprint("payout-", i), To: f.payee, Amount: uint64(i + 1)}
 		order.Placed = f.began.Add(f.Over.Duration * time.Duration(i) / time.Duration(f.Orders))
-		if _, done := returned.Load(order.Key + string(want)); done {
+		if _, done := f.returned.Load(payoutCall{i, want}); done {
 			continue
 		}
 		if err := wait.For(ctx, time.Until(order.Placed)); err != nil || ctx.Err() != nil {
@@ -138,7 +148,7 @@ func (f *fleet) payQueue(ctx context.Context, wallet *client.Wallet, first int, 
 			if err == nil && !outcome.Receipt.Status.Paid() {
 				err = fmt.Errorf("%s is %s", order.Key, outcome.Receipt.Status)
 			} else if err == nil {
-				returned.Store(order.Key+string(want), nil)
+				f.returned.Store(payoutCall{i, want}, cmp.Or(outcome.Block, new(chain.Header)).Fork)
 			}
 			return err
 		})
@@ -165,7 +175,20 @@ func (f *fleet) audit(ctx context.Context) error {
 	case payer.Sent() != orders || payee.Balance != owed:
 		return fmt.Errorf("%d orders for %d in all were paid by %d payments of %d", orders, owed, payer.Sent(), payee.Balance)
 	case f.crashes.Load() == 0:
-		return errors.New("no worker lived long enough to crash")
+		return errors.New("the payouts were over before any worker crashed")
+	case f.rolledBack() < f.MinRolledBack:
+		return fmt.Errorf("%d were rolled back, fewer than %d", f.rolledBack(), f.MinRolledBack)
 	}
 	return nil
+}
+
+func (f *fleet) rolledBack() (count int) {
+	for i := range f.Orders {
+		committed, _ := f.returned.Load(payoutCall{i, client.Committed})
+		final, _ := f.returned.Load(payoutCall{i, client.Final})
+		if committed.(chain.Fork) < final.(chain.Fork) {
+			count++
+		}
+	}
+	return count
 }

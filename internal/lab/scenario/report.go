@@ -51,7 +51,7 @@ func (r *Report) Summary() string {
 		line("Finality", fmt.Sprintf("it paused for %s at most", slices.Max(r.FinalityPauses)))
 	}
 	if p := r.Payouts; p != nil {
-		line("Payouts", fmt.Sprintf("%d orders paid once each, by %d calls and through %d crashes of workers", p.Orders, p.Calls, p.Crashes))
+		line("Payouts", fmt.Sprintf("%d orders paid once each, by %d calls and through %d crashes of workers; %d were rolled back", p.Orders, p.Calls, p.Crashes, p.RolledBack))
 	}
 	if r.HostileRun > 0 {
 		line("Hostile", fmt.Sprintf("the longest run of turns was %d", r.HostileRun))
