@@ -146,6 +146,20 @@ func TestOneStopEndsAPayroll(t *testing.T) {
 		must.Get(s.wallet().Resume(s.soon(), Final))
 		s.hasPaid()
 	})
+	tell(t, "but says nothing of a row that paid after the last proof of it", func(s story) {
+		s.loses(payrollOf("a", 1))
+		w := s.wallet()
+		seen := must.Get(w.seePayroll(s.soon(), w.client.nodes[0], "a", 0, 0))
+		s.lets(1)
+		s.cancels(s.bookless(), "a")
+		stop := s.posted[len(s.posted)-1]
+		must.Get(w.Settle(s.soon(), &stop, Final))
+		must.Pass(s, w.shelf.use(s.soon(), func(b *book) {
+			if row := b.settled(b.entries(func(*Entry) bool { return true })[0], seen); row.State != Sent {
+				s.Errorf("the row is %s", row.State)
+			}
+		}))
+	})
 	tell(t, "and one row can be cancelled alone", func(s story) {
 		s.loses(payrollOf("a", 1, 2))
 		must.Get(s.wallet().Cancel(s.soon(), must.Get(s.wallet().Rows(s.soon(), "a"))[0].Key))
