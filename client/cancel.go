@@ -60,13 +60,15 @@ func (w *Wallet) void(ctx context.Context, entries []*Entry) ([]Outcome, error) 
 			if !e.State.Closed() && e.State != Cancelling && e.State != Unverified {
 				e = e.in(Cancelling)
 			}
-			entries[i] = b.put(e)
+			if entries[i] = e; e.hasTerms() {
+				entries[i] = b.put(e)
+			}
 		}
 	})
 	if err := cmp.Or(err, refusal); err != nil {
 		return nil, err
 	}
-	return w.runErrands(ctx, entries, toResend, Final)
+	return w.runErrands(ctx, entries, toCancel, Final)
 }
 
 // runErrands returns every order's outcome, and the first error.
@@ -98,8 +100,8 @@ func (w *Wallet) CancelPayroll(ctx context.Context, name string, placed time.Tim
 	s := &stopping{teller: &w.teller, pace: w.client.newPace(), name: name, placed: seconds(placed)}
 	var refusal error
 	err := w.shelf.use(ctx, func(b *book) {
-		if note, known := b.payrolls[name]; known && placed.IsZero() {
-			s.placed = note.Placed
+		if _, s.booked = b.payrolls[name]; s.booked && placed.IsZero() {
+			s.placed = b.payrolls[name].Placed
 		}
 		if refusal = b.checkPayrollDate(name, s.placed); refusal == nil {
 			for _, row := range b.openEntries(func(e *Entry) bool { return e.In(name) && e.State != Cancelling }) {
@@ -112,6 +114,7 @@ func (w *Wallet) CancelPayroll(ctx context.Context, name string, placed time.Tim
 		return nil, err
 	}
 	if err = cmp.Or(w.glance(ctx), w.awaitDate(ctx, s.placed)); err == nil {
+		s.began = seconds(w.client.now())
 		err = w.client.persist(ctx, func(node string) error { return s.step(ctx, node) })
 	}
 	outcomes := []Outcome{}
@@ -129,19 +132,23 @@ type stopping struct {
 	pace
 	name   string
 	placed uint64
+	// booked says that the book has the payroll. If not, it keeps nothing of a cancel, whose name or date may be wrong.
+	booked bool
+	began  uint64
 	stop   stopNote
 }
 
 func (s *stopping) note(b *book, stop *stopNote) {
-	note := b.payrolls[s.name]
-	note.Placed, note.Stop = s.placed, stop
-	b.write(page{Payrolls: map[string]payrollNote{s.name: note}})
+	if note := b.payrolls[s.name]; s.booked {
+		note.Stop = stop
+		b.write(page{Payrolls: map[string]payrollNote{s.name: note}})
+	}
 	s.stop = *cmp.Or(stop, &s.stop)
 }
 
 // step posts the stop before it reads anything, since the rows are racing it.
 func (s *stopping) step(ctx context.Context, node string) error {
-	if s.stop.Since == 0 {
+	if s.stop.Since == 0 || s.stop.Since > seconds(s.client.now()) { // a wrong clock may have dated the saved one
 		if err := s.save(ctx, func(b *book) { s.note(b, &stopNote{s.stop.Round, max(s.recently(), s.placed)}) }); err != nil {
 			return err
 		}
@@ -176,11 +183,12 @@ func (s *stopping) step(ctx context.Context, node string) error {
 func (s *stopping) settle(b *book, key chain.OrderKey, seen sight) (unfinished error) {
 	switch first, found := b.first(key, s.placed); {
 	case !found || !seen.includes(first):
-		if _, barred := b.first(chain.ConversionKey, s.stop.Since); barred || seen.outlasts(s.stop.Since) {
+		if !b.enters(s.stop.Since, seen) {
 			s.note(b, &stopNote{Round: s.stop.Round})
 		}
 		return errors.New("it does not show that the stop has entered")
-	case first.Second < s.stop.Since: // another device may have gone on since
+	// Another device may have gone on since an earlier stop. If that was this cancel's own, the next round is stopped only once it shows.
+	case first.Second < s.began && (first.Since != s.stop.Since || b.records[series(s.payer, s.name, s.placed, s.stop.Round+1).Key().Series] != nil):
 		s.note(b, &stopNote{Round: b.openRound(s.name, s.placed)})
 		return errors.New("the payroll was stopped before, and its next round is to be stopped too")
 	}

@@ -40,7 +40,7 @@ type Entry struct {
 	State State  `json:"state"`
 	// Placed is its date in Unix seconds, or 0.
 	Placed uint64 `json:"placed,omitempty"`
-	// To is zero if the book has only been told to cancel the order.
+	// To is zero for an order that is known only by its cancel, which no book keeps.
 	To        chain.Key `json:"to"`
 	Amount    uint64    `json:"amount,string"`
 	Reference uint64    `json:"reference,string"`

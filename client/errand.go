@@ -16,6 +16,7 @@ type aim int
 const (
 	toRead   aim = iota // send nothing
 	toResend            // send what is signed, and sign no payment
+	toCancel            // void it
 	toSign              // sign, and leave the sending to the caller
 	toPay               // sign as often as it takes
 )
@@ -88,7 +89,8 @@ func (e *errand) step(ctx context.Context, node string) (err error) {
 	return e.post(ctx, node)
 }
 
-// update changes the entry as the book has it now, since other calls may have moved it. An order that is new stays out of the book while nothing is signed.
+// update changes the entry as the book has it now, since other calls may have moved it.
+// An order that is new stays out of the book until a payment is signed, so that a cancel with a wrong date teaches it nothing.
 func (e *errand) update(ctx context.Context, change func(*book) *Entry) error {
 	asked := e.entry
 	var reused error
@@ -97,12 +99,15 @@ func (e *errand) update(ctx context.Context, change func(*book) *Entry) error {
 		if reused = e.entry.differsFrom(asked); reused != nil {
 			return
 		}
-		if e.entry = change(b); b.orders[asked.Key] != nil || e.entry.State.live() || e.entry.State == Paid {
+		if state := e.entry.State; e.aim == toCancel && !state.Closed() && state != Cancelling && state != Unverified {
+			e.entry = e.entry.in(Cancelling)
+		}
+		if e.entry = change(b); b.orders[asked.Key] != nil || (e.entry.hasTerms() && (e.entry.State.live() || e.entry.State == Paid)) {
 			e.entry = b.put(e.entry)
 		}
 		reused = e.entry.differsFrom(asked)
 	})
-	if reused != nil && e.aim >= toSign {
+	if reused != nil && e.aim >= toCancel {
 		return halt(reused)
 	}
 	return err
@@ -258,8 +263,10 @@ func (e *errand) settle(ctx context.Context, node string, s sight) error {
 	var obstacle error
 	err := e.update(ctx, func(b *book) *Entry {
 		entry := b.settled(e.entry, s)
-		if salted, found := b.saltedFor(entry); found && entry.hasTerms() && entry.State != Paid && entry.Former == nil && b.barred(entry, s) {
-			return b.adopt(entry, salted)
+		if entry.State != Paid && entry.Former == nil && b.barred(entry, s) {
+			if salted, found := b.saltedFor(entry); found && termsOf(&salted.Payment) == entry.terms() {
+				return b.adopt(entry, salted)
+			}
 		}
 		if obstacle = e.obstacle(b, entry, s); obstacle == nil && !entry.State.Closed() && e.aim != toRead {
 			since := b.since(entry, s)
@@ -282,14 +289,17 @@ func (e *errand) obstacle(b *book, entry *Entry, s sight) error {
 		return pruned{fmt.Errorf("the ledger has paid the order %q, but on what terms is not known: %w", entry.Key, ErrNeedsArchive)}
 	case entry.stuck(s):
 		return pruned{fmt.Errorf("the order %q was sent, and may have paid: %w", entry.Key, ErrNeedsArchive)}
-	case e.aim == toRead || e.ifHeld == PayAnyway || b.Dismissed || !b.barred(entry, s) || (entry.State == Cancelling && entry.hasTerms()):
+	case e.aim == toRead || e.ifHeld == PayAnyway || !b.barred(entry, s):
 		return nil
 	}
-	alike := b.alike(entry.terms())
 	if salted, found := b.saltedFor(entry); found {
-		alike = []stranger{salted}
+		p := &salted.Payment
+		return halt(fmt.Errorf("%w: payment %s of %s has the salt of its ID, and paid %d to %s, with reference %d",
+			ErrHeld, salted.Receipt.ID, dated(salted.Receipt.Time), p.Amount, p.To, p.Reference))
+	} else if b.Dismissed {
+		return nil
 	}
-	if len(alike) > 0 {
+	if alike := b.alike(entry.terms()); len(alike) > 0 && entry.State != Cancelling {
 		last := alike[len(alike)-1]
 		return halt(fmt.Errorf("%w: it is like payment %s of %s, which the book has no order for (%d in all, from %s on)",
 			ErrHeld, last.Receipt.ID, dated(last.Receipt.Time), len(alike), dated(alike[0].Receipt.Time)))

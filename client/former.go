@@ -97,20 +97,20 @@ func (f *former) alike(t terms) (found []stranger) {
 	return found
 }
 
-// saltedFor returns the stranger that a released wallet signed for an order's key. With no terms, it may be another's by chance.
-func (f *former) saltedFor(e *Entry) (stranger, bool) {
-	among := f.strangers
-	if e.hasTerms() {
-		among = map[terms][]stranger{{}: f.strangers[e.terms().bare()]}
-	}
-	for _, equals := range among {
+// saltedFor returns the stranger that a released wallet signed for an order's key. A salt is short,
+// so the payment must share the order's payee or amount, if those are known. One that shares all its terms goes first.
+func (f *former) saltedFor(e *Entry) (salted stranger, found bool) {
+	for bare, equals := range f.strangers {
+		if e.hasTerms() && bare.to != e.To && bare.amount != e.Amount {
+			continue
+		}
 		for _, s := range equals {
-			if (!e.hasTerms() || termsOf(&s.Payment) == e.terms()) && s.Payment.Expires == releasedSalt(&s.Payment, e.Key) {
-				return s, true
+			if s.Payment.Expires == releasedSalt(&s.Payment, e.Key) && (!found || termsOf(&s.Payment) == e.terms()) {
+				salted, found = s, true
 			}
 		}
 	}
-	return stranger{}, false
+	return salted, found
 }
 
 // releasedSalt returns a nonce payment's Expires with the salt that released wallets took from an order's key.

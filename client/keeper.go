@@ -45,10 +45,12 @@ func (k *keeper) seePayroll(ctx context.Context, node, name string, placed, sinc
 		s, err := k.see(ctx, node, stop.SeriesRanges()[1], since)
 		if err != nil {
 			return s, err
-		} else if round == 0 || s.seq < oldest.seq {
-			s.waived = max(s.waived, oldest.waived)
+		}
+		byRegister, waived := s.byRegister || oldest.byRegister, max(s.waived, oldest.waived)
+		if round == 0 || s.seq < oldest.seq {
 			oldest = s
 		}
+		oldest.byRegister, oldest.waived = byRegister, waived
 		if err := k.save(ctx, func(b *book) { _, stopped = b.first(stop, placed) }); err != nil {
 			return s, err
 		}
@@ -82,7 +84,7 @@ func (k *keeper) catchUp(ctx context.Context, node string) (sight, error) {
 		if whole = b.Through >= from.Through; whole && s.second > b.Through {
 			b.write(page{horizon: b.reaching(s.second)})
 		}
-		s.waived = b.Waived
+		s.byRegister, s.waived = true, b.Waived
 	})
 	if err == nil && !whole {
 		err = errors.New("the wallet's book was replaced while it was being filled")

@@ -110,8 +110,8 @@ func (b *book) learnFormer(user *chain.Payment, receipt *chain.Receipt) {
 
 // lapsed returns an order whose payment has not paid, and never can.
 func (e *Entry) lapsed() *Entry {
-	if e.State == Cancelling {
-		return e.with(Cancelling, e.Payment, nil)
+	if e.State == Cancelling || e.State == Cancelled {
+		return e.with(e.State, e.Payment, nil)
 	}
 	return e.with(Lapsed, e.Payment, nil)
 }
@@ -173,10 +173,13 @@ func (b *book) lastRecord(e *Entry, s sight) (last record, at attempt, found boo
 	}
 }
 
-// uncounted returns how many of an account's nonce payments the register's count leaves out, as far as that is known.
+// uncounted returns how many of an account's payments the register's count leaves out: those by nonce, as far as they are known, and their conversion.
 func (b *book) uncounted(account chain.Account) (nonces uint64) {
-	if b.Waived == 0 {
-		nonces, _ = b.used(account)
+	if b.Waived != 0 {
+		return 0
+	}
+	if nonces, _ = b.used(account); account.UsedNonces() && account.Converted() {
+		nonces++
 	}
 	return nonces
 }
@@ -187,7 +190,14 @@ func (b *book) barred(e *Entry, s sight) bool {
 		return false
 	}
 	_, found := b.first(chain.ConversionKey, e.clearUntil())
-	return found || e.clearUntil() == 0 || !s.account.Converted()
+	unseen := s.byRegister && b.of(chain.ConversionKey) == nil
+	return found || unseen || e.clearUntil() == 0 || !s.account.Converted()
+}
+
+// enters reports whether a payment that is signed from a second is clear of the conversion, and of a sight's floor.
+func (b *book) enters(since uint64, s sight) bool {
+	_, barred := b.first(chain.ConversionKey, since)
+	return !barred && !s.outlasts(since)
 }
 
 // since returns the second from which an order that a sight leaves open may be signed, or 0 while the conversion still bars that.

@@ -268,9 +268,6 @@ func (m *model) finish() {
 	for _, d := range m.singles {
 		if d.asked {
 			outcome, err := wallet().Pay(m.within(time.Minute), d.order, Final)
-			if errors.Is(err, ErrHeld) && d.cancelAsked { // a cancel that knew no terms met the order's nonce payment
-				outcome, err = m.open("", "archive").Pay(m.within(time.Minute), d.order, Final)
-			}
 			if m.note(d, outcome); err != nil && !errors.Is(err, ErrCancelled) {
 				m.Errorf("%d gave %v", d.order.Amount, err)
 			}

@@ -279,6 +279,13 @@ func TestACancelIsAFactOfTheLedger(t *testing.T) {
 		s.fails(s.wallet(), invoice(1), ErrCancelled)
 		s.hasPaid()
 	})
+	tell(t, "after a cancel with the wrong date", func(s story) {
+		order := s.dated(1)
+		s.unheard(func() { s.fails(s.bookless(), order, context.DeadlineExceeded) })
+		must.Get(s.wallet().CancelOrder(s.soon(), Order{Key: order.Key}))
+		must.Get(s.wallet().CancelOrder(s.soon(), Order{Key: order.Key, Placed: order.Placed}))
+		s.hasPaid()
+	})
 	tell(t, "but a slip in an ID cancels nothing", func(s story) {
 		s.losesOrder(invoice(1))
 		if _, err := s.wallet().Cancel(s.soon(), invoice(1).Key, "typo"); !errors.Is(err, ErrNoOrder) {

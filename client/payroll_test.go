@@ -131,6 +131,29 @@ func TestOneStopEndsAPayroll(t *testing.T) {
 		s.cancels(s.bookless(), "a")
 		s.hasPaid()
 	})
+	tell(t, "also if an earlier try of this cancel was lost", func(s story) {
+		p := payrollOf("a", 1, 2)
+		s.loses(p)
+		s.unheard(func() { _, _ = s.wallet().CancelPayroll(s.within(2*time.Second), "a", time.Time{}) })
+		s.cancels(s.bookless(), "a")
+		s.unheard(func() { s.runs(s.bookless(), p.but(uncancelled), context.DeadlineExceeded) })
+		s.cancels(s.wallet(), "a")
+		s.hasPaid()
+	})
+	tell(t, "after a cancel with the wrong date", func(s story) {
+		p := payrollOf("a", 1).but(func(p *Payroll) { p.Placed = s.clock() })
+		s.unheard(func() { s.runs(s.bookless(), p, context.DeadlineExceeded) })
+		s.cancels(s.wallet(), "a")
+		must.Get(s.wallet().CancelPayroll(s.soon(), "a", p.Placed))
+		s.hasPaid()
+	})
+	tell(t, "and rows that were added since do not pass for cancelled", func(s story) {
+		s.loses(payrollOf("a", 1))
+		s.cancels(s.wallet(), "a")
+		s.runs(s.wallet(), payrollOf("a", 1, 2).but(func(p *Payroll) { p.IfCancelled = Skip }), ErrPayrollStopped)
+		s.runs(s.wallet(), payrollOf("a", 2).but(uncancelled), nil)
+		s.hasPaid(2)
+	})
 	tell(t, "while it runs, even if it was told to pay cancelled rows", func(s story) {
 		p := payrollOf("a", 1, 2).but(uncancelled)
 		p.Sending = func([]PayrollOutcome) error { s.cancels(s.bookless(), "a"); return nil }

@@ -195,7 +195,7 @@ func (r *payrun) sign(ctx context.Context, rows []*row) (payments []*chain.Payme
 			switch {
 			case row.over || e.State.Closed() || e.State == Cancelling || e.stuck(*r.seen) || (r.aim == toResend && e.State != Sent):
 				continue
-			case r.aim == toPay && (e.State != Sent || e.Since <= r.seen.floor || r.expired(e.Since-min(e.Since, lifeToSpare))):
+			case r.aim == toPay && (e.State != Sent || !b.enters(e.Since, *r.seen) || r.expired(e.Since-min(e.Since, lifeToSpare))):
 				since := b.since(e, *r.seen)
 				if tooOld = r.checkSince(since); tooOld != nil {
 					return

@@ -132,6 +132,9 @@ func (p *Preview) reopen(b *book) {
 	for i, e := range p.entries {
 		if e.State == Cancelled || e.State == Cancelling {
 			p.Cancelled = append(p.Cancelled, i)
+			if e.Number == 0 && b.payrolls[p.payroll.Name].Source != nil {
+				p.addedSinceStop++
+			}
 			p.stopping = p.stopping || e.State == Cancelling
 		}
 		if e.State == Dropped || (e.State == Cancelled && p.payroll.IfCancelled != Skip) {

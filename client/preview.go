@@ -18,6 +18,8 @@ var (
 	ErrPayrollReused   = errors.New("the payroll's name was used before")
 	ErrUnfinished      = errors.New("another payroll is unfinished")
 	ErrStopping        = errors.New("a cancel of the payroll's rows is under way")
+	// ErrPayrollStopped means that rows were added to a cancelled payroll. Skipping what is cancelled would skip them too.
+	ErrPayrollStopped = errors.New("the payroll has new rows, which its cancel covers too")
 	// ErrHeldPruned is settled by an archive, or by a HeldSince that the nodes' history reaches.
 	ErrHeldPruned = fmt.Errorf("%w, and the nodes have pruned some payments of that time", ErrHeld)
 )
@@ -68,6 +70,8 @@ type Preview struct {
 	// stuck counts the rows whose own payments may have paid unseen.
 	stuck    int
 	stopping bool
+	// addedSinceStop counts the rows in Cancelled that no earlier run from this book had.
+	addedSinceStop int
 	// unfinished names a payroll that this one repeats, and that still has rows to pay.
 	unfinished string
 	// short is nil if the balance covers the rows.
@@ -96,6 +100,8 @@ func (p *Preview) Err() error {
 		return fmt.Errorf("%w: %q, which has %d of these %d orders", ErrUnfinished, p.unfinished, p.RepeatedIn[p.unfinished], rows)
 	case len(p.Cancelled) > 0 && payroll.IfCancelled == "":
 		return fmt.Errorf("for %d of its %d orders, %w", len(p.Cancelled), rows, ErrCancelled)
+	case p.addedSinceStop > 0 && payroll.IfCancelled == Skip:
+		return fmt.Errorf("%w: %d of its %d orders", ErrPayrollStopped, p.addedSinceStop, rows)
 	case p.stuck > 0:
 		return fmt.Errorf("%d of its %d orders were sent, and may have paid: %w", p.stuck, rows, ErrNeedsArchive)
 	case p.Unseen && payroll.IfHeld != PayAnyway:

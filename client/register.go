@@ -25,7 +25,8 @@ type register struct {
 	horizon
 	// records are by series and number, oldest first.
 	records map[uint32]map[uint64][]record
-	// beyond has those from Through on.
+	// beyond has those from Through on. Neither it nor Counted has the conversion, which proofs
+	// go by its since for, and so leave out if it was signed before Through and entered after.
 	beyond []record
 }
 
@@ -36,6 +37,8 @@ type sight struct {
 	account     chain.Account
 	// floor is the table's, or 0 if that is not known.
 	floor uint64
+	// byRegister says that it rests on the horizon, and not on one proof from the order's own date.
+	byRegister bool
 	// waived is the second before which the sight has only the payer's word.
 	waived uint64
 }
@@ -74,7 +77,7 @@ func (r *register) add(added record) {
 	all := append(r.of(key), added)
 	slices.SortFunc(all, func(a, b record) int { return int(a.Second) - int(b.Second) })
 	r.records[key.Series][key.Number] = all
-	if added.Second >= r.Through {
+	if added.Second >= r.Through && key != chain.ConversionKey {
 		r.beyond = append(r.beyond, added)
 	}
 }

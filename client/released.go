@@ -117,14 +117,30 @@ func (b *book) takeReleased(pages []releasedPage, sure bool) {
 	twins := map[string]int{}
 	for _, e := range entries {
 		for _, entry := range e.converted(twins) {
-			if own := b.orders[entry.Key]; own == nil {
-				b.put(entry)
-			} else if own.Since == 0 && own.State != Paid && own.Placed == 0 && (own.State != Cancelling || entry.State.Closed()) {
-				entry.Number = own.Number
-				b.put(entry)
-			}
+			b.put(b.merged(entry))
 		}
 	}
+}
+
+// merged returns what the book is to have for a released order, which both wallets may have signed for.
+func (b *book) merged(released *Entry) *Entry {
+	own := b.orders[released.Key]
+	stranded := released.Former != nil && b.nonces != nil && released.Former.Nonce >= *b.nonces
+	switch {
+	case own == nil:
+		return released
+	case own.State == Paid || own.State == Unverified:
+		return own
+	case released.State == Paid:
+	case own.State.Closed() || stranded:
+		return own
+	case released.Former == nil && (own.Since != 0 || own.State == Cancelling):
+		return own
+	case own.State == Cancelling:
+		released.State = Cancelling
+	}
+	released.Number, released.Placed, released.Round, released.Try = own.Number, own.Placed, own.Round, own.Try
+	return released
 }
 
 // converted returns the entries that stand for a released order: itself, unless it is a row, and a row for each payroll that has it.
@@ -154,7 +170,9 @@ func (r *releasedEntry) converted(twins map[string]int) (entries []*Entry) {
 		}
 		first := newRow(name, 0, t, 0).Key
 		row := newRow(name, 0, t, twins[first]).with(e.State, e.Payment, e.Receipt)
-		row.Former, row.Certified = e.Former, e.Certified
+		if row.Former, row.Certified = e.Former, e.Certified; name != e.Payroll && e.State != Paid {
+			row.State, row.Certified = Cancelled, nil // it was skipped for another's order, so it must not become a second one unasked
+		}
 		entries, twins[first] = append(entries, row), twins[first]+1
 	}
 	return entries

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,6 +56,28 @@ func TestAKeyThatPaidByNonceIsConvertedAndCompared(t *testing.T) {
 		s.pays(w, order(1))
 		s.hasPaid(1)
 	})
+	tell(t, "and the same ID on other terms is held, even after a waiver", func(s story) {
+		s.paysByNonce(1)
+		s.fails(s.wallet(), orderOf(invoice(1).Key, 2), ErrHeld)
+		must.Get(s.wallet().WaiveUnseen(s.soon()))
+		s.fails(s.wallet(), orderOf(invoice(1).Key, 2), ErrHeld)
+	})
+	tell(t, "though the book last looked between the conversion's signing and its block", func(s story) {
+		order, w := s.dated(1), s.wallet()
+		s.paysByNonce(1)
+		s.unheard(func() { _, _ = s.bookless().Pay(s.within(time.Second), invoice(2), Final) })
+		for _, look := range []time.Duration{time.Minute, time.Minute, 20 * time.Hour, 20 * time.Hour} {
+			s.passes(look)
+			must.Get(w.catchUp(s.soon(), w.client.nodes[0]))
+			s.lets(0)
+		}
+		s.prune()
+		s.fails(w, order, ErrHeld)
+		s.pays(s.archived(), order)
+		s.passes(week)
+		s.pays(w, invoice(2))
+		s.hasPaid(1, 2)
+	})
 	tell(t, "and signs no order until the conversion is final", func(s story) {
 		s.paysByNonce(1)
 		s.with(func() { s.unanchored = true })
@@ -86,9 +109,23 @@ func TestAKeyThatPaidByNonceIsConvertedAndCompared(t *testing.T) {
 	})
 	tell(t, "and a cancel does not call such an order unpaid", func(s story) {
 		s.paysByNonce(1)
-		if o, err := s.bookless().CancelOrder(s.soon(), Order{Key: invoice(1).Key}); o.State == Cancelled || !errors.Is(err, ErrHeld) {
+		if o, err := s.wallet().CancelOrder(s.soon(), Order{Key: invoice(1).Key}); o.State == Cancelled || !errors.Is(err, ErrHeld) {
 			s.Errorf("got %+v, %v", o, err)
 		}
+		s.pendingIs(s.wallet())
+		s.pays(s.wallet(), invoice(1))
+		s.hasPaid(1)
+	})
+	tell(t, "nor one that pruned payments may have paid", func(s story) {
+		order := s.dated(1)
+		s.paysByNonce(1)
+		s.pays(s.bookless(), invoice(2))
+		s.prune()
+		s.fails(s.wallet(), order, ErrHeld)
+		if o, err := s.wallet().Cancel(s.soon(), order.Key); !errors.Is(err, ErrHeld) {
+			s.Errorf("got %+v, %v", o, err)
+		}
+		s.pays(s.archived(), order)
 	})
 	tell(t, "and a half-paid payroll whose book is lost skips only this month's payments", func(s story) {
 		s.paysByNonce(1, 2, 3)
@@ -113,7 +150,7 @@ func (s story) opensReleased(release string, age time.Duration) {
 	var payments []chain.Payment
 	must.Pass(s, json.Unmarshal(must.Get(os.ReadFile("testdata/"+release+"/chain.json")), &payments))
 	s.with(func() {
-		s.ahead = max(0, time.Until(time.UnixMilli(int64(s.genesis.Time))))
+		s.ahead = max(s.ahead, time.Until(time.UnixMilli(int64(s.genesis.Time))))
 		s.commit(chain.TimeOf(s.now()), payments)
 		for range 60 { // the book names blocks of the real chain, which had one each second
 			s.commit(chain.TimeOf(s.now()), nil)
@@ -123,7 +160,7 @@ func (s story) opensReleased(release string, age time.Duration) {
 	s.passes(age)
 	// Nodes may still hold every payment that the book has sent.
 	for _, e := range must.Get(s.wallet().Pending(s.soon())) {
-		if e.State == Sent {
+		if e.State == Sent && e.Former != nil {
 			s.with(func() { s.see(*e.Former) })
 		}
 	}
@@ -161,7 +198,9 @@ func TestABookOfTheLastReleaseConverts(t *testing.T) {
 		if short := s.fails(w, order("short", 1e15), nil); short.State != Dropped {
 			s.Errorf("the overdraft is %s", short.State)
 		}
-		s.pendingIs(w)
+		if open := must.Get(w.Pending(s.soon())); slices.ContainsFunc(open, func(e Entry) bool { return !e.In("march") }) {
+			s.Errorf("these are open: %+v", open)
+		}
 		s.hasGot(to, 1, 1, 2, 4, 9, 11, 12, 21, 21, 22, 23, 25, 25, 26)
 	}
 	tellIn(t, "at once", world, func(s story) {
@@ -187,6 +226,17 @@ func TestABookOfTheLastReleaseConverts(t *testing.T) {
 		s.prune()
 		s.runs(s.wallet(), february.but(func(p *Payroll) { p.IfHeld = PayAnyway }), ErrNeedsArchive)
 		goesOn(s, s.archived())
+	})
+	tellIn(t, "though the release took over orders that this wallet had sent first", world, func(s story) {
+		s.with(func() { s.ahead = time.Until(time.UnixMilli(int64(s.genesis.Time))) })
+		time.Sleep(3 * time.Second)
+		s.losesOrder(order("paid", 1))
+		s.losesOrder(order("unseen", 4))
+		s.loses(february)
+		s.loses(payroll("march", 31))
+		s.opensReleased("10d83d2", time.Minute)
+		goesOn(s, s.wallet())
+		s.runs(s.wallet(), payroll("march", 31), nil)
 	})
 	tellIn(t, "and a waiver does not free its open orders, if another device has converted the key", world, func(s story) {
 		s.opensReleased("10d83d2", time.Minute)

@@ -47,7 +47,9 @@ func (k *keeper) waive(ctx context.Context, node string) (waived uint64, err err
 	recent := map[chain.OrderRecord]bool{}
 	t := tableReading{Client: k.client, node: node, payer: k.payer, since: from.second, take: func(records []record) error {
 		for _, r := range records {
-			recent[r.OrderRecord] = true
+			if r.Key != chain.ConversionKey {
+				recent[r.OrderRecord] = true
+			}
 		}
 		return k.save(ctx, func(b *book) { b.addRecords(records) })
 	}}

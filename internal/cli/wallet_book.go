@@ -16,9 +16,10 @@ import (
 
 // bookFlags are those of the commands that use the wallet's book of orders.
 type bookFlags struct {
-	Record string `type:"path" env:"KESTREL_RECORD" placeholder:"DIR" help:"Where the wallet keeps its book of orders (default: wallet-record, beside the key file)."`
-	// bookless says that the command needs no book, and so makes no folder for one.
-	bookless bool
+	Record   string `type:"path" env:"KESTREL_RECORD" placeholder:"DIR" help:"Where the wallet keeps its book of orders (default: wallet-record, beside the key file)."`
+	NoRecord bool   `env:"KESTREL_NO_RECORD" help:"Keep no book, as a worker whose orders all have --placed."`
+	// dated says that the command needs no book, and so goes on if its usual folder can't be made.
+	dated bool
 	walletFlags
 	chainFlags
 }
@@ -53,11 +54,12 @@ func (f *bookFlags) useWallet(ctx context.Context, signs bool, run func(context.
 		return err
 	}
 	dir := cmp.Or(f.Record, filepath.Join(filepath.Dir(keyPath), "wallet-record"))
-	_, missing := os.Stat(dir)
 	return f.use(ctx, signs, func(ctx context.Context, nodes *client.Client) error {
 		wallet := nodes.Wallet(key)
-		if !f.bookless || f.Record != "" || missing == nil {
-			if wallet, err = nodes.OpenWallet(key, dir); err != nil {
+		if !f.NoRecord {
+			if opened, err := nodes.OpenWallet(key, dir); err == nil {
+				wallet = opened
+			} else if !f.dated || f.Record != "" {
 				return fmt.Errorf("%w; name another with --record", err)
 			}
 		}

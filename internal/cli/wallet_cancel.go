@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,7 +36,7 @@ func (c *walletCancelCommand) Run(ctx context.Context) error {
 	for i := range c.Orders {
 		c.Orders[i] = strings.TrimSpace(c.Orders[i])
 	}
-	c.bookless = c.Placed != nil
+	c.dated = c.Placed != nil
 	return c.useWallet(ctx, true, func(ctx context.Context, _ *client.Client, wallet *client.Wallet) error {
 		if err := c.checkName(ctx, wallet); err != nil {
 			return err
@@ -55,6 +56,9 @@ func (c *walletCancelCommand) Run(ctx context.Context) error {
 		err := cancels.Wait()
 		if errors.Is(err, client.ErrNoOrder) {
 			err = fmt.Errorf("%w\nIf it was given to another device, add its --placed, or else --elsewhere", err)
+		}
+		if errors.Is(err, client.ErrHeld) {
+			return fmt.Errorf("%w\nIt was not cancelled, since it may have paid. 'kestrel wallet history' shows the key's payments", err)
 		}
 		if singles == nil && rows == nil {
 			return err
@@ -131,6 +135,11 @@ func (c *walletCancelCommand) print(t cancelTally, singles []client.Outcome, has
 		rows.add("may still pay", number(t.Open))
 	} else if c.Name != "" && done {
 		rows.add(c.Name, "STOPPED; to see which rows had paid, run its sheet with --cancelled skip")
+	}
+	if c.Placed != nil {
+		rows.add("with the date", c.Placed.Format(time.RFC3339)+"; what has another date, or none, is not cancelled")
+	} else if c.Elsewhere {
+		rows.add("with no date", "what was given a --placed is not cancelled")
 	}
 	return rows.Flush()
 }

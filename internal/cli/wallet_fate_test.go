@@ -130,7 +130,7 @@ func TestAPaymentsFateIsKnown(t *testing.T) {
 	})
 	t.Run("workers with no book repeat an order with a date", func(t *testing.T) {
 		s, payee := newPayer(t, net, 4)
-		placed := " --placed " + time.Now().Format(time.RFC3339)
+		placed := " --no-record --placed " + time.Now().Format(time.RFC3339)
 		var workers sync.WaitGroup
 		for range 4 {
 			workers.Go(func() { s.says("wallet pay "+payee+" 10 --id payout --wait final"+placed, "FINAL") })
@@ -146,6 +146,8 @@ func TestAPaymentsFateIsKnown(t *testing.T) {
 		if _, err := os.Stat(filepath.Join(s.dir, "wallet-record")); err == nil {
 			t.Error("it made a book")
 		}
+		s.says("wallet pay " + payee + " 1 --id slip --placed " + time.Now().Format(time.RFC3339))
+		s.fails("wallet pay "+payee+" 1 --id slip", "other terms")
 	})
 }
 

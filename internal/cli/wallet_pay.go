@@ -19,7 +19,7 @@ type walletPayCommand struct {
 	Amount    *number          `arg:"" optional:"" help:"Whole units, such as 2500 or 2,500. The chain's fee comes on top."`
 	Reference *number          `placeholder:"N" help:"A number for the payee, such as an exchange's deposit number."`
 	Wait      *client.Firmness `enum:"committed,final" placeholder:"STATUS" help:"The outcome to wait for: committed (the default) or final (the default with --file)."`
-	ID        *string          `help:"A name for the order, such as an invoice's. The same --id never pays twice."`
+	ID        *string          `help:"A name for the order, such as an invoice's. The same --id, with the same --placed or none, never pays twice."`
 	Placed    *moment          `placeholder:"TIME" help:"The order's or payroll's own date, such as 2027-01-31T09:00:00Z. It then needs no book, and any number of workers may repeat it. Another date makes another order."`
 	Held      *client.Choice   `enum:"pay,skip" placeholder:"pay|skip" help:"If the key made an equal payment before it converted to orders: pay anyway, or count that one as a row's."`
 	File      string           `type:"path" placeholder:"CSV" help:"Pay each row of a file with the columns to, amount and, if wanted, reference. Run again, it pays nobody twice."`
@@ -32,7 +32,7 @@ type walletPayCommand struct {
 const signingTimeout = 15 * time.Second
 
 func (c *walletPayCommand) Run(ctx context.Context) error {
-	c.bookless = c.Placed != nil && c.File == ""
+	c.dated = c.Placed != nil
 	switch {
 	case c.File != "" && (c.To != nil || c.Reference != nil || c.ID != nil):
 		return errors.New("--file takes no payee, amount, --reference or --id")

@@ -53,6 +53,7 @@ var (
 			"Pay them again? If any was for the same debt, stop.", []client.Choice{client.PayAnyway},
 			func(c *walletPayCommand, answer client.Choice) { c.Repeated = &answer },
 		},
+		{err: client.ErrPayrollStopped, advice: "Take the rows that are to stay cancelled out of the sheet, and add --cancelled pay"},
 		{err: client.ErrStopping, advice: "Run that 'kestrel wallet cancel' again until it ends"},
 		{err: client.ErrNeedsArchive, advice: adviseArchive},
 		{
