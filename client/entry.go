@@ -146,6 +146,14 @@ func (e Entry) reopened(a attempt) *Entry {
 // clearUntil is the second before which the order has no record. It is 0 if only all of the key's orders can show that.
 func (e *Entry) clearUntil() uint64 { return max(e.Since, e.Placed) }
 
+// unpaidUntil is the second before which no payment of either kind has paid the order. A void is signed without that.
+func (e *Entry) unpaidUntil() uint64 {
+	if e.Payment != nil && e.Payment.Kind() == chain.KindOrder {
+		return e.Payment.Since()
+	}
+	return e.Placed
+}
+
 func (e *Entry) terms() terms { return terms{e.To, e.Amount, e.Reference} }
 
 func (e *Entry) hasTerms() bool { return e.To != chain.Key{} }

@@ -86,7 +86,13 @@ func (e *errand) step(ctx context.Context, node string) (err error) {
 	if err := e.look(ctx, node); err != nil || e.done() || e.aim == toRead {
 		return err
 	}
-	return e.post(ctx, node)
+	if err := e.post(ctx, node); !errors.Is(err, errEnded) {
+		return err
+	}
+	if err := e.look(ctx, node); err != nil || e.done() {
+		return err
+	}
+	return errEnded
 }
 
 // update changes the entry as the book has it now, since other calls may have moved it.
@@ -268,7 +274,19 @@ func (e *errand) settle(ctx context.Context, node string, s sight) error {
 				return b.adopt(entry, salted)
 			}
 		}
-		if obstacle = e.obstacle(b, entry, s); obstacle == nil && !entry.State.Closed() && e.aim != toRead {
+		held := e.held(b, entry, s)
+		switch {
+		case entry.State == Cancelled && !e.entry.State.Closed() && held != nil: // the void has ended the order, but came too late if a nonce payment paid it
+			obstacle = held
+			return e.entry
+		case entry.State == Unverified:
+			obstacle = pruned{fmt.Errorf("the ledger has paid the order %q, but on what terms is not known: %w", entry.Key, ErrNeedsArchive)}
+		case entry.stuck(s):
+			obstacle = pruned{fmt.Errorf("the order %q was sent, and may have paid: %w", entry.Key, ErrNeedsArchive)}
+		case entry.State.Closed() || e.aim == toRead:
+		case held != nil && entry.State != Cancelling:
+			obstacle = held
+		default:
 			since := b.since(entry, s)
 			if obstacle = e.checkSince(since); obstacle == nil {
 				e.since = since
@@ -282,14 +300,9 @@ func (e *errand) settle(ctx context.Context, node string, s sight) error {
 	return obstacle
 }
 
-// obstacle says why an order that a sight has not closed can't be signed from it.
-func (e *errand) obstacle(b *book, entry *Entry, s sight) error {
-	switch {
-	case entry.State == Unverified:
-		return pruned{fmt.Errorf("the ledger has paid the order %q, but on what terms is not known: %w", entry.Key, ErrNeedsArchive)}
-	case entry.stuck(s):
-		return pruned{fmt.Errorf("the order %q was sent, and may have paid: %w", entry.Key, ErrNeedsArchive)}
-	case e.aim == toRead || e.ifHeld == PayAnyway || !b.barred(entry, s):
+// held is the comparison of an order with its key's nonce payments. It returns ErrHeld if one may have paid it.
+func (e *errand) held(b *book, entry *Entry, s sight) error {
+	if e.ifHeld == PayAnyway || !b.barred(entry, s) {
 		return nil
 	}
 	if salted, found := b.saltedFor(entry); found {
@@ -299,7 +312,7 @@ func (e *errand) obstacle(b *book, entry *Entry, s sight) error {
 	} else if b.Dismissed {
 		return nil
 	}
-	if alike := b.alike(entry.terms()); len(alike) > 0 && entry.State != Cancelling {
+	if alike := b.alike(entry.terms()); len(alike) > 0 && e.entry.State != Cancelling {
 		last := alike[len(alike)-1]
 		return halt(fmt.Errorf("%w: it is like payment %s of %s, which the book has no order for (%d in all, from %s on)",
 			ErrHeld, last.Receipt.ID, dated(last.Receipt.Time), len(alike), dated(alike[0].Receipt.Time)))

@@ -78,6 +78,11 @@ func (k *keeper) catchUp(ctx context.Context, node string) (sight, error) {
 	if err != nil {
 		return s, err
 	}
+	if from.Waived != 0 {
+		if err := k.endWaiver(ctx, node, s); err != nil {
+			return s, err
+		}
+	}
 	whole := false
 	err = k.save(ctx, func(b *book) {
 		// The book may have been swapped for an older copy meanwhile.
@@ -90,6 +95,30 @@ func (k *keeper) catchUp(ctx context.Context, node string) (sight, error) {
 		err = errors.New("the wallet's book was replaced while it was being filled")
 	}
 	return s, err
+}
+
+// endWaiver reads the key's whole history, if an order that the book has sent hangs on what was waived, and the node has it all.
+func (k *keeper) endWaiver(ctx context.Context, node string, s sight) error {
+	hangs := false
+	if err := k.save(ctx, func(b *book) {
+		hangs = b.openEntries(func(e *Entry) bool { return e.Former == nil && e.doubtful(sight{waived: b.Waived}) }) != nil
+	}); err != nil || !hangs {
+		return err
+	}
+	if page, err := k.client.sentPage(ctx, node, k.payer, 0, ""); err != nil || page.FromHeight > 1 {
+		return err
+	} else if err := k.readHistory(ctx, node, 0, false); err != nil {
+		return err
+	}
+	return k.save(ctx, func(b *book) {
+		whole := book{former: b.former, register: register{records: map[uint32]map[uint64][]record{}}}
+		for _, r := range b.all() {
+			whole.add(r)
+		}
+		if whole.uncounted(s.account)+whole.count(s) == s.account.Sent() && s.second >= b.Waived {
+			b.write(page{horizon: whole.reaching(b.Through)})
+		}
+	})
 }
 
 // recount shows that the book has seen every payment of the key, since it knows as many as the account has made.

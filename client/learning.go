@@ -38,7 +38,7 @@ func (b *book) addRecords(records []record) {
 // closedBy returns an order as an anchored payment or void with its key leaves it. It takes the ledger's terms, which may be another device's.
 func (b *book) closedBy(e *Entry, o *Outcome) *Entry {
 	p, outcome := o.Payment, o.Payment.Outcome(o.Receipt.Status.Paid())
-	if outcome != chain.OrderPaid && (p.Since() > e.clearUntil() || e.Former != nil) {
+	if outcome != chain.OrderPaid && (p.Since() > e.unpaidUntil() || e.Former != nil) {
 		return e // only a sight shows that nothing paid it earlier
 	} else if p.Kind() != chain.KindOrder {
 		return b.cancelled(e, outcome)
@@ -189,9 +189,9 @@ func (b *book) barred(e *Entry, s sight) bool {
 	if !s.account.UsedNonces() || madeDate(e.Key) != 0 {
 		return false
 	}
-	_, found := b.first(chain.ConversionKey, e.clearUntil())
+	_, found := b.first(chain.ConversionKey, e.unpaidUntil())
 	unseen := s.byRegister && b.of(chain.ConversionKey) == nil
-	return found || unseen || e.clearUntil() == 0 || !s.account.Converted()
+	return found || unseen || e.unpaidUntil() == 0 || !s.account.Converted()
 }
 
 // enters reports whether a payment that is signed from a second is clear of the conversion, and of a sight's floor.

@@ -148,18 +148,20 @@ func (w *Wallet) seeRows(ctx context.Context, node string, payroll *Payroll, con
 	} else {
 		s, err = see()
 	}
-	if err != nil || !s.account.UsedNonces() {
+	if err != nil {
 		return s, err
 	}
 	compares, lacking := false, false
-	if err := w.save(ctx, func(b *book) { compares = b.barred(&Entry{Placed: placed}, s) || len(b.byFormer) > 0 }); err != nil || !compares {
+	if err := w.save(ctx, func(b *book) { compares = b.barred(&Entry{Placed: placed}, s) || len(b.byFormer) > 0 }); err != nil {
 		return s, err
-	}
-	if err := w.compare(ctx, node, s); err != nil {
-		return s, err
+	} else if compares {
+		if err := w.compare(ctx, node, s); err != nil {
+			return s, err
+		}
 	}
 	err = w.save(ctx, func(b *book) {
-		lacking = (!b.Dismissed && b.lacksSome(s.account)) || len(b.openEntries(func(e *Entry) bool { return e.In(payroll.Name) && b.settled(e, s).stuck(s) })) > 0
+		stuck := b.openEntries(func(e *Entry) bool { return e.In(payroll.Name) && e.doubtful(s) && b.settled(e, s).stuck(s) })
+		lacking = stuck != nil || (compares && !b.Dismissed && b.lacksSome(s.account))
 	})
 	if lacking {
 		return s, pruned{errUnseen}

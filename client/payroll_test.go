@@ -69,6 +69,24 @@ func TestAPayrollPaysEachRowOnce(t *testing.T) {
 		s.runs(s.archived(), payrollOf("a", 1, 2, 3, 4), nil)
 		s.hasPaid(1, 2, 3, 4)
 	})
+	for name, ends := range map[string]func(story){
+		"a run":    func(s story) { s.runs(s.archived(), payrollOf("a", 1, 2), nil); s.hasPaid(1, 2) },
+		"a resume": func(s story) { must.Get(s.archived().Resume(s.soon(), Final)); s.pendingIs(s.wallet(), Lapsed) },
+		"a cancel": func(s story) { s.cancels(s.archived(), "a"); s.pendingIs(s.wallet()) },
+	} {
+		tell(t, "even after a waiver, which an archive ends for "+name, func(s story) {
+			s.loses(payrollOf("a", 1, 2))
+			s.lets(1)
+			s.passes(week)
+			s.prune()
+			must.Get(s.wallet().WaiveUnseen(s.soon()))
+			s.runs(s.wallet(), payrollOf("a", 1, 2), ErrNeedsArchive)
+			ends(s)
+			s.passes(week)
+			s.prune()
+			s.pays(s.wallet(), invoice(3))
+		})
+	}
 	tell(t, "with a date, and no history", func(s story) {
 		s.pays(s.bookless(), invoice(9))
 		s.passes(week)

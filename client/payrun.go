@@ -156,6 +156,9 @@ func (r *payrun) look(ctx context.Context, node string, rows []*row) error {
 	}
 	first := slices.MinFunc(open, func(a, b *row) int { return cmp.Compare(a.entry.clearUntil(), b.entry.clearUntil()) }).entry
 	since, before := first.clearUntil(), cmp.Or(r.seen, new(sight))
+	if r.doubt() != nil { // this node may see further back than the last
+		before = &sight{account: before.account}
+	}
 	s, err := r.seePayroll(ctx, node, first.Payroll, first.Placed, max(since, before.second))
 	switch {
 	case err != nil:

@@ -230,7 +230,7 @@ func (p *Preview) findHeld(b *book) {
 	for i, e := range p.entries {
 		if e.stuck(p.seen) {
 			p.stuck++
-		} else if e.owed() && !b.Dismissed && b.barred(e, p.seen) {
+		} else if (e.owed() || e.State == Cancelled) && !b.Dismissed && b.barred(e, p.seen) {
 			barred = append(barred, i)
 		}
 	}

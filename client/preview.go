@@ -98,16 +98,16 @@ func (p *Preview) Err() error {
 		return fmt.Errorf("%d of its %d %w, %s", len(p.Repeated), rows, ErrPayrollRepeated, p.Elsewhere())
 	case p.unfinished != "": // Whoever pays the same rows each month always says so, even with a slip in the name.
 		return fmt.Errorf("%w: %q, which has %d of these %d orders", ErrUnfinished, p.unfinished, p.RepeatedIn[p.unfinished], rows)
+	case p.stuck > 0:
+		return fmt.Errorf("%d of its %d orders were sent, and may have paid: %w", p.stuck, rows, ErrNeedsArchive)
+	case p.Unseen && payroll.IfHeld != PayAnyway:
+		return fmt.Errorf("for %d of its %d orders, %w", rows-p.PaidEarlier, rows, ErrHeldPruned)
+	case len(p.Held) > 0 && payroll.IfHeld != PayAnyway && len(p.adopted) == 0:
+		return fmt.Errorf("for %d of its %d orders, %w: the book lacks equal payments of %s to %s", len(p.Held), rows, ErrHeld, dated(p.HeldFrom), dated(p.HeldUntil))
 	case len(p.Cancelled) > 0 && payroll.IfCancelled == "":
 		return fmt.Errorf("for %d of its %d orders, %w", len(p.Cancelled), rows, ErrCancelled)
 	case p.addedSinceStop > 0 && payroll.IfCancelled == Skip:
 		return fmt.Errorf("%w: %d of its %d orders", ErrPayrollStopped, p.addedSinceStop, rows)
-	case p.stuck > 0:
-		return fmt.Errorf("%d of its %d orders were sent, and may have paid: %w", p.stuck, rows, ErrNeedsArchive)
-	case p.Unseen && payroll.IfHeld != PayAnyway:
-		return fmt.Errorf("for %d of its %d orders, %w", p.Due+p.Open, rows, ErrHeldPruned)
-	case len(p.Held) > 0 && payroll.IfHeld != PayAnyway && len(p.adopted) == 0:
-		return fmt.Errorf("for %d of its %d orders, %w: the book lacks equal payments of %s to %s", len(p.Held), rows, ErrHeld, dated(p.HeldFrom), dated(p.HeldUntil))
 	}
 	return p.short
 }

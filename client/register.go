@@ -83,7 +83,7 @@ func (r *register) add(added record) {
 }
 
 func (r *register) moveTo(h horizon) {
-	if h.Through > r.Through || h.Waived > r.Waived {
+	if h.Through != 0 && h.Through >= r.Through {
 		r.horizon = h
 		r.beyond = slices.DeleteFunc(r.beyond, func(known record) bool { return known.Second < h.Through })
 	}

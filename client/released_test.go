@@ -127,6 +127,23 @@ func TestAKeyThatPaidByNonceIsConvertedAndCompared(t *testing.T) {
 		}
 		s.pays(s.archived(), order)
 	})
+	tell(t, "though it stops that order's payments, and no device then calls it cancelled", func(s story) {
+		s.paysByNonce(1)
+		s.prune()
+		s.losesOrder(heldAnyway(invoice(1)))
+		if o, err := s.bookless().CancelOrder(s.soon(), Order{Key: invoice(1).Key}); !errors.Is(err, ErrHeld) {
+			s.Errorf("got %+v, %v", o, err)
+		}
+		s.fails(s.bookless(), invoice(1), ErrHeld)
+		s.pays(s.open("", "archive"), invoice(1))
+		s.hasPaid(1)
+	})
+	tell(t, "and a stop does not make a payroll that paid by nonce pass for cancelled", func(s story) {
+		s.paysByNonce(1)
+		s.cancels(s.bookless(), "a")
+		s.runs(s.bookless(), payrollOf("a", 1), ErrHeld)
+		s.runs(s.bookless(), payrollOf("a", 1).but(func(p *Payroll) { p.IfCancelled = Skip }), ErrHeld)
+	})
 	tell(t, "and a half-paid payroll whose book is lost skips only this month's payments", func(s story) {
 		s.paysByNonce(1, 2, 3)
 		s.passes(4 * week)

@@ -58,7 +58,7 @@ func (c *walletCancelCommand) Run(ctx context.Context) error {
 			err = fmt.Errorf("%w\nIf it was given to another device, add its --placed, or else --elsewhere", err)
 		}
 		if errors.Is(err, client.ErrHeld) {
-			return fmt.Errorf("%w\nIt was not cancelled, since it may have paid. 'kestrel wallet history' shows the key's payments", err)
+			return fmt.Errorf("%w\nIt can pay no more, but it may have paid before. 'kestrel wallet history' shows the key's payments", err)
 		}
 		if singles == nil && rows == nil {
 			return err

@@ -140,7 +140,7 @@ func TestAPaymentsFateIsKnown(t *testing.T) {
 		s.says("wallet cancel later"+placed, "later CANCELLED")
 		s.fails("wallet pay "+payee+" 11 --id later"+placed, "was cancelled")
 		s.fails("wallet pay "+payee+" 11"+placed, "--placed needs an --id")
-		s.fails("wallet pay "+payee+" 11 --id soon --placed 2099-01-01T00:00:00Z", "in the future")
+		s.fails("wallet pay "+payee+" 11 --id soon --no-record --placed 2099-01-01T00:00:00Z", "in the future")
 		s.fails("wallet pay "+payee+" 11 --id soon --placed today", "not a time such as")
 		s.hasFinal(payee, 10)
 		if _, err := os.Stat(filepath.Join(s.dir, "wallet-record")); err == nil {

@@ -111,7 +111,7 @@ func (c *walletPayCommand) advise(outcome client.Outcome, err error) error {
 	}
 	switch {
 	case errors.Is(err, client.ErrHeld):
-		return fmt.Errorf("%w\nNothing was sent. Only if no payment of that time was for this debt, add --held pay.\n%s", err, adviseWaive)
+		return fmt.Errorf("%w\nThis run paid nothing. Only if no payment of that time was for this debt, add --held pay.\n%s", err, adviseWaive)
 	case errors.Is(err, client.ErrNeedsArchive) && outcome.State == client.Recorded:
 		return fmt.Errorf("%w\nNothing was sent. %s", err, adviseArchive)
 	case errors.Is(err, client.ErrNeedsArchive):
