@@ -51,6 +51,8 @@ Three joiners on 6 Mbit/s take all the stake, and must fetch 178,000 orphans whi
 
 The machine was busy with other tests, and the watching script itself stalled at times.
 
+`scenarios/cold-joiners.toml` ran alternately on the commits just before and after the window and patience, three times each, on four shared cores. The reset wait was 1.30 to 1.31 s before, and 1.29, 1.32 and 1.43 s after. The joiners voted after 3.97 to 4.14 s before, and 3.77 to 4.56 s after. No real link of 1 Gbit/s was tried.
+
 ## What lost, and wrong guesses
 
 - **Patience by the clock alone.** With 10 of 21 holders dripping, 4 of 20 carries of large batches ended. Each liar took 3.6 s, and a batch buys back 3.25.
@@ -68,4 +70,4 @@ The machine was busy with other tests, and the watching script itself stalled at
 - The fallback keeps its own draw of sources, since it weighs old sets' stake and never forgives a failure. Its pulls of headers and reports keep their timers.
 - `spread/pulls.go` was not moved. It asks for many runs in one message, within a fraction of a round, and can afford no patience.
 - `archive/take.go` was not moved. Its limits are for a whole stretch from any source, HTTP included. Its source among the peers, `node/linked.go`, now asks through the table.
-- It was meant to delete more than it added, and did not: outside tests, 823 lines of Go were added and 537 deleted. Refusals, counts of bytes and errands are new, and the choice of sources, which is most of the old code, was still needed.
+- It was meant to delete more than it added, and did not: outside tests, 870 lines of Go were added and 542 deleted. Refusals, counts of bytes and errands are new, and the choice of sources, which is most of the old code, was still needed.
