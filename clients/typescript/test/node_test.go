@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -8,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 )
@@ -55,5 +58,70 @@ func TestWorkersInNodeRepeatEachOthersOrders(t *testing.T) {
 	}
 	if got := w.get(`client.history(bob).then(({rows, more}) => [rows.length, more])`); got != "30,false" {
 		t.Errorf("the payee's history is %s", got)
+	}
+}
+
+func TestGoAndTypeScriptRepeatEachOthersOrders(t *testing.T) {
+	t.Parallel()
+	net := devnettest.Start(t, time.Minute)
+	w, bob, placed := newWorker(t, net, 0), devnettest.Wallet(9).Public(), time.Now()
+	inGo := func() *client.Wallet { return net.Client().Wallet(devnettest.Wallet(0)) }
+	inNode := func(call string, o client.Order) string {
+		date := fmt.Sprintf("placed: new Date(%d),", o.Placed.UnixMilli())
+		if o.Placed.IsZero() {
+			date = ""
+		}
+		return w.get(fmt.Sprintf(call, fmt.Sprintf(`{key: %q, %s to: bob, amount: %dn}`, o.Key, date, o.Amount)))
+	}
+	const pay, cancel = `wallet.pay(%s, "final").then((o) => o.id)`, `wallet.cancel(%s).then((o) => o.state)`
+	samePayment := func(o client.Order, nodeFirst bool) {
+		var id string
+		if nodeFirst {
+			id = inNode(pay, o)
+		}
+		outcome, err := inGo().Pay(net.Context, o, client.Final)
+		if !nodeFirst {
+			o.Key = outcome.Key
+			id = inNode(pay, o)
+		}
+		if err != nil || outcome.Receipt.Status != chain.StatusFinal || id != outcome.Receipt.ID.String() {
+			t.Errorf("%q: Go has %+v, %v, and TypeScript %s", o.Key, outcome.Receipt, err, id)
+		}
+	}
+	var stories together
+	stories.Go(func() { samePayment(client.Order{To: bob, Amount: 1}, false) })
+	stories.Go(func() { samePayment(client.Order{Key: w.get(`wallet.newKey()`), To: bob, Amount: 1}, true) })
+	for _, date := range []time.Time{{}, placed} {
+		order := func(key string, amount uint64) client.Order {
+			return client.Order{Key: key, Placed: date, To: bob, Amount: amount}
+		}
+		stories.Go(func() {
+			samePayment(order("façture 1", 1), true)
+			if _, err := inGo().Pay(net.Context, order("façture 1", 2), client.Final); !errors.Is(err, client.ErrKeyReused) {
+				t.Errorf("Go took other terms: %v", err)
+			}
+		})
+		stories.Go(func() {
+			samePayment(order("2", 1), false)
+			if got := inNode(pay, order("2", 2)); !strings.HasPrefix(got, "KeyReused") {
+				t.Errorf("TypeScript took other terms: %s", got)
+			}
+		})
+		stories.Go(func() {
+			state := inNode(cancel, order("3", 1))
+			if _, err := inGo().Pay(net.Context, order("3", 1), client.Final); state != "cancelled" || !errors.Is(err, client.ErrCancelled) {
+				t.Errorf("TypeScript's cancel gave %s, and then Go %v", state, err)
+			}
+		})
+		stories.Go(func() {
+			_, err := inGo().CancelOrder(net.Context, order("4", 1))
+			if got := inNode(pay, order("4", 1)); err != nil || !strings.HasPrefix(got, "Cancelled") {
+				t.Errorf("Go's cancel gave %v, and then TypeScript %s", err, got)
+			}
+		})
+	}
+	stories.Wait()
+	if got := must.Get(net.Client().Account(net.Context, bob)).Final.Balance; got != net.Manifest.Balance+6 {
+		t.Errorf("the payee has %d", got)
 	}
 }

@@ -108,3 +108,29 @@ func lackingALeaf(whole json.RawMessage) (proofs []string) {
 	}
 	return proofs
 }
+
+func TestTheSharedVectorsOfWallets(t *testing.T) {
+	t.Parallel()
+	v := read[struct {
+		Payer string
+		IDs   []struct {
+			ID     string
+			Placed uint64
+			Key    chain.OrderKey
+			Valid  bool
+		}
+		Salts []struct {
+			ID             string
+			Nonce, Expires uint64
+		}
+	}](string(must.Get(os.ReadFile("../../../client/testdata/wallet.json"))))
+	var questions []question
+	for _, id := range v.IDs {
+		want := map[bool]string{true: fmt.Sprintf("%d-%d", id.Key.Series, id.Key.Number), false: refused}[id.Valid]
+		questions = append(questions, ask("key", want, nil, v.Payer, id.ID, text(id.Placed)))
+	}
+	for _, salt := range v.Salts {
+		questions = append(questions, ask("salt", text(salt.Expires>>32), nil, v.Payer, salt.ID, text(salt.Nonce)))
+	}
+	wantAnswers(t, fileOf(newStory(1).Genesis), questions)
+}

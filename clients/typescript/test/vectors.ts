@@ -2,12 +2,14 @@
 
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import * as v from "valibot";
+import { releasedSalt } from "../src/compare.js";
+import { checkKey, dateInKey, secondOf } from "../src/entry.js";
 import { ensure } from "../src/errors.js";
 import { blockHash, paymentID, setHash } from "../src/hashes.js";
 import { Identity } from "../src/identity.js";
 import { formatAddress, parseAddress, parseGenesis, parsePayment, signerOf, toJSON } from "../src/index.js";
 import { signed } from "../src/key.js";
-import { kindOf } from "../src/kinds.js";
+import { formatKey, kindOf } from "../src/kinds.js";
 import { verifyBalance, verifyOrders, verifyProof, verifyTerms } from "../src/proof.js";
 import { BalanceProof, fromJSON, Hash, OrdersProof, Proof, Terms, Uint } from "../src/shapes.js";
 
@@ -50,6 +52,11 @@ function callsOn(genesisFile: string) {
       const payments = [order.payment(terms, from), order.void(from)];
       return payments.map((payment) => paymentID(genesis.chainID, payment)).join(" ");
     },
+    key(payer: string, id: string, placed: string) {
+      checkKey(id);
+      return formatKey(new Identity(payer, id, secondOf(dateInKey(id)) || BigInt(placed)).key);
+    },
+    salt: (from: string, id: string, nonce: string) => String(releasedSalt({ from, nonce: BigInt(nonce) }, id)),
     kind: (payment: string) => kindOf(parsePayment(payment)),
     find(payer: string, text: string, proof: string) {
       const { key, placed } = orderOf(payer, text).order;
