@@ -24,10 +24,10 @@ The aim was a third less code. These are lines of `src`, formatted alike.
 
 | Part | Before | After |
 |---|---|---|
-| The wallet | 1,742 | 1,392 |
+| The wallet | 1,742 | 1,399 |
 | Checking the table's proofs, kinds of payment, and history, all new | 0 | 347 |
 | Transport, failover and the other proofs | 1,982 | 2,042 |
-| All | 3,724 | 3,781 |
+| All | 3,724 | 3,788 |
 
 The bundle went from 44 to 45 KB gzipped. Surveys, recalls, shields and the filling of gaps are gone. But this client never had payrolls, where most of the guessing was. And three jobs are new: proving that an undated order is open (about 430 lines), comparing a converted key's nonce payments (138), and reading four formats of released book (95). A wallet that took only dated orders on new keys could leave out most of those. What was gained is the guarantee, and not size.
 

@@ -19,6 +19,8 @@ import type { Store } from "./store.js";
 export class Desk {
   readonly book: Book;
   readonly registrar: Registrar;
+  /** Decides the orders that were sent before a waiver, whose payments may be among those that it gave up. */
+  readonly unwaived: Registrar;
   readonly comparison: Comparison;
 
   constructor(
@@ -31,6 +33,7 @@ export class Desk {
     const released = new Released(store, name);
     this.book = new Book(store, `${name}-orders`, released);
     this.registrar = new Registrar(store, `${name}-register`);
+    this.unwaived = new Registrar(store, `${name}-unwaived`);
     this.comparison = new Comparison(store, `${name}-nonces`, released);
   }
 

@@ -61,7 +61,13 @@ interface Standing {
   register?: WholeRegister | undefined;
 }
 
-async function standingOf(desk: Desk, search: Search, entry: Entry, order: Identity): Promise<Standing | Finding> {
+async function standingOf(
+  desk: Desk,
+  search: Search,
+  entry: Entry,
+  order: Identity,
+  registrar = desk.registrar,
+): Promise<Standing | Finding> {
   const { key, placed } = order;
   // No release that paid by nonces made such keys.
   const isDoubted = !entry.compared && !dateInKey(entry.key);
@@ -74,7 +80,7 @@ async function standingOf(desk: Desk, search: Search, entry: Entry, order: Ident
       return { verdict: own.verdict, at: table.moment, barredThrough };
   }
   const moment = await search.moment();
-  let register = await desk.registrar.byTable(search, moment);
+  let register = await registrar.byTable(search, moment);
   if (!register) {
     // A failure or a void decides the order only if it could have entered after no payment of it.
     const outcome = await search.entered(
@@ -83,15 +89,13 @@ async function standingOf(desk: Desk, search: Search, entry: Entry, order: Ident
       ({ status, payment }) => verdictOf(payment, status === "final") === "paid" || sinceOf(payment) <= placed,
     );
     if (outcome) return { is: "decided", outcome };
-    register = (await desk.registrar.byCount(search, moment)) ?? search.lacks(unseen);
+    register = (await registrar.byCount(search, moment)) ?? search.lacks(unseen);
   }
   const { through: at, conversion, waivedBefore } = register;
   const verdict = verdictIn(register, key);
   const signedBefore = entry.payment && namesOrder(entry.payment) && sinceOf(entry.payment) < waivedBefore;
-  if (verdict === "open" && signedBefore && entry.state !== "lapsed") {
-    const outcome = await search.entered(key, placed, ({ status, payment }) => verdictOf(payment, status === "final") === "paid");
-    return { is: "decided", outcome: outcome ?? search.lacks("its payment may be one of those that were waived") };
-  }
+  if (verdict === "open" && signedBefore && entry.state !== "lapsed")
+    return standingOf(desk, search, entry, order, desk.unwaived);
   const barredThrough = isConverted(at.account) && usedNonces(at.account) ? (conversion?.since ?? waivedBefore - 1n) : -1n;
   return barredThrough < placed ? { verdict, at } : { verdict, at, barredThrough, register: isDoubted ? register : undefined };
 }

@@ -193,12 +193,15 @@ export const devices: Stories = {
   },
 
   async "a waiver lets new orders through, but not one that this book had sent"(s) {
+    await s.lose(order(3));
     await s.enter(await s.lose(order(1)));
     await s.forget();
     await fails(s.wallet.pay(order(2), "final"), /^NeedsArchive/);
     same(await s.wallet.waiveUnseen(), "1");
     await s.wallet.pay(order(2), "final");
-    await fails(s.wallet.pay(order(1), "final"), /^Unsettled.*waived/);
-    await s.paid("1,2");
+    await fails(s.wallet.pay(order(1), "final"), /^Unsettled.*name an archive/);
+    s.cluster.nodes[2].first = 1;
+    for (const n of [1, 3]) await s.wallet.pay(order(n), "final");
+    await s.paid("1,2,3");
   },
 };
