@@ -42,6 +42,6 @@ With a lost book, the same payroll was shown paid in 1.8 s. `payout-workers` pai
 
 ## Wrong guesses
 
-- **The wallet did not shrink by a third.** Its own files went from 4,370 lines to 3844, which is 12% fewer, and its commands from 1,533 to 1541. The guessing is gone. In its place came the register and its count, which undated IDs need, and the reading and comparing of three releases' nonce payments. A wallet with only dated orders would need neither.
+- **The wallet did not shrink by a third.** Its own files went from 4,370 lines to 3,899, which is 11% fewer, and its commands from 1,533 to 1,541. The guessing is gone. In its place came the register and its count, which undated IDs need, and the reading and comparing of three releases' nonce payments. A wallet with only dated orders would need neither.
 - The model's first 24 seeds passed at once. It took 400 to find [the conversion that a proof leaves out](bugs/proof-leaves-out-the-conversion.md), and 1,500 to find a cancel that called a paid order cancelled. Of five faults that were put in on purpose, it caught four. The fifth, a stop from beyond the last proof, now has a test of its own.
 - The scenario first demanded more rolled-back payments than the load alone makes, but that figure counts only the load's. The workers now count their own.
