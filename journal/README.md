@@ -64,6 +64,7 @@ These twelve decisions shaped Kestrel most.
 - [receipts](receipts.md): an index that a reset does not touch.
 - [orders-in-the-ledger](orders-in-the-ledger.md): the rule for orders, its table, and what they cost.
 - [orders-through-a-node](orders-through-a-node.md): orders from the door to their receipts.
+- [wallet-on-orders](wallet-on-orders.md): the Go wallet on orders, and why it shrank by only a ninth.
 - [typescript-orders](typescript-orders.md): the TypeScript wallet on orders.
 - [archive](archive.md): keeping every final payment.
 - [client](client.md): what a client can believe.
@@ -139,5 +140,6 @@ These tell of designs that are gone, in whole or in part. Their measurements and
 - [scattered-backlogs](scattered-backlogs.md): why a scattered backlog crawled through empty blocks, which led to owners.
 - [fate](fate.md): finding a payment by its nonce, which stands, and the wallet's record, which the book of orders replaced.
 - [earlier-figures](earlier-figures.md): the manual's figures from before owners.
+- [cost-of-the-group-and-orders](cost-of-the-group-and-orders.md): `bench-reset` before and after both, in turn.
 - [cost-of-the-fixes](cost-of-the-fixes.md): the last release against the code since, in turn.
 - [baseline](baseline.md): the first build that was measured.

@@ -25,3 +25,6 @@ The longest test starts first, on cores of its own. The simulator, the race dete
 The test of 1,000 validators is now the floor. 48% of its time is `startup.Machine.bound`, which adds up the whole set's answers at every step while a node is starting. Keeping a running sum should about halve the test. That changes the product for speed, which waits until the known wrong answers are fixed.
 
 Moving that test or the mutants to a nightly run was rejected, since nothing would then run them.
+
+## Result
+

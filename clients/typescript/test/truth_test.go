@@ -221,7 +221,7 @@ func TestTheExampleShowsWhatIsOnlyCommitted(t *testing.T) {
 		d = d.load()
 		d.submit("setup", "anchor", net.Manifest.Anchor.API, "nodes", d.node.url, "seed", fmt.Sprintf("%x", key.Seed()))
 		d.says("#committed", "100")
-		d.want(`balance.textContent`, "Balance (final): 0")
+		d.await(`balance.textContent === "Balance (final): 0"`)
 		d.node.set(losingPosts)
 		d.submit("pay", "to", payee, "amount", "5")
 		d.lists("5 Sending")
