@@ -4,6 +4,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httputil"
 	"os"
@@ -19,6 +20,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/replica"
 	"harbor.example/kestrel/internal/replica/signer"
@@ -30,6 +32,8 @@ type latecomer struct {
 	operator *remote.Client
 	// first is the receipt of a payment that is final.
 	first string
+	// lastStatus is what node 0 told clients just before it stopped.
+	lastStatus api.Status
 	// refusesHandBack keeps node 0 from its waiver, and hidesStart keeps from all what the anchor says once it signs.
 	refusesHandBack, hidesStart atomic.Bool
 }
@@ -70,7 +74,10 @@ func newLatecomer(t *testing.T, lostResets int, epoch time.Duration) *latecomer 
 		await(c.cluster, 0, "/v1/overview", func(s replica.Status) bool { return int(s.Fork) == min(i+1, lostResets) })
 	}
 	entries := must.Get(c.operator.Status(t.Context())).Entries
-	await(c.cluster, 0, "/v1/status", func(api.Status) bool { return saved.Load() >= entries })
+	await(c.cluster, 0, "/v1/status", func(s api.Status) bool {
+		c.lastStatus = s
+		return saved.Load() >= entries
+	})
 	stops[0]()
 	stopAnchor()
 	return c
@@ -121,6 +128,21 @@ func TestANodeThatHoldsLostEntriesComesBackByItself(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOpenAReadyNodesForkFallsAfterALostReset(t *testing.T) {
+	c := newLatecomer(t, 1, 2*time.Second)
+	second, _, _ := c.goOnWithoutIt()
+	c.start(0)
+	c.awaitFinal(c.first, second)
+	var wrong error
+	await(c.cluster, 0, "/v1/status", func(s api.Status) bool {
+		if before := c.lastStatus; before.Ready && s.Ready && s.Fork < before.Fork {
+			wrong = fmt.Errorf("it is ready on fork %d, after it was ready on fork %d", s.Fork, before.Fork)
+		}
+		return s.Ready
+	})
+	openbug.Expect(t, wrong)
 }
 
 func takesPayments(s api.Status) bool { return voting(s) && !s.CutOff }
