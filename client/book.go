@@ -53,6 +53,8 @@ type payrollNote struct {
 type stopNote struct {
 	Round int    `json:"round"`
 	Since uint64 `json:"since"`
+	// Followup says that the cancel already has a stop of its own in an earlier round.
+	Followup bool `json:"followup,omitempty"`
 }
 
 // A page is a change to a book.

@@ -93,6 +93,9 @@ func (w *Wallet) runErrands(ctx context.Context, entries []*Entry, aim aim, want
 
 // CancelPayroll ends all of a payroll's rows that have not paid, with one stop, which costs the fee. The book need not know the
 // payroll, so check the name. It returns the outcomes of the rows that the book has, even with an error: see CancelOrder.
+//
+// Another device may have been told to pay cancelled rows since an earlier try's stop entered, so a repeat stops the next round too.
+// If that stop also enters between two tries, the cancel holds only as of its block, and StoppedEarlier is told when that was.
 func (w *Wallet) CancelPayroll(ctx context.Context, name string, placed time.Time) ([]Outcome, error) {
 	if err := errors.Join(checkPayrollName(name, ""), checkDate(placed)); err != nil {
 		return nil, err
@@ -117,6 +120,9 @@ func (w *Wallet) CancelPayroll(ctx context.Context, name string, placed time.Tim
 		s.began = seconds(w.client.now())
 		err = w.client.persist(ctx, func(node string) error { return s.step(ctx, node) })
 	}
+	if err == nil && s.entered < s.began && w.StoppedEarlier != nil {
+		w.StoppedEarlier(name, time.Unix(int64(s.entered), 0).UTC())
+	}
 	outcomes := []Outcome{}
 	unread := w.shelf.lastUse(ctx, func(b *book) {
 		for _, row := range b.entries(func(e *Entry) bool { return e.In(name) }) {
@@ -134,8 +140,9 @@ type stopping struct {
 	placed uint64
 	// booked says that the book has the payroll. If not, it keeps nothing of a cancel, whose name or date may be wrong.
 	booked bool
-	began  uint64
-	stop   stopNote
+	// began is the call's first second, and entered that of the stop that it ends on.
+	began, entered uint64
+	stop           stopNote
 }
 
 func (s *stopping) note(b *book, stop *stopNote) {
@@ -149,7 +156,7 @@ func (s *stopping) note(b *book, stop *stopNote) {
 // step posts the stop before it reads anything, since the rows are racing it.
 func (s *stopping) step(ctx context.Context, node string) error {
 	if s.stop.Since == 0 || s.stop.Since > seconds(s.client.now()) { // a wrong clock may have dated the saved one
-		if err := s.save(ctx, func(b *book) { s.note(b, &stopNote{s.stop.Round, max(s.recently(), s.placed)}) }); err != nil {
+		if err := s.save(ctx, func(b *book) { s.note(b, &stopNote{s.stop.Round, max(s.recently(), s.placed), s.stop.Followup}) }); err != nil {
 			return err
 		}
 	}
@@ -181,17 +188,21 @@ func (s *stopping) step(ctx context.Context, node string) error {
 
 // settle closes the rows, unless another stop is needed first.
 func (s *stopping) settle(b *book, key chain.OrderKey, seen sight) (unfinished error) {
-	switch first, found := b.first(key, s.placed); {
+	first, found := b.first(key, s.placed)
+	own := first.Since == s.stop.Since
+	switch {
 	case !found || !seen.includes(first):
 		if !b.enters(s.stop.Since, seen) {
-			s.note(b, &stopNote{Round: s.stop.Round})
+			s.note(b, &stopNote{Round: s.stop.Round, Followup: s.stop.Followup})
 		}
 		return errors.New("it does not show that the stop has entered")
-	// Another device may have gone on since an earlier stop. If that was this cancel's own, the next round is stopped only once it shows.
-	case first.Second < s.began && (first.Since != s.stop.Since || b.records[series(s.payer, s.name, s.placed, s.stop.Round+1).Key().Series] != nil):
-		s.note(b, &stopNote{Round: b.openRound(s.name, s.placed)})
+	// Another device may have gone on since an earlier stop, with rows that no proof shows yet. A cancel follows up its
+	// own stop unprompted only once, or calls that are too short to see a stop become final would never end.
+	case first.Second < s.began && (!own || !s.stop.Followup || b.records[series(s.payer, s.name, s.placed, s.stop.Round+1).Key().Series] != nil):
+		s.note(b, &stopNote{Round: b.openRound(s.name, s.placed), Followup: own})
 		return errors.New("the payroll was stopped before, and its next round is to be stopped too")
 	}
+	s.entered = first.Second
 	for _, row := range b.entries(func(e *Entry) bool { return e.In(s.name) }) {
 		if row = b.put(b.settled(row, seen)); !row.State.Closed() {
 			unfinished = pruned{fmt.Errorf("the payroll is stopped, but its row %q was sent, and may have paid: %w", row.Key, ErrNeedsArchive)}

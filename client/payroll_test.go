@@ -158,6 +158,30 @@ func TestOneStopEndsAPayroll(t *testing.T) {
 		s.cancels(s.wallet(), "a")
 		s.hasPaid()
 	})
+	tell(t, "also if an earlier try's stop entered unseen, and another device then went on", func(s story) {
+		p := payrollOf("a", 1, 2)
+		s.loses(p)
+		s.stopsUnseen("a")
+		s.unheard(func() { s.runs(s.bookless(), p.but(uncancelled), context.DeadlineExceeded) })
+		w := s.wallet()
+		w.StoppedEarlier = func(string, time.Time) { s.Error("it ended on an earlier stop") }
+		s.cancels(w, "a")
+		s.hasPaid()
+	})
+	tell(t, "or says from when it holds, if the next try's stop entered unseen too", func(s story) {
+		s.loses(payrollOf("a", 1, 2))
+		s.stopsUnseen("a")
+		before := s.clock()
+		s.stopsUnseen("a")
+		w, after, told := s.wallet(), s.clock(), time.Time{}
+		w.StoppedEarlier = func(_ string, at time.Time) { told = at }
+		if s.cancels(w, "a"); !told.After(before) || !told.Before(after) {
+			s.Errorf("it said %v of a stop between %v and %v", told, before, after)
+		}
+		s.unheard(func() { s.runs(s.bookless(), payrollOf("a", 1, 2).but(uncancelled), context.DeadlineExceeded) })
+		s.cancels(s.wallet(), "a")
+		s.hasPaid()
+	})
 	tell(t, "after a cancel with the wrong date", func(s story) {
 		p := payrollOf("a", 1).but(func(p *Payroll) { p.Placed = s.clock() })
 		s.unheard(func() { s.runs(s.bookless(), p, context.DeadlineExceeded) })
@@ -207,6 +231,13 @@ func TestOneStopEndsAPayroll(t *testing.T) {
 		s.runs(s.bookless(), payrollOf("a", 1, 2), ErrCancelled)
 		s.hasPaid(2)
 	})
+}
+
+// stopsUnseen is a cancel that is cut short, and whose stop then enters.
+func (s story) stopsUnseen(name string) {
+	s.unheard(func() { _, _ = s.wallet().CancelPayroll(s.soon(), name, time.Time{}) })
+	s.with(func() { s.pool = slices.Clone(s.posted[len(s.posted)-1:]) })
+	time.Sleep(5 * time.Second)
 }
 
 func (s story) refuses(p Payroll, cause string) {

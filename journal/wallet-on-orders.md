@@ -25,7 +25,7 @@ The ledger now pays an order once, provided that nobody signs it from a second a
 
 **Corrections keep the payroll's name.** `--repeated skip` used to pair rows with another payroll's by likeness. That ruling lived only in the book, so a lost book would have paid the skipped rows. A void for each would have made it a fact, at one fee a row. Under one name the rows match by exact ID, at no cost.
 
-**A cancel that is repeated stops the next round too,** for another fee, since another device may have gone on with the payroll. A cancel that only resumes its own stop does so only if the ledger shows that round.
+**A cancel that is repeated stops the next round too,** for another fee, since another device may have gone on with the payroll. A cancel that resumes its own stop [does so once](bugs/repeated-cancel-rests-on-an-old-stop.md), and after that only if the ledger shows that round.
 
 ## Measured
 
