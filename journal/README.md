@@ -18,7 +18,7 @@ These twelve decisions shaped Kestrel most.
 8. [signatures-in-lanes](signatures-in-lanes.md): Ed25519 with AVX-512 IFMA, on which the high rates rest.
 9. [cost-of-a-message](cost-of-a-message.md): the whole machine's roofline, where packets count more than bytes.
 10. [summaries](summaries.md): costs stay flat as the anchor's log ages.
-11. [book-of-orders](book-of-orders.md): a wallet pays each order once.
+11. [orders-in-the-ledger](orders-in-the-ledger.md): the ledger pays each order once.
 12. [halts](halts.md): how a few could stop the chain, and why the simulator had missed it.
 
 ## The anchor
@@ -62,7 +62,6 @@ These twelve decisions shaped Kestrel most.
 ## Answers and wallets
 
 - [receipts](receipts.md): an index that a reset does not touch.
-- [orders-in-the-ledger](orders-in-the-ledger.md): the rule for orders, its table, and what they cost.
 - [orders-through-a-node](orders-through-a-node.md): orders from the door to their receipts.
 - [wallet-on-orders](wallet-on-orders.md): the Go wallet on orders, and why it shrank by only a ninth.
 - [typescript-orders](typescript-orders.md): the TypeScript wallet on orders.
@@ -72,7 +71,6 @@ These twelve decisions shaped Kestrel most.
 - [cut-off-nodes](cut-off-nodes.md): sending clients elsewhere.
 - [sharing-limits](sharing-limits.md): keeping one client from shutting out the rest.
 - [typescript-client](typescript-client.md): a client for browsers.
-- [typescript-book](typescript-book.md): the book of orders in a browser.
 - [sheets](sheets.md): reading a spreadsheet so that no row is lost and no amount guessed.
 
 ## Operating
@@ -138,6 +136,8 @@ These tell of designs that are gone, in whole or in part. Their measurements and
 - [saturation](saturation.md): overload, when every payment went through the proposer. Replaced by owners.
 - [congestion](congestion.md): overload and slow links, before owners.
 - [scattered-backlogs](scattered-backlogs.md): why a scattered backlog crawled through empty blocks, which led to owners.
+- [book-of-orders](book-of-orders.md): a wallet that guessed from nonces whether an order had paid. Replaced by orders in the ledger.
+- [typescript-book](typescript-book.md): the same in a browser.
 - [fate](fate.md): finding a payment by its nonce, which stands, and the wallet's record, which the book of orders replaced.
 - [earlier-figures](earlier-figures.md): the manual's figures from before owners.
 - [cost-of-the-group-and-orders](cost-of-the-group-and-orders.md): `bench-reset` before and after both, in turn.

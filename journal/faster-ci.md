@@ -28,3 +28,4 @@ Moving that test or the mutants to a nightly run was rejected, since nothing wou
 
 ## Result
 
+The first whole run took 1,461 s, all of it the test of 1,000 validators, on a machine that other work kept at about twice its cores. It found a race in a test of the checker, and two mutants that were no longer caught.
