@@ -252,6 +252,7 @@ func (p *Preview) findHeld(b *book) {
 			}
 		}
 	}
+	p.Cancelled = slices.DeleteFunc(p.Cancelled, func(i int) bool { _, paid := p.adopted[i]; return paid })
 }
 
 // count adds up what is left to pay.

@@ -143,6 +143,14 @@ func TestAKeyThatPaidByNonceIsConvertedAndCompared(t *testing.T) {
 		s.cancels(s.bookless(), "a")
 		s.runs(s.bookless(), payrollOf("a", 1), ErrHeld)
 		s.runs(s.bookless(), payrollOf("a", 1).but(func(p *Payroll) { p.IfCancelled = Skip }), ErrHeld)
+		p := payrollOf("a", 1, 2).but(func(p *Payroll) { p.IfHeld, p.HeldSince = Skip, chain.TimeOf(s.clock().Add(-time.Hour)) })
+		if cancelled := must.Get(s.bookless().Preview(s.soon(), p)).Cancelled; len(cancelled) != 1 || cancelled[0] != 1 {
+			s.Errorf("the preview calls rows %v cancelled", cancelled)
+		}
+		s.runs(s.bookless(), p, ErrCancelled)
+		p.Orders = p.Orders[:1]
+		s.runs(s.bookless(), p, nil)
+		s.hasPaid(1)
 	})
 	tell(t, "and a half-paid payroll whose book is lost skips only this month's payments", func(s story) {
 		s.paysByNonce(1, 2, 3)
