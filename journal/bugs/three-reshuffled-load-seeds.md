@@ -25,7 +25,7 @@ Four rounds in a row fail under a flood of posts. The validators are linked as a
 | All links | 0 |
 | No flood | 0 |
 
-No fix was tried, and it was not run on real processes. The simulator lets posts queue a second ahead of a batch's check, where a real node gives them half its cores, so it may overstate this.
+No fix was tried, and it was not run on real processes. The simulator lets posts queue a second ahead of a batch's check, where a real node gives them half its cores, so it may overstate this. A later measurement points to [relayed offers](relayed-offers-stall-a-thin-graph.md).
 
 ## Seed 2
 

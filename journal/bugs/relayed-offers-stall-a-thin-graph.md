@@ -1,0 +1,19 @@
+# Relayed offers stall a thin graph (open)
+
+**Found by** a model, when load seed 303000218 failed again, with no block from 44 to 54 s. It was not run on real processes.
+
+**What changed.** `6aec9eb` cut offers into messages of 256 payments. With that one limit lifted, the seed passes, and its trace is that of `388b63a` line for line. So that change moved the seed. To see whether it also made stalls likelier, we ran the seed's plan with other dice, up to the end of the check of progress.
+
+| Code | Draws with no block for 10 s | Median of the longest wait in the others |
+|---|---|---|
+| `10d83d2` | 5 of 120 | 5.3 s |
+| `deb8d96` | 8 of 114 | 5.0 s |
+| `deb8d96` with whole offers | 1 of 40 | not taken |
+
+The stall is old. Chance can explain these differences, but so few draws would not show a modest rise either.
+
+**Cause.** We charged each large message's cost to its kind. A burst leaves a backlog at every node, each turn is offered it afresh, and relays pass on the offers of nodes with no link to the proposer. Two validators that relay were up to 3.8 and 6.9 s behind, and four rounds failed. From 20 to 54 s, relayed offers took 14 and 16 s of their cores, far more than any other kind. During the stall, posts took them about 0.6 s each.
+
+It is the bug of [seed 91000086](three-reshuffled-load-seeds.md). In the tree of `TestOpenAFloodStallsAThinGraph`, relayed offers are 57 to 75% of the bytes of large messages. They also lead in the one failed draw at `10d83d2` that we measured. So checking a batch ahead of posts is unlikely to be enough. Nothing paces offers by what a relay can bear, as [hand-overs are paced](hand-overs-swamp-an-owner.md).
+
+**No fix was tried.** The seed left `regressions`, and is now a case of that test, with the same plan and limits. The run ends at the stall, so this seed no longer checks the recovery from its burst. Three other seeds still guard the pacing of hand-overs.
