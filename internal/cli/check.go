@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"harbor.example/kestrel/internal/lab/check"
 	"harbor.example/kestrel/internal/lab/load"
@@ -24,6 +25,8 @@ type checkCommand struct {
 	Report  string   `placeholder:"FILE" help:"Write the report as JSON."`
 	Plot    string   `placeholder:"FILE" help:"Draw the payments' waits as SVG."`
 	Series  string   `placeholder:"FILE" help:"Write the waits of each second as CSV."`
+
+	MaxWorstFinal time.Duration `placeholder:"DURATION" help:"Fail if the worst final wait is longer."`
 }
 
 func (c *checkCommand) Run(ctx context.Context) error {
@@ -49,7 +52,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(report)
 	}
-	return errors.Join(verdict(report), thoroughness(evidence), writeIfAsked(c.Report, asJSON),
+	return errors.Join(verdict(report), c.punctuality(report), thoroughness(evidence), writeIfAsked(c.Report, asJSON),
 		writeIfAsked(c.Plot, report.Plot), writeIfAsked(c.Series, report.WriteSeries))
 }
 
@@ -90,6 +93,13 @@ func verdict(report *check.Report) error {
 	}
 	if report.Lost > 0 {
 		return fmt.Errorf("%s that could have paid never did", count(uint64(report.Lost), "payment"))
+	}
+	return nil
+}
+
+func (c *checkCommand) punctuality(report *check.Report) error {
+	if c.MaxWorstFinal != 0 && float64(report.WorstFinalP99) > c.MaxWorstFinal.Seconds() {
+		return fmt.Errorf("the worst final wait was %s, over %s", report.WorstFinalP99, c.MaxWorstFinal)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/internal/lab/check"
 	"harbor.example/kestrel/internal/lab/load"
@@ -17,5 +18,14 @@ func TestACheckPassesOnlyIfNothingIsLostOrUnchecked(t *testing.T) {
 	}
 	if thoroughness(check.Evidence{Parts: []check.Part{inspected, uninspected}}) == nil {
 		t.Error("an unchecked ledger passed")
+	}
+}
+
+func TestACheckHoldsTheWorstFinalWaitToItsLimit(t *testing.T) {
+	limited := checkCommand{MaxWorstFinal: 2 * time.Second}
+	for wait, passes := range map[check.Seconds]bool{2: true, 2.001: false, check.Forever: false} {
+		if err := limited.punctuality(&check.Report{WorstFinalP99: wait}); (err == nil) != passes {
+			t.Errorf("a wait of %s: %v", wait, err)
+		}
 	}
 }

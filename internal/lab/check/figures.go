@@ -18,9 +18,9 @@ const (
 type tally struct {
 	steady, final waits
 	phases        []waits
-	// first and again are by the second in which a payment was due; see Second.
-	first, again map[int]*waits
-	lost         int
+	// These are by the second in which a payment was due; see Second.
+	first, again, excusedFinal map[int]*waits
+	lost                       int
 }
 
 func addAt(series map[int]*waits, second int, wait Seconds) {
@@ -32,9 +32,9 @@ func addAt(series map[int]*waits, second int, wait Seconds) {
 
 func (j *judge) measure() *Report {
 	lead := j.Parts[0].Record
-	report := &Report{Wallets: lead.Plan.Wallets, Seed: lead.Plan.Seed, Resets: []Reset{}, Votes: len(j.Votes),
+	report := &Report{Wallets: lead.Plan.Wallets, Seed: lead.Plan.Seed, Resets: []Reset{}, Excused: []Outage{}, Votes: len(j.Votes),
 		wholeLoad: float64(max(lead.Plan.Parts, 1)) / float64(len(j.Parts))}
-	t := &tally{phases: make([]waits, len(lead.Plan.Phases)), first: map[int]*waits{}, again: map[int]*waits{}}
+	t := &tally{phases: make([]waits, len(lead.Plan.Phases)), first: map[int]*waits{}, again: map[int]*waits{}, excusedFinal: map[int]*waits{}}
 	var resets []reset
 	for _, r := range j.log.resets {
 		if at := r.deadline.Sub(lead.Origin()); at >= 0 && at <= lead.End {
@@ -45,6 +45,12 @@ func (j *judge) measure() *Report {
 	for _, part := range j.Parts {
 		j.measureSteady(part.Record, resets, t)
 		report.addPart(part)
+		report.FinalityPause = max(report.FinalityPause, j.finalityPause(part.Record))
+	}
+	report.WorstFinal, report.WorstFinalAt = t.worstFinal()
+	report.WorstFinalP99 = report.WorstFinal.P99
+	for _, outage := range j.excusesOf(lead) {
+		report.Excused = append(report.Excused, Outage{seconds(outage.from), seconds(outage.to)})
 	}
 	report.Steady, report.Final, report.Lost = t.steady.spread(), t.final.spread(), t.lost
 	report.SteadyP99, report.FinalP99 = report.Steady.P99, report.Final.P99
@@ -71,7 +77,7 @@ func (j *judge) secondOf(r *load.Record) func(due time.Duration) int {
 }
 
 func (j *judge) measureSteady(r *load.Record, resets []reset, t *tally) {
-	second := j.secondOf(r)
+	second, excused := j.secondOf(r), j.excusesOf(r)
 	var deadlines []time.Duration
 	for _, x := range resets {
 		deadlines = append(deadlines, x.deadline.Sub(r.Origin()))
@@ -87,6 +93,7 @@ func (j *judge) measureSteady(r *load.Record, resets []reset, t *tally) {
 			t.lost++
 		}
 		addAt(t.first, second(due), wait)
+		addAt(t.excusedFinal, second(due), excused.wait(due, final[i]))
 		warmup := r.Plan.Phases[phase].Warmup
 		if rolledBack := first[i] < held[i] && held[i] != load.Never; !warmup && !rolledBack {
 			t.final.add(between(due, final[i]))

@@ -1,9 +1,6 @@
 package check
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 const (
 	commitBound = 10 * time.Second
@@ -34,7 +31,7 @@ func (j *judge) checkLiveness(resets []Reset) {
 
 // limit returns the end of the first stretch of bound, from a time on, that no outage breaks.
 func (j *judge) limit(from time.Time, bound time.Duration) time.Time {
-	for _, outage := range slices.SortedFunc(slices.Values(j.Outages), func(a, b Span) int { return a.From.Compare(b.From) }) {
+	for _, outage := range j.outages() {
 		if outage.From.Before(from.Add(bound)) && outage.To.After(from) {
 			from = outage.To
 		}

@@ -16,11 +16,13 @@ type Second struct {
 	First Spread
 	// Again is for those that were rolled back: the wait for the new fork, from the deadline or when they were due.
 	Again Spread
+	// Final is the wait for the final receipt, which starts again at the end of an outage.
+	Final Spread
 }
 
 func (t *tally) series() (series []Second) {
 	for _, second := range slices.Sorted(maps.Keys(t.first)) {
-		s := Second{Second: second, First: t.first[second].spread()}
+		s := Second{Second: second, First: t.first[second].spread(), Final: t.excusedFinal[second].spread()}
 		if again := t.again[second]; again != nil {
 			s.Again = again.spread()
 		}
@@ -32,9 +34,10 @@ func (t *tally) series() (series []Second) {
 // WriteSeries writes the figures behind the plot as CSV. An infinite wait is +Inf.
 func (r *Report) WriteSeries(w io.Writer) error {
 	var b strings.Builder
-	b.WriteString("due_s,payments,p50_s,p99_s,max_s,rolled_back,again_p99_s\n")
+	b.WriteString("due_s,payments,p50_s,p99_s,max_s,rolled_back,again_p99_s,final_p50_s,final_p99_s\n")
 	for _, s := range r.Series {
-		fmt.Fprintf(&b, "%d,%d,%.3f,%.3f,%.3f,%d,%.3f\n", s.Second, s.First.Payments, s.First.P50, s.First.P99, s.First.Max, s.Again.Payments, s.Again.P99)
+		fmt.Fprintf(&b, "%d,%d,%.3f,%.3f,%.3f,%d,%.3f,%.3f,%.3f\n",
+			s.Second, s.First.Payments, s.First.P50, s.First.P99, s.First.Max, s.Again.Payments, s.Again.P99, s.Final.P50, s.Final.P99)
 	}
 	_, err := io.WriteString(w, b.String())
 	return err
@@ -61,7 +64,7 @@ func (r *Report) Plot(w io.Writer) error {
 		from, to = float64(series[0].Second)-origin, float64(series[len(series)-1].Second+1)-origin
 	}
 	for _, s := range series {
-		for _, wait := range []Seconds{s.First.P99, s.Again.P99} {
+		for _, wait := range []Seconds{s.First.P99, s.Again.P99, s.Final.P99} {
 			if wait != Forever {
 				top = max(top, 1.1*float64(wait))
 			}
@@ -74,7 +77,13 @@ func (r *Report) Plot(w io.Writer) error {
 	put := func(format string, args ...any) { fmt.Fprintf(&b, format+"\n", args...) }
 	put(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 800 384" font-family="sans-serif" font-size="12" fill="#333">`)
 	put(`<rect width="800" height="384" fill="#fff"/>`)
-	put(`<text x="%d" y="22" font-size="15" font-weight="bold">Wait for a committed receipt: %d validators, %.0f payments a second</text>`, plotLeft, r.Validators, r.CommittedPerS)
+	put(`<text x="%d" y="22" font-size="15" font-weight="bold">Worst final wait %s: %d validators, %.0f payments a second</text>`,
+		plotLeft, r.WorstFinalP99, r.Validators, r.CommittedPerS)
+	for _, outage := range r.Excused {
+		if left, right := x(max(float64(outage.From)-origin, from)), x(min(float64(outage.To)-origin, to)); left < right {
+			put(`<path d="M%.1f %dH%.1fV%dH%.1fz" fill="#eee"/><text x="%.1f" y="%d">withheld</text>`, left, plotTop, right, plotBottom, left, left+4, plotBottom-6)
+		}
+	}
 	for _, wait := range ticks(0, top) {
 		put(`<path d="M%d %.1fH%d" stroke="#ddd"/><text x="%d" y="%.1f" text-anchor="end">%.3g s</text>`, plotLeft, y(wait), plotRight, plotLeft-6, y(wait)+4, wait)
 	}
@@ -91,9 +100,10 @@ func (r *Report) Plot(w io.Writer) error {
 		name, colour string
 		value        func(Second) (Seconds, int)
 	}{
-		{"median", "#56b4e9", func(s Second) (Seconds, int) { return s.First.P50, s.First.Payments }},
-		{"p99", "#0072b2", func(s Second) (Seconds, int) { return s.First.P99, s.First.Payments }},
-		{"rolled back: p99 from the deadline to the new fork", "#d55e00", func(s Second) (Seconds, int) { return s.Again.P99, s.Again.Payments }},
+		{"final: p99", "#009e73", func(s Second) (Seconds, int) { return s.Final.P99, s.Final.Payments }},
+		{"committed: median", "#56b4e9", func(s Second) (Seconds, int) { return s.First.P50, s.First.Payments }},
+		{"committed: p99", "#0072b2", func(s Second) (Seconds, int) { return s.First.P99, s.First.Payments }},
+		{"rolled back: p99 from the deadline", "#d55e00", func(s Second) (Seconds, int) { return s.Again.P99, s.Again.Payments }},
 	} {
 		path, pen := "", "M"
 		for _, s := range series {
@@ -103,7 +113,7 @@ func (r *Report) Plot(w io.Writer) error {
 				path, pen = fmt.Sprintf("%s%s%.1f %.1fh0", path, pen, x(float64(s.Second)+0.5-origin), y(float64(wait))), "L"
 			}
 		}
-		if left := plotLeft + 90*i; path != "" {
+		if left := plotLeft + 140*i; path != "" {
 			put(`<path d="%sM%d 42h16" fill="none" stroke="%s" stroke-width="2" stroke-linecap="round" stroke-linejoin="round"/><text x="%d" y="46">%s</text>`,
 				path, left, curve.colour, left+22, curve.name)
 		}

@@ -19,6 +19,8 @@ type Report struct {
 	CommittedPerS float64 `json:"committed_per_s"`
 	SteadyP99     Seconds `json:"steady_p99_s"`
 	FinalP99      Seconds `json:"final_p99_s"`
+	WorstFinalP99 Seconds `json:"worst_final_p99_s"`
+	FinalityPause Seconds `json:"longest_finality_pause_s"`
 	Resets        []Reset `json:"resets"`
 
 	Violations []Violation `json:"violations"`
@@ -36,6 +38,10 @@ type Report struct {
 	Coverage  Coverage     `json:"compared_with_model"`
 	Votes     int          `json:"votes_checked"`
 	Series    []Second     `json:"-"`
+	// WorstFinal are the waits behind WorstFinalP99, of the payments that were due from the second WorstFinalAt on.
+	WorstFinal   Spread   `json:"worst_final"`
+	WorstFinalAt int      `json:"worst_final_at_s"`
+	Excused      []Outage `json:"excused"`
 	// Recovery is how long after a burst the p99 was normal again. It is absent if there was no burst, and null if that never came.
 	Recovery *Seconds `json:"recovery_s,omitempty"`
 	// Alone are the waits of wallets that post one payment and wait for its receipt.
@@ -45,6 +51,12 @@ type Report struct {
 	inspected []string
 	// wholeLoad is the load's parts divided by those that were given, whose rates are all that the report has.
 	wholeLoad float64
+}
+
+// An Outage is when the test withheld proofs or a quorum, from the start of the load.
+type Outage struct {
+	From Seconds `json:"from_s"`
+	To   Seconds `json:"to_s"`
 }
 
 // A Reset holds the figures of one missed deadline. Its waits count from that deadline.
@@ -120,6 +132,13 @@ func (r *Report) Summary() string {
 		line("To committed", "%s", r.Steady)
 	}
 	line("To final", "%s", r.Final)
+	line("Worst final", "%s, due in the %d s from %d s", r.WorstFinal, worstSeconds, r.WorstFinalAt)
+	if r.FinalityPause > 0 {
+		line("", "finality paused for %s at most; the anchor checks hashes, not validity proofs", r.FinalityPause)
+	}
+	for _, outage := range r.Excused {
+		line("", "proofs or a quorum were withheld from %s to %s", outage.From, outage.To)
+	}
 	for i, p := range r.Phases {
 		if len(r.Phases) > 1 {
 			line(fmt.Sprint("Phase ", i+1), "%d offered, %.0f committed a second: %s", p.Rate, p.CommittedPerS, p.Steady)

@@ -66,10 +66,22 @@ func (w *waits) add(wait Seconds) {
 		return
 	}
 	ms := int(wait*1000 + 0.5)
-	if short := ms + 1 - len(w.byMillisecond); short > 0 {
+	w.grow(ms + 1)
+	w.byMillisecond[ms]++
+}
+
+func (w *waits) merge(other *waits) {
+	w.all += other.all
+	w.grow(len(other.byMillisecond))
+	for ms, count := range other.byMillisecond {
+		w.byMillisecond[ms] += count
+	}
+}
+
+func (w *waits) grow(length int) {
+	if short := length - len(w.byMillisecond); short > 0 {
 		w.byMillisecond = append(w.byMillisecond, make([]uint32, short)...)
 	}
-	w.byMillisecond[ms]++
 }
 
 // over counts the waits that were longer than a limit.

@@ -164,9 +164,18 @@ func (r *run) drill(ctx context.Context) (err error) {
 func (r *run) setFaults(ctx context.Context, faults remote.Faults) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), quickCall)
 	defer cancel()
+	asked := r.now()
 	if err := r.authority.SetFaults(ctx, r.Drill.Token, faults); err != nil {
 		return fmt.Errorf("set the anchor's faults: %w", err)
 	}
+	r.with(func() {
+		if hold := r.record.ProofsHeld; faults.HoldProofs {
+			now := r.now()
+			r.record.ProofsHeld = &Hold{now, now}
+		} else if hold != nil && hold.To == hold.From {
+			hold.To = asked
+		}
+	})
 	return nil
 }
 

@@ -41,6 +41,8 @@ type Record struct {
 	// Unsettled are payments that were in no block of the chain at the end: all, or a thousand of each kind.
 	Unsettled []Unsettled `json:"unsettled"`
 	Renewals  []Renewal   `json:"renewals,omitempty"`
+	// ProofsHeld is set in the part whose drill made the anchor lose proofs.
+	ProofsHeld *Hold `json:"proofs_held,omitempty"`
 	// Anchor is the anchor's log from its first entry.
 	Anchor  []anchor.Entry `json:"anchor"`
 	Usage   []Usage        `json:"usage"`
@@ -53,6 +55,12 @@ type Record struct {
 
 // Origin is Start on the anchor's clock, which deadlines and all parts go by.
 func (r *Record) Origin() time.Time { return r.Start.Add(r.AnchorAhead) }
+
+// A Hold lasts from when the anchor agreed to lose proofs until it was asked to stop.
+type Hold struct {
+	From time.Duration `json:"from"`
+	To   time.Duration `json:"to"`
+}
 
 // A Block is one that a node announced.
 type Block struct {

@@ -24,6 +24,8 @@ type Expect struct {
 	MinRenewals         int               `toml:"min_renewals"`
 	MinStorm            int               `toml:"min_storm"`
 	MinCommittedRate    int               `toml:"min_committed_rate"`
+	MaxWorstFinal       tomlfile.Duration `toml:"max_worst_final"`
+	MaxFinalityPause    tomlfile.Duration `toml:"max_finality_pause"`
 	MaxResetWait        tomlfile.Duration `toml:"max_reset_wait"`
 	PerHostileTurn      tomlfile.Duration `toml:"per_hostile_turn"`
 	MaxReplayAfterStart tomlfile.Duration `toml:"max_replay_after_start"`
@@ -64,6 +66,8 @@ func (e *Expect) unmet(o findings, size int) (unmet []error) {
 		want(o.required == chain.Fork(*e.Resets), "expected %d resets, got %d", *e.Resets, o.required)
 	}
 	want(o.Lost <= o.Traffic.GaveUp || e.AllowRevoked, "%d payments that could have paid never did", o.Lost)
+	want(within(o.WorstFinalP99, e.MaxWorstFinal), "the worst final wait was %s, over %s", o.WorstFinalP99, e.MaxWorstFinal)
+	want(within(o.FinalityPause, e.MaxFinalityPause), "finality paused for %s, over %s", o.FinalityPause, e.MaxFinalityPause)
 	want(within(o.SteadyP99, e.MaxSteadyP99), "the steady p99 was %s, over %s", o.SteadyP99, e.MaxSteadyP99)
 	want(within(o.ReplayAfterStart, e.MaxReplayAfterStart), "the replay ended %s after the last start, over %s", o.ReplayAfterStart, e.MaxReplayAfterStart)
 	want(o.CommittedPerS >= float64(e.MinCommittedRate), "%.0f payments committed a second, fewer than %d", o.CommittedPerS, e.MinCommittedRate)

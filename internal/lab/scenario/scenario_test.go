@@ -132,6 +132,8 @@ func TestEachExpectationCanFail(t *testing.T) {
 		min_split = "1s"
 		min_respends = 7
 		min_storm = 100
+		max_worst_final = "5s"
+		max_finality_pause = "3s"
 		max_reset_wait = "3s"
 		max_steady_p99 = "2s"
 		max_recovery = "9s"
@@ -149,6 +151,9 @@ func TestEachExpectationCanFail(t *testing.T) {
 		"expected 1 resets":   func(o *findings) { o.required, o.Resets = 2, append(o.Resets, o.Resets[0]) },
 		"never did":           func(o *findings) { o.Lost = 1 },
 		"steady p99":          func(o *findings) { o.SteadyP99 = 2.1 },
+		"final wait was 5.1":  func(o *findings) { o.WorstFinalP99 = 5.1 },
+		"wait was forever":    func(o *findings) { o.WorstFinalP99 = check.Forever },
+		"paused for 3.1":      func(o *findings) { o.FinalityPause = 3.1 },
 		"revoked 1":           func(o *findings) { o.Resets[0].ReceiptsRevoked = 1 },
 		"reset wait":          func(o *findings) { o.Resets[0].Wait = check.Forever },
 		"fewer than 5":        func(o *findings) { o.Resets[0].BlocksDiscarded = 4 },
