@@ -18,6 +18,7 @@ type scenarioCommand struct {
 	Report        string `type:"path" placeholder:"OUT.json" help:"Write the report to this file."`
 	Plot          string `type:"path" placeholder:"OUT.svg" help:"Draw the payments' waits in this file."`
 	NodeBinary    string `type:"existingfile" placeholder:"PATH" help:"The kestrel binary for the nodes and the anchor, if not this one."`
+	UpgradeBinary string `type:"existingfile" placeholder:"PATH" help:"The kestrel binary that steps upgrade to, if not this one."`
 	HostileBinary string `type:"existingfile" placeholder:"PATH" help:"The hostile test program, for a scenario that corrupts nodes."`
 	Dir           string `type:"path" placeholder:"DIR" help:"Where the nodes' data lives during the run, if not the temporary folder."`
 	Logs          string `type:"path" placeholder:"DIR" help:"Keep the processes' logs and the clients' record in this folder."`
@@ -40,7 +41,8 @@ func (c *scenarioCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer plotFile.Close()
-	options := scenario.Options{Binary: c.NodeBinary, HostileBinary: c.HostileBinary, Dir: c.Dir, Logs: c.Logs, Seed: c.Seed, ProgressEvery: 5 * time.Second}
+	options := scenario.Options{Binary: c.NodeBinary, UpgradeBinary: c.UpgradeBinary, HostileBinary: c.HostileBinary,
+		Dir: c.Dir, Logs: c.Logs, Seed: c.Seed, ProgressEvery: 5 * time.Second}
 	return play(ctx, s, options, reportFile, plotFile)
 }
 
@@ -51,6 +53,7 @@ func play(ctx context.Context, s *scenario.Scenario, options scenario.Options, r
 		return err
 	}
 	options.Binary, options.Out = cmp.Or(options.Binary, self), os.Stdout
+	options.UpgradeBinary = cmp.Or(options.UpgradeBinary, self)
 	report, err := scenario.Run(ctx, s, options)
 	if err != nil {
 		return err

@@ -67,6 +67,7 @@ func (j *judge) measure() *Report {
 	report.Series = t.series()
 	report.Recovery = t.recovery(lead.Plan.Phases)
 	report.Alone, report.Openings = j.measureAlone(), j.measureOpenings()
+	report.Storm = j.wholeStorm()
 	return report
 }
 

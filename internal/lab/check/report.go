@@ -47,6 +47,7 @@ type Report struct {
 	// Alone are the waits of wallets that post one payment and wait for its receipt.
 	Alone    Spread    `json:"alone,omitzero"`
 	Openings *Openings `json:"openings,omitempty"`
+	Storm    *Storm    `json:"storm,omitempty"`
 
 	inspected []string
 	// wholeLoad is the load's parts divided by those that were given, whose rates are all that the report has.
@@ -167,6 +168,9 @@ func (r *Report) Summary() string {
 		if x.Storm != nil {
 			line("  storm", "%d queries answered a second round the deadline; %d in the worst second", x.Storm.Mean, x.Storm.Least)
 		}
+	}
+	if r.Storm != nil && len(r.Resets) == 0 {
+		line("Storm", "%d queries answered a second; %d in the worst second", r.Storm.Mean, r.Storm.Least)
 	}
 	if u := r.Resources; u.Validators > 0 {
 		line("A validator", "%s (most: %.2f cores, %.0f MB, %.2f MB/s)", u.median(r.CommittedPerS*r.wholeLoad), u.Cores.Max, u.MemoryMB.Max, u.SentMBPerS.Max)

@@ -11,17 +11,27 @@ const (
 	stormAfter  = 10 * time.Second
 )
 
-// A Storm is how many queries a second the cluster answered round a deadline.
+// A Storm is how many queries a second the cluster answered.
 type Storm struct {
 	Mean  int `json:"mean_per_s"`
 	Least int `json:"least_per_s"`
 }
 
-// measureStorm returns nil if there was no storm. A second in which it was not running counts as 0.
 func (j *judge) measureStorm(deadline time.Time) *Storm {
 	at := deadline.Sub(j.Parts[0].Record.Origin())
-	first := int(max(at-stormBefore, 0) / time.Second)
-	counts := make([]int, int((at+stormAfter)/time.Second)+1-first)
+	return j.stormIn(int(max(at-stormBefore, 0)/time.Second), int((at+stormAfter)/time.Second))
+}
+
+// wholeStorm is over every whole second of sending.
+func (j *judge) wholeStorm() *Storm {
+	lead := j.Parts[0].Record
+	end, _ := lead.Plan.Due(max(lead.Sent-1, 0))
+	return j.stormIn(0, max(int(end/time.Second)-1, 0))
+}
+
+// stormIn returns nil if there was no storm. A second in which it was not running counts as 0.
+func (j *judge) stormIn(first, last int) *Storm {
+	counts := make([]int, last+1-first)
 	stormed, total := false, 0
 	for _, part := range j.Parts {
 		for second, count := range part.Record.Answered {

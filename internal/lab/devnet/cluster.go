@@ -37,7 +37,8 @@ func CheckMembers(n int) error {
 }
 
 const (
-	pollEvery = 50 * time.Millisecond
+	pollEvery  = 50 * time.Millisecond
+	probeLimit = 3 * time.Second
 )
 
 // A Cluster is the processes of the homes in one folder. It is safe for concurrent use.
@@ -49,9 +50,12 @@ type Cluster struct {
 	Logs string
 	// Env is added to each node's environment.
 	Env []string
+	// Disks has one for each node whose syncs may be slowed.
+	Disks map[int]*process.Disk
 
 	mu        sync.Mutex
 	processes map[int]*process.Process
+	binaries  sync.Map // from a node to its program, where that is not Binary
 }
 
 // Name returns "anchor", "anchor-2" or "node3", which also names its home and its log file.
@@ -80,6 +84,9 @@ func (c *Cluster) Process(i int) *process.Process {
 	return c.processes[i]
 }
 
+// SetBinary makes a node run another program from its next start on.
+func (c *Cluster) SetBinary(i int, path string) { c.binaries.Store(i, path) }
+
 // Start runs a node that is down.
 func (c *Cluster) Start(i int) error {
 	last := c.Process(i)
@@ -93,7 +100,14 @@ func (c *Cluster) Start(i int) error {
 	if i <= Anchor {
 		command, env = []string{"anchor", "--home", c.Home(i)}, nil
 	}
-	p, err := process.Start(filepath.Join(cmp.Or(c.Logs, c.Dir), Name(i)+".log"), env, c.Binary, command...)
+	start, binary := process.Start, c.Binary
+	if disk := c.Disks[i]; disk != nil {
+		start = disk.Start
+	}
+	if own, ok := c.binaries.Load(i); ok {
+		binary = own.(string)
+	}
+	p, err := start(filepath.Join(cmp.Or(c.Logs, c.Dir), Name(i)+".log"), env, binary, command...)
 	if err != nil {
 		return fmt.Errorf("start %s: %w", Name(i), err)
 	}
@@ -145,15 +159,21 @@ func (c *Cluster) Await(ctx context.Context, nodes []int, good func(api.Status) 
 
 // Status asks a node for its status. The anchor's fills in only the fork.
 func (c *Cluster) Status(ctx context.Context, i int) (status api.Status, err error) {
-	if i <= Anchor {
-		return plainClient.Status(ctx, c.Manifest.Anchors[Member(i)].API)
-	}
-	return plainClient.Status(ctx, c.Manifest.Nodes[i].API)
+	return plainClient.Status(ctx, c.url(i))
 }
 
-// IsReady reports whether one of the anchor's members passes its own check of readiness.
-func (c *Cluster) IsReady(ctx context.Context, member int) bool {
-	return ask.Get(ctx, probeClient, c.Manifest.Anchors[Member(member)].API+"/readyz", chain.Hash{}, ask.JSON(new(struct{}), 1<<10)) == nil
+func (c *Cluster) url(i int) string {
+	if i <= Anchor {
+		return c.Manifest.Anchors[Member(i)].API
+	}
+	return c.Manifest.Nodes[i].API
+}
+
+// IsReady reports whether a node or a member passes its own check of readiness.
+func (c *Cluster) IsReady(ctx context.Context, i int) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeLimit)
+	defer cancel()
+	return ask.Get(ctx, probeClient, c.url(i)+"/readyz", chain.Hash{}, ask.JSON(new(struct{}), 1<<10)) == nil
 }
 
 var probeClient = dial.HTTP()

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -28,6 +29,11 @@ type Process struct {
 
 // Start runs binary with its output appended to logPath, and env added to its environment.
 func Start(logPath string, env []string, binary string, args ...string) (*Process, error) {
+	return launch(func() error { return nil }, logPath, env, binary, args)
+}
+
+// launch calls prepare on the goroutine that then starts the child and waits for it.
+func launch(prepare func() error, logPath string, env []string, binary string, args []string) (*Process, error) {
 	log, err := os.OpenFile(logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
@@ -37,14 +43,23 @@ func Start(logPath string, env []string, binary string, args ...string) (*Proces
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = append(os.Environ(), env...)
 	cmd.SysProcAttr = attributes()
-	if err := cmd.Start(); err != nil {
+	p := &Process{cmd: cmd, logPath: logPath, done: make(chan struct{})}
+	started := make(chan error)
+	go func() {
+		defer close(p.done)
+		// Linux kills a child when the thread that started it ends, so no Disk may get hold of this one.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := prepare()
+		if err == nil {
+			err = cmd.Start()
+		}
+		started <- err
+		_ = cmd.Wait() // the outcome is in ProcessState
+	}()
+	if err := <-started; err != nil {
 		return nil, err
 	}
-	p := &Process{cmd: cmd, logPath: logPath, done: make(chan struct{})}
-	go func() {
-		_ = cmd.Wait() // the outcome is in ProcessState
-		close(p.done)
-	}()
 	return p, nil
 }
 
@@ -104,7 +119,9 @@ func (p *Process) signal(s syscall.Signal) error {
 	if !p.Running() {
 		return errors.New("it is not running")
 	}
-	p.paused.Store(s == pauseSignal)
+	if s != syscall.SIGKILL { // a paused process dies without waking
+		p.paused.Store(s == pauseSignal)
+	}
 	return p.cmd.Process.Signal(s)
 }
 

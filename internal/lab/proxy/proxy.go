@@ -10,6 +10,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"harbor.example/kestrel/internal/base/wait"
 )
 
 const (
@@ -47,12 +49,14 @@ type Network struct {
 
 	mu         sync.Mutex
 	conditions map[Link]Condition
+	distances  map[Link]time.Duration
 	changed    chan struct{} // closed and replaced at every change
 }
 
 // Listen starts a proxy for each node.
 func Listen(routes []Route) (*Network, error) {
-	n := &Network{nodeAt: map[netip.Addr]int{}, lines: make([]line, len(routes)), conditions: map[Link]Condition{}, changed: make(chan struct{})}
+	n := &Network{nodeAt: map[netip.Addr]int{}, lines: make([]line, len(routes)),
+		conditions: map[Link]Condition{}, distances: map[Link]time.Duration{}, changed: make(chan struct{})}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	for i, route := range routes {
 		n.nodeAt[route.Listen.Addr()] = i
@@ -61,15 +65,34 @@ func Listen(routes []Route) (*Network, error) {
 		if !route.Target.IsValid() {
 			continue
 		}
-		listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(route.Listen))
+		err := n.listen(route, func(source netip.Addr) (Link, bool) {
+			from, known := n.nodeAt[source]
+			return Link{from, i}, known
+		})
 		if err != nil {
 			n.Close()
 			return nil, err
 		}
-		n.wg.Go(func() { <-n.ctx.Done(); listener.Close() })
-		n.wg.Go(func() { n.accept(listener, i, route.Target) })
 	}
 	return n, nil
+}
+
+// OpenDoor starts one more proxy, whose callers are all on one link, whatever their addresses.
+func (n *Network) OpenDoor(link Link, route Route) error {
+	return n.listen(route, func(netip.Addr) (Link, bool) { return link, true })
+}
+
+// Separate sets how long data takes each way between two nodes, before any Condition adds to it.
+func (n *Network) Separate(a, b int, oneWay time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.distances[Link{a, b}], n.distances[Link{b, a}] = oneWay, oneWay
+}
+
+func (n *Network) distance(link Link) time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.distances[link]
 }
 
 // Close ends every proxy and connection.
@@ -99,22 +122,36 @@ func (n *Network) watch(link Link) (Condition, <-chan struct{}) {
 	return n.conditions[link], n.changed
 }
 
-func (n *Network) accept(listener *net.TCPListener, node int, target netip.AddrPort) {
-	for {
-		caller, err := listener.AcceptTCP()
-		if err != nil {
-			return
-		}
-		n.wg.Go(func() { n.join(caller, node, target) })
+// A linkFinder tells which link a caller is on, by its address.
+type linkFinder func(source netip.Addr) (link Link, known bool)
+
+func (n *Network) listen(route Route, find linkFinder) error {
+	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(route.Listen))
+	if err != nil {
+		return err
 	}
+	n.wg.Go(func() { <-n.ctx.Done(); listener.Close() })
+	n.wg.Go(func() {
+		for {
+			caller, err := listener.AcceptTCP()
+			if err != nil {
+				return
+			}
+			n.wg.Go(func() { n.join(caller, find, route.Target) })
+		}
+	})
+	return nil
 }
 
-func (n *Network) join(caller *net.TCPConn, node int, target netip.AddrPort) {
+func (n *Network) join(caller *net.TCPConn, find linkFinder, target netip.AddrPort) {
 	defer caller.Close()
 	source := caller.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
-	from, known := n.nodeAt[source]
+	link, known := find(source)
 	if !known {
 		return // it would slip past every partition
+	}
+	if wait.For(n.ctx, 2*n.distance(link)) != nil { // TCP's handshake
+		return
 	}
 	// The node still sees who is calling, since it may limit connections by address.
 	dialer := net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))}
@@ -123,8 +160,8 @@ func (n *Network) join(caller *net.TCPConn, node int, target netip.AddrPort) {
 		return
 	}
 	ctx, cancel := context.WithCancel(n.ctx)
-	n.wg.Go(func() { n.pump(ctx, Link{from, node}, caller, callee); cancel() })
-	n.wg.Go(func() { n.pump(ctx, Link{node, from}, callee, caller); cancel() })
+	n.wg.Go(func() { n.pump(ctx, link, caller, callee); cancel() })
+	n.wg.Go(func() { n.pump(ctx, Link{link.To, link.From}, callee, caller); cancel() })
 	<-ctx.Done()
 	callee.Close()
 }
@@ -132,7 +169,8 @@ func (n *Network) join(caller *net.TCPConn, node int, target netip.AddrPort) {
 // A chunk with no data is the end of the stream.
 type chunk struct {
 	data []byte
-	sent time.Time
+	// due is when it arrives if nothing is wrong with the link.
+	due time.Time
 }
 
 func (n *Network) pump(ctx context.Context, link Link, from, to net.Conn) {
@@ -143,7 +181,7 @@ func (n *Network) pump(ctx context.Context, link Link, from, to net.Conn) {
 		case <-ctx.Done():
 			return
 		case c := <-chunks:
-			if !n.awaitArrival(ctx, link, c.sent) || len(c.data) == 0 {
+			if !n.awaitArrival(ctx, link, c.due) || len(c.data) == 0 {
 				return
 			}
 			if _, err := to.Write(c.data); err != nil {
@@ -158,7 +196,7 @@ func (n *Network) read(ctx context.Context, link Link, from net.Conn, chunks cha
 	for {
 		size := n.readPaced(ctx, link, from, buf)
 		select {
-		case chunks <- chunk{bytes.Clone(buf[:size]), time.Now()}:
+		case chunks <- chunk{bytes.Clone(buf[:size]), time.Now().Add(n.distance(link))}:
 		case <-ctx.Done():
 			return
 		}
@@ -168,20 +206,20 @@ func (n *Network) read(ctx context.Context, link Link, from net.Conn, chunks cha
 	}
 }
 
-// awaitArrival waits until the link delivers what was sent at the given time.
-func (n *Network) awaitArrival(ctx context.Context, link Link, sent time.Time) bool {
+// awaitArrival waits until the link delivers what is due at the given time.
+func (n *Network) awaitArrival(ctx context.Context, link Link, due time.Time) bool {
 	for {
 		condition, changed := n.watch(link)
-		var due <-chan time.Time
+		var arrived <-chan time.Time
 		if !condition.Cut {
-			wait := time.Until(sent.Add(condition.Delay))
-			if wait <= 0 {
+			left := time.Until(due.Add(condition.Delay))
+			if left <= 0 {
 				return true
 			}
-			due = time.After(wait)
+			arrived = time.After(left)
 		}
 		select {
-		case <-due:
+		case <-arrived:
 		case <-changed:
 		case <-ctx.Done():
 			return false

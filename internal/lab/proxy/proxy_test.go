@@ -87,3 +87,24 @@ func TestAThrottledLineTakesItsTime(t *testing.T) {
 		t.Errorf("it took only %s", took)
 	}
 }
+
+func TestADoorKeepsItsLinksDistanceThroughAHeal(t *testing.T) {
+	const oneWay = 30 * time.Millisecond
+	network, _, _ := link(t)
+	network.Separate(1, 0, oneWay)
+	network.Change(func(links map[Link]Condition) { clear(links) })
+	listener := must.Get(net.Listen("tcp", "127.0.9.2:0"))
+	defer listener.Close()
+	door := Route{Listen: freePort("127.0.9.3"), Target: listener.Addr().(*net.TCPAddr).AddrPort()}
+	must.Pass(t, network.OpenDoor(Link{0, 1}, door))
+	began := time.Now()
+	caller := must.Get(net.Dial("tcp", door.Listen.String()))
+	defer caller.Close()
+	must.Get(caller.Write([]byte("ping")))
+	callee := must.Get(listener.Accept())
+	defer callee.Close()
+	must.Get(io.CopyN(callee, callee, 4))
+	if got, err := receive(caller, 10*time.Second); got != "ping" || time.Since(began) < 4*oneWay {
+		t.Fatalf("a handshake and an echo gave %q, %v after %s", got, err, time.Since(began))
+	}
+}

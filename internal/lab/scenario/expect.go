@@ -107,6 +107,10 @@ func (e *Expect) unmet(o findings, size int) (unmet []error) {
 		want(answered >= e.MinStorm, "in one second round the deadline of fork %d only %d queries were answered, fewer than %d", reset.Fork, answered, e.MinStorm)
 		want(within(reset.Wait, maxWait), "the reset wait of fork %d was %s, over %s", reset.Fork, reset.Wait, maxWait)
 	}
+	if len(o.Resets) == 0 {
+		answered := cmp.Or(o.Storm, &check.Storm{}).Least
+		want(answered >= e.MinStorm, "in one second only %d queries were answered, fewer than %d", answered, e.MinStorm)
+	}
 	want(discarded >= e.MinBlocksDiscarded, "%d blocks were discarded, fewer than %d", discarded, e.MinBlocksDiscarded)
 	want(rolledBack >= e.MinRolledBack, "%d payments were rolled back, fewer than %d", rolledBack, e.MinRolledBack)
 	longest := slices.Max(append(slices.Clone(o.Splits), 0))

@@ -18,12 +18,14 @@ func listenProxies(nodes []testnet.Node) (*proxy.Network, error) {
 }
 
 // listenMemberProxies knows nodes and wallets by the address that Linux gives a caller which chooses none.
-func listenMemberProxies(members []testnet.Endpoint) (*proxy.Network, error) {
+// The nodes of each site come last, and have no address.
+func listenMemberProxies(members []testnet.Endpoint, sites int) (*proxy.Network, error) {
 	var routes []proxy.Route
 	for _, member := range members {
 		routes = append(routes, proxy.Route{Listen: netip.MustParseAddrPort(member.Public), Target: netip.MustParseAddrPort(member.Listen)})
 	}
-	return proxy.Listen(append(routes, proxy.Route{Listen: netip.MustParseAddrPort("127.0.0.1:0")}))
+	routes = append(routes, proxy.Route{Listen: netip.MustParseAddrPort("127.0.0.1:0")})
+	return proxy.Listen(append(routes, make([]proxy.Route, sites)...))
 }
 
 func (r *run) partition(_ context.Context, step *Step) error {
@@ -59,7 +61,7 @@ func (r *run) changeLinks(step *Step, edit func(*proxy.Condition)) {
 		changeLinks(r.network, r.size(), step.Nodes, step.OneWay, edit)
 	}
 	if step.Members.given() {
-		changeLinks(r.memberNetwork, int(r.Cluster.Anchors)+1, Nodes{all: step.Members.numbers.all, indexes: r.chosen}, step.OneWay, edit)
+		changeLinks(r.memberNetwork, int(r.Cluster.Anchors)+1+len(r.Cluster.Sites), Nodes{all: step.Members.numbers.all, indexes: r.chosen}, step.OneWay, edit)
 	}
 }
 

@@ -45,7 +45,12 @@ func (r *run) stop(_ context.Context, _ *Step, node int) error {
 	return r.cluster.Process(node).Stop()
 }
 
-func (r *run) start(_ context.Context, _ *Step, node int) error { return r.cluster.Start(node) }
+func (r *run) start(_ context.Context, step *Step, node int) error {
+	if step.Upgrade {
+		r.cluster.SetBinary(node, r.UpgradeBinary)
+	}
+	return r.cluster.Start(node)
+}
 
 func (r *run) pause(_ context.Context, _ *Step, node int) error {
 	return r.cluster.Process(node).Pause()

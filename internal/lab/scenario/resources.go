@@ -37,6 +37,9 @@ func (s *Scenario) length() time.Duration {
 	for _, step := range s.Steps {
 		base := map[string]time.Duration{"": now, afterPrevious: now, atAnchored: now, atEpoch: now + epoch, atDeadline: deadline}[step.At.event]
 		now = max(now, base+step.At.offset) + step.For.Duration + time.Duration(step.Blocks)*s.Cluster.BlockInterval.Duration
+		if step.Do == "roll" { // half of the limit, since a run may take twice its length
+			now += time.Duration(len(step.Nodes.among(s.size()))) * (step.For.Duration + step.Within.Duration/2)
+		}
 		if step.Do == "register" || step.Do == "flood" {
 			deadline = now + 2*epoch
 		}

@@ -41,6 +41,8 @@ const (
 type Options struct {
 	// Binary is the program that the nodes and the anchor run.
 	Binary string
+	// UpgradeBinary is the one that a step with upgrade starts.
+	UpgradeBinary string
 	// HostileBinary is internal/lab/hostile, for a scenario that corrupts nodes.
 	HostileBinary string
 	// Dir is where the run makes its own folder. Empty means the system's temporary one.
@@ -62,7 +64,7 @@ type run struct {
 	chainID chain.Hash
 	cluster *devnet.Cluster
 	network *proxy.Network // nil unless a step needs it
-	// memberNetwork is the same for the anchor's members. All their callers count as one more member.
+	// memberNetwork is the same for the anchor's members. All their callers count as one more member, and so do each site's nodes.
 	memberNetwork *proxy.Network
 	anchor        *anchorView
 	eavesdropper  *eavesdropper
@@ -115,11 +117,14 @@ func Run(ctx context.Context, s *Scenario, options Options) (*Report, error) {
 		defer r.network.Close()
 	}
 	if s.needsMemberProxies() {
-		r.memberNetwork, err = listenMemberProxies(r.plan.Anchors())
+		r.memberNetwork, err = listenMemberProxies(r.plan.Anchors(), len(s.Cluster.Sites))
 		if err != nil {
 			return nil, err
 		}
 		defer r.memberNetwork.Close()
+	}
+	if err := r.separateSites(); err != nil {
+		return nil, err
 	}
 	r.eavesdropper, err = newEavesdropper(r.plan)
 	if err != nil {
@@ -178,13 +183,20 @@ func (r *run) prepare(dir string) error {
 		Manifest: r.plan.Manifest(dir), Dir: dir, Logs: r.Logs, Binary: r.Binary,
 		Env: []string{fmt.Sprintf("GOMAXPROCS=%d", r.Cluster.Cores)},
 	}
+	r.cluster.Disks = r.disks()
 	return nil
 }
 
 func (r *run) places() (members []testnet.Endpoint, places []testnet.Place, err error) {
 	if runtime.GOOS == "linux" {
 		anchor, places := testnet.OnOwnAddresses(r.size(), r.needsProxies())
-		return testnet.Beside(anchor, int(r.Cluster.Anchors), r.needsMemberProxies()), places, nil
+		members = testnet.Beside(anchor, int(r.Cluster.Anchors), r.needsMemberProxies())
+		for i := range places {
+			if site := r.Cluster.Sites.of(i); site >= 0 {
+				places[i].AnchorURL = doorURLs(members, site)
+			}
+		}
+		return members, places, nil
 	}
 	if r.needsProxies() || r.needsMemberProxies() {
 		return nil, nil, errors.New("partitions and delays need Linux, where each node can have its own loopback address")
@@ -276,6 +288,10 @@ func (r *run) take(ctx context.Context, step *Step) error {
 	}
 	if step.Say != "" || step.Do != "wait" {
 		r.say(cmp.Or(step.Say, step.String()))
+	}
+	if step.WholeSite {
+		step = r.widen(*step)
+		r.say(fmt.Sprintf("The site has the nodes %s.", step.Nodes))
 	}
 	began := time.Now()
 	if step.Do == "start" && step.Nodes.given() {

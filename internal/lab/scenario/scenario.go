@@ -39,6 +39,7 @@ type Cluster struct {
 	Validators    uint16            `toml:"validators"`
 	Standby       uint16            `toml:"standby"`
 	Anchors       uint8             `toml:"anchors"`
+	Sites         Sites             `toml:"sites"`
 	Uneven        bool              `toml:"uneven"`
 	Cold          Nodes             `toml:"cold"`
 	Wallets       int               `toml:"wallets"`
@@ -106,6 +107,7 @@ func (s *Scenario) check() error {
 	}
 	err := errors.Join(
 		devnet.CheckMembers(int(s.Cluster.Anchors)),
+		s.Cluster.Sites.check(s.size(), int(s.Cluster.Anchors)),
 		s.Load.check(s.Cluster.Wallets),
 		s.Payouts.check(s),
 		s.Cluster.Cold.check("cluster.cold", s.size()),

@@ -46,6 +46,11 @@ func TestBadFilesNameTheCause(t *testing.T) {
 		{wait, "[load]\nsenders = 20_000", "senders must be"},
 		{wait, "[load]\nalone = -1", "sent alone"},
 		{wait, "[expect]\nvoting = \"0-4\"", "names node 4"},
+		{wait, "[cluster]\nsites = [{nodes = '0-2', members = '1'}]", "node3 is in 0 of cluster.sites"},
+		{wait, "[cluster]\nsites = [{nodes = 'all', members = '1'}, {members = '1', round_trips = ['1ms']}]", "anchor is in 2 of"},
+		{wait, "[cluster]\nsites = [{nodes = 'all'}, {members = '1'}]", "site 2 needs 1 round_trips"},
+		{wait, "[cluster]\nsites = [{nodes = 'all', members = 'leader'}]", "by number"},
+		{`{do = "pause", nodes = "1", whole_site = true}`, ``, "whole_site needs cluster.sites"},
 		{`{do = "explode"}`, ``, "want one of await-blocks"},
 		{`{do = "kill"}`, ``, "step 1: kill needs nodes"},
 		{`{do = "kill", node = "1"}`, ``, "unknown key"},
@@ -187,6 +192,13 @@ func TestEachExpectationCanFail(t *testing.T) {
 func TestAResetThatWasNotMeasuredFails(t *testing.T) {
 	o := findings{required: 1, Report: &Report{Report: &check.Report{Sent: 1, Votes: 1}}}
 	if unmet := new(Expect).unmet(o, 4); !strings.Contains(fmt.Sprint(unmet), "only 0 of 1 resets") {
+		t.Errorf("got %v", unmet)
+	}
+}
+
+func TestAStormWithNoResetMustLastTheWholeRun(t *testing.T) {
+	o := findings{Report: &Report{Report: &check.Report{Sent: 1, Votes: 1, Storm: &check.Storm{Mean: 200, Least: 99}}}}
+	if unmet := (&Expect{MinStorm: 100}).unmet(o, 4); !strings.Contains(fmt.Sprint(unmet), "only 99 queries") {
 		t.Errorf("got %v", unmet)
 	}
 }

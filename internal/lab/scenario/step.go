@@ -34,6 +34,10 @@ type Step struct {
 	Spread  bool              `toml:"spread"`
 	OneWay  bool              `toml:"one_way"`
 	FitDisk bool              `toml:"fit_disk"`
+	Upgrade bool              `toml:"upgrade"`
+
+	// WholeSite adds every machine that shares a site with Nodes or Members.
+	WholeSite bool `toml:"whole_site"`
 }
 
 // An action is a value of the key "do", with the other keys that it needs and allows. It needs one of "a|b".
@@ -47,9 +51,9 @@ var actions = map[string]action{
 
 	"kill":                {run: onNodes((*run).kill), needs: "nodes|members"},
 	"stop":                {run: onNodes((*run).stop), needs: "nodes|members"},
-	"start":               {run: onNodes((*run).start), needs: "nodes|members"},
-	"pause":               {run: onNodes((*run).pause), needs: "nodes|members"},
-	"resume":              {run: onNodes((*run).resume), needs: "nodes|members"},
+	"start":               {run: onNodes((*run).start), needs: "nodes|members", allows: "upgrade"},
+	"pause":               {run: onNodes((*run).pause), needs: "nodes|members", allows: "whole_site"},
+	"resume":              {run: onNodes((*run).resume), needs: "nodes|members", allows: "whole_site"},
 	"crash-loop":          {run: onNodes((*run).crashLoop), needs: "nodes|members every for"},
 	"wipe":                {run: onNodes((*run).wipe), needs: "nodes|members", allows: "what"},
 	"reboot":              {run: onNodes((*run).reboot), needs: "nodes|members"},
@@ -57,7 +61,11 @@ var actions = map[string]action{
 	"restore":             {run: onNodes((*run).restore), needs: "nodes|members", allows: "what"},
 	"hang-first-proposer": {run: (*run).hangFirstProposer, needs: "for"},
 	"corrupt":             {run: (*run).corrupt, needs: "nodes"},
-	"await-voting":        {run: onNodes((*run).awaitVoting), needs: "nodes|members within"},
+	"await-voting":        {run: onNodes((*run).awaitVoting), needs: "nodes|members within", allows: "whole_site"},
+
+	"power-cycle": {run: onNodes((*run).powerCycle), needs: "nodes|members", allows: "whole_site"},
+	"roll":        {run: (*run).roll, needs: "nodes|members within", allows: "for upgrade"},
+	"slow-disk":   {run: onNodes((*run).slowDisk), needs: "nodes|members", allows: "by"},
 
 	"partition": {run: (*run).partition, needs: "nodes|members", allows: "one_way"},
 	"delay":     {run: (*run).delay, needs: "nodes|members by"},
@@ -74,7 +82,7 @@ var actions = map[string]action{
 
 	"pile-up":         {run: (*run).pileUp, needs: "blocks", allows: "fit_disk"},
 	"await-blocks":    {run: (*run).awaitBlocks, needs: "blocks within"},
-	"await-turn":      {run: (*run).awaitTurn, needs: "nodes"},
+	"await-turn":      {run: (*run).awaitTurn, needs: "nodes|whole_site", allows: "members"},
 	"expect-pace":     {run: (*run).expectPace, needs: "every for"},
 	"expect-finality": {run: (*run).expectFinality, needs: "every for"},
 	"expect-stall":    {run: (*run).expectStall, needs: "for"},
@@ -137,19 +145,22 @@ func (s *Scenario) checkSteps() error {
 		if step.Members.word == sameMembers && !chosen {
 			return fmt.Errorf("step %d: no step before it has chosen members", i+1)
 		}
+		if step.WholeSite && (len(s.Cluster.Sites) == 0 || (!step.Nodes.given() && !step.Members.given())) {
+			return fmt.Errorf("step %d: whole_site needs cluster.sites, and nodes or members in the site", i+1)
+		}
 		chosen = chosen || step.Members.given()
 		registered = registered || step.Do == "register" || step.Do == "flood"
 	}
 	return nil
 }
 
-// needsProxies reports whether any step acts on the links between nodes, and needsMemberProxies on those of members.
+// needsProxies reports whether sites or any step act on the links between nodes, and needsMemberProxies on those of members.
 func (s *Scenario) needsProxies() bool {
-	return slices.ContainsFunc(s.Steps, func(step Step) bool { return step.actsOnLinks() && step.Nodes.given() })
+	return len(s.Cluster.Sites) > 0 || slices.ContainsFunc(s.Steps, func(step Step) bool { return step.actsOnLinks() && step.Nodes.given() })
 }
 
 func (s *Scenario) needsMemberProxies() bool {
-	return slices.ContainsFunc(s.Steps, func(step Step) bool { return step.actsOnLinks() && step.Members.given() })
+	return len(s.Cluster.Sites) > 0 || slices.ContainsFunc(s.Steps, func(step Step) bool { return step.actsOnLinks() && step.Members.given() })
 }
 
 func (s *Step) actsOnLinks() bool {

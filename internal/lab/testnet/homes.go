@@ -1,6 +1,7 @@
 package testnet
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -58,7 +59,7 @@ func (p *Plan) WriteMember(dir string, i int) error {
 func (p *Plan) WriteNode(dir string, i int, config home.Config) error {
 	node := p.Nodes[i]
 	config.Peers.Listen, config.Peers.Advertise = node.Peers.Listen, node.Peers.Public
-	config.API.Listen, config.Anchor.URL = node.API.Listen, p.AnchorURL()
+	config.API.Listen, config.Anchor.URL = node.API.Listen, cmp.Or(node.AnchorURL, p.AnchorURL())
 	if p.accountsShared {
 		config.Storage.Accounts = p.accountsPath
 	}

@@ -64,7 +64,11 @@ type Endpoint struct{ Listen, Public string }
 func At(address string) Endpoint { return Endpoint{address, address} }
 
 // A Place holds a node's two endpoints.
-type Place struct{ Peers, API Endpoint }
+type Place struct {
+	Peers, API Endpoint
+	// AnchorURL is set if the node has its own way to the anchor.
+	AnchorURL string
+}
 
 // A Node is one planned process.
 type Node struct {
