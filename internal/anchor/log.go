@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"harbor.example/kestrel/chain"
 )
@@ -40,6 +41,8 @@ type epochStart struct {
 	Epoch
 	// PostedBefore counts the registrations of all earlier epochs.
 	PostedBefore uint64 `json:"posted_before"`
+	// NextLength is that of the next epoch. It is 0 for that of genesis, so that old summaries keep their bytes.
+	NextLength time.Duration `json:"next_length,omitempty"`
 }
 
 type forkTerms struct {
@@ -108,6 +111,9 @@ func (l *Log) CheckExtension(v chain.Verifier, entries []Entry) ([]Entry, error)
 	if err := l.checkRun(entries); err != nil {
 		return nil, err
 	}
+	if err := l.checkRuleSteps(v, entries); err != nil {
+		return nil, err
+	}
 	return entries, nil
 }
 
@@ -141,7 +147,7 @@ func (l *Log) fold(entries []Entry) {
 		}
 		switch {
 		case e.Registration != nil:
-			l.post(e.Registration, e.Registration.Digest(l.chainID), e.Hash(l.chainID), l.Epoch().Number+1)
+			l.post(e.Registration, e.Registration.Digest(l.chainID), e.Hash(l.chainID), l.Epoch().Number+1, l.Rules().MaxValidators)
 		case e.Proof != nil:
 			l.anchored = append(l.anchored, *e.Proof)
 		case e.Epoch != nil:
@@ -285,7 +291,7 @@ func (l *Log) Deadline(seq uint64) chain.Time {
 	if due := l.DueEpoch(seq); due < l.Epochs() {
 		return l.epochs[due-l.epochs[0].Number].Ends
 	}
-	return l.Epoch().Ends.Add(l.genesis.Epoch)
+	return l.Epoch().Ends.Add(l.NextEpochLength())
 }
 
 // Frozen returns a copy that another goroutine may read while this log goes on, except for what it says of single keys.

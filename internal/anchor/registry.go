@@ -1,6 +1,10 @@
 package anchor
 
-import "harbor.example/kestrel/chain"
+import (
+	"cmp"
+
+	"harbor.example/kestrel/chain"
+)
 
 // cachedSets covers the few cursors in use at once: the checkpoint's, the
 // head's, a fork's cutoff and those that peers propose.
@@ -16,9 +20,10 @@ type Standing struct {
 // number of them. It answers for a cursor before its base as for the base, so that no message can make it
 // panic. That lets no retired set pass, since a block names its set by hash.
 type registry struct {
-	base          stakes
-	maxValidators int
-	posted        []posted
+	base stakes
+	// firstSeats is the largest set that genesis allows.
+	firstSeats int
+	posted     []posted
 	// latest gives each key's newest record. Records are numbered from 1, the
 	// base's first and then the registrations.
 	latest map[chain.Key]int
@@ -32,6 +37,8 @@ type stakes struct {
 	CursorHash chain.Hash `json:"cursor_hash"`
 	Seed       chain.Hash `json:"seed"`
 	Staked     []staked   `json:"staked"`
+	// Seats is as in the last of those registrations.
+	Seats int `json:"seats,omitempty"`
 }
 
 type staked struct {
@@ -45,6 +52,8 @@ type posted struct {
 	DueEpoch     uint64              `json:"due_epoch"`
 	// Seed is the hash of its entry, which covers the anchor's signature.
 	Seed chain.Hash `json:"seed"`
+	// Seats is the largest set from here on. It is 0 until the rules have changed that, so that old summaries keep their bytes.
+	Seats int `json:"seats,omitempty"`
 	// replaces is the key's record before this one, or 0.
 	replaces int
 }
@@ -61,8 +70,8 @@ func founders(g *chain.Genesis) (s stakes) {
 	return s
 }
 
-func newRegistry(base stakes, since []posted, maxValidators int) registry {
-	r := registry{base: base, maxValidators: maxValidators, latest: map[chain.Key]int{}}
+func newRegistry(base stakes, since []posted, firstSeats int) registry {
+	r := registry{base: base, firstSeats: firstSeats, latest: map[chain.Key]int{}}
 	for i, v := range base.Staked {
 		r.latest[v.Key] = i + 1
 	}
@@ -72,9 +81,15 @@ func newRegistry(base stakes, since []posted, maxValidators int) registry {
 	return r
 }
 
-func (r *registry) post(registration *chain.Registration, digest, seed chain.Hash, dueEpoch uint64) {
-	cursorHash := chain.Digest("kestrel/cursor/v1", []chain.Hash{r.CursorHash(r.Registrations()), digest})
-	r.add(posted{Registration: registration, CursorHash: cursorHash, DueEpoch: dueEpoch, Seed: seed})
+// post lets a registration bring a new number of seats, so that a cursor alone still gives the set, and a reset has one fork block.
+func (r *registry) post(registration *chain.Registration, digest, seed chain.Hash, dueEpoch uint64, seats int) {
+	last := r.lastOf(r.Registrations())
+	p := posted{Registration: registration, DueEpoch: dueEpoch, Seed: seed, Seats: last.Seats}
+	if seats != r.SeatsAt(r.Registrations()) {
+		p.Seats, digest = seats, chain.Digest("kestrel/seats/v1", []chain.Hash{digest}, uint64(seats))
+	}
+	p.CursorHash = chain.Digest("kestrel/cursor/v1", []chain.Hash{last.CursorHash, digest})
+	r.add(p)
 }
 
 func (r *registry) add(p posted) {
@@ -95,7 +110,7 @@ func (r *registry) LeftSince(key chain.Key, cursor uint64) bool {
 // LeaversSince returns the keys of the leaves after the first cursor registrations, as many as fill a set at most.
 func (r *registry) LeaversSince(cursor uint64) (keys []chain.Key) {
 	for _, p := range r.posted[max(cursor, r.base.Cursor)-r.base.Cursor:] {
-		if p.Registration.Stake == 0 && p.replaces > 0 && len(keys) < r.maxValidators {
+		if p.Registration.Stake == 0 && p.replaces > 0 && len(keys) < r.SeatsAt(cursor) {
 			keys = append(keys, p.Registration.Key)
 		}
 	}
@@ -119,9 +134,12 @@ func (r *registry) DueEpoch(seq uint64) uint64 { return r.lastOf(seq + 1).DueEpo
 // CursorHash returns the rolling hash of the first cursor registrations.
 func (r *registry) CursorHash(cursor uint64) chain.Hash { return r.lastOf(cursor).CursorHash }
 
+// SeatsAt returns the largest set after the first cursor registrations.
+func (r *registry) SeatsAt(cursor uint64) int { return cmp.Or(r.lastOf(cursor).Seats, r.firstSeats) }
+
 func (r *registry) lastOf(cursor uint64) posted {
 	if cursor <= r.base.Cursor {
-		return posted{CursorHash: r.base.CursorHash, Seed: r.base.Seed}
+		return posted{CursorHash: r.base.CursorHash, Seed: r.base.Seed, Seats: r.base.Seats}
 	}
 	return r.posted[cursor-r.base.Cursor-1]
 }
@@ -148,7 +166,7 @@ func (r *registry) SetAt(cursor uint64) *chain.Set {
 	}
 	found := r.sets[i]
 	if found.set == nil || found.cursor != cursor {
-		found = setAt{cursor, r.buildSet(cursor, r.maxValidators)}
+		found = setAt{cursor, r.buildSet(cursor, r.SeatsAt(cursor))}
 	}
 	copy(r.sets[1:i+1], r.sets[:i])
 	r.sets[0] = found
@@ -157,7 +175,7 @@ func (r *registry) SetAt(cursor uint64) *chain.Set {
 
 // Candidates returns the set after every registration, and then the key that would take a freed seat. It is not cached.
 func (r *registry) Candidates() []chain.Validator {
-	return r.buildSet(r.Registrations(), r.maxValidators+1).Members()
+	return r.buildSet(r.Registrations(), r.SeatsAt(r.Registrations())+1).Members()
 }
 
 func (r *registry) buildSet(cursor uint64, seats int) *chain.Set {
@@ -176,7 +194,7 @@ func (r *registry) stakesAt(cursor uint64) stakes {
 	for _, p := range included {
 		replaced[p.replaces] = true
 	}
-	s := stakes{Cursor: cursor, CursorHash: last.CursorHash, Seed: last.Seed}
+	s := stakes{Cursor: cursor, CursorHash: last.CursorHash, Seed: last.Seed, Seats: last.Seats}
 	for i, v := range r.base.Staked {
 		if !replaced[1+i] {
 			s.Staked = append(s.Staked, v)

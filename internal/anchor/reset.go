@@ -6,7 +6,11 @@ func (l *Log) startEpoch(e *Entry) {
 	if e.Epoch.Number == 0 {
 		l.forks[0].Seed = e.Hash(l.chainID)
 	}
-	l.epochs = append(l.epochs, epochStart{Epoch: *e.Epoch, PostedBefore: l.Registrations()})
+	start := epochStart{Epoch: *e.Epoch, PostedBefore: l.Registrations()}
+	if length := l.Rules().Epoch; length != l.genesis.Epoch {
+		start.NextLength = length
+	}
+	l.epochs = append(l.epochs, start)
 }
 
 // RequiredNext is what Required will be once the present epoch ends, unless a proof comes first.

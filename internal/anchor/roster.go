@@ -7,7 +7,7 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// A roster is what the log says of keys, tokens and facts, apart from stakes.
+// A roster is what the log says of keys, tokens, rules and facts, apart from stakes.
 type roster struct {
 	// unstarted holds the keys that have signed nothing past the checkpoint, and may not until an entry names them.
 	// A key that leaves stays in it until a summary forgets the key.
@@ -19,6 +19,7 @@ type roster struct {
 	tokens  []chain.Hash
 	lineage Lineage
 	facts   facts
+	book    rulebook
 }
 
 // rosterLists is a roster as a summary holds it. Logs from before there were rosters give empty
@@ -30,6 +31,7 @@ type rosterLists struct {
 	Lineage   Lineage      `json:"lineage,omitempty"`
 	Records   []listing    `json:"records,omitempty"`
 	Facts     []Fact       `json:"facts,omitempty"`
+	rulebook
 }
 
 type listing struct {
@@ -41,7 +43,7 @@ type listing struct {
 func (l *Log) rosterAfter(lists rosterLists, entries []Entry) roster {
 	r := roster{
 		unstarted: setOf(lists.Unstarted), removed: setOf(lists.Removed), records: map[chain.Key]chain.Hash{},
-		tokens: slices.Clone(lists.Tokens), lineage: slices.Clone(lists.Lineage), facts: facts{},
+		tokens: slices.Clone(lists.Tokens), lineage: slices.Clone(lists.Lineage), facts: facts{}, book: lists.rulebook,
 	}
 	for _, f := range lists.Facts {
 		r.facts.keep(f)
@@ -57,6 +59,8 @@ func (l *Log) rosterAfter(lists rosterLists, entries []Entry) roster {
 
 func (r *roster) note(e *Entry, g *chain.Genesis) {
 	switch {
+	case e.IsRuleStep():
+		r.book = r.book.after(e, g)
 	case e.Fact != nil:
 		r.facts.keep(*e.Fact)
 	case e.Token != nil:
@@ -93,7 +97,7 @@ func (r *roster) forgetAllBut(named registry) {
 func (l *Log) NeedsMark(key chain.Key) bool { return !l.names(key) || l.Unstarted(key) }
 
 func (r *roster) lists() rosterLists {
-	lists := rosterLists{Unstarted: listOf(r.unstarted), Removed: listOf(r.removed), Tokens: r.tokens, Lineage: r.lineage, Facts: r.facts.list()}
+	lists := rosterLists{Unstarted: listOf(r.unstarted), Removed: listOf(r.removed), Tokens: r.tokens, Lineage: r.lineage, Facts: r.facts.list(), rulebook: r.book}
 	for _, key := range listOf(r.records) {
 		lists.Records = append(lists.Records, listing{key, r.records[key]})
 	}

@@ -145,7 +145,7 @@ func (l *Log) foldAt(i int) *fold {
 	}
 	f.Epochs = epochs[first-epochs[0].Number:]
 	roster := l.rosterAfter(l.firstRoster, l.entries[:i])
-	roster.forgetAllBut(newRegistry(f.Base, f.Posted, l.maxValidators))
+	roster.forgetAllBut(newRegistry(f.Base, f.Posted, l.firstSeats))
 	f.rosterLists = roster.lists()
 	return f
 }
@@ -178,12 +178,15 @@ func (l *Log) StartFrom(s *Summary) error {
 	if err != nil {
 		return err
 	}
+	if err := l.settleRules(s, &f); err != nil {
+		return err
+	}
 	block := *s.Last.Proof
 	l.firstRoster, l.cuts = f.rosterLists, f.Cuts
 	if s.Len() > l.Len() {
 		l.entries, l.head, l.epochs = []Entry{s.Last}, s.Last.Hash(l.chainID), f.Epochs
 		l.anchored, l.forks = []chain.Header{block}, []forkTerms{f.Fork}
-		l.registry = newRegistry(f.Base, f.Posted, l.maxValidators)
+		l.registry = newRegistry(f.Base, f.Posted, l.firstSeats)
 		l.roster = l.rosterAfter(l.firstRoster, nil)
 		return nil
 	}
@@ -192,7 +195,7 @@ func (l *Log) StartFrom(s *Summary) error {
 	l.epochs = slices.Clone(l.epochs[f.Epochs[0].Number-l.epochs[0].Number:])
 	l.forks = slices.Clone(l.forks[block.Fork-l.FirstFork():])
 	l.anchored = slices.Clone(l.anchored[at:])
-	l.registry = newRegistry(f.Base, l.posted[f.Base.Cursor-l.base.Cursor:], l.maxValidators)
+	l.registry = newRegistry(f.Base, l.posted[f.Base.Cursor-l.base.Cursor:], l.firstSeats)
 	l.roster = l.rosterAfter(l.firstRoster, l.entries)
 	return nil
 }

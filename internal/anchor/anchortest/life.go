@@ -58,7 +58,7 @@ func (l *Life) write(e anchor.Entry) {
 
 func (l *Life) startEpoch() {
 	number := l.log.Epochs()
-	l.write(anchor.Entry{Epoch: &anchor.Epoch{Number: number, Ends: l.Now.Add(l.Genesis.Epoch)}})
+	l.write(anchor.Entry{Epoch: &anchor.Epoch{Number: number, Ends: l.Now.Add(l.log.NextEpochLength())}})
 	if number == 0 && l.Token != nil {
 		l.write(anchor.Entry{Token: l.Token})
 	}

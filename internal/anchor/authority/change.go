@@ -50,7 +50,7 @@ func (a *Authority) Agreed() Agreed { return a.agreed }
 
 // Restore goes back or forward to a state whose log is held. Nothing then says when the epoch began, so it may have just begun.
 func (a *Authority) Restore(now chain.Time, agreed Agreed) {
-	a.agreed, a.timing = agreed, timing{due: now.Add(a.genesis.Epoch)}
+	a.agreed, a.timing = agreed, timing{due: now.Add(a.log.EpochLength())}
 	a.announce(nil)
 }
 

@@ -47,8 +47,8 @@ func (a *Authority) Restart() {
 // TakeOver begins a member's signing, after a roll call or a change of leader.
 func (a *Authority) TakeOver(now chain.Time) {
 	ends := a.log.Epoch().Ends
-	due := min(max(a.timing.due, ends), now.Add(a.genesis.Epoch))
-	a.timing = timing{due: due, overrun: max(due.Sub(ends), 0), graceEnds: now.Add(min(a.genesis.Epoch, grace))}
+	due := min(max(a.timing.due, ends), now.Add(a.log.EpochLength()))
+	a.timing = timing{due: due, overrun: max(due.Sub(ends), 0), graceEnds: now.Add(min(a.log.EpochLength(), grace))}
 }
 
 // DraftEpoch starts the next epoch if it is due, and otherwise returns when to call again.
@@ -56,7 +56,7 @@ func (a *Authority) TakeOver(now chain.Time) {
 // registrations overdue that nobody had the chance to prove.
 func (a *Authority) DraftEpoch(now chain.Time) (_ *Change, next chain.Time) {
 	// An end more than an epoch away was worked out on a clock that ran ahead.
-	a.timing.due = min(a.timing.due, now.Add(a.genesis.Epoch))
+	a.timing.due = min(a.timing.due, now.Add(a.log.EpochLength()))
 	if announced := a.announcementAfter(now, a.log.Checkpoint().Height, a.agreed.Taken); !announced.equals(a.agreed.Announced) {
 		c := a.Draft(now)
 		c.Announced = announced
@@ -72,14 +72,14 @@ func (a *Authority) DraftEpoch(now chain.Time) (_ *Change, next chain.Time) {
 }
 
 func (a *Authority) nextEpoch(now chain.Time) anchor.Entry {
-	return anchor.Entry{Epoch: &anchor.Epoch{Number: a.log.Epochs(), Ends: now.Add(a.genesis.Epoch)}, New: a.log.Len() == 0}
+	return anchor.Entry{Epoch: &anchor.Epoch{Number: a.log.Epochs(), Ends: now.Add(a.log.NextEpochLength())}, New: a.log.Len() == 0}
 }
 
 // overtime returns how long an epoch that is due must still wait: for a proof after an outage, or for the notice of one that came in time.
 func (a *Authority) overtime(now chain.Time) (until chain.Time) {
 	switch {
 	case !a.mayFork():
-		return now.Add(a.genesis.Epoch)
+		return now.Add(a.log.EpochLength())
 	case !a.isDue(a.log.Required()):
 		return 0
 	case a.pending != nil:

@@ -54,9 +54,9 @@ func (s *Service) Candidates() (all []remote.Candidate, err error) {
 	if err := s.mustTakeToken(); err != nil {
 		return nil, err
 	}
-	readers := &s.turn.readers
-	for i, v := range s.authority.Log().Candidates() {
-		c := remote.Candidate{Key: v.Key, Stake: v.Stake, Seated: i < s.cfg.Genesis.MaxValidators}
+	readers, log := &s.turn.readers, s.authority.Log()
+	for i, v := range log.Candidates() {
+		c := remote.Candidate{Key: v.Key, Stake: v.Stake, Seated: i < log.SeatsAt(log.Registrations())}
 		if readers.isUp(v.Key) {
 			c.Up, c.Able = true, readers.last[v.Key].able
 		} else if left := readers.voteLeft(v.Key); left > 0 {

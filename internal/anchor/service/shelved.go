@@ -71,7 +71,7 @@ func (v *View) OldRegistration(seq uint64) (record *remote.Record, err error) {
 			return err
 		}
 		if due.Number == 0 { // it was posted in the present epoch
-			due = anchor.Epoch{Number: v.log.Epochs(), Ends: v.log.Epoch().Ends.Add(v.cfg.Genesis.Epoch)}
+			due = anchor.Epoch{Number: v.log.Epochs(), Ends: v.log.Epoch().Ends.Add(v.log.NextEpochLength())}
 		}
 		record = &remote.Record{Posted: remote.Posted{Seq: seq, DueEpoch: due.Number, Deadline: due.Ends, Anchored: true}, Registration: *entry.Registration, Copied: true}
 		return nil

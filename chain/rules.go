@@ -1,0 +1,146 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// These bound the rules in a genesis file and in a change alike.
+const (
+	MinEpoch         = time.Second
+	MaxEpoch         = 365 * 24 * time.Hour
+	MaxBlockInterval = time.Minute
+)
+
+// FirstProtocol is the protocol's version on a chain that has not changed it.
+const FirstProtocol = 5
+
+// Rules are all that a running chain can change.
+type Rules struct {
+	LedgerRules
+	BlockInterval time.Duration
+	Epoch         time.Duration
+	MaxValidators int
+	Protocol      uint64
+	AnchorKey     Key
+}
+
+// Rules returns those that the chain starts with.
+func (g *Genesis) Rules() Rules {
+	return Rules{
+		LedgerRules: g.LedgerRules(), BlockInterval: g.BlockInterval, Epoch: g.Epoch,
+		MaxValidators: g.MaxValidators, Protocol: FirstProtocol, AnchorKey: g.Anchor,
+	}
+}
+
+// Settings give rules by name. The values are text, so a release can hash and show a rule that it does not know.
+type Settings map[string]string
+
+// A rule is one field of some Rules.
+type rule struct {
+	name  string
+	value func() string
+	set   func(text string) error
+}
+
+// list is the one place where a release adds a kind of rule.
+func (r *Rules) list() []rule {
+	const number, duration, key = "a whole number", "a length of time, such as 500ms or 2m", "64 hex digits"
+	return []rule{
+		ruleFor("fee", &r.Fee, parseUint, number),
+		ruleFor("fee_account", &r.FeeAccount, parseKey, key),
+		ruleFor("opening_fee", &r.OpeningFee, parseUint, number),
+		ruleFor("new_accounts", &r.NewAccounts, strconv.Atoi, number),
+		ruleFor("max_batch", &r.MaxBatch, strconv.Atoi, number),
+		ruleFor("order_table", &r.OrderTable, strconv.Atoi, number),
+		ruleFor("block_interval", &r.BlockInterval, time.ParseDuration, duration),
+		ruleFor("epoch", &r.Epoch, time.ParseDuration, duration),
+		ruleFor("max_validators", &r.MaxValidators, strconv.Atoi, number),
+		ruleFor("protocol", &r.Protocol, parseUint, number),
+		ruleFor("anchor_key", &r.AnchorKey, parseKey, key),
+	}
+}
+
+func ruleFor[V any](name string, field *V, parse func(string) (V, error), want string) rule {
+	return rule{name, func() string { return fmt.Sprint(*field) }, func(text string) (err error) {
+		if *field, err = parse(text); err != nil {
+			return fmt.Errorf("%s is %.80q; want %s", name, text, want)
+		}
+		return nil
+	}}
+}
+
+func parseUint(text string) (uint64, error) { return strconv.ParseUint(text, 10, 64) }
+
+func parseKey(text string) (key Key, err error) {
+	err = key.UnmarshalText([]byte(text))
+	return key, err
+}
+
+// RuleNames lists the rules that this release knows, in the order to show them in.
+func RuleNames() (names []string) {
+	for _, rule := range new(Rules).list() {
+		names = append(names, rule.name)
+	}
+	return names
+}
+
+// Settings returns every rule.
+func (r Rules) Settings() Settings {
+	all := Settings{}
+	for _, rule := range r.list() {
+		all[rule.name] = rule.value()
+	}
+	return all
+}
+
+// Since returns the rules that differ from those before.
+func (r Rules) Since(before Rules) Settings {
+	changed, was := r.Settings(), before.Settings()
+	maps.DeleteFunc(changed, func(name, value string) bool { return was[name] == value })
+	return changed
+}
+
+// With returns the rules after a change. It refuses, by name, any that the chain could not go on with.
+func (r Rules) With(change Settings) (Rules, error) {
+	next := r
+	known := next.list()
+	for _, name := range slices.Sorted(maps.Keys(change)) {
+		i := slices.IndexFunc(known, func(r rule) bool { return r.name == name })
+		if i < 0 {
+			return r, fmt.Errorf("there is no rule %.40q; the rules are %s", name, strings.Join(RuleNames(), ", "))
+		}
+		if err := known[i].set(change[name]); err != nil {
+			return r, err
+		}
+	}
+	return next, next.checkAfter(r)
+}
+
+func (r Rules) checkAfter(before Rules) error {
+	if r.LedgerRules != before.LedgerRules {
+		if err := r.Check(); err != nil {
+			return err
+		}
+	}
+	// A new interval begins at once, and a new epoch only after those that have been promised.
+	switch shortestEpoch := min(r.Epoch, before.Epoch); {
+	case r.Epoch < MinEpoch || r.Epoch > MaxEpoch:
+		return fmt.Errorf("epoch is %s; want %s to %s", r.Epoch, MinEpoch, MaxEpoch)
+	case r.BlockInterval < 0 || r.BlockInterval > MaxBlockInterval:
+		return fmt.Errorf("block_interval is %s; want 0s to %s", r.BlockInterval, MaxBlockInterval)
+	case r.BlockInterval >= shortestEpoch:
+		return fmt.Errorf("block_interval would be %s while an epoch is %s; it must be shorter, or no deadline could be met", r.BlockInterval, shortestEpoch)
+	case r.AnchorKey.Forgeable():
+		return errors.New("anchor_key is one that anyone could sign for")
+	}
+	return errors.Join(
+		ruleBetween("max_validators", r.MaxValidators, 1, MaxSetSize),
+		ruleBetween("protocol", r.Protocol, before.Protocol, before.Protocol+1),
+	)
+}
