@@ -10,9 +10,22 @@ import (
 	"harbor.example/kestrel/internal/base/manyhash"
 )
 
-// EntrySize is the length of one entry in a batch's body: a payment, then 1 if
-// it paid or 0 if it failed. The fixed size lets a receipt be read by its index.
+// EntrySize is the length of one entry in a batch's body: a payment, then its
+// Result. The fixed size lets a receipt be read by its index.
 const EntrySize = PaymentSize + 1
+
+// A Result is what came of a payment in a batch.
+type Result uint8
+
+// Only a chain with an opening fee has the last.
+const (
+	Failed      Result = iota // it used its nonce or its order, and moved no money
+	Paid                      // it paid, with the fee
+	PaidOpening               // it paid, with the fee and the fee for opening its payee's account
+)
+
+// ResultOf names the result of a payment that paid no opening fee.
+func ResultOf(paid bool) Result { return Result(bit(paid)) }
 
 // A BatchRef names a batch and its distance from genesis.
 type BatchRef struct {
@@ -52,8 +65,8 @@ type Batch struct {
 }
 
 // AppendEntry adds a payment and its result to a batch's body.
-func AppendEntry(body []byte, p *Payment, paid bool) []byte {
-	return append(p.Append(body), byte(bit(paid)))
+func AppendEntry(body []byte, p *Payment, result Result) []byte {
+	return append(p.Append(body), byte(result))
 }
 
 // NewBatch seals a body that follows parent and leaves the ledger at ledgerRoot.
@@ -69,8 +82,11 @@ func (b *Batch) Len() int { return len(b.Body) / EntrySize }
 // Payment returns the payment at index i.
 func (b *Batch) Payment(i int) Payment { return DecodePayment(b.Body[i*EntrySize:]) }
 
+// Result returns that of the payment at index i.
+func (b *Batch) Result(i int) Result { return Result(b.Body[i*EntrySize+PaymentSize]) }
+
 // Paid reports whether the payment at index i moved money.
-func (b *Batch) Paid(i int) bool { return b.Body[i*EntrySize+PaymentSize] == 1 }
+func (b *Batch) Paid(i int) bool { return b.Result(i) != Failed }
 
 // IDs returns the payments' IDs, which the caller must not change. It costs nothing
 // if the batch was built or verified here.
@@ -100,13 +116,13 @@ func (b *Batch) Claims(chainID Hash) []Claim {
 const receiptTag = "kestrel/receipt"
 
 // ReceiptLeaf is what a batch's receipts root commits to for one payment.
-func ReceiptLeaf(id Hash, paid bool) Hash { return Digest(receiptTag, []Hash{id}, bit(paid)) }
+func ReceiptLeaf(id Hash, result Result) Hash { return Digest(receiptTag, []Hash{id}, uint64(result)) }
 
 // hashReceipts is ReceiptLeaf for the first entries of a body.
 func hashReceipts(leaves []Hash, body []byte, ids []Hash) {
 	manyhash.Sum(leaves, []byte(receiptTag), len(Hash{})+8, func(i int, receipt []byte) {
 		*(*Hash)(receipt) = ids[i]
-		binary.BigEndian.PutUint64(receipt[len(Hash{}):], bit(body[i*EntrySize+PaymentSize] == 1))
+		binary.BigEndian.PutUint64(receipt[len(Hash{}):], uint64(body[i*EntrySize+PaymentSize]))
 	})
 }
 
@@ -130,6 +146,9 @@ func (b *Batch) Verify(chainID Hash, v Verifier) error {
 	if err := b.VerifyHashes(chainID); err != nil {
 		return err
 	}
+	if _, amends := b.LedgerChange(); amends {
+		return nil // nobody signs that entry
+	}
 	if forged := v.Forged(b.Claims(chainID)); len(forged) > 0 {
 		return fmt.Errorf("payment %d has a bad signature", forged[0])
 	}
@@ -145,7 +164,7 @@ func (b *Batch) VerifyHashes(chainID Hash) error {
 		return fmt.Errorf("body has %d bytes for %d payments", len(b.Body), b.Header.Count)
 	}
 	for i := range b.Len() {
-		if result := b.Body[i*EntrySize+PaymentSize]; result > 1 {
+		if result := b.Result(i); result > PaidOpening {
 			return fmt.Errorf("payment %d has unknown result %d", i, result)
 		}
 	}

@@ -69,6 +69,11 @@ func ruleBetween[N int | uint64](name string, value, least, most N) error {
 	return nil
 }
 
+// Charge returns all the fees that a payment with some result has paid.
+func (r LedgerRules) Charge(result Result) uint64 {
+	return [...]uint64{Paid: r.Fee, PaidOpening: r.Fee + r.OpeningFee}[result]
+}
+
 // Dearer reports whether some payment costs more under these rules than under those before.
 func (r LedgerRules) Dearer(before LedgerRules) bool {
 	return r.Fee > before.Fee || r.Fee+r.OpeningFee > before.Fee+before.OpeningFee

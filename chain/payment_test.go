@@ -72,7 +72,7 @@ func TestAPaymentLastsThroughItsExpirySecond(t *testing.T) {
 func threePayments() (body []byte) {
 	for nonce := range uint64(3) {
 		p := signedPayment(nonce)
-		body = chain.AppendEntry(body, &p, nonce != 1)
+		body = chain.AppendEntry(body, &p, chain.ResultOf(nonce != 1))
 	}
 	return body
 }
@@ -117,7 +117,7 @@ func FuzzBatchVerify(f *testing.F) {
 		var again []byte
 		for i := range int(count) {
 			p := b.Payment(i)
-			again = chain.AppendEntry(again, &p, b.Paid(i))
+			again = chain.AppendEntry(again, &p, b.Result(i))
 		}
 		if !bytes.Equal(again, body) {
 			t.Errorf("accepted %x, which is not the one encoding of its payments", body)

@@ -42,7 +42,7 @@ func TestHashingTogetherMatchesHashingOneByOne(t *testing.T) {
 			if ids[i] != payments[i].ID(chainID) {
 				t.Fatalf("payment %d of %d has the wrong ID", i, count)
 			}
-			body, leaves = chain.AppendEntry(body, &payments[i], i%3 > 0), append(leaves, chain.ReceiptLeaf(ids[i], i%3 > 0))
+			body, leaves = chain.AppendEntry(body, &payments[i], chain.ResultOf(i%3 > 0)), append(leaves, chain.ReceiptLeaf(ids[i], chain.ResultOf(i%3 > 0)))
 			if i%700 == 5 {
 				sealer.Absorb(body, ids[:i+1])
 			}

@@ -109,7 +109,7 @@ func newToyChain(t *testing.T, seed uint64, world toyWorld) *toyChain {
 
 func (c *toyChain) opening() *ledger.State {
 	wallets := []ledger.Wallet{{Address: c.payer.Public(), Balance: c.balance}, {Address: neighbour.Public(), Balance: 1 << 30}}
-	return must.Get(ledger.Open(ledger.Wallets(wallets), ledger.Rules{Fee: c.genesis.Fee, FeeAccount: chain.Key{9}, OrderTable: c.orderTable}, chain.BatchRef{}))
+	return must.Get(ledger.Open(ledger.Wallets(wallets), (&chain.Genesis{Fee: c.genesis.Fee, FeeAccount: chain.Key{9}, OrderTable: c.orderTable}).LedgerRules(), chain.BatchRef{}))
 }
 
 func (c *toyChain) with(f func()) {
@@ -144,9 +144,9 @@ func (c *toyChain) tick() {
 // execute returns the candidates that entered.
 func execute(state *ledger.State, seq int, at chain.Time, candidates []chain.Payment) (entered []chain.Payment, paid []bool) {
 	run := state.Begin(at)
-	run.Run(state, candidates, nil, func(i int, pays bool, refusal string) bool {
+	run.Run(state, candidates, nil, func(i int, result chain.Result, refusal string) bool {
 		if refusal == "" {
-			entered, paid = append(entered, candidates[i]), append(paid, pays)
+			entered, paid = append(entered, candidates[i]), append(paid, result != chain.Failed)
 		}
 		return true
 	})
@@ -160,7 +160,7 @@ func (c *toyChain) commit(at chain.Time, candidates []chain.Payment) {
 	var leaves []chain.Hash
 	for i := range b.payments {
 		id := b.payments[i].ID(c.id)
-		leaves, c.entered[id] = append(leaves, chain.ReceiptLeaf(id, b.paid[i])), toyPlace{height, i}
+		leaves, c.entered[id] = append(leaves, chain.ReceiptLeaf(id, chain.ResultOf(b.paid[i]))), toyPlace{height, i}
 	}
 	tree := chain.NewMerkleTree(leaves)
 	b.receipts = tree

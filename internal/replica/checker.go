@@ -9,7 +9,7 @@ import (
 
 func (r *Replica) openChecker() {
 	r.checker = checker.New(checker.Config{
-		ChainID: r.chainID, MaxBatch: r.cfg.Genesis.MaxBatch, Lot: spread.Lot, Verifier: r.cfg.Verifier,
+		ChainID: r.chainID, Lot: spread.Lot, Verifier: r.cfg.Verifier,
 		Jobs: r.jobs, Chain: r.chain, Log: r.cfg.Log, Checked: r.cfg.Pool.Checked,
 		Old: r.catchUp.Backlog, Expected: r.spread.Receiver.Expects, Refetch: r.catchUp.WrongBody, Invalid: r.markInvalid,
 		Wanted: func(ref chain.BatchRef) bool {
@@ -23,7 +23,7 @@ func (r *Replica) checkWhole(ref chain.BatchRef, body []byte) {
 	count := int(r.chain.Batch(ref.ID).Header.Count)
 	r.checker.Check(ref, func() ([]byte, error) {
 		if len(body) < count*chain.EntrySize {
-			return r.cfg.Store.UnpackBody(body, min(count, r.cfg.Genesis.MaxBatch))
+			return r.cfg.Store.UnpackBody(body, min(count, r.cfg.Store.LargestBatch()))
 		}
 		return body, nil
 	})

@@ -84,7 +84,7 @@ func (r *Replica) ledgerIsReady() bool { return r.ledger.RestsAt(r.chain.Head().
 
 func (r *Replica) comingBatch(at chain.Time) spread.Batch {
 	// Earlier batches may have been too much to build, spread or check in time.
-	limit := max(r.cfg.Genesis.MaxBatch>>min(r.height.slowRounds, 4), 1)
+	limit := max(r.cfg.Pool.Rules().MaxBatch>>min(r.height.slowRounds, 4), 1)
 	return spread.Batch{Parent: r.chain.Head().Tip, Time: at, Limit: min(limit, r.fallbackLimit()), FailedRounds: r.height.slowRounds}
 }
 

@@ -132,7 +132,7 @@ func (r *Replica) Status() Status {
 		}
 	}
 	s.UnanchoredPayments, s.Disk = r.upkeep.UnanchoredPayments(), r.upkeep.Disk()
-	fullness := float64(r.chain.Batch(r.chain.Head().Tip.ID).Header.Count) / float64(r.cfg.Genesis.MaxBatch)
+	fullness := float64(r.chain.Batch(r.chain.Head().Tip.ID).Header.Count) / float64(r.cfg.Pool.Rules().MaxBatch)
 	s.Payments = PaymentsStatus{r.spread.Runs.Stats(), r.spread.Tray.Len(), fullness}
 	if r.carrying() {
 		s.Carry = &CarryStatus{

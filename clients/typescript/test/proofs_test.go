@@ -52,7 +52,7 @@ func newStory(validators int) *story {
 	var leaves []chain.Hash
 	for i := range uint64(5) {
 		s.payments = append(s.payments, s.payment(nextNonce-5+i, math.MaxUint64-i))
-		leaves = append(leaves, chain.ReceiptLeaf(s.payments[i].ID(s.ID), i != overdraft))
+		leaves = append(leaves, chain.ReceiptLeaf(s.payments[i].ID(s.ID), chain.ResultOf(i != overdraft)))
 	}
 	s.receipts = chain.NewMerkleTree(leaves)
 	first := chain.BatchHeader{Parent: chain.Hash{4}, Seq: 7, Time: batchSecond*1000 + 999, Count: 5, ReceiptsRoot: s.receipts.Root(), LedgerRoot: g.LedgerRoot}

@@ -75,6 +75,9 @@ func NewOrders(size int) *Orders {
 	return &Orders{size: cmp.Or(size, 1<<24), latest: map[OrderID]uint64{}}
 }
 
+// Resize takes the order_table of a change of rules. The next batch with orders goes by it.
+func (o *Orders) Resize(size int) { o.size = size }
+
 // Clone returns a copy that goes its own way, between two batches.
 func (o *Orders) Clone() *Orders {
 	clone := *o

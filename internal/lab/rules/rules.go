@@ -19,6 +19,14 @@ func Charge(sender *chain.Account, p *chain.Payment, fee uint64) (paid bool) {
 	return true
 }
 
+// Fee returns what a payment costs besides its amount, and its result if it pays.
+func Fee(r chain.LedgerRules, payeeExists bool) (fee uint64, ifPaid chain.Result) {
+	if payeeExists || r.OpeningFee == 0 {
+		return r.Fee, chain.Paid
+	}
+	return r.Fee + r.OpeningFee, chain.PaidOpening
+}
+
 // MayFollow is the receipt table for a client that polls, and so can miss steps. Across a reset, the step missed may be "reverted".
 func MayFollow(from, to chain.Status, acrossReset bool) bool {
 	switch {

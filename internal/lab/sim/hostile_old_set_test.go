@@ -62,7 +62,7 @@ func (o *oldSet) spoil(change func(*chain.Payment)) chain.BatchRef {
 	good := o.build(o.tip, o.w.now, o.spend())
 	pay := good.Payment(0)
 	change(&pay)
-	return o.serve(chain.NewBatch(o.w.chainID, o.tip, o.w.now, chain.AppendEntry(nil, &pay, true), good.Header.LedgerRoot)).Header.Ref()
+	return o.serve(chain.NewBatch(o.w.chainID, o.tip, o.w.now, chain.AppendEntry(nil, &pay, chain.Paid), good.Header.LedgerRoot)).Header.Ref()
 }
 
 func (o *oldSet) certify(tip chain.BatchRef, heightsOn chain.Height) chain.Certificate {

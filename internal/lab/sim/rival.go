@@ -144,7 +144,7 @@ func (f forger) invalidBatch(p *wire.Proposal) *chain.Batch {
 	var body []byte
 	switch f.w.dice.IntN(6) {
 	case 0:
-		body = chain.AppendEntry(body, &pay, paid)
+		body = chain.AppendEntry(body, &pay, chain.ResultOf(paid))
 	case 1:
 		paid = !paid
 	case 2:
@@ -156,7 +156,7 @@ func (f forger) invalidBatch(p *wire.Proposal) *chain.Batch {
 	default:
 		at += 20 * 60_000
 	}
-	return chain.NewBatch(f.w.chainID, good.Header.ParentRef(), at, chain.AppendEntry(body, &pay, paid), root)
+	return chain.NewBatch(f.w.chainID, good.Header.ParentRef(), at, chain.AppendEntry(body, &pay, chain.ResultOf(paid)), root)
 }
 
 func (f forger) censor(p *wire.Proposal) *chain.Batch {

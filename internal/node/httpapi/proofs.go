@@ -104,8 +104,8 @@ func (s *server) proveInclusion(c *call, p *receiptproof.Proof, at *chain.Receip
 	if err != nil {
 		return chain.BatchHeader{}, err
 	}
-	included, paid, err := s.Store.Entry(at.Batch, int(at.Index))
-	p.Inclusion = &receiptproof.Inclusion{Paid: paid, Index: at.Index, Path: tree.Path(int(at.Index))}
+	included, result, err := s.Store.Entry(at.Batch, int(at.Index))
+	p.Inclusion = receiptproof.NewInclusion(result, at.Index, tree.Path(int(at.Index)))
 	if at.ID != p.Payment.ID(s.chainID) {
 		p.Inclusion.Rival = &included
 	}

@@ -53,7 +53,7 @@ func (m *madeChain) block(sizes ...int) {
 			if m.random.IntN(100) == 0 {
 				to = 0
 			}
-			body = chain.AppendEntry(body, &chain.Payment{From: account(from), To: account(to), Amount: 1, Nonce: m.nonces[from]}, m.random.IntN(10) > 0)
+			body = chain.AppendEntry(body, &chain.Payment{From: account(from), To: account(to), Amount: 1, Nonce: m.nonces[from]}, chain.ResultOf(m.random.IntN(10) > 0))
 			m.nonces[from]++
 		}
 		batch := chain.NewBatch(m.chainID, tip, madeAt+chain.Time(1000*(tip.Seq+1)), body, chain.Hash{})

@@ -31,6 +31,8 @@ type reading struct {
 	*Archive
 	batch batchRow
 	id    chain.Hash
+	// result is that of the last payment.
+	result chain.Result
 	// unindexed are the holes that its searches have met.
 	unindexed holes
 }
@@ -55,7 +57,7 @@ func (r *reading) payment(place uint64) (found api.AccountPayment, err error) {
 		return found, err
 	}
 	one := chain.Batch{Body: entry}
-	found.Payment = one.Payment(0)
+	found.Payment, r.result = one.Payment(0), one.Result(0)
 	found.Receipt = chain.Receipt{
 		ID: found.Payment.ID(r.chainID), Status: chain.StatusFinal,
 		Fork: r.batch.Fork, Height: r.batch.Height, Batch: r.id, Index: index, Time: r.batch.Header.Time,
@@ -85,7 +87,7 @@ func (a *Archive) Prove(id chain.Hash, headers int) (*receiptproof.Proof, error)
 	if err != nil {
 		return nil, err
 	}
-	in := &receiptproof.Inclusion{Paid: found.Receipt.Status.Paid(), Index: found.Receipt.Index}
+	in := receiptproof.NewInclusion(r.result, found.Receipt.Index, nil)
 	in.Path, err = a.path(&r.batch, int(in.Index))
 	if err != nil {
 		return nil, err

@@ -47,8 +47,8 @@ func (m *madeUpStore) BatchHeader(id chain.Hash) (chain.BatchHeader, bool) {
 	return header, ok
 }
 
-func (m *madeUpStore) Entry(id chain.Hash, index int) (chain.Payment, bool, error) {
-	return m.payment(m.headers[id].Seq, index), true, nil
+func (m *madeUpStore) Entry(id chain.Hash, index int) (chain.Payment, chain.Result, error) {
+	return m.payment(m.headers[id].Seq, index), chain.Paid, nil
 }
 
 func (m *madeUpStore) Head(chain.Key) (chain.Account, bool, chain.BatchRef) {
@@ -112,7 +112,7 @@ func benchmarkIndex(b *testing.B, perBlock, blocks int) {
 		header := chain.BatchHeader{Parent: block.Tip.ID, Seq: block.Tip.Seq + 1, Count: uint32(perBlock)}
 		body = body[:0]
 		for i := range perBlock {
-			body = chain.AppendEntry(body, new(store.payment(header.Seq, i)), true)
+			body = chain.AppendEntry(body, new(store.payment(header.Seq, i)), chain.Paid)
 		}
 		block = chain.Header{Height: block.Height + 1, Parent: block.Hash(), Tip: header.Ref()}
 		store.headers[block.Tip.ID], added = header, append(added, header)

@@ -93,9 +93,9 @@ func (s *thinnedStore) BatchHeader(id chain.Hash) (chain.BatchHeader, bool) {
 	return header, kept && id != s.deleted
 }
 
-func (s *thinnedStore) Entry(id chain.Hash, index int) (chain.Payment, bool, error) {
+func (s *thinnedStore) Entry(id chain.Hash, index int) (chain.Payment, chain.Result, error) {
 	if id == s.deleted {
-		return chain.Payment{}, false, errors.New("not found")
+		return chain.Payment{}, chain.Failed, errors.New("not found")
 	}
 	return s.Store.Entry(id, index)
 }

@@ -32,7 +32,7 @@ var (
 type Store interface {
 	Batch(id chain.Hash) (*chain.Batch, error)
 	BatchHeader(id chain.Hash) (chain.BatchHeader, bool)
-	Entry(id chain.Hash, index int) (chain.Payment, bool, error)
+	Entry(id chain.Hash, index int) (chain.Payment, chain.Result, error)
 	Head(address chain.Key) (chain.Account, bool, chain.BatchRef)
 	Final(address chain.Key) (chain.Account, bool, chain.BatchRef)
 	HeadStandings(n int, payment func(i int) *chain.Payment) []ledger.Standing

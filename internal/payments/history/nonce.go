@@ -71,14 +71,14 @@ func (h *History) spender(sender chain.Key, nonce, throughSeq uint64) (user api.
 			skip--
 			return true
 		}
-		p, paid, err := h.read(at)
+		p, result, err := h.read(at)
 		switch {
 		case err != nil:
 			failure = err
 		case p.From != sender || p.Kind() != chain.KindNonce:
 			return true
 		case p.Nonce == nonce:
-			user, in = api.AccountPayment{Payment: p, Receipt: h.standingOf(at.batch).receipt(p.ID(h.chainID), at, paid)}, at.batch
+			user, in = api.AccountPayment{Payment: p, Receipt: h.standingOf(at.batch).receipt(p.ID(h.chainID), at, result)}, at.batch
 		case p.Nonce > nonce:
 			skip = p.Nonce - nonce - 1
 			return true

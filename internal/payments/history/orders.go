@@ -79,9 +79,9 @@ func (h *History) firstFor(q OrderQuery) (found *api.AccountPayment, where place
 		if at.batch.height == 0 || at.batch.gone {
 			return true
 		}
-		p, paid, err := h.read(at)
+		p, result, err := h.read(at)
 		if err == nil && q.Matches(&p, at.batch.time) {
-			found, where = &api.AccountPayment{Payment: p, Receipt: h.standingOf(at.batch).receipt(p.ID(h.chainID), at, paid)}, at
+			found, where = &api.AccountPayment{Payment: p, Receipt: h.standingOf(at.batch).receipt(p.ID(h.chainID), at, result)}, at
 		} else if !errors.Is(err, ErrGone) {
 			failure = err
 		}

@@ -103,7 +103,7 @@ func TestADropIsToldOnceAndSurvivesACrash(t *testing.T) {
 // prunedStore has lost a batch before the history has heard of the pruning.
 type prunedStore struct{ gappedStore }
 
-func (s *prunedStore) Entry(id chain.Hash, index int) (chain.Payment, bool, error) {
+func (s *prunedStore) Entry(id chain.Hash, index int) (chain.Payment, chain.Result, error) {
 	if id == s.lacks {
 		return chain.Payment{}, false, errors.New("no such batch")
 	}

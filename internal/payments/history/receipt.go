@@ -82,7 +82,7 @@ func (w *Watch) lookUp() (Record, error) {
 	var failure error
 	sawGone := false
 	err := h.index.find(search{table: byID, key: w.id, first: w.fromRun, last: lastRun, backward: true}, func(at place) bool {
-		p, paid, err := h.read(at)
+		p, result, err := h.read(at)
 		switch {
 		case errors.Is(err, ErrGone):
 			sawGone = true
@@ -90,11 +90,11 @@ func (w *Watch) lookUp() (Record, error) {
 			failure = err
 		case p.ID(h.chainID) != w.id:
 		case at.batch.height != 0:
-			found = Record{Receipt: h.standingOf(at.batch).receipt(w.id, at, paid), Payment: p}
+			found = Record{Receipt: h.standingOf(at.batch).receipt(w.id, at, result), Payment: p}
 			return false
 		case found.Receipt.Status != chain.StatusReverted || (!at.batch.hidden && at.batch.time > found.Receipt.Time):
 			// Of several discarded batches the newest counts, and a start may have indexed an older one after it.
-			found = Record{Receipt: h.standingOf(at.batch).receipt(w.id, at, paid), Payment: p}
+			found = Record{Receipt: h.standingOf(at.batch).receipt(w.id, at, result), Payment: p}
 		}
 		return failure == nil
 	})
@@ -116,16 +116,16 @@ func (w *Watch) lookUp() (Record, error) {
 }
 
 // read returns the payment at a place. The caller holds the lock.
-func (h *History) read(at place) (chain.Payment, bool, error) {
+func (h *History) read(at place) (chain.Payment, chain.Result, error) {
 	if at.batch.gone {
-		return chain.Payment{}, false, ErrGone
+		return chain.Payment{}, chain.Failed, ErrGone
 	}
 	return h.readStored(at, at.batch.height > h.line.base)
 }
 
 // readStored needs no lock. The store prunes before history hears of it, and until then a batch that is covered is not called gone.
-func (h *History) readStored(at place, covered bool) (chain.Payment, bool, error) {
-	p, paid, err := h.store.Entry(at.batch.ID, int(at.index))
+func (h *History) readStored(at place, covered bool) (chain.Payment, chain.Result, error) {
+	p, result, err := h.store.Entry(at.batch.ID, int(at.index))
 	if err != nil {
 		if _, kept := h.store.BatchHeader(at.batch.ID); !kept && covered {
 			err = ErrBusy
@@ -133,7 +133,7 @@ func (h *History) readStored(at place, covered bool) (chain.Payment, bool, error
 			err = ErrGone
 		}
 	}
-	return p, paid, err
+	return p, result, err
 }
 
 // A standing is where a batch is in the chain, and so the status of its payments that paid.
@@ -156,13 +156,13 @@ func (h *History) standingOf(b *batch) standing {
 	}
 }
 
-func (s standing) receipt(id chain.Hash, at place, paid bool) chain.Receipt {
+func (s standing) receipt(id chain.Hash, at place, result chain.Result) chain.Receipt {
 	if s.status == chain.StatusPending {
 		return chain.Receipt{ID: id, Status: s.status}
 	}
 	r := chain.Receipt{ID: id, Status: s.status, Fork: s.fork, Height: s.height, Batch: at.batch.ID, Index: at.index, Time: at.batch.time}
 	switch {
-	case paid:
+	case result != chain.Failed:
 	case s.status == chain.StatusCommitted:
 		r.Status, r.Reason = chain.StatusFailed, chain.ReasonInsufficientFunds
 	case s.status == chain.StatusFinal:

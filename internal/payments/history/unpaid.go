@@ -40,7 +40,7 @@ func (h *History) mayHavePaid(id chain.Hash) (paid bool, failure error) {
 	defer h.mu.RUnlock()
 	err := h.index.find(search{table: byID, key: id, last: lastRun, backward: true}, func(at place) bool {
 		p, result, err := h.read(at)
-		if paid = errors.Is(err, ErrGone) || (result && p.ID(h.chainID) == id); !paid {
+		if paid = errors.Is(err, ErrGone) || (result != chain.Failed && p.ID(h.chainID) == id); !paid {
 			failure = err
 		}
 		return !paid && failure == nil

@@ -38,6 +38,8 @@ type Change struct {
 	ordersBefore, orders *OrderTable
 	// copiedRecords counts those of the span that it extended, which the next batch may copy again.
 	copiedRecords int
+	// Both of these are nil unless the batch changes the rules.
+	bookBefore, book *chain.RuleBook
 }
 
 // Bytes returns about how much memory the change holds.
@@ -60,6 +62,7 @@ func (s *State) Apply(batch chain.BatchRef, change *Change, preview *Preview) {
 		d.addTo(s.accounts.at(int(d.index)))
 	}
 	s.at, s.orders = batch, cmp.Or(change.orders, s.orders)
+	s.book.Store(cmp.Or(change.book, s.Book()))
 	s.mu.Unlock()
 
 	s.names.resize(s.Len() / chain.LeafAccounts)
@@ -88,6 +91,7 @@ func (s *State) Undo(batch chain.BatchRef, since []*Change) {
 		s.tree.truncate(leafCount(count))
 	}
 	s.at, s.own, s.sharedLen = batch, own, min(s.sharedLen, count)
+	s.book.Store(bookBefore(s.Book(), since))
 	s.subtract(since)
 }
 
@@ -139,6 +143,7 @@ func (s *State) LeapTo(batch chain.BatchRef, branch *State, since func(branchAt 
 	s.accounts.resize(count)
 	s.names.resize(count / chain.LeafAccounts)
 	s.copyLeaves(branch, had/chain.LeafAccounts)
+	s.book.Store(bookBefore(branch.Book(), undo))
 	s.subtract(undo)
 	return true
 }

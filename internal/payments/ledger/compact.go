@@ -11,11 +11,12 @@ import (
 
 // The compact form of a run of payments is their number and then, for each:
 //
-//	2 × sender's place + paid | payee's place | amount | nonce | expiry less the one before | reference | signature (64)
+//	3 × sender's place + result | payee's place | amount | nonce | expiry less the one before | reference | signature (64)
 //
 // Numbers are varints. A place is an account's index plus one, or else 0 and then the address (32). Only an anchored
 // account goes by its index, since no reset can give that index to another, and every node that has it agrees.
 const (
+	resultCodes       = uint64(chain.PaidOpening) + 1
 	leastCompactBytes = 6 + len(chain.Signature{})
 	// UsualCompactBytes is about what a payment between anchored accounts takes.
 	UsualCompactBytes = 88
@@ -59,7 +60,7 @@ func (p Packer) Accounts() int { return p.anchored.len() }
 func (p Packer) Pack(buf []byte, payments []chain.Payment, known int) (packed []byte, places []Places) {
 	w, places := p.newWriter(buf, len(payments), known), make([]Places, len(payments))
 	for first := 0; first < len(payments); first += window / 2 {
-		w.write(payments[first:min(first+window/2, len(payments))], places[first:], func(int) bool { return false })
+		w.write(payments[first:min(first+window/2, len(payments))], places[first:], func(int) chain.Result { return 0 })
 	}
 	return w.buf, places
 }
@@ -74,7 +75,7 @@ func (p Packer) PackBody(buf []byte, batch *chain.Batch, known int) []byte {
 		for i := range run {
 			run[i].Decode(batch.Body[(first+i)*chain.EntrySize:])
 		}
-		w.write(run, places[:], func(i int) bool { return batch.Paid(first + i) })
+		w.write(run, places[:], func(i int) chain.Result { return batch.Result(first + i) })
 	}
 	return w.buf
 }
@@ -114,7 +115,7 @@ func (p Packer) UnpackBody(packed []byte, limit int) ([]byte, error) {
 		run := payments[:min(len(payments), count-first)]
 		r.read(run, places[:])
 		for i := range run {
-			body = chain.AppendEntry(body, &run[i], r.paid[i])
+			body = chain.AppendEntry(body, &run[i], r.results[i])
 		}
 	}
 	if err := r.end(); err != nil {
@@ -135,7 +136,7 @@ func (p Packer) newWriter(buf []byte, count, known int) compactWriter {
 }
 
 // write takes up to half a window of payments.
-func (w *compactWriter) write(payments []chain.Payment, places []Places, paid func(i int) bool) {
+func (w *compactWriter) write(payments []chain.Payment, places []Places, result func(i int) chain.Result) {
 	var addresses [window]chain.Key
 	for i := range payments {
 		addresses[2*i], addresses[2*i+1] = payments[i].From, payments[i].To
@@ -144,10 +145,7 @@ func (w *compactWriter) write(payments []chain.Payment, places []Places, paid fu
 	buf := w.buf
 	for i := range payments {
 		p, at := &payments[i], places[i]
-		code := 2 * uint64(at.from)
-		if paid(i) {
-			code++
-		}
+		code := resultCodes*uint64(at.from) + uint64(result(i))
 		if buf = binary.AppendUvarint(buf, code); at.from == 0 {
 			buf = append(buf, p.From[:]...)
 		}
@@ -167,7 +165,7 @@ type compactReader struct {
 	rest    []byte
 	err     error
 	expires uint64
-	paid    [window / 2]bool
+	results [window / 2]chain.Result
 }
 
 func (p Packer) newReader(packed []byte, limit int) (r *compactReader, count int, err error) {
@@ -214,7 +212,7 @@ func (r *compactReader) place(place uint64, address *chain.Key) uint32 {
 func (r *compactReader) read(payments []chain.Payment, places []Places) {
 	for i := range payments {
 		p, code := &payments[i], r.number()
-		r.paid[i], places[i].from = code%2 == 1, r.place(code/2, &p.From)
+		r.results[i], places[i].from = chain.Result(code%resultCodes), r.place(code/resultCodes, &p.From)
 		places[i].to = r.place(r.number(), &p.To)
 		p.Amount, p.Nonce = r.number(), r.number()
 		zigzag := r.number()

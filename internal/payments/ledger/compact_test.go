@@ -23,7 +23,7 @@ func TestPaymentsAndBodiesSurviveTheCompactForm(t *testing.T) {
 			payments, batch := append(m.Traffic(rng, count, now), largest)[min(count, 1):][:count], &chain.Batch{}
 			for i := range payments {
 				payments[i].Signature[i%64] = byte(i)
-				batch.Body = chain.AppendEntry(batch.Body, &payments[i], rng.IntN(2) == 0)
+				batch.Body = chain.AppendEntry(batch.Body, &payments[i], chain.Result(rng.IntN(3)))
 			}
 			packed, places := packer.Pack([]byte("ab"), payments, known)
 			if got, gotPlaces, err := packer.Unpack(packed[2:], count); err != nil || !slices.Equal(got, payments) || !slices.Equal(gotPlaces, places) {
@@ -76,7 +76,7 @@ func TestPlacesLeadToTheSendersOwnAccounts(t *testing.T) {
 	branch := trunk.Branch()
 	for i := range payments[:50] {
 		e := branch.Begin(now)
-		e.Run(branch, payments[i:i+1], nil, func(int, bool, string) bool { return true })
+		e.Run(branch, payments[i:i+1], nil, func(int, chain.Result, string) bool { return true })
 		branch.Apply(chain.BatchRef{Seq: uint64(i + 1)}, e.End(0), nil)
 	}
 	for i, got := range branch.Senders(len(payments), func(i int) (*chain.Key, Places) { return &payments[i].From, places[i] }) {

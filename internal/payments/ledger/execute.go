@@ -16,14 +16,6 @@ const (
 	window = 128
 )
 
-// Rules are what genesis fixes about payments.
-type Rules struct {
-	Fee        uint64
-	FeeAccount chain.Key
-	// OrderTable is how many records the table of orders keeps, or 0 for DefaultOrderTable.
-	OrderTable int
-}
-
 // Timely reports whether a batch dated at may hold the payment.
 func Timely(p *chain.Payment, at chain.Time) bool {
 	return !p.ExpiredAt(at) && p.Expiry()-at.Seconds() <= uint64((chain.MaxExpiry+ExpirySkew)/time.Second) && !Early(p, at)
@@ -64,6 +56,9 @@ func (s *State) Locate(batch *chain.Batch) Located {
 
 // ExecuteLocated is Execute with the looking up done.
 func (s *State) ExecuteLocated(l Located) (*Change, error) {
+	if c, amends := l.Batch.LedgerChange(); amends {
+		return s.Amend(l.Batch.Header.Time, c)
+	}
 	batch, e := l.Batch, s.Begin(l.Batch.Header.Time)
 	e.placesSure = l.in == s.shared
 	payments := make([]chain.Payment, 0, min(window/2, batch.Len()))
@@ -73,11 +68,11 @@ func (s *State) ExecuteLocated(l Located) (*Change, error) {
 		for i := range payments {
 			payments[i].Decode(batch.Body[(first+i)*chain.EntrySize:])
 		}
-		e.Run(s, payments, l.places[min(first, len(l.places)):], func(i int, paid bool, refusal string) bool {
+		e.Run(s, payments, l.places[min(first, len(l.places)):], func(i int, result chain.Result, refusal string) bool {
 			if refusal != "" {
 				err = fmt.Errorf("payment %d may not enter: %s", first+i, refusal)
-			} else if paid != batch.Paid(first+i) {
-				err = fmt.Errorf("payment %d claims paid=%t, but it is paid=%t", first+i, !paid, paid)
+			} else if claimed := batch.Result(first + i); claimed != result {
+				err = fmt.Errorf("payment %d claims the result %d, but it has %d", first+i, claimed, result)
 			}
 			return err == nil
 		})
@@ -94,7 +89,7 @@ type Execution struct {
 	// Ration, unless it is nil, keeps out the payments that are beyond it. It may change between calls of Run.
 	Ration *Ration
 
-	rules  Rules
+	rules  chain.LedgerRules
 	at     chain.Time
 	own    *overlay
 	orders recentOrders
@@ -113,20 +108,21 @@ type Execution struct {
 
 // Begin starts a batch dated at, which follows the state.
 func (s *State) Begin(at chain.Time) *Execution {
+	rules := s.Book().Rules()
 	return &Execution{
-		rules: s.rules, at: at, own: newOverlay(s.Len()), orders: recentOrders{table: s.orders},
-		size: s.Len(), newcomers: map[chain.Key]int{}, feeIndex: s.find(&s.rules.FeeAccount),
+		rules: rules, at: at, own: newOverlay(s.Len()), orders: recentOrders{table: s.orders},
+		size: s.Len(), newcomers: map[chain.Key]int{}, feeIndex: s.find(&rules.FeeAccount),
 	}
 }
 
 // Run enters payments in order, and reports each one's result, or why it may not enter, until report
 // returns false. s must be at the batch where the execution began. places may be nil.
-func (e *Execution) Run(s *State, payments []chain.Payment, places []Places, report func(i int, paid bool, refusal string) bool) {
+func (e *Execution) Run(s *State, payments []chain.Payment, places []Places, report func(i int, result chain.Result, refusal string) bool) {
 	for first := 0; first < len(payments); first += window / 2 {
 		run := payments[first:min(first+window/2, len(payments))]
 		e.lookUp(s, run, places[min(first, len(places)):])
 		for i := range run {
-			if paid, refusal := e.enter(s, &run[i], i); !report(first+i, paid, refusal) {
+			if result, refusal := e.enter(s, &run[i], i); !report(first+i, result, refusal) {
 				return
 			}
 		}
@@ -142,7 +138,7 @@ func (e *Execution) End(at chain.Time) *Change {
 		change.deltas = e.own.drain()
 		return change
 	}
-	before, second, size := e.orders.table, at.Seconds(), e.rules.TableSize()
+	before, second, size := e.orders.table, at.Seconds(), uint64(e.rules.OrderTable)
 	open := before.openSpan(second, size)
 	change.ordersBefore, change.copiedRecords = before, len(open.records)
 	cores.Beside(len(e.orders.fresh.records) >= subtreeRecords, func() { change.deltas = e.own.drain() }, func() {
@@ -192,22 +188,26 @@ func (e *Execution) prefetch(s *State, found []int) (unused uint64) {
 }
 
 // enter applies the window's i-th payment, or says why it may not enter.
-func (e *Execution) enter(s *State, p *chain.Payment, i int) (paid bool, refusal string) {
+func (e *Execution) enter(s *State, p *chain.Payment, i int) (result chain.Result, refusal string) {
 	from, to := e.resolve(e.found[2*i], &p.From), e.resolve(e.found[2*i+1], &p.To)
 	if from == absent {
-		return false, NoSender.String()
+		return chain.Failed, NoSender.String()
 	}
 	if !Timely(p, e.at) {
-		return false, "it has expired, or is dated too far ahead"
+		return chain.Failed, "it has expired, or is dated too far ahead"
 	}
 	account := e.account(s, from)
 	if standing := e.orders.standing(i, p, account, uint32(from)); standing != Ready {
-		return false, standing.String()
+		return chain.Failed, standing.String()
 	}
-	cost, overflow := bits.Add64(p.Amount, e.rules.Fee, 0)
-	pays := overflow == 0 && account.Balance >= cost && (to != absent || e.size < MaxAccounts)
+	result, fee := chain.Paid, e.rules.Fee
+	if to == absent && e.rules.OpeningFee > 0 {
+		result, fee = chain.PaidOpening, e.rules.Charge(chain.PaidOpening)
+	}
+	cost, overflow := bits.Add64(p.Amount, fee, 0)
+	pays := overflow == 0 && account.Balance >= cost && (to != absent || e.size < mostOpened)
 	if !e.Ration.Admits(pays, to == absent) {
-		return false, "it is beyond its source's ration"
+		return chain.Failed, "it is beyond its source's ration"
 	}
 	sender := e.own.touch(uint32(from))
 	sender.nonce++
@@ -216,7 +216,7 @@ func (e *Execution) enter(s *State, p *chain.Payment, i int) (paid bool, refusal
 		e.record(uint32(from), p, pays)
 	}
 	if !pays {
-		return false, ""
+		return chain.Failed, ""
 	}
 	sender.balance -= cost
 	if to == absent {
@@ -224,8 +224,8 @@ func (e *Execution) enter(s *State, p *chain.Payment, i int) (paid bool, refusal
 	}
 	// Money is only moved and the supply fits 64 bits, so no balance can overflow.
 	e.own.touch(uint32(to)).balance += p.Amount
-	e.fees += e.rules.Fee
-	return true, ""
+	e.fees += fee
+	return result, ""
 }
 
 // conversionFlags returns what an account's nonce gains, besides one, by a payment that names an order.

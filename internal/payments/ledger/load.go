@@ -33,7 +33,7 @@ func Wallets(wallets []Wallet) Opening {
 
 // Root returns the LedgerRoot for a genesis with this opening and fee account.
 func Root(opening Opening, feeAccount chain.Key) (chain.Hash, error) {
-	s, err := Open(opening, Rules{FeeAccount: feeAccount}, chain.BatchRef{})
+	s, err := Open(opening, chain.LedgerRules{FeeAccount: feeAccount}, chain.BatchRef{})
 	if err != nil {
 		return chain.Hash{}, err
 	}
@@ -41,7 +41,7 @@ func Root(opening Opening, feeAccount chain.Key) (chain.Hash, error) {
 }
 
 // Open returns a trunk with the opening's accounts, named at.
-func Open(opening Opening, rules Rules, at chain.BatchRef) (*State, error) {
+func Open(opening Opening, first chain.LedgerRules, at chain.BatchRef) (*State, error) {
 	var loader Loader
 	for wallet, err := range opening {
 		if err == nil {
@@ -51,20 +51,23 @@ func Open(opening Opening, rules Rules, at chain.BatchRef) (*State, error) {
 			return nil, err
 		}
 	}
-	return loader.Load(rules, at)
+	return loader.Load(first, at)
 }
 
 // Blank returns a state with no accounts, which can only be read.
-func Blank(rules Rules, at chain.BatchRef) *State {
-	return &State{rules: rules, at: at, shared: &directory{}, own: &directory{}}
+func Blank(first chain.LedgerRules, at chain.BatchRef) *State {
+	s := &State{at: at, shared: &directory{}, own: &directory{}}
+	s.book.Store(&chain.RuleBook{First: first})
+	return s
 }
 
-// A Loader collects a state's accounts and orders.
+// A Loader collects a state's accounts, orders and amendments.
 type Loader struct {
-	addresses column[chain.Key]
-	accounts  column[chain.Account]
-	supply    uint64
-	outline   *Outline
+	addresses  column[chain.Key]
+	accounts   column[chain.Account]
+	supply     uint64
+	outline    *Outline
+	amendments chain.Amendments
 	// records has those of each span.
 	records [][]chain.PackedRecord
 }
@@ -86,6 +89,7 @@ func (l *Loader) add(address chain.Key, account chain.Account) error {
 // SetRun takes run i in the form that State.Run gives. The caller checks the runs against a root.
 // Room is made only up to that run, since a false root can claim any Total.
 func (l *Loader) SetRun(r Runs, i uint64, run []byte) {
+	l.amendments = r.Amendments
 	if l.outline == nil {
 		l.outline, l.records = r.Orders, make([][]chain.PackedRecord, len(r.Orders.spans()))
 	}
@@ -120,12 +124,14 @@ func (l *Loader) Run(buf []byte, r Runs, i uint64) []byte {
 	return buf
 }
 
-// Load returns the accounts as a trunk named at, which takes over their memory. The fee
+// Load returns the accounts as a trunk named at, which takes over their memory. first are the rules of genesis. The fee
 // account is opened last if it is not among them.
-func (l *Loader) Load(rules Rules, at chain.BatchRef) (*State, error) {
+func (l *Loader) Load(first chain.LedgerRules, at chain.BatchRef) (*State, error) {
 	own := &directory{addresses: l.addresses.sharingPages()}
-	s := &State{rules: rules, at: at, accounts: l.accounts.sharingPages(), shared: &directory{}, own: own}
-	s.orders = l.outline.table(l.records, rules.TableSize())
+	s := &State{at: at, accounts: l.accounts.sharingPages(), shared: &directory{}, own: own}
+	s.book.Store(&chain.RuleBook{First: first, Amendments: l.amendments})
+	rules := s.Book().Rules()
+	s.orders = l.outline.table(l.records, uint64(rules.OrderTable))
 	s.names.resize(s.Len() / chain.LeafAccounts)
 	for leaf := range leafCount(s.Len()) {
 		s.tree.markDirty(leaf)
@@ -136,8 +142,6 @@ func (l *Loader) Load(rules Rules, at chain.BatchRef) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	if own.find(&rules.FeeAccount) == absent {
-		s.Apply(at, &Change{deltas: []delta{{index: uint32(s.Len())}}, opened: []chain.Key{rules.FeeAccount}}, nil)
-	}
+	s.Apply(at, s.openFeeAccount(rules.FeeAccount), nil)
 	return s, nil
 }

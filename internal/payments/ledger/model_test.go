@@ -22,7 +22,7 @@ func open(t must.Test, m *ledgertest.Model) *State {
 	for _, address := range m.Order[:len(m.Order)-1] { // Open adds the fee account
 		wallets = append(wallets, Wallet{address, m.Accounts[address].Balance})
 	}
-	s, err := Open(Wallets(wallets), Rules{m.Fee, ledgertest.FeeAccount, m.OrderTable}, chain.BatchRef{})
+	s, err := Open(Wallets(wallets), m.Rules, chain.BatchRef{})
 	if err != nil {
 		t.Fatalf("%v", err)
 	}
@@ -78,9 +78,9 @@ func newWalk(t must.Test, m *ledgertest.Model) *walk {
 func selected(s *State, candidates []chain.Payment, at chain.Time, limit int) (body []byte, change *Change) {
 	e := s.Begin(at)
 	if limit > 0 {
-		e.Run(s, candidates, nil, func(i int, paid bool, refusal string) bool {
+		e.Run(s, candidates, nil, func(i int, result chain.Result, refusal string) bool {
 			if refusal == "" {
-				body = chain.AppendEntry(body, &candidates[i], paid)
+				body = chain.AppendEntry(body, &candidates[i], result)
 			}
 			return len(body) < limit*chain.EntrySize
 		})

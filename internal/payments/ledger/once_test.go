@@ -63,7 +63,7 @@ func (o *office) clock() uint64 { return o.time.Seconds() + o.rng.Uint64N(7) - 3
 
 func (o *office) view(s *State, at chain.Time, key chain.OrderKey, since uint64) *chain.OrderView {
 	account, _ := s.Prove(treasury)
-	proof := must.Get(s.Orders().Prove(account, treasury, since, key.Ranges()...))
+	proof := must.Get(s.Orders().Prove(account, s.Book(), treasury, since, key.Ranges()...))
 	return must.Get(proof.Verify(&chain.BatchHeader{Time: at, LedgerRoot: s.Root()}, treasury))
 }
 
@@ -121,9 +121,9 @@ func (o *office) batch() {
 		if o.weakness == stopsForgotten && standingOf(o.head, p) == Stopped && Timely(&p, o.time) {
 			o.log = append(o.log, entered{p, o.time, true})
 		}
-		e.Run(o.head, []chain.Payment{posted}, nil, func(_ int, paid bool, refusal string) bool {
+		e.Run(o.head, []chain.Payment{posted}, nil, func(_ int, result chain.Result, refusal string) bool {
 			if o.seen[refusal]++; refusal == "" {
-				o.log = append(o.log, entered{p, o.time, paid})
+				o.log = append(o.log, entered{p, o.time, result != chain.Failed})
 			}
 			return true
 		})

@@ -29,7 +29,7 @@ func newStream(batch, payers int, age uint64) *stream {
 	for i := range wallets {
 		wallets[i] = Wallet{ledgertest.Address(i), 1 << 40}
 	}
-	state := must.Get(Open(Wallets(wallets), Rules{Fee: 1, FeeAccount: ledgertest.FeeAccount}, chain.BatchRef{}))
+	state := must.Get(Open(Wallets(wallets), chain.LedgerRules{Fee: 1, FeeAccount: ledgertest.FeeAccount, OrderTable: chain.DefaultOrderTable}, chain.BatchRef{}))
 	return &stream{State: state, rng: rand.New(rand.NewPCG(1, 1)), at: now, payers: payers, age: age, payments: make([]chain.Payment, batch)}
 }
 
@@ -51,8 +51,8 @@ func (s *stream) draw() {
 // execute does the ledger's whole share of a batch: executing, hashing and applying it.
 func (s *stream) execute(b *testing.B) {
 	e := s.Begin(s.at)
-	e.Run(s.State, s.payments, nil, func(_ int, paid bool, refusal string) bool {
-		if !paid {
+	e.Run(s.State, s.payments, nil, func(_ int, result chain.Result, refusal string) bool {
+		if result != chain.Paid {
 			b.Fatal(refusal)
 		}
 		return true
@@ -87,7 +87,7 @@ func BenchmarkOrders(b *testing.B) {
 		{"3k/fresh", 3000, benchAccounts, 2},
 	} {
 		b.Run(c.name, func(b *testing.B) {
-			s, warmUp := newStream(c.batch, c.payers, 0), min(3*DefaultOrderTable/2/c.batch+2, 400)
+			s, warmUp := newStream(c.batch, c.payers, 0), min(3*chain.DefaultOrderTable/2/c.batch+2, 400)
 			if c.age == 0 {
 				s.nonces, warmUp = make([]uint64, benchAccounts), 2
 			}
@@ -112,7 +112,7 @@ func BenchmarkOrders(b *testing.B) {
 
 // The proof that one order is open, from the floor of a full table with the most spans.
 func BenchmarkProveOrder(b *testing.B) {
-	s := newStream(DefaultOrderTable/spansPerTable, 1000, 0)
+	s := newStream(chain.DefaultOrderTable/spansPerTable, 1000, 0)
 	for range spansPerTable + 1 {
 		s.draw()
 		s.execute(b)

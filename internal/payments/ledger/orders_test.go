@@ -60,7 +60,7 @@ func TestAKeyThatUsedNoncesConvertsOnlyByItsConversion(t *testing.T) {
 
 func proveOrders(s *State, payer chain.Key, since uint64, ranges ...chain.OrderRange) *chain.OrderProof {
 	account, _ := s.Prove(payer)
-	return new(must.Get(s.Orders().Prove(account, payer, since, ranges...)))
+	return new(must.Get(s.Orders().Prove(account, s.Book(), payer, since, ranges...)))
 }
 
 // busyLedger has several spans, some forgotten, in which three payers' records share leaves.
@@ -196,18 +196,18 @@ func TestRunsCarryTheTableAndCannotHideIt(t *testing.T) {
 				t.Fatalf("a changed run %d passed", i)
 			}
 		}
-		loaded := must.Get(loader.Load(s.rules, s.At()))
+		loaded := must.Get(loader.Load(s.Book().First, s.At()))
 		if loaded.Root() != root || loaded.Orders().Floor() != m.Orders.Floor || m.Orders.Floor == 0 {
 			t.Fatal("the loaded state differs, or the table was never full")
 		}
 		account, _ := loaded.Prove(treasury)
-		if _, err := loaded.Orders().Prove(account, treasury, m.Orders.Floor, chain.AllOrders); !errors.Is(err, ErrForgotten) {
+		if _, err := loaded.Orders().Prove(account, loaded.Book(), treasury, m.Orders.Floor, chain.AllOrders); !errors.Is(err, ErrForgotten) {
 			t.Errorf("a proof from the floor gave %v", err)
 		}
 
 		data, _ := frozen.Run(nil, runs, 0)
 		shorter := &Outline{Before: s.orders.trail(s.orders.forgotten + 1), Spans: runs.Orders.Spans[1:]}
-		for orders, path := range map[*Outline][]chain.Hash{nil: append(path(0), runs.Orders.annex().Hash()), shorter: path(0)} {
+		for orders, path := range map[*Outline][]chain.Hash{nil: append(path(0), chain.Annex{Orders: runs.Orders.root()}.Hash()), shorter: path(0)} {
 			if _, err := (Runs{Total: runs.Total, Size: size, Orders: orders}).Verify(root, 0, data, path); err == nil {
 				t.Errorf("a piece passed with only %d of the records", orders.Records())
 			}

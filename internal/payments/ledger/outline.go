@@ -9,7 +9,7 @@ import (
 
 // No table comes near these. They keep a false outline from asking for much memory.
 const (
-	maxSpans       = 1 << 12
+	maxSpans       = 1 << 14
 	maxSpanRecords = 1 << 24
 )
 
@@ -63,15 +63,15 @@ func (o *Outline) check() error {
 	return nil
 }
 
-func (o *Outline) annex() chain.Annex {
+func (o *Outline) root() chain.Hash {
 	if o == nil {
-		return chain.Annex{}
+		return chain.Hash{}
 	}
 	trail := o.Before
 	for _, s := range o.Spans {
 		trail = trail.Add(s.Span, s.Top)
 	}
-	return chain.Annex{Orders: chain.OrdersRoot(trail, o.Before.Last, uint64(len(o.Spans)))}
+	return chain.OrdersRoot(trail, o.Before.Last, uint64(len(o.Spans)))
 }
 
 // table takes over the records of each span.

@@ -17,8 +17,8 @@ func (s *State) Prove(address chain.Key) (chain.AccountProof, bool) {
 	s.Root()
 	leaf := index / chain.LeafAccounts
 	path := s.tree.path(leaf)
-	if s.orders != nil {
-		path = append(path, s.orders.annex().Hash())
+	if annex := annexOf(s.orders, s.Book()); annex != (chain.Annex{}) {
+		path = append(path, annex.Hash())
 	}
 	return chain.AccountProof{
 		Total: uint64(s.Len()), Leaf: uint64(leaf), Accounts: slices.Clone(s.leaf(leaf)), Path: path,
@@ -36,8 +36,8 @@ var (
 	ErrProofTooLarge = errors.New("the ranges hold too many orders for one proof")
 )
 
-// Prove shows a payer's records in some ranges from a second on. account must be the payer's proof from the table's state.
-func (t *OrderTable) Prove(account chain.AccountProof, payer chain.Key, since uint64, ranges ...chain.OrderRange) (chain.OrderProof, error) {
+// Prove shows a payer's records in some ranges from a second on. account and book must be from the table's state.
+func (t *OrderTable) Prove(account chain.AccountProof, book *chain.RuleBook, payer chain.Key, since uint64, ranges ...chain.OrderRange) (chain.OrderProof, error) {
 	if t == nil {
 		return chain.OrderProof{Account: account}, nil
 	}
@@ -50,7 +50,9 @@ func (t *OrderTable) Prove(account chain.AccountProof, payer chain.Key, since ui
 			first--
 		}
 	}
-	table := &chain.TableProof{Before: t.trail(first), Spans: []chain.SpanProof{}, Floor: t.floor, KeptSpans: uint64(len(t.kept()))}
+	table := &chain.TableProof{
+		Before: t.trail(first), Spans: []chain.SpanProof{}, Floor: t.floor, KeptSpans: uint64(len(t.kept())), Rules: book.Amendments.Hash(),
+	}
 	room := maxProofLeaves
 	for _, s := range t.spans[first:] {
 		proof, fits := s.prove(index, ranges, room)

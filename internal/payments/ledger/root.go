@@ -15,7 +15,11 @@ func leafCount(accounts int) int { return (accounts + chain.LeafAccounts - 1) / 
 // has changed since the last call.
 func (s *State) Root() chain.Hash {
 	s.refresh()
-	return chain.LedgerRoot(s.orders.annex().Above(s.tree.top()), uint64(s.Len()))
+	return chain.LedgerRoot(annexOf(s.orders, s.Book()).Above(s.tree.top()), uint64(s.Len()))
+}
+
+func annexOf(orders *OrderTable, book *chain.RuleBook) chain.Annex {
+	return chain.Annex{Orders: orders.root(), Rules: book.Amendments.Hash()}
 }
 
 func (s *State) refresh() {
@@ -30,10 +34,11 @@ type Preview struct {
 
 // Preview works out the root after a change, and leaves the accounts as they are.
 func (s *State) Preview(change *Change) *Preview {
-	if root := s.Root(); len(change.deltas) == 0 {
-		return &Preview{Root: root}
+	s.refresh()
+	size, annex := s.Len()+len(change.opened), annexOf(cmp.Or(change.orders, s.orders), cmp.Or(change.book, s.Book()))
+	if len(change.deltas) == 0 {
+		return &Preview{Root: chain.LedgerRoot(annex.Above(s.tree.top()), uint64(size))}
 	}
-	size := s.Len() + len(change.opened)
 	leaves := make([]uint32, 0, min(len(change.deltas), leafCount(size)))
 	for _, d := range change.deltas {
 		if leaf := d.index / chain.LeafAccounts; len(leaves) == 0 || leaf != leaves[len(leaves)-1] {
@@ -41,7 +46,6 @@ func (s *State) Preview(change *Change) *Preview {
 		}
 	}
 	p := s.tree.plan(leaves, func(leaves []uint32, hashes []chain.Hash) { s.hashLeaves(leaves, change, hashes) })
-	annex := cmp.Or(change.orders, s.orders).annex()
 	return &Preview{Root: chain.LedgerRoot(annex.Above(p.top()), uint64(size)), patch: p}
 }
 

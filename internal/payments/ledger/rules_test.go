@@ -43,12 +43,12 @@ func TestPaymentRules(t *testing.T) {
 		"expires too late":  {payment: chain.Payment{From: alice, To: bob, Expires: second + 3661}, refusal: "too far"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s, err := Open(Wallets([]Wallet{{alice, 100}, {fees, 50}, {bob, 100}}), Rules{Fee: 2, FeeAccount: fees}, chain.BatchRef{})
+			s, err := Open(Wallets([]Wallet{{alice, 100}, {fees, 50}, {bob, 100}}), chain.LedgerRules{Fee: 2, FeeAccount: fees}, chain.BatchRef{})
 			if err != nil {
 				t.Fatal(err)
 			}
 			execute := func(paid bool) (*Change, error) {
-				return s.Execute(&chain.Batch{Header: chain.BatchHeader{Time: now}, Body: chain.AppendEntry(nil, &c.payment, paid)})
+				return s.Execute(&chain.Batch{Header: chain.BatchHeader{Time: now}, Body: chain.AppendEntry(nil, &c.payment, chain.ResultOf(paid))})
 			}
 			if _, err := execute(!c.paid); err == nil {
 				t.Fatal("the wrong result was accepted")

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -38,11 +39,12 @@ func appendAccounts(buf []byte, addresses []chain.Key, accounts []chain.Account)
 type Runs struct {
 	Total, Size uint64
 	Orders      *Outline
+	Amendments  chain.Amendments
 }
 
 // Runs returns the state's cut.
 func (s *State) Runs(size uint64) Runs {
-	return Runs{Total: uint64(s.Len()), Size: size, Orders: s.orders.outline()}
+	return Runs{Total: uint64(s.Len()), Size: size, Orders: s.orders.outline(), Amendments: s.Book().Amendments}
 }
 
 // Check refuses a cut that no ledger has.
@@ -53,7 +55,7 @@ func (r Runs) Check() error {
 	if r.Size < chain.LeafAccounts || r.Size > MaxAccounts || bits.OnesCount64(r.Size) != 1 {
 		return fmt.Errorf("%d accounts a piece is not a power of two from %d up", r.Size, chain.LeafAccounts)
 	}
-	return r.Orders.check()
+	return errors.Join(r.Orders.check(), r.Amendments.Check())
 }
 
 // Count returns the number of runs.
@@ -111,7 +113,8 @@ func (r Runs) Verify(root chain.Hash, i uint64, data []byte, path []chain.Hash) 
 		return chain.Hash{}, fmt.Errorf("a ledger of %d accounts has no piece %d of %d bytes", r.Total, i, len(data))
 	}
 	hash, accounts, ok := r.climb(i, data, path)
-	if !ok || chain.LedgerRoot(r.Orders.annex().Above(accounts), r.Total) != root {
+	annex := chain.Annex{Orders: r.Orders.root(), Rules: r.Amendments.Hash()}
+	if !ok || chain.LedgerRoot(annex.Above(accounts), r.Total) != root {
 		return chain.Hash{}, fmt.Errorf("piece %d does not lead to the ledger root", i)
 	}
 	return hash, nil

@@ -25,7 +25,7 @@ func lotForgedAt(forged ...int) ledger.Lot {
 func TestAForgeryIsFoundInItsOwnGroup(t *testing.T) {
 	batch := &chain.Batch{}
 	for _, p := range lotForgedAt(0, 2).Payments {
-		batch.Body = chain.AppendEntry(batch.Body, &p, true)
+		batch.Body = chain.AppendEntry(batch.Body, &p, chain.Paid)
 	}
 	var all ledger.Signatures
 	all.AddLot(lotForgedAt(2))

@@ -6,12 +6,17 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"harbor.example/kestrel/chain"
 )
 
-// MaxAccounts keeps indexes within 32 bits. A payment that would open one more fails.
-const MaxAccounts = 1 << 30
+const (
+	// MaxAccounts keeps indexes within 32 bits.
+	MaxAccounts = 1 << 30
+	// A payment fails if it would open an account beyond mostOpened. The rest are kept for later fee accounts.
+	mostOpened = MaxAccounts - 1<<16
+)
 
 // A State is every account after one batch. It has one owner, who may call any
 // method. Account is also safe for others, and waits at most for one Apply.
@@ -19,7 +24,7 @@ const MaxAccounts = 1 << 30
 // A trunk, which Open or a Loader returns, only moves forward. A branch can be reset to its
 // trunk, and shares the trunk's addresses, which are half of a ledger's memory.
 type State struct {
-	rules Rules
+	book atomic.Pointer[chain.RuleBook]
 
 	mu       sync.RWMutex
 	at       chain.BatchRef
@@ -160,10 +165,12 @@ func (s *State) shareAddresses() {
 
 // Branch returns a copy of a trunk.
 func (s *State) Branch() *State {
-	return &State{
-		rules: s.rules, at: s.at, accounts: s.accounts.clone(), orders: s.orders, tree: s.tree.clone(), names: s.names.clone(),
+	branch := &State{
+		at: s.at, accounts: s.accounts.clone(), orders: s.orders, tree: s.tree.clone(), names: s.names.clone(),
 		shared: s.own, own: &directory{}, sharedLen: s.Len(),
 	}
+	branch.book.Store(s.Book())
+	return branch
 }
 
 // ResetTo makes a branch equal to its trunk, which must not change meanwhile.
@@ -178,6 +185,7 @@ func (s *State) ResetTo(trunk *State) {
 	s.accounts.resize(trunk.Len())
 	s.tree.truncate(leafCount(trunk.Len()))
 	s.at, s.orders, s.own, s.sharedLen = trunk.at, trunk.orders, &directory{}, trunk.Len()
+	s.book.Store(trunk.Book())
 	s.copyLeaves(trunk, sameNames)
 }
 

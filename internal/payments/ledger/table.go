@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
@@ -10,8 +9,6 @@ import (
 )
 
 const (
-	// DefaultOrderTable is how many records a table keeps unless the rules say otherwise.
-	DefaultOrderTable = 1 << 24
 	// keptSeconds lets a quiet chain's table stay small, and still answer for yesterday's orders.
 	keptSeconds = 24 * 60 * 60
 	// A span takes no more batches once it has its share of the table, or is spanSeconds old.
@@ -22,9 +19,6 @@ const (
 	leastForgotten     = 1 << 20
 	mostForgottenSpans = 2 * spansPerTable
 )
-
-// TableSize returns how many records the table of orders keeps.
-func (r Rules) TableSize() uint64 { return uint64(cmp.Or(r.OrderTable, DefaultOrderTable)) }
 
 // An OrderTable is the recent orders of one state. It never changes: a batch makes a new table, which shares all
 // but the newest span. So states copy, undo and freeze it as a pointer. It is nil until a chain's first order.
@@ -87,11 +81,11 @@ func (t *OrderTable) trail(spans int) chain.Trail {
 	return t.trails[spans]
 }
 
-func (t *OrderTable) annex() chain.Annex {
+func (t *OrderTable) root() chain.Hash {
 	if t == nil {
-		return chain.Annex{}
+		return chain.Hash{}
 	}
-	return chain.Annex{Orders: chain.OrdersRoot(t.trail(len(t.spans)), t.floor, uint64(len(t.kept())))}
+	return chain.OrdersRoot(t.trail(len(t.spans)), t.floor, uint64(len(t.kept())))
 }
 
 // openSpan returns the span that a batch at second extends, which may be a new and empty one.

@@ -138,7 +138,7 @@ func (c *cut) afford(e *entry) (lacks chain.Reason) {
 		c.called, c.opening.forMoney = nil, !c.opening.forMoney
 	}
 	saved.overdrafts += 1.0 / ledger.PaidPerOverdraft
-	e.cost = e.Amount + c.fee
+	e.cost = c.costOf(&e.Payment)
 	s.paid++
 	return ""
 }

@@ -16,7 +16,7 @@ func TestOnlyExactCopiesOfOwedPaymentsGoUnchecked(t *testing.T) {
 	proposed[1].Signature[5]++
 	batch := &chain.Batch{}
 	for i := range proposed {
-		batch.Body = chain.AppendEntry(batch.Body, &proposed[i], true)
+		batch.Body = chain.AppendEntry(batch.Body, &proposed[i], chain.Paid)
 	}
 	if checked := r.Checked(batch); !slices.Equal(checked, []bool{true, false, true, true, false}) {
 		t.Errorf("it takes these as checked: %v", checked)
@@ -67,7 +67,7 @@ func TestAnOwedPaymentMayFailOnlyAfterThoseThatPayItsSender(t *testing.T) {
 	}{"after": {[]chain.Payment{funding, spend}, false}, "before": {[]chain.Payment{spend, funding}, true}, "without": {[]chain.Payment{spend}, true}} {
 		var batch chain.Batch
 		for _, p := range c.proposed {
-			batch.Body = chain.AppendEntry(batch.Body, &p, p != spend)
+			batch.Body = chain.AppendEntry(batch.Body, &p, chain.ResultOf(p != spend))
 		}
 		if wrongs, _ := r.CompareWithOwed(&batch); wrongs != c.want {
 			t.Errorf("%s its money: wrongs is %t", name, wrongs)
@@ -82,7 +82,7 @@ func TestABatchIsComparedWithWhatIsOwed(t *testing.T) {
 		proposed         chain.Payment
 		respends, others bool
 	}{"owed": {pay(1, 0), false, false}, "a rival": {rival(pay(1, 0)), true, true}, "another sender's": {pay(2, 0), false, true}} {
-		respends, others := r.CompareWithOwed(&chain.Batch{Body: chain.AppendEntry(nil, &c.proposed, true)})
+		respends, others := r.CompareWithOwed(&chain.Batch{Body: chain.AppendEntry(nil, &c.proposed, chain.Paid)})
 		if respends != c.respends || others != c.others {
 			t.Errorf("%s: respends %t, others %t", name, respends, others)
 		}
@@ -96,7 +96,7 @@ func TestASmallBatchWithAFailureIsJudgedWithoutOrderingAllThatIsOwed(t *testing.
 		var batch chain.Batch
 		for i := range owed {
 			if owed[i] = pay(1+i, 0); i < 100 {
-				batch.Body = chain.AppendEntry(batch.Body, &owed[i], i%50 != 49)
+				batch.Body = chain.AppendEntry(batch.Body, &owed[i], chain.ResultOf(i%50 != 49))
 			}
 		}
 		r.Reinclude(0, owed)

@@ -32,10 +32,14 @@ type rig struct {
 	opened     int
 	runs       uint32
 	spare      int
+	headRules  chain.LedgerRules
 }
+
+const openingsPerSecond = 100
 
 func newRig(t testing.TB, limit int) *rig {
 	r := &rig{t: t, nonces: map[chain.Key]uint64{}, closed: map[chain.Key]bool{}, balances: map[chain.Key]uint64{}}
+	r.headRules = chain.LedgerRules{Fee: 1, NewAccounts: openingsPerSecond}
 	r.Pool = New(chain.Hash{}, r, limit, time.Second)
 	return r
 }
@@ -66,8 +70,8 @@ func (r *rig) Head(key chain.Key) (chain.Account, bool, chain.BatchRef) {
 	return chain.Account{Nonce: r.nonces[key], Balance: balance}, !r.closed[key], chain.BatchRef{}
 }
 
-func (r *rig) HeadSize() int { return 1 + r.opened }
-func (r *rig) Fee() uint64   { return 1 }
+func (r *rig) HeadSize() int                { return 1 + r.opened }
+func (r *rig) HeadRules() chain.LedgerRules { return r.headRules }
 
 func (r *rig) commit(payments []chain.Payment) {
 	r.ledger.Lock()

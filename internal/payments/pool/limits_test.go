@@ -39,7 +39,7 @@ func TestAnExpiredOwedPaymentIsStillKnownButGuardsNoNonce(t *testing.T) {
 		payment          chain.Payment
 		respends, others bool
 	}{{0, brief, false, false}, {0, pay(2, 0), true, true}, {6000, pay(2, 0), false, true}} {
-		batch := &chain.Batch{Header: chain.BatchHeader{Time: c.at}, Body: chain.AppendEntry(nil, &c.payment, true)}
+		batch := &chain.Batch{Header: chain.BatchHeader{Time: c.at}, Body: chain.AppendEntry(nil, &c.payment, chain.Paid)}
 		if respends, others := r.CompareWithOwed(batch); respends != c.respends || others != c.others {
 			t.Errorf("case %d: respends %t and others %t", i, respends, others)
 		}

@@ -172,7 +172,7 @@ const scatterFrom = 4096
 
 // route returns the key that draws a payment's owners. It depends on the ledger alone, so that nodes agree.
 func (p *Pool) route(e *entry) chain.Key {
-	if covered := e.sender.account.Balance / scatterFrom; e.Kind() != chain.KindOrder || e.Amount >= covered || p.fee > covered-e.Amount {
+	if covered := e.sender.account.Balance / scatterFrom; e.Kind() != chain.KindOrder || e.Amount >= covered || p.Rules().Fee > covered-e.Amount {
 		return e.From
 	}
 	return Scattered(&e.Payment)

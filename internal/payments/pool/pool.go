@@ -33,7 +33,7 @@ type Head interface {
 	HeadStandings(n int, payment func(i int) *chain.Payment) []ledger.Standing
 	// HeadSize counts the accounts.
 	HeadSize() int
-	Fee() uint64
+	HeadRules() chain.LedgerRules
 }
 
 // A Pool holds waiting payments.
@@ -41,7 +41,6 @@ type Pool struct {
 	chainID chain.Hash
 	head    Head
 	limit   int
-	fee     uint64
 	// interval is the time between blocks.
 	interval time.Duration
 
@@ -49,6 +48,7 @@ type Pool struct {
 	scarce, paused  atomic.Bool
 	hadRoom         atomic.Bool
 	rationsOpenings atomic.Bool
+	rules           atomic.Pointer[chain.LedgerRules]
 	stats           atomic.Pointer[Stats]
 	reached         atomic.Int64
 	tipTime         atomic.Int64
@@ -73,10 +73,11 @@ type Pool struct {
 
 // New returns an empty pool that refuses clients once limit payments wait.
 func New(chainID chain.Hash, head Head, limit int, interval time.Duration) *Pool {
-	p := &Pool{chainID: chainID, head: head, limit: limit, interval: interval, fee: head.Fee(), queue: newQueue(), cuts: cuts{byNumber: map[uint32][]*entry{}}}
+	p := &Pool{chainID: chainID, head: head, limit: limit, interval: interval, queue: newQueue(), cuts: cuts{byNumber: map[uint32][]*entry{}}}
 	p.orders = orders{bySlot: map[slot]*entry{}, payers: map[chain.Key]*sender{}}
 	p.cuts.risks.byRun = map[uint32]int{}
 	p.handovers.routes.byName = map[routeName]*route{}
+	p.rules.Store(new(head.HeadRules()))
 	p.stats.Store(&Stats{})
 	p.reserved.Store(&reservations{})
 	return p

@@ -18,7 +18,8 @@ const (
 func (p *Pool) Prune(now, dated chain.Time) {
 	p.pruneOwed(now)
 	p.mu.Lock()
-	p.scarce.Store(p.openings.observe(dated, p.head.HeadSize()))
+	p.followRules()
+	p.scarce.Store(p.openings.observe(dated, p.head.HeadSize(), p.openingsPerSecond()))
 	// A line that left all at once would end the plenty with one batch, and the rest of it would be spread for nothing.
 	// So it stays a line, which moves as fast as the plenty allows.
 	p.rationsOpenings.Store(p.Scarce() || p.opening.len() > 0)

@@ -2,7 +2,6 @@ package pool
 
 import (
 	"math"
-	"math/bits"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -14,9 +13,8 @@ import (
 const (
 	// OverdraftsPerSecond is for all owners together, beside what paying payments earn.
 	OverdraftsPerSecond = 256
-	// openingBurst accounts may open at once, and openingsPerSecond over a long time.
-	openingBurst      = 1 << 16
-	openingsPerSecond = 100
+	// openingBurst accounts may open at once, and as many as the rules say over a long time.
+	openingBurst = 1 << 16
 	// mostOwed allows for the burst and a full batch, since openings count only once they have committed.
 	mostOwed = openingBurst + 1<<19
 	// An owner saves up its rations for savedFor.
@@ -33,7 +31,7 @@ func (p *Pool) RationOf(shares Shares) ledger.Ration {
 	seconds := 2 * max(savedFor, p.interval).Seconds()
 	ration := ledger.Ration{Overdrafts: int(math.Round(seconds * shares.Overdrafts * OverdraftsPerSecond)), Openings: math.MaxInt32}
 	if p.Scarce() {
-		ration.Openings = int(math.Round(seconds * shares.Openings * openingsPerSecond))
+		ration.Openings = int(math.Round(seconds * shares.Openings * p.openingsPerSecond()))
 	}
 	return ration
 }
@@ -49,7 +47,7 @@ func (p *Pool) OfferedRation(parent, at chain.Time, ownersOverdraw bool) ledger.
 		ration.Overdrafts = between(OverdraftsPerSecond / offeredPart)
 	}
 	if p.Scarce() {
-		ration.Openings = between(openingsPerSecond / offeredPart)
+		ration.Openings = between(chain.Time(max(1, p.Rules().NewAccounts/offeredPart)))
 	}
 	return ration
 }
@@ -58,21 +56,21 @@ func (p *Pool) OfferedRation(parent, at chain.Time, ownersOverdraw bool) ledger.
 // most of the chain's rate unused, so it may also spend what has built up, slowly enough to see others do the same.
 func (p *Pool) openingRate(shares Shares) float64 {
 	plenty := max(0, openingBurst-p.openings.spent)
-	return max(shares.Openings*openingsPerSecond, plenty/(2*max(savedFor, p.interval).Seconds()))
+	return max(shares.Openings*p.openingsPerSecond(), plenty/(2*max(savedFor, p.interval).Seconds()))
 }
+
+func (p *Pool) openingsPerSecond() float64 { return float64(p.Rules().NewAccounts) }
 
 // Scarce reports that new accounts are rationed.
 func (p *Pool) Scarce() bool { return p.scarce.Load() }
 
 // rationFor names the ration that a payment needs, if any. It leaves out what the sender is about to receive.
 func (p *Pool) rationFor(payment *chain.Payment, balance uint64) chain.Reason {
-	if cost, overflow := bits.Add64(payment.Amount, p.fee, 0); overflow != 0 || cost > balance {
+	if p.costOf(payment) > balance {
 		return chain.ReasonOverdraft
 	}
-	if p.rationsOpenings.Load() {
-		if _, exists, _ := p.head.Head(payment.To); !exists {
-			return chain.ReasonNewAccount
-		}
+	if p.rationsOpenings.Load() && p.opens(payment) {
+		return chain.ReasonNewAccount
 	}
 	return ""
 }
@@ -84,7 +82,7 @@ func (p *Pool) spend(ration *ledger.Ration, balance *uint64, payment *chain.Paym
 		return false
 	}
 	if needs != chain.ReasonOverdraft {
-		*balance -= payment.Amount + p.fee
+		*balance -= min(*balance, p.costOf(payment))
 	}
 	return true
 }
@@ -113,12 +111,12 @@ type openings struct {
 }
 
 // observe reports whether the burst is spent. It goes by batches' times, since a node that catches up sees days of growth in a moment.
-func (o *openings) observe(dated chain.Time, accounts int) (scarce bool) {
+func (o *openings) observe(dated chain.Time, accounts int, perSecond float64) (scarce bool) {
 	if o.most == 0 {
 		o.most, o.at = accounts, dated
 	}
 	opened, passed := float64(max(0, accounts-o.most)), max(0, dated.Sub(o.at)).Seconds()
 	o.most, o.at = max(o.most, accounts), max(o.at, dated)
-	o.spent = min(max(0, o.spent+opened-float64(passed*openingsPerSecond)), mostOwed)
+	o.spent = min(max(0, o.spent+opened-float64(passed*perSecond)), mostOwed)
 	return o.spent >= openingBurst
 }

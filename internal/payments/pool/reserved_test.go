@@ -12,7 +12,7 @@ import (
 func (r *rig) wrongs(payments ...chain.Payment) bool {
 	batch := &chain.Batch{}
 	for i := range payments {
-		batch.Body = chain.AppendEntry(batch.Body, &payments[i], true)
+		batch.Body = chain.AppendEntry(batch.Body, &payments[i], chain.Paid)
 	}
 	wrongs, _ := r.CompareWithOwed(batch)
 	return wrongs

@@ -30,7 +30,7 @@ func (c Checker) outcome(p *Proof, id chain.Hash) (receipt chain.Receipt, err er
 }
 
 func (in *Inclusion) check(id chain.Hash, batch *chain.BatchHeader) error {
-	root, ok := chain.MerkleRoot(chain.ReceiptLeaf(id, in.Paid), uint64(in.Index), in.Path)
+	root, ok := chain.MerkleRoot(chain.ReceiptLeaf(id, in.Result()), uint64(in.Index), in.Path)
 	if !ok || in.Index >= batch.Count || root != batch.ReceiptsRoot {
 		return errors.New("the Merkle path does not lead to the batch's receipts root")
 	}

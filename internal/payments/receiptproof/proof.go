@@ -41,8 +41,23 @@ type Inclusion struct {
 	// one with its nonce, one for its order, or the conversion that came before its nonce.
 	Rival *chain.Payment `json:"rival,omitempty"`
 	Paid  bool           `json:"paid"`
-	Index uint32         `json:"index"`
-	Path  []chain.Hash   `json:"path"`
+	// Opened says that it also paid the fee for opening an account.
+	Opened bool         `json:"opened,omitempty"`
+	Index  uint32       `json:"index"`
+	Path   []chain.Hash `json:"path"`
+}
+
+// NewInclusion returns that of a batch's entry.
+func NewInclusion(result chain.Result, index uint32, path []chain.Hash) *Inclusion {
+	return &Inclusion{Paid: result != chain.Failed, Opened: result == chain.PaidOpening, Index: index, Path: path}
+}
+
+// Result returns what the inclusion claims.
+func (in *Inclusion) Result() chain.Result {
+	if in.Paid && in.Opened {
+		return chain.PaidOpening
+	}
+	return chain.ResultOf(in.Paid)
 }
 
 // A Verdict is what a proof shows.

@@ -108,7 +108,7 @@ type story struct {
 
 func newStory(t *testing.T) *story {
 	s := &story{T: t, payer: keys.FromSeed([32]byte{1}), anchor: keys.FromSeed([32]byte{2})}
-	rules := ledger.Rules{Fee: 1, FeeAccount: keys.FromSeed([32]byte{3}).Public()}
+	rules := chain.LedgerRules{OrderTable: chain.DefaultOrderTable, Fee: 1, FeeAccount: keys.FromSeed([32]byte{3}).Public()}
 	s.state = must.Get(ledger.Open(ledger.Wallets([]ledger.Wallet{{Address: chain.Key{9}}, {Address: s.payer.Public(), Balance: 1000}}), rules, chain.BatchRef{}))
 	g := &chain.Genesis{
 		Name: "vectors", Time: day * 1000, Anchor: s.anchor.Public(), Epoch: time.Minute, BlockInterval: time.Second, Fee: 1, FeeAccount: rules.FeeAccount,
@@ -136,11 +136,11 @@ func (s *story) batch(second uint64, payments ...chain.Payment) {
 	var body []byte
 	at := chain.Time(second * 1000)
 	e := s.state.Begin(at)
-	e.Run(s.state, payments, nil, func(i int, paid bool, refusal string) bool {
+	e.Run(s.state, payments, nil, func(i int, result chain.Result, refusal string) bool {
 		if refusal != "" {
 			s.Fatalf("payment %d at %d: %s", i, second, refusal)
 		}
-		body = chain.AppendEntry(body, &payments[i], paid)
+		body = chain.AppendEntry(body, &payments[i], result)
 		return true
 	})
 	s.state.Apply(chain.BatchRef{}, e.End(at), nil)
@@ -157,7 +157,7 @@ func (s *story) anchored(tip *chain.BatchHeader) *anchor.Entry {
 
 func (s *story) table(since uint64, ranges ...chain.OrderRange) chain.OrderProof {
 	account, _ := s.state.Prove(s.payer.Public())
-	return must.Get(s.state.Orders().Prove(account, s.payer.Public(), since, ranges...))
+	return must.Get(s.state.Orders().Prove(account, s.state.Book(), s.payer.Public(), since, ranges...))
 }
 
 func (s *story) view(name string, table chain.OrderProof, finds ...findVector) {

@@ -77,8 +77,6 @@ func (b *Store) checkForm(batch *chain.Batch, parent *chain.BatchHeader) error {
 		return invalid(batch, "its number does not follow its parent's")
 	case parent != nil && header.Time < parent.Time:
 		return invalid(batch, "it is dated before its parent")
-	case batch.Len() > b.maxBatch:
-		return invalid(batch, "it has %d payments, over the limit of %d", batch.Len(), b.maxBatch)
 	case len(batch.Body) != int(header.Count)*chain.EntrySize:
 		return invalid(batch, "it has %d bytes for %d payments", len(batch.Body), header.Count)
 	}
@@ -99,7 +97,7 @@ func (b *Store) checkAll(batches []*chain.Batch, checked chan<- *chain.Batch) er
 			}
 			b.moveToChild(parent.Ref())
 		}
-		executed, err := check(head, batch)
+		executed, err := b.check(head, batch)
 		if err != nil {
 			return err
 		}
@@ -110,7 +108,13 @@ func (b *Store) checkAll(batches []*chain.Batch, checked chan<- *chain.Batch) er
 }
 
 // check executes a batch on its parent's state, and leaves that as it is.
-func check(state *ledger.State, batch *chain.Batch) (child, error) {
+func (b *Store) check(state *ledger.State, batch *chain.Batch) (child, error) {
+	if limit := state.Book().Rules().MaxBatch; batch.Len() > limit {
+		return child{}, invalid(batch, "it has %d payments, over the limit of %d", batch.Len(), limit)
+	}
+	if err := b.rules.admit(batch); err != nil {
+		return child{}, err
+	}
 	change, err := state.Execute(batch)
 	if err != nil {
 		return child{}, invalid(batch, "%v", err)
@@ -119,6 +123,7 @@ func check(state *ledger.State, batch *chain.Batch) (child, error) {
 	if preview.Root != batch.Header.LedgerRoot {
 		return child{}, invalid(batch, "its payments don't lead to its ledger root")
 	}
+	b.rules.note(batch)
 	return child{batch.Header.Ref(), change, preview}, nil
 }
 

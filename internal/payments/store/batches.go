@@ -113,6 +113,20 @@ func (s *batchStore) headers() []chain.BatchHeader {
 	return headers
 }
 
+// singlesAbove returns the batches past a Seq that have a record of one entry.
+func (s *batchStore) singlesAbove(seq uint64) (ids []chain.Hash) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, segment := range slices.Sorted(maps.Keys(s.bySegment)) {
+		for _, id := range s.bySegment[segment] {
+			if header := s.byID[id].header; segment != 0 && header.Count == 1 && header.Seq > seq {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
+}
+
 // newRecord begins a batch's record, whose body may then be written ahead.
 func (s *batchStore) newRecord() *reclog.Ahead { return s.log.Ahead(bodyOffset) }
 
@@ -199,14 +213,14 @@ func (s *batchStore) read(id chain.Hash) (*chain.Batch, error) {
 	return batch, nil
 }
 
-func (s *batchStore) entry(id chain.Hash, index int) (payment chain.Payment, paid bool, err error) {
+func (s *batchStore) entry(id chain.Hash, index int) (payment chain.Payment, result chain.Result, err error) {
 	stored, err := s.locate(id)
 	if err != nil {
-		return payment, false, err
+		return payment, chain.Failed, err
 	}
 	count, group := int(stored.header.Count), index/groupEntries
 	if index < 0 || index >= count {
-		return payment, false, fmt.Errorf("payment %d of a batch of %d: %w", index, count, ErrNotFound)
+		return payment, chain.Failed, fmt.Errorf("payment %d of a batch of %d: %w", index, count, ErrNotFound)
 	}
 	buf := make([]byte, 4+min(groupEntries, count-group*groupEntries)*chain.EntrySize)
 	sum, entries := buf[:4], chain.Batch{Body: buf[4:]}
@@ -217,9 +231,9 @@ func (s *batchStore) entry(id chain.Hash, index int) (payment chain.Payment, pai
 		err = stored.damaged(fmt.Sprintf("payment %d fails its checksum", index))
 	}
 	if err != nil {
-		return payment, false, stored.readFailed(err)
+		return payment, chain.Failed, stored.readFailed(err)
 	}
-	return entries.Payment(index % groupEntries), entries.Paid(index % groupEntries), nil
+	return entries.Payment(index % groupEntries), entries.Result(index % groupEntries), nil
 }
 
 // beyond walks back from tip over retainBytes of batches, and returns the Seq

@@ -58,7 +58,7 @@ func neverWrong(t must.Test, w *world, dir disk.Dir, line []*made, name string) 
 			t.Fatalf("batch %d is wrong", m.Header.Seq)
 		}
 		for i := range m.Len() {
-			if p, paid, err := b.Entry(m.ref().ID, i); ok(err) && (p != m.Payment(i) || paid != m.Paid(i)) {
+			if p, result, err := b.Entry(m.ref().ID, i); ok(err) && (p != m.Payment(i) || result != m.Result(i)) {
 				t.Fatalf("entry %d of batch %d is wrong", i, m.Header.Seq)
 			}
 		}

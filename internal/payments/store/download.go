@@ -16,9 +16,10 @@ type SnapshotPiece struct {
 	Height chain.Height `json:"height"`
 	Index  uint64       `json:"index"`
 	// Batch is the block's tip, and Total the number of accounts after it.
-	Batch  chain.BatchHeader `json:"batch"`
-	Total  uint64            `json:"total"`
-	Orders *ledger.Outline   `json:"orders,omitempty"`
+	Batch      chain.BatchHeader `json:"batch"`
+	Total      uint64            `json:"total"`
+	Orders     *ledger.Outline   `json:"orders,omitempty"`
+	Amendments chain.Amendments  `json:"amendments,omitempty"`
 	// Accounts holds the run, of either kind.
 	Accounts []byte       `json:"accounts"`
 	Path     []chain.Hash `json:"path"`
@@ -31,7 +32,7 @@ func (p *SnapshotPiece) verify(block chain.Header, pieceAccounts uint64) (chain.
 	if p.Height != block.Height || p.Batch.Ref() != block.Tip {
 		return chain.Hash{}, fmt.Errorf("piece %d is not of block %d", p.Index, block.Height)
 	}
-	return ledger.Runs{Total: p.Total, Size: pieceAccounts, Orders: p.Orders}.Verify(p.Batch.LedgerRoot, p.Index, p.Accounts, p.Path)
+	return ledger.Runs{Total: p.Total, Size: pieceAccounts, Orders: p.Orders, Amendments: p.Amendments}.Verify(p.Batch.LedgerRoot, p.Index, p.Accounts, p.Path)
 }
 
 // A Download collects a snapshot from peers that it need not trust. It is safe for concurrent use.
@@ -41,6 +42,7 @@ type Download struct {
 	loanAllowance uint64
 	mostRecords   uint64
 	anchored      []chain.Header
+	enacted       []chain.LedgerChange
 
 	mu     sync.Mutex
 	batch  chain.BatchHeader
@@ -57,9 +59,11 @@ var errUsedUp = errors.New("the snapshot's download was already used")
 // NewDownload starts on the snapshot of an anchored block. For a loan, only the block's Tip is set,
 // and a lender may prove its size by any of the blocks that are given as anchored.
 func (b *Store) NewDownload(block chain.Header, anchored ...chain.Header) *Download {
+	enacted, _ := b.rules.read()
+	table := b.rules.largest(func(r *chain.LedgerRules) int { return r.OrderTable })
 	return &Download{
 		block: block, pieceAccounts: uint64(b.options.PieceAccounts), anchored: anchored,
-		loanAllowance: b.loanAllowance, mostRecords: b.rules.TableSize() + uint64(b.maxBatch),
+		loanAllowance: b.loanAllowance, mostRecords: uint64(table + b.LargestBatch()), enacted: enacted,
 	}
 }
 
@@ -74,11 +78,11 @@ func (d *Download) Accept(piece *SnapshotPiece) error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.hashes) == 0 { // the ledger root covers Total and Orders, so every piece has the same
-		if err := d.checkSize(piece); err != nil && d.block.Height == 0 {
+	if len(d.hashes) == 0 { // the ledger root covers Total, Orders and Amendments, so every piece has the same
+		if err := d.checkLoan(piece); err != nil && d.block.Height == 0 {
 			return err
 		}
-		d.batch, d.runs = piece.Batch, ledger.Runs{Total: piece.Total, Size: d.pieceAccounts, Orders: piece.Orders}
+		d.batch, d.runs = piece.Batch, ledger.Runs{Total: piece.Total, Size: d.pieceAccounts, Orders: piece.Orders, Amendments: piece.Amendments}
 		d.loader, d.hashes = &ledger.Loader{}, map[uint64]chain.Hash{}
 	}
 	if d.hashes[piece.Index].IsZero() {
@@ -125,7 +129,7 @@ func (d *Download) useUp() (*ledger.Loader, error) {
 	return loader, nil
 }
 
-func (d *Download) build(loader *ledger.Loader, rules ledger.Rules) (*ledger.State, error) {
+func (d *Download) build(loader *ledger.Loader, rules chain.LedgerRules) (*ledger.State, error) {
 	if d.state != nil {
 		return d.state, nil
 	}
@@ -137,7 +141,7 @@ func (d *Download) build(loader *ledger.Loader, rules ledger.Rules) (*ledger.Sta
 }
 
 // load writes the snapshot's file while it makes the state.
-func (d *Download) load(loader *ledger.Loader, w io.Writer, m manifest, rules ledger.Rules) (state *ledger.State, err error) {
+func (d *Download) load(loader *ledger.Loader, w io.Writer, m manifest, rules chain.LedgerRules) (state *ledger.State, err error) {
 	var writeErr error
 	cores.Beside(m.Total >= leastBeside, func() {
 		writeErr = writeSnapshot(w, m, func(buf []byte, r ledger.Runs, i uint64) ([]byte, chain.Hash) {
@@ -165,14 +169,14 @@ func (b *Store) Restore(d *Download, short Shortfall) error {
 	var state *ledger.State
 	save := func() error {
 		return b.snapshots.write(d.block, d.batch, d.runs, func(w io.Writer, m manifest) (err error) {
-			state, err = d.load(loader, w, m, b.rules)
+			state, err = d.load(loader, w, m, b.rules.first)
 			return err
 		})
 	}
 	if short.Bytes <= 0 {
 		err = noRoomIfFull(save())
 	} else {
-		d.state, err = d.build(loader, b.rules)
+		d.state, err = d.build(loader, b.rules.first)
 		if err != nil {
 			return err
 		}
@@ -198,6 +202,7 @@ func (b *Store) install(block chain.Header, tip chain.BatchHeader, state *ledger
 	defer b.finalMu.Unlock()
 	b.final.Store(state)
 	b.finalBlock = block
+	b.rules.dropThrough(tip.Seq)
 	if l := b.loan.Load(); l != nil && l.ref.Seq > tip.Seq {
 		b.head.Store(l.head)
 		b.own = state.Branch()

@@ -45,7 +45,7 @@ func (b *Store) Begin(parent chain.BatchRef, planned chain.Time) (*Draft, error)
 		b.spares.fitting(0)
 	}
 	return &Draft{
-		store: b, parent: header, ref: parent, limit: b.maxBatch, number: b.newestDraft,
+		store: b, parent: header, ref: parent, limit: head.Book().Rules().MaxBatch, number: b.newestDraft,
 		execution: head.Begin(max(planned, header.Time)), record: b.batches.newRecord(),
 	}, nil
 }
@@ -80,13 +80,13 @@ func (d *Draft) Append(servings ...*Serving) error {
 			break
 		}
 		d.execution.Ration = s.Ration
-		d.execution.Run(head, s.Payments, s.Places, func(i int, paid bool, refusal string) bool {
+		d.execution.Run(head, s.Payments, s.Places, func(i int, result chain.Result, refusal string) bool {
 			s.Read++
 			if refusal == "" {
 				s.Entered++
-				d.enter(&s.Payments[i], &s.IDs[i], paid)
+				d.enter(&s.Payments[i], &s.IDs[i], result)
 			}
-			if refusal == "" && !paid {
+			if refusal == "" && result == chain.Failed {
 				s.Failed++
 			}
 			return d.Len() < d.limit
@@ -114,7 +114,7 @@ func (d *Draft) reserve(more int) {
 	d.ids = append(hugepages.Make[chain.Hash](0, cap(d.body)/chain.EntrySize), d.ids...)
 }
 
-func (d *Draft) enter(p *chain.Payment, id *chain.Hash, paid bool) {
+func (d *Draft) enter(p *chain.Payment, id *chain.Hash, result chain.Result) {
 	if d.Len() == 0 || p.Expiry() < d.soonest.Expires {
 		d.soonest.Expires = p.Expiry()
 	}
@@ -122,7 +122,7 @@ func (d *Draft) enter(p *chain.Payment, id *chain.Hash, paid bool) {
 	if p.Kind().NamesOrder() {
 		d.since = max(d.since, p.Since())
 	}
-	d.body, d.ids = chain.AppendEntry(d.body, p, paid), append(d.ids, *id)
+	d.body, d.ids = chain.AppendEntry(d.body, p, result), append(d.ids, *id)
 }
 
 // Abandon ends the draft, and lets the next one reuse its memory.

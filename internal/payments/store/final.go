@@ -17,7 +17,7 @@ const finalizeRun = 16
 const accountsPerPayment = 64
 
 func (b *Store) finalAt() chain.BatchRef {
-	_, _, at := b.final.Load().Account(b.rules.FeeAccount)
+	_, _, at := b.final.Load().Account(b.rules.first.FeeAccount)
 	return at
 }
 
@@ -57,6 +57,7 @@ func (b *Store) Finalize(block chain.Header) error {
 		path = path[len(run):]
 	}
 	b.changes.dropThrough(block.Tip.Seq)
+	b.rules.dropThrough(block.Tip.Seq)
 	return b.dropSavedHead()
 }
 
@@ -167,23 +168,32 @@ type FinalAccount struct {
 // ProveAccount proves an account in the final state. It returns ErrNotFound if
 // there is none, and ErrBusy in the middle of a long Finalize.
 func (b *Store) ProveAccount(address chain.Key) (*FinalAccount, error) {
-	proof, _, err := b.proveAccount(address)
+	proof, _, _, err := b.proveAccount(address)
 	return proof, err
 }
 
-func (b *Store) proveAccount(address chain.Key) (*FinalAccount, *ledger.OrderTable, error) {
+func (b *Store) proveAccount(address chain.Key) (*FinalAccount, *ledger.OrderTable, *chain.RuleBook, error) {
 	b.finalMu.Lock()
 	defer b.finalMu.Unlock()
-	final := b.final.Load()
-	if final.At() != b.finalBlock.Tip || !b.finalIsLoaded() {
-		return nil, nil, ErrBusy
+	final, batch, err := b.restingFinal()
+	if err != nil {
+		return nil, nil, nil, err
 	}
 	proof, exists := final.Prove(address)
 	if !exists {
-		return nil, nil, fmt.Errorf("account %s: %w", address, ErrNotFound)
+		return nil, nil, nil, fmt.Errorf("account %s: %w", address, ErrNotFound)
+	}
+	return &FinalAccount{Block: b.finalBlock, Batch: batch, Account: proof}, final.Orders(), final.Book(), nil
+}
+
+// restingFinal returns the final state and its batch, unless it is between two blocks. It needs finalMu.
+func (b *Store) restingFinal() (*ledger.State, chain.BatchHeader, error) {
+	final := b.final.Load()
+	if final.At() != b.finalBlock.Tip || !b.finalIsLoaded() {
+		return nil, chain.BatchHeader{}, ErrBusy
 	}
 	batch, _ := b.BatchHeader(final.At().ID)
-	return &FinalAccount{Block: b.finalBlock, Batch: batch, Account: proof}, final.Orders(), nil
+	return final, batch, nil
 }
 
 // Verify returns address's account as of p.Block.

@@ -45,7 +45,7 @@ func (b *Store) Borrow(d *Download) error {
 	if err != nil {
 		return err
 	}
-	state, err := d.build(loader, b.rules)
+	state, err := d.build(loader, b.rules.first)
 	if err != nil {
 		return fmt.Errorf("the lent state is %w: %w", ErrInvalid, err)
 	}
@@ -77,7 +77,7 @@ func (b *Store) Backfill(batches []*chain.Batch) (stored int, err error) {
 			if err := b.checkForm(batch, before); err != nil {
 				return err
 			}
-			executed, err := check(own, batch)
+			executed, err := b.check(own, batch)
 			if err != nil {
 				return err
 			}

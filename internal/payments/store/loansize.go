@@ -15,18 +15,23 @@ const loanAllowance = 1 << 23
 func (b *Store) Lend(v *View, index uint64) (*SnapshotPiece, error) {
 	piece, err := v.Piece(index)
 	if err == nil && index == 0 && piece.Total > b.loanAllowance {
-		piece.Anchored, _ = b.ProveAccount(b.rules.FeeAccount) // while that is busy, the joiner asks another
+		piece.Anchored, _ = b.ProveAccount(b.rules.first.FeeAccount) // while that is busy, the joiner asks another
 	}
 	return piece, err
 }
 
-// checkSize refuses a loan's first piece if the state is larger than anchored facts allow.
-func (d *Download) checkSize(piece *SnapshotPiece) error {
+// checkLoan refuses a loan's first piece if the state is larger than anchored facts allow, or has rules that were not enacted.
+func (d *Download) checkLoan(piece *SnapshotPiece) error {
 	most := d.loanAllowance
 	if p := piece.Anchored; p != nil && len(p.Account.Addresses) > 0 {
 		_, err := p.Verify(p.Account.Addresses[0])
 		if err == nil && slices.ContainsFunc(d.anchored, func(block chain.Header) bool { return block.Tip == p.Block.Tip }) {
 			most += 2 * p.Account.Total
+		}
+	}
+	for _, a := range piece.Amendments {
+		if !slices.Contains(d.enacted, a.Change) {
+			return fmt.Errorf("a lent state is %w: %w", ErrInvalid, ErrNotEnacted)
 		}
 	}
 	if piece.Total > most {

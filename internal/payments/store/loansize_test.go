@@ -29,7 +29,7 @@ func hugePiece() *SnapshotPiece {
 func TestAHugeLoanIsRefusedAtItsFirstPiece(t *testing.T) {
 	w := newWorld(t, 50, 4)
 	joiner, piece := w.openDeferred(t, disk.NewMemory()), hugePiece()
-	honest := must.Get(w.open(t, disk.NewMemory()).ProveAccount(joiner.rules.FeeAccount))
+	honest := must.Get(w.open(t, disk.NewMemory()).ProveAccount(joiner.rules.first.FeeAccount))
 	inflated := *honest
 	inflated.Account.Total = piece.Total
 	for name, proof := range map[string]*FinalAccount{"no": nil, "a true": honest, "a false": &inflated} {

@@ -52,7 +52,7 @@ func (m *machine) add(t must.Test) error {
 		return m.store.Add(next.Batch)
 	}
 	m.head = next.parent
-	if m.rng.IntN(2) == 0 {
+	if _, amends := next.LedgerChange(); amends || m.rng.IntN(2) == 0 {
 		if err := m.store.Add(next.Batch); err != nil {
 			return err
 		}
@@ -62,6 +62,7 @@ func (m *machine) add(t must.Test) error {
 		t.Fatalf("built %+v, want %+v", built.Header, next.Header)
 	}
 	m.stored = append(m.stored, next)
+	wantRules(t, m.store, next)
 	return nil
 }
 

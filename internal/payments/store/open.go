@@ -23,7 +23,7 @@ const (
 // Open starts both states at the newest sound snapshot. If there is none it
 // starts them at genesis, from the accounts file that accounts opens. A saved head that is further on becomes the head state.
 func Open(dir disk.Dir, g *chain.Genesis, accounts func() (io.ReadCloser, error), options ...Options) (*Store, error) {
-	b := &Store{chainID: g.ChainID(), rules: ledger.Rules{Fee: g.Fee, FeeAccount: g.FeeAccount, OrderTable: g.OrderTable}, maxBatch: g.MaxBatch}
+	b := &Store{chainID: g.ChainID(), rules: rules{first: g.LedgerRules()}}
 	b.opening = opening{genesis: g, open: accounts}
 	b.damage = make(chan error, 1)
 	b.changes.byBatch = map[chain.BatchRef]*ledger.Change{}
@@ -94,6 +94,9 @@ func (b *Store) load(names []string, g *chain.Genesis) error {
 			return err
 		}
 	}
+	if err := b.findAmendingBatches(); err != nil {
+		return err
+	}
 	return b.loadSettled(names)
 }
 
@@ -140,7 +143,7 @@ func (b *Store) loadSnapshot(name snapshotName, reaches func(chain.BatchRef) boo
 		return false, s.file.Close()
 	}
 	if b.final.Load() == nil {
-		state, err := s.load(b.rules)
+		state, err := s.load(b.rules.first)
 		if err != nil {
 			return false, errors.Join(err, s.file.Close())
 		}
@@ -166,7 +169,7 @@ func (b *Store) loadGenesis(g *chain.Genesis, borrowed bool) error {
 		b.deferOpening()
 		return nil
 	}
-	state, err := b.opening.read(b.rules)
+	state, err := b.opening.read(b.rules.first)
 	if err != nil {
 		return err
 	}

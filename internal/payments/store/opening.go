@@ -18,7 +18,7 @@ type opening struct {
 	blank *ledger.State
 }
 
-func (o *opening) read(rules ledger.Rules) (*ledger.State, error) {
+func (o *opening) read(rules chain.LedgerRules) (*ledger.State, error) {
 	defer o.close()
 	state, err := ledger.Open(ledger.ReadOpening(o.file), rules, o.genesis.Header().Tip)
 	if err != nil {
@@ -39,7 +39,7 @@ func (o *opening) close() {
 // deferOpening starts at genesis with no accounts.
 func (b *Store) deferOpening() {
 	b.finalBlock = b.opening.genesis.Header()
-	b.opening.blank = ledger.Blank(b.rules, b.finalBlock.Tip)
+	b.opening.blank = ledger.Blank(b.rules.first, b.finalBlock.Tip)
 	b.batches.put(storedBatch{header: b.opening.genesis.Batch()})
 	b.final.Store(b.opening.blank)
 	b.head.Store(b.opening.blank)
@@ -63,7 +63,7 @@ func (b *Store) LoadOpening() error {
 	if b.finalIsLoaded() {
 		return nil
 	}
-	state, err := b.opening.read(b.rules)
+	state, err := b.opening.read(b.rules.first)
 	if err != nil {
 		return err
 	}

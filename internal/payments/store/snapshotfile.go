@@ -28,18 +28,19 @@ const (
 )
 
 type manifest struct {
-	ChainID chain.Hash        `json:"chain_id"`
-	Block   chain.Header      `json:"block"`
-	Batch   chain.BatchHeader `json:"batch"`
-	Total   uint64            `json:"total"`
-	Size    uint64            `json:"piece_accounts"`
-	Orders  *ledger.Outline   `json:"orders,omitempty"`
+	ChainID    chain.Hash        `json:"chain_id"`
+	Block      chain.Header      `json:"block"`
+	Batch      chain.BatchHeader `json:"batch"`
+	Total      uint64            `json:"total"`
+	Size       uint64            `json:"piece_accounts"`
+	Orders     *ledger.Outline   `json:"orders,omitempty"`
+	Amendments chain.Amendments  `json:"amendments,omitempty"`
 	// Hashes are the pieces' subtree roots, end to end.
 	Hashes []byte `json:"hashes"`
 }
 
 func (m *manifest) runs() ledger.Runs {
-	return ledger.Runs{Total: m.Total, Size: m.Size, Orders: m.Orders}
+	return ledger.Runs{Total: m.Total, Size: m.Size, Orders: m.Orders, Amendments: m.Amendments}
 }
 
 // A snapshot is an open snapshot file.
@@ -169,7 +170,7 @@ func (s *snapshot) readRun(buf []byte, i uint64) ([]byte, error) {
 }
 
 // load returns the state, once it has matched the batch's ledger root.
-func (s *snapshot) load(rules ledger.Rules) (*ledger.State, error) {
+func (s *snapshot) load(rules chain.LedgerRules) (*ledger.State, error) {
 	loader := &ledger.Loader{}
 	var run, next []byte
 	run, err := s.readRun(nil, 0)
@@ -204,7 +205,7 @@ func (s *snapshot) piece(index uint64) (*SnapshotPiece, error) {
 		return nil, err
 	}
 	piece := &SnapshotPiece{
-		Height: s.Block.Height, Index: index, Batch: s.Batch, Total: s.Total, Orders: s.Orders, Accounts: run, Path: s.path(index),
+		Height: s.Block.Height, Index: index, Batch: s.Batch, Total: s.Total, Orders: s.Orders, Amendments: s.Amendments, Accounts: run, Path: s.path(index),
 	}
 	if _, err := piece.verify(s.Block, s.Size); err != nil {
 		return nil, s.damaged(err)

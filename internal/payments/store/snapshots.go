@@ -46,7 +46,7 @@ func (s *snapshotStore) list() []*keptSnapshot {
 // write saves a snapshot that is newer than all that are kept.
 func (s *snapshotStore) write(block chain.Header, tip chain.BatchHeader, runs ledger.Runs, write func(io.Writer, manifest) error) error {
 	name := snapshotName{block.Height, block.Tip.Seq}
-	m := manifest{ChainID: s.chainID, Block: block, Batch: tip, Total: runs.Total, Size: runs.Size, Orders: runs.Orders}
+	m := manifest{ChainID: s.chainID, Block: block, Batch: tip, Total: runs.Total, Size: runs.Size, Orders: runs.Orders, Amendments: runs.Amendments}
 	if err := disk.Replace(s.dir, name.String(), func(w io.Writer) error { return write(w, m) }); err != nil {
 		return err
 	}

@@ -1,7 +1,7 @@
 // Package store owns a node's copy of the ledger: the stored batches, the head
 // state, the final state, and snapshots of the final state.
 //
-// Three callers run at once. The Ledger lane calls Add, Build, MoveTo, Restore, Borrow, Backfill and
+// Three callers run at once. The Ledger lane calls Add, Build, Amend, MoveTo, Restore, Borrow, Backfill and
 // Freeze, and works on drafts. The Final lane calls Finalize, Snapshot, SaveHead, Prune and PruneSettled. Anyone may read.
 package store
 
@@ -42,14 +42,13 @@ type Options struct {
 
 // A Store is safe for the three callers that the package names.
 type Store struct {
-	chainID  chain.Hash
-	rules    ledger.Rules
-	maxBatch int
-	options  Options
-	base     chain.Header
-	opening  opening
-	repairs  []error
-	damage   chan error
+	chainID chain.Hash
+	rules   rules
+	options Options
+	base    chain.Header
+	opening opening
+	repairs []error
+	damage  chan error
 
 	batches   *batchStore
 	snapshots *snapshotStore
@@ -107,9 +106,9 @@ func (b *Store) Batch(id chain.Hash) (*chain.Batch, error) {
 }
 
 // Entry reads one payment of a batch and its result, or returns ErrNotFound.
-func (b *Store) Entry(id chain.Hash, index int) (payment chain.Payment, paid bool, err error) {
-	payment, paid, err = b.batches.entry(id, index)
-	return payment, paid, b.noteDamage(err)
+func (b *Store) Entry(id chain.Hash, index int) (payment chain.Payment, result chain.Result, err error) {
+	payment, result, err = b.batches.entry(id, index)
+	return payment, result, b.noteDamage(err)
 }
 
 // Damage delivers the first damage that a reader of batches finds, whoever it was reading for.
@@ -160,9 +159,6 @@ func (b *Store) HeadSenders(n int, sender func(i int) (*chain.Key, ledger.Places
 
 // HeadSize counts the accounts in the head state.
 func (b *Store) HeadSize() int { return b.head.Load().Size() }
-
-// Fee is what a payment costs, if it pays.
-func (b *Store) Fee() uint64 { return b.rules.Fee }
 
 // Close releases the files. Every call that returned has already been synced.
 func (b *Store) Close() error {

@@ -38,7 +38,7 @@ func (v *View) Piece(index uint64) (*SnapshotPiece, error) {
 		return nil, fmt.Errorf("piece %d of the state after batch %d: %w", index, v.batch.Seq, ErrNotFound)
 	}
 	accounts, _ := v.frozen.Run(make([]byte, 0, runs.Bytes(index)), runs, index)
-	return &SnapshotPiece{Index: index, Batch: v.batch, Total: runs.Total, Orders: runs.Orders, Accounts: accounts, Path: v.path(index)}, nil
+	return &SnapshotPiece{Index: index, Batch: v.batch, Total: runs.Total, Orders: runs.Orders, Amendments: runs.Amendments, Accounts: accounts, Path: v.path(index)}, nil
 }
 
 // SavedHead returns the Seq of the batch whose state SaveHead has on disk, or 0.
@@ -53,7 +53,7 @@ func (b *Store) SaveHead(v *View) error {
 		return nil
 	}
 	runs := v.frozen.Runs()
-	m := manifest{ChainID: b.chainID, Block: chain.Header{Tip: v.batch.Ref()}, Batch: v.batch, Total: runs.Total, Size: runs.Size, Orders: runs.Orders}
+	m := manifest{ChainID: b.chainID, Block: chain.Header{Tip: v.batch.Ref()}, Batch: v.batch, Total: runs.Total, Size: runs.Size, Orders: runs.Orders, Amendments: runs.Amendments}
 	write := func(w io.Writer) error { return writeSnapshot(w, m, v.frozen.Run) }
 	if err := disk.Replace(b.snapshots.dir, headName(v.batch.Seq).String(), write); err != nil {
 		return err
@@ -79,7 +79,7 @@ func (b *Store) loadHead(name snapshotName) (l *loan, damage, err error) {
 	s, err := openSnapshot(b.snapshots.dir, name, b.chainID)
 	if err == nil {
 		var state *ledger.State
-		state, err = s.load(b.rules)
+		state, err = s.load(b.rules.first)
 		if err = errors.Join(err, s.file.Close()); err == nil {
 			return newLoan(s.Batch, state), nil, nil
 		}

@@ -51,6 +51,7 @@ type world struct {
 	rng      *rand.Rand
 	root     *made
 	byRef    map[chain.BatchRef]*made
+	amends   bool
 }
 
 func newWorld(t must.Test, wallets int, seed uint64) *world {
@@ -62,13 +63,21 @@ func orderWorld(t must.Test, wallets int, seed uint64) *world {
 	return worldOf(t, ledgertest.NewModel(wallets, 1000, 1).WithOrders([]int{8, 20_000}[seed%2]), seed)
 }
 
-var worlds = []func(t must.Test, wallets int, seed uint64) *world{newWorld, orderWorld}
+// changingWorld is an orderWorld whose rules often change.
+func changingWorld(t must.Test, wallets int, seed uint64) *world {
+	w := orderWorld(t, wallets, seed)
+	w.amends = true
+	return w
+}
+
+var worlds = []func(t must.Test, wallets int, seed uint64) *world{newWorld, orderWorld, changingWorld}
 
 func worldOf(t must.Test, model *ledgertest.Model, seed uint64) *world {
 	wallets := len(model.Order) - 1
 	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), genesis: &chain.Genesis{
-		Time: 1_800_000_000_000, Fee: 1, FeeAccount: ledgertest.FeeAccount, MaxBatch: maxBatch, OrderTable: model.OrderTable, LedgerRoot: model.Root(),
+		Time: 1_800_000_000_000, Fee: 1, FeeAccount: ledgertest.FeeAccount, MaxBatch: maxBatch, OrderTable: model.Rules.OrderTable, LedgerRoot: model.Root(),
 	}}
+	model.Rules.MaxBatch = maxBatch
 	var file bytes.Buffer
 	must.Pass(t, ledger.WriteOpening(&file, testWallets(wallets, 1000)))
 	w.accounts, w.root = file.Bytes(), &made{Batch: &chain.Batch{Header: w.genesis.Batch()}, after: model}
@@ -91,15 +100,28 @@ func (w *world) open(t must.Test, dir disk.Dir) *Store {
 	t.Helper()
 	b, err := Open(dir, w.genesis, w.opening, small)
 	must.Pass(t, err)
+	b.Enact(ledgertest.Changes)
 	return b
 }
 
 func (w *world) child(parent *made) *made {
+	if w.amends && w.rng.IntN(5) == 0 {
+		return w.amend(parent, w.rng.IntN(2))
+	}
 	at := parent.Header.Time + 1 + chain.Time(w.rng.IntN(2000))
 	m := &made{parent: parent, candidates: parent.after.Traffic(w.rng, w.rng.IntN(maxBatch+10), at)}
 	var body []byte
-	m.after, body = parent.after.Next(m.candidates, at, maxBatch)
-	m.Batch = chain.NewBatch(w.genesis.ChainID(), parent.ref(), at, body, m.after.Root())
+	m.after, body = parent.after.Next(m.candidates, at, parent.after.Rules.MaxBatch)
+	return w.seal(m, body)
+}
+
+func (w *world) amend(parent *made, passed int) *made {
+	after, body := parent.after.Amend(parent.Header.Seq+1, parent.Header.Time, passed)
+	return w.seal(&made{parent: parent, after: after}, body)
+}
+
+func (w *world) seal(m *made, body []byte) *made {
+	m.Batch = chain.NewBatch(w.genesis.ChainID(), m.parent.ref(), m.after.Time, body, m.after.Root())
 	if same := w.byRef[m.ref()]; same != nil {
 		return same
 	}
@@ -181,9 +203,16 @@ func wantBatch(t must.Test, b *Store, want *made) {
 		t.Fatalf("batch %d differs: %v", want.Header.Seq, err)
 	}
 	for i := range want.Len() {
-		if p, paid, err := b.Entry(want.ref().ID, i); err != nil || p != want.Payment(i) || paid != want.Paid(i) {
+		if p, result, err := b.Entry(want.ref().ID, i); err != nil || p != want.Payment(i) || result != want.Result(i) {
 			t.Fatalf("entry %d of batch %d differs: %v", i, want.Header.Seq, err)
 		}
+	}
+}
+
+func wantRules(t must.Test, b *Store, m *made) {
+	t.Helper()
+	if got := b.RulesOf(m.ref()); got != m.parent.after.Rules {
+		t.Fatalf("batch %d was made under %+v, want %+v", m.Header.Seq, got, m.parent.after.Rules)
 	}
 }
 

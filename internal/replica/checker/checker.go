@@ -14,8 +14,7 @@ import (
 
 // Config is all that the checker may touch.
 type Config struct {
-	ChainID  chain.Hash
-	MaxBatch int
+	ChainID chain.Hash
 	// Lot is how many of a proposer's signatures are checked in one job.
 	Lot      int
 	Verifier chain.Verifier

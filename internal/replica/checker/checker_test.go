@@ -35,7 +35,7 @@ func (r *rig) Forged(claims []chain.Claim) []int {
 func newRig() *rig {
 	r := &rig{queue: jobstest.New(), known: chainstate.New(), wanted: true}
 	r.Checker = New(Config{
-		MaxBatch: perBatch, Lot: lot, Verifier: r, Jobs: r.queue.Runner, Chain: r.known, Log: slog.New(slog.DiscardHandler),
+		Lot: lot, Verifier: r, Jobs: r.queue.Runner, Chain: r.known, Log: slog.New(slog.DiscardHandler),
 		Checked:  func(*chain.Batch) []bool { return nil },
 		Old:      func(chain.BatchRef) bool { return r.isOld },
 		Wanted:   func(chain.BatchRef) bool { return r.wanted },
@@ -54,7 +54,7 @@ func (r *rig) batch(seq, forgedAt int) *chain.Batch {
 		if i == forgedAt {
 			payment.Amount++
 		}
-		body = chain.AppendEntry(body, &payment, true)
+		body = chain.AppendEntry(body, &payment, chain.Paid)
 	}
 	whole := chain.NewBatch(chain.Hash{}, chain.BatchRef{Seq: uint64(seq)}, 0, body, chain.Hash{})
 	r.known.Note(whole.Header)

@@ -122,7 +122,7 @@ func (c *Checker) startOld() {
 	for c.oldJobs < most && len(c.old) > 0 {
 		size, signatures := 0, 0
 		for size < len(c.old) && signatures < oldSignatures {
-			signatures += min(int(c.old[size].whole.Header.Count), c.cfg.MaxBatch)
+			signatures += int(c.old[size].whole.Header.Count)
 			size++
 		}
 		run := slices.Clone(c.old[:size])

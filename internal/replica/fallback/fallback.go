@@ -112,6 +112,9 @@ func (cfg Config) appendPayments(payments []chain.Payment, whole *chain.Batch) (
 			return nil, err
 		}
 	}
+	if _, amends := whole.LedgerChange(); amends {
+		return payments, nil // the new fork makes that change by itself
+	}
 	for i := range whole.Len() {
 		payments = append(payments, whole.Payment(i))
 	}

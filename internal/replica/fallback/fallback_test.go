@@ -21,7 +21,7 @@ type rig struct {
 var stored = batchOf(2)
 
 func batchOf(nonce uint64) chain.Batch {
-	return chain.Batch{Header: chain.BatchHeader{Seq: nonce, Count: 1}, Body: chain.AppendEntry(nil, &chain.Payment{Nonce: nonce}, true)}
+	return chain.Batch{Header: chain.BatchHeader{Seq: nonce, Count: 1}, Body: chain.AppendEntry(nil, &chain.Payment{Nonce: nonce}, chain.Paid)}
 }
 
 func (r *rig) CompareWithOwed(*chain.Batch) (respends, others bool) { return true, false }

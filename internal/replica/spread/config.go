@@ -51,6 +51,7 @@ type Config struct {
 // A Packer turns payments into their compact form and back. It may be used off the loop.
 type Packer interface {
 	AnchoredAccounts() int
+	LargestBatch() int
 	Pack(buf []byte, payments []chain.Payment, known int) ([]byte, []ledger.Places)
 	Unpack(packed []byte, limit int) ([]chain.Payment, []ledger.Places, error)
 }

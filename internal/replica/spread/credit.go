@@ -30,6 +30,9 @@ type credit struct {
 	owners   *draw
 	accounts map[chain.Key]*account
 	held     int
+	// lastBatch is what batch last returned, and shrankAt when that last fell.
+	lastBatch float64
+	shrankAt  chain.Time
 }
 
 type account struct {
@@ -43,12 +46,12 @@ type account struct {
 	movedAt, movedTo chain.Time
 }
 
-func (c *credit) batch() float64 { return float64(max(c.Genesis.MaxBatch, 4*leastBatch)) }
+func (c *credit) batch() float64 { return float64(max(c.maxBatch(), 4*leastBatch)) }
 
 func (c *credit) base(owner chain.Key) float64 { return c.owners.present().shares[owner] * c.batch() }
 
 // costOf is the credit that a run takes.
-func (c *credit) costOf(payments int) int { return max(payments, c.Genesis.MaxBatch/mostRuns, 1) }
+func (c *credit) costOf(payments int) int { return max(payments, c.maxBatch()/mostRuns, 1) }
 
 func (c *credit) of(owner chain.Key) *account {
 	a, now := c.accounts[owner], c.Clock.Now()
@@ -56,11 +59,24 @@ func (c *credit) of(owner chain.Key) *account {
 		a = &account{}
 		c.accounts[owner] = a
 	}
-	if a.debt > 0 {
+	if c.forgives() {
+		a.debt = 0
+	} else if a.debt > 0 {
 		a.debt = max(0, a.debt-c.base(owner)*float64(now.Sub(a.debtAt))/float64(debtLife))
 	}
 	a.debtAt = now
 	return a
+}
+
+// forgives reports that runs may still end which were cut for larger batches. Their waste is no fault
+// of their owners, and the smaller credit would take very long to make up for it.
+func (c *credit) forgives() bool {
+	batch, now := c.batch(), c.Clock.Now()
+	if batch < c.lastBatch {
+		c.shrankAt = now
+	}
+	c.lastBatch = batch
+	return c.shrankAt != 0 && now.Sub(c.shrankAt) < 2*runLife
 }
 
 func (c *credit) isRecent(t chain.Time) bool { return c.Clock.Now().Sub(t) < claimLife }
@@ -116,7 +132,7 @@ func (c *credit) room(owner chain.Key) int {
 // mostAhead is what blocks take in a run's life, and at least two batches. It binds only where max_batch is small,
 // and so is not the unit of credit. More would be of no use, and no void can stop a payment that is in a run.
 func (c *credit) mostAhead() int {
-	return c.Genesis.MaxBatch * max(2, int(runLife/max(c.Genesis.BlockInterval, time.Millisecond)))
+	return c.maxBatch() * max(2, int(runLife/max(c.Genesis.BlockInterval, time.Millisecond)))
 }
 
 // spare is what an owner can waste and hardly feel.

@@ -26,7 +26,7 @@ type hands struct {
 func (o *Owner) newHands(spreads bool) *hands {
 	owners := o.runs.owners.present()
 	h := &hands{owners: owners, self: o.Self, batch: o.runs.credit.batch(), able: make([]bool, len(owners.members)), handed: make([][]byte, len(owners.members))}
-	h.notices, h.maxBatch = map[chain.Key][]byte{}, o.Genesis.MaxBatch
+	h.notices, h.maxBatch = map[chain.Key][]byte{}, o.maxBatch()
 	for i, v := range owners.members {
 		p := o.Peers.Get(v.Key)
 		h.able[i] = (v.Key == o.Self && spreads) || (o.Peers.Serves(p) && p.Status.Spreads)

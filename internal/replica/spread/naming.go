@@ -45,7 +45,7 @@ type namedOwner struct {
 }
 
 // mostNamed is how many payments a batch's runs may hold, and so how many a voter fetches for it. The batch may begin and end within a run.
-func (c *Config) mostNamed() int { return c.Genesis.MaxBatch + 2*MaxRun }
+func (c *Config) mostNamed() int { return c.Packer.LargestBatch() + 2*MaxRun }
 
 func (n *naming) grant(ration ledger.Ration) uint16 {
 	n.grants = append(n.grants, pack.Grant{Overdrafts: int32(ration.Overdrafts), Openings: int32(ration.Openings)})
@@ -82,7 +82,7 @@ func (n *naming) name(runs *Runs, step *pack.Step, batch Batch) (named []namedRu
 			}
 			fits := count+held.lot.Len() <= limit-limit/16
 			if step.Last {
-				fits = count < limit || (limit == runs.Genesis.MaxBatch && runs.isConfirmed(held))
+				fits = count < limit || (limit == runs.maxBatch() && runs.isConfirmed(held))
 			}
 			if !fits || n.fetched+held.count() > runs.mostNamed() {
 				n.full = true

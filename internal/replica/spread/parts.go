@@ -102,7 +102,7 @@ func (r *Receiver) hasRoomFor(s *stream, announced *wire.Part) bool {
 	if s != nil {
 		size += s.bytes
 	}
-	return size <= r.Genesis.MaxBatch*ledger.MaxCompactBytes+picksBytes && (s != nil || r.Turns.Proposes(announced.Streamer, announced.Position()))
+	return size <= r.Packer.LargestBatch()*ledger.MaxCompactBytes+picksBytes && (s != nil || r.Turns.Proposes(announced.Streamer, announced.Position()))
 }
 
 func (r *Receiver) addPart(announced *wire.Part) *stream {
@@ -134,14 +134,14 @@ func (r *Receiver) openPart(s *stream, p *part) Job {
 			step, err = pack.Decode(joined)
 		}
 		if err == nil && len(step.Spelled) > 0 {
-			payments, places, err = r.Packer.Unpack(step.Spelled, r.Genesis.MaxBatch)
+			payments, places, err = r.Packer.Unpack(step.Spelled, r.Packer.LargestBatch())
 		}
 		spelled := ledger.NewLot(r.ChainID, payments, places)
 		var unchecked ledger.Signatures
 		unchecked.AddLot(spelled)
 		return func() {
 			s.spelled += spelled.Len()
-			if err == nil && s.spelled > r.Genesis.MaxBatch {
+			if err == nil && s.spelled > r.Packer.LargestBatch() {
 				err = errors.New("they spell out more than a batch")
 			}
 			if err != nil {

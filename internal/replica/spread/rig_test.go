@@ -101,8 +101,13 @@ func (r *rig) HeadSenders(n int, sender func(int) (*chain.Key, ledger.Places)) [
 	return accounts
 }
 
-func (r *rig) HeadSize() int         { return 1 }
-func (r *rig) Fee() uint64           { return 1 }
+func (r *rig) HeadSize() int     { return 1 }
+func (r *rig) LargestBatch() int { return r.cfg.Genesis.MaxBatch }
+
+func (r *rig) HeadRules() chain.LedgerRules {
+	return chain.LedgerRules{Fee: 1, NewAccounts: 100, MaxBatch: r.cfg.Genesis.MaxBatch}
+}
+
 func (r *rig) AnchoredAccounts() int { return 0 }
 
 func (r *rig) Pack(_ []byte, payments []chain.Payment, _ int) ([]byte, []ledger.Places) {

@@ -7,9 +7,12 @@ const (
 	largestUnit = 4096
 )
 
+// maxBatch is the rule in force. Peers may be a batch ahead or behind, so what they send is bounded by Packer.LargestBatch.
+func (c *Config) maxBatch() int { return c.Pool.Rules().MaxBatch }
+
 // unit is the number of payments from which the sizes below follow. It is less on a chain whose
 // max_batch is small, since that says that its machines or links are.
-func (c *Config) unit() int { return min(largestUnit, max(c.Genesis.MaxBatch, leastBatch)/8) }
+func (c *Config) unit() int { return min(largestUnit, max(c.maxBatch(), leastBatch)/8) }
 
 // checkAtMost is how many offers or hand-overs one job checks, and how many payments of runs are worth waiting for.
 func (c *Config) checkAtMost() int { return c.unit() }

@@ -69,7 +69,7 @@ func (s *Streamer) Streams() bool {
 	return t.offers != nil || (!s.Pool.Paused() && (len(s.runs.live) > 0 || s.tray.unread(t.at)+s.tray.waiting >= s.leastPart()))
 }
 
-func (s *Streamer) leastPart() int { return min(leastPart, (s.Genesis.MaxBatch+maxParts-1)/maxParts) }
+func (s *Streamer) leastPart() int { return min(leastPart, (s.maxBatch()+maxParts-1)/maxParts) }
 
 // NextPart returns a job that cuts a part, if enough is new. The ledger's head must be at the parent.
 func (s *Streamer) NextPart(batch Batch, planner func() Planner) SendJob {
@@ -144,7 +144,7 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 		lineup.Add(lots...)
 		voids := 0
 		for _, held := range named {
-			voids += lineup.AddVoidsFor(held.lot, s.Genesis.MaxBatch)
+			voids += lineup.AddVoidsFor(held.lot, s.maxBatch())
 		}
 		spelled := ledger.NewLot(s.ChainID, lineup.Take(), nil)
 		if spelled.Len() > 0 {

@@ -42,7 +42,7 @@ func (o *Owner) OnCancelling(from chain.Key) {
 }
 
 // isFull reports that a batch had no room to spare.
-func (c *Config) isFull(count int) bool { return count > c.Genesis.MaxBatch*3/4 }
+func (c *Config) isFull(count int) bool { return count > c.maxBatch()*3/4 }
 
 // noteBatch is the only way to become quiet, so a stall never turns a busy chain's payments on one proposer.
 func (t *traffic) noteBatch(count, inRuns int) {

@@ -22,25 +22,29 @@ func Address(n int) chain.Key {
 	return address
 }
 
-// FeeAccount is the address that a Model pays fees to.
+// FeeAccount is the address that a Model pays fees to at first.
 var FeeAccount = Address(-1)
 
 // A Model is a ledger after one batch.
 type Model struct {
-	Fee      uint64
+	Rules    chain.LedgerRules
 	Order    []chain.Key
 	Accounts map[chain.Key]chain.Account
 	// Time is that of the batch.
 	Time chain.Time
 
-	OrderTable  int
 	Orders      *rules.Orders
 	drawsOrders bool
+
+	// changes counts those of Changes that it is past.
+	changes    int
+	amendments chain.Hash
 }
 
 // NewModel opens the first wallets addresses with balance each, then the fee account.
 func NewModel(wallets int, balance, fee uint64) *Model {
-	m := &Model{Fee: fee, Accounts: map[chain.Key]chain.Account{}, Orders: rules.NewOrders(0)}
+	m := &Model{Accounts: map[chain.Key]chain.Account{}, Orders: rules.NewOrders(0)}
+	m.Rules = (&chain.Genesis{Fee: fee, FeeAccount: FeeAccount}).LedgerRules()
 	for n := range wallets {
 		m.credit(Address(n), balance)
 	}
@@ -63,28 +67,31 @@ func (m *Model) clone() *Model {
 	return &clone
 }
 
-func (m *Model) pay(p *chain.Payment, at chain.Time) (entered, paid bool) {
+func (m *Model) pay(p *chain.Payment, at chain.Time) (entered bool, result chain.Result) {
 	sender, exists := m.Accounts[p.From]
 	now := uint64(at / 1000)
 	if !exists || m.Orders.Refusal(sender, p, now) != "" {
-		return false, false
+		return false, chain.Failed
 	}
-	paid = rules.Charge(&sender, p, m.Fee)
+	_, payeeExists := m.Accounts[p.To]
+	fee, result := rules.Fee(m.Rules, payeeExists)
+	paid := rules.Charge(&sender, p, fee)
 	m.Accounts[p.From] = sender
 	m.Orders.Enter(p, now, paid)
-	if paid {
-		m.credit(p.To, p.Amount)
-		m.credit(FeeAccount, m.Fee)
+	if !paid {
+		return true, chain.Failed
 	}
-	return true, paid
+	m.credit(p.To, p.Amount)
+	m.credit(m.Rules.FeeAccount, fee)
+	return true, result
 }
 
 // Next returns the ledger and the body after the first limit candidates that may enter.
 func (m *Model) Next(candidates []chain.Payment, at chain.Time, limit int) (next *Model, body []byte) {
 	next = m.clone()
 	for i := 0; i < len(candidates) && len(body) < limit*chain.EntrySize; i++ {
-		if entered, paid := next.pay(&candidates[i], at); entered {
-			body = chain.AppendEntry(body, &candidates[i], paid)
+		if entered, result := next.pay(&candidates[i], at); entered {
+			body = chain.AppendEntry(body, &candidates[i], result)
 		}
 	}
 	next.Time = at
@@ -106,7 +113,7 @@ func (m *Model) Root() chain.Hash {
 		leaves = append(leaves, sha256.Sum256(slices.Concat([]byte("kestrel/accounts/v1"), sum[:], accounts)))
 	}
 	top := chain.NewMerkleTree(leaves).Root()
-	if len(m.Orders.Spans) > 0 {
+	if len(m.Orders.Spans) > 0 || m.changes > 0 {
 		top = chain.MerkleParent(top, m.annex())
 	}
 	return chain.Digest("kestrel/ledger/v1", []chain.Hash{top}, uint64(len(m.Order)))
@@ -129,11 +136,11 @@ func (m *Model) Traffic(rng *rand.Rand, n int, at chain.Time) []chain.Payment {
 		case 0:
 			p.To = p.From
 		case 1:
-			p.To = FeeAccount
+			p.To = m.Rules.FeeAccount
 		case 2:
-			p.Amount = sender.Balance - m.Fee + rng.Uint64N(2)
+			p.Amount = sender.Balance - m.Rules.Fee + rng.Uint64N(2)
 		case 3:
-			p.Amount = math.MaxUint64 - rng.Uint64N(m.Fee+1)
+			p.Amount = math.MaxUint64 - rng.Uint64N(m.Rules.Fee+1)
 		case 4:
 			p.Nonce += 2*rng.Uint64N(2) - 1
 		case 5:

@@ -2,6 +2,7 @@ package ledgertest
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"math/big"
@@ -14,7 +15,7 @@ import (
 
 // WithOrders gives a new model a table of the given size, and makes its Traffic draw orders too.
 func (m *Model) WithOrders(size int) *Model {
-	m.OrderTable, m.Orders, m.drawsOrders = size, rules.NewOrders(size), true
+	m.Rules.OrderTable, m.Orders, m.drawsOrders = cmp.Or(size, m.Rules.OrderTable), rules.NewOrders(size), true
 	return m
 }
 
@@ -31,7 +32,10 @@ func (m *Model) annex() chain.Hash {
 		records, last = records+count, span.Last
 	}
 	orders := chain.Digest("kestrel/orders/v1", []chain.Hash{trail}, records, last, m.Orders.Floor, uint64(len(m.Orders.Spans)-m.Orders.Forgotten))
-	return chain.Digest("kestrel/annex/v1", []chain.Hash{orders, {}, {}})
+	if records == 0 {
+		orders = chain.Hash{}
+	}
+	return chain.Digest("kestrel/annex/v1", []chain.Hash{orders, m.amendments, {}})
 }
 
 func spanTop(span rules.Span, index map[chain.Key]uint64) chain.Hash {

@@ -1,0 +1,42 @@
+package ledger
+
+import "harbor.example/kestrel/chain"
+
+// Book returns the state's rules, past and present. It is safe for anyone, and never waits.
+func (s *State) Book() *chain.RuleBook { return s.book.Load() }
+
+// Amend works out a batch dated at that changes the rules, and leaves the state as it is.
+// It takes the batch's word that the anchor's log has enacted the change.
+func (s *State) Amend(at chain.Time, c chain.LedgerChange) (*Change, error) {
+	book, err := s.Book().Amend(s.at.Seq+1, at, c)
+	if err != nil {
+		return nil, err
+	}
+	change := s.openFeeAccount(c.Rules.FeeAccount)
+	change.bookBefore, change.book = s.Book(), book
+	return change, nil
+}
+
+// openFeeAccount returns a change that does nothing if the account exists.
+func (s *State) openFeeAccount(address chain.Key) *Change {
+	if s.find(&address) != absent {
+		return &Change{}
+	}
+	return &Change{deltas: []delta{{index: uint32(s.Len())}}, opened: []chain.Key{address}}
+}
+
+// bookBefore returns the rules as they were before some changes, which may be in any order.
+func bookBefore(book *chain.RuleBook, changes []*Change) *chain.RuleBook {
+	for _, change := range changes {
+		if change.book != nil && len(change.bookBefore.Amendments) < len(book.Amendments) {
+			book = change.bookBefore
+		}
+	}
+	return book
+}
+
+// ProveRules returns the proof of the state's amendments under Root.
+func (s *State) ProveRules() chain.RulesProof {
+	account, _ := s.Prove(s.Book().First.FeeAccount)
+	return chain.RulesProof{Account: account, Amendments: s.Book().Amendments, Orders: s.orders.root()}
+}

@@ -1,0 +1,60 @@
+package pool
+
+import (
+	"math"
+	"math/bits"
+
+	"harbor.example/kestrel/chain"
+)
+
+// Rules returns the ledger's, as of the last Prune.
+func (p *Pool) Rules() *chain.LedgerRules { return p.rules.Load() }
+
+// costOf returns what a payment would take from its sender. One that no balance can cover gets the most that there is.
+func (p *Pool) costOf(payment *chain.Payment) uint64 {
+	rules, result := p.Rules(), chain.Paid
+	if rules.OpeningFee > 0 && p.opens(payment) {
+		result = chain.PaidOpening
+	}
+	cost, overflow := bits.Add64(payment.Amount, rules.Charge(result), 0)
+	if overflow != 0 {
+		return math.MaxUint64
+	}
+	return cost
+}
+
+func (p *Pool) opens(payment *chain.Payment) bool {
+	_, exists, _ := p.head.Head(payment.To)
+	return !exists
+}
+
+// followRules takes up the head's rules. It needs mu.
+func (p *Pool) followRules() {
+	before, rules := p.Rules(), p.head.HeadRules()
+	if rules == *before {
+		return
+	}
+	p.rules.Store(&rules)
+	if rules.Fee != before.Fee || rules.OpeningFee != before.OpeningFee {
+		p.reprice()
+	}
+}
+
+// reprice counts again what the payments in runs will take of their senders' balances, and gives the overdrawn another look.
+func (p *Pool) reprice() {
+	for _, run := range p.cuts.byNumber {
+		for _, e := range run {
+			if e.gone && !isOrder(&e.Payment) {
+				e = e.sender.at(e.Nonce) // a rival may have its place
+			}
+			if e != nil && e.cost > 0 {
+				cost := min(p.costOf(&e.Payment), max(e.cost, e.sender.account.Balance))
+				e.sender.spent, e.cost = e.sender.spent-e.cost+cost, cost
+			}
+		}
+	}
+	places, _ := p.overdrawn.take(p.overdrawn.Len())
+	for _, at := range places {
+		p.settle(at.sender)
+	}
+}
