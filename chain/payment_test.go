@@ -99,7 +99,7 @@ func TestBatchRules(t *testing.T) {
 		return sealed(body)
 	}
 	wantError(t, verify(sealed(append(threePayments(), 0))), "bytes for 3 payments")
-	wantError(t, verify(withByte(chain.PaymentSize, 2)), "payment 0 has unknown result")
+	wantError(t, verify(withByte(chain.PaymentSize, 3)), "payment 0 has unknown result")
 	wantError(t, verify(withByte(chain.EntrySize+64, 9)), "payment 1 has a bad signature")
 	flipped := withByte(chain.PaymentSize, 0)
 	flipped.Header.ReceiptsRoot = good.Header.ReceiptsRoot

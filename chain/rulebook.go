@@ -37,6 +37,11 @@ func (b *Batch) LedgerChange() (LedgerChange, bool) {
 	return c, c.Number < changeNumbers && slices.Equal(c.Body(), b.Body)
 }
 
+// Makes reports whether the batch's body is that of a change.
+func (h *BatchHeader) Makes(c LedgerChange) bool {
+	return h.Count == 1 && h.BodyHash == sha256.Sum256(c.Body())
+}
+
 // An Amendment is a change that a batch has made. Its rules hold from the batch after that one.
 type Amendment struct {
 	Seq    uint64       `json:"seq"`

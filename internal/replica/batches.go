@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"errors"
+
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/store"
 )
 
 // held returns the highest batch that this node holds on the way to what it expects to commit.
@@ -38,6 +41,14 @@ func (r *Replica) markStored(whole *chain.Batch) {
 func (r *Replica) markInvalid(ref chain.BatchRef, cause error) {
 	r.cfg.Log.Warn("a batch is invalid", "batch", ref.ID, "seq", ref.Seq, "cause", cause)
 	r.chain.Refuse(ref.ID)
+	if errors.Is(cause, store.ErrNotEnacted) {
+		r.ledgerChanges.doubted = append(r.ledgerChanges.doubted, ref.ID)
+	}
+	r.batchesChanged()
+}
+
+// batchesChanged says that a batch has been found invalid, or is no longer held to be.
+func (r *Replica) batchesChanged() {
 	r.catchUp.Retrace()
 	r.carryChanged()
 	r.clock.WakeAt(r.now)

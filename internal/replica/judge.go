@@ -83,6 +83,9 @@ func (j judge) Welcome(round chain.Round) consensus.Verdict {
 	if !b.Known() {
 		return consensus.Refuse
 	}
+	if !block.Carrying && r.ledgerChanges.tooEarly(&b.Header) {
+		return consensus.Undecided
+	}
 	ahead := b.Header.Time > r.now.Add(reset.MaxClockLead)
 	if block.Carrying {
 		ahead = r.orphans.DatedAhead(block.Tip)

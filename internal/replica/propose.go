@@ -104,7 +104,11 @@ func (r *Replica) freshDue() chain.Time {
 
 func (r *Replica) proposeFresh(owedOnly bool) {
 	h, streams := r.height, r.streams()
-	if streams && !r.ledgerIsReady() {
+	if (streams || r.ledgerChanges.begun > 0) && !r.ledgerIsReady() {
+		return
+	}
+	if change, due := r.dueChange(); due && !r.spread.Streamer.Busy() {
+		r.proposeChange(change)
 		return
 	}
 	if r.spread.Streamer.Busy() || (!owedOnly && !r.gathered()) {
@@ -201,14 +205,19 @@ func (r *Replica) buildFresh(owedOnly bool) {
 		return nil
 	}, func() {
 		doneReading()
-		if (turns{r}).Present() == at {
-			r.spread.Streamer.Close()
-		}
-		if built != nil {
-			r.markStored(built)
-			r.proposeBuilt(at, built, plan)
-		}
+		r.endBuild(at, built, plan)
 	})
+}
+
+// endBuild proposes a batch that was built whole, if there is one.
+func (r *Replica) endBuild(at chain.Position, built *chain.Batch, plan spread.Plan) {
+	if (turns{r}).Present() == at {
+		r.spread.Streamer.Close()
+	}
+	if built != nil {
+		r.markStored(built)
+		r.proposeBuilt(at, built, plan)
+	}
 }
 
 func (r *Replica) proposeBuilt(at chain.Position, built *chain.Batch, plan spread.Plan) {

@@ -61,6 +61,8 @@ type Replica struct {
 	prover     prover
 	candidates candidates
 	counters   Counters
+
+	ledgerChanges ledgerChanges
 }
 
 // SetTime gives the time for the inputs that follow. It must never go back.
@@ -77,6 +79,7 @@ func (r *Replica) SetTime(now chain.Time) {
 func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 	r.SetTime(now)
 	if r.jobs.Err() == nil && r.startUp() {
+		r.followLedgerChanges()
 		r.ledger.CountLoan(r.catchUp.LoanCounts(r.height.set, r.orphans.Carry().Path))
 		r.stepOrphans()
 		r.checkRebuiltBodies()

@@ -105,7 +105,7 @@ type prunedStore struct{ gappedStore }
 
 func (s *prunedStore) Entry(id chain.Hash, index int) (chain.Payment, chain.Result, error) {
 	if id == s.lacks {
-		return chain.Payment{}, false, errors.New("no such batch")
+		return chain.Payment{}, chain.Failed, errors.New("no such batch")
 	}
 	return s.Store.Entry(id, index)
 }

@@ -22,7 +22,7 @@ func TestPaymentsInRunsReserveTheNewFee(t *testing.T) {
 func TestALowerFeeEndsTheWaitOfTheOverdrawn(t *testing.T) {
 	const senders = 10 * OverdraftsPerSecond
 	r := newRig(t, roomy)
-	r.headRules.Fee = plenty
+	r.headRules.Fee = 2 * plenty
 	r.Prune(0, 0)
 	for sender := range senders {
 		r.hand(1000, pay(sender, 0))
@@ -38,7 +38,7 @@ func TestALowerFeeEndsTheWaitOfTheOverdrawn(t *testing.T) {
 func TestAnOpeningFeeCountsAgainstTheBalance(t *testing.T) {
 	r, opening := scarceWithALine(t, 0, plenty), pay(1, 0)
 	r.submit(1000, opening)
-	for fee, want := range map[uint64]chain.Reason{plenty / 2: chain.ReasonNewAccount, plenty: chain.ReasonOverdraft} {
+	for fee, want := range map[uint64]chain.Reason{plenty / 2: chain.ReasonNewAccount, 2 * plenty: chain.ReasonOverdraft} {
 		r.headRules.OpeningFee = fee
 		r.Prune(1000, 1000)
 		if why := r.why(1000, opening); why != want {

@@ -123,7 +123,7 @@ func (b *Store) check(state *ledger.State, batch *chain.Batch) (child, error) {
 	if preview.Root != batch.Header.LedgerRoot {
 		return child{}, invalid(batch, "its payments don't lead to its ledger root")
 	}
-	b.rules.note(batch)
+	b.rules.note(&batch.Header)
 	return child{batch.Header.Ref(), change, preview}, nil
 }
 

@@ -113,18 +113,16 @@ func (s *batchStore) headers() []chain.BatchHeader {
 	return headers
 }
 
-// singlesAbove returns the batches past a Seq that have a record of one entry.
-func (s *batchStore) singlesAbove(seq uint64) (ids []chain.Hash) {
+// singlesAbove returns the batches past a Seq that have one entry, in no order.
+func (s *batchStore) singlesAbove(seq uint64) (singles []chain.BatchHeader) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for _, segment := range slices.Sorted(maps.Keys(s.bySegment)) {
-		for _, id := range s.bySegment[segment] {
-			if header := s.byID[id].header; segment != 0 && header.Count == 1 && header.Seq > seq {
-				ids = append(ids, id)
-			}
+	for _, batch := range s.byID {
+		if batch.header.Count == 1 && batch.header.Seq > seq {
+			singles = append(singles, batch.header)
 		}
 	}
-	return ids
+	return singles
 }
 
 // newRecord begins a batch's record, whose body may then be written ahead.

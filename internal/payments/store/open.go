@@ -94,9 +94,6 @@ func (b *Store) load(names []string, g *chain.Genesis) error {
 			return err
 		}
 	}
-	if err := b.findAmendingBatches(); err != nil {
-		return err
-	}
 	return b.loadSettled(names)
 }
 

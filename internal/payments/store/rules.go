@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/reclog"
 )
 
 // ErrNotEnacted comes with ErrInvalid for a change of the rules that the anchor's log does not have. It may yet.
@@ -34,11 +33,12 @@ func (r *rules) read() (enacted []chain.LedgerChange, unanchored []amendingBatch
 	return r.enacted, r.unanchored
 }
 
-func (r *rules) note(batch *chain.Batch) {
-	if change, amends := batch.LedgerChange(); amends {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		if found := (amendingBatch{batch.Header.Ref(), change.Rules}); !slices.Contains(r.unanchored, found) {
+// note keeps a batch among the unanchored if it makes a change.
+func (r *rules) note(batch *chain.BatchHeader) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if i := slices.IndexFunc(r.enacted, batch.Makes); i >= 0 {
+		if found := (amendingBatch{batch.Ref(), r.enacted[i].Rules}); !slices.Contains(r.unanchored, found) {
 			r.unanchored = append(slices.Clip(r.unanchored), found)
 		}
 	}
@@ -50,23 +50,14 @@ func (r *rules) dropThrough(seq uint64) {
 	r.unanchored = slices.DeleteFunc(slices.Clone(r.unanchored), func(b amendingBatch) bool { return b.Seq <= seq })
 }
 
-// findAmendingBatches reads those that were stored before this start.
-func (b *Store) findAmendingBatches() error {
-	for _, id := range b.batches.singlesAbove(b.base.Tip.Seq) {
-		if batch, err := b.Batch(id); err == nil {
-			b.rules.note(batch)
-		} else if !errors.Is(err, reclog.ErrDamaged) { // which Damage reports
-			return err
-		}
-	}
-	return nil
-}
-
 // Enact takes all the changes that the anchor's log has enacted. The store takes no batch or loan that has any other.
 func (b *Store) Enact(changes []chain.LedgerChange) {
 	b.rules.mu.Lock()
-	defer b.rules.mu.Unlock()
 	b.rules.enacted = changes
+	b.rules.mu.Unlock()
+	for _, batch := range b.batches.singlesAbove(b.base.Tip.Seq) { // some may be from before this start
+		b.rules.note(&batch)
+	}
 }
 
 // admit refuses a batch that makes a change which is not enacted.

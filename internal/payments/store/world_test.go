@@ -75,7 +75,7 @@ var worlds = []func(t must.Test, wallets int, seed uint64) *world{newWorld, orde
 func worldOf(t must.Test, model *ledgertest.Model, seed uint64) *world {
 	wallets := len(model.Order) - 1
 	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), genesis: &chain.Genesis{
-		Time: 1_800_000_000_000, Fee: 1, FeeAccount: ledgertest.FeeAccount, MaxBatch: maxBatch, OrderTable: model.Rules.OrderTable, LedgerRoot: model.Root(),
+		Time: 1_800_000_000_000, Fee: 1, FeeAccount: ledgertest.FeeAccount, MaxBatch: maxBatch, OrderTable: model.Rules.OrderTable % chain.DefaultOrderTable, LedgerRoot: model.Root(),
 	}}
 	model.Rules.MaxBatch = maxBatch
 	var file bytes.Buffer

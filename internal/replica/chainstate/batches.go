@@ -185,6 +185,9 @@ func (s *State) Refuse(id chain.Hash) {
 	s.move(id, b.Stage, Invalid)
 }
 
+// Pardon takes back a Refuse, so that the batch is fetched and checked again if it is wanted.
+func (s *State) Pardon(id chain.Hash) { s.move(id, Invalid, Missing) }
+
 // DropBodies frees the checked bodies that nothing wants any more.
 func (s *State) DropBodies(wanted func(chain.BatchRef) bool) {
 	for id, whole := range s.bodies {
