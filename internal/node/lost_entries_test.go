@@ -4,7 +4,6 @@ package node
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"net/http/httputil"
 	"os"
@@ -20,7 +19,6 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/replica"
 	"harbor.example/kestrel/internal/replica/signer"
@@ -130,19 +128,23 @@ func TestANodeThatHoldsLostEntriesComesBackByItself(t *testing.T) {
 	}
 }
 
-func TestOpenAReadyNodesForkFallsAfterALostReset(t *testing.T) {
+func TestClientsHearNothingOfALostReset(t *testing.T) {
 	c := newLatecomer(t, 1, 2*time.Second)
 	second, _, _ := c.goOnWithoutIt()
 	c.start(0)
 	c.awaitFinal(c.first, second)
-	var wrong error
 	await(c.cluster, 0, "/v1/status", func(s api.Status) bool {
 		if before := c.lastStatus; before.Ready && s.Ready && s.Fork < before.Fork {
-			wrong = fmt.Errorf("it is ready on fork %d, after it was ready on fork %d", s.Fork, before.Fork)
+			t.Errorf("it is ready on fork %d, after it was ready on fork %d", s.Fork, before.Fork)
 		}
 		return s.Ready
 	})
-	openbug.Expect(t, wrong)
+	await(c.cluster, 0, "/v1/resets", func(r api.Resets) bool {
+		if len(r.Resets) > 0 {
+			t.Errorf("it lists the resets %+v", r.Resets)
+		}
+		return true
+	})
 }
 
 func takesPayments(s api.Status) bool { return voting(s) && !s.CutOff }

@@ -47,7 +47,7 @@ func (r *Replica) skipToAnchor() {
 			r.chain.Unpublish(cut)
 		}
 		r.chain.Discard(func(block chain.Header) bool { return block.Height > cut.Height })
-		r.cfg.Observer.Reset(old, r.fork, cut)
+		r.holdReset(untoldReset{old: old, fork: r.fork, cut: cut})
 	}
 	r.jumpTo(r.anchor.Checkpoint())
 }

@@ -59,7 +59,9 @@ type Observer interface {
 	Committed(block chain.Header, added []chain.BatchHeader)
 	// Finalized says that the anchored state has reached this announced block.
 	Finalized(block chain.Header)
-	// Reset discards the announced blocks above checkpoint, if any.
+	// Doubted says that the node has read a reset which a restore of the anchor may yet lose. It holds until the next Reset.
+	Doubted(checkpoint chain.Header)
+	// Reset discards the announced blocks above checkpoint, if any. No restore can undo it.
 	Reset(oldFork, fork chain.Fork, checkpoint chain.Header)
 	// Orphaned lists stored batches that an abandoned fork had committed, after a restart and once the new fork has parted from some.
 	Orphaned(batches []chain.BatchHeader)

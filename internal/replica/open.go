@@ -186,7 +186,7 @@ func (r *Replica) announceHistory() {
 		r.cfg.Observer.Finalized(base)
 	}
 	if r.chain.Head().Fork < r.fork {
-		r.cfg.Observer.Reset(r.fork-1, r.fork, r.chain.Head()) // no block of the new fork will say so yet
+		r.holdReset(untoldReset{old: r.fork - 1, fork: r.fork, cut: r.chain.Head(), atStart: true}) // no block of the new fork will say so yet
 	}
 	r.counters = Counters{}
 	r.cfg.Observer.Orphaned(history.Orphaned(r.orphans.Tips(chain.Precommit)))

@@ -4,6 +4,7 @@ import "harbor.example/kestrel/chain"
 
 // publish announces each committed block once it and its batches are on disk.
 func (r *Replica) publish() {
+	r.tellResets()
 	for !r.catchUp.Installing() && r.chain.Published().Height < r.chain.Head().Height && r.publishNext() {
 	}
 }
@@ -37,5 +38,6 @@ func (r *Replica) rebase(base chain.Header) {
 	r.ledger.Found(r.cfg.Store.Base().Tip.Seq)
 	r.catchUp.Retrace()
 	r.carryChanged()
+	r.tellResets()
 	r.cfg.Observer.Rebased(base)
 }

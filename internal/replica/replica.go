@@ -40,7 +40,8 @@ type Replica struct {
 	fork   chain.Fork
 	feed   *anchorcopy.Feed
 
-	chain *chainstate.State
+	chain  *chainstate.State
+	untold []untoldReset
 
 	height    *height
 	span      span

@@ -28,7 +28,7 @@ func (r *Replica) reset() {
 		r.chain.Unpublish(cut)
 	}
 	r.chain.Discard(r.abandoned)
-	r.cfg.Observer.Reset(old, r.fork, cut)
+	r.holdReset(untoldReset{old: old, fork: r.fork, cut: cut})
 	r.jumpTo(r.anchor.Checkpoint())
 
 	if r.carrying() {

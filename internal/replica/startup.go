@@ -20,6 +20,7 @@ const pauseNoticed = 3 * time.Second
 func (r *Replica) State() startup.State {
 	state := r.start.State()
 	state.Ready = state.Ready && !r.ledger.Borrowed() && r.cfg.Store.Loaded() // a loan is ahead of any history that the node has
+	state.Ready = state.Ready && !r.startedOnUntoldReset()
 	return state
 }
 
@@ -205,6 +206,8 @@ func (r *Replica) describeStartUp(s *Status) {
 		s.Waiting = "a fresh answer from the anchor"
 	case r.catchUp.Downloading():
 		s.Waiting = "a snapshot from peers"
+	case r.start.State().Ready && r.startedOnUntoldReset():
+		s.Waiting = "a quorum to save the reset"
 	default:
 		s.Waiting = r.start.Waiting(v)
 	}

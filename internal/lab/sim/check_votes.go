@@ -8,7 +8,10 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-const checkResetSaved = "no signature for a reset that a restore can lose"
+const (
+	checkResetSaved = "no signature for a reset that a restore can lose"
+	checkResetTold  = "no client hears of a reset that a restore can lose"
+)
 
 // signatures is what one node has signed, over all its lives.
 type signatures struct {
@@ -107,8 +110,8 @@ func (m *model) signed(n *node, vote chain.Vote) {
 	if vote.Fork > m.fork() {
 		m.w.fail("no fork before its deadline", "%s signed at %s", n, vote.Position)
 	}
-	if vote.Fork > 0 {
-		m.checkResetSaved(n, vote)
+	if vote.Fork > 0 && !m.quorumHasSaved(vote.Fork) {
+		m.w.fail(checkResetSaved, "%s signed at %s", n, vote.Position)
 	}
 	if !vote.Value.IsZero() && vote.Step != chain.Propose {
 		m.count(n, vote.Ballot)
@@ -116,19 +119,24 @@ func (m *model) signed(n *node, vote chain.Vote) {
 	}
 }
 
-// checkResetSaved demands that no restore of the anchor could lose the fork of a signature.
-func (m *model) checkResetSaved(n *node, vote chain.Vote) {
-	fork := m.forks[vote.Fork]
-	if fork.saved {
-		return
-	}
+// quorumHasSaved reports that no restore of the anchor could lose a fork.
+func (m *model) quorumHasSaved(f chain.Fork) bool {
+	fork := m.forks[f]
 	set := m.w.members.sets[fork.cutoff]
-	fork.saved = set.IsQuorum(set.StakeOf(func(key chain.Key) bool {
-		return slices.ContainsFunc(m.w.byKey[key], func(n *node) bool { return n.byzantine || n.savedFork >= vote.Fork })
+	fork.saved = fork.saved || set.IsQuorum(set.StakeOf(func(key chain.Key) bool {
+		return slices.ContainsFunc(m.w.byKey[key], func(n *node) bool { return n.byzantine || n.savedFork >= f })
 	}))
-	if !fork.saved {
-		m.w.fail(checkResetSaved, "%s signed at %s", n, vote.Position)
+	return fork.saved
+}
+
+// checkToldReset also accepts a later fork's quorum, which holds the earlier resets too.
+func (m *model) checkToldReset(n *node, told chain.Fork) {
+	for f := told; f <= m.fork(); f++ {
+		if m.quorumHasSaved(f) {
+			return
+		}
 	}
+	m.w.fail(checkResetTold, "%s announced fork %d", n, told)
 }
 
 func (m *model) checkForkOrder(n *node, vote chain.Vote) {

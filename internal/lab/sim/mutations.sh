@@ -61,6 +61,9 @@ mutate internal/replica/signer/signer.go 'if b.Fork < last.Fork {' 'if false {'
 directed TestSignerRefusesALowerForkThatAStaleAnchorAsksFor 'no signature for a lower fork'
 
 echo "without the wait for a quorum to save a reset"
+mutate internal/replica/lasting.go 'r.quorumHasSavedReset() {' 'r.anchorIsFresh() {'
+directed TestClientsHearOfNoResetThatNoQuorumHasSaved 'no client hears of a reset that a restore can lose'
+
 mutate internal/replica/forkblock.go 'r.quorumHasSavedReset() {' 'r.anchorIsFresh() {'
 directed TestNobodySignsForAResetThatNoQuorumHasSaved 'no signature for a reset that a restore can lose'
 

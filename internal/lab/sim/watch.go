@@ -87,13 +87,22 @@ func (o *watch) Finalized(block chain.Header) {
 	o.Observer.Finalized(block)
 }
 
-func (o *watch) Reset(oldFork, fork chain.Fork, checkpoint chain.Header) {
+func (o *watch) Doubted(checkpoint chain.Header) {
 	o.requireAnchored("went back to", checkpoint)
-	o.p.w.tracef("%s switches to fork %d", o.p, fork)
-	if o.head.Height > checkpoint.Height {
-		if o.judged() && o.p.w.model.isAnchored(o.head) && o.final.Height > checkpoint.Height {
-			o.p.w.fail(checkFinality, "%s discarded the final block %s", o.p, describeBlock(o.final))
+	o.Observer.Doubted(checkpoint)
+}
+
+func (o *watch) Reset(oldFork, fork chain.Fork, checkpoint chain.Header) {
+	p, m := o.p, o.p.w.model
+	p.w.tracef("%s announces fork %d", p, fork)
+	if p.honest() && !p.doomed() {
+		if !m.isAnchored(checkpoint) || o.final.Height > checkpoint.Height {
+			p.w.fail(checkFinality, "%s went back to %s, with %s final", p, describeBlock(checkpoint), describeBlock(o.final))
 		}
+		p.noteSavedFork()
+		m.checkToldReset(p.node, fork)
+	}
+	if o.head.Height > checkpoint.Height {
 		o.head = checkpoint
 	}
 	o.Observer.Reset(oldFork, fork, checkpoint)
@@ -116,9 +125,7 @@ func (o *watch) Equivocated(e chain.Equivocation) {
 // afterStep does for the history what internal/node does, and then asks what a client might.
 func (o *watch) afterStep() error {
 	p, w := o.p, o.p.w
-	if log := p.replica.Anchor(); p.replica.AnchorSaved() > log.Opening(log.Fork()).Index {
-		p.savedFork = max(p.savedFork, log.Fork())
-	}
+	p.noteSavedFork()
 	state := p.replica.State()
 	p.history.SetState(history.State(state))
 	if !o.changed && w.now < o.lastAudit+1000 {
@@ -146,9 +153,16 @@ func (o *watch) afterStep() error {
 	return nil
 }
 
+func (p *process) noteSavedFork() {
+	if log := p.replica.Anchor(); p.replica.AnchorSaved() > log.Opening(log.Fork()).Index {
+		p.savedFork = max(p.savedFork, log.Fork())
+	}
+}
+
 func (o *watch) drain() error {
-	o.changed, o.indexed, o.indexedFork = false, o.head, o.p.replica.Anchor().Fork()
-	return o.p.history.Drain()
+	err := o.p.history.Drain()
+	o.changed, o.indexed, o.indexedFork = false, o.head, o.p.history.Chain().Fork
+	return err
 }
 
 // recovered reports whether a node that lost its disk holds all that it may have vouched for, and votes again.

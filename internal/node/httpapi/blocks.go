@@ -26,6 +26,10 @@ func (s *server) getStatus(c *call) error {
 }
 
 func (s *server) getBlock(c *call) error {
+	return s.whenSteady(c, func() error { return s.sendBlock(c) })
+}
+
+func (s *server) sendBlock(c *call) error {
 	height, err := s.heightNamed(c)
 	if err != nil {
 		return err

@@ -74,7 +74,7 @@ func (s *server) stream(c *call, follower *history.Follower, opening []byte, bat
 			return err
 		})
 		if now := s.summary(); now.CutOff && now.Cuts > cutsTold {
-			// The stream stays open, since resets still come from the anchor, and its IDs are good only here.
+			// The stream stays open, since finality still comes from the anchor, and its IDs are good only here.
 			cutsTold, unsent = now.Cuts, append(unsent, api.CutOffComment+"\n\n"...)
 		}
 		var retry <-chan time.Time

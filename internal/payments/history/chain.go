@@ -14,6 +14,8 @@ func (h *History) Block(height chain.Height) (api.Block, error) {
 		return api.Block{}, ErrUnknown
 	case height <= h.line.base:
 		return api.Block{}, ErrGone
+	case h.line.doubts(height):
+		return api.Block{}, errDoubted
 	}
 	return h.line.describe(height), nil
 }
@@ -36,6 +38,9 @@ func (h *History) Account(address chain.Key) (api.Account, error) {
 	}
 	if finalAt != h.line.block(h.line.final).tip {
 		return api.Account{}, ErrBusy
+	}
+	if h.line.doubts(h.line.height()) && account.Committed != account.Final {
+		return api.Account{}, errDoubted
 	}
 	account.Committed.Height, account.Final.Height = h.line.height(), h.line.final
 	return account, nil

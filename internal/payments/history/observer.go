@@ -287,7 +287,7 @@ func (h *History) Reset(oldFork, fork chain.Fork, checkpoint chain.Header) {
 			for _, b := range discarded {
 				reset.Payments += uint64(b.count)
 			}
-			h.line.fork = max(h.line.fork, fork)
+			h.line.fork, h.line.firstDoubted = max(h.line.fork, fork), 0
 			h.incidents.addReset(api.PastReset{Reset: reset, Time: at, Partial: !h.state.Ready})
 			h.events.add(event{name: api.EventReset, data: reset, batches: discarded})
 		})

@@ -67,6 +67,9 @@ func (h *History) FirstFor(q OrderQuery) (*api.AccountPayment, error) {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	found, _, err := h.firstFor(q)
+	if found != nil && h.line.doubts(found.Receipt.Height) {
+		return nil, errDoubted
+	}
 	return found, err
 }
 

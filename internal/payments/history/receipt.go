@@ -62,6 +62,9 @@ func (w *Watch) Record() (Record, error) {
 	w.h.mu.RLock()
 	defer w.h.mu.RUnlock()
 	record, err := w.lookUp()
+	if w.h.line.doubts(record.Receipt.Height) {
+		return Record{}, errDoubted
+	}
 	if err == nil && !record.Receipt.Status.Decided() && record.Payment.Kind() == chain.KindNonce {
 		if sender, _, _ := w.h.store.Head(record.Payment.From); sender.Nonce < record.Payment.Nonce {
 			record.WaitsFor = &sender.Nonce

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -137,6 +138,9 @@ func (h *History) findPage(q Query) (page api.AccountHistory, found []sighting, 
 		found = append(found, sighting{at, h.standingOf(at.batch)})
 		return true
 	})
+	if slices.ContainsFunc(found, func(at sighting) bool { return h.line.doubts(at.height) }) {
+		return page, nil, errDoubted
+	}
 	page.Next = next.String()
 	return page, found, err
 }

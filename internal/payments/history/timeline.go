@@ -49,6 +49,8 @@ type block struct {
 type timeline struct {
 	fork        chain.Fork
 	base, final chain.Height
+	// firstDoubted is the lowest height that an unannounced reset would discard, or 0.
+	firstDoubted chain.Height
 	// blocks starts with the base, and batches just after the base's tip.
 	blocks  []block
 	batches []*batch

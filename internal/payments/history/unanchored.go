@@ -50,5 +50,5 @@ func (h *History) Resetting() bool {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	head := h.line.head()
-	return head.fork < h.line.fork || (head.header != nil && head.header.Carrying)
+	return h.line.firstDoubted != 0 || head.fork < h.line.fork || (head.header != nil && head.header.Carrying)
 }

@@ -138,16 +138,13 @@ func TestThePageThroughAReset(t *testing.T) {
 
 	page.see("#stake", "% on fork 1")
 	page.see("#stake-facts", "Fork 1.*Fork 0")
-	page.see("#chain .discarded", `\d`)
 	page.see("#carry", `^0 of \d+ batches`)
 	page.see("#notices", "A reset is under way")
-	page.see("#found .reverted", "reverted")
-	page.see("#found dl", "Amount700")
-	page.lookUp(payee.String())
-	page.see("#found tr", "reverted700 may still pay")
+	page.see("#found", "a reset will change this answer")
 	page.shoot("reset")
 
 	net.Hold()
+	page.see("#chain .discarded", `\d`)
 	page.see("#carry", "Finished")
 	page.see("#chain .committed:nth-of-type(10)", `\d`)
 	page.lookUp(payee.String())
@@ -196,7 +193,7 @@ func TestThePageThroughAReset(t *testing.T) {
 func drawsADeepReset(page tab) {
 	counted := page.MustSetViewport(1280, 860, 1, false).MustEval(`async () => {
 		const { drawChain } = await import("./ui/chain.js");
-		drawChain({ fork: 8, height: 90260, final_height: 90200, first_height: 1 },
+		drawChain({ fork: 8, height: 90260, final_height: 90200, checkpoint: { fork: 7, height: 90200 }, first_height: 1 },
 			[{ old_fork: 7, fork: 8, first_discarded: 90201, last_discarded: 91000 }]);
 		const count = (kind) => [...document.querySelectorAll("#chain ." + kind)]
 			.reduce((sum, block) => sum + Number(/(\d+) more/.exec(block.textContent)?.[1] ?? 1), 0);

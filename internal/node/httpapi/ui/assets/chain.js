@@ -5,9 +5,9 @@ import { byID, count, element, fill, get } from "./common.js";
 const payments = new Map();
 const keptBlocks = 200;
 
-// forkAt returns the fork of the block that is now at a height.
-const forkAt = (height, overview, resets) =>
-  resets.reduceRight((fork, reset) => (height < reset.first_discarded ? reset.old_fork : fork), overview.fork);
+// forkAt returns the fork of the block that is now at a height. The overview shows a new fork before its reset is listed.
+const forkAt = (height, { checkpoint, fork: newest }, resets) =>
+  resets.reduceRight((fork, reset) => (height < reset.first_discarded ? reset.old_fork : fork), height > checkpoint.height ? newest : checkpoint.fork);
 
 // squeeze fits the heights first..last into so many cells, by letting one cell stand for the middle.
 function squeeze(first, last, cells) {

@@ -1,0 +1,22 @@
+package history
+
+import (
+	"fmt"
+
+	"harbor.example/kestrel/chain"
+)
+
+var errDoubted = fmt.Errorf("%w: a reset will change this answer, once a quorum has saved it", ErrBusy)
+
+// Doubted implements replica.Observer.
+func (h *History) Doubted(checkpoint chain.Header) {
+	h.inbox.post(func() error {
+		h.update(func() { h.line.firstDoubted = checkpoint.Height + 1 })
+		return nil
+	})
+}
+
+// doubts reports that the block at a height can be called neither committed nor discarded.
+func (t *timeline) doubts(height chain.Height) bool {
+	return t.firstDoubted != 0 && height >= t.firstDoubted
+}
