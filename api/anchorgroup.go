@@ -1,6 +1,10 @@
 package api
 
-import "slices"
+import (
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
 
 // An AnchorGroup is the anchor's members, as one of them sees them.
 type AnchorGroup struct {
@@ -10,6 +14,19 @@ type AnchorGroup struct {
 	// Changing says that a member is about to gain or lose its vote.
 	Changing bool           `json:"changing,omitempty"`
 	Members  []AnchorMember `json:"members"`
+	// Protocol is the version that is on.
+	Protocol uint64 `json:"protocol,omitempty"`
+	// Builds are those that the validators run, as the leader hears from them.
+	Builds []Build `json:"builds,omitempty"`
+}
+
+// A Build is a release, and how much of the set runs it. Validators that are silent count under one with no release.
+type Build struct {
+	Release string `json:"release"`
+	// Protocol is the latest version that it speaks.
+	Protocol   uint64      `json:"protocol"`
+	Validators int         `json:"validators"`
+	Stake      chain.Stake `json:"stake"`
 }
 
 // An AnchorMember is one process of the anchor.
@@ -25,6 +42,9 @@ type AnchorMember struct {
 	Voting bool `json:"voting"`
 	// OtherToken says that its home has another operator's token than that of the member which answered.
 	OtherToken bool `json:"other_token,omitempty"`
+	// Release is its build, and Protocol the latest version which that speaks.
+	Release  string `json:"release,omitempty"`
+	Protocol uint64 `json:"protocol,omitempty"`
 }
 
 // Member returns the one with a name, or nil.

@@ -144,6 +144,12 @@ groups:
         annotations:
           summary: The process keeps stopping and starting. The last line before each start has the cause.
           runbook: docs/runbook.md#a-node-is-down-or-waiting
+      - alert: KestrelTooOld
+        expr: kestrel_too_old == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A node or a member of the anchor has stopped, because its build is too old for the chain.
+          runbook: docs/runbook.md#a-build-is-too-old
       - alert: KestrelOtherRelease
         expr: kestrel_warning{code="other_release"} == 1
         for: 2m

@@ -140,3 +140,10 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="KestrelRefusingClients",alertstate="firing"})
         eval_time: 12m
         exp_samples: [{labels: '{instance="a"}', value: 1}, {labels: '{instance="b"}', value: 1}]
+  - name: a build that is too old raises an alert at once
+    interval: 1m
+    input_series: [{series: 'kestrel_too_old{release="v1"}', values: 1 1}]
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10s
+        exp_samples: [{labels: '{alertname="KestrelTooOld"}', value: 1}]

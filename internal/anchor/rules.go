@@ -101,7 +101,7 @@ func (l *Log) settleRules(s *Summary, f *fold) (err error) {
 			return fmt.Errorf("%w (%w)", ErrTooOld, err)
 		}
 	}
-	return nil
+	return checkSpeaks(f.rules(l.genesis, f.begun()))
 }
 
 // Proposal returns the open one, or nil.

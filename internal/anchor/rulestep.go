@@ -89,6 +89,7 @@ func (l *Log) CheckRuleStep(v chain.Verifier, e *Entry) error {
 		if coming := l.RulesToCome(); len(coming) == 0 || coming[0].ID != step.ID || e.Time < coming[0].Date {
 			return fmt.Errorf("change %s is not the next to begin, or its date has not come", step.ID)
 		}
+		return checkSpeaks(l.RulesToCome()[0].Rules)
 	case open == nil || open.ID != step.ID:
 		return fmt.Errorf("change %s is not the open proposal", step.ID)
 	case kind == RulesApproved:

@@ -23,6 +23,10 @@ func (c *anchorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return stayIfTooOld(ctx, c.serve(ctx, h), h.Config.Listen, h.Config.Log)
+}
+
+func (c *anchorCommand) serve(ctx context.Context, h *home.Anchor) error {
 	lock, err := h.Lock()
 	if err != nil {
 		return err
@@ -49,6 +53,6 @@ func (c *anchorCommand) Run(ctx context.Context) error {
 	return h.BlameGenesis(server.Serve(ctx, listener, server.Config{
 		Genesis: h.Genesis, Key: h.Key, Token: h.Token,
 		Proxies: proxies, Dir: data, Group: member, Alone: c.Alone, ListenFor: authority.RollCallTime,
-		Log: log, Loaded: h.RememberGenesis,
+		Log: log, Loaded: h.RememberGenesis, Resigns: true,
 	}))
 }

@@ -78,7 +78,7 @@ func printGroup(g *api.AnchorGroup, waiting string) error {
 	fmt.Printf("The anchor has %s.\n\n", describeGroup(g))
 	rows := newTable()
 	for _, m := range g.Members {
-		rows.add(plainText(m.Name), plainText(m.Role), plainText(m.URL))
+		rows.add(plainText(m.Name), plainText(m.Role), plainText(m.URL), describeBuild(m.Release, m.Protocol))
 	}
 	return rows.Flush()
 }

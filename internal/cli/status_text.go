@@ -73,6 +73,24 @@ func addAnchor(rows table, g *api.AnchorGroup) {
 			rows.add("", plainText(m.Name+": "+m.Role))
 		}
 	}
+	addBuilds(rows, g)
+}
+
+func addBuilds(rows table, g *api.AnchorGroup) {
+	rows.add("protocol", fmt.Sprintf("version %d is on", g.Protocol))
+	label := "builds"
+	for _, b := range g.Builds {
+		build := cmp.Or(describeBuild(b.Release, b.Protocol), "not heard by the anchor")
+		rows.add(label, fmt.Sprintf("%s: %s with stake %s", build, count(uint64(b.Validators), "validator"), number(b.Stake)))
+		label = ""
+	}
+}
+
+func describeBuild(release string, protocol uint64) string {
+	if protocol == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%s (protocol %d)", plainText(release), protocol)
 }
 
 // namedMost is how many of the missing validators the text names, largest stake first.

@@ -10,6 +10,6 @@ import (
 type versionCommand struct{}
 
 func (versionCommand) Run() error {
-	fmt.Printf("kestrel %s %s %s/%s\n", release.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	fmt.Printf("kestrel %s %s %s/%s protocol %d\n", release.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH, release.Newest())
 	return nil
 }

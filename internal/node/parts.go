@@ -134,6 +134,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 	if n.keeper != nil {
 		wiring.ReadArchive = n.readArchive
 	}
+	wiring.RequireProtocol = links.Require
 	n.host.Wrap(&wiring)
 	n.loop.replica, err = replica.Open(wiring, n.loop.clock.now())
 	if err != nil {

@@ -12,7 +12,7 @@ func (r *Replica) openFeed() {
 		RetainFor: r.cfg.RetainFor, Archive: r.keepsArchive(),
 		AllAnchored: func() bool { return !r.chainIsOpen() || r.chain.Head() == r.anchor.Checkpoint() },
 		Newest:      func() uint64 { return max(r.chain.Published().Tip.Seq, r.cfg.Store.Base().Tip.Seq) },
-		Extended:    r.followAnchor, Skipped: r.skipToAnchor,
+		Extended:    r.followAnchor, Skipped: r.skipToAnchor, Switched: r.cfg.RequireProtocol,
 	})
 }
 

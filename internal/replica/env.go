@@ -7,6 +7,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/wire"
@@ -94,6 +95,8 @@ type Config struct {
 	MayPrune func() uint64
 	// ReadArchive, unless it is nil, fills in an answer from the node's archive. It runs off the loop.
 	ReadArchive func(wire.Want, *wire.Message) error
+	// RequireProtocol, unless it is nil, ends the links of peers that lack a version which is on.
+	RequireProtocol func(release.Protocol)
 	// SegmentBytes is the size at which the block log starts a new file.
 	SegmentBytes int64
 	// DirectBytes is the most that a proposer sends to all peers itself, rather than as shards. 0 is the default.

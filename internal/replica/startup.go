@@ -7,6 +7,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/consensus"
 	"harbor.example/kestrel/internal/replica/peers"
@@ -108,6 +109,12 @@ func (r *Replica) settledAt(fork chain.Fork) chain.Height {
 // It reports whether the rest of the replica can run.
 func (r *Replica) startUp() bool {
 	r.freshness.Step()
+	if r.anchorIsFresh() {
+		if err := release.Newest().CheckReaches(r.anchor.Protocol()); err != nil {
+			r.jobs.Fail(err)
+			return false
+		}
+	}
 	if !r.chainIsOpen() {
 		if err := r.openChain(); err != nil {
 			r.jobs.Fail(err)

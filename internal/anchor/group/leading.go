@@ -66,6 +66,9 @@ func (m *Member) lead() {
 		n.leading = leading{turn: m.turns, term: term}
 		m.do(leadTask{m.turns})
 	}
+	if m.resigned && m.handOver() {
+		return
+	}
 	if !m.yieldIfSick() && n.leading.turn != 0 {
 		m.serveReads()
 		m.reseat()
@@ -123,14 +126,19 @@ func (m *Member) yieldIfSick() bool {
 
 func (m *Member) healthOf(t ticket) health { return m.helloOf(m.lineup.nameOf(t)).Health }
 
-// handOver passes the lead to the fastest voter that is caught up, and reports whether there is one.
-func (m *Member) handOver() bool {
-	var heir ticket
+// heir returns the fastest other voter that is caught up, or 0.
+func (m *Member) heir() (heir ticket) {
 	for _, t := range m.lineup.voters() {
 		if t != m.ticket && m.isCaughtUp(t) && (heir == 0 || m.healthOf(t).delay() < m.healthOf(heir).delay()) {
 			heir = t
 		}
 	}
+	return heir
+}
+
+// handOver passes the lead to the heir, and reports whether there is one.
+func (m *Member) handOver() bool {
+	heir := m.heir()
 	if heir == 0 {
 		return false
 	}

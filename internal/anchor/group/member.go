@@ -10,6 +10,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 // TickEvery is how often a member must be told the time.
@@ -25,6 +26,10 @@ type Config struct {
 	Dir, Memory disk.Dir
 	// Token is a hash of the operator's token. Members only compare it, so that one with another can be named.
 	Token chain.Hash
+	// Build is this process's, unless a test names another.
+	Build release.Build
+	// Protocol, if set, returns the version that is on in the Machine's log. It must not wait.
+	Protocol func() release.Protocol
 	// Rand must differ at each start.
 	Rand *rand.Rand
 	Log  *slog.Logger
@@ -68,6 +73,7 @@ type Member struct {
 	turns  Turn
 	// stuckSince is since when a majority has been in touch with no leader, or zero.
 	stuckSince time.Time
+	resigned   bool
 
 	stint
 	contacts contacts
@@ -105,6 +111,7 @@ func Open(cfg Config, machine Machine, now time.Time) (*Member, *Store, error) {
 		return nil, nil, err
 	}
 	cfg.Log, cfg.Keep = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), cmp.Or(cfg.Keep, defaultKeep)
+	cfg.Build = cmp.Or(cfg.Build, release.Running())
 	store, found, err := openStore(cfg)
 	if err != nil {
 		return nil, nil, err

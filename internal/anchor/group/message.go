@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 // A Message goes from one member to another. It may be lost, come late or come twice.
@@ -59,8 +60,9 @@ type hello struct {
 	// Lineup comes from a leader, or from a founder as its call.
 	Lineup *lineup `json:"lineup,omitempty"`
 
-	Health health     `json:"health"`
-	Token  chain.Hash `json:"token"`
+	Health health        `json:"health"`
+	Token  chain.Hash    `json:"token"`
+	Build  release.Build `json:"build"`
 }
 
 // A stamp is a moment in the life of one process.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"harbor.example/kestrel/internal/base/release"
 )
 
 // A Role is what a member is doing.
@@ -53,6 +55,8 @@ type MemberStatus struct {
 	Delay time.Duration
 	// OtherToken says that its operator's token is not that of the member which is asked.
 	OtherToken bool
+	// Build is zero for one that is absent.
+	Build release.Build
 }
 
 // Status describes the group.
@@ -73,6 +77,7 @@ func (m *Member) Status() Status {
 		}
 		if h != nil {
 			row.Role, row.Delay, row.OtherToken = m.roleOf(seat.Name, h), h.Health.delay(), h.Token != own.Token
+			row.Build = h.Build
 		}
 		s.Members = append(s.Members, row)
 	}

@@ -1,13 +1,17 @@
 package remote
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"net/url"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 // A Holding is a node's signed word that its copy of the log has Len entries, the last with this Hash.
@@ -22,7 +26,9 @@ type Holding struct {
 	// Able says that it would vote, were it in the set.
 	Able bool
 	// Roll names the roll call that it answers, so that it can't be replayed at a later one.
-	Roll      chain.Hash
+	Roll chain.Hash
+	// Build is what it runs.
+	Build     release.Build
 	Signature chain.Signature
 }
 
@@ -31,9 +37,9 @@ func Hold(chainID chain.Hash, reader chain.Signer, length uint64, hash chain.Has
 	return Holding{Len: length, Hash: hash}.SignedBy(chainID, reader)
 }
 
-// SignedBy fills in the reader and its signature.
+// SignedBy fills in the reader, its signature, and this build unless another is named.
 func (h Holding) SignedBy(chainID chain.Hash, reader chain.Signer) Holding {
-	h.Reader = reader.Public()
+	h.Reader, h.Build = reader.Public(), cmp.Or(h.Build, release.Running())
 	h.Signature = reader.Sign(h.Claim(chainID).Digest)
 	return h
 }
@@ -41,6 +47,9 @@ func (h Holding) SignedBy(chainID chain.Hash, reader chain.Signer) Holding {
 // Claim returns what the reader signed.
 func (h Holding) Claim(chainID chain.Hash) chain.Claim {
 	digest := chain.Digest("kestrel/reader/v2", []chain.Hash{chainID, h.Hash, h.Roll}, h.Len, h.Saved, uint64(h.Noted), h.able())
+	if h.Build != (release.Build{}) {
+		digest = chain.Digest("kestrel/build/v1", []chain.Hash{digest, sha256.Sum256([]byte(h.Build.Release))}, uint64(h.Build.Protocol))
+	}
 	return chain.Claim{Key: h.Reader, Signature: h.Signature, Digest: digest}
 }
 
@@ -53,8 +62,8 @@ func (h Holding) able() uint64 {
 
 // Path is where its reader reads the log, and hands it back.
 func (h Holding) Path() string {
-	return fmt.Sprintf("/v1/log?from=%d&after=%s&saved=%d&noted=%d&able=%d&reader=%s&roll=%s&signature=%x",
-		h.Len, h.Hash, h.Saved, h.Noted, h.able(), h.Reader, h.Roll, h.Signature)
+	return fmt.Sprintf("/v1/log?from=%d&after=%s&saved=%d&noted=%d&able=%d&reader=%s&roll=%s&release=%s&protocol=%d&signature=%x",
+		h.Len, h.Hash, h.Saved, h.Noted, h.able(), h.Reader, h.Roll, url.QueryEscape(h.Build.Release), h.Build.Protocol, h.Signature)
 }
 
 // Follow is Entries for a node, whose newest summary stands for so many entries. It also answers the roll call of an anchor that has just started.

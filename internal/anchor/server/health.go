@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 // metrics holds what is counted as it happens. The rest is read at each scrape.
@@ -58,6 +59,8 @@ func (s scrape) Collect(out chan<- prometheus.Metric) {
 	one := map[bool]float64{true: 1}
 	gauge("ready", "1 while this member votes in a group that signs.", one[status.Waiting == ""])
 	groupGauges(s.group.Status(), gauge)
+	gauge("protocol", "The version of the protocol that is on.", float64(s.protocol()))
+	gauge("protocol_spoken", "The latest version that the build speaks.", float64(release.Newest()))
 	gauge("log_damaged", "1 while an old file of the log is missing or damaged.", one[status.Damage != ""])
 	gauge("token_revoked", "1 while the home has a revoked operator's token, so that none is accepted.", one[status.TokenRevoked])
 	gauge("holding_proofs", "1 while a simulated fault loses every proof.", one[status.HoldProofs])

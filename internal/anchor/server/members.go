@@ -56,7 +56,10 @@ func (s *server) changeMembers(r *http.Request, change func(context.Context, rem
 func describeGroup(status group.Status) *api.AnchorGroup {
 	g := &api.AnchorGroup{SeenBy: status.Name, Leader: status.Leader.Name, Changing: status.Changing, Members: []api.AnchorMember{}}
 	for _, m := range status.Members {
-		g.Members = append(g.Members, api.AnchorMember{Name: m.Name, URL: m.URL, Role: string(m.Role), Counts: m.Votes, Voting: m.Role.Votes(), OtherToken: m.OtherToken})
+		g.Members = append(g.Members, api.AnchorMember{
+			Name: m.Name, URL: m.URL, Role: string(m.Role), Counts: m.Votes, Voting: m.Role.Votes(), OtherToken: m.OtherToken,
+			Release: m.Build.Release, Protocol: uint64(m.Build.Protocol),
+		})
 	}
 	return g
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"math"
 	"net/http"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/anchor/service"
 	"harbor.example/kestrel/internal/base/intake"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/keys"
 )
@@ -20,7 +22,8 @@ const (
 	termsPath      = "/v1/terms"
 	firstProofPath = "/v1/first-proof"
 	// shelfReaders is how many requests read the old log from disk at once. Anyone may ask for it.
-	shelfReaders = 4
+	shelfReaders    = 4
+	maxReleaseBytes = 128
 )
 
 // seenBy returns a view whose reads of the disk wait for the turn of a request's source.
@@ -39,6 +42,13 @@ func readHolding(q *query) (h remote.Holding) {
 	h.Saved = q.number("saved", 0)
 	h.Noted = chain.Height(q.number("noted", 0))
 	h.Able = q.number("able", 0) > 0
+	h.Build.Protocol = release.Protocol(q.number("protocol", 0))
+	q.parse("release", func(text string) error {
+		if h.Build.Release = text; len(text) > maxReleaseBytes {
+			return errors.New("it is too long")
+		}
+		return nil
+	})
 	q.hex("after", &h.Hash)
 	q.hex("reader", &h.Reader)
 	q.hex("roll", &h.Roll)

@@ -60,6 +60,8 @@ type server struct {
 	uploads *uploads
 	// damage is a string that says what the last check of the files found.
 	damage atomic.Value
+	// builds is what the service's Builds last gave.
+	builds atomic.Value
 
 	validators, public *proofDesk
 	seats              seats
@@ -86,6 +88,8 @@ type Config struct {
 	Log    *slog.Logger
 	// Loaded, unless it is nil, is called once Dir has proved to be this chain's.
 	Loaded func() error
+	// Resigns has a leader pass the lead on when ctx ends. Without it, that stands for a crash.
+	Resigns bool
 
 	verifier chain.Verifier
 	wall     func() time.Time
@@ -111,6 +115,13 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 			}
 			return nil
 		}
+	}
+	if cfg.Resigns {
+		var stop context.CancelFunc
+		asked := ctx
+		ctx, stop = context.WithCancel(context.WithoutCancel(asked))
+		defer stop()
+		defer context.AfterFunc(asked, func() { s.group.Resign(ctx); stop() })()
 	}
 	return s.work(ctx, serve(listener, cfg.Proxies, s.routes(fromClient)), serve(s.group.Forwarded(), everyProxy, s.routes(fromMember)))
 }
@@ -141,7 +152,9 @@ func newServer(cfg Config) (*server, error) {
 		err = cfg.Loaded()
 	}
 	if err == nil {
-		s.group, err = live.Open(cfg.member(), cfg.Key, machine{s.shared})
+		member := cfg.member()
+		member.Protocol = s.protocol
+		s.group, err = live.Open(member, cfg.Key, machine{s.shared})
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.close())
@@ -151,6 +164,8 @@ func newServer(cfg Config) (*server, error) {
 	s.forwarder, s.metrics = s.newForwarder(), newMetrics(s)
 	return s, nil
 }
+
+func (s *server) protocol() release.Protocol { return s.latest.Load().Log().Protocol() }
 
 func (cfg *Config) member() group.Config {
 	member := cfg.Group
@@ -316,6 +331,8 @@ func (s *server) getStatus(*http.Request) (any, error) { return s.status(), nil 
 func (s *server) status() remote.Status {
 	status, member := s.latest.Load().Status(), s.group.Status()
 	status.Waiting, status.Release, status.Group = cmp.Or(member.Waiting, status.Waiting), release.Version(), describeGroup(member)
+	status.Group.Protocol = uint64(s.protocol())
+	status.Group.Builds, _ = s.builds.Load().([]api.Build)
 	status.Damage, _ = s.damage.Load().(string)
 	return status
 }

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/anchor/service"
 	"harbor.example/kestrel/internal/base/wait"
@@ -120,11 +122,16 @@ func lookUp[T any](ctx context.Context, sh *shared, read func(*service.Service) 
 
 // keepTime lets the service do what time makes due, until ctx ends.
 func (s *server) keepTime(ctx context.Context) {
+	recount := rate.Sometimes{Interval: time.Second / 2}
 	for {
 		s.uploads.sweep()
 		var rest time.Duration
 		seen := s.latest.Load()
-		if s.with(ctx, func(service *service.Service) error { rest = service.Tick(); return nil }) != nil {
+		if s.with(ctx, func(service *service.Service) error {
+			rest = service.Tick()
+			recount.Do(func() { s.builds.Store(service.Builds()) })
+			return nil
+		}) != nil {
 			return
 		}
 		_ = wait.ForOr(ctx, rest, seen.stale)

@@ -12,6 +12,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 // A Stage is how far the group has got with its roll call. A change of leader leaves it as it is.
@@ -134,6 +135,11 @@ func (s *Service) Apply(data []byte) error {
 	}
 	if c.Stage != Founded {
 		s.enter(c.Stage, c.Roll)
+	}
+	if s.turn != nil && s.state.Stage.Signs() { // only then is the log known to be the newest
+		if err := release.Newest().CheckReaches(s.authority.Log().Protocol()); err != nil {
+			return err
+		}
 	}
 	if s.turn != nil {
 		s.tell(before)

@@ -9,6 +9,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 // readers holds what each node said in its last poll.
@@ -27,6 +28,7 @@ type poll struct {
 	entries, saved uint64
 	noted          chain.Height
 	able           bool
+	build          release.Build
 	at             time.Time
 }
 
@@ -37,7 +39,7 @@ func newReaders(clock *steadyClock, g *chain.Genesis) readers {
 // note takes a signed holding. A node that has lost its disk says less than before.
 func (c *readers) note(h *remote.Holding) Poll {
 	c.polls++
-	c.last[h.Reader] = poll{c.polls, h.Len, min(h.Saved, h.Len), h.Noted, h.Able, c.clock.Steady()}
+	c.last[h.Reader] = poll{c.polls, h.Len, min(h.Saved, h.Len), h.Noted, h.Able, h.Build, c.clock.Steady()}
 	return c.polls
 }
 

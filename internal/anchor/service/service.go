@@ -70,7 +70,7 @@ type Counts struct {
 // Open loads the published log. The service does nothing until it has a Port.
 func Open(cfg Config) (*Service, error) {
 	a, err := authority.Load(cfg.Genesis, cfg.Key, cfg.Verifier, cfg.Dir)
-	if errors.Is(err, authority.ErrSecondHistory) {
+	if errors.Is(err, authority.ErrSecondHistory) || errors.Is(err, anchor.ErrTooOld) {
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("%w; if the genesis file was edited, put the original back; if the log can't be mended, move the data folder away, put back the newest backup if there is one, and start again: the other members or the validators will hand back the rest", err)

@@ -361,6 +361,20 @@ paths:
                         role: {type: string, enum: [leader, follower, learner, joining, stray, stalled, absent]}
                         counts: {type: boolean, description: A majority is one of the members that count.}
                         voting: {type: boolean}
+                        release: {type: string}
+                        protocol: {type: integer, description: The latest version that its build speaks.}
+                  protocol: {type: integer, description: The version of the protocol that is on.}
+                  builds:
+                    type: array
+                    description: What the validators run, largest stake first. Those that the anchor does not hear have no release.
+                    items:
+                      type: object
+                      required: [release, protocol, validators, stake]
+                      properties:
+                        release: {type: string}
+                        protocol: {type: integer, description: The latest version that the build speaks.}
+                        validators: {type: integer}
+                        stake: {type: integer}
         default: {$ref: "#/components/responses/Failure"}
   /v1/validators:
     get:

@@ -146,7 +146,7 @@ func (o *Overview) judgeNode(v verdict) {
 	v.warn(o.KeyInUse && (!o.Ready || o.CutOff), "key_in_use",
 		"Peers refuse this node, because another process is running with its key. Stop one of the two.")
 	v.warn(o.OtherRelease && (!o.Ready || o.VotingStake < quorumOf(o.TotalStake)), "other_release",
-		"Some peers run a release that can't link to this node's, which is %s. All must be upgraded together.", o.Release)
+		"Some peers run a release that can't link to this node's, which is %s. Upgrade whichever is older.", o.Release)
 	v.warn(len(o.SentriesDown) > 0, "sentry_down", "The node has no link to its sentry %s. It can't vote once it has lost them all.", shortKeys(o.SentriesDown))
 	v.warnUnfit(o.CutOff, true, "cut_off", "The node is cut off from over two-thirds of the stake, and is sending its clients elsewhere.")
 	v.warn(o.anchorUnreachable(), "anchor_unreachable",

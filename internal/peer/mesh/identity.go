@@ -12,9 +12,6 @@ import (
 	"harbor.example/kestrel/keys"
 )
 
-// protocol changes with the hello or the messages, so that two releases never misread each other.
-const protocol = "kestrel/5"
-
 // tlsConfig proves this node's key and demands one of the peer. A certificate
 // is only a key's wrapper: no authority, name or date is involved. What TLS
 // signs is never 32 bytes long, so it can't pass for a vote's digest.
@@ -29,7 +26,6 @@ func tlsConfig(key *keys.Private) (*tls.Config, error) {
 	return &tls.Config{
 		Certificates:       []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}},
 		MinVersion:         tls.VersionTLS13,
-		NextProtos:         []string{protocol},
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true, // open checks the key
 		// Links carry only public data, so a post-quantum exchange would protect nothing.
@@ -41,8 +37,8 @@ func tlsConfig(key *keys.Private) (*tls.Config, error) {
 
 // peerKey returns the key that the other end proved in the handshake.
 func peerKey(state tls.ConnectionState) (chain.Key, error) {
-	if state.NegotiatedProtocol != protocol {
-		return chain.Key{}, fmt.Errorf("the peer does not speak %s", protocol)
+	if state.NegotiatedProtocol == "" {
+		return chain.Key{}, errors.New("the peer names no version of the protocol")
 	}
 	key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
 	if !ok {

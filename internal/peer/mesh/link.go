@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/base/wait"
 )
 
@@ -46,6 +47,8 @@ type link struct {
 	boot   bootID
 	opened time.Time
 	closed chan struct{}
+	// protocol is the latest version that both ends speak.
+	protocol release.Protocol
 
 	outbox outbox
 	share  share
@@ -60,7 +63,7 @@ type link struct {
 }
 
 func newLink(m *Mesh, conn *tls.Conn, socket *joiningConn, peer chain.Key) *link {
-	return &link{mesh: m, conn: conn, socket: socket, peer: peer, closed: make(chan struct{}),
+	return &link{mesh: m, conn: conn, socket: socket, peer: peer, closed: make(chan struct{}), protocol: m.agreedOn(conn),
 		outbox: outbox{filled: make(chan struct{}, 1)}, share: share{drained: make(chan struct{}, 1)}}
 }
 

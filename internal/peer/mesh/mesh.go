@@ -4,6 +4,7 @@
 package mesh
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/keys"
 )
@@ -35,6 +37,9 @@ type Config struct {
 	// Congestion names the TCP algorithm to ask Linux for, or is empty for the system's.
 	Congestion string
 	Log        *slog.Logger
+
+	// protocol lets a test stand in for another build.
+	protocol release.Protocol
 }
 
 // A Mesh is one node's links. Its methods are safe for concurrent use, and only Close blocks.
@@ -65,6 +70,8 @@ type Mesh struct {
 	// holding says that writers are not woken until Release. held has the links that wait for that.
 	holding bool
 	held    []*link
+	// required is the version of the protocol that is on.
+	required release.Protocol
 }
 
 // Start returns a mesh with no links. It admits nobody until the first Connect,
@@ -74,6 +81,8 @@ func Start(config Config) (*Mesh, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.protocol = cmp.Or(config.protocol, release.Newest())
+	identity.NextProtos = config.protocol.Offers(linkName)
 	m := &Mesh{
 		config: config, self: config.Key.Public(), tls: identity, maxMessage: MaxMessage(config.MaxBatch),
 		inbox:      inbox{ready: make(chan struct{}, 1)},
@@ -105,7 +114,7 @@ func (m *Mesh) Send(to chain.Key, message *wire.Message) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if l := m.links[to]; l != nil {
-		l.enqueue(newParcel(message))
+		l.send(message, newParcel(message))
 	}
 }
 
@@ -116,7 +125,7 @@ func (m *Mesh) SendAll(to []chain.Key, message *wire.Message) {
 	defer m.mu.Unlock()
 	for _, key := range to {
 		if l := m.links[key]; l != nil {
-			l.enqueue(p)
+			l.send(message, p)
 		}
 	}
 }
@@ -127,7 +136,7 @@ func (m *Mesh) Broadcast(message *wire.Message) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, l := range m.links {
-		l.enqueue(p)
+		l.send(message, p)
 	}
 }
 

@@ -68,7 +68,9 @@ func Open(g *chain.Genesis, v chain.Verifier, dir disk.Dir, segmentBytes int64) 
 	if err != nil {
 		return nil, err
 	}
-	if err := c.fold(run); err != nil {
+	if err := c.fold(run); errors.Is(err, anchor.ErrTooOld) {
+		return nil, errors.Join(err, c.Close())
+	} else if err != nil {
 		return nil, errors.Join(fmt.Errorf("the saved copy of the anchor's log is not this chain's: %w", err), c.Close())
 	}
 	c.saved.Store(c.log.Len())

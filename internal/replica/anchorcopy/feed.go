@@ -10,6 +10,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/replica/alarm"
 	"harbor.example/kestrel/internal/replica/jobs"
 )
@@ -42,6 +43,8 @@ type FeedConfig struct {
 	Newest func() uint64
 	// Extended and Skipped follow a change of the log, once its write is queued.
 	Extended, Skipped func()
+	// Switched, if set, is told each version of the protocol that is on, before anything else acts on it.
+	Switched func(release.Protocol)
 }
 
 // A Feed decides what a Copy takes from the anchor and from peers, and saves it. Nothing else can start a reset.
@@ -57,10 +60,30 @@ type Feed struct {
 	roll chain.Hash
 	// waived means that the log in memory is no longer the one on disk, and so must not change.
 	waived bool
+	// protocol is the last that Switched was told.
+	protocol release.Protocol
 }
 
 // NewFeed returns a Feed that waits for nothing yet.
-func NewFeed(cfg FeedConfig) *Feed { return &Feed{cfg: cfg, log: cfg.Copy.Log()} }
+func NewFeed(cfg FeedConfig) *Feed {
+	f := &Feed{cfg: cfg, log: cfg.Copy.Log()}
+	f.noteProtocol()
+	return f
+}
+
+func (f *Feed) noteProtocol() {
+	if on := f.log.Protocol(); on != f.protocol && f.cfg.Switched != nil {
+		f.protocol = on
+		f.cfg.Switched(on)
+	}
+}
+
+// stopIfTooOld ends the node at the anchor's word that it can't read on, since the chain goes on by rules that it lacks.
+func (f *Feed) stopIfTooOld(err error) {
+	if errors.Is(err, anchor.ErrTooOld) {
+		f.cfg.Jobs.Fail(err)
+	}
+}
 
 // Entries takes a run of the log.
 func (f *Feed) Entries(entries []anchor.Entry) error {
@@ -68,7 +91,9 @@ func (f *Feed) Entries(entries []anchor.Entry) error {
 		return nil
 	}
 	save, err := f.cfg.Copy.Extend(entries)
+	f.stopIfTooOld(err)
 	if save != nil {
+		f.noteProtocol()
 		// This write is the switch. The lane puts it ahead of any signature for the new fork.
 		f.save(save)
 		f.cfg.Extended()
@@ -131,6 +156,9 @@ func (f *Feed) Gap(s *anchor.Summary, bridge *anchor.Bridge) error {
 	if err := f.log.CheckSummary(f.cfg.Copy.verifier, s); err != nil {
 		return err
 	}
+	if _, err := s.Lineage(); err != nil { // one that can't be read shows no cut either
+		return f.skipped(nil, err)
+	}
 	switch _, cutKnown := s.Cut(f.log.Fork()); {
 	case !f.cfg.AllAnchored() && s.Last.Proof.Fork != f.log.Fork() && !cutKnown:
 		return ErrStranded
@@ -142,8 +170,10 @@ func (f *Feed) Gap(s *anchor.Summary, bridge *anchor.Bridge) error {
 
 func (f *Feed) skipped(save Job, err error) error {
 	if err != nil {
+		f.stopIfTooOld(err)
 		return unlessGap(err) // only the anchor can bridge, and it may have answered for a shorter log
 	}
+	f.noteProtocol()
 	f.save(save)
 	f.cfg.Log.Info("starting from the anchor's summary", "entries", f.log.Len(), "height", f.log.Checkpoint().Height)
 	f.cfg.Skipped()

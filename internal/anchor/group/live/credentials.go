@@ -40,7 +40,7 @@ func credentialsOf(chainID chain.Hash, anchorKey chain.Signer) credentials {
 		tls: &tls.Config{
 			MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}},
 			ServerName: certificateName, RootCAs: trusted, ClientCAs: trusted, ClientAuth: tls.RequireAndVerifyClientCert,
-			NextProtos: []string{messagesProtocol, callsProtocol}, SessionTicketsDisabled: true,
+			SessionTicketsDisabled: true,
 		},
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/dial"
+	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/wait"
 )
 
@@ -31,6 +32,7 @@ const (
 // links carries a member's messages.
 type links struct {
 	credentials
+	versions
 	name      string
 	log       *slog.Logger
 	dialer    *dial.Dialer
@@ -49,9 +51,9 @@ type lane struct {
 	bulk bool
 }
 
-func newLinks(c credentials, name string, log *slog.Logger, receive func(group.Message)) *links {
+func newLinks(c credentials, cfg *group.Config, receive func(group.Message)) *links {
 	l := &links{
-		credentials: c, name: name, log: cmp.Or(log, slog.New(slog.DiscardHandler)), dialer: &dial.Dialer{Timeout: dialTimeout},
+		credentials: c, versions: versionsOf(cfg), name: cfg.Name, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), dialer: &dial.Dialer{Timeout: dialTimeout},
 		receive: receive, lanes: map[lane]chan []byte{},
 	}
 	l.open, l.stop = context.WithCancel(context.Background())
@@ -88,7 +90,7 @@ func (l *links) send(msg group.Message) {
 		l.senders.Go(func() { l.keepSending(to.url, frames) })
 	}
 	select {
-	case frames <- append(binary.BigEndian.AppendUint32(nil, uint32(len(data))), data...):
+	case frames <- append(must.Get(binary.Append(nil, binary.BigEndian, frameHead{l.on(), uint32(len(data))})), data...):
 	default:
 	}
 }
@@ -134,11 +136,11 @@ func (l *links) readMessages(conn net.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(l.open, func() { conn.Close() })()
 	for reader := bufio.NewReader(conn); ; {
-		var size uint32
-		if binary.Read(reader, binary.BigEndian, &size) != nil {
+		var head frameHead
+		if binary.Read(reader, binary.BigEndian, &head) != nil || !l.understands(head.Protocol) {
 			return
 		}
-		data, err := io.ReadAll(io.LimitReader(reader, int64(size)))
+		data, err := io.ReadAll(io.LimitReader(reader, int64(head.Size)))
 		var msg group.Message
 		if err != nil || codec.Decode(data, &msg) != nil {
 			return

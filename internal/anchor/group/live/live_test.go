@@ -70,18 +70,24 @@ type member struct {
 	tape *tape
 	dir  *disk.Memory
 	url  string
+	// ended gives what Run returned, once.
+	ended chan error
 }
 
-func start(t *testing.T, name string, roster group.Roster, key chain.Signer) *member {
+func start(t *testing.T, name string, roster group.Roster, key chain.Signer, change ...func(*group.Config)) *member {
 	m := &member{tape: &tape{}, dir: disk.NewMemory()}
-	m.Runner = must.Get(live.Open(group.Config{Name: name, Roster: roster, Dir: m.dir, Memory: disk.NewMemory()}, key, m.tape))
+	cfg := group.Config{Name: name, Roster: roster, Dir: m.dir, Memory: disk.NewMemory()}
+	for _, f := range change {
+		f(&cfg)
+	}
+	m.Runner = must.Get(live.Open(cfg, key, m.tape))
 	m.tape.port = m.Runner
 	server := httptest.NewServer(m.Runner)
 	m.url = server.URL
-	ended := make(chan error)
-	go func() { ended <- m.Run(t.Context()) }()
+	m.ended = make(chan error, 1)
+	go func() { m.ended <- m.Run(t.Context()); close(m.ended) }()
 	t.Cleanup(func() {
-		must.Pass(t, <-ended)
+		must.Pass(t, <-m.ended)
 		server.Close()
 	})
 	return m

@@ -50,18 +50,19 @@ func Open(cfg group.Config, key chain.Signer, machine group.Machine) (*Runner, e
 		return nil, err
 	}
 	r := &Runner{member: member, store: store, machine: machine, events: newQueue[event](), writes: newQueue[group.Write](), tasks: newQueue[group.Task]()}
-	r.links = newLinks(credentialsOf(cfg.Chain, key), cfg.Name, cfg.Log, func(msg group.Message) {
+	r.links = newLinks(credentialsOf(cfg.Chain, key), &cfg, func(msg group.Message) {
 		r.events.push(func(m *group.Member, now time.Time) { m.Receive(now, msg) })
 	})
 	r.view.Store(&view{member.Status(), make(chan struct{})})
 	return r, nil
 }
 
-// Run returns nil when ctx ends, or the error of the disk or the Machine. It closes the Runner.
+// Run returns nil when ctx ends, or the error of the disk or the Machine, or anchor.ErrTooOld. It closes the Runner.
 func (r *Runner) Run(ctx context.Context) error {
 	workers, running := errgroup.WithContext(ctx)
 	workers.Go(func() error { return r.writes.serve(running, r.save) })
 	workers.Go(func() error { return r.tasks.serve(running, r.do) })
+	workers.Go(func() error { return r.awaitTooOld(running) })
 	r.decide(running)
 	return errors.Join(workers.Wait(), r.Close())
 }
@@ -171,6 +172,19 @@ func (r *Runner) Add(ctx context.Context, name, url string) error {
 func (r *Runner) Remove(ctx context.Context, name string) error {
 	return r.change(ctx, func(m *group.Member) (bool, error) {
 		return !m.Status().Roster.Has(name), m.Remove(name)
+	})
+}
+
+// resignPatience is well over the two round trips and two writes that it takes.
+const resignPatience = 2 * time.Second
+
+// Resign returns once another member leads, so that a planned stop costs no election. It gives up if none can.
+func (r *Runner) Resign(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, resignPatience)
+	defer cancel()
+	_ = r.change(ctx, func(m *group.Member) (bool, error) { // the others then elect one, as after a crash
+		m.Resign()
+		return m.HasResigned(), nil
 	})
 }
 

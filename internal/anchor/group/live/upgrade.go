@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"syscall"
 	"time"
 
@@ -26,8 +27,8 @@ const (
 	knockHeader = "Kestrel-Member"
 	nameHeader  = "Kestrel-Member-Name"
 	// A link carries the group's messages one way, or calls that are forwarded to the leader.
-	messagesProtocol = "kestrel-group/1"
-	callsProtocol    = "kestrel-calls/1"
+	messagesProtocol = "kestrel-group"
+	callsProtocol    = "kestrel-calls"
 	handshakeTimeout = 5 * time.Second
 	findTimeout      = 3 * time.Second
 )
@@ -71,7 +72,7 @@ func (l *links) connect(ctx context.Context, url, protocol string) (_ net.Conn, 
 	defer cancel()
 	keep := context.AfterFunc(ctx, func() { conn.Close() })
 	config := l.tls.Clone()
-	config.NextProtos = []string{protocol}
+	config.NextProtos = l.offers(protocol)
 	secure := tls.Client(conn, config)
 	if name, err = upgrade(conn, request); err == nil {
 		err = secure.Handshake()
@@ -116,14 +117,16 @@ func (l *links) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		api.Refuse(api.CodeInternal, "%v", err).Send(w, http.StatusInternalServerError)
 		return
 	}
-	secure := tls.Server(conn, l.tls)
+	config := l.tls.Clone()
+	config.NextProtos = slices.Concat(l.offers(messagesProtocol), l.offers(callsProtocol))
+	secure := tls.Server(conn, config)
 	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout)) // a closed connection fails the next call too
 	_, err = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n", upgradeName, nameHeader, l.name)
 	if err != nil || secure.HandshakeContext(l.open) != nil || conn.SetDeadline(time.Time{}) != nil {
 		conn.Close()
 		return
 	}
-	if secure.ConnectionState().NegotiatedProtocol == callsProtocol {
+	if slices.Contains(l.offers(callsProtocol), secure.ConnectionState().NegotiatedProtocol) {
 		l.forwarded.hand(secure)
 	} else {
 		l.readMessages(secure)

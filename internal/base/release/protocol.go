@@ -1,0 +1,61 @@
+package release
+
+import (
+	"fmt"
+	"strconv"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+// A Protocol is one version of all that processes send one another or store. A quorum switches each on in the anchor's log.
+type Protocol uint64
+
+// Each change that an earlier build would misread has a constant here, which is the version that brings it. Code reads
+// both forms, and makes the new one only if the anchor's log Allows that constant. See docs/upgrading.md.
+const (
+	// FirstProtocol is on until the log names another. No earlier one could run beside its successor.
+	FirstProtocol Protocol = chain.FirstProtocol
+
+	newest = FirstProtocol
+)
+
+// ahead lets the linker make a stand-in for the next release, to rehearse an upgrade with.
+var ahead = "0"
+
+var spoken = newest + Protocol(must.Get(strconv.ParseUint(ahead, 10, 8)))
+
+// Newest returns the latest version that this build speaks.
+func Newest() Protocol { return spoken }
+
+// Oldest returns the earliest version of a build whose latest is p.
+func (p Protocol) Oldest() Protocol { return max(p-1, FirstProtocol) }
+
+// Name is what TLS calls the version on one kind of link.
+func (p Protocol) Name(link string) string { return fmt.Sprintf("%s/%d", link, p) }
+
+// Offers names the versions that a build whose latest is p speaks, the latest first.
+func (p Protocol) Offers(link string) []string {
+	if before := p.Oldest(); before < p {
+		return []string{p.Name(link), before.Name(link)}
+	}
+	return []string{p.Name(link)}
+}
+
+// CheckReaches returns an error if a build whose latest is p no longer has the version that is on.
+func (p Protocol) CheckReaches(on Protocol) error {
+	if on < p.Oldest() {
+		return fmt.Errorf("this build is too new: it speaks protocols %d and %d, and the chain is on %d; go back to the release before, and switch version %[1]d on first", p.Oldest(), p, on)
+	}
+	return nil
+}
+
+// A Build is what a process tells others that it runs.
+type Build struct {
+	Release string `json:"release"`
+	// Protocol is the latest that it speaks.
+	Protocol Protocol `json:"protocol"`
+}
+
+// Running returns this process's.
+func Running() Build { return Build{Version(), Newest()} }
