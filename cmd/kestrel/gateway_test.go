@@ -93,7 +93,6 @@ func TestAPayrollKeepsToAGatewaysLimitOnCalls(t *testing.T) {
 	// Some gateways refuse with 503, as nginx does by default.
 	for payer, status := range []int{http.StatusTooManyRequests, http.StatusServiceUnavailable} {
 		t.Run(fmt.Sprint(status), func(t *testing.T) {
-			t.Parallel()
 			var served, refused atomic.Int64
 			limit := rate.NewLimiter(200, 20)
 			payRows(t, kestrels.Context, kestrels.Client(gateway(t, kestrels.URLs[0], func(w http.ResponseWriter, _ *http.Request) bool {

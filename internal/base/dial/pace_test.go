@@ -38,7 +38,11 @@ func piped(t *testing.T, handle http.HandlerFunc) *http.Client {
 		}()
 		return near, nil
 	})
-	t.Cleanup(func() { time.Sleep(time.Second) })
+	t.Cleanup(func() {
+		time.Sleep(time.Second)
+		// A call that is given up during its dial leaves the connection idle, and a bubble can't end with one.
+		client.CloseIdleConnections()
+	})
 	return client
 }
 
