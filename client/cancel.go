@@ -13,6 +13,9 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
+// ErrStoppedEarlier means that a payroll's stop is final, but entered before the call began, so another device may have undone it.
+var ErrStoppedEarlier = errors.New("an earlier try stopped the payroll")
+
 // Cancel is CancelOrder for some of the book's orders at once, by their keys. It refuses them all if the book lacks one,
 // since a slip in a key would leave the real order to pay. It returns their outcomes, even with an error.
 func (w *Wallet) Cancel(ctx context.Context, keys ...string) ([]Outcome, error) {
@@ -95,7 +98,7 @@ func (w *Wallet) runErrands(ctx context.Context, entries []*Entry, aim aim, want
 // payroll, so check the name. It returns the outcomes of the rows that the book has, even with an error: see CancelOrder.
 //
 // Another device may have been told to pay cancelled rows since an earlier try's stop entered, so a repeat stops the next round too.
-// If that stop also enters between two tries, the cancel holds only as of its block, and StoppedEarlier is told when that was.
+// If that stop also enters between two tries, the book closes the rows as of its block, and the error is ErrStoppedEarlier.
 func (w *Wallet) CancelPayroll(ctx context.Context, name string, placed time.Time) ([]Outcome, error) {
 	if err := errors.Join(checkPayrollName(name, ""), checkDate(placed)); err != nil {
 		return nil, err
@@ -120,8 +123,8 @@ func (w *Wallet) CancelPayroll(ctx context.Context, name string, placed time.Tim
 		s.began = seconds(w.client.now())
 		err = w.client.persist(ctx, func(node string) error { return s.step(ctx, node) })
 	}
-	if err == nil && s.entered < s.began && w.StoppedEarlier != nil {
-		w.StoppedEarlier(name, time.Unix(int64(s.entered), 0).UTC())
+	if err == nil && s.entered < s.began {
+		err = fmt.Errorf("%w, at %s; a run that was told to pay cancelled rows since then may still pay", ErrStoppedEarlier, dated(chain.Time(1000*s.entered)))
 	}
 	outcomes := []Outcome{}
 	unread := w.shelf.lastUse(ctx, func(b *book) {

@@ -75,7 +75,7 @@ func (e *errand) done() bool {
 
 // step does all that it can at one node. It posts a second time if the first payment turns out to be too old.
 func (e *errand) step(ctx context.Context, node string) (err error) {
-	if err := e.update(ctx, func(b *book) *Entry { return e.entry }); err != nil || e.done() {
+	if err := e.reread(ctx); err != nil || e.done() {
 		return err
 	}
 	if e.since != 0 && e.entry.State != Unverified {
@@ -117,6 +117,10 @@ func (e *errand) update(ctx context.Context, change func(*book) *Entry) error {
 		return halt(reused)
 	}
 	return err
+}
+
+func (e *errand) reread(ctx context.Context) error {
+	return e.update(ctx, func(*book) *Entry { return e.entry })
 }
 
 // differsFrom refuses a second order under one key.
@@ -235,6 +239,13 @@ func (e *errand) look(ctx context.Context, node string) error {
 	}
 	if !errors.As(unseen, new(pruned)) {
 		return unseen
+	}
+	if e.entry.Certified != nil {
+		if err := e.passFormerForks(ctx); err != nil {
+			return err
+		} else if err := e.reread(ctx); err != nil || e.done() {
+			return err
+		}
 	}
 	if err := e.ask(ctx, node); err != nil || e.done() {
 		return err

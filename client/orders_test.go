@@ -227,6 +227,16 @@ func TestAWalletThatPaysOnceAWeekNeedsNoArchive(t *testing.T) {
 		s.pays(s.wallet(), invoice(2))
 		s.pendingIs(s.wallet())
 	})
+	tell(t, "though the ledger still has the record of an order whose block is pruned, from before a reset", func(s story) {
+		s.commits(s.wallet(), invoice(1))
+		s.passes(time.Minute)
+		s.with(func() { s.reset(true) })
+		s.passes(time.Minute)
+		s.prune()
+		s.pays(s.wallet(), invoice(1))
+		s.pendingIs(s.wallet())
+		s.hasPaid(1)
+	})
 	tell(t, "unless it was killed while an order paid, and then it can waive", func(s story) {
 		s.losesOrder(invoice(1))
 		s.lets(1)

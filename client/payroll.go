@@ -41,6 +41,9 @@ type Payroll struct {
 	// IfRepeated, IfHeld and IfCancelled answer the doubts that a Preview lists. Repeats is IfRepeated: PayAnyway.
 	IfRepeated, IfHeld, IfCancelled Choice
 	Repeats                         bool
+	// Besides has the keys of single orders that are like rows, but were for other debts. IfRepeated does not
+	// answer for a new one, since a program that pays the same rows each month always sets it.
+	Besides []string
 	// HeldSince says that the key's nonce payments from before it were for other debts, such as last month's. IfHeld: Skip needs it.
 	HeldSince chain.Time
 	// Sending, if set, is told of the outcomes so far before a run sends its first payments.

@@ -163,22 +163,17 @@ func TestOneStopEndsAPayroll(t *testing.T) {
 		s.loses(p)
 		s.stopsUnseen("a")
 		s.unheard(func() { s.runs(s.bookless(), p.but(uncancelled), context.DeadlineExceeded) })
-		w := s.wallet()
-		w.StoppedEarlier = func(string, time.Time) { s.Error("it ended on an earlier stop") }
-		s.cancels(w, "a")
+		s.cancels(s.wallet(), "a")
 		s.hasPaid()
 	})
-	tell(t, "or says from when it holds, if the next try's stop entered unseen too", func(s story) {
+	tell(t, "or fails, if the next try's stop entered unseen too", func(s story) {
 		s.loses(payrollOf("a", 1, 2))
 		s.stopsUnseen("a")
-		before := s.clock()
 		s.stopsUnseen("a")
-		w, after, told := s.wallet(), s.clock(), time.Time{}
-		w.StoppedEarlier = func(_ string, at time.Time) { told = at }
-		if s.cancels(w, "a"); !told.After(before) || !told.Before(after) {
-			s.Errorf("it said %v of a stop between %v and %v", told, before, after)
-		}
 		s.unheard(func() { s.runs(s.bookless(), payrollOf("a", 1, 2).but(uncancelled), context.DeadlineExceeded) })
+		if _, err := s.wallet().CancelPayroll(s.soon(), "a", time.Time{}); !errors.Is(err, ErrStoppedEarlier) {
+			s.Errorf("with another device's rows on their way, it gave %v", err)
+		}
 		s.cancels(s.wallet(), "a")
 		s.hasPaid()
 	})
@@ -302,6 +297,17 @@ func TestADoubtfulPayrollIsRefused(t *testing.T) {
 		s.runs(s.wallet(), payrollOf("a", 1, 2), ErrPayrollRepeated)
 		s.runs(s.wallet(), payrollOf("a", 2), nil)
 		s.hasPaid(1, 2)
+	})
+	tell(t, "a wage that was paid by hand since last month, though the rows repeat each month", func(s story) {
+		monthly := func(name string) Payroll { return payrollOf(name, 1, 2).but(repeating) }
+		s.runs(s.wallet(), monthly("january"), nil)
+		s.pays(s.wallet(), invoice(2))
+		s.runs(s.wallet(), monthly("february"), ErrPaidByHand)
+		s.runs(s.wallet(), monthly("february").but(func(p *Payroll) { p.Besides = []string{invoice(1).Key} }), ErrPaidByHand)
+		s.hasPaid(1, 2, 2)
+		s.runs(s.wallet(), monthly("february").but(func(p *Payroll) { p.Besides = []string{invoice(2).Key} }), nil)
+		s.runs(s.wallet(), monthly("march"), nil)
+		s.hasPaid(1, 1, 1, 2, 2, 2, 2)
 	})
 	tell(t, "a cancelled copy does not hide the paid payroll", func(s story) {
 		s.runs(s.wallet(), payrollOf("a", 1), nil)

@@ -191,7 +191,9 @@ func (p *Preview) findDuplicates() {
 // findRepeated lists the unpaid rows that are like other orders in the book. A row that a run has recorded is doubted only for later ones.
 func (p *Preview) findRepeated(b *book) {
 	others, unfinished := map[terms][]*Entry{}, map[string]bool{}
-	for _, e := range b.entries(func(e *Entry) bool { return !e.In(p.payroll.Name) && !e.givenUp() }) {
+	for _, e := range b.entries(func(e *Entry) bool {
+		return !e.In(p.payroll.Name) && !e.givenUp() && !slices.Contains(p.payroll.Besides, e.Key)
+	}) {
 		others[e.terms().bare()] = append(others[e.terms().bare()], e)
 		unfinished[e.Payroll] = unfinished[e.Payroll] || e.owed()
 	}
@@ -199,14 +201,17 @@ func (p *Preview) findRepeated(b *book) {
 		terms
 		after uint64
 	}
-	doubted, named := map[doubt]bool{}, map[*Entry]bool{}
+	doubted, named, byHand := map[doubt]bool{}, map[*Entry]bool{}, map[*Entry]bool{}
 	for i, e := range p.entries {
 		d := doubt{e.terms(), e.Number}
 		if _, asked := doubted[d]; e.owed() && !asked {
 			doubted[d] = false
-			for _, other := range others[d.bare()] {
+			rowFollows := false
+			for _, other := range slices.Backward(others[d.bare()]) {
 				if other.Number > e.Number && d.like(other.Reference) {
 					doubted[d], named[other] = true, true
+					rowFollows = rowFollows || other.Payroll != ""
+					byHand[other] = byHand[other] || !rowFollows
 				}
 			}
 		}
@@ -217,6 +222,9 @@ func (p *Preview) findRepeated(b *book) {
 	for _, e := range b.entries(func(e *Entry) bool { return named[e] }) {
 		if e.Payroll == "" || p.RepeatedIn[e.Payroll] == 0 {
 			p.RepeatedUnder = append(p.RepeatedUnder, cmp.Or(e.Payroll, e.Key))
+		}
+		if byHand[e] {
+			p.ByHand = append(p.ByHand, e.Key)
 		}
 		if p.RepeatedIn[e.Payroll]++; e.Payroll != "" && unfinished[e.Payroll] {
 			p.unfinished = e.Payroll

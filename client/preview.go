@@ -14,6 +14,7 @@ import (
 var (
 	ErrPayrollChanged  = errors.New("the payroll has lost or changed an order that has paid, or may yet")
 	ErrPayrollRepeated = errors.New("orders belong to another payroll")
+	ErrPaidByHand      = errors.New("a row may have been paid by hand")
 	ErrDuplicates      = errors.New("the payroll has equal rows")
 	ErrPayrollReused   = errors.New("the payroll's name was used before")
 	ErrUnfinished      = errors.New("another payroll is unfinished")
@@ -46,6 +47,8 @@ type Preview struct {
 	Repeated      []int
 	RepeatedIn    map[string]int
 	RepeatedUnder []string
+	// ByHand has the keys of those single orders that no like row of a payroll has followed: see Payroll.Besides.
+	ByHand []string
 	// Reused says that the payroll's paid orders may be those of the one before: see Payroll.Source.
 	Reused bool
 	// Held are like nonce payments from HeldFrom to HeldUntil: see ErrHeld. Unseen says that no node shows some of the key's nonce payments.
@@ -98,6 +101,8 @@ func (p *Preview) Err() error {
 		return fmt.Errorf("%d of its %d %w, %s", len(p.Repeated), rows, ErrPayrollRepeated, p.Elsewhere())
 	case p.unfinished != "": // Whoever pays the same rows each month always says so, even with a slip in the name.
 		return fmt.Errorf("%w: %q, which has %d of these %d orders", ErrUnfinished, p.unfinished, p.RepeatedIn[p.unfinished], rows)
+	case len(p.ByHand) > 0:
+		return fmt.Errorf("%w, as the order %q (%d in all)", ErrPaidByHand, p.ByHand[0], len(p.ByHand))
 	case p.stuck > 0:
 		return fmt.Errorf("%d of its %d orders were sent, and may have paid: %w", p.stuck, rows, ErrNeedsArchive)
 	case p.Unseen && payroll.IfHeld != PayAnyway:

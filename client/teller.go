@@ -15,8 +15,6 @@ import (
 type teller struct {
 	// Converting, if set, is called before the wallet converts a key that has paid by nonce. Programs that know no orders can't pay from it afterwards.
 	Converting func()
-	// StoppedEarlier, if set, is called when a payroll's cancel ends on a stop that entered before the call began: see CancelPayroll.
-	StoppedEarlier func(payroll string, at time.Time)
 
 	keeper
 	key chain.Signer

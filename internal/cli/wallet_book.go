@@ -66,10 +66,6 @@ func (f *bookFlags) useWallet(ctx context.Context, signs bool, run func(context.
 		wallet.Converting = func() {
 			fmt.Fprintln(os.Stderr, "This key has paid by nonce, so it is first converted to orders, for one fee. Older wallets can't pay from it afterwards.")
 		}
-		wallet.StoppedEarlier = func(payroll string, at time.Time) {
-			fmt.Fprintf(os.Stderr, "An earlier try stopped %q at %s. A run that was given --cancelled pay since then is NOT stopped; "+
-				"to stop it, cancel once more, with a --timeout that lets the command finish.\n", payroll, at.Format(time.RFC3339))
-		}
 		return run(ctx, nodes, wallet)
 	})
 }

@@ -19,9 +19,6 @@ type walletCancelCommand struct {
 	Placed    *moment  `placeholder:"TIME" help:"The date that they were given with --placed. The book then need not know them."`
 	Elsewhere bool     `help:"They have no date, and were given to another device, so the book need not know them."`
 	bookFlags
-
-	// asOf is set if the payroll's cancel rests on an earlier command's stop.
-	asOf time.Time
 }
 
 // cancelTally sums up a cancel. Open orders may still pay.
@@ -30,7 +27,6 @@ type cancelTally struct {
 	Paid      int                     `json:"paid"`
 	Open      int                     `json:"open"`
 	Orders    map[string]client.State `json:"orders"`
-	AsOf      time.Time               `json:"as_of,omitzero"`
 }
 
 func (c *walletCancelCommand) Run(ctx context.Context) error {
@@ -45,8 +41,6 @@ func (c *walletCancelCommand) Run(ctx context.Context) error {
 		if err := c.checkName(ctx, wallet); err != nil {
 			return err
 		}
-		warn := wallet.StoppedEarlier
-		wallet.StoppedEarlier = func(payroll string, at time.Time) { c.asOf = at; warn(payroll, at) }
 		var singles, rows []client.Outcome
 		var cancels errgroup.Group // each is racing its payments
 		cancels.Go(func() (err error) {
@@ -62,6 +56,9 @@ func (c *walletCancelCommand) Run(ctx context.Context) error {
 		err := cancels.Wait()
 		if errors.Is(err, client.ErrNoOrder) {
 			err = fmt.Errorf("%w\nIf it was given to another device, add its --placed, or else --elsewhere", err)
+		}
+		if errors.Is(err, client.ErrStoppedEarlier) {
+			return fmt.Errorf("%w\nTo stop such a run too, cancel once more, with a --timeout that lets the command finish", err)
 		}
 		if errors.Is(err, client.ErrHeld) {
 			return fmt.Errorf("%w\nIt can pay no more, but it may have paid before. 'kestrel wallet history' shows the key's payments", err)
@@ -104,7 +101,7 @@ func (c *walletCancelCommand) cancelOrders(ctx context.Context, wallet *client.W
 }
 
 func (c *walletCancelCommand) report(singles, rows []client.Outcome, err error) error {
-	t := cancelTally{Orders: map[string]client.State{}, AsOf: c.asOf}
+	t := cancelTally{Orders: map[string]client.State{}}
 	for _, o := range slices.Concat(singles, rows) {
 		t.Orders[o.Key] = o.State
 	}
@@ -141,9 +138,6 @@ func (c *walletCancelCommand) print(t cancelTally, singles []client.Outcome, has
 		rows.add("may still pay", number(t.Open))
 	} else if c.Name != "" && done {
 		rows.add(c.Name, "STOPPED; to see which rows had paid, run its sheet with --cancelled skip")
-	}
-	if !t.AsOf.IsZero() {
-		rows.add("as of", t.AsOf.Format(time.RFC3339))
 	}
 	if c.Placed != nil {
 		rows.add("with the date", c.Placed.Format(time.RFC3339)+"; what has another date, or none, is not cancelled")

@@ -94,7 +94,10 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 		s.says("wallet pay "+payee+" 5 --id rent --wait final", "FINAL")
 		s.write("rent.csv", payrollOf(columns, payee, 5, 6))
 		s.fails("wallet pay --file rent.csv --dry-run", `those match the order "rent"`, "take its row out")
+		s.fails("wallet pay --file rent.csv --repeated pay", `by hand, as the order "rent"`, "--besides")
 		s.hasFinal(payee, 15)
+		s.says("wallet pay --file rent.csv --besides rent", "paid now 2")
+		s.hasFinal(payee, 26)
 	})
 	run("next month's file of the same name", func(t *testing.T, s shell, payee string) {
 		must.Pass(t, os.Mkdir(filepath.Join(s.dir, "february"), 0o700))

@@ -30,7 +30,7 @@ type doubt struct {
 	// question is put at a terminal, and settle takes one of the answers. Some doubts have none.
 	question string
 	answers  []client.Choice
-	settle   func(*walletPayCommand, client.Choice)
+	settle   func(*walletPayCommand, *client.Preview, client.Choice)
 }
 
 var (
@@ -45,13 +45,20 @@ var (
 		{
 			client.ErrPayrollReused, "If this is the next payroll, give it a new --name. To pay only the rows that are not paid yet, add --repeated skip",
 			"Skip the rows that were paid? If this is the next payroll, stop and give it a new --name.", []client.Choice{client.Skip},
-			func(c *walletPayCommand, answer client.Choice) { c.Repeated = &answer },
+			func(c *walletPayCommand, _ *client.Preview, answer client.Choice) { c.Repeated = &answer },
 		},
 		{
 			client.ErrPayrollRepeated, "If all are owed again, add --repeated pay. If a payroll was for the same debts, give that one's --name, which pays only the rest.\n" +
 				"If an order was, take its row out of the sheet",
 			"Pay them again? If any was for the same debt, stop.", []client.Choice{client.PayAnyway},
-			func(c *walletPayCommand, answer client.Choice) { c.Repeated = &answer },
+			func(c *walletPayCommand, _ *client.Preview, answer client.Choice) { c.Repeated = &answer },
+		},
+		{
+			client.ErrPaidByHand, "If that order was for the same debt, take its row out of the sheet. If not, add --besides with its ID",
+			"Pay the rows as well? If any was for the same debt, stop.", []client.Choice{client.PayAnyway},
+			func(c *walletPayCommand, p *client.Preview, _ client.Choice) {
+				c.Besides = append(c.Besides, p.ByHand...)
+			},
 		},
 		{err: client.ErrPayrollStopped, advice: "Take the rows that are to stay cancelled out of the sheet, and add --cancelled pay"},
 		{err: client.ErrStopping, advice: "Run that 'kestrel wallet cancel' again until it ends"},
@@ -66,23 +73,23 @@ var (
 		{
 			client.ErrCancelled, "Add --cancelled pay or --cancelled skip",
 			"Pay them after all, or skip them?", payOrSkip,
-			func(c *walletPayCommand, answer client.Choice) { c.Cancelled = &answer },
+			func(c *walletPayCommand, _ *client.Preview, answer client.Choice) { c.Cancelled = &answer },
 		},
 		{
 			client.ErrHeld, "Name the wallet's old book with --record. Or, if some of those payments were for these rows, add --held skip, and\n" +
 				"--held-since the time of the first of them; 'kestrel wallet history' has the times. Only if none was, add --held pay.\n" + adviseWaive,
 			"Pay them anyway? If any payment between those dates was for these rows, stop.", []client.Choice{client.PayAnyway},
-			func(c *walletPayCommand, answer client.Choice) { c.Held = &answer },
+			func(c *walletPayCommand, _ *client.Preview, answer client.Choice) { c.Held = &answer },
 		},
 		{
 			client.ErrDuplicates, "To pay each of them, add --duplicates pay. To pay only one, add --duplicates skip",
 			"Pay each of them, or skip all but one?", payOrSkip,
-			func(c *walletPayCommand, answer client.Choice) { c.Duplicates = &answer },
+			func(c *walletPayCommand, _ *client.Preview, answer client.Choice) { c.Duplicates = &answer },
 		},
 		{
 			errUnclear, "Mend the file, or add --as-read",
 			"Pay it as it was read?", []client.Choice{client.PayAnyway},
-			func(c *walletPayCommand, _ client.Choice) { c.AsRead = true },
+			func(c *walletPayCommand, _ *client.Preview, _ client.Choice) { c.AsRead = true },
 		},
 	}
 )
@@ -126,7 +133,7 @@ func (c *walletPayCommand) review(ctx context.Context, wallet *client.Wallet, fi
 		if err != nil {
 			return nil, err
 		}
-		d.settle(c, answer)
+		d.settle(c, preview, answer)
 	}
 }
 

@@ -6,8 +6,8 @@
 
 **Cause.** The cancel ended on its own earlier stop unless the ledger showed the next round. No proof shows rows that are still on their way.
 
-**Fix.** The repeat stops the next round too, and the book notes that it has. Any anchored stop can be undone, so only one that becomes final during the call covers every earlier run. To insist on that would keep short calls from ever finishing. So a cancel whose second stop also entered between tries ends there, and says as of when it holds.
+**Fix.** The repeat stops the next round too, and the book notes that it has. Any anchored stop can be undone, so only one that becomes final during the call covers every earlier run. To insist on that would keep short calls from ever finishing. So a cancel whose second stop also entered between tries closes the rows there, but returns an error that gives the stop's time. At first it only warned and exited 0, which a script would have taken for a whole cancel.
 
-**Cost.** One more fee for a cancel that is cut short. A caller whose tries were cut short twice must read the warning, since the command exits 0.
+**Cost.** One more fee for a cancel that is cut short. A caller whose tries were cut short twice must cancel once more to get an exit code of 0.
 
 **Test.** Two stories in `TestOneStopEndsAPayroll`. `TestShortCommandsGetThrough` is unchanged.
