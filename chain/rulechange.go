@@ -10,7 +10,7 @@ import (
 const (
 	// DefaultNotice outlasts every payment that was signed before a change was enacted, also by a clock that is ahead.
 	DefaultNotice = MaxExpiry + 10*time.Minute
-	// MaxNotice is bounded because changes begin in order, so a far date would hold up all later ones.
+	// MaxNotice is bounded because changes of the ledger's rules begin in order, so a far date would hold up all later ones.
 	MaxNotice = 30 * 24 * time.Hour
 )
 

@@ -13,12 +13,14 @@ import (
 // These bound the rules in a genesis file and in a change alike.
 const (
 	MinEpoch         = time.Second
-	MaxEpoch         = 365 * 24 * time.Hour
 	MaxBlockInterval = time.Minute
 )
 
 // FirstProtocol is the protocol's version on a chain that has not changed it.
 const FirstProtocol = 5
+
+// maxNewEpoch is bounded because a mistake takes two epochs to undo, and no reset can come sooner.
+const maxNewEpoch = 24 * time.Hour
 
 // Rules are all that a running chain can change.
 type Rules struct {
@@ -108,6 +110,15 @@ func (r Rules) Since(before Rules) Settings {
 
 // With returns the rules after a change. It refuses, by name, any that the chain could not go on with.
 func (r Rules) With(change Settings) (Rules, error) {
+	next, err := r.Overlay(change)
+	if err != nil {
+		return r, err
+	}
+	return next, next.checkAfter(r)
+}
+
+// Overlay is With, and checks only the names and the form of the values.
+func (r Rules) Overlay(change Settings) (Rules, error) {
 	next := r
 	known := next.list()
 	for _, name := range slices.Sorted(maps.Keys(change)) {
@@ -130,8 +141,8 @@ func (r Rules) checkAfter(before Rules) error {
 	}
 	// A new interval begins at once, and a new epoch only after those that have been promised.
 	switch shortestEpoch := min(r.Epoch, before.Epoch); {
-	case r.Epoch < MinEpoch || r.Epoch > MaxEpoch:
-		return fmt.Errorf("epoch is %s; want %s to %s", r.Epoch, MinEpoch, MaxEpoch)
+	case r.Epoch < MinEpoch || r.Epoch > max(maxNewEpoch, before.Epoch):
+		return fmt.Errorf("epoch is %s; want %s to %s", r.Epoch, MinEpoch, maxNewEpoch)
 	case r.BlockInterval < 0 || r.BlockInterval > MaxBlockInterval:
 		return fmt.Errorf("block_interval is %s; want 0s to %s", r.BlockInterval, MaxBlockInterval)
 	case r.BlockInterval >= shortestEpoch:

@@ -110,6 +110,7 @@ func goOnFrom(t *testing.T, homes string) {
 		text, _ := os.ReadFile(in("book.json"))
 		return json.Unmarshal(text, &book) == nil && book.Balances[7] == before.Accounts[before.Payee].Committed.Balance+50+25
 	})
+	resizeSet(t, in("net"), anchor, urls[0], "3")
 }
 
 // expectOnChain waits, since a carry may take several blocks.

@@ -60,6 +60,7 @@ type posted struct {
 
 type setAt struct {
 	cursor uint64
+	seats  int
 	set    *chain.Set
 }
 
@@ -158,15 +159,18 @@ func (r *registry) Standings() map[chain.Key]Standing {
 
 // SetAt returns the validator set after the first cursor registrations.
 // The cursor must not be past Registrations.
-func (r *registry) SetAt(cursor uint64) *chain.Set {
+func (r *registry) SetAt(cursor uint64) *chain.Set { return r.SetWith(cursor, r.SeatsAt(cursor)) }
+
+// SetWith is SetAt for any number of seats.
+func (r *registry) SetWith(cursor uint64, seats int) *chain.Set {
 	cursor = max(cursor, r.base.Cursor)
 	i := 0
-	for i < cachedSets-1 && r.sets[i].set != nil && r.sets[i].cursor != cursor {
+	for i < cachedSets-1 && r.sets[i].set != nil && (r.sets[i].cursor != cursor || r.sets[i].seats != seats) {
 		i++
 	}
 	found := r.sets[i]
-	if found.set == nil || found.cursor != cursor {
-		found = setAt{cursor, r.buildSet(cursor, r.SeatsAt(cursor))}
+	if found.set == nil || found.cursor != cursor || found.seats != seats {
+		found = setAt{cursor, seats, r.buildSet(cursor, seats)}
 	}
 	copy(r.sets[1:i+1], r.sets[:i])
 	r.sets[0] = found

@@ -2,6 +2,7 @@ package anchor
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -22,17 +23,27 @@ func (p *Proposal) ApprovedBy(key chain.Key) bool {
 	return slices.ContainsFunc(p.Approvals, func(a chain.Approval) bool { return a.Key == key })
 }
 
+// ApprovalsIn returns the approvals of those members of a set that count, and their stake.
+func (p *Proposal) ApprovalsIn(set *chain.Set, counts func(chain.Key) bool) (approvals []chain.Approval, stake chain.Stake) {
+	for _, approval := range p.Approvals {
+		if i, member := set.Index(approval.Key); member && counts(approval.Key) {
+			approvals, stake = append(approvals, approval), stake+set.At(i).Stake
+		}
+	}
+	return approvals, stake
+}
+
 // An Enactment is a change of rules that a quorum has approved.
 type Enactment struct {
 	chain.RuleChange
 	ID chain.Hash `json:"id"`
 	// Index is that of the enacting entry.
 	Index uint64 `json:"index"`
-	// Date is the earliest that it begins. It is never before that of an earlier change.
+	// Date is the earliest that it begins. Among changes of the ledger's rules, dates never fall.
 	Date chain.Time `json:"date"`
 	// Begun is the index of the entry that put it in force, or 0 while it is still to come.
 	Begun uint64 `json:"begun,omitempty"`
-	// Rules are the whole rules after it.
+	// Rules are the whole rules after it and all before it.
 	Rules chain.Rules `json:"-"`
 }
 
@@ -41,10 +52,15 @@ type rulebook struct {
 	Proposed *Proposal `json:"proposed,omitempty"`
 	// Enacted holds every change since genesis, by number.
 	Enacted []Enactment `json:"enacted,omitempty"`
+	// LastStep is the index of the newest entry about the rules.
+	LastStep uint64 `json:"last_rule_step,omitempty"`
+	// inForce is nil while those of genesis are.
+	inForce *chain.Rules
 }
 
 // after returns the book after a step that has been checked.
 func (b rulebook) after(e *Entry, g *chain.Genesis) rulebook {
+	b.LastStep = e.Index
 	switch step := must.Get(e.ruleStep()); e.Fact.Kind {
 	case RulesProposed:
 		b.Proposed = &Proposal{RuleChange: *step.Change, ID: step.ID, Time: e.Time}
@@ -55,14 +71,15 @@ func (b rulebook) after(e *Entry, g *chain.Genesis) rulebook {
 		b.Proposed = nil
 	case RulesEnacted:
 		next := Enactment{RuleChange: b.Proposed.RuleChange, ID: step.ID, Index: e.Index, Date: e.Time.Add(b.Proposed.Notice())}
-		if len(b.Enacted) > 0 {
-			next.Date = max(next.Date, b.Enacted[len(b.Enacted)-1].Date)
-		}
 		next.Rules, _ = b.rules(g, len(b.Enacted)).With(next.Set) // readers have refused rules that they don't know
 		b.Proposed, b.Enacted = nil, append(slices.Clip(b.Enacted), next)
+		if queue := b.ofLedger(g); len(queue) > 1 {
+			queue[len(queue)-1].Date = max(queue[len(queue)-1].Date, queue[len(queue)-2].Date)
+		}
 	case RulesBegun:
 		b.Enacted = slices.Clone(b.Enacted)
-		b.Enacted[b.begun()].Begun = e.Index
+		b.Enacted[slices.IndexFunc(b.Enacted, func(e Enactment) bool { return e.ID == step.ID })].Begun = e.Index
+		b.inForce = new(b.inForceWith(g, step.ID))
 	}
 	return b
 }
@@ -75,13 +92,27 @@ func (b rulebook) rules(g *chain.Genesis, changes int) chain.Rules {
 	return b.Enacted[changes-1].Rules
 }
 
-// begun counts the changes that have been put in force.
-func (b rulebook) begun() int {
-	count := len(b.Enacted)
-	for count > 0 && b.Enacted[count-1].Begun == 0 {
-		count--
+// inForceWith returns the rules in force, were one more change begun. Changes may begin out of order, so that none that
+// is far off or held up delays an urgent one. Each rule then has the value of the newest change that sets it.
+func (b rulebook) inForceWith(g *chain.Genesis, also chain.Hash) chain.Rules {
+	all := chain.Settings{}
+	for i := range b.Enacted {
+		if e := &b.Enacted[i]; e.Begun > 0 || e.ID == also {
+			maps.Copy(all, e.Set)
+		}
 	}
-	return count
+	rules, _ := g.Rules().Overlay(all) // readers have refused rules that they don't know
+	return rules
+}
+
+// ofLedger returns the enactments that change the ledger's rules.
+func (b rulebook) ofLedger(g *chain.Genesis) (all []*Enactment) {
+	for i := range b.Enacted {
+		if e := &b.Enacted[i]; e.Rules.LedgerRules != b.rules(g, i).LedgerRules {
+			all = append(all, e)
+		}
+	}
+	return all
 }
 
 // settleRules completes the rules in a summary's fold. A summary shows no approvals, so it overrules nothing that this log has checked.
@@ -101,7 +132,8 @@ func (l *Log) settleRules(s *Summary, f *fold) (err error) {
 			return fmt.Errorf("%w (%w)", ErrTooOld, err)
 		}
 	}
-	return checkSpeaks(f.rules(l.genesis, f.begun()))
+	f.inForce = new(f.inForceWith(l.genesis, chain.Hash{}))
+	return checkSpeaks(*f.inForce)
 }
 
 // Proposal returns the open one, or nil.
@@ -111,11 +143,37 @@ func (l *Log) Proposal() *Proposal { return l.book.Proposed }
 func (l *Log) Enactments() []Enactment { return slices.Clip(l.book.Enacted) }
 
 // RulesToCome returns the enactments that have not begun.
-func (l *Log) RulesToCome() []Enactment { return l.Enactments()[l.book.begun():] }
+func (l *Log) RulesToCome() []Enactment {
+	return slices.DeleteFunc(slices.Clone(l.book.Enacted), func(e Enactment) bool { return e.Begun > 0 })
+}
 
-// Rules returns those of the newest change that has begun. Some take hold a little later: the ledger's with a batch,
+// RulesDue returns the enactments that an entry of some time could begin. Those of the ledger's rules begin in order.
+func (l *Log) RulesDue(now chain.Time) (due []*Enactment) {
+	for i := range l.book.Enacted {
+		if e := &l.book.Enacted[i]; e.Begun == 0 && e.Date <= now {
+			queue := l.book.ofLedger(l.genesis)
+			if place := slices.Index(queue, e); place < 1 || queue[place-1].Begun > 0 {
+				due = append(due, e)
+			}
+		}
+	}
+	return due
+}
+
+// RulesOnceBegun returns what Rules will be if the enactment with an ID is the next to begin.
+func (l *Log) RulesOnceBegun(id chain.Hash) chain.Rules { return l.book.inForceWith(l.genesis, id) }
+
+// Rules returns those that the changes which have begun put in force. Some take hold a little later: the ledger's with a batch,
 // the epoch as EpochLength says, and the largest set as SeatsAt says.
-func (l *Log) Rules() chain.Rules { return l.book.rules(l.genesis, l.book.begun()) }
+func (l *Log) Rules() chain.Rules {
+	if l.book.inForce == nil {
+		return l.genesis.Rules()
+	}
+	return *l.book.inForce
+}
+
+// LastRuleStep returns the index of the newest entry about the rules, or 0.
+func (l *Log) LastRuleStep() uint64 { return l.book.LastStep }
 
 // NewestRules returns those after every enactment, begun or not.
 func (l *Log) NewestRules() chain.Rules { return l.book.rules(l.genesis, len(l.book.Enacted)) }
@@ -124,12 +182,12 @@ func (l *Log) NewestRules() chain.Rules { return l.book.rules(l.genesis, len(l.b
 // A fresh batch may make only one that has begun. Older batches are checked against them all, since a restore may
 // lose the entry that began a change, but then never the enactment.
 func (l *Log) LedgerChanges() (enacted []chain.LedgerChange, begun int) {
-	for i, e := range l.book.Enacted {
-		if e.Rules.LedgerRules == l.book.rules(l.genesis, i).LedgerRules {
-			continue
-		}
-		if enacted = append(enacted, chain.LedgerChange{Number: e.Number, Date: e.Date, Rules: e.Rules.LedgerRules}); e.Begun > 0 {
-			begun++
+	all := l.book.ofLedger(l.genesis)
+	for i, e := range all {
+		enacted = append(enacted, chain.LedgerChange{Number: e.Number, Date: e.Date, Rules: e.Rules.LedgerRules})
+		// A change that was mended in time begins together with its repair, so that no payment comes between them.
+		if mended := i+1 < len(all) && all[i+1].Date == e.Date && all[i+1].Index < e.Begun; e.Begun > 0 && !mended {
+			begun = i + 1
 		}
 	}
 	return enacted, begun
@@ -146,6 +204,15 @@ func (l *Log) NextRuleChange() chain.RuleChange {
 
 // Approvers returns the set of which a quorum must approve a change: the one that signs the block after the checkpoint.
 func (l *Log) Approvers() *chain.Set { return l.SetAt(l.Required()) }
+
+// MostSeats returns the largest set that any of the chain's rules allow.
+func (l *Log) MostSeats() int {
+	most := l.genesis.MaxValidators
+	for i := range l.book.Enacted {
+		most = max(most, l.book.Enacted[i].Rules.MaxValidators)
+	}
+	return most
+}
 
 // EpochLength returns the least length of the present epoch.
 func (l *Log) EpochLength() time.Duration { return l.lengthAfter(len(l.epochs) - 2) }

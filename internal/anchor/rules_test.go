@@ -101,12 +101,24 @@ func TestAnUnknownRuleBindsOnlyOnceItIsEnacted(t *testing.T) {
 	}
 }
 
-func TestNoChangeOvertakesAnEarlierOne(t *testing.T) {
-	c := anchortest.New(3, 3, epoch)
+func TestOnlyTheLedgersChangesWaitForEarlierOnes(t *testing.T) {
+	c, later := anchortest.New(3, 3, epoch), start.Add(time.Hour)
 	log := begunLog(c)
-	c.Enact(log, start, slower, time.Hour)
-	if c.Enact(log, start, chain.Settings{"epoch": "1m"}, 0); log.RulesToCome()[1].Date != start.Add(time.Hour) {
-		t.Errorf("the changes to come are %+v", log.RulesToCome())
+	mistake := c.Enact(log, start, chain.Settings{"fee": "5000", "fee_account": c.Key(9).Public().String(), "block_interval": "9s"}, time.Hour)
+	repair := c.Enact(log, start, chain.Settings{"fee": "5"}, 0)
+	urgent := c.Enact(log, start, slower, 0)
+	for _, step := range []struct {
+		now      chain.Time
+		id       chain.Hash
+		ofLedger int
+	}{{start, urgent, 0}, {later, mistake, 0}, {later, repair, 2}} {
+		if due := log.RulesDue(step.now); len(due) != 1 || due[0].ID != step.id {
+			t.Fatalf("%d changes are due before %+v", len(due), step)
+		}
+		c.Write(log, step.now, anchor.RuleStep{ID: step.id}.Entry(anchor.RulesBegun))
+		if _, begun := log.LedgerChanges(); begun != step.ofLedger || log.Rules().BlockInterval != 2*time.Second {
+			t.Fatalf("after %+v, %d of the ledger's changes have begun, and the rules are %+v", step, begun, log.Rules())
+		}
 	}
 }
 

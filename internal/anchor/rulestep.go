@@ -86,10 +86,10 @@ func (l *Log) CheckRuleStep(v chain.Verifier, e *Entry) error {
 	case kind == RulesProposed:
 		return l.checkProposal(step)
 	case kind == RulesBegun:
-		if coming := l.RulesToCome(); len(coming) == 0 || coming[0].ID != step.ID || e.Time < coming[0].Date {
+		if !slices.ContainsFunc(l.RulesDue(e.Time), func(due *Enactment) bool { return due.ID == step.ID }) {
 			return fmt.Errorf("change %s is not the next to begin, or its date has not come", step.ID)
 		}
-		return checkSpeaks(l.RulesToCome()[0].Rules)
+		return checkSpeaks(l.RulesOnceBegun(step.ID))
 	case open == nil || open.ID != step.ID:
 		return fmt.Errorf("change %s is not the open proposal", step.ID)
 	case kind == RulesApproved:

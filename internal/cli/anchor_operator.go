@@ -10,9 +10,13 @@ import (
 
 // operatorFlags are those of the commands that the anchor's operator runs on a key.
 type operatorFlags struct {
-	Key    chain.Key `arg:"" help:"The validator's public key, as init and status print it."`
-	Anchor string    `required:"" env:"KESTREL_ANCHOR" placeholder:"URL" help:"The anchor's HTTP API, or its members' with commas."`
-	Token  string    `required:"" env:"KESTREL_TOKEN" placeholder:"T" help:"The operator's token, from the anchor's home."`
+	Key chain.Key `arg:"" help:"The validator's public key, as init and status print it."`
+	operatorAccess
+}
+
+type operatorAccess struct {
+	Anchor string `required:"" env:"KESTREL_ANCHOR" placeholder:"URL" help:"The anchor's HTTP API, or its members' with commas."`
+	Token  string `required:"" env:"KESTREL_TOKEN" placeholder:"T" help:"The operator's token, from the anchor's home."`
 }
 
 type admitCommand struct {

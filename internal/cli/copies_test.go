@@ -57,7 +57,7 @@ func TestTheOperatorsCommandsPassAProxyWithAPassword(t *testing.T) {
 		anchor.ServeHTTP(w, r)
 	}))
 	defer proxy.Close()
-	flags := operatorFlags{Key: h.Key.Public(), Anchor: strings.Replace(proxy.URL, "//", "//op:secret@", 1), Token: token}
+	flags := operatorFlags{Key: h.Key.Public(), operatorAccess: operatorAccess{strings.Replace(proxy.URL, "//", "//op:secret@", 1), token}}
 	must.Pass(t, (&admitCommand{flags, 1}).Run(t.Context()))
 	if err := (&removeCommand{operatorFlags: flags}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "never had stake") {
 		t.Errorf("removing an unknown key gave %v", err)

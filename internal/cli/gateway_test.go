@@ -87,7 +87,7 @@ func TestTheOperatorsCommandsTakeNoGarbledAnswerForTheAnchors(t *testing.T) {
 	must.Pass(t, registerAt(t, h, direct, token))
 	for _, g := range garblings {
 		flags := func(call string) operatorFlags {
-			return operatorFlags{Key: h.Key.Public(), Anchor: g.before(t, direct, call), Token: token}
+			return operatorFlags{Key: h.Key.Public(), operatorAccess: operatorAccess{g.before(t, direct, call), token}}
 		}
 		if (&admitCommand{flags("POST /v1/tokens"), 1}).Run(t.Context()) == nil {
 			t.Errorf("%v passed for a token", g)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -34,7 +35,15 @@ func checkSetAfter(ctx context.Context, h *home.Node, client *remote.Client, sta
 	if err != nil {
 		return fmt.Errorf("ask the anchor for the validator set: %w", err)
 	}
-	c := stakeChange{h.Key.Public(), stake, h.Genesis.MaxValidators}
+	rules, err := client.Rules(ctx)
+	if err != nil {
+		return fmt.Errorf("ask the anchor for the rules: %w", err)
+	}
+	seats, err := strconv.Atoi(rules.InForce["max_validators"])
+	if err != nil {
+		return fmt.Errorf("the anchor's max_validators: %w", err)
+	}
+	c := stakeChange{h.Key.Public(), stake, seats}
 	asked, err := (&statusCommand{Home: h.Dir}).node()
 	if err != nil {
 		return err

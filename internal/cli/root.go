@@ -32,6 +32,7 @@ type root struct {
 	Register registerCommand `cmd:"" help:"Join, leave or change stake."`
 	Admit    admitCommand    `cmd:"" help:"As the anchor's operator, make the token with which one key can register."`
 	Remove   removeCommand   `cmd:"" help:"As the anchor's operator, remove a lost or hostile key for good."`
+	Rules    rulesCommand    `cmd:"" help:"Show the rules, and propose, approve or withdraw a change of them."`
 	Status   statusCommand   `cmd:"" help:"Show a node's health, and warn of a coming reset."`
 	Wallet   walletCommand   `cmd:"" help:"Make a key, pay, and show balances, receipts and history."`
 	Load     loadCommand     `cmd:"" help:"Send open-loop load to a running cluster, and record what its clients are told."`

@@ -9,7 +9,6 @@ import (
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica/blocklog"
 	"harbor.example/kestrel/internal/replica/catchup"
-	"harbor.example/kestrel/internal/replica/pace"
 	"harbor.example/kestrel/internal/replica/peers"
 )
 
@@ -19,7 +18,7 @@ func (r *Replica) runCatchUp() {
 	work := r.catchUp.Step(catchup.Goal{
 		Fork: r.fork, Set: set, Tips: []chain.BatchRef{r.height.wanted, r.carryGoal()}, Through: r.carryThrough(),
 		Awaited: r.awaited, Backers: r.backersOf, Locked: r.height.evidence.ValidTip(), Accounts: r.cfg.Store.AnchoredAccounts(),
-		End: r.carryEnd(), Pace: pace.Idle(r.cfg.Genesis.BlockInterval), Wallets: r.cfg.Store.HeadSize(), Votes: set.Has(r.self),
+		End: r.carryEnd(), Pace: r.idlePace(), Wallets: r.cfg.Store.HeadSize(), Votes: set.Has(r.self),
 		Follower: !set.Has(r.self) && !r.net.Joining(), DiskFull: r.upkeep.Disk().Full, NoRoomForBlocks: !r.upkeep.HasRoomForBlocks(),
 		NoRoomForSnapshot: !r.upkeep.HasRoomToJump(), Archive: r.keepsArchive(), Unarchived: r.unarchived(),
 		Starting: !r.State().Ready && !r.State().Voting, Needed: r.stillNeeded(), Room: r.upkeep.UntilFull(),

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/consensus"
 	"harbor.example/kestrel/internal/replica/evidence"
@@ -66,9 +68,14 @@ func (h *height) wish() chain.Round {
 
 func (r *Replica) paymentsOverdue() bool { return pace.HeadOf(r.chain, r.fork).PaymentsOverdue() }
 
+// blockInterval only paces blocks, so nodes that read the anchor's log late may differ on it for a while.
+func (r *Replica) blockInterval() time.Duration { return r.anchor.Rules().BlockInterval }
+
+func (r *Replica) idlePace() time.Duration { return pace.Idle(r.blockInterval()) }
+
 // nextStart describes the height that is about to be entered.
 func (r *Replica) nextStart() pace.Start {
-	start := pace.Start{Head: pace.HeadOf(r.chain, r.fork), Now: r.now, Interval: r.cfg.Genesis.BlockInterval}
+	start := pace.Start{Head: pace.HeadOf(r.chain, r.fork), Now: r.now, Interval: r.blockInterval()}
 	last, head := r.height, r.chain.Head()
 	if last == nil {
 		return start

@@ -8,7 +8,6 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/fallback"
-	"harbor.example/kestrel/internal/replica/pace"
 	"harbor.example/kestrel/internal/replica/peers"
 	"harbor.example/kestrel/internal/replica/reset"
 )
@@ -34,7 +33,7 @@ type orphans struct {
 // openReset readies the reset's state, once the anchor's log is loaded.
 func (r *Replica) openReset() {
 	r.orphans.Machine = reset.New(reset.Config{
-		Self: r.self, MaxBatch: r.cfg.Genesis.MaxBatch, IdlePace: pace.Idle(r.cfg.Genesis.BlockInterval),
+		Self: r.self, MaxBatch: r.cfg.Genesis.MaxBatch, IdlePace: r.idlePace,
 		Anchor: r.anchor, Batches: knownBatches{r.chain}, Peers: r.table, Latest: r.latestTime,
 	}, r.fork, r.now)
 	r.orphans.worker = fallback.New(fallback.Config{

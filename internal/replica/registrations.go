@@ -4,7 +4,6 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/consensus"
-	"harbor.example/kestrel/internal/replica/pace"
 	"harbor.example/kestrel/internal/replica/registrations"
 )
 
@@ -12,7 +11,7 @@ import (
 const liveWithin = 8
 
 func (r *Replica) openGate() {
-	r.gate = registrations.New(r.anchor, r.cfg.Genesis.Epoch, pace.Idle(r.cfg.Genesis.BlockInterval))
+	r.gate = registrations.New(r.anchor, r.anchor.EpochLength, r.idlePace)
 }
 
 func (r *Replica) gateView() registrations.View {

@@ -81,6 +81,7 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 	r.SetTime(now)
 	if r.jobs.Err() == nil && r.startUp() {
 		r.followLedgerChanges()
+		r.cfg.Pool.SetBlockInterval(r.blockInterval())
 		r.ledger.CountLoan(r.catchUp.LoanCounts(r.height.set, r.orphans.Carry().Path))
 		r.stepOrphans()
 		r.checkRebuiltBodies()

@@ -85,7 +85,7 @@ func (r *Replica) onlyArchiveMayHave(want wire.Want) bool {
 }
 
 func (r *Replica) serveCommits(p *peer, want wire.Want) {
-	if read, count := r.blockLog.Commits(chain.Height(want.From), catchup.CommitsPerAnswer(want, r.cfg.Genesis.MaxValidators)); count > 0 {
+	if read, count := r.blockLog.Commits(chain.Height(want.From), catchup.CommitsPerAnswer(want, r.anchor.MostSeats())); count > 0 {
 		r.server.FromDisk(p.Peer, want, func(m *wire.Message) (err error) {
 			m.Commits, err = read()
 			return err

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/consensus"
@@ -50,6 +52,8 @@ func (t turns) FirstUp(number chain.Height, round chain.Round) chain.Key {
 }
 
 func (t turns) Level() bool { return t.r.ledger.Near(t.r.carryEnd()) }
+
+func (t turns) Interval() time.Duration { return t.r.blockInterval() }
 
 func (r *Replica) planner() spread.Planner {
 	return spread.Planner{Relays: r.table.Relays(r.progress()), DirectBytes: r.cfg.DirectBytes}
@@ -113,7 +117,7 @@ func (r *Replica) spreadPayments() {
 
 func (r *Replica) offeringRound() spread.Round {
 	h := r.height
-	round := spread.Round{Due: h.due, NextDue: h.due.Add(r.cfg.Genesis.BlockInterval), Taken: h.machine == nil || r.proposalAt(h.round()) != nil}
+	round := spread.Round{Due: h.due, NextDue: h.due.Add(r.blockInterval()), Taken: h.machine == nil || r.proposalAt(h.round()) != nil}
 	if r.paymentsOverdue() {
 		round.Due = r.now
 	}

@@ -43,7 +43,7 @@ func (r *Replica) openStartUp() {
 	r.freshness = startup.NewFreshness(r.anchor, r.cfg.Verifier, r.cfg.Challenge)
 	r.start = startup.New(startup.Config{
 		ChainID: r.chainID, Self: r.self, Verifier: r.cfg.Verifier, Challenge: r.cfg.Challenge,
-		BlockInterval: r.cfg.Genesis.BlockInterval, Epoch: r.cfg.Genesis.Epoch, Log: r.cfg.Log,
+		BlockInterval: r.blockInterval, Epoch: r.anchor.EpochLength, Log: r.cfg.Log,
 		SetAt: r.anchor.SetAt, SettledAt: r.settledAt, Linked: r.net.Keys, Unstarted: r.unstarted,
 		Listed:      func() chain.Hash { return r.anchor.ListedRecord(r.self) },
 		AwaitsStart: func(record chain.Hash) bool { return r.anchor.AwaitsStart(r.self, record) },

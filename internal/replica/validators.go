@@ -71,7 +71,7 @@ func (r *Replica) Candidates() []Candidate {
 	}
 	all := make([]Candidate, len(r.candidates.list))
 	for i, v := range r.candidates.list {
-		all[i] = Candidate{v.Key, v.Stake, i < r.cfg.Genesis.MaxValidators, r.live(v.Key) && (v.Key != r.self || r.freeToSign())}
+		all[i] = Candidate{v.Key, v.Stake, i < r.anchor.SeatsAt(r.anchor.Registrations()), r.live(v.Key) && (v.Key != r.self || r.freeToSign())}
 	}
 	return all
 }

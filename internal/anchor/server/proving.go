@@ -15,6 +15,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/anchor/service"
 	"harbor.example/kestrel/internal/base/intake"
+	"harbor.example/kestrel/internal/base/must"
 )
 
 // maxWaitingBytes bounds the bodies of the proofs that wait at one desk.
@@ -27,28 +28,20 @@ var errTooLong = api.Refuse(api.CodeTooLarge, "proof has more than %d blocks", a
 type proofDesk struct {
 	turns   *intake.Turns
 	waiting *intake.Quota
-	// maxBytes fits the longest proof of the largest set, as indented JSON.
-	maxBytes int64
-	// decoder's short lists stop a small body from swelling in memory.
-	decoder cbor.DecMode
 }
 
-func newProofDesk(g *chain.Genesis) *proofDesk {
-	decoder, err := cbor.DecOptions{MaxArrayElements: max(anchor.MaxProof, g.MaxValidators)}.DecMode()
-	if err != nil {
-		panic(err) // any set size is within the library's range
-	}
-	return &proofDesk{
-		turns: intake.NewTurns(1), decoder: decoder,
-		waiting:  intake.NewQuota(maxWaitingBytes, "bytes of proofs waiting to be checked"),
-		maxBytes: anchor.MaxProof * int64(1024+192*g.MaxValidators),
-	}
+func newProofDesk() *proofDesk {
+	return &proofDesk{turns: intake.NewTurns(1), waiting: intake.NewQuota(maxWaitingBytes, "bytes of proofs waiting to be checked")}
 }
 
-func (d *proofDesk) decode(contentType string, body []byte) ([]remote.ProvedBlock, error) {
+// maxProofBytes fits the longest proof by a set of so many seats, as indented JSON.
+func maxProofBytes(seats int) int64 { return anchor.MaxProof * int64(1024+192*seats) }
+
+func decodeProof(contentType string, body []byte, seats int) ([]remote.ProvedBlock, error) {
 	var run []remote.ProvedBlock
 	if contentType == remote.CBORType {
-		err := d.decoder.Unmarshal(body, &run)
+		// Short lists stop a small body from swelling in memory.
+		err := must.Get(cbor.DecOptions{MaxArrayElements: max(anchor.MaxProof, seats)}.DecMode()).Unmarshal(body, &run)
 		return run, err
 	}
 	// encoding/json drops what an array has no room for; one spare slot shows the excess.
@@ -102,7 +95,8 @@ func (s *server) postProof(r *http.Request) (answer any, err error) {
 func (s *server) checkAt(desk *proofDesk, client intake.Client, r *http.Request, v *voucher) (any, error) {
 	metered := desk.waiting.Meter(client, r.Body)
 	defer metered.Release()
-	body, err := readBody(metered, desk.maxBytes)
+	seats := s.latest.Load().Log().MostSeats()
+	body, err := readBody(metered, maxProofBytes(seats))
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +113,7 @@ func (s *server) checkAt(desk *proofDesk, client intake.Client, r *http.Request,
 		return nil, errStopping
 	}
 	defer desk.turns.Leave()
-	blocks, err := desk.decode(r.Header.Get("Content-Type"), body)
+	blocks, err := decodeProof(r.Header.Get("Content-Type"), body, seats)
 	if errors.Is(err, errTooLong) {
 		return nil, err
 	} else if err != nil {

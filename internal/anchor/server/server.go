@@ -145,7 +145,7 @@ func newServer(cfg Config) (*server, error) {
 		checks:     intake.NewTurns(1),
 		requests:   intake.NewQuota(maxRequests, "requests at once"),
 		uploads:    newUploads(),
-		validators: newProofDesk(g), public: newProofDesk(g),
+		validators: newProofDesk(), public: newProofDesk(),
 		seats: seats{taken: map[chain.Key]bool{}, barred: map[chain.Key]time.Time{}},
 	}
 	if cfg.Loaded != nil {
@@ -241,6 +241,10 @@ func (s *server) routes(from origin) http.Handler {
 		{http.MethodPost, "/v1/proofs", s.onceSigning(s.postProof)},
 		{http.MethodPost, "/v1/members", s.forOperator(s.onceSigning(s.postMember))},
 		{http.MethodPost, "/v1/members/removals", s.forOperator(s.onceSigning(s.postMemberRemoval))},
+		{http.MethodGet, "/v1/rules", s.onceSigning(s.getRules)},
+		{http.MethodPost, "/v1/rules/proposals", s.forOperator(s.onceSigning(s.postRuleProposal))},
+		{http.MethodPost, "/v1/rules/approvals", s.onceSigning(s.postRuleApproval)},
+		{http.MethodPost, "/v1/rules/withdrawals", s.forOperator(s.onceSigning(s.postRuleWithdrawal))},
 		{http.MethodPut, "/v1/faults", s.forOperator(s.putFaults)},
 	} {
 		mux.Handle(route.method+" "+route.path, s.answer(from, route.handle))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/release"
 )
@@ -20,7 +21,7 @@ type readers struct {
 	// voted is when a new proof last showed each key's vote. Its node may not reach the anchor.
 	voted map[chain.Key]time.Time
 	// voteLife outlasts the time between two proofs.
-	voteLife time.Duration
+	voteLife func() time.Duration
 }
 
 type poll struct {
@@ -32,8 +33,9 @@ type poll struct {
 	at             time.Time
 }
 
-func newReaders(clock *steadyClock, g *chain.Genesis) readers {
-	return readers{clock: clock, last: map[chain.Key]poll{}, voted: map[chain.Key]time.Time{}, voteLife: max(remote.PollLife, 3*g.BlockInterval)}
+func newReaders(clock *steadyClock, a *authority.Authority) readers {
+	voteLife := func() time.Duration { return max(remote.PollLife, 3*a.Log().Rules().BlockInterval) }
+	return readers{clock: clock, last: map[chain.Key]poll{}, voted: map[chain.Key]time.Time{}, voteLife: voteLife}
 }
 
 // note takes a signed holding. A node that has lost its disk says less than before.
@@ -57,7 +59,7 @@ func (c *readers) noteVotes(set *chain.Set, signers []uint16) {
 
 // voteLeft returns how much longer a key counts as voting.
 func (c *readers) voteLeft(key chain.Key) time.Duration {
-	return max(c.voteLife-c.clock.since(c.voted[key]), 0)
+	return max(c.voteLife()-c.clock.since(c.voted[key]), 0)
 }
 
 func (c *readers) isUp(key chain.Key) bool { return c.clock.since(c.last[key].at) < remote.PollLife }
@@ -65,7 +67,7 @@ func (c *readers) isUp(key chain.Key) bool { return c.clock.since(c.last[key].at
 // sweep forgets those that have gone silent, unless they are in a set.
 func (c *readers) sweep(set *chain.Set) {
 	maps.DeleteFunc(c.last, func(key chain.Key, p poll) bool { return !set.Has(key) && c.clock.since(p.at) >= remote.PollLife })
-	maps.DeleteFunc(c.voted, func(_ chain.Key, at time.Time) bool { return c.clock.since(at) >= c.voteLife })
+	maps.DeleteFunc(c.voted, func(_ chain.Key, at time.Time) bool { return c.clock.since(at) >= c.voteLife() })
 }
 
 // saved counts the entries that a quorum of a set has on its disks. Those survive the loss

@@ -61,7 +61,7 @@ func last(tell func()) step {
 
 // Lead implements group.Machine.
 func (s *Service) Lead(id group.Turn) error {
-	s.turn = &turn{id: id, began: s.clock.Steady(), call: s.newCall(), readers: newReaders(s.clock, s.cfg.Genesis)}
+	s.turn = &turn{id: id, began: s.clock.Steady(), call: s.newCall(), readers: newReaders(s.clock, s.authority)}
 	if s.turn.inherited = s.state.Stage.Signs(); s.turn.inherited {
 		s.authority.TakeOver(s.now())
 	}
@@ -182,16 +182,20 @@ func (s *Service) goOnSigning() *command {
 		s.log.Info("a quorum holds this log, so the anchor no longer signs alone")
 		return &command{Change: a.Draft(now), Stage: Signing}
 	}
+	if change := s.draftRules(); change != nil {
+		return commandFor(change)
+	}
 	s.watchCopying()
 	return commandFor(s.draftRoster())
 }
 
-// tell logs what a change did to the forks.
+// tell logs what a change did to the rules and the forks.
 func (s *Service) tell(before *anchor.Log) {
 	log := s.authority.Log()
 	if !s.state.Stage.Signs() {
 		return
 	}
+	s.tellRules(before)
 	if checkpoint := log.Checkpoint(); checkpoint.Fork != before.Checkpoint().Fork {
 		s.log.Info("fork block anchored", "fork", checkpoint.Fork, "checkpoint", checkpoint.Height)
 	}

@@ -376,6 +376,50 @@ paths:
                         validators: {type: integer}
                         stake: {type: integer}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/rules:
+    get:
+      operationId: getRules
+      summary: The rules in force, every change that has been enacted, and any proposal
+      responses:
+        "200":
+          description: The rules, by this node's copy of the anchor's log.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [in_force, changes]
+                properties:
+                  in_force: {$ref: "#/components/schemas/Settings"}
+                  changes:
+                    type: array
+                    description: Oldest first.
+                    items:
+                      type: object
+                      required: [id, number, prev, log, set, notice_ms, date, begun]
+                      properties:
+                        id: {$ref: "#/components/schemas/Hex32"}
+                        number: {type: integer}
+                        prev: {$ref: "#/components/schemas/Hex32"}
+                        log: {$ref: "#/components/schemas/Hex32"}
+                        set: {$ref: "#/components/schemas/Settings"}
+                        notice_ms: {type: integer, format: int64}
+                        date: {$ref: "#/components/schemas/Millis"}
+                        begun: {type: boolean}
+                  proposal:
+                    type: object
+                    required: [id, number, prev, log, set, notice_ms, time, approved_by, approved_stake, total_stake]
+                    properties:
+                      id: {$ref: "#/components/schemas/Hex32"}
+                      number: {type: integer}
+                      prev: {$ref: "#/components/schemas/Hex32"}
+                      log: {$ref: "#/components/schemas/Hex32"}
+                      set: {$ref: "#/components/schemas/Settings"}
+                      notice_ms: {type: integer, format: int64}
+                      time: {$ref: "#/components/schemas/Millis"}
+                      approved_by: {$ref: "#/components/schemas/Hashes"}
+                      approved_stake: {$ref: "#/components/schemas/Decimal"}
+                      total_stake: {$ref: "#/components/schemas/Decimal"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/validators:
     get:
       operationId: getValidators
@@ -657,6 +701,7 @@ components:
     Decimal: {type: string, pattern: "^[0-9]{1,20}$", description: From 0 to 2^64-1.}
     Millis: {type: integer, format: int64, description: Unix milliseconds.}
     Hashes: {type: array, items: {$ref: "#/components/schemas/Hex32"}}
+    Settings: {type: object, additionalProperties: {type: string}, description: "Rules by name, such as `fee` and `block_interval`."}
     BulkAnswer:
       type: object
       description: The payments of a binary body that are not pending. Places count from 0.

@@ -10,6 +10,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/replica"
 )
@@ -83,6 +84,7 @@ const overviewAge = 100 * time.Millisecond
 type look struct {
 	overview   Overview
 	validators Validators
+	rules      api.Rules
 }
 
 type lastOverview struct {
@@ -123,14 +125,16 @@ func (s *server) look(ctx context.Context) (look, error) {
 	}
 	summary := s.summary()
 	o := Overview{
-		ChainID: s.chainID, Name: s.Genesis.Name, Node: s.Key, Now: chain.TimeOf(time.Now()), BlockInterval: s.Genesis.BlockInterval.Milliseconds(),
-		EpochLength: s.Genesis.Epoch.Milliseconds(),
+		ChainID: s.chainID, Name: s.Genesis.Name, Node: s.Key, Now: chain.TimeOf(time.Now()),
 		FirstHeight: summary.FirstHeight, PendingPayments: s.History.Pending(), OrphanedPayments: summary.Orphaned,
 		HeadTime: chain.Time(s.vitals.head.Load()), AnchorHeard: chain.Time(s.Contact.anchorHeard.Load()), AnchorLead: s.Contact.anchorLead.Load(),
 	}
 	var voters []replica.Voter
 	var candidates []replica.Candidate
+	var rules api.Rules
 	err := s.OnLoop(ctx, func(r Replica) {
+		rules = remote.DescribeRules(r.Anchor())
+		o.BlockInterval, o.EpochLength = r.Anchor().Rules().BlockInterval.Milliseconds(), r.Anchor().EpochLength().Milliseconds()
 		o.Status, voters, candidates, o.EntriesBehind = r.Status(), r.Validators(), r.Candidates(), r.EntriesBehind()
 		o.CheckpointTime, o.FinalDue = proofTimes(r.Anchor(), summary.FinalHeight)
 		o.UnlistedMembers = unlistedMembers(r.Anchor(), s.AnchorURL)
@@ -160,7 +164,7 @@ func (s *server) look(ctx context.Context) (look, error) {
 	}
 	validators := o.countVotes(voters)
 	validators.Candidates = candidates
-	last.look, last.taken = look{o, validators}, time.Now()
+	last.look, last.taken = look{o, validators, rules}, time.Now()
 	return last.look, nil
 }
 

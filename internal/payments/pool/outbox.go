@@ -56,7 +56,7 @@ func (p *Pool) soonestFirst(now chain.Time, due []*entry, oldest int) []*entry {
 func (p *Pool) blocksAway(now chain.Time, e *entry) uint64 {
 	s := e.sender
 	distance := e.ahead()
-	if now < s.movedAt.Add(2*max(Patience, p.interval)) {
+	if now < s.movedAt.Add(2*max(Patience, p.blockInterval())) {
 		distance /= 1 + reachPerMove*s.moved
 	}
 	if distance == 0 && p.rationFor(&e.Payment, s.account.Balance) != "" && s.moved < ledger.PaidPerOverdraft {

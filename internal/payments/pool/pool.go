@@ -41,8 +41,6 @@ type Pool struct {
 	chainID chain.Hash
 	head    Head
 	limit   int
-	// interval is the time between blocks.
-	interval time.Duration
 
 	// These are read without a lock, so that the deciding loop never waits for the ledger.
 	scarce, paused  atomic.Bool
@@ -51,6 +49,7 @@ type Pool struct {
 	rules           atomic.Pointer[chain.LedgerRules]
 	stats           atomic.Pointer[Stats]
 	reached         atomic.Int64
+	interval        atomic.Int64
 	tipTime         atomic.Int64
 	owedReady       atomic.Int64
 	owedBlocked     atomic.Int64
@@ -73,11 +72,12 @@ type Pool struct {
 
 // New returns an empty pool that refuses clients once limit payments wait.
 func New(chainID chain.Hash, head Head, limit int, interval time.Duration) *Pool {
-	p := &Pool{chainID: chainID, head: head, limit: limit, interval: interval, queue: newQueue(), cuts: cuts{byNumber: map[uint32][]*entry{}}}
+	p := &Pool{chainID: chainID, head: head, limit: limit, queue: newQueue(), cuts: cuts{byNumber: map[uint32][]*entry{}}}
 	p.orders = orders{bySlot: map[slot]*entry{}, payers: map[chain.Key]*sender{}}
 	p.cuts.risks.byRun = map[uint32]int{}
 	p.handovers.routes.byName = map[routeName]*route{}
 	p.rules.Store(new(head.HeadRules()))
+	p.SetBlockInterval(interval)
 	p.stats.Store(&Stats{})
 	p.reserved.Store(&reservations{})
 	return p

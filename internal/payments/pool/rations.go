@@ -28,7 +28,7 @@ type Shares struct{ Overdrafts, Openings float64 }
 
 // RationOf returns what one batch takes from an owner. It is twice what the owner can save up, or spread between two batches.
 func (p *Pool) RationOf(shares Shares) ledger.Ration {
-	seconds := 2 * max(savedFor, p.interval).Seconds()
+	seconds := 2 * max(savedFor, p.blockInterval()).Seconds()
 	ration := ledger.Ration{Overdrafts: int(math.Round(seconds * shares.Overdrafts * OverdraftsPerSecond)), Openings: math.MaxInt32}
 	if p.Scarce() {
 		ration.Openings = int(math.Round(seconds * shares.Openings * p.openingsPerSecond()))
@@ -39,7 +39,7 @@ func (p *Pool) RationOf(shares Shares) ledger.Ration {
 // OfferedRation returns what a batch takes of the payments that its proposer spells out, given its parent's time and its own.
 // It leaves most of the overdrafts to the owners while they use any.
 func (p *Pool) OfferedRation(parent, at chain.Time, ownersOverdraw bool) ledger.Ration {
-	since := max(parent, at.Add(-max(time.Second, p.interval)))
+	since := max(parent, at.Add(-max(time.Second, p.blockInterval())))
 	// Rounding the two times, and not their difference, loses nothing however short the batches.
 	between := func(perSecond chain.Time) int { return int(max(0, at*perSecond/1000-since*perSecond/1000)) }
 	ration := ledger.Ration{Overdrafts: between(OverdraftsPerSecond), Openings: math.MaxInt32}
@@ -56,7 +56,7 @@ func (p *Pool) OfferedRation(parent, at chain.Time, ownersOverdraw bool) ledger.
 // most of the chain's rate unused, so it may also spend what has built up, slowly enough to see others do the same.
 func (p *Pool) openingRate(shares Shares) float64 {
 	plenty := max(0, openingBurst-p.openings.spent)
-	return max(shares.Openings*p.openingsPerSecond(), plenty/(2*max(savedFor, p.interval).Seconds()))
+	return max(shares.Openings*p.openingsPerSecond(), plenty/(2*max(savedFor, p.blockInterval()).Seconds()))
 }
 
 func (p *Pool) openingsPerSecond() float64 { return float64(p.Rules().NewAccounts) }

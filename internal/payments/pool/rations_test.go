@@ -12,7 +12,7 @@ func TestOffersAreRationedByTimeAtAnyBlockInterval(t *testing.T) {
 	const seconds = 60
 	for _, interval := range []time.Duration{time.Millisecond, 100 * time.Millisecond, time.Second, 10 * time.Second} {
 		r, sum := newRig(t, roomy), ledger.Ration{}
-		r.interval = interval
+		r.SetBlockInterval(interval)
 		r.Prune(0, 0)
 		r.opened += 2 * openingBurst
 		r.Prune(0, 0)

@@ -3,12 +3,18 @@ package pool
 import (
 	"math"
 	"math/bits"
+	"time"
 
 	"harbor.example/kestrel/chain"
 )
 
 // Rules returns the ledger's, as of the last Prune.
 func (p *Pool) Rules() *chain.LedgerRules { return p.rules.Load() }
+
+// SetBlockInterval takes the time between blocks.
+func (p *Pool) SetBlockInterval(interval time.Duration) { p.interval.Store(int64(interval)) }
+
+func (p *Pool) blockInterval() time.Duration { return time.Duration(p.interval.Load()) }
 
 // costOf returns what a payment would take from its sender. One that no balance can cover gets the most that there is.
 func (p *Pool) costOf(payment *chain.Payment) uint64 {

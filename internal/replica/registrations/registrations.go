@@ -50,17 +50,16 @@ type View struct {
 
 // A Gate applies the rules for one node.
 type Gate struct {
-	anchor Anchor
-	epoch  time.Duration
-	rest   chain.Height
+	anchor      Anchor
+	epoch, pace func() time.Duration
 	// owed is a cursor that this node has found ripe at every height since owedSince.
 	owed      uint64
 	owedSince chain.Time
 }
 
 // New returns a Gate for a chain with the given epoch, whose blocks are at most pace apart.
-func New(anchor Anchor, epoch, pace time.Duration) *Gate {
-	return &Gate{anchor: anchor, epoch: epoch, rest: chain.Height(min(restBlocks, epoch/(8*pace)))}
+func New(anchor Anchor, epoch, pace func() time.Duration) *Gate {
+	return &Gate{anchor: anchor, epoch: epoch, pace: pace}
 }
 
 // Cursor returns how many registrations a proposal should include.
@@ -77,7 +76,8 @@ func (g *Gate) closed(v View, carrying bool) bool {
 	if g.isDue(v.Head.Cursor, v.Now) {
 		return false
 	}
-	for back := chain.Height(0); !carrying && back+1 < g.rest && back < v.Head.Height; back++ {
+	rest := chain.Height(min(restBlocks, g.epoch()/(8*g.pace())))
+	for back := chain.Height(0); !carrying && back+1 < rest && back < v.Head.Height; back++ {
 		if block, ok := v.Block(v.Head.Height - back); ok && block.Fork == v.Head.Fork && block.Cursor != block.SetCursor {
 			return true
 		}
@@ -126,7 +126,7 @@ func (g *Gate) Allows(v View, block chain.Header, round chain.Round) bool {
 
 // DeadlineNear reports whether the registration at cursor is due within half an epoch.
 func (g *Gate) DeadlineNear(cursor uint64, now chain.Time) bool {
-	return cursor < g.anchor.Registrations() && g.anchor.Deadline(cursor).Sub(now) < g.epoch/2
+	return cursor < g.anchor.Registrations() && g.anchor.Deadline(cursor).Sub(now) < g.epoch()/2
 }
 
 // isDue also wants the deadline's epoch to have begun. While the anchor is down it never does, and no joiner can start.

@@ -22,7 +22,7 @@ type rig struct {
 
 func newRig(stakes ...chain.Stake) *rig {
 	r := &rig{stakes: append([]chain.Stake{10, 10, 10, 10}, stakes...), absent: map[byte]bool{}, blocks: map[chain.Height]chain.Header{}}
-	r.Gate = New(r, epoch, time.Second)
+	r.Gate = New(r, func() time.Duration { return epoch }, func() time.Duration { return time.Second })
 	r.View = View{
 		Head: chain.Header{Height: 100}, Read: r.Registrations,
 		Live:    func(key chain.Key) bool { return !r.absent[key[0]] },

@@ -125,7 +125,7 @@ func (m *Machine) Changed(head chain.Header) { m.in.Head, m.carry.stale = head, 
 func (m *Machine) Committed(block chain.Header, now chain.Time) {
 	c := &m.carry
 	m.countTime(now)
-	c.counted, c.countUntil = now, now.Add(m.cfg.IdlePace+commitGap)
+	c.counted, c.countUntil = now, now.Add(m.cfg.IdlePace()+commitGap)
 	m.in.Head, c.stale = block, true
 }
 

@@ -60,7 +60,7 @@ type Config struct {
 	// MaxBatch is the genesis value. The fallback calls a batch full at largestBatch, if that is less.
 	MaxBatch int
 	// IdlePace is the time between blocks that leave the tip alone.
-	IdlePace time.Duration
+	IdlePace func() time.Duration
 	Anchor   Anchor
 	Batches  Batches
 	// Peers fetches batches, and draws random numbers.

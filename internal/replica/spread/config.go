@@ -2,6 +2,7 @@ package spread
 
 import (
 	"log/slog"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
@@ -26,6 +27,8 @@ type Turns interface {
 	FirstUp(chain.Height, chain.Round) chain.Key
 	// Level reports that this node's ledger is at the chain's tip, or nearly.
 	Level() bool
+	// Interval is the least time between fresh blocks.
+	Interval() time.Duration
 }
 
 // Config is what the package's machines read.

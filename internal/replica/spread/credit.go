@@ -132,7 +132,7 @@ func (c *credit) room(owner chain.Key) int {
 // mostAhead is what blocks take in a run's life, and at least two batches. It binds only where max_batch is small,
 // and so is not the unit of credit. More would be of no use, and no void can stop a payment that is in a run.
 func (c *credit) mostAhead() int {
-	return c.maxBatch() * max(2, int(runLife/max(c.Genesis.BlockInterval, time.Millisecond)))
+	return c.maxBatch() * max(2, int(runLife/max(c.Turns.Interval(), time.Millisecond)))
 }
 
 // spare is what an owner can waste and hardly feel.

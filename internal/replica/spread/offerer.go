@@ -39,7 +39,7 @@ func (o *Offerer) Next(round Round) SendJob {
 		return nil
 	}
 	gap := o.Peers.Paced(o.Turns.Set(), offerGap, messageGap)
-	if o.Genesis.BlockInterval < offerLead {
+	if o.Turns.Interval() < offerLead {
 		gap /= 4 // while blocks follow each other at once, a missed turn costs more than messages do
 	}
 	turns := slices.DeleteFunc(o.within(round, offerLead+gap), func(t *comingTurn) bool {

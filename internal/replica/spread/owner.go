@@ -125,7 +125,7 @@ func (o *Owner) NextBeat(planner func() Planner) SendJob {
 		early = relayLead
 	}
 	now, busy, spreads, ended := o.Clock.Now(), o.runs.traffic.isBusy(), o.Spreads(), o.runs.ended
-	o.beating, o.next, o.runs.ended = true, nextBeat(now, o.Genesis.BlockInterval, early), nil
+	o.beating, o.next, o.runs.ended = true, nextBeat(now, o.Turns.Interval(), early), nil
 	hurried, last := o.hurried, o.last
 	o.beatAt, o.hurried = now, false
 	own, hands, mostVoids := o.ownHanded(), o.newHands(spreads), o.mostVoids()

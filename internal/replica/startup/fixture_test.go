@@ -41,7 +41,7 @@ func newRig(t *testing.T, marks signer.Marks) *rig {
 	r.moveTo(10)
 	r.Machine = New(Config{
 		ChainID: r.chain.ID, Self: r.key(0), Verifier: keys.Verifier{}, Challenge: chain.Hash{1},
-		BlockInterval: time.Second, Log: slog.New(slog.DiscardHandler),
+		BlockInterval: func() time.Duration { return time.Second }, Epoch: func() time.Duration { return 0 }, Log: slog.New(slog.DiscardHandler),
 		SetAt:       func(cursor uint64) *chain.Set { return r.sets[cursor] },
 		SettledAt:   func(chain.Fork) chain.Height { return 5 },
 		Unstarted:   func() bool { return r.unstarted },

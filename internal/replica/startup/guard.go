@@ -140,7 +140,7 @@ func (m *Machine) outwaited(v *View) bool { return m.survey.done && v.Head.Heigh
 
 // lateBlock is the time after one block at which the next is late.
 func (m *Machine) lateBlock() time.Duration {
-	return max(m.cfg.BlockInterval, time.Second) + stallAfter
+	return max(m.cfg.BlockInterval(), time.Second) + stallAfter
 }
 
 func (m *Machine) othersVote(v *View) bool {

@@ -43,7 +43,7 @@ func (m *Machine) stepReadiness(v *View) {
 
 func (m *Machine) isReady(v *View) bool {
 	// With a very short block interval, many blocks behind is no time at all.
-	if m.cfg.BlockInterval < time.Second && v.Now.Sub(v.PublishedAt) < recentBatch {
+	if m.cfg.BlockInterval() < time.Second && v.Now.Sub(v.PublishedAt) < recentBatch {
 		return m.readiness.caughtUp
 	}
 	return m.readiness.caughtUp && v.Head.Height <= v.Published+readyWithin && !m.honestPeerAhead(v, v.Published, readyWithin)

@@ -78,7 +78,7 @@ func (m *Machine) halted(v *View) bool {
 }
 
 func (m *Machine) renewalWait() time.Duration {
-	return max(min(m.cfg.Epoch, longHalt), m.lateBlock())
+	return max(min(m.cfg.Epoch(), longHalt), m.lateBlock())
 }
 
 // stranded reports that the batches which the chain has taken do not come, so that no block can be anchored.

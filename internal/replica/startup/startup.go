@@ -24,7 +24,7 @@ type Config struct {
 	Verifier chain.Verifier
 	// Challenge must be new and unguessable at every start.
 	Challenge            chain.Hash
-	BlockInterval, Epoch time.Duration
+	BlockInterval, Epoch func() time.Duration
 	Log                  *slog.Logger
 
 	// SetAt returns the validators after so many registrations.

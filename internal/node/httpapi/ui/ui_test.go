@@ -15,6 +15,7 @@ import (
 	"github.com/go-rod/rod/lib/launcher"
 	"github.com/go-rod/rod/lib/proto"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet"
@@ -115,6 +116,9 @@ func TestThePageThroughAReset(t *testing.T) {
 	page.see("#countdown", "None")
 	page.see("#notices", "All is well")
 	page.see("#anchor-members tr", "anchor-1.*leader")
+	page.see("#rules tr", "block_interval500ms")
+	net.ProposeRules(chain.Settings{"fee": "2"})
+	page.see("#rule-changes", "Change 1 is proposed: fee = 2, with 1 h 10 min of notice. 0 of a stake of 400")
 	page.shoot("calm")
 
 	page.lookUp(`<img src=x onerror="throw 1">`)

@@ -3,6 +3,7 @@ import { refreshAnchor } from "./anchor.js";
 import { drawChain } from "./chain.js";
 import { byID, clock, count, duration, element, facts, fill, get, note, number, table } from "./common.js";
 import { refreshLookup } from "./lookup.js";
+import { refreshRules } from "./rules.js";
 import { refreshValidators } from "./validators.js";
 
 const pollEvery = 300;
@@ -131,4 +132,5 @@ repeat(refresh, pollEvery);
 repeat(refreshLookup, detailsEvery);
 repeat(refreshValidators, detailsEvery);
 repeat(refreshAnchor, detailsEvery);
+repeat(refreshRules, detailsEvery);
 setInterval(drawCountdown, 100);

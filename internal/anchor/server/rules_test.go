@@ -1,0 +1,154 @@
+package server
+
+import (
+	"encoding/json"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/anchortest"
+	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+// ruleStep posts a step, and checks that the answer has some words in it.
+func (r *restart) ruleStep(step string, body any, words string) {
+	r.Helper()
+	answer := r.send(r.Context(), http.MethodPost, "/v1/rules/"+step, remote.JSONType, must.Get(json.Marshal(body)))
+	if !strings.Contains(answer.Body.String(), words) {
+		r.Fatalf("%s %+v: got %s, want %q", step, body, answer.Body, words)
+	}
+}
+
+func (r *restart) rules() (rules api.Rules) {
+	synctest.Wait()
+	must.Pass(r, json.Unmarshal(r.get("/v1/rules").Body.Bytes(), &rules))
+	return rules
+}
+
+func (r *restart) propose(name, value string, notice time.Duration) chain.Hash {
+	r.Helper()
+	r.ruleStep("proposals", remote.RuleProposal{Set: chain.Settings{name: value}, NoticeMS: notice.Milliseconds()}, `"proposal"`)
+	return r.rules().Proposal.ID
+}
+
+func (r *restart) approval(id chain.Hash, validator int) remote.RuleApproval {
+	return remote.RuleApproval{ID: id, Approval: chain.Approve(id, r.Key(validator))}
+}
+
+func (r *restart) approve(id chain.Hash, validators ...int) {
+	r.Helper()
+	for _, i := range validators {
+		r.ruleStep("approvals", r.approval(id, i), `"in_force"`)
+	}
+}
+
+// saveAll has validators poll with the whole log on their disks.
+func (r *restart) saveAll(validators ...int) {
+	synctest.Wait()
+	log := r.latest.Load().Log()
+	for _, i := range validators {
+		r.get(remote.Holding{Len: log.Len(), Saved: log.Len(), Hash: log.Hash(), Able: true}.SignedBy(r.ID, r.Key(i)).Path())
+	}
+}
+
+func TestAChangeWaitsForAQuorumThatIsUpThenForItsDateAndItsCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := begun(t, anchortest.New(4, 8, time.Hour))
+		time.Sleep(remote.PollLife)
+		id := r.propose("block_interval", "2s", time.Minute)
+		r.saveAll(0, 1, 3)
+		if r.approve(id, 0, 1, 1, 2); r.rules().Proposal.ApprovedStake != 300 || !strings.Contains(r.rules().Proposal.Waiting, "200 has approved it and is up") {
+			t.Fatalf("got %+v", r.rules().Proposal)
+		}
+		r.saveAll(2)
+		r.saveAll(0, 1)
+		r.ruleStep("withdrawals", remote.RuleWithdrawal{ID: id}, "only another change can undo it")
+		time.Sleep(2 * time.Minute)
+		if e := r.rules().Changes[0]; e.Begun || !strings.Contains(e.Waiting, "saved") {
+			t.Fatalf("got %+v", e)
+		}
+		if r.saveAll(2); r.rules().InForce["block_interval"] != "2s" {
+			t.Fatalf("got %+v", r.rules())
+		}
+
+		r.saveAll(0, 1, 2)
+		r.approve(r.propose("block_interval", "3s", time.Minute), 0, 1, 2, 3)
+		r.saveAll(0, 1, 2)
+		for _, want := range []string{"2s", "3s"} {
+			if time.Sleep(59 * time.Second); r.rules().InForce["block_interval"] != want {
+				t.Fatalf("got %+v, want %s", r.rules(), want)
+			}
+		}
+	})
+}
+
+func TestBadStepsOfAChangeAreRefusedWithTheirCause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := begun(t, anchortest.New(4, 8, time.Hour))
+		r.ruleStep("proposals", remote.RuleProposal{Set: chain.Settings{"epoch": "60m"}}, "changes nothing")
+		r.ruleStep("proposals", remote.RuleProposal{Set: chain.Settings{"epoch": "0s"}}, "epoch is 0s")
+		r.ruleStep("proposals", remote.RuleProposal{Set: chain.Settings{"epoch": "1m"}, NoticeMS: -1}, "the notice is")
+		r.ruleStep("proposals", map[string]any{"set": chain.Settings{"epoch": "1m"}}, `"notice_ms":4200000`)
+		id := r.rules().Proposal.ID
+		if again := r.propose("epoch", "60s", chain.DefaultNotice); again != id {
+			t.Error("a repeated call made another proposal")
+		}
+		for _, step := range []string{"proposals", "withdrawals"} {
+			if code := r.callAs("guess", http.MethodPost, "/v1/rules/"+step, struct{}{}); code != http.StatusUnauthorized {
+				t.Errorf("%s with no token got %d", step, code)
+			}
+		}
+		r.ruleStep("proposals", remote.RuleProposal{Set: chain.Settings{"epoch": "2m"}}, "withdraw it first")
+		r.ruleStep("approvals", r.approval(id, outsider), "not in the validator set")
+		r.ruleStep("approvals", remote.RuleApproval{ID: id, Approval: chain.Approve(r.ID, r.Key(0))}, "not signed by its key")
+		r.ruleStep("withdrawals", remote.RuleWithdrawal{ID: r.ID}, "not the open proposal")
+		r.saveAll(0, 1, 2)
+		r.ruleStep("withdrawals", remote.RuleWithdrawal{ID: id}, `"changes":[]}`)
+		r.saveAll(0, 1, 2)
+		r.ruleStep("withdrawals", remote.RuleWithdrawal{ID: id}, `"copied":true`)
+		r.ruleStep("approvals", r.approval(id, 0), "not the open proposal")
+	})
+}
+
+func TestAShorterEpochMovesNoPublishedDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := begun(t, anchortest.New(4, 8, time.Minute))
+		deadline := must.Get(r.server.register(t.Context(), []chain.Registration{r.Registration(4, 1, 0)}))[0].Deadline
+		r.saveAll(0, 1, 2)
+		r.approve(r.propose("epoch", "5s", 0), 0, 1, 2)
+		r.saveAll(0, 1, 2)
+		time.Sleep(2*time.Minute + time.Second)
+		if log := r.latest.Load().Log(); log.Fork() != 1 || log.Opening(1).Time != deadline || log.Epoch().Ends != deadline.Add(5*time.Second) {
+			t.Errorf("the deadline was %d; the log is on fork %d, in epoch %+v", deadline, log.Fork(), log.Epoch())
+		}
+	})
+}
+
+func TestNoLargerSetComesWithoutAQuorumThatIsUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := begun(t, anchortest.New(4, 4, time.Hour))
+		must.Get(r.server.register(t.Context(), []chain.Registration{r.Registration(4, 90, 0), r.Registration(5, 80, 0), r.Registration(6, 70, 0)}))
+		time.Sleep(time.Minute)
+		r.saveAll(0, 1, 2, 3)
+		r.ruleStep("proposals", remote.RuleProposal{Set: chain.Settings{"max_validators": "7"}}, "max_validators of 7 gives a set")
+		r.saveAll(4)
+		r.approve(r.propose("max_validators", "7", time.Minute), 0, 1, 2)
+		time.Sleep(2 * time.Minute)
+		if r.saveAll(0, 1, 2, 3); !strings.Contains(r.rules().Changes[0].Waiting, "only 400 is ready") {
+			t.Fatalf("got %+v", r.rules())
+		}
+
+		// A later change takes the place of the one that is held up.
+		r.approve(r.propose("max_validators", "5", 0), 0, 1, 2)
+		r.saveAll(0, 1, 2, 3)
+		rules, log := r.rules(), r.latest.Load().Log().Frozen()
+		if !rules.Changes[0].Begun || log.Registrations() != 4 || log.SetAt(3).Len() != 4 || log.SetAt(4).Len() != 5 {
+			t.Errorf("got %+v, and %d registrations", rules, log.Registrations())
+		}
+	})
+}

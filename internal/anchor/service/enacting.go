@@ -1,0 +1,85 @@
+package service
+
+import (
+	"errors"
+	"fmt"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+// draftRules returns the step of a change of rules that the leader takes by itself, or nil. Rules tells callers what it waits for.
+func (s *Service) draftRules() *authority.Change {
+	a := s.authority
+	if change := a.DraftSeats(s.now()); change != nil {
+		return change
+	}
+	for _, due := range a.Log().RulesDue(s.now()) {
+		if s.checkMayBegin(due) == nil {
+			return a.DraftBeginning(s.now(), due.ID)
+		}
+	}
+	if open := a.Log().Proposal(); open != nil {
+		if approvals, err := s.quorumFor(open); err == nil {
+			return a.DraftEnactment(s.now(), approvals)
+		}
+	}
+	return nil
+}
+
+// quorumFor returns the approvals to enact a proposal by, or why it must wait.
+func (s *Service) quorumFor(open *anchor.Proposal) ([]chain.Approval, error) {
+	log := s.authority.Log()
+	if _, err := log.NewestRules().With(open.Set); err != nil {
+		return nil, fmt.Errorf("the anchor's leader runs a release that refuses it: %w", err)
+	}
+	// An earlier change that is held up must not hold up this one, which may be its repair.
+	set, after := log.Approvers(), must.Get(log.Rules().Overlay(open.Set))
+	approvals, stake := open.ApprovalsIn(set, func(key chain.Key) bool { return s.runsBuildFor(key, after) })
+	if !set.IsQuorum(stake) {
+		return nil, fmt.Errorf("it needs over two-thirds of a stake of %d, and %d has approved it and is up with a release that knows it", set.Total(), stake)
+	}
+	return approvals, s.checkReadyFor(after)
+}
+
+func (s *Service) checkMayBegin(due *anchor.Enactment) error {
+	if s.turn.readers.saved(s.signers()) <= due.Index {
+		return errors.New("no quorum of validators has saved it yet")
+	}
+	return s.checkReadyFor(s.authority.Log().RulesOnceBegun(due.ID))
+}
+
+// checkReadyFor says why the chain would stop under some rules, given who is up now.
+func (s *Service) checkReadyFor(rules chain.Rules) error { return s.checkSeats(rules) }
+
+// runsBuildFor reports that a validator is up, with a release that knows some rules.
+func (s *Service) runsBuildFor(key chain.Key, _ chain.Rules) bool { return s.turn.readers.isUp(key) }
+
+func (s *Service) checkSeats(rules chain.Rules) error {
+	log, readers := s.authority.Log(), &s.turn.readers
+	if rules.MaxValidators == log.Rules().MaxValidators {
+		return nil
+	}
+	set := log.SetWith(log.Registrations(), rules.MaxValidators)
+	able := set.StakeOf(func(key chain.Key) bool {
+		return (readers.isUp(key) && readers.last[key].able) || readers.voteLeft(key) > 0
+	})
+	if !set.IsQuorum(able) {
+		return fmt.Errorf("max_validators of %d gives a set with a stake of %d, of which only %d is ready to vote; start or remove the absent validators first",
+			rules.MaxValidators, set.Total(), able)
+	}
+	return nil
+}
+
+// tellRules logs what a change did to the rules.
+func (s *Service) tellRules(before *anchor.Log) {
+	for _, e := range s.authority.Log().Enactments() {
+		if e.Index >= before.Len() {
+			s.log.Info("a change of rules is enacted", "number", e.Number, "set", e.Set, "notice", e.Notice())
+		} else if e.Begun >= before.Len() {
+			s.log.Info("a change of rules has begun", "number", e.Number, "set", e.Set)
+		}
+	}
+}

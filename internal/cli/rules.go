@@ -1,0 +1,197 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/base/wait"
+	"harbor.example/kestrel/internal/node/home"
+)
+
+type rulesCommand struct {
+	Show     rulesShow     `cmd:"" default:"withargs" help:"Show the rules in force, the changes to come, and any proposal."`
+	Propose  rulesPropose  `cmd:"" help:"As the anchor's operator, propose a change."`
+	Approve  rulesApprove  `cmd:"" help:"As a validator's operator, approve the proposal."`
+	Withdraw rulesWithdraw `cmd:"" help:"As the anchor's operator, withdraw the proposal."`
+}
+
+type rulesShow struct {
+	Anchor string `env:"KESTREL_ANCHOR" placeholder:"URL" help:"The anchor's HTTP API, or its members' with commas."`
+	Home   string `type:"path" placeholder:"DIR" xor:"source" help:"A node's folder, to ask the anchor that it names."`
+	Node   string `placeholder:"URL" xor:"source" help:"A node's HTTP API, to ask in place of the anchor."`
+	JSON   bool   `help:"Print JSON."`
+}
+
+func (c *rulesShow) Run(ctx context.Context) error {
+	rules, err := c.ask(ctx)
+	if err != nil {
+		return printable(err)
+	}
+	if c.JSON {
+		return printJSON(rules)
+	}
+	return printRules(rules)
+}
+
+func (c *rulesShow) ask(ctx context.Context) (rules api.Rules, err error) {
+	switch {
+	case c.Node != "":
+		asked, err := (&statusCommand{Node: []string{c.Node}}).node()
+		if err == nil {
+			err = asked.get(ctx, "/v1/rules", &rules)
+		}
+		return rules, err
+	case c.Home != "":
+		h, err := home.LoadNode(c.Home)
+		if err != nil {
+			return rules, err
+		}
+		c.Anchor = h.Config.Anchor.URL
+	case c.Anchor == "":
+		return rules, errors.New("say whom to ask, with --anchor, --home or --node")
+	}
+	client := remote.NewClient(c.Anchor, chain.Key{})
+	defer client.Close()
+	return client.Rules(ctx)
+}
+
+type rulesPropose struct {
+	Settings []string       `arg:"" name:"rule=value" help:"The new values, such as fee=2 block_interval=500ms. 'kestrel rules show' lists the rules."`
+	Notice   *time.Duration `placeholder:"TIME" help:"The time from a quorum's approval until the change begins. The default, 1h10m, outlasts every payment signed before."`
+	operatorAccess
+}
+
+func (c *rulesPropose) Run(ctx context.Context) error {
+	set, notice := chain.Settings{}, chain.DefaultNotice
+	for _, setting := range c.Settings {
+		name, value, found := strings.Cut(setting, "=")
+		if !found {
+			return fmt.Errorf("%.80q is not a rule with its value, such as fee=2", setting)
+		}
+		if _, twice := set[name]; twice {
+			return fmt.Errorf("%.40q is given twice", name)
+		}
+		set[name] = value
+	}
+	if c.Notice != nil {
+		notice = *c.Notice
+	}
+	client := remote.NewClient(c.Anchor, chain.Key{})
+	defer client.Close()
+	rules, err := client.ProposeRules(ctx, c.Token, set, notice)
+	if err != nil {
+		return printable(err)
+	}
+	printProposal(rules.Proposal)
+	return nil
+}
+
+type rulesApprove struct {
+	ID          chain.Hash `arg:"" help:"The proposal's ID, as the anchor's operator gave it to you."`
+	Home        string     `required:"" type:"path" placeholder:"DIR" xor:"who" help:"The validator's folder. The node may be running."`
+	Devnet      string     `required:"" type:"path" placeholder:"DIR" xor:"who" help:"Or a devnet's folder, to approve for all its validators."`
+	ShortNotice bool       `help:"Go on though a fee could change for payments that are already signed."`
+}
+
+func (c *rulesApprove) Run(ctx context.Context) error {
+	homes, err := c.homes()
+	if err != nil {
+		return err
+	}
+	client := remote.NewClient(homes[0].Config.Anchor.URL, chain.Key{})
+	defer client.Close()
+	rules, err := client.Rules(ctx)
+	if err == nil && rules.Enactment(c.ID) == nil {
+		err = c.check(rules.Proposal, homes[0].Genesis.ChainID())
+	}
+	if err != nil {
+		return printable(err)
+	}
+	for _, h := range homes {
+		after, err := client.ApproveRules(ctx, c.ID, h.Key)
+		if refusal, refused := errors.AsType[*api.Error](err); refused && refusal.Code == api.CodeUnauthorized && c.Devnet != "" {
+			continue // it stands by
+		} else if err != nil {
+			return printable(err)
+		}
+		rules = after
+	}
+	if enacted := rules.Enactment(c.ID); enacted != nil {
+		printEnactment(enacted)
+	} else if rules.Proposal != nil {
+		printApprovals(rules.Proposal)
+	}
+	return nil
+}
+
+func (c *rulesApprove) homes() (homes []*home.Node, err error) {
+	dirs := []string{c.Home}
+	if c.Devnet != "" {
+		if dirs, _ = fs.Glob(os.DirFS(c.Devnet), "node*/"+home.ConfigFile); len(dirs) == 0 { // the pattern is well formed
+			return nil, fmt.Errorf("%s holds no nodes' homes", c.Devnet)
+		}
+		for i, config := range dirs {
+			dirs[i] = filepath.Join(c.Devnet, filepath.Dir(config))
+		}
+	}
+	for _, dir := range dirs {
+		h, err := home.LoadNode(dir)
+		if err != nil {
+			return nil, err
+		}
+		homes = append(homes, h)
+	}
+	return homes, nil
+}
+
+// check works the ID out itself, since the anchor's answer is not signed.
+func (c *rulesApprove) check(p *api.Proposal, chainID chain.Hash) error {
+	if p == nil || p.RuleChange.ID(chainID) != c.ID {
+		return fmt.Errorf("%s is not the open proposal of this chain; see 'kestrel rules show'", c.ID)
+	}
+	for name := range p.Set {
+		if !slices.Contains(chain.RuleNames(), name) {
+			return fmt.Errorf("this release does not know the rule %.40q; upgrade the node before you approve it", name)
+		}
+	}
+	if hurriesFees(p) && !c.ShortNotice {
+		return fmt.Errorf("it changes a fee with a notice of %s, so payments that are already signed could pay the new fee; pass --short-notice to allow that", p.Notice())
+	}
+	fmt.Printf("Approving change %d: %s, with a notice of %s.\n", p.Number, describeSettings(p.Set), p.Notice())
+	return nil
+}
+
+func hurriesFees(p *api.Proposal) bool {
+	return p.Notice() < chain.DefaultNotice && (p.Set["fee"] != "" || p.Set["opening_fee"] != "")
+}
+
+type rulesWithdraw struct {
+	ID chain.Hash `arg:"" help:"The proposal's ID."`
+	operatorAccess
+}
+
+func (c *rulesWithdraw) Run(ctx context.Context) error {
+	client := remote.NewClient(c.Anchor, chain.Key{})
+	defer client.Close()
+	rules, err := client.WithdrawRules(ctx, c.Token, c.ID)
+	for giveUp := time.Now().Add(copyPatience); err == nil && !rules.Copied && time.Now().Before(giveUp) && wait.For(ctx, 4*copyPoll) == nil; {
+		rules, err = client.Rules(ctx)
+	}
+	if err != nil {
+		return printable(err)
+	}
+	if printProposal(rules.Proposal); !rules.Copied {
+		fmt.Println("WARNING: No quorum of validators has saved the withdrawal. If the anchor is restored, check that the proposal is still withdrawn.")
+	}
+	return nil
+}

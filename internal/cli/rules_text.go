@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+)
+
+func printRules(rules api.Rules) error {
+	rows := newTable()
+	for _, name := range slices.Sorted(maps.Keys(rules.InForce)) {
+		rows.add(name, rules.InForce[name])
+	}
+	if err := rows.Flush(); err != nil {
+		return err
+	}
+	fmt.Println()
+	for i := range rules.Changes {
+		printEnactment(&rules.Changes[i])
+	}
+	printProposal(rules.Proposal)
+	return nil
+}
+
+func printEnactment(e *api.Enactment) {
+	state := "is enacted, and begins at"
+	if e.Begun {
+		state = "has begun, with the date"
+	}
+	fmt.Printf("Change %d %s %s: %s.\n", e.Number, state, time.UnixMilli(int64(e.Date)).Format(time.RFC3339), describeSettings(e.Set))
+	printHoldUp(e.Waiting)
+}
+
+func printProposal(p *api.Proposal) {
+	if p == nil {
+		fmt.Println("No proposal is open.")
+		return
+	}
+	fmt.Printf("Change %d is proposed: %s, with a notice of %s.\n", p.Number, describeSettings(p.Set), p.Notice())
+	printApprovals(p)
+	var flag string
+	if hurriesFees(p) {
+		flag = " --short-notice"
+	}
+	fmt.Printf("To approve it: kestrel rules approve %s --home DIR%s\n", p.ID, flag)
+}
+
+func printApprovals(p *api.Proposal) {
+	fmt.Printf("It is approved by %s, with %s of a stake of %s.\n", count(uint64(len(p.ApprovedBy)), "validator"), number(p.ApprovedStake), number(p.TotalStake))
+	printHoldUp(p.Waiting)
+}
+
+func printHoldUp(waiting string) {
+	if waiting != "" {
+		fmt.Printf("It waits, since %s.\n", plainText(waiting))
+	}
+}
+
+func describeSettings(set chain.Settings) string {
+	var all []string
+	for _, name := range slices.Sorted(maps.Keys(set)) {
+		all = append(all, name+"="+set[name])
+	}
+	return plainText(strings.Join(all, " "))
+}

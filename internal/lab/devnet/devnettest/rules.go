@@ -1,0 +1,27 @@
+package devnettest
+
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+// ProposeRules opens a proposal with the default notice.
+func (n *Net) ProposeRules(set chain.Settings) {
+	_, err := n.anchor.ProposeRules(n.Context, n.plan.Token, set, chain.DefaultNotice)
+	must.Pass(n.t, err)
+}
+
+// ChangeRules has every validator approve a change with no notice, and waits until the anchor has begun it.
+func (n *Net) ChangeRules(set chain.Settings) {
+	rules, err := n.anchor.ProposeRules(n.Context, n.plan.Token, set, 0)
+	must.Pass(n.t, err)
+	id := rules.Proposal.ID
+	for _, node := range n.plan.Nodes {
+		_, err := n.anchor.ApproveRules(n.Context, id, node.Key)
+		must.Pass(n.t, err)
+	}
+	Eventually(n.t, "the change to begin", func() bool {
+		rules, err := n.anchor.Rules(n.Context)
+		return err == nil && rules.Enactment(id) != nil && rules.Enactment(id).Begun
+	})
+}
