@@ -25,7 +25,7 @@ The rule that passed a holder's gaps after 2 s is gone, with its three timers, a
 | One window for reading ahead | A liar that offers the hole fills it. Each holder has its own. |
 | Keep the bodies that were read ahead | One open payment would pin a batch of 21 MB. The pool keeps only the open payments. |
 
-**Cost.** After a restart, a payment behind pruned orphans is included 16 s later, not 2 s, if its missing nonce comes just then. While any payment is blocked, voters look each payment of a batch up in a small map, and nodes repeat their reports. Neither was timed. A hostile owner that spreads the rival costs two rounds, until a whole batch takes the missing nonce. Only two full batches of open payments are reserved beyond a hole: `TestOpenARivalCanEnterPastAllThatIsReserved`. Holding all payments back for the rest would let one liar's offer stop them for 16 s.
+**Cost.** After a restart, a payment behind pruned orphans is included 16 s later, not 2 s, if its missing nonce comes just then. While any payment is blocked, voters look each payment of a batch up in a small map, and nodes repeat their reports. Neither was timed. A hostile owner that spreads the rival costs two rounds, until a whole batch takes the missing nonce. At first only two full batches of open payments were reserved beyond a hole, and [the rest had no guard](rival-enters-past-the-reserve.md).
 
 **The first version missed orders.** A tester, a model, showed that a new row passed a revoked stop behind a hole, since it needs no slot of that stop's. Reservations now also bar what would clash: `TestNothingPassesAnOrderOrStopThatWaitsForAHole`.
 

@@ -66,8 +66,7 @@ func (its prospect) settles(now chain.Time, payment *chain.Payment) bool {
 // its nonce or order, by passing it with a stop, or by failing it ahead of its money,
 // and whether it holds any payment that is not owed.
 func (p *Pool) CompareWithOwed(batch *chain.Batch) (wrongs, others bool) {
-	reserved := p.reserved.Load()
-	if p.Owed() == 0 && !reserved.touches(batch) {
+	if p.Owed() == 0 && !p.reserved.Load().touches(batch) && !p.reservedEarly.Load().touches(batch) {
 		return false, batch.Len() > 0 // blocked payments can last an hour, and must cost a busy chain little
 	}
 	// Rival orphans can owe two payments with one nonce, and then either will do.
@@ -81,7 +80,7 @@ func (p *Pool) CompareWithOwed(batch *chain.Batch) (wrongs, others bool) {
 	failed := 0
 	for i := range owed {
 		if !owed[i] {
-			wrongs, others = wrongs || rivalled[i] || reserved.rival(batch.Payment(i), batch.Header.Time), true
+			wrongs, others = wrongs || rivalled[i] || p.rivalsReserved(new(batch.Payment(i)), batch.Header.Time), true
 		}
 		if owed[i] && !batch.Paid(i) {
 			failed++

@@ -55,6 +55,7 @@ type Pool struct {
 	owedBlocked     atomic.Int64
 	owedEarly       atomic.Int64
 	reserved        atomic.Pointer[reservations]
+	reservedEarly   atomic.Pointer[reservations]
 
 	// mu is held while accounts are read too, so that no sender goes back to an older one.
 	mu sync.Mutex
@@ -80,6 +81,7 @@ func New(chainID chain.Hash, head Head, limit int, interval time.Duration) *Pool
 	p.SetBlockInterval(interval)
 	p.stats.Store(&Stats{})
 	p.reserved.Store(&reservations{})
+	p.reservedEarly.Store(newReservations(0))
 	return p
 }
 

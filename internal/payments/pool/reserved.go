@@ -2,6 +2,8 @@ package pool
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
@@ -13,8 +15,11 @@ type earlyOrphan struct {
 	payments []chain.Payment
 }
 
-// reservations are the fallback's payments that can't enter a batch yet, without their signatures. They are replaced, never changed.
+// reservations are the fallback's payments that can't enter a batch yet, without their signatures.
 type reservations struct {
+	// added spares a chain with none the lock.
+	added atomic.Int64
+	mu    sync.RWMutex
 	// senders spares all others' payments a closer look.
 	senders map[chain.Key]bool
 	bySlot  map[slot]chain.Payment
@@ -31,7 +36,8 @@ func (p *Pool) Reserve(now chain.Time, orphan chain.Hash, payments []chain.Payme
 	payments = slices.Clone(p.unsettled(now, payments)) // so that the rest are freed
 	if len(payments) > 0 {
 		p.early = append(p.early, earlyOrphan{orphan, payments})
-		p.reserve(now)
+		p.reservedEarly.Load().addEarly(payments)
+		p.owedEarly.Add(int64(len(payments)))
 	}
 	return len(payments)
 }
@@ -76,39 +82,60 @@ func (p *Pool) settleEarly(now chain.Time) {
 	p.early = slices.DeleteFunc(p.early, func(o earlyOrphan) bool { return len(o.payments) == 0 })
 }
 
-// reserve leaves the blocked payments out while others are ready, since batches then begin with all that is owed.
-func (p *Pool) reserve(now chain.Time) {
-	r := &reservations{map[chain.Key]bool{}, map[slot]chain.Payment{}, map[clash]bool{}, p.BatchTime(now)}
-	if p.Owed() == 0 {
-		for _, payment := range p.owed {
-			r.add(payment)
-		}
-	}
-	early := 0
-	for _, o := range p.early {
-		for _, payment := range o.payments {
-			r.add(payment)
-			_, against := clashesOf(&payment)
-			for _, group := range against {
-				r.barred[group] = true
-			}
-		}
-		early += len(o.payments)
-	}
-	p.owedEarly.Store(int64(early))
-	p.reserved.Store(r)
+func newReservations(at chain.Time) *reservations {
+	return &reservations{senders: map[chain.Key]bool{}, bySlot: map[slot]chain.Payment{}, barred: map[clash]bool{}, at: at}
 }
 
-func (r *reservations) add(payment chain.Payment) {
-	at := slotOf(&payment)
-	if kept, found := r.bySlot[at]; !found || kept.ExpiredAt(r.at) {
+// reserve leaves the blocked payments out while others are ready, since batches then begin with all that is owed.
+func (p *Pool) reserve(now chain.Time) {
+	blocked := newReservations(p.BatchTime(now))
+	if p.Owed() == 0 {
+		for _, payment := range p.owed {
+			blocked.add(payment)
+		}
+	}
+	p.reserved.Store(blocked)
+
+	var early int64
+	for _, o := range p.early {
+		early += int64(len(o.payments))
+	}
+	p.owedEarly.Store(early)
+	// Listing them all anew takes too long for every block. Those that have left are owed or settled, and can only delay a clashing payment.
+	if added := p.reservedEarly.Load().added.Load(); added > 0 && early <= added/2 {
+		left := newReservations(blocked.at)
+		for _, o := range p.early {
+			left.addEarly(o.payments)
+		}
+		p.reservedEarly.Store(left)
+	}
+}
+
+func (r *reservations) addEarly(payments []chain.Payment) {
+	for _, payment := range payments {
+		_, against := clashesOf(&payment)
+		r.add(payment, against...)
+	}
+}
+
+func (r *reservations) add(payment chain.Payment, bars ...clash) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.added.Add(1)
+	its := slotOf(&payment)
+	if kept, found := r.bySlot[its]; !found || kept.Expiry() < payment.Expiry() {
 		payment.Signature = chain.Signature{}
-		r.senders[payment.From], r.bySlot[at] = true, payment
+		r.senders[payment.From], r.bySlot[its] = true, payment
+	}
+	for _, group := range bars {
+		r.barred[group] = true
 	}
 }
 
 // rival reports that a payment would keep out another, which a batch of some time could still hold.
 func (r *reservations) rival(payment chain.Payment, at chain.Time) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
 	if !r.senders[payment.From] {
 		return false
 	}
@@ -120,6 +147,8 @@ func (r *reservations) rival(payment chain.Payment, at chain.Time) bool {
 
 // touches reports that a batch holds a payment of a sender that has a reservation.
 func (r *reservations) touches(batch *chain.Batch) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
 	for i := 0; i < batch.Len() && len(r.senders) > 0; i++ {
 		if r.senders[batch.Payment(i).From] {
 			return true
@@ -130,6 +159,10 @@ func (r *reservations) touches(batch *chain.Batch) bool {
 
 // rivalsOwed reports that voters would refuse a batch for holding a payment.
 func (p *Pool) rivalsOwed(payment *chain.Payment) bool {
-	reserved := p.reserved.Load()
-	return len(reserved.senders) > 0 && reserved.rival(*payment, reserved.at)
+	return p.rivalsReserved(payment, p.reserved.Load().at)
+}
+
+func (p *Pool) rivalsReserved(payment *chain.Payment, at chain.Time) bool {
+	early, blocked := p.reservedEarly.Load(), p.reserved.Load() // in the order that a payment moves
+	return (blocked.added.Load() > 0 && blocked.rival(*payment, at)) || (early.added.Load() > 0 && early.rival(*payment, at))
 }

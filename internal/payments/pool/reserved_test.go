@@ -82,3 +82,25 @@ func TestNothingPassesAnOrderOrStopThatWaitsForAHole(t *testing.T) {
 		expect(t, r.cut(roomy, 1), other)
 	}
 }
+
+// It reserves as much as a node ever does, in the batches of a calm day.
+func BenchmarkReserve(b *testing.B) {
+	const batches, each = 133, 3000
+	r, payments := newRig(b, roomy), make([]chain.Payment, batches*each)
+	for i := range payments {
+		payments[i] = pay(i, 0)
+	}
+	b.Run("read", func(b *testing.B) {
+		for b.Loop() {
+			r.ForgetEarly(0)
+			for i := range batches {
+				r.Reserve(0, chain.Hash{byte(i)}, payments[i*each:][:each])
+			}
+		}
+	})
+	b.Run("block", func(b *testing.B) {
+		for b.Loop() {
+			r.block(0)
+		}
+	})
+}

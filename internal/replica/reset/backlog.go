@@ -180,6 +180,14 @@ func (q *backlog) read(b *parted, purpose reading, next stage) chain.Batch {
 	return chain.Batch{Header: b.header, Body: b.body}
 }
 
+// newlyRead counts the payments in the batches that the present reading is the first of.
+func (q *backlog) newlyRead() (payments int) {
+	for _, b := range q.firstRead {
+		payments += int(b.header.Count)
+	}
+	return payments
+}
+
 // endReading frees all but the newest bodies. The pool has what it needs of a reserved batch.
 func (q *backlog) endReading() {
 	q.recent = append(q.recent, q.firstRead...)

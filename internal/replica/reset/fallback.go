@@ -123,6 +123,10 @@ func (m *Machine) advanceFallback() {
 		f.passHoles(m.askedInVain(servers), func(b *parted) bool { return len(serving(servers, b)) > 0 })
 		f.starved, f.lookAt = 0, 0
 	}
+	if f.hold.advanced >= holeWait && f.reading == idle {
+		// A liar that drips the hole, or offers more and more of it, must not outlast the hold.
+		f.passHoles(nil, func(*parted) bool { return false })
+	}
 	m.fetchParted()
 	if f.sure {
 		m.out.Parted, f.untold = f.untold, 0
@@ -142,18 +146,25 @@ func (m *Machine) advanceFallback() {
 // countWaits takes the time since the last Step. None is lost while owed payments fill the batches.
 func (m *Machine) countWaits() {
 	f, now := &m.fallback, m.in.Now
+	if f.reading != feeding { // or payments could leave the reserve before they have repaid their advance
+		f.hold.reserved = m.in.Early
+	}
 	if f.holdsBack() {
 		f.hold.heldAt = now
 	}
-	plenty := m.in.Owed >= f.full
+	plenty, chainWentOn := m.in.Owed >= f.full, max(min(now, m.carry.countUntil).Sub(f.counted), 0)
 	if !plenty {
+		passed := now.Sub(cmp.Or(f.counted, now))
+		if f.awaits() {
+			passed -= f.hold.advance(min(passed, chainWentOn))
+		}
 		anyHeld := f.hold.heldLately(now) || slices.ContainsFunc(m.peers.list, func(p *peer) bool { return p.holds && m.lately(p) })
-		f.hold.count(now.Sub(cmp.Or(f.counted, now)), f.awaits(), anyHeld)
+		f.hold.count(passed, f.awaits(), anyHeld)
 	}
 	if len(f.queue) == 0 || f.reading == feeding || plenty {
 		f.starved = 0
 	} else if m.in.Level {
-		f.starved += max(min(now, m.carry.countUntil).Sub(f.counted), 0)
+		f.starved += chainWentOn
 	}
 	f.counted = now
 }
@@ -244,12 +255,12 @@ func (m *Machine) readParted() {
 	}
 }
 
-// roomAhead is how many more payments may be read ahead of a hole. A hostile old set can put any number there.
+// roomAhead is how many more payments may be read ahead of a hole.
 func (m *Machine) roomAhead() int {
 	if m.in.Owed >= m.fallback.full {
 		return 0
 	}
-	return batchesFed*m.fallback.full - m.in.Early
+	return mostReserved - m.in.Early
 }
 
 // Fed ends a Feed or a Reserve, of whose payments so many were still owed.
@@ -259,5 +270,6 @@ func (m *Machine) Fed(owed int) {
 	if f.reading != reserving {
 		f.hold.earn(&m.credit, owed, f.batches)
 	}
+	f.hold.excuse(&m.credit, max(f.newlyRead()-owed, 0))
 	f.endReading()
 }

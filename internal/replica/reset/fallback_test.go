@@ -11,9 +11,13 @@ import (
 
 // part ends the carry short of some orphans, which the node then hears of.
 func (r *rig) part(length int, stored bool) (headers []chain.BatchHeader, offer wire.Report) {
+	return r.partWith(length, maxBatch, stored)
+}
+
+func (r *rig) partWith(length int, count uint32, stored bool) (headers []chain.BatchHeader, offer wire.Report) {
 	r.in.Head.Carrying = false
 	r.commit(chain.BatchRef{ID: chain.Hash{9}, Seq: r.base.Tip.Seq + 1})
-	headers, cert := r.run(length, 1)
+	headers, cert := r.runWith(length, count, 1)
 	if stored {
 		r.learn(headers, true)
 	}

@@ -106,7 +106,7 @@ func (m *Machine) fetchParted() {
 		m.fetchHeaders(servers)
 		m.markGaps(servers)
 		m.fetchInOrder(servers)
-		if (f.supply != flowing || f.hold.ebbs()) && m.roomAhead() > 0 {
+		if (f.supply != flowing || f.hold.ebbs()) && m.in.Owed < f.full {
 			m.fetchAhead(servers)
 		}
 	}
@@ -131,6 +131,7 @@ func (m *Machine) fetchInOrder(servers []*peer) {
 }
 
 // fetchAhead asks for batches beyond a hole, and only of those who don't claim to fill it.
+// Those that there is no room for still count as coming, so that other payments are held back.
 func (m *Machine) fetchAhead(servers []*peer) {
 	f := &m.fallback
 	holes, sources := f.holes(), map[*parted][]*peer{}
@@ -144,7 +145,7 @@ func (m *Machine) fetchAhead(servers []*peer) {
 		}
 	}
 	for _, b := range wanted {
-		if b.checking == 0 {
+		if b.checking == 0 && m.roomAhead() > 0 {
 			m.fetchBatch(b, sources[b], 0)
 		}
 	}

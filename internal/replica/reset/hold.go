@@ -16,6 +16,9 @@ const (
 	allHolds = 3 * holdBack
 	// leastHold is what the briefest counts for among those, since it may have cost a whole turn.
 	leastHold = time.Second
+	// mostReserved payments are read ahead of a hole, since a hostile old set can put any number there. They buy
+	// a hold for the hole's whole wait, with some to spare, and that guards the rest.
+	mostReserved = int((holeWait + holdBack) / holdBackPerPayment)
 )
 
 // hold is how long other payments have been kept back for orphans that are still to come, less what those have bought back.
@@ -23,9 +26,23 @@ type hold struct {
 	// own is for this node's holds, and all for any validator's.
 	own, all time.Duration
 	heldAt   chain.Time
+	// The reserved payments buy their time before they are fed. advanced is how much of that is used, and not yet earned.
+	reserved int
+	advanced time.Duration
 }
 
-func (h *hold) lasts() bool { return h.own < holdBack && h.all < allHolds }
+func (h *hold) lasts() bool { return h.prepaid() > 0 || (h.own < holdBack && h.all < allHolds) }
+
+func (h *hold) prepaid() time.Duration { return max(worth(h.reserved)-h.advanced, 0) }
+
+func worth(payments int) time.Duration { return time.Duration(payments) * holdBackPerPayment }
+
+// advance returns how much of a wait the reserved payments pay for.
+func (h *hold) advance(wait time.Duration) time.Duration {
+	paid := min(wait, h.prepaid())
+	h.advanced += paid
+	return paid
+}
 
 // ebbs reports that the hold may run out, while there is still time to ask twice for a batch.
 func (h *hold) ebbs() bool { return h.own >= holdBack/4 || h.all >= allHolds-holdBack*3/4 }
@@ -44,7 +61,16 @@ func (h *hold) count(passed time.Duration, awaited, anyHeld bool) {
 
 // earn gives time back for the owed payments that some batches have brought.
 func (h *hold) earn(c *credit, owed, batches int) {
+	repaid := min(worth(owed), h.advanced)
+	h.advanced -= repaid
+	h.buyBack(c, worth(owed)-repaid, time.Duration(min(owed, batches))*holdBackPerBatch)
+}
+
+// excuse gives time back for reading payments that proved to be settled. Those cost a hostile old set nothing, so they take credit.
+func (h *hold) excuse(c *credit, settled int) { h.buyBack(c, 0, worth(settled)) }
+
+func (h *hold) buyBack(c *credit, earned, asked time.Duration) {
 	behind := max(h.own, h.all)
-	earned := behind - c.buyBack(behind, time.Duration(owed)*holdBackPerPayment, time.Duration(min(owed, batches))*holdBackPerBatch)
-	h.own, h.all = max(h.own-earned, 0), max(h.all-earned, 0)
+	bought := behind - c.buyBack(behind, earned, asked)
+	h.own, h.all = max(h.own-bought, 0), max(h.all-bought, 0)
 }

@@ -46,7 +46,7 @@ func (r *refusals) forget(c *credit, demands Fallback, in *Input, full int, gave
 			r.count = max(r.count-refusalsPerBatch, 0)
 		}
 	case !demands.Active || (in.Owed < r.owed && !gaveWay):
-		if r.owed >= full || time.Duration(r.owed-in.Owed)*holdBackPerPayment >= refusalCost {
+		if r.owed >= full || worth(r.owed-in.Owed) >= refusalCost {
 			r.count = 0
 		}
 		cost := time.Duration(r.count) * refusalCost

@@ -38,13 +38,15 @@ type rig struct {
 	base    chain.Header
 	latest  chain.Time
 	batches map[chain.Hash]Batch
+	// openInEach is how many payments the pool keeps of a reserved batch.
+	openInEach int
 	// These gather the outputs.
 	asks           []Ask
 	feed, reserves []chain.Batch
 }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{t: t, batches: map[chain.Hash]Batch{}}
+	r := &rig{t: t, openInEach: 1, batches: map[chain.Hash]Batch{}}
 	first := chain.BatchHeader{Seq: 7}
 	r.batches[first.ID()] = Batch{Header: first, Stored: true, Published: true}
 	r.base = chain.Header{Height: 10, Cursor: oldCursor, SetCursor: oldCursor, Tip: first.Ref()}
@@ -99,10 +101,14 @@ func (r *rig) Between(ancestor, tip chain.BatchRef) (path []chain.BatchRef, lack
 
 // run makes full orphans on the checkpoint, and the last one's commit. Runs with different times part at once.
 func (r *rig) run(length int, at chain.Time) ([]chain.BatchHeader, *chain.Certificate) {
+	return r.runWith(length, maxBatch, at)
+}
+
+func (r *rig) runWith(length int, count uint32, at chain.Time) ([]chain.BatchHeader, *chain.Certificate) {
 	var headers []chain.BatchHeader
 	tip := r.base.Tip
 	for range length {
-		header := chain.BatchHeader{Parent: tip.ID, Seq: tip.Seq + 1, Time: at, Count: maxBatch}
+		header := chain.BatchHeader{Parent: tip.ID, Seq: tip.Seq + 1, Time: at, Count: count}
 		headers, tip = append(headers, header), header.Ref()
 	}
 	block := chain.Header{Height: r.base.Height + chain.Height(length), Cursor: oldCursor, SetCursor: oldCursor, Tip: tip}
@@ -128,8 +134,9 @@ func (r *rig) step() Output {
 	r.asks, r.feed = append(r.asks, out.Asks...), append(r.feed, out.Feed...)
 	if len(out.Reserve) > 0 {
 		r.reserves = append(r.reserves, out.Reserve...)
-		r.in.Early += len(out.Reserve)
-		r.Fed(len(out.Reserve))
+		open := len(out.Reserve) * r.openInEach
+		r.in.Early += open
+		r.Fed(open)
 	}
 	return out
 }

@@ -1,14 +1,12 @@
 package reset
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -95,34 +93,6 @@ func TestALiarsGapDoesNotShortenTheWaitForASilentHolder(t *testing.T) {
 	}
 	if len(r.reserves) == 0 || len(r.feed) > 0 {
 		t.Errorf("it has reserved %d batches and fed %d, though only the last has come", len(r.reserves), len(r.feed))
-	}
-}
-
-// offerManyBeyondAHole has a holder serve far more open payments than a node reserves, for less than the hole's wait.
-func offerManyBeyondAHole(t *testing.T) *rig {
-	r := newRig(t)
-	headers, _ := r.part(100, false)
-	r.sendHeaders(1, headers)
-	for range 100 {
-		r.report(1, wire.Report{Serves: wire.Span{From: headers[1].Seq, To: headers[99].Seq}})
-		r.wait(lookEvery)
-		r.supply(1, headers)
-	}
-	return r
-}
-
-func TestOpenARivalCanEnterPastAllThatIsReserved(t *testing.T) {
-	var wrong error
-	if r := offerManyBeyondAHole(t); len(r.reserves) < 99 && !r.Fallback().Only {
-		wrong = fmt.Errorf("other payments may enter, with %d of 99 batches reserved", len(r.reserves))
-	}
-	openbug.Expect(t, wrong)
-}
-
-func TestOnlySoMuchIsReadAheadOfAHole(t *testing.T) {
-	r := offerManyBeyondAHole(t)
-	if most := batchesFed * maxBatch; r.in.Early < most || r.in.Early > most+firstWindow {
-		t.Errorf("%d payments are reserved", r.in.Early)
 	}
 }
 
