@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"harbor.example/kestrel/internal/lab/check"
@@ -27,10 +28,18 @@ type checkCommand struct {
 	Series  string   `placeholder:"FILE" help:"Write the waits of each second as CSV."`
 
 	MaxWorstFinal time.Duration `placeholder:"DURATION" help:"Fail if the worst final wait is longer."`
+	Withheld      []string      `placeholder:"FROM-TO" help:"When your own faults withheld proofs or a quorum, in Unix seconds by the anchor's clock."`
 }
 
 func (c *checkCommand) Run(ctx context.Context) error {
 	var evidence check.Evidence
+	for _, text := range c.Withheld {
+		outage, err := parseOutage(text)
+		if err != nil {
+			return err
+		}
+		evidence.Outages = append(evidence.Outages, outage)
+	}
 	for _, path := range c.Records {
 		record, err := load.Open(path)
 		if err != nil {
@@ -54,6 +63,16 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	}
 	return errors.Join(verdict(report), c.punctuality(report), thoroughness(evidence), writeIfAsked(c.Report, asJSON),
 		writeIfAsked(c.Plot, report.Plot), writeIfAsked(c.Series, report.WriteSeries))
+}
+
+func parseOutage(text string) (check.Span, error) {
+	first, last, _ := strings.Cut(text, "-")
+	from, errFrom := time.ParseDuration(first + "s")
+	to, errTo := time.ParseDuration(last + "s")
+	if errFrom != nil || errTo != nil || to <= from {
+		return check.Span{}, fmt.Errorf("--withheld is %q; want two rising Unix times, such as 1800000000-1800000007.5", text)
+	}
+	return check.Span{From: time.Unix(0, 0).Add(from), To: time.Unix(0, 0).Add(to)}, nil
 }
 
 // inspection makes and saves a record's inspection, or offline reads the saved one. It is nil if there can be none.
@@ -100,6 +119,9 @@ func verdict(report *check.Report) error {
 func (c *checkCommand) punctuality(report *check.Report) error {
 	if c.MaxWorstFinal != 0 && float64(report.WorstFinalP99) > c.MaxWorstFinal.Seconds() {
 		return fmt.Errorf("the worst final wait was %s, over %s", report.WorstFinalP99, c.MaxWorstFinal)
+	}
+	if c.MaxWorstFinal != 0 && report.Proved.Verified == 0 {
+		return errors.New("no final receipt was verified by its proof")
 	}
 	return nil
 }

@@ -24,8 +24,22 @@ func TestACheckPassesOnlyIfNothingIsLostOrUnchecked(t *testing.T) {
 func TestACheckHoldsTheWorstFinalWaitToItsLimit(t *testing.T) {
 	limited := checkCommand{MaxWorstFinal: 2 * time.Second}
 	for wait, passes := range map[check.Seconds]bool{2: true, 2.001: false, check.Forever: false} {
-		if err := limited.punctuality(&check.Report{WorstFinalP99: wait}); (err == nil) != passes {
+		if err := limited.punctuality(&check.Report{WorstFinalP99: wait, Proved: check.Proved{Verified: 1}}); (err == nil) != passes {
 			t.Errorf("a wait of %s: %v", wait, err)
+		}
+	}
+	if limited.punctuality(&check.Report{}) == nil {
+		t.Error("a run with no verified receipt passed")
+	}
+}
+
+func TestAnOutageIsTwoRisingTimes(t *testing.T) {
+	if got, err := parseOutage("1800000000-1800000007.5"); err != nil || got.From.Unix() != 18e8 || got.To.Sub(got.From) != 7500*time.Millisecond {
+		t.Errorf("got %v, %v", got, err)
+	}
+	for _, text := range []string{"", "5", "5-", "7-5", "noon-9"} {
+		if _, err := parseOutage(text); err == nil {
+			t.Errorf("%q passed", text)
 		}
 	}
 }

@@ -27,7 +27,7 @@ import (
 type loadCommand struct {
 	Cluster string   `group:"Where" placeholder:"PATH" help:"A devnet's or testnet's folder, or its JSON file. It gives the defaults for the rest of this group."`
 	Nodes   []string `group:"Where" placeholder:"URL" help:"The nodes to use."`
-	Anchor  string   `group:"Where" placeholder:"URL" help:"The anchor. Without it, resets are not measured."`
+	Anchor  string   `group:"Where" placeholder:"URL" help:"The anchor, or its members with commas. Without it, resets are not measured."`
 	Wallets int      `group:"Where" help:"How many test wallets the chain opened with."`
 	Family  string   `group:"Where" help:"The test wallets' family (default: devnet)."`
 	Balance uint64   `group:"Where" help:"Each test wallet's opening balance, which most overdrafts just exceed (default: a testnet's)."`
@@ -61,6 +61,7 @@ type loadCommand struct {
 	Token     string        `group:"Drill" help:"The anchor operator's token (default: the cluster's)."`
 	KeySeed   string        `group:"Drill" help:"The seed that the testnet was made from, if its homes are not on this machine."`
 	Lag       time.Duration `group:"Drill" default:"4s" help:"The nodes' views of the anchor lag by 0 up to this."`
+	Lagged    bool          `group:"Drill" help:"Set those lags though there is no drill. They stay after the load."`
 	HoldAt    time.Duration `group:"Drill" default:"20s" help:"When to start holding proofs."`
 	Flood     int           `group:"Drill" help:"Small registrations to post besides a join, a leave and changes of stake."`
 	Newcomers uint8         `group:"Drill" placeholder:"PERCENT" help:"In place of a small change, all standbys join with this share of the new stake. At 100 the validators leave."`
@@ -118,13 +119,17 @@ func (c *loadCommand) config(ctx context.Context) (config load.Config, err error
 	if err != nil {
 		return config, err
 	}
-	if anchor := cmp.Or(c.Anchor, cluster.Anchor.API); anchor != "" && !c.Plain {
-		config.Anchor, err = client.CleanURL(anchor)
+	if anchor := cmp.Or(c.Anchor, cluster.AnchorURL()); anchor != "" && !c.Plain {
+		members, err := nodeURLs(strings.Split(anchor, ","), &testnet.Manifest{})
 		if err != nil {
 			return config, err
 		}
+		config.Anchor = strings.Join(members, ",")
 	}
 	config.Plan, err = c.plan(cluster)
+	if err == nil && c.Lagged && config.Plan.Part == 0 {
+		err = c.setLags(ctx, cluster, &config)
+	}
 	if err != nil || c.Drill == 0 {
 		return config, err
 	}
@@ -139,6 +144,19 @@ func (c *loadCommand) config(ctx context.Context) (config load.Config, err error
 		config.Drill.Changes = load.Newcomers(config.Drill.Members, int(c.Newcomers))
 	}
 	return config, err
+}
+
+func (c *loadCommand) setLags(ctx context.Context, cluster *testnet.Manifest, config *load.Config) error {
+	if config.Anchor == "" || len(cluster.Nodes) == 0 {
+		return errors.New("--lagged needs a --cluster that has an anchor")
+	}
+	members, err := c.members(ctx, cluster, config.Anchor)
+	if err != nil {
+		return err
+	}
+	anchor := remote.NewClient(config.Anchor, chain.Key{})
+	defer anchor.Close()
+	return anchor.SetFaults(ctx, cmp.Or(c.Token, cluster.Anchor.Token), remote.Faults{Lag: load.Lags(config.Plan.Seed, members, c.Lag)})
 }
 
 func (c *loadCommand) cluster() (*testnet.Manifest, error) {

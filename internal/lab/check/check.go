@@ -125,10 +125,14 @@ func Judge(evidence Evidence) *Report {
 		}
 	}
 	report := j.measure()
+	report.Proved.Verified, report.Proved.Unanswered = j.checkProofs()
 	j.checkLiveness(report.Resets)
 	report.Violations = append([]Violation{}, j.violations...)
 	report.PromisesHeld = len(j.violations) == 0
 	report.Unchecked = j.unchecked()
+	if report.Proved.Verified == 0 {
+		report.Unchecked = append(report.Unchecked, "the proofs of final receipts: none was verified")
+	}
 	return report
 }
 

@@ -16,8 +16,8 @@ const (
 
 // A tally pools the parts' waits.
 type tally struct {
-	steady, final waits
-	phases        []waits
+	steady, final, behind waits
+	phases                []waits
 	// These are by the second in which a payment was due; see Second.
 	first, again, excusedFinal map[int]*waits
 	lost                       int
@@ -54,6 +54,7 @@ func (j *judge) measure() *Report {
 	}
 	report.Steady, report.Final, report.Lost = t.steady.spread(), t.final.spread(), t.lost
 	report.SteadyP99, report.FinalP99 = report.Steady.P99, report.Final.P99
+	report.Proved.Behind = t.behind.spread()
 	report.Validators = len(j.voters())
 	var headline []window
 	for i, w := range windows(lead) {
@@ -87,6 +88,11 @@ func (j *judge) measureSteady(r *load.Record, resets []reset, t *tally) {
 	j.firstPaid[r] = first
 	held := paidAt(r, j.survived, known)
 	final := paidAt(r, j.survived, func(b *load.Block) time.Duration { return finalAt(r, b) })
+	for _, sampled := range r.FinalReceipts {
+		if streamed := final[sampled.Number&^load.Respent]; sampled.Asked <= streamed {
+			t.behind.add(between(streamed, sampled.Answered))
+		}
+	}
 	eachValid(r, func(i int, due time.Duration, phase int) {
 		wait := between(due, first[i])
 		if held[i] == load.Never {

@@ -42,6 +42,7 @@ type Report struct {
 	WorstFinal   Spread   `json:"worst_final"`
 	WorstFinalAt int      `json:"worst_final_at_s"`
 	Excused      []Outage `json:"excused"`
+	Proved       Proved   `json:"final_receipts"`
 	// Recovery is how long after a burst the p99 was normal again. It is absent if there was no burst, and null if that never came.
 	Recovery *Seconds `json:"recovery_s,omitempty"`
 	// Alone are the waits of wallets that post one payment and wait for its receipt.
@@ -139,6 +140,9 @@ func (r *Report) Summary() string {
 	}
 	for _, outage := range r.Excused {
 		line("", "proofs or a quorum were withheld from %s to %s", outage.From, outage.To)
+	}
+	if p := r.Proved; p.Verified+p.Unanswered > 0 {
+		line("Verified", "%d final receipts by their proofs, and %d had none; their nodes were behind the streams by %s", p.Verified, p.Unanswered, p.Behind)
 	}
 	for i, p := range r.Phases {
 		if len(r.Phases) > 1 {

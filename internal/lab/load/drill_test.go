@@ -54,6 +54,9 @@ func TestADrillMissesOneDeadlineAndLetsProofsFlowAgain(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	if hold := record.ProofsHeld; hold == nil || hold.To <= hold.From || hold.To > record.End {
+		t.Errorf("the record ends at %s, and says that proofs were held for %v", record.End, hold)
+	}
 	registrations := 0
 	for _, entry := range record.Anchor {
 		if entry.Registration != nil {

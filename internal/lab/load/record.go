@@ -36,6 +36,8 @@ type Record struct {
 	Batches []Batch `json:"batches"`
 	Finals  []Final `json:"finals"`
 	Trails  []Trail `json:"trails"`
+	// FinalReceipts are a sample, with their proofs.
+	FinalReceipts []FinalReceipt `json:"final_receipts,omitempty"`
 	// Alone are the payments that were posted by themselves, by wallets that then waited for the receipt.
 	Alone []Alone `json:"alone,omitempty"`
 	// Unsettled are payments that were in no block of the chain at the end: all, or a thousand of each kind.
@@ -223,6 +225,9 @@ func (r *Record) validate() error {
 	}
 	for _, payment := range r.Alone {
 		named = append(named, payment.Number)
+	}
+	for _, final := range r.FinalReceipts {
+		named = append(named, final.Number)
 	}
 	for _, renewal := range r.Renewals {
 		named = append(named, renewal.Number)

@@ -243,6 +243,9 @@ func (r *run) startTasks(ctx, sending context.Context, stopSending func(), fail 
 		for range trailers {
 			r.tasks.Go(func() { r.trail(ctx) })
 		}
+		for range doubters {
+			r.tasks.Go(func() { r.doubt(ctx) })
+		}
 	}
 	if r.Drill == nil {
 		r.tasks.Go(func() { r.storm(sending) })

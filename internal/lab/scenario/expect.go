@@ -67,6 +67,7 @@ func (e *Expect) unmet(o findings, size int) (unmet []error) {
 	}
 	want(o.Lost <= o.Traffic.GaveUp || e.AllowRevoked, "%d payments that could have paid never did", o.Lost)
 	want(within(o.WorstFinalP99, e.MaxWorstFinal), "the worst final wait was %s, over %s", o.WorstFinalP99, e.MaxWorstFinal)
+	want(o.Proved.Verified > 0 || e.MaxWorstFinal.Duration == 0, "no final receipt was verified by its proof")
 	want(within(o.FinalityPause, e.MaxFinalityPause), "finality paused for %s, over %s", o.FinalityPause, e.MaxFinalityPause)
 	want(within(o.SteadyP99, e.MaxSteadyP99), "the steady p99 was %s, over %s", o.SteadyP99, e.MaxSteadyP99)
 	want(within(o.ReplayAfterStart, e.MaxReplayAfterStart), "the replay ended %s after the last start, over %s", o.ReplayAfterStart, e.MaxReplayAfterStart)

@@ -159,6 +159,7 @@ func TestEachExpectationCanFail(t *testing.T) {
 		"final wait was 5.1":  func(o *findings) { o.WorstFinalP99 = 5.1 },
 		"wait was forever":    func(o *findings) { o.WorstFinalP99 = check.Forever },
 		"paused for 3.1":      func(o *findings) { o.FinalityPause = 3.1 },
+		"by its proof":        func(o *findings) { o.Proved.Verified = 0 },
 		"revoked 1":           func(o *findings) { o.Resets[0].ReceiptsRevoked = 1 },
 		"reset wait":          func(o *findings) { o.Resets[0].Wait = check.Forever },
 		"fewer than 5":        func(o *findings) { o.Resets[0].BlocksDiscarded = 4 },
@@ -182,6 +183,7 @@ func TestEachExpectationCanFail(t *testing.T) {
 		}}
 		o.Recovery, o.Alone, o.Openings = new(check.Seconds(9)), check.Spread{Payments: 1}, &check.Openings{}
 		o.schedule, o.Phases = []Phase{{MinCommittedRate: 50}}, []check.Phase{{CommittedPerS: 50}}
+		o.Proved.Verified = 1
 		spoil(&o)
 		if unmet := s.Expect.unmet(o, 4); len(unmet) != min(1, len(cause)) || !strings.Contains(fmt.Sprint(unmet), cause) {
 			t.Errorf("want %q, got %v", cause, unmet)
