@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 	"sync"
 	"time"
@@ -173,7 +174,7 @@ func (c *Cluster) url(i int) string {
 func (c *Cluster) IsReady(ctx context.Context, i int) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeLimit)
 	defer cancel()
-	return ask.Get(ctx, probeClient, c.url(i)+"/readyz", chain.Hash{}, ask.JSON(new(struct{}), 1<<10)) == nil
+	return ask.Get(ctx, probeClient, c.url(i)+"/readyz", chain.Hash{}, func(io.Reader) error { return nil }) == nil
 }
 
 var probeClient = dial.HTTP()

@@ -73,6 +73,7 @@ type run struct {
 	// Only the steps change these.
 	faults      remote.Faults
 	chosen      []int
+	proposer    int
 	lastStart   time.Time
 	hostile     *process.Process
 	hostileKeys map[chain.Key]bool
@@ -288,6 +289,10 @@ func (r *run) take(ctx context.Context, step *Step) error {
 	}
 	if step.Say != "" || step.Do != "wait" {
 		r.say(cmp.Or(step.Say, step.String()))
+	}
+	if step.Proposer {
+		step = new(*step)
+		step.Nodes = Nodes{indexes: []int{r.proposer}}
 	}
 	if step.WholeSite {
 		step = r.widen(*step)

@@ -51,6 +51,7 @@ func TestBadFilesNameTheCause(t *testing.T) {
 		{wait, "[cluster]\nsites = [{nodes = 'all'}, {members = '1'}]", "site 2 needs 1 round_trips"},
 		{wait, "[cluster]\nsites = [{nodes = 'all', members = 'leader'}]", "by number"},
 		{`{do = "pause", nodes = "1", whole_site = true}`, ``, "whole_site needs cluster.sites"},
+		{`{do = "pause", proposer = true}`, ``, "needs an await-turn"},
 		{`{do = "explode"}`, ``, "want one of await-blocks"},
 		{`{do = "kill"}`, ``, "step 1: kill needs nodes"},
 		{`{do = "kill", node = "1"}`, ``, "unknown key"},

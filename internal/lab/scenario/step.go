@@ -36,6 +36,8 @@ type Step struct {
 	FitDisk bool              `toml:"fit_disk"`
 	Upgrade bool              `toml:"upgrade"`
 
+	// Proposer chooses, in place of Nodes, the one whose turn the last await-turn found.
+	Proposer bool `toml:"proposer"`
 	// WholeSite adds every machine that shares a site with Nodes or Members.
 	WholeSite bool `toml:"whole_site"`
 }
@@ -52,7 +54,7 @@ var actions = map[string]action{
 	"kill":                {run: onNodes((*run).kill), needs: "nodes|members"},
 	"stop":                {run: onNodes((*run).stop), needs: "nodes|members"},
 	"start":               {run: onNodes((*run).start), needs: "nodes|members", allows: "upgrade"},
-	"pause":               {run: onNodes((*run).pause), needs: "nodes|members", allows: "whole_site"},
+	"pause":               {run: onNodes((*run).pause), needs: "nodes|members|proposer", allows: "whole_site"},
 	"resume":              {run: onNodes((*run).resume), needs: "nodes|members", allows: "whole_site"},
 	"crash-loop":          {run: onNodes((*run).crashLoop), needs: "nodes|members every for"},
 	"wipe":                {run: onNodes((*run).wipe), needs: "nodes|members", allows: "what"},
@@ -61,9 +63,9 @@ var actions = map[string]action{
 	"restore":             {run: onNodes((*run).restore), needs: "nodes|members", allows: "what"},
 	"hang-first-proposer": {run: (*run).hangFirstProposer, needs: "for"},
 	"corrupt":             {run: (*run).corrupt, needs: "nodes"},
-	"await-voting":        {run: onNodes((*run).awaitVoting), needs: "nodes|members within", allows: "whole_site"},
+	"await-voting":        {run: onNodes((*run).awaitVoting), needs: "nodes|members|proposer within", allows: "whole_site"},
 
-	"power-cycle": {run: onNodes((*run).powerCycle), needs: "nodes|members", allows: "whole_site"},
+	"power-cycle": {run: onNodes((*run).powerCycle), needs: "nodes|members|proposer", allows: "whole_site"},
 	"roll":        {run: (*run).roll, needs: "nodes|members within", allows: "for upgrade"},
 	"slow-disk":   {run: onNodes((*run).slowDisk), needs: "nodes|members", allows: "by"},
 
@@ -147,6 +149,9 @@ func (s *Scenario) checkSteps() error {
 		}
 		if step.WholeSite && (len(s.Cluster.Sites) == 0 || (!step.Nodes.given() && !step.Members.given())) {
 			return fmt.Errorf("step %d: whole_site needs cluster.sites, and nodes or members in the site", i+1)
+		}
+		if step.Proposer && (step.Nodes.given() || !slices.ContainsFunc(s.Steps[:i], func(s Step) bool { return s.Do == "await-turn" })) {
+			return fmt.Errorf("step %d: proposer needs an await-turn before it, and no nodes", i+1)
 		}
 		chosen = chosen || step.Members.given()
 		registered = registered || step.Do == "register" || step.Do == "flood"

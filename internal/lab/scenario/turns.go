@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"harbor.example/kestrel/chain"
@@ -16,20 +17,25 @@ func (r *run) nodeWith(key chain.Key) int {
 	return slices.IndexFunc(r.plan.Nodes, func(n testnet.Node) bool { return n.Key.Public() == key })
 }
 
-// awaitTurn returns when a block has just committed, and one of the step's nodes is to propose the next.
+// awaitTurn returns when a block has just committed, and one of the step's running nodes is to propose the next.
 // It goes by the set of all registrations, so none may be waiting.
 func (r *run) awaitTurn(ctx context.Context, step *Step) error {
 	last := r.eavesdropper.top()
-	return until(ctx, func() bool {
+	err := until(ctx, func() bool {
 		top := r.eavesdropper.top()
 		if top == last {
 			return false
 		}
 		last = top
-		return step.Nodes.has(r.nodeWith(ask(r.anchor, func(log *anchor.Log) chain.Key {
+		r.proposer = r.nodeWith(ask(r.anchor, func(log *anchor.Log) chain.Key {
 			return log.Rota(min(top.Fork, log.Fork()), log.Registrations(), top.Height+1).Proposer(0)
-		})))
+		}))
+		return slices.Contains(r.up(), r.proposer) && step.Nodes.has(r.proposer)
 	})
+	if err == nil {
+		r.say(fmt.Sprintf("%s is to propose block %d.", devnet.Name(r.proposer), last.Height+1))
+	}
+	return err
 }
 
 // hangFirstProposer freezes the validator that is to propose after the newest fork block. It first
