@@ -22,6 +22,7 @@ type Expect struct {
 	MinReplayP99        tomlfile.Duration `toml:"min_replay_p99"`
 	MinRespends         int               `toml:"min_respends"`
 	MinRenewals         int               `toml:"min_renewals"`
+	MinTurnsMissed      int               `toml:"min_turns_missed"`
 	MinStorm            int               `toml:"min_storm"`
 	MinCommittedRate    int               `toml:"min_committed_rate"`
 	MaxWorstFinal       tomlfile.Duration `toml:"max_worst_final"`
@@ -45,6 +46,7 @@ type findings struct {
 	uncarried        int        // discarded batches with payments that no later fork lists
 	voting           []int
 	schedule         []Phase
+	turnsMissed      int
 	renewals         int
 }
 
@@ -95,6 +97,7 @@ func (e *Expect) unmet(o findings, size int) (unmet []error) {
 	want(within(overtaken, e.MaxOvertaken), "payments to new accounts were overtaken by ones %s younger, over %s", overtaken, e.MaxOvertaken)
 	want(o.Traffic.Respends >= e.MinRespends, "%d nonces were respent, fewer than %d", o.Traffic.Respends, e.MinRespends)
 	want(o.renewals >= e.MinRenewals, "%d orders were renewed, fewer than %d", o.renewals, e.MinRenewals)
+	want(o.turnsMissed >= e.MinTurnsMissed, "%d of the awaited turns had no proposal, fewer than %d", o.turnsMissed, e.MinTurnsMissed)
 	// The checks of each reset would otherwise pass for want of one.
 	want(len(o.Resets) >= int(o.required), "only %d of %d resets came while the load was watching", len(o.Resets), o.required)
 	want(o.HostileRun > 0 || e.PerHostileTurn.Duration == 0, "no hostile node had a turn")

@@ -73,6 +73,7 @@ type run struct {
 	// Only the steps change these.
 	faults      remote.Faults
 	chosen      []int
+	turns       []chain.Position
 	proposer    int
 	lastStart   time.Time
 	hostile     *process.Process

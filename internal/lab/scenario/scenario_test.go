@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/lab/check"
 	"harbor.example/kestrel/internal/lab/load"
 	"harbor.example/kestrel/scenarios"
@@ -138,6 +139,7 @@ func TestEachExpectationCanFail(t *testing.T) {
 		min_split = "1s"
 		min_respends = 7
 		min_storm = 100
+		min_turns_missed = 1
 		max_worst_final = "5s"
 		max_finality_pause = "3s"
 		max_reset_wait = "3s"
@@ -161,6 +163,7 @@ func TestEachExpectationCanFail(t *testing.T) {
 		"wait was forever":    func(o *findings) { o.WorstFinalP99 = check.Forever },
 		"paused for 3.1":      func(o *findings) { o.FinalityPause = 3.1 },
 		"by its proof":        func(o *findings) { o.Proved.Verified = 0 },
+		"had no proposal":     func(o *findings) { o.turnsMissed = missed([]chain.Position{{}}, []sighting{{}}) },
 		"revoked 1":           func(o *findings) { o.Resets[0].ReceiptsRevoked = 1 },
 		"reset wait":          func(o *findings) { o.Resets[0].Wait = check.Forever },
 		"fewer than 5":        func(o *findings) { o.Resets[0].BlocksDiscarded = 4 },
@@ -184,7 +187,7 @@ func TestEachExpectationCanFail(t *testing.T) {
 		}}
 		o.Recovery, o.Alone, o.Openings = new(check.Seconds(9)), check.Spread{Payments: 1}, &check.Openings{}
 		o.schedule, o.Phases = []Phase{{MinCommittedRate: 50}}, []check.Phase{{CommittedPerS: 50}}
-		o.Proved.Verified = 1
+		o.Proved.Verified, o.turnsMissed = 1, 1
 		spoil(&o)
 		if unmet := s.Expect.unmet(o, 4); len(unmet) != min(1, len(cause)) || !strings.Contains(fmt.Sprint(unmet), cause) {
 			t.Errorf("want %q, got %v", cause, unmet)

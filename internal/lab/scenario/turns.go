@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/wait"
@@ -19,23 +20,33 @@ func (r *run) nodeWith(key chain.Key) int {
 
 // awaitTurn returns when a block has just committed, and one of the step's running nodes is to propose the next.
 // It goes by the set of all registrations, so none may be waiting.
+// It asks a node, since the eavesdropper may hear of a commit only with the next proposal.
 func (r *run) awaitTurn(ctx context.Context, step *Step) error {
-	last := r.eavesdropper.top()
-	err := until(ctx, func() bool {
-		top := r.eavesdropper.top()
-		if top == last {
-			return false
-		}
-		last = top
+	up := r.up()
+	if len(up) == 0 {
+		return errors.New("no node is running")
+	}
+	var turn chain.Position
+	err := r.cluster.Await(ctx, up[:1], func(s api.Status) bool {
+		last := turn
+		turn = chain.Position{Fork: s.Fork, Height: s.Height + 1, Step: chain.Propose}
 		r.proposer = r.nodeWith(ask(r.anchor, func(log *anchor.Log) chain.Key {
-			return log.Rota(min(top.Fork, log.Fork()), log.Registrations(), top.Height+1).Proposer(0)
+			return log.Rota(min(turn.Fork, log.Fork()), log.Registrations(), turn.Height).Proposer(0)
 		}))
-		return slices.Contains(r.up(), r.proposer) && step.Nodes.has(r.proposer)
+		return last.Height > 0 && turn != last && slices.Contains(up, r.proposer) && step.Nodes.has(r.proposer)
 	})
 	if err == nil {
-		r.say(fmt.Sprintf("%s is to propose block %d.", devnet.Name(r.proposer), last.Height+1))
+		r.turns = append(r.turns, turn)
+		r.say(fmt.Sprintf("%s is to propose block %d.", devnet.Name(r.proposer), turn.Height))
 	}
 	return err
+}
+
+// missed counts the turns for which no proposal was seen.
+func missed(turns []chain.Position, sightings []sighting) int {
+	return len(where(len(turns), func(i int) bool {
+		return !slices.ContainsFunc(sightings, func(s sighting) bool { return s.vote.Position == turns[i] })
+	}))
 }
 
 // hangFirstProposer freezes the validator that is to propose after the newest fork block. It first
