@@ -54,6 +54,7 @@ var StatusOf = map[Code]int{
 	CodeDatedAhead:       http.StatusUnprocessableEntity,
 	CodeOrderClosed:      http.StatusConflict,
 	CodeNoProof:          http.StatusConflict,
+	CodeUnauthorized:     http.StatusUnauthorized,
 	CodeNotFound:         http.StatusNotFound,
 	CodeMethodNotAllowed: http.StatusMethodNotAllowed,
 	CodeGone:             http.StatusGone,

@@ -10,6 +10,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/http"
@@ -35,7 +36,7 @@ type Config struct {
 	Genesis *chain.Genesis
 	// Anchor is the URL of the anchor's HTTP API, or those of its members with commas.
 	Anchor string
-	// Nodes are the URLs of nodes' HTTP APIs, which are tried in order.
+	// Nodes are the URLs of nodes' HTTP APIs, which are tried in order. Any URL may hold an API key, as in https://NAME:KEY@HOST.
 	Nodes []string
 	// Witnesses is how many nodes must agree on what has no proof: a balance,
 	// a nonce or a refusal. The default is 2, or 1 if there is only one node.
@@ -43,6 +44,8 @@ type Config struct {
 	Witnesses int
 	// Patience is how long a node may be silent before the next is asked. One answer may take ten times that. The default is 3 s.
 	Patience time.Duration
+	// RootCAs are the authorities that may vouch for an https URL. The default is the system's.
+	RootCAs *x509.CertPool
 }
 
 // A Client is safe for concurrent use. Its calls retry until their context ends, so give each a deadline.
@@ -106,16 +109,19 @@ func New(cfg Config) (*Client, error) {
 		return nil, fmt.Errorf("%d witnesses among %d nodes; want at least 1, and no more than there are nodes", c.witnesses, len(c.nodes))
 	}
 	patience := cmp.Or(cfg.Patience, 3*time.Second)
+	members := remote.NewClient(anchorURLs, chain.Key{})
+	members.Trust(cfg.RootCAs)
 	c.shared = &shared{
 		genesis:  cfg.Genesis,
 		checker:  receiptproof.NewChecker(cfg.Genesis, keys.Verifier{}),
 		patience: patience,
 		http:     dial.HTTP(),
-		anchor:   remote.NewClient(anchorURLs, chain.Key{}),
+		anchor:   members,
 		depths:   depths{nodes: map[string]*depth{}},
 		walks:    walks{byTip: map[chain.BatchRef]*walk{}},
 		rows:     provedRows{most: rowsKept},
 	}
+	dial.Trust(c.http, cfg.RootCAs)
 	c.posts.uplink.Store(api.MaxBulkPayments)
 	return c, nil
 }

@@ -99,6 +99,8 @@ func (c *Client) judge(response *http.Response) (api.Coverage, error) {
 	case err != nil && response.StatusCode == http.StatusRequestEntityTooLarge,
 		response.StatusCode != http.StatusOK && (decode(response, &failure) != nil || failure.Error == nil):
 		return covers, ask.Status(response.StatusCode)
+	case failure.Error != nil && failure.Error.Code == api.CodeUnauthorized: // it tells a stranger nothing of its chain
+		return covers, failure.Error
 	case err != nil && (failure.Error == nil || !failure.Error.Temporary()):
 		return covers, fmt.Errorf("its answer has no %s header; is it a Kestrel node of this version?", api.CoverageHeader)
 	case failure.Error == nil:
@@ -119,10 +121,15 @@ type gap struct {
 
 func (g gap) Unwrap() error { return g.error }
 
+// isStranger reports that a node has refused the caller, and so has said nothing of the call.
+func isStranger(err error) bool {
+	return hasCode(err, api.CodeWrongChain) || hasCode(err, api.CodeUnauthorized)
+}
+
 // fullest returns the refusal of the node that keeps the most.
 func fullest(refusals []error) error {
 	first := func(err error) chain.Height {
-		if hasCode(err, api.CodeWrongChain) {
+		if isStranger(err) {
 			return math.MaxInt64
 		}
 		g, _ := errors.AsType[gap](err)
@@ -197,7 +204,7 @@ func (c *Client) sweep(ctx context.Context, try func(node string) error) error {
 			return nil
 		}
 		failed.add(node, err)
-		if lacks(err) || hasCode(err, api.CodeWrongChain) {
+		if lacks(err) || isStranger(err) {
 			abstentions = append(abstentions, err)
 		} else if refused(err) {
 			refusals = append(refusals, err)

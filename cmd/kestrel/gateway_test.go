@@ -2,11 +2,7 @@ package main
 
 import (
 	"context"
-	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
-	"encoding/pem"
 	"fmt"
 	"io"
 	"log"
@@ -26,6 +22,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/internal/base/intake/intaketest"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 )
@@ -111,15 +108,6 @@ func TestAPayrollKeepsToAGatewaysLimitOnCalls(t *testing.T) {
 	}
 }
 
-// selfSigned returns a certificate for some names, and the path of a file that trusts it.
-func selfSigned(t *testing.T, names ...string) (tls.Certificate, string) {
-	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	template := &x509.Certificate{DNSNames: names, NotAfter: time.Now().Add(time.Hour)}
-	signed, path := must.Get(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)), filepath.Join(t.TempDir(), "ca.pem")
-	must.Pass(t, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signed}), 0o600))
-	return tls.Certificate{Certificate: [][]byte{signed}, PrivateKey: key}, path
-}
-
 // tunnelTo is a forward proxy that takes every CONNECT to one address.
 func tunnelTo(t *testing.T, address string) string {
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
@@ -145,7 +133,8 @@ func TestCommandsReachHTTPSGatewaysThroughAForwardProxy(t *testing.T) {
 	kestrels, hosts := loneValidator(t), http.NewServeMux()
 	hosts.Handle("anchor.invalid/", passTo(kestrels.Manifest.Anchor.API))
 	hosts.Handle("node.invalid/", passTo(kestrels.URLs[0]))
-	certificate, trusted := selfSigned(t, "anchor.invalid", "node.invalid")
+	trusted, key, _ := intaketest.Certify(t.TempDir(), "anchor.invalid", "node.invalid")
+	certificate := must.Get(tls.LoadX509KeyPair(trusted, key))
 	front := httptest.NewUnstartedServer(hosts)
 	front.TLS, front.EnableHTTP2 = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}, true
 	front.StartTLS()

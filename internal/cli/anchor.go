@@ -23,7 +23,7 @@ func (c *anchorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return stayIfTooOld(ctx, c.serve(ctx, h), h.Config.Listen, h.Config.Log)
+	return stayIfTooOld(ctx, c.serve(ctx, h), h.Config.Listen, h.OpenDoor, h.Config.Log)
 }
 
 func (c *anchorCommand) serve(ctx context.Context, h *home.Anchor) error {
@@ -40,19 +40,20 @@ func (c *anchorCommand) serve(ctx context.Context, h *home.Anchor) error {
 	if err != nil {
 		return err
 	}
-	proxies, err := intake.ParseProxies(h.Config.TrustedProxies)
+	log, flush := logqueue.Open(os.Stderr, h.Config.Log.Logger)
+	defer flush()
+	door, err := h.OpenDoor(ctx, log)
 	if err != nil {
 		return err
 	}
+	defer door.Close()
 	listener, err := intake.Listen("tcp", h.Config.Listen)
 	if err != nil {
 		return err
 	}
-	log, flush := logqueue.Open(os.Stderr, h.Config.Log.Logger)
-	defer flush()
 	return h.BlameGenesis(server.Serve(ctx, listener, server.Config{
 		Genesis: h.Genesis, Key: h.Key, Token: h.Token,
-		Proxies: proxies, Dir: data, Group: member, Alone: c.Alone, ListenFor: authority.RollCallTime,
+		Door: door, Dir: data, Group: member, Alone: c.Alone, ListenFor: authority.RollCallTime,
 		Log: log, Loaded: h.RememberGenesis, Resigns: true,
 	}))
 }

@@ -19,7 +19,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return stayIfTooOld(ctx, node.Run(ctx, h), h.Config.API.Listen, h.Config.Log)
+	return stayIfTooOld(ctx, node.Run(ctx, h), h.Config.API.Listen, h.OpenDoor, h.Config.Log)
 }
 
 // outliveReaders keeps a server up when its terminal closes or whatever reads its log dies.

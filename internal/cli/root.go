@@ -29,6 +29,7 @@ type root struct {
 	Node     nodeCommand     `cmd:"" help:"Run a validator or a follower."`
 	Anchor   anchorCommand   `cmd:"" help:"Run a member of the anchor."`
 	Group    groupCommand    `cmd:"" help:"Show, add, replace and remove the anchor's members."`
+	APIKey   apikeyCommand   `cmd:"" name:"apikey" help:"List, add and remove the API keys of a node or a member of the anchor."`
 	Register registerCommand `cmd:"" help:"Join, leave or change stake."`
 	Admit    admitCommand    `cmd:"" help:"As the anchor's operator, make the token with which one key can register."`
 	Remove   removeCommand   `cmd:"" help:"As the anchor's operator, remove a lost or hostile key for good."`

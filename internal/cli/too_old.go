@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"os"
 	"time"
@@ -22,7 +23,7 @@ import (
 
 // stayIfTooOld takes the error that ended a node or a member. If its build is too old, the process stays to say so at
 // its address, since a supervisor would otherwise restart it for ever and the cause would look like any crash.
-func stayIfTooOld(ctx context.Context, cause error, address string, logging home.LogConfig) error {
+func stayIfTooOld(ctx context.Context, cause error, address string, openDoor func(context.Context, *slog.Logger) (intake.Door, error), logging home.LogConfig) error {
 	if !errors.Is(cause, anchor.ErrTooOld) {
 		return cause
 	}
@@ -33,7 +34,14 @@ func stayIfTooOld(ctx context.Context, cause error, address string, logging home
 	if err != nil {
 		return errors.Join(cause, err)
 	}
-	web := &intake.Server{Connections: 1024, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, Log: log}
+	defer listener.Close()
+	door, err := openDoor(ctx, log)
+	if err != nil {
+		return errors.Join(cause, err)
+	}
+	web := &intake.Server{
+		Door: door, OperatorPaths: []string{"/metrics"}, Connections: 1024, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, Log: log,
+	}
 	return web.Serve(ctx, listener, tooOldRoutes(cause))
 }
 

@@ -37,11 +37,12 @@ func (n *node) listen(ctx context.Context) (err error) {
 		n.tasks.Go(func() error { return explain("serve the profiler", serveProfiler(ctx, admin)) })
 	}
 	n.front = &front{loading: httpapi.Loading(n.home.Genesis, n.metrics.handler())}
-	proxies, err := intake.ParseProxies(config.API.TrustedProxies)
+	door, err := n.home.OpenDoor(ctx, n.log)
 	if err != nil {
 		return err
 	}
-	web := httpapi.NewLoop(config.Limits.APIConnections, proxies, n.log)
+	n.closers = append(n.closers, func() error { door.Close(); return nil })
+	web := httpapi.NewLoop(config.Limits.APIConnections, door, n.log)
 	n.metrics.registry.MustRegister(refusals{web}, scrape{n})
 	n.tasks.Go(func() error { return explain("serve the API", web.Serve(ctx, clients, n.front)) })
 	n.log.Info("node starting", "key", n.home.Key.Public(), "chain", n.chainID,

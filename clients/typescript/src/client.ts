@@ -8,7 +8,7 @@ import { Nodes, retry } from "./failover.js";
 import type { Genesis } from "./genesis.js";
 import { paymentID } from "./hashes.js";
 import { type HistoryPage, type HistoryQuery, pageAt, placeOfCursor, userAt } from "./history.js";
-import { cleanURL } from "./http.js";
+import { serverAt } from "./http.js";
 import { Members } from "./members.js";
 import { Node } from "./node.js";
 import type { Outcome, Proven } from "./proof.js";
@@ -50,14 +50,14 @@ export class Client {
   /** Checks the config, and calls nobody yet. */
   constructor(config: Config) {
     // A node that is listed twice would be its own second witness.
-    const urls = [...new Set(config.nodes.map(cleanURL))];
-    const { genesis, patienceMs = 3000, witnesses = Math.min(2, urls.length) } = config;
-    if (!Number.isInteger(witnesses) || witnesses < 1 || witnesses > urls.length) {
+    const servers = [...new Map(config.nodes.map(serverAt).map((server) => [server.url, server])).values()];
+    const { genesis, patienceMs = 3000, witnesses = Math.min(2, servers.length) } = config;
+    if (!Number.isInteger(witnesses) || witnesses < 1 || witnesses > servers.length) {
       throw new RangeError(
-        `${witnesses} witnesses among ${urls.length} nodes; want at least 1, and no more than there are nodes`,
+        `${witnesses} witnesses among ${servers.length} nodes; want at least 1, and no more than there are nodes`,
       );
     }
-    const all = urls.map((url) => new Node(url, genesis.chainID, patienceMs));
+    const all = servers.map((server) => new Node(server, genesis.chainID, patienceMs));
     const [nodes, ancestry] = [new Nodes(all, witnesses), new Ancestry()];
     const anchor = new Anchor(new Members(config.anchor, patienceMs), genesis, patienceMs, (batch, tip, signal) =>
       nodes.sweep(signal, (node) => ancestry.check(node, batch, tip, signal)),

@@ -8,8 +8,10 @@ const readingLastsMs = 60_000;
 const passing = ["overloaded", "not_ready", "cut_off", "internal", "no_proof"];
 /** A payment that gets one of these may have entered before the node's history begins. */
 export const spent = ["nonce_used", "order_closed", "key_converted"];
+/** These refuse the caller, and so say nothing of the call. */
+const stranger = ["wrong_chain", "unauthorized"];
 /** These say only what one node lacks, so they are no witness of what the others have. */
-const abstaining = ["not_found", "gone", "wrong_chain", ...spent];
+const abstaining = ["not_found", "gone", ...stranger, ...spent];
 
 /** Repeats an attempt until it succeeds, fails for good, or the signal ends. The pauses grow to the second that a busy node asks for. */
 export async function retry<T>(signal: AbortSignal, attempt: () => Promise<T>): Promise<T> {
@@ -87,7 +89,7 @@ export class Nodes {
     const lines = linesOf(failures);
     const [any] = refusals;
     if (!any || refusals.length - firm.length < this.all.length) return new Error(lines);
-    const [fullest] = refusals.filter((e) => e.code !== "wrong_chain").sort((a, b) => Number(a.firstHeight - b.firstHeight));
+    const [fullest] = refusals.filter((e) => !stranger.includes(e.code)).sort((a, b) => Number(a.firstHeight - b.firstHeight));
     if (!fullest) return any;
     const gap =
       fullest.firstHeight > 1n

@@ -1,4 +1,4 @@
-// Requests that a browser sends without a preflight, and that no server can hold up or flood.
+// Requests that a browser sends without a preflight unless they have an API key, and that no server can hold up or flood.
 
 import { ensure, GaveUp } from "./errors.js";
 
@@ -8,14 +8,21 @@ const maxAnswer = 8 << 20;
 /** Bounds what one node can cost by answering a little at a time. */
 export const staysInPatiences = 10;
 
-/** Returns the URL of an API as it may have been typed: with spaces, a last slash, or no scheme. */
-export function cleanURL(text: string): string {
+/** A Server is where an API is. Its URL holds no secret, so errors may show it. */
+export interface Server {
+  url: string;
+  headers: Record<string, string>;
+}
+
+/** Reads the URL of an API as it may have been typed: with spaces, a last slash, no scheme, or an API key. */
+export function serverAt(text: string): Server {
   const typed = text.includes("://") ? text.trim() : `http://${text.trim()}`;
   const url = URL.canParse(typed) ? new URL(typed) : undefined;
-  if (!url || !/^https?:$/.test(url.protocol) || url.host.includes(",") || url.search || url.username || url.password) {
-    throw new TypeError("want a URL such as http://127.0.0.1:7101, with no query or password");
+  if (!url || !/^https?:$/.test(url.protocol) || url.host.includes(",") || url.search) {
+    throw new TypeError("want a URL such as http://127.0.0.1:7101, with no query");
   }
-  return url.origin + url.pathname.replace(/\/+$/, "");
+  const key = url.password || url.username;
+  return { url: url.origin + url.pathname.replace(/\/+$/, ""), headers: key ? { Authorization: `Bearer ${key}` } : {} };
 }
 
 /** A Watchdog ends its signal once its time is up, or as soon as its parent ends. */
@@ -68,9 +75,10 @@ export function orGiveUp<T>(work: Promise<T>, signal: AbortSignal, what: string)
 export const sleep = (ms: number, signal: AbortSignal): Promise<void> =>
   orGiveUp(new Promise<void>((resolve) => setTimeout(resolve, ms)), signal, "a pause").catch(() => {});
 
-/** Gets a URL, or posts the body to it. A server must not be able to send its clients anywhere else. */
-export async function request(url: string, signal: AbortSignal, body: string | null = null): Promise<Response> {
-  const response = await fetch(url, {
+/** Gets a path, or posts the body to it. A server must not be able to send its clients anywhere else. */
+export async function request(server: Server, path: string, signal: AbortSignal, body: string | null = null): Promise<Response> {
+  const response = await fetch(server.url + path, {
+    headers: server.headers,
     method: body ? "POST" : "GET",
     body,
     signal,

@@ -1,5 +1,5 @@
 import { messageOf, Refusal } from "./errors.js";
-import { cleanURL, request, textOf } from "./http.js";
+import { request, type Server, serverAt, textOf } from "./http.js";
 import { Failure, fromJSON } from "./shapes.js";
 
 /** Returns the text of one member's answer. If that is the anchor's refusal, the error has it as its cause. */
@@ -7,38 +7,39 @@ export type Get = (path: string) => Promise<string>;
 
 /** Members are the URLs of one anchor. Any of them takes any call. */
 export class Members {
-  readonly #urls: string[];
+  readonly #servers: Server[];
   /** Later calls start at the member that last answered. */
   #first = 0;
   /** How long a member is waited for before the next is asked beside it. All get their turn within one patience. */
   readonly #headStartMs: number;
 
   constructor(list: string | string[], patienceMs: number) {
-    this.#urls = (typeof list === "string" ? split(list) : list).map(cleanURL);
-    if (!this.#urls.length) throw new TypeError("want the anchor's URL, such as http://127.0.0.1:7100");
-    this.#headStartMs = patienceMs / Math.max(this.#urls.length, 4);
+    this.#servers = (typeof list === "string" ? split(list) : list).map(serverAt);
+    if (!this.#servers.length) throw new TypeError("want the anchor's URL, such as http://127.0.0.1:7100");
+    this.#headStartMs = patienceMs / Math.max(this.#servers.length, 4);
   }
 
   /** Returns the first attempt to succeed. One that is slow goes on beside the next, until the caller ends the signal. */
   first<T>(signal: AbortSignal, attempt: (get: Get, signal: AbortSignal) => Promise<T>): Promise<T> {
-    const waiting = [...this.#urls.slice(this.#first), ...this.#urls.slice(0, this.#first)];
+    const waiting = [...this.#servers.slice(this.#first), ...this.#servers.slice(0, this.#first)];
     const failures: string[] = [];
     let timer: ReturnType<typeof setTimeout> | undefined;
     return new Promise<T>((resolve, reject) => {
       const askNext = () => {
         clearTimeout(timer);
-        const url = waiting.shift();
-        if (!url) return;
+        const server = waiting.shift();
+        if (!server) return;
         if (waiting.length) timer = setTimeout(askNext, this.#headStartMs);
-        attempt((path) => get(url + path, signal), signal).then(
+        attempt((path) => get(server, path, signal), signal).then(
           (answer) => {
-            [this.#first, waiting.length] = [this.#urls.indexOf(url), 0];
+            [this.#first, waiting.length] = [this.#servers.indexOf(server), 0];
             clearTimeout(timer);
             resolve(answer);
           },
           (error: unknown) => {
-            if (this.#urls.length === 1) return reject(error);
-            if (failures.push(`${url}: ${messageOf(error)}`) === this.#urls.length) reject(new Error(failures.join("; ")));
+            if (this.#servers.length === 1) return reject(error);
+            if (failures.push(`${server.url}: ${messageOf(error)}`) === this.#servers.length)
+              reject(new Error(failures.join("; ")));
             askNext();
           },
         );
@@ -51,8 +52,8 @@ export class Members {
 /** A path may hold a comma too, so once any URL names its scheme, only a comma before a scheme parts two. */
 const split = (list: string) => list.replace(/[,\s]+$/, "").split(list.includes("://") ? /,(?=\s*\w+:\/\/)/ : ",");
 
-async function get(url: string, signal: AbortSignal): Promise<string> {
-  const response = await request(url, signal);
+async function get(server: Server, path: string, signal: AbortSignal): Promise<string> {
+  const response = await request(server, path, signal);
   const text = await textOf(response);
   if (response.status === 200) return text;
   throw new Error(`HTTP status ${response.status}`, { cause: refusalIn(text) });

@@ -1,5 +1,5 @@
 import { ensure, Refusal } from "./errors.js";
-import { request, staysInPatiences, textOf, within } from "./http.js";
+import { request, type Server, staysInPatiences, textOf, within } from "./http.js";
 import { Failure, fromJSON, type Hex, type Shape } from "./shapes.js";
 
 /** How much of the chain a node had when it answered. */
@@ -13,6 +13,7 @@ export interface Covers {
 
 export const cutOff = "it is cut off from the validators, so what it knows may be stale";
 
+const unauthorized = 401;
 const tooManyRequests = 429;
 const longestRestMs = 30_000;
 
@@ -30,10 +31,14 @@ export class Node {
   readonly #busy = new Map<boolean, { until: number; refusal: Error }>();
 
   constructor(
-    readonly url: string,
+    private readonly server: Server,
     private readonly chainID: Hex,
     readonly patienceMs: number,
   ) {}
+
+  get url(): string {
+    return this.server.url;
+  }
 
   /** The least by which the node's clock is ahead of this device's, or if negative, behind it. */
   get aheadMs(): number | undefined {
@@ -61,6 +66,8 @@ export class Node {
     const response = await this.#request(path, signal, body);
     const [, chainID, fork = 0, first = 0, final = 0, height = 0, isCutOff] =
       coversForm.exec(response.headers.get("Kestrel-Covers") ?? "") ?? [];
+    if (response.status === unauthorized)
+      throw new Refusal("unauthorized", "it needs an API key that it knows, as in https://NAME:KEY@HOST");
     if (!chainID) throw this.#fromGateway(response);
     if (chainID !== this.chainID) throw new Refusal("wrong_chain", `it is a node of chain ${chainID}, not ${this.chainID}`);
     const covers = {
@@ -91,7 +98,7 @@ export class Node {
   async #request(path: string, signal: AbortSignal, body?: string): Promise<Response> {
     const asked = performance.now();
     try {
-      const response = await request(this.url + path, signal, body);
+      const response = await request(this.server, path, signal, body);
       // The header is cut to a whole second, and was written at some time between the request and the answer.
       const dated = Date.parse(response.headers.get("Date") ?? "");
       if (dated) this.#clock = { least: dated - performance.now(), most: dated + 1000 - asked };

@@ -38,3 +38,14 @@ func TestAWalletPaysThroughHTTPSGateways(t *testing.T) {
 	p, _ := payingOverHTTPS(t)
 	p.want(`wallet.pay({key: "a", to: bob, amount: 5n}, "final").then((paid) => paid.status)`, "final")
 }
+
+func TestAWalletPaysOverTLSWithAPIKeys(t *testing.T) {
+	t.Parallel()
+	site, net := openSite(t), devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{100}})
+	site.browser.MustIgnoreCertErrors(true)
+	secured := net.Secure()
+	p := site.connect(t, net, 0, secured.Node)
+	p.MustEval(`(anchor) => { window.wallet = new kestrel.Wallet(new kestrel.Client(window.config = {...config, anchor}), signer) }`, secured.Anchor)
+	p.want(`wallet.pay({key: "a", to: bob, amount: 5n}, "final").then((paid) => paid.status)`, "final")
+	p.wantError(`new kestrel.Client({...config, nodes: [config.nodes[0].replace("@", "X@")]}).balance(bob)`, "Refusal", "needs an API key")
+}

@@ -31,7 +31,7 @@ function mockNode(answer: (url: URL) => string[], pauseMs: number, staysOpen = f
     return new Response(body, { headers });
   };
   Object.assign(globalThis, { fetch });
-  return new Node("http://node.invalid", hash(1), patienceMs);
+  return new Node({ url: "http://node.invalid", headers: {} }, hash(1), patienceMs);
 }
 
 const fails = (work: Promise<unknown>) =>
@@ -94,7 +94,7 @@ export const cases: Record<string, (signal: AbortSignal) => Promise<void>> = {
 };
 
 const askOnce = (url: string, path: string) =>
-  new Node(url, hash(1), patienceMs).ask(path, Anything, new AbortController().signal);
+  new Node({ url, headers: {} }, hash(1), patienceMs).ask(path, Anything, new AbortController().signal);
 
 /** Every request begins with a look-up that takes longer than the patience, as in Node with a dead first nameserver. */
 function askBySlowName(signal: AbortSignal) {

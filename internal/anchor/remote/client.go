@@ -2,12 +2,14 @@ package remote
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"net/http"
 	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/dial"
 )
 
 // PollWait is short so that a reader soon notices a link that died in silence.
@@ -29,6 +31,9 @@ type Client struct {
 func NewClient(urls string, reader chain.Key) *Client {
 	return &Client{members: newMembers(urls), reader: reader}
 }
+
+// Trust is dial.Trust for this client.
+func (c *Client) Trust(roots *x509.CertPool) { dial.Trust(c.members.http, roots) }
 
 // Close drops the idle connections.
 func (c *Client) Close() { c.members.http.CloseIdleConnections() }

@@ -22,7 +22,6 @@ import (
 
 // statusOf adds the anchor's own codes to api.StatusOf.
 var statusOf = map[api.Code]int{
-	api.CodeUnauthorized:    http.StatusUnauthorized,
 	api.CodeWrongNonce:      http.StatusConflict,
 	api.CodeWrongFork:       http.StatusConflict,
 	api.CodeOtherHistory:    http.StatusConflict,

@@ -6,9 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
-	"net/netip"
 	"net/url"
-	"strings"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -19,9 +17,6 @@ import (
 
 // errForLeader is how a follower's own handler passes a call on.
 var errForLeader = errors.New("only the leader can answer")
-
-// everyProxy lets a member name the client of each call that it forwards. Only members can reach that listener.
-var everyProxy = intake.Proxies{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}
 
 // A reign lasts for as long as this member has one role and one leader. Its end ends every call that is held or
 // forwarded, so that the caller tries the next leader at once.
@@ -86,8 +81,7 @@ func (s *server) forward(w http.ResponseWriter, r *http.Request, leader group.Se
 		Transport: s.forwarder, ErrorLog: s.quiet,
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.SetURL(to)
-			address, _, _ := strings.Cut(string(intake.ClientOf(r).Source), "/")
-			p.Out.Header.Set("X-Forwarded-For", address)
+			intake.ClientOf(r).Relay(p.Out.Header)
 		},
 		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, failure error) { err = failure },
 	}

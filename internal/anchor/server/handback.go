@@ -43,7 +43,7 @@ func (s *server) postLog(r *http.Request) (any, error) {
 	if _, err := s.fresh(r.Context()); err != nil { // before the turn, so that a restore's many pages share it
 		return nil, err
 	}
-	if s.checks.Enter(r.Context(), intake.ClientOf(r).Source) != nil {
+	if s.checks.Enter(r.Context(), intake.ClientOf(r)) != nil {
 		return nil, errStopping
 	}
 	defer s.checks.Leave()
@@ -63,7 +63,7 @@ func (s *server) postRequest(r *http.Request) (any, error) {
 	if err := readJSON(r, maxRequestBytes, "request", &request); err != nil {
 		return nil, err
 	}
-	if s.checks.Enter(r.Context(), intake.ClientOf(r).Source) != nil {
+	if s.checks.Enter(r.Context(), intake.ClientOf(r)) != nil {
 		return nil, errStopping
 	}
 	checked, err := authority.CheckRequest(s.chainID, keys.Verifier{}, request)

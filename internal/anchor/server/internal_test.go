@@ -230,7 +230,7 @@ func TestWhatAnyoneMayPostIsCheckedOnlyInItsSourcesTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := openServer(t, anchortest.New(1, 1, time.Hour), keys.Verifier{})
 		for _, path := range []string{"/v1/log", "/v1/requests"} {
-			must.Do(s.checks.Enter(t.Context(), "another"))
+			must.Do(s.checks.Enter(t.Context(), intake.Client{Source: "another"}))
 			time.AfterFunc(time.Second, s.checks.Leave)
 			began := time.Now()
 			if got := s.send(t.Context(), http.MethodPost, path, remote.JSONType, []byte("{}")); got.Code != http.StatusBadRequest || time.Since(began) < time.Second {

@@ -109,7 +109,7 @@ func (s *server) checkAt(desk *proofDesk, client intake.Client, r *http.Request,
 	if s.latest.Load().Faults.HoldProofs {
 		return nil, service.ErrHeld
 	}
-	if desk.turns.Enter(r.Context(), client.Source) != nil {
+	if desk.turns.Enter(r.Context(), intake.Client{Source: client.Source}) != nil { // stake buys room, but no more turns
 		return nil, errStopping
 	}
 	defer desk.turns.Leave()

@@ -29,7 +29,7 @@ const (
 // seenBy returns a view whose reads of the disk wait for the turn of a request's source.
 func (s *server) seenBy(r *http.Request, v *view) *service.View {
 	return v.Through(func(read func() error) error {
-		if s.shelfTurns.Enter(r.Context(), intake.ClientOf(r).Source) != nil {
+		if s.shelfTurns.Enter(r.Context(), intake.ClientOf(r)) != nil {
 			return errStopping
 		}
 		defer s.shelfTurns.Leave()

@@ -32,7 +32,7 @@ func (s *server) postRuleApproval(r *http.Request) (any, error) {
 		return nil, err
 	}
 	// Anyone may post one, so a forgery must not reach the service's lock.
-	if s.checks.Enter(r.Context(), intake.ClientOf(r).Source) != nil {
+	if s.checks.Enter(r.Context(), intake.ClientOf(r)) != nil {
 		return nil, errStopping
 	}
 	signed := keys.Verifier{}.Verify(approval.Claim(approval.ID))

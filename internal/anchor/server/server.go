@@ -73,8 +73,7 @@ type Config struct {
 	Key     chain.Signer
 	// Token is the operator's, and allows every call.
 	Token string
-	// Proxies are those whose X-Forwarded-For names the client.
-	Proxies intake.Proxies
+	Door  intake.Door
 	// Dir holds the published log.
 	Dir disk.Dir
 	// Group is this member's place in the group, but for its Chain and Log. With no Name the anchor is alone.
@@ -106,11 +105,14 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	}
 	s.group.DialFrom(listener.Addr())
 	cfg.Log.Info("anchor is serving", "address", listener.Addr().String(), "entries", s.latest.Load().Log().Len())
-	serve := func(listener net.Listener, proxies intake.Proxies, routes http.Handler) func(context.Context) error {
-		web := &intake.Server{Connections: maxConnections, ReadTimeout: remote.TransferTimeout, Proxies: proxies, Log: cfg.Log}
+	serve := func(listener net.Listener, door intake.Door, from origin) func(context.Context) error {
+		web := &intake.Server{
+			Door: door, Connections: maxConnections, Relayed: from == fromMember, OperatorPaths: []string{"/metrics"},
+			KeylessPaths: []string{live.Path}, ReadTimeout: remote.TransferTimeout, Log: cfg.Log,
+		}
 		return func(ctx context.Context) error {
 			s.awaitFirstTurn(ctx)
-			if err := web.Serve(ctx, listener, routes); ctx.Err() == nil {
+			if err := web.Serve(ctx, listener, s.routes(from)); ctx.Err() == nil {
 				return err
 			}
 			return nil
@@ -123,7 +125,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 		defer stop()
 		defer context.AfterFunc(asked, func() { s.group.Resign(ctx); stop() })()
 	}
-	return s.work(ctx, serve(listener, cfg.Proxies, s.routes(fromClient)), serve(s.group.Forwarded(), everyProxy, s.routes(fromMember)))
+	return s.work(ctx, serve(listener, cfg.Door, fromClient), serve(s.group.Forwarded(), intake.Door{}, fromMember))
 }
 
 func newServer(cfg Config) (*server, error) {

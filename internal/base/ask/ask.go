@@ -32,10 +32,10 @@ func Get(ctx context.Context, client *http.Client, url string, chainID chain.Has
 	if response.StatusCode == http.StatusOK {
 		return read(response.Body)
 	}
-	// Only a node that is loading or at its limit of connections leaves out the header.
+	// Only a node that is loading, is at its limit of connections or wants a key leaves out the header.
 	var failure api.Failure
 	if JSON(&failure, maxFailureBytes)(response.Body) != nil || failure.Error == nil ||
-		(response.Header.Get(api.CoverageHeader) == "" && !failure.Error.Temporary()) {
+		(response.Header.Get(api.CoverageHeader) == "" && !failure.Error.Temporary() && failure.Error.Code != api.CodeUnauthorized) {
 		return fmt.Errorf("%w; is it a Kestrel node?", Status(response.StatusCode))
 	}
 	return failure.Error

@@ -2,7 +2,10 @@ package dial
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -25,6 +28,11 @@ const (
 
 // HTTP returns a client for the API of a node or of the anchor. It limits no call's time, so give each a context that does.
 func HTTP() *http.Client { return httpOver((&Dialer{Timeout: httpTimeout}).DialContext) }
+
+// Trust makes a client from HTTP believe only these authorities, or the system's if roots is nil. It must come before any call.
+func Trust(client *http.Client, roots *x509.CertPool) {
+	client.Transport.(*transport).TLSClientConfig = &tls.Config{RootCAs: roots}
+}
 
 func httpOver(dial func(ctx context.Context, network, address string) (net.Conn, error)) *http.Client {
 	// A call that is given up closes its HTTP/1 connection. Over HTTP/2 the next call would take the same dead one.
@@ -111,6 +119,9 @@ func (t *transport) send(request *http.Request) (*http.Response, error) {
 	response, err := t.Transport.RoundTrip(request.WithContext(ctx))
 	if err != nil && reused.Load() && errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
 		t.CloseIdleConnections()
+	}
+	if errors.As(err, new(x509.UnknownAuthorityError)) {
+		err = fmt.Errorf("%w; to trust a private authority, name its PEM file in SSL_CERT_FILE", err)
 	}
 	return response, err
 }

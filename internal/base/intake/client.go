@@ -4,14 +4,20 @@ import (
 	"container/list"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"strconv"
+	"strings"
 	"time"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/base/apikey"
 )
 
 // farewell is how long a client that has lost its place has to read why.
 const farewell = 250 * time.Millisecond
+
+const relayHeader = "Kestrel-Client"
 
 // A Client is the other end of one request.
 type Client struct {
@@ -30,9 +36,15 @@ type link struct {
 	source Source
 	// proxy says that the other end is trusted, and spare that the connection is past the limit.
 	proxy, spare bool
-	hold         Hold
+	hold         *Hold
+	// key is that of the present request, or nil.
+	key *apikey.Key
 	// idle is its place among the server's idle links, whose lock guards it.
 	idle *list.Element
+}
+
+func (l *link) keyed() Client {
+	return Client{Source("the key " + l.key.Name), float64(l.key.Share), l}
 }
 
 type linkKey struct{}
@@ -43,10 +55,21 @@ func ClientOf(r *http.Request) Client {
 	switch {
 	case l == nil:
 		return Client{Source: SourceAt(r.RemoteAddr), Weight: 1}
+	case l.server.Relayed:
+		weight, source, _ := strings.Cut(r.Header.Get(relayHeader), " ")
+		share, _ := strconv.ParseFloat(weight, 64) // only Relay writes it
+		return Client{Source(source), max(share, 1), l}
+	case l.key != nil:
+		return l.keyed()
 	case l.proxy:
 		return Client{sourceOf(l.server.Proxies.client(parseAddress(r.RemoteAddr), r.Header)), 1, l}
 	}
 	return Client{l.source, 1, l}
+}
+
+// Relay names the client in a request that is passed to a server with Relayed.
+func (c Client) Relay(header http.Header) {
+	header.Set(relayHeader, fmt.Sprintf("%g %s", c.Weight, c.Source))
 }
 
 // Refuse counts that a client has met a limit, and returns the error to tell it.

@@ -69,7 +69,7 @@ func TestSourcesTakeTurns(t *testing.T) {
 		for _, source := range []Source{"a", "a", "a", "gone", "b", "b"} {
 			ctx := map[bool]context.Context{true: gone, false: t.Context()}[source == "gone"]
 			go func() {
-				if turns.Enter(ctx, source) == nil {
+				if turns.Enter(ctx, from(source)) == nil {
 					served = append(served, source)
 					turns.Leave()
 				}
@@ -82,6 +82,25 @@ func TestSourcesTakeTurns(t *testing.T) {
 		synctest.Wait()
 		if !slices.Equal(served, []Source{"a", "b", "a", "b", "a"}) || turns.Busy() {
 			t.Errorf("served %v", served)
+		}
+	})
+}
+
+func TestAHeavierSourceGetsMoreTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns, heavy, served := NewTurns(1), Client{Source: "H", Weight: 3}, ""
+		turns.TryEnter()
+		for _, client := range slices.Concat(slices.Repeat([]Client{from("a")}, 4), slices.Repeat([]Client{heavy}, 7)) {
+			go func() {
+				must.Do(turns.Enter(t.Context(), client))
+				served += string(client.Source)
+				turns.Leave()
+			}()
+			synctest.Wait()
+		}
+		turns.Leave()
+		if synctest.Wait(); served != "aHHHaHHHaHa" {
+			t.Errorf("served %s", served)
 		}
 	})
 }
@@ -239,7 +258,7 @@ func TestAQuotaIsSharedByWeight(t *testing.T) {
 
 func TestARequestWithVeryManyHeadersIsNotHeld(t *testing.T) {
 	for fields, want := range map[int]int{mostHeaders: http.StatusNotFound, mostHeaders + 1: http.StatusRequestEntityTooLarge} {
-		ctx := context.WithValue(t.Context(), linkKey{}, &link{conn: &headerConn{}, hold: Hold{quota: NewQuota(1, "connections")}})
+		ctx := context.WithValue(t.Context(), linkKey{}, &link{conn: &headerConn{}, hold: &Hold{quota: NewQuota(1, "connections")}})
 		request, got := httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil), httptest.NewRecorder()
 		for i := range fields {
 			request.Header.Set(fmt.Sprint("x", i), "")

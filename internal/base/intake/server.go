@@ -27,27 +27,47 @@ const (
 // probes are answered even when a server has all the connections that it may.
 var probes = []string{"/healthz", "/readyz", "/metrics"}
 
+// A Door is what an operator has set up for a server's clients.
+type Door struct {
+	Proxies Proxies
+	Gate    Gate
+	// Secure is nil, or else from ListenTLS. Its clients share every limit with the plain listener's.
+	Secure net.Listener
+}
+
+// Close frees the address of a door that may not have been served.
+func (d Door) Close() {
+	if d.Secure != nil {
+		d.Secure.Close()
+	}
+}
+
 // A Server is the loop of an HTTP API.
 type Server struct {
+	Door
 	Connections int
-	Proxies     Proxies
+	// Relayed says that only trusted servers can reach the listener, and that they name each client with Relay.
+	Relayed bool
+	// OperatorPaths are the patterns of the calls that the Gate may keep private. KeylessPaths have a guard of their own.
+	OperatorPaths, KeylessPaths []string
 	// A zero WriteTimeout leaves that deadline to the handler.
 	ReadTimeout, WriteTimeout time.Duration
 	// Refuse, if set, answers a request past the limit of connections, in place of a plain 429.
 	Refuse func(http.ResponseWriter, *http.Request, *api.Error)
 	Log    *slog.Logger
 
-	links    sync.Map // from net.Conn to *link
-	idle     idleLinks
-	mu       sync.Mutex
-	refusals map[string]uint64
-	logged   map[string]time.Time
+	open, spare *Quota
+	links       sync.Map // from net.Conn to *link
+	idle        idleLinks
+	mu          sync.Mutex
+	refusals    map[string]uint64
+	logged      map[string]time.Time
 }
 
 // Serve answers on listener until ctx ends, and then returns nil. Requests' contexts end with it.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	open, spare := NewQuota(int64(s.Connections), "connections"), NewQuota(spareConnections, "spare connections")
-	spare.revolving = true
+	s.open, s.spare = NewQuota(int64(s.Connections), "connections"), NewQuota(spareConnections, "spare connections")
+	s.spare.revolving = true
 	server := &http.Server{
 		Handler:           s.guard(handler),
 		ReadHeaderTimeout: 5 * time.Second,
@@ -58,12 +78,15 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.
 		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return s.admit(ctx, conn.(*headerConn), open, spare)
+			return s.admit(ctx, conn.(*headerConn))
 		},
 		ConnState: s.follow,
 	}
-	failed := make(chan error, 1)
+	failed := make(chan error, 2)
 	go func() { failed <- server.Serve(headerListener{listener}) }()
+	if s.Secure != nil {
+		go func() { failed <- server.Serve(headerListener{s.Secure}) }()
+	}
 	select {
 	case err := <-failed:
 		return errors.Join(err, server.Close())
@@ -77,7 +100,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.
 	return nil
 }
 
-func (s *Server) admit(ctx context.Context, conn *headerConn, open, spare *Quota) context.Context {
+func (s *Server) admit(ctx context.Context, conn *headerConn) context.Context {
 	address := parseAddress(conn.RemoteAddr().String())
 	l := &link{server: s, conn: conn, source: sourceOf(address), proxy: s.Proxies.trust(address)}
 	ctx, l.cancel = context.WithCancelCause(ctx)
@@ -85,17 +108,21 @@ func (s *Server) admit(ctx context.Context, conn *headerConn, open, spare *Quota
 	if l.proxy {
 		client.Weight = proxyWeight
 	}
-	if open.Used() >= open.limit {
+	if s.open.Used() >= s.open.limit {
 		s.idle.closeStalest()
 	}
-	l.hold = Hold{quota: open, client: client}
-	l.spare = l.hold.take(1) != nil
-	if l.spare {
-		l.hold.quota = spare
-		_ = l.hold.take(1) // a revolving quota refuses nobody
-	}
+	s.seat(l, client)
 	s.links.Store(conn, l)
 	return context.WithValue(ctx, linkKey{}, l)
+}
+
+// seat gives a link a place in a client's share, or else a spare one.
+func (s *Server) seat(l *link, client Client) {
+	hold, err := s.open.Take(client, 1)
+	if l.spare = err != nil; l.spare {
+		hold, _ = s.spare.Take(client, 1) // a revolving quota refuses nobody
+	}
+	l.hold = hold
 }
 
 func (s *Server) follow(conn net.Conn, state http.ConnState) {
@@ -126,6 +153,9 @@ func (s *Server) guard(handler http.Handler) http.HandlerFunc {
 		if l.conn.cut.Load() || countFields(r.Header) > mostHeaders {
 			w.Header().Set("Connection", "close")
 			api.Refuse(api.CodeTooLarge, "the request has over %d header fields", mostHeaders).Send(w, api.StatusOf[api.CodeTooLarge])
+			return
+		}
+		if !s.pass(w, r, l) {
 			return
 		}
 		if !l.spare || slices.Contains(probes, r.URL.Path) {

@@ -7,7 +7,7 @@ import (
 )
 
 // Turns lets a few calls work at once. Sources with calls waiting take turns, so
-// a call waits for at most one of each other source's, however many those have sent.
+// a call waits for no more of another source's than that one's weight, however many it has sent.
 type Turns struct {
 	mu   sync.Mutex
 	free int
@@ -19,6 +19,8 @@ type Turns struct {
 type queue struct {
 	source Source
 	place  *list.Element
+	// weight is how many turns it gets in a row, and run how many it has had.
+	weight, run float64
 	// waiting has a channel for each call, which is closed when its turn comes.
 	waiting list.List
 }
@@ -45,16 +47,17 @@ func (t *Turns) Busy() bool {
 }
 
 // Enter waits for a turn until ctx ends. Unless it fails, Leave must follow.
-func (t *Turns) Enter(ctx context.Context, source Source) error {
+func (t *Turns) Enter(ctx context.Context, client Client) error {
 	t.mu.Lock()
 	if t.free > 0 {
 		t.free--
 		t.mu.Unlock()
 		return nil
 	}
+	source := client.Source
 	q := t.queues[source]
 	if q == nil {
-		q = &queue{source: source}
+		q = &queue{source: source, weight: client.Weight}
 		q.place, t.queues[source] = t.round.PushBack(q), q
 	}
 	turn := make(chan struct{})
@@ -86,8 +89,11 @@ func (t *Turns) Leave() {
 		t.free++
 		return
 	}
-	t.round.MoveToBack(next)
 	q := next.Value.(*queue)
+	if q.run++; q.run >= q.weight {
+		q.run = 0
+		t.round.MoveToBack(next)
+	}
 	close(t.dequeue(q, q.waiting.Front()))
 }
 

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"encoding/base64"
 	"io"
 	"net"
 	"net/http"
@@ -63,7 +64,7 @@ func (a *asker) exchange(path string) (status int, last bool, err error) {
 	if err := a.conn.SetDeadline(time.Now().Add(quickCall)); err != nil {
 		return 0, false, err
 	}
-	if _, err := io.WriteString(a.conn, "GET "+a.node.EscapedPath()+path+" HTTP/1.1\r\nHost: "+a.node.Host+"\r\n\r\n"); err != nil {
+	if _, err := io.WriteString(a.conn, "GET "+a.node.EscapedPath()+path+" HTTP/1.1\r\nHost: "+a.node.Host+"\r\n"+a.authorization()+"\r\n"); err != nil {
 		return 0, false, err
 	}
 	response, err := http.ReadResponse(a.answers, nil)
@@ -73,4 +74,12 @@ func (a *asker) exchange(path string) (status int, last bool, err error) {
 	defer response.Body.Close()
 	_, err = io.Copy(io.Discard, response.Body)
 	return response.StatusCode, response.Close, err
+}
+
+func (a *asker) authorization() (line string) {
+	if a.node.User == nil {
+		return ""
+	}
+	password, _ := a.node.User.Password()
+	return "Authorization: Basic " + base64.StdEncoding.EncodeToString([]byte(a.node.User.Username()+":"+password)) + "\r\n"
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/base/tomlfile"
 )
 
@@ -50,9 +49,11 @@ type Peer struct {
 
 // APIConfig is the [api] table.
 type APIConfig struct {
-	Listen         string   `toml:"listen" comment:"The HTTP API and /metrics. It has no TLS and no login, so put a proxy before a public one."`
-	Admin          string   `toml:"admin" comment:"Where to serve Go's profiler, /debug/pprof/. Empty means off. Keep it private."`
-	TrustedProxies []string `toml:"trusted_proxies,omitempty" comment:"Proxies whose X-Forwarded-For names the client, as addresses or prefixes. Limits are shared by client address."`
+	Listen         string     `toml:"listen" comment:"The HTTP API and /metrics. This address has no TLS, so serve the public from [api.tls] or through a proxy."`
+	Admin          string     `toml:"admin" comment:"Where to serve Go's profiler, /debug/pprof/. Empty means off. Keep it private."`
+	TrustedProxies []string   `toml:"trusted_proxies,omitempty" comment:"Proxies whose X-Forwarded-For names the client, as addresses or prefixes. Limits are shared by client address."`
+	NeedsKey       string     `toml:"needs_key,omitempty" comment:"Which calls need an API key: none, operator or all."`
+	TLS            *TLSConfig `toml:"tls,omitempty"`
 }
 
 // AnchorLink is the [anchor] table.
@@ -92,10 +93,12 @@ type LogConfig struct {
 
 // AnchorConfig is the anchor's config.toml.
 type AnchorConfig struct {
-	Version        int       `toml:"version" comment:"The Kestrel anchor's settings. A key that is left out keeps its default."`
-	Listen         string    `toml:"listen" comment:"The anchor's HTTP API."`
-	TrustedProxies []string  `toml:"trusted_proxies,omitempty" comment:"Proxies whose X-Forwarded-For names the client, as addresses or prefixes. Limits are shared by client address."`
-	Log            LogConfig `toml:"log"`
+	Version        int        `toml:"version" comment:"The Kestrel anchor's settings. A key that is left out keeps its default."`
+	Listen         string     `toml:"listen" comment:"The anchor's HTTP API."`
+	TrustedProxies []string   `toml:"trusted_proxies,omitempty" comment:"Proxies whose X-Forwarded-For names the client, as addresses or prefixes. Limits are shared by client address."`
+	NeedsKey       string     `toml:"needs_key,omitempty" comment:"Which calls need an API key: none, operator or all."`
+	TLS            *TLSConfig `toml:"tls,omitempty"`
+	Log            LogConfig  `toml:"log"`
 	// Group is nil for an anchor that began alone.
 	Group *GroupConfig `toml:"group,omitempty"`
 }
@@ -133,7 +136,7 @@ func (f *Config) Check(c *tomlfile.Checker) {
 		c.Peer(fmt.Sprintf("peers.extra[%d]", i), p.Key, &f.Peers.Extra[i].Address, seen)
 	}
 	c.Listen("api.listen", &f.API.Listen)
-	checkProxies(c, "api.trusted_proxies", f.API.TrustedProxies)
+	f.API.door().check(c)
 	if f.API.Admin != "" {
 		c.Listen("api.admin", &f.API.Admin)
 	}
@@ -156,14 +159,9 @@ func (f *Config) Check(c *tomlfile.Checker) {
 func (f *AnchorConfig) Check(c *tomlfile.Checker) {
 	c.Version(f.Version)
 	c.Listen("listen", &f.Listen)
-	checkProxies(c, "trusted_proxies", f.TrustedProxies)
+	f.door().check(c)
 	f.checkGroup(c)
 	f.Log.Check(c)
-}
-
-func checkProxies(c *tomlfile.Checker, key string, proxies []string) {
-	_, err := intake.ParseProxies(proxies)
-	c.That(err == nil, key, "%v", err)
 }
 
 func (f *LogConfig) Check(c *tomlfile.Checker) {

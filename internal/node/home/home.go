@@ -29,6 +29,7 @@ const (
 	ConfigFile   = "config.toml"
 	GenesisFile  = "genesis.toml"
 	AccountsFile = "accounts.csv"
+	APIKeysFile  = "api-keys.toml"
 	DataDir      = "data"
 	SignerDir    = "signer"
 	ArchiveDir   = "archive"

@@ -73,6 +73,6 @@ func (a *Anchor) Member() (cfg group.Config, err error) {
 // CreateMember makes the home of another member, with this one's key, token and chain, and none of its data.
 func (a *Anchor) CreateMember(dir, listen string, settings *GroupConfig) error {
 	config := a.Config
-	config.Listen, config.Group = listen, settings
+	config.Listen, config.Group, config.TLS = listen, settings, nil // a certificate is one machine's
 	return CreateAnchor(dir, a.Key, config, a.Genesis, a.Token)
 }

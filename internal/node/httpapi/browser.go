@@ -3,11 +3,11 @@ package httpapi
 import (
 	"encoding/json"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/base/intake"
 )
 
 const eventsType = "text/event-stream"
@@ -16,23 +16,17 @@ const eventsType = "text/event-stream"
 var operatorPaths = []string{"/v1/overview", "/v1/evidence", "/healthz", "/readyz", "/metrics", "/{$}", "/ui/{file}"}
 
 // allowBrowsers lets any page make a public call, and reports whether the request was a preflight that is now
-// answered. That is safe because the API reads no cookie or other credential that a browser would add.
+// answered. That is safe because a browser lets no other site use a credential that it has saved, where all origins are allowed.
 func (c *call) allowBrowsers(route route) (answered bool) {
 	if slices.Contains(operatorPaths, route.path) {
 		return false
 	}
-	header := c.w.Header()
-	header.Set("Access-Control-Allow-Origin", "*")
-	if c.r.Method != http.MethodOptions || c.r.Header.Get("Access-Control-Request-Method") == "" {
-		header.Set("Access-Control-Expose-Headers", "*")
-		return false
+	if intake.AnswerPreflight(c.w, c.r) {
+		return true
 	}
-	header.Set("Access-Control-Allow-Methods", "GET, POST")
-	header.Set("Access-Control-Allow-Headers", "Content-Type, Last-Event-ID, "+api.ChainHeader+", *")
-	header.Set("Access-Control-Max-Age", "86400")
-	c.status = http.StatusNoContent
-	c.w.WriteHeader(c.status)
-	return true
+	c.w.Header().Set("Access-Control-Allow-Origin", "*")
+	c.w.Header().Set("Access-Control-Expose-Headers", "*")
+	return false
 }
 
 // isEventSource reports that the caller may be a browser's EventSource, which gives up for good at any status but 200.

@@ -72,7 +72,7 @@ func (l *lane) pace(ctx context.Context, client intake.Client) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxPause)
 	defer cancel()
-	if l.pacing.Enter(ctx, client.Source) == nil {
+	if l.pacing.Enter(ctx, client) == nil {
 		defer l.pacing.Leave()
 		if l.rate.Wait(ctx) == nil { // it fails at once, if the turn would come after the deadline
 			return nil
@@ -85,7 +85,7 @@ func (l *lane) work(ctx context.Context, client intake.Client, f func() error) e
 	if !l.workers.TryEnter() {
 		queued, cancel := context.WithTimeout(ctx, maxQueued)
 		defer cancel()
-		if l.workers.Enter(queued, client.Source) != nil {
+		if l.workers.Enter(queued, client) != nil {
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}

@@ -70,7 +70,7 @@ func TestALanePacesThenRefuses(t *testing.T) {
 func TestOneSourceShutsNobodyOut(t *testing.T) {
 	n := newTestNode(t, func(cfg *Config) { cfg.Limits = Limits{Waiters: 4, Streams: 4, UploadBytes: 4000} })
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	loop := NewLoop(100, must.Get(intake.ParseProxies([]string{"127.0.0.1"})), n.server.Log)
+	loop := NewLoop(100, intake.Door{Proxies: must.Get(intake.ParseProxies([]string{"127.0.0.1"}))}, n.server.Log)
 	ctx, stop := context.WithCancel(t.Context())
 	served := make(chan error)
 	go func() { served <- loop.Serve(ctx, listener, n.mux) }()

@@ -15,6 +15,7 @@ info:
     A call that takes query parameters answers 400 to one that it doesn't know.
 servers:
   - url: /
+security: [{}, {apiKey: []}]
 paths:
   /v1/payments:
     post:
@@ -665,6 +666,8 @@ paths:
           content: {application/yaml: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Failure"}
 components:
+  securitySchemes:
+    apiKey: {type: http, scheme: bearer, description: "A key from the node's operator gives a caller its own share. A node that needs one answers 401 `unauthorized`."}
   parameters:
     Headers: {name: headers, in: query, description: "The most headers to list in a proof's `batches`. By default it has all, up to the block's tip.", schema: {type: integer, minimum: 1, maximum: 1000}}
     Since: {name: since, in: query, description: "The orders' own date, in Unix seconds.", schema: {type: integer, format: int64, default: 0}}
@@ -738,7 +741,7 @@ components:
               type: string
               enum: [bad_request, malformed_payment, bad_signature, unknown_sender, bad_payee, expired, expiry_too_far, nonce_too_far,
                 nonce_used, key_converted, needs_conversion, dated_ahead, order_closed,
-                no_proof, not_found, method_not_allowed, gone, wrong_chain, too_large, overloaded, internal, not_ready, cut_off]
+                no_proof, unauthorized, not_found, method_not_allowed, gone, wrong_chain, too_large, overloaded, internal, not_ready, cut_off]
             message: {type: string}
             send_first: {type: integer, format: int64, description: "With overloaded: the sender's lowest nonce that the node lacks."}
             retry_after_ms: {type: integer, description: "With overloaded: how long to wait before sending the payment again."}

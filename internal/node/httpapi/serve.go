@@ -15,13 +15,13 @@ const (
 )
 
 // NewLoop returns the loop that serves a node's API.
-func NewLoop(connections int, proxies intake.Proxies, log *slog.Logger) *intake.Server {
+func NewLoop(connections int, door intake.Door, log *slog.Logger) *intake.Server {
 	affordable := intake.Affordable(connections)
 	if affordable < connections {
 		log.Warn("the limit on open files, or the memory, allows fewer clients than limits.api_connections", "connections", affordable)
 	}
 	return &intake.Server{
-		Connections: affordable, Proxies: proxies, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, Log: log,
+		Connections: affordable, Door: door, OperatorPaths: operatorPaths, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, Log: log,
 		Refuse: func(w http.ResponseWriter, r *http.Request, refusal *api.Error) { (&call{w: w, r: r}).fail(refusal) },
 	}
 }

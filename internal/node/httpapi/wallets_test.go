@@ -16,6 +16,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/keys"
 )
@@ -139,7 +140,7 @@ func TestAnEventSourceComesAgainAfterTheLimitOfConnections(t *testing.T) {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	ctx, stop := context.WithCancel(t.Context())
 	served := make(chan error)
-	go func() { served <- NewLoop(1, nil, n.server.Log).Serve(ctx, listener, n.mux) }()
+	go func() { served <- NewLoop(1, intake.Door{}, n.server.Log).Serve(ctx, listener, n.mux) }()
 	ask := func(accept string) *http.Response {
 		request := must.Get(http.NewRequestWithContext(ctx, http.MethodGet, "http://"+listener.Addr().String()+"/v1/events", nil))
 		request.Header.Set("Accept", accept)

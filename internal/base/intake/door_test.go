@@ -1,0 +1,171 @@
+package intake
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/internal/base/apikey"
+	"harbor.example/kestrel/internal/base/dial"
+	"harbor.example/kestrel/internal/base/intake/intaketest"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/base/tomlfile"
+	"harbor.example/kestrel/internal/base/wholefile"
+)
+
+// A doorway is a server with TLS and keys, which answers each call with its client's source.
+type doorway struct {
+	*testing.T
+	server             *Server
+	dir, plain, secure string
+	list               apikey.List
+	shop, operator     string
+	client             *http.Client
+}
+
+func openDoorway(t *testing.T, need Need) *doorway {
+	d := &doorway{T: t, dir: t.TempDir(), list: apikey.List{Version: 1}, client: dial.HTTP()}
+	d.shop, d.operator = d.list.Add(apikey.Key{Name: "shop", Share: 5}), d.list.Add(apikey.Key{Name: "ops", Share: 1, Operator: true})
+	d.saveKeys()
+	certificate, key, roots := intaketest.Certify(d.dir)
+	dial.Trust(d.client, roots)
+	log, plain := slog.New(slog.DiscardHandler), must.Get(Listen("tcp", "127.0.0.1:0"))
+	d.server = &Server{Connections: 8, OperatorPaths: []string{"/metrics", "/{$}", "/ui/{file}"}, Log: log, Door: Door{
+		Gate:   must.Get(OpenGate(t.Context(), need, d.keysPath(), log)),
+		Secure: must.Get(ListenTLS(t.Context(), "127.0.0.1:0", certificate, key, log)),
+	}}
+	d.plain, d.secure = plain.Addr().String(), d.server.Secure.Addr().String()
+	served := make(chan error)
+	go func() {
+		served <- d.server.Serve(t.Context(), plain, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			_, _ = io.WriteString(w, string(ClientOf(r).Source))
+			if r.URL.Path == "/hold" {
+				_ = http.NewResponseController(w).Flush()
+				<-r.Context().Done()
+			}
+		}))
+	}()
+	t.Cleanup(func() { d.client.CloseIdleConnections(); must.Pass(t, <-served) })
+	return d
+}
+
+func (d *doorway) keysPath() string { return filepath.Join(d.dir, "keys.toml") }
+
+func (d *doorway) saveKeys() {
+	must.Pass(d, wholefile.WriteBytes(d.keysPath(), 0o600, must.Get(tomlfile.Marshal(d.keysPath(), &d.list))))
+}
+
+func (d *doorway) get(url string) string {
+	response, err := d.client.Get(url)
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	return string(body)
+}
+
+func (d *doorway) as(secret, path string) string {
+	return "https://any:" + secret + "@" + d.secure + path
+}
+
+func (d *doorway) comesToSay(url, want string) {
+	d.Helper()
+	for end := time.Now().Add(time.Minute); !strings.Contains(d.get(url), want); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(end) {
+			d.Fatalf("got %q, and never %q", d.get(url), want)
+		}
+	}
+}
+
+func TestEachNeedLetsInWhomItShould(t *testing.T) {
+	t.Parallel()
+	const anyone, shop, operator, needsAny, needsOperators = "127.0.0.1", "the key shop", "the key ops", "needs an API key", "needs an operator's"
+	for need, want := range map[Need][2][3]string{
+		"":           {{anyone, shop, operator}, {anyone, shop, operator}},
+		NeedOperator: {{anyone, shop, operator}, {needsOperators, needsOperators, operator}},
+		NeedAll:      {{needsAny, shop, operator}, {needsOperators, needsOperators, operator}},
+	} {
+		d := openDoorway(t, need)
+		for kind, paths := range [][]string{{"/v1/status", "/ui"}, {"/metrics", "/%6detrics", "/", "/ui/app.js"}} {
+			for _, path := range paths {
+				for caller, secret := range []string{"a-proxys-password", d.shop, d.operator} {
+					for _, url := range []string{d.as(secret, path), "http://" + secret + "@" + d.plain + path} {
+						if got := d.get(url); !strings.Contains(got, want[kind][caller]) {
+							t.Errorf("where %q need a key, caller %d of %s got %q", need, caller, path, got)
+						}
+					}
+				}
+			}
+		}
+		if probe, guess := d.get("http://"+d.plain+"/readyz"), d.get(d.as(d.shop+"X", "/v1/status")); probe != anyone || !strings.Contains(guess, "does not know") {
+			t.Errorf("where %q need a key, a probe got %q and a wrong key %q", need, probe, guess)
+		}
+	}
+}
+
+func TestKeysAndCertificatesChangeWithNoRestart(t *testing.T) {
+	t.Parallel()
+	d := openDoorway(t, NeedAll)
+	d.list.Remove("shop")
+	added := d.list.Add(apikey.Key{Name: "bank", Share: 1})
+	d.saveKeys()
+	d.comesToSay(d.as(d.shop, "/v1/status"), "does not know")
+	d.comesToSay(d.as(added, "/v1/status"), "the key bank")
+
+	certificate, _, roots := intaketest.Certify(d.dir)
+	d.client = dial.HTTP()
+	dial.Trust(d.client, roots)
+	d.comesToSay(d.as(added, "/v1/status"), "the key bank")
+
+	for _, path := range []string{certificate, d.keysPath()} {
+		must.Pass(t, wholefile.WriteBytes(path, 0o600, []byte("half written")))
+	}
+	time.Sleep(2 * rereadEvery)
+	if d.client.CloseIdleConnections(); d.get(d.as(added, "/v1/status")) != "the key bank" {
+		t.Error("files that don't parse took the place of good ones")
+	}
+}
+
+func TestMistakesWithTLSAreNamed(t *testing.T) {
+	t.Parallel()
+	d := openDoorway(t, NeedNone)
+	d.comesToSay("http://"+d.secure, "begin its URL with https://")
+	d.client = dial.HTTP()
+	d.comesToSay("https://"+d.secure, "SSL_CERT_FILE")
+	certificate, _, _ := intaketest.Certify(t.TempDir())
+	_, otherKey, _ := intaketest.Certify(t.TempDir())
+	for key, want := range map[string]string{otherKey: "does not match", "absent.pem": "absent.pem"} {
+		if _, err := ListenTLS(t.Context(), "127.0.0.1:0", certificate, key, d.server.Log); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("the key %s gave %v", key, err)
+		}
+	}
+}
+
+func TestAKeysConnectionsOutlastAFloodFromItsOwnAddress(t *testing.T) {
+	t.Parallel()
+	d := openDoorway(t, NeedNone)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for range 6 {
+		held := must.Get(d.client.Do(must.Get(http.NewRequestWithContext(ctx, http.MethodGet, d.as(d.shop, "/hold"), nil))))
+		defer held.Body.Close()
+	}
+	for range 20 {
+		silent := must.Get(net.Dial("tcp", d.secure))
+		defer silent.Close()
+	}
+	d.comesToSay("http://"+d.plain+"/v1/status", "limit of 8 connections")
+	d.comesToSay(d.as(d.shop, "/v1/status"), "the key shop")
+	d.server.open.mu.Lock()
+	defer d.server.open.mu.Unlock()
+	if kept := d.server.open.shares["the key shop"].used; kept < 6 {
+		t.Errorf("the key kept %d connections", kept)
+	}
+}

@@ -1,0 +1,121 @@
+package intake
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/base/apikey"
+)
+
+// A Need says which calls are refused without an API key. The probes never are.
+type Need string
+
+// The needs. The zero value is NeedNone.
+const (
+	NeedNone     Need = "none"
+	NeedOperator Need = "operator" // the operator's calls need an operator's key
+	NeedAll      Need = "all"      // and the other calls need any key
+)
+
+// A Gate knows callers by their API keys. The zero value knows none, and lets all pass.
+type Gate struct {
+	need Need
+	keys func() *apikey.Ring
+}
+
+// OpenGate reads a file of keys, which need not exist yet, and rereads it until ctx ends.
+func OpenGate(ctx context.Context, need Need, path string, log *slog.Logger) (Gate, error) {
+	keys, err := reread(ctx, log, func(file reading) (*apikey.Ring, error) {
+		if file.err != nil && !errors.Is(file.err, fs.ErrNotExist) {
+			return nil, file.err
+		}
+		list, err := apikey.Parse(path, file.contents[0])
+		return list.Ring(), err
+	}, path)
+	return Gate{need, keys}, err
+}
+
+// admit returns the request's key, if it has one.
+func (g Gate) admit(r *http.Request, isOperators bool) (key *apikey.Key, refusal *api.Error) {
+	if g.keys == nil {
+		return nil, nil
+	}
+	if secret := secretOf(r); secret != "" {
+		if key = g.keys().Find(secret); key == nil {
+			return nil, api.Refuse(api.CodeUnauthorized, "this server does not know that API key")
+		}
+	}
+	switch {
+	case isOperators && (g.need == NeedOperator || g.need == NeedAll) && (key == nil || !key.Operator):
+		return nil, api.Refuse(api.CodeUnauthorized, "this call needs an operator's API key, as in https://NAME:KEY@HOST")
+	case g.need == NeedAll && key == nil:
+		return nil, api.Refuse(api.CodeUnauthorized, "this server needs an API key, as in https://NAME:KEY@HOST")
+	}
+	return key, nil
+}
+
+// secretOf passes over a proxy's password and the anchor's tokens, which come in the same header.
+func secretOf(r *http.Request) string {
+	user, password, _ := r.BasicAuth()
+	_, bearer, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	for _, text := range [...]string{password, user, strings.TrimSpace(bearer)} {
+		if strings.HasPrefix(text, apikey.Prefix) {
+			return text
+		}
+	}
+	return ""
+}
+
+// pass answers a request that may not go on. For any other it notes whose share it takes.
+func (s *Server) pass(w http.ResponseWriter, r *http.Request, l *link) bool {
+	if path := r.URL.Path; path == "/healthz" || path == "/readyz" || slices.Contains(s.KeylessPaths, path) {
+		l.key = nil
+		return true
+	}
+	isOperators := slices.ContainsFunc(s.OperatorPaths, func(pattern string) bool { return matches(pattern, r.URL.Path) })
+	if !isOperators && AnswerPreflight(w, r) { // a browser sends no key with one
+		return false
+	}
+	key, refusal := s.Gate.admit(r, isOperators)
+	if refusal != nil {
+		s.noteRefusal("API keys", l.source)
+		if !isOperators {
+			w.Header().Set("Access-Control-Allow-Origin", "*")
+		}
+		w.Header().Set("WWW-Authenticate", `Basic realm="Kestrel"`)
+		refusal.Send(w, http.StatusUnauthorized)
+		return false
+	}
+	// Only now is it known whose connection this is. A proxy's is everyone's.
+	if l.key = key; key != nil && !l.proxy && l.hold.client != l.keyed() {
+		l.hold.Release()
+		s.seat(l, l.keyed())
+	}
+	return true
+}
+
+// matches takes a path, or one that ends in a wildcard of http.ServeMux.
+func matches(pattern, path string) bool {
+	folder, wildcard, found := strings.Cut(pattern, "{")
+	return path == folder || (found && wildcard != "$}" && strings.HasPrefix(path, folder))
+}
+
+// AnswerPreflight lets any site's page make a call, and reports whether the request asked for that.
+func AnswerPreflight(w http.ResponseWriter, r *http.Request) bool {
+	if r.Method != http.MethodOptions || r.Header.Get("Access-Control-Request-Method") == "" {
+		return false
+	}
+	header := w.Header()
+	header.Set("Access-Control-Allow-Origin", "*")
+	header.Set("Access-Control-Allow-Methods", "GET, POST")
+	header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Last-Event-ID, "+api.ChainHeader+", *")
+	header.Set("Access-Control-Max-Age", "86400")
+	w.WriteHeader(http.StatusNoContent)
+	return true
+}

@@ -1,0 +1,66 @@
+package intake
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+)
+
+const notTLS = "HTTP/1.0 400 Bad Request\r\nContent-Type: application/json\r\n\r\n" +
+	`{"error":{"code":"bad_request","message":"this port takes TLS, so begin its URL with https://"}}` + "\n"
+
+// ListenTLS is Listen with a certificate and its key from PEM files, which are reread until ctx ends.
+func ListenTLS(ctx context.Context, address, certificate, key string, log *slog.Logger) (net.Listener, error) {
+	current, err := reread(ctx, log, parseCertificate, certificate, key)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return tlsListener{listener, &tls.Config{
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return current(), nil },
+		// The limits count connections, and one of HTTP/2 would carry any number of calls.
+		NextProtos: []string{"http/1.1"},
+	}}, nil
+}
+
+func parseCertificate(files reading) (*tls.Certificate, error) {
+	if files.err != nil {
+		return nil, files.err
+	}
+	pair, err := tls.X509KeyPair(TrimJSON(files.contents[0]), TrimJSON(files.contents[1]))
+	return &pair, err
+}
+
+type tlsListener struct {
+	net.Listener
+	config *tls.Config
+}
+
+// Accept leaves the handshake to the first read, so it falls under the header's deadline and the limit of connections.
+func (l tlsListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return tlsConn{tls.Server(conn, l.config)}, nil
+}
+
+type tlsConn struct{ *tls.Conn }
+
+func (c tlsConn) Read(buf []byte) (int, error) {
+	n, err := c.Conn.Read(buf)
+	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+		_, _ = io.WriteString(plain.Conn, notTLS) // a client that left needs no telling
+		c.Close()
+	}
+	return n, err
+}
+
+// Close sends no alert, which would wait for seconds on a client that does not read. HTTP marks each answer's end itself.
+func (c tlsConn) Close() error { return c.NetConn().Close() }

@@ -1,0 +1,69 @@
+package home
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"harbor.example/kestrel/internal/base/intake"
+	"harbor.example/kestrel/internal/base/tomlfile"
+)
+
+// TLSConfig is a node's [api.tls] table, or the anchor's [tls].
+type TLSConfig struct {
+	Listen      string `toml:"listen" comment:"Where to serve the API with TLS, beside the plain address."`
+	Certificate string `toml:"certificate" comment:"PEM files, relative to this folder. They are reread when they change."`
+	Key         string `toml:"key"`
+}
+
+// doorConfig is what the settings of the two APIs have in common.
+type doorConfig struct {
+	// table begins each setting's name.
+	table    string
+	proxies  []string
+	needsKey *string
+	tls      *TLSConfig
+}
+
+func (f *APIConfig) door() doorConfig {
+	return doorConfig{"api.", f.TrustedProxies, &f.NeedsKey, f.TLS}
+}
+func (f *AnchorConfig) door() doorConfig { return doorConfig{"", f.TrustedProxies, &f.NeedsKey, f.TLS} }
+
+func (d doorConfig) check(c *tomlfile.Checker) {
+	_, err := intake.ParseProxies(d.proxies)
+	c.That(err == nil, d.table+"trusted_proxies", "%v", err)
+	*d.needsKey = tomlfile.Word(*d.needsKey)
+	c.That(slices.Contains([]intake.Need{"", intake.NeedNone, intake.NeedOperator, intake.NeedAll}, intake.Need(*d.needsKey)),
+		d.table+"needs_key", "is %q; want none, operator or all", *d.needsKey)
+	if d.tls != nil {
+		c.Listen(d.table+"tls.listen", &d.tls.Listen)
+		c.That(d.tls.Certificate != "", d.table+"tls.certificate", "is missing; want a PEM file's path")
+		c.That(d.tls.Key != "", d.table+"tls.key", "is missing; want a PEM file's path")
+	}
+}
+
+// OpenDoor reads what the API's settings name, and binds the address for TLS. The files are reread until ctx ends.
+func (n *Node) OpenDoor(ctx context.Context, log *slog.Logger) (intake.Door, error) {
+	return n.openDoor(ctx, n.Config.API.door(), log)
+}
+
+// OpenDoor is as a node's.
+func (a *Anchor) OpenDoor(ctx context.Context, log *slog.Logger) (intake.Door, error) {
+	return a.openDoor(ctx, a.Config.door(), log)
+}
+
+func (h *Home) openDoor(ctx context.Context, d doorConfig, log *slog.Logger) (door intake.Door, err error) {
+	if door.Proxies, err = intake.ParseProxies(d.proxies); err != nil {
+		return door, err
+	}
+	if door.Gate, err = intake.OpenGate(ctx, intake.Need(*d.needsKey), h.Path(APIKeysFile), log); err != nil || d.tls == nil {
+		return door, err
+	}
+	if door.Secure, err = intake.ListenTLS(ctx, d.tls.Listen, h.Path(d.tls.Certificate), h.Path(d.tls.Key), log); err != nil {
+		return door, fmt.Errorf("%stls in %s: %w", d.table, h.Path(ConfigFile), err)
+	}
+	log.Info("serving the API with TLS", "address", door.Secure.Addr().String())
+	return door, nil
+}
