@@ -43,6 +43,22 @@ func (g *Genesis) Rules() Rules {
 // Settings give rules by name. The values are text, so a release can hash and show a rule that it does not know.
 type Settings map[string]string
 
+// ParseSettings reads words such as fee=2.
+func ParseSettings(words []string) (Settings, error) {
+	set := Settings{}
+	for _, word := range words {
+		name, value, found := strings.Cut(word, "=")
+		if !found {
+			return nil, fmt.Errorf("%.80q is not a rule with its value, such as fee=2", word)
+		}
+		if _, twice := set[name]; twice {
+			return nil, fmt.Errorf("%.40q is given twice", name)
+		}
+		set[name] = value
+	}
+	return set, nil
+}
+
 // A rule is one field of some Rules.
 type rule struct {
 	name  string

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -72,17 +71,11 @@ type rulesPropose struct {
 }
 
 func (c *rulesPropose) Run(ctx context.Context) error {
-	set, notice := chain.Settings{}, chain.DefaultNotice
-	for _, setting := range c.Settings {
-		name, value, found := strings.Cut(setting, "=")
-		if !found {
-			return fmt.Errorf("%.80q is not a rule with its value, such as fee=2", setting)
-		}
-		if _, twice := set[name]; twice {
-			return fmt.Errorf("%.40q is given twice", name)
-		}
-		set[name] = value
+	set, err := chain.ParseSettings(c.Settings)
+	if err != nil {
+		return err
 	}
+	notice := chain.DefaultNotice
 	if c.Notice != nil {
 		notice = *c.Notice
 	}
@@ -126,10 +119,13 @@ func (c *rulesApprove) Run(ctx context.Context) error {
 		}
 		rules = after
 	}
+	rules = awaitCopiedRules(ctx, client, rules)
 	if enacted := rules.Enactment(c.ID); enacted != nil {
 		printEnactment(enacted)
-	} else if rules.Proposal != nil {
+	} else if rules.Proposal != nil && rules.Proposal.ID == c.ID {
 		printApprovals(rules.Proposal)
+	} else {
+		return errors.New("the proposal has been withdrawn or lost meanwhile")
 	}
 	return nil
 }
@@ -184,14 +180,24 @@ func (c *rulesWithdraw) Run(ctx context.Context) error {
 	client := remote.NewClient(c.Anchor, chain.Key{})
 	defer client.Close()
 	rules, err := client.WithdrawRules(ctx, c.Token, c.ID)
-	for giveUp := time.Now().Add(copyPatience); err == nil && !rules.Copied && time.Now().Before(giveUp) && wait.For(ctx, 4*copyPoll) == nil; {
-		rules, err = client.Rules(ctx)
-	}
 	if err != nil {
 		return printable(err)
 	}
-	if printProposal(rules.Proposal); !rules.Copied {
-		fmt.Println("WARNING: No quorum of validators has saved the withdrawal. If the anchor is restored, check that the proposal is still withdrawn.")
-	}
+	printProposal(awaitCopiedRules(ctx, client, rules).Proposal)
 	return nil
+}
+
+// awaitCopiedRules returns the rules once they would survive the loss of the anchor's disks, or else warns that they would not.
+func awaitCopiedRules(ctx context.Context, client *remote.Client, rules api.Rules) api.Rules {
+	ctx, cancel := context.WithTimeout(ctx, copyPatience)
+	defer cancel()
+	for pause := copyPoll; !rules.Copied && wait.For(ctx, pause) == nil; pause += copyPoll {
+		if later, err := client.Rules(ctx); err == nil {
+			rules = later
+		}
+	}
+	if !rules.Copied {
+		fmt.Println("WARNING: No quorum of validators has saved this step. If the anchor is restored, check it with 'kestrel rules show'.")
+	}
+	return rules
 }

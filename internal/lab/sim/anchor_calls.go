@@ -137,7 +137,7 @@ func (c *anchorClient) request(r authority.Request) {
 // head ends in done only with a head.
 func (c *anchorClient) head(challenge chain.Hash, done func(anchor.Head), failed func(error)) {
 	w := c.g.w
-	signed := w.model.entries
+	signed, restores := w.model.entries, len(c.g.checks.keptByRestores)
 	c.call(func(m *anchorMember, reply func(func())) {
 		life := m.life
 		life.Fresh(func(err error) {
@@ -148,6 +148,9 @@ func (c *anchorClient) head(challenge chain.Hash, done func(anchor.Head), failed
 			if err != nil {
 				reply(func() { failed(err) })
 				return
+			}
+			for _, kept := range c.g.checks.keptByRestores[restores:] {
+				signed = min(signed, kept)
 			}
 			if head.Len < signed {
 				w.fail(checkFreshHead, "%s signed for %d entries, and %d were signed before it was asked", m, head.Len, signed)

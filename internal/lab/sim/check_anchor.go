@@ -21,7 +21,7 @@ func (m *model) readLog(log *anchor.Log) bool {
 		switch {
 		case e.Registration != nil:
 			m.postedIn = append(m.postedIn, m.epoch)
-			m.w.members.admit(e.Registration, m.w.plan.maxValidators)
+			m.w.members.admit(e.Registration, m.rulesAt(e.Index).MaxValidators)
 			m.w.note("registration", m.w.byKey[e.Registration.Key], e.Registration.Stake)
 		case e.Proof != nil:
 			m.acceptProof(*e.Proof)
@@ -30,7 +30,10 @@ func (m *model) readLog(log *anchor.Log) bool {
 		case e.Renewal:
 			m.w.note("renewal")
 			m.openFork(log)
+		case e.IsRuleStep():
+			m.readRuleStep(&e)
 		case e.Epoch != nil:
+			m.rules.epochStarts = append(m.rules.epochStarts, e.Index)
 			m.startEpoch(log, e.Epoch.Number)
 		}
 	}
@@ -66,6 +69,9 @@ func (m *model) openFork(log *anchor.Log) {
 	before, after := m.w.members.sets[checkpoint.Cursor], m.w.members.sets[cutoff]
 	if after.StakeOf(before.Has) == 0 {
 		m.w.note("reset to a disjoint set")
+	}
+	if log.SeatsAt(checkpoint.Cursor) != log.SeatsAt(cutoff) {
+		m.w.note("reset to a set of another size")
 	}
 	m.w.attackRollback(checkpoint)
 	if block, ok := log.ForkBlock(m.fork()); ok {

@@ -32,6 +32,8 @@ type groupChecks struct {
 	// mayLoseFrom is the first entry that the restore under way may lose, or 0. lost holds the hashes of those that were.
 	mayLoseFrom uint64
 	lost        map[chain.Hash]bool
+	// keptByRestores has the length of the log after each loss.
+	keptByRestores []uint64
 }
 
 type acknowledgedProof struct {
@@ -111,6 +113,8 @@ func (c *groupChecks) loseFrom(w *world, kept uint64) {
 	for _, e := range m.log[kept:] {
 		c.lost[e.Hash(w.chainID)] = true
 	}
+	c.keptByRestores = append(c.keptByRestores, kept)
+	m.loseRulesFrom(kept)
 	w.must(mirror.Apply(mirror.DraftDrop(w.now, kept)))
 	m.entries, m.log, m.epoch = kept, m.log[:kept], mirror.Log().Epoch().Number
 }
@@ -118,7 +122,7 @@ func (c *groupChecks) loseFrom(w *world, kept uint64) {
 // checkTimes is shown each entry before the mirror has it.
 func (c *groupChecks) checkTimes(w *world, e *anchor.Entry) {
 	at, log := c.drafted[e.Time], w.anchor.authority.Log()
-	deadline := c.epochBegan.Add(w.plan.epoch)
+	deadline := c.epochBegan.Add(w.model.epochLength())
 	switch {
 	case e.Token != nil:
 		w.note("roll call ended")

@@ -16,6 +16,8 @@ type members struct {
 	sets, distinct []*chain.Set
 	// absentees are keys that register in floods and never run a node.
 	absentees []chain.Signer
+	// otherSeats are the sizes of set that changes of rules have proposed.
+	otherSeats []int
 }
 
 func newMembers(g *chain.Genesis) members {
@@ -67,13 +69,17 @@ func (w *world) withinBudget(set *chain.Set) bool {
 func (w *world) affords(mark *bool) bool {
 	defer func(was bool) { *mark = was }(*mark)
 	*mark = true
-	return !slices.ContainsFunc(w.members.distinct, func(set *chain.Set) bool { return !w.withinBudget(set) })
+	return w.allWithinBudget(w.members.distinct) && w.allWithinBudget(w.members.resized(w.members.stakes))
+}
+
+func (w *world) allWithinBudget(sets []*chain.Set) bool {
+	return !slices.ContainsFunc(sets, func(set *chain.Set) bool { return !w.withinBudget(set) })
 }
 
 // register posts a registration, unless the set that it brings would be over the fault budget.
 func (w *world) register(key chain.Signer, stake chain.Stake) (posted bool) {
 	after := w.members.stakesAfter(&chain.Registration{Key: key.Public(), Stake: stake})
-	return w.withinBudget(chain.NewSet(after, w.plan.maxValidators)) && w.post(key, stake)
+	return w.withinBudget(chain.NewSet(after, w.plan.maxValidators)) && w.allWithinBudget(w.members.resized(after)) && w.post(key, stake)
 }
 
 // post posts a registration, whatever set it brings.

@@ -45,6 +45,7 @@ type model struct {
 	postedIn []uint64
 	// anchored is the final chain, by height.
 	anchored []chain.Header
+	rules    rulesModel
 }
 
 type slot struct {

@@ -131,4 +131,12 @@ echo "without the withdrawal of a late notice"
 mutate internal/anchor/authority/epochs.go 'return now.Add(a.timing.overrun)' 'return false && now.Add(a.timing.overrun)'
 directed TestNoChangeOfLeaderUndoesADeadline 'no deadline is undone'
 
+echo "without the wait for a quorum to save a change of rules"
+mutate internal/anchor/service/enacting.go 'if s.turn.readers.saved(s.signers()) <= due.Index {' 'if false {'
+directed TestAChangeOfRulesOutlivesARestoreAtEachStep 'a change of rules takes effect once'
+
+echo "without the promise of the next epoch's length"
+mutate internal/anchor/authority/epochs.go 'now.Add(a.log.NextEpochLength())' 'now.Add(a.log.Rules().Epoch)'
+random 'no deadline moves earlier' -rules
+
 exit "$missed"

@@ -25,6 +25,8 @@ type Options struct {
 	Orders bool
 	// Group has the anchor run as its members do, with faults of their own.
 	Group bool
+	// Rules adds operators who change the rules. It implies Group.
+	Rules bool
 	// OutcomesOnly lets a vote that breaks a rule pass, to show what harm it goes on to do.
 	OutcomesOnly bool
 	// Trace, if set, gets a line for each message, fault, commit and log record.
@@ -56,6 +58,7 @@ func (v *Violation) Error() string { return fmt.Sprintf("%s at %s: %s", v.Check,
 // Run simulates one seed. The same options always give the same result.
 func Run(o Options) Result {
 	p := drawPlan(o.Seed, o.Validators)
+	o.Group = o.Group || o.Rules
 	if o.Load {
 		p = withLoad(p)
 	}
@@ -81,6 +84,9 @@ func Run(o Options) Result {
 		if o.Group {
 			w.demandWholeGroup()
 		}
+		if o.Rules {
+			w.untilHealed(w.keepChangingRules())
+		}
 		w.sufferChaos()
 		if o.Group {
 			w.demandWholeGroup()
@@ -99,6 +105,7 @@ func Run(o Options) Result {
 		w.demandSettlement()
 		w.stopLiars()
 		w.demandNormalWaits()
+		w.checkNodesRules()
 	})
 }
 

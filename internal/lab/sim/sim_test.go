@@ -86,6 +86,11 @@ func TestSeeds(t *testing.T) {
 		}
 		sweep(t, Options{Seed: 1, Group: true}, *seedCount/6, expected)
 	})
+	t.Run("rules", func(t *testing.T) {
+		sweep(t, Options{Seed: 1, Rules: true}, *seedCount/6, []string{
+			"rules-withdrawn", "rules begun during a reset", "reset to a set of another size", "rules read from a summary", "new leader", "restore lost entries",
+		})
+	})
 	t.Run("group under load", func(t *testing.T) {
 		needsFaultsTag(t)
 		sweep(t, Options{Seed: 1, Group: true, Load: true}, *seedCount/100, []string{"new leader"})
@@ -112,8 +117,8 @@ func sweep(t *testing.T, first Options, count int, expected []string) {
 	}
 	for seed, result := range Sweep(first, count, workers) {
 		if result.Violation != nil {
-			t.Fatalf("seed %d: %v\nreplay it: go run ./internal/lab/sim/simulate -seed %[1]d -coalition=%[3]t -load=%[4]t -orders=%[5]t -group=%[6]t -trace",
-				seed, result.Violation, first.Coalition, first.Load, first.Orders, first.Group)
+			t.Fatalf("seed %d: %v\nreplay it: go run ./internal/lab/sim/simulate -seed %[1]d -coalition=%[3]t -load=%[4]t -orders=%[5]t -group=%[6]t -rules=%[7]t -trace",
+				seed, result.Violation, first.Coalition, first.Load, first.Orders, first.Group, first.Rules)
 		}
 		if result.Counts["reset"] == 0 {
 			t.Errorf("seed %d had no reset", seed)

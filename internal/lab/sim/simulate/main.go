@@ -26,6 +26,7 @@ func main() {
 	coalition := flag.Bool("coalition", false, "have the Byzantine validators act as one, and adapt to what they see")
 	load := flag.Bool("load", false, "have large batches, a crowd that may overload the machines, and heavier hostile clients")
 	orders := flag.Bool("orders", false, "add workers that pay, repeat, cancel and stop orders")
+	rules := flag.Bool("rules", false, "add operators who change the rules; implies -group")
 	group := flag.Bool("group", false, "run the anchor as one, three or five members, with faults of their own")
 	outcomes := flag.Bool("outcomes", false, "let a vote that breaks a rule pass, to show what harm it goes on to do")
 	flag.Parse()
@@ -35,7 +36,7 @@ func main() {
 	}
 	debug.SetGCPercent(800) // runs keep little and allocate much
 
-	options := sim.Options{Seed: *first, Validators: *validators, Coalition: *coalition, Load: *load, Orders: *orders, Group: *group, OutcomesOnly: *outcomes}
+	options := sim.Options{Seed: *first, Validators: *validators, Coalition: *coalition, Load: *load, Orders: *orders, Group: *group, Rules: *rules, OutcomesOnly: *outcomes}
 	out := bufio.NewWriter(os.Stdout)
 	if *trace {
 		options.Trace, *count = out, 1

@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+)
+
+const (
+	checkRulesApproved = "only a quorum changes the rules"
+	checkRulesOnce     = "a change of rules takes effect once"
+	checkRulesAgreed   = "all agree on the rules"
+)
+
+// A rulesModel follows the changes of rules, apart from the anchor's own fold.
+type rulesModel struct {
+	// consents are the approvals that validators have really signed.
+	consents []consent
+	proposed []anchor.RuleStep
+	enacted  []*modelChange
+	// epochStarts has the index of each epoch's entry.
+	epochStarts []uint64
+}
+
+type consent struct {
+	change chain.Hash
+	key    chain.Key
+}
+
+type modelChange struct {
+	id    chain.Hash
+	set   chain.Settings
+	index uint64
+	date  chain.Time
+	// begun is the index of that entry, or 0. shown stays set if a restore loses the entry.
+	begun uint64
+	shown bool
+}
+
+// rulesAt returns those in force after so many entries.
+func (m *model) rulesAt(entries uint64) chain.Rules {
+	set := chain.Settings{}
+	for _, c := range m.rules.enacted {
+		if c.begun > 0 && c.begun < entries {
+			maps.Copy(set, c.set)
+		}
+	}
+	rules, err := m.w.genesis.Rules().Overlay(set)
+	m.w.must(err)
+	return rules
+}
+
+// epochLength is that of the present epoch, which was promised when the one before it began.
+func (m *model) epochLength() time.Duration {
+	if starts := m.rules.epochStarts; len(starts) > 1 {
+		return m.rulesAt(starts[len(starts)-2]).Epoch
+	}
+	return m.w.plan.epoch
+}
+
+func (m *model) readRuleStep(e *anchor.Entry) {
+	var step anchor.RuleStep
+	w, r := m.w, &m.rules
+	w.must(json.Unmarshal(e.Fact.Body, &step))
+	w.note(string(e.Fact.Kind), step.ID, step.Change)
+	at := slices.IndexFunc(r.enacted, func(c *modelChange) bool { return c.id == step.ID })
+	switch e.Fact.Kind {
+	case anchor.RulesProposed:
+		r.proposed = append(r.proposed, step)
+	case anchor.RulesEnacted:
+		set := w.members.sets[max(m.checkpoint().Cursor, m.overdue())]
+		if !set.IsQuorum(set.StakeOf(func(key chain.Key) bool { return slices.Contains(r.consents, consent{step.ID, key}) })) {
+			w.fail(checkRulesApproved, "entry %d enacts a change that too few have approved", e.Index)
+		}
+		if at >= 0 {
+			w.fail(checkRulesOnce, "entry %d enacts a change again", e.Index)
+		}
+		change := r.proposed[slices.IndexFunc(r.proposed, func(p anchor.RuleStep) bool { return p.ID == step.ID })].Change
+		r.enacted = append(r.enacted, &modelChange{id: step.ID, set: change.Set, index: e.Index, date: e.Time.Add(change.Notice())})
+	case anchor.RulesBegun:
+		if at < 0 || r.enacted[at].begun > 0 || e.Time < r.enacted[at].date {
+			w.fail(checkRulesOnce, "entry %d begins a change that is not due", e.Index)
+		}
+		r.enacted[at].begun, r.enacted[at].shown = e.Index, true
+		// The limits on waits must allow for a node that has yet to read this.
+		w.plan.blockInterval = max(w.plan.blockInterval, m.rulesAt(m.entries).BlockInterval)
+		if m.checkpoint().Fork < m.fork() {
+			w.note("rules begun during a reset")
+		}
+	}
+}
+
+// loseRulesFrom follows a restore.
+func (m *model) loseRulesFrom(kept uint64) {
+	r := &m.rules
+	for _, c := range r.enacted {
+		if c.index >= kept && c.shown {
+			m.w.fail(checkRulesOnce, "a restore lost entry %d, whose change had begun", c.index)
+		}
+		if c.index >= kept {
+			m.w.note("restore lost an enactment")
+		} else if c.begun >= kept {
+			m.w.note("restore lost a change's beginning")
+			c.begun = 0
+		}
+	}
+	r.enacted = slices.DeleteFunc(r.enacted, func(c *modelChange) bool { return c.index >= kept })
+	r.epochStarts = slices.DeleteFunc(r.epochStarts, func(index uint64) bool { return index >= kept })
+}
+
+// checkNodesRules passes over a node that holds entries which a restore has lost.
+func (w *world) checkNodesRules() {
+	for _, n := range w.nodesWhere((*node).running) {
+		log := n.process.replica.Anchor()
+		if log.Len() == 0 || log.Len() > w.model.entries || log.Hash() != w.model.log[log.Len()-1].Hash(w.chainID) {
+			continue
+		}
+		if want := w.model.rulesAt(log.Len()); log.Rules() != want {
+			w.fail(checkRulesAgreed, "after %d entries %s has %v", log.Len(), n, log.Rules().Since(want))
+		}
+		if all := log.Enactments(); len(all) > 0 && all[0].Index < log.First() {
+			w.counts["rules read from a summary"]++
+		}
+	}
+}
