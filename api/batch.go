@@ -14,12 +14,16 @@ type Batch struct {
 	ID       chain.Hash `json:"id"`
 	Parent   chain.Hash `json:"parent"`
 	Payments []Entry    `json:"payments"`
+	// Change is the one that the batch makes to the ledger's rules. Its one entry is then no payment.
+	Change *chain.LedgerChange `json:"change,omitempty"`
 }
 
 // A Result is a payment's ID and whether it paid.
 type Result struct {
 	ID   chain.Hash `json:"id"`
 	Paid bool       `json:"paid"`
+	// Opened says that it also paid the fee for opening an account. The binary form leaves that out.
+	Opened bool `json:"opened,omitempty"`
 }
 
 // An Entry is a payment and its result, as one flat JSON object.
@@ -32,7 +36,11 @@ type Entry struct {
 func (e *Entry) AppendJSON(buf []byte) []byte {
 	buf = e.Payment.AppendJSON(buf)
 	buf = hex.AppendEncode(append(buf[:len(buf)-1], `,"id":"`...), e.ID[:])
-	return append(strconv.AppendBool(append(buf, `","paid":`...), e.Paid), '}')
+	buf = strconv.AppendBool(append(buf, `","paid":`...), e.Paid)
+	if e.Opened {
+		buf = append(buf, `,"opened":true`...)
+	}
+	return append(buf, '}')
 }
 
 // MarshalJSON writes one flat object.

@@ -29,7 +29,8 @@ const (
 	CodeNoProof          Code = "no_proof"     // the payment is pending or reverted
 	CodeNotFound         Code = "not_found"
 	CodeMethodNotAllowed Code = "method_not_allowed"
-	CodeGone             Code = "gone" // the node no longer has that history
+	CodeGone             Code = "gone"           // the node no longer has that history
+	CodeVersionNeeded    Code = "version_needed" // a caller from before fees could change would misread the answer
 	CodeWrongChain       Code = "wrong_chain"
 	CodeTooLarge         Code = "too_large"
 	CodeOverloaded       Code = "overloaded"
@@ -58,6 +59,7 @@ var StatusOf = map[Code]int{
 	CodeNotFound:         http.StatusNotFound,
 	CodeMethodNotAllowed: http.StatusMethodNotAllowed,
 	CodeGone:             http.StatusGone,
+	CodeVersionNeeded:    http.StatusUnprocessableEntity,
 	CodeWrongChain:       http.StatusMisdirectedRequest,
 	CodeTooLarge:         http.StatusRequestEntityTooLarge,
 	CodeOverloaded:       http.StatusTooManyRequests,

@@ -93,6 +93,9 @@ type Reset struct {
 	Payments uint64 `json:"payments_rolled_back"`
 }
 
+// HistoryVersion is the version that a caller names for an AccountHistory if it knows that fees can change.
+const HistoryVersion = 2
+
 // AccountHistory answers GET /v1/accounts/{address}/payments.
 type AccountHistory struct {
 	Payments []AccountPayment `json:"payments"`

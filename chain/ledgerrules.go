@@ -74,6 +74,11 @@ func (r LedgerRules) Charge(result Result) uint64 {
 	return [...]uint64{Paid: r.Fee, PaidOpening: r.Fee + r.OpeningFee}[result]
 }
 
+// PaysFeesTo reports whether an address is paid fees, which no history lists.
+func (r LedgerRules) PaysFeesTo(address Key) bool {
+	return address == r.FeeAccount && r.Charge(PaidOpening) > 0
+}
+
 // Dearer reports whether some payment costs more under these rules than under those before.
 func (r LedgerRules) Dearer(before LedgerRules) bool {
 	return r.Fee > before.Fee || r.Fee+r.OpeningFee > before.Fee+before.OpeningFee

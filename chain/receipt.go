@@ -77,6 +77,8 @@ type Receipt struct {
 	// Time is that batch's.
 	Time   Time   `json:"time"`
 	Reason Reason `json:"reason"`
+	// Fee is all that a payment which paid was charged besides its amount. It is a node's word, so a proven receipt has none.
+	Fee uint64 `json:"fee,string"`
 }
 
 // AppendJSON adds the receipt's JSON object to buf, with only the fields that apply.
@@ -93,6 +95,9 @@ func (r *Receipt) AppendJSON(buf []byte) []byte {
 	}
 	if r.Time != 0 {
 		buf = strconv.AppendInt(append(buf, `,"time":`...), int64(r.Time), 10)
+	}
+	if r.Fee != 0 {
+		buf = append(strconv.AppendUint(append(buf, `,"fee":"`...), r.Fee, 10), '"')
 	}
 	if r.Reason != "" {
 		buf = strconv.AppendQuote(append(buf, `,"reason":`...), string(r.Reason))

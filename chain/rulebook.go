@@ -20,7 +20,7 @@ func (c LedgerChange) Body() []byte {
 	for _, n := range [...]int{r.NewAccounts, r.MaxBatch, r.OrderTable, 0} {
 		packed = be.AppendUint32(packed, uint32(n))
 	}
-	return AppendEntry(nil, &Payment{Nonce: anchorNonces + c.Number, Expires: uint64(c.Date), Signature: Signature(packed)}, Failed)
+	return AppendEntry(nil, &Payment{Nonce: anchorNonces + c.Number, Reference: uint64(c.Date), Signature: Signature(packed)}, Failed)
 }
 
 // LedgerChange returns the change of rules that a batch makes. Such a batch holds nothing else.
@@ -30,7 +30,7 @@ func (b *Batch) LedgerChange() (LedgerChange, bool) {
 	}
 	p, be := b.Payment(0), binary.BigEndian
 	numbers := p.Signature[len(Key{}):]
-	c := LedgerChange{Number: p.Nonce - anchorNonces, Date: Time(p.Expires), Rules: LedgerRules{
+	c := LedgerChange{Number: p.Nonce - anchorNonces, Date: Time(p.Reference), Rules: LedgerRules{
 		FeeAccount: Key(p.Signature[:]), Fee: be.Uint64(numbers), OpeningFee: be.Uint64(numbers[8:]),
 		NewAccounts: int(be.Uint32(numbers[16:])), MaxBatch: int(be.Uint32(numbers[20:])), OrderTable: int(be.Uint32(numbers[24:])),
 	}}
@@ -45,6 +45,7 @@ func (h *BatchHeader) Makes(c LedgerChange) bool {
 // An Amendment is a change that a batch has made. Its rules hold from the batch after that one.
 type Amendment struct {
 	Seq    uint64       `json:"seq"`
+	Time   Time         `json:"time"`
 	Change LedgerChange `json:"change"`
 }
 
@@ -54,7 +55,7 @@ type Amendments []Amendment
 // Hash is the annex's Rules. It is zero until the first change.
 func (all Amendments) Hash() (sum Hash) {
 	for _, a := range all {
-		sum = Digest("kestrel/amendments/v1", []Hash{sum, sha256.Sum256(a.Change.Body())}, a.Seq)
+		sum = Digest("kestrel/amendments/v1", []Hash{sum, sha256.Sum256(a.Change.Body())}, a.Seq, uint64(a.Time))
 	}
 	return sum
 }
@@ -94,6 +95,16 @@ func (b *RuleBook) Rules() LedgerRules { return b.Last().Change.Rules }
 // At returns the rules that a batch was made under.
 func (b *RuleBook) At(seq uint64) LedgerRules { return b.Before(seq).Change.Rules }
 
+// PaysFeesTo reports whether any batch dated from some time on can have paid fees to an address.
+func (b *RuleBook) PaysFeesTo(address Key, since Time) bool {
+	for _, a := range b.Amendments {
+		if a.Time >= since && b.At(a.Seq).PaysFeesTo(address) {
+			return true
+		}
+	}
+	return b.Rules().PaysFeesTo(address)
+}
+
 // Amend returns the book after a batch that makes a change, or says why the batch may not.
 func (b *RuleBook) Amend(seq uint64, at Time, c LedgerChange) (*RuleBook, error) {
 	switch last := b.Last().Change.Number; {
@@ -102,7 +113,7 @@ func (b *RuleBook) Amend(seq uint64, at Time, c LedgerChange) (*RuleBook, error)
 	case at < c.Date:
 		return nil, fmt.Errorf("change %d of the rules is not due for %s", c.Number, c.Date.Sub(at))
 	}
-	next := &RuleBook{b.First, append(slices.Clip(b.Amendments), Amendment{seq, c})}
+	next := &RuleBook{b.First, append(slices.Clip(b.Amendments), Amendment{seq, at, c})}
 	return next, c.Rules.Check()
 }
 

@@ -135,9 +135,9 @@ func (c *Client) Close() {
 // ChainID returns what payments for this chain are signed with.
 func (c *Client) ChainID() chain.Hash { return c.checker.ChainID }
 
-// CollectsFees reports whether an address is paid the chain's fees, which no history lists.
+// CollectsFees reports whether the genesis file has an address paid the chain's fees, which no history lists. Rules knows of later changes.
 func (c *Client) CollectsFees(address chain.Key) bool {
-	return address == c.genesis.FeeAccount && c.genesis.Fee > 0
+	return c.genesis.LedgerRules().PaysFeesTo(address)
 }
 
 // Each returns a client for every node alone, by its URL. A proof can't show

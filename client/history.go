@@ -98,7 +98,7 @@ func (q Query) firmness() Firmness {
 }
 
 func (c *Client) historyAt(ctx context.Context, node string, q Query, known floor, proved *provedRows) (Page, error) {
-	values := url.Values{"cursor": {q.Cursor}, "status": {string(q.firmness())}}
+	values := url.Values{"cursor": {q.Cursor}, "status": {string(q.firmness())}, "version": {strconv.Itoa(api.HistoryVersion)}}
 	if q.NewestFirst {
 		values.Set("order", "newest")
 	}

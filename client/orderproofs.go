@@ -168,6 +168,7 @@ func (c *Client) accountSight(ctx context.Context, node string, payer chain.Key)
 // sentPage returns a node's word of a payer's anchored payments from a second on, oldest first.
 func (c *Client) sentPage(ctx context.Context, node string, payer chain.Key, since uint64, cursor string) (page api.AccountHistory, err error) {
 	values := url.Values{"sent": {"true"}, "status": {"final"}, "limit": {fmt.Sprint(api.MaxPayments)}, "cursor": {cursor}}
+	values.Set("version", fmt.Sprint(api.HistoryVersion))
 	if since != 0 {
 		values.Set("since", dated(chain.Time(1000*since)))
 	}

@@ -127,6 +127,10 @@ func (w *Wallet) survey(ctx context.Context, payroll *Payroll, convert bool, the
 	if err != nil {
 		return err
 	}
+	fees, err := w.client.tariffFor(ctx, payroll.Orders)
+	if err != nil {
+		return err
+	}
 	var seen *sight
 	err = w.client.persist(ctx, func(node string) error {
 		s, err := w.seeRows(ctx, node, payroll, convert)
@@ -139,7 +143,7 @@ func (w *Wallet) survey(ctx context.Context, payroll *Payroll, convert bool, the
 		return err
 	}
 	now := chain.TimeOf(w.client.now())
-	return w.shelf.use(ctx, func(b *book) { then(b, b.plan(payroll, *seen, account.Committed.Balance, w.client.genesis.Fee, now)) })
+	return w.shelf.use(ctx, func(b *book) { then(b, b.plan(payroll, *seen, account.Committed.Balance, fees, now)) })
 }
 
 // seeRows also compares, if nonce payments may have paid the rows. It has a sight even with errUnseen.

@@ -39,7 +39,7 @@ func (b *book) noteSource(payroll *Payroll, source string) {
 }
 
 // plan works out what a run would do. It changes nothing.
-func (b *book) plan(payroll *Payroll, s sight, balance, fee uint64, now chain.Time) *Preview {
+func (b *book) plan(payroll *Payroll, s sight, balance uint64, fees tariff, now chain.Time) *Preview {
 	p := &Preview{
 		Total: new(big.Int), Fees: new(big.Int), Owed: new(big.Int), Balance: balance, RepeatedIn: map[string]int{},
 		payroll: payroll, seen: s, stopping: b.payrolls[payroll.Name].Stop != nil, adopted: map[int]stranger{},
@@ -51,7 +51,7 @@ func (b *book) plan(payroll *Payroll, s sight, balance, fee uint64, now chain.Ti
 	p.findDuplicates()
 	p.findRepeated(b)
 	p.findHeld(b)
-	p.count(b, fee)
+	p.count(b, fees.meter())
 	p.Converts = !s.account.TakesOrders() && p.Due+p.Open > 0
 	return p
 }
@@ -264,14 +264,14 @@ func (p *Preview) findHeld(b *book) {
 }
 
 // count adds up what is left to pay.
-func (p *Preview) count(b *book, fee uint64) {
+func (p *Preview) count(b *book, feeFor func(payee chain.Key) uint64) {
 	add := func(sum *big.Int, n uint64) { sum.Add(sum, new(big.Int).SetUint64(n)) }
 	unanchored, own := new(big.Int), map[string]bool{}
 	takes := func(e *Entry) {
 		// One that overdraws by itself takes nothing.
 		if sum := map[bool]*big.Int{true: unanchored, false: p.Owed}[e.paid()]; e.Amount < max(p.Balance, p.seen.account.Balance) {
 			add(sum, e.Amount)
-			add(sum, fee)
+			add(sum, feeFor(e.To))
 		}
 	}
 	for i, e := range p.entries {
@@ -284,7 +284,7 @@ func (p *Preview) count(b *book, fee uint64) {
 		case !e.State.Closed():
 			p.Due++
 			add(p.Total, e.Amount)
-			add(p.Fees, fee)
+			add(p.Fees, feeFor(e.To))
 		}
 		if e.State.live() && !skipped {
 			takes(e)

@@ -30,6 +30,7 @@ const namesShown = 12
 // A Preview says what a payroll would do now. Its lists hold indexes into the payroll's orders.
 type Preview struct {
 	// Due counts the orders that would be signed, and Total and Fees are what they would cost.
+	// Fees allow for opening accounts, and for any rise that comes before the orders expire.
 	Due         int
 	Total, Fees *big.Int
 	Balance     uint64

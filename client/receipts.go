@@ -33,8 +33,9 @@ type Outcome struct {
 
 	// outdated says that the anchor has passed the payment's batch, so some node has a firmer proof.
 	outdated bool
-	// place is the payment's own in the ledger, if Receipt has a batch.
-	place api.Cursor
+	// place and result are the payment's own in the ledger, if Receipt has a batch.
+	place  api.Cursor
+	result chain.Result
 }
 
 // ErrUnknown means that every node answered, and none has the payment. It may still have paid, in history that they lack.
@@ -116,7 +117,7 @@ func (c *Client) verify(ctx context.Context, node string, p *receiptproof.Proof,
 		outdated: verdict.Outdated, place: api.CursorAt(p.Batches[0].Ref(), verdict.Receipt.Index),
 	}
 	if p.Inclusion != nil {
-		outcome.Rival = p.Inclusion.Rival
+		outcome.Rival, outcome.result = p.Inclusion.Rival, p.Inclusion.Result()
 	}
 	return outcome, nil
 }

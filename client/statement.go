@@ -32,9 +32,6 @@ var errUnbalanced = errors.New("the nodes' list of payments does not add up to t
 // and fails rather than leave out a part of the span that no node keeps. It waits until the anchored
 // ledger's time has reached the span's start, and its end if that has passed, since until then a block can still add to it.
 func (c *Client) Statement(ctx context.Context, address chain.Key, from, until chain.Time) (Statement, error) {
-	if c.CollectsFees(address) {
-		return Statement{}, errors.New("the fee account has no statement, since no node lists the fees that it is paid")
-	}
 	c.hearClocks(ctx)
 	var final anchoredAccount
 	err := retry(ctx, func() (err error) {
@@ -56,20 +53,26 @@ func (c *Client) Statement(ctx context.Context, address chain.Key, from, until c
 	} else if final.time < from {
 		return Statement{}, fmt.Errorf("the statement would open at %s, which has not come yet", dated(from))
 	}
+	book, err := c.provenBook(ctx, final.block.Height)
+	if err != nil {
+		return Statement{}, err
+	} else if book.PaysFeesTo(address, from) {
+		return Statement{}, errors.New("the fee account has no statement, since no node lists the fees that it is paid; an earlier one has none from before it stopped collecting")
+	}
 	counted := chain.Account{Balance: final.Balance, Nonce: final.Sent()}
 	g := gathering{
 		Client: c, address: address, block: final.block, since: from,
 		proved: new(provedRows), rows: map[chain.Hash]Outcome{}, lists: map[string]*list{},
 	}
 	rows, err := g.gather(ctx, func(rows []Outcome) bool {
-		r := rewind{address, c.genesis.Fee, counted}
+		r := rewind{address, book, counted}
 		_, err := r.statement(rows, until)
 		return err == nil && r.Account == chain.Account{}
 	})
 	if err != nil {
 		return Statement{}, err
 	}
-	r := rewind{address, c.genesis.Fee, counted}
+	r := rewind{address, book, counted}
 	s, err := r.statement(rows, until)
 	if err == nil && from == 0 && r.Nonce != 0 {
 		return Statement{}, errUnbalanced
@@ -114,7 +117,7 @@ func (c *Client) anchoredAccount(ctx context.Context, address chain.Key) (anchor
 // A rewind takes an account back through its payments, newest first. Its nonce counts those that it has sent, of any kind.
 type rewind struct {
 	address chain.Key
-	fee     uint64
+	book    *chain.RuleBook
 	chain.Account
 }
 
@@ -145,7 +148,7 @@ func (r *rewind) undo(outcome Outcome) (Line, error) {
 		}
 		r.Nonce--
 		if paid {
-			line.Sent, line.Fee = p.Amount, r.fee
+			line.Sent, line.Fee = p.Amount, outcome.feeBy(r.book)
 		}
 	}
 	if p.To == r.address && paid {

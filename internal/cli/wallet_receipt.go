@@ -35,6 +35,11 @@ func (c *walletReceiptCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if outcome.Receipt.Status == chain.StatusFinal {
+			if outcome.Receipt.Fee, err = nodes.FeeOf(ctx, outcome); err != nil {
+				return err
+			}
+		}
 		if c.Wait == nil {
 			return c.printOutcome(outcome)
 		}
@@ -51,7 +56,9 @@ type shownOutcome struct {
 	// CanChange is false only for final and dropped.
 	CanChange bool           `json:"can_change"`
 	Payment   *chain.Payment `json:"payment,omitempty"`
-	ProvenBy  *shownBlock    `json:"proven_by,omitempty"`
+	// Fee is given only where it has been proven.
+	Fee      uint64      `json:"fee,string,omitempty"`
+	ProvenBy *shownBlock `json:"proven_by,omitempty"`
 	// Order is the order's ID, and Earlier says that another run made its payment.
 	Order   string `json:"order,omitempty"`
 	Earlier bool   `json:"earlier,omitempty"`
@@ -69,7 +76,7 @@ func show(o client.Outcome) shownOutcome {
 	r := o.Receipt
 	shown := shownOutcome{
 		ID: r.ID, Status: r.Status, Reason: r.Reason, Paid: r.Status.Paid(), CanChange: !r.Status.Settled(),
-		Payment: o.Payment, Order: o.Key, Earlier: o.Earlier, WaitsForNonce: o.WaitsForNonce,
+		Payment: o.Payment, Fee: r.Fee, Order: o.Key, Earlier: o.Earlier, WaitsForNonce: o.WaitsForNonce,
 	}
 	if o.Block != nil {
 		shown.ProvenBy = &shownBlock{o.Block.Fork, o.Block.Height, o.Block.Hash()}
@@ -106,6 +113,9 @@ func (f *walletFlags) printOutcome(o client.Outcome) error {
 		rows.add("  to", p.To)
 		rows.add("  amount", number(p.Amount))
 		rows.add("  reference", p.Reference)
+	}
+	if o.Receipt.Fee > 0 {
+		rows.add("  fee", number(o.Receipt.Fee))
 	}
 	if o.Key != "" {
 		rows.add("  order", o.Key)

@@ -27,7 +27,10 @@ func (n *node) openArchive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	past, err := archive.Open(ctx, archive.Config{Log: n.log, Genesis: n.home.Genesis, Verifier: keys.Verifier{}, Dir: dir, Room: n.archiveRoom})
+	past, err := archive.Open(ctx, archive.Config{
+		Log: n.log, Genesis: n.home.Genesis, Verifier: keys.Verifier{}, Dir: dir, Room: n.archiveRoom,
+		RulesOf: n.store.RulesOf,
+	})
 	if err != nil {
 		return err
 	}

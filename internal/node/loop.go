@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/internal/node/httpapi"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/pool"
+	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/mesh"
 	"harbor.example/kestrel/internal/replica"
 )
@@ -19,6 +20,7 @@ type loop struct {
 	mesh    *mesh.Mesh
 	history *history.History
 	pool    *pool.Pool
+	store   *store.Store
 	contact *httpapi.Contact
 	clock   *clock
 	host    Host
@@ -67,6 +69,7 @@ func (l *loop) run(ctx context.Context) error {
 		tipTime := l.replica.PublishedAt()
 		l.clock.committed(tipTime)
 		l.pool.SetTipTime(tipTime)
+		l.mesh.AllowBatches(l.store.LargestBatch())
 		l.history.SetState(history.State(l.replica.State()))
 		l.contact.SetKeyInUse(l.mesh.KeyInUse())
 		l.contact.SetOtherRelease(l.mesh.OtherRelease())

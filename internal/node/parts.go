@@ -117,7 +117,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 	if err != nil {
 		return err
 	}
-	n.loop = &loop{contact: httpapi.NewContact(), mesh: links, history: n.history, pool: n.pool, clock: n.clock, host: n.host, woken: make(chan struct{}, 1)}
+	n.loop = &loop{contact: httpapi.NewContact(), mesh: links, history: n.history, pool: n.pool, store: n.store, clock: n.clock, host: n.host, woken: make(chan struct{}, 1)}
 	if n.keeper != nil {
 		n.keeper.Others = append(n.keeper.Others, newLinked(n.keeper.Archive, n.loop, anchor.anchor))
 	}

@@ -21,10 +21,12 @@ export class History {
 
   async refresh(): Promise<void> {
     const query = { newestFirst: true, limit: this.#limit };
-    const { rows, more, fromHeight } = await this.client.history(this.address, query, {
-      signal: AbortSignal.timeout(patienceMs),
-    });
-    const lines = rows.map((row) => `${new Date(Number(row.place?.time)).toLocaleString()}: ${this.#describe(row)}`);
+    const signal = AbortSignal.timeout(patienceMs);
+    const { rows, more, fromHeight } = await this.client.history(this.address, query, { signal });
+    const fees = await this.client.feesOf(rows, { signal });
+    const lines = rows.map(
+      (row, i) => `${new Date(Number(row.place?.time)).toLocaleString()}: ${this.#describe(row, fees[i] ?? 0n)}`,
+    );
     element("payments").replaceChildren(
       ...lines.map((textContent) => Object.assign(document.createElement("li"), { textContent })),
     );
@@ -32,10 +34,10 @@ export class History {
     element("pruned").hidden = more || fromHeight <= 1n;
   }
 
-  #describe({ payment, status }: Proven): string {
+  #describe({ payment, status }: Proven, charged: bigint): string {
     const { from, to, amount, reference } = payment;
     const sum = amountText(amount) + (reference ? ` with reference ${reference}` : "");
-    const fee = status === "final" ? `the fee of ${amountText(this.client.genesis.fee)}` : "nothing";
+    const fee = status === "final" ? `the fee of ${amountText(charged)}` : "nothing";
     if (from !== this.address) return `received ${sum} from ${formatAddress(from)}`;
     if (kindOf(payment) === "void") return `cancelled an order, which cost ${fee}`;
     if (kindOf(payment) === "stop")

@@ -19,6 +19,10 @@ export class Orders {
   readonly #nextTry = new Map<string, number>();
   /** A row is made anew only when it changes, or it would lose the focus. */
   #rows = new Map<string, HTMLElement>();
+  /** What each cancel has cost. It is undefined while that is being asked. */
+  readonly #cancelFees = new Map<string, bigint | undefined>();
+  /** The fee in force, once that is known. */
+  fee?: bigint;
   #resting = false;
   #fork = 0n;
   #nextForkAt = 0;
@@ -102,12 +106,24 @@ export class Orders {
     for (const button of element("orders").querySelectorAll("button")) button.disabled = resting;
   }
 
+  #feeFor({ key, state, outcome }: Entry): bigint | undefined {
+    if (state !== "cancelled") return this.fee;
+    if (outcome?.status === "final" && !this.#cancelFees.has(key)) {
+      this.#cancelFees.set(key, undefined);
+      void this.client.feesOf([outcome]).then(
+        ([fee]) => this.#cancelFees.set(key, fee),
+        () => this.#cancelFees.delete(key),
+      );
+    }
+    return this.#cancelFees.get(key);
+  }
+
   #show(entries: Entry[], locks: Set<string | undefined>): void {
     const rows = new Map<string, HTMLElement>();
     for (const entry of entries) {
       const name = this.#lockOf(entry.key);
       const facts = { working: locks.has(name), cancelAsked: name in localStorage };
-      const view = viewOf(entry, { ...facts, fork: this.#fork, fee: this.client.genesis.fee });
+      const view = viewOf(entry, { ...facts, fork: this.#fork, fee: this.#feeFor(entry) });
       const id = entry.payment ? `Payment ${this.client.idOf(entry.payment)}` : "";
       const remarks = { id, time: timeOf(entry), ...remarksOn(entry, this.#problems.get(entry.key)) };
       const gist = JSON.stringify([entry.key, view, remarks]);

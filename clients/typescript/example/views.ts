@@ -15,7 +15,8 @@ export interface Facts {
   working: boolean;
   /** The newest fork that the anchor is known to require. */
   fork: bigint;
-  fee: bigint;
+  /** What its cancel has cost, or else what one costs now, if that is known. */
+  fee: bigint | undefined;
   /** A cancel was asked for in this browser. */
   cancelAsked: boolean;
 }
@@ -43,11 +44,13 @@ const views: Record<State, View> = {
   cancelled: ["CANCELLED", ""],
 };
 
+const feeText = (fee?: bigint) => (fee === undefined ? "the fee" : `the fee of ${amountText(fee)}`);
+
 /** A void is free if the balance does not cover its fee. */
 function cancelCost({ outcome, void: signed }: Entry, fee: string): string {
   if (outcome && kindOf(outcome.payment) === "void")
-    return outcome.status === "final" ? `The cancel cost the fee of ${fee}.` : "The cancel cost nothing.";
-  return signed || outcome ? `The cancel may have cost the fee of ${fee}.` : "";
+    return outcome.status === "final" ? `The cancel cost ${fee}.` : "The cancel cost nothing.";
+  return signed || outcome ? `The cancel may have cost ${fee}.` : "";
 }
 
 /** The fork of the block that an open order's payment was last proven to be in. */
@@ -71,12 +74,9 @@ export function viewOf(entry: Entry, { working, fork, fee, cancelAsked }: Facts)
       "Cancel",
     ];
   if (state === "cancelling")
-    return [
-      views[state][0],
-      `${views[state][1]} If not, the cancel costs the fee of ${amountText(fee)}, if the balance covers it.`,
-    ];
+    return [views[state][0], `${views[state][1]} If not, the cancel costs ${feeText(fee)}, if the balance covers it.`];
   if (state === "paid" && cancelAsked) return [views[state][0], "The cancel came too late."];
-  if (state === "cancelled") return [views[state][0], cancelCost(entry, amountText(fee))];
+  if (state === "cancelled") return [views[state][0], cancelCost(entry, feeText(fee))];
   if (state === "held" && match) {
     // A payment enters a block at most an hour before it expires.
     const earliest = new Date(Number(expiryOf(match) - 3600n) * 1000).toLocaleString();

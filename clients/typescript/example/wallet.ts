@@ -1,6 +1,15 @@
 // A wallet's page: the balance, a form that records orders, and their list.
 
-import { alike, type Client, formatAddress, needsConversion, parseAddress, Unknown, Wallet } from "../src/index.js";
+import {
+  alike,
+  type Client,
+  formatAddress,
+  type LedgerRules,
+  needsConversion,
+  parseAddress,
+  Unknown,
+  Wallet,
+} from "../src/index.js";
 import { amountText, element, messageOf, onSubmit, parseWhole } from "./forms.js";
 import { History } from "./history.js";
 import { Orders } from "./orders.js";
@@ -8,6 +17,7 @@ import { lock, setUp } from "./setup.js";
 
 const refreshMs = 500;
 const balanceMs = 5000;
+const feesMs = 30_000;
 const noHistory = "The final payments can't be read";
 
 const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -124,17 +134,33 @@ async function followBalance(client: Client, address: string, history: History):
   }
 }
 
+function feesText({ fee, opening_fee }: LedgerRules): string {
+  return amountText(fee) + (opening_fee ? `, or ${amountText(fee + opening_fee)} for a payee with no account,` : "");
+}
+
+async function followFees(client: Client, orders: Orders): Promise<void> {
+  for (; ; await pause(feesMs)) {
+    const rules = await client.rules().catch(() => undefined); // the balance's trouble says why
+    if (!rules) continue;
+    const changes = rules.toCome.map(
+      (change) => ` It is ${feesText(change.rules)} from ${new Date(Number(change.date)).toLocaleString()}.`,
+    );
+    orders.fee = rules.inForce.fee;
+    show("fee", `The fee of ${feesText(rules.inForce)} comes on top.${changes.join("")}`);
+  }
+}
+
 const { client, signer } = await setUp();
 const wallet = new Wallet(client, signer);
 const orders = new Orders(client, wallet);
 const history = new History(client, wallet.address);
 element("more").onclick = () => void watched("history", noHistory, history.more());
 element("chain").textContent = client.genesis.name;
-element("fee").textContent = amountText(client.genesis.fee);
 element("address").textContent = formatAddress(wallet.address);
 element("lock").onclick = lock;
 takeOrders(client, wallet, orders);
 element("opened").hidden = false;
+void followFees(client, orders);
 void followBalance(client, wallet.address, history);
 void (async () => {
   for (; ; await pause(refreshMs)) await watched("book", "The orders can't be read", orders.refresh());

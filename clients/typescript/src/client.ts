@@ -13,6 +13,7 @@ import { Members } from "./members.js";
 import { Node } from "./node.js";
 import type { Outcome, Proven } from "./proof.js";
 import { type Firmness, presentOutcome, Wait } from "./receipts.js";
+import { feesOf, presentRules, type Rules } from "./rules.js";
 import { Anything, Hash, type Header, type Hex, type Holding, type Payment, parsePayment, shaped, toJSON } from "./shapes.js";
 
 export interface Config {
@@ -98,6 +99,16 @@ export class Client {
   async fork(options: CallOptions = {}): Promise<bigint> {
     const signal = signalOf(options);
     return (await retry(signal, () => this.chain.anchor.terms(signal))).fork;
+  }
+
+  /** Returns the ledger's rules, which say what a payment costs, and the changes that are to come. */
+  async rules(options: CallOptions = {}): Promise<Rules> {
+    return presentRules(this.chain, signalOf(options));
+  }
+
+  /** Returns all the fees that each of some final or dropped payments was charged. They are proven. */
+  async feesOf(outcomes: Proven[], options: CallOptions = {}): Promise<bigint[]> {
+    return feesOf(this.chain, outcomes, signalOf(options));
   }
 
   /** Returns a payment's present outcome. It throws Unknown if every node lacks it. */

@@ -1,7 +1,7 @@
 import { parse, TomlDate } from "smol-toml";
 import * as v from "valibot";
 import { batchID, digest, ranked, setHash, zero } from "./hashes.js";
-import { Hash, type Header, type Hex, shaped } from "./shapes.js";
+import { Hash, type Header, type Hex, type LedgerRules, shaped } from "./shapes.js";
 
 /** What a wallet needs of the genesis file, which is the one thing that it must trust. */
 export interface Genesis {
@@ -9,8 +9,9 @@ export interface Genesis {
   readonly name: string;
   /** The anchor's public key. */
   readonly anchor: Hex;
-  /** What each payment costs its sender, on top of its amount. */
+  /** The fee and the ledger's rules that the chain began with. Client.rules gives those of today. */
   readonly fee: bigint;
+  readonly rules: LedgerRules;
   readonly blockIntervalMs: number;
   readonly block: Header;
 }
@@ -84,5 +85,7 @@ export function parseGenesis(text: string): Genesis {
     tip: { id: batch, seq: 0n },
     carrying: false,
   };
-  return { chainID, name, anchor: f.anchor, fee: f.fee, blockIntervalMs: Number(f.block_interval) / 1e6, block };
+  const { fee, fee_account, max_batch } = f;
+  const rules = { fee, fee_account, opening_fee: 0n, new_accounts: 1000n, max_batch, order_table: f.order_table || 1n << 24n };
+  return { chainID, name, anchor: f.anchor, fee, rules, blockIntervalMs: Number(f.block_interval) / 1e6, block };
 }

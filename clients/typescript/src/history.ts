@@ -46,7 +46,7 @@ export function placeOfCursor(cursor: string): { seq: bigint; index: bigint } {
 /** Returns one node's page. The rows whose IDs the caller already knows are left out. */
 export async function pageAt(chain: Chain, node: Node, address: Hex, query: HistoryQuery, signal: AbortSignal, known?: Set<Hex>) {
   const { cursor, limit = 100, newestFirst = false, sentOnly = false } = query;
-  const wanted = `status=final&order=${newestFirst ? "newest" : "oldest"}&limit=${limit}&sent=${sentOnly}`;
+  const wanted = `version=2&status=final&order=${newestFirst ? "newest" : "oldest"}&limit=${limit}&sent=${sentOnly}`;
   const { said, covers } = await node.ask(
     `/v1/accounts/${address}/payments?${wanted}${cursor ? `&cursor=${cursor}` : ""}`,
     Page,

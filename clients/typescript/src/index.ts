@@ -13,6 +13,7 @@ export { newSeed, type Signer, signerOf } from "./key.js";
 export { expiryOf, isConversion, kindOf, needsConversion, sentBy } from "./kinds.js";
 export type { Outcome, Proven } from "./proof.js";
 export type { Firmness } from "./receipts.js";
-export { type Header, type Hex, type Payment, parsePayment, type Status, toJSON } from "./shapes.js";
+export { type Change, mostFee, type Rules } from "./rules.js";
+export { type Header, type Hex, type LedgerRules, type Payment, parsePayment, type Status, toJSON } from "./shapes.js";
 export { browserStore, memoryStore, type Store } from "./store.js";
 export { type Order, type PayOptions, type Result, Wallet } from "./wallet.js";

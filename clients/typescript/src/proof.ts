@@ -36,6 +36,8 @@ export const Proven = v.object({
   rival: v.exactOptional(Payment),
   /** The batch's time is in Unix milliseconds. A payment that entered no batch has no place. */
   place: v.exactOptional(v.object({ batch: Hash, seq: Uint, index: Uint, time: Uint })),
+  /** Says that it also paid the fee for opening its payee's account. */
+  opened: v.exactOptional(v.boolean()),
   /** The block that was signed. The outcome was settled in it or before it. */
   block: Header,
 });
@@ -81,10 +83,11 @@ function verifyFact(genesis: Genesis, proof: Proof, id: Hex, batch: Batch): Omit
   if (account) return { status: "dropped", reason: byAccount(payment, verifyAccount(account, batch, payment.from), second) };
   if (orders) return { status: "dropped", reason: byTable(payment, new View(orders, batch, payment.from)) };
   ensure(inclusion, oneFact);
-  const { rival, paid, index, path } = inclusion;
+  const { rival, paid, opened, index, path } = inclusion;
   const included = rival ? paymentID(genesis.chainID, rival) : id;
   ensure(
-    index < batch.count && merkleRoot(digest("kestrel/receipt", [included], [paid]), index, path) === batch.receipts_root,
+    index < batch.count &&
+      merkleRoot(digest("kestrel/receipt", [included], [paid && opened ? 2n : paid]), index, path) === batch.receipts_root,
     "the Merkle path does not lead to the batch's receipts root",
   );
   if (rival) {
@@ -92,7 +95,9 @@ function verifyFact(genesis: Genesis, proof: Proof, id: Hex, batch: Batch): Omit
     return { status: "dropped", reason: byRival(payment, rival, second, paid), rival };
   }
   const place = { batch: batchID(batch), seq: batch.seq, index, time: batch.time };
-  return paid ? { status: "final", place } : { status: "dropped", reason: "insufficient_funds", place };
+  return paid
+    ? { status: "final", place, ...(opened && { opened }) }
+    : { status: "dropped", reason: "insufficient_funds", place };
 }
 
 function verifyBatches(first: Batch, later: Batch[], { tip }: Header): BatchRef {
@@ -156,7 +161,7 @@ export function verifyOrders(genesis: Genesis, proof: OrdersProof, payer: Hex): 
   return { block: verifyTip(genesis, proof), view: new View(proof.orders, proof.batch, payer) };
 }
 
-function verifyTip(genesis: Genesis, { batch, anchored }: BalanceProof | OrdersProof): Header {
+export function verifyTip(genesis: Genesis, { batch, anchored }: Omit<BalanceProof, "account">): Header {
   if (anchored) verifyEntry(genesis, anchored);
   const block = anchored?.proof ?? genesis.block;
   ensure(verifyBatches(batch, [], block).id === block.tip.id, notAncestor);

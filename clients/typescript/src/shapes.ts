@@ -72,7 +72,13 @@ export type Entry = v.InferOutput<typeof Entry>;
 export const Holding = v.object({ balance: Uint, nonce: Uint });
 export type Holding = v.InferOutput<typeof Holding>;
 
-const AccountProof = v.object({ total: Uint, leaf: Uint, addresses: list(Hash), accounts: list(Holding), path: list(Hash) });
+export const AccountProof = v.object({
+  total: Uint,
+  leaf: Uint,
+  addresses: list(Hash),
+  accounts: list(Holding),
+  path: list(Hash),
+});
 export type AccountProof = v.InferOutput<typeof AccountProof>;
 
 const Span = v.object({
@@ -97,7 +103,9 @@ export type OrderProof = v.InferOutput<typeof OrderProof>;
 
 export const Proof = v.object({
   payment: Payment,
-  inclusion: v.optional(v.object({ rival: v.optional(Payment), paid: v.boolean(), index: Uint, path: list(Hash) })),
+  inclusion: v.optional(
+    v.object({ rival: v.optional(Payment), paid: v.boolean(), opened: v.optional(v.boolean()), index: Uint, path: list(Hash) }),
+  ),
   account: v.optional(AccountProof),
   orders: v.optional(OrderProof),
   batches: list(Batch),
@@ -112,6 +120,18 @@ export type BalanceProof = v.InferOutput<typeof BalanceProof>;
 
 export const OrdersProof = v.object({ orders: OrderProof, batch: Batch, anchored: v.optional(Entry) });
 export type OrdersProof = v.InferOutput<typeof OrdersProof>;
+
+export const LedgerRules = v.object({
+  /** What each payment that pays costs its sender, on top of its amount. */
+  fee: Uint,
+  fee_account: Hash,
+  /** What it costs besides if its payee has no account yet. */
+  opening_fee: Uint,
+  new_accounts: Uint,
+  max_batch: Uint,
+  order_table: Uint,
+});
+export type LedgerRules = v.InferOutput<typeof LedgerRules>;
 
 export type Validator = { key: Hex; stake: bigint };
 

@@ -67,6 +67,10 @@ func (s *server) getAccountPayments(c *call) error {
 	if q.SentOnly, err = c.flag("sent"); err != nil {
 		return err
 	}
+	version, err := c.count("version", 1, api.HistoryVersion)
+	if err != nil {
+		return err
+	}
 	var period archive.Period
 	if err := cmp.Or(c.time("since", &period.Since), c.time("until", &period.Until)); err != nil {
 		return err
@@ -75,7 +79,13 @@ func (s *server) getAccountPayments(c *call) error {
 		return api.Refuse(api.CodeBadRequest, "since must be before until")
 	}
 	return s.whenSteady(c, func() error {
-		return c.answer(func() (any, error) { return s.past.PaymentsIn(period, q) })
+		return c.answer(func() (any, error) {
+			page, err := s.past.PaymentsIn(period, q)
+			if err == nil && version < api.HistoryVersion {
+				err = s.checkFeesOfGenesis(q.Account, &page)
+			}
+			return page, err
+		})
 	})
 }
 

@@ -114,6 +114,7 @@ func (s *server) routes() []route {
 		{get, "/v1/payments/{id}", s.lookups, false, s.getReceipt},
 		{get, "/v1/payments/{id}/proof", s.reports, false, s.getProof},
 		{get, "/v1/payments/{id}/details", s.lookups, false, s.getDetails},
+		{get, "/v1/rules/proof", s.reports, false, s.getRulesProof},
 		{get, "/v1/accounts/{address}", s.lookups, false, s.getAccount},
 		{get, "/v1/accounts/{address}/proof", s.reports, false, s.getAccountProof},
 		{get, "/v1/accounts/{address}/payments", s.reports, false, s.getAccountPayments},

@@ -20,7 +20,7 @@ import (
 
 // keepArchive has the node take its final blocks over its own API.
 func (n *testNode) keepArchive() {
-	past := must.Get(archive.Open(n.t.Context(), archive.Config{Genesis: n.Genesis, Verifier: keys.Verifier{}, Dir: disk.NewMemory()}))
+	past := must.Get(archive.Open(n.t.Context(), archive.Config{Genesis: n.Genesis, Verifier: keys.Verifier{}, Dir: disk.NewMemory(), RulesOf: n.Store.RulesOf}))
 	for past.Top() < n.Final {
 		must.Pass(n.t, past.Take(n.t.Context(), archive.NewRemote(n.url, n.ChainID), past.Top()))
 	}

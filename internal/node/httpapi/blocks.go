@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"encoding/json"
 	"fmt"
 	"math"
 	"strconv"
@@ -8,18 +9,20 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/release"
 )
 
 func (s *server) getStatus(c *call) error {
 	now := s.summary()
 	var floor uint64
+	fee := s.Genesis.Fee
 	if now.Ready {
-		floor = s.Store.HeadFloor()
+		floor, fee = s.Store.HeadFloor(), s.Store.HeadRules().Fee
 	}
 	return c.answer(func() (any, error) {
 		return api.Status{
-			ChainID: s.chainID, Fee: s.Genesis.Fee, Ready: now.Ready, Voting: now.Voting, CutOff: now.CutOff,
+			ChainID: s.chainID, Fee: fee, Ready: now.Ready, Voting: now.Voting, CutOff: now.CutOff,
 			Fork: now.Fork, Height: now.Height, FinalHeight: now.FinalHeight, OrderFloor: floor, Release: release.Version(),
 		}, nil
 	})
@@ -110,7 +113,11 @@ func (s *server) encodeBatch(b *chain.Batch) []byte {
 		entry := s.entry(b, i)
 		body = entry.AppendJSON(body)
 	}
-	return append(body, "]}\n"...)
+	body = append(body, ']')
+	if change, amends := b.LedgerChange(); amends {
+		body = append(append(body, `,"change":`...), must.Get(json.Marshal(change))...)
+	}
+	return append(body, "}\n"...)
 }
 
 func (s *server) encodeResults(b *chain.Batch) []byte {
@@ -123,5 +130,5 @@ func (s *server) encodeResults(b *chain.Batch) []byte {
 
 func (s *server) entry(b *chain.Batch, i int) api.Entry {
 	p := b.Payment(i)
-	return api.Entry{Payment: p, Result: api.Result{ID: p.ID(s.chainID), Paid: b.Paid(i)}}
+	return api.Entry{Payment: p, Result: api.Result{ID: p.ID(s.chainID), Paid: b.Paid(i), Opened: b.Result(i) == chain.PaidOpening}}
 }

@@ -172,6 +172,10 @@ paths:
         - {name: cursor, in: query, description: "The last page's `next`, from any node.", schema: {type: string}}
         - {name: since, in: query, description: "Only batches of this time or later, in Unix milliseconds or RFC 3339.", schema: {type: string}}
         - {name: until, in: query, description: Only batches from before this time., schema: {type: string}}
+        - name: version
+          in: query
+          description: "2 says that the caller knows that fees can change. Without it, a page in which the account paid a fee other than that of genesis, or a page of a later fee account, gets 422 `version_needed`."
+          schema: {type: integer, minimum: 1, maximum: 2, default: 1}
         - {name: sent, in: query, description: Only the account's own payments., schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/Failed"
       responses:
@@ -302,6 +306,43 @@ paths:
                   height: {type: integer}
                   final_height: {type: integer}
                   order_floor: {type: integer, format: int64, description: "The Unix second at or before which the ledger takes no order's date, once there is one."}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/rules/proof:
+    get:
+      operationId: getRulesProof
+      summary: The evidence for the ledger's rules in every anchored batch
+      responses:
+        "200":
+          description: The proof. The batch is the tip of the anchored block, or of the genesis block if there is no entry.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rules, batch]
+                properties:
+                  rules:
+                    type: object
+                    required: [account]
+                    properties:
+                      account: {$ref: "#/components/schemas/AccountProof"}
+                      amendments:
+                        type: array
+                        description: The changes that batches have made, oldest first. Each holds from the batch after its own.
+                        items:
+                          type: object
+                          required: [seq, time, change]
+                          properties:
+                            seq: {type: integer}
+                            time: {type: integer, format: int64}
+                            change: {$ref: "#/components/schemas/LedgerChange"}
+                      orders: {$ref: "#/components/schemas/Hex32"}
+                      deposits: {$ref: "#/components/schemas/Hex32"}
+                  batch: {$ref: "#/components/schemas/BatchHeader"}
+                  anchored: {$ref: "#/components/schemas/AnchorEntry"}
+                  enacted:
+                    type: array
+                    description: All the changes of the ledger's rules in the anchor's log, made or not. They are the node's word.
+                    items: {$ref: "#/components/schemas/LedgerChange"}
         default: {$ref: "#/components/responses/Failure"}
   /v1/genesis:
     get:
@@ -480,7 +521,7 @@ paths:
     get:
       operationId: getBatch
       summary: A batch's payments and their results
-      description: A batch never changes. Its results count only while a block lists it.
+      description: A batch never changes. Its results count only while a block lists it. One with a `change` has a single entry, which is no payment.
       parameters: [{$ref: "#/components/parameters/ID"}]
       responses:
         "200":
@@ -494,6 +535,7 @@ paths:
                   id: {$ref: "#/components/schemas/Hex32"}
                   parent: {$ref: "#/components/schemas/Hex32"}
                   payments: {type: array, items: {$ref: "#/components/schemas/Entry"}}
+                  change: {$ref: "#/components/schemas/LedgerChange"}
         default: {$ref: "#/components/responses/Failure"}
   /v1/batches/{id}/ids:
     get:
@@ -741,7 +783,7 @@ components:
               type: string
               enum: [bad_request, malformed_payment, bad_signature, unknown_sender, bad_payee, expired, expiry_too_far, nonce_too_far,
                 nonce_used, key_converted, needs_conversion, dated_ahead, order_closed,
-                no_proof, unauthorized, not_found, method_not_allowed, gone, wrong_chain, too_large, overloaded, internal, not_ready, cut_off]
+                no_proof, unauthorized, not_found, method_not_allowed, gone, version_needed, wrong_chain, too_large, overloaded, internal, not_ready, cut_off]
             message: {type: string}
             send_first: {type: integer, format: int64, description: "With overloaded: the sender's lowest nonce that the node lacks."}
             retry_after_ms: {type: integer, description: "With overloaded: how long to wait before sending the payment again."}
@@ -773,6 +815,7 @@ components:
         signature: {$ref: "#/components/schemas/Hex64"}
         id: {$ref: "#/components/schemas/Hex32"}
         paid: {type: boolean}
+        opened: {type: boolean, description: It also paid the fee for opening its payee's account.}
     Receipt:
       type: object
       required: [id, status]
@@ -785,7 +828,24 @@ components:
         index: {type: integer, description: The payment's place in the batch.}
         reason: {type: string, enum: [insufficient_funds, replaced, expired, already_paid, cancelled, stopped, converted, too_old, overdraft, new_account, given_up]}
         time: {type: integer, format: int64, description: "The batch's, in Unix milliseconds."}
+        fee: {type: string, description: "All that a payment which paid was charged besides its amount, unless that is 0."}
         waits_for_nonce: {type: integer, format: int64, description: "In a lookup by ID: the sender's next nonce, if that is below this payment's."}
+    LedgerChange:
+      type: object
+      required: [number, date, rules]
+      properties:
+        number: {type: integer}
+        date: {type: integer, format: int64, description: "The earliest time of the batch that makes it, in Unix milliseconds."}
+        rules:
+          type: object
+          required: [fee, fee_account, opening_fee, new_accounts, max_batch, order_table]
+          properties:
+            fee: {$ref: "#/components/schemas/Decimal"}
+            fee_account: {$ref: "#/components/schemas/Hex32"}
+            opening_fee: {$ref: "#/components/schemas/Decimal"}
+            new_accounts: {type: integer}
+            max_batch: {type: integer}
+            order_table: {type: integer}
     AccountPayment:
       type: object
       required: [payment, receipt]
@@ -908,6 +968,7 @@ components:
           properties:
             rival: {$ref: "#/components/schemas/Payment"}
             paid: {type: boolean}
+            opened: {type: boolean, description: "It also paid the opening fee, so its leaf has the result 2."}
             index: {type: integer}
             path: {$ref: "#/components/schemas/Hashes"}
         account: {$ref: "#/components/schemas/AccountProof"}

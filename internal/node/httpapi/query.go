@@ -14,7 +14,7 @@ import (
 var parameters = map[string][]string{
 	"/v1/payments":                        {"wait", "timeout"},
 	"/v1/payments/{id}":                   {"wait", "timeout"},
-	"/v1/accounts/{address}/payments":     {"status", "order", "limit", "cursor", "since", "until", "sent", "failed"},
+	"/v1/accounts/{address}/payments":     {"status", "order", "limit", "cursor", "since", "until", "version", "sent", "failed"},
 	"/v1/orders":                          {"since", "wait", "timeout", "headers"},
 	"/v1/accounts/{address}/orders/{key}": {"since", "wait", "timeout", "headers"},
 	"/v1/accounts/{address}/orders":       {"since", "series", "first", "last"},

@@ -51,5 +51,5 @@ func (s *server) sampleWaits(seen waiting, now chain.Time) {
 // couldPay leaves out the waits that a client causes: for a missing nonce, or behind an overdraft's ration.
 func (s *server) couldPay(p *chain.Payment, now chain.Time) bool {
 	sender, _, _ := s.Store.Head(p.From)
-	return s.headStanding(p) == ledger.Ready && ledger.Timely(p, now) && p.Amount <= sender.Balance && s.Genesis.Fee <= sender.Balance-p.Amount
+	return s.headStanding(p) == ledger.Ready && ledger.Timely(p, now) && s.Pool.CostOf(p) <= sender.Balance
 }

@@ -32,6 +32,8 @@ type Config struct {
 	Log      *slog.Logger
 	// Room returns how many more bytes the archive may write. It may be nil, for no limit.
 	Room func() (int64, error)
+	// RulesOf returns those that a batch was made under. It may be nil, for a chain whose rules never change.
+	RulesOf func(chain.BatchRef) chain.LedgerRules
 }
 
 // A Span is an unbroken stretch of blocks. Its last is one that the anchor signed for.

@@ -61,11 +61,19 @@ func (r *reading) payment(place uint64) (found api.AccountPayment, err error) {
 	found.Receipt = chain.Receipt{
 		ID: found.Payment.ID(r.chainID), Status: chain.StatusFinal,
 		Fork: r.batch.Fork, Height: r.batch.Height, Batch: r.id, Index: index, Time: r.batch.Header.Time,
+		Fee: r.rulesOf(chain.BatchRef{ID: r.id, Seq: seq}).Charge(r.result),
 	}
 	if !one.Paid(0) {
 		found.Receipt.Status, found.Receipt.Reason = chain.StatusDropped, chain.ReasonInsufficientFunds
 	}
 	return found, nil
+}
+
+func (a *Archive) rulesOf(batch chain.BatchRef) chain.LedgerRules {
+	if a.cfg.RulesOf == nil {
+		return a.cfg.Genesis.LedgerRules()
+	}
+	return a.cfg.RulesOf(batch)
 }
 
 func (r *reading) byID(id chain.Hash) (api.AccountPayment, error) {

@@ -169,3 +169,5 @@ func benchmarkIndex(b *testing.B, perBlock, blocks int) {
 		b.Fatal(err)
 	}
 }
+
+func (m *madeUpStore) RulesOf(chain.BatchRef) chain.LedgerRules { return chain.LedgerRules{Fee: 1} }

@@ -38,6 +38,7 @@ type Store interface {
 	HeadStandings(n int, payment func(i int) *chain.Payment) []ledger.Standing
 	FinalStandings(n int, payment func(i int) *chain.Payment) []ledger.Standing
 	FinalFloor() uint64
+	RulesOf(chain.BatchRef) chain.LedgerRules
 	ProveOrders(payer chain.Key, since uint64, ranges ...chain.OrderRange) (*store.FinalOrders, error)
 }
 

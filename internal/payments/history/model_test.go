@@ -264,6 +264,7 @@ func (m *model) readChain() {
 			batch := must.Get(m.Store.Batch(header.ID()))
 			for i, claim := range batch.Claims(m.ChainID) {
 				r := chain.Receipt{ID: claim.Digest, Fork: block.Header.Fork, Height: block.Header.Height, Batch: header.ID(), Index: uint32(i), Time: header.Time}
+				r.Fee = m.Genesis.LedgerRules().Charge(batch.Result(i))
 				switch final := r.Height <= m.Final; {
 				case batch.Paid(i) && final:
 					r.Status = chain.StatusFinal

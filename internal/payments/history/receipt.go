@@ -93,11 +93,11 @@ func (w *Watch) lookUp() (Record, error) {
 			failure = err
 		case p.ID(h.chainID) != w.id:
 		case at.batch.height != 0:
-			found = Record{Receipt: h.standingOf(at.batch).receipt(w.id, at, result), Payment: p}
+			found = Record{Receipt: h.receipt(h.standingOf(at.batch), w.id, at, result), Payment: p}
 			return false
 		case found.Receipt.Status != chain.StatusReverted || (!at.batch.hidden && at.batch.time > found.Receipt.Time):
 			// Of several discarded batches the newest counts, and a start may have indexed an older one after it.
-			found = Record{Receipt: h.standingOf(at.batch).receipt(w.id, at, result), Payment: p}
+			found = Record{Receipt: h.receipt(h.standingOf(at.batch), w.id, at, result), Payment: p}
 		}
 		return failure == nil
 	})
@@ -159,13 +159,15 @@ func (h *History) standingOf(b *batch) standing {
 	}
 }
 
-func (s standing) receipt(id chain.Hash, at place, result chain.Result) chain.Receipt {
+func (h *History) receipt(s standing, id chain.Hash, at place, result chain.Result) chain.Receipt {
 	if s.status == chain.StatusPending {
 		return chain.Receipt{ID: id, Status: s.status}
 	}
 	r := chain.Receipt{ID: id, Status: s.status, Fork: s.fork, Height: s.height, Batch: at.batch.ID, Index: at.index, Time: at.batch.time}
 	switch {
+	case s.status == chain.StatusReverted:
 	case result != chain.Failed:
+		r.Fee = h.store.RulesOf(at.batch.BatchRef).Charge(result)
 	case s.status == chain.StatusCommitted:
 		r.Status, r.Reason = chain.StatusFailed, chain.ReasonInsufficientFunds
 	case s.status == chain.StatusFinal:

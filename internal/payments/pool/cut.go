@@ -138,7 +138,7 @@ func (c *cut) afford(e *entry) (lacks chain.Reason) {
 		c.called, c.opening.forMoney = nil, !c.opening.forMoney
 	}
 	saved.overdrafts += 1.0 / ledger.PaidPerOverdraft
-	e.cost = c.costOf(&e.Payment)
+	e.cost = c.CostOf(&e.Payment)
 	s.paid++
 	return ""
 }

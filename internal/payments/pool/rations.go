@@ -66,7 +66,7 @@ func (p *Pool) Scarce() bool { return p.scarce.Load() }
 
 // rationFor names the ration that a payment needs, if any. It leaves out what the sender is about to receive.
 func (p *Pool) rationFor(payment *chain.Payment, balance uint64) chain.Reason {
-	if p.costOf(payment) > balance {
+	if p.CostOf(payment) > balance {
 		return chain.ReasonOverdraft
 	}
 	if p.rationsOpenings.Load() && p.opens(payment) {
@@ -82,7 +82,7 @@ func (p *Pool) spend(ration *ledger.Ration, balance *uint64, payment *chain.Paym
 		return false
 	}
 	if needs != chain.ReasonOverdraft {
-		*balance -= min(*balance, p.costOf(payment))
+		*balance -= min(*balance, p.CostOf(payment))
 	}
 	return true
 }

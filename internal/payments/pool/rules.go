@@ -16,8 +16,8 @@ func (p *Pool) SetBlockInterval(interval time.Duration) { p.interval.Store(int64
 
 func (p *Pool) blockInterval() time.Duration { return time.Duration(p.interval.Load()) }
 
-// costOf returns what a payment would take from its sender. One that no balance can cover gets the most that there is.
-func (p *Pool) costOf(payment *chain.Payment) uint64 {
+// CostOf returns what a payment would take from its sender. One that no balance can cover gets the most that there is.
+func (p *Pool) CostOf(payment *chain.Payment) uint64 {
 	rules, result := p.Rules(), chain.Paid
 	if rules.OpeningFee > 0 && p.opens(payment) {
 		result = chain.PaidOpening
@@ -54,7 +54,7 @@ func (p *Pool) reprice() {
 				e = e.sender.at(e.Nonce) // a rival may have its place
 			}
 			if e != nil && e.cost > 0 {
-				cost := min(p.costOf(&e.Payment), max(e.cost, e.sender.account.Balance))
+				cost := min(p.CostOf(&e.Payment), max(e.cost, e.sender.account.Balance))
 				e.sender.spent, e.cost = e.sender.spent-e.cost+cost, cost
 			}
 		}

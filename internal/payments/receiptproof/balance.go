@@ -44,6 +44,26 @@ func (c Checker) VerifyOrders(p *Orders, payer chain.Key) (*chain.OrderView, cha
 	return view, block, err
 }
 
+// Rules answers GET /v1/rules/proof.
+type Rules struct {
+	Rules chain.RulesProof `json:"rules"`
+	// Batch and Anchored are as in a Balance.
+	Batch    chain.BatchHeader `json:"batch"`
+	Anchored *anchor.Entry     `json:"anchored,omitempty"`
+	// Enacted are all the changes of the ledger's rules in the anchor's log, made or not. They are the node's word.
+	Enacted []chain.LedgerChange `json:"enacted,omitempty"`
+}
+
+// VerifyRules returns the rules of every batch up to an anchored block, given those of genesis.
+func (c Checker) VerifyRules(p *Rules, first chain.LedgerRules) (*chain.RuleBook, chain.Header, error) {
+	block, err := c.anchoredTip(&p.Batch, p.Anchored)
+	if err != nil {
+		return nil, block, err
+	}
+	book, err := p.Rules.Verify(p.Batch.LedgerRoot, first)
+	return book, block, err
+}
+
 func (c Checker) anchoredTip(batch *chain.BatchHeader, entry *anchor.Entry) (block chain.Header, err error) {
 	block = c.Genesis
 	if entry != nil {

@@ -43,6 +43,11 @@ var errMalformed = errors.New("bad message")
 // 4 MiB for whatever else, such as a snapshot piece or a run of certificates.
 func MaxMessage(maxBatch int) int { return maxBatch*chain.EntrySize + 4<<20 }
 
+// AllowBatches sets the largest message by a new limit on batches, on the open links too.
+func (m *Mesh) AllowBatches(payments int) { m.maxMessage.Store(int64(MaxMessage(payments))) }
+
+func (m *Mesh) longest() int { return int(m.maxMessage.Load()) }
+
 // buffers are lent to links for as long as they are busy.
 var buffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 
@@ -70,7 +75,7 @@ func appendFrame(record []byte, s stream, message []byte) (grown, rest []byte) {
 // bytes that have arrived, whatever a peer claims is coming.
 type assembler struct {
 	from    io.Reader
-	limit   int
+	limit   func() int
 	header  [headerSize]byte
 	partial [streams][]byte
 	// arrived counts the bytes of frames that ended no message.
@@ -92,11 +97,11 @@ func (a *assembler) next(deliver func(message []byte) error) error {
 	}
 	flags, n := binary.BigEndian.Uint16(a.header[:]), int(binary.BigEndian.Uint16(a.header[2:]))
 	partial := &a.partial[slices.Index(flagsOf[:], flags&streamFlags)]
-	switch {
+	switch limit := a.limit(); {
 	case flags > streamFlags|flagLast || n > recordSize:
 		return fmt.Errorf("%w: frame header %x", errMalformed, a.header)
-	case a.holding()+n > 2*a.limit || len(*partial)+n > a.limit:
-		return fmt.Errorf("%w: longer than the limit of %d bytes", errMalformed, a.limit)
+	case a.holding()+n > 2*limit || len(*partial)+n > limit:
+		return fmt.Errorf("%w: longer than the limit of %d bytes", errMalformed, limit)
 	}
 	if *partial == nil {
 		*partial = lend()

@@ -143,7 +143,7 @@ func (in *inbox) wakeAfterRest() {
 
 // read feeds the inbox until the link fails.
 func (l *link) read() error {
-	frames, deliver := assembler{from: l.conn, limit: l.mesh.maxMessage}, l.deliver
+	frames, deliver := assembler{from: l.conn, limit: l.mesh.longest}, l.deliver
 	var told time.Time
 	for {
 		if err := frames.next(deliver); errors.Is(err, io.EOF) {

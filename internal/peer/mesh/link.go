@@ -107,7 +107,7 @@ func (m *Mesh) evictHoarders() {
 				}
 			}
 		}
-		if longest := int64(m.maxMessage); total <= max(longest, min(guestMessages*longest, guestBytes)) {
+		if longest := int64(m.longest()); total <= max(longest, min(guestMessages*longest, guestBytes)) {
 			return
 		}
 		m.dropLocked(hoarder, errHoarding)

@@ -26,7 +26,7 @@ import (
 type Config struct {
 	Key     *keys.Private
 	ChainID chain.Hash
-	// MaxBatch is the genesis value, which sets the largest message.
+	// MaxBatch is the genesis value, which sets the largest message until AllowBatches does.
 	MaxBatch int
 	// Listener is TCP, or nil for a node that only dials. The mesh closes it.
 	Listener net.Listener
@@ -48,7 +48,7 @@ type Mesh struct {
 	self       chain.Key
 	boot       bootID
 	tls        *tls.Config
-	maxMessage int
+	maxMessage atomic.Int64
 
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -84,11 +84,12 @@ func Start(config Config) (*Mesh, error) {
 	config.protocol = cmp.Or(config.protocol, release.Newest())
 	identity.NextProtos = config.protocol.Offers(linkName)
 	m := &Mesh{
-		config: config, self: config.Key.Public(), tls: identity, maxMessage: MaxMessage(config.MaxBatch),
+		config: config, self: config.Key.Public(), tls: identity,
 		inbox:      inbox{ready: make(chan struct{}, 1)},
 		firstDials: rate.NewLimiter(firstDialsPerSecond, dialBurst), redials: rate.NewLimiter(redialsPerSecond, dialBurst),
 		links: map[chain.Key]*link{}, wanted: map[chain.Key]*dialer{},
 	}
+	m.AllowBatches(config.MaxBatch)
 	m.boot = bootID(rand.Uint64() | 1) // zero is no process
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.running.Go(m.watch)

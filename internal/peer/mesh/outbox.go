@@ -157,8 +157,8 @@ func (l *link) fill(record []byte, s stream, unsent *[]byte) []byte {
 				continue
 			}
 			*unsent = p.bytes()
-			if len(*unsent) > l.mesh.maxMessage {
-				l.mesh.config.Log.Error("message too long to send", "peer", l.peer, "bytes", len(*unsent), "limit", l.mesh.maxMessage)
+			if len(*unsent) > l.mesh.longest() {
+				l.mesh.config.Log.Error("message too long to send", "peer", l.peer, "bytes", len(*unsent), "limit", l.mesh.longest())
 				*unsent = nil
 				continue
 			}

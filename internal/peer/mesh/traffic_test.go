@@ -168,7 +168,7 @@ func TestGuestsCannotHoardUnfinishedMessages(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	validator, longest := startNode(t, keys.Generate()), host.maxMessage/recordSize
+	validator, longest := startNode(t, keys.Generate()), host.longest()/recordSize
 	host.Connect([]chain.Validator{{Key: validator.self}})
 	begin(validator, longest)
 	greediest := startNode(t, keys.Generate())
@@ -183,7 +183,7 @@ func TestGuestsCannotHoardUnfinishedMessages(t *testing.T) {
 func TestOversizeMessageIsNotSent(t *testing.T) {
 	t.Parallel()
 	a, b := linkedPair(t)
-	a.Send(b.self, bulky(a.maxMessage+100))
+	a.Send(b.self, bulky(a.longest()+100))
 	a.expectLog("message too long to send")
 	exchange(a, b)
 }
@@ -233,7 +233,8 @@ func TestShortMessageCannotClaimMuchMemory(t *testing.T) {
 
 func TestFramesRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		l := &link{mesh: &Mesh{maxMessage: 1 << 20}}
+		l := &link{mesh: &Mesh{}}
+		l.mesh.maxMessage.Store(1 << 20)
 		var sent, got [streams][][]byte
 		for i, size := range rapid.SliceOf(rapid.IntRange(1, 3*recordSize)).Draw(t, "sizes") {
 			s := stream(size) % streams
@@ -253,7 +254,7 @@ func TestFramesRoundTrip(t *testing.T) {
 				idle++
 			}
 		}
-		frames := assembler{from: &onWire, limit: 1 << 20}
+		frames := assembler{from: &onWire, limit: func() int { return 1 << 20 }}
 		for onWire.Len() > 0 {
 			if err := frames.next(func(m []byte) error { got[m[0]] = append(got[m[0]], bytes.Clone(m)); return nil }); err != nil {
 				t.Fatal(err)
@@ -274,7 +275,7 @@ func FuzzFrames(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		const limit = 1000
-		frames := assembler{from: bytes.NewReader(data), limit: limit}
+		frames := assembler{from: bytes.NewReader(data), limit: func() int { return limit }}
 		var err error
 		for err == nil {
 			err = frames.next(func(encoded []byte) error {

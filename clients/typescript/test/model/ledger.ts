@@ -59,7 +59,8 @@ export class Ledger {
   constructor(balance: bigint, now: number) {
     this.deposit = balance;
     this.commit(now, []);
-    this.genesis = { chainID, name: "model", anchor: anchorKey, fee: 1n, blockIntervalMs: 1000, block: this.head.header };
+    const rules = { fee: 1n, fee_account: anchorKey, opening_fee: 0n, new_accounts: 1n, max_batch: 1n, order_table: 1n };
+    this.genesis = { chainID, name: "model", anchor: anchorKey, fee: 1n, rules, blockIntervalMs: 1000, block: this.head.header };
   }
 
   get head(): Block {

@@ -52,6 +52,7 @@ type Chain struct {
 
 	anchorNow chain.Time
 	starts    uint64
+	enacted   []chain.LedgerChange
 }
 
 // New starts a chain with some wallets, and a node that is ready.
@@ -141,7 +142,19 @@ func (c *Chain) child() chain.Header { return c.Anchor.Log().Child(c.Head(), c.H
 
 // Commit commits a fresh batch of those payments that may enter it, which ends any carry.
 func (c *Chain) Commit(payments ...chain.Payment) *chain.Batch {
-	batch := must.Get(c.Store.Build(c.Head().Tip, c.Now, payments, c.Genesis.MaxBatch))
+	return c.commitFresh(must.Get(c.Store.Build(c.Head().Tip, c.Now, payments, c.Genesis.MaxBatch)))
+}
+
+// Amend commits a batch that changes the ledger's rules. The anchor's log knows nothing of it.
+func (c *Chain) Amend(set func(*chain.LedgerRules)) *chain.Batch {
+	change := chain.LedgerChange{Number: uint64(len(c.enacted) + 1), Date: c.Now, Rules: c.Store.HeadRules()}
+	set(&change.Rules)
+	c.enacted = append(c.enacted, change)
+	c.Store.Enact(c.enacted)
+	return c.commitFresh(must.Get(c.Store.Amend(c.Head().Tip, change)))
+}
+
+func (c *Chain) commitFresh(batch *chain.Batch) *chain.Batch {
 	c.announce(func(h *history.History) { h.Stored(batch) })
 	block := c.child()
 	block.Tip, block.Carrying, c.Orphans = batch.Header.Ref(), false, nil

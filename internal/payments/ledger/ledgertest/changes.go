@@ -22,7 +22,7 @@ func (m *Model) Amend(seq uint64, at chain.Time, passed int) (next *Model, body 
 	next = m.clone()
 	c := Changes[m.changes+passed]
 	next.Rules, next.Time, next.changes = c.Rules, at, m.changes+passed+1
-	next.amendments = chain.Digest("kestrel/amendments/v1", []chain.Hash{m.amendments, sha256.Sum256(c.Body())}, seq)
+	next.amendments = chain.Digest("kestrel/amendments/v1", []chain.Hash{m.amendments, sha256.Sum256(c.Body())}, seq, uint64(at))
 	next.Orders.Resize(c.Rules.OrderTable)
 	next.credit(c.Rules.FeeAccount, 0)
 	return next, c.Body()

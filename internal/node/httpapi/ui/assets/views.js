@@ -44,6 +44,7 @@ export async function showPayment({ payment, receipt }) {
     ["From", link(from, code(from))],
     ["To", link(to, code(to))],
     ["Amount", number(payment.amount)],
+    receipt.fee && ["Fee", number(receipt.fee)],
     ["Reference", payment.reference],
     receipt.time && ["Time", clock(receipt.time)],
     receipt.height && ["Block", link(receipt.height, `${receipt.height} of fork ${receipt.fork}`)],
@@ -54,7 +55,7 @@ let listed = {};
 
 // accountPage keeps its rows while the reader is among them, since a busy account's would run away. Their statuses move on.
 async function accountPage(address, cursor) {
-  const path = `v1/accounts/${address}/payments?order=newest&limit=${pageRows}&cursor=${encodeURIComponent(cursor)}`;
+  const path = `v1/accounts/${address}/payments?version=2&order=newest&limit=${pageRows}&cursor=${encodeURIComponent(cursor)}`;
   if (listed.path === path && byID("found").querySelector("a:focus")) {
     const open = listed.rows.filter((row) => !settled(row.receipt.status));
     await Promise.all(open.map(async (row) => (row.receipt = await get(`v1/payments/${row.receipt.id}`))));
@@ -109,9 +110,11 @@ async function paymentsOf(block, from) {
   return read.payments;
 }
 
+const changesRules = ({ nonce }) => nonce >= 2 ** 50 && nonce < 2 ** 50 + 2 ** 48;
+
 export async function showBlock(block, from) {
   const rows = (await paymentsOf(block, from)).map((p) =>
-    [short(p.from, "from "), short(p.to, "to "), number(p.amount) + (p.paid ? "" : " unpaid"), short(p.id)]);
+    changesRules(p) ? ["A change of the ledger's rules", "", "", ""] : [short(p.from, "from "), short(p.to, "to "), number(p.amount) + (p.paid ? "" : " unpaid"), short(p.id)]);
   return [
     element("p", "", badge(block.status), ` Block ${block.height} of fork ${block.fork}, with ${count(block.payments, "payment")}`),
     list(["Hash", code(block.hash)], ["Time", clock(block.time)], block.height > 1 && ["Parent", link(block.height - 1, code(block.parent))]),

@@ -1,0 +1,165 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/receiptproof"
+)
+
+// Rules are the ledger's, and so say what a payment costs.
+type Rules struct {
+	// InForce are proven as of an anchored block.
+	InForce chain.LedgerRules `json:"in_force"`
+	// ToCome are the enacted changes that no anchored batch had made by then, oldest first.
+	// They are the word of Config.Witnesses nodes. One whose date has passed may already apply.
+	ToCome []chain.LedgerChange `json:"to_come"`
+}
+
+// MostFee returns the most that a payment can be charged if it enters a batch by some time.
+// opens says that its payee has no account.
+func (r Rules) MostFee(by chain.Time, opens bool) uint64 {
+	result := chain.Paid
+	if opens {
+		result = chain.PaidOpening
+	}
+	most := r.InForce.Charge(result)
+	for _, change := range r.ToCome {
+		if change.Date <= by {
+			most = max(most, change.Rules.Charge(result))
+		}
+	}
+	return most
+}
+
+// Rules returns the ledger's rules, and the changes that are to come.
+func (c *Client) Rules(ctx context.Context) (rules Rules, err error) {
+	checkpoint := c.floorNow(ctx).final
+	err = retry(ctx, func() error {
+		witnesses := map[string]int{}
+		return c.sweep(ctx, func(node string) error {
+			book, enacted, err := c.rulesAt(ctx, node, checkpoint)
+			if err != nil {
+				return err
+			}
+			word := fmt.Sprint(enacted)
+			if witnesses[word]++; witnesses[word] < c.witnesses {
+				return fmt.Errorf("it knows %d changes of the ledger's rules, and %d nodes must agree on those", len(enacted), c.witnesses)
+			}
+			made := book.Last().Change.Number
+			rules = Rules{book.Rules(), slices.DeleteFunc(enacted, func(change chain.LedgerChange) bool { return change.Number <= made })}
+			return nil
+		})
+	})
+	return rules, err
+}
+
+// FeeOf returns all the fees that a payment was charged. They are proven. The outcome must be a final one from Receipt, Wait or History.
+func (c *Client) FeeOf(ctx context.Context, outcome Outcome) (uint64, error) {
+	if outcome.Receipt.Status != chain.StatusFinal || outcome.Block == nil || outcome.result == chain.Failed {
+		return 0, errors.New("only a final outcome that has just been proven has a proven fee")
+	}
+	book, err := c.provenBook(ctx, outcome.Block.Height)
+	if err != nil {
+		return 0, err
+	}
+	return outcome.feeBy(book), nil
+}
+
+// feeBy needs a book that is no older than the outcome's block.
+func (o *Outcome) feeBy(book *chain.RuleBook) uint64 { return book.At(o.place.Seq).Charge(o.result) }
+
+// provenBook returns the rules of every batch up to an anchored block.
+func (c *Client) provenBook(ctx context.Context, height chain.Height) (book *chain.RuleBook, err error) {
+	err = retry(ctx, func() error {
+		return c.sweep(ctx, func(node string) (err error) {
+			book, _, err = c.rulesAt(ctx, node, height)
+			return err
+		})
+	})
+	return book, err
+}
+
+// rulesAt has one node prove the rules at the checkpoint or later. The enacted changes are its word.
+func (c *Client) rulesAt(ctx context.Context, node string, checkpoint chain.Height) (*chain.RuleBook, []chain.LedgerChange, error) {
+	var p receiptproof.Rules
+	if err := c.call(ctx, node+"/v1/rules/proof", 0, nil, &p); err != nil {
+		return nil, nil, err
+	}
+	book, block, err := c.checker.VerifyRules(&p, c.genesis.LedgerRules())
+	switch {
+	case err != nil:
+		return nil, nil, fmt.Errorf("its proof of the rules does not hold: %w", err)
+	case block.Height < checkpoint:
+		return nil, nil, fmt.Errorf("it is behind: block %d is anchored, and not yet final there", checkpoint)
+	}
+	return book, p.Enacted, nil
+}
+
+// A tariff is the most that each order of a payroll can be charged.
+type tariff struct {
+	fee, withOpening uint64
+	// unopened are the payees that have no account.
+	unopened map[chain.Key]bool
+}
+
+// meter returns a function that gives one order's fees after another's. It counts each payee's opening once.
+func (t tariff) meter() func(payee chain.Key) uint64 {
+	opened := map[chain.Key]bool{}
+	return func(payee chain.Key) uint64 {
+		if !t.unopened[payee] || opened[payee] {
+			return t.fee
+		}
+		opened[payee] = true
+		return t.withOpening
+	}
+}
+
+// tariffFor asks about the payees only on a chain that charges for opening an account.
+func (c *Client) tariffFor(ctx context.Context, orders []Order) (tariff, error) {
+	rules, err := c.Rules(ctx)
+	expiry := chain.TimeOf(c.now()).Add(chain.OrderLife)
+	t := tariff{rules.MostFee(expiry, false), rules.MostFee(expiry, true), map[chain.Key]bool{}}
+	if err != nil || t.withOpening == t.fee {
+		return t, err
+	}
+	var mu sync.Mutex
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(proofsAtOnce)
+	for _, order := range orders {
+		asking.Go(func() error {
+			exists, err := c.hasAccount(ctx, order.To)
+			mu.Lock()
+			defer mu.Unlock()
+			t.unopened[order.To] = !exists
+			return err
+		})
+	}
+	return t, asking.Wait()
+}
+
+// hasAccount returns what Config.Witnesses nodes say.
+func (c *Client) hasAccount(ctx context.Context, address chain.Key) (exists bool, err error) {
+	err = retry(ctx, func() error {
+		witnesses := map[bool]int{}
+		return c.sweep(ctx, func(node string) error {
+			var said api.Account
+			if err := c.call(ctx, node+"/v1/accounts/"+address.String(), 0, nil, &said); err != nil {
+				return err
+			}
+			exists = said.Committed.Exists
+			if witnesses[exists]++; witnesses[exists] < c.witnesses {
+				return errors.New("too few others bear out its word on whether a payee has an account")
+			}
+			return nil
+		})
+	})
+	return exists, err
+}

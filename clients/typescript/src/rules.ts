@@ -1,0 +1,120 @@
+// The ledger's rules, which say what a payment costs. Their hashes are in docs/wire.md.
+import * as v from "valibot";
+import { type Chain, floorNow } from "./chain.js";
+import { ensure } from "./errors.js";
+import { retry } from "./failover.js";
+import type { Genesis } from "./genesis.js";
+import { digest, zero } from "./hashes.js";
+import type { Node } from "./node.js";
+import { type Proven, verifyTip } from "./proof.js";
+import { isSettled } from "./receipts.js";
+import { AccountProof, Batch, Entry, Hash, type Hex, LedgerRules, list, max, toJSON, Uint } from "./shapes.js";
+import { verifyAccount } from "./table.js";
+
+const Change = v.object({ number: Uint, date: Uint, rules: LedgerRules });
+/** A change of the ledger's rules. No batch before its date, in Unix milliseconds, goes by it. */
+export type Change = v.InferOutput<typeof Change>;
+
+const Amendment = v.object({ seq: Uint, time: Uint, change: Change });
+type Amendment = v.InferOutput<typeof Amendment>;
+
+export const RulesProof = v.object({
+  rules: v.object({
+    account: AccountProof,
+    amendments: list(Amendment),
+    orders: v.optional(Hash, zero),
+    deposits: v.optional(Hash, zero),
+  }),
+  batch: Batch,
+  anchored: v.optional(Entry),
+  enacted: list(Change),
+});
+
+export interface Rules {
+  /** They are proven as of an anchored block. */
+  inForce: LedgerRules;
+  /** The changes that no anchored batch had made by then, as enough nodes give them. One whose date has passed may already apply. */
+  toCome: Change[];
+}
+
+const charge = (rules: LedgerRules, opens = false) => rules.fee + (opens ? rules.opening_fee : 0n);
+
+/** Returns the most that a payment can be charged if it enters a batch by some time. opens says that its payee has no account. */
+export const mostFee = ({ inForce, toCome }: Rules, by: Date, opens = false): bigint =>
+  toCome
+    .filter(({ date }) => date <= by.getTime())
+    .reduce((most, { rules }) => max(most, charge(rules, opens)), charge(inForce, opens));
+
+const firstChangeNonce = 1n << 50n;
+
+function bodyHash({ number, date, rules: r }: Change): Hex {
+  const packed = (bytes: number, ...numbers: bigint[]) => {
+    const digits = numbers.map((n) => n.toString(16).padStart(2 * bytes, "0")).join("");
+    ensure(digits.length === 2 * bytes * numbers.length, "a rule is out of range");
+    return digits;
+  };
+  const entry = [zero, zero, packed(8, 0n, firstChangeNonce + number, 0n, date)];
+  const rules = [r.fee_account, packed(8, r.fee, r.opening_fee), packed(4, r.new_accounts, r.max_batch, r.order_table, 0n)];
+  return digest("", [...entry, ...rules, "00"]);
+}
+
+/** Returns every change that the ledger had made by an anchored block. The caller must see that the block is recent. */
+export function verifyRules(genesis: Genesis, proof: v.InferOutput<typeof RulesProof>) {
+  const { account, amendments, orders, deposits } = proof.rules;
+  const block = verifyTip(genesis, proof);
+  verifyAccount(account, proof.batch, account.addresses[0] ?? zero);
+  const rules = amendments.reduce((sum, a) => digest("kestrel/amendments/v1", [sum, bodyHash(a.change)], [a.seq, a.time]), zero);
+  const parts = [orders, rules, deposits];
+  let height = 0;
+  while (16n << BigInt(height) < account.total) height++;
+  // A ledger has one step above its accounts only if it has an annex.
+  const above = parts.every((part) => part === zero) ? "" : digest("kestrel/annex/v1", parts);
+  ensure(
+    account.path.length >= height && account.path.slice(height).join() === above,
+    "the proof of the rules does not lead to the ledger root",
+  );
+  return { amendments, block };
+}
+
+async function rulesAt({ genesis }: Chain, node: Node, signal: AbortSignal) {
+  const { said } = await node.ask("/v1/rules/proof", RulesProof, signal);
+  return { ...verifyRules(genesis, said), enacted: said.enacted };
+}
+
+const after = ({ genesis }: Chain, amendments: Amendment[]) => amendments.at(-1)?.change.rules ?? genesis.rules;
+
+/** Returns rules that are no older than the call. */
+export async function presentRules(chain: Chain, signal: AbortSignal): Promise<Rules> {
+  chain.floor.raise((await retry(signal, () => chain.anchor.terms(signal))).checkpoint, true);
+  const floor = floorNow(chain);
+  return retry(signal, () => {
+    const words: string[] = [];
+    return chain.nodes.sweep(signal, async (node) => {
+      const { amendments, block, enacted } = await rulesAt(chain, node, signal);
+      floor.checkFinal(block.height);
+      const word = toJSON(enacted);
+      words.push(word);
+      ensure(
+        words.filter((other) => other === word).length >= chain.nodes.witnesses,
+        "too few others list the same changes of rules",
+      );
+      const made = amendments.at(-1)?.change.number ?? 0n;
+      return { inForce: after(chain, amendments), toCome: enacted.filter(({ number }) => number > made) };
+    });
+  });
+}
+
+/** Returns all the fees that each settled payment was charged. */
+export async function feesOf(chain: Chain, outcomes: Proven[], signal: AbortSignal): Promise<bigint[]> {
+  if (!outcomes.every(({ status }) => isSettled(status))) throw new TypeError("only a final or dropped payment has a proven fee");
+  const prove = async (node: Node) => {
+    const { amendments, block } = await rulesAt(chain, node, signal);
+    return outcomes.map(({ status, place, opened }) => {
+      if (status !== "final" || !place) return 0n;
+      ensure(block.tip.seq >= place.seq, "the payment is not yet final there");
+      const earlier = amendments.filter(({ seq }) => seq < place.seq);
+      return charge(after(chain, earlier), opened);
+    });
+  };
+  return retry(signal, () => chain.nodes.sweep(signal, prove));
+}
