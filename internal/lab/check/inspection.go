@@ -103,7 +103,11 @@ func Inspect(ctx context.Context, record *load.Record, cluster Cluster) (*Inspec
 	}
 	s := &inspector{Inspection: &Inspection{Start: record.Start, Part: record.Plan.Part, Nodes: nodes}, record: record,
 		told: map[chain.Hash]*load.Batch{}, places: map[chain.Hash]*chain.Receipt{}}
-	s.model = newModel(&s.violations, record, statuses[0].Fee, cluster.Opening)
+	first, err := client.FirstRules(ctx, nodes)
+	if err != nil {
+		return nil, err
+	}
+	s.model = newModel(&s.violations, record, first, cluster.Opening)
 	for i := range record.Batches {
 		s.told[record.Batches[i].ID] = &record.Batches[i]
 	}
@@ -169,7 +173,7 @@ func (s *inspector) onBatch(batch *load.Contents) {
 		if _, asked := s.places[entry.ID]; asked {
 			place := &chain.Receipt{ID: entry.ID, Status: chain.StatusFailed, Fork: block.Fork, Height: block.Height, Batch: batch.ID, Index: uint32(i)}
 			if entry.Paid {
-				place.Status = chain.StatusCommitted
+				place.Status, place.Fee = chain.StatusCommitted, s.model.charged[i]
 			}
 			s.places[entry.ID] = place
 		}
@@ -233,7 +237,8 @@ func (a *receiptAnswer) fits(place *chain.Receipt) bool {
 		return got.Status == chain.StatusPending || got.Status == chain.StatusReverted ||
 			(got.Status == chain.StatusDropped && got.Reason != chain.ReasonInsufficientFunds)
 	}
-	got.Time = 0 // it follows from the batch, whose ID is compared
+	got.Time = 0                         // it follows from the batch, whose ID is compared
+	got.Fee = cmp.Or(got.Fee, place.Fee) // earlier releases, which are timed beside this one, name none
 	want, settled := *place, *place
 	if settled.Status = chain.StatusFinal; place.Status == chain.StatusFailed {
 		settled.Status, settled.Reason, want.Reason = chain.StatusDropped, chain.ReasonInsufficientFunds, got.Reason

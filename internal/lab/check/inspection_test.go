@@ -179,7 +179,7 @@ func TestModelLetsEachOrderInOnce(t *testing.T) {
 		"nonce 0 of":      {pay("a", 100), byNonce},
 	} {
 		var found violations
-		m := newModel(&found, &load.Record{Plan: load.Plan{Family: "test", Wallets: 2}}, 3, 100)
+		m := newModel(&found, &load.Record{Plan: load.Plan{Family: "test", Wallets: 2}}, chain.LedgerRules{Fee: 3}, 100)
 		for _, p := range payments {
 			id := p.Sign(m.chainID, wallet)
 			m.apply(&api.Entry{Payment: p, Result: api.Result{ID: id, Paid: true}})
@@ -192,8 +192,8 @@ func TestModelLetsEachOrderInOnce(t *testing.T) {
 
 func TestModelFollowsPaymentsThatAreNotTheLoads(t *testing.T) {
 	var found violations
-	m := newModel(&found, &load.Record{Plan: load.Plan{Family: "test", Wallets: 2}}, 3, 100)
 	wallet, stranger, feeKey := keys.TestWallet("test", 1), keys.Generate(), keys.Generate()
+	m := newModel(&found, &load.Record{Plan: load.Plan{Family: "test", Wallets: 2}}, chain.LedgerRules{Fee: 3, FeeAccount: feeKey.Public()}, 100)
 	pay := func(from, to *keys.Private, amount, nonce uint64, paid bool) *api.Entry {
 		entry := &api.Entry{Payment: chain.Payment{To: to.Public(), Amount: amount, Nonce: nonce}}
 		entry.Result = api.Result{ID: entry.Payment.Sign(m.chainID, from), Paid: paid}
@@ -211,6 +211,16 @@ func TestModelFollowsPaymentsThatAreNotTheLoads(t *testing.T) {
 	if got := *m.accounts[stranger.Public()]; len(found) > 0 || got != (chain.Account{Balance: 10, Nonce: 2}) {
 		t.Fatalf("the stranger has %+v, with violations %v", got, found)
 	}
+	change := &load.Contents{Batch: api.Batch{Payments: make([]api.Entry, 1), Change: &chain.LedgerChange{
+		Number: 1, Rules: chain.LedgerRules{Fee: 1, OpeningFee: 9, FeeAccount: wallet.Public()},
+	}}}
+	m.applyAll(change)
+	m.apply(pay(stranger, keys.Generate(), 1, 2, false))
+	if m.apply(pay(stranger, wallet, 9, 3, true)); len(found) > 0 {
+		t.Fatalf("after a change of the fees: %v", found)
+	}
+	m.applyAll(change)
+	wantViolation(t, found, Ledger, "after change 1")
 	m.apply(pay(keys.Generate(), wallet, 1, 0, false))
 	wantViolation(t, found, Ledger, "does not exist")
 	m.apply(pay(wallet, wallet, 1, 5, true))

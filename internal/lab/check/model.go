@@ -13,22 +13,24 @@ import (
 // A model is the ledger as the rules for payments say it must be. It holds only the accounts that payments touched.
 type model struct {
 	*violations
-	chainID      chain.Hash
-	fee, opening uint64
-	accounts     map[chain.Key]*chain.Account
+	chainID  chain.Hash
+	rules    chain.LedgerRules
+	opening  uint64
+	accounts map[chain.Key]*chain.Account
 	// byIndex finds a test wallet's account faster than accounts does, once it has been met.
 	byIndex []*chain.Account
 	// wallets gives every test wallet. That takes seconds for millions, so it is asked only about others' payments.
-	wallets func() map[chain.Key]bool
-	// Clients are not told the fee account. It is the one sender that neither is a test wallet nor was paid.
-	feeAccount *chain.Key
-	fees       uint64
+	wallets    func() map[chain.Key]bool
+	feeAccount *chain.Account
+	// lastChange is the number of the last change of rules, and charged has the fee of each payment in the last batch.
+	lastChange uint64
+	charged    []uint64
 	// orders has every order that has entered, and every stop.
 	orders map[rules.OrderID]bool
 }
 
-func newModel(found *violations, r *load.Record, fee, opening uint64) *model {
-	return &model{violations: found, chainID: r.ChainID, fee: fee, opening: opening, accounts: map[chain.Key]*chain.Account{},
+func newModel(found *violations, r *load.Record, first chain.LedgerRules, opening uint64) *model {
+	m := &model{violations: found, chainID: r.ChainID, rules: first, opening: opening, accounts: map[chain.Key]*chain.Account{},
 		orders: map[rules.OrderID]bool{}, byIndex: make([]*chain.Account, r.Plan.Wallets),
 		wallets: sync.OnceValue(func() map[chain.Key]bool {
 			addresses := r.Plan.Addresses()
@@ -38,6 +40,9 @@ func newModel(found *violations, r *load.Record, fee, opening uint64) *model {
 			}
 			return wallets
 		})}
+	m.feeAccount = &chain.Account{} // a test chain's first is none of its wallets
+	m.accounts[first.FeeAccount] = m.feeAccount
+	return m
 }
 
 // account returns an address's state, and whether it exists.
@@ -74,6 +79,14 @@ func (m *model) wallet(index uint32, address *chain.Key) *chain.Account {
 
 // applyAll executes a batch that the chain holds, and checks its results.
 func (m *model) applyAll(batch *load.Contents) {
+	m.charged = m.charged[:0]
+	if batch.Change != nil {
+		m.amend(batch)
+		return
+	}
+	if len(batch.Payments) > m.rules.MaxBatch {
+		m.add(Ledger, "batch %s has %d payments, and its rules allow %d", batch.ID, len(batch.Payments), m.rules.MaxBatch)
+	}
 	for i := range batch.Payments {
 		entry := &batch.Payments[i]
 		if batch.Parties == nil {
@@ -81,8 +94,16 @@ func (m *model) applyAll(batch *load.Contents) {
 			continue
 		}
 		parties := batch.Parties[i]
-		m.execute(entry, m.wallet(parties.Sender, &entry.Payment.From), func() *chain.Account { return m.wallet(parties.Payee, &entry.Payment.To) })
+		m.execute(entry, m.wallet(parties.Sender, &entry.Payment.From), true, func() *chain.Account { return m.wallet(parties.Payee, &entry.Payment.To) })
 	}
+}
+
+func (m *model) amend(batch *load.Contents) {
+	if batch.Change.Number <= m.lastChange || len(batch.Payments) != 1 {
+		m.add(Ledger, "batch %s makes change %d of the rules after change %d, or holds more", batch.ID, batch.Change.Number, m.lastChange)
+	}
+	m.rules, m.lastChange, m.charged = batch.Change.Rules, batch.Change.Number, make([]uint64, len(batch.Payments))
+	m.feeAccount, _ = m.open(m.rules.FeeAccount, false)
 }
 
 // apply executes a payment that only a node vouches for.
@@ -94,21 +115,16 @@ func (m *model) apply(entry *api.Entry) {
 		m.add(Ledger, "payment %s is not what its sender signed", entry.ID)
 	}
 	sender, existed := m.open(p.From, fromLoad)
-	if !existed && m.feeAccount != nil {
+	if !existed {
 		m.add(Ledger, "payment %s is from an account that does not exist", entry.ID)
-	} else if !existed {
-		m.feeAccount = new(p.From)
 	}
-	if m.feeAccount != nil && p.From == *m.feeAccount {
-		sender.Balance, m.fees = sender.Balance+m.fees, 0
-	}
-	m.execute(entry, sender, func() *chain.Account {
+	m.execute(entry, sender, fromLoad, func() *chain.Account {
 		payee, _ := m.open(p.To, fromLoad)
 		return payee
 	})
 }
 
-func (m *model) execute(entry *api.Entry, sender *chain.Account, payee func() *chain.Account) {
+func (m *model) execute(entry *api.Entry, sender *chain.Account, fromLoad bool, payee func() *chain.Account) {
 	p, before := &entry.Payment, *sender
 	if order, isOrder := rules.ReadOrder(p); isOrder {
 		m.enterOrder(entry, order, before)
@@ -117,14 +133,22 @@ func (m *model) execute(entry *api.Entry, sender *chain.Account, payee func() *c
 	} else if p.Nonce > sender.Nonce {
 		m.add(Ledger, "payment %s has nonce %d, but its sender's next is %d", entry.ID, p.Nonce, sender.Nonce)
 	}
-	pays := rules.Charge(sender, p, m.fee)
+	payeeExists := true
+	if m.rules.OpeningFee > 0 {
+		_, payeeExists = m.account(p.To, fromLoad)
+	}
+	fee, _ := rules.Fee(m.rules, payeeExists)
+	pays := rules.Charge(sender, p, fee)
 	if pays != entry.Paid {
 		m.add(Ledger, "payment %s of %d has paid=%t, but its sender held %d", entry.ID, p.Amount, entry.Paid, before.Balance)
 	}
 	if pays {
 		payee().Balance += p.Amount
-		m.fees += m.fee
+		m.feeAccount.Balance += fee
+	} else {
+		fee = 0
 	}
+	m.charged = append(m.charged, fee)
 }
 
 // enterOrder holds the chain to what the rule for orders promises those who sign by it, whatever the table has forgotten.

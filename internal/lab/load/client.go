@@ -123,6 +123,16 @@ func (c *Client) Status(ctx context.Context, node string) (api.Status, error) {
 	return callJSON[api.Status](ctx, c, quickCall, node+"/v1/status", nil)
 }
 
+// FirstRules asks for the ledger's rules at genesis, of one node after another.
+func (c *Client) FirstRules(ctx context.Context, nodes []string) (rules chain.LedgerRules, err error) {
+	for _, node := range nodes {
+		if rules, err = callJSON[chain.LedgerRules](ctx, c, quickCall, node+"/v1/genesis", nil); err == nil {
+			break
+		}
+	}
+	return rules, err
+}
+
 // Ready returns the nodes that are ready, with their statuses. It fails if there is none, or they are on different chains.
 func (c *Client) Ready(ctx context.Context, nodes []string) (ready []string, statuses []api.Status, err error) {
 	all, errs := make([]api.Status, len(nodes)), make([]error, len(nodes))

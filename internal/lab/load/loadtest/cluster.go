@@ -234,6 +234,9 @@ func (c *Cluster) handler(node int) http.Handler {
 			})
 		})
 	}
+	route("GET /v1/genesis", func(*http.Request, chain.Hash) any {
+		return &chain.LedgerRules{Fee: Fee, MaxBatch: chain.MaxBatchLimit}
+	})
 	route("GET /v1/status", func(*http.Request, chain.Hash) any {
 		return &api.Status{ChainID: chainID, Fee: Fee, Ready: true, Voting: true, Fork: c.fork,
 			Height: chain.Height(len(c.blocks)), FinalHeight: chain.Height(c.final)}
