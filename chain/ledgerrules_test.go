@@ -28,3 +28,22 @@ func TestRulesThatNoChainCanRunOnAreRefusedByName(t *testing.T) {
 		}
 	}
 }
+
+// The audit's own reading of docs/fees.md gives the same hash.
+func TestAChangeKeepsItsBytes(t *testing.T) {
+	change := LedgerChange{3, 1000, LedgerRules{Fee: 5, FeeAccount: Key{7}, OpeningFee: 100, NewAccounts: 8, MaxBatch: 9, OrderTable: 10}}
+	batch := Batch{Body: change.Body()}
+	if read, ok := batch.LedgerChange(); !ok || read != change {
+		t.Errorf("it is read as %+v, %t", read, ok)
+	}
+	if got := (Amendments{{4, 2000, change}}).Hash().String(); got != "17e932b8b2c9ba233c0e95dd575dd0dc44490066db93ef0bf5f53899879c343b" {
+		t.Errorf("its hash is %s", got)
+	}
+	for i := range batch.Body {
+		batch.Body[i] ^= 0x80
+		if read, ok := batch.LedgerChange(); ok && read == change {
+			t.Errorf("byte %d counts for nothing", i)
+		}
+		batch.Body[i] ^= 0x80
+	}
+}

@@ -26,7 +26,7 @@ A batch has to commit to its table of orders, its rules and its cursor of deposi
 
 The annex is `H("kestrel/annex/v1", orders, rules, deposits)`, and a part that is not in use is zero.
 
-The root proves the cursors but does not tell them to a node that executes the batch. A batch will move a cursor by an entry of its body, in the size of a payment, which released wallets never hash. A deposit then has a receipt and a proof as any payment has.
+The root proves the cursors but does not tell them to a node that executes the batch. A batch moves a cursor by an entry of its body, in the size of a payment, which released wallets never hash. [Changes of rules](rules-by-batch.md) are the first. A deposit then has a receipt and a proof as any payment has.
 
 ## Payments
 

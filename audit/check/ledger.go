@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -136,22 +137,46 @@ func (a *audit) stateAfter(id spec.Hash) *spec.Ledger {
 	if len(batch.Payments) > 0 {
 		state = state.Clone()
 	}
+	if batch.ChangesRules() {
+		a.states[id] = a.amend(state, batch)
+		return a.states[id]
+	}
 	for _, result := range batch.Payments {
 		if result.Digest(a.chain) != result.ID || a.sent[result.ID] != result.Payment && !spec.Verify(result.From, result.ID, result.Signature) {
 			a.violate(Ledger, "batch %v holds payment %v, which its sender did not sign", id, result.ID)
 		}
-		switch paid, err := state.Apply(&a.Genesis, result.Payment, time/1000); {
+		switch want, err := state.Apply(&a.Genesis, result.Payment, time/1000); {
 		case errors.Is(err, spec.ErrNonceUsed) || errors.Is(err, spec.ErrOrderOver):
 			a.violate(AtMostOnce, "batch %v holds payment %v, but %v", id, result.ID, err)
 		case err != nil:
 			a.violate(Ledger, "batch %v holds payment %v, but %v", id, result.ID, err)
-		case paid != result.Paid:
+		case want.Paid != result.Paid || want.Opened != result.Opened:
 			a.violate(Ledger, "batch %v says paid=%t of payment %v, and the audit's ledger says otherwise", id, result.Paid, result.ID)
 		}
 	}
-	state.Table.EndBatch(&a.Genesis)
+	state.Table.EndBatch(state.Rules(&a.Genesis).OrderTable)
 	a.states[id] = state
 	return state
+}
+
+// amend returns nil if the batch's header, which the ledger's root then depends on, was not seen.
+func (a *audit) amend(state *spec.Ledger, batch spec.Batch) *spec.Ledger {
+	header, seen := a.batchHeaders[batch.ID]
+	if _, anchored := a.anchoredHeights[batch.ID]; !seen && anchored {
+		a.violate(Coverage, "the header of anchored batch %v was not seen, so its change of rules can't be replayed", batch.ID)
+	}
+	if !seen {
+		return nil
+	}
+	if err := state.Amend(batch, header.Seq, header.Time); err != nil {
+		a.violate(Ledger, "batch %v of time %d changes the rules, but %v", batch.ID, header.Time, err)
+	}
+	return state
+}
+
+// rulesOf gives those of genesis for a batch whose ancestors were not seen.
+func (a *audit) rulesOf(batch spec.Batch) spec.Rules {
+	return cmp.Or(a.stateAfter(batch.Parent), a.Opening).Rules(&a.Genesis)
 }
 
 func (a *audit) checkBatchHeader(batch spec.Batch) {
@@ -162,7 +187,7 @@ func (a *audit) checkBatchHeader(batch spec.Batch) {
 	}
 	body, receipts := batch.Hashes()
 	if header.BodyHash != body || header.ReceiptsRoot != receipts || header.Parent != batch.Parent ||
-		header.Count != uint64(len(batch.Payments)) || header.Count > a.Genesis.MaxBatch {
+		header.Count != uint64(len(batch.Payments)) || header.Count > a.rulesOf(batch).MaxBatch {
 		a.violate(Ledger, "batch %v is not what its ID is the hash of, or is too large", batch.ID)
 	}
 	if state := a.stateAfter(batch.ID); state != nil {
@@ -172,7 +197,7 @@ func (a *audit) checkBatchHeader(batch spec.Batch) {
 		a.violate(Ledger, "batch %v is dated before its parent", batch.ID)
 	}
 	for _, result := range batch.Payments {
-		if result.ExpiredAt(header.Time) {
+		if result.ExpiredAt(header.Time) && !batch.ChangesRules() {
 			a.violate(Ledger, "batch %v of time %d holds payment %v, which expired at %d", batch.ID, header.Time, result.ID, result.Expiry())
 		}
 	}

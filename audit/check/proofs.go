@@ -56,7 +56,7 @@ func (a *audit) inclusionFlaw(p record.Proof) string {
 		}
 		a.count("proofs of a rival")
 	}
-	if in.Index >= p.Batches[0].Count || spec.MerkleClimb(spec.ReceiptLeaf(id, in.Paid), in.Index, in.Path) != p.Batches[0].ReceiptsRoot {
+	if in.Index >= p.Batches[0].Count || spec.MerkleClimb(spec.ReceiptLeaf(id, in.Paid, in.Opened), in.Index, in.Path) != p.Batches[0].ReceiptsRoot {
 		return "the path does not reach the receipts root"
 	}
 	return ""

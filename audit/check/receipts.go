@@ -162,6 +162,8 @@ func (a *audit) misplaced(r record.Receipt) string {
 		return "its batch does not hold it at that index"
 	case batch.Payments[r.Index].Paid == (r.Status == spec.Failed):
 		return "its batch has the other result"
+	case r.Fee != 0 && a.stateAfter(batch.Parent) != nil && r.Fee != a.rulesOf(batch).Charge(batch.Payments[r.Index]):
+		return "it paid another fee"
 	}
 	return ""
 }

@@ -29,7 +29,7 @@ func (r *Recorder) turnPage(ctx context.Context, node int) (last bool) {
 		More       bool
 		FromHeight uint64 `json:"from_height"`
 	}
-	query := url.Values{"status": {"final"}, "limit": {"200"}}
+	query := url.Values{"status": {"final"}, "limit": {"200"}, "version": {"2"}}
 	if r.pager.cursor != "" {
 		query.Set("cursor", r.pager.cursor)
 	}

@@ -20,49 +20,55 @@ type Ledger struct {
 	Order    []Hash // as they were opened
 	Accounts map[Hash]Account
 	Table    Table `json:"-"`
+	amended  amended
 }
 
 // ErrNonceUsed means that a payment would be applied on top of itself or a rival.
 var ErrNonceUsed = errors.New("its nonce is used already")
 
 func (l *Ledger) Clone() *Ledger {
-	return &Ledger{slices.Clip(l.Order), maps.Clone(l.Accounts), l.Table}
+	return &Ledger{slices.Clip(l.Order), maps.Clone(l.Accounts), l.Table, l.amended}
 }
 
-// Apply executes p in a batch of some second, and says whether it paid. An error means that no batch may hold it here.
-func (l *Ledger) Apply(g *Genesis, p Payment, second uint64) (paid bool, err error) {
+// Apply executes p in a batch of some second, and returns its result, with no ID. An error means that no batch may hold it here.
+func (l *Ledger) Apply(g *Genesis, p Payment, second uint64) (result Result, err error) {
 	from, ok := l.Accounts[p.From]
 	switch {
 	case !ok:
-		return false, errors.New("its sender has no account that the audit knows")
+		return result, errors.New("its sender has no account that the audit knows")
 	case p.NamesOrder():
 		if err := l.Table.admit(p, from, second); err != nil {
-			return false, err
+			return result, err
 		}
 	case p.Nonce >= 1<<50:
-		return false, errors.New("its nonce is of no kind that the ledger takes")
+		return result, errors.New("its nonce is of no kind that the ledger takes")
 	case p.Nonce < from.Nonce:
-		return false, ErrNonceUsed
+		return result, ErrNonceUsed
 	case p.Nonce > from.Nonce:
-		return false, fmt.Errorf("its nonce is %d, but the sender's next is %d", p.Nonce, from.Nonce)
+		return result, fmt.Errorf("its nonce is %d, but the sender's next is %d", p.Nonce, from.Nonce)
 	}
 	if p.NamesOrder() && from.Nonce < converted {
 		from.Nonce += converted + min(from.Nonce, 1)*usedNonces
 	}
 	from.Nonce++
-	paid = from.Balance >= g.Fee && from.Balance-g.Fee >= p.Amount
-	if paid {
-		from.Balance -= p.Amount + g.Fee
+	rules := l.Rules(g)
+	_, known := l.Accounts[p.To]
+	result = Result{Payment: p, Paid: true, Opened: !known && rules.OpeningFee > 0}
+	fee := rules.Charge(result)
+	if from.Balance >= fee && from.Balance-fee >= p.Amount {
+		from.Balance -= p.Amount + fee
+	} else {
+		result = Result{Payment: p}
 	}
 	l.Accounts[p.From] = from
 	if p.NamesOrder() {
-		l.Table.add(Result{Payment: p, Paid: paid}, slices.Index(l.Order, p.From), second)
+		l.Table.add(result, slices.Index(l.Order, p.From), second)
 	}
-	if paid {
+	if result.Paid {
 		l.Credit(p.To, p.Amount)
-		l.Credit(g.FeeAccount, g.Fee)
+		l.Credit(rules.FeeAccount, fee)
 	}
-	return paid, nil
+	return result, nil
 }
 
 // Credit opens the account if it is new.
@@ -85,7 +91,7 @@ func (l *Ledger) Root() Hash {
 		}
 		leaves = append(leaves, AccountsLeaf(addresses, accounts))
 	}
-	return LedgerRoot(l.Table.above(MerkleRoot(leaves)), uint64(len(l.Order)))
+	return LedgerRoot(l.Table.above(MerkleRoot(leaves), l.amended.hash), uint64(len(l.Order)))
 }
 
 // AccountsLeaf is one leaf of the ledger's tree.

@@ -44,10 +44,14 @@ type Result struct {
 	Payment
 	ID   Hash `json:"id"`
 	Paid bool `json:"paid"`
+	// Opened says that it also paid an opening fee.
+	Opened bool `json:"opened,omitempty"`
 }
 
 // ReceiptLeaf is a result as the receipts tree holds it.
-func ReceiptLeaf(id Hash, paid bool) Hash { return H("kestrel/receipt", []Hash{id}, flag(paid)) }
+func ReceiptLeaf(id Hash, paid, opened bool) Hash {
+	return H("kestrel/receipt", []Hash{id}, flag(paid)+flag(paid && opened))
+}
 
 // Batch is a batch as the HTTP API shows it.
 type Batch struct {
@@ -61,8 +65,8 @@ func (b Batch) Hashes() (body, receipts Hash) {
 	var data []byte
 	var leaves []Hash
 	for _, r := range b.Payments {
-		data = append(r.AppendBytes(data), byte(flag(r.Paid)))
-		leaves = append(leaves, ReceiptLeaf(r.ID, r.Paid))
+		data = append(r.AppendBytes(data), byte(flag(r.Paid)+flag(r.Opened)))
+		leaves = append(leaves, ReceiptLeaf(r.ID, r.Paid, r.Opened))
 	}
 	return sha256.Sum256(data), MerkleRoot(leaves)
 }
@@ -115,16 +119,18 @@ type Receipt struct {
 	Batch  Hash   `json:"batch,omitzero"`
 	Index  int    `json:"index"`
 	Reason string `json:"reason,omitempty"`
+	Fee    uint64 `json:"fee,string,omitempty"`
 }
 
 // Proof is a node's evidence for a payment's outcome.
 type Proof struct {
 	Payment   Payment `json:"payment"`
 	Inclusion *struct {
-		Rival *Payment `json:"rival"`
-		Paid  bool     `json:"paid"`
-		Index uint64   `json:"index"`
-		Path  []Hash   `json:"path"`
+		Rival  *Payment `json:"rival"`
+		Paid   bool     `json:"paid"`
+		Opened bool     `json:"opened,omitempty"`
+		Index  uint64   `json:"index"`
+		Path   []Hash   `json:"path"`
 	} `json:"inclusion"`
 	Account     *AccountProof `json:"account"`
 	Batches     []BatchHeader `json:"batches"`

@@ -2,7 +2,6 @@ package spec
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -65,11 +64,11 @@ func (t *Table) add(result Result, payer int, second uint64) {
 }
 
 // EndBatch puts the batch's records into a span, and raises the floor.
-func (t *Table) EndBatch(g *Genesis) {
+func (t *Table) EndBatch(size uint64) {
 	if t.fresh == 0 {
 		return
 	}
-	size, second := cmp.Or(g.OrderTable, 1<<24), t.newest.second
+	second := t.newest.second
 	t.spans = slices.Clone(t.spans)
 	if n := len(t.spans); n == 0 || t.spans[n-1].count >= size/256 || second >= t.spans[n-1].start+3600 {
 		t.spans = append(t.spans, span{start: second})
@@ -103,8 +102,8 @@ func (s *span) hash() Hash {
 }
 
 // above joins the annex to the top of the accounts, once there is one.
-func (t *Table) above(accounts Hash) Hash {
-	if len(t.spans) == 0 {
+func (t *Table) above(accounts, rules Hash) Hash {
+	if len(t.spans) == 0 && rules == (Hash{}) {
 		return accounts
 	}
 	var trail Hash
@@ -113,6 +112,9 @@ func (t *Table) above(accounts Hash) Hash {
 		trail = H("kestrel/span/v1", []Hash{trail, s.top}, records, last, s.count, s.start, s.last)
 		records, last = records+s.count, s.last
 	}
-	table := H("kestrel/orders/v1", []Hash{trail}, records, last, t.Floor, uint64(len(t.spans)-t.forgotten))
-	return merkleParent(accounts, H("kestrel/annex/v1", []Hash{table, {}, {}}))
+	var table Hash
+	if len(t.spans) > 0 {
+		table = H("kestrel/orders/v1", []Hash{trail}, records, last, t.Floor, uint64(len(t.spans)-t.forgotten))
+	}
+	return merkleParent(accounts, H("kestrel/annex/v1", []Hash{table, rules, {}}))
 }

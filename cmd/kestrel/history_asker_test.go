@@ -112,6 +112,8 @@ func (h *historyAsker) finalChain(t *testing.T, through chain.Height) (rows []ap
 	get := func(path string, into any) {
 		must.Pass(t, json.Unmarshal(h.call(keeper, http.MethodGet, path, nil).body, into))
 	}
+	var status api.Status
+	get("/v1/status", &status)
 	for height := chain.Height(1); height <= through; height++ {
 		var block api.Block
 		get(fmt.Sprintf("/v1/blocks/%d", height), &block)
@@ -120,7 +122,7 @@ func (h *historyAsker) finalChain(t *testing.T, through chain.Height) (rows []ap
 			get(fmt.Sprintf("/v1/batches/%s", id), &batch)
 			for i, entry := range batch.Payments {
 				rows = append(rows, api.AccountPayment{Payment: entry.Payment, Receipt: chain.Receipt{
-					ID: entry.ID, Status: chain.StatusFinal, Fork: block.Fork, Height: height, Batch: id, Index: uint32(i),
+					ID: entry.ID, Status: chain.StatusFinal, Fork: block.Fork, Height: height, Batch: id, Index: uint32(i), Fee: status.Fee,
 				}})
 			}
 		}

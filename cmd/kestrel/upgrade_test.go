@@ -145,8 +145,8 @@ func expectSameAnswers(t *testing.T, url string, before *released) {
 		}
 		got := call[chain.Receipt](url+"/v1/payments/"+want.ID.String(), nil)
 		want.Time = cmp.Or(want.Time, got.Time) // the first release gave none
-		if want.Status == chain.StatusCommitted {
-			want.Status = chain.StatusFinal
+		if want.Status.Paid() {
+			want.Status, want.Fee = chain.StatusFinal, before.Status.Fee
 		}
 		if want.Height > kept {
 			want.Fork, want.Height = before.Status.Fork+1, got.Height // carried, in the same batch and place

@@ -1,0 +1,53 @@
+package spec
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+)
+
+// Rules are the ledger's, as far as they decide whether a batch is valid.
+type Rules struct {
+	FeeAccount                            Hash
+	Fee, OpeningFee, MaxBatch, OrderTable uint64
+}
+
+// amended is what a ledger keeps of its changes of rules. It is zero until the first.
+type amended struct {
+	rules  Rules
+	number uint64
+	hash   Hash
+}
+
+// Rules are those of the ledger's next batch.
+func (l *Ledger) Rules(g *Genesis) Rules {
+	return cmp.Or(l.amended.rules, Rules{g.FeeAccount, g.Fee, 0, g.MaxBatch, cmp.Or(g.OrderTable, 1<<24)})
+}
+
+// Charge is what a payment with this result has paid besides its amount.
+func (r Rules) Charge(result Result) uint64 {
+	return flag(result.Paid) * (r.Fee + flag(result.Opened)*r.OpeningFee)
+}
+
+const firstChangeNonce, changeNumbers = 1 << 50, 1 << 48
+
+// ChangesRules says whether the batch's one entry is a change of rules, and no payment.
+func (b Batch) ChangesRules() bool {
+	return len(b.Payments) == 1 && b.Payments[0].Nonce-firstChangeNonce < changeNumbers
+}
+
+// Amend executes a batch that ChangesRules.
+func (l *Ledger) Amend(b Batch, seq, millis uint64) error {
+	entry, be := b.Payments[0], binary.BigEndian
+	number, packed := entry.Nonce-firstChangeNonce, entry.Signature[:]
+	if number <= l.amended.number || millis < entry.Reference {
+		return fmt.Errorf("change %d is dated %d, and follows change %d", number, entry.Reference, l.amended.number)
+	}
+	body, _ := b.Hashes()
+	l.amended = amended{
+		Rules{Hash(packed), be.Uint64(packed[32:]), be.Uint64(packed[40:]), uint64(be.Uint32(packed[52:])), uint64(be.Uint32(packed[56:]))},
+		number, H("kestrel/amendments/v1", []Hash{l.amended.hash, body}, seq, millis),
+	}
+	l.Credit(l.amended.rules.FeeAccount, 0)
+	return nil
+}

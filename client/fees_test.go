@@ -1,0 +1,75 @@
+package client_test
+
+import (
+	"context"
+	"encoding/json"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/payments/receiptproof"
+	"harbor.example/kestrel/keys"
+)
+
+func TestWalletsFollowAChangeOfFees(t *testing.T) {
+	t.Parallel()
+	net := devnettest.Start(t, time.Minute)
+	ctx, c, bob, collector := net.Context, net.Client(), devnettest.Wallet(1).Public(), keys.Generate().Public()
+	payer := c.Wallet(devnettest.Wallet(0))
+	pay := func(to chain.Key) client.Outcome {
+		return must.Get(payer.Pay(ctx, client.Order{To: to, Amount: 10}, client.Final))
+	}
+	change := func(fee uint64, set chain.Settings) {
+		net.ChangeRules(set)
+		devnettest.Eventually(t, "the change to be anchored", func() bool { return must.Get(c.Rules(ctx)).InForce.Fee == fee })
+	}
+	pay(bob)
+	change(5, chain.Settings{"fee": "5", "opening_fee": "100", "fee_account": collector.String(), "max_batch": "2"})
+	pay(bob)
+	opening := pay(keys.Generate().Public())
+
+	newcomer := keys.Generate().Public()
+	preview := must.Get(payer.Preview(ctx, client.Payroll{Name: "wages", Placed: time.Now(), Orders: []client.Order{
+		{To: bob, Amount: 1}, {To: newcomer, Amount: 2}, {To: newcomer, Amount: 3},
+	}}))
+	if preview.Fees.Uint64() != 115 {
+		t.Errorf("three rows, of which one opens an account, would pay %d in fees", preview.Fees)
+	}
+	change(2, chain.Settings{"fee": "2", "fee_account": net.Genesis.FeeAccount.String()})
+	last := pay(collector)
+
+	forgetful := through(t, net.URLs[0], func(path string, body []byte) []byte {
+		var p receiptproof.Rules
+		if path != "/v1/rules/proof" || json.Unmarshal(body, &p) != nil {
+			return body
+		}
+		p.Rules.Amendments = nil
+		return must.Get(json.Marshal(p))
+	})
+	s := must.Get(net.Client(forgetful, net.URLs[1], net.URLs[2]).Statement(ctx, devnettest.Wallet(0).Public(), 0, math.MaxInt64))
+	var fees []uint64
+	for _, line := range s.Lines {
+		fees = append(fees, line.Fee)
+	}
+	if s.Opening != net.Manifest.Balance || !slices.Equal(fees, []uint64{1, 5, 105, 2}) {
+		t.Errorf("the statement opens at %d, with the fees %v", s.Opening, fees)
+	}
+	proven := must.Get(c.Wait(ctx, opening.Receipt.ID, client.Final))
+	if fee, err := c.FeeOf(ctx, proven); fee != 105 {
+		t.Errorf("the payment that opened an account paid %d: %v", fee, err)
+	}
+	disbelieves(t, "does not lead to the ledger root", func(ctx context.Context) (any, error) { return net.Client(forgetful).FeeOf(ctx, proven) })
+
+	if _, err := c.Statement(ctx, collector, 0, math.MaxInt64); err == nil || !strings.Contains(err.Error(), "has no statement") {
+		t.Errorf("the statement of an earlier fee account gives %v", err)
+	}
+	if s, err := c.Statement(ctx, collector, last.Receipt.Time, math.MaxInt64); err != nil || s.Opening != 110 || s.Closing != 120 {
+		t.Errorf("once it has stopped collecting, it has %+v, %v", s, err)
+	}
+}

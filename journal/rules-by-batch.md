@@ -1,0 +1,37 @@
+# The ledger's rules change by batch
+
+## The problem
+
+The fee, its account and the largest batch were hashed into the chain ID and copied into each part at its start. Wallets worked every fee out from the genesis file. A change has to take effect once, at the same point on every node, though a reset may carry its batch or discard it. Nothing here was chosen by timing, and the options that lost were not built.
+
+## Where a change is in a batch
+
+| Option | Why it lost or won |
+|---|---|
+| A cursor that points into the anchor's log | Replay, loans and snapshots would need the log in order to execute. |
+| The new rules as the first entry of an ordinary batch | Voters draft batches from streamed parts, which begin before the change is due. Parts, limits and rations would each need a case for it. |
+| **A batch of its own, which carries the rules** | No batch has two sets of rules, and the path of payments is unchanged. It costs one round of votes for each change. |
+
+The first design dated that batch as its parent, and waited until the parent's time had passed the change's date. A review on paper found that the first batch after a halt, or after a failed carry, would then charge a fee that had long been lowered. The batch is now dated by the change, and goes first.
+
+The first design also put a rise behind the fallback's owed payments. That protects nobody, since the notice outlasts every payment that was sent before it, and an owed payment from a new fee account would have waited for the change that waited for it.
+
+Voters don't force a change in, as they do a registration. Any honest proposer makes it, and nothing is lost in the few turns between.
+
+## A change that a node has not read of
+
+A hostile old set can certify a batch with rules of its own, so a node must refuse one that its log lacks. But the node may only be behind. It marks the batch invalid, which ends a carry's wait at once, and takes that back when its log gains a change. Fetching the batch again and again would have blamed honest sources.
+
+## Proving a fee
+
+| Option | Why it lost or won |
+|---|---|
+| The fee in each receipt's leaf | Released wallets would refuse every proof after the first change. |
+| Reading the anchor's log | It has the dates, but not the batches, and wallets don't follow it. |
+| **The list of changes under the ledger's root** | One small proof gives the fee of every batch so far, from any node, whatever it has pruned. |
+
+The list can't show which payments opened an account. A mark in the body alone would have kept released wallets working, but a node could then lie about it, and shift a statement's opening balance. So it is in the receipt's leaf, and only on a chain that charges for opening.
+
+## The ration's default
+
+New chains were to get 1,000 new accounts a second, and old ones to keep 100. Only a field in the genesis file could tell the two apart, and released wallets can't read a file that has one. So the default is 1,000 for all. The ration is a proposer's policy, and no batch's validity depends on it.
