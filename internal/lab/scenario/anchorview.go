@@ -15,8 +15,7 @@ import (
 
 // An anchorView follows the anchor's log with no lag.
 type anchorView struct {
-	client      *remote.Client
-	epochLength time.Duration
+	client *remote.Client
 
 	mu    sync.Mutex
 	log   *anchor.Log
@@ -24,7 +23,7 @@ type anchorView struct {
 }
 
 func newAnchorView(url string, g *chain.Genesis) *anchorView {
-	return &anchorView{client: remote.NewClient(url, chain.Key{}), epochLength: g.Epoch, log: anchor.NewLog(g)}
+	return &anchorView{client: remote.NewClient(url, chain.Key{}), log: anchor.NewLog(g)}
 }
 
 // follow reads the log until ctx ends, through outages. It fails if the log is ever rewritten.
@@ -75,7 +74,7 @@ func (v *anchorView) endOf(ctx context.Context, number uint64, offset time.Durat
 				end = v.ended[number]
 				return true
 			}
-			end = time.UnixMilli(int64(now.Ends)).Add(time.Duration(number-now.Number) * v.epochLength)
+			end = time.UnixMilli(int64(now.Ends)).Add(time.Duration(number-now.Number) * log.NextEpochLength())
 			return offset < 0 && time.Until(end) <= -offset
 		})
 	})

@@ -27,6 +27,7 @@ type Step struct {
 	Blocks  uint32            `toml:"blocks"`
 	Mbit    uint32            `toml:"mbit"`
 	What    string            `toml:"what"`
+	Set     string            `toml:"set"`
 	By      tomlfile.Duration `toml:"by"`
 	For     tomlfile.Duration `toml:"for"`
 	Every   tomlfile.Duration `toml:"every"`
@@ -81,6 +82,7 @@ var actions = map[string]action{
 	"lag":            {run: (*run).lag, needs: "nodes", allows: "by spread"},
 	"register":       {run: (*run).register, needs: "nodes stake"},
 	"flood":          {run: (*run).flood, needs: "count"},
+	"change-rules":   {run: (*run).changeRules, needs: "set within", allows: "for"},
 
 	"pile-up":         {run: (*run).pileUp, needs: "blocks", allows: "fit_disk"},
 	"await-blocks":    {run: (*run).awaitBlocks, needs: "blocks within"},

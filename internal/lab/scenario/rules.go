@@ -1,0 +1,42 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+)
+
+// changeRules proposes a change with for as its notice, and has the running validators approve it.
+// It ends once the change has begun, and every running node charges the fee that is then in force.
+func (r *run) changeRules(ctx context.Context, step *Step) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, step.Within.Duration, fmt.Errorf("the change was not in force within %s", step.Within))
+	defer cancel()
+	set, err := chain.ParseSettings(strings.Fields(step.Set))
+	if err != nil {
+		return err
+	}
+	rules, err := r.anchor.client.ProposeRules(ctx, r.plan.Token, set, step.For.Duration)
+	if err != nil {
+		return err
+	}
+	id, approvers := rules.Proposal.ID, ask(r.anchor, (*anchor.Log).Approvers)
+	for _, i := range r.up() {
+		if key := r.plan.Nodes[i].Key; approvers.Has(key.Public()) {
+			if _, err := r.anchor.client.ApproveRules(ctx, id, key); err != nil {
+				return err
+			}
+		}
+	}
+	if err := until(ctx, func() bool {
+		return slices.ContainsFunc(ask(r.anchor, (*anchor.Log).Enactments), func(e anchor.Enactment) bool { return e.ID == id && e.Begun > 0 })
+	}); err != nil {
+		return err
+	}
+	fee := ask(r.anchor, (*anchor.Log).Rules).Fee
+	return r.cluster.Await(ctx, r.up(), func(s api.Status) bool { return s.Fee == fee })
+}
