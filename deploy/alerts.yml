@@ -94,6 +94,12 @@ groups:
         annotations:
           summary: The anchor's home has a revoked token, so nobody can register or remove a key.
           runbook: docs/runbook.md#the-anchor-is-down
+      - alert: KestrelRuleChangeHeldUp
+        expr: time() - (kestrel_anchor_rules_next_timestamp_seconds > 0) > 300
+        labels: {severity: warning}
+        annotations:
+          summary: An enacted change of rules has not begun at its date. `kestrel rules show` says why.
+          runbook: docs/rules.md#the-rules
       - alert: KestrelAnchorFault
         expr: kestrel_warning{code="anchor_fault"} == 1
         labels: {severity: critical}

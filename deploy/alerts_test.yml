@@ -147,3 +147,12 @@ tests:
       - expr: *firing
         eval_time: 10s
         exp_samples: [{labels: '{alertname="KestrelTooOld"}', value: 1}]
+  - name: a change of rules raises an alert only well after its date
+    interval: 1m
+    input_series: [{series: kestrel_anchor_rules_next_timestamp_seconds, values: 0x7 600x10}]
+    promql_expr_test:
+      - {expr: *firing, eval_time: 7m, exp_samples: []}
+      - {expr: *firing, eval_time: 14m, exp_samples: []}
+      - expr: *firing
+        eval_time: 16m
+        exp_samples: [{labels: '{alertname="KestrelRuleChangeHeldUp"}', value: 1}]

@@ -86,7 +86,8 @@ func (a *Authority) DraftSeats(now chain.Time) *Change {
 	if a.log.SeatsAt(a.log.Registrations()) == a.log.Rules().MaxValidators {
 		return nil
 	}
-	return a.Draft(now, anchor.Entry{Registration: new(chain.Registration)})
+	was, _ := a.Standing(chain.Key{}) // nobody can sign for this key, so a nonce that a damaged table has lost does no harm
+	return a.Draft(now, anchor.Entry{Registration: &chain.Registration{Nonce: was.NextNonce}})
 }
 
 func (a *Authority) hasEnacted(id chain.Hash) bool {
