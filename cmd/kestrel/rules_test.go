@@ -31,7 +31,7 @@ func proposeRules(t *testing.T, dir, anchor string, args ...string) string {
 
 // resizeSet waits until a set of the new size has made blocks final.
 func resizeSet(t *testing.T, dir, anchor, node, seats string) {
-	succeed(t, "rules", "approve", proposeRules(t, dir, anchor, "max_validators="+seats, "--notice=0s"), "--devnet", dir)
+	succeed(t, "rules", "approve", proposeRules(t, dir, anchor, "max_validators="+seats, "--notice=0s", "--drastic"), "--devnet", dir, "--drastic")
 	devnettest.Eventually(t, "a set of "+seats, func() bool {
 		return strconv.Itoa(call[struct{ Validators int }](node+"/v1/overview", nil).Validators) == seats
 	})
@@ -50,10 +50,11 @@ func TestOperatorsChangeTheRulesOfARunningChain(t *testing.T) {
 			return strings.Contains(string(out), words)
 		})
 	}
-	refuse(t, "block_interval is 2m0s", asOperator(net.Dir, anchor, "rules", "propose", "block_interval=2m")...)
+	refuse(t, "block_interval is 2m0s", asOperator(net.Dir, anchor, "rules", "propose", "block_interval=2m", "--drastic")...)
+	refuse(t, "pass --drastic", asOperator(net.Dir, anchor, "rules", "propose", "max_batch=1")...)
 	refuse(t, "such as fee=2", asOperator(net.Dir, anchor, "rules", "propose", "fee")...)
 
-	hasty := proposeRules(t, net.Dir, anchor, "fee=900", "--notice=1m")
+	hasty := proposeRules(t, net.Dir, anchor, "fee=9", "--notice=1m")
 	refuse(t, "pass --short-notice", "rules", "approve", hasty, "--home", net.Home(0))
 	succeed(t, "rules", "approve", hasty, "--home", net.Home(0), "--short-notice")
 	shows("approved by 1 validator, with 100 of a stake of 400", "--node", node)

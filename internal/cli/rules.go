@@ -67,6 +67,7 @@ func (c *rulesShow) ask(ctx context.Context) (rules api.Rules, err error) {
 type rulesPropose struct {
 	Settings []string       `arg:"" name:"rule=value" help:"The new values, such as fee=2 block_interval=500ms. 'kestrel rules show' lists the rules."`
 	Notice   *time.Duration `placeholder:"TIME" help:"The time from a quorum's approval until the change begins. The default, 1h10m, outlasts every payment signed before."`
+	drasticFlag
 	operatorAccess
 }
 
@@ -81,7 +82,13 @@ func (c *rulesPropose) Run(ctx context.Context) error {
 	}
 	client := remote.NewClient(c.Anchor, chain.Key{})
 	defer client.Close()
-	rules, err := client.ProposeRules(ctx, c.Token, set, notice)
+	rules, err := client.Rules(ctx)
+	if err == nil {
+		err = c.checkMild(rules.InForce, set)
+	}
+	if err == nil {
+		rules, err = client.ProposeRules(ctx, c.Token, set, notice)
+	}
 	if err != nil {
 		return printable(err)
 	}
@@ -94,6 +101,7 @@ type rulesApprove struct {
 	Home        string     `required:"" type:"path" placeholder:"DIR" xor:"who" help:"The validator's folder. The node may be running."`
 	Devnet      string     `required:"" type:"path" placeholder:"DIR" xor:"who" help:"Or a devnet's folder, to approve for all its validators."`
 	ShortNotice bool       `help:"Go on though a fee could change for payments that are already signed."`
+	drasticFlag
 }
 
 func (c *rulesApprove) Run(ctx context.Context) error {
@@ -105,7 +113,7 @@ func (c *rulesApprove) Run(ctx context.Context) error {
 	defer client.Close()
 	rules, err := client.Rules(ctx)
 	if err == nil && rules.Enactment(c.ID) == nil {
-		err = c.check(rules.Proposal, homes[0].Genesis.ChainID())
+		err = c.check(rules, homes[0].Genesis.ChainID())
 	}
 	if err != nil {
 		return printable(err)
@@ -151,7 +159,8 @@ func (c *rulesApprove) homes() (homes []*home.Node, err error) {
 }
 
 // check works the ID out itself, since the anchor's answer is not signed.
-func (c *rulesApprove) check(p *api.Proposal, chainID chain.Hash) error {
+func (c *rulesApprove) check(rules api.Rules, chainID chain.Hash) error {
+	p := rules.Proposal
 	if p == nil || p.RuleChange.ID(chainID) != c.ID {
 		return fmt.Errorf("%s is not the open proposal of this chain; see 'kestrel rules show'", c.ID)
 	}
@@ -162,6 +171,9 @@ func (c *rulesApprove) check(p *api.Proposal, chainID chain.Hash) error {
 	}
 	if hurriesFees(p) && !c.ShortNotice {
 		return fmt.Errorf("it changes a fee with a notice of %s, so payments that are already signed could pay the new fee; pass --short-notice to allow that", p.Notice())
+	}
+	if err := c.checkMild(rules.InForce, p.Set); err != nil {
+		return err
 	}
 	fmt.Printf("Approving change %d: %s, with a notice of %s.\n", p.Number, describeSettings(p.Set), p.Notice())
 	return nil

@@ -9,12 +9,13 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/keys"
 )
 
 func printRules(rules api.Rules) error {
 	rows := newTable()
 	for _, name := range slices.Sorted(maps.Keys(rules.InForce)) {
-		rows.add(name, rules.InForce[name])
+		rows.add(name, describeRule(name, rules.InForce[name]))
 	}
 	if err := rows.Flush(); err != nil {
 		return err
@@ -61,10 +62,18 @@ func printHoldUp(waiting string) {
 	}
 }
 
+// describeRule gives an address its checksum, so that it looks as its owner passed it on.
+func describeRule(name, value string) string {
+	if address, err := keys.ParseAddress(value); name == "fee_account" && err == nil {
+		return keys.FormatAddress(address)
+	}
+	return value
+}
+
 func describeSettings(set chain.Settings) string {
 	var all []string
 	for _, name := range slices.Sorted(maps.Keys(set)) {
-		all = append(all, name+"="+set[name])
+		all = append(all, name+"="+describeRule(name, set[name]))
 	}
 	return plainText(strings.Join(all, " "))
 }

@@ -23,6 +23,11 @@ func (s *server) postRuleProposal(r *http.Request) (any, error) {
 	if err := readJSON(r, maxRequestBytes, "proposal", &proposal); err != nil {
 		return nil, err
 	}
+	if account, given := proposal.Set["fee_account"]; given {
+		if _, err := keys.ParseAddress(account); err != nil {
+			return nil, api.Refuse(api.CodeBadRequest, "fee_account: %v", err)
+		}
+	}
 	return call(r.Context(), s.shared, func(s *service.Service, done func(api.Rules, error)) { s.ProposeRules(proposal, done) })
 }
 

@@ -92,6 +92,7 @@ func TestBadStepsOfAChangeAreRefusedWithTheirCause(t *testing.T) {
 		r := begun(t, anchortest.New(4, 8, time.Hour))
 		r.ruleStep("proposals", remote.RuleProposal{Set: chain.Settings{"epoch": "60m"}}, "changes nothing")
 		r.ruleStep("proposals", remote.RuleProposal{Set: chain.Settings{"epoch": "0s"}}, "epoch is 0s")
+		r.ruleStep("proposals", remote.RuleProposal{Set: chain.Settings{"fee_account": "aB" + r.Key(1).Public().String()[2:]}}, "fails the checksum")
 		r.ruleStep("proposals", remote.RuleProposal{Set: chain.Settings{"epoch": "1m"}, NoticeMS: -1}, "the notice is")
 		r.ruleStep("proposals", map[string]any{"set": chain.Settings{"epoch": "1m"}}, `"notice_ms":4200000`)
 		id := r.rules().Proposal.ID

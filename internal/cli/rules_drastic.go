@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
+
+const (
+	// drasticFactor is a step that is more likely a slip of the finger than a plan.
+	drasticFactor = 100
+	// leastSturdySet is the smallest in which one validator can fail.
+	leastSturdySet = 4
+	// leastBlocksPerEpoch leaves a registration time to be read, included and proved.
+	leastBlocksPerEpoch = 4
+)
+
+// drasticFlag guards against values that some chain could run on, but that would most likely stop this one's payments.
+type drasticFlag struct {
+	Drastic bool `help:"Go on though the change could stop payments."`
+}
+
+func (f drasticFlag) checkMild(inForce, set chain.Settings) error {
+	known := maps.Clone(inForce) // the anchor may run a later release
+	maps.DeleteFunc(known, func(name, _ string) bool { return !slices.Contains(chain.RuleNames(), name) })
+	before, malformed := chain.Rules{}.Overlay(known)
+	after, err := before.Overlay(set)
+	if err = cmp.Or(malformed, err); err != nil || f.Drastic {
+		return err
+	}
+	var danger string
+	switch {
+	case after.Fee/drasticFactor > max(before.Fee, 1):
+		danger = fmt.Sprintf("fee would rise from %d to %d, which many could not pay", before.Fee, after.Fee)
+	case after.MaxBatch < before.MaxBatch/drasticFactor:
+		danger = fmt.Sprintf("max_batch would fall from %d to %d, so payments could pile up", before.MaxBatch, after.MaxBatch)
+	case after.OrderTable < before.OrderTable/drasticFactor:
+		danger = fmt.Sprintf("order_table would fall from %d to %d, so orders could be too old as soon as they are signed", before.OrderTable, after.OrderTable)
+	case after.MaxValidators < min(before.MaxValidators, leastSturdySet):
+		danger = fmt.Sprintf("max_validators of %d lets one validator stop the chain", after.MaxValidators)
+	case after.Epoch < leastBlocksPerEpoch*after.BlockInterval && (after.Epoch < before.Epoch || after.BlockInterval > before.BlockInterval):
+		danger = fmt.Sprintf("with an epoch of %s and a block_interval of %s, any registration could bring a reset", after.Epoch, after.BlockInterval)
+	default:
+		return nil
+	}
+	return fmt.Errorf("%s; pass --drastic if that is meant", danger)
+}
