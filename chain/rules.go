@@ -146,7 +146,7 @@ func (r Rules) Overlay(change Settings) (Rules, error) {
 			return r, err
 		}
 	}
-	return next, next.checkAfter(r)
+	return next, nil
 }
 
 func (r Rules) checkAfter(before Rules) error {

@@ -44,6 +44,12 @@ func TestEveryRuleCanBeChangedAlone(t *testing.T) {
 	}
 }
 
+func TestRulesAreReadBackFromTheirSettings(t *testing.T) {
+	if read, err := (chain.Rules{}).Overlay(firstRules().Settings()); err != nil || read != firstRules() {
+		t.Errorf("got %+v, %v", read, err)
+	}
+}
+
 func TestAChangesIDCoversItsChainAndEveryField(t *testing.T) {
 	seen := map[chain.Hash]bool{new(chain.RuleChange).ID(chain.Hash{1}): true}
 	for _, c := range []chain.RuleChange{

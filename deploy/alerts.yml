@@ -99,7 +99,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: An enacted change of rules has not begun at its date. `kestrel rules show` says why.
-          runbook: docs/rules.md#the-rules
+          runbook: docs/runbook.md#a-change-of-rules-is-held-up
       - alert: KestrelAnchorFault
         expr: kestrel_warning{code="anchor_fault"} == 1
         labels: {severity: critical}
