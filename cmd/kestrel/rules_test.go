@@ -43,10 +43,10 @@ func TestOperatorsChangeTheRulesOfARunningChain(t *testing.T) {
 	cluster(t)
 	net := devnettest.Start(t, time.Minute)
 	anchor, node := net.Manifest.Anchor.API, net.URLs[0]
-	shows := func(words string, source ...string) {
+	shows := func(words string, args ...string) {
 		t.Helper()
 		devnettest.Eventually(t, words, func() bool {
-			out, _ := kestrel(t, append([]string{"rules"}, source...)...).Output()
+			out, _ := kestrel(t, args...).Output()
 			return strings.Contains(string(out), words)
 		})
 	}
@@ -57,14 +57,15 @@ func TestOperatorsChangeTheRulesOfARunningChain(t *testing.T) {
 	hasty := proposeRules(t, net.Dir, anchor, "fee=9", "--notice=1m")
 	refuse(t, "pass --short-notice", "rules", "approve", hasty, "--home", net.Home(0))
 	succeed(t, "rules", "approve", hasty, "--home", net.Home(0), "--short-notice")
-	shows("approved by 1 validator, with 100 of a stake of 400", "--node", node)
+	shows("approved by 1 validator, with 100 of a stake of 400", "rules", "--node", node)
+	shows("fee=9; this validator has not approved", "status", "--home", net.Home(1))
 	succeed(t, asOperator(net.Dir, anchor, "rules", "withdraw", hasty)...)
 	refuse(t, "not the open proposal", "rules", "approve", hasty, "--home", net.Home(1), "--short-notice")
 
 	succeed(t, "rules", "approve", proposeRules(t, net.Dir, anchor, "fee=2"), "--devnet", net.Dir)
-	shows("Change 1 is enacted, and begins at", "show", "--home", net.Home(0))
+	shows("Change 1 is enacted, and begins at", "rules", "show", "--home", net.Home(0))
 	succeed(t, "rules", "approve", proposeRules(t, net.Dir, anchor, "block_interval=250ms", "--notice=0s"), "--devnet", net.Dir)
-	shows("Change 2 has begun", "--node", node)
+	shows("Change 2 has begun", "rules", "--node", node)
 	resizeSet(t, net.Dir, anchor, node, "3")
 	resizeSet(t, net.Dir, anchor, node, "4")
 	if rules := call[api.Rules](anchor+"/v1/rules", nil).InForce; rules["fee"] != "1" || rules["block_interval"] != "250ms" || status(node).Fork != 0 {

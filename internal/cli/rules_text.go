@@ -9,6 +9,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/node/httpapi"
 	"harbor.example/kestrel/keys"
 )
 
@@ -26,6 +27,23 @@ func printRules(rules api.Rules) error {
 	}
 	printProposal(rules.Proposal)
 	return nil
+}
+
+// addRuleChanges tells a node's operator what is to come.
+func addRuleChanges(rows table, rules *api.Rules, o *httpapi.Overview) {
+	if rules == nil {
+		return
+	}
+	for _, e := range rules.Changes {
+		if !e.Begun {
+			rows.add("rules to come", fmt.Sprintf("%s, due %s", describeSettings(e.Set), relative(e.Date, o.Now)))
+		}
+	}
+	if p := rules.Proposal; p != nil && o.Stake > 0 && !slices.Contains(p.ApprovedBy, o.Node) {
+		rows.add("rules proposed", describeSettings(p.Set)+"; this validator has not approved that")
+	} else if p != nil {
+		rows.add("rules proposed", describeSettings(p.Set))
+	}
 }
 
 func printEnactment(e *api.Enactment) {

@@ -44,6 +44,8 @@ type statusReport struct {
 	Evidence []chain.Equivocation `json:"evidence"`
 	// Anchor is nil if the anchor did not answer the node, or either is of a release with no members.
 	Anchor *api.AnchorGroup `json:"anchor,omitempty"`
+	// Rules are nil while the node is not ready.
+	Rules *api.Rules `json:"rules,omitempty"`
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
@@ -73,6 +75,9 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	}
 	if group := new(api.AnchorGroup); asked.get(ctx, "/v1/anchor", group) == nil {
 		r.Anchor = group
+	}
+	if rules := new(api.Rules); asked.get(ctx, "/v1/rules", rules) == nil {
+		r.Rules = rules
 	}
 	if c.JSON {
 		err = printJSON(r)

@@ -46,6 +46,7 @@ func (r *statusReport) print() error {
 	if carry := o.Carry; carry != nil {
 		rows.add("carry", fmt.Sprintf("%d of %d orphaned batches", max(carry.Tip, carry.From)-carry.From, max(carry.Target, carry.Tip, carry.From)-carry.From))
 	}
+	addRuleChanges(rows, r.Rules, o)
 	rows.add("resets", len(r.Resets))
 	for _, reset := range r.Resets[max(0, len(r.Resets)-shownLast):] {
 		when, verb := clockTime(reset.Time), "rolling back"
