@@ -154,7 +154,8 @@ func TestAKeysConnectionsOutlastAFloodFromItsOwnAddress(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	for range 6 {
-		held := must.Get(d.client.Do(must.Get(http.NewRequestWithContext(ctx, http.MethodGet, d.as(d.shop, "/hold"), nil))))
+		held, err := d.client.Do(must.Get(http.NewRequestWithContext(ctx, http.MethodGet, d.as(d.shop, "/hold"), nil)))
+		must.Pass(t, err)
 		defer held.Body.Close()
 	}
 	for range 20 {
