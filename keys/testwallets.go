@@ -21,8 +21,8 @@ func testSeed(family string, i int) [32]byte {
 }
 
 // TestAddresses fills into with the addresses of a family's wallets from first
-// on, using one core. It is many times as fast as TestWallet on processors with AVX-512
-// IFMA. Its timing there depends on the keys, which is why it takes no other seeds.
+// on, using one core. It is several times as fast as TestWallet on processors with
+// AVX2. Its timing there depends on the keys, which is why it takes no other seeds.
 func TestAddresses(family string, first int, into []chain.Key) {
 	if lanes.Available {
 		lanes.AddressesOfPublicSeeds(into, func(i int) [32]byte { return testSeed(family, first+i) })

@@ -14,7 +14,7 @@ import (
 var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
 // Verifier is the real chain.Verifier. It keeps no cache. Batches go through
-// the lanes of AVX-512 IFMA where the processor has them, and all else through
+// the lanes of AVX2 or AVX-512 where the processor has them, and all else through
 // curve25519-voi. The two give the same answers, so a cluster may mix them.
 type Verifier struct{}
 
@@ -39,10 +39,10 @@ func (v Verifier) Forged(claims []chain.Claim) (bad []int) {
 }
 
 func (v Verifier) forged(claims []chain.Claim) (bad []int) {
+	if lanes.Worthwhile(len(claims)) {
+		return lanes.Forged(claims)
+	}
 	if len(claims) > 1 {
-		if lanes.Available {
-			return lanes.Forged(claims)
-		}
 		batch := ed25519.NewBatchVerifierWithCapacity(len(claims))
 		batch.ForceNoPublicKeyExpansion()
 		for i := range claims {

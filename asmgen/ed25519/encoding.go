@@ -28,24 +28,19 @@ func curveRatio(encoded []value) (y, u, v element) {
 
 func encodingKernels() {
 	kernel("beginDecoding", "func(uv, encoded *byte)", func() {
-		useScratch()
 		_, u, v := curveRatio(wordsAt(pointer("encoded")))
 		store(elementAt(pointer("uv"), 0, tight), u.times(v).carried())
 	})
 	kernel("finishDecoding", "func(out, power, encoded *byte) uint8", func() {
-		useScratch()
 		encoded := wordsAt(pointer("encoded"))
 		y, u, v := curveRatio(encoded)
 		r := factor(u.times(elementAt(pointer("power"), 0, tight)))
 		vrr := r.squared().carried().times(v).parked()
-		isRoot, onCurve := vrr.minus(u).isZero(), vrr.plus(u).isZero()
-		asm.KORB(isRoot, onCurve, onCurve)
+		isRoot := vrr.minus(u).isZero()
+		onCurve := isRoot.or(vrr.plus(u).isZero())
 		x := chooseElement(isRoot, r, r.times(constantElement(rootOfMinusOne))).canonical()
 
-		wrongSign := asm.K()
-		asm.VPCMPEQQ(lowBits(x[0], 1).op, shiftRight(encoded[3], 63).op, wrongSign)
-		asm.KNOTB(wrongSign, wrongSign)
-		x = factor(chooseElement(wrongSign, x.negated(), x))
+		x = factor(chooseElement(equal(lowBits(x[0], 1), shiftRight(encoded[3], 63)), x, x.negated()))
 
 		out := addendAt(pointer("out"))
 		store(out.sum, y.plus(x).carried())
@@ -57,7 +52,6 @@ func encodingKernels() {
 		store(elementAt(pointer("z"), 0, tight), pointAt(pointer("p")).z.carried())
 	})
 	kernel("finishEncoding", "func(encoded, power, p *byte)", func() {
-		useScratch()
 		p := pointAt(pointer("p"))
 		// 1/z is z^(p-2), which is power⁸·z³.
 		z := factor(p.z)

@@ -4,7 +4,6 @@ import (
 	"math/big"
 
 	"github.com/mmcloughlin/avo/operand"
-	"github.com/mmcloughlin/avo/reg"
 )
 
 // An element is a number modulo p = 2²⁵⁵ - 19, in five limbs that weigh 2⁵¹ apart.
@@ -34,13 +33,20 @@ func constantElement(n *big.Int) element {
 	return constantLimbs(new(big.Int).Mod(n, prime), limbBits)
 }
 
-func (a element) loaded() element { return each(a, value.loaded) }
+// loaded reads an element once for several uses, if there are registers for it.
+func (a element) loaded() element {
+	if !current.ifma {
+		return a
+	}
+	return each(a, value.loaded)
+}
+
 func (a element) parked() element { return each(a, park) }
 
 func (a element) plus(b element) element {
 	sum := make(element, 5)
 	for i := range sum {
-		sum[i] = plus(a[i], b[i])
+		sum[i] = kept(plus(a[i], b[i]))
 	}
 	return sum
 }
@@ -55,7 +61,7 @@ func (a element) minus(b element) element {
 	require(multiple <= anyWord>>limbBits, "the multiple of p may overflow")
 	difference := make(element, 5)
 	for i := range difference {
-		difference[i] = padMinus(a[i], multiple*p[i], b[i])
+		difference[i] = kept(padMinus(a[i], multiple*p[i], b[i]))
 	}
 	return difference
 }
@@ -75,69 +81,24 @@ func (a element) carried() element {
 		} else {
 			out[i] = plus(out[i], excess)
 		}
+		out[i] = kept(out[i])
 	}
 	return out
 }
 
-// columns are the ten limbs of a product. The multiplier splits at bit 52 and
-// the limbs at bit 51, so a high half counts twice in the next column.
-type columns [10]value
-
-func (c *columns) double() {
-	for i := range c {
-		c[i] = plus(c[i], c[i])
-	}
-}
-
-// folded brings the upper five columns down by 2²⁵⁵ = 19.
-func (c *columns) folded() element {
-	out := make(element, 5)
-	for i := range out {
-		out[i] = plus(c[i], times(c[i+5], 19))
-	}
-	return out
-}
-
-// times takes limbs of up to 52 bits.
+// times and squared take tight limbs, and give loose ones.
 func (a element) times(b element) element {
-	a, b = a.loaded(), b.loaded()
-	var c columns
-	for i := range a {
-		for j := range b {
-			c[i+j+1].addHigh(a[i], b[j])
-		}
+	if current.ifma {
+		return a.timesByIFMA(b)
 	}
-	c.double()
-	for i := range a {
-		for j := range b {
-			c[i+j].addLow(a[i], b[j])
-		}
-	}
-	return c.folded()
+	return productOfPieces(a, b)
 }
 
-// squared makes each product of two different limbs once and counts it twice.
-// So the halves go in by weight: those that count four times, twice, and once.
 func (a element) squared() element {
-	a = a.loaded()
-	var c columns
-	for i := range a {
-		for j := i + 1; j < 5; j++ {
-			c[i+j+1].addHigh(a[i], a[j])
-		}
+	if current.ifma {
+		return a.squaredByIFMA()
 	}
-	c.double()
-	for i := range a {
-		c[2*i+1].addHigh(a[i], a[i])
-		for j := i + 1; j < 5; j++ {
-			c[i+j].addLow(a[i], a[j])
-		}
-	}
-	c.double()
-	for i := range a {
-		c[2*i].addLow(a[i], a[i])
-	}
-	return c.folded()
+	return productOfPieces(a, nil)
 }
 
 // canonical gives the one form that is under p, with 51 bits in each limb.
@@ -158,7 +119,7 @@ func ripple(limbs []value, width int) []value {
 	var excess value
 	for i, limb := range limbs {
 		sum := plus(limb, excess)
-		if out[i] = lowBits(sum, width); i < len(limbs)-1 {
+		if out[i] = kept(lowBits(sum, width)); i < len(limbs)-1 {
 			excess = shiftRight(sum, width)
 		}
 	}
@@ -166,26 +127,25 @@ func ripple(limbs []value, width int) []value {
 }
 
 // isZero returns the mask of the lanes that are zero modulo p.
-func (a element) isZero() reg.Register {
+func (a element) isZero() mask {
 	var all value
 	for _, limb := range a.canonical() {
 		all = or(all, limb)
 	}
-	mask := asm.K()
-	asm.VPTESTNMQ(all.op, all.op, mask)
-	return mask
+	return equal(all, constant(0))
 }
 
-func chooseElement(mask reg.Register, ifSet, otherwise element) element {
+func chooseElement(m mask, ifSet, otherwise element) element {
 	out := make(element, 5)
 	for i := range out {
-		out[i] = choose(mask, ifSet[i], otherwise[i])
+		out[i] = kept(m.choose(ifSet[i], otherwise[i]))
 	}
 	return out
 }
 
 func fieldKernels() {
 	kernel("multiplyElements", "func(out, a, b *byte, count int)", func() {
+		current.crowded = false // nothing waits while a product is made
 		out, a, b := pointer("out"), pointer("a"), pointer("b")
 		repeat("element", integer("count"), func() {
 			store(elementAt(out, 0, tight), elementAt(a, 0, tight).times(elementAt(b, 0, tight)).carried())
@@ -195,6 +155,7 @@ func fieldKernels() {
 		})
 	})
 	kernel("squareElements", "func(out, a *byte, pairs, times int)", func() {
+		current.crowded = false
 		a := pointer("a")
 		repeat("again", integer("times"), func() {
 			out := pointer("out")
@@ -206,7 +167,7 @@ func fieldKernels() {
 				advance(out, 2*elementBytes)
 				advance(a, 2*elementBytes)
 			})
-			asm.Load(asm.Param("out"), a.Base)
+			asm.MOVQ(pointer("out").Base, a.Base)
 		})
 	})
 }

@@ -84,17 +84,14 @@ func (p point) doubled() completed {
 
 func pointKernels() {
 	kernel("add", "func(p, q *byte)", func() {
-		useScratch()
 		p := pointAt(pointer("p"))
 		p.plus(pointAt(pointer("q"))).extend(p)
 	})
 	kernel("addAddend", "func(p, q *byte)", func() {
-		useScratch()
 		p, q := pointAt(pointer("p")), addendAt(pointer("q"))
 		p.plusAddend(q.sum.loaded, q.difference.loaded, q.product.loaded).extend(p)
 	})
 	kernel("double", "func(p *byte, times int)", func() {
-		useScratch()
 		p := pointAt(pointer("p"))
 		var last completed
 		repeat("again", integer("times"), func() {
@@ -110,8 +107,6 @@ func pointKernels() {
 	})
 	kernel("isIdentity", "func(p *byte) uint8", func() {
 		p := pointAt(pointer("p"))
-		mask := p.x.isZero()
-		asm.KANDB(p.y.minus(p.z).isZero(), mask, mask)
-		returnMask(mask)
+		returnMask(p.x.isZero().and(p.y.minus(p.z).isZero()))
 	})
 }

@@ -47,10 +47,10 @@ func reduced(n []value) []value {
 }
 
 func scalarKernels() {
-	kernel("reduceDigest", "func(out, digest *byte)", func() {
+	kernelFor(targets[:1], "reduceDigestByIFMA", "func(out, digest *byte)", func() {
 		store(wordsAt(pointer("out")), reduced(regroup(vectors(pointer("digest"), 8, anyWord), 64, factorBits, 10)))
 	})
-	kernel("multiplyScalars", "func(out, a, b *byte)", func() {
+	kernelFor(targets[:1], "multiplyScalarsByIFMA", "func(out, a, b *byte)", func() {
 		product := make([]value, 10)
 		addProduct(product, regroup(wordsAt(pointer("a")), 64, factorBits, 5), regroup(wordsAt(pointer("b")), 64, factorBits, 5))
 		store(wordsAt(pointer("out")), reduced(product))

@@ -32,25 +32,45 @@ const (
 	majority = 0xe8
 )
 
-// logic overwrites a.
+// logic may overwrite a.
 func logic(truth uint8, a, b, c value) value {
-	asm.VPTERNLOGQ(operand.U8(truth), c.op, b.op, a.op)
-	return value{op: a.op, max: anyWord}
+	switch {
+	case current.wide:
+		asm.VPTERNLOGQ(operand.U8(truth), c.op, b.op, a.op)
+		return value{op: a.op, max: anyWord}
+	case truth == ch:
+		return xor(and(xor(b, c), a), c)
+	case truth == majority:
+		return or(and(or(b, c), a), and(b, c))
+	}
+	return xor(xor(a, b), c)
 }
 
-func rotate(a value, count int) value { return byCount(asm.VPRORQ, a, count, anyWord) }
+func rotate(a value, count int) value {
+	if current.wide {
+		return byCount(asm.VPRORQ, a, count, anyWord)
+	}
+	return or(shiftRight(a, count), shiftLeft(a, 64-count))
+}
 
 func bigSigma(a value, i, j, k int) value {
 	return logic(parity, rotate(a, i), rotate(a, j), rotate(a, k))
 }
 
 func smallSigma(a value, i, j, k int) value {
+	a = a.loaded()
 	return logic(parity, rotate(a, i), rotate(a, j), shiftRight(a, k))
 }
 
 // sixteenRounds works in place, and ends with every letter back in its own register.
 func sixteenRounds(state, w []value, k operand.Mem) {
-	addTo := func(sum, v value) { asm.VPADDQ(v.op, sum.op, sum.op) }
+	addTo := func(sum, v value) {
+		if sum.inRegister() {
+			asm.VPADDQ(v.op, sum.op, sum.op)
+		} else {
+			move(wrappingPlus(v, sum).op, sum.op)
+		}
+	}
 	for t := range 16 {
 		letter := func(i int) value { return state[(i+16-t)%8] }
 		a, b, c, d, e, f, g, h := letter(0), letter(1), letter(2), letter(3), letter(4), letter(5), letter(6), letter(7)
@@ -75,7 +95,9 @@ func sha512Kernel() {
 		for _, word := range fractionsOfRoots(2, 8) {
 			initial = append(initial, constant(word))
 		}
-		state, w := each(initial, value.copied), each(vectors(pointer("block"), 16, anyWord), swapBytes)
+		current.crowded = !current.wide
+		state := each(initial, value.copied)
+		w := each(vectors(pointer("block"), 16, anyWord), func(v value) value { return kept(swapBytes(v)) })
 		k, count := operand.Mem{Base: asm.GP64()}, asm.GP64()
 		asm.LEAQ(roundConstants, k.Base)
 		asm.MOVQ(operand.U32(80/16), count)

@@ -12,12 +12,12 @@ import (
 
 const (
 	anyWord = math.MaxUint64
-	// The multiplier reads only this many bits of each factor, and gives its product in two such halves.
+	// IFMA reads only this many bits of each factor, and gives its product in two such halves.
 	factorBits = 52
 	maxFactor  = 1<<factorBits - 1
 )
 
-// A value is eight 64-bit lanes, in a register or in memory. The zero value is zero, and costs nothing to add.
+// A value is a register's worth of 64-bit lanes, there or in memory. The zero value is zero, and costs nothing to add.
 type value struct {
 	op        operand.Op
 	max       uint64 // No lane is larger.
@@ -37,13 +37,13 @@ func vectors(at operand.Mem, count int, limit uint64) []value {
 func store(places, vs []value) {
 	for i, place := range places {
 		require(vs[i].max <= place.max, "a result may exceed the limit of its place")
-		asm.VMOVDQU64(vs[i].register(), place.op)
+		move(vs[i].register(), place.op)
 	}
 }
 
 // copied returns v in a new register, for an instruction that overwrites an input.
 func (v value) copied() value {
-	r := asm.ZMM()
+	r := vectorRegister()
 	switch {
 	case v.op == nil:
 		// avo's own VPXORQ would count the register as an input, and keep it from the kernel's start.
@@ -51,13 +51,18 @@ func (v value) copied() value {
 	case v.broadcast:
 		asm.VPBROADCASTQ(v.op, r)
 	default:
-		asm.VMOVDQU64(v.op, r)
+		move(v.op, r)
 	}
 	return value{op: r, max: v.max}
 }
 
+func (v value) inRegister() bool {
+	_, is := v.op.(reg.Register)
+	return is
+}
+
 func (v value) loaded() value {
-	if _, is := v.op.(reg.Register); is {
+	if v.inRegister() {
 		return v
 	}
 	return v.copied()
@@ -77,10 +82,12 @@ type instruction func(...operand.Op)
 
 // apply emits an instruction with two inputs, of which the second may stay in memory.
 func apply(plain, broadcast instruction, a, b value, limit uint64) value {
-	if b.broadcast {
+	if b.broadcast && !current.wide {
+		b = b.loaded()
+	} else if b.broadcast {
 		plain = broadcast
 	}
-	out := asm.ZMM()
+	out := vectorRegister()
 	plain(b.op, a.register(), out)
 	return value{op: out, max: limit}
 }
@@ -118,11 +125,25 @@ func times(a value, n uint64) value {
 	return apply(asm.VPMULLQ, asm.VPMULLQ_BCST, a, constant(n), limit)
 }
 
+// product is for the multiplier that every target has.
+func product(a, b value) value {
+	require(a.max <= math.MaxUint32 && b.max <= math.MaxUint32, "a factor may exceed 32 bits")
+	return apply(asm.VPMULUDQ, asm.VPMULUDQ_BCST, a, b, a.max*b.max)
+}
+
 func or(a, b value) value {
 	if a.op == nil {
 		return b
 	}
-	return apply(asm.VPORQ, asm.VPORQ_BCST, a, b, anyWord>>bits.LeadingZeros64(a.max|b.max))
+	return apply(byWidth(asm.VPORQ, asm.VPOR), asm.VPORQ_BCST, a, b, anyWord>>bits.LeadingZeros64(a.max|b.max))
+}
+
+func and(a, b value) value {
+	return apply(byWidth(asm.VPANDQ, asm.VPAND), asm.VPANDQ_BCST, a, b, min(a.max, b.max))
+}
+
+func xor(a, b value) value {
+	return apply(byWidth(asm.VPXORQ, asm.VPXOR), asm.VPXORQ_BCST, a, b, anyWord)
 }
 
 func lowBits(a value, count int) value {
@@ -130,14 +151,14 @@ func lowBits(a value, count int) value {
 	if a.max <= mask {
 		return a
 	}
-	return apply(asm.VPANDQ, asm.VPANDQ_BCST, a, constant(mask), mask)
+	return and(a, constant(mask))
 }
 
 func byCount(emit instruction, a value, count int, limit uint64) value {
 	if count == 0 {
 		return a
 	}
-	out := asm.ZMM()
+	out := vectorRegister()
 	emit(operand.U8(count), a.register(), out)
 	return value{op: out, max: limit}
 }
@@ -145,10 +166,21 @@ func byCount(emit instruction, a value, count int, limit uint64) value {
 func shiftRight(a value, count int) value { return byCount(asm.VPSRLQ, a, count, a.max>>count) }
 
 // shiftLeft drops the bits that leave the word.
-func shiftLeft(a value, count int) value { return byCount(asm.VPSLLQ, a, count, anyWord) }
+func shiftLeft(a value, count int) value {
+	if bits.LeadingZeros64(a.max) < count {
+		return byCount(asm.VPSLLQ, a, count, anyWord)
+	}
+	return byCount(asm.VPSLLQ, a, count, a.max<<count)
+}
 
 // addLow adds the low 52 bits of a·b to the sum, in place.
 func (sum *value) addLow(a, b value) {
+	if !current.ifma {
+		whole := product(a, b)
+		require(whole.max <= maxFactor, "a product may exceed 52 bits")
+		*sum = plus(whole, *sum)
+		return
+	}
 	limit := uint64(maxFactor)
 	if high, low := bits.Mul64(a.max, b.max); high == 0 {
 		limit = min(limit, low)
@@ -170,13 +202,6 @@ func (sum *value) addHalf(plain, broadcast instruction, a, b value, limit uint64
 	*sum = sum.loaded()
 	plain(b.op, a.register(), sum.op)
 	sum.max = checkedSum(sum.max, limit)
-}
-
-// choose gives ifSet in the lanes of the mask, and otherwise in the others.
-func choose(mask reg.Register, ifSet, otherwise value) value {
-	out := otherwise.copied()
-	asm.VMOVDQU64(ifSet.op, mask, out.op)
-	return value{op: out.op, max: max(ifSet.max, otherwise.max)}
 }
 
 // regroup cuts a number, given in limbs of from bits, into count limbs of to bits. Higher bits are dropped.

@@ -7,6 +7,9 @@ import "harbor.example/kestrel/chain"
 // Available says that this build has no lanes, so nothing else here may be called.
 const Available = false
 
+// Worthwhile is false for any number of claims.
+func Worthwhile(int) bool { return false }
+
 // Forged needs the lanes.
 func Forged([]chain.Claim) []int { panic("this build has no lanes") }
 

@@ -4,7 +4,6 @@ package lanes
 
 import (
 	cryptorand "crypto/rand"
-	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -150,15 +149,6 @@ func baseWeight(groups []group) (weight words) {
 			sum[4] += carry
 		}
 	}
-	var wide [64]byte
-	for i, word := range sum {
-		binary.LittleEndian.PutUint64(wide[8*i:], word)
-	}
-	var reduced scalar.Scalar
-	_, _ = reduced.SetBytesModOrderWide(wide[:]) // Only a wrong length fails, here and below.
-	_ = reduced.ToBytes(wide[:32])
-	for i := range weight {
-		weight[i][0] = binary.LittleEndian.Uint64(wide[8*i:])
-	}
+	weight.setReduced(0, sum[:])
 	return weight
 }

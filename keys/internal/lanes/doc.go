@@ -1,5 +1,5 @@
 // Package lanes checks Ed25519 signatures eight at a time, in the lanes of
-// AVX-512 IFMA. It follows ZIP-215, so it gives curve25519-voi's answer on
+// AVX2 or AVX-512. It follows ZIP-215, so it gives curve25519-voi's answer on
 // every input: a claim is good if its key A and its R decode, s is under the
 // group's order ℓ, and 8·(R + h·A - s·B) is the identity, where B is the base point
 // and h is the hash of R, A and the digest.

@@ -3,6 +3,7 @@
 package lanes
 
 import (
+	"flag"
 	"math/big"
 	"math/rand/v2"
 	"os"
@@ -15,12 +16,17 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
+// TestMain runs everything on each target that this processor has. Fuzzing takes only the first, so choose it with GODEBUG.
 func TestMain(m *testing.M) {
 	if !Available {
-		println("SKIPPED: this processor lacks AVX-512 IFMA")
-		return
+		println("SKIPPED: this processor lacks AVX2")
 	}
-	os.Exit(m.Run())
+	for ; chosen != noLanes; chosen++ {
+		println("with", []string{"AVX-512 IFMA", "AVX-512", "AVX2"}[chosen])
+		if code := m.Run(); code != 0 || flag.Lookup("test.fuzz").Value.String() != "" {
+			os.Exit(code)
+		}
+	}
 }
 
 var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}

@@ -2,11 +2,6 @@
 
 package lanes
 
-import "golang.org/x/sys/cpu"
-
-// Available says whether this processor has the lanes. If not, nothing else here may be called.
-var Available = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512IFMA
-
 const laneCount = 8
 
 type (
@@ -38,7 +33,7 @@ func groupsFor(items int) int { return (items + laneCount - 1) / laneCount }
 
 func everyLane(word uint64) vector { return vector{word, word, word, word, word, word, word, word} }
 
-// The scheduler cannot interrupt assembly, so no call below is given more than about ten
+// The scheduler cannot interrupt assembly, so no call below is given more than some tens of
 // microseconds of work. Counts must be positive. An output may be one of the inputs.
 
 //go:noescape
@@ -58,15 +53,11 @@ func scatterPoints(rows *[laneCount]*row, in *point)
 //go:noescape
 func hashBlock(digest *[2]words, block *[4]words)
 
-// reduceDigest gives a scalar under 2²⁵³ that equals the digest modulo ℓ.
-//
 //go:noescape
-func reduceDigest(out *words, digest *[2]words)
+func reduceDigestByIFMA(out *words, digest *[2]words)
 
-// multiplyScalars gives a scalar under 2²⁵³ that equals a·b modulo ℓ. It is zero if a or b is.
-//
 //go:noescape
-func multiplyScalars(out, a, b *words)
+func multiplyScalarsByIFMA(out, a, b *words)
 
 //go:noescape
 func multiplyElements(out, a, b *element, count int)
