@@ -30,7 +30,7 @@ func TestCommandsAndTheLibraryUseTLSAndAPIKeys(t *testing.T) {
 	operator := strings.TrimSpace(string(must.Get(devnettest.Command(t, "apikey", "add", "ops", "--operator", "--home", node.Home).Output())))
 	with := func(secret, url string) string { return regexp.MustCompile(`shop:\w+@`).ReplaceAllString(url, secret) }
 	devnettest.Eventually(t, "the operator's key work", func() bool {
-		_, err := run("status", "--home", node.Home, "--node", with("ops:"+operator+"@", secured.Node))
+		_, err := run("status", "--node", with("ops:"+operator+"@", secured.Node))
 		return err == nil
 	})
 	payee := devnettest.Wallet(1).Public().String()
@@ -42,6 +42,9 @@ func TestCommandsAndTheLibraryUseTLSAndAPIKeys(t *testing.T) {
 		{"", []string{"wallet", "new", "--test-wallet", "0"}},
 		{"", []string{"wallet", "pay", payee, "5", "--wait", "final", "--timeout", "60s"}},
 		{"", []string{"wallet", "history"}},
+		{"", []string{"status", "--home", node.Home}},
+		{"", []string{"group", "init", "b=http://127.0.0.1:1", "--home", "b", "--from", kestrels.Manifest.Anchor.Home}},
+		{"", []string{"apikey", "remove", "shop", "--home", "b"}},
 		{"an operator's API key", []string{"status", "--json"}},
 		{"needs an API key", []string{"wallet", "balance", "--node", with("", secured.Node)}},
 		{"does not know that API key", []string{"group", "status", "--anchor", with("ops:"+operator+"@", secured.Anchor)}},

@@ -112,6 +112,8 @@ func (c *groupInit) Run() error {
 	// It lists no members, so it can never form a group of its own. It learns them from the first that calls.
 	if err := from.CreateMember(c.Home, c.Listen, &home.GroupConfig{Name: c.Member.Name}); err != nil {
 		return err
+	} else if err := from.CopyAPIKeys(c.Home); err != nil {
+		return err
 	}
 	fmt.Printf("Made %s, which holds the anchor's key, so move it to its machine by a safe way.\nStart it: kestrel anchor --home %[1]s\n", c.Home)
 	fmt.Printf("Unless the group already lists it at that URL, then run: kestrel group add %s=%s\n", c.Member.Name, c.Member.URL)

@@ -25,9 +25,9 @@ type statusCommand struct {
 	Acknowledge bool `help:"With --home: end the warning about the double signing seen so far. The evidence stays."`
 }
 
-// AfterApply lets --devnet and --home win over a node that only the environment names.
+// AfterApply lets --devnet win over a node that only the environment names.
 func (c *statusCommand) AfterApply(parsed *kong.Context) error {
-	if typed(parsed, "devnet") || c.Home != "" {
+	if typed(parsed, "devnet") {
 		untype(parsed, "node", &c.Node)
 	}
 	if c.Acknowledge && c.Home == "" {

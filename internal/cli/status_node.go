@@ -50,8 +50,8 @@ func (c *statusCommand) node() (asked askedNode, err error) {
 		if address = h.Config.API.Listen; strings.HasPrefix(address, ":") {
 			address = "localhost" + address
 		}
-		if len(nodes) > 0 { // it may hold an API key
-			address = nodes[0]
+		if h.Config.API.NeedsKey != "" {
+			address = "home:" + h.OwnAPIKey() + "@" + address
 		}
 	case len(nodes) > 0:
 		address = nodes[0]

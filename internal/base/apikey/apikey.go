@@ -27,6 +27,9 @@ type Key struct {
 	Operator bool       `toml:"operator"`
 }
 
+// Hash returns what a server keeps of a secret.
+func Hash(secret string) chain.Hash { return sha256.Sum256([]byte(secret)) }
+
 // A List is the file's content.
 type List struct {
 	Version int   `toml:"version" comment:"API keys, which 'kestrel apikey' manages. The server rereads this file when it changes."`
@@ -55,7 +58,7 @@ func (l *List) Check(c *tomlfile.Checker) {
 // Add lists a key with a new secret, and returns that.
 func (l *List) Add(key Key) (secret string) {
 	secret = Prefix + rand.Text()
-	key.Hash = sha256.Sum256([]byte(secret))
+	key.Hash = Hash(secret)
 	l.Keys = append(l.Keys, key)
 	return secret
 }
@@ -80,4 +83,4 @@ func (l *List) Ring() *Ring {
 }
 
 // Find returns nil for a secret that is not listed.
-func (r *Ring) Find(secret string) *Key { return r.byHash[sha256.Sum256([]byte(secret))] }
+func (r *Ring) Find(secret string) *Key { return r.byHash[Hash(secret)] }

@@ -29,13 +29,14 @@ type Gate struct {
 	keys func() *apikey.Ring
 }
 
-// OpenGate reads a file of keys, which need not exist yet, and rereads it until ctx ends.
-func OpenGate(ctx context.Context, need Need, path string, log *slog.Logger) (Gate, error) {
+// OpenGate reads a file of keys, which need not exist yet, and rereads it until ctx ends. It knows some more beside those.
+func OpenGate(ctx context.Context, need Need, path string, log *slog.Logger, more ...apikey.Key) (Gate, error) {
 	keys, err := reread(ctx, log, func(file reading) (*apikey.Ring, error) {
 		if file.err != nil && !errors.Is(file.err, fs.ErrNotExist) {
 			return nil, file.err
 		}
 		list, err := apikey.Parse(path, file.contents[0])
+		list.Keys = append(list.Keys, more...)
 		return list.Ring(), err
 	}, path)
 	return Gate{need, keys}, err

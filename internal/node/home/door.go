@@ -2,12 +2,18 @@ package home
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/apikey"
 	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/base/tomlfile"
+	"harbor.example/kestrel/internal/base/wholefile"
 )
 
 // TLSConfig is a node's [api.tls] table, or the anchor's [tls].
@@ -46,7 +52,23 @@ func (d doorConfig) check(c *tomlfile.Checker) {
 
 // OpenDoor reads what the API's settings name, and binds the address for TLS. The files are reread until ctx ends.
 func (n *Node) OpenDoor(ctx context.Context, log *slog.Logger) (intake.Door, error) {
-	return n.openDoor(ctx, n.Config.API.door(), log)
+	return n.openDoor(ctx, n.Config.API.door(), log, apikey.Key{Name: "of the home", Hash: apikey.Hash(n.OwnAPIKey()), Share: 10, Operator: true})
+}
+
+// OwnAPIKey is an operator's, and is known to whoever can read the node's private key. Commands that are given the home use it.
+func (n *Node) OwnAPIKey() string {
+	return apikey.Prefix + chain.Digest("kestrel/own-api-key/v1", []chain.Hash{n.Key.Seed()}).String()
+}
+
+// CopyAPIKeys gives another member's home this one's keys, if it has any.
+func (a *Anchor) CopyAPIKeys(dir string) error {
+	text, err := os.ReadFile(a.Path(APIKeysFile))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return wholefile.WriteBytes(filepath.Join(dir, APIKeysFile), 0o644, text)
 }
 
 // OpenDoor is as a node's.
@@ -54,11 +76,11 @@ func (a *Anchor) OpenDoor(ctx context.Context, log *slog.Logger) (intake.Door, e
 	return a.openDoor(ctx, a.Config.door(), log)
 }
 
-func (h *Home) openDoor(ctx context.Context, d doorConfig, log *slog.Logger) (door intake.Door, err error) {
+func (h *Home) openDoor(ctx context.Context, d doorConfig, log *slog.Logger, own ...apikey.Key) (door intake.Door, err error) {
 	if door.Proxies, err = intake.ParseProxies(d.proxies); err != nil {
 		return door, err
 	}
-	if door.Gate, err = intake.OpenGate(ctx, intake.Need(*d.needsKey), h.Path(APIKeysFile), log); err != nil || d.tls == nil {
+	if door.Gate, err = intake.OpenGate(ctx, intake.Need(*d.needsKey), h.Path(APIKeysFile), log, own...); err != nil || d.tls == nil {
 		return door, err
 	}
 	if door.Secure, err = intake.ListenTLS(ctx, d.tls.Listen, h.Path(d.tls.Certificate), h.Path(d.tls.Key), log); err != nil {
