@@ -70,3 +70,8 @@ func (g *AnchorGroup) Spare() int {
 	counted := len(slices.DeleteFunc(slices.Clone(g.Members), func(m AnchorMember) bool { return !m.Counts }))
 	return min(g.Voting(), counted) - (counted/2 + 1)
 }
+
+// Handovers answers GET /v1/handovers, with each change of the anchor's key since genesis.
+type Handovers struct {
+	Handovers []chain.Handover `json:"handovers"`
+}

@@ -106,15 +106,11 @@ func (c *Client) headers(ctx context.Context, node string, newest chain.BatchRef
 
 // firstAnchored returns the first block that the anchor accepted at or past both a height and a batch's seq.
 func (c *Client) firstAnchored(ctx context.Context, height chain.Height, seq uint64) (*chain.Header, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.patience)
-	defer cancel()
-	entry, err := c.anchor.FirstProof(ctx, height, seq)
+	entry, err := c.firstProof(ctx, height, seq)
 	if err != nil {
 		return nil, err
-	} else if entry.Proof == nil {
-		return nil, errors.New("its entry holds no proof")
 	}
-	return entry.Proof, entry.Verify(c.ChainID(), c.checker.Anchor, c.checker.Verifier)
+	return entry.Proof, nil
 }
 
 func (c *Client) leadsTo(ctx context.Context, batch, tip chain.BatchRef) bool {

@@ -49,7 +49,7 @@ func (c *Client) proveAccount(ctx context.Context, address chain.Key, checkpoint
 			}
 			return err
 		}
-		account, block, err := c.checker.VerifyBalance(&p, address)
+		account, block, err := c.verifyBalance(ctx, &p, address)
 		switch {
 		case err != nil:
 			return fmt.Errorf("its proof does not hold: %w", err)
@@ -64,4 +64,12 @@ func (c *Client) proveAccount(ctx context.Context, address chain.Key, checkpoint
 		return proven, fmt.Errorf("%w: %w", errRefused, absent[0])
 	}
 	return proven, err
+}
+
+func (c *Client) verifyBalance(ctx context.Context, p *receiptproof.Balance, address chain.Key) (account chain.Account, block chain.Header, err error) {
+	err = c.checkAnchored(ctx, p.Anchored, func(checker receiptproof.Checker) (err error) {
+		account, block, err = checker.VerifyBalance(p, address)
+		return err
+	})
+	return account, block, err
 }

@@ -36,6 +36,8 @@ type Config struct {
 	Genesis *chain.Genesis
 	// Anchor is the URL of the anchor's HTTP API, or those of its members with commas.
 	Anchor string
+	// AnchorKey, if set, is a key that the anchor has had. The client then believes none from before it.
+	AnchorKey chain.Key
 	// Nodes are the URLs of nodes' HTTP APIs, which are tried in order. Any URL may hold an API key, as in https://NAME:KEY@HOST.
 	Nodes []string
 	// Witnesses is how many nodes must agree on what has no proof: a balance,
@@ -61,7 +63,8 @@ type Client struct {
 
 // shared is what a Client has in common with those that Each returns.
 type shared struct {
-	genesis  *chain.Genesis
+	genesis *chain.Genesis
+	// checker has the anchor's first key, so an anchored proof goes through checkAnchored.
 	checker  receiptproof.Checker
 	patience time.Duration
 	http     *http.Client
@@ -69,11 +72,13 @@ type shared struct {
 	clocks   clocks
 	depths   depths
 	// terms are the newest that the anchor has signed for this client, or nil.
-	terms  atomic.Pointer[anchor.Terms]
-	proven proven
-	walks  walks
-	rows   provedRows
-	posts  postSizes
+	terms    atomic.Pointer[anchor.Terms]
+	keys     anchorKeys
+	reissues reissues
+	proven   proven
+	walks    walks
+	rows     provedRows
+	posts    postSizes
 }
 
 // anchorCalls are those of a remote.Client.
@@ -122,6 +127,7 @@ func New(cfg Config) (*Client, error) {
 		rows:     provedRows{most: rowsKept},
 	}
 	dial.Trust(c.http, cfg.RootCAs)
+	c.keys.turn, c.keys.known, c.keys.trusted = make(chan struct{}, 1), anchor.FirstKeys(cfg.Genesis), []chain.Key{cmp.Or(cfg.AnchorKey, cfg.Genesis.Anchor)}
 	c.posts.uplink.Store(api.MaxBulkPayments)
 	return c, nil
 }

@@ -93,7 +93,12 @@ func (c *Client) rulesAt(ctx context.Context, node string, checkpoint chain.Heig
 	if err := c.call(ctx, node+"/v1/rules/proof", 0, nil, &p); err != nil {
 		return nil, nil, err
 	}
-	book, block, err := c.checker.VerifyRules(&p, c.genesis.LedgerRules())
+	var book *chain.RuleBook
+	var block chain.Header
+	err := c.checkAnchored(ctx, p.Anchored, func(checker receiptproof.Checker) (err error) {
+		book, block, err = checker.VerifyRules(&p, c.genesis.LedgerRules())
+		return err
+	})
 	switch {
 	case err != nil:
 		return nil, nil, fmt.Errorf("its proof of the rules does not hold: %w", err)

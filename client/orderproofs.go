@@ -134,7 +134,12 @@ func (t *tableReading) readPart(ctx context.Context, keys chain.OrderRange) (sig
 	case list.Table == nil:
 		return sight{}, errors.New("its list of orders has no proof")
 	}
-	view, block, err := t.checker.VerifyOrders(list.Table, t.payer)
+	var view *chain.OrderView
+	var block chain.Header
+	err := t.checkAnchored(ctx, list.Table.Anchored, func(checker receiptproof.Checker) (err error) {
+		view, block, err = checker.VerifyOrders(list.Table, t.payer)
+		return err
+	})
 	if err != nil {
 		return sight{}, fmt.Errorf("its proof does not hold: %w", err)
 	}
@@ -158,7 +163,7 @@ func (c *Client) accountSight(ctx context.Context, node string, payer chain.Key)
 	if err := c.call(ctx, node+"/v1/accounts/"+payer.String()+"/proof", 0, nil, &p); err != nil {
 		return sight{}, plain(err)
 	}
-	account, block, err := c.checker.VerifyBalance(&p, payer)
+	account, block, err := c.verifyBalance(ctx, &p, payer)
 	if err != nil {
 		return sight{}, fmt.Errorf("its proof does not hold: %w", err)
 	}

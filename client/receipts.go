@@ -107,7 +107,11 @@ func (c *Client) verify(ctx context.Context, node string, p *receiptproof.Proof,
 			return Outcome{}, errors.New("it has a certificate, but only the anchor can tell if that still counts: " + err.Error())
 		}
 	}
-	verdict, err := c.checker.VerifyShort(p, id, terms, func(batch, tip chain.BatchRef) error { return c.checkAncestor(ctx, node, batch, tip) })
+	var verdict receiptproof.Verdict
+	err := c.checkAnchored(ctx, p.Anchored, func(checker receiptproof.Checker) (err error) {
+		verdict, err = checker.VerifyShort(p, id, terms, func(batch, tip chain.BatchRef) error { return c.checkAncestor(ctx, node, batch, tip) })
+		return err
+	})
 	if err != nil {
 		return Outcome{}, fmt.Errorf("its proof does not hold: %w", err)
 	}

@@ -11,7 +11,7 @@ import (
 
 // freshTerms returns the anchor's terms as of now or later, for a certificate by the set at cursor.
 func (c *Client) freshTerms(ctx context.Context, cursor uint64) (*anchor.Terms, error) {
-	q := anchor.Question{Cursor: cursor}
+	q := anchor.Question{Cursor: cursor, Handovers: c.keys.now().Handovers}
 	_, _ = rand.Read(q.Challenge[:]) // documented never to fail
 	last := c.terms.Load()
 	if last != nil {
@@ -31,6 +31,9 @@ func (c *Client) freshTerms(ctx context.Context, cursor uint64) (*anchor.Terms, 
 	if errors.Is(err, anchor.ErrDiverged) && c.losesNothing(ctx, last, terms) {
 		q.Since = anchor.Prefix{}
 		err = terms.Check(c.checker.ChainID, c.checker.Anchor, c.checker.Verifier, q)
+	}
+	if err == nil {
+		err = c.keys.follow(c.checker.Verifier, terms.Handovers)
 	}
 	if err != nil {
 		c.anchor.PassOver()

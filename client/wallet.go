@@ -34,6 +34,9 @@ func (c *Client) OpenWallet(key chain.Signer, dir string) (*Wallet, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("make the folder for the wallet's book: %w", err)
 	}
+	if err := c.keys.rememberIn(dir); err != nil {
+		return nil, err
+	}
 	w, stem := c.Wallet(key), filepath.Join(dir, fmt.Sprintf("%.16s-%.16s.", key.Public().String(), c.ChainID().String()))
 	w.shelf.open = func() bookFile { return sharedlog.New[page](stem + "orders") }
 	w.shelf.opened = func(b *book) error { return readReleased(b, stem) }

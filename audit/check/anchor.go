@@ -27,7 +27,12 @@ func (a *audit) checkAnchor() {
 	nonces := map[spec.Hash]uint64{}
 	var epochStart *record.Entry
 	for i, entry := range a.Log {
-		if entry.Index != uint64(i) || entry.Prev != link || !spec.Verify(a.Genesis.Anchor, entry.Digest(a.chain), entry.Signature) {
+		key := a.log.Key()
+		if h := entry.Handover(); h != nil {
+			a.checkHandover(i, h)
+			key = h.Key
+		}
+		if entry.Index != uint64(i) || entry.Prev != link || !spec.Verify(key, entry.Digest(a.chain), entry.Signature) {
 			a.violate(Interface, "entry %d of the anchor's log is not signed and chained", i)
 		}
 		link = entry.Link(a.chain)

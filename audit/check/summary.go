@@ -29,16 +29,16 @@ func (a *audit) checkAged() {
 	if s := aged.Status; s.Fork != log.Fork || s.Checkpoint.Hash != log.Checkpoint.Hash() || s.Registrations.Posted != log.Posted {
 		a.violate(Summaries, "after a restart from its summary the anchor says %+v, which its log does not give", s)
 	}
-	if flaw := a.summaryFlaw(aged, log.Checkpoint); flaw != "" {
+	if flaw := a.summaryFlaw(aged, log); flaw != "" {
 		a.violate(Summaries, "the summary %s", flaw)
 	}
 	if b := aged.Bridge; b == nil || b.Len >= uint64(len(aged.Served)) || b.Hash != aged.Served[b.Len].Prev ||
-		!spec.Verify(a.Genesis.Anchor, b.Digest(a.chain, *aged.Summary), b.Signature) {
+		!spec.Verify(log.Key(), b.Digest(a.chain, *aged.Summary), b.Signature) {
 		a.violate(Summaries, "no signed bridge joins the log's first entries to the summary")
 	}
 }
 
-func (a *audit) summaryFlaw(aged *record.Aged, checkpoint spec.Header) string {
+func (a *audit) summaryFlaw(aged *record.Aged, log *spec.Log) string {
 	s, newest := *aged.Summary, aged.Served[len(aged.Served)-1]
 	var fold spec.Fold
 	switch {
@@ -46,11 +46,11 @@ func (a *audit) summaryFlaw(aged *record.Aged, checkpoint spec.Header) string {
 		return "does not end at a proof of the log"
 	case s.Last.Proof.Carrying:
 		return "ends in a carry"
-	case s.Last.Proof.Tip.Seq+spec.SummaryBatches > checkpoint.Tip.Seq || s.Last.Time+uint64(spec.SummaryAge.Milliseconds()) > newest.Time:
+	case s.Last.Proof.Tip.Seq+spec.SummaryBatches > log.Checkpoint.Tip.Seq || s.Last.Time+uint64(spec.SummaryAge.Milliseconds()) > newest.Time:
 		return "is too young"
 	case guest.Unmarshal(s.Fold, &fold) != nil || !a.foldIsTrue(fold, aged.Served[:s.Last.Index+1]):
 		return "is not what the log adds up to"
-	case !spec.Verify(a.Genesis.Anchor, s.Digest(a.chain), s.Signature):
+	case !spec.Verify(log.Key(), s.Digest(a.chain), s.Signature):
 		return "is not signed by the anchor"
 	}
 	return ""

@@ -53,6 +53,7 @@ type Entry struct {
 	Renewal      bool          `json:"renewal,omitempty"`
 	ForkBlock    *Hash         `json:"fork_block,omitempty"`
 	New          bool          `json:"new,omitempty"`
+	Fact         *Fact         `json:"fact,omitempty"`
 	Signature    Signature     `json:"signature"`
 }
 
@@ -86,6 +87,9 @@ func (e Entry) Digest(chain Hash) Hash {
 	if e.New {
 		digest = H("kestrel/new/v1", []Hash{digest})
 	}
+	if e.Fact != nil {
+		digest = e.Fact.digest(digest)
+	}
 	return digest
 }
 
@@ -112,7 +116,9 @@ type Log struct {
 	// Records names the signing record in each key's newest start.
 	Records map[Hash]Hash
 	// Tokens holds the marks of the operator's tokens, oldest first.
-	Tokens        []Hash
+	Tokens []Hash
+	// Keys are the anchor's, oldest first.
+	Keys          []Hash
 	genesis       *Genesis
 	chain         Hash
 	registrations []Registration
@@ -122,12 +128,14 @@ type Log struct {
 }
 
 func NewLog(g *Genesis) *Log {
-	return &Log{Terms: Terms{Checkpoint: g.Header()}, Unstarted: map[Hash]bool{}, Removed: map[Hash]bool{}, Records: map[Hash]Hash{}, genesis: g, chain: g.ChainID(), cursorHashes: []Hash{{}}, sets: map[uint64]Set{}}
+	return &Log{Terms: Terms{Checkpoint: g.Header()}, Unstarted: map[Hash]bool{}, Removed: map[Hash]bool{}, Records: map[Hash]Hash{}, Keys: []Hash{g.Anchor}, genesis: g, chain: g.ChainID(), cursorHashes: []Hash{{}}, sets: map[uint64]Set{}}
 }
 
 // Add folds in the next entry.
 func (l *Log) Add(e Entry) {
 	switch {
+	case e.Handover() != nil:
+		l.Keys = append(l.Keys, e.Handover().Key)
 	case e.Registration != nil:
 		next := H("kestrel/cursor/v1", []Hash{l.cursorHashes[l.Posted], e.Registration.Digest(l.chain)})
 		l.cursorHashes = append(l.cursorHashes, next)

@@ -99,7 +99,7 @@ func withSignature(digest chain.Hash, s chain.Signature) chain.Hash {
 // Verify checks a lone entry against the anchor's key.
 func (e *Entry) Verify(chainID chain.Hash, anchor chain.Key, v chain.Verifier) error {
 	if !v.Verify(chain.Claim{Key: anchor, Digest: e.Digest(chainID), Signature: e.Signature}) {
-		return fmt.Errorf("entry %d is not signed by this chain's anchor", e.Index)
+		return fmt.Errorf("entry %d is %w", e.Index, ErrUnsigned)
 	}
 	return nil
 }

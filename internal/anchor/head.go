@@ -14,6 +14,8 @@ type Head struct {
 	Len       uint64          `json:"len"`
 	Hash      chain.Hash      `json:"hash"`
 	Signature chain.Signature `json:"signature"`
+	// Handovers lead to the key that signed.
+	Handovers []chain.Handover `json:"handovers,omitempty"`
 }
 
 // Digest is what the anchor signs.
@@ -23,7 +25,7 @@ func (h *Head) Digest(chainID chain.Hash) chain.Hash {
 
 // SignHead answers a challenge with the log's length.
 func (l *Log) SignHead(key chain.Signer, challenge chain.Hash) Head {
-	head := Head{Challenge: challenge, Len: l.Len(), Hash: l.head}
+	head := Head{Challenge: challenge, Len: l.Len(), Hash: l.head, Handovers: l.Keys().Handovers}
 	head.Signature = key.Sign(head.Digest(l.chainID))
 	return head
 }
@@ -34,8 +36,8 @@ func (l *Log) CheckHead(v chain.Verifier, head Head, challenge chain.Hash) error
 	if head.Challenge != challenge {
 		return errors.New("head answers another challenge")
 	}
-	if !v.Verify(chain.Claim{Key: l.genesis.Anchor, Digest: head.Digest(l.chainID), Signature: head.Signature}) {
-		return errors.New("head is not signed by this chain's anchor")
+	if _, err := l.Keys().Signers(v, head.Handovers, head.Digest(l.chainID), head.Signature); err != nil {
+		return fmt.Errorf("head is %w", err)
 	}
 	return nil
 }
@@ -49,9 +51,13 @@ func (l *Log) CheckFresh(head Head, held uint64) error {
 	return l.Agrees(head)
 }
 
-// Contradicts reports whether the anchor signed e in place of an entry of this log.
+// Contradicts reports whether some key of the anchor signed e in place of an entry of this log.
 func (l *Log) Contradicts(v chain.Verifier, e *Entry) bool {
-	return e.Index+1 >= l.First() && e.Index < l.Len() && e.Hash(l.chainID) != l.HashAt(e.Index+1) && e.Verify(l.chainID, l.genesis.Anchor, v) == nil
+	if e.Index+1 < l.First() || e.Index >= l.Len() || e.IsReissued() || e.Hash(l.chainID) == l.HashAt(e.Index+1) {
+		return false
+	}
+	_, err := l.Keys().SignerOf(v, e)
+	return err == nil
 }
 
 // Agrees checks that a head ends a prefix of this log. Each entry's hash covers

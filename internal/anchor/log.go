@@ -96,7 +96,7 @@ func (l *Log) CheckExtension(v chain.Verifier, entries []Entry) ([]Entry, error)
 	if entries[0].Index > l.Len() {
 		return nil, fmt.Errorf("%w: got entry %d, need %d", ErrGap, entries[0].Index, l.Len())
 	}
-	if err := entries[len(entries)-1].Verify(l.chainID, l.genesis.Anchor, v); err != nil {
+	if err := l.checkLastSignature(v, entries); err != nil {
 		return nil, err
 	}
 	for i := 1; i < len(entries); i++ {

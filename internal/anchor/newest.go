@@ -23,11 +23,8 @@ func (l *Log) Newest() *Newest {
 	return &Newest{*proof, membersOf(l.SetAt(block.SetCursor))}
 }
 
-// Check returns the set, if the anchor's signature covers it.
-func (n *Newest) Check(chainID chain.Hash, anchor chain.Key, v chain.Verifier) (*chain.Set, error) {
-	if err := n.Proof.Verify(chainID, anchor, v); err != nil {
-		return nil, err
-	}
+// Set returns the signers, if the entry's signature covers them.
+func (n *Newest) Set() (*chain.Set, error) {
 	if set := setOfMembers(n.Signers); n.Proof.Proof != nil && n.Proof.Proof.SetHash == set.Hash() {
 		return set, nil
 	}
@@ -55,11 +52,8 @@ func (l *Log) LastReset() *Reset {
 	return &Reset{opening, terms.Block, membersOf(l.SetAt(terms.Block.SetCursor))}
 }
 
-// Check returns the set, if the anchor's signature covers it.
-func (r *Reset) Check(chainID chain.Hash, anchor chain.Key, v chain.Verifier) (*chain.Set, error) {
-	if err := r.Opening.Verify(chainID, anchor, v); err != nil {
-		return nil, err
-	}
+// Set returns the signers, if the entry's signature covers them.
+func (r *Reset) Set() (*chain.Set, error) {
 	if set, named := setOfMembers(r.Signers), r.Opening.ForkBlock; named != nil && *named == r.Block.Hash() && r.Block.SetHash == set.Hash() {
 		return set, nil
 	}

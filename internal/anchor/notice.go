@@ -35,7 +35,7 @@ func (l *Log) CheckNotice(v chain.Verifier, n *Notice) error {
 	switch b := n.Block; {
 	case !l.Awaits(b) || b.Height > l.Checkpoint().Height+MaxProof || b.Cursor > l.Registrations() || b.CursorHash != l.CursorHash(b.Cursor):
 		return errors.New("the notice's block can't follow this log")
-	case !v.Verify(chain.Claim{Key: l.genesis.Anchor, Digest: l.noticeDigest(b, n.Time), Signature: n.Signature}):
+	case !v.Verify(chain.Claim{Key: l.Keys().Current(), Digest: l.noticeDigest(b, n.Time), Signature: n.Signature}):
 		return errors.New("the notice is not signed by this chain's anchor")
 	}
 	return nil
@@ -44,7 +44,7 @@ func (l *Log) CheckNotice(v chain.Verifier, n *Notice) error {
 // LenFor counts the entries that a copy of this log needs for the notice of a block: the checkpoint, the fork and its registrations.
 // It needs the newest start too, which tells a later restore that no reset which that start lacked can stand.
 func (l *Log) LenFor(block chain.Header) uint64 {
-	least := l.Opening(l.Fork()).Index
+	least := max(l.Opening(l.Fork()).Index, l.HandedOverAt())
 	if proof := l.ProofOf(l.Checkpoint().Height); proof != nil {
 		least = max(least, proof.Index)
 	}

@@ -15,22 +15,24 @@ type roster struct {
 	// removed holds the keys that may never register again.
 	removed map[chain.Key]bool
 	// records names the one signing record that each key may sign by. None is forgotten, or an older one would pass again.
-	records map[chain.Key]chain.Hash
-	tokens  []chain.Hash
-	lineage Lineage
-	facts   facts
-	book    rulebook
+	records   map[chain.Key]chain.Hash
+	tokens    []chain.Hash
+	lineage   Lineage
+	facts     facts
+	book      rulebook
+	handovers []loggedHandover
 }
 
 // rosterLists is a roster as a summary holds it. Logs from before there were rosters give empty
 // lists, so their keys count as having signed, and their summaries keep their bytes.
 type rosterLists struct {
-	Unstarted []chain.Key  `json:"unstarted,omitempty"`
-	Removed   []chain.Key  `json:"removed,omitempty"`
-	Tokens    []chain.Hash `json:"tokens,omitempty"`
-	Lineage   Lineage      `json:"lineage,omitempty"`
-	Records   []listing    `json:"records,omitempty"`
-	Facts     []Fact       `json:"facts,omitempty"`
+	Unstarted []chain.Key      `json:"unstarted,omitempty"`
+	Removed   []chain.Key      `json:"removed,omitempty"`
+	Tokens    []chain.Hash     `json:"tokens,omitempty"`
+	Lineage   Lineage          `json:"lineage,omitempty"`
+	Records   []listing        `json:"records,omitempty"`
+	Facts     []Fact           `json:"facts,omitempty"`
+	Handovers []loggedHandover `json:"handovers,omitempty"`
 	rulebook
 }
 
@@ -43,7 +45,7 @@ type listing struct {
 func (l *Log) rosterAfter(lists rosterLists, entries []Entry) roster {
 	r := roster{
 		unstarted: setOf(lists.Unstarted), removed: setOf(lists.Removed), records: map[chain.Key]chain.Hash{},
-		tokens: slices.Clone(lists.Tokens), lineage: slices.Clone(lists.Lineage), facts: facts{}, book: lists.rulebook,
+		tokens: slices.Clone(lists.Tokens), lineage: slices.Clone(lists.Lineage), facts: facts{}, book: lists.rulebook, handovers: lists.Handovers,
 	}
 	for _, f := range lists.Facts {
 		r.facts.keep(f)
@@ -61,6 +63,8 @@ func (r *roster) note(e *Entry, g *chain.Genesis) {
 	switch {
 	case e.IsRuleStep():
 		r.book = r.book.after(e, g)
+	case e.Handover() != nil:
+		r.handovers = append(slices.Clip(r.handovers), loggedHandover{*e.Handover(), e.Index})
 	case e.Fact != nil:
 		r.facts.keep(*e.Fact)
 	case e.Token != nil:
@@ -98,6 +102,7 @@ func (l *Log) NeedsMark(key chain.Key) bool { return !l.names(key) || l.Unstarte
 
 func (r *roster) lists() rosterLists {
 	lists := rosterLists{Unstarted: listOf(r.unstarted), Removed: listOf(r.removed), Tokens: r.tokens, Lineage: r.lineage, Facts: r.facts.list(), rulebook: r.book}
+	lists.Handovers = r.handovers
 	for _, key := range listOf(r.records) {
 		lists.Records = append(lists.Records, listing{key, r.records[key]})
 	}

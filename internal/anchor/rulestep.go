@@ -46,11 +46,11 @@ func (e *Entry) ruleStep() (step RuleStep, err error) {
 	return step, err
 }
 
-// checkRuleSteps checks each step in a run against the log just before it.
+// checkRuleSteps checks each step in a run, and each hand-over, against the log just before it.
 func (l *Log) checkRuleSteps(v chain.Verifier, run []Entry) error {
 	before := l
 	for i := range run {
-		if !run[i].IsRuleStep() {
+		if !run[i].IsRuleStep() && run[i].Handover() == nil {
 			continue
 		}
 		if between := run[before.Len()-l.Len() : i]; len(between) > 0 {
@@ -78,6 +78,9 @@ func (l *Log) scratch() *Log {
 // CheckRuleStep says why a step can't be the log's next entry, or returns nil. Every reader runs it, so the
 // anchor's signature alone changes no rule.
 func (l *Log) CheckRuleStep(v chain.Verifier, e *Entry) error {
+	if h := e.Handover(); h != nil {
+		return l.checkApproved(h)
+	}
 	step, err := e.ruleStep()
 	if err != nil {
 		return fmt.Errorf("malformed step of a change of rules: %w", err)

@@ -1,6 +1,7 @@
 package anchor
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -36,6 +37,8 @@ type Summary struct {
 	// Fold is signed as bytes, so that nothing large is decoded before it is checked.
 	Fold      []byte          `json:"fold"`
 	Signature chain.Signature `json:"signature"`
+	// Handovers lead to the key that signed. They may be later than the summary's last entry.
+	Handovers []chain.Handover `json:"handovers,omitempty"`
 }
 
 // A fold is what the entries up to a summary's last leave for later ones to build on.
@@ -61,17 +64,29 @@ func (s *Summary) Digest(chainID chain.Hash) chain.Hash {
 	return chain.Digest("kestrel/anchor-summary/v1", []chain.Hash{chainID, s.Last.Hash(chainID), sha256.Sum256(s.Fold)})
 }
 
-// Verify checks the summary against the anchor's key.
-func (s *Summary) Verify(chainID chain.Hash, anchor chain.Key, v chain.Verifier) error {
-	if s.Last.Proof == nil || !v.Verify(chain.Claim{Key: anchor, Digest: s.Digest(chainID), Signature: s.Signature}) {
-		return errors.New("the summary is not signed by this chain's anchor")
+// Verify returns the key that signed the summary, unless a reader knows that to be retired.
+func (s *Summary) Verify(known Keys, v chain.Verifier) (chain.Key, error) {
+	keys, err := known.Signers(v, s.Handovers, s.Digest(known.ChainID), s.Signature)
+	if err != nil || s.Last.Proof == nil {
+		return chain.Key{}, fmt.Errorf("the summary is %w", cmp.Or(err, ErrUnsigned))
 	}
-	return nil
+	return keys.Current(), nil
+}
+
+// SignSummary returns one under the log's key.
+func (l *Log) SignSummary(key chain.Signer, s Summary) *Summary {
+	s.Signature, s.Handovers = key.Sign(s.Digest(l.chainID)), l.Keys().Handovers
+	return &s
 }
 
 func (s *Summary) unfold() (f fold, err error) {
 	if err := foldDecoder.Unmarshal(s.Fold, &f); err != nil || len(f.Epochs) == 0 {
 		return f, errors.Join(errors.New("the summary is of a form that this program can't read"), err)
+	}
+	for i, h := range f.Handovers {
+		if i >= len(s.Handovers) || s.Handovers[i] != h.Handover {
+			return f, fmt.Errorf("the summary is %w", ErrRetired)
+		}
 	}
 	for _, fact := range f.Facts {
 		if err := fact.checkUnderstood(); err != nil {
@@ -118,9 +133,7 @@ func (l *Log) Summarize(key chain.Signer, p Period) *Summary {
 	if i < 0 || reached < l.entries[i].Proof.Tip.Seq+p.Batches || l.entries[len(l.entries)-1].Time.Sub(l.entries[i].Time) < p.Age {
 		return nil
 	}
-	s := &Summary{Last: l.entries[i], Fold: codec.Encode(l.foldAt(i))}
-	s.Signature = key.Sign(s.Digest(l.chainID))
-	return s
+	return l.SignSummary(key, Summary{Last: l.entries[i], Fold: codec.Encode(l.foldAt(i))})
 }
 
 func (l *Log) foldAt(i int) *fold {
@@ -152,7 +165,7 @@ func (l *Log) foldAt(i int) *fold {
 
 // CheckSummary checks a summary's signature, and that it is of this log if the log holds its last entry.
 func (l *Log) CheckSummary(v chain.Verifier, s *Summary) error {
-	if err := s.Verify(l.chainID, l.genesis.Anchor, v); err != nil || s.Len() > l.Len() {
+	if _, err := s.Verify(l.Keys(), v); err != nil || s.Len() > l.Len() {
 		return err
 	}
 	return l.Agrees(Head{Len: s.Len(), Hash: s.Last.Hash(l.chainID)})
@@ -166,8 +179,9 @@ func (l *Log) CheckBridge(v chain.Verifier, s *Summary, b *Bridge) error {
 		return nil
 	case b == nil || b.Len != l.Len():
 		return fmt.Errorf("%w: nothing joins the summary to entry %d", ErrGap, l.Len())
-	case !v.Verify(chain.Claim{Key: l.genesis.Anchor, Digest: b.digest(l.chainID, s), Signature: b.Signature}):
-		return errors.New("the bridge to the summary is not signed by this chain's anchor")
+	}
+	if _, err := l.Keys().Signers(v, s.Handovers, b.digest(l.chainID, s), b.Signature); err != nil {
+		return fmt.Errorf("the bridge to the summary is %w", err)
 	}
 	return l.Agrees(Head{Len: b.Len, Hash: b.Hash})
 }

@@ -30,6 +30,8 @@ type Terms struct {
 	Cursor    uint64          `json:"cursor"`
 	SetHash   chain.Hash      `json:"set_hash"`
 	Signature chain.Signature `json:"signature"`
+	// Handovers lead to the key that signed.
+	Handovers []chain.Handover `json:"handovers,omitempty"`
 
 	// Validators are left out for a reader that has the set.
 	Validators []Member `json:"validators,omitempty"`
@@ -46,7 +48,7 @@ type Member struct {
 // Terms returns the unsigned terms for a certificate by the set at cursor.
 func (l *Log) Terms(cursor uint64) *Terms {
 	t := &Terms{
-		Log: Prefix{l.Len(), l.head}, Fork: l.Fork(), Checkpoint: l.Checkpoint(),
+		Log: Prefix{l.Len(), l.head}, Fork: l.Fork(), Checkpoint: l.Checkpoint(), Handovers: l.Keys().Handovers,
 		Required: l.Required(), Registrations: l.Registrations(), Cursor: min(max(cursor, l.Required()), l.Registrations()),
 	}
 	t.Set = l.SetAt(t.Cursor)
@@ -86,15 +88,18 @@ type Question struct {
 	// Since and Set are from the reader's last terms, if it has had any.
 	Since Prefix
 	Set   *chain.Set
+	// Handovers are those that the reader knows.
+	Handovers []chain.Handover
 }
 
-// Check checks that the anchor signed the terms in answer to q, and fills in Set.
-func (t *Terms) Check(chainID chain.Hash, anchor chain.Key, v chain.Verifier, q Question) error {
+// Check checks that the anchor signed the terms in answer to q, and fills in Set. The key is that of genesis.
+func (t *Terms) Check(chainID chain.Hash, first chain.Key, v chain.Verifier, q Question) error {
+	_, err := Keys{chainID, first, q.Handovers}.Signers(v, t.Handovers, t.Digest(chainID), t.Signature)
 	switch {
 	case t.Challenge != q.Challenge:
 		return errors.New("the terms answer another challenge")
-	case !v.Verify(chain.Claim{Key: anchor, Digest: t.Digest(chainID), Signature: t.Signature}):
-		return errors.New("the terms are not signed by this chain's anchor")
+	case err != nil:
+		return fmt.Errorf("the terms are %w", err)
 	case q.Since.Len > 0 && t.Since != q.Since:
 		return fmt.Errorf("%w (its first %d entries are not those that it showed before)", ErrDiverged, q.Since.Len)
 	}

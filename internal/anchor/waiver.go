@@ -14,6 +14,8 @@ type Waiver struct {
 	// Footing is the hash of the anchor's own, at the fork and cursor of the reader's.
 	Footing   chain.Hash      `json:"footing"`
 	Signature chain.Signature `json:"signature"`
+	// Handovers lead to the key that signed.
+	Handovers []chain.Handover `json:"handovers,omitempty"`
 }
 
 // A Footing is what a node's blocks rest on: so many entries of its log, which give a fork block and some registrations.
@@ -49,7 +51,7 @@ func (w *Waiver) digest(chainID, held chain.Hash, checkpoint chain.Header) chain
 
 // SignWaiver signs one for the log with a hash and a checkpoint.
 func (l *Log) SignWaiver(key chain.Signer, held chain.Hash, checkpoint chain.Header, next Entry, footing chain.Hash) *Waiver {
-	w := &Waiver{Next: next, Footing: footing}
+	w := &Waiver{Next: next, Footing: footing, Handovers: l.Keys().Handovers}
 	w.Signature = key.Sign(w.digest(l.chainID, held, checkpoint))
 	return w
 }
@@ -57,8 +59,9 @@ func (l *Log) SignWaiver(key chain.Signer, held chain.Hash, checkpoint chain.Hea
 // CheckWaiver checks that one is for this very log, and leaves it the entries that it needs. It may take a reset away,
 // since no validator signs for a reset until a quorum has saved it, and a restore loses no such reset.
 func (l *Log) CheckWaiver(v chain.Verifier, w *Waiver, needs uint64) error {
+	_, err := l.Keys().Signers(v, w.Handovers, w.digest(l.chainID, l.head, l.Checkpoint()), w.Signature)
 	switch kept := w.Next.Index; {
-	case !v.Verify(chain.Claim{Key: l.genesis.Anchor, Digest: w.digest(l.chainID, l.head, l.Checkpoint()), Signature: w.Signature}):
+	case err != nil:
 		return errors.New("the waiver is not signed by this chain's anchor for this log")
 	case kept <= l.First() || kept >= l.Len() || w.Next.Prev != l.HashAt(kept):
 		return errors.New("the waiver's entry does not follow one that is held here")

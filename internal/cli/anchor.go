@@ -3,8 +3,10 @@ package cli
 import (
 	"context"
 	"os"
+	"sync"
 
 	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/keyring"
 	"harbor.example/kestrel/internal/anchor/server"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/intake"
@@ -47,12 +49,21 @@ func (c *anchorCommand) serve(ctx context.Context, h *home.Anchor) error {
 		return err
 	}
 	defer door.Close()
+	ring := keyring.New(h.Key)
+	if _, err := h.SyncKeys(ring); err != nil {
+		return err
+	}
 	listener, err := intake.Listen("tcp", h.Config.Listen)
 	if err != nil {
 		return err
 	}
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	serving, served := context.WithCancel(context.WithoutCancel(ctx))
+	defer served()
+	watcher.Go(func() { watchKeys(serving, h, ring, log) })
 	return h.BlameGenesis(server.Serve(ctx, listener, server.Config{
-		Genesis: h.Genesis, Key: h.Key, Token: h.Token,
+		Genesis: h.Genesis, Key: h.Key, Keys: ring, Token: h.Token,
 		Door: door, Dir: data, Group: member, Alone: c.Alone, ListenFor: authority.RollCallTime,
 		Log: log, Loaded: h.RememberGenesis, Resigns: true,
 	}))

@@ -21,6 +21,7 @@ type groupCommand struct {
 	Add     groupAdd     `cmd:"" help:"Add running members to the group, or to a single anchor, and wait until they vote."`
 	Replace groupReplace `cmd:"" help:"Add a member, and then remove another."`
 	Remove  groupRemove  `cmd:"" help:"Remove a member."`
+	NewKey  groupNewKey  `cmd:"" help:"Make a key that can replace the anchor's, in a member's home."`
 	Reform  groupReform  `cmd:"" help:"As a last resort, name new members in a stopped one's home, when most of the old are gone for good."`
 }
 

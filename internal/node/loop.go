@@ -71,6 +71,8 @@ func (l *loop) run(ctx context.Context) error {
 		l.pool.SetTipTime(tipTime)
 		l.mesh.AllowBatches(l.store.LargestBatch())
 		l.history.SetState(history.State(l.replica.State()))
+		anchorKeys, _ := l.replica.AnchorKeys()
+		l.contact.SetHandovers(anchorKeys.Handovers)
 		l.contact.SetKeyInUse(l.mesh.KeyInUse())
 		l.contact.SetOtherRelease(l.mesh.OtherRelease())
 		l.contact.SetAnchorLead(time.Duration(l.clock.anchorLead.Load()))

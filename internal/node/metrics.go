@@ -65,6 +65,7 @@ func (scrape) Describe(chan<- *prometheus.Desc) {}
 func (n scrape) Collect(metrics chan<- prometheus.Metric) {
 	out := samples(metrics)
 	out.sample(prometheus.GaugeValue, "build_info", "1, with the release that the node runs.", 1, "release", release.Version())
+	out.gauge("too_old", "1 once the process has stopped because its build is too old for the chain.", 0)
 	out.gauge("protocol_spoken", "The latest version of the protocol that the build speaks.", float64(release.Newest()))
 	select {
 	case <-n.loaded:

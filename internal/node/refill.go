@@ -31,6 +31,7 @@ func (r *reader) refillPage(ctx context.Context, before uint64, body *bodySize) 
 	var held remote.Holding
 	if err := r.loop.call(ctx, func(rep *replica.Replica) {
 		if log := rep.Anchor(); log.First() < before && before <= log.Len() {
+			page.Handovers = log.Keys().Handovers
 			count := min(before-log.First(), uint64(body.entries()))
 			page.Entries, held = log.Entries(before-count, int(count)), remote.Holding{Len: log.Len(), Hash: log.Hash()}
 		}

@@ -103,3 +103,6 @@ func (r *Replica) Summarized() uint64 { return r.feed.Summarized() }
 
 // AnchorBase returns the summary that this node's copy of the log starts from, or nil if the copy is whole.
 func (r *Replica) AnchorBase() *anchor.Summary { return r.anchorLog.Base() }
+
+// AnchorKeys returns those that the node knows of, and whether the anchor has said since this start that they are the newest.
+func (r *Replica) AnchorKeys() (_ anchor.Keys, confirmed bool) { return r.freshness.Keys() }

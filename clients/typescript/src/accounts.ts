@@ -28,7 +28,7 @@ export async function provenBalance(chain: Chain, address: Hex, signal: AbortSig
         }
         throw error;
       });
-      const balance = verifyBalance(chain.genesis, said, address);
+      const balance = await chain.anchor.check(said, signal, (genesis, proof) => verifyBalance(genesis, proof, address));
       floor.checkFinal(balance.block.height);
       chain.floor.raise(balance.block, true);
       return balance;

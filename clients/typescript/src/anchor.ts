@@ -1,18 +1,30 @@
-import { hasCode, messageOf } from "./errors.js";
+import { type AnchorKeys, retired } from "./anchorkeys.js";
+import { ensure, hasCode, messageOf } from "./errors.js";
+import type { Nodes } from "./failover.js";
 import type { Genesis } from "./genesis.js";
 import { within } from "./http.js";
 import { newSeed } from "./key.js";
 import type { Get, Members } from "./members.js";
-import { continues, verifyEntry, verifyTerms } from "./proof.js";
-import { Entry, fromJSON, type Header, Terms } from "./shapes.js";
+import { continues, signedBy, unsigned, verifyEntry, verifyTerms } from "./proof.js";
+import { Entry, fromJSON, Handovers, type Header, Terms } from "./shapes.js";
+
+/** How long a client goes without asking whether the anchor's key has been replaced. */
+const keysLastMs = 60_000;
+const reissuesKept = 1024;
 
 /** An Anchor asks the anchor which certificates count, and holds it to what it has said before. */
 export class Anchor {
   #last?: Terms;
+  /** When the anchor or enough nodes were last asked about its key, if they have ever answered. */
+  #askedAt?: number;
+  /** The anchor's new entries for old blocks, by key and height. */
+  readonly #reissues = new Map<string, Entry>();
 
   constructor(
     private readonly members: Members,
     private readonly genesis: Genesis,
+    readonly keys: AnchorKeys,
+    private readonly nodes: Nodes,
     private readonly patienceMs: number,
     /** Throws unless a batch is a tip or one of its ancestors. */
     private readonly checkAncestor: (batch: Header["tip"], tip: Header["tip"], signal: AbortSignal) => Promise<void>,
@@ -25,6 +37,7 @@ export class Anchor {
 
   /** Returns terms that were signed after this call began, so calls never share a request. */
   async terms(signal: AbortSignal, cursor = 0n): Promise<Terms> {
+    await this.keys.recall(signal);
     try {
       return await within(signal, this.patienceMs, (signal) =>
         this.members.first(signal, (get, signal) => this.#ask(get, signal, cursor, this.#last)),
@@ -35,12 +48,79 @@ export class Anchor {
   }
 
   /** Returns the first block that the anchor accepted at or past both a height and a batch's seq. */
-  firstProof(height: bigint, seq: bigint, signal: AbortSignal): Promise<Header> {
+  async firstProof(height: bigint, seq: bigint, signal: AbortSignal): Promise<Header> {
+    await this.#learnKeys(signal);
+    return (await this.#firstEntry(height, seq, signal)).proof;
+  }
+
+  /** Runs a check of a proof against the anchor's newest key. If a retired one signed the proof's entry, the anchor's own takes its place. */
+  async check<P extends { anchored?: Entry | undefined }, T>(
+    proof: P,
+    signal: AbortSignal,
+    verify: (genesis: Genesis, proof: P) => T,
+  ): Promise<T> {
+    const { anchored } = proof;
+    if (anchored) await this.#learnKeys(signal);
+    const key = this.keys.current;
+    try {
+      return verify(this.#trust(), proof);
+    } catch (error) {
+      if (!anchored || messageOf(error) !== unsigned) throw error;
+    }
+    if (!this.keys.all.some((old) => signedBy(this.#trust(old), anchored))) {
+      await this.terms(signal).catch(() => {});
+      ensure(this.keys.current !== key, unsigned);
+      return this.check(proof, signal, verify);
+    }
+    const again = await this.#reissue(anchored.proof.height, signal);
+    return verify(this.#trust(), { ...proof, anchored: again });
+  }
+
+  #trust(anchor = this.keys.current): Genesis {
+    return { ...this.genesis, anchor };
+  }
+
+  /** Asks before it believes the key of genesis, which a lying node may have stolen. */
+  async #learnKeys(signal: AbortSignal): Promise<void> {
+    await this.keys.recall(signal);
+    if (this.#askedAt !== undefined && !this.keys.behind) {
+      if (Math.abs(Date.now() - this.#askedAt) < keysLastMs) return;
+      this.#askedAt = Date.now(); // Other calls go on meanwhile.
+    }
+    await this.terms(signal).catch(() => this.#askNodes(signal));
+    ensure(!this.keys.behind, "the anchor's key has been replaced, and only the anchor can name the new one");
+    ensure(this.#askedAt !== undefined, "neither the anchor nor enough nodes say whether the anchor's key has been replaced");
+  }
+
+  async #askNodes(signal: AbortSignal): Promise<void> {
+    const asking = this.nodes.all.map(async (node) =>
+      this.keys.hear((await node.ask("/v1/handovers", Handovers, signal)).said.handovers),
+    );
+    // A release with no such call has seen none.
+    const answers = (await Promise.allSettled(asking)).filter((a) => a.status === "fulfilled" || hasCode(a.reason, "not_found"));
+    if (answers.length >= this.nodes.witnesses) this.#askedAt = Date.now();
+  }
+
+  async #reissue(height: bigint, signal: AbortSignal): Promise<Entry> {
+    const name = `${this.keys.current} ${height}`;
+    try {
+      const entry = this.#reissues.get(name) ?? (await this.#firstEntry(height, 0n, signal));
+      if (this.#reissues.size === reissuesKept) this.#reissues.clear();
+      this.#reissues.set(name, entry);
+      return entry;
+    } catch (cause) {
+      throw new Error(`the entry is ${retired}, and the anchor did not confirm it: ${messageOf(cause)}`);
+    }
+  }
+
+  #firstEntry(height: bigint, seq: bigint, signal: AbortSignal): Promise<Entry> {
     return within(signal, this.patienceMs, (signal) =>
       this.members.first(signal, async (get) => {
         const entry = fromJSON(Entry, await get(`/v1/first-proof?height=${height}&seq=${seq}`));
-        verifyEntry(this.genesis, entry);
-        return entry.proof;
+        if (signedBy(this.#trust(), entry)) return entry;
+        await this.#ask(get, signal, 0n, this.#last);
+        verifyEntry(this.#trust(), entry);
+        return entry;
       }),
     );
   }
@@ -57,7 +137,10 @@ export class Anchor {
       throw error;
     }
     const restored = last && !continues(said, last) && (await this.#losesNothing(last, said, signal).catch(() => false));
-    const terms = verifyTerms(this.genesis, said, challenge, restored ? { ...last, log: said.since } : last);
+    const line = this.keys.lineOf(said.handovers);
+    const terms = verifyTerms(this.#trust(line.at(-1)), said, challenge, restored ? { ...last, log: said.since } : last);
+    await this.keys.follow(line, signal);
+    this.#askedAt = Date.now();
     if (!last || restored || terms.log.len >= (this.#last?.log.len ?? 0n)) this.#last = terms;
     return terms;
   }

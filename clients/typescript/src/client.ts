@@ -1,6 +1,7 @@
 import { type Account, provenBalance, sightAccount } from "./accounts.js";
 import { Ancestry } from "./ancestry.js";
 import { Anchor } from "./anchor.js";
+import { AnchorKeys } from "./anchorkeys.js";
 import { type Chain, Floor, floorNow } from "./chain.js";
 import { messageOf, Unknown } from "./errors.js";
 import { type ChainEvent, events } from "./events.js";
@@ -20,6 +21,8 @@ export interface Config {
   genesis: Genesis;
   /** The URL of the anchor's HTTP API, or those of its members, as an array or with commas. */
   anchor: string | string[];
+  /** A key that the anchor has had. The client then believes none from before it. */
+  anchorKey?: Hex;
   /** The URLs of nodes' HTTP APIs, which are tried in order. */
   nodes: string[];
   /** How many nodes must agree on what has no proof. The default is 2, or 1 if there is only one node. */
@@ -60,7 +63,8 @@ export class Client {
     }
     const all = servers.map((server) => new Node(server, genesis.chainID, patienceMs));
     const [nodes, ancestry] = [new Nodes(all, witnesses), new Ancestry()];
-    const anchor = new Anchor(new Members(config.anchor, patienceMs), genesis, patienceMs, (batch, tip, signal) =>
+    const keys = new AnchorKeys(genesis, shaped(Hash, config.anchorKey ?? genesis.anchor, "anchorKey"));
+    const anchor = new Anchor(new Members(config.anchor, patienceMs), genesis, keys, nodes, patienceMs, (batch, tip, signal) =>
       nodes.sweep(signal, (node) => ancestry.check(node, batch, tip, signal)),
     );
     this.genesis = genesis;
@@ -79,6 +83,11 @@ export class Client {
     const [ofAnchor, ofNodes] = [await problemOf(anchor.terms(signal)), (await Promise.all(asking)).flat()];
     const usable = !ofAnchor.length && nodes.all.length - ofNodes.length >= nodes.witnesses;
     return { usable, problems: [...ofAnchor, ...ofNodes] };
+  }
+
+  /** The newest key of the anchor that the client has followed. A program with no wallet can save it for `anchorKey`. */
+  get anchorKey(): Hex {
+    return this.chain.anchor.keys.current;
   }
 
   idOf(payment: Payment): Hex {

@@ -110,8 +110,13 @@ function verifyBatches(first: Batch, later: Batch[], { tip }: Header): BatchRef 
   return last;
 }
 
-export function verifyEntry({ chainID, anchor }: Genesis, entry: Entry): void {
-  ensure(signed(anchor, entryHash(chainID, entry), entry.signature), "the entry is not signed by this chain's anchor");
+export const unsigned = "the entry is not signed by this chain's anchor";
+
+export const signedBy = ({ chainID, anchor }: Genesis, entry: Entry): boolean =>
+  signed(anchor, entryHash(chainID, entry), entry.signature);
+
+export function verifyEntry(genesis: Genesis, entry: Entry): void {
+  ensure(signedBy(genesis, entry), unsigned);
 }
 
 function verifyCertificate({ chainID }: Genesis, certificate: Certificate, terms?: Terms): void {

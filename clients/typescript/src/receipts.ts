@@ -41,7 +41,7 @@ export async function checkProof(
 ) {
   // A certificate outlives its fork, so it counts only against terms that are newer than it.
   const terms = said.certificate && (await chain.anchor.terms(signal, said.certificate.header.set_cursor));
-  const { proven, last } = verifyProof(chain.genesis, said, id, terms);
+  const { proven, last } = await chain.anchor.check(said, signal, (genesis, proof) => verifyProof(genesis, proof, id, terms));
   if (last.id !== proven.block.tip.id) await chain.ancestry.check(node, last, proven.block.tip, signal);
   chain.floor.raise(proven.block, !terms);
   return { proven, outdated: terms && proven.place && proven.place.seq <= terms.checkpoint.tip.seq };

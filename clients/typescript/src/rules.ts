@@ -76,9 +76,9 @@ export function verifyRules(genesis: Genesis, proof: v.InferOutput<typeof RulesP
   return { amendments, block };
 }
 
-async function rulesAt({ genesis }: Chain, node: Node, signal: AbortSignal) {
+async function rulesAt({ anchor }: Chain, node: Node, signal: AbortSignal) {
   const { said } = await node.ask("/v1/rules/proof", RulesProof, signal);
-  return { ...verifyRules(genesis, said), enacted: said.enacted };
+  return { ...(await anchor.check(said, signal, verifyRules)), enacted: said.enacted };
 }
 
 const after = ({ genesis }: Chain, amendments: Amendment[]) => amendments.at(-1)?.change.rules ?? genesis.rules;

@@ -89,7 +89,9 @@ export class Search {
   async moment(): Promise<Moment> {
     const prove = async (node: Node) => {
       const { said } = await node.ask(`/v1/accounts/${this.payer}/proof`, BalanceProof, this.signal);
-      const { block, ...account } = verifyBalance(this.chain.genesis, said, this.payer);
+      const { block, ...account } = await this.chain.anchor.check(said, this.signal, (genesis, proof) =>
+        verifyBalance(genesis, proof, this.payer),
+      );
       this.floor.checkFinal(block.height);
       this.floor.raise(block, true);
       return { account, block, second: said.batch.time / 1000n };
@@ -102,7 +104,9 @@ export class Search {
     const range = key === "all" ? "" : `&first=${formatKey(key)}&last=${formatKey(key)}`;
     return this.seek(async (node) => {
       const { said } = await node.ask(`/v1/accounts/${this.payer}/orders?since=${since}${range}`, List, this.signal);
-      const { view, block } = verifyOrders(this.chain.genesis, said.table, this.payer);
+      const { view, block } = await this.chain.anchor.check(said.table, this.signal, (genesis, proof) =>
+        verifyOrders(genesis, proof, this.payer),
+      );
       this.floor.checkFinal(block.height);
       return { moment: { account: view.account, block, second: view.second }, found: read(view) };
     });

@@ -136,6 +136,11 @@ export type LedgerRules = v.InferOutput<typeof LedgerRules>;
 export type Validator = { key: Hex; stake: bigint };
 
 const Prefix = v.object({ len: Uint, hash: Hash });
+const Handover = v.object({ key: Hash, given: Signature, taken: Signature });
+export type Handover = v.InferOutput<typeof Handover>;
+
+export const Handovers = v.object({ handovers: list(Handover) });
+
 export const Terms = v.object({
   challenge: Hash,
   log: Prefix,
@@ -147,6 +152,7 @@ export const Terms = v.object({
   cursor: Uint,
   set_hash: Hash,
   signature: Signature,
+  handovers: v.optional(v.array(Handover)),
   validators: list(v.object({ key: Hash, stake: Uint })),
 });
 export type Terms = v.InferOutput<typeof Terms>;

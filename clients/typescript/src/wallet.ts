@@ -53,6 +53,7 @@ export class Wallet {
     store: Store = globalThis.indexedDB ? browserStore() : memoryStore(),
   ) {
     this.address = shaped(Hash, signer.address, "the signer's address");
+    client.chain.anchor.keys.rememberIn(store);
     this.#desk = new Desk(client.chain, this.address, signer, store);
   }
 

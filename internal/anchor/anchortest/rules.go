@@ -5,6 +5,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/keys"
 )
 
 // Write signs an entry and appends it, with no check.
@@ -40,4 +41,12 @@ func (c *Chain) Enact(log *anchor.Log, now chain.Time, set chain.Settings, notic
 // ChangeRules is Enact with no notice, and then begins the change.
 func (c *Chain) ChangeRules(log *anchor.Log, now chain.Time, set chain.Settings) {
 	c.Write(log, now, anchor.RuleStep{ID: c.Enact(log, now, set, 0)}.Entry(anchor.RulesBegun))
+}
+
+// HandOver writes a change of the anchor's key, by which the Chain then signs.
+func (c *Chain) HandOver(log *anchor.Log, now chain.Time, next *keys.Private) {
+	c.ChangeRules(log, now, chain.Settings{"anchor_key": next.Public().String()})
+	entry := log.HandoverEntry(c.Anchor, next)
+	c.Anchor = next
+	c.Write(log, now, entry)
 }

@@ -8,6 +8,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/keyring"
 	"harbor.example/kestrel/internal/base/disk"
 )
 
@@ -18,9 +19,11 @@ var ErrStorage = errors.New("the anchor can't save its log")
 // every member's applies it once the group has committed it. An entry is on disk before anyone can see it.
 // It is not safe for concurrent use.
 type Authority struct {
-	genesis  *chain.Genesis
-	log      *anchor.Log
+	genesis *chain.Genesis
+	log     *anchor.Log
+	// key is the one of the ring that signs for the log as it is.
 	key      chain.Signer
+	ring     *keyring.Ring
 	verifier chain.Verifier
 	period   anchor.Period
 	dir      disk.Dir
@@ -80,13 +83,15 @@ func (a *Authority) Knows(key chain.Key) (bool, error) {
 	return nextNonce > 0, err
 }
 
-// Err returns the ErrStorage or ErrSecondHistory that has stopped the anchor, or nil.
+// Err returns the ErrStorage, ErrNoSecret or ErrSecondHistory that has stopped the anchor, or nil.
 func (a *Authority) Err() error { return a.failure }
 
 // Head answers a challenge with the log's present length.
 func (a *Authority) Head(challenge chain.Hash) anchor.Head { return a.log.SignHead(a.key, challenge) }
 
 func (a *Authority) fail(err error) error {
-	a.failure = fmt.Errorf("%w: %w", ErrStorage, err)
+	if a.failure == nil {
+		a.failure = fmt.Errorf("%w: %w", ErrStorage, err)
+	}
 	return a.failure
 }

@@ -91,8 +91,8 @@ func (a *Authority) Apply(c *Change) error {
 		a.take(*c.Taken)
 	}
 	kept := a.pending
-	if !c.Announced.equals(a.agreed.Announced) || slices.ContainsFunc(c.Entries, func(e anchor.Entry) bool { return e.Token != nil }) {
-		kept = nil // a start adds to the entries that a notice needs
+	if !c.Announced.equals(a.agreed.Announced) || slices.ContainsFunc(c.Entries, func(e anchor.Entry) bool { return e.Token != nil }) || c.handover() != nil {
+		kept = nil // a start or a hand-over adds to the entries that a notice needs
 	}
 	a.agreed.Announced = c.Announced
 	a.announce(kept)
@@ -109,8 +109,12 @@ func (a *Authority) write(c *Change) error {
 	}
 	piece := c.Back
 	if piece == nil {
+		key, err := a.signerOf(c)
+		if err != nil {
+			return err
+		}
 		piece = &Piece{Entries: slices.Clone(c.Entries)}
-		a.log.SealAfter(c.After, a.key, c.Time, piece.Entries)
+		a.log.SealAfter(c.After, key, c.Time, piece.Entries)
 	}
 	if last := piece.last(); last != nil {
 		a.agreed.Log = last.Ends(a.log.ChainID())

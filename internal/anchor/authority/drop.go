@@ -36,7 +36,7 @@ func (a *Authority) dropFrom(index uint64) error {
 	}); err != nil {
 		return err
 	}
-	left, err := Load(a.genesis, a.key, a.verifier, a.dir)
+	left, err := LoadWith(a.genesis, a.ring, a.verifier, a.dir)
 	if err != nil {
 		return errors.Join(errors.New("load the log after its end was dropped"), err)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/keyring"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/reclog"
@@ -36,7 +37,12 @@ type startHead struct {
 
 // Load reads the log from dir, and signs nothing new. The log may be an old copy: see RollCall.
 func Load(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir) (*Authority, error) {
-	if key.Public() != g.Anchor {
+	return LoadWith(g, keyring.New(key), v, dir)
+}
+
+// LoadWith is Load for a member that may hold later keys.
+func LoadWith(g *chain.Genesis, ring *keyring.Ring, v chain.Verifier, dir disk.Dir) (*Authority, error) {
+	if key := ring.First(); key.Public() != g.Anchor {
 		return nil, fmt.Errorf("key is %s, but genesis names the anchor %s", key.Public(), g.Anchor)
 	}
 	names, err := dir.List()
@@ -48,7 +54,10 @@ func Load(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir) (*
 	}
 	if slices.Contains(names, startName) {
 		// A copy that was made of a running anchor may have a start that is newer than its other files.
-		a, failure := load(g, key, v, dir, true)
+		a, failure := load(g, ring, v, dir, true)
+		if errors.Is(failure, ErrNoSecret) || errors.Is(failure, anchor.ErrTooOld) {
+			return nil, failure
+		}
 		if failure == nil && a.TableCheck()() == nil {
 			return a, nil
 		}
@@ -67,26 +76,26 @@ func Load(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir) (*
 			return nil, err
 		}
 	}
-	a, err := load(g, key, v, dir, false)
+	a, err := load(g, ring, v, dir, false)
 	if err != nil { // it may blame the file after a short one
 		err = cmp.Or(newShelf(dir, g.ChainID()).Check(func() error { return nil }), err)
 	}
 	return a, err
 }
 
-func load(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir, skipping bool) (a *Authority, err error) {
+func load(g *chain.Genesis, ring *keyring.Ring, v chain.Verifier, dir disk.Dir, skipping bool) (a *Authority, err error) {
 	shelf := newShelf(dir, g.ChainID())
 	shelf.index, err = openTable[place](dir, g.ChainID(), indexName)
 	if err != nil {
 		return nil, err
 	}
-	left := &departed{salt: key.Sign(chain.Digest("kestrel/departed/v1", []chain.Hash{g.ChainID()}))}
+	left := &departed{salt: ring.First().Sign(chain.Digest("kestrel/departed/v1", []chain.Hash{g.ChainID()}))}
 	left.table, err = openTable[departure](dir, g.ChainID(), departedName)
 	if err != nil {
 		return nil, errors.Join(err, shelf.close())
 	}
 	a = &Authority{
-		genesis: g, log: anchor.NewLog(g), key: key, verifier: v, period: anchor.DefaultPeriod, dir: dir, shelf: shelf,
+		genesis: g, log: anchor.NewLog(g), key: ring.First(), ring: ring, verifier: v, period: anchor.DefaultPeriod, dir: dir, shelf: shelf,
 		admissions: admissions{keys: map[chain.Key]anchor.Standing{}, departed: left}, petition: petition{},
 	}
 	var from reclog.Ref
@@ -141,7 +150,7 @@ func (a *Authority) startFrom(s *anchor.Summary) error {
 	}
 	a.summary, a.timing.due, a.shelf.next.Registrations = s, a.log.Epoch().Ends, a.log.Registrations()
 	a.admissions.follow(a.log)
-	return nil
+	return a.followKey()
 }
 
 // skipGap is startFrom when the entries before the summary are lost. Any key may have left in them, with a nonce that
@@ -165,7 +174,9 @@ func (a *Authority) replay(from reclog.Ref) (err error) {
 	fold := func() error {
 		added, err := a.log.Extend(a.verifier, run)
 		a.admit(added)
-		if run = run[:0]; err != nil {
+		if run = run[:0]; errors.Is(err, anchor.ErrTooOld) {
+			return err
+		} else if err != nil {
 			return fmt.Errorf("the saved log is damaged or of another chain: %w", err)
 		}
 		return a.advance()
@@ -207,6 +218,9 @@ func (a *Authority) replay(from reclog.Ref) (err error) {
 
 // advance signs each summary that is due, and drops from memory what that stands for.
 func (a *Authority) advance() error {
+	if err := a.followKey(); err != nil {
+		return err
+	}
 	for s := a.log.Summarize(a.key, a.period); s != nil; s = a.log.Summarize(a.key, a.period) {
 		a.summary = s
 		if err := errors.Join(a.log.StartFrom(s), a.admissions.retire()); err != nil {

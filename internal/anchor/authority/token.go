@@ -18,7 +18,7 @@ var unrecorded chain.Hash
 
 // A Token is the operator's token that this start was given.
 type Token struct {
-	// mark stands for it in the log. It rests on the anchor's key, so that no reader can try guesses on it.
+	// mark stands for it in the log. It rests on the anchor's first key, so that no reader can try guesses on it.
 	mark chain.Hash
 	// written means that the operator has been seen to change it. Any other may have come from an old backup.
 	written bool
@@ -30,7 +30,7 @@ type Token struct {
 
 // Token takes the hash of the operator's token, and whether it is known to be younger than the log's marks.
 func (a *Authority) Token(hash chain.Hash, young bool) (Token, error) {
-	seal := a.key.Sign(chain.Digest("kestrel/operator/v1", []chain.Hash{a.log.ChainID(), hash}))
+	seal := a.ring.First().Sign(chain.Digest("kestrel/operator/v1", []chain.Hash{a.log.ChainID(), hash}))
 	mark := sha256.Sum256(seal[:])
 	names, err := a.dir.List()
 	if err != nil {

@@ -111,6 +111,9 @@ func (m *Member) hello() hello {
 		Rank: m.rank(), MayFound: m.mayFound(), Votes: m.lineup.votes(m.ticket), Leader: m.leader(), Health: m.health(), Token: m.cfg.Token,
 		Build: m.cfg.Build,
 	}
+	if m.cfg.Keys != nil {
+		h.Keys = m.cfg.Keys()
+	}
 	switch {
 	case m.phase == calling:
 		h.Lineup = new(m.lineup)

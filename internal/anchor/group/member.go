@@ -30,6 +30,8 @@ type Config struct {
 	Build release.Build
 	// Protocol, if set, returns the version that is on in the Machine's log. It must not wait.
 	Protocol func() release.Protocol
+	// Keys, if set, names the anchor's keys that this member holds and has not retired. It must not wait.
+	Keys func() []chain.Key
 	// Rand must differ at each start.
 	Rand *rand.Rand
 	Log  *slog.Logger

@@ -63,6 +63,7 @@ type hello struct {
 	Health health        `json:"health"`
 	Token  chain.Hash    `json:"token"`
 	Build  release.Build `json:"build"`
+	Keys   []chain.Key   `json:"keys,omitempty"`
 }
 
 // A stamp is a moment in the life of one process.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/release"
 )
 
@@ -57,6 +58,8 @@ type MemberStatus struct {
 	OtherToken bool
 	// Build is zero for one that is absent.
 	Build release.Build
+	// Keys are the anchor's that it could sign with.
+	Keys []chain.Key
 }
 
 // Status describes the group.
@@ -77,7 +80,7 @@ func (m *Member) Status() Status {
 		}
 		if h != nil {
 			row.Role, row.Delay, row.OtherToken = m.roleOf(seat.Name, h), h.Health.delay(), h.Token != own.Token
-			row.Build = h.Build
+			row.Build, row.Keys = h.Build, h.Keys
 		}
 		s.Members = append(s.Members, row)
 	}

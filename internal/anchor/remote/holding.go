@@ -100,11 +100,13 @@ type HandBack struct {
 	// Footing and Lineage are the reader's.
 	Footing anchor.Footing `json:"footing"`
 	Lineage anchor.Lineage `json:"lineage,omitempty"`
+	// Handovers are those in the reader's log.
+	Handovers []chain.Handover `json:"handovers,omitempty"`
 }
 
 // PageToHandBack describes a reader's log, with up to limit entries from an index on if it holds those.
 func PageToHandBack(log *anchor.Log, from uint64, limit int) HandBack {
-	page := HandBack{First: log.First(), Newest: log.Newest(), Reset: log.LastReset(), Lineage: log.Lineage()}
+	page := HandBack{First: log.First(), Newest: log.Newest(), Reset: log.LastReset(), Lineage: log.Lineage(), Handovers: log.Keys().Handovers}
 	if from >= log.First() {
 		page.Entries = log.Entries(from, limit)
 	}

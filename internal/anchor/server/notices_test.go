@@ -37,7 +37,7 @@ func validatorsOf(c *anchortest.Chain, count int) (all []*validator) {
 func (r *restart) poll(validators ...*validator) {
 	for _, v := range validators {
 		h := remote.Holding{Len: v.log.Len(), Saved: v.log.Len(), Hash: v.log.Hash(), Roll: r.roll()}
-		if v.notice != nil && v.log.Awaits(v.notice.Block) {
+		if v.notice != nil && v.log.CheckNotice(keys.Verifier{}, v.notice) == nil {
 			h.Noted = v.notice.Block.Height
 		}
 		path := h.SignedBy(r.ID, r.Key(v.number)).Path()
@@ -45,6 +45,7 @@ func (r *restart) poll(validators ...*validator) {
 		if reply.Code == http.StatusConflict {
 			back := remote.HandBack{Entries: v.log.Entries(min(r.length(), h.Len-1), remote.MaxPage), Newest: v.log.Newest(), Notice: v.notice}
 			back.Lineage, back.Reset, back.Footing = v.log.Lineage(), v.log.LastReset(), v.footing
+			back.Handovers = v.log.Keys().Handovers
 			var answer remote.HandedBack
 			must.Pass(r.T, json.Unmarshal(r.send(r.Context(), http.MethodPost, path, remote.CBORType, codec.Encode(back)).Body.Bytes(), &answer))
 			if w := answer.Waiver; w != nil && v.log.CheckWaiver(keys.Verifier{}, w, v.footing.Needs(w.Footing)) == nil {

@@ -22,6 +22,7 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/anchor/group/live"
+	"harbor.example/kestrel/internal/anchor/keyring"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/anchor/service"
 	"harbor.example/kestrel/internal/base/disk"
@@ -70,7 +71,9 @@ type server struct {
 // Config is what an anchor is built from.
 type Config struct {
 	Genesis *chain.Genesis
-	Key     chain.Signer
+	// Key is that of genesis. Keys holds it and any later ones, and is nil for an anchor that gets none.
+	Key  chain.Signer
+	Keys *keyring.Ring
 	// Token is the operator's, and allows every call.
 	Token string
 	Door  intake.Door
@@ -132,15 +135,17 @@ func newServer(cfg Config) (*server, error) {
 	if strings.TrimSpace(cfg.Token) == "" {
 		return nil, errors.New("the anchor's token is empty")
 	}
-	g := cfg.Genesis
+	g, ring := cfg.Genesis, cmp.Or(cfg.Keys, keyring.New(cfg.Key))
+	var s *server
 	decider, err := service.Open(service.Config{
-		Genesis: g, Key: cfg.Key, Verifier: cfg.verifier, Token: cfg.Token, Dir: cfg.Dir, Alone: cfg.Alone, ListenFor: cfg.ListenFor,
+		Genesis: g, Keys: ring, Verifier: cfg.verifier, Token: cfg.Token, Dir: cfg.Dir, Alone: cfg.Alone, ListenFor: cfg.ListenFor,
 		Period: cfg.Period, Clock: service.Clock{Steady: time.Now, Wall: cfg.wall}, Log: cfg.Log,
+		Members: func() []group.MemberStatus { return s.group.Status().Members },
 	})
 	if err != nil {
 		return nil, err
 	}
-	s := &server{
+	s = &server{
 		shared: share(decider), log: cfg.Log, quiet: stdlog.New(io.Discard, "", 0),
 		genesis: g, chainID: g.ChainID(), key: cfg.Key, token: service.HashToken(cfg.Token),
 		shelfTurns: intake.NewTurns(shelfReaders),
@@ -155,8 +160,8 @@ func newServer(cfg Config) (*server, error) {
 	}
 	if err == nil {
 		member := cfg.member()
-		member.Protocol = s.protocol
-		s.group, err = live.Open(member, cfg.Key, machine{s.shared})
+		member.Protocol, member.Keys = s.protocol, ring.Publics
+		s.group, err = live.Open(member, ring, machine{s.shared})
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.close())

@@ -48,7 +48,7 @@ func (s *server) forOperator(handle handler) handler {
 	}
 }
 
-// tokenFor needs nothing stored. It rests on the anchor's key, so that it
+// tokenFor needs nothing stored. It rests on the anchor's first key, so that it
 // tells nothing of the operator's token, and on that token, so that changing it revokes all that it was used to get.
 func (s *server) tokenFor(g remote.Grant) string {
 	seal := s.key.Sign(chain.Digest("kestrel/token/v1", []chain.Hash{s.chainID, chain.Hash(g.Key), s.token}, uint64(g.MaxStake)))

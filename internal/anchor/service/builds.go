@@ -2,10 +2,14 @@ package service
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/base/release"
 )
 
@@ -35,4 +39,42 @@ func (s *Service) Builds() (builds []api.Build) {
 	}
 	slices.SortStableFunc(builds, func(a, b api.Build) int { return cmp.Compare(b.Stake, a.Stake) })
 	return builds
+}
+
+func (c *readers) speaks(key chain.Key, version release.Protocol) bool {
+	return c.isUp(key) && max(c.last[key].build.Protocol, release.FirstProtocol) >= version
+}
+
+// membersThat names those in touch that pass a test. One that is absent holds nothing up, and says what it lacks when it returns.
+func (s *Service) membersThat(test func(group.MemberStatus) bool) string {
+	if s.cfg.Members == nil {
+		return ""
+	}
+	var names []string
+	for _, m := range s.cfg.Members() {
+		if m.Role != group.Absent && test(m) {
+			names = append(names, m.Name)
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+// checkProtocol says why a version can't be switched on yet, which stops every build that lacks it.
+func (s *Service) checkProtocol(version release.Protocol) error {
+	log := s.authority.Log()
+	if log.Allows(version) {
+		return nil
+	}
+	if behind := s.membersThat(func(m group.MemberStatus) bool { return m.Build.Protocol < version }); behind != "" || release.Newest() < version {
+		return fmt.Errorf("protocol %d needs a later release at %s", version, cmp.Or(behind, "the anchor"))
+	}
+	for _, set := range []*chain.Set{s.signers(), log.SetAt(log.RequiredNext()), log.SetAt(log.Registrations())} {
+		if stake := set.StakeOf(func(key chain.Key) bool { return s.turn.readers.speaks(key, version) }); !set.IsQuorum(stake) {
+			return fmt.Errorf("only a stake of %d in %d, of the present set or a coming one, is up with a release that speaks protocol %d", stake, set.Total(), version)
+		}
+	}
+	if checkpoint := log.Checkpoint(); checkpoint.Fork < log.Fork() || checkpoint.Carrying {
+		return errors.New("a reset is under way, and an older build may hold payments that it must carry")
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -8,6 +9,7 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 // draftRules returns the step of a change of rules that the leader takes by itself, or nil. Rules tells callers what it waits for.
@@ -52,10 +54,14 @@ func (s *Service) checkMayBegin(due *anchor.Enactment) error {
 }
 
 // checkReadyFor says why the chain would stop under some rules, given who is up now.
-func (s *Service) checkReadyFor(rules chain.Rules) error { return s.checkSeats(rules) }
+func (s *Service) checkReadyFor(rules chain.Rules) error {
+	return cmp.Or(s.checkSeats(rules), s.checkProtocol(release.Protocol(rules.Protocol)), s.checkKey(rules.AnchorKey))
+}
 
 // runsBuildFor reports that a validator is up, with a release that knows some rules.
-func (s *Service) runsBuildFor(key chain.Key, _ chain.Rules) bool { return s.turn.readers.isUp(key) }
+func (s *Service) runsBuildFor(key chain.Key, rules chain.Rules) bool {
+	return s.turn.readers.speaks(key, release.Protocol(rules.Protocol))
+}
 
 func (s *Service) checkSeats(rules chain.Rules) error {
 	log, readers := s.authority.Log(), &s.turn.readers

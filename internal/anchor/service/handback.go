@@ -22,22 +22,38 @@ type HandBack struct {
 	from remote.Holding
 	// newestSet and resetSet sign the blocks of Newest and Reset.
 	newestSet, resetSet *chain.Set
+	// signed names the key behind each part.
+	signed struct{ newest, reset, entries, summary chain.Key }
 }
 
 // CheckHandBack needs no Service, so that a forged page never holds one up.
 func CheckHandBack(g *chain.Genesis, chainID chain.Hash, v chain.Verifier, from remote.Holding, page remote.HandBack) (_ *HandBack, err error) {
 	b := &HandBack{HandBack: page, from: from}
+	keys, err := anchor.Keys{ChainID: chainID, First: g.Anchor}.Follow(v, page.Handovers)
+	signerOf := func(e *anchor.Entry) (key chain.Key) {
+		if err == nil {
+			key, err = keys.SignerOf(v, e)
+		}
+		if err == nil && e.IsReissued() {
+			err = fmt.Errorf("entry %d is of no log", e.Index)
+		}
+		return key
+	}
 	if page.Newest != nil {
-		b.newestSet, err = page.Newest.Check(chainID, g.Anchor, v)
+		if b.signed.newest = signerOf(&page.Newest.Proof); err == nil {
+			b.newestSet, err = page.Newest.Set()
+		}
 	}
-	if n := len(page.Entries); n > 0 && err == nil {
-		err = page.Entries[n-1].Verify(chainID, g.Anchor, v)
+	if n := len(page.Entries); n > 0 {
+		b.signed.entries = signerOf(&page.Entries[n-1])
 	}
-	if page.Reset != nil && err == nil {
-		b.resetSet, err = page.Reset.Check(chainID, g.Anchor, v)
+	if page.Reset != nil {
+		if b.signed.reset = signerOf(&page.Reset.Opening); err == nil {
+			b.resetSet, err = page.Reset.Set()
+		}
 	}
 	if page.Summary != nil && err == nil {
-		err = page.Summary.Verify(chainID, g.Anchor, v)
+		b.signed.summary, err = page.Summary.Verify(anchor.Keys{ChainID: chainID, First: g.Anchor}, v)
 		b.First = page.Summary.Last.Index
 	}
 	if err != nil {
@@ -83,11 +99,15 @@ func (h *handing) takeEntries() (*command, step) {
 	if h.isOutranked(&h.from) {
 		return h.refuse(errCalling)
 	}
+	if err := h.noteKeys(); err != nil {
+		return h.refuse(fmt.Errorf("the page is %w", err))
+	}
 	call, log := h.turn.call, h.authority.Log()
 	h.noteSets()
+	h.discountRetired()
 	next := h.replacement()
 	if next != nil && h.state.Stage == Signing {
-		h.done(remote.HandedBack{Entries: log.Len(), Waiver: log.SignWaiver(h.cfg.Key, h.from.Hash, h.checkpoint(), *next, h.footing())}, nil)
+		h.done(remote.HandedBack{Entries: log.Len(), Waiver: log.SignWaiver(h.authority.Key(), h.from.Hash, h.checkpoint(), *next, h.footing())}, nil)
 		return nil, nil
 	}
 	if call.IsValidator(h.from.Reader) {
@@ -160,11 +180,17 @@ func (h *handing) diverged(cause error, next *anchor.Entry) (*command, step) {
 }
 
 func (h *handing) noteSets() {
-	call := h.turn.call
-	if h.Newest != nil {
+	call, known := h.turn.call, h.knownKeys()
+	if known.HasRetired(h.signed.newest) {
+		h.newestSet = nil
+	}
+	if known.HasRetired(h.signed.reset) {
+		h.resetSet = nil
+	}
+	if h.newestSet != nil {
 		call.Show(&h.Newest.Proof, h.newestSet, h.Lineage)
 	}
-	if h.Reset != nil {
+	if h.resetSet != nil {
 		call.ShowReset(h.Reset)
 	}
 	for _, set := range []*chain.Set{h.newestSet, h.resetSet} {
@@ -178,7 +204,7 @@ func (h *handing) draftBack() (*authority.Change, error) {
 	log, signs, entries := h.authority.Log(), h.state.Stage.Signs(), h.Entries
 	isAhead := h.Summary != nil && h.Summary.Len() > log.Len()
 	switch {
-	case signs && (isAhead || (h.Newest != nil && h.Newest.Proof.Index >= log.Len() && h.First > log.Len())):
+	case signs && (isAhead || (h.newestSet != nil && h.Newest.Proof.Index >= log.Len() && h.First > log.Len())):
 		return nil, fmt.Errorf("%w (it signs from %d entries, and the reader holds only later ones)", anchor.ErrDiverged, log.Len())
 	case isAhead:
 		return nil, h.consider(h.Summary)

@@ -131,7 +131,7 @@ func (v *View) withSummary(page remote.Page, held anchor.Prefix, summarized uint
 		page.Summary = v.summary
 	}
 	if held.Len > 0 && held.Len < v.summary.Len() && v.Stage.Signs() {
-		page.Bridge = v.summary.BridgeFrom(held, v.log.ChainID(), v.cfg.Key)
+		page.Bridge = v.summary.BridgeFrom(held, v.log.ChainID(), v.key)
 	}
 	return page
 }

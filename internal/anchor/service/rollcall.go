@@ -47,14 +47,14 @@ func (s *Service) callRoll() *command {
 		s.log.Warn("a node has answered a later roll call than this group's, so the anchor holds another")
 	}
 	number := max(uint64(s.now()), anchor.RollNumber(s.state.Roll)+1, anchor.RollNumber(s.turn.outranked)+1)
-	name := anchor.NameRoll(s.authority.Log().ChainID(), s.cfg.Key, number, s.state.Group.Nonce)
+	name := anchor.NameRoll(s.authority.Log().ChainID(), s.rollKey(), number, s.state.Group.Nonce)
 	return &command{Change: s.authority.Draft(s.now()), Stage: Calling, Roll: name}
 }
 
 // isOutranked reports that a reader has answered a later roll call. The group that called it may have lacked whatever
 // this one makes final, so the reader's word counts here only after a still later one.
 func (s *Service) isOutranked(h *remote.Holding) bool {
-	if !anchor.RollOutranks(h.Roll, s.state.Roll) || !anchor.IsRollOf(h.Roll, s.authority.Log().ChainID(), s.cfg.Key) {
+	if !anchor.RollOutranks(h.Roll, s.state.Roll) || !s.isTrueRoll(h.Roll) {
 		return false
 	}
 	if anchor.RollOutranks(h.Roll, s.turn.outranked) {
@@ -84,7 +84,7 @@ func (s *Service) waiting() string {
 		return "the genesis time, " + time.UnixMilli(int64(s.cfg.Genesis.Time)).UTC().Format(time.RFC3339)
 	case s.turn != nil && s.lacksMembers():
 		return "the other members that its log names"
-	case s.turn != nil && (s.turn.call.ahead != nil || s.turn.call.Lacks()):
+	case s.turn != nil && (s.turn.call.ahead != nil || s.turn.call.Lacks() || s.lacksHandover()):
 		return "the validators to hand back the entries that its disk lacks"
 	}
 	return "the validators to confirm that its log is not an old copy, which takes over two-thirds of the stake, also of any set whose deadline has passed"
@@ -145,7 +145,7 @@ func (s *Service) stageAfterCall() Stage {
 	switch {
 	case call.ahead != nil || s.isEarly() || s.clock.since(call.began) < s.cfg.ListenFor || (lacks && s.isArriving()):
 		return Calling
-	case call.Complete(listened) && !s.lacksMembers():
+	case call.Complete(listened) && !s.lacksMembers() && !s.lacksHandover():
 		return Signing
 	case s.isAlone() && listened >= s.cfg.ListenFor:
 		return Alone
@@ -174,7 +174,7 @@ func (s *Service) sayWhyWaiting() {
 // answerRoll counts a holding, unless its reader has a notice to hand back first.
 func (s *Service) answerRoll(h *remote.Holding) error {
 	call, log := s.turn.call, s.authority.Log()
-	if h.Noted > call.Noted() && h.Len > log.Opening(log.Fork()).Index {
+	if h.Noted > call.Noted() && h.Len > max(log.Opening(log.Fork()).Index, log.HandedOverAt()) {
 		return api.Refuse(api.CodeAheadOfLog, "the anchor lacks its notice of block %d", h.Noted)
 	}
 	if call.IsValidator(h.Reader) {

@@ -17,14 +17,18 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/group"
+	"harbor.example/kestrel/internal/anchor/keyring"
 	"harbor.example/kestrel/internal/base/disk"
 )
 
 // Config is what a Service is built from.
 type Config struct {
-	Genesis  *chain.Genesis
-	Key      chain.Signer
+	Genesis *chain.Genesis
+	// Keys holds the key of genesis, and any later ones.
+	Keys     *keyring.Ring
 	Verifier chain.Verifier
+	// Members, if set, returns the group as this member hears it. It must not wait.
+	Members func() []group.MemberStatus
 	// Token is the operator's.
 	Token string
 	// Dir holds the published log.
@@ -69,8 +73,8 @@ type Counts struct {
 
 // Open loads the published log. The service does nothing until it has a Port.
 func Open(cfg Config) (*Service, error) {
-	a, err := authority.Load(cfg.Genesis, cfg.Key, cfg.Verifier, cfg.Dir)
-	if errors.Is(err, authority.ErrSecondHistory) || errors.Is(err, anchor.ErrTooOld) {
+	a, err := authority.LoadWith(cfg.Genesis, cfg.Keys, cfg.Verifier, cfg.Dir)
+	if errors.Is(err, authority.ErrSecondHistory) || errors.Is(err, anchor.ErrTooOld) || errors.Is(err, authority.ErrNoSecret) {
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("%w; if the genesis file was edited, put the original back; if the log can't be mended, move the data folder away, put back the newest backup if there is one, and start again: the other members or the validators will hand back the rest", err)

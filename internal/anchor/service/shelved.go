@@ -81,24 +81,42 @@ func (v *View) OldRegistration(seq uint64) (record *remote.Record, err error) {
 
 // FirstProof lets a wallet learn that a block of an ended fork was anchored, after nodes have pruned it.
 // Heights and seqs never fall from one accepted proof to the next. Its not_found counts only after Fresh.
+// One that a retired key signed is reissued, since nobody takes that key's word any more.
 func (v *View) FirstProof(height chain.Height, seq uint64) (*anchor.Entry, error) {
-	var first *anchor.Entry
-	for low, high := uint64(0), v.log.Len(); low < high; {
+	first, err := v.firstProof(0, v.log.Len(), func(block *chain.Header) bool { return block.Height >= height && block.Tip.Seq >= seq })
+	switch {
+	case err != nil:
+		return nil, err
+	case first == nil:
+		return nil, api.Refuse(api.CodeNotFound, "no accepted proof has reached block %d and batch %d", height, seq)
+	case first.Index < v.log.HandedOverAt():
+		return first.Reissued(v.log.ChainID(), v.key), nil
+	}
+	return first, nil
+}
+
+func (v *View) firstProof(low, high uint64, reaches func(*chain.Header) bool) (first *anchor.Entry, _ error) {
+	for low < high {
 		middle := low + (high-low)/2
 		entry, err := v.nextProof(middle, high)
 		switch {
+		case HasCode(err, api.CodeGone) && middle < v.log.HandedOverAt():
+			// The receipts in a gap have no other way left to be proved, so the first proof after it must do.
+			if before, err := v.firstProof(low, middle, reaches); before != nil || err != nil {
+				return before, err
+			}
+			if low = v.lostBefore; low <= middle {
+				low = max(v.log.First(), middle+1)
+			}
 		case err != nil:
 			return nil, err
 		case entry == nil:
 			high = middle
-		case entry.Proof.Height >= height && entry.Proof.Tip.Seq >= seq:
+		case reaches(entry.Proof):
 			first, high = entry, middle
 		default:
 			low = entry.Index + 1
 		}
-	}
-	if first == nil {
-		return nil, api.Refuse(api.CodeNotFound, "no accepted proof has reached block %d and batch %d", height, seq)
 	}
 	return first, nil
 }

@@ -30,6 +30,8 @@ type turn struct {
 	copying copying
 	// outranked is the latest roll call that a reader has answered, if that is later than the group's.
 	outranked chain.Hash
+	// shownKeys are the latest of the anchor's that a reader has shown in the roll call.
+	shownKeys anchor.Keys
 
 	// inFlight is the task whose command waits to be committed.
 	inFlight *task
@@ -160,6 +162,8 @@ func (s *Service) due() *command {
 	switch {
 	case s.state.Stage == Founded || anchor.RollOutranks(s.turn.outranked, s.state.Roll):
 		return s.callRoll()
+	case s.state.Stage == Calling && !s.isRollOf(s.rollKey(), s.state.Roll):
+		return s.callRoll()
 	case s.state.Stage == Calling:
 		return s.goOnCalling()
 	}
@@ -168,6 +172,9 @@ func (s *Service) due() *command {
 
 func (s *Service) goOnSigning() *command {
 	a, now := s.authority, s.now()
+	if change := a.DraftHandover(now); change != nil {
+		return commandFor(change)
+	}
 	change, wake := a.DraftEpoch(now)
 	if s.turn.wake = wake; change != nil {
 		return commandFor(change)
@@ -189,7 +196,7 @@ func (s *Service) goOnSigning() *command {
 	return commandFor(s.draftRoster())
 }
 
-// tell logs what a change did to the rules and the forks.
+// tell logs what a change did to the rules, the key and the forks.
 func (s *Service) tell(before *anchor.Log) {
 	log := s.authority.Log()
 	if !s.state.Stage.Signs() {
@@ -198,6 +205,9 @@ func (s *Service) tell(before *anchor.Log) {
 	s.tellRules(before)
 	if checkpoint := log.Checkpoint(); checkpoint.Fork != before.Checkpoint().Fork {
 		s.log.Info("fork block anchored", "fork", checkpoint.Fork, "checkpoint", checkpoint.Height)
+	}
+	if log.HandedOverAt() != before.HandedOverAt() {
+		s.log.Warn("the anchor's key has been replaced; make a new backup", "key", log.Keys().Current())
 	}
 	if log.Fork() != before.Fork() {
 		s.log.Warn("a new fork is required", "required_fork", log.Fork(),

@@ -13,6 +13,8 @@ import (
 type View struct {
 	standing
 	cfg *Config
+	// key signs for the log.
+	key chain.Signer
 	// log is frozen. Its sets are not to be asked for, since that writes to a cache.
 	log *anchor.Log
 	// gate is called round each read of the disk.
@@ -50,7 +52,7 @@ func (s *Service) View() *View {
 	}
 	if s.view == nil || s.view.standing != now {
 		s.signers() // nearly every wallet asks for this set, and the copy takes the cache along
-		s.view = &View{standing: now, cfg: &s.cfg, log: log.Frozen(), gate: func(read func() error) error { return read() }}
+		s.view = &View{standing: now, cfg: &s.cfg, key: a.Key(), log: log.Frozen(), gate: func(read func() error) error { return read() }}
 	}
 	return s.view
 }
@@ -102,7 +104,7 @@ func (v *View) Holds(entries uint64) bool {
 // Status describes the log.
 func (v *View) Status() remote.Status {
 	status := describe(v.log, chain.TimeOf(v.Now()))
-	status.Key, status.HoldProofs, status.TokenRevoked = v.cfg.Genesis.Anchor, v.Faults.HoldProofs, v.Revoked
+	status.Key, status.HoldProofs, status.TokenRevoked = v.log.Keys().Current(), v.Faults.HoldProofs, v.Revoked
 	status.Waiting, status.Stalled = v.Waiting, v.Stalled
 	return status
 }
@@ -112,7 +114,7 @@ func (v *View) Head(challenge chain.Hash) (anchor.Head, error) {
 	if err := v.MustSign(); err != nil {
 		return anchor.Head{}, err
 	}
-	return v.log.SignHead(v.cfg.Key, challenge), nil
+	return v.log.SignHead(v.key, challenge), nil
 }
 
 // Terms is Head for a wallet, which has read so many entries.
@@ -127,6 +129,6 @@ func (v *View) Terms(challenge chain.Hash, cursor, since uint64) (*anchor.Terms,
 		return nil, goneIfDamaged(err) // a wallet goes on from gone as a new one does
 	}
 	terms.Challenge, terms.Since = challenge, anchor.Prefix{Len: since, Hash: hash}
-	terms.Signature = v.cfg.Key.Sign(terms.Digest(v.log.ChainID()))
+	terms.Signature = v.key.Sign(terms.Digest(v.log.ChainID()))
 	return terms, nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/group"
+	"harbor.example/kestrel/internal/anchor/keyring"
 	"harbor.example/kestrel/internal/anchor/service"
 	"harbor.example/kestrel/internal/base/disk"
 )
@@ -139,7 +140,7 @@ func (m *anchorMember) start() {
 	life, log := new(memberLife), w.loggerOf(m)
 	var err error
 	life.Service, err = service.Open(service.Config{
-		Genesis: w.genesis, Key: w.anchor.key, Verifier: w.verifier(), Token: m.token, Dir: m.disks.log,
+		Genesis: w.genesis, Keys: keyring.New(w.anchor.key), Verifier: w.verifier(), Token: m.token, Dir: m.disks.log,
 		Period: w.plan.summaries, Clock: service.Clock{Steady: m.now, Wall: m.now}, Log: log,
 	})
 	w.must(err)

@@ -22,7 +22,7 @@ import (
 	"harbor.example/kestrel/keys"
 )
 
-// The names inside a home. A running process writes only under the last three.
+// The names inside a home. A running process writes only under the last three, and in KeysDir.
 const (
 	KeyFile      = "key.toml"
 	TokenFile    = "token"

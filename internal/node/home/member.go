@@ -70,9 +70,12 @@ func (a *Anchor) Member() (cfg group.Config, err error) {
 	return cfg, err
 }
 
-// CreateMember makes the home of another member, with this one's key, token and chain, and none of its data.
+// CreateMember makes the home of another member, with this one's keys, token and chain, and none of its data.
 func (a *Anchor) CreateMember(dir, listen string, settings *GroupConfig) error {
 	config := a.Config
 	config.Listen, config.Group, config.TLS = listen, settings, nil // a certificate is one machine's
-	return CreateAnchor(dir, a.Key, config, a.Genesis, a.Token)
+	if err := CreateAnchor(dir, a.Key, config, a.Genesis, a.Token); err != nil {
+		return err
+	}
+	return a.copyKeys(dir)
 }

@@ -136,6 +136,7 @@ func (s *server) routes() []route {
 		{get, "/v1/validators", s.reports, loaded, s.getValidators},
 		{get, "/v1/anchor", s.reports, loaded, s.getAnchorGroup},
 		{get, "/v1/rules", s.reports, false, s.getRules},
+		{get, "/v1/handovers", s.lookups, false, s.getHandovers},
 		{get, "/v1/resets", s.reports, loaded, s.getResets},
 		{get, "/v1/evidence", s.reports, loaded, s.getEvidence},
 		{get, "/healthz", s.probes, true, answerOK},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
 )
 
 var errCutOff = api.Refuse(api.CodeCutOff,
@@ -17,6 +18,7 @@ type Contact struct {
 	keyInUse, otherRelease atomic.Bool
 	// anchorLead is how many milliseconds the anchor's clock is ahead of this machine's.
 	anchorLead atomic.Int64
+	handovers  atomic.Value
 }
 
 // NewContact returns the contact of a node that has just started.
@@ -34,6 +36,26 @@ func (c *Contact) SetKeyInUse(inUse bool) { c.keyInUse.Store(inUse) }
 
 // SetOtherRelease notes whether a peer refuses this node's protocol.
 func (c *Contact) SetOtherRelease(refused bool) { c.otherRelease.Store(refused) }
+
+// SetHandovers notes those of the anchor's key that the node knows.
+func (c *Contact) SetHandovers(all []chain.Handover) {
+	if len(all) != len(c.Handovers()) {
+		c.handovers.Store(all)
+	}
+}
+
+// Handovers returns what SetHandovers noted.
+func (c *Contact) Handovers() []chain.Handover {
+	all, _ := c.handovers.Load().([]chain.Handover)
+	return all
+}
+
+// getHandovers lets a wallet that can't reach the anchor learn that the key which it knows is retired.
+func (s *server) getHandovers(c *call) error {
+	return c.answer(func() (any, error) {
+		return api.Handovers{Handovers: append([]chain.Handover{}, s.Contact.Handovers()...)}, nil
+	})
+}
 
 // HeardAnchor notes that the anchor itself has just answered.
 func (c *Contact) HeardAnchor() { c.anchorHeard.Store(time.Now().UnixMilli()) }

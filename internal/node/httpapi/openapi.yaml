@@ -462,6 +462,29 @@ paths:
                       approved_stake: {$ref: "#/components/schemas/Decimal"}
                       total_stake: {$ref: "#/components/schemas/Decimal"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/handovers:
+    get:
+      operationId: getHandovers
+      summary: Each change of the anchor's key since genesis, for a wallet that can't reach the anchor
+      responses:
+        "200":
+          description: The hand-overs, oldest first. One shows that the key before it is retired, but only the anchor can vouch for the next.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [handovers]
+                properties:
+                  handovers:
+                    type: array
+                    items:
+                      type: object
+                      required: [key, given, taken]
+                      properties:
+                        key: {type: string, description: The next key.}
+                        given: {type: string, description: The signature of the key before.}
+                        taken: {type: string, description: The signature of the next.}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/validators:
     get:
       operationId: getValidators

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/rowfile"
 	"harbor.example/kestrel/internal/payments/archive/places"
@@ -34,6 +35,10 @@ type Config struct {
 	Room func() (int64, error)
 	// RulesOf returns those that a batch was made under. It may be nil, for a chain whose rules never change.
 	RulesOf func(chain.BatchRef) chain.LedgerRules
+	// Keys returns the anchor's. Confirm is asked about the last entry of each stretch, and returns nil only if that
+	// rests on more than a key which may be retired. Both are nil for an anchor that keeps the key of genesis.
+	Keys    func() anchor.Keys
+	Confirm func(context.Context, *anchor.Entry) error
 }
 
 // A Span is an unbroken stretch of blocks. Its last is one that the anchor signed for.

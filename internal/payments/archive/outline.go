@@ -77,7 +77,7 @@ func NewOutline(blocks []chain.Header, anchored []anchor.Entry, headerOf func(ch
 	return o, nil
 }
 
-// Check returns nil only if the outline's blocks are what the anchor accepted.
+// Check returns nil only if some key of the anchor has signed for the outline's blocks.
 func (a *Archive) Check(o *Outline) error {
 	if len(o.Blocks) < 2 || len(o.Blocks) > MaxOutline || len(o.Anchored) == 0 {
 		return errors.New("its outline is empty or too long")
@@ -88,7 +88,10 @@ func (a *Archive) Check(o *Outline) error {
 			return fmt.Errorf("its block %d does not follow the one before", block.Height)
 		}
 	}
-	reached := first.Height
+	reached, keys := first.Height, anchor.Keys{ChainID: a.chainID, First: a.cfg.Genesis.Anchor}
+	if a.cfg.Keys != nil {
+		keys = a.cfg.Keys()
+	}
 	for _, entry := range o.Anchored {
 		// No proof is longer, so a source can't make the receipts' proofs long by leaving entries out.
 		signed := entry.Proof
@@ -96,7 +99,7 @@ func (a *Archive) Check(o *Outline) error {
 			signed.Height > min(reached+anchor.MaxProof, last.Height) || *signed != o.Blocks[signed.Height-first.Height] {
 			return fmt.Errorf("its entry %d of the anchor's is not for the next of its blocks", entry.Index)
 		}
-		if err := entry.Verify(a.chainID, a.cfg.Genesis.Anchor, a.cfg.Verifier); err != nil {
+		if _, err := keys.SignerOf(a.cfg.Verifier, &entry); err != nil {
 			return err
 		}
 		reached = signed.Height

@@ -124,6 +124,9 @@ func (a *Archive) outlineFrom(ctx context.Context, source Source, after chain.He
 	if err == nil {
 		err = a.Check(o)
 	}
+	if err == nil && a.cfg.Confirm != nil {
+		err = a.cfg.Confirm(asking, &o.Anchored[len(o.Anchored)-1])
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,9 @@ type Freshness struct {
 	fresh   bool
 	oldFork chain.Fork
 	fault   error
+	// announced are the hand-overs in the last head, which the log may not have reached. answered says that there has been one.
+	announced []chain.Handover
+	answered  bool
 }
 
 // NewFreshness watches a log that it only reads. The challenge must be new and unguessable.
@@ -37,6 +40,7 @@ func (f *Freshness) Head(head anchor.Head) error {
 	if err := f.log.CheckHead(f.verifier, head, f.challenge); err != nil {
 		return fmt.Errorf("the anchor's head: %w", err)
 	}
+	f.announced, f.answered = head.Handovers, true
 	if err := f.log.CheckFresh(head, f.heldLen); !errors.Is(err, anchor.ErrGap) {
 		f.judge(head, err)
 		return f.fault
@@ -58,6 +62,10 @@ func (f *Freshness) Step() {
 func (f *Freshness) judge(head anchor.Head, fault error) {
 	if errors.Is(fault, anchor.ErrSummarized) {
 		f.unread = nil // the log has moved on too far to say, and the next challenge will
+		return
+	}
+	if len(head.Handovers) < len(f.log.KeysWithin(head.Len).Handovers) {
+		f.unread = nil // its key had been retired by then
 		return
 	}
 	f.fault, f.unread = fault, nil
@@ -84,3 +92,17 @@ func (f *Freshness) NewFork() bool { return f.fresh && f.log.Fork() > f.oldFork 
 
 // Fault says how the anchor contradicts the log, or returns nil.
 func (f *Freshness) Fault() error { return f.fault }
+
+// Keys returns the anchor's, by its log or by its last head, and whether there has been a head.
+func (f *Freshness) Keys() (_ anchor.Keys, answered bool) {
+	keys := f.log.Keys()
+	if len(f.announced) > len(keys.Handovers) {
+		keys.Handovers = f.announced
+	}
+	return keys, f.answered
+}
+
+// AwaitsHandover reports that the log's next entries are a retired key's. They must come from the anchor, since any peer may have that key.
+func (f *Freshness) AwaitsHandover() bool {
+	return len(f.announced) > 0 && len(f.announced) > len(f.log.Keys().Handovers)
+}

@@ -31,7 +31,7 @@ const (
 
 // links carries a member's messages.
 type links struct {
-	credentials
+	passes *passes
 	versions
 	name      string
 	log       *slog.Logger
@@ -51,9 +51,9 @@ type lane struct {
 	bulk bool
 }
 
-func newLinks(c credentials, cfg *group.Config, receive func(group.Message)) *links {
+func newLinks(p *passes, cfg *group.Config, receive func(group.Message)) *links {
 	l := &links{
-		credentials: c, versions: versionsOf(cfg), name: cfg.Name, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), dialer: &dial.Dialer{Timeout: dialTimeout},
+		passes: p, versions: versionsOf(cfg), name: cfg.Name, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), dialer: &dial.Dialer{Timeout: dialTimeout},
 		receive: receive, lanes: map[lane]chan []byte{},
 	}
 	l.open, l.stop = context.WithCancel(context.Background())

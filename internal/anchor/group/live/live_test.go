@@ -18,6 +18,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/anchor/group/live"
+	"harbor.example/kestrel/internal/anchor/keyring"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/keys"
@@ -70,17 +71,18 @@ type member struct {
 	tape *tape
 	dir  *disk.Memory
 	url  string
+	ring *keyring.Ring
 	// ended gives what Run returned, once.
 	ended chan error
 }
 
 func start(t *testing.T, name string, roster group.Roster, key chain.Signer, change ...func(*group.Config)) *member {
-	m := &member{tape: &tape{}, dir: disk.NewMemory()}
+	m := &member{tape: &tape{}, dir: disk.NewMemory(), ring: keyring.New(key)}
 	cfg := group.Config{Name: name, Roster: roster, Dir: m.dir, Memory: disk.NewMemory()}
 	for _, f := range change {
 		f(&cfg)
 	}
-	m.Runner = must.Get(live.Open(cfg, key, m.tape))
+	m.Runner = must.Get(live.Open(cfg, m.ring, m.tape))
 	m.tape.port = m.Runner
 	server := httptest.NewServer(m.Runner)
 	m.url = server.URL

@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/group"
+	"harbor.example/kestrel/internal/anchor/keyring"
 	"harbor.example/kestrel/internal/base/wait"
 )
 
@@ -38,8 +38,8 @@ type view struct {
 	changed chan struct{}
 }
 
-// Open reads the member's disk. The key is the anchor's, which all members hold.
-func Open(cfg group.Config, key chain.Signer, machine group.Machine) (*Runner, error) {
+// Open reads the member's disk. The keys are the anchor's, which all members hold.
+func Open(cfg group.Config, keys *keyring.Ring, machine group.Machine) (*Runner, error) {
 	if cfg.Rand == nil {
 		var seed [32]byte
 		_, _ = crand.Read(seed[:]) // documented never to fail
@@ -50,7 +50,7 @@ func Open(cfg group.Config, key chain.Signer, machine group.Machine) (*Runner, e
 		return nil, err
 	}
 	r := &Runner{member: member, store: store, machine: machine, events: newQueue[event](), writes: newQueue[group.Write](), tasks: newQueue[group.Task]()}
-	r.links = newLinks(credentialsOf(cfg.Chain, key), &cfg, func(msg group.Message) {
+	r.links = newLinks(&passes{chainID: cfg.Chain, ring: keys}, &cfg, func(msg group.Message) {
 		r.events.push(func(m *group.Member, now time.Time) { m.Receive(now, msg) })
 	})
 	r.view.Store(&view{member.Status(), make(chan struct{})})

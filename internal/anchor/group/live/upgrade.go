@@ -3,7 +3,6 @@ package live
 import (
 	"bufio"
 	"context"
-	"crypto/subtle"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -63,7 +62,7 @@ func (l *links) connect(ctx context.Context, url, protocol string) (_ net.Conn, 
 	if err != nil {
 		return nil, "", err
 	}
-	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {upgradeName}, knockHeader: {l.knock}}
+	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {upgradeName}, knockHeader: l.passes.knocks()}
 	conn, err := l.dialer.DialContext(ctx, "tcp", request.URL.Host)
 	if err != nil {
 		return nil, "", err
@@ -71,44 +70,58 @@ func (l *links) connect(ctx context.Context, url, protocol string) (_ net.Conn, 
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	keep := context.AfterFunc(ctx, func() { conn.Close() })
-	config := l.tls.Clone()
-	config.NextProtos = l.offers(protocol)
-	secure := tls.Client(conn, config)
-	if name, err = upgrade(conn, request); err == nil {
-		err = secure.Handshake()
+	link := conn
+	answer, err := upgrade(conn, request)
+	if err == nil {
+		link, err = l.secure(conn, answer.Values(knockHeader), protocol)
 	}
 	if !keep() {
-		return nil, "", fmt.Errorf("link to %s: %w", url, context.Cause(ctx))
+		err = context.Cause(ctx)
 	}
 	if err != nil {
-		conn.Close()
+		link.Close()
 		return nil, "", fmt.Errorf("link to %s: %w", url, err)
 	}
-	return secure, name, nil
+	return link, answer.Get(nameHeader), nil
+}
+
+var errOtherKey = errors.New("it has another genesis file or another key; if the anchor's key has been replaced, both homes need the new one in their folder keys")
+
+// secure uses the credentials that the other member has chosen. It returns a connection to close even if it fails.
+func (l *links) secure(conn net.Conn, chosen []string, protocol string) (net.Conn, error) {
+	pass := l.passes.among(chosen)
+	if pass == nil {
+		return conn, errOtherKey
+	}
+	config := pass.tls.Clone()
+	config.NextProtos = l.offers(protocol)
+	secure := tls.Client(pass.bind(conn), config)
+	return secure, secure.Handshake()
 }
 
 // upgrade reads past nothing of TLS, since the client speaks first there.
-func upgrade(conn net.Conn, request *http.Request) (name string, err error) {
+func upgrade(conn net.Conn, request *http.Request) (http.Header, error) {
 	if err := request.Write(conn); err != nil {
-		return "", err
+		return nil, err
 	}
 	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, 16<<10)), request)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	defer response.Body.Close()
 	switch response.StatusCode {
 	case http.StatusSwitchingProtocols:
-		return response.Header.Get(nameHeader), nil
+		return response.Header, nil
 	case http.StatusUnauthorized:
-		return "", errors.New("it has another genesis file or another key")
+		return nil, errOtherKey
 	}
-	return "", fmt.Errorf("it answers %s, so it is not an anchor of this release, or is behind a proxy", response.Status)
+	return nil, fmt.Errorf("it answers %s, so it is not an anchor of this release, or is behind a proxy", response.Status)
 }
 
 // ServeHTTP takes a link from another member.
 func (l *links) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if subtle.ConstantTimeCompare([]byte(r.Header.Get(knockHeader)), []byte(l.knock)) != 1 {
+	pass := l.passes.among(r.Header.Values(knockHeader))
+	if pass == nil {
 		api.Refuse(api.CodeUnauthorized, "only the members of this chain's anchor may link here").Send(w, http.StatusUnauthorized)
 		return
 	}
@@ -117,11 +130,13 @@ func (l *links) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		api.Refuse(api.CodeInternal, "%v", err).Send(w, http.StatusInternalServerError)
 		return
 	}
-	config := l.tls.Clone()
+	conn = pass.bind(conn)
+	config := pass.tls.Clone()
 	config.NextProtos = slices.Concat(l.offers(messagesProtocol), l.offers(callsProtocol))
 	secure := tls.Server(conn, config)
 	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout)) // a closed connection fails the next call too
-	_, err = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n", upgradeName, nameHeader, l.name)
+	_, err = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n%s: %s\r\n\r\n",
+		upgradeName, nameHeader, l.name, knockHeader, pass.knock)
 	if err != nil || secure.HandshakeContext(l.open) != nil || conn.SetDeadline(time.Time{}) != nil {
 		conn.Close()
 		return

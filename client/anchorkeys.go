@@ -1,0 +1,196 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/wholefile"
+)
+
+// keysLast is how long a client goes without asking whether the anchor's key has been replaced.
+const keysLast = time.Minute
+
+// anchorKeys is what a client knows of the anchor's key.
+type anchorKeys struct {
+	// turn is held while the client asks.
+	turn chan struct{}
+
+	mu    sync.Mutex
+	known anchor.Keys
+	// trusted are keys that the anchor has had, by the word of the config or of a wallet's folder.
+	trusted []chain.Key
+	// retired counts the hand-overs that a node has shown. That ends the old key, but a thief may have named the new one.
+	retired int
+	// asked is when the anchor or enough nodes were last asked, or zero if they have never answered.
+	asked   time.Time
+	folders []string
+}
+
+// AnchorKey returns the newest key of the anchor that the client has followed. A program with no OpenWallet can
+// remember a hand-over by saving it for Config.AnchorKey.
+func (c *Client) AnchorKey() chain.Key { return c.keys.now().Current() }
+
+func (k *anchorKeys) now() anchor.Keys {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.known
+}
+
+func (k *anchorKeys) isBehind() bool { return k.fallsShort(k.known) }
+
+func (k *anchorKeys) fallsShort(line anchor.Keys) bool {
+	return len(line.Handovers) < k.retired || slices.ContainsFunc(k.trusted, func(key chain.Key) bool { return !line.Has(key) })
+}
+
+var errKeyReplaced = errors.New("the anchor's key has been replaced, and only the anchor can name the new one")
+
+// follow takes the hand-overs of checked terms, and refuses them if their key is known to be retired.
+func (k *anchorKeys) follow(v chain.Verifier, shown []chain.Handover) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	before := k.known.Current()
+	line, err := k.known.Follow(v, shown)
+	if err != nil {
+		return fmt.Errorf("the terms are %w", err)
+	}
+	if k.fallsShort(line) {
+		return fmt.Errorf("the terms are %w", anchor.ErrRetired)
+	}
+	if k.known, k.asked = line, time.Now(); line.Current() != before {
+		return k.save(k.folders...)
+	}
+	return nil
+}
+
+// hear takes the hand-overs that a node shows.
+func (k *anchorKeys) hear(v chain.Verifier, shown []chain.Handover) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if _, err := k.known.Follow(v, shown); err != nil {
+		return err
+	}
+	k.retired = max(k.retired, min(len(shown), len(k.known.Handovers)+1))
+	for i, h := range shown {
+		if i >= len(k.known.Handovers) && slices.Contains(k.trusted, h.Key) {
+			k.known.Handovers, k.retired = shown[:i+1], min(len(shown), i+2)
+		}
+	}
+	return nil
+}
+
+// isDue reports that the caller must ask. Once there has been an answer, one caller asks again and the rest go on.
+func (k *anchorKeys) isDue() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.asked.IsZero() || k.isBehind() {
+		return true
+	} else if time.Since(k.asked) < keysLast {
+		return false
+	}
+	k.asked = time.Now()
+	return true
+}
+
+// settle returns the keys, if there are grounds to take them for the newest. answered gives such grounds.
+func (k *anchorKeys) settle(answered bool) (anchor.Keys, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if answered {
+		k.asked = time.Now()
+	}
+	switch {
+	case k.isBehind():
+		return k.known, errKeyReplaced
+	case k.asked.IsZero():
+		return k.known, errors.New("neither the anchor nor enough nodes say whether the anchor's key has been replaced")
+	}
+	return k.known, nil
+}
+
+// newestKeys asks before it believes the key of genesis, which a lying node may have stolen.
+func (c *Client) newestKeys(ctx context.Context) (anchor.Keys, error) {
+	if !c.keys.isDue() {
+		return c.keys.settle(false)
+	}
+	if _, err := c.keys.settle(false); err != nil { // callers share the first answer
+		select {
+		case c.keys.turn <- struct{}{}:
+			defer func() { <-c.keys.turn }()
+		case <-ctx.Done():
+			return anchor.Keys{}, ctx.Err()
+		}
+		if keys, err := c.keys.settle(false); err == nil {
+			return keys, nil
+		}
+	}
+	_, err := c.freshTerms(ctx, 0)
+	return c.keys.settle(err == nil || c.askNodesForHandovers(ctx) >= c.witnesses)
+}
+
+// askNodesForHandovers counts the nodes that answered.
+func (c *Client) askNodesForHandovers(ctx context.Context) (answers int) {
+	failures := make(chan error, len(c.nodes))
+	for _, node := range c.nodes {
+		go func() {
+			var said api.Handovers
+			err := c.call(ctx, node+"/v1/handovers", 0, nil, &said)
+			if err == nil || hasCode(err, api.CodeNotFound) { // a release with no such call has seen none
+				err = c.keys.hear(c.checker.Verifier, said.Handovers)
+			}
+			failures <- err
+		}()
+	}
+	for range c.nodes {
+		if <-failures == nil {
+			answers++
+		}
+	}
+	return answers
+}
+
+// A wallet's folder has an empty file for each key that was seen, so that no two processes can undo each other's.
+func (k *anchorKeys) markPrefix() string {
+	return fmt.Sprintf("%.16s.anchor-", k.known.ChainID.String())
+}
+
+func (k *anchorKeys) save(folders ...string) error {
+	for _, dir := range folders {
+		if err := wholefile.WriteBytes(filepath.Join(dir, k.markPrefix()+k.known.Current().String()), 0o600, nil); err != nil {
+			return fmt.Errorf("note the anchor's new key: %w", err)
+		}
+	}
+	return nil
+}
+
+// rememberIn trusts the keys that a folder names, and has it name those to come.
+func (k *anchorKeys) rememberIn(dir string) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if slices.Contains(k.folders, dir) {
+		return nil
+	}
+	files, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		var key chain.Key
+		if text, isMark := strings.CutPrefix(file.Name(), k.markPrefix()); isMark && key.UnmarshalText([]byte(text)) == nil {
+			k.trusted = append(k.trusted, key)
+		}
+	}
+	if k.folders = append(k.folders, dir); len(k.known.Handovers) == 0 || k.isBehind() {
+		return nil
+	}
+	return k.save(dir)
+}
