@@ -3,19 +3,24 @@
 package main
 
 import (
+	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"harbor.example/kestrel/internal/base/must"
 )
 
 // TestFaultScenarios plays every shipped scenario that no other test does, but for the benchmarks.
 func TestFaultScenarios(t *testing.T) {
 	cluster(t)
 	paths, _ := filepath.Glob("../../scenarios/*.toml")
+	t.Run("rolling-upgrade", playRollingUpgrade)
 	for _, path := range paths {
 		name := strings.TrimSuffix(filepath.Base(path), ".toml")
-		if slices.Contains([]string{"demo", "brief", "query-storm"}, name) || strings.HasPrefix(name, "bench-") || slices.Contains(smallScenarios, name) {
+		if slices.Contains([]string{"demo", "brief", "query-storm", "rolling-upgrade"}, name) || strings.HasPrefix(name, "bench-") || slices.Contains(smallScenarios, name) {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {
@@ -25,5 +30,16 @@ func TestFaultScenarios(t *testing.T) {
 			}
 			playShipped(t, name)
 		})
+	}
+}
+
+// playRollingUpgrade goes from this build to one that speaks the next version.
+func playRollingUpgrade(t *testing.T) {
+	next := filepath.Join(t.TempDir(), "kestrel-next")
+	runTool(t, "go", "build", "-o", next, "-ldflags", "-X harbor.example/kestrel/internal/base/release.ahead=1", ".")
+	t.Parallel()
+	out, err := exec.CommandContext(t.Context(), next, "scenario", "../../scenarios/rolling-upgrade.toml", "--node-binary", must.Get(os.Executable())).CombinedOutput()
+	if t.Log(string(out)); err != nil || strings.Contains(string(out), "nothing is switched on") {
+		t.Fatalf("the scenario failed, or switched no version: %v", err)
 	}
 }

@@ -192,7 +192,10 @@ func (cfg *Config) member() group.Config {
 // work runs the member and some more workers, until ctx ends or one fails. It then closes the server.
 func (s *server) work(ctx context.Context, more ...func(context.Context) error) error {
 	workers, running := errgroup.WithContext(ctx)
-	for _, worker := range append(more, s.group.Run) {
+	// The member's end closes a listener, whose failure may come first and says less.
+	var cause error
+	workers.Go(func() error { cause = s.group.Run(running); return cause })
+	for _, worker := range more {
 		workers.Go(func() error { return worker(running) })
 	}
 	for _, worker := range []func(context.Context){s.keepTime, s.watchLeader, s.watchFiles} {
@@ -200,7 +203,7 @@ func (s *server) work(ctx context.Context, more ...func(context.Context) error) 
 	}
 	err := workers.Wait()
 	s.forwarder.CloseIdleConnections()
-	return errors.Join(err, s.close())
+	return errors.Join(cmp.Or(cause, err), s.close())
 }
 
 // awaitFirstTurn spares the first callers of a single anchor a refusal, since it leads as soon as its disk has answered.

@@ -172,9 +172,14 @@ func (c *Cluster) url(i int) string {
 
 // IsReady reports whether a node or a member passes its own check of readiness.
 func (c *Cluster) IsReady(ctx context.Context, i int) bool {
+	return c.Probe(ctx, i, "/readyz", func(io.Reader) error { return nil }) == nil
+}
+
+// Probe gets a path from a node or a member once.
+func (c *Cluster) Probe(ctx context.Context, i int, path string, read func(io.Reader) error) error {
 	ctx, cancel := context.WithTimeout(ctx, probeLimit)
 	defer cancel()
-	return ask.Get(ctx, probeClient, c.url(i)+"/readyz", chain.Hash{}, func(io.Reader) error { return nil }) == nil
+	return ask.Get(ctx, probeClient, c.url(i)+path, chain.Hash{}, read)
 }
 
 var probeClient = dial.HTTP()

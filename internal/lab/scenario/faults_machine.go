@@ -44,7 +44,7 @@ func (r *run) restart(ctx context.Context, step *Step, node int) error {
 	if err := r.stop(ctx, step, node); err != nil {
 		return err
 	}
-	if !step.Upgrade {
+	if step.Build == "" {
 		if err := r.reboot(ctx, step, node); err != nil {
 			return err
 		}

@@ -46,8 +46,8 @@ func (r *run) stop(_ context.Context, _ *Step, node int) error {
 }
 
 func (r *run) start(_ context.Context, step *Step, node int) error {
-	if step.Upgrade {
-		r.cluster.SetBinary(node, r.UpgradeBinary)
+	if step.Build != "" {
+		r.cluster.SetBinary(node, r.binaryOf(step.Build))
 	}
 	return r.cluster.Start(node)
 }

@@ -14,6 +14,11 @@ import (
 // changeRules proposes a change with for as its notice, and has the running validators approve it.
 // It ends once the change has begun, and every running node charges the fee that is then in force.
 func (r *run) changeRules(ctx context.Context, step *Step) error {
+	return r.changeRulesAt(ctx, step, r.up())
+}
+
+// changeRulesAt waits only for some nodes.
+func (r *run) changeRulesAt(ctx context.Context, step *Step, nodes []int) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, step.Within.Duration, fmt.Errorf("the change was not in force within %s", step.Within))
 	defer cancel()
 	set, err := chain.ParseSettings(strings.Fields(step.Set))
@@ -38,5 +43,5 @@ func (r *run) changeRules(ctx context.Context, step *Step) error {
 		return err
 	}
 	fee := ask(r.anchor, (*anchor.Log).Rules).Fee
-	return r.cluster.Await(ctx, r.up(), func(s api.Status) bool { return s.Fee == fee })
+	return r.cluster.Await(ctx, nodes, func(s api.Status) bool { return s.Fee == fee })
 }

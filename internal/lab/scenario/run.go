@@ -41,7 +41,7 @@ const (
 type Options struct {
 	// Binary is the program that the nodes and the anchor run.
 	Binary string
-	// UpgradeBinary is the one that a step with upgrade starts.
+	// UpgradeBinary is the one that a step calls the new build.
 	UpgradeBinary string
 	// HostileBinary is internal/lab/hostile, for a scenario that corrupts nodes.
 	HostileBinary string
@@ -78,6 +78,7 @@ type run struct {
 	lastStart   time.Time
 	hostile     *process.Process
 	hostileKeys map[chain.Key]bool
+	switched    bool
 	dueEpoch    uint64
 	proofsHeld  atomic.Bool
 	crashes     atomic.Int64

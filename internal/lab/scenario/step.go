@@ -35,7 +35,7 @@ type Step struct {
 	Spread  bool              `toml:"spread"`
 	OneWay  bool              `toml:"one_way"`
 	FitDisk bool              `toml:"fit_disk"`
-	Upgrade bool              `toml:"upgrade"`
+	Build   string            `toml:"build"`
 
 	// Proposer chooses, in place of Nodes, the one whose turn the last await-turn found.
 	Proposer bool `toml:"proposer"`
@@ -54,7 +54,7 @@ var actions = map[string]action{
 
 	"kill":                {run: onNodes((*run).kill), needs: "nodes|members"},
 	"stop":                {run: onNodes((*run).stop), needs: "nodes|members"},
-	"start":               {run: onNodes((*run).start), needs: "nodes|members", allows: "upgrade"},
+	"start":               {run: onNodes((*run).start), needs: "nodes|members", allows: "build"},
 	"pause":               {run: onNodes((*run).pause), needs: "nodes|members|proposer", allows: "whole_site"},
 	"resume":              {run: onNodes((*run).resume), needs: "nodes|members", allows: "whole_site"},
 	"crash-loop":          {run: onNodes((*run).crashLoop), needs: "nodes|members every for"},
@@ -67,8 +67,11 @@ var actions = map[string]action{
 	"await-voting":        {run: onNodes((*run).awaitVoting), needs: "nodes|members|proposer within", allows: "whole_site"},
 
 	"power-cycle": {run: onNodes((*run).powerCycle), needs: "nodes|members|proposer", allows: "whole_site"},
-	"roll":        {run: (*run).roll, needs: "nodes|members within", allows: "for upgrade"},
+	"roll":        {run: (*run).roll, needs: "nodes|members within", allows: "for build"},
 	"slow-disk":   {run: onNodes((*run).slowDisk), needs: "nodes|members", allows: "by"},
+
+	"switch-protocol": {run: (*run).switchProtocol, needs: "within"},
+	"expect-too-old":  {run: onNodes((*run).expectTooOld), needs: "nodes|members within"},
 
 	"partition": {run: (*run).partition, needs: "nodes|members", allows: "one_way"},
 	"delay":     {run: (*run).delay, needs: "nodes|members by"},
@@ -129,6 +132,9 @@ func (s *Step) check(size, members int) error {
 		if d, ok := arguments[key].(tomlfile.Duration); ok && d.Duration < 0 {
 			return fmt.Errorf("%s is negative", key)
 		}
+	}
+	if !slices.Contains([]string{"", "old", "new"}, s.Build) {
+		return fmt.Errorf(`build is %q; want "old" or "new"`, s.Build)
 	}
 	if s.folders() == nil {
 		return fmt.Errorf(`what is %q; want "data", "signer" or "both"`, s.What)
