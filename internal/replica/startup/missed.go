@@ -26,6 +26,8 @@ type missed struct {
 	// The node has known of fork since forkAt.
 	fork   chain.Fork
 	forkAt chain.Time
+	// awaited is when the quorum last lacked only validators that had yet to hear of the fork.
+	awaited chain.Time
 }
 
 // TurnEnded takes the outcome of a proposer's round.
@@ -58,7 +60,11 @@ func (m *Machine) needsSitters(v *View) bool {
 		clear(m.missed.failed)
 		return false
 	}
-	if !v.Set.IsQuorum(sound+sittingOut) || m.honestPeerAhead(v, v.Head.Height, 0) || m.awaitsSlowReaders(v, sound) {
+	if !v.Set.IsQuorum(sound+sittingOut) || m.honestPeerAhead(v, v.Head.Height, 0) {
+		return false
+	}
+	if m.awaitsSlowReaders(v, sound) {
+		m.missed.awaited = v.Now
 		return false
 	}
 	if v.Head.Fork < v.Fork {
@@ -69,7 +75,8 @@ func (m *Machine) needsSitters(v *View) bool {
 	}
 	// Liars can seem sound. If they don't vote the round never ends, and if they vote nil honest turns fail too.
 	failed := v.Set.StakeOf(func(key chain.Key) bool { return m.missed.failed[key] && !m.saysItSitsOut(key) })
-	return !v.Set.IsQuorum(sound) || v.Now.Sub(v.RoundEnds) >= roundSlack || v.Set.MeetsEveryQuorum(failed)
+	lateStart := max(m.missed.awaited.Sub(m.requests.headAt), 0) // a slow reader's timeouts began that much later
+	return !v.Set.IsQuorum(sound) || v.Now.Sub(v.RoundEnds) >= roundSlack+lateStart || v.Set.MeetsEveryQuorum(failed)
 }
 
 // awaitsSlowReaders reports that those who have yet to hear of a young fork may make up its quorum. Another would leave them behind again.
