@@ -38,7 +38,7 @@ func (m *Machine) worthJumpingBeyond(goal Goal) (seq uint64, ok bool) {
 	unclaimed := m.Peers.Pick(keeps) == nil
 	// Liars can claim to keep old batches, so a refusal to serve counts too.
 	unserved := unclaimed || m.stuck()
-	runForHistory := goal.Follower && !goal.Needed && !goal.DiskFull && published.Height > 0
+	runForHistory := goal.Follower && !goal.Needed && !goal.DiskFull && published.Height > 0 && !m.landed
 	goneEverywhere := unclaimed && goal.Set.StakeOf(func(key chain.Key) bool {
 		p := m.Peers.Get(key)
 		return m.Peers.Serves(p) && tells(p)

@@ -110,6 +110,8 @@ type Machine struct {
 	borrowing borrowing
 	download  download
 	stall     stall
+	// landed says that the node has jumped to a snapshot and not caught up since, so it has no history to keep unbroken.
+	landed bool
 }
 
 // New returns a Machine that lacks nothing yet.

@@ -60,7 +60,7 @@ func (m *Machine) Downloading() bool { return m.download.snapshot != nil }
 func (m *Machine) Installing() bool { return m.download.installing && !m.download.isLoan() }
 
 // Installed ends the work on a Step's Install.
-func (m *Machine) Installed() { m.download = download{} }
+func (m *Machine) Installed() { m.landed, m.download = m.landed || !m.download.isLoan(), download{} }
 
 // Paused reports that no batch can be executed until a snapshot has come.
 func (m *Machine) Paused() bool { return m.lowest() == &m.batches && m.arriving() }
@@ -76,7 +76,7 @@ func (m *Machine) fetchSnapshot(goal Goal) (install Snapshot) {
 	d, now, published := &m.download, m.Clock.Now(), m.Chain.Published()
 	behind := m.Anchor.Checkpoint().Tip.Seq > published.Tip.Seq
 	if !behind && d.snapshot == nil {
-		d.began, m.stall = 0, stall{}
+		d.began, m.stall, m.landed = 0, stall{}, false
 	}
 	if behind && !d.installing && !d.isLoan() && !m.leavesLinkFree(goal) && now >= d.next {
 		d.next = now.Add(considerEvery)
