@@ -88,6 +88,9 @@ func (c *Client) attempt(ctx context.Context, m *member, call *call, into any) e
 	if err != nil {
 		return api.WithoutURL(err)
 	}
+	if answer.header.Get(RoleHeader) == "follower" {
+		c.members.seekLeader(m)
+	}
 	err = answer.read(into)
 	refusal, refused := errors.AsType[*api.Error](err)
 	if refused && (slices.Contains(rulings, refusal.Code) || (call.lookUp && refusal.Code == api.CodeNotFound)) {

@@ -70,7 +70,9 @@ func (g *members) sweep(ctx context.Context, try attempt) (any, error) {
 		case !r.ended:
 			s.failures[r.member] = nil
 		case settles(r.err):
-			g.current.Store(r.member)
+			if r.member != first {
+				g.current.Store(r.member)
+			}
 			return r.answer, r.member.explain(r.err)
 		case ctx.Err() == nil:
 			s.failures[r.member], last[r.member] = r.err, r.err

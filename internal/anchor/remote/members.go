@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/base/dial"
@@ -23,7 +24,12 @@ const (
 	// probeLead is its head start on the others.
 	probeLead    = 400 * time.Millisecond
 	probeTimeout = 5 * time.Second
+	// seekEvery bounds the probes of a client that can't reach the leader.
+	seekEvery = 2 * time.Second
 )
+
+// RoleHeader gives a member's role in the group, on its answer to a probe and on each that it has forwarded.
+const RoleHeader = "Kestrel-Role"
 
 // A member is one URL of the anchor.
 type member struct {
@@ -33,16 +39,17 @@ type member struct {
 
 func (m *member) hear() { m.heard.Store(new(time.Now())) }
 
-// members are the URLs that a client was given. Calls start at the one that last answered.
+// members are the URLs that a client was given. Calls start at the leader, or else at the one that last answered.
 type members struct {
 	all     []*member
 	current atomic.Pointer[member]
 	http    *http.Client
 	probing singleflight.Group
+	seeking rate.Sometimes
 }
 
 func newMembers(list string) *members {
-	g := &members{http: dial.HTTP()}
+	g := &members{http: dial.HTTP(), seeking: rate.Sometimes{Interval: seekEvery}}
 	for _, url := range api.SplitURLs(list) {
 		m := &member{url: strings.TrimRight(url, "/")}
 		m.hear()
@@ -82,7 +89,7 @@ func (g *members) firstToAnswer(favoured *member) *member {
 	answered := make(chan *member, len(g.all))
 	for _, m := range g.all {
 		go func() {
-			if (m == favoured || wait.For(ctx, probeLead) == nil) && g.probe(ctx, m) {
+			if (m == favoured || wait.For(ctx, probeLead) == nil) && g.probe(ctx, m) != nil {
 				answered <- m
 			}
 		}()
@@ -95,16 +102,31 @@ func (g *members) firstToAnswer(favoured *member) *member {
 	}
 }
 
-// probe takes any answer but a gateway's word that it can't reach the member.
-func (g *members) probe(ctx context.Context, m *member) bool {
+// seekLeader moves later calls from a member that forwards them to the leader, if that answers at one of the client's URLs.
+func (g *members) seekLeader(follower *member) {
+	g.seeking.Do(func() {
+		for m := g.after(follower); m != follower; m = g.after(m) {
+			go func() {
+				ctx, cancel := context.WithTimeout(context.Background(), seekEvery)
+				defer cancel()
+				if g.probe(ctx, m).Get(RoleHeader) == "leader" {
+					g.current.CompareAndSwap(follower, m)
+				}
+			}()
+		}
+	})
+}
+
+// probe returns the header of any answer but a gateway's word that it can't reach the member, and otherwise nil.
+func (g *members) probe(ctx context.Context, m *member) http.Header {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.url+"/healthz", nil)
 	if err != nil {
-		return false
+		return nil
 	}
 	answer, err := exchange(g.http, request, func() {})
 	if err != nil || answer.status >= http.StatusInternalServerError {
-		return false
+		return nil
 	}
 	m.hear()
-	return true
+	return answer.header
 }

@@ -11,6 +11,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/anchor/group"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/anchor/service"
 	"harbor.example/kestrel/internal/base/intake"
 )
@@ -82,6 +83,10 @@ func (s *server) forward(w http.ResponseWriter, r *http.Request, leader group.Se
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.SetURL(to)
 			intake.ClientOf(r).Relay(p.Out.Header)
+		},
+		ModifyResponse: func(answer *http.Response) error {
+			answer.Header.Set(remote.RoleHeader, string(group.Follower))
+			return nil
 		},
 		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, failure error) { err = failure },
 	}

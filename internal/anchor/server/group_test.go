@@ -6,9 +6,13 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -155,4 +159,39 @@ func TestALeaderWhoseDiskHangsSaysSoAndIsReplaced(t *testing.T) {
 	if posted := leader.register(6); posted.Seq != 2 {
 		t.Errorf("got %+v", posted)
 	}
+}
+
+func TestAClientMovesFromAMemberThatForwardsToTheLeader(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for real elections")
+	}
+	t.Parallel()
+	members := startGroup(t)
+	members[0].register(4)
+	leader, others := leaderOf(members, "POST /v1/registrations")
+	var forwarded atomic.Bool
+	var urls []string
+	for _, m := range append(others, leader) {
+		proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(m.url)))
+		proxy.ModifyResponse = func(answer *http.Response) error {
+			if answer.Request.URL.Path == "/v1/head" {
+				forwarded.Store(answer.Header.Get(remote.RoleHeader) != "")
+			}
+			return nil
+		}
+		front := httptest.NewServer(proxy)
+		defer front.Close()
+		urls = append(urls, front.URL)
+	}
+	ask := func(c *remote.Client) bool {
+		_, err := c.Head(t.Context(), chain.Hash{1})
+		return err == nil
+	}
+	stays, moves := remote.NewClient(urls[0], chain.Key{}), remote.NewClient(strings.Join(urls, ","), chain.Key{})
+	defer stays.Close()
+	defer moves.Close()
+	leader.eventually("called directly", func() bool { return ask(moves) && !forwarded.Load() })
+	leader.eventually("reached through the only URL", func() bool {
+		return ask(stays) && (forwarded.Load() || others[0].hasMetric("kestrel_anchor_leader 1"))
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/release"
 )
 
@@ -78,7 +79,10 @@ func (s scrape) Collect(out chan<- prometheus.Metric) {
 // routeHealth serves outside the limit on requests, and takes no lock, so that a member that is busy or whose disk hangs can still be watched.
 func (s *server) routeHealth(mux *http.ServeMux) {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { write(w, false, map[string]bool{"ok": true}) })
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(remote.RoleHeader, string(s.reign.Load().Role))
+		write(w, false, map[string]bool{"ok": true})
+	})
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		switch status := s.status(); {
 		case status.Waiting != "":
