@@ -26,6 +26,7 @@ func (a *audit) checkAnchor() {
 	link := a.chain
 	nonces := map[spec.Hash]uint64{}
 	var epochStart *record.Entry
+	var runsFrom, registered, proved uint64
 	for i, entry := range a.Log {
 		key := a.log.Key()
 		if h := entry.Handover(); h != nil {
@@ -57,14 +58,19 @@ func (a *audit) checkAnchor() {
 				a.violate(Registrations, "entry %d calls a key new that has had stake", i)
 			}
 			nonces[r.Key]++
+			registered = entry.Time
 			a.count("registrations")
 		case entry.Proof != nil:
 			a.checkAcceptedProof(i, *entry.Proof, before)
-			a.proofs = append(a.proofs, now)
+			a.proofs, proved = append(a.proofs, now), entry.Time
 		case entry.Epoch != nil:
 			if epochStart != nil && (now.Epoch != before.Epoch+1 || entry.Time < epochStart.Epoch.Ends ||
-				entry.Time < epochStart.Time+uint64(a.Genesis.Epoch.Milliseconds())) {
+				entry.Time < runsFrom+uint64(a.Genesis.Epoch.Milliseconds())) {
 				a.violate(Registrations, "entry %d starts epoch %d before epoch %d has run its time", i, now.Epoch, before.Epoch)
+			}
+			// An epoch that ran over for a proof moves no later deadline, but each registration keeps a whole epoch.
+			if runsFrom = entry.Time; epochStart != nil && proved >= epochStart.Epoch.Ends && now.Fork == before.Fork {
+				runsFrom = max(epochStart.Epoch.Ends, registered)
 			}
 			epochStart = &entry
 		}

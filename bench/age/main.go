@@ -42,7 +42,7 @@ type world struct {
 }
 
 func main() {
-	days := flag.String("days", "1,30,365", "the ages to measure at; a year takes 6.3 GB of disk")
+	days := flag.String("days", "1,30,365", "the ages to measure at; a year takes 13 GB of disk")
 	parent := flag.String("dir", "", "where to make the scratch folder")
 	flag.Parse()
 	var ages []time.Duration
@@ -57,6 +57,7 @@ func main() {
 	began := chain.TimeOf(time.Now())
 	w := &world{Life: anchortest.NewLife(anchortest.New(validators, validators, time.Minute), began), began: began, root: must.Get(os.MkdirTemp(*parent, "age"))}
 	defer os.RemoveAll(w.root)
+	w.ProofEvery = time.Second
 	w.anchorDir, w.nodeDir = must.Get(disk.OS(filepath.Join(w.root, "anchor"))), must.Get(disk.OS(filepath.Join(w.root, "node")))
 	for _, age := range ages {
 		w.anchor, w.node = w.loadAnchor(), w.openNode(w.nodeDir)

@@ -27,6 +27,8 @@ type Log struct {
 	head     chain.Hash
 	epochs   []epochStart
 	anchored []chain.Header
+	// assumed follow those, in a copy that Assuming has made.
+	assumed []chain.Header
 	// forks holds the frozen terms of each fork, from that of the first anchored block.
 	forks []forkTerms
 	// cuts are the bases of the forks up to that one, as far back as they are known.
@@ -232,7 +234,12 @@ func (l *Log) terms(f chain.Fork) forkTerms {
 }
 
 // Checkpoint returns the last anchored block.
-func (l *Log) Checkpoint() chain.Header { return l.anchored[len(l.anchored)-1] }
+func (l *Log) Checkpoint() chain.Header {
+	if len(l.assumed) > 0 {
+		return l.assumed[len(l.assumed)-1]
+	}
+	return l.anchored[len(l.anchored)-1]
+}
 
 // Anchored returns genesis, or else the summary's block, and then every checkpoint since, by rising height.
 func (l *Log) Anchored() []chain.Header { return slices.Clip(l.anchored) }

@@ -13,16 +13,32 @@ type Notice struct {
 	Block     chain.Header    `json:"block"`
 	Time      chain.Time      `json:"time"`
 	Signature chain.Signature `json:"signature"`
+	// After is the part of the log that a validator must save with the notice. Earlier releases left it zero.
+	After Prefix `json:"after,omitzero"`
 }
 
 // noticeDigest covers the entry that opened the fork, since two histories may each have a fork of one number.
-func (l *Log) noticeDigest(block chain.Header, at chain.Time) chain.Hash {
-	return chain.Digest("kestrel/anchor-notice/v1", []chain.Hash{l.chainID, l.terms(l.Fork()).Seed, block.Hash()}, uint64(at))
+func (l *Log) noticeDigest(n *Notice) chain.Hash {
+	digest := chain.Digest("kestrel/anchor-notice/v1", []chain.Hash{l.chainID, l.terms(l.Fork()).Seed, n.Block.Hash()}, uint64(n.Time))
+	if n.After == (Prefix{}) {
+		return digest
+	}
+	return chain.Digest("kestrel/notice-after/v1", []chain.Hash{digest, n.After.Hash}, n.After.Len)
 }
 
 // SignNotice signs one for a block of the required fork.
 func (l *Log) SignNotice(key chain.Signer, block chain.Header, now chain.Time) Notice {
-	return Notice{block, now, key.Sign(l.noticeDigest(block, now))}
+	count := l.lenFor(block)
+	n := Notice{Block: block, Time: now, After: Prefix{count, l.HashAt(count)}}
+	n.Signature = key.Sign(l.noticeDigest(&n))
+	return n
+}
+
+// Bears reports that the log holds the entries which a notice rests on, and no start or hand-over since. A validator saves only such
+// a notice, so whoever brings it, a roll call that finds the notice also finds the set that was asked to save it.
+func (l *Log) Bears(n *Notice) bool {
+	count := n.After.Len
+	return count > max(l.First(), l.HandedOverAt()) && count <= l.Len() && l.HashAt(count) == n.After.Hash && len(l.Lineage().Within(count)) == len(l.Lineage())
 }
 
 // Awaits reports that a block is of the required fork, and past the checkpoint.
@@ -33,17 +49,17 @@ func (l *Log) Awaits(block chain.Header) bool {
 // CheckNotice checks that the anchor signed a notice, and that its block could be this log's next checkpoint.
 func (l *Log) CheckNotice(v chain.Verifier, n *Notice) error {
 	switch b := n.Block; {
-	case !l.Awaits(b) || b.Height > l.Checkpoint().Height+MaxProof || b.Cursor > l.Registrations() || b.CursorHash != l.CursorHash(b.Cursor):
+	case !l.Awaits(b) || b.Height > l.Checkpoint().Height+MaxProof || b.Cursor < l.Required() || b.Cursor > l.Registrations() || b.CursorHash != l.CursorHash(b.Cursor):
 		return errors.New("the notice's block can't follow this log")
-	case !v.Verify(chain.Claim{Key: l.Keys().Current(), Digest: l.noticeDigest(b, n.Time), Signature: n.Signature}):
+	case !v.Verify(chain.Claim{Key: l.Keys().Current(), Digest: l.noticeDigest(n), Signature: n.Signature}):
 		return errors.New("the notice is not signed by this chain's anchor")
 	}
 	return nil
 }
 
-// LenFor counts the entries that a copy of this log needs for the notice of a block: the checkpoint, the fork and its registrations.
+// lenFor counts the entries that a copy of this log needs for the notice of a block: the checkpoint, the fork and its registrations.
 // It needs the newest start too, which tells a later restore that no reset which that start lacked can stand.
-func (l *Log) LenFor(block chain.Header) uint64 {
+func (l *Log) lenFor(block chain.Header) uint64 {
 	least := max(l.Opening(l.Fork()).Index, l.HandedOverAt())
 	if proof := l.ProofOf(l.Checkpoint().Height); proof != nil {
 		least = max(least, proof.Index)
@@ -72,6 +88,6 @@ func (l *Log) LenWith(index, cursor uint64) uint64 {
 // Assuming returns a frozen copy in which some later blocks count as anchored, to check the proofs that follow them.
 func (l *Log) Assuming(blocks []chain.Header) *Log {
 	assumed := l.Frozen()
-	assumed.anchored = append(slices.Clip(l.anchored), blocks...)
+	assumed.assumed = blocks
 	return assumed
 }

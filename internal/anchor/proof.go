@@ -15,9 +15,16 @@ const MaxProof = 128
 // proof is once it has missed a deadline.
 var ErrWrongFork = errors.New("proof is not of the required fork")
 
+// ErrSkipsBlocks refuses a proof that builds on one which the anchor does not have, as after a change of leader.
+var ErrSkipsBlocks = errors.New("the blocks before it must come first")
+
 // A Proof is a run of blocks whose links and signatures a Checker has checked.
 // Whether it came in time is for Advance to say.
-type Proof struct{ blocks []chain.Header }
+type Proof struct {
+	blocks []chain.Header
+	// above is the checker's checkpoint. It skipped the blocks up to there.
+	above chain.Height
+}
 
 // A Checker does the slow part of proving against a frozen copy of the log, so
 // it can run beside the log's writer.
@@ -43,6 +50,9 @@ func (l *Log) Advance(proof Proof) (*chain.Header, error) {
 	fresh, err := l.unanchored(proof.blocks)
 	if err != nil || len(fresh) == 0 {
 		return nil, err
+	}
+	if fresh[0].Height <= proof.above {
+		return nil, fmt.Errorf("the proof of block %d was forgotten while this one was checked: %w", proof.above, ErrSkipsBlocks)
 	}
 	return new(fresh[len(fresh)-1]), nil
 }
@@ -73,7 +83,7 @@ func (c *Checker) Check(run []chain.Certificate, custodians ...Custodian) (Proof
 	if err != nil {
 		return Proof{}, err
 	}
-	return Proof{blocks}, nil
+	return Proof{blocks, c.log.Checkpoint().Height}, nil
 }
 
 func checkLink(before, block chain.Header) error {
@@ -131,8 +141,19 @@ func (c *Checker) checkQuorums(run []chain.Certificate) error {
 
 // covering returns the first checkpoint at or above an anchored height.
 func (l *Log) covering(height chain.Height) chain.Header {
-	i, _ := l.AnchoredAt(height)
-	return l.anchored[i]
+	if i, _ := l.AnchoredAt(height); i < len(l.anchored) {
+		return l.anchored[i]
+	}
+	return l.assumed[slices.IndexFunc(l.assumed, func(block chain.Header) bool { return block.Height >= height })]
+}
+
+// Covers reports that a committed block is a checkpoint, or lies below one of its own fork and so is final too.
+func (l *Log) Covers(block chain.Header) bool {
+	if block.Height > l.Checkpoint().Height {
+		return false
+	}
+	above := l.covering(block.Height)
+	return above == block || (above.Height > block.Height && above.Fork == block.Fork)
 }
 
 // unanchored returns the part of a linked run that lies past the checkpoint.
@@ -155,7 +176,7 @@ func (l *Log) unanchored(blocks []chain.Header) ([]chain.Header, error) {
 		return nil, fmt.Errorf("%w: it is of fork %d, and the anchor requires fork %d", ErrWrongFork, first.Fork, l.Fork())
 	}
 	if first.Height > checkpoint.Height+1 {
-		return nil, fmt.Errorf("proof starts at height %d, but the checkpoint is at %d", first.Height, checkpoint.Height)
+		return nil, fmt.Errorf("proof starts at height %d, but the checkpoint is at %d: %w", first.Height, checkpoint.Height, ErrSkipsBlocks)
 	}
 	fresh := blocks[checkpoint.Height+1-first.Height:]
 	if fresh[0].Parent != checkpoint.Hash() {

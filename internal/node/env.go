@@ -76,6 +76,14 @@ func (e *env) Request(r anchor.Request) {
 	})
 }
 
+func (e *env) Acknowledge(held remote.Holding) {
+	e.calls.Go(func() {
+		ctx, cancel := context.WithTimeout(e.ctx, replica.ProofTimeout)
+		defer cancel()
+		_ = e.anchor.Acknowledge(ctx, held.SignedBy(e.chainID, e.key)) // the next poll says it again
+	})
+}
+
 // stop ends all work beside the loop, once the loop and ctx have ended.
 func (e *env) stop() error {
 	e.Close()

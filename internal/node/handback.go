@@ -50,7 +50,7 @@ func (r *reader) handBack(ctx context.Context, held remote.Holding, roll *chain.
 	if err := r.loop.call(ctx, func(rep *replica.Replica) {
 		log := rep.Anchor()
 		page = remote.PageToHandBack(log, min(status.Entries, held.Len-1), r.body.entries())
-		page.Notice, page.Footing = r.notice.past(log), rep.AnchorFooting()
+		page.Notice, page.Footing = rep.SavedNotice(), rep.AnchorFooting()
 		withSummary = remote.HandBack{Summary: rep.AnchorBase(), Lineage: log.Lineage()}
 	}); err != nil {
 		return err

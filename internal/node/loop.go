@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,8 @@ type loop struct {
 	posted, spare []func()
 	// afterStep is closed when the pass under way has published its outcome.
 	afterStep []chan struct{}
+	// retried run at each pass, until they report that they are done.
+	retried []func() bool
 }
 
 // run hands the replica each burst of input and then steps it. Only a fatal error or ctx ends it.
@@ -109,6 +112,7 @@ func (l *loop) runPosted() {
 		f()
 	}
 	clear(posted)
+	l.retried = slices.DeleteFunc(l.retried, func(try func() bool) bool { return try() })
 }
 
 // wake makes the loop step soon.
@@ -145,6 +149,11 @@ func (l *loop) call(ctx context.Context, f func(*replica.Replica)) error {
 		return ctx.Err()
 	}
 	return nil
+}
+
+// retry runs f at each pass until it reports that it is done, without waiting.
+func (l *loop) retry(f func(*replica.Replica) (done bool)) {
+	l.post(func() { l.retried = append(l.retried, func() bool { return f(l.replica) }) })
 }
 
 // pass waits for the loop to step once more, or for ctx to end.

@@ -102,10 +102,6 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 	if err != nil {
 		return err
 	}
-	if anchor.notice, err = openNotice(data); err != nil {
-		return err
-	}
-	n.closers = append(n.closers, anchor.notice.Close)
 	memory, err := disk.SharedMemory()
 	if err != nil {
 		return fmt.Errorf("find a place in memory for the signing record's witness: %w", err)

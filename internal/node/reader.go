@@ -44,7 +44,6 @@ type reader struct {
 	log      *slog.Logger
 	doubting bool
 	body     bodySize
-	notice   *noticeFile
 	// ahead is a summary past the node's log, kept so that it is fetched only once.
 	ahead      *anchor.Summary
 	newSummary chan uint64
@@ -66,19 +65,12 @@ func (r *reader) follow(ctx context.Context) {
 
 // read polls once. roll names a roll call whose outcome the node has yet to read, or is zero.
 func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
-	if err := r.notice.bind(*roll); err != nil {
+	if err := r.awaitPromises(ctx, *roll); err != nil {
 		return err
 	}
 	var summarized uint64
 	var held remote.Holding
-	if err := r.loop.call(ctx, func(rep *replica.Replica) {
-		rep.AnswersRollCall(*roll)
-		log := rep.Anchor()
-		held, summarized = remote.Holding{Len: log.Len(), Hash: log.Hash(), Saved: rep.AnchorSaved(), Able: rep.Able(), Roll: r.notice.saved.Roll}, rep.Summarized()
-		if n := r.notice.past(log); n != nil {
-			held.Noted = n.Block.Height
-		}
-	}); err != nil {
+	if err := r.loop.call(ctx, func(rep *replica.Replica) { held, summarized = rep.AnchorHolding(), rep.Summarized() }); err != nil {
 		return err
 	}
 	r.doubtClock()
@@ -106,15 +98,29 @@ func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
 	case r.lostBefore <- page.LostBefore:
 	default: // a refill is under way
 	}
-	err = r.take(ctx, page, held, summarized)
-	if page.Notice != nil {
-		err = errors.Join(err, r.keepNotice(ctx, page.Notice))
+	return r.take(ctx, page, held, summarized)
+}
+
+// awaitPromises waits until the node has saved the roll call that it answers, and any notice that the last poll brought.
+func (r *reader) awaitPromises(ctx context.Context, roll chain.Hash) error {
+	saved := make(chan struct{})
+	r.loop.retry(func(rep *replica.Replica) bool {
+		if rep.AnswersRollCall(roll); rep.PollMustWait() {
+			return false
+		}
+		close(saved)
+		return true
+	})
+	select {
+	case <-saved:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	return err
 }
 
 func (r *reader) take(ctx context.Context, page remote.Page, held remote.Holding, summarized uint64) (err error) {
-	if page, err = r.withSummary(ctx, page, held, summarized); err != nil || (len(page.Entries) == 0 && page.Summary == nil) {
+	if page, err = r.withSummary(ctx, page, held, summarized); err != nil || (len(page.Entries) == 0 && page.Summary == nil && page.Notice == nil) {
 		return err
 	}
 	return r.deliver(ctx, page)
@@ -128,6 +134,9 @@ func (r *reader) deliver(ctx context.Context, page remote.Page) (refusal error) 
 			refusal = rep.AnchorSummary(page.Summary, page.Bridge)
 		}
 		refusal = errors.Join(refusal, rep.AnchorEntries(page.Entries))
+		if page.Notice != nil {
+			refusal = errors.Join(refusal, rep.AnchorNotice(page.Notice))
+		}
 	}); err != nil {
 		return err
 	}

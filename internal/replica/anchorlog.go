@@ -13,6 +13,7 @@ func (r *Replica) openFeed() {
 		AllAnchored: func() bool { return !r.chainIsOpen() || r.chain.Head() == r.anchor.Checkpoint() },
 		Newest:      func() uint64 { return max(r.chain.Published().Tip.Seq, r.cfg.Store.Base().Tip.Seq) },
 		Extended:    r.followAnchor, Skipped: r.skipToAnchor, Switched: r.cfg.RequireProtocol,
+		Acknowledge: func() { r.cfg.Env.Acknowledge(r.AnchorHolding()) },
 	})
 }
 
@@ -54,6 +55,9 @@ func (r *Replica) skipToAnchor() {
 
 // AnchorEntries takes a run of the anchor's log from the anchor itself.
 func (r *Replica) AnchorEntries(entries []anchor.Entry) error {
+	if len(entries) > 0 {
+		r.news.sources.AnchorBrought()
+	}
 	err := r.feed.Entries(entries)
 	r.freshness.Refused(err)
 	return err

@@ -6,6 +6,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/payments/pool"
@@ -43,6 +44,8 @@ type Env interface {
 	Prove(run []chain.Certificate, custodians []anchor.Custodian, done func(error))
 	// Request sends a request to the anchor, and may lose it.
 	Request(anchor.Request)
+	// Acknowledge signs a holding and sends it straight to the anchor, and may lose it.
+	Acknowledge(remote.Holding)
 }
 
 // An Observer follows the chain for clients. Its methods run on the loop and must not block.

@@ -73,7 +73,7 @@ func (r *Replica) keepLinks() {
 	case told.SavedReset.IsZero() && !r.savedReset().IsZero():
 		period = 0 // the fork block waits for this
 	case told.Voting != r.freeToSign() || told.SitsOut != r.awaitsFork() || told.Replaying != r.replaying() || told.Fork != r.fork || (r.carrying() && told.Held != r.held()),
-		!told.Cancelling && r.spread.Owner.Cancelling():
+		told.Custody != r.custody() && r.custody() != nil, !told.Cancelling && r.spread.Owner.Cancelling():
 		period = r.paced(newsHeartbeat, heartbeatGap/4)
 	case r.voting() && stalled:
 		period = r.paced(stalledHeartbeat, heartbeatGap)
@@ -105,6 +105,7 @@ func (r *Replica) wireStatus() *wire.Status {
 	return &wire.Status{
 		Fork: r.fork, ForkBlock: forkBlock.Height, Height: r.chain.Head().Height, Wish: r.height.wish(), Valid: r.height.evidence.ValidRank(),
 		Entries: r.anchor.Len(), Registrations: r.anchor.Registrations(), SavedReset: r.savedReset(),
+		Sources: r.news.sources.Tags(), Lag: r.news.sources.Lag(),
 		Oldest: oldest.Seq + 1, Held: r.held(), Snapshots: r.cfg.Store.Snapshots(), Archived: r.archived(),
 		Voting: r.freeToSign(), SitsOut: r.awaitsFork(), Replaying: r.replaying(), Vouches: r.lender.Vouches(r.lendable()), Custody: r.custody(),
 		Spreads: r.spread.Owner.Spreads(), Cancelling: r.spread.Owner.Cancelling(), VoidsMayWait: r.spread.Owner.VoidsMayWait(),

@@ -25,6 +25,7 @@ func Open(cfg Config, now chain.Time) (*Replica, error) {
 	}
 	r.openFeed()
 	r.openTransfers()
+	r.openAnchorNews()
 	r.openProposals()
 	r.openLedger()
 	r.openUpkeep()
@@ -63,7 +64,7 @@ func (r *Replica) openChain() error {
 		return nil
 	}
 	// A ledger from before the summary was checked against the log that the summary extends.
-	if i, ok := r.anchor.AnchoredAt(base.Height); base.Height >= r.anchor.Anchored()[0].Height && (!ok || r.anchor.Anchored()[i] != base) {
+	if base.Height >= r.anchor.Anchored()[0].Height && !r.anchor.Covers(base) {
 		return fmt.Errorf("the ledger's snapshot is of block %s at height %d, which the anchor's log does not hold: "+
 			"the anchor shows another history, or the data is another chain's", base.Hash(), base.Height)
 	}

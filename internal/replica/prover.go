@@ -62,7 +62,7 @@ func (r *Replica) prove() {
 	checkpoint := r.anchor.Checkpoint()
 	last := r.chain.LastKept(checkpoint)
 	r.prover.Step(&proving.View{
-		Now: r.now, Epoch: r.anchor.EpochLength(), Self: r.self, Head: last.Height, Checkpoint: checkpoint.Height,
+		Now: r.now, Self: r.self, Head: last.Height, Checkpoint: checkpoint.Height,
 		Urgent: checkpoint.Fork < r.fork || (r.chain.Head().Cursor > checkpoint.Cursor && r.deadlineNear(checkpoint.Cursor)),
 		// Turns draw from their own range of rotas.
 		Rota: func(turn uint64) chain.Rota {

@@ -25,7 +25,7 @@ func (r *Replica) Receive(from chain.Key, m *wire.Message) {
 
 func (r *Replica) hearNews(p *peer, m *wire.Message) {
 	if r.cfg.Relay && !r.forgedLog.Has(r.now, p.Key) && !r.freshness.AwaitsHandover() {
-		r.net.Shun(p, &r.forgedLog, r.feed.Hear(m.Summary, m.Entries))
+		r.net.Shun(p, &r.forgedLog, r.hearOfAnchor(p, m))
 	}
 	if m.Status != nil {
 		r.height.evidence.OnStatus(p.Key, &p.Status)

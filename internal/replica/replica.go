@@ -39,6 +39,7 @@ type Replica struct {
 	anchor *anchor.Log
 	fork   chain.Fork
 	feed   *anchorcopy.Feed
+	news   anchorNews
 
 	chain  *chainstate.State
 	untold []untoldReset
@@ -79,6 +80,7 @@ func (r *Replica) SetTime(now chain.Time) {
 // After an error the node must stop.
 func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 	r.SetTime(now)
+	r.passOnAnchorNews()
 	if r.jobs.Err() == nil && r.startUp() {
 		r.followLedgerChanges()
 		r.cfg.Pool.SetBlockInterval(r.blockInterval())

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// ProofEvery is the pace of a Life. Each proof covers two blocks and two batches.
-	ProofEvery = 2 * time.Second
 	// A validator is replaced every turnoverEvery epochs, and every resetEvery-th of those changes misses its deadline.
 	turnoverEvery, resetEvery = 10, 6
 )
@@ -21,6 +19,8 @@ type Life struct {
 	*Chain
 	log *anchor.Log
 	Now chain.Time
+	// ProofEvery is whole seconds. A proof covers a block and a batch for each.
+	ProofEvery time.Duration
 	// Left counts the validators that have left, who are those with the lowest numbers.
 	Left int
 	// Token, if it is set before the first Run, is the mark that the anchor starts with. Earlier releases wrote none.
@@ -30,18 +30,18 @@ type Life struct {
 
 // NewLife begins one at a time.
 func NewLife(c *Chain, now chain.Time) *Life {
-	return &Life{Chain: c, log: anchor.NewLog(c.Genesis), Now: now}
+	return &Life{Chain: c, log: anchor.NewLog(c.Genesis), Now: now, ProofEvery: 2 * time.Second}
 }
 
 // Run lets a span of time pass, and returns its entries.
 func (l *Life) Run(span time.Duration) []anchor.Entry {
 	l.written = nil
-	for range span / ProofEvery {
+	for range span / l.ProofEvery {
 		if l.Now >= l.log.Epoch().Ends {
 			l.startEpoch()
 		}
 		l.prove()
-		l.Now = l.Now.Add(ProofEvery)
+		l.Now = l.Now.Add(l.ProofEvery)
 	}
 	if s := l.log.Summarize(l.Anchor, anchor.DefaultPeriod); s != nil {
 		must.Do(l.log.StartFrom(s))
@@ -83,7 +83,7 @@ func (l *Life) prove() {
 	if l.Left%resetEvery == 0 {
 		cursor = parent.Cursor
 	}
-	block := l.log.Child(parent, cursor)
-	block.Height, block.Carrying, block.Tip = parent.Height+2, false, chain.BatchRef{ID: block.Parent, Seq: parent.Tip.Seq + 2}
+	block, count := l.log.Child(parent, cursor), uint64(l.ProofEvery/time.Second)
+	block.Height, block.Carrying, block.Tip = parent.Height+chain.Height(count), false, chain.BatchRef{ID: block.Parent, Seq: parent.Tip.Seq + count}
 	l.write(anchor.Entry{Proof: &block})
 }

@@ -34,11 +34,11 @@ type Authority struct {
 	petition   petition
 	starts     recentStarts
 	agreed     Agreed
-	// pending is the agreed announcement, signed.
-	pending *Pending
-	savers  savers
-	timing  timing
-	failure error
+	// announced is the agreed announcement, signed.
+	announced *Pending
+	proofs    proofs
+	timing    timing
+	failure   error
 }
 
 // SetPeriod replaces anchor.DefaultPeriod, so that a test need not wait hours for a summary.

@@ -24,9 +24,7 @@ type Change struct {
 	Refill []anchor.Entry `json:"refill,omitempty"`
 	// Drops says that the log is to end at After.
 	Drops bool `json:"drops,omitempty"`
-	// Taken is the last block of a good proof.
-	Taken *chain.Header `json:"taken,omitempty"`
-	// Announced is the notice that stands from now on. Nil withdraws any other.
+	// Announced is the agreed notice that stands from now on. Nil withdraws any other.
 	Announced *Announcement `json:"announced,omitempty"`
 	// EpochLeft is how long the epoch had still to last, by the leader's clock.
 	EpochLeft time.Duration `json:"epoch_left"`
@@ -39,10 +37,8 @@ func (c *Change) OpensFork() bool {
 
 // Agreed is what the changes so far have built. The log on disk may be longer, as after a restart.
 type Agreed struct {
-	Log anchor.Prefix `json:"log"`
-	// Taken holds the last block of each good proof that is not logged yet.
-	Taken     []chain.Header `json:"taken,omitempty"`
-	Announced *Announcement  `json:"announced,omitempty"`
+	Log       anchor.Prefix `json:"log"`
+	Announced *Announcement `json:"announced,omitempty"`
 }
 
 // Agreed returns what Restore takes.
@@ -50,8 +46,9 @@ func (a *Authority) Agreed() Agreed { return a.agreed }
 
 // Restore goes back or forward to a state whose log is held. Nothing then says when the epoch began, so it may have just begun.
 func (a *Authority) Restore(now chain.Time, agreed Agreed) {
-	a.agreed, a.timing = agreed, timing{due: now.Add(a.log.EpochLength())}
-	a.announce(nil)
+	a.agreed, a.announced, a.timing = agreed, nil, timing{due: now.Add(a.log.EpochLength())}
+	a.signAgreed()
+	a.ForgetProofs()
 }
 
 // Draft returns the change that adds some entries. An epoch must come first, and a renewal after nothing but starts.
@@ -81,21 +78,21 @@ func (a *Authority) Apply(c *Change) error {
 	if a.failure != nil || c == nil {
 		return a.failure
 	}
+	fork, cursor, starts := a.log.Fork(), a.log.Required(), len(a.log.Lineage())
 	if err := a.write(c); err != nil {
 		return cmp.Or(a.failure, a.fail(err))
 	}
-	if c.Announced != nil && c.Announced.Inherited && !c.Announced.equals(a.agreed.Announced) {
-		a.agreed.Taken = []chain.Header{c.Announced.Block}
+	if a.log.Fork() != fork || a.log.Required() != cursor || c.handover() != nil {
+		a.proofs.saved = nil
 	}
-	if c.Taken != nil {
-		a.take(*c.Taken)
+	if len(a.log.Lineage()) != starts || c.handover() != nil { // either adds to the entries that a notice rests on
+		a.announced, a.proofs.plain = nil, nil
 	}
-	kept := a.pending
-	if !c.Announced.equals(a.agreed.Announced) || slices.ContainsFunc(c.Entries, func(e anchor.Entry) bool { return e.Token != nil }) || c.handover() != nil {
-		kept = nil // a start or a hand-over adds to the entries that a notice needs
+	if !c.Announced.equals(a.agreed.Announced) {
+		a.agreed.Announced, a.announced = c.Announced, nil
 	}
-	a.agreed.Announced = c.Announced
-	a.announce(kept)
+	a.signAgreed()
+	a.trimProofs()
 	return nil
 }
 

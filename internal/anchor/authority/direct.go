@@ -24,12 +24,15 @@ func Open(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir, no
 	return a, nil
 }
 
-// Tick applies all that DraftEpoch gives, and returns when to call again.
+// Tick applies all that DraftEpoch gives, signs any plain notice, and returns when to call again.
 func (a *Authority) Tick(now chain.Time) (next chain.Time, err error) {
 	for {
 		c, next := a.DraftEpoch(now)
-		if err := a.Apply(c); err != nil || c == nil {
+		if err := a.Apply(c); err != nil {
 			return next, err
+		} else if c == nil {
+			a.SignPlain(now)
+			return next, nil
 		}
 	}
 }
@@ -72,9 +75,16 @@ func (a *Authority) Consider(now chain.Time, request Request) error {
 	return a.tickAndApply(now, func() (*Change, error) { return a.DraftRequests(now, request), nil })
 }
 
-// Take applies DraftProof.
+// Take is AddProof, and announces the proof.
 func (a *Authority) Take(now chain.Time, proof anchor.Proof) error {
-	return a.tickAndApply(now, func() (*Change, error) { return a.DraftProof(now, proof) })
+	if _, err := a.Tick(now); err != nil {
+		return err
+	}
+	if _, err := a.AddProof(proof); err != nil {
+		return err
+	}
+	_, err := a.Tick(now)
+	return err
 }
 
 // Confirm applies DraftFinal, if there is anything to confirm.

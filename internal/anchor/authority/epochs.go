@@ -1,6 +1,8 @@
 package authority
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -41,7 +43,8 @@ func (a *Authority) Follow(now chain.Time, c *Change) error {
 
 // Restart forgets all but the log, as before a roll call, and goes by the dates in that.
 func (a *Authority) Restart() {
-	a.agreed, a.pending, a.timing = Agreed{Log: a.agreed.Log}, nil, timing{due: a.log.Epoch().Ends}
+	a.agreed, a.announced, a.timing = Agreed{Log: a.agreed.Log}, nil, timing{due: a.log.Epoch().Ends}
+	a.ForgetProofs()
 }
 
 // TakeOver begins a member's signing, after a roll call or a change of leader.
@@ -57,7 +60,7 @@ func (a *Authority) TakeOver(now chain.Time) {
 func (a *Authority) DraftEpoch(now chain.Time) (_ *Change, next chain.Time) {
 	// An end more than an epoch away was worked out on a clock that ran ahead.
 	a.timing.due = min(a.timing.due, now.Add(a.log.EpochLength()))
-	if announced := a.announcementAfter(now, a.log.Checkpoint().Height, a.agreed.Taken); !announced.equals(a.agreed.Announced) {
+	if announced := a.announcementAfter(now, a.log.Checkpoint()); !announced.equals(a.agreed.Announced) {
 		c := a.Draft(now)
 		c.Announced = announced
 		return c, now
@@ -72,8 +75,32 @@ func (a *Authority) DraftEpoch(now chain.Time) (_ *Change, next chain.Time) {
 }
 
 func (a *Authority) nextEpoch(now chain.Time) anchor.Entry {
-	return anchor.Entry{Epoch: &anchor.Epoch{Number: a.log.Epochs(), Ends: now.Add(a.log.NextEpochLength())}, New: a.log.Len() == 0}
+	return anchor.Entry{Epoch: &anchor.Epoch{Number: a.log.Epochs(), Ends: a.nextEpochRunsFrom(now).Add(a.log.NextEpochLength())}, New: a.log.Len() == 0}
 }
+
+// nextEpochRunsFrom keeps later deadlines in place when an epoch ran over only until a proof that came in time was
+// logged. A registration that was posted meanwhile still gets a whole epoch, and a long overrun counts as an outage.
+func (a *Authority) nextEpochRunsFrom(now chain.Time) chain.Time {
+	from, waited := a.timing.due, false
+	if a.isDue(a.log.Required()) || now.Sub(from) > a.log.NextEpochLength()/2 {
+		return now
+	}
+	for _, e := range slices.Backward(a.log.Entries(0, math.MaxInt)) {
+		if e.Epoch != nil || e.Time < a.timing.due {
+			break
+		}
+		if waited = waited || e.Proof != nil; e.Registration != nil {
+			from = max(from, e.Time)
+		}
+	}
+	if !waited {
+		return now
+	}
+	return min(from, now)
+}
+
+// EpochIsDue reports that the epoch has had its length.
+func (a *Authority) EpochIsDue(now chain.Time) bool { return now >= a.timing.due }
 
 // overtime returns how long an epoch that is due must still wait: for a proof after an outage, or for the notice of one that came in time.
 func (a *Authority) overtime(now chain.Time) (until chain.Time) {
@@ -82,7 +109,7 @@ func (a *Authority) overtime(now chain.Time) (until chain.Time) {
 		return now.Add(a.log.EpochLength())
 	case !a.isDue(a.log.Required()):
 		return 0
-	case a.pending != nil:
+	case a.announced != nil:
 		return max(a.timing.due, a.timing.graceEnds).Add(grace)
 	}
 	return a.timing.graceEnds
@@ -98,4 +125,4 @@ func (a *Authority) isLate(now chain.Time, block *chain.Header) bool {
 }
 
 // mayFork is false while a fork would roll back a block that may be final.
-func (a *Authority) mayFork() bool { return a.pending == nil || !a.pending.Inherited }
+func (a *Authority) mayFork() bool { return a.announced == nil || !a.announced.Inherited }

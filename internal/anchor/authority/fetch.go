@@ -77,7 +77,7 @@ func (a *Authority) Fetched(s *Supply) error {
 		return cmp.Or(a.failure, a.fail(err))
 	}
 	if !a.Holds(a.agreed.Log) {
-		a.agreed, a.pending = Agreed{Log: a.log.Whole()}, nil
+		a.agreed, a.announced = Agreed{Log: a.log.Whole()}, nil
 	}
 	return nil
 }

@@ -61,14 +61,24 @@ func (h Holding) able() uint64 {
 }
 
 // Path is where its reader reads the log, and hands it back.
-func (h Holding) Path() string {
-	return fmt.Sprintf("/v1/log?from=%d&after=%s&saved=%d&noted=%d&able=%d&reader=%s&roll=%s&release=%s&protocol=%d&signature=%x",
+func (h Holding) Path() string { return "/v1/log" + h.query() }
+
+func (h Holding) query() string {
+	return fmt.Sprintf("?from=%d&after=%s&saved=%d&noted=%d&able=%d&reader=%s&roll=%s&release=%s&protocol=%d&signature=%x",
 		h.Len, h.Hash, h.Saved, h.Noted, h.able(), h.Reader, h.Roll, url.QueryEscape(h.Build.Release), h.Build.Protocol, h.Signature)
 }
 
 // Follow is Entries for a node, whose newest summary stands for so many entries. It also answers the roll call of an anchor that has just started.
 func (c *Client) Follow(ctx context.Context, h Holding, summarized uint64) (Page, error) {
 	return c.page(ctx, fmt.Sprintf("%s&wait=%s&summary=%d", h.Path(), PollWait, summarized))
+}
+
+// AcknowledgementsPath takes a holding from a node whose poll is still open.
+const AcknowledgementsPath = "/v1/acknowledgements"
+
+// Acknowledge tells the anchor of a notice that the node has saved, and reads nothing.
+func (c *Client) Acknowledge(ctx context.Context, h Holding) error {
+	return c.do(ctx, call{method: http.MethodPost, path: AcknowledgementsPath + h.query()}, new(struct{}))
 }
 
 // Summary returns a page with the newest summary, if there is one, and no entries.

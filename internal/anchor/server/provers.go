@@ -9,6 +9,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/keys"
@@ -61,12 +62,12 @@ func (s *seats) take(key chain.Key) bool {
 	return true
 }
 
-// leave bars the prover if the outcome shows that its proof was bad, and not just late or cut off.
+// leave bars the prover if the outcome shows that its proof was bad, and not just late, cut off or meant for an earlier leader.
 func (s *seats) leave(v *voucher, outcome error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.taken, v.Prover)
-	if refusal, ok := errors.AsType[*api.Error](outcome); ok && v.honored &&
+	if refusal, ok := errors.AsType[*api.Error](outcome); ok && v.honored && !errors.Is(outcome, anchor.ErrSkipsBlocks) &&
 		(refusal.Code == api.CodeBadProof || refusal.Code == api.CodeBadRequest || refusal.Code == api.CodeTooLarge) {
 		maps.DeleteFunc(s.barred, func(_ chain.Key, at time.Time) bool { return time.Since(at) >= barTime })
 		s.barred[v.Prover] = time.Now()

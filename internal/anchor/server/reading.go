@@ -120,6 +120,28 @@ func (s *server) getLog(r *http.Request) (any, error) {
 	return page, err
 }
 
+// postAcknowledgement leaves a reader whose log differs to find that out from its poll.
+func (s *server) postAcknowledgement(r *http.Request) (any, error) {
+	q := query{request: r}
+	read := &service.Read{Holding: readHolding(&q)}
+	if q.err != nil {
+		return nil, q.err
+	}
+	if !s.isSigned(&read.Holding) {
+		return nil, api.Refuse(api.CodeBadRequest, "an acknowledgement must be signed by its reader for this chain")
+	}
+	checked := s.latest.Load()
+	if _, err := s.seenBy(r, checked).Check(read); err != nil {
+		return nil, err
+	}
+	return struct{}{}, s.with(r.Context(), func(s *service.Service) error {
+		if !s.View().Continues(checked.View) {
+			return service.ErrNotLeading
+		}
+		return s.Acknowledge(&read.Holding)
+	})
+}
+
 // check refuses a reader whose log is not a part of this one.
 func (s *server) check(r *http.Request, read *service.Read) (anchor.Prefix, error) {
 	held, err := s.seenBy(r, s.latest.Load()).Check(read)

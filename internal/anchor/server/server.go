@@ -33,7 +33,7 @@ import (
 )
 
 const (
-	// maxRequests leaves room for a read, a head and a proof from each member of the largest set.
+	// maxRequests leaves room for a read, a head, an acknowledgement and a proof from each member of the largest set.
 	maxRequests = 4 * chain.MaxSetSize
 	// maxConnections leaves as many again idle.
 	maxConnections = 2 * maxRequests
@@ -248,6 +248,7 @@ func (s *server) routes(from origin) http.Handler {
 		{http.MethodGet, "/v1/candidates", s.forOperator(s.onceSigning(s.getCandidates))},
 		{http.MethodPost, "/v1/removals", s.forOperator(s.onceSigning(s.postRemoval))},
 		{http.MethodPost, "/v1/requests", s.onceSigning(s.postRequest)},
+		{http.MethodPost, remote.AcknowledgementsPath, s.postAcknowledgement},
 		{http.MethodPost, "/v1/proofs", s.onceSigning(s.postProof)},
 		{http.MethodPost, "/v1/members", s.forOperator(s.onceSigning(s.postMember))},
 		{http.MethodPost, "/v1/members/removals", s.forOperator(s.onceSigning(s.postMemberRemoval))},

@@ -14,8 +14,8 @@ func (h *handing) replacement() *anchor.Entry {
 		return nil
 	}
 	if h.Newest != nil && h.Newest.Proof.Index >= kept {
-		// Its notice was handed back, so it is the first block that this history went on to log.
-		if proof, err := view.nextProof(kept, log.Len()); err != nil || proof == nil || *proof.Proof != h.checkpoint() {
+		// Its notice or a higher one was handed back, and that is the first block that this history went on to log.
+		if proof, err := view.nextProof(kept, log.Len()); err != nil || proof == nil || !h.keepsFinal(*proof.Proof, kept) {
 			return nil
 		}
 	}
@@ -24,6 +24,12 @@ func (h *handing) replacement() *anchor.Entry {
 		return nil
 	}
 	return &next[0]
+}
+
+// keepsFinal reports that a block is the reader's checkpoint, or lies above it on a fork that opened in the entries which both logs share.
+func (h *handing) keepsFinal(block chain.Header, shared uint64) bool {
+	theirs := h.checkpoint()
+	return block == theirs || (block.Fork == theirs.Fork && block.Height > theirs.Height && h.authority.Log().Opening(block.Fork).Index < shared)
 }
 
 // footing is the hash of this log's, at the fork and cursor of the reader's.

@@ -12,8 +12,12 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 )
 
-// notePatience is how long a notice may wait before the anchor says so.
-const notePatience = 15 * time.Second
+const (
+	// notePatience is how long a notice may wait before the anchor says so.
+	notePatience = 15 * time.Second
+	// noticesApart bounds how fast the log grows when there is no least time between blocks.
+	noticesApart = 100 * time.Millisecond
+)
 
 // ErrHeld refuses a proof while a simulated fault loses them.
 var ErrHeld = api.Refuse(api.CodeProofsHeld, "proofs are held by a simulated fault; this one is lost")
@@ -37,43 +41,68 @@ func ProofRefusal(err error) error {
 	if errors.Is(err, anchor.ErrWrongFork) {
 		return api.Refuse(api.CodeWrongFork, "%v", err)
 	}
-	return api.Refuse(api.CodeBadProof, "%v", err)
+	return errors.Join(api.Refuse(api.CodeBadProof, "%v", err), err)
 }
 
-// Prove takes a checked proof, whose last certificate is given. It is done once the group has the proof, and does not
-// wait for the notice, since a prover would take the delay for a proof that is too long.
+// Prove takes a checked proof, whose last certificate is given. It does not wait for the notice, since a prover would
+// take the delay for a proof that is too long. Only the end of an epoch must come first.
 func (s *Service) Prove(proof anchor.Proof, newest *chain.Certificate, done func(remote.Checkpoint, error)) {
-	refuse := func(err error) { done(remote.Checkpoint{}, err) }
-	accept := last(func() { done(describe(s.authority.Log(), 0).Checkpoint, nil) })
-	s.submit(refuse, func() (*command, step) {
-		change, err := s.draftProof(proof)
-		if err != nil {
-			refuse(err)
-			return nil, nil
+	answer := func(err error) { done(describe(s.authority.Log(), 0).Checkpoint, err) }
+	if s.state.Stage == Signing && !s.authority.EpochIsDue(s.now()) {
+		err := s.takeProof(proof, newest)
+		s.advance()
+		answer(err)
+		return
+	}
+	s.submit(answer, func() (*command, step) {
+		if err := s.takeProof(proof, newest); err != nil {
+			return nil, last(func() { answer(err) })
 		}
-		if change == nil {
-			return nil, accept
-		}
-		s.turn.readers.noteVotes(s.authority.Log().SetAt(newest.Header.SetCursor), newest.Signers)
-		if s.state.Stage == Alone {
-			return commandFor(change), func() (*command, step) { return s.goOnSigning(), accept }
-		}
-		return commandFor(change), accept
+		return nil, s.afterAllDue(last(func() { answer(nil) }))
 	})
 }
 
-func (s *Service) draftProof(proof anchor.Proof) (*authority.Change, error) {
+// afterAllDue lets an anchor that signs alone answer with the proof already logged.
+func (s *Service) afterAllDue(then step) step {
+	return func() (*command, step) {
+		if c := s.due(); c != nil {
+			return c, s.afterAllDue(then)
+		}
+		return nil, then
+	}
+}
+
+func (s *Service) takeProof(proof anchor.Proof, newest *chain.Certificate) error {
 	if err := s.mustSign(); err != nil {
-		return nil, err
+		return err
 	}
 	if s.faults().HoldProofs {
-		return nil, ErrHeld
+		return ErrHeld
 	}
-	change, err := s.authority.DraftProof(s.now(), proof)
+	isNews, err := s.authority.AddProof(proof)
 	if err != nil {
-		return nil, ProofRefusal(err)
+		return ProofRefusal(err)
 	}
-	return change, nil
+	if isNews {
+		s.turn.readers.noteVotes(s.authority.Log().SetAt(newest.Header.SetCursor), newest.Signers)
+	}
+	return nil
+}
+
+// signPlain needs no command, so it also runs while one is in flight, unless that may be the end of the epoch.
+func (s *Service) signPlain() {
+	t, now := s.turn, s.now()
+	if !s.state.Stage.Signs() || (t.inFlight != nil && s.authority.EpochIsDue(now)) {
+		return
+	}
+	if (s.untilNextNotice() <= 0 || s.state.Stage == Alone) && s.authority.SignPlain(now) {
+		t.noticed = s.clock.Steady()
+	}
+	s.recountSavers()
+}
+
+func (s *Service) untilNextNotice() time.Duration {
+	return noticesApart - s.clock.since(s.turn.noticed)
 }
 
 func (s *Service) isHeld(p *authority.Pending) bool { return s.faults().HoldProofs && !p.Inherited }
@@ -105,7 +134,7 @@ func (s *Service) stalled() string {
 	if p == nil || s.clock.since(s.turn.noted.since) < notePatience || s.isHeld(p) {
 		return ""
 	}
-	saved, set := s.authority.NoticeSaved()
+	saved, set := s.authority.NoticeSaved(p)
 	why := fmt.Sprintf("block %d is not final until over two-thirds of the stake has saved its notice, and %d of %d has; the rest may not reach the anchor",
 		p.Block.Height, saved, set.Total())
 	if p.Inherited {

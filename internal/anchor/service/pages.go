@@ -1,6 +1,7 @@
 package service
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -100,16 +101,20 @@ func reveal(entries []anchor.Entry, lag time.Duration, now time.Time) (visible [
 	return visible, hold
 }
 
-// noticeFor returns the notice that a node has yet to save once it has so many entries, or nil, and how much longer its simulated lag hides one.
+// noticeFor returns the highest notice that a node has yet to save once it has so many entries, or nil, and how much
+// longer its simulated lag hides one.
 func (v *View) noticeFor(r *Read, entries uint64) (_ *anchor.Notice, hidden time.Duration) {
-	p, lag := v.pending, v.Faults.Lag[r.Reader]
-	if p == nil || entries < p.Needs || p.IsSavedBy(r.Len, r.Noted) {
-		return nil, remote.MaxWait
+	lag, now := v.Faults.Lag[r.Reader], chain.TimeOf(v.Now())
+	hidden = remote.MaxWait
+	for _, p := range slices.Backward(v.notices) {
+		if entries < p.After.Len || p.IsSavedBy(r.Len, r.Noted) {
+			continue
+		}
+		if hidden = min(p.Time.Add(lag).Sub(now), lag); hidden <= 0 {
+			return &p.Notice, 0
+		}
 	}
-	if hidden = min(p.Time.Add(lag).Sub(chain.TimeOf(v.Now())), lag); hidden > 0 {
-		return nil, hidden
-	}
-	return &p.Notice, 0
+	return nil, hidden
 }
 
 // rollFor holds a reader to its answer, unless so many more entries take it past the newest start's first.

@@ -31,6 +31,20 @@ func (s *Service) Hear(h *remote.Holding) (_ Poll, roll *chain.Hash, err error) 
 	return s.turn.readers.note(h), nil, nil
 }
 
+// Acknowledge takes a signed holding that View.Check has passed, from a node that has saved a notice which a peer brought.
+// It answers no roll call.
+func (s *Service) Acknowledge(h *remote.Holding) error {
+	if err := s.mustSign(); err != nil {
+		return err
+	}
+	defer s.advance()
+	if s.isOutranked(h) {
+		return errCalling
+	}
+	s.authority.CountSaver(h.Reader, h.Len, h.Noted)
+	return nil
+}
+
 // HearOffer takes a signed holding that may be longer than the log.
 func (s *Service) HearOffer(h *remote.Holding) {
 	if s.turn == nil || s.state.Stage.Signs() {

@@ -134,6 +134,9 @@ func (s *Service) Tick() time.Duration {
 	if t.inFlight != nil {
 		return callingTick
 	}
+	if gap := s.untilNextNotice(); gap > 0 {
+		return min(t.wake.Sub(s.now()), gap)
+	}
 	return min(t.wake.Sub(s.now()), idleTick)
 }
 

@@ -27,6 +27,8 @@ type turn struct {
 	call    *call
 	readers readers
 	noted   noted
+	// noticed is when the last plain notice was signed.
+	noticed time.Time
 	copying copying
 	// outranked is the latest roll call that a reader has answered, if that is later than the group's.
 	outranked chain.Hash
@@ -83,6 +85,7 @@ func (s *Service) endTurn() {
 	if s.turn = nil; t == nil {
 		return
 	}
+	s.authority.ForgetProofs()
 	for _, task := range append(t.tasks, t.inFlight) {
 		if task != nil && task.step != nil {
 			task.abandon(ErrNotLeading)
@@ -120,6 +123,9 @@ func (s *Service) advance() {
 		} else {
 			return
 		}
+	}
+	if s.turn != nil {
+		s.signPlain()
 	}
 }
 
@@ -179,6 +185,7 @@ func (s *Service) goOnSigning() *command {
 	if s.turn.wake = wake; change != nil {
 		return commandFor(change)
 	}
+	s.signPlain()
 	if change := s.draftFinal(); change != nil {
 		return commandFor(change)
 	}

@@ -16,7 +16,8 @@ type View struct {
 	// key signs for the log.
 	key chain.Signer
 	// log is frozen. Its sets are not to be asked for, since that writes to a cache.
-	log *anchor.Log
+	log     *anchor.Log
+	notices []*authority.Pending
 	// gate is called round each read of the disk.
 	gate func(read func() error) error
 }
@@ -37,9 +38,10 @@ type standing struct {
 	roll          chain.Hash
 	shelf         *authority.Shelf
 	summary       *anchor.Summary
-	pending       *authority.Pending
-	lostBefore    uint64
-	calendar      calendar
+	// pending and newest are the first and last of the notices that are out.
+	pending, newest *authority.Pending
+	lostBefore      uint64
+	calendar        calendar
 }
 
 // View returns the same one as before unless something has changed.
@@ -50,9 +52,13 @@ func (s *Service) View() *View {
 		Faults: s.faults(), Counts: s.counts, whole: log.Whole(), agreed: a.Agreed().Log, roll: s.state.Roll,
 		shelf: a.Shelf(), summary: a.Summary(), pending: a.Pending(), lostBefore: a.LostBefore(), calendar: s.clock.calendar,
 	}
+	notices := a.Notices()
+	if len(notices) > 0 {
+		now.newest = notices[len(notices)-1]
+	}
 	if s.view == nil || s.view.standing != now {
 		s.signers() // nearly every wallet asks for this set, and the copy takes the cache along
-		s.view = &View{standing: now, cfg: &s.cfg, key: a.Key(), log: log.Frozen(), gate: func(read func() error) error { return read() }}
+		s.view = &View{standing: now, cfg: &s.cfg, key: a.Key(), log: log.Frozen(), notices: notices, gate: func(read func() error) error { return read() }}
 	}
 	return s.view
 }

@@ -87,7 +87,7 @@ func (w *world) callAnchor(call func(*authority.Authority) error) error {
 		w.startAnchor()
 		return errAnchorUnreachable
 	}
-	if pending := a.authority.Pending(); w.model.readLog(a.authority.Log()) || pending != a.announced {
+	if pending := newestNotice(a.authority); w.model.readLog(a.authority.Log()) || pending != a.announced {
 		a.announced = pending
 		w.readAnchorEverywhere()
 	}
@@ -159,7 +159,7 @@ func (w *world) readAnchor(p *process) {
 	if w.group != nil || authority == nil || p.cutFromAnchor || w.adversary.ignoresDeadline(p) {
 		return
 	}
-	length, summary, pending := authority.Log().Len(), authority.Summary(), authority.Pending()
+	length, summary, pending := authority.Log().Len(), authority.Summary(), newestNotice(authority)
 	var head *anchor.Head
 	if !p.hasHead {
 		fresh := authority.Head(p.challenge)
@@ -169,7 +169,7 @@ func (w *world) readAnchor(p *process) {
 		p.input(func() {
 			w.showLog(p, authority, length, summary)
 			if pending != nil {
-				w.saveNotice(p, pending)
+				w.saveNotice(p, &pending.Notice)
 			}
 			if head != nil {
 				w.must(p.replica.AnchorHead(*head))

@@ -119,12 +119,7 @@ func (c *anchorClient) prove(run []chain.Certificate, custodians []anchor.Custod
 			answer(service.ProofRefusal(err))
 			return
 		}
-		m.life.Prove(proof, &run[len(run)-1], func(_ remote.Checkpoint, err error) {
-			if err == nil {
-				c.g.checks.acknowledgeProof(m, run[len(run)-1].Header)
-			}
-			answer(err)
-		})
+		m.life.Prove(proof, &run[len(run)-1], func(_ remote.Checkpoint, err error) { answer(err) })
 	}, done)
 }
 

@@ -39,7 +39,7 @@ func (g *anchorGroup) follower() *anchorMember {
 	return g.members[slices.IndexFunc(g.members, func(m *anchorMember) bool { return m != g.leader() })]
 }
 
-// Provers send a proof every 2 s, and the fault comes just as one is due.
+// The fault comes while a notice is out, so the next leader must get that proof again.
 func TestFinalityPausesUnderThreeSecondsForAFaultOfTheLeader(t *testing.T) {
 	for name, harm := range map[string]func(*anchorMember) func(){
 		"killed":   func(m *anchorMember) func() { m.kill(); return m.start },
@@ -347,7 +347,7 @@ func TestRestoresThatLoseEntriesKeepEveryFinalBlock(t *testing.T) {
 			}
 		})
 	}
-	if seen["restore lost entries"] == 0 || seen["waiver"] == 0 {
+	if !testing.Short() && (seen["restore lost entries"] == 0 || seen["waiver"] == 0) { // a short run plays one seed
 		t.Errorf("%d restores lost entries, and %d nodes got a waiver", seen["restore lost entries"], seen["waiver"])
 	}
 }

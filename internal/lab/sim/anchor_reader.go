@@ -9,35 +9,21 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/anchor/service"
-	"harbor.example/kestrel/internal/base/codec"
-	"harbor.example/kestrel/internal/base/disk"
 )
 
-const (
-	promisesName = "notice"
-	// handBackPage is small, so that a restore takes several.
-	handBackPage = 16
-)
+// handBackPage is small, so that a restore takes several.
+const handBackPage = 16
 
 // An anchorReader does for a process what a node's reader does, over calls to the group.
 type anchorReader struct {
 	*process
 	anchorClient
-	saved promises
 	// answering names a roll call whose outcome it has yet to read.
 	answering chain.Hash
 }
 
-type promises struct {
-	Notice anchor.Notice
-	Roll   chain.Hash
-}
-
 func (p *process) startReading() {
 	r := &anchorReader{process: p, anchorClient: anchorClient{p.w.group, p.w.dice.IntN(len(p.w.group.members))}}
-	if data, err := disk.ReadAll(p.data, promisesName); err == nil && codec.Decode(data, &r.saved) != nil {
-		r.saved = promises{}
-	}
 	p.reader = r
 	r.onLoop(0, r.poll)
 	r.askHead()
@@ -53,38 +39,18 @@ func (r *anchorReader) isCutOff() bool {
 	return r.cutFromAnchor || r.w.adversary.ignoresDeadline(r.process)
 }
 
-// save syncs the promises, and polls again.
-func (r *anchorReader) save(p promises) {
-	r.later(r.jobTime(), func() {
-		if r.survives(disk.Replace(r.data, promisesName, disk.Bytes(codec.Encode(p)))) {
-			r.saved = p
-			r.input(r.poll)
-		}
-	})
-}
-
-func (r *anchorReader) notice() *anchor.Notice {
-	if r.replica.Anchor().CheckNotice(r.w.verifier(), &r.saved.Notice) != nil {
-		return nil
-	}
-	return new(r.saved.Notice)
-}
-
 func (r *anchorReader) poll() {
 	if r.isCutOff() || r.doomed() {
 		r.retry(nil)
 		return
 	}
-	if !r.answering.IsZero() && r.answering != r.saved.Roll {
-		r.save(promises{r.saved.Notice, r.answering})
+	if r.replica.AnswersRollCall(r.answering); r.replica.PollMustWait() {
+		r.onLoop(savePoll, r.poll)
 		return
 	}
-	r.replica.AnswersRollCall(r.answering)
-	log := r.replica.Anchor()
-	read := &service.Read{ByNode: true, Limit: pick(r.w.dice, 4, remote.MaxPage), Summarized: r.replica.Summarized()}
-	read.Holding = remote.Holding{Reader: r.id, Len: log.Len(), Hash: log.Hash(), Saved: r.replica.AnchorSaved(), Able: r.replica.Able(), Roll: r.saved.Roll}
-	if n := r.notice(); n != nil {
-		read.Noted = n.Block.Height
+	read := &service.Read{Holding: r.replica.AnchorHolding(), ByNode: true, Limit: pick(r.w.dice, 4, remote.MaxPage), Summarized: r.replica.Summarized()}
+	if read.Reader = r.id; r.w.adversary.deniesNotice(r.process) {
+		read.Noted = 0
 	}
 	r.call(func(m *anchorMember, reply func(func())) {
 		life := m.life
@@ -210,16 +176,24 @@ func (r *anchorReader) mustFit(refusal error) {
 }
 
 func (r *anchorReader) keepNotice(n *anchor.Notice) {
-	log := r.replica.Anchor()
-	switch {
-	case !log.Awaits(n.Block) || r.w.adversary.deniesNotice(r.process):
+	r.mustFit(r.replica.AnchorNotice(n))
+	if r.w.adversary.deniesNotice(r.process) {
 		r.retry(nil)
-	case r.replica.AnchorSaved() < log.LenFor(n.Block):
-		r.onLoop(savePoll, func() { r.keepNotice(n) })
-	default:
-		r.mustFit(log.CheckNotice(r.w.verifier(), n))
-		r.save(promises{*n, r.saved.Roll})
+	} else {
+		r.poll()
 	}
+}
+
+func (r *anchorReader) acknowledge(held *remote.Holding) {
+	if r.isCutOff() {
+		return
+	}
+	r.call(func(m *anchorMember, reply func(func())) {
+		if _, err := m.life.View().Check(&service.Read{Holding: *held}); err == nil {
+			_ = m.life.Acknowledge(held) // the next poll says it again
+		}
+		reply(func() {})
+	}, func(error) {})
 }
 
 func (r *anchorReader) handBack(held remote.Holding) {
@@ -228,7 +202,10 @@ func (r *anchorReader) handBack(held remote.Holding) {
 		has = leader.life.Length()
 	}
 	page := remote.PageToHandBack(r.replica.Anchor(), min(has, held.Len-1), handBackPage)
-	page.Notice, page.Footing = r.notice(), r.replica.AnchorFooting()
+	page.Notice, page.Footing = r.replica.SavedNotice(), r.replica.AnchorFooting()
+	if held.Noted == 0 { // a liar's
+		page.Notice = nil
+	}
 	summary := remote.HandBack{Summary: r.replica.AnchorBase(), Lineage: page.Lineage}
 	r.w.note("hand-back", r.process)
 	r.send(held, page, func(back remote.HandedBack, err error) {

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"math"
-	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
@@ -26,9 +25,11 @@ type groupChecks struct {
 	drafted map[chain.Time]chain.Time
 	// epochBegan is the true time of the newest epoch. It is 0 once a roll call has had to go by dates.
 	epochBegan chain.Time
+	// registered is the true time of the newest registration.
+	registered chain.Time
 	// mayCall is set by the faults that take a majority's witnesses.
 	mayCall bool
-	proof   acknowledgedProof
+	notice  agreedNotice
 	// mayLoseFrom is the first entry that the restore under way may lose, or 0. lost holds the hashes of those that were.
 	mayLoseFrom uint64
 	lost        map[chain.Hash]bool
@@ -36,7 +37,7 @@ type groupChecks struct {
 	keptByRestores []uint64
 }
 
-type acknowledgedProof struct {
+type agreedNotice struct {
 	block chain.Header
 	roll  chain.Hash
 	term  uint64
@@ -87,10 +88,8 @@ func (c *groupChecks) watch(m *anchorMember) {
 		w.model.readLog(w.anchor.authority.Log())
 	}
 	kept := log.Checkpoint()
-	if p := a.Pending(); p != nil && view.Leads {
-		if w.model.decide(p.Block); p.Inherited {
-			kept = p.Block
-		}
+	if p := a.Pending(); p != nil && view.Leads && p.Inherited {
+		kept = p.Block
 	}
 	if final := w.model.checkpoint(); view.Leads && view.Stage.Signs() && log.Len() == w.model.entries && kept.Height < final.Height {
 		w.fail(checkFinality, "%s signs on without %s, which was final", m, describeBlock(final))
@@ -102,7 +101,10 @@ func (c *groupChecks) watch(m *anchorMember) {
 	}
 	if view.Leads && (m.life.seen == nil || !m.life.seen.Leads) {
 		w.note("new leader", m)
-		c.checkProofKept(m)
+		c.checkNoticeKept(m)
+	}
+	if view.Leads {
+		c.checkNotices(m)
 	}
 }
 
@@ -127,28 +129,42 @@ func (c *groupChecks) checkTimes(w *world, e *anchor.Entry) {
 	case e.Token != nil:
 		w.note("roll call ended")
 		c.mayLoseFrom = 0
-	case e.Epoch != nil && c.epochBegan > 0 && at < deadline:
-		w.fail(checkWholeEpoch, "epoch %d began %s after the one before", e.Epoch.Number, at.Sub(c.epochBegan))
+	case e.Registration != nil:
+		c.registered = at
 	case e.Epoch != nil:
-		c.epochBegan = at
+		runsFrom := at.Add(e.Epoch.Ends.Sub(e.Time) - w.model.nextEpochLength())
+		if c.epochBegan > 0 && (at < deadline || runsFrom > at || runsFrom < max(deadline, c.registered)) {
+			w.fail(checkWholeEpoch, "epoch %d runs from %s after the one before, and %s after a registration", e.Epoch.Number, runsFrom.Sub(c.epochBegan), runsFrom.Sub(c.registered))
+		}
+		c.epochBegan = runsFrom
 	case e.Proof != nil && c.epochBegan > 0 && at > deadline.Add(2*w.plan.anchorSkew) && e.Proof.Cursor < log.RequiredNext():
 		w.fail(checkDeadlineHeld, "%s became final %s after the deadline of a registration that it lacks", describeBlock(*e.Proof), at.Sub(deadline))
 	}
 }
 
-func (c *groupChecks) acknowledgeProof(m *anchorMember, block chain.Header) {
-	if was := c.proof.block; block.Fork > was.Fork || block.Height > was.Height || m.life.View().Roll() != c.proof.roll {
-		c.proof = acknowledgedProof{block, m.life.View().Roll(), m.life.raft.Status().Term}
+// checkNotices holds a leader to the rule that lets a roll call know whom to ask: a notice that changes the set is agreed, and none follows it.
+func (c *groupChecks) checkNotices(m *anchorMember) {
+	w, a := m.g.w, m.life.Authority()
+	notices := a.Notices()
+	for i, p := range notices {
+		if w.model.decide(p.Block); p.Block.Cursor == a.Log().Required() && !p.Inherited {
+			continue
+		}
+		if agreed := a.Agreed().Announced; i != len(notices)-1 || agreed == nil || agreed.Block != p.Block {
+			w.fail(checkAcknowledged, "%s has signed the notice of %s, which is not the last or not agreed", m, describeBlock(p.Block))
+		}
+		if term := m.life.raft.Status().Term; term >= c.notice.term || m.life.View().Roll() != c.notice.roll {
+			c.notice = agreedNotice{p.Block, m.life.View().Roll(), term}
+		}
 	}
 }
 
-// checkProofKept lets only a reset or a roll call make a new leader lack a proof. After a roll call it is sent again.
-func (c *groupChecks) checkProofKept(m *anchorMember) {
-	a, block := m.life.Authority(), c.proof.block
-	reaches := func(taken chain.Header) bool { return taken.Height >= block.Height }
-	if m.life.View().Roll() == c.proof.roll && m.life.View().Stage.Signs() && m.life.raft.Status().Term > c.proof.term &&
-		a.Log().Awaits(block) && !slices.ContainsFunc(a.Agreed().Taken, reaches) {
-		m.g.w.fail(checkAcknowledged, "%s leads without the proof of %s", m, describeBlock(block))
+// checkNoticeKept lets only a deadline, a reset or a roll call make a new leader lack an agreed notice. Other proofs are sent again.
+func (c *groupChecks) checkNoticeKept(m *anchorMember) {
+	a, block := m.life.Authority(), c.notice.block
+	if agreed := a.Agreed().Announced; m.life.View().Roll() == c.notice.roll && m.life.View().Stage.Signs() && m.life.raft.Status().Term > c.notice.term &&
+		a.Log().Awaits(block) && block.Cursor >= a.Log().RequiredNext() && (agreed == nil || agreed.Block != block) {
+		m.g.w.fail(checkAcknowledged, "%s leads without the notice of %s", m, describeBlock(block))
 	}
 }
 

@@ -62,6 +62,13 @@ func (m *model) epochLength() time.Duration {
 	return m.w.plan.epoch
 }
 
+func (m *model) nextEpochLength() time.Duration {
+	if starts := m.rules.epochStarts; len(starts) > 0 {
+		return m.rulesAt(starts[len(starts)-1]).Epoch
+	}
+	return m.w.plan.epoch
+}
+
 func (m *model) readRuleStep(e *anchor.Entry) {
 	var step anchor.RuleStep
 	w, r := m.w, &m.rules

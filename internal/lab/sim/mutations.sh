@@ -136,7 +136,11 @@ mutate internal/anchor/service/enacting.go 'if s.turn.readers.saved(s.signers())
 directed TestAChangeOfRulesOutlivesARestoreAtEachStep 'a change of rules takes effect once'
 
 echo "without the promise of the next epoch's length"
-mutate internal/anchor/authority/epochs.go 'now.Add(a.log.NextEpochLength())' 'now.Add(a.log.Rules().Epoch)'
+mutate internal/anchor/authority/epochs.go '(now).Add(a.log.NextEpochLength())' '(now).Add(a.log.Rules().Epoch)'
 random 'no deadline moves earlier' -rules
+
+echo "without the group's agreement on a notice that changes the set"
+mutate internal/anchor/authority/pending.go 'block == nil || block.Cursor != a.log.Required() || a.announced != nil ||' 'block == nil ||'
+directed TestRestoresWithSeveralNoticesOutKeepEveryFinalBlock 'what the anchor acknowledged stays'
 
 exit "$missed"

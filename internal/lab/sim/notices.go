@@ -4,31 +4,43 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/remote"
 )
 
-// savePoll is how often a node looks whether the entries that a notice rests on are synced.
-const savePoll = 10 * time.Millisecond
+// savePoll is how often a reader looks whether its node has saved what the last poll brought.
+const savePoll = 5 * time.Millisecond
 
-// saveNotice does what a node's reader does: it syncs a notice after the entries that it rests on, and says so in its next poll.
-func (w *world) saveNotice(p *process, pending *authority.Pending) {
-	log := p.replica.Anchor()
-	switch {
-	case !log.Awaits(pending.Block) || w.adversary.deniesNotice(p):
-	case p.replica.AnchorSaved() < log.LenFor(pending.Block):
-		p.later(savePoll, func() { w.saveNotice(p, pending) })
-	default:
-		p.later(p.jobTime(), func() { w.reportNotice(p, log.Len(), pending.Block.Height) })
+// saveNotice does what a node's reader does: it hands a notice over, and polls again once that is saved.
+func (w *world) saveNotice(p *process, n *anchor.Notice) {
+	w.must(p.replica.AnchorNotice(n))
+	var poll func()
+	poll = func() {
+		if p.replica.PollMustWait() {
+			p.later(savePoll, poll)
+		} else {
+			p.Acknowledge(p.replica.AnchorHolding())
+		}
 	}
+	poll()
 }
 
-func (w *world) reportNotice(p *process, entries uint64, noted chain.Height) {
-	w.after(w.delay(), func() {
-		if !p.cutFromAnchor && p.staleAnchor == nil {
-			// A restarted anchor has forgotten the proof, which is then sent again.
-			_ = w.callAnchor(func(a *authority.Authority) error { a.CountSaver(p.id, entries, noted); return nil })
-		}
-	})
+// Acknowledge implements replica.Env.
+func (p *process) Acknowledge(held remote.Holding) {
+	w := p.w
+	switch held.Reader = p.id; {
+	case p.doomed() || w.adversary.deniesNotice(p):
+	case p.reader != nil:
+		p.reader.acknowledge(&held)
+	default:
+		w.after(w.delay(), func() {
+			if !p.cutFromAnchor && p.staleAnchor == nil {
+				// A restarted anchor has forgotten the proof, which is then sent again.
+				_ = w.callAnchor(func(a *authority.Authority) error { a.CountSaver(p.id, held.Len, held.Noted); return nil })
+			}
+		})
+	}
 }
 
 // deniesNotice has liars leave a notice to the honest validators, in every other seed. Where those are no quorum, no progress is promised.
@@ -39,4 +51,12 @@ func (a *adversary) deniesNotice(p *process) bool {
 	log := p.replica.Anchor()
 	set := log.SetAt(log.Required())
 	return set.IsQuorum(set.StakeOf(func(key chain.Key) bool { return len(a.w.byKey[key]) > 0 && a.w.byKey[key][0].honest() }))
+}
+
+// newestNotice returns the highest that is out, or nil.
+func newestNotice(a *authority.Authority) *authority.Pending {
+	if notices := a.Notices(); len(notices) > 0 {
+		return notices[len(notices)-1]
+	}
+	return nil
 }

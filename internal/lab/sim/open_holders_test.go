@@ -16,7 +16,7 @@ func TestOpenABatchThatAllItsHoldersLoseIsAnchored(t *testing.T) {
 	openbug.Expect(t, firstMiss(t, 10, checkCustody, shape, func(w *world) error {
 		survivor, losers := w.nodes[0], w.nodes[1:]
 		w.commitBlocks(3)
-		w.anchor.uploadTime = 500 * time.Millisecond
+		w.anchor.uploadTime = 1500 * time.Millisecond
 		w.awaitLevel(survivor, commitLimit)
 		survivor.kill()
 		held := w.model.head().Tip.Seq + 1

@@ -94,16 +94,20 @@ func (w *world) awaitLevel(n *node, limit time.Duration) {
 
 // proveThrough proves the blocks up to a height from one node's disk, even while proofs are held.
 func (w *world) proveThrough(n *node, height chain.Height) error {
-	var run []chain.Certificate
-	for h := w.model.checkpoint().Height + 1; h <= height; h++ {
+	run := w.certificates(n, height)
+	defer func(holds int) { w.anchor.holds = holds }(w.anchor.holds)
+	w.anchor.holds = 0
+	return w.prove(run)
+}
+
+func (w *world) certificates(n *node, through chain.Height) (run []chain.Certificate) {
+	for h := w.model.checkpoint().Height + 1; h <= through; h++ {
 		read, _ := n.process.replica.Certificate(h)
 		cert, err := read()
 		w.must(err)
 		run = append(run, *cert)
 	}
-	defer func(holds int) { w.anchor.holds = holds }(w.anchor.holds)
-	w.anchor.holds = 0
-	return w.prove(run)
+	return run
 }
 
 func (w *world) expectNoneRevoked() {

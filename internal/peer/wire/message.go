@@ -52,7 +52,10 @@ type Message struct {
 	Ping chain.Time `json:"ping,omitempty"`
 	Pong chain.Time `json:"pong,omitempty"`
 
-	// The rest answer a Want. Valid also goes unasked to a coming proposer.
+	// AnchorNotice is the anchor's newest, for a peer that names the sender among its Sources.
+	AnchorNotice *anchor.Notice `json:"anchor_notice,omitempty"`
+
+	// The rest answer a Want. Valid also goes unasked to a coming proposer, and Entries go where AnchorNotice does.
 	Summary      *anchor.Summary      `json:"summary,omitempty"`
 	Entries      []anchor.Entry       `json:"entries,omitempty"`
 	Commits      []chain.Certificate  `json:"commits,omitempty"`
@@ -82,6 +85,10 @@ type Status struct {
 	Valid         uint64 `json:"valid,omitempty"`
 	Entries       uint64 `json:"entries"`
 	Registrations uint64 `json:"regs"`
+	// Sources are the peers that it asks to send it each new entry and notice of the anchor's.
+	Sources []Tag `json:"sources,omitempty"`
+	// Lag is how many milliseconds after its peers the anchor itself brings it an entry.
+	Lag uint64 `json:"lag,omitempty"`
 	// Oldest and Held bound the batches that it has checked and can serve.
 	Oldest    uint64         `json:"oldest"`
 	Held      uint64         `json:"held"`

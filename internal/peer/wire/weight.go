@@ -76,6 +76,9 @@ func (m *Message) Weight() int {
 			certificates(*m.Proposal.Evidence)
 		}
 	}
+	if m.AnchorNotice != nil {
+		size += item
+	}
 	if m.Summary != nil {
 		size += item + len(m.Summary.Fold)
 	}

@@ -1,5 +1,5 @@
 // Package anchorcopy owns a node's copy of the anchor's log: the part that it still needs, the
-// anchor's summaries of the rest, and the files that hold both. Entries and summaries go in.
+// anchor's summaries of the rest, its newest notice, and the files that hold them. Entries, summaries and notices go in.
 // Out come the folded log, and jobs that write those files and no others.
 package anchorcopy
 
@@ -30,6 +30,9 @@ type Copy struct {
 	// summaries are oldest first. The log starts from the first, unless it starts at entry 0.
 	summaries []*anchor.Summary
 	saved     atomic.Uint64
+	// promised is what the file of promises held at the start.
+	promises promisesFile
+	promised Promises
 
 	// Only jobs use these. starts has the first entry of each file, for the present run of entries.
 	store  *reclog.Log
@@ -69,9 +72,13 @@ func Open(g *chain.Genesis, v chain.Verifier, dir disk.Dir, segmentBytes int64) 
 		return nil, err
 	}
 	if err := c.fold(run); errors.Is(err, anchor.ErrTooOld) {
-		return nil, errors.Join(err, c.Close())
+		return nil, errors.Join(err, c.store.Close())
 	} else if err != nil {
-		return nil, errors.Join(fmt.Errorf("the saved copy of the anchor's log is not this chain's: %w", err), c.Close())
+		return nil, errors.Join(fmt.Errorf("the saved copy of the anchor's log is not this chain's: %w", err), c.store.Close())
+	}
+	c.promises, c.promised, err = openPromises(dir)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open the anchor's saved notice: %w", err), c.store.Close())
 	}
 	c.saved.Store(c.log.Len())
 	return c, nil
@@ -243,4 +250,4 @@ func (c *Copy) Forget(oldest chain.Height) (Job, error) {
 func (c *Copy) Sync() error { return c.store.Sync() }
 
 // Close releases the files. No job may be running.
-func (c *Copy) Close() error { return c.store.Close() }
+func (c *Copy) Close() error { return errors.Join(c.store.Close(), c.promises.Close()) }

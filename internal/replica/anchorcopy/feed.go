@@ -45,6 +45,8 @@ type FeedConfig struct {
 	Extended, Skipped func()
 	// Switched, if set, is told each version of the protocol that is on, before anything else acts on it.
 	Switched func(release.Protocol)
+	// Acknowledge follows the saving of a notice that no poll has brought.
+	Acknowledge func()
 }
 
 // A Feed decides what a Copy takes from the anchor and from peers, and saves it. Nothing else can start a reset.
@@ -62,11 +64,12 @@ type Feed struct {
 	waived bool
 	// protocol is the last that Switched was told.
 	protocol release.Protocol
+	notices  notices
 }
 
 // NewFeed returns a Feed that waits for nothing yet.
 func NewFeed(cfg FeedConfig) *Feed {
-	f := &Feed{cfg: cfg, log: cfg.Copy.Log()}
+	f := &Feed{cfg: cfg, log: cfg.Copy.Log(), notices: notices{wanted: cfg.Copy.promised, saved: cfg.Copy.promised}}
 	f.noteProtocol()
 	return f
 }
@@ -193,7 +196,9 @@ func (f *Feed) farBehind(s *anchor.Summary) bool {
 
 // Answering lets peers add only what leads past the outcome of a roll call, or of a later one. The anchor may have signed
 // on from the log that it was told of, and a reset that it has lost would then set its own quorum against it.
-func (f *Feed) Answering(roll chain.Hash) { f.roll = roll }
+func (f *Feed) Answering(roll chain.Hash) {
+	f.roll, f.notices.wanted.Roll = roll, cmp.Or(roll, f.notices.wanted.Roll)
+}
 
 // keepsAnswer goes only by the new part of a run, since the rest is never verified.
 func (f *Feed) keepsAnswer(entries []anchor.Entry) bool {

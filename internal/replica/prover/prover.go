@@ -16,22 +16,22 @@ import (
 const Timeout = 5 * time.Second
 
 const (
-	proofEvery = 2 * time.Second
-	// lateAfter is the number of turns without a new checkpoint after which others step in.
-	lateAfter = 3
-	// stepIn is how many nodes prove at once when it is urgent or late.
-	stepIn = 3
+	// provers is how many nodes prove each block, so that none waits for one that is dead, slow or hostile.
+	provers = 3
+	// repeatAfter brings other provers for a block that is not final, if no block follows it. The anchor may have lost its proof.
+	repeatAfter = 1250 * time.Millisecond
 	// urgentRetry is shorter than a block, since the last moment before a deadline may hold none.
 	urgentRetry = 200 * time.Millisecond
+	// shortProof is the most blocks that a node sends again, in case the anchor has forgotten them.
+	shortProof = 8
 	// slowProof is the time from which a proof twice as long could time out.
 	slowProof = Timeout / 2
 )
 
 // A View is what the prover needs to know of the chain.
 type View struct {
-	Now   chain.Time
-	Epoch time.Duration
-	Self  chain.Key
+	Now  chain.Time
+	Self chain.Key
 	// Head is the newest block to prove. It must be on disk, with every unanchored batch up to it.
 	Head, Checkpoint chain.Height
 	// Urgent says that a fork block is not anchored, or that a deadline is near.
@@ -52,10 +52,12 @@ type Range struct {
 // must be answered by Accepted, Failed or Skipped before it returns another.
 type Prover struct {
 	sending Range
-	turn    uint64
-	head    chain.Height
-	// failed is when this node's latest proof was lost or refused, or 0.
-	failed chain.Time
+	turn    turn
+	// headSince is when the turn's head came.
+	headSince chain.Time
+	// failed is when this node's latest proof was lost, refused or cut short, or 0.
+	failed   chain.Time
+	cutShort bool
 	// proved is as far as the anchor has accepted from this node, whose view of it may lag.
 	proved chain.Height
 	// more says that the last proof was full or may have been too long, so the next need not wait for a turn.
@@ -64,9 +66,12 @@ type Prover struct {
 	limit int
 	// outage says that even one block was refused before it timed out, so length was not the cause.
 	outage bool
-	// checkpoint was first seen in the turn checkpointTurn.
-	checkpoint     chain.Height
-	checkpointTurn uint64
+}
+
+// A turn is one draw of provers: for a new block, and again for each repeat.
+type turn struct {
+	head    chain.Height
+	repeats uint64
 }
 
 // Step returns the range to prove now, and when to step again at the latest.
@@ -76,25 +81,24 @@ func (p *Prover) Step(v *View) (_ Range, wake chain.Time) {
 	if p.sending != (Range{}) || v.Head <= v.Checkpoint {
 		return Range{}, math.MaxInt64
 	}
-	period := chain.Time(max(min(proofEvery, v.Epoch/5).Milliseconds(), 1))
-	turn := uint64(v.Now / period)
-	wake = chain.Time(turn+1) * period
-	if p.checkpoint != v.Checkpoint {
-		p.checkpoint, p.checkpointTurn = v.Checkpoint, turn
+	if v.Head != p.turn.head {
+		p.headSince = v.Now
 	}
-	retry := p.failed.Add(urgentRetry)
-	if v.Urgent && p.failed > 0 && v.Now < retry {
-		wake = min(wake, retry)
+	now := turn{v.Head, uint64(v.Now.Sub(p.headSince) / repeatAfter)}
+	wake = p.headSince.Add(time.Duration(now.repeats+1) * repeatAfter)
+	retries, retry := (v.Urgent || p.cutShort) && p.failed > 0, p.failed.Add(urgentRetry)
+	if retries && v.Now < retry {
+		wake, retries = min(wake, retry), false
 	}
-	again := v.Urgent && (p.head != v.Head || (p.failed > 0 && v.Now >= retry))
-	if !more {
-		if turn == p.turn && !again {
-			return Range{}, wake
-		}
-		p.turn, p.head, p.failed = turn, v.Head, 0
-		if !p.isMine(v) {
-			return Range{}, wake
-		}
+	if now == p.turn && !more && !retries {
+		return Range{}, wake
+	}
+	p.turn, p.failed, p.cutShort = now, 0, false
+	if !more && !p.isMine(v) {
+		return Range{}, wake
+	}
+	if !more && (p.proved >= v.Head || v.Head <= v.Checkpoint+chain.Height(min(shortProof, p.limit))) {
+		p.proved = 0
 	}
 	if from := max(v.Checkpoint, p.proved) + 1; from <= v.Head {
 		p.sending = Range{From: from, Limit: cmp.Or(p.limit, anchor.MaxProof)}
@@ -104,12 +108,8 @@ func (p *Prover) Step(v *View) (_ Range, wake chain.Time) {
 
 // isMine reports whether this node proves in the present turn. A follower does when the validators are gone.
 func (p *Prover) isMine(v *View) bool {
-	provers := 1
-	if v.Urgent || p.turn-p.checkpointTurn >= lateAfter {
-		provers = stepIn
-	}
 	var before []chain.Key
-	for _, key := range v.Rota(p.turn) {
+	for _, key := range v.Rota(uint64(p.turn.head) + p.turn.repeats<<40) {
 		if key == v.Self {
 			break
 		}
@@ -149,3 +149,6 @@ func (p *Prover) Failed(now chain.Time, count int, took time.Duration) {
 
 // Skipped takes the news that the node has no certificates for the range.
 func (p *Prover) Skipped() { p.sending = Range{} }
+
+// LacksCustody says that the range goes on to carried blocks which no quorum is known to hold yet.
+func (p *Prover) LacksCustody(now chain.Time) { p.failed, p.cutShort = now, true }

@@ -12,7 +12,7 @@ var rota = chain.Rota{{1}, {2}, {1}, {3}, {4}}
 
 func viewOf(self byte) *View {
 	return &View{
-		Now: 100_000, Epoch: time.Minute, Self: chain.Key{self}, Head: 500, Checkpoint: 10,
+		Now: 100_000, Self: chain.Key{self}, Head: 500, Checkpoint: 10,
 		Rota: func(uint64) chain.Rota { return rota }, Present: func(chain.Key) bool { return true },
 	}
 }
@@ -29,16 +29,10 @@ func TestWhoProves(t *testing.T) {
 		change  func(*Prover, *View)
 		provers string
 	}{
-		"the first drawn":              {func(*Prover, *View) {}, "1"},
-		"the next, if it is gone":      {func(_ *Prover, v *View) { v.Present = func(k chain.Key) bool { return k[0] != 1 } }, "12"},
-		"three when it is urgent":      {func(_ *Prover, v *View) { v.Urgent = true }, "123"},
+		"the first three drawn":        {func(*Prover, *View) {}, "123"},
+		"the next, if one is gone":     {func(_ *Prover, v *View) { v.Present = func(k chain.Key) bool { return k[0] != 1 } }, "1234"},
 		"a follower when all are gone": {func(_ *Prover, v *View) { v.Present = func(chain.Key) bool { return false } }, "12345"},
 		"nobody when all is anchored":  {func(_ *Prover, v *View) { v.Checkpoint = v.Head }, ""},
-		"three when proofs are late": {func(p *Prover, v *View) {
-			p.Step(v)
-			p.Skipped()
-			v.Now = v.Now.Add(lateAfter * proofEvery)
-		}, "123"},
 	} {
 		provers := ""
 		for self := byte(1); self <= 5; self++ {
@@ -54,7 +48,7 @@ func TestWhoProves(t *testing.T) {
 	}
 }
 
-func TestAFullProofIsFollowedAtOnceAndAShortOneWaitsForTheNextTurn(t *testing.T) {
+func TestAFullProofIsFollowedAtOnceAndAShortOneByTheNextBlock(t *testing.T) {
 	p, v := &Prover{}, viewOf(1)
 	expect(t, p, v, Range{11, anchor.MaxProof})
 	expect(t, p, v, Range{})
@@ -62,11 +56,34 @@ func TestAFullProofIsFollowedAtOnceAndAShortOneWaitsForTheNextTurn(t *testing.T)
 	expect(t, p, v, Range{11 + anchor.MaxProof, anchor.MaxProof})
 	p.Accepted(5, 0)
 	blocks, wake := p.Step(v)
-	if blocks != (Range{}) || wake != v.Now.Add(proofEvery) {
+	if blocks != (Range{}) || wake != v.Now.Add(repeatAfter) {
 		t.Fatalf("got %+v and a wake at %d", blocks, wake)
 	}
-	v.Now = wake
+	v.Head++
 	expect(t, p, v, Range{16 + anchor.MaxProof, anchor.MaxProof})
+}
+
+func TestAProofThatANewLeaderLacksIsSentAgain(t *testing.T) {
+	p, v := &Prover{}, viewOf(1)
+	v.Head = 11
+	expect(t, p, v, Range{11, anchor.MaxProof})
+	p.Accepted(1, 0)
+	expect(t, p, v, Range{})
+	v.Head = 12 // with the next block
+	expect(t, p, v, Range{11, anchor.MaxProof})
+	p.Accepted(2, 0)
+	v.Now = v.Now.Add(repeatAfter) // or if none comes
+	expect(t, p, v, Range{11, anchor.MaxProof})
+}
+
+func TestAProofThatLacksCustodyIsSoonTriedAgain(t *testing.T) {
+	p, v := &Prover{}, viewOf(1)
+	p.Step(v)
+	p.LacksCustody(v.Now)
+	p.Skipped()
+	expect(t, p, v, Range{})
+	v.Now = v.Now.Add(urgentRetry)
+	expect(t, p, v, Range{11, anchor.MaxProof})
 }
 
 func TestSlowFailuresShortenProofsAndQuickSuccessesLengthenThem(t *testing.T) {
@@ -74,7 +91,7 @@ func TestSlowFailuresShortenProofsAndQuickSuccessesLengthenThem(t *testing.T) {
 	for _, limit := range []int{128, 64, 32, 16, 8, 4, 2, 1, 1} {
 		expect(t, p, v, Range{11, limit})
 		p.Failed(v.Now, limit, Timeout)
-		v.Now = v.Now.Add(proofEvery)
+		v.Now = v.Now.Add(repeatAfter)
 	}
 	expect(t, p, v, Range{11, 1})
 	p.Accepted(1, 0)
@@ -107,7 +124,7 @@ func TestAnOutageIsProbedWithOneBlockAndLeavesProofsLong(t *testing.T) {
 		p.Failed(v.Now, limit, 0)
 	}
 	expect(t, p, v, Range{})
-	v.Now = v.Now.Add(proofEvery)
+	v.Now = v.Now.Add(repeatAfter)
 	expect(t, p, v, Range{11, 1})
 	p.Accepted(1, 0)
 	expect(t, p, v, Range{12, anchor.MaxProof})

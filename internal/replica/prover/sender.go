@@ -72,6 +72,9 @@ func (s *Sender) read(blocks Range, last chain.Height) {
 		run, custodians = words.Provable(parent.Header, saved)
 		return err
 	}, func() {
+		if len(run) < count {
+			s.turns.LacksCustody(s.cfg.Clock.Now())
+		}
 		switch {
 		case s.closed:
 		case len(run) == 0:

@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
-	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
@@ -30,8 +29,8 @@ func TestAProofIsSentUnlessItsBlocksOrItsForkAreGone(t *testing.T) {
 	})
 	turn := func() {
 		t.Helper()
-		clock.Set(clock.Now().Add(proofEvery))
-		s.Step(&View{Now: clock.Now(), Epoch: time.Minute, Head: 9, Rota: func(uint64) chain.Rota { return nil }})
+		clock.Set(clock.Now().Add(repeatAfter))
+		s.Step(&View{Now: clock.Now(), Head: 9, Rota: func(uint64) chain.Rota { return nil }})
 		if queue.Len() != 1 {
 			t.Fatal("its turn began no proof")
 		}

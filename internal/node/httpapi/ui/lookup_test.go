@@ -109,6 +109,7 @@ func TestLookingThingsUp(t *testing.T) {
 	page.lookUp(hash)
 	page.see("#found", heading)
 
+	net.Hold()
 	page.MustSetViewport(390, 800, 1, true)
 	page.lookUp(devnettest.Wallet(3).Public().String())
 	page.see("#found tr", `committed\+1.*UTC`)
@@ -119,6 +120,7 @@ func TestLookingThingsUp(t *testing.T) {
 		id.focus();
 		return id.href;
 	}`).Str()
+	net.Release()
 	page.holds("the focused row become final", `(href) => document.activeElement.href === href &&
 		document.activeElement.closest("tr").textContent.startsWith("FINAL")`, focused)
 	page.holds("every ID on a phone's screen", `() => document.documentElement.scrollWidth <= 390 &&
