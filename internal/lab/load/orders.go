@@ -89,15 +89,15 @@ func (r *run) renewAll(ctx context.Context) {
 			_, since := r.purse.order(r.Plan.Part, number, chain.Key{})
 			return since <= lapsed
 		})
-		var renewed []uint32
+		var renewed []signed
 		for _, p := range r.signAgain(numbers) {
 			if r.renew(ctx, &p) {
-				renewed = append(renewed, p.number)
+				again := r.signAgain([]uint32{p.number})
+				r.expect(again) // at once, since a resend may post it before this pass ends
+				renewed = append(renewed, again...)
 			}
 		}
-		payments := r.signAgain(renewed)
-		r.expect(payments)
-		r.deliver(ctx, payments)
+		r.deliver(ctx, renewed)
 	}
 }
 
