@@ -23,6 +23,8 @@ type links struct {
 	told   wire.Status
 	toldAt chain.Time
 	pings  pings
+	// proposes is the last height at which it has shown itself as the first proposer.
+	proposes chain.Height
 }
 
 func (r *Replica) openNetwork() {
@@ -68,6 +70,7 @@ func (r *Replica) keepLinks() {
 	stalled := r.reached(r.height.due.Add(stalledHeartbeat))
 	r.net.Step(stalled || r.height.round() > 0)
 	r.ping()
+	r.showProposer()
 	period, told := quietHeartbeat, &r.links.told
 	switch {
 	case told.SavedReset.IsZero() && !r.savedReset().IsZero():
@@ -80,6 +83,14 @@ func (r *Replica) keepLinks() {
 	}
 	if r.every(&r.links.toldAt, min(period, quietHeartbeat)) {
 		r.broadcast(r.heartbeat())
+	}
+}
+
+// showProposer goes round a large set's collectors. If hostile ones have lost its last few votes, voters would take it for gone.
+func (r *Replica) showProposer() {
+	if r.links.proposes != r.height.number && r.net.InLargeSet() && r.proposerOf(0) == r.self {
+		r.links.proposes = r.height.number
+		r.cfg.Env.Broadcast(r.heartbeat())
 	}
 }
 
