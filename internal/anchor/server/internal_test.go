@@ -55,6 +55,9 @@ func openServer(t *testing.T, c *anchortest.Chain, v chain.Verifier) *server {
 	for v := s.latest.Load(); !v.Stage.Signs(); v = s.latest.Load() {
 		<-v.stale
 	}
+	for r := s.reign.Load(); !r.leads(); r = s.reign.Load() {
+		<-r.over.Done() // or the wait below could move the fake clock
+	}
 	s.awaitFirstTurn(t.Context())
 	return s
 }
