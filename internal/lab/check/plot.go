@@ -113,7 +113,7 @@ func (r *Report) Plot(w io.Writer) error {
 				path, pen = fmt.Sprintf("%s%s%.1f %.1fh0", path, pen, x(float64(s.Second)+0.5-origin), y(float64(wait))), "L"
 			}
 		}
-		if left := plotLeft + 140*i; path != "" {
+		if left := plotLeft + 160*i; path != "" {
 			put(`<path d="%sM%d 42h16" fill="none" stroke="%s" stroke-width="2" stroke-linecap="round" stroke-linejoin="round"/><text x="%d" y="46">%s</text>`,
 				path, left, curve.colour, left+22, curve.name)
 		}

@@ -22,11 +22,11 @@ func (j *judge) measureStorm(deadline time.Time) *Storm {
 	return j.stormIn(int(max(at-stormBefore, 0)/time.Second), int((at+stormAfter)/time.Second))
 }
 
-// wholeStorm is over every whole second of sending.
+// wholeStorm is over every whole second of sending but the first, which also counts the answers that came before it.
 func (j *judge) wholeStorm() *Storm {
 	lead := j.Parts[0].Record
 	end, _ := lead.Plan.Due(max(lead.Sent-1, 0))
-	return j.stormIn(0, max(int(end/time.Second)-1, 0))
+	return j.stormIn(1, max(int(end/time.Second)-1, 1))
 }
 
 // stormIn returns nil if there was no storm. A second in which it was not running counts as 0.

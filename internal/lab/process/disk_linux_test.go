@@ -10,11 +10,13 @@ import (
 
 func TestASlowDiskHoldsOnlyItsOwnSyncsUntilItRecovers(t *testing.T) {
 	disk, elsewhere := &Disk{Folder: t.TempDir()}, t.TempDir()
-	log := filepath.Join(elsewhere, "log")
+	syncIn := func(folder string) (*Process, error) {
+		return disk.Start(filepath.Join(elsewhere, "log"), nil, "dd", "if=/dev/null", "of="+filepath.Join(folder, "file"), "conv=fsync")
+	}
 	disk.Slow(time.Hour)
-	held, err := disk.Start(log, nil, "sync", disk.Folder)
+	held, err := syncIn(disk.Folder)
 	if err != nil {
-		t.Skipf("this system lacks sync or seccomp's notifications: %v", err)
+		t.Skipf("this system lacks dd or seccomp's notifications: %v", err)
 	}
 	defer held.Kill()
 	wantSuccess := func(p *Process) {
@@ -29,7 +31,7 @@ func TestASlowDiskHoldsOnlyItsOwnSyncsUntilItRecovers(t *testing.T) {
 			t.Fatal("the sync is still held")
 		}
 	}
-	wantSuccess(must.Get(disk.Start(log, nil, "sync", elsewhere)))
+	wantSuccess(must.Get(syncIn(elsewhere)))
 	select {
 	case <-held.Done():
 		t.Fatal("the sync was not held")
