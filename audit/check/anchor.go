@@ -65,7 +65,7 @@ func (a *audit) checkAnchor() {
 			a.proofs, proved = append(a.proofs, now), entry.Time
 		case entry.Epoch != nil:
 			if epochStart != nil && (now.Epoch != before.Epoch+1 || entry.Time < epochStart.Epoch.Ends ||
-				entry.Time < runsFrom+uint64(a.Genesis.Epoch.Milliseconds())) {
+				entry.Time < runsFrom+uint64(a.log.LastEpochLength().Milliseconds())) {
 				a.violate(Registrations, "entry %d starts epoch %d before epoch %d has run its time", i, now.Epoch, before.Epoch)
 			}
 			// An epoch that ran over for a proof moves no later deadline, but each registration keeps a whole epoch.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
+	"time"
 )
 
 // Registration sets one key's stake.
@@ -125,10 +126,15 @@ type Log struct {
 	cursorHashes  []Hash
 	dueThisEpoch  uint64
 	sets          map[uint64]Set
+	changes       []ruleChange
+	// seats is by cursor, and epochLengths by number, up to the next epoch.
+	seats        []uint64
+	epochLengths []time.Duration
 }
 
 func NewLog(g *Genesis) *Log {
-	return &Log{Terms: Terms{Checkpoint: g.Header()}, Unstarted: map[Hash]bool{}, Removed: map[Hash]bool{}, Records: map[Hash]Hash{}, Keys: []Hash{g.Anchor}, genesis: g, chain: g.ChainID(), cursorHashes: []Hash{{}}, sets: map[uint64]Set{}}
+	return &Log{Terms: Terms{Checkpoint: g.Header()}, Unstarted: map[Hash]bool{}, Removed: map[Hash]bool{}, Records: map[Hash]Hash{}, Keys: []Hash{g.Anchor}, genesis: g, chain: g.ChainID(), cursorHashes: []Hash{{}}, sets: map[uint64]Set{},
+		seats: []uint64{g.MaxValidators}, epochLengths: []time.Duration{g.Epoch}}
 }
 
 // Add folds in the next entry.
@@ -136,8 +142,15 @@ func (l *Log) Add(e Entry) {
 	switch {
 	case e.Handover() != nil:
 		l.Keys = append(l.Keys, e.Handover().Key)
+	case e.Fact != nil:
+		l.addRuleStep(e.Fact)
 	case e.Registration != nil:
-		next := H("kestrel/cursor/v1", []Hash{l.cursorHashes[l.Posted], e.Registration.Digest(l.chain)})
+		digest, seats := e.Registration.Digest(l.chain), l.seatsInForce()
+		if seats != l.seats[l.Posted] {
+			digest = H("kestrel/seats/v1", []Hash{digest}, seats)
+		}
+		l.seats = append(l.seats, seats)
+		next := H("kestrel/cursor/v1", []Hash{l.cursorHashes[l.Posted], digest})
 		l.cursorHashes = append(l.cursorHashes, next)
 		l.registrations = append(l.registrations, *e.Registration)
 		l.Posted++
@@ -162,6 +175,7 @@ func (l *Log) Add(e Entry) {
 		l.Fork++
 		l.Cutoff = max(l.Overdue, l.Checkpoint.Cursor)
 	case e.Epoch != nil:
+		l.epochLengths = append(l.epochLengths, l.epochInForce())
 		for founder := range l.genesis.Stakes {
 			if e.New {
 				l.Unstarted[founder] = true
@@ -190,7 +204,7 @@ func (l *Log) Stakes(cursor uint64) map[Hash]uint64 {
 // Set is the validator set at a cursor, or nil if the log is not that long.
 func (l *Log) Set(cursor uint64) Set {
 	if l.sets[cursor] == nil && cursor <= l.Posted {
-		l.sets[cursor] = SetOf(l.Stakes(cursor), l.genesis.MaxValidators)
+		l.sets[cursor] = SetOf(l.Stakes(cursor), l.seats[cursor])
 	}
 	return l.sets[cursor]
 }

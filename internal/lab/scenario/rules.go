@@ -9,6 +9,8 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/keys"
 )
 
 // changeRules proposes a change with for as its notice, and has the running validators approve it.
@@ -25,6 +27,11 @@ func (r *run) changeRulesAt(ctx context.Context, step *Step, nodes []int) error 
 	if err != nil {
 		return err
 	}
+	if set["anchor_key"] == "new" {
+		if set["anchor_key"], err = r.dealAnchorKey(); err != nil {
+			return err
+		}
+	}
 	rules, err := r.anchor.client.ProposeRules(ctx, r.plan.Token, set, step.For.Duration)
 	if err != nil {
 		return err
@@ -38,10 +45,24 @@ func (r *run) changeRulesAt(ctx context.Context, step *Step, nodes []int) error 
 		}
 	}
 	if err := until(ctx, func() bool {
-		return slices.ContainsFunc(ask(r.anchor, (*anchor.Log).Enactments), func(e anchor.Enactment) bool { return e.ID == id && e.Begun > 0 })
+		return ask(r.anchor, func(log *anchor.Log) bool {
+			begun := slices.ContainsFunc(log.Enactments(), func(e anchor.Enactment) bool { return e.ID == id && e.Begun > 0 })
+			return begun && log.Keys().Current() == log.Rules().AnchorKey
+		})
 	}); err != nil {
 		return err
 	}
 	fee := ask(r.anchor, (*anchor.Log).Rules).Fee
 	return r.cluster.Await(ctx, nodes, func(s api.Status) bool { return s.Fee == fee })
+}
+
+// dealAnchorKey puts a new key in every member's home.
+func (r *run) dealAnchorKey() (public string, err error) {
+	key := keys.Generate()
+	for _, member := range r.cluster.Members() {
+		if _, err := home.AddAnchorKey(r.cluster.Home(member), key); err != nil {
+			return "", err
+		}
+	}
+	return key.Public().String(), nil
 }
