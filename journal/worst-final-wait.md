@@ -13,6 +13,7 @@ Users may act only on `final`. The old `final_p99_s` was over a whole run and le
 ## Mistakes
 
 - `await-turn` went by the statuses that a guest hears, which can come as late as the next proposal. A lost site then missed its proposer's turn, and the p99 to commit was 1.26 s. With the turn really struck it was 2.82 s, though on a later build. The step now asks a node, and `min_turns_missed` shows that the fault came in time.
+- The checker's model let a stop bar its series' 20 bits for ever, though the ledger bars only orders that are dated no later. In a run of 2.5 million payments it blamed the ledger for four. Signing the load again gave the same four IDs, as rows of other series that were dated 188 and 276 s after the stops.
 - The first rolling reboot read a node's `/readyz` as JSON, and never saw it pass.
 
 ## Where it flatters

@@ -13,6 +13,7 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/load"
 	"harbor.example/kestrel/internal/lab/load/loadtest"
+	"harbor.example/kestrel/internal/lab/rules"
 	"harbor.example/kestrel/keys"
 )
 
@@ -229,4 +230,18 @@ func TestModelFollowsPaymentsThatAreNotTheLoads(t *testing.T) {
 	forged.Payment.Signature[0]++
 	m.apply(forged)
 	wantViolation(t, found, Ledger, "not what its sender signed")
+}
+
+func TestALoadsStopSparesALaterSeriesWithTheSameShortHash(t *testing.T) {
+	const loadsReference = 0x4c1084b000173f0f
+	series := rules.OrderID{Series: 1 << 20}
+	for since, stopped := range map[uint64]bool{100: true, 288: false} {
+		var found violations
+		m := newModel(&found, new(load.Record), chain.LedgerRules{}, 0)
+		m.enterOrder(&api.Entry{Payment: chain.Payment{Reference: loadsReference}}, rules.Order{OrderID: series, Kind: rules.Stop, Since: 100}, chain.Account{})
+		m.enterOrder(new(api.Entry), rules.Order{OrderID: rules.OrderID{Series: series.Series, Number: 1}, Since: since}, chain.Account{})
+		if (len(found) > 0) != stopped {
+			t.Errorf("an order from %d: %v", since, found)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math"
 	"sync"
 
 	"harbor.example/kestrel/api"
@@ -25,13 +26,14 @@ type model struct {
 	// lastChange is the number of the last change of rules, and charged has the fee of each payment in the last batch.
 	lastChange uint64
 	charged    []uint64
-	// orders has every order that has entered, and every stop.
+	// orders has every order that has entered. stops has, for each stopped series, the latest since that is barred.
 	orders map[rules.OrderID]bool
+	stops  map[rules.OrderID]uint64
 }
 
 func newModel(found *violations, r *load.Record, first chain.LedgerRules, opening uint64) *model {
 	m := &model{violations: found, chainID: r.ChainID, rules: first, opening: opening, accounts: map[chain.Key]*chain.Account{},
-		orders: map[rules.OrderID]bool{}, byIndex: make([]*chain.Account, r.Plan.Wallets),
+		orders: map[rules.OrderID]bool{}, stops: map[rules.OrderID]uint64{}, byIndex: make([]*chain.Account, r.Plan.Wallets),
 		wallets: sync.OnceValue(func() map[chain.Key]bool {
 			addresses := r.Plan.Addresses()
 			wallets := make(map[chain.Key]bool, len(addresses))
@@ -157,10 +159,14 @@ func (m *model) enterOrder(entry *api.Entry, order rules.Order, sender chain.Acc
 	switch converts := order.Number == 0 && order.Series == 0; {
 	case converts != rules.MustConvert(sender) || (converts && entry.Payment.Reference != sender.Nonce):
 		m.add(Ledger, "payment %s names an order or a conversion that its sender's nonce %d does not allow", entry.ID, sender.Nonce)
+	case order.Kind == rules.Stop && load.FromLoad(entry.Payment.Reference):
+		// Its own series has no rows. Another that shares its short hash is ended only if it is dated no later.
+		m.stops[stop] = max(m.stops[stop], order.Since)
 	case order.Kind == rules.Stop:
+		m.stops[stop] = math.MaxUint64
 	case m.orders[order.OrderID]:
 		m.add(AtMostOnce, "payment %s is for an order that had already entered", entry.ID)
-	case order.InSeries() && m.orders[stop]:
+	case order.InSeries() && order.Since <= m.stops[stop]:
 		m.add(AtMostOnce, "payment %s passed the stop of its series", entry.ID)
 	}
 	m.orders[order.OrderID] = true
