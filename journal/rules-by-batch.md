@@ -22,6 +22,8 @@ Voters don't force a change in, as they do a registration. Any honest proposer m
 
 A hostile old set can certify a batch with rules of its own, so a node must refuse one that its log lacks. But the node may only be behind. It marks the batch invalid, which ends a carry's wait at once, and takes that back when its log gains a change. Fetching the batch again and again would have blamed honest sources.
 
+The first version missed that the change and the proof which anchors its batch can come in one read of the log. The node then found an anchored batch invalid, and stopped before it had tried again. The simulator showed that in 8 of 600 seeds. A node now draws no conclusion from such a batch while a new try is on its way, and takes back its verdict on the descendants too.
+
 ## Proving a fee
 
 | Option | Why it lost or won |

@@ -15,8 +15,10 @@ type ledgerChanges struct {
 	// The first begun of the enacted may be made now. No restore of the anchor can lose those.
 	enacted []chain.LedgerChange
 	begun   int
-	// doubted are the batches that are invalid only because the log lacks their change.
+	// doubted are the batches that are invalid only because the log lacks their change, or an ancestor's.
 	doubted []chain.Hash
+	// retries counts the calls of retryDoubted that are on their way.
+	retries int
 }
 
 func (r *Replica) followLedgerChanges() {
@@ -31,6 +33,7 @@ func (r *Replica) followLedgerChanges() {
 	c.doubted = slices.DeleteFunc(c.doubted, func(id chain.Hash) bool { return !r.chain.Batch(id).Known() })
 	if !slices.Equal(before, c.enacted) {
 		r.cfg.Store.Enact(c.enacted)
+		c.retries++
 		r.jobs.Run(Ledger, "let the checks against older rules end", func() error { return nil }, r.retryDoubted)
 	}
 }
@@ -41,6 +44,7 @@ func (r *Replica) retryDoubted() {
 		r.chain.Pardon(id)
 	}
 	r.ledgerChanges.doubted = nil
+	r.ledgerChanges.retries--
 	r.batchesChanged()
 }
 

@@ -47,7 +47,10 @@ func (r *Replica) runCatchUp() {
 // doom gives up a tip that descends from an invalid batch. If that is the head's, the node stays up
 // for as long as a reset may still discard it, since it may be in the set that replaces a hostile one.
 func (r *Replica) doom(tip, invalid chain.BatchRef) {
-	switch {
+	switch doubted := slices.Contains(r.ledgerChanges.doubted, invalid.ID); {
+	case doubted && r.ledgerChanges.retries > 0:
+	case doubted && tip != r.chain.Head().Tip:
+		r.markInvalid(tip, fmt.Errorf("it descends from batch %d, and %w", invalid.Seq, store.ErrNotEnacted))
 	case tip != r.chain.Head().Tip:
 		r.markInvalid(tip, errors.New("it descends from an invalid batch"))
 	case invalid.Seq <= r.anchor.Checkpoint().Tip.Seq:

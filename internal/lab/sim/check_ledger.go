@@ -14,6 +14,10 @@ type batchState struct {
 	parent   *batchState
 	accounts map[chain.Key]chain.Account
 	orders   *rules.Orders
+	// rules are those of the next batch. They are from the change with that number, which the batch changedBy made.
+	rules     chain.LedgerRules
+	change    uint64
+	changedBy chain.Hash
 }
 
 // extends reports whether b is ancestor or comes after it on the same chain.
@@ -31,19 +35,38 @@ func (m *model) batch(id chain.Hash) *batchState {
 	}
 	body := m.findBody(id)
 	parent := m.batch(body.Header.Parent)
-	state := &batchState{header: body.Header, body: body, parent: parent, accounts: parent.accounts, orders: parent.orders}
-	if body.Header.Time < parent.header.Time || body.Header.Seq != parent.header.Seq+1 || body.Len() > m.w.plan.maxBatch {
+	state := new(*parent)
+	state.header, state.body, state.parent = body.Header, body, parent
+	if body.Header.Time < parent.header.Time || body.Header.Seq != parent.header.Seq+1 || body.Len() > parent.rules.MaxBatch {
 		m.w.fail("batches are valid", "batch %+v after %+v", body.Header, parent.header)
 	}
 	if body.Len() > 0 {
 		state.accounts, state.orders = maps.Clone(parent.accounts), parent.orders.Clone()
 	}
-	for i := range body.Len() {
-		m.apply(state, i)
+	if change, amends := body.LedgerChange(); amends {
+		m.amend(state, change)
+	} else {
+		for i := range body.Len() {
+			m.apply(state, i)
+		}
 	}
 	state.orders.EndBatch()
 	m.batches[id] = state
 	return state
+}
+
+// amend holds a change against what the anchor's log has enacted.
+func (m *model) amend(state *batchState, c chain.LedgerChange) {
+	if c.Number == 0 || c.Number > uint64(len(m.rules.enacted)) || c.Rules != m.rulesAfter(int(c.Number)) {
+		m.w.fail(checkRulesApproved, "batch %d makes a change that was not enacted: %+v", state.header.Seq, c)
+	}
+	if c.Number <= state.change || state.header.Time < m.rules.enacted[c.Number-1].date {
+		m.w.fail(checkRulesOnce, "batch %d makes change %d again, or before its date", state.header.Seq, c.Number)
+	}
+	m.w.counts["a batch changed the rules"]++
+	state.rules, state.change, state.changedBy = c.Rules, c.Number, state.header.ID()
+	state.orders.Resize(c.Rules.OrderTable)
+	state.credit(c.Rules.FeeAccount, 0)
 }
 
 // findBody also asks the disks, since a crash can come between storing a batch and announcing it.
@@ -73,7 +96,8 @@ func (m *model) apply(state *batchState, index int) {
 	pay.places = append(pay.places, place{state, index})
 
 	sender, exists := state.accounts[pay.From]
-	fee := m.w.genesis.Fee
+	_, payeeExists := state.accounts[pay.To]
+	fee, ifPaid := rules.Fee(state.rules, payeeExists)
 	next, second := sender.Nonce, state.header.Time.Seconds()
 	_, isOrder := rules.ReadOrder(&pay.Payment)
 	refusal := state.orders.Refusal(sender, &pay.Payment, second)
@@ -81,7 +105,7 @@ func (m *model) apply(state *batchState, index int) {
 	switch {
 	case !exists || (!isOrder && pay.Nonce != next):
 		m.w.fail(checkAppliedOnce, "payment %s has nonce %d, and its sender's next is %d", short(pay.id), pay.Nonce, next)
-	case state.header.Time.Seconds() > pay.Expiry() || paid != state.body.Paid(index):
+	case state.header.Time.Seconds() > pay.Expiry() || paid != state.body.Paid(index) || (paid && state.body.Result(index) != ifPaid):
 		m.w.fail("batches are valid", "payment %s is expired or has the wrong result", short(pay.id))
 	case refusal != "":
 		m.w.fail("batches are valid", "payment %s has entered, though %s", short(pay.id), refusal)
@@ -92,7 +116,7 @@ func (m *model) apply(state *batchState, index int) {
 	state.accounts[pay.From] = sender
 	if paid {
 		state.credit(pay.To, pay.Amount)
-		state.credit(m.w.genesis.FeeAccount, fee)
+		state.credit(state.rules.FeeAccount, fee)
 	}
 }
 

@@ -71,6 +71,8 @@ func (m *model) misplaced(pay *payment, r chain.Receipt, tip *batchState, paid b
 		return "it is not on that chain"
 	case at.paid() != paid:
 		return "it had the other result"
+	case r.Fee != at.batch.rules.Charge(at.batch.body.Result(at.index)):
+		return "it paid another fee"
 	case r.Batch != at.batch.header.ID() || int(r.Index) != at.index:
 		return "it is in another place"
 	case !decided || !m.batch(block.Tip.ID).extends(at.batch):

@@ -54,6 +54,25 @@ func (m *model) rulesAt(entries uint64) chain.Rules {
 	return rules
 }
 
+// rulesAfter returns the ledger's after so many enactments.
+func (m *model) rulesAfter(changes int) chain.LedgerRules {
+	set := chain.Settings{}
+	for _, c := range m.rules.enacted[:changes] {
+		maps.Copy(set, c.set)
+	}
+	rules, err := m.w.genesis.Rules().Overlay(set)
+	m.w.must(err)
+	return rules.LedgerRules
+}
+
+// awaitLedgerRules demands that batches make the enacted changes, which must all have begun.
+func (w *world) awaitLedgerRules() {
+	m := w.model
+	if want := m.rulesAfter(len(m.rules.enacted)); !w.runUntil(rulesLimit, func() bool { return m.batch(m.head().Tip.ID).rules == want }) {
+		w.fail("an approved change begins", "no batch has brought the rules %+v\n%s", want, w.describeNodes())
+	}
+}
+
 // epochLength is that of the present epoch, which was promised when the one before it began.
 func (m *model) epochLength() time.Duration {
 	if starts := m.rules.epochStarts; len(starts) > 1 {

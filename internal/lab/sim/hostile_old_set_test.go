@@ -128,6 +128,12 @@ var oldSetAttacks = map[string]func(*oldSet){
 	"a wrong ledger root": func(o *oldSet) {
 		o.report(o.serve(chain.NewBatch(o.w.chainID, o.tip, o.w.now, nil, chain.Hash{1})).Header.Ref())
 	},
+	"rules of its own": func(o *oldSet) {
+		f := o.as(o.nodes[0])
+		o.w.expect(f.stock(o.tip.ID), "the old set lacks its tip")
+		o.tip = o.serve(f.ownRulesOn(o.tip)).Header.Ref()
+		o.report(o.extend(2))
+	},
 	"a wrong number":         func(o *oldSet) { o.report(chain.BatchRef{ID: o.extend(1).ID, Seq: math.MaxUint64}) },
 	"a batch not made":       func(o *oldSet) { o.report(chain.BatchRef{ID: chain.Hash{1}, Seq: o.tip.Seq + 1}) },
 	"hidden bodies":          func(o *oldSet) { o.hidden = true; o.report(o.extend(3)) },

@@ -86,7 +86,7 @@ func (s witness) intact() bool { return s.node.losses == s.losses }
 func newModel(w *world, opening []ledger.Wallet) *model {
 	genesis := w.genesis.Header()
 	first := &batchState{header: w.genesis.Batch(), accounts: map[chain.Key]chain.Account{w.genesis.FeeAccount: {}}}
-	first.orders = rules.NewOrders(w.genesis.OrderTable)
+	first.orders, first.rules = rules.NewOrders(w.genesis.OrderTable), w.genesis.LedgerRules()
 	for _, wallet := range opening {
 		if wallet.Balance >= openingBalance {
 			first.accounts[wallet.Address] = chain.Account{Balance: wallet.Balance}

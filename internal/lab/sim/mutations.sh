@@ -143,4 +143,8 @@ echo "without the group's agreement on a notice that changes the set"
 mutate internal/anchor/authority/pending.go 'block == nil || block.Cursor != a.log.Required() || a.announced != nil ||' 'block == nil ||'
 directed TestRestoresWithSeveralNoticesOutKeepEveryFinalBlock 'what the anchor acknowledged stays'
 
+echo "without the check that a batch's change of rules was enacted"
+mutate internal/payments/store/rules.go 'amends && !slices.Contains(enacted, change) {' 'amends && false && !slices.Contains(enacted, change) {'
+random 'only a quorum changes the rules' -rules
+
 exit "$missed"

@@ -103,6 +103,17 @@ func (f forger) batchOn(tip chain.BatchRef, candidates []chain.Payment) *chain.B
 	return batch
 }
 
+// ownRulesOn makes a batch that is valid but for a change of rules which nobody has approved. It needs the tip to be in stock.
+func (f forger) ownRulesOn(tip chain.BatchRef) *chain.Batch {
+	state := f.w.model.batch(tip.ID)
+	change := chain.LedgerChange{Number: state.change + 1, Rules: state.rules}
+	change.Rules.Fee += 100
+	f.forge.Enact([]chain.LedgerChange{change})
+	batch, err := f.forge.Amend(tip, change)
+	f.w.must(err)
+	return batch
+}
+
 // stock puts a batch and its ancestors in the forge.
 func (f forger) stock(id chain.Hash) bool {
 	if f.forge == nil {
@@ -114,7 +125,13 @@ func (f forger) stock(id chain.Hash) bool {
 		return true
 	}
 	body := f.w.model.bodies[id]
-	return body != nil && f.stock(body.Header.Parent) && f.forge.Add(body) == nil
+	if body == nil || !f.stock(body.Header.Parent) {
+		return false
+	}
+	if change, amends := body.LedgerChange(); amends {
+		f.forge.Enact([]chain.LedgerChange{change})
+	}
+	return f.forge.Add(body) == nil
 }
 
 func (f forger) respend(p *wire.Proposal) *chain.Batch {
@@ -139,6 +156,9 @@ func (f forger) invalidBatch(p *wire.Proposal) *chain.Batch {
 	good := f.respend(p)
 	if good == nil || good.Len() == 0 {
 		return good
+	}
+	if len(f.w.model.rules.proposed) > 0 && f.w.dice.chance(0.5) {
+		return f.ownRulesOn(good.Header.ParentRef())
 	}
 	pay, paid, at, root := good.Payment(0), good.Paid(0), good.Header.Time, good.Header.LedgerRoot
 	var body []byte

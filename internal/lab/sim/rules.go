@@ -14,7 +14,8 @@ import (
 // rulesLimit is how long a healed cluster may take over a change with no notice.
 const rulesLimit = 30 * time.Second
 
-// drawSettings picks a change. The checks' time limits allow for no epoch that is longer than the first, and no interval over a second.
+// drawSettings picks a change. The checks' time limits allow for no epoch that is longer than the first, no interval over a second,
+// and no smaller batch.
 func (w *world) drawSettings() chain.Settings {
 	d, set := w.dice, chain.Settings{}
 	draw := func(name string, value any) {
@@ -24,6 +25,11 @@ func (w *world) drawSettings() chain.Settings {
 	}
 	draw("block_interval", pick(d, 300*time.Millisecond, 500*time.Millisecond, time.Second))
 	draw("epoch", d.span(3*time.Second, w.plan.epoch))
+	draw("fee", d.IntN(4))
+	draw("opening_fee", pick(d, 0, 2))
+	draw("fee_account", pick(d, chain.Key(d.hash()), pick(d, w.wallets.keys...).Public()))
+	draw("max_batch", w.plan.maxBatch*pick(d, 1, 2, 1000))
+	draw("order_table", pick(d, 64, 600, chain.DefaultOrderTable))
 	if seats := d.between(max(w.plan.validators-2, 1), w.plan.validators+2); w.withinBudget(chain.NewSet(w.members.stakes, seats)) {
 		draw("max_validators", seats)
 		if set["max_validators"] != "" {

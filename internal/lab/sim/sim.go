@@ -105,6 +105,7 @@ func Run(o Options) Result {
 		w.demandSettlement()
 		w.stopLiars()
 		w.demandNormalWaits()
+		w.awaitLedgerRules()
 		w.checkNodesRules()
 	})
 }

@@ -88,7 +88,7 @@ func TestSeeds(t *testing.T) {
 	})
 	t.Run("rules", func(t *testing.T) {
 		sweep(t, Options{Seed: 1, Rules: true}, *seedCount/6, []string{
-			"rules-withdrawn", "rules begun during a reset", "reset to a set of another size", "rules read from a summary", "new leader", "restore lost entries",
+			"rules-withdrawn", "a batch changed the rules", "rules begun during a reset", "reset to a set of another size", "rules read from a summary", "new leader", "restore lost entries",
 		})
 	})
 	t.Run("group under load", func(t *testing.T) {

@@ -173,7 +173,7 @@ func overloaded(full *pool.Refusal, kind chain.PaymentKind) *api.Error {
 func (s *server) checkPayment(p *chain.Payment, now chain.Time) error {
 	head, exists, _ := s.Store.Head(p.From)
 	final, existsFinal, _ := s.Store.Final(p.From)
-	next, window := max(head.Nonce, final.Nonce), uint64(max(nonceWindow, s.Genesis.MaxBatch))
+	next, window := max(head.Nonce, final.Nonce), uint64(max(nonceWindow, s.Pool.Rules().MaxBatch))
 	switch {
 	case !exists && !existsFinal:
 		return api.Refuse(api.CodeUnknownSender, "sender %s has no account; an account opens when it is first paid", p.From)
