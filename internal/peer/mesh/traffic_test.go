@@ -23,7 +23,12 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 	a, b := linkedPair(t)
 	var sent []*wire.Message
 	for size := 0; size < 2*recordSize+100; size += 97 {
-		sent = append(sent, numbered(size), &wire.Message{Payments: bytes.Repeat([]byte{byte(size)}, size+1)})
+		// The smaller share the statuses' stream. Unlike an offer, neither kind goes stale on a slow machine.
+		data := &wire.Message{Checked: bytes.Repeat([]byte{byte(size)}, size+1)}
+		if size >= recordSize {
+			data = &wire.Message{Handed: data.Checked}
+		}
+		sent = append(sent, numbered(size), data)
 	}
 	for _, m := range sent {
 		a.Send(b.self, m)

@@ -71,9 +71,10 @@ func Start(t testing.TB, nodes int) *Cluster {
 		t.Cleanup(func() { c.Kill(node) })
 	}
 	go func() {
-		for t.Context().Err() == nil {
+		// It catches up after a stall, since a drill counts on the pace of blocks.
+		for due := time.Now(); t.Context().Err() == nil; time.Sleep(time.Until(due)) {
 			c.with(c.commit)
-			time.Sleep(50 * time.Millisecond)
+			due = due.Add(50 * time.Millisecond)
 		}
 	}()
 	return c
