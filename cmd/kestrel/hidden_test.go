@@ -12,8 +12,8 @@ import (
 	"harbor.example/kestrel/internal/lab/testnet"
 )
 
-// A hidden validator's votes go only to the set, so a follower sees the same whether it runs or not. Here it does not.
-func TestOnlyAValidatorSaysThatAHiddenOneIsNotVoting(t *testing.T) {
+// A hidden validator's votes go only to the set, so a follower has its upstream's word for whether it runs. Here it does not.
+func TestAValidatorAndItsFollowerSayThatAHiddenOneIsNotVoting(t *testing.T) {
 	cluster(t)
 	const validator, hidden, follower = 0, 1, 2
 	dir := t.TempDir()
@@ -32,7 +32,7 @@ func TestOnlyAValidatorSaysThatAHiddenOneIsNotVoting(t *testing.T) {
 	for _, name := range []any{"anchor", validator} {
 		succeed(t, "launch", "join", in("bundle"), "--home", in(name), "--chain-id", hexID.FindString(terms))
 	}
-	succeed(t, at(follower, "init", "--genesis", in("bundle/genesis.toml"), "--anchor", "http://"+anchor.Listen)...)
+	succeed(t, at(follower, "init", "--genesis", in("bundle/genesis.toml"), "--anchor", "http://"+anchor.Listen, "--seeds", places[validator].Peers.Listen)...)
 	background(t, "anchor", "--home", in("anchor"), "--alone")
 	background(t, "node", "--home", in(validator))
 	background(t, "node", "--home", in(follower))
@@ -41,7 +41,8 @@ func TestOnlyAValidatorSaysThatAHiddenOneIsNotVoting(t *testing.T) {
 	if said := succeed(t, "status", "--home", in(validator)); !strings.Contains(said, "Only a stake of 70") || !strings.Contains(said, "not voting") {
 		t.Errorf("the validator knows that the hidden one is down:\n%s", said)
 	}
-	if said := succeed(t, "status", "--home", in(follower)); strings.Contains(said, "Only a stake") || strings.Contains(said, "not voting") || !strings.Contains(said, "stake 30; ask a validator") {
-		t.Errorf("the follower can't know whether the hidden one votes:\n%s", said)
-	}
+	devnettest.Eventually(t, "the follower's word that the hidden one is down", func() bool {
+		said := succeed(t, "status", "--home", in(follower))
+		return strings.Contains(said, "Only a stake of 70") && strings.Contains(said, "not voting") && strings.Contains(said, "follower at level 1")
+	})
 }

@@ -15,13 +15,14 @@ import (
 )
 
 type initCommand struct {
-	Home      string `required:"" type:"path" placeholder:"DIR" help:"The new node's folder."`
-	Genesis   string `required:"" type:"existingfile" placeholder:"FILE" help:"The chain's genesis file."`
-	Accounts  string `type:"path" placeholder:"FILE" help:"Share this file of opening balances, which must stay in place. By default the one beside the genesis file is copied into the home."`
-	Anchor    string `required:"" placeholder:"URL" help:"The anchor's HTTP API, or its members' with commas."`
-	Listen    string `placeholder:"HOST:PORT" help:"Where other nodes connect (default 127.0.0.1:7201)."`
-	Advertise string `placeholder:"HOST:PORT" help:"The address that other nodes dial, if not --listen."`
-	API       string `placeholder:"HOST:PORT" help:"Where to serve the HTTP API (default 127.0.0.1:7101)."`
+	Home      string   `required:"" type:"path" placeholder:"DIR" help:"The new node's folder."`
+	Genesis   string   `required:"" type:"existingfile" placeholder:"FILE" help:"The chain's genesis file."`
+	Accounts  string   `type:"path" placeholder:"FILE" help:"Share this file of opening balances, which must stay in place. By default the one beside the genesis file is copied into the home."`
+	Anchor    string   `required:"" placeholder:"URL" help:"The anchor's HTTP API, or its members' with commas."`
+	Listen    string   `placeholder:"HOST:PORT" help:"Where other nodes connect (default 127.0.0.1:7201)."`
+	Advertise string   `placeholder:"HOST:PORT" help:"The address that other nodes dial, if not --listen."`
+	Seeds     []string `placeholder:"HOST:PORT" help:"Nodes to ask for a place in the tree of followers, before the validators. They need not be trusted."`
+	API       string   `placeholder:"HOST:PORT" help:"Where to serve the HTTP API (default 127.0.0.1:7101)."`
 }
 
 func (c *initCommand) Run() error {
@@ -33,6 +34,7 @@ func (c *initCommand) Run() error {
 	config.Storage.Accounts = cmp.Or(c.Accounts, filepath.Join(filepath.Dir(c.Genesis), home.AccountsFile))
 	config.Anchor.URL, config.Peers.Advertise = c.Anchor, c.Advertise
 	config.Peers.Listen, config.API.Listen = cmp.Or(c.Listen, config.Peers.Listen), cmp.Or(c.API, config.API.Listen)
+	config.Peers.Seeds = c.Seeds
 	if err := checkAccounts(config.Storage.Accounts, genesis); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/node/httpapi"
+	"harbor.example/kestrel/internal/replica/follow"
 )
 
 // shownLast is how many resets, and pieces of evidence, the text lists.
@@ -28,6 +29,7 @@ func (r *statusReport) print() error {
 	rows := newTable()
 	rows.add("chain", fmt.Sprintf("%s (%.12s)", o.Name, o.ChainID))
 	rows.add("node", fmt.Sprintf("%.12s, %s", o.Node, role(o)))
+	addTree(rows, &o.Tree)
 	rows.add("release", plainText(cmp.Or(o.Release, "not given")))
 	rows.add("validators", fmt.Sprintf("%d, with stake %s; linked stake: %s", o.Validators, number(o.TotalStake), stakeByFork(o)))
 	addVoting(rows, &r.Set)
@@ -61,6 +63,18 @@ func (r *statusReport) print() error {
 		rows.add("", fmt.Sprintf("%s at %s", e.Validator, e.First.Position))
 	}
 	return rows.Flush()
+}
+
+func addTree(rows table, tree *follow.Status) {
+	if tree.Role.Follows() {
+		rows.add("tree", fmt.Sprintf("%s at level %d, with %s", tree.Role, tree.Level, count(uint64(len(tree.Upstreams)), "upstream")))
+	}
+	for _, u := range tree.Upstreams {
+		rows.add("", plainText(fmt.Sprintf("%.12s at %s: %s", u.Key, cmp.Or(u.Address, "no address"), u.Health)))
+	}
+	if tree.Downstreams > 0 {
+		rows.add("followed by", count(uint64(tree.Downstreams), "node"))
+	}
 }
 
 func addAnchor(rows table, g *api.AnchorGroup) {
@@ -113,7 +127,7 @@ func addVoting(rows table, set *httpapi.Validators) {
 		}
 	}
 	if unseen > 0 {
-		rows.add("hidden", fmt.Sprintf("stake %s; ask a validator whether it votes too, since a follower can't see that", number(unseen)))
+		rows.add("hidden", fmt.Sprintf("stake %s; ask a validator whether it votes too, since this node can't see that", number(unseen)))
 	}
 	label := "not voting"
 	for _, v := range missing[:min(namedMost, len(missing))] {

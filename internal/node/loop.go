@@ -28,8 +28,10 @@ type loop struct {
 
 	// stepped is the wall time at which the last finished pass began, in Unix nanoseconds.
 	stepped atomic.Int64
-	passes  atomic.Uint64
-	busy    atomic.Int64
+	// sparesAnchor says that the tree of followers brings the anchor's log.
+	sparesAnchor atomic.Bool
+	passes       atomic.Uint64
+	busy         atomic.Int64
 
 	woken         chan struct{}
 	mu            sync.Mutex
@@ -73,6 +75,7 @@ func (l *loop) run(ctx context.Context) error {
 		l.clock.committed(tipTime)
 		l.pool.SetTipTime(tipTime)
 		l.mesh.AllowBatches(l.store.LargestBatch())
+		l.sparesAnchor.Store(!l.replica.ReadsAnchor())
 		l.history.SetState(history.State(l.replica.State()))
 		anchorKeys, _ := l.replica.AnchorKeys()
 		l.contact.SetHandovers(anchorKeys.Handovers)

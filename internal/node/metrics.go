@@ -18,6 +18,7 @@ import (
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/mesh"
 	"harbor.example/kestrel/internal/replica"
+	"harbor.example/kestrel/internal/replica/follow"
 )
 
 // A metricSet is what /metrics serves. All but the requests are read at the scrape, and cost nothing between.
@@ -90,6 +91,7 @@ func (n scrape) Collect(metrics chan<- prometheus.Metric) {
 	}
 	out.health(&o)
 	out.progress(&o.Status)
+	out.tree(&o.Tree)
 	out.payments(&o.Payments)
 	out.anchoring(&o.Status)
 	out.events(&o.Counters)
@@ -152,6 +154,15 @@ func (out samples) links(s mesh.Stats) {
 	out.counter("peer_malformed_messages", "Bad messages, each of which ended a link.", s.Malformed)
 	out.counter("peer_links_opened", "Links opened.", s.LinksOpened)
 	out.counter("peer_guests_refused", "Guests turned away for lack of room.", s.GuestsRefused)
+}
+
+func (out samples) tree(s *follow.Status) {
+	out.sample(prometheus.GaugeValue, "role", "1, with what the node is to the validators.", 1, "role", string(s.Role))
+	out.gauge("tree_level", "How far below the validators the node is in the tree of followers.", float64(s.Level))
+	out.gauge("tree_upstreams", "Nodes that this one follows.", float64(len(s.Upstreams)))
+	out.gauge("tree_downstreams", "Nodes that follow this one.", float64(s.Downstreams))
+	out.gauge("tree_assured_age_seconds", "How long ago a follower is known to have had every committed block.", float64(s.AssuredAge)/1000)
+	out.counter("tree_upstreams_dropped", "Upstreams that were lost or replaced.", s.UpstreamsDropped)
 }
 
 func (out samples) health(o *httpapi.Overview) {

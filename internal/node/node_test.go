@@ -161,11 +161,17 @@ func TestClusterPaysAndSurvivesARestart(t *testing.T) {
 		t.Errorf("the home held %v and now holds %v", before, after)
 	}
 	_, metrics := c.call(1, http.MethodGet, "/metrics", nil)
-	for _, line := range []string{`kestrel_voting 1`, `kestrel_payments_total 2`, `kestrel_peer_guests 1`, `kestrel_peer_sent_bytes_total [1-9]`,
+	for _, line := range []string{`kestrel_voting 1`, `kestrel_payments_total 2`, `kestrel_role\{role="member"\} 1`, `kestrel_peer_sent_bytes_total [1-9]`,
 		`kestrel_linked_stake\{fork="0"\} [34]00`, `kestrel_api_request_seconds_count\{.*payments`, `process_resident_memory_bytes [1-9]`} {
 		if !regexp.MustCompile(`(?m)^` + line).Match(metrics) {
 			t.Errorf("no metric %s", line)
 		}
+	}
+	for began, i := time.Now(), 0; !strings.Contains(string(metrics), "\nkestrel_peer_guests 1"); i++ {
+		if time.Since(began) > time.Minute {
+			t.Fatal("no validator counts the follower as its guest")
+		}
+		_, metrics = c.call(i%follower, http.MethodGet, "/metrics", nil)
 	}
 }
 

@@ -123,6 +123,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 
 	wiring := replica.Config{
 		Genesis: n.home.Genesis, Key: n.home.Key, Verifier: keys.Verifier{}, Challenge: challenge, Seed: mathrand.Uint64(), Boot: links.Boot(),
+		Tree:  n.treeSettings(links),
 		Relay: config.Anchor.Relay, SnapshotEvery: min(uint64(config.Storage.SnapshotEvery), anchorlog.DefaultPeriod.Batches),
 		RetainBytes: int64(config.Storage.Retain), RetainFor: config.Storage.RetainFor.Duration, MayPrune: n.mayPrune, SegmentBytes: min(blockSegmentBytes, n.fileBytes),
 		Data: data, SignerDir: signerDir, Memory: memory, Store: n.store, Pool: n.pool, Env: n.env, Observer: n.history, Log: n.log,
@@ -138,6 +139,9 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 	}
 
 	anchor.loop = n.loop
+	for _, address := range config.Peers.Seeds {
+		n.tasks.Go(func() error { n.findSeed(ctx, address); return nil })
+	}
 	n.tasks.Go(func() error { anchor.follow(ctx); return nil })
 	n.tasks.Go(func() error { return explain("the receipt index failed", n.history.Run(ctx)) })
 	n.tasks.Go(func() error { return explain("the node can't safely go on", n.loop.run(ctx)) })

@@ -28,6 +28,7 @@ const (
 	// savePatience is how long a slow disk may hold up the next poll. Without that wait, a flood's syncs would queue ahead of every vote.
 	savePatience = 2 * time.Second
 	savePoll     = 10 * time.Millisecond
+	needPoll     = 100 * time.Millisecond
 	// challengeEvery is the time between checks that the anchor still has its history.
 	challengeEvery = 10 * time.Second
 )
@@ -48,6 +49,8 @@ type reader struct {
 	ahead      *anchor.Summary
 	newSummary chan uint64
 	lostBefore chan uint64
+	// mayRefill says that the anchor lacks entries which this node may hold.
+	mayRefill bool
 }
 
 // follow hands over new entries until ctx ends.
@@ -59,7 +62,19 @@ func (r *reader) follow(ctx context.Context) {
 	aside.Go(func() { r.refill(ctx) })
 	var roll chain.Hash
 	for ctx.Err() == nil {
-		r.persist(ctx, "read the anchor's log", func() error { return r.read(ctx, &roll) })
+		r.persist(ctx, "read the anchor's log", func() error {
+			if roll.IsZero() && !r.mayRefill {
+				r.awaitNeed(ctx)
+			}
+			return r.read(ctx, &roll)
+		})
+	}
+}
+
+// awaitNeed returns once the replica needs the anchor, which a follower seldom does, or ctx ends.
+func (r *reader) awaitNeed(ctx context.Context) {
+	for r.loop.sparesAnchor.Load() && wait.For(ctx, needPoll) == nil {
+		r.loop.contact.HeardAnchor()
 	}
 }
 
@@ -68,9 +83,11 @@ func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
 	if err := r.awaitPromises(ctx, *roll); err != nil {
 		return err
 	}
-	var summarized uint64
+	var summarized, first uint64
 	var held remote.Holding
-	if err := r.loop.call(ctx, func(rep *replica.Replica) { held, summarized = rep.AnchorHolding(), rep.Summarized() }); err != nil {
+	if err := r.loop.call(ctx, func(rep *replica.Replica) {
+		held, summarized, first = rep.AnchorHolding(), rep.Summarized(), rep.Anchor().First()
+	}); err != nil {
 		return err
 	}
 	r.doubtClock()
@@ -94,6 +111,7 @@ func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
 	}
 	r.body = bodySize{bytes: firstBody}
 	r.loop.contact.HeardAnchor()
+	r.mayRefill = first < page.LostBefore
 	select {
 	case r.lostBefore <- page.LostBefore:
 	default: // a refill is under way
@@ -187,6 +205,7 @@ func (r *reader) challenge(ctx context.Context, challenge chain.Hash) {
 		if wait.For(ctx, challengeEvery) != nil {
 			return
 		}
+		r.awaitNeed(ctx)
 		challenge = newChallenge()
 		_ = r.loop.call(ctx, func(rep *replica.Replica) { rep.ChallengeAnchor(challenge) })
 	}

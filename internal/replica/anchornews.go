@@ -52,7 +52,8 @@ func (r *Replica) passOnAnchorNews() {
 	}
 	var askers []chain.Key
 	for _, p := range r.net.Connected() {
-		if anchorcopy.Asks(p.Peer, r.self) && (p.Status.Entries < length || notice != nil) {
+		// A follower gets its entries from the tree, and has no use for notices.
+		if anchorcopy.Asks(p.Peer, r.self) && !p.Status.InTree && (p.Status.Entries < length || notice != nil) {
 			askers, from = append(askers, p.Key), min(from, p.Status.Entries)
 		}
 	}

@@ -35,6 +35,7 @@ func (r *Replica) markStored(whole *chain.Batch) {
 		r.upkeep.Wrote(len(whole.Body))
 		r.cfg.Observer.Stored(whole)
 		r.server.Stored(whole)
+		r.tree.Push(whole)
 	}
 }
 

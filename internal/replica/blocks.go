@@ -39,6 +39,7 @@ func (r *Replica) commit(certs ...chain.Certificate) {
 	}
 	if len(adopted) > 0 {
 		r.blockLog.Keep(adopted...)
+		r.tree.Committed(adopted)
 		r.enterHeight()
 	}
 }

@@ -21,7 +21,7 @@ func (r *Replica) runCatchUp() {
 		End: r.carryEnd(), Pace: r.idlePace(), Wallets: r.cfg.Store.HeadSize(), Votes: set.Has(r.self),
 		Follower: !set.Has(r.self) && !r.net.Joining(), DiskFull: r.upkeep.Disk().Full, NoRoomForBlocks: !r.upkeep.HasRoomForBlocks(),
 		NoRoomForSnapshot: !r.upkeep.HasRoomToJump(), Archive: r.keepsArchive(), Unarchived: r.unarchived(),
-		Starting: !r.State().Ready && !r.State().Voting, Needed: r.stillNeeded(), Room: r.upkeep.UntilFull(),
+		Starting: !r.State().Ready && !r.State().Voting, Needed: r.stillNeeded(), Room: r.upkeep.UntilFull(), Lacking: r.tree.Lacking(),
 	})
 	if work.Commits != nil {
 		r.verifyCommits(work.Commits)
@@ -41,7 +41,9 @@ func (r *Replica) runCatchUp() {
 	if !work.Doomed.ID.IsZero() {
 		r.doom(work.Doomed, work.Invalid)
 	}
-	r.chain.DropBodies(func(ref chain.BatchRef) bool { return r.catchUp.Needs(ref) || r.spread.Receiver.Expects(ref) })
+	r.chain.DropBodies(func(ref chain.BatchRef) bool {
+		return r.catchUp.Needs(ref) || r.spread.Receiver.Expects(ref) || r.tree.Expects(ref)
+	})
 }
 
 // doom gives up a tip that descends from an invalid batch. If that is the head's, the node stays up
@@ -69,6 +71,9 @@ func (r *Replica) carryThrough() chain.BatchRef {
 
 // awaited never holds for an orphan: a proposer that names one has no say in when it is pulled.
 func (r *Replica) awaited(ref chain.BatchRef) bool {
+	if !r.inMesh() {
+		return r.pushAwaited(ref)
+	}
 	orphan := r.carrying() && ref.Seq <= r.carryGoal().Seq
 	return !orphan && (r.spread.Receiver.Awaits(ref) || (r.spread.Receiver.Arriving(ref) && !r.othersBack(ref)))
 }
@@ -127,6 +132,9 @@ func (r *Replica) verifyCertificates(p *peer, certs []chain.Certificate, done fu
 		}
 		return func() {
 			r.net.Complain(p, err)
+			if err != nil && p != nil {
+				r.tree.Lied(p.Key, err)
+			}
 			done(certs)
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/follow"
 	"harbor.example/kestrel/internal/replica/jobs"
 )
 
@@ -85,6 +86,8 @@ type Config struct {
 	Seed uint64
 	// Boot is the name that the links know this process by.
 	Boot uint64
+	// Tree says how the node takes part in the tree of followers.
+	Tree follow.Settings
 	// Relay passes the anchor's log between peers.
 	Relay bool
 	// SnapshotEvery is the number of batches between snapshots. Nodes that agree

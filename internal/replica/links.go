@@ -6,6 +6,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/follow"
 	"harbor.example/kestrel/internal/replica/network"
 )
 
@@ -67,6 +68,9 @@ func (r *Replica) stillNeeded() bool {
 
 func (r *Replica) keepLinks() {
 	r.net.Want(r.linkedSets(), r.orphans.Holders())
+	r.lookAtTree()
+	r.tree.Step()
+	r.net.Link(r.inMesh(), r.tree.Links())
 	stalled := r.reached(r.height.due.Add(stalledHeartbeat))
 	r.net.Step(stalled || r.height.round() > 0)
 	r.ping()
@@ -76,10 +80,12 @@ func (r *Replica) keepLinks() {
 	case told.SavedReset.IsZero() && !r.savedReset().IsZero():
 		period = 0 // the fork block waits for this
 	case told.Voting != r.freeToSign() || told.SitsOut != r.awaitsFork() || told.Replaying != r.replaying() || told.Fork != r.fork || (r.carrying() && told.Held != r.held()),
-		told.Custody != r.custody() && r.custody() != nil, !told.Cancelling && r.spread.Owner.Cancelling():
+		told.Custody != r.custody() && r.custody() != nil, told.InTree == r.inMesh(), !told.Cancelling && r.spread.Owner.Cancelling():
 		period = r.paced(newsHeartbeat, heartbeatGap/4)
 	case r.voting() && stalled:
 		period = r.paced(stalledHeartbeat, heartbeatGap)
+	case !r.tree.Challenge().IsZero():
+		period = r.paced(follow.AskEvery, follow.AskGap)
 	}
 	if r.every(&r.links.toldAt, min(period, quietHeartbeat)) {
 		r.broadcast(r.heartbeat())
@@ -119,6 +125,15 @@ func (r *Replica) wireStatus() *wire.Status {
 		Sources: r.news.sources.Tags(), Lag: r.news.sources.Lag(),
 		Oldest: oldest.Seq + 1, Held: r.held(), Snapshots: r.cfg.Store.Snapshots(), Archived: r.archived(),
 		Voting: r.freeToSign(), SitsOut: r.awaitsFork(), Replaying: r.replaying(), Vouches: r.lender.Vouches(r.lendable()), Custody: r.custody(),
-		Spreads: r.spread.Owner.Spreads(), Cancelling: r.spread.Owner.Cancelling(), VoidsMayWait: r.spread.Owner.VoidsMayWait(),
+		Spreads: r.spread.Owner.Spreads(), Cancelling: r.spread.Owner.Cancelling(), VoidsMayWait: r.voidsMayWait(),
+		InTree: !r.inMesh(), Hidden: r.cfg.Tree.Hidden, Challenge: r.tree.Challenge(),
 	}
+}
+
+// voidsMayWait has a follower speak only for its own pool, since nobody briefs it.
+func (r *Replica) voidsMayWait() bool {
+	if r.tree.Role().Follows() {
+		return r.cfg.Pool.Stats().Voids > 0
+	}
+	return r.spread.Owner.VoidsMayWait()
 }

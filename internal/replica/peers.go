@@ -13,10 +13,16 @@ import (
 type peer = network.Peer
 
 // PeerUp notes a new link.
-func (r *Replica) PeerUp(key chain.Key) { r.net.Up(key) }
+func (r *Replica) PeerUp(key chain.Key) {
+	r.net.Up(key)
+	r.tree.Up(key)
+}
 
 // PeerDown notes a lost link.
-func (r *Replica) PeerDown(key chain.Key) { r.net.Down(key) }
+func (r *Replica) PeerDown(key chain.Key) {
+	r.net.Down(key)
+	r.tree.Down(key)
+}
 
 // Arriving notes bytes of a peer's messages that have not ended.
 func (r *Replica) Arriving(from chain.Key, bytes int) { r.table.Arriving(from, bytes) }

@@ -29,6 +29,7 @@ func (r *Replica) hearNews(p *peer, m *wire.Message) {
 	}
 	if m.Status != nil {
 		r.height.evidence.OnStatus(p.Key, &p.Status)
+		r.tree.OnChallenge(p.Peer, m.Status.Challenge)
 		if m.Status.Cancelling {
 			r.spread.Owner.OnCancelling(p.Key)
 		}
@@ -48,7 +49,7 @@ func (r *Replica) heeds(p *peer, subject wire.Subject) bool {
 		return true
 	case wire.AboutPart, wire.AboutBundle, wire.AboutRun, wire.AboutChecked, wire.AboutHanded,
 		wire.AboutPayments, wire.AboutPulled, wire.AboutLacks, wire.AboutWantRuns:
-		return r.chainIsOpen() && !r.forgedBulk.Has(r.now, p.Key)
+		return r.chainIsOpen() && r.inMesh() && !r.forgedBulk.Has(r.now, p.Key)
 	}
 	return r.chainIsOpen()
 }
@@ -66,10 +67,12 @@ func (r *Replica) onSubject(p *peer, subject wire.Subject, m *wire.Message) {
 		r.net.OnBulletins(p, m)
 	case wire.AboutPing:
 		r.onPing(p, m)
+	case wire.AboutTree:
+		r.net.Complain(p, r.tree.Receive(p.Peer, m))
 	case wire.AboutReport:
 		r.onReport(p, *m.Report)
 	case wire.AboutCommits:
-		r.catchUp.OnCommits(p.Peer, m.Commits)
+		r.catchUp.OnCommits(p.Peer, m.Commits, r.tree.IsUpstream(p.Key))
 	case wire.AboutRound:
 		r.onRound(p, m)
 	case wire.AboutPart:
@@ -147,6 +150,7 @@ func (r *Replica) takesBody(p *peer, whole *chain.Batch, cover *wire.Proposal) b
 	}
 	if p.Answered(peers.Question{Kind: wire.WantBatch, Batch: ref.ID}) {
 		r.counters.BatchesPulled++
+		r.tree.FeedFailed()
 		return true
 	}
 	return cover != nil && r.spread.Receiver.TakeWhole(p.Key, cover.Vote().Position, ref)

@@ -71,6 +71,7 @@ type Replica struct {
 func (r *Replica) SetTime(now chain.Time) {
 	if now.Sub(r.now) > pauseNoticed {
 		r.start.Paused()
+		r.tree.Paused()
 	}
 	r.now = now
 	r.clock.Set(now)
@@ -87,7 +88,7 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		r.ledger.CountLoan(r.catchUp.LoanCounts(r.height.set, r.orphans.Carry().Path))
 		r.stepOrphans()
 		r.checkRebuiltBodies()
-		if r.upkeep.HasRoomForBlocks() {
+		if r.upkeep.HasRoomForBlocks() && r.inMesh() {
 			r.runHeight()
 		}
 		r.runCatchUp()
@@ -100,7 +101,9 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 			Executing: r.checker.CatchingUp() || r.ledger.Adding(), AtTip: r.ledgerIsReady(),
 		})
 		r.spreadPayments()
-		r.prove()
+		if r.mayProve() {
+			r.prove()
+		}
 		r.keepLinks()
 		r.net.FollowSets()
 		r.judgeState()

@@ -102,6 +102,9 @@ func (r *Replica) spreadPayments() {
 	h, s := r.height, r.spread
 	r.draftBatches()
 	s.Runs.Age()
+	if !r.inMesh() {
+		return
+	}
 	finishing := s.Receiver.Finishing()
 	r.runBeside(s.Runs.NextCheck(finishing, r.proposerOf(h.round()) == r.self))
 	if !finishing {
@@ -111,8 +114,10 @@ func (r *Replica) spreadPayments() {
 	r.runAndSend(s.Runs.NextResend(r.planner))
 	round := r.offeringRound()
 	r.sendEach(s.Witness.Next(round))
-	r.runAndSend(s.Offerer.Next(round))
-	r.runAndSend(s.Owner.NextBeat(r.planner))
+	if !r.tree.Role().Follows() {
+		r.runAndSend(s.Offerer.Next(round))
+		r.runAndSend(s.Owner.NextBeat(r.planner))
+	}
 }
 
 func (r *Replica) offeringRound() spread.Round {

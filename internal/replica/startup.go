@@ -44,7 +44,7 @@ func (r *Replica) openStartUp() {
 	r.start = startup.New(startup.Config{
 		ChainID: r.chainID, Self: r.self, Verifier: r.cfg.Verifier, Challenge: r.cfg.Challenge,
 		BlockInterval: r.blockInterval, Epoch: r.anchor.EpochLength, Log: r.cfg.Log,
-		SetAt: r.anchor.SetAt, SettledAt: r.settledAt, Linked: r.net.Keys, Unstarted: r.unstarted,
+		SetAt: r.anchor.SetAt, SettledAt: r.settledAt, Linked: r.surveyed, Unstarted: r.unstarted,
 		Listed:      func() chain.Hash { return r.anchor.ListedRecord(r.self) },
 		AwaitsStart: func(record chain.Hash) bool { return r.anchor.AwaitsStart(r.self, record) },
 	}, r.signing.Record())
@@ -61,6 +61,9 @@ func (r *Replica) startUpView() *startup.View {
 		Published: r.chain.Published().Height, Final: r.chain.Final().Height, Checkpoint: r.anchor.Checkpoint().Height,
 		LedgerLevel: !r.ledger.Moving() && (r.carrying() || r.ledger.At().Seq >= r.chain.Published().Tip.Seq), Carrying: r.carrying(),
 		Last: r.signing.Record().Last, Lock: r.signing.Record().Lock, Marks: r.signing.Record().Marks,
+	}
+	if r.tree.Role().Follows() {
+		v.Follows, v.Current, v.Touched = true, r.tree.Current(), r.tree.Renewed()
 	}
 	v.PublishedAt, v.CheckpointFork = r.PublishedAt(), r.anchor.Checkpoint().Fork
 	if rounds := r.height.machine; rounds != nil {
@@ -150,8 +153,15 @@ func (r *Replica) judgeState() {
 	}
 }
 
+// surveyed yields no peer for a follower, whose few links could never be a quorum.
+func (r *Replica) surveyed(yield func(chain.Key) bool) {
+	if r.inMesh() {
+		r.net.Keys(yield)
+	}
+}
+
 func (r *Replica) askForSurvey(p *peer) {
-	if question, ask := r.start.Linked(r.now, p.Key); ask {
+	if question, ask := r.start.Linked(r.now, p.Key); ask && r.inMesh() {
 		r.table.Ask(p.Peer, question)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/follow"
 	"harbor.example/kestrel/internal/replica/spread"
 )
 
@@ -46,6 +47,8 @@ type Status struct {
 	// Linked are the peers with a link of their own, and Peers counts them. Those heard through others are left out.
 	Linked []chain.Key `json:"-"`
 	Peers  int         `json:"peers"`
+	// Tree is the node's place among the followers.
+	Tree follow.Status `json:"tree"`
 	// StakeByFork is the stake of the present set last seen on each fork.
 	StakeByFork map[chain.Fork]chain.Stake `json:"stake_by_fork"`
 
@@ -112,7 +115,7 @@ func (r *Replica) Status() Status {
 		StakeByFork: map[chain.Fork]chain.Stake{},
 		Epoch:       epoch.Number, EpochEnds: epoch.Ends,
 		Registrations: r.anchor.Registrations(), Included: r.chain.Head().Cursor, Anchored: checkpoint.Cursor,
-		Deadline: r.anchor.NextDeadline(), Counters: r.counters,
+		Deadline: r.anchor.NextDeadline(), Counters: r.counters, Tree: r.tree.Status(),
 	}
 	s.Rejoining, s.Reincluding = !r.start.Rejoined(), r.orphans.Reincludes()
 	s.MayStop = r.chainIsOpen() && !set.Has(r.self) && !s.StillNeeded && r.hasLeft()
@@ -130,6 +133,9 @@ func (r *Replica) Status() Status {
 		} else if p := r.net.Find(v.Key); p != nil && p.Up {
 			s.StakeByFork[p.Status.Fork] += v.Stake
 		}
+	}
+	if !r.inMesh() {
+		s.StakeByFork = map[chain.Fork]chain.Stake{r.fork: min(r.tree.Vouching(), set.Total())}
 	}
 	s.UnanchoredPayments, s.Disk = r.upkeep.UnanchoredPayments(), r.upkeep.Disk()
 	fullness := float64(r.chain.Batch(r.chain.Head().Tip.ID).Header.Count) / float64(r.cfg.Pool.Rules().MaxBatch)

@@ -5,6 +5,7 @@ import (
 	"harbor.example/kestrel/internal/replica/alarm"
 	"harbor.example/kestrel/internal/replica/catchup"
 	"harbor.example/kestrel/internal/replica/checker"
+	"harbor.example/kestrel/internal/replica/follow"
 	"harbor.example/kestrel/internal/replica/network"
 	"harbor.example/kestrel/internal/replica/peers"
 )
@@ -14,6 +15,7 @@ type transfers struct {
 	clock alarm.Alarm
 	table *peers.Table
 	net   *network.Network
+	tree  *follow.Tree
 
 	catchUp *catchup.Machine
 	server  *catchup.Server
@@ -35,6 +37,7 @@ func (r *Replica) openTransfers() {
 	r.openSpreading()
 	r.openChecker()
 	r.openNetwork()
+	r.openTree()
 	r.server = catchup.NewServer(catchup.ServerConfig{
 		Clock: &r.clock, Jobs: r.jobs, Peers: r.table, Chain: r.chain, Store: r.cfg.Store, Log: r.cfg.Log, Send: r.net.Send,
 	})

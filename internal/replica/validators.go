@@ -1,6 +1,9 @@
 package replica
 
-import "harbor.example/kestrel/chain"
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
 
 // A Voter is a validator of the present set, as this node sees it.
 type Voter struct {
@@ -9,7 +12,7 @@ type Voter struct {
 	Linked bool        `json:"linked"`
 	// LostAt is when it was last heard, if it had a link and now has none.
 	LostAt chain.Time `json:"-"`
-	// OutOfSight says that it is hidden and this node is a follower, which hears its vote only if a certificate has it.
+	// OutOfSight says that it is hidden and this node is a guest of the validators, which hears its vote only if a certificate has it.
 	OutOfSight bool `json:"out_of_sight,omitempty"`
 	// FreeToSign is its own word, in its latest status.
 	FreeToSign bool `json:"free_to_sign"`
@@ -29,7 +32,7 @@ func (r *Replica) Validators() []Voter {
 		if p != nil && !p.Up {
 			voters[i].LostAt = p.Heard
 		}
-		voters[i].OutOfSight = v.Address == "" && !voters[i].Linked && !r.net.Member()
+		voters[i].OutOfSight = v.Address == "" && !voters[i].Linked && !r.net.Member() && r.inMesh()
 		voters[i].FreeToSign = (v.Key == r.self && r.voting()) || (p != nil && p.Status.Voting)
 		voters[i].NewlyFree = p != nil && p.Status.Fork == r.fork && r.start.NewlyFree(v.Key, r.chain.Head().Height)
 		switch {
@@ -40,6 +43,10 @@ func (r *Replica) Validators() []Voter {
 		case p != nil && p.Newest != nil && p.Newest.Fork == r.fork:
 			voters[i].LastVote = p.Newest.Height
 		}
+	}
+	for i, seen := 0, r.sightings(); i < len(voters) && !r.inMesh(); i++ {
+		v, s := &voters[i], seen[wire.TagOf(voters[i].Key)]
+		v.Linked, v.FreeToSign, v.NewlyFree, v.LastVote, v.LostAt = s.Linked, s.FreeToSign, s.NewlyFree, s.LastVote, s.LostAt
 	}
 	if cert := r.chain.HeadCert(); cert != nil && cert.Header.Fork == r.fork && cert.Header.SetHash == set.Hash() {
 		for _, i := range cert.Signers {
@@ -64,17 +71,62 @@ type candidates struct {
 	list          []chain.Validator
 }
 
-// Candidates returns the coming set, largest stake first, and the first key outside it.
-func (r *Replica) Candidates() []Candidate {
+func (r *Replica) candidateList() []chain.Validator {
 	if r.candidates.list == nil || r.candidates.registrations != r.anchor.Registrations() {
 		r.candidates = candidates{r.anchor.Registrations(), r.anchor.Candidates()}
 	}
-	all := make([]Candidate, len(r.candidates.list))
+	return r.candidates.list
+}
+
+// isNextInLine spares members, and keys that never registered, the work of ranking a flood.
+func (r *Replica) isNextInLine() bool {
+	if r.net.Member() || (r.anchor.NeedsMark(r.self) && !r.unstarted()) {
+		return false
+	}
+	list := r.candidateList()
+	return list[len(list)-1].Key == r.self
+}
+
+// Candidates returns the coming set, largest stake first, and the first key outside it.
+func (r *Replica) Candidates() []Candidate {
+	all := make([]Candidate, len(r.candidateList()))
+	seen := r.sightings()
 	for i, v := range r.candidates.list {
-		all[i] = Candidate{v.Key, v.Stake, i < r.anchor.SeatsAt(r.anchor.Registrations()), r.live(v.Key) && (v.Key != r.self || r.freeToSign())}
+		all[i] = Candidate{v.Key, v.Stake, i < r.anchor.SeatsAt(r.anchor.Registrations()), r.able(v.Key)}
+		if !r.inMesh() && v.Key != r.self {
+			all[i].Able = seen[wire.TagOf(v.Key)].Able
+		}
 	}
 	return all
 }
+
+// sightings are what a follower is told of the validators, since it hears none of their votes.
+func (r *Replica) sightings() map[wire.Tag]wire.Sighting {
+	seen := map[wire.Tag]wire.Sighting{}
+	if !r.inMesh() {
+		for _, s := range r.tree.Sightings() {
+			seen[s.Of] = s
+		}
+	}
+	return seen
+}
+
+func (b branch) Sightings() (seen []wire.Sighting) {
+	r := b.r
+	for _, v := range r.Validators() {
+		seen = append(seen, wire.Sighting{
+			Of: wire.TagOf(v.Key), LastVote: v.LastVote, LostAt: v.LostAt, Linked: v.Linked, FreeToSign: v.FreeToSign, NewlyFree: v.NewlyFree, Able: r.able(v.Key),
+		})
+	}
+	for _, v := range r.net.Members() {
+		if !r.height.set.Has(v.Key) {
+			seen = append(seen, wire.Sighting{Of: wire.TagOf(v.Key), Able: r.able(v.Key)})
+		}
+	}
+	return seen
+}
+
+func (r *Replica) able(key chain.Key) bool { return r.live(key) && (key != r.self || r.freeToSign()) }
 
 // EntriesBehind returns how many more of the anchor's entries over a third of the stake says that it has read, on any fork.
 // Registrations don't count, since thousands can arrive in a moment.

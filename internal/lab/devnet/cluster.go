@@ -21,6 +21,7 @@ import (
 	"harbor.example/kestrel/internal/lab/load"
 	"harbor.example/kestrel/internal/lab/process"
 	"harbor.example/kestrel/internal/lab/testnet"
+	"harbor.example/kestrel/internal/replica/follow"
 )
 
 // Anchor stands for the anchor's first member wherever a Cluster takes a node's index.
@@ -180,6 +181,15 @@ func (c *Cluster) Probe(ctx context.Context, i int, path string, read func(io.Re
 	ctx, cancel := context.WithTimeout(ctx, probeLimit)
 	defer cancel()
 	return ask.Get(ctx, probeClient, c.url(i)+path, chain.Hash{}, read)
+}
+
+// Place asks a node where it is in the tree of followers.
+func (c *Cluster) Place(ctx context.Context, i int) (follow.Status, error) {
+	var overview struct {
+		Tree follow.Status `json:"tree"`
+	}
+	err := ask.Get(ctx, probeClient, c.url(i)+"/v1/overview", chain.Hash{}, ask.JSON(&overview, 1<<20))
+	return overview.Tree, err
 }
 
 var probeClient = dial.HTTP()

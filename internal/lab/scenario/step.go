@@ -73,6 +73,9 @@ var actions = map[string]action{
 	"switch-protocol": {run: (*run).switchProtocol, needs: "within"},
 	"expect-too-old":  {run: onNodes((*run).expectTooOld), needs: "nodes|members within"},
 
+	"kill-inner":    {run: (*run).killInner, needs: "count"},
+	"await-current": {run: (*run).awaitCurrent, needs: "within"},
+
 	"partition": {run: (*run).partition, needs: "nodes|members", allows: "one_way"},
 	"delay":     {run: (*run).delay, needs: "nodes|members by"},
 	"throttle":  {run: (*run).throttle, needs: "nodes mbit"},

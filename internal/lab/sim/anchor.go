@@ -24,6 +24,8 @@ type anchorHost struct {
 	authority *authority.Authority
 	// announced is the last pending proof that the nodes were sent.
 	announced *authority.Pending
+	// reads counts the times that a node was shown the log.
+	reads int
 	// holds counts the faults that lose every proof.
 	holds int
 	// renewsNothing loses every request for a fork.
@@ -153,12 +155,22 @@ func (w *world) readAnchorEverywhere() {
 	}
 }
 
+// followNeedOfAnchor has a process read the anchor only while its replica needs that.
+func (p *process) followNeedOfAnchor() {
+	spared := p.sparesAnchor
+	p.sparesAnchor = !p.replica.ReadsAnchor()
+	if spared && !p.sparesAnchor {
+		p.w.readAnchor(p)
+	}
+}
+
 // readAnchor shows a process the log as it is now, after the node's lag.
 func (w *world) readAnchor(p *process) {
 	authority := cmp.Or(p.staleAnchor, w.anchor.authority)
-	if w.group != nil || authority == nil || p.cutFromAnchor || w.adversary.ignoresDeadline(p) {
+	if w.group != nil || authority == nil || p.cutFromAnchor || p.sparesAnchor || w.adversary.ignoresDeadline(p) {
 		return
 	}
+	w.anchor.reads++
 	length, summary, pending := authority.Log().Len(), authority.Summary(), newestNotice(authority)
 	var head *anchor.Head
 	if !p.hasHead {

@@ -40,7 +40,7 @@ func (r *anchorReader) isCutOff() bool {
 }
 
 func (r *anchorReader) poll() {
-	if r.isCutOff() || r.doomed() {
+	if r.isCutOff() || r.doomed() || (r.sparesAnchor && r.answering.IsZero()) {
 		r.retry(nil)
 		return
 	}

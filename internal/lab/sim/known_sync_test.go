@@ -115,7 +115,8 @@ func TestSyncAcrossThreeForksWithAPeerOnAnAbandonedOne(t *testing.T) {
 		shape := func(p *plan) { p.spares, p.lateSpares, p.relay, p.snapshotEvery = 2, 1, false, snapshotEvery }
 		play(t, 2, shape, func(w *world) {
 			joiner, straggler := w.nodes[4], w.nodes[5]
-			w.register(straggler.key, 1) // so the joiner links to it
+			w.register(straggler.key, 1) // with seats, the two link to each other
+			w.register(joiner.key, 1)
 			w.commitBlocks(3)
 			w.untilHealed(cutFromAnchor(straggler))
 			for range 3 {

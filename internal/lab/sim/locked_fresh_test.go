@@ -93,7 +93,7 @@ func TestALockedFreshBatchOnALostCarryBringsARenewal(t *testing.T) {
 	t.Parallel()
 	for _, lock := range []bool{false, true} {
 		t.Run(fmt.Sprint("lock=", lock), func(t *testing.T) {
-			once(t, 0, slowToReplay, func(w *world) {
+			onceSuited(t, slowToReplay, func(w *world) bool {
 				c := w.coldThirdAfter(10, usualStake)
 				base := w.model.checkpoint().Tip.Seq
 				isOrphan := func(m *wire.Message) bool {
@@ -108,7 +108,9 @@ func TestALockedFreshBatchOnALostCarryBringsARenewal(t *testing.T) {
 				w.runFor(2 * time.Second)
 				d.armed = true
 				w.runFor(3 * time.Second)
-				w.expect(d.height > 0 && d.locked == lock, "the liars left at height %d, with a lock: %t", d.height, d.locked)
+				if d.height == 0 || d.locked != lock {
+					return false // the turns went to liars, or to the holders that are away
+				}
 				each(c.warm[2:], func(n *node) {
 					n.replaceDisks(disk.NewMemory(), n.signerDisk)
 					n.start()
@@ -116,6 +118,7 @@ func TestALockedFreshBatchOnALostCarryBringsARenewal(t *testing.T) {
 				began := w.now
 				w.within(anchoringLimit, "a fresh batch anchors", func() bool { return w.model.checkpoint().Fork == 2 && !w.model.checkpoint().Carrying })
 				t.Logf("a fresh batch anchored after %s", w.now.Sub(began))
+				return true
 			})
 		})
 	}

@@ -71,6 +71,7 @@ type forkState struct {
 
 type committedBlock struct {
 	chain.Header
+	at        chain.Time
 	witnesses []witness
 	revoked   bool
 }
@@ -125,6 +126,9 @@ func (m *model) commit(n *node, block chain.Header) {
 	if block.Fork > m.fork() {
 		m.w.fail("no fork before its deadline", "%s committed %s", n, describeBlock(block))
 	}
+	for len(n.leftFork) < int(block.Fork) {
+		n.leftFork = append(n.leftFork, m.w.now)
+	}
 	m.decide(block)
 	fork := m.forks[block.Fork]
 	at := int(block.Height - fork.base.Height - 1)
@@ -132,7 +136,7 @@ func (m *model) commit(n *node, block chain.Header) {
 		fork.blocks = append(fork.blocks, nil)
 	}
 	if fork.blocks[at] == nil {
-		fork.blocks[at] = &committedBlock{Header: block}
+		fork.blocks[at] = &committedBlock{Header: block, at: m.w.now}
 		m.checkMembership(block)
 		m.w.note("block committed")
 		if block.Height > fork.head.Height {

@@ -67,6 +67,14 @@ directed TestClientsHearOfNoResetThatNoQuorumHasSaved 'no client hears of a rese
 mutate internal/replica/forkblock.go 'r.quorumHasSavedReset() {' 'r.anchorIsFresh() {'
 directed TestNobodySignsForAResetThatNoQuorumHasSaved 'no signature for a reset that a restore can lose'
 
+echo "without a follower's wait for the blocks that words reach"
+mutate internal/replica/follow/lease.go ' && w.Reach <= v.Published.Height' ''
+directed TestAFollowerAmongLiarsSaysThatItIsCutOff 'a follower is current or says so'
+
+echo "without the check of a word's signature"
+mutate internal/replica/follow/lease.go 'case len(forged) == 0:' 'case true:'
+directed TestAFollowerAmongLiarsSaysThatItIsCutOff 'a follower is current or says so'
+
 echo "without the nonce check"
 mutate internal/payments/ledger/standing.go 'case nonce == sender.Nonce:' 'case true:'
 random 'a payment applies once'

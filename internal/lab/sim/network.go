@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -112,6 +113,11 @@ func (p *process) linkedTo(key chain.Key) bool {
 	return slices.ContainsFunc(p.w.byKey[key], func(n *node) bool { return p.links[n.index] != nil })
 }
 
+func (w *world) sourceOf(key chain.Key) string {
+	n := w.byKey[key][0]
+	return cmp.Or(n.host, n.String())
+}
+
 func (w *world) delay() time.Duration { return w.dice.span(w.plan.latency/2, w.plan.latency+w.jitter) }
 
 func (w *world) transmit(from *process, to *node, m *wire.Message) {
@@ -119,6 +125,7 @@ func (w *world) transmit(from *process, to *node, m *wire.Message) {
 	if receiver == nil || w.loses(from.node, to, m) {
 		return
 	}
+	m = from.lieTo(receiver, m)
 	size := w.sizeOf(m)
 	from.chargeMessage(size)
 	if w.plan.encode {

@@ -8,6 +8,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/signer"
 )
 
@@ -41,6 +42,15 @@ type node struct {
 	ledgerBusyUntil chain.Time
 	// unborn is a spare that has never run. retired is a member of a dead old set, or a leaver that has gone.
 	unborn, retired bool
+	// sentries are the followers that it dials, and seeds the nodes that it asks for a place first.
+	sentries, seeds []*node
+	// host, if set, is an address that it shares with others.
+	host string
+	// lies name what it does to followers, and oldAssurance is what it replays to them.
+	lies         []string
+	oldAssurance *wire.Assurance
+	// leftFork has, for each fork, when it first announced a block of a later one.
+	leftFork []chain.Time
 	// cutFromAnchor means that the node can neither read nor prove.
 	cutFromAnchor bool
 	// staleAnchor, if set, answers the node in place of the real one.

@@ -15,6 +15,7 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica"
 	"harbor.example/kestrel/internal/replica/anchorcopy"
+	"harbor.example/kestrel/internal/replica/follow"
 )
 
 // maxStepsAtOnce is far more than any burst of work needs, so more means a busy loop.
@@ -31,6 +32,8 @@ type process struct {
 
 	challenge chain.Hash
 	hasHead   bool
+	// sparesAnchor says that the tree of followers brings it the log.
+	sparesAnchor bool
 	// reader is nil unless the anchor is a group.
 	reader *anchorReader
 	// empty says that it started with no log, and has not yet heard from the anchor.
@@ -77,6 +80,9 @@ func (p *process) doomed() bool {
 func (p *process) open() {
 	if p.survives(p.assemble()) {
 		p.empty = p.replica.Anchor().Len() == 0
+		for _, seed := range p.seeds {
+			p.replica.Tree().Seed(seed.id, peerAddress)
+		}
 		if p.w.group != nil {
 			p.startReading()
 		}
@@ -106,6 +112,7 @@ func (p *process) assemble() (err error) {
 	p.watch = &watch{Observer: p.history, p: p}
 	p.replica, err = replica.Open(replica.Config{
 		Genesis: w.genesis, Key: watchedKey{p.node}, Verifier: p.verifier(), Challenge: p.challenge, Seed: binary.BigEndian.Uint64(p.challenge[:]),
+		Tree:  follow.Settings{Address: peerAddress, Hidden: len(p.sentries) > 0, SourceOf: w.sourceOf, Secret: p.challenge},
 		Relay: w.plan.relay, SnapshotEvery: w.plan.snapshotEvery, MayPrune: w.plan.mayPrune, SegmentBytes: 4096, DirectBytes: w.plan.directBytes, AlwaysBusy: w.plan.alwaysBusy, GatherFrom: w.plan.gatherFrom,
 		Data: p.data, SignerDir: p.signerDisk, Memory: p.memory, Store: p.store, Pool: p.pool, Env: p, Observer: p.watch, Log: p.logger(),
 	}, p.localTime())
@@ -195,6 +202,7 @@ func (p *process) step() {
 	wake, err := p.replica.Step(p.localTime())
 	if err == nil && !p.doomed() {
 		err = p.watch.afterStep()
+		p.followNeedOfAnchor()
 	}
 	if p.survives(err) {
 		p.wakeAt(max(wake.Add(-p.skew), p.w.now))
@@ -291,6 +299,9 @@ func (p *process) Connect(peers []chain.Validator) {
 	p.wanted = make(map[chain.Key]bool, len(peers))
 	for _, v := range peers {
 		p.wanted[v.Key] = v.Address != ""
+	}
+	for _, sentry := range p.sentries {
+		p.wanted[sentry.id] = true
 	}
 	p.later(p.w.dice.span(0, 4*p.w.plan.latency), func() { p.w.relink(p.node) })
 }

@@ -31,8 +31,8 @@ func TestRemovalFreesAChainThatAnAbsentStakeHalted(t *testing.T) {
 	}
 }
 
-// A follower can't hear a hidden validator, so one lost key beside it leaves the follower no quorum to ask.
-func TestRemovalOfALostKeyLetsAFollowerBecomeReady(t *testing.T) {
+// With one key lost, the quorum needs a validator that the follower can't hear. Its word comes down the tree.
+func TestAFollowerIsReadyBeforeAndAfterTheRemovalOfALostKey(t *testing.T) {
 	t.Parallel()
 	play(t, 3, func(p *plan) { p.validators, p.spares = 5, 1 }, func(w *world) {
 		lost, hidden, follower := w.nodes[0], w.nodes[1], w.nodes[5]
@@ -41,7 +41,7 @@ func TestRemovalOfALostKeyLetsAFollowerBecomeReady(t *testing.T) {
 		w.untilHealed(w.drop(func(from, to *node, _ *wire.Message) bool { return from == hidden && to == follower }))
 		crash(follower)()
 		w.commitBlocks(10)
-		w.expect(!statusOf(follower).Ready, "it is ready with no quorum")
+		w.expect(statusOf(follower).Ready, "it is not ready")
 		w.remove(lost.id)
 		w.awaitLevel(follower, commitLimit)
 		w.expect(w.model.fork() == 0, "a running chain needed a reset")

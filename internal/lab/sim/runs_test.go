@@ -135,9 +135,10 @@ func TestTheProposerGetsPaymentsInOneHopWhenBlocksFollowAtOnce(t *testing.T) {
 func TestANodeThatTrailsKeepsUsingRuns(t *testing.T) {
 	t.Parallel()
 	const blocks = 14
-	once(t, 0, func(p *plan) { spreadingSet(p); p.validators, p.spares = 4, 1 }, func(w *world) {
+	// The fifth is next in line, so it is sent runs, and yet no block waits for it.
+	once(t, 0, func(p *plan) { spreadingSet(p); p.validators, p.maxValidators = 5, 4 }, func(w *world) {
 		w.commitBlocks(2)
-		slow, trailed := w.nodes[4].process, 0
+		slow, trailed := w.nodesWhere(func(n *node) bool { return !w.members.latest().Has(n.id) })[0].process, 0
 		for nonce := range uint64(blocks) {
 			for sender := 1; sender < 4; sender++ {
 				w.nodes[sender].process.submit(w.newPaymentFor(sender, nonce, longLife))

@@ -123,3 +123,11 @@ func each(nodes []*node, do func(*node)) {
 		do(n)
 	}
 }
+
+// hideBehind restarts a validator with sentries. It keeps its other links unless they are severed.
+func (w *world) hideBehind(validator *node, sentries ...*node) {
+	validator.kill()
+	validator.sentries = sentries
+	validator.start()
+	w.within(commitLimit, "it votes again", func() bool { return statusOf(validator).Voting })
+}

@@ -49,6 +49,7 @@ func (w *world) demandSettlement() {
 		}
 		return ""
 	})
+	w.demandTree()
 	w.auditReceipts()
 }
 

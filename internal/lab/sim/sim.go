@@ -27,6 +27,8 @@ type Options struct {
 	Group bool
 	// Rules adds operators who change the rules. It implies Group.
 	Rules bool
+	// Tree adds up to 30 followers, and has nodes lie to them.
+	Tree bool
 	// OutcomesOnly lets a vote that breaks a rule pass, to show what harm it goes on to do.
 	OutcomesOnly bool
 	// Trace, if set, gets a line for each message, fault, commit and log record.
@@ -71,6 +73,9 @@ func Run(o Options) Result {
 	if o.Group {
 		p = withGroup(p)
 	}
+	if o.Tree {
+		p = withTree(p)
+	}
 	return simulate(p, o.Trace, func(w *world) {
 		w.model.outcomesOnly = o.OutcomesOnly
 		if share := pick(newDice(o.Seed, 4), 0, 0, 0, 0, 0, 0.2, 0.5, 1); share > 0 {
@@ -81,6 +86,9 @@ func Run(o Options) Result {
 			crowd = w.gatherLoad()
 		}
 		stopPests := w.pester()
+		if o.Tree {
+			w.corruptTree()
+		}
 		if o.Group {
 			w.demandWholeGroup()
 		}

@@ -91,6 +91,13 @@ func TestSeeds(t *testing.T) {
 			"rules-withdrawn", "a batch changed the rules", "rules begun during a reset", "reset to a set of another size", "rules read from a summary", "new leader", "restore lost entries",
 		})
 	})
+	t.Run("tree", func(t *testing.T) {
+		expected := []string{"three levels of followers"}
+		for _, name := range treeLieNames {
+			expected = append(expected, "lie: "+name)
+		}
+		sweep(t, Options{Seed: 1, Tree: true}, *seedCount/12, expected)
+	})
 	t.Run("group under load", func(t *testing.T) {
 		needsFaultsTag(t)
 		sweep(t, Options{Seed: 1, Group: true, Load: true}, *seedCount/100, []string{"new leader"})
@@ -117,8 +124,8 @@ func sweep(t *testing.T, first Options, count int, expected []string) {
 	}
 	for seed, result := range Sweep(first, count, workers) {
 		if result.Violation != nil {
-			t.Fatalf("seed %d: %v\nreplay it: go run ./internal/lab/sim/simulate -seed %[1]d -coalition=%[3]t -load=%[4]t -orders=%[5]t -group=%[6]t -rules=%[7]t -trace",
-				seed, result.Violation, first.Coalition, first.Load, first.Orders, first.Group, first.Rules)
+			t.Fatalf("seed %d: %v\nreplay it: go run ./internal/lab/sim/simulate -seed %[1]d -coalition=%[3]t -load=%[4]t -orders=%[5]t -group=%[6]t -rules=%[7]t -tree=%[8]t -trace",
+				seed, result.Violation, first.Coalition, first.Load, first.Orders, first.Group, first.Rules, first.Tree)
 		}
 		if result.Counts["reset"] == 0 {
 			t.Errorf("seed %d had no reset", seed)

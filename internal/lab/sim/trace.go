@@ -97,9 +97,21 @@ func describeMessage(m *wire.Message) string {
 	if s := m.Survey; s != nil {
 		add("survey %d/%d valid %d yours=%t recovering=%t", s.Fork, s.Height, s.Valid, s.Yours != nil, s.Recovering)
 	}
-	names := [...]string{"payments", "entries", "commits", "headers", "batch headers", "bytes of a run", "runs wanted", "runs pulled", "runs lacked", "handed", "runs checked"}
+	if p := m.Plea; p != nil {
+		add("plea %s level %d feed=%t stranded=%t", short(p.Challenge), p.Level, p.Feed, p.Stranded)
+	}
+	if p := m.Place; p != nil {
+		add("place %s room %d level %d serving=%t", short(p.Challenge), p.Room, p.Level, p.Serving)
+	}
+	if a := m.Assurance; a != nil {
+		add("%d words for %s", len(a.Words), short(a.Challenge))
+	}
+	if m.Pushed != nil {
+		add("pushed %d:%s", m.Pushed.Header.Seq, short(m.Pushed.Header.ID()))
+	}
+	names := [...]string{"posts", "payments", "entries", "commits", "headers", "batch headers", "bytes of a run", "runs wanted", "runs pulled", "runs lacked", "handed", "runs checked"}
 	for i, count := range [...]int{
-		len(m.Payments) / chain.PaymentSize, len(m.Entries), len(m.Commits), len(m.Headers), len(m.BatchHeaders),
+		len(m.Posts) / chain.PaymentSize, len(m.Payments) / chain.PaymentSize, len(m.Entries), len(m.Commits), len(m.Headers), len(m.BatchHeaders),
 		len(m.Run), len(m.WantRuns), len(m.Pulled), len(m.Lacks), len(m.Handed) / chain.PaymentSize, len(m.Checked) / len(wire.RunName{}),
 	} {
 		if count > 0 {

@@ -128,6 +128,9 @@ func (o *watch) afterStep() error {
 	p.noteSavedFork()
 	state := p.replica.State()
 	p.history.SetState(history.State(state))
+	if p.honest() {
+		p.checkCurrent()
+	}
 	if !o.changed && w.now < o.lastAudit+1000 {
 		return nil
 	}

@@ -26,11 +26,12 @@ type Config struct {
 
 // PeersConfig is the [peers] table.
 type PeersConfig struct {
-	Listen     string `toml:"listen" comment:"Where other nodes connect. If the host is one IP address, this node also dials from it."`
-	Advertise  string `toml:"advertise" comment:"The host:port that 'kestrel register' publishes. Empty means the same as listen."`
-	Hidden     bool   `toml:"hidden" comment:"Hide behind sentries: publish no address, take no links, and dial only the extra peers."`
-	Congestion string `toml:"congestion" comment:"The TCP algorithm to use if Linux allows it; empty means the system's. bbr keeps its speed between blocks."`
-	Extra      []Peer `toml:"extra,omitempty" comment:"A node to keep a link to beside the validators. Its address overrides a registered one."`
+	Listen     string   `toml:"listen" comment:"Where other nodes connect. If the host is one IP address, this node also dials from it."`
+	Advertise  string   `toml:"advertise" comment:"The host:port at which others can follow this node, and that 'kestrel register' publishes. Empty means the same as listen."`
+	Hidden     bool     `toml:"hidden" comment:"Hide behind sentries: publish no address, take no links, and dial only the extra peers."`
+	Congestion string   `toml:"congestion" comment:"The TCP algorithm to use if Linux allows it; empty means the system's. bbr keeps its speed between blocks."`
+	Seeds      []string `toml:"seeds,omitempty" comment:"The host:port of nodes that a follower asks for a place before it asks the validators. They need not be trusted."`
+	Extra      []Peer   `toml:"extra,omitempty" comment:"A node to keep a link to beside the validators. Its address overrides a registered one."`
 }
 
 // Address returns what to register: where other nodes reach this one, or nothing if it hides.
@@ -131,6 +132,10 @@ func (f *Config) Check(c *tomlfile.Checker) {
 	f.Peers.Congestion = tomlfile.Word(f.Peers.Congestion)
 	c.That(slices.Contains([]string{"", "bbr", "cubic", "reno"}, f.Peers.Congestion),
 		"peers.congestion", "is %q; want bbr, cubic, reno or nothing", f.Peers.Congestion)
+	for i := range f.Peers.Seeds {
+		c.Dial(fmt.Sprintf("peers.seeds[%d]", i), &f.Peers.Seeds[i])
+	}
+	c.That(!f.Peers.Hidden || len(f.Peers.Seeds) == 0, "peers.seeds", "can't be used with peers.hidden, since a dial would give this node's address away")
 	seen := map[chain.Key]bool{}
 	for i, p := range f.Peers.Extra {
 		c.Peer(fmt.Sprintf("peers.extra[%d]", i), p.Key, &f.Peers.Extra[i].Address, seen)

@@ -512,7 +512,7 @@ paths:
                         key: {$ref: "#/components/schemas/Hex32"}
                         stake: {type: integer, format: int64}
                         linked: {type: boolean}
-                        out_of_sight: {type: boolean, description: "It is hidden and this node is a follower, so it may be voting though voting is false."}
+                        out_of_sight: {type: boolean, description: "It is hidden and this node is a sentry or a reserve, so it may be voting though voting is false."}
                         free_to_sign: {type: boolean, description: "Its own word, which is false while it is not linked."}
                         last_vote_height: {type: integer, description: "The last height of this fork at which its vote was seen or certified, or 0."}
                         voting: {type: boolean, description: "It voted in the last 10 s of blocks or, if blocks have stopped, is free to sign and has voted at the next height."}
@@ -1125,9 +1125,28 @@ components:
         stake: {type: integer, format: int64, description: This node's.}
         total_stake: {type: integer, format: int64}
         peers: {type: integer, description: Peers with a link of their own.}
+        tree:
+          type: object
+          description: The node's place in the tree of followers.
+          properties:
+            role: {type: string, description: "member, leaving, follower, sentry or reserve."}
+            level: {type: integer, description: 0 for a member.}
+            upstreams:
+              type: array
+              description: The nodes that it follows. The first sends it the batches.
+              items:
+                type: object
+                properties:
+                  key: {type: string}
+                  address: {type: string}
+                  level: {type: integer}
+                  health: {type: string, enum: [silent, idle, lacking, suspect, crowded, sound]}
+            downstreams: {type: integer, description: How many nodes follow it.}
+            assured_age_ms: {type: integer, description: "How long ago a follower is known to have had every committed block, or 0 if it never was."}
+            upstreams_dropped: {type: integer, description: Upstreams that it has lost or replaced.}
         stake_by_fork:
           type: object
-          description: The stake of the present set last seen on each fork.
+          description: The stake of the present set last seen on each fork. A follower counts the signed words that keep it current.
           additionalProperties: {type: integer, format: int64}
         epoch: {type: integer}
         epoch_ends: {$ref: "#/components/schemas/Millis"}

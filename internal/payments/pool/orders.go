@@ -168,9 +168,14 @@ func (p *Pool) submitOrder(now chain.Time, payment *chain.Payment, id chain.Hash
 	return nil
 }
 
+// worthHolding reports that an order which a peer has sent could enter a batch now, or soon.
+func (p *Pool) worthHolding(now chain.Time, payment *chain.Payment, its prospect) bool {
+	return !its.closed && its.Nonce != ledger.NoAccount && p.timely(payment, max(now, sinceOf(payment))) && sinceOf(payment) <= now.Add(ledger.ExpirySkew)
+}
+
 // adoptOrder is adopt for one order, which it keeps if it is checked or has a stand-in. It reports whether it is new, and has room.
 func (p *Pool) adoptOrder(now chain.Time, payment *chain.Payment, id chain.Hash, its prospect, checked bool) (fresh bool) {
-	if its.closed || its.Nonce == ledger.NoAccount || !p.timely(payment, max(now, sinceOf(payment))) || sinceOf(payment) > now.Add(ledger.ExpirySkew) {
+	if !p.worthHolding(now, payment, its) {
 		return false
 	}
 	e := p.standIn(now, payment, id)

@@ -51,6 +51,8 @@ func (m *Mesh) startDialer(peer chain.Key, address string) *dialer {
 func (m *Mesh) keepLinked(ctx context.Context, peer chain.Key, address string) {
 	retry, lost, complained := firstRetry, time.Now(), false
 	turns, sockets := m.firstDials, &dial.Dialer{Timeout: dialTimeout, From: m.sourceFor(address), Tune: tuneDial}
+	var dialed *link
+	defer func() { m.hangUp(dialed) }()
 	for ctx.Err() == nil {
 		if l := m.linkTo(peer); l != nil {
 			select {
@@ -74,6 +76,7 @@ func (m *Mesh) keepLinked(ctx context.Context, peer chain.Key, address string) {
 		retry, turns = min(2*retry, lastRetry), m.redials
 		err := m.dial(ctx, sockets, peer, address)
 		if err == nil {
+			dialed = m.linkTo(peer)
 			continue
 		}
 		if errors.Is(err, errFull) {
@@ -90,6 +93,15 @@ func (m *Mesh) keepLinked(ctx context.Context, peer chain.Key, address string) {
 		}
 		m.config.Log.Log(ctx, level, "can't reach peer; still trying", "peer", peer, "address", address, "cause", err)
 		_ = wait.For(ctx, gap-time.Since(began))
+	}
+}
+
+// hangUp ends a link that this node opened, unless it is still wanted. It would take a guest's place at the peer for good.
+func (m *Mesh) hangUp(l *link) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if l != nil && (m.wanted[l.peer] == nil || m.wanted[l.peer].address == "") {
+		m.dropLocked(l, errNoLongerDialed)
 	}
 }
 

@@ -163,18 +163,28 @@ func TestGuestsCannotCrowdOutWantedPeers(t *testing.T) {
 	})
 }
 
+func TestALinkEndsOnceItsDialerHasNoUseForIt(t *testing.T) {
+	t.Parallel()
+	host, follower := startNode(t, keys.Generate()), startNode(t, keys.Generate())
+	host.want()
+	follower.want(host)
+	host.expect(Up, follower)
+	follower.want()
+	host.expect(Down, follower)
+}
+
 func TestReleasedPeerStaysIfThereIsRoom(t *testing.T) {
 	t.Parallel()
 	host := startNode(t, keys.Generate(), guests(1))
 	a, b := startNode(t, keys.Generate()), startNode(t, keys.Generate())
-	a.want()
-	b.want()
-	host.want(a, b)
+	host.Connect([]chain.Validator{{Key: a.self}, {Key: b.self}})
+	a.want(host)
+	b.want(host)
 	host.next()
 	host.next()
 	a.expect(Up, host)
 
-	host.want(b)
+	host.Connect([]chain.Validator{{Key: b.self}})
 	exchange(host, a)
 	host.want()
 	host.expect(Down, b)

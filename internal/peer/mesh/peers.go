@@ -16,11 +16,12 @@ import (
 const crossingWindow = 2 * time.Second
 
 var (
-	errDuplicate = errors.New("already linked")
-	errFull      = errors.New("no room for another guest")
-	errUnwanted  = errors.New("no longer wanted, and no room for another guest")
-	errDisplaced = errors.New("its address had the most guests, and another needed room")
-	errReplaced  = errors.New("the peer opened a new link")
+	errDuplicate      = errors.New("already linked")
+	errFull           = errors.New("no room for another guest")
+	errUnwanted       = errors.New("no longer wanted, and no room for another guest")
+	errNoLongerDialed = errors.New("no longer needed")
+	errDisplaced      = errors.New("its address had the most guests, and another needed room")
+	errReplaced       = errors.New("the peer opened a new link")
 )
 
 // Connect names the peers to keep links to, in place of the last list. Of two

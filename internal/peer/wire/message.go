@@ -52,6 +52,13 @@ type Message struct {
 	Ping chain.Time `json:"ping,omitempty"`
 	Pong chain.Time `json:"pong,omitempty"`
 
+	// These are for the tree of followers. Pushed is a new batch, and Posts are clients' binary payments on their way up.
+	Plea      *Plea        `json:"plea,omitempty"`
+	Place     *Place       `json:"place,omitempty"`
+	Assurance *Assurance   `json:"assurance,omitempty"`
+	Pushed    *chain.Batch `json:"pushed,omitempty"`
+	Posts     []byte       `json:"posts,omitempty"`
+
 	// AnchorNotice is the anchor's newest, for a peer that names the sender among its Sources.
 	AnchorNotice *anchor.Notice `json:"anchor_notice,omitempty"`
 
@@ -114,6 +121,11 @@ type Status struct {
 	Cancelling bool `json:"cancelling,omitempty"`
 	// VoidsMayWait has a validator that comes back wait for notices.
 	VoidsMayWait bool `json:"voids,omitempty"`
+	// InTree says that it is a follower, which has no use for votes. Hidden says that its links are to its sentries.
+	InTree bool `json:"in_tree,omitempty"`
+	Hidden bool `json:"hidden,omitempty"`
+	// Challenge asks every validator for an Assurance, on behalf of the sender's followers.
+	Challenge chain.Hash `json:"challenge,omitzero"`
 }
 
 // A Proposal puts a block forward for one round.

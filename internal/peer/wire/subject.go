@@ -11,6 +11,7 @@ const (
 	AboutEnvelope Subject = iota
 	AboutBulletins
 	AboutPing // or Pong
+	AboutTree // its Plea, Place, Assurance, Pushed or Posts
 	AboutReport
 	AboutCommits
 	AboutRound // its Valid or its Proposal, with a Shard or the whole Batch of that
@@ -42,6 +43,7 @@ func (m *Message) Subjects() iter.Seq[Subject] {
 			AboutEnvelope:     m.Envelope != nil,
 			AboutBulletins:    len(m.Bulletins) > 0,
 			AboutPing:         m.Ping != 0 || m.Pong != 0,
+			AboutTree:         m.Plea != nil || m.Place != nil || m.Assurance != nil || m.Pushed != nil || len(m.Posts) > 0,
 			AboutReport:       m.Report != nil,
 			AboutCommits:      len(m.Commits) > 0,
 			AboutRound:        m.Valid != nil || m.Proposal != nil,

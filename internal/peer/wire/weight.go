@@ -31,10 +31,11 @@ func (m *Message) Priority() Priority {
 	switch {
 	case m.Piece != nil || m.Summary != nil || m.Outline != nil || (m.Batch != nil && m.Proposal == nil) || len(m.Commits) > 1:
 		return Bulk
-	case len(m.Run) > 0 || m.Bundle != nil || len(m.Handed) > 0 || len(m.Payments) > smallData ||
+	case len(m.Run) > 0 || m.Bundle != nil || len(m.Handed) > 0 || len(m.Posts) > 0 || len(m.Payments) > smallData ||
 		(m.Envelope != nil && m.Envelope.To != chain.Key{} && len(m.Envelope.Content) > smallData):
 		return ForLater
-	case len(m.Pulled) > 0 || (m.Shard != nil && len(m.Shard.Data) > smallData) || (m.Batch != nil && len(m.Batch.Body) > smallData):
+	case len(m.Pulled) > 0 || (m.Pushed != nil && len(m.Pushed.Body) > smallData) ||
+		(m.Shard != nil && len(m.Shard.Data) > smallData) || (m.Batch != nil && len(m.Batch.Body) > smallData):
 		return ForBlock
 	}
 	return Urgent
@@ -100,5 +101,5 @@ func (m *Message) Weight() int {
 	if m.Piece != nil {
 		size += piece
 	}
-	return size
+	return size + m.treeWeight()
 }

@@ -6,6 +6,9 @@ import (
 	"harbor.example/kestrel/internal/replica/peers"
 )
 
+// pushesKept is how many pushed commits may wait for those before them to be verified.
+const pushesKept = 8
+
 // blockFetch pulls the parts of the block chain and the anchor's log that peers have.
 type blockFetch struct {
 	entries, commits, headers peers.Request
@@ -58,9 +61,10 @@ func (m *Machine) pullCommits(goal Goal) *Commits {
 	return nil
 }
 
-// OnCommits takes certificates from a peer that was asked for them.
-func (m *Machine) OnCommits(p *peers.Peer, certs []chain.Certificate) {
-	if p.Answered(peers.Question{Kind: wire.WantCommits}) || p.Answered(peers.Question{Kind: wire.WantRound}) {
+// OnCommits takes certificates from a peer that was asked for them, or from an upstream that pushes the next.
+func (m *Machine) OnCommits(p *peers.Peer, certs []chain.Certificate, upstream bool) {
+	pushed := upstream && len(m.blocks.answers) < pushesKept && certs[0].Header.Height <= m.Chain.Head().Height+pushesKept
+	if p.Answered(peers.Question{Kind: wire.WantCommits}) || p.Answered(peers.Question{Kind: wire.WantRound}) || pushed {
 		m.blocks.answers = append(m.blocks.answers, Commits{p.Key, certs[:min(len(certs), maxCommits)]})
 	}
 }

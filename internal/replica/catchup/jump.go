@@ -39,10 +39,10 @@ func (m *Machine) worthJumpingBeyond(goal Goal) (seq uint64, ok bool) {
 	// Liars can claim to keep old batches, so a refusal to serve counts too.
 	unserved := unclaimed || m.stuck()
 	runForHistory := goal.Follower && !goal.Needed && !goal.DiskFull && published.Height > 0 && !m.landed
-	goneEverywhere := unclaimed && goal.Set.StakeOf(func(key chain.Key) bool {
+	goneEverywhere := unclaimed && max(goal.Lacking, goal.Set.StakeOf(func(key chain.Key) bool {
 		p := m.Peers.Get(key)
 		return m.Peers.Serves(p) && tells(p)
-	}) == goal.Set.Total()
+	})) == goal.Set.Total()
 	switch {
 	case goal.NoRoomForSnapshot:
 		return 0, false
@@ -50,7 +50,7 @@ func (m *Machine) worthJumpingBeyond(goal Goal) (seq uint64, ok bool) {
 		return have, true // without the anchor's entries, the archive could not take what the node replays
 	case goal.Archive || (runForHistory && !goneEverywhere):
 		patience := historyPatience
-		if unclaimed && m.Peers.IncludeQuorum(tells) {
+		if unclaimed && (m.Peers.IncludeQuorum(tells) || goal.Set.IsQuorum(goal.Lacking)) {
 			patience = historyGrace
 		}
 		return have, unserved && !goal.Unarchived && m.Clock.Reached(m.stall.since.Add(patience))

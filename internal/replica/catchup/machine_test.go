@@ -142,7 +142,7 @@ func TestLiarsThatClaimACommitCostOneTry(t *testing.T) {
 		t.Fatalf("it asked %d of the 50, and then %d", len(first), len(second))
 	}
 	for _, ask := range second {
-		r.OnCommits(r.net.Get(ask.To), []chain.Certificate{{Header: r.Blocks[1]}})
+		r.OnCommits(r.net.Get(ask.To), []chain.Certificate{{Header: r.Blocks[1]}}, false)
 	}
 	if r.Step(r.goal).Commits == nil || r.Step(r.goal).Commits != nil {
 		t.Fatal("answers are not verified one at a time")

@@ -43,7 +43,7 @@ func (n *Network) postBulletin(m *wire.Message) bool {
 	n.gathered = true
 	guests := gather.Send{Message: m}
 	for _, p := range n.connected {
-		if p.Guest() {
+		if p.Guest() && !p.follows() {
 			guests.To = append(guests.To, p.Key)
 		}
 	}

@@ -84,6 +84,9 @@ type Network struct {
 	cursors     Cursors
 	former      []uint64
 	connectedAt chain.Time
+	// members and upstreams are what the links were last told of, if listed.
+	members, upstreams []chain.Validator
+	listed, inMesh     bool
 	// followed are the cursors of the sets whose stake the table counts.
 	followed *Cursors
 	// gathered says that this node has lately sent by way of collectors.
@@ -105,7 +108,7 @@ func New(cfg Config) *Network {
 
 func (n *Network) now() chain.Time { return n.cfg.Clock.Now() }
 
-// Want keeps links to the members of some sets. Those of the former sets count as guests, but always have a place.
+// Want names the sets whose members Link keeps links to. Those of the former sets count as guests, but always have a place.
 func (n *Network) Want(cursors Cursors, former []uint64) {
 	if (n.wanted != nil && cursors == n.cursors && slices.Equal(former, n.former)) || !n.cfg.Clock.Every(&n.connectedAt, reconnectEvery) {
 		return
@@ -122,9 +125,34 @@ func (n *Network) Want(cursors Cursors, former []uint64) {
 			}
 		}
 	}
-	n.cfg.Links.Connect(slices.Concat(others, n.formerMembers()))
+	n.members, n.listed = others, false
 	n.gatherer.Want(others)
 	n.drop(n.overlay.Want(n.now(), others, n.member))
+}
+
+// Link keeps links to a follower's upstreams, and to all members too if the node is in the mesh. Members may always dial in.
+func (n *Network) Link(inMesh bool, upstreams []chain.Validator) {
+	if n.listed && inMesh == n.inMesh && slices.Equal(upstreams, n.upstreams) {
+		return
+	}
+	n.listed, n.inMesh, n.upstreams = true, inMesh, upstreams
+	if inMesh {
+		n.cfg.Links.Connect(slices.Concat(n.formerMembers(), upstreams, n.members))
+		return
+	}
+	var awaited []chain.Validator
+	for _, v := range n.members {
+		awaited = append(awaited, chain.Validator{Key: v.Key})
+	}
+	n.cfg.Links.Connect(append(awaited, upstreams...))
+}
+
+// Members returns the others in the wanted sets. The caller must not change the slice.
+func (n *Network) Members() []chain.Validator { return n.members }
+
+// Guards reports that a hidden member has linked to this node, which is then its sentry.
+func (n *Network) Guards() bool {
+	return slices.ContainsFunc(n.connected, func(p *Peer) bool { return p.Status.Hidden && !p.Indirect && n.wanted[p.Key] })
 }
 
 // formerMembers have no address, so nobody dials them: most are gone for good.

@@ -75,6 +75,7 @@ func newCluster(links ...[2]int) *cluster {
 			Greet: func(*Peer) {}, Deliver: n.receive, Boot: uint64(70 + i),
 		})
 		n.Want(Cursors{}, nil)
+		n.Link(true, nil)
 		n.FollowSets()
 		c.nodes = append(c.nodes, n)
 	}
@@ -134,6 +135,7 @@ func TestAFloodOfRegistrationsIsFollowedAtAPace(t *testing.T) {
 	for cursor := range uint64(100) {
 		c.clock.Set(c.clock.Now().Add(reconnectEvery / 10))
 		c.nodes[0].Want(Cursors{cursor}, nil)
+		c.nodes[0].Link(true, nil)
 	}
 	if got := c.nodes[0].connects; got != 11 {
 		t.Errorf("it named its peers %d times", got)

@@ -19,6 +19,8 @@ type Peer struct {
 	complained chain.Time
 }
 
+func (p *Peer) follows() bool { return p.Status.InTree && p.Guest() }
+
 // NoteSigned keeps the newest message that the peer has signed.
 func (p *Peer) NoteSigned(vote chain.Vote) {
 	if p.Newest == nil || vote.Compare(p.Newest.Position) > 0 {

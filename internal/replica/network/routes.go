@@ -1,6 +1,7 @@
 package network
 
 import (
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -21,10 +22,20 @@ func (n *Network) Send(to chain.Key, m *wire.Message) {
 	}
 }
 
-// Broadcast reaches every peer, linked or not.
+// Broadcast reaches every peer, linked or not. Followers get only reports, since the tree brings them the rest.
 func (n *Network) Broadcast(m *wire.Message) {
-	if !n.postBulletin(m) {
+	switch {
+	case n.postBulletin(m):
+	case m.Report != nil || !slices.ContainsFunc(n.connected, (*Peer).follows):
 		n.cfg.Links.Broadcast(m)
+	default:
+		var links []chain.Key
+		for _, p := range n.connected {
+			if !p.Indirect && !p.follows() {
+				links = append(links, p.Key)
+			}
+		}
+		n.cfg.Links.SendAll(links, m)
 	}
 	n.sendHops(n.overlay.Broadcast(n.now(), m))
 }

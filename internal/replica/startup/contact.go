@@ -61,6 +61,9 @@ func (m *Machine) stepContact(v *View) {
 		c.unsettled = v.Now
 	}
 	c.cert, c.set = v.HeadCert, v.Set.Hash()
+	if v.Follows {
+		return
+	}
 
 	// A certificate shows a path from a quorum, however few the links, unless honest validators say that none leads back.
 	set := v.Set

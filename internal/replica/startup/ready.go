@@ -35,7 +35,11 @@ func (m *Machine) stepReadiness(v *View) {
 	if v.Fresh && !r.knowsFinal {
 		r.final, r.knowsFinal = v.Checkpoint, true
 	}
-	if m.survey.done && !r.caughtUp && v.Final >= r.final && v.Published >= min(m.survey.height, v.Head.Height) && v.LedgerLevel {
+	level := m.survey.done && v.Published >= min(m.survey.height, v.Head.Height)
+	if v.Follows {
+		level = v.Fresh && v.Current
+	}
+	if level && !r.caughtUp && v.Final >= r.final && v.LedgerLevel {
 		r.caughtUp = true
 		m.cfg.Log.Info("caught up", "fork", v.Fork, "height", v.Published)
 	}
@@ -90,7 +94,9 @@ func (m *Machine) Waiting(v *View) string {
 	switch {
 	case m.marks.Recovering && v.Set.Has(m.cfg.Self):
 		return "a quorum of the other validators, or a new fork, since the signing record may be old"
-	case !m.survey.done:
+	case v.Follows && !m.state.Ready && !v.Current && v.Published == v.Head.Height:
+		return "an upstream to bring a quorum's word on the newest block"
+	case !m.survey.done && !v.Follows:
 		return "a quorum of validators to show their newest block"
 	case !m.state.Ready && v.Set.MeetsEveryQuorum(v.Set.StakeOf(m.onAnotherFork(v))):
 		return "the anchor's news, since its peers are going on with another fork"

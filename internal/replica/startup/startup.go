@@ -61,6 +61,10 @@ type View struct {
 	Published, Final, Checkpoint chain.Height
 	PublishedAt                  chain.Time
 	CheckpointFork               chain.Fork
+	// Follows says that the node goes by the tree of followers, and not by its links. Current is then the tree's verdict.
+	Follows, Current bool
+	// Touched is when a follower last heard from a quorum.
+	Touched chain.Time
 	// LedgerLevel says that balances are those of the published block.
 	LedgerLevel bool
 	Carrying    bool
@@ -223,6 +227,11 @@ func (m *Machine) Step(v *View) Output {
 
 // Publish works out the State anew.
 func (m *Machine) Publish(v *View) {
+	if v.Follows {
+		m.stepReadiness(v)
+		// Should it get a seat, it has the usual time to link to the set.
+		m.contact.cutOff, m.contact.unsettled = !v.Current && (m.readiness.caughtUp || m.contact.cutOff), v.Touched
+	}
 	m.state = State{
 		Ready:  m.isReady(v),
 		Voting: m.MaySign(v.Fork, v.Head.Height+1, v.Last.Position) && v.Set.Has(m.cfg.Self),

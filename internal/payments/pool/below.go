@@ -1,0 +1,26 @@
+package pool
+
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+// WantedFromBelow takes payments that a follower has passed up, and returns those that are worth a check and a Submit.
+// Anyone can follow, so they get no more than a client's would, and they leave the last quarter of the room to this node's clients.
+func (p *Pool) WantedFromBelow(now chain.Time, sent ledger.Lot) ledger.Lot {
+	sent = sent.Only(func(i int) bool { return sent.Payments[i].CheckForm() == nil })
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	wanted, taken := make([]bool, sent.Len()), p.counts.Posted+p.limit/4
+	for i, its := range p.prospects(sent) {
+		payment := &sent.Payments[i]
+		switch _, held := p.posted[sent.IDs[i]]; {
+		case held || its.Nonce == ledger.NoAccount:
+		case isOrder(payment):
+			wanted[i] = p.worthHolding(now, payment, its) && p.hasRoomForOrder(payment, taken, p.limit)
+		case payment.Nonce >= its.Nonce && p.timely(payment, now):
+			wanted[i] = payment.Nonce-its.Nonce < min(horizon(taken, p.limit), uint64(4*p.limit)) || p.senders[payment.From].at(payment.Nonce).isCancelledBy(payment)
+		}
+	}
+	return sent.Only(func(i int) bool { return wanted[i] })
+}

@@ -1,0 +1,172 @@
+package follow
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/internal/payments/pool"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+const (
+	// postGap lets posts share a message, and a check of signatures.
+	postGap = 10 * time.Millisecond
+	// postsAtOnce go in one message, and are one downstream's part of a check. postsHeld of its may wait for that.
+	postsAtOnce, postsHeld = 1 << 12, 1 << 15
+)
+
+// posts go up from pool to pool, and a validator hands them on as it does its own clients'. Each
+// pool keeps a payment until a batch decides it, so no fate is ever taken on an upstream's word.
+type posts struct {
+	sending, checking bool
+	// mark is the pool's, for the last post that was sent to the feed.
+	mark   uint64
+	sentTo *upstream
+	sentAt chain.Time
+	// swept is the beat at which the pool last looked for overdue payments.
+	swept int
+}
+
+func (t *Tree) onPosts(from chain.Key, payments []byte) error {
+	if len(payments)%chain.PaymentSize != 0 {
+		return fmt.Errorf("%d bytes are no whole number of payments", len(payments))
+	}
+	// The sender still holds what finds no room, and sends it again.
+	if d := t.downstreamOf(from); d != nil {
+		d.posts = append(d.posts, payments[:min(len(payments), postsHeld*chain.PaymentSize-len(d.posts))]...)
+	}
+	return nil
+}
+
+// checkPosts runs one job at a time, with an equal share for each downstream.
+func (t *Tree) checkPosts() {
+	if t.posts.checking {
+		return
+	}
+	var senders []chain.Key
+	var parcels [][]byte
+	for _, d := range t.downstreams {
+		if size := min(len(d.posts), postsAtOnce*chain.PaymentSize); size > 0 {
+			senders, parcels, d.posts = append(senders, d.key), append(parcels, d.posts[:size]), d.posts[size:]
+		}
+	}
+	t.posts.checking = len(parcels) > 0
+	if !t.posts.checking {
+		return
+	}
+	now := t.now()
+	t.cfg.Jobs.Beside(func() func() {
+		lots := make([]ledger.Lot, len(parcels))
+		for i, parcel := range parcels {
+			payments := make([]chain.Payment, len(parcel)/chain.PaymentSize)
+			for at := range payments {
+				payments[at].Decode(parcel[at*chain.PaymentSize:])
+			}
+			lots[i] = t.cfg.Pool.WantedFromBelow(now, ledger.NewLot(t.cfg.ChainID, payments, nil))
+		}
+		forgers := ledger.DropForged(t.cfg.Verifier, lots)
+		for _, lot := range lots {
+			for i := range lot.Payments {
+				_ = t.cfg.Pool.Submit(now, &lot.Payments[i], lot.IDs[i]) // as with no room above
+			}
+		}
+		return func() {
+			t.posts.checking = false
+			for _, i := range forgers {
+				t.Lied(senders[i], ledger.ErrForged)
+			}
+		}
+	})
+}
+
+// passPostsUp sends the feed all that is new. The pool then treats the upstreams as it does a
+// sender's owners: at the pace of blocks it hands on what is overdue, and repeats what cancels.
+func (t *Tree) passPostsUp() {
+	p, stats := &t.posts, t.cfg.Pool.Stats()
+	if p.sending || len(t.upstreams.list) == 0 {
+		return
+	}
+	if !slices.Contains(t.upstreams.list, p.sentTo) {
+		p.mark = 0
+	}
+	sweeps := p.swept != t.beat && stats.Waiting+stats.Offered > 0
+	if (!sweeps && p.mark >= stats.NewestOffer) || !t.cfg.Clock.Reached(p.sentAt.Add(postGap)) {
+		return
+	}
+	now, mark, up := t.now(), p.mark, &uplinks{maxBatch: t.cfg.MaxBatch(), posts: map[chain.Key][]byte{}}
+	for _, u := range slices.Backward(t.upstreams.list) {
+		up.keys = append(up.keys, u.Key)
+	}
+	p.sending, p.sentTo, p.sentAt, p.swept = true, t.upstreams.list[0], now, t.beat
+	t.cfg.Jobs.Beside(func() func() {
+		if sweeps {
+			t.cfg.Pool.HandOver(now, false, math.MaxInt, up)
+			t.cfg.Pool.Tell(now, postsAtOnce, math.MaxInt, up)
+		}
+		newest := up.offer(t.cfg.Pool, mark)
+		censored := slices.ContainsFunc(up.failed, func(p chain.Payment) bool { return t.cfg.Pool.Why(now, &p, p.ID(t.cfg.ChainID)) == "" })
+		return func() {
+			p.sending, p.mark = false, newest
+			for _, key := range up.keys {
+				for some := range slices.Chunk(up.posts[key], postsAtOnce*chain.PaymentSize) {
+					t.cfg.Node.Send(key, &wire.Message{Posts: some})
+				}
+			}
+			if up.overdue > 0 {
+				t.FeedFailed()
+			}
+			if censored {
+				t.blame()
+			}
+		}
+	})
+}
+
+// uplinks collects posts for the upstreams, off the loop. The feed comes last, since it has had an overdue payment already.
+type uplinks struct {
+	keys     []chain.Key
+	posts    map[chain.Key][]byte
+	maxBatch int
+	overdue  int
+	// failed are some of those that every upstream has had.
+	failed []chain.Payment
+}
+
+// offer gives the feed all after a mark, and the other upstream only what a busy chain would be offered: cancels, and what nobody took.
+func (up *uplinks) offer(from *pool.Pool, after uint64) (mark uint64) {
+	for i, key := range up.keys {
+		var payments []chain.Payment
+		payments, mark = from.Offers(after, i < len(up.keys)-1, math.MaxInt)
+		for at := range payments {
+			up.posts[key] = payments[at].Append(up.posts[key])
+		}
+	}
+	return mark
+}
+
+func (up *uplinks) Hand(payment *chain.Payment, _ chain.Key, rank int) (pool.Owner, bool) {
+	if rank >= len(up.keys) {
+		up.failed = append(up.failed[:min(len(up.failed), 15)], *payment)
+		return pool.Owner{}, false
+	}
+	key := up.keys[rank]
+	up.posts[key], up.overdue = payment.Append(up.posts[key]), up.overdue+1
+	return pool.Owner{Key: key, Rank: rank}, true
+}
+
+func (up *uplinks) Share(key chain.Key) (payments int, able bool) {
+	return 0, slices.Contains(up.keys, key)
+}
+
+func (up *uplinks) Batch() int { return up.maxBatch }
+
+func (up *uplinks) Tell(payment *chain.Payment, _ []chain.Key, _ pool.Audience) (sent int) {
+	for _, key := range up.keys {
+		up.posts[key] = payment.Append(up.posts[key])
+	}
+	return len(up.keys)
+}

@@ -1,0 +1,108 @@
+package follow
+
+import (
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/peers"
+)
+
+const (
+	// A node that has more news than this at once is catching up, and its followers pull at their own pace.
+	pushedEntries, pushedCommits = 256, 4
+	// feedWithin is how many batches behind a follower may say it is, and still be fed. Blocks may come much faster than pleas.
+	feedWithin = 32
+	// A batch comes ahead of its certificate, so nothing proves it yet. These bound what a liar can make its branch check.
+	takenAhead, takenEach, takenInAll = 3, 2, 8
+	// pushTime is what one payment of a pushed batch may take to arrive, at 320 Mbit/s.
+	pushTime = 4 * time.Microsecond
+)
+
+// pushes send news down unasked, since a pull would cost each level three round trips.
+type pushes struct {
+	// entries is how much of the anchor's log has been pushed, and commits have yet to be.
+	entries uint64
+	commits []chain.Certificate
+	// taken are the unpublished batches that were pushed to this node, and sent the last that it pushed on.
+	taken, sent []chain.BatchRef
+}
+
+// Committed takes certificates that have extended the head.
+func (t *Tree) Committed(certs []chain.Certificate) {
+	t.pushes.commits = append(t.pushes.commits, certs...)
+}
+
+func (t *Tree) downstreamKeys(match func(*downstream) bool) (keys []chain.Key) {
+	for _, d := range t.downstreams {
+		if match(d) {
+			keys = append(keys, d.key)
+		}
+	}
+	return keys
+}
+
+func (t *Tree) pushNews() {
+	p := &t.pushes
+	from, commits := p.entries, p.commits
+	p.entries, p.commits = t.view.Entries, nil
+	p.taken = slices.DeleteFunc(p.taken, func(ref chain.BatchRef) bool { return ref.Seq < t.view.needs() })
+	if len(t.downstreams) == 0 || (from == p.entries && len(commits) == 0) {
+		return
+	}
+	m := &wire.Message{Status: t.cfg.Node.Status()}
+	if p.entries-from <= pushedEntries {
+		m.Entries = t.cfg.Node.Entries(from, pushedEntries)
+	}
+	if len(commits) <= pushedCommits {
+		m.Commits = commits
+	}
+	t.cfg.Node.SendAll(t.downstreamKeys(func(*downstream) bool { return true }), m)
+}
+
+// Push sends a new batch to the followers that this node feeds. A validator has it two votes before it commits.
+func (t *Tree) Push(whole *chain.Batch) {
+	p, seq := &t.pushes, whole.Header.Seq
+	fed := t.downstreamKeys(func(d *downstream) bool { return d.plea.Feed && seq >= d.plea.Needs && seq-d.plea.Needs < feedWithin })
+	if ref := whole.Header.Ref(); len(fed) > 0 && seq+peers.Slack >= t.view.Head.Tip.Seq && !slices.Contains(p.sent, ref) {
+		p.sent = append(p.sent[max(len(p.sent)-takenInAll, 0):], ref)
+		t.cfg.Node.SendAll(fed, &wire.Message{Pushed: &chain.Batch{Header: whole.Header, Body: whole.Body}})
+	}
+}
+
+// onPushed passes a batch on once its hashes are right, so that all levels check its signatures at the same time.
+func (t *Tree) onPushed(from chain.Key, pushed *chain.Batch) {
+	p, ref, rivals := &t.pushes, pushed.Header.Ref(), 0
+	for _, other := range p.taken {
+		if other.Seq == ref.Seq {
+			rivals++
+		}
+	}
+	timely := ref.Seq >= t.view.needs() && ref.Seq <= max(t.view.Head.Tip.Seq, t.view.CarryEnd)+takenAhead
+	if !t.IsUpstream(from) || !timely || rivals >= takenEach || len(p.taken) >= takenInAll || t.Expects(ref) || int(pushed.Header.Count) > t.cfg.MaxBatch() {
+		return
+	}
+	p.taken = append(p.taken, ref)
+	t.cfg.Jobs.Beside(func() func() {
+		whole := &chain.Batch{Header: pushed.Header, Body: pushed.Body}
+		err := whole.VerifyHashes(t.cfg.ChainID)
+		return func() {
+			if err != nil {
+				p.taken = slices.DeleteFunc(p.taken, func(other chain.BatchRef) bool { return other == ref })
+				t.Lied(from, err)
+				return
+			}
+			t.Push(whole)
+			t.cfg.Node.TakeBatch(whole)
+		}
+	})
+}
+
+// Expects reports that a batch was pushed, and may yet commit.
+func (t *Tree) Expects(ref chain.BatchRef) bool { return slices.Contains(t.pushes.taken, ref) }
+
+// Awaits reports that the batch of a block which committed at some time may still be on its way unasked.
+func (t *Tree) Awaits(batch chain.BatchHeader, committed chain.Time) bool {
+	return t.role == Follower && t.Current() && !t.cfg.Clock.Reached(committed.Add(peers.InFlight+time.Duration(batch.Count)*pushTime))
+}
