@@ -29,8 +29,8 @@ func (n *node) openArchive(ctx context.Context) error {
 	}
 	past, err := archive.Open(ctx, archive.Config{
 		Log: n.log, Genesis: n.home.Genesis, Verifier: keys.Verifier{}, Dir: dir, Room: n.archiveRoom,
-		RulesOf: n.store.RulesOf,
-		Keys:    n.anchorKeys, Confirm: n.confirmAnchored,
+		RulesOf: n.store.RulesOf, NextProof: n.nextProof,
+		Keys: n.anchorKeys, Confirm: n.confirmAnchored,
 	})
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/archive"
@@ -17,6 +18,10 @@ func (n *node) readArchive(want wire.Want, m *wire.Message) (err error) {
 	switch past := n.keeper.Archive; want.Kind {
 	case wire.WantBatchHeaders:
 		m.BatchHeaders, err = past.Headers(want.ID, int(min(want.Count, archive.OutlineBatches)))
+	case wire.WantHeaders:
+		m.Headers, err = past.Blocks(context.Background(), chain.Header{Height: chain.Height(want.From)})
+		slices.Reverse(m.Headers)
+		m.Headers = m.Headers[:min(uint64(len(m.Headers)), want.Count)]
 	case wire.WantBatch:
 		m.Batch, err = past.Batch(want.ID)
 	default:

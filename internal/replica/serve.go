@@ -78,7 +78,7 @@ func (r *Replica) onlyArchiveMayHave(want wire.Want) bool {
 	switch b := r.chain.Batch(want.ID); {
 	case want.Kind == wire.WantBatch && !b.OnDisk(), want.Kind == wire.WantBatchHeaders && !b.Known():
 		return r.archived() >= max(want.From, 1)
-	case want.Kind == wire.WantOutline:
+	case want.Kind == wire.WantOutline, want.Kind == wire.WantHeaders && chain.Height(want.From) <= r.chain.Oldest().Height:
 		return r.archived() > 0
 	}
 	return false

@@ -125,6 +125,7 @@ func (s *server) routes() []route {
 		{get, "/v1/status", s.lookups, true, s.getStatus},
 		{get, "/v1/genesis", s.reports, true, s.getGenesis},
 		{get, "/v1/blocks/{height}", s.blocks, false, s.getBlock},
+		{get, "/v1/blocks/{height}/headers", s.reports, false, s.getBlockHeaders},
 		{get, "/v1/batches/{id}", s.blocks, false, s.getBatch},
 		{get, "/v1/batches/{id}/headers", s.reports, false, s.getHeaders},
 		{get, "/v1/batches/{id}/ids", s.blocks, false, s.getBatchIDs},

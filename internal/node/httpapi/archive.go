@@ -33,6 +33,19 @@ func (s *server) getOutline(c *call) error {
 	})
 }
 
+func (s *server) getBlockHeaders(c *call) error {
+	height, err := s.heightNamed(c)
+	if err != nil {
+		return err
+	}
+	ctx, top := c.r.Context(), chain.Header{Height: height}
+	return c.answer(func() (any, error) {
+		blocks, err := recent{s}.Blocks(ctx, top)
+		blocks, err = archive.OrArchived(s.past.Past, blocks, err, func() ([]chain.Header, error) { return s.past.Past.Blocks(ctx, top) })
+		return archive.BlockPage{Blocks: blocks}, about("final block", height, err)
+	})
+}
+
 func (s *server) getBody(c *call) error {
 	var id chain.Hash
 	if err := c.pathValue("id", &id); err != nil {
@@ -62,8 +75,11 @@ func (s recent) Outline(ctx context.Context, after chain.Height) (*archive.Outli
 	var entries []anchor.Entry
 	if err := s.OnLoop(ctx, func(r Replica) {
 		entries = r.Anchor().Entries(0, int(r.Anchor().Len()))
-		// A log that starts at a summary vouches for no block long before its first proof.
-		if first := slices.IndexFunc(entries, func(e anchor.Entry) bool { return e.Proof != nil }); first >= 0 {
+		if oldest := r.FinalHeaders(after, 1); len(oldest) > 0 {
+			after = oldest[0].Height
+		}
+		// A log that starts at a summary vouches for no block long before its first proof, and a long proof's are asked for apart.
+		if first := slices.IndexFunc(entries, func(e anchor.Entry) bool { return e.Proof != nil && e.Proof.Height > after }); first >= 0 {
 			after = max(after+anchor.MaxProof, entries[first].Proof.Height) - anchor.MaxProof
 		}
 		blocks = r.FinalHeaders(after, archive.MaxOutline)
@@ -90,6 +106,21 @@ func (s recent) Outline(ctx context.Context, after chain.Height) (*archive.Outli
 		}
 		return header, nil
 	})
+}
+
+func (s recent) Blocks(ctx context.Context, top chain.Header) (blocks []chain.Header, err error) {
+	if top.Height > s.History.Chain().FinalHeight {
+		return nil, history.ErrUnknown
+	}
+	from := max(top.Height, archive.PageBlocks) - archive.PageBlocks
+	if err := s.OnLoop(ctx, func(r Replica) { blocks = r.FinalHeaders(from, archive.PageBlocks+1) }); err != nil {
+		return nil, errStopping
+	}
+	blocks = slices.DeleteFunc(blocks, func(block chain.Header) bool { return block.Height > top.Height })
+	if len(blocks) < 2 {
+		return nil, history.ErrUnknown
+	}
+	return blocks, nil
 }
 
 func (s recent) Ancestors(_ context.Context, of chain.BatchRef) ([]chain.BatchHeader, error) {

@@ -599,6 +599,23 @@ paths:
                   batches: {type: array, description: "From the first block's tip to the last's, or the newest 2,306 of those.", items: {$ref: "#/components/schemas/BatchHeader"}}
                   anchored: {type: array, description: The anchor's entries for these blocks., items: {$ref: "#/components/schemas/AnchorEntry"}}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/blocks/{height}/headers:
+    get:
+      operationId: getBlockHeaders
+      summary: The headers of a final block and of up to 1,000 before it
+      description: Archives page through a proof of over 128 blocks with it. 404 if the block is not final here, or not kept.
+      parameters: [{name: height, in: path, required: true, schema: {type: integer, minimum: 1}}]
+      responses:
+        "200":
+          description: Oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [blocks]
+                properties:
+                  blocks: {type: array, items: {$ref: "#/components/schemas/Header"}}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/batches/{id}/headers:
     get:
       operationId: getHeaders

@@ -31,6 +31,8 @@ type Config struct {
 	Verifier chain.Verifier
 	Dir      disk.Dir
 	Log      *slog.Logger
+	// NextProof returns the entry of the first proof after a height, or nil if that is not known. It may be nil itself.
+	NextProof func(ctx context.Context, after chain.Height) *anchor.Entry
 	// Room returns how many more bytes the archive may write. It may be nil, for no limit.
 	Room func() (int64, error)
 	// RulesOf returns those that a batch was made under. It may be nil, for a chain whose rules never change.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
@@ -93,6 +94,18 @@ func (m *madeChain) Outline(_ context.Context, after chain.Height) (*Outline, er
 	}
 	blocks := m.blocks[min(int(after-m.blocks[0].Height), len(m.blocks)):]
 	return NewOutline(blocks, anchored, func(ref chain.BatchRef) (chain.BatchHeader, error) { return m.batches[ref.ID].Header, nil })
+}
+
+func (m *madeChain) Blocks(_ context.Context, top chain.Header) ([]chain.Header, error) {
+	end := slices.Index(m.blocks, top) + 1
+	return m.blocks[max(end-PageBlocks, 0):end], nil
+}
+
+func (m *madeChain) nextProof(_ context.Context, after chain.Height) *anchor.Entry {
+	if i := slices.IndexFunc(m.anchored, func(e anchor.Entry) bool { return e.Proof.Height > after }); i >= 0 {
+		return &m.anchored[i]
+	}
+	return nil
 }
 
 func (m *madeChain) Ancestors(_ context.Context, of chain.BatchRef) (page []chain.BatchHeader, err error) {

@@ -28,6 +28,8 @@ type Outline struct {
 type Source interface {
 	// Outline returns the oldest stretch that it has after a height, or history.ErrUnknown.
 	Outline(ctx context.Context, after chain.Height) (*Outline, error)
+	// Blocks returns some of the blocks before a final one, oldest first, and then that one.
+	Blocks(ctx context.Context, top chain.Header) ([]chain.Header, error)
 	// Ancestors returns the header of a batch, and then some of those before it.
 	Ancestors(ctx context.Context, of chain.BatchRef) ([]chain.BatchHeader, error)
 	Body(ctx context.Context, batch *chain.BatchHeader) ([]byte, error)
@@ -93,7 +95,7 @@ func (a *Archive) Check(o *Outline) error {
 		keys = a.cfg.Keys()
 	}
 	for _, entry := range o.Anchored {
-		// No proof is longer, so a source can't make the receipts' proofs long by leaving entries out.
+		// A longer proof takes the anchor's own word, so a source can't make the receipts' proofs long by leaving entries out.
 		signed := entry.Proof
 		if signed == nil || entry.Registration != nil || entry.Epoch != nil || signed.Height <= reached ||
 			signed.Height > min(reached+anchor.MaxProof, last.Height) || *signed != o.Blocks[signed.Height-first.Height] {
@@ -166,7 +168,11 @@ func (a *Archive) BlocksAfter(after, most chain.Height) (blocks []chain.Header, 
 	for i := range rows {
 		blocks = append(blocks, rows[i].Header)
 	}
-	for i := int(blocks[0].Height + 1 - from); i < len(rows) && int(rows[i].AnchoredAt-from) < len(rows); {
+	next := int(blocks[0].Height + 1 - from)
+	if end := rows[next].AnchoredAt; end > blocks[0].Height+anchor.MaxProof {
+		return a.BlocksAfter(end-anchor.MaxProof, most) // the rest of a long proof is asked for by Blocks
+	}
+	for i := next; i < len(rows) && int(rows[i].AnchoredAt-from) < min(len(rows), i+anchor.MaxProof); {
 		signed := int(rows[i].AnchoredAt - from)
 		anchored, i = append(anchored, rows[i].Entry.of(&rows[signed].Header)), signed+1
 	}

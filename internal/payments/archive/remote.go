@@ -45,6 +45,16 @@ func (r *Remote) Outline(ctx context.Context, after chain.Height) (*Outline, err
 	return o, err
 }
 
+// Blocks implements Source.
+func (r *Remote) Blocks(ctx context.Context, top chain.Header) ([]chain.Header, error) {
+	var page BlockPage
+	err := r.get(ctx, fmt.Sprintf("/v1/blocks/%d/headers", top.Height), ask.JSON(&page, maxOutlineBytes))
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeNotFound {
+		err = errNothingLater
+	}
+	return page.Blocks, err
+}
+
 // Ancestors implements Source.
 func (r *Remote) Ancestors(ctx context.Context, of chain.BatchRef) ([]chain.BatchHeader, error) {
 	var page api.Headers

@@ -118,13 +118,10 @@ func (a *Archive) takeOn(ctx context.Context, source Source, after chain.Height,
 
 // outlineFrom returns an anchored outline that differs from no block that the archive can still read.
 func (a *Archive) outlineFrom(ctx context.Context, source Source, after chain.Height, slack time.Duration) (*Outline, error) {
-	asking, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	o, err := source.Outline(asking, after)
-	if err == nil {
-		err = a.Check(o)
-	}
+	o, err := a.checkedOutline(ctx, source, after, slack)
 	if err == nil && a.cfg.Confirm != nil {
+		asking, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
 		err = a.cfg.Confirm(asking, &o.Anchored[len(o.Anchored)-1])
 	}
 	if err != nil {

@@ -1,0 +1,87 @@
+package archive
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+const longProofEnds = 3 + 2*MaxOutline
+
+func chainWithALongProof() *madeChain {
+	m := newMadeChain(5)
+	for height := 1; height <= longProofEnds+2; height++ {
+		m.block(1)
+		if height <= 3 || height >= longProofEnds {
+			m.prove()
+		}
+	}
+	return m
+}
+
+func (m *madeChain) openWithAnchor() *Archive {
+	a := m.open(disk.NewMemory())
+	a.cfg.NextProof = m.nextProof
+	return a
+}
+
+func takeWhatItGives(t *testing.T, a *Archive, source Source) {
+	for took := true; took; {
+		took = slices.ContainsFunc(append(a.gaps(), a.Top()), func(after chain.Height) bool {
+			err := a.Take(t.Context(), source, after)
+			if isAtFault(err) {
+				t.Fatal(err)
+			}
+			return err == nil
+		})
+	}
+}
+
+func TestAProofOfAnyLengthIsTakenWhole(t *testing.T) {
+	m := chainWithALongProof()
+	first, second := m.openWithAnchor(), m.openWithAnchor()
+	takeWhatItGives(t, first, m)
+	takeWhatItGives(t, second, m.between(longProofEnds-300, longProofEnds+2))
+	takeWhatItGives(t, second, first)
+	for _, a := range []*Archive{first, second} {
+		if a.Missing() > 0 || a.Size() != longProofEnds+2 {
+			t.Errorf("it lacks %d blocks, and has %d payments", a.Missing(), a.Size())
+		}
+	}
+}
+
+type falseBlocks struct{ *madeChain }
+
+func (s falseBlocks) Blocks(ctx context.Context, top chain.Header) ([]chain.Header, error) {
+	page := slices.Clone(must.Get(s.madeChain.Blocks(ctx, top)))
+	page[0].Fork++
+	return page, nil
+}
+
+func TestAFalseBlockInALongProofIsRefused(t *testing.T) {
+	m := chainWithALongProof()
+	a := m.openWithAnchor()
+	must.Pass(t, a.Take(t.Context(), m, 0))
+	if err := a.Take(t.Context(), falseBlocks{m}, a.Top()); !isAtFault(err) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestASourceCannotMakeAProofLongByLeavingEntriesOut(t *testing.T) {
+	m := newMadeChain(5)
+	for range 3 * anchor.MaxProof {
+		m.block(1)
+		m.prove()
+	}
+	a, sparse := m.openWithAnchor(), *m
+	sparse.anchored = m.anchored[len(m.anchored)-1:]
+	takeWhatItGives(t, a, &sparse)
+	if a.Size() != anchor.MaxProof {
+		t.Errorf("it took %d blocks under one entry", a.Size())
+	}
+}
