@@ -60,7 +60,7 @@ Each member has the operator's token in a file, and at first any leader logged a
 
 ## What remains
 
-An outage over a deadline still brings a needless reset, if the registration's block is over 128 past the checkpoint. Logging the backlog in steps would accept proofs that lack an overdue registration, against promise 3. One long step keeps the promise, but archives fetch a proof's blocks in one answer, and rely on its length to see that a source has left no entry out. They would have to page through blocks first, as they do through a carry's batches. A group makes the case rarer, since a majority must be down for minutes.
+An outage over a deadline still brings a needless reset, if the registration's block is over 128 past the checkpoint. Logging the backlog in steps would accept proofs that lack an overdue registration, against promise 3. One long step keeps the promise, but archives fetch a proof's blocks in one answer, and rely on its length to see that a source has left no entry out. They would have to page through blocks first, as they do through a carry's batches. A group makes the case rarer, since a majority must be down for minutes. [They do so now](bugs/outage-forces-a-reset.md).
 
 A power cut of all members looks exactly like a restore of all their disks from copies of one moment. The restore must wait for a set that a reset may have seated, so the power cut does too. With that set absent, it needs `--alone`. A change of leader, or a restart of every process with no reboot, does not.
 

@@ -49,12 +49,17 @@ func (l *Log) Awaits(block chain.Header) bool {
 // CheckNotice checks that the anchor signed a notice, and that its block could be this log's next checkpoint.
 func (l *Log) CheckNotice(v chain.Verifier, n *Notice) error {
 	switch b := n.Block; {
-	case !l.Awaits(b) || b.Height > l.Checkpoint().Height+MaxProof || b.Cursor < l.Required() || b.Cursor > l.Registrations() || b.CursorHash != l.CursorHash(b.Cursor):
+	case !l.Awaits(b) || !l.reaches(n) || b.Cursor < l.Required() || b.Cursor > l.Registrations() || b.CursorHash != l.CursorHash(b.Cursor):
 		return errors.New("the notice's block can't follow this log")
 	case !v.Verify(chain.Claim{Key: l.Keys().Current(), Digest: l.noticeDigest(n), Signature: n.Signature}):
 		return errors.New("the notice is not signed by this chain's anchor")
 	}
 	return nil
+}
+
+// reaches lets a notice pass more blocks than a proof has only for a registration, and only if no entry that it rests on is missing.
+func (l *Log) reaches(n *Notice) bool {
+	return n.Block.Height <= l.Checkpoint().Height+MaxProof || (n.Block.Cursor > l.Required() && 0 < n.After.Len && n.After.Len <= l.Len())
 }
 
 // lenFor counts the entries that a copy of this log needs for the notice of a block: the checkpoint, the fork and its registrations.

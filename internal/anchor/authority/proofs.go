@@ -67,10 +67,14 @@ func (a *Authority) AddProof(proof anchor.Proof) (bool, error) {
 	return true, nil
 }
 
-// nextBlock returns the highest block that may follow a checkpoint in the log, or nil. Archives take no longer step than one proof's.
+// nextBlock returns the highest block that may follow a checkpoint in the log, or nil. A longer step than one proof's
+// makes receipts' proofs long, so it is taken only to reach a registration that is past its deadline.
 func (a *Authority) nextBlock(now chain.Time, checkpoint chain.Header) *chain.Header {
 	taken := a.proofs.taken
 	count := sort.Search(len(taken), func(i int) bool { return taken[i].Height > checkpoint.Height+anchor.MaxProof })
+	for 0 < count && count < len(taken) && a.isLate(now, &taken[count-1]) {
+		count++
+	}
 	if count == 0 || taken[count-1].Height <= checkpoint.Height || a.isLate(now, &taken[count-1]) {
 		return nil
 	}

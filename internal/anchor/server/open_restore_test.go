@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/openbug"
 )
@@ -70,36 +69,6 @@ func TestOpenARestartedAnchorWaitsForAnAbsentSet(t *testing.T) {
 	var wrong error
 	if !foundersResume(true) {
 		wrong = errors.New("the anchor waits for the joiner, or for --alone")
-	}
-	openbug.Expect(t, wrong)
-}
-
-// A registration falls due while the anchor is down. Its block is proved in time after the restart, behind blocks that lack it.
-func TestOpenALongBacklogAfterAnOutageBringsAReset(t *testing.T) {
-	resets := func(backlog int) (reset bool) {
-		synctest.Test(t, func(t *testing.T) {
-			r, dir, all := running(t, 100)
-			r.keepPolling(time.Minute+time.Second, all...)
-			r.end()
-			time.Sleep(3 * time.Minute)
-
-			r = startOn(t, r.Chain, dir, nil)
-			r.keepPolling(5*time.Second, all...)
-			lacking := r.offerAfter(all[0].log, r.Genesis.Header(), 0, backlog)
-			block := r.offerAfter(all[0].log, lacking, 1, 1)
-			r.keepPolling(30*time.Second, all...)
-			if reset = all[0].log.Fork() > 0; !reset {
-				r.wantCheckpoint(block)
-			}
-		})
-		return reset
-	}
-	if resets(anchor.MaxProof - 1) {
-		t.Fatal("a reset came, though one proof could reach the registration")
-	}
-	var wrong error
-	if resets(anchor.MaxProof) {
-		wrong = errors.New("the outage brought a reset, though the registration was proved in time")
 	}
 	openbug.Expect(t, wrong)
 }

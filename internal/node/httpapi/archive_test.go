@@ -219,3 +219,18 @@ func TestAnOutlinePassesOverBlocksFromBeforeTheSummary(t *testing.T) {
 		t.Errorf("with a log from entry %d: %v", log.First(), err)
 	}
 }
+
+func TestFinalHeadersArePagedFromHistoryAndThenFromTheArchive(t *testing.T) {
+	n := newTestNode(t)
+	n.varyHistory()
+	top := n.Blocks[n.Final].Header
+	if got, err := archive.NewRemote(n.url, n.ChainID).Blocks(t.Context(), top); err != nil || len(got) != int(n.Final)+1 || got[n.Final] != top {
+		t.Errorf("got %d blocks, and %v", len(got), err)
+	}
+	wantRefusal(t, n.do(http.MethodGet, fmt.Sprintf("/v1/blocks/%d/headers", n.Final+1), nil), http.StatusNotFound, api.CodeNotFound, "final block")
+	n.keepArchive()
+	n.Prune(3)
+	if got := get[archive.BlockPage](n, "/v1/blocks/3/headers").Blocks; len(got) != 4 || got[3] != n.Blocks[3].Header {
+		t.Errorf("the archive gave %d blocks", len(got))
+	}
+}
