@@ -1,5 +1,7 @@
 package group
 
+import "cmp"
+
 import "time"
 
 // leave gives up the ticket. That is always safe, since it is what a reboot does.
@@ -79,7 +81,7 @@ func (m *Member) isAbandoned() bool {
 
 // seatMayVote also counts a member that votes under a later ticket, since this one's lineup may be behind.
 func (m *Member) seatMayVote(t ticket) bool {
-	h := m.helloOf(m.lineup.nameOf(t))
+	h := m.helloOf(cmp.Or(m.lineup.nameOf(t), m.lineup.incoming()))
 	return m.mayBeHeld(t) || (h != nil && h.Group == m.group && h.Votes)
 }
 

@@ -44,6 +44,16 @@ func (l lineup) nameOf(t ticket) string {
 	return ""
 }
 
+// incoming names the seat whose new ticket is being swapped in, or returns "".
+func (l lineup) incoming() string {
+	for _, h := range l.Holders {
+		if h.Voter != 0 && !l.votes(h.Voter) {
+			return h.Name
+		}
+	}
+	return ""
+}
+
 func (l lineup) confState() *pb.ConfState {
 	state := &pb.ConfState{VotersOutgoing: l.Outgoing, AutoLeave: new(false)}
 	for _, h := range l.Holders {

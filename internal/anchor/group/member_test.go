@@ -362,3 +362,29 @@ func TestAMemberThatMissedASwapOfTicketsDoesNotGiveTheGroupUp(t *testing.T) {
 	w.demandProgress()
 	w.demandNoPauseOver(2500 * time.Millisecond) // the election needs the sleeper, which has only just started
 }
+
+// The sleeper still needs a majority of the tickets from before the swap, of which three have been given up.
+func TestAMemberThatMissedTheEndOfASwapDoesNotGiveTheGroupUp(t *testing.T) {
+	t.Parallel()
+	w := steadyWorld(t, 1, 5)
+	leader := w.leader()
+	others := w.others(leader, 3)
+	sleeper, swapped, rebooted := others[0], others[1], others[2]
+	w.cutPower(swapped)
+	w.heal(swapped)
+	for end := w.now.Add(5 * time.Second); len(sleeper.process.member.lineup.Outgoing) == 0; w.run(time.Millisecond) {
+		if w.now.After(end) {
+			w.failf("the swap never began")
+		}
+	}
+	sleeper.deaf = true
+	w.run(3 * time.Second)
+	for _, h := range []*host{leader, rebooted} {
+		w.cutPower(h)
+		w.heal(h)
+	}
+	w.run(300 * time.Millisecond) // what the leader sent is lost too
+	sleeper.deaf = false
+	w.demandProgress()
+	w.demandNoPauseOver(3 * time.Second)
+}
