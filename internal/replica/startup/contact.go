@@ -1,7 +1,6 @@
 package startup
 
 import (
-	"maps"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -114,7 +113,11 @@ func (m *Machine) reviewPeers(v *View) {
 			p.told, m.out.Unheard = v.Now, append(m.out.Unheard, key)
 		}
 	}
-	maps.DeleteFunc(m.peers, func(_ chain.Key, p *peer) bool { return !p.linked && p.heard <= since })
+	for key, p := range m.peers {
+		if !p.linked && p.heard <= since {
+			m.forgetPeer(key)
+		}
+	}
 }
 
 // apart returns the stake that this node doesn't hear or that doesn't hear it, and the second kind alone.

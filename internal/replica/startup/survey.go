@@ -24,6 +24,7 @@ type survey struct {
 	// done says that a quorum has shown nothing above height.
 	done   bool
 	height chain.Height
+	tally  tally
 }
 
 // Paused takes the news that the node has slept, so the chain may have gone on without it.
@@ -34,8 +35,8 @@ func (m *Machine) Paused() {
 
 func (m *Machine) forgetAnswers() {
 	m.survey.challenge = chain.Digest("kestrel/survey/v1", []chain.Hash{m.survey.challenge})
-	for _, p := range m.peers {
-		p.answer = nil
+	for key := range m.peers {
+		m.keepAnswer(key, nil)
 	}
 }
 
@@ -59,7 +60,7 @@ func (m *Machine) Answered(from chain.Key, answer *wire.Survey, last chain.Posit
 	if !m.Answers(answer) {
 		return
 	}
-	m.peer(from).answer = answer
+	m.keepAnswer(from, answer)
 	if vote := answer.Yours; vote != nil && m.isLost(vote.Position, last) && m.cfg.Verifier.Verify(vote.Claim(m.cfg.ChainID, m.cfg.Self)) {
 		m.foundLost(vote.Position, last)
 	}
@@ -97,7 +98,7 @@ func (m *Machine) stepSurvey(v *View) {
 		s.askAt = v.Now.Add(max(askEvery, time.Duration(len(m.out.Ask))*askGap))
 		m.reached(v, s.askAt)
 	}
-	if s.quorumAt == 0 && v.Set.IsQuorum(v.Set.StakeOf(m.hasAnswered)) {
+	if s.quorumAt == 0 && v.Set.IsQuorum(m.tallyOf(v.Set).answered) {
 		s.quorumAt = v.Now
 	}
 	if s.done || !v.Fresh {
@@ -124,16 +125,14 @@ func isFirm(a *wire.Survey) bool { return !a.Recovering && !a.Unconfirmed }
 // head, and that the rest have had their time. Only the answers that counts accepts take part.
 func (m *Machine) heardOut(v *View, counts func(*wire.Survey) bool) bool {
 	s, set := &m.survey, v.Set
+	if answered := m.tallyOf(set).answered; !set.IsQuorum(answered) || (answered < set.Total() && !m.reached(v, s.quorumAt.Add(patience))) {
+		return false
+	}
 	level := set.StakeOf(func(key chain.Key) bool {
 		a := m.answerOf(v, key)
 		return key == m.cfg.Self || (a != nil && a.Height <= v.Head.Height && counts(a))
 	})
 	return set.IsQuorum(level) && (level == set.Total() || m.reached(v, s.quorumAt.Add(patience)))
-}
-
-func (m *Machine) hasAnswered(key chain.Key) bool {
-	p := m.peers[key]
-	return key == m.cfg.Self || (p != nil && p.answer != nil)
 }
 
 func (m *Machine) answerOf(v *View, key chain.Key) *wire.Survey {
@@ -155,7 +154,7 @@ func (m *Machine) bound(v *View) (chain.Height, bool) {
 		}))
 	}
 	switch {
-	case !vouched(v.Set, v.validRank()):
+	case !v.Set.IsQuorum(m.tallyOf(v.Set).firm) || !vouched(v.Set, v.validRank()):
 		return 0, false
 	case v.Head.Fork == v.Fork && vouched(v.Set, 0):
 		return head + 1, true // none of them had precommitted the next block, so it was not committed
