@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"harbor.example/kestrel/chain"
 )
@@ -22,6 +23,17 @@ const cursorFormat = "%d-%d-%016x"
 // CursorAt returns the place of a payment in a batch.
 func CursorAt(batch chain.BatchRef, index uint32) Cursor {
 	return Cursor{batch.Seq, index, binary.BigEndian.Uint64(batch.ID[:])}
+}
+
+// EndOf returns the place after all of a batch's payments.
+func EndOf(batch chain.BatchRef) Cursor { return CursorAt(batch, math.MaxUint32) }
+
+// Passed returns the number of the last batch that lies wholly before the cursor.
+func (c Cursor) Passed() uint64 {
+	if c.Index == math.MaxUint32 {
+		return c.Seq
+	}
+	return max(c.Seq, 1) - 1
 }
 
 // ParseCursor accepts only what String writes.

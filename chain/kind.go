@@ -40,6 +40,9 @@ func (p *Payment) Kind() PaymentKind {
 // NamesOrder reports whether such a payment has an OrderKey and a Since in place of a nonce.
 func (k PaymentKind) NamesOrder() bool { return k >= KindOrder && k <= KindWithdrawal }
 
+// Credits reports whether such a payment, if it pays, gives its amount to its payee.
+func (k PaymentKind) Credits() bool { return k == KindNonce || k == KindOrder }
+
 func (k PaymentKind) String() string {
 	return [...]string{"nonce", "order", "void", "stop", "withdrawal", "anchor", "unknown"}[k]
 }

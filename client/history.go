@@ -26,6 +26,8 @@ type Query struct {
 	NewestFirst bool
 	// Since and Until, unless they are 0, keep to the batches dated from one time until just before the other.
 	Since, Until chain.Time
+	// Reference, unless it is nil, keeps to the payments that have it. A page may be empty though there is More.
+	Reference *uint64
 	// Limit is from 1 to 1,000. The default is 100.
 	Limit int
 }
@@ -51,6 +53,10 @@ const proofsAtOnce = 8
 // A page that reaches the newest payments comes from a node that is up to date, and one that
 // reaches the oldest from the node that keeps the most.
 func (c *Client) History(ctx context.Context, q Query) (Page, error) {
+	return c.bestPage(ctx, q, func(node string, known floor) (Page, error) { return c.historyAt(ctx, node, q, known, &c.rows) })
+}
+
+func (c *Client) bestPage(ctx context.Context, q Query, pageAt func(node string, known floor) (Page, error)) (Page, error) {
 	if _, ok := api.ParseCursor(q.Cursor); !ok && q.Cursor != "" {
 		return Page{}, api.Refuse(api.CodeBadRequest, "%.60q is not a cursor that a node gave out", q.Cursor)
 	}
@@ -58,7 +64,7 @@ func (c *Client) History(ctx context.Context, q Query) (Page, error) {
 	known := c.floorNow(ctx)
 	err := retry(ctx, func() error {
 		err := c.sweep(ctx, func(node string) error {
-			page, err := c.historyAt(ctx, node, q, known, &c.rows)
+			page, err := pageAt(node, known)
 			if err != nil {
 				return err
 			}
@@ -90,6 +96,10 @@ func (q Query) reaches(more bool) (newest, oldest bool) {
 	return !more, q.Cursor == ""
 }
 
+func (q Query) wants(p *chain.Payment) bool {
+	return (p.From == q.Account || p.To == q.Account) && (q.Reference == nil || p.Reference == *q.Reference)
+}
+
 func (q Query) firmness() Firmness {
 	if q.FinalOnly {
 		return Final
@@ -104,6 +114,9 @@ func (c *Client) historyAt(ctx context.Context, node string, q Query, known floo
 	}
 	if q.Limit != 0 {
 		values.Set("limit", strconv.Itoa(q.Limit))
+	}
+	if q.Reference != nil {
+		values.Set("reference", strconv.FormatUint(*q.Reference, 10))
 	}
 	for name, at := range map[string]chain.Time{"since": q.Since, "until": q.Until} {
 		if at != 0 {
@@ -133,7 +146,7 @@ func (c *Client) historyAt(ctx context.Context, node string, q Query, known floo
 		receipt := chain.Receipt{ID: row.Payment.ID(c.ChainID()), Status: chain.StatusReverted, Time: row.Receipt.Time}
 		page.Reverted = append(page.Reverted, Outcome{Receipt: receipt, Payment: &row.Payment})
 	}
-	page.Outcomes, err = c.proveRows(ctx, node, q, said.Payments, proved)
+	page.Outcomes, err = c.proveRows(ctx, node, q.firmness(), q.wants, said.Payments, proved)
 	if err != nil {
 		// Not wrapped: a row that was pruned just after it was listed is no refusal of the page.
 		return Page{}, plain(err)
@@ -141,11 +154,11 @@ func (c *Client) historyAt(ctx context.Context, node string, q Query, known floo
 	return page, q.checkOrder(page)
 }
 
-func (c *Client) proveRows(ctx context.Context, node string, q Query, rows []api.AccountPayment, proved *provedRows) ([]Outcome, error) {
+func (c *Client) proveRows(ctx context.Context, node string, want Firmness, belongs func(*chain.Payment) bool, rows []api.AccountPayment, proved *provedRows) ([]Outcome, error) {
 	listed := map[chain.Hash]bool{}
 	for _, row := range rows {
 		id := row.Payment.ID(c.ChainID())
-		if listed[id] || (row.Payment.From != q.Account && row.Payment.To != q.Account) {
+		if listed[id] || !belongs(&row.Payment) {
 			return nil, fmt.Errorf("it lists payment %s twice, or under the wrong account", id)
 		}
 		listed[id] = true
@@ -157,7 +170,7 @@ func (c *Client) proveRows(ctx context.Context, node string, q Query, rows []api
 		proofs.Go(func() (err error) {
 			id := row.Payment.ID(c.ChainID())
 			outcomes[i], err = proved.get(id, func() (Outcome, error) { return c.prove(ctx, node, id) })
-			if err == nil && !q.firmness().metBy(outcomes[i].Receipt.Status) {
+			if err == nil && !want.metBy(outcomes[i].Receipt.Status) {
 				return fmt.Errorf("it lists payment %s as final, but proves only %s", id, outcomes[i].Receipt.Status)
 			}
 			return err
@@ -196,17 +209,26 @@ const silence = 15 * time.Second
 // time that the event stream opens, since events may have been missed. That is a hint to read History,
 // and proves nothing. Watch reconnects until ctx ends.
 func (c *Client) Watch(ctx context.Context, account chain.Key, changed func()) {
+	c.watchFor(ctx, "account="+account.String(), api.EventPayment, changed)
+}
+
+// WatchFinal is Watch for each time that more blocks become final. That is a hint to read Deposits.
+func (c *Client) WatchFinal(ctx context.Context, changed func()) {
+	c.watchFor(ctx, "batches=1", api.EventFinal, changed)
+}
+
+func (c *Client) watchFor(ctx context.Context, query, event string, changed func()) {
 	_ = retry(ctx, func() error { // every stream ends in an error, so this ends only with ctx
-		return c.sweep(ctx, func(node string) error { return c.stream(ctx, node, account, changed) })
+		return c.sweep(ctx, func(node string) error { return c.stream(ctx, node+"/v1/events?"+query, event, changed) })
 	})
 }
 
-func (c *Client) stream(ctx context.Context, node string, account chain.Key, changed func()) error {
+func (c *Client) stream(ctx context.Context, url, event string, changed func()) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(c.patience, cancel)
 	defer watchdog.Stop()
-	response, _, err := c.open(ctx, node+"/v1/events?account="+account.String(), nil)
+	response, _, err := c.open(ctx, url, nil)
 	if err != nil {
 		return plain(err) // not even a refusal ends the watch
 	}
@@ -214,7 +236,7 @@ func (c *Client) stream(ctx context.Context, node string, account chain.Key, cha
 	changed()
 	watchdog.Reset(silence)
 	return api.ReadEvents(response.Body, func(name string, _ []byte) error {
-		if name == api.EventPayment {
+		if name == event {
 			changed()
 		}
 		watchdog.Reset(silence)

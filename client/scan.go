@@ -4,7 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"math"
+	"slices"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -14,31 +14,43 @@ import (
 // batches of that span, newest first, and gives take a page for each. To go on after an error, pass the last Next as through.
 // It includes the whole of each cursor's own batch, unless after is that batch's end. An empty after is the chain's start.
 func (c *Client) Scan(ctx context.Context, account chain.Key, after, through string, take func(Page) error) error {
+	return c.scan(ctx, Query{Account: account}.wants, after, through, take)
+}
+
+// ScanDeposits is Scan for what Subscribe gives.
+func (c *Client) ScanDeposits(ctx context.Context, list *Watchlist, after, through string, take func(Page) error) error {
+	return c.scan(ctx, list.isPaidBy, after, through, func(page Page) error {
+		page.Outcomes = slices.DeleteFunc(page.Outcomes, isUnpaid)
+		return take(page)
+	})
+}
+
+func (c *Client) scan(ctx context.Context, wanted func(*chain.Payment) bool, after, through string, take func(Page) error) error {
 	first, isFirst := api.ParseCursor(after)
 	last, isLast := api.ParseCursor(through)
 	if (!isFirst && after != "") || !isLast {
 		return api.Refuse(api.CodeBadRequest, "%.60q and %.60q are not both cursors that a node gave out", after, through)
 	}
-	anchored, err := c.anchoredAccount(ctx, account)
+	terms, err := c.freshTerms(ctx, 0)
 	if err != nil {
-		return err
-	} else if anchored.block.Tip.Seq < last.Seq {
+		return plain(err)
+	} else if terms.Checkpoint.Tip.Seq < last.Seq {
 		return fmt.Errorf("batch %d is not anchored", last.Seq)
 	}
 	var headers []chain.BatchHeader
-	for next := anchored.block.Tip; next.Seq > 0 && endOf(next).Compare(first) > 0; headers = headers[1:] {
+	for next := terms.Checkpoint.Tip; next.Seq > 0 && api.EndOf(next).Compare(first) > 0; headers = headers[1:] {
 		var page Page
 		err := c.sweep(ctx, func(node string) (err error) {
 			if len(headers) == 0 {
 				headers, err = c.headers(ctx, node, next, int(min(max(next.Seq-first.Seq, 1), headersAtOnce)))
 			}
 			if err == nil && next.Seq <= last.Seq {
-				page.Outcomes, err = c.outcomesIn(ctx, node, &headers[0], account)
+				page.Outcomes, err = c.outcomesIn(ctx, node, &headers[0], wanted)
 			}
 			return err
 		})
 		if err == nil && next.Seq <= last.Seq {
-			page.Next = endOf(headers[0].ParentRef()).String()
+			page.Next = api.EndOf(headers[0].ParentRef()).String()
 			err = take(page)
 		}
 		if err != nil {
@@ -55,13 +67,11 @@ func (c *Client) FinalCursor(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", plain(err)
 	}
-	return endOf(terms.Checkpoint.Tip).String(), nil
+	return api.EndOf(terms.Checkpoint.Tip).String(), nil
 }
 
-func endOf(batch chain.BatchRef) api.Cursor { return api.CursorAt(batch, math.MaxUint32) }
-
-func (c *Client) outcomesIn(ctx context.Context, node string, header *chain.BatchHeader, account chain.Key) ([]Outcome, error) {
-	ids, err := c.paymentsIn(ctx, node, header, account)
+func (c *Client) outcomesIn(ctx context.Context, node string, header *chain.BatchHeader, wanted func(*chain.Payment) bool) ([]Outcome, error) {
+	ids, err := c.paymentsIn(ctx, node, header, wanted)
 	outcomes := make([]Outcome, len(ids))
 	for i := 0; i < len(ids) && err == nil; i++ {
 		outcomes[i], err = c.proveFirm(ctx, node, ids[i], Final)
@@ -72,8 +82,8 @@ func (c *Client) outcomesIn(ctx context.Context, node string, header *chain.Batc
 // A rawBody is an answer that is no JSON, and whose length is known.
 type rawBody []byte
 
-// paymentsIn downloads a batch, and returns the IDs of an account's payments in it.
-func (c *Client) paymentsIn(ctx context.Context, node string, header *chain.BatchHeader, account chain.Key) (ids []chain.Hash, err error) {
+// paymentsIn downloads a batch, and returns the IDs of its wanted payments.
+func (c *Client) paymentsIn(ctx context.Context, node string, header *chain.BatchHeader, wanted func(*chain.Payment) bool) (ids []chain.Hash, err error) {
 	if header.Count == 0 {
 		return nil, nil
 	}
@@ -84,7 +94,7 @@ func (c *Client) paymentsIn(ctx context.Context, node string, header *chain.Batc
 		return nil, chain.ErrWrongBody
 	}
 	for i := range batch.Len() {
-		if p := batch.Payment(i); p.From == account || p.To == account {
+		if p := batch.Payment(i); wanted(&p) {
 			ids = append(ids, p.ID(c.ChainID()))
 		}
 	}

@@ -40,7 +40,7 @@ func (g *gathering) checkBatches(ctx context.Context) error {
 func (g *gathering) checkBatch(ctx context.Context, header *chain.BatchHeader) error {
 	var ids []chain.Hash
 	err := g.fromAny(ctx, func(node string) (err error) {
-		ids, err = g.paymentsIn(ctx, node, header, g.address)
+		ids, err = g.paymentsIn(ctx, node, header, Query{Account: g.address}.wants)
 		return err
 	})
 	for _, id := range ids {

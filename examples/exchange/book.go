@@ -23,6 +23,9 @@ const bookVersion = 1
 type book struct {
 	mu   sync.Mutex
 	path string
+	// Either may be nil.
+	customers *customers
+	hook      *webhook
 
 	Version int        `json:"version"`
 	Chain   chain.Hash `json:"chain"`
@@ -41,6 +44,14 @@ type book struct {
 	Judged string `json:"judged"`
 	// Doubts are kept until no one node can have hidden a deposit in them.
 	Doubts []gap `json:"doubts"`
+	// Outbox has the credits that the webhook has yet to accept.
+	Outbox []credit `json:"outbox,omitempty"`
+}
+
+type credit struct {
+	Payment  chain.Hash `json:"payment"`
+	Customer uint64     `json:"customer,string"`
+	Amount   uint64     `json:"amount,string"`
 }
 
 func openBook(path string, chainID chain.Hash, account chain.Key) (*book, error) {
@@ -109,15 +120,19 @@ func (b *book) creditGap(from string, page client.Page) error {
 func (b *book) take(page client.Page, moveOn func()) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	var fresh []client.Outcome
+	var fresh []credit
 	for _, outcome := range page.Outcomes {
 		// A page also has the exchange's own payments, and overdrafts, which are anchored but did not pay.
 		p, id := outcome.Payment, outcome.Receipt.ID
-		if outcome.Receipt.Status == chain.StatusFinal && p.To == b.Account && p.From != b.Account && !b.Credited[id] {
+		if customer, isDeposit := b.customerOf(p); isDeposit && outcome.Receipt.Status == chain.StatusFinal && !b.Credited[id] {
 			b.Credited[id] = true
-			b.Balances[p.Reference] += p.Amount
-			fresh = append(fresh, outcome)
+			b.Balances[customer] += p.Amount
+			fresh = append(fresh, credit{id, customer, p.Amount})
 		}
+	}
+	if b.hook != nil && fresh != nil {
+		b.Outbox = append(b.Outbox, fresh...)
+		hint(b.hook.due)
 	}
 	cursors, gaps, doubts, judged := maps.Clone(b.Cursors), slices.Clone(b.Gaps), slices.Clone(b.Doubts), b.Judged
 	moveOn()
@@ -129,8 +144,8 @@ func (b *book) take(page client.Page, moveOn func()) error {
 	if err := b.save(); err != nil {
 		return err
 	}
-	for _, outcome := range fresh {
-		log.Printf("credited %d to customer %d for payment %s", outcome.Payment.Amount, outcome.Payment.Reference, outcome.Receipt.ID)
+	for _, c := range fresh {
+		log.Printf("credited %d to customer %d for payment %s", c.Amount, c.Customer, c.Payment)
 	}
 	return nil
 }

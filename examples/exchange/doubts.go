@@ -76,7 +76,7 @@ func checkDoubts(ctx context.Context, all *client.Client, book *book) {
 	defer cancel()
 	for _, g := range book.doubts() {
 		log.Printf("no two nodes gave the blocks from %s to %s, so deposits may be missing until their batches are read", g.From, g.To)
-		err := all.Scan(ctx, book.Account, g.From, g.To, func(page client.Page) error {
+		err := book.scan(ctx, all, g, func(page client.Page) error {
 			err := book.creditDoubt(g, page)
 			g.To = page.Next
 			return err

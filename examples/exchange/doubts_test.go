@@ -67,7 +67,7 @@ func TestTheBatchesShowADepositThatAGapsOnlyGiverHides(t *testing.T) {
 	liar := httptest.NewServer(forward)
 	defer liar.Close()
 	honest, all := net.Client(net.URLs[0]), net.Client(liar.URL)
-	now := func() string { return must.Get(read(ctx, honest, exchange, "")).Next }
+	now := func() string { return must.Get((&book{Account: exchange}).read(ctx, honest, "", fullPage)).Next }
 
 	book := must.Get(openBook(filepath.Join(t.TempDir(), "book.json"), net.Genesis.ChainID(), exchange))
 	must.Pass(t, begin(ctx, all, book, time.Second), book.credit("pruner", client.Page{FromHeight: 1, Next: now()}), book.skip("pruner"))

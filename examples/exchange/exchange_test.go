@@ -107,16 +107,16 @@ func TestOneExchangeAtATimeKeepsABook(t *testing.T) {
 	running, stop := context.WithCancel(net.Context)
 	defer stop()
 	first := make(chan error, 1)
-	go func() { first <- keepBook(running, c, path, account) }()
+	go func() { first <- keepBook(running, c, path, options{account: account}) }()
 	must.Get(c.Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: account, Amount: 5}, client.Final))
 	devnettest.Eventually(t, "the first exchange's book", func() bool { _, err := os.Stat(path); return err == nil })
 
 	ended, end := context.WithCancel(net.Context)
 	end()
-	if err := keepBook(ended, c, path, account); err == nil || !strings.Contains(err.Error(), "another exchange") {
+	if err := keepBook(ended, c, path, options{account: account}); err == nil || !strings.Contains(err.Error(), "another exchange") {
 		t.Errorf("a second exchange got %v", err)
 	}
 	stop()
 	must.Pass(t, <-first)
-	must.Pass(t, keepBook(ended, c, path, account))
+	must.Pass(t, keepBook(ended, c, path, options{account: account}))
 }

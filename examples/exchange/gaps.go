@@ -104,7 +104,7 @@ func (b *book) gapsOf(node string) []gap {
 func bridge(ctx context.Context, url string, all *client.Client, book *book) error {
 	for _, g := range book.gapsOf(url) {
 		for more := true; more && before(g.From, g.To); {
-			page, err := read(ctx, all, book.Account, g.From)
+			page, err := book.read(ctx, all, g.From, fullPage)
 			if err != nil {
 				if ctx.Err() == nil {
 					log.Printf("%s pruned blocks before they were read, and no other node gave them, so deposits may be missing; add an archive to -nodes: %q", api.Redact(url), err)

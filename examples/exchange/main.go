@@ -1,7 +1,7 @@
 // Exchange is a worked example: it credits each deposit to its customer exactly once, and only when it is final.
 //
-// Customers pay one address, with their customer number as the reference. A reset needs no code here,
-// since it never touches what is final. Nor does a broken event stream, since events only hasten a poll.
+// Customers pay one address, with their customer number as the reference, or each an address of their own.
+// A reset needs no code here, since it never touches what is final. Nor does a broken event stream, since events only hasten a poll.
 package main
 
 import (
@@ -38,9 +38,18 @@ func run() error {
 	anchor := flag.String("anchor", "", "the anchor's URL")
 	nodes := flag.String("nodes", "", "the nodes' URLs, with commas between")
 	path := flag.String("book", "book.json", "the file that holds the credits")
+	addresses := flag.String("addresses", "", "a CSV file with each customer's own address and number")
+	hookURL := flag.String("webhook", "", "a URL to post each credit to, signed with $WEBHOOK_SECRET")
 	flag.Parse()
-	if account == (chain.Key{}) {
-		return errors.New("name the deposit address with -account")
+	if account == (chain.Key{}) && *addresses == "" {
+		return errors.New("name the deposit address with -account, or a file of them with -addresses")
+	}
+	options := options{account: account}
+	var err error
+	if options.customers, err = readCustomers(*addresses, account); err != nil {
+		return err
+	} else if options.hook, err = newWebhook(*hookURL, os.Getenv("WEBHOOK_SECRET")); err != nil {
+		return err
 	}
 	genesis, err := client.ReadGenesis(*genesisPath)
 	if err != nil {
@@ -52,20 +61,28 @@ func run() error {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	return keepBook(ctx, c, *path, account)
+	return keepBook(ctx, c, *path, options)
+}
+
+// options may lack either the account or the customers, and the hook.
+type options struct {
+	account   chain.Key
+	customers *customers
+	hook      *webhook
 }
 
 // keepBook holds a lock, since two exchanges on one book would each credit every deposit.
-func keepBook(ctx context.Context, c *client.Client, path string, account chain.Key) error {
+func keepBook(ctx context.Context, c *client.Client, path string, o options) error {
 	lock := flock.New(path + ".lock")
 	if locked, err := lock.TryLock(); !locked {
 		return cmp.Or(err, fmt.Errorf("another exchange is using %s", path))
 	}
 	defer lock.Close()
-	book, err := openBook(path, c.ChainID(), account)
+	book, err := openBook(path, c.ChainID(), o.account)
 	if err != nil {
 		return err
 	}
+	book.customers, book.hook = o.customers, o.hook
 	return collect(ctx, c, book, 5*time.Second)
 }
 
@@ -78,7 +95,7 @@ func collect(ctx context.Context, c *client.Client, book *book, pollEvery time.D
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var readers sync.WaitGroup
-	failures := make(chan error, 2*len(c.Each())+1)
+	failures := make(chan error, 2*len(c.Each())+2)
 	repeat := func(hints <-chan struct{}, step func() error) {
 		for ctx.Err() == nil {
 			if err := step(); err != nil {
@@ -94,22 +111,25 @@ func collect(ctx context.Context, c *client.Client, book *book, pollEvery time.D
 	}
 	for url, node := range c.Each() {
 		hints := make(chan struct{}, 1)
-		readers.Go(func() {
-			node.Watch(ctx, book.Account, func() {
-				select {
-				case hints <- struct{}{}:
-				default: // a read is due already
-				}
-			})
-		})
+		readers.Go(func() { book.watch(ctx, node, func() { hint(hints) }) })
 		readers.Go(func() { repeat(hints, func() error { return catchUp(ctx, url, node, c, book) }) })
 		// Gaps come from other nodes, which must not be able to hold up the reading of this one.
 		readers.Go(func() { repeat(nil, func() error { return bridge(ctx, url, c, book) }) })
 	}
 	readers.Go(func() { repeat(nil, func() error { return audit(ctx, c, book) }) })
+	if book.hook != nil {
+		readers.Go(func() { repeat(book.hook.due, func() error { return book.deliver(ctx) }) })
+	}
 	readers.Wait()
 	close(failures)
 	return <-failures
+}
+
+func hint(hints chan<- struct{}) {
+	select {
+	case hints <- struct{}{}:
+	default: // a step is due already
+	}
 }
 
 // On a slow link the readers' full pages can crowd out every proof, so one that times out goes on with small ones.
@@ -124,7 +144,7 @@ const quickPage = time.Second
 func catchUp(ctx context.Context, url string, node, all *client.Client, book *book) error {
 	for rows := fullPage; ; {
 		cursor, began := book.cursor(url), time.Now()
-		page, err := readRows(ctx, node, book.Account, cursor, rows)
+		page, err := book.read(ctx, node, cursor, rows)
 		if errors.Is(err, context.DeadlineExceeded) && rows > smallPage {
 			rows = smallPage
 			continue
@@ -155,14 +175,4 @@ func catchUp(ctx context.Context, url string, node, all *client.Client, book *bo
 			return err
 		}
 	}
-}
-
-func read(ctx context.Context, from *client.Client, account chain.Key, cursor string) (client.Page, error) {
-	return readRows(ctx, from, account, cursor, fullPage)
-}
-
-func readRows(ctx context.Context, from *client.Client, account chain.Key, cursor string, rows int) (client.Page, error) {
-	ctx, cancel := context.WithTimeout(ctx, longestCall)
-	defer cancel()
-	return from.History(ctx, client.Query{Account: account, Cursor: cursor, FinalOnly: true, Limit: rows})
 }

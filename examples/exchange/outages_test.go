@@ -37,7 +37,7 @@ func TestGoesOnAfterEachNodeWasOutOfReachInTurn(t *testing.T) {
 	deposit(0)
 	for away, url := range urls {
 		readUntil("its cursor pruned everywhere", urls[1-away:][:1], func() bool {
-			_, err := read(ctx, all, exchange, book.cursor(url))
+			_, err := book.read(ctx, all, book.cursor(url), fullPage)
 			return err != nil
 		})
 		deposit(uint64(away + 1))
@@ -59,7 +59,7 @@ func TestAGapOutlastsAChangeOfNodes(t *testing.T) {
 	stoppedAt := book.cursor(net.URLs[0])
 	for _, url := range net.URLs[1:3] {
 		devnettest.Eventually(t, "the next node pruned", func() bool {
-			_, err := read(ctx, net.Client(url), exchange, stoppedAt)
+			_, err := book.read(ctx, net.Client(url), stoppedAt, fullPage)
 			return err != nil
 		})
 		readOnly(url)

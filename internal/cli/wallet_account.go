@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -45,11 +46,12 @@ func (c *walletBalanceCommand) Run(ctx context.Context) error {
 }
 
 type walletHistoryCommand struct {
-	Address *chain.Key `arg:"" optional:"" help:"The account, if not the wallet's own."`
-	Final   bool       `help:"Leave out what is not anchored."`
-	Oldest  bool       `help:"List the oldest first."`
-	Limit   uint16     `default:"20" help:"Payments on a page, at most 1000."`
-	Cursor  string     `help:"Go on from an earlier page."`
+	Address   *chain.Key `arg:"" optional:"" help:"The account, if not the wallet's own."`
+	Final     bool       `help:"Leave out what is not anchored."`
+	Oldest    bool       `help:"List the oldest first."`
+	Limit     uint16     `default:"20" help:"Payments on a page, at most 1000."`
+	Cursor    string     `help:"Go on from an earlier page."`
+	Reference *uint64    `help:"List only payments with this reference."`
 	statementFlags
 	walletFlags
 	chainFlags
@@ -60,12 +62,15 @@ func (c *walletHistoryCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.CSV && c.Reference != nil {
+		return errors.New("a statement has every payment, so --csv takes no --reference")
+	}
 	return c.use(ctx, c.CSV, func(ctx context.Context, nodes *client.Client) error {
 		if c.CSV {
 			return c.export(ctx, nodes, address)
 		}
-		page, err := nodes.History(ctx, client.Query{
-			Account: address, Cursor: strings.TrimSpace(c.Cursor), FinalOnly: c.Final, NewestFirst: !c.Oldest, Limit: int(c.Limit),
+		page, err := firstMatches(ctx, nodes, client.Query{
+			Account: address, Reference: c.Reference, Cursor: strings.TrimSpace(c.Cursor), FinalOnly: c.Final, NewestFirst: !c.Oldest, Limit: int(c.Limit),
 			Since: cmp.Or(c.From, &span{}).start, Until: cmp.Or(c.To, &span{}).end,
 		})
 		if err != nil {
@@ -85,6 +90,17 @@ func (c *walletHistoryCommand) Run(ctx context.Context) error {
 			"next": page.Next, "more": page.More, "from_height": page.FromHeight,
 		})
 	})
+}
+
+// firstMatches passes over the empty pages of a search by reference.
+func firstMatches(ctx context.Context, nodes *client.Client, q client.Query) (client.Page, error) {
+	for {
+		page, err := nodes.History(ctx, q)
+		if err != nil || q.Reference == nil || !page.More || len(page.Outcomes)+len(page.Reverted) > 0 {
+			return page, err
+		}
+		q.Cursor = page.Next
+	}
 }
 
 func showAll(outcomes []client.Outcome) []shownOutcome {

@@ -78,9 +78,19 @@ func (s *server) getAccountPayments(c *call) error {
 	if period.Until != 0 && period.Since >= period.Until {
 		return api.Refuse(api.CodeBadRequest, "since must be before until")
 	}
+	list := s.past.PaymentsIn
+	if c.parameters.Has("reference") {
+		reference, err := strconv.ParseUint(c.query("reference"), 10, 64)
+		if err != nil {
+			return api.Refuse(api.CodeBadRequest, "reference must be a whole number from 0 to 2^64-1 in decimal digits, not %.40q", c.query("reference"))
+		}
+		list = func(p archive.Period, q history.Query) (api.AccountHistory, error) {
+			return s.past.WithReference(reference, p, q)
+		}
+	}
 	return s.whenSteady(c, func() error {
 		return c.answer(func() (any, error) {
-			page, err := s.past.PaymentsIn(period, q)
+			page, err := list(period, q)
 			if err == nil && version < api.HistoryVersion {
 				err = s.checkFeesOfGenesis(q.Account, &page)
 			}

@@ -85,8 +85,9 @@ type server struct {
 	lookups, payments, blocks, reports, feeds, scrapes, probes *lane
 	waiters, streams, uploads, downloads                       *intake.Quota
 
-	room    room
-	company company
+	room       room
+	company    company
+	watchlists watchlists
 
 	// sweeps spaces out the walks of what is pending, in case the pool really holds it all.
 	sweeps    rate.Sometimes
@@ -122,6 +123,9 @@ func (s *server) routes() []route {
 		{get, "/v1/accounts/{address}/orders/{key}", s.reports, false, s.getOrder},
 		{get, "/v1/accounts/{address}/nonces/{nonce}", s.reports, false, s.getNonce},
 		{get, "/v1/accounts/{address}/unanchored", s.reports, false, s.getUnanchored},
+		{post, "/v1/watchlists", s.reports, false, s.postWatchlist},
+		{post, "/v1/watchlists/{id}", s.reports, false, s.postWatchlist},
+		{get, "/v1/watchlists/{id}/payments", s.blocks, false, s.getDeposits},
 		{get, "/v1/status", s.lookups, true, s.getStatus},
 		{get, "/v1/genesis", s.reports, true, s.getGenesis},
 		{get, "/v1/blocks/{height}", s.blocks, false, s.getBlock},
@@ -188,6 +192,8 @@ func newServer(ctx context.Context, cfg Config) *server {
 		downloads: intake.NewQuota(limits.DownloadBytes, "bytes of answers being sent"),
 		sweeps:    rate.Sometimes{Interval: time.Second},
 		encodings: newCache(cacheBytes),
+
+		watchlists: watchlists{quota: intake.NewQuota(limits.Watched, "watched addresses"), byID: map[string]*watchlist{}},
 	}
 	s.company.submit, s.company.lane = s.submit, s.payments
 	if cfg.Keeper != nil {

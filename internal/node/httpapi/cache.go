@@ -21,6 +21,7 @@ const (
 	asResults
 	asListing
 	asTree
+	asPayees
 )
 
 type cacheKey struct {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/base/intake"
 )
 
@@ -21,6 +22,8 @@ type Limits struct {
 	LookupsPerSecond, PostsPerSecond, BlocksPerSecond, ReportsPerSecond int
 	// The bytes of all the bodies being received, and of all the large answers being sent.
 	UploadBytes, DownloadBytes int64
+	// Watched bounds the addresses of all watchlists.
+	Watched int64
 }
 
 // DefaultLimits leave about half of the machine's cores to voting, whichever kind of call storms.
@@ -29,7 +32,7 @@ func DefaultLimits() Limits {
 	return Limits{
 		Waiters: 50_000, Streams: 1024, Workers: max(1, cores/2),
 		LookupsPerSecond: 5000 * cores, PostsPerSecond: 3000 * cores, BlocksPerSecond: 2000 * cores, ReportsPerSecond: 1000 * cores,
-		UploadBytes: 64 << 20, DownloadBytes: 128 << 20,
+		UploadBytes: 64 << 20, DownloadBytes: 128 << 20, Watched: 4 * api.MaxWatched,
 	}
 }
 
@@ -39,7 +42,7 @@ func (l Limits) withDefaults() Limits {
 		cmp.Or(l.Waiters, d.Waiters), cmp.Or(l.Streams, d.Streams), cmp.Or(l.Workers, d.Workers),
 		cmp.Or(l.LookupsPerSecond, d.LookupsPerSecond), cmp.Or(l.PostsPerSecond, d.PostsPerSecond),
 		cmp.Or(l.BlocksPerSecond, d.BlocksPerSecond), cmp.Or(l.ReportsPerSecond, d.ReportsPerSecond),
-		cmp.Or(l.UploadBytes, d.UploadBytes), cmp.Or(l.DownloadBytes, d.DownloadBytes),
+		cmp.Or(l.UploadBytes, d.UploadBytes), cmp.Or(l.DownloadBytes, d.DownloadBytes), cmp.Or(l.Watched, d.Watched),
 	}
 }
 

@@ -176,26 +176,11 @@ paths:
           in: query
           description: "2 says that the caller knows that fees can change. Without it, a page in which the account paid a fee other than that of genesis, or a page of a later fee account, gets 422 `version_needed`."
           schema: {type: integer, minimum: 1, maximum: 2, default: 1}
+        - {name: reference, in: query, description: "Only payments with this reference. One call searches up to 10,000 of the account's, so go on while `more` is true.", schema: {type: string}}
         - {name: sent, in: query, description: Only the account's own payments., schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/Failed"
       responses:
-        "200":
-          description: The page.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [payments, next, more, from_height]
-                properties:
-                  payments: {type: array, items: {$ref: "#/components/schemas/AccountPayment"}}
-                  reverted:
-                    type: array
-                    description: Up to `limit` payments that a reset took out of their blocks, newest first. Only on a `committed` page that reaches the newest block.
-                    items: {$ref: "#/components/schemas/AccountPayment"}
-                  reverted_more: {type: boolean, description: There may be older reverted payments.}
-                  next: {type: string, description: "The cursor to go on from, now or later."}
-                  more: {type: boolean, description: "It is worth asking again now, even if this page is short or empty."}
-                  from_height: {type: integer, description: The first block of the unbroken history that the page is from.}
+        "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Failure"}
   /v1/accounts/{address}/orders/{key}:
     get:
@@ -282,6 +267,52 @@ paths:
         "200":
           description: The payment and its receipt.
           content: {application/json: {schema: {$ref: "#/components/schemas/AccountPayment"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/watchlists:
+    post:
+      operationId: makeWatchlist
+      summary: Begin a list of up to 1,048,576 addresses whose deposits are wanted
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                addresses: {type: array, maxItems: 10000, items: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Watchlist"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/watchlists/{id}:
+    post:
+      operationId: addToWatchlist
+      summary: Add addresses to a watchlist
+      description: 404 if this node has forgotten the list. Make it again.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                addresses: {type: array, maxItems: 10000, items: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Watchlist"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/watchlists/{id}/payments:
+    get:
+      operationId: getDeposits
+      summary: The final payments that paid a watchlist's addresses, oldest first
+      description: 404 if this node has forgotten the list, and 410 if the cursor is older than its history.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: cursor, in: query, description: "The last page's `next`, from any node. With none, the page starts at the node's oldest block.", schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: timeout, in: query, description: How long to wait for a payment., schema: {type: string, default: 10s}}
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Failure"}
   /v1/status:
     get:
@@ -772,6 +803,34 @@ components:
     ID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Hex32"}}
     Address: {name: address, in: path, required: true, schema: {$ref: "#/components/schemas/Hex32"}}
   responses:
+    Page:
+      description: The page.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [payments, next, more, from_height]
+            properties:
+              payments: {type: array, items: {$ref: "#/components/schemas/AccountPayment"}}
+              reverted:
+                type: array
+                description: Up to `limit` payments that a reset took out of their blocks, newest first. Only on a `committed` page that reaches the newest block.
+                items: {$ref: "#/components/schemas/AccountPayment"}
+              reverted_more: {type: boolean, description: There may be older reverted payments.}
+              next: {type: string, description: "The cursor to go on from, now or later."}
+              more: {type: boolean, description: "It is worth asking again now, even if this page is short or empty."}
+              from_height: {type: integer, description: The first block of the unbroken history that the page is from.}
+    Watchlist:
+      description: The list.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [id, size, cursor]
+            properties:
+              id: {type: string, description: "Keep it secret, since it lets anyone read and extend the list."}
+              size: {type: integer}
+              cursor: {type: string, description: The end of what is final at this node.}
     Text:
       description: Plain text.
       content: {text/plain: {schema: {type: string}}}

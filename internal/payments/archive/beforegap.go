@@ -22,8 +22,8 @@ func (j Joined) partFor(p Period, q history.Query) (unbroken, error) {
 	}
 	first := j.Chain().FirstHeight
 	for _, span := range j.Past.Spans() {
-		toEnd := cursor.Compare(endOf(span.Through.Tip))
-		if span.Through.Height+1 >= first || (hasCursor && (cursor.Compare(endOf(span.After.Tip)) < 0 || toEnd > 0)) {
+		toEnd := cursor.Compare(api.EndOf(span.Through.Tip))
+		if span.Through.Height+1 >= first || (hasCursor && (cursor.Compare(api.EndOf(span.After.Tip)) < 0 || toEnd > 0)) {
 			continue
 		}
 		last, err := j.Past.batchHeader(span, span.Through.Tip.Seq)
@@ -47,7 +47,7 @@ func (b beforeGap) Payments(q history.Query) (api.AccountHistory, error) {
 
 func (b beforeGap) cursorAt(at chain.Time, _ history.Query) (string, error) {
 	last, err := b.past.LastBefore(b.span, at)
-	return endOf(last).String(), err
+	return api.EndOf(last).String(), err
 }
 
 func (b beforeGap) lastBefore(at chain.Time, _ bool) (chain.BatchRef, error) {

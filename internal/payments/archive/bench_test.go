@@ -22,6 +22,7 @@ import (
 	"github.com/shirou/gopsutil/v4/process"
 	"golang.org/x/sys/unix"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
@@ -130,7 +131,7 @@ func BenchmarkAsk(b *testing.B) {
 	span := a.Spans()[0]
 	page := func(q history.Query, since chain.Time) {
 		if since != 0 {
-			q.Cursor = endOf(must.Get(a.LastBefore(span, since))).String()
+			q.Cursor = api.EndOf(must.Get(a.LastBefore(span, since))).String()
 		}
 		if len(must.Get(a.Payments(span, q)).Payments) == 0 {
 			b.Fatal("an empty page")

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"fmt"
-	"math"
 	"sort"
 
 	"harbor.example/kestrel/api"
@@ -11,12 +10,10 @@ import (
 	"harbor.example/kestrel/internal/payments/history"
 )
 
-func endOf(batch chain.BatchRef) api.Cursor { return api.CursorAt(batch, math.MaxUint32) }
-
 // Payments returns a page of an account's payments in one span.
 func (a *Archive) Payments(span Span, q history.Query) (api.AccountHistory, error) {
 	// The page lies strictly between these.
-	after, before := endOf(span.After.Tip), endOf(span.Through.Tip)
+	after, before := api.EndOf(span.After.Tip), api.EndOf(span.Through.Tip)
 	start, end := &after, &before
 	if q.NewestFirst {
 		start, end = end, start
@@ -74,7 +71,7 @@ func (a *Archive) parseCursor(span Span, text string) (api.Cursor, error) {
 	switch {
 	case !ok:
 		return c, history.ErrBadCursor
-	case c.Compare(endOf(span.After.Tip)) < 0:
+	case c.Compare(api.EndOf(span.After.Tip)) < 0:
 		return c, fmt.Errorf("%w: it keeps blocks from height %d, and the cursor is older", history.ErrGone, span.After.Height+1)
 	case c.Seq <= span.Through.Tip.Seq:
 		header, err := a.batchHeader(span, c.Seq)

@@ -50,7 +50,7 @@ func (j Joined) PaymentsIn(p Period, q history.Query) (page api.AccountHistory, 
 		if err != nil {
 			return page, err
 		}
-		page.Next = endOf(next).String()
+		page.Next = api.EndOf(next).String()
 		if i == 0 && q.Cursor != "" {
 			page.Next = q.Cursor // which may already be past the period
 		}
@@ -67,7 +67,7 @@ func (j Joined) cursorAt(at chain.Time, q history.Query) (string, error) {
 		return "", nil
 	}
 	last, err := j.lastBefore(at, q.FinalOnly)
-	return endOf(last).String(), err
+	return api.EndOf(last).String(), err
 }
 
 func (j Joined) lastBefore(at chain.Time, finalOnly bool) (chain.BatchRef, error) {

@@ -1,0 +1,22 @@
+package api
+
+import "harbor.example/kestrel/chain"
+
+const (
+	// MaxWatched is the most addresses in a watchlist, and MaxWatchedAtOnce the most that one call adds.
+	MaxWatched       = 1 << 20
+	MaxWatchedAtOnce = 10_000
+)
+
+// Addresses is the body of POST /v1/watchlists and POST /v1/watchlists/{id}.
+type Addresses struct {
+	Addresses []chain.Key `json:"addresses"`
+}
+
+// A Watchlist answers those calls. Only the node that gave its ID knows it, and may forget it.
+type Watchlist struct {
+	ID   string `json:"id"`
+	Size int    `json:"size"`
+	// Cursor is the end of what was final at the node.
+	Cursor string `json:"cursor"`
+}

@@ -1,0 +1,45 @@
+package archive
+
+import (
+	"errors"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/history"
+)
+
+// FinalAfter is recent history's, but begins in the archive if the cursor does.
+func (j Joined) FinalAfter(cursor string, most uint64) (history.Stretch, error) {
+	s, err := j.Recent.FinalAfter(cursor, most)
+	if span, ok := j.leadingTo(j.Recent.Chain().FirstHeight); ok && (cursor == "" || errors.Is(err, history.ErrGone)) {
+		return j.Past.stretch(span, cursor, most)
+	}
+	return s, err
+}
+
+func (a *Archive) stretch(span Span, cursor string, most uint64) (s history.Stretch, err error) {
+	s = history.Stretch{After: api.EndOf(span.After.Tip), More: true}
+	if cursor != "" {
+		s.After, err = a.parseCursor(span, cursor)
+		if err != nil {
+			return s, err
+		}
+	}
+	passed := s.After.Passed()
+	rows, err := readRows[batchRow](&a.batches, passed+1, int(min(most, span.Through.Tip.Seq-passed)))
+	for i := range rows {
+		s.Batches = append(s.Batches, rows[i].Header.Ref())
+	}
+	return s, err
+}
+
+// PaymentAt returns a payment of a batch that FinalAfter gave.
+func (j Joined) PaymentAt(ref chain.BatchRef, index uint32) (api.AccountPayment, error) {
+	payment, err := j.Recent.PaymentAt(ref, index)
+	return OrArchived(j.Past, payment, err, func() (api.AccountPayment, error) {
+		if _, err := j.Past.batchByID(ref.ID); err != nil {
+			return payment, err
+		}
+		return (&reading{Archive: j.Past}).payment(placeOf(ref.Seq, index))
+	})
+}
