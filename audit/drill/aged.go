@@ -49,9 +49,10 @@ func (c *Cluster) AgeAnchor(ctx context.Context) (*record.Aged, error) {
 	return aged, nil
 }
 
-// age writes a reset, a registration that waits, and only one proof that is fit to end a summary.
+// age writes a hand-over, a reset, a registration that waits, and only one proof that is fit to end a summary.
 func (l *madeLog) age() {
 	l.epoch(0)
+	l.handOver()
 	l.register(validators, 700, 0)
 	l.register(1, 0, 0)
 	l.prove(10, 0, 2, false)

@@ -61,12 +61,12 @@ func (l *madeLog) prove(seq, setCursor, cursor uint64, carrying bool) {
 
 // anchorWith hands a log to an empty anchor, as the founders would. That anchor signs alone from its next start.
 func (c *Cluster) anchorWith(ctx context.Context, name string, entries []spec.Entry) (*process, error) {
-	body, err := guest.Marshal(map[string]any{"entries": entries})
+	body, err := guest.Marshal(map[string]any{"entries": entries, "handovers": handoversIn(entries)})
 	if err != nil {
 		return nil, err
 	}
 	anchor := &process{cluster: c, role: "anchor", home: c.anchor.home + "-" + name}
-	if err := errors.Join(copyFolder(anchor.home, c.anchor.home), os.RemoveAll(filepath.Join(anchor.home, "data")), makePrivate(anchor.home)); err != nil {
+	if err := errors.Join(copyFolder(anchor.home, c.anchor.home), os.RemoveAll(filepath.Join(anchor.home, "data")), writeNextKey(anchor.home), makePrivate(anchor.home)); err != nil {
 		return nil, err
 	}
 	r := &recorder.Recorder{Net: c.Net}

@@ -2,6 +2,7 @@ package guest
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
@@ -21,7 +22,7 @@ func Unmarshal(data []byte, value any) error {
 	return json.Unmarshal(text, value)
 }
 
-// Marshal is the reverse. Hashes and signatures become byte strings, and no number may be negative.
+// Marshal is the reverse. Hashes, signatures and a fact's body become byte strings, and no number may be negative.
 func Marshal(value any) ([]byte, error) {
 	text, err := json.Marshal(value)
 	if err != nil {
@@ -40,9 +41,11 @@ func encode(data []byte, item any) []byte {
 	case json.Number:
 		n, _ := strconv.ParseUint(item.String(), 10, 64)
 		return start(0, n)
+	case []byte:
+		return append(start(2, uint64(len(item))), item...)
 	case string:
 		if raw, err := hex.DecodeString(item); err == nil && len(raw) >= 32 {
-			return append(start(2, uint64(len(raw))), raw...)
+			return encode(data, raw)
 		}
 		return append(start(3, uint64(len(item))), item...)
 	case []any:
@@ -54,6 +57,9 @@ func encode(data []byte, item any) []byte {
 	case map[string]any:
 		data = start(5, uint64(len(item)))
 		for key, field := range item {
+			if text, isText := field.(string); isText && key == "body" {
+				field, _ = base64.StdEncoding.DecodeString(text) // JSON has just encoded it
+			}
 			data = encode(encode(data, key), field)
 		}
 		return data

@@ -81,7 +81,11 @@ func (r *restart) steal() {
 		roll = anchor.NameRoll(r.ID, r.Anchor, anchor.RollNumber(roll)+1e6, 0)
 	}
 	path := remote.Holding{Len: log.Len(), Hash: log.Hash(), Roll: roll}.SignedBy(r.ID, r.Key(7)).Path()
-	r.send(r.Context(), http.MethodPost, path, remote.CBORType, codec.Encode(remote.PageToHandBack(log, r.length(), remote.MaxPage)))
+	page := remote.PageToHandBack(log, r.length(), remote.MaxPage)
+	claimed := &page.Newest.Proof
+	claimed.Index = 1e9
+	claimed.Signature = r.Anchor.Sign(claimed.Digest(r.ID))
+	r.send(r.Context(), http.MethodPost, path, remote.CBORType, codec.Encode(page))
 }
 
 func (r *restart) finalizeWith(all ...*validator) chain.Header {
@@ -114,12 +118,12 @@ func TestAThiefOfTheOldKeyMovesNeitherTheAnchorNorItsRestore(t *testing.T) {
 		}
 
 		r = startHolding(t, r.Chain, backup, nextKey)
-		for range 5 {
-			for _, v := range all {
-				r.steal()
-				r.keepPolling(time.Second, v)
-			}
+		for _, v := range all { // each speaks before it hands anything back
+			r.steal()
+			r.held = v.log
+			r.post(v.number, remote.PageToHandBack(v.log, 0, 0))
 		}
+		r.keepPolling(20*time.Second, all...)
 		r.signsAfter(0, true)
 		r.wantCheckpoint(block)
 		r.finalizeWith(all...)

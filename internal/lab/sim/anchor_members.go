@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/anchor/keyring"
@@ -27,6 +28,9 @@ type anchorGroup struct {
 	// spared keeps further faults off the members. Each outage gives a due proof more time, so they could put a reset off for good.
 	spared bool
 	checks groupChecks
+	// laterKeys are in every member's home, and rings are those of the mirror and of each process so far.
+	laterKeys []chain.Signer
+	rings     []*keyring.Ring
 }
 
 // An anchorMember is a machine of the group.
@@ -73,7 +77,7 @@ type envelope struct {
 func (w *world) foundGroup() {
 	g := &anchorGroup{w: w, checks: newGroupChecks()}
 	w.group = g
-	mirror, err := authority.Load(w.genesis, w.anchor.key, w.verifier(), disk.NewMemory())
+	mirror, err := authority.LoadWith(w.genesis, g.newRing(), w.verifier(), disk.NewMemory())
 	w.must(err)
 	w.anchor.authority = mirror
 	roster := group.Alone()
@@ -86,6 +90,22 @@ func (w *world) foundGroup() {
 	for range w.plan.anchors {
 		g.addMember(roster).start()
 	}
+}
+
+func (g *anchorGroup) newRing() *keyring.Ring {
+	ring := keyring.New(g.w.anchor.key, g.laterKeys...)
+	g.rings = append(g.rings, ring)
+	return ring
+}
+
+// newKey gives every member the secret of one that the rules can then name.
+func (g *anchorGroup) newKey() chain.Key {
+	key := g.w.newKey()
+	g.laterKeys = append(g.laterKeys, key)
+	for _, ring := range g.rings {
+		ring.Add(key)
+	}
+	return key.Public()
 }
 
 func memberName(index int) string { return fmt.Sprintf("anchor-%d", index+1) }
@@ -140,7 +160,7 @@ func (m *anchorMember) start() {
 	life, log := new(memberLife), w.loggerOf(m)
 	var err error
 	life.Service, err = service.Open(service.Config{
-		Genesis: w.genesis, Keys: keyring.New(w.anchor.key), Verifier: w.verifier(), Token: m.token, Dir: m.disks.log,
+		Genesis: w.genesis, Keys: m.g.newRing(), Verifier: w.verifier(), Token: m.token, Dir: m.disks.log,
 		Period: w.plan.summaries, Clock: service.Clock{Steady: m.now, Wall: m.now}, Log: log,
 	})
 	w.must(err)

@@ -156,7 +156,7 @@ func (r *anchorReader) take(read *service.Read, page remote.Page, err error) {
 	r.mustFit(r.replica.AnchorEntries(page.Entries))
 	if log.First() < page.LostBefore && page.LostBefore <= log.Len() {
 		count := min(page.LostBefore-log.First(), handBackPage)
-		r.send(read.Holding, remote.HandBack{Refill: true, Entries: log.Entries(page.LostBefore-count, int(count))}, func(remote.HandedBack, error) {})
+		r.send(read.Holding, remote.HandBack{Refill: true, Handovers: log.Keys().Handovers, Entries: log.Entries(page.LostBefore-count, int(count))}, func(remote.HandedBack, error) {})
 	}
 	switch {
 	case page.Notice != nil:

@@ -72,3 +72,21 @@ func TestAnotherHistoryIsAFaultUntilTheTrueOneReturns(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheKeyThatTheLogLeadsToMakesItFresh(t *testing.T) {
+	c, challenge := anchortest.New(4, 4, epoch), chain.Hash{1}
+	whole, stolen := anchorAfter(c, 7, 0).Log(), c.Anchor
+	c.HandOver(whole, whole.Time(), keys.Generate())
+	replayed := whole.SignHead(stolen, challenge)
+	replayed.Handovers = nil
+	for isTrue, head := range map[bool]anchor.Head{true: whole.SignHead(c.Anchor, challenge), false: replayed} {
+		log := anchor.NewLog(c.Genesis)
+		f := NewFreshness(log, keys.Verifier{}, challenge)
+		must.Pass(t, f.Head(head))
+		awaited := f.AwaitsHandover()
+		must.Get(log.Extend(keys.Verifier{}, whole.Entries(0, 100)))
+		if f.Step(); awaited != isTrue || f.AwaitsHandover() || f.Fresh() != isTrue {
+			t.Errorf("a head that is true (%t): awaited %t, fresh %t", isTrue, awaited, f.Fresh())
+		}
+	}
+}
