@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -31,6 +32,9 @@ type anchorKeys struct {
 	trusted []chain.Key
 	// retired counts the hand-overs that a node has shown. That ends the old key, but a thief may have named the new one.
 	retired int
+	// shown has what each node last showed. surveyed says that they have been asked.
+	shown    map[string][]chain.Handover
+	surveyed atomic.Bool
 	// asked is when the anchor or enough nodes were last asked, or zero if they have never answered.
 	asked   time.Time
 	folders []string
@@ -66,19 +70,42 @@ func (k *anchorKeys) follow(v chain.Verifier, shown []chain.Handover) error {
 	if k.fallsShort(line) {
 		return fmt.Errorf("the terms are %w", anchor.ErrRetired)
 	}
+	if k.isDisputed(line) {
+		return fmt.Errorf("the terms are %w", anchor.ErrRivalKeys)
+	}
 	if k.known, k.asked = line, time.Now(); line.Current() != before {
 		return k.save(k.folders...)
 	}
 	return nil
 }
 
+// isDisputed reports that a line has a new key which no more nodes show than show another in its place.
+func (k *anchorKeys) isDisputed(line anchor.Keys) bool {
+	for i := len(k.known.Handovers); i < len(line.Handovers); i++ {
+		same, other := 0, 0
+		for _, shown := range k.shown {
+			if i < len(shown) && shown[i].Key == line.Handovers[i].Key {
+				same++
+			} else if i < len(shown) {
+				other++
+			}
+		}
+		vouched := slices.ContainsFunc(line.Handovers[i:], func(h chain.Handover) bool { return slices.Contains(k.trusted, h.Key) })
+		if other > 0 && other >= same && !vouched {
+			return true
+		}
+	}
+	return false
+}
+
 // hear takes the hand-overs that a node shows.
-func (k *anchorKeys) hear(v chain.Verifier, shown []chain.Handover) error {
+func (k *anchorKeys) hear(v chain.Verifier, node string, shown []chain.Handover) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if _, err := k.known.Follow(v, shown); err != nil {
 		return err
 	}
+	k.shown[node] = shown
 	k.retired = max(k.retired, min(len(shown), len(k.known.Handovers)+1))
 	for i, h := range shown {
 		if i >= len(k.known.Handovers) && slices.Contains(k.trusted, h.Key) {
@@ -134,18 +161,34 @@ func (c *Client) newestKeys(ctx context.Context) (anchor.Keys, error) {
 		}
 	}
 	_, err := c.freshTerms(ctx, 0)
-	return c.keys.settle(err == nil || c.askNodesForHandovers(ctx) >= c.witnesses)
+	return c.keys.settle(err == nil || c.askNodesForHandovers(ctx, len(c.nodes)) >= c.witnesses)
 }
 
-// askNodesForHandovers counts the nodes that answered.
-func (c *Client) askNodesForHandovers(ctx context.Context) (answers int) {
+// surveyNodes asks them beside the client's first call for terms, since a thief may run one of the anchor's URLs, as that
+// of a member whose machine was taken. The result waits for their answers.
+func (c *Client) surveyNodes(ctx context.Context) (wait func()) {
+	var asking sync.WaitGroup
+	if !c.keys.surveyed.Load() {
+		asking.Go(func() {
+			if c.askNodesForHandovers(ctx, c.witnesses); ctx.Err() == nil {
+				c.keys.surveyed.Store(true)
+			}
+		})
+	}
+	return asking.Wait
+}
+
+// askNodesForHandovers counts the nodes that answered, and stops at enough.
+func (c *Client) askNodesForHandovers(ctx context.Context, enough int) (answers int) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	failures := make(chan error, len(c.nodes))
 	for _, node := range c.nodes {
 		go func() {
 			var said api.Handovers
 			err := c.call(ctx, node+"/v1/handovers", 0, nil, &said)
 			if err == nil || hasCode(err, api.CodeNotFound) { // a release with no such call has seen none
-				err = c.keys.hear(c.checker.Verifier, said.Handovers)
+				err = c.keys.hear(c.checker.Verifier, node, said.Handovers)
 			}
 			failures <- err
 		}()
@@ -153,6 +196,9 @@ func (c *Client) askNodesForHandovers(ctx context.Context) (answers int) {
 	for range c.nodes {
 		if <-failures == nil {
 			answers++
+		}
+		if answers >= enough {
+			cancel()
 		}
 	}
 	return answers

@@ -52,6 +52,15 @@ func TestAStolenKeyProvesNothingAfterTheHandover(t *testing.T) {
 		refuses("a new client of the thief", net.Client(thief), id, "its proof does not hold")
 	}
 
+	for _, handsOver := range []bool{false, true} {
+		members := net.StolenMember(handsOver) + "," + net.Manifest.Anchor.API
+		misled := must.Get(client.New(client.Config{Genesis: net.Genesis, Anchor: members, Nodes: []string{thief, net.URLs[0]}}))
+		defer misled.Close()
+		if proves("a client that lists a stolen member first", misled, after); misled.AnchorKey() != key {
+			t.Errorf("it took the key %s", misled.AnchorKey())
+		}
+	}
+
 	net.Process(devnet.Anchor).Kill()
 	refuses("a client of the thief and an honest node", net.Client(thief, net.URLs[0]), before, "key has been replaced")
 	remembering := net.Client(thief)

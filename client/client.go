@@ -128,6 +128,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	dial.Trust(c.http, cfg.RootCAs)
 	c.keys.turn, c.keys.known, c.keys.trusted = make(chan struct{}, 1), anchor.FirstKeys(cfg.Genesis), []chain.Key{cmp.Or(cfg.AnchorKey, cfg.Genesis.Anchor)}
+	c.keys.shown = map[string][]chain.Handover{}
 	c.posts.uplink.Store(api.MaxBulkPayments)
 	return c, nil
 }

@@ -55,6 +55,7 @@ func (c *Client) checkAnchored(ctx context.Context, entry *anchor.Entry, check f
 		return err
 	}
 	if _, unknown := keys.SignerOf(checker.Verifier, entry); unknown != nil {
+		c.keys.surveyed.Store(false)
 		if _, failure := c.freshTerms(ctx, 0); failure != nil || c.AnchorKey() == keys.Current() {
 			return err
 		}

@@ -17,6 +17,10 @@ func (c *Client) freshTerms(ctx context.Context, cursor uint64) (*anchor.Terms, 
 	if last != nil {
 		q.Since, q.Set = last.Log, last.Set
 	}
+	surveying, stopSurvey := context.WithCancel(ctx)
+	awaitSurvey := c.surveyNodes(surveying)
+	defer awaitSurvey()
+	defer stopSurvey()
 	ctx, cancel := context.WithTimeout(ctx, c.patience)
 	defer cancel()
 	terms, err := c.anchor.Terms(ctx, q)
@@ -33,6 +37,7 @@ func (c *Client) freshTerms(ctx context.Context, cursor uint64) (*anchor.Terms, 
 		err = terms.Check(c.checker.ChainID, c.checker.Anchor, c.checker.Verifier, q)
 	}
 	if err == nil {
+		awaitSurvey()
 		err = c.keys.follow(c.checker.Verifier, terms.Handovers)
 	}
 	if err != nil {

@@ -35,3 +35,5 @@ Sending it through Raft would spare the operator a copy. But the members' links 
 Asking the anchor first was meant to be enough. A review on paper showed that any outage of the anchor would then reopen the hole, for as long as the chain lives. Refusing all final proofs in an outage would have broken a promise. So a wallet asks its nodes then, and believes a hand-over from any of them as the end of the old key, but never as the start of a new one.
 
 The same review found that a notice signed by the old key could make a block final after the hand-over, when no roll call would take it back. A hand-over now has the notice signed and saved again, as a start does.
+
+A run with an old home at one of the listed URLs then misled a wallet while the true anchor was up. So wallets also ask their nodes at their first call. An empty node has no such second source, since it learns who its peers are from the anchor.

@@ -29,7 +29,7 @@ func (c *groupNewKey) Run() error {
 	}
 	fmt.Printf("Made the key %s.\nIts secret is in %s.\n", key.Public(), path)
 	fmt.Printf("Copy that file by a safe way into the folder %s of every other member's home, and into your backups.\n", home.KeysDir)
-	fmt.Printf("Then run: kestrel rules propose anchor_key=%s\n", key.Public())
+	fmt.Printf("Then run: kestrel rules propose anchor_key=%s --notice 0s\n", key.Public())
 	return nil
 }
 

@@ -5,12 +5,10 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httptest"
-	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,13 +21,15 @@ import (
 	"harbor.example/kestrel/internal/anchor/server"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/payments/archive"
+	"harbor.example/kestrel/internal/replica"
 	"harbor.example/kestrel/keys"
 )
 
-// falsePast serves a first block of the old key's making as an archive would, and counts the calls for it.
-func (c *cluster) falsePast() (url string, calls *atomic.Int64) {
-	g, calls := c.plan.Genesis, new(atomic.Int64)
+// falsePast is the archive at a URL, with a first block of the old key's making.
+func (c *cluster) falsePast(url string) archive.Source {
+	g := c.plan.Genesis
 	var o archive.Outline
 	_, body := c.call(0, http.MethodGet, "/v1/outlines/0", nil)
 	must.Do(json.Unmarshal(body, &o))
@@ -38,16 +38,33 @@ func (c *cluster) falsePast() (url string, calls *atomic.Int64) {
 	entry := anchor.Entry{Index: 2, Prev: chain.Hash{1}, Proof: &block}
 	entry.Signature = c.plan.AnchorKey.Sign(entry.Digest(g.ChainID()))
 	o = archive.Outline{Blocks: []chain.Header{o.Blocks[0], block}, Batches: o.Batches[:1], Anchored: []anchor.Entry{entry}}
-	thief := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !strings.HasSuffix(r.URL.Path, "/outlines/0") {
-			c.Errorf("the archive took the false block, and asked for %s", r.URL.Path)
-		}
-		calls.Add(1)
-		w.Header().Set(api.CoverageHeader, api.Coverage{ChainID: g.ChainID()}.String())
-		_ = json.NewEncoder(w).Encode(o) // the caller may have gone
-	}))
-	c.Cleanup(thief.Close)
-	return thief.URL, calls
+	return fixedSource{archive.NewRemote(url, g.ChainID()), &o}
+}
+
+type fixedSource struct {
+	archive.Source
+	outline *archive.Outline
+}
+
+func (s fixedSource) Outline(context.Context, chain.Height) (*archive.Outline, error) {
+	return s.outline, nil
+}
+
+// A tap gives a test the insides of a running node.
+type tap struct {
+	alone
+	wiring chan replica.Config
+}
+
+func (t tap) Wrap(cfg *replica.Config) { t.wiring <- *cfg }
+
+// archiveBeside opens one for a running node, which only the test fills.
+func (c *cluster) archiveBeside(wiring replica.Config, h home.Node) *archive.Archive {
+	running := wiring.Env.(*env)
+	h.Config.Archive.Keep = true
+	n := &node{home: &h, chainID: h.Genesis.ChainID(), env: running, loop: running.loop, store: wiring.Store, log: slog.New(slog.DiscardHandler)}
+	must.Pass(c, n.openArchive(c.Context()))
+	return n.keeper.Archive
 }
 
 func TestReturnersJoinersArchivesAndARestoreFollowAHandover(t *testing.T) {
@@ -55,7 +72,7 @@ func TestReturnersJoinersArchivesAndARestoreFollowAHandover(t *testing.T) {
 	c, next := newCluster(t, 4, 1), keys.Generate()
 	var urls []string
 	for i, h := range c.homes {
-		h.Config.Storage.SnapshotEvery, h.Config.Storage.Retain, h.Config.Archive.Keep = 4, 0, i == 0 || i == joiner
+		h.Config.Storage.SnapshotEvery, h.Config.Storage.Retain, h.Config.Archive.Keep = 4, 0, i == 0
 		urls = append(urls, "http://"+h.Config.API.Listen)
 	}
 	startAnchor := func() (stop func()) {
@@ -91,12 +108,8 @@ func TestReturnersJoinersArchivesAndARestoreFollowAHandover(t *testing.T) {
 		c.start(i)
 	}
 	oldest := payAt(0, 1)
-	wantOldestAt := func(i int) {
-		await(c, i, "/v1/payments/"+oldest.String(), final)
-		if outcome, err := clientOf(i).Receipt(ctx, oldest); err != nil || !final(outcome.Receipt) {
-			t.Fatalf("node %d proves %+v, %v", i, outcome.Receipt, err)
-		}
-	}
+	var old archive.Outline
+	await(c, 0, "/v1/outlines/0", func(o archive.Outline) bool { old = o; return true })
 	stopReturner()
 	operator := remote.NewClient(c.plan.AnchorURL(), chain.Key{})
 	defer operator.Close()
@@ -107,18 +120,21 @@ func TestReturnersJoinersArchivesAndARestoreFollowAHandover(t *testing.T) {
 	await(c, 0, "/v1/handovers", func(h api.Handovers) bool { return len(h.Handovers) == 1 })
 	payAt(0, 10)
 
-	thief, calls := c.falsePast()
-	c.homes[joiner].Config.Archive.Sources = []string{thief, urls[0]}
+	tapped := tap{wiring: make(chan replica.Config, 1)}
 	c.start(returner)
-	c.start(joiner)
+	c.background(func(ctx context.Context) error { return RunIn(ctx, c.homes[joiner], tapped) })
 	payAt(returner, 1)
 	payAt(joiner, 1)
-	if wantOldestAt(joiner); calls.Load() == 0 {
-		t.Error("the archive never tried the thief")
+	past := c.archiveBeside(<-tapped.wiring, *c.homes[joiner])
+	if err := past.Take(ctx, c.falsePast(urls[0]), 0); !errors.Is(err, anchor.ErrRetired) {
+		t.Errorf("the archive met a false past with %v", err)
 	}
+	must.Pass(t, past.Take(ctx, fixedSource{archive.NewRemote(urls[0], c.plan.Genesis.ChainID()), &old}, 0))
 
 	stopAnchor()
 	startAnchor() // with an empty disk
 	payAt(0, 2)
-	wantOldestAt(0)
+	if outcome, err := clientOf(0).Receipt(ctx, oldest); err != nil || !final(outcome.Receipt) {
+		t.Fatalf("the oldest receipt is %+v, %v", outcome.Receipt, err)
+	}
 }

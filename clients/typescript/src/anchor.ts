@@ -2,7 +2,7 @@ import { type AnchorKeys, retired } from "./anchorkeys.js";
 import { ensure, hasCode, messageOf } from "./errors.js";
 import type { Nodes } from "./failover.js";
 import type { Genesis } from "./genesis.js";
-import { within } from "./http.js";
+import { orGiveUp, within } from "./http.js";
 import { newSeed } from "./key.js";
 import type { Get, Members } from "./members.js";
 import { continues, signedBy, unsigned, verifyEntry, verifyTerms } from "./proof.js";
@@ -17,6 +17,7 @@ export class Anchor {
   #last?: Terms;
   /** When the anchor or enough nodes were last asked about its key, if they have ever answered. */
   #askedAt?: number;
+  #surveyed?: Promise<unknown> | undefined;
   /** The anchor's new entries for old blocks, by key and height. */
   readonly #reissues = new Map<string, Entry>();
 
@@ -37,7 +38,7 @@ export class Anchor {
 
   /** Returns terms that were signed after this call began, so calls never share a request. */
   async terms(signal: AbortSignal, cursor = 0n): Promise<Terms> {
-    await this.keys.recall(signal);
+    await Promise.all([this.keys.recall(signal), orGiveUp(this.#survey(), signal, "the nodes")]);
     try {
       return await within(signal, this.patienceMs, (signal) =>
         this.members.first(signal, (get, signal) => this.#ask(get, signal, cursor, this.#last)),
@@ -68,6 +69,7 @@ export class Anchor {
       if (!anchored || messageOf(error) !== unsigned) throw error;
     }
     if (!this.keys.all.some((old) => signedBy(this.#trust(old), anchored))) {
+      this.#surveyed = undefined;
       await this.terms(signal).catch(() => {});
       ensure(this.keys.current !== key, unsigned);
       return this.check(proof, signal, verify);
@@ -87,18 +89,34 @@ export class Anchor {
       if (Math.abs(Date.now() - this.#askedAt) < keysLastMs) return;
       this.#askedAt = Date.now(); // Other calls go on meanwhile.
     }
-    await this.terms(signal).catch(() => this.#askNodes(signal));
+    await this.terms(signal).catch(async () => {
+      if ((await this.#askNodes(signal, this.nodes.all.length)) >= this.nodes.witnesses) this.#askedAt = Date.now();
+    });
     ensure(!this.keys.behind, "the anchor's key has been replaced, and only the anchor can name the new one");
     ensure(this.#askedAt !== undefined, "neither the anchor nor enough nodes say whether the anchor's key has been replaced");
   }
 
-  async #askNodes(signal: AbortSignal): Promise<void> {
-    const asking = this.nodes.all.map(async (node) =>
-      this.keys.hear((await node.ask("/v1/handovers", Handovers, signal)).said.handovers),
-    );
-    // A release with no such call has seen none.
-    const answers = (await Promise.allSettled(asking)).filter((a) => a.status === "fulfilled" || hasCode(a.reason, "not_found"));
-    if (answers.length >= this.nodes.witnesses) this.#askedAt = Date.now();
+  /** Counts the nodes that answered, and stops at enough. */
+  async #askNodes(signal: AbortSignal, enough: number): Promise<number> {
+    const done = new AbortController();
+    let answers = 0;
+    const asking = this.nodes.all.map(async (node) => {
+      try {
+        const { said } = await node.ask("/v1/handovers", Handovers, AbortSignal.any([signal, done.signal]));
+        this.keys.hear(node.url, said.handovers);
+      } catch (error) {
+        if (!hasCode(error, "not_found")) return; // A release with no such call has seen none.
+      }
+      if (++answers >= enough) done.abort();
+    });
+    await Promise.all(asking);
+    return answers;
+  }
+
+  /** A thief may run one of the anchor's URLs, as that of a member whose machine was taken. So the first terms wait for the nodes. */
+  #survey(): Promise<unknown> {
+    this.#surveyed ??= this.#askNodes(new AbortController().signal, this.nodes.witnesses);
+    return this.#surveyed;
   }
 
   async #reissue(height: bigint, signal: AbortSignal): Promise<Entry> {

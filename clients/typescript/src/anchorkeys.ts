@@ -16,6 +16,8 @@ export class AnchorKeys {
   readonly #trusted = new Set<Hex>();
   /** A node has shown a hand-over by each of these. That ends the key, but a thief may have named the next. */
   readonly #ended = new Set<Hex>();
+  /** The line that each node last showed. */
+  readonly #shown = new Map<string, Hex[]>();
   readonly #unread = new Set<Text<Hex[]>>();
   #memory?: Text<Hex[]>;
 
@@ -66,13 +68,24 @@ export class AnchorKeys {
   async follow(line: Hex[], signal: AbortSignal): Promise<void> {
     ensure(!this.#fallsShort(line), `the terms are ${retired}`);
     if (line.length === this.#all.length) return;
+    ensure(!this.#disputed(line), "the nodes show other keys than the terms do, so one of the anchor's may be stolen");
     this.#all = line;
     if (this.#memory) await this.#save(this.#memory, signal);
   }
 
+  /** Reports whether a line has a new key which no more nodes show than show another in its place. */
+  #disputed(line: Hex[]): boolean {
+    const settled = Math.max(this.#all.length, line.findLastIndex((key) => this.#trusted.has(key)) + 1);
+    return line.some((key, i) => {
+      const shown = [...this.#shown.values()].flatMap((theirs) => theirs[i] ?? []);
+      return i >= settled && shown.length > 0 && 2 * shown.filter((other) => other === key).length <= shown.length;
+    });
+  }
+
   /** Takes the hand-overs that a node shows. */
-  hear(handovers: Handover[]): void {
+  hear(node: string, handovers: Handover[]): void {
     const line = this.lineOf(handovers);
+    this.#shown.set(node, line);
     for (const key of line.slice(0, -1)) this.#ended.add(key);
     const vouched = line.slice(0, line.findLastIndex((key) => this.#trusted.has(key)) + 1);
     if (vouched.length > this.#all.length) this.#all = vouched;

@@ -28,6 +28,11 @@ func TestAStolenKeyProvesNothingAfterTheHandover(t *testing.T) {
 		p.givesUp(`via([thief]).receipt(`+id+`, options)`, "do not lead to")
 	}
 
+	for _, handsOver := range []bool{false, true} {
+		misled := `via([thief, honest], {anchor: ["` + net.StolenMember(handsOver) + `", config.anchor]})`
+		p.want(`((c) => statusAt(c, after).then(() => c.anchorKey))(`+misled+`)`, key)
+	}
+
 	net.Process(devnet.Anchor).Kill()
 	p.givesUp(`via([thief, honest]).receipt(before, options)`, "key has been replaced")
 	p.givesUp(`((c) => (new kestrel.Wallet(c, signer), c))(via([thief])).receipt(before, options)`, "key has been replaced")

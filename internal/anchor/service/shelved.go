@@ -100,7 +100,7 @@ func (v *View) firstProof(low, high uint64, reaches func(*chain.Header) bool) (f
 		middle := low + (high-low)/2
 		entry, err := v.nextProof(middle, high)
 		switch {
-		case HasCode(err, api.CodeGone) && middle < v.log.HandedOverAt():
+		case HasCode(err, api.CodeGone) && v.log.HandedOverAt() > 0:
 			// The receipts in a gap have no other way left to be proved, so the first proof after it must do.
 			if before, err := v.firstProof(low, middle, reaches); before != nil || err != nil {
 				return before, err

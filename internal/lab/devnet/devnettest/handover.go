@@ -1,6 +1,7 @@
 package devnettest
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"net/http"
@@ -10,6 +11,9 @@ import (
 	"strings"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/node/home"
@@ -51,6 +55,31 @@ func (n *Net) Thief() string {
 		maps.Copy(w.Header(), answer.Header())
 		w.Header().Del("Content-Length")
 		w.WriteHeader(answer.Code)
+		_, _ = w.Write(body) // the caller may have gone
+	}))
+	n.t.Cleanup(server.Close)
+	return server.URL
+}
+
+// StolenMember returns the URL of a member that signs terms by the anchor's first key, or by a key of its own to which that has handed over.
+func (n *Net) StolenMember(handsOver bool) string {
+	key, chainID := n.plan.AnchorKey, n.Genesis.ChainID()
+	var line []chain.Handover
+	if handsOver {
+		key = keys.Generate()
+		line = append(line, chain.HandOver(chainID, nil, n.plan.AnchorKey, key))
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		terms := anchor.NewLog(n.Genesis).Terms(0)
+		_ = terms.Challenge.UnmarshalText([]byte(r.FormValue("challenge"))) // other calls have none
+		terms.ListValidators()
+		terms.Signature, terms.Handovers = key.Sign(terms.Digest(chainID)), line
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		body := must.Get(json.Marshal(terms))
+		if r.Header.Get("Accept") == remote.CBORType {
+			body = codec.Encode(terms)
+		}
+		w.Header().Set("Content-Type", cmp.Or(r.Header.Get("Accept"), remote.JSONType))
 		_, _ = w.Write(body) // the caller may have gone
 	}))
 	n.t.Cleanup(server.Close)
