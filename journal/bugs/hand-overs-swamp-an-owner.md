@@ -19,4 +19,4 @@
 
 **Cost.** A burst at a single node takes about four blocks to fill batches. At the default `max_batch` the rule binds only past 65,536 payments a beat. `burst.toml` recovered in 25 s and `overload-any-order` in 69 s, as before.
 
-**Tests.** `TestABacklogAtEveryNodeDoesNotSwampItsOwner`, `outbox_test.go`, and three of the seeds. 303000218 now shows [another bug](relayed-offers-stall-a-thin-graph.md).
+**Tests.** `TestABacklogAtEveryNodeDoesNotSwampItsOwner`, `outbox_test.go`, and the four seeds. 303000218 later showed [another bug](relayed-offers-stall-a-thin-graph.md).

@@ -16,4 +16,4 @@ The stall is old. Chance can explain these differences, but so few draws would n
 
 It is the bug of [seed 91000086](three-reshuffled-load-seeds.md). In the tree of `TestOpenAFloodStallsAThinGraph`, relayed offers are 57 to 75% of the bytes of large messages. They also lead in the one failed draw at `10d83d2` that we measured. So checking a batch ahead of posts is unlikely to be enough. Nothing paces offers by what a relay can bear, as [hand-overs are paced](hand-overs-swamp-an-owner.md).
 
-**No fix was tried.** The seed left `regressions`, and is now a case of that test, with the same plan and limits. The run ends at the stall, so this seed no longer checks the recovery from its burst. Three other seeds still guard the pacing of hand-overs.
+**No fix was tried.** For a while the seed was a case of that test. Other changes then moved it again, so that it passes by chance, and it is back in `regressions`.

@@ -40,7 +40,7 @@ var regressions = []Options{
 	{Seed: 710284, Coalition: true},
 	{Seed: 91000056, Load: true}, {Seed: 91000130, Load: true}, {Seed: 91000256, Load: true}, {Seed: 91000276, Load: true},
 	{Seed: 91000086, Load: true}, {Seed: 91000098, Load: true}, {Seed: 127000025, Load: true, Coalition: true},
-	{Seed: 303000198, Load: true}, {Seed: 303000230, Load: true}, {Seed: 303000267, Load: true}, {Seed: 303000276, Load: true},
+	{Seed: 303000198, Load: true}, {Seed: 303000218, Load: true}, {Seed: 303000230, Load: true}, {Seed: 303000267, Load: true}, {Seed: 303000276, Load: true},
 	{Seed: 38, Validators: 150}, {Seed: 80, Validators: 150},
 }
 
