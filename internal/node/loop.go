@@ -26,7 +26,7 @@ type loop struct {
 	clock   *clock
 	host    Host
 
-	// stepped is the wall time at which the last finished pass began, in Unix nanoseconds.
+	// stepped is the wall time at which the last finished pass began, in Unix nanoseconds, or earlier if its outcome holds for less than the lease.
 	stepped atomic.Int64
 	// sparesAnchor says that the tree of followers brings the anchor's log.
 	sparesAnchor atomic.Bool
@@ -82,7 +82,8 @@ func (l *loop) run(ctx context.Context) error {
 		l.contact.SetKeyInUse(l.mesh.KeyInUse())
 		l.contact.SetOtherRelease(l.mesh.OtherRelease())
 		l.contact.SetAnchorLead(time.Duration(l.clock.anchorLead.Load()))
-		l.stepped.Store(began.UnixNano())
+		// Should the loop now stall, a follower must not go on saying that it is current.
+		l.stepped.Store(began.Add(l.replica.Tree().HoldsFor(lease) - lease).UnixNano())
 		for _, done := range l.afterStep {
 			close(done)
 		}

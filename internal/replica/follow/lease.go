@@ -79,6 +79,14 @@ func find[T any](list []*T, match func(*T) bool) *T {
 // Current reports that the node has every block that was committed a Lease ago, and an upstream to take its posts.
 func (t *Tree) Current() bool { return !t.cfg.Clock.Reached(t.lease.until) && t.inTouch() }
 
+// HoldsFor shortens a span to what is left of a current follower's lease.
+func (t *Tree) HoldsFor(span time.Duration) time.Duration {
+	if left := t.lease.until.Sub(t.now()); t.role.Follows() && left > 0 {
+		return min(span, left)
+	}
+	return span
+}
+
 // Renewed returns when a quorum's words last came.
 func (t *Tree) Renewed() chain.Time { return t.lease.renewed }
 
