@@ -42,7 +42,7 @@ func TestGuestsFillTheOfferPool(t *testing.T) {
 					}
 				}
 				w.drop(func(from, to *node, m *wire.Message) bool {
-					if m.Proposal != nil && m.Batch != nil && to == follower {
+					if m.Proposal != nil && m.Batch != nil && to == validators[(from.index+1)%len(validators)] {
 						fill(from) // it has just emptied its pool
 					}
 					return false

@@ -40,6 +40,7 @@ func TestADrainingRivalBurnsLittleHonestCredit(t *testing.T) {
 	shape := func(p *plan) { loaded(4, limit)(p); p.spares = 1 }
 	once(t, 0, shape, func(w *world) {
 		crowd, owners, guest := w.busyCrowd(limit), w.nodes[:4], w.nodes[4]
+		w.linkAsGuest(guest, owners...)
 		senders := map[*node][]int{}
 		for _, n := range owners {
 			senders[n] = w.idleSendersOf(n, rounds)

@@ -131,3 +131,10 @@ func (w *world) hideBehind(validator *node, sentries ...*node) {
 	validator.start()
 	w.within(commitLimit, "it votes again", func() bool { return statusOf(validator).Voting })
 }
+
+// linkAsGuest has a follower keep links to nodes that need not be its upstreams.
+func (w *world) linkAsGuest(guest *node, hosts ...*node) {
+	guest.sentries = hosts
+	each(hosts, func(n *node) { guest.process.wanted[n.id] = true })
+	w.relink(guest)
+}

@@ -16,6 +16,7 @@ func TestDrippedSnapshotStopsCatchingUp(t *testing.T) {
 	once(t, 0, shape, func(w *world) {
 		w.commitBlocks(3)
 		victim, guest := w.nodes[0], w.nodes[4]
+		w.linkAsGuest(guest, victim)
 		z := w.takeOver([]*node{guest}, func() bool { return false })
 		next, asked := w.now, map[uint64]bool{}
 		w.drop(func(from, to *node, m *wire.Message) bool {

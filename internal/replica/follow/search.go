@@ -137,7 +137,11 @@ func (t *Tree) newWalk() *walk {
 		return contacts
 	}
 	maps.DeleteFunc(t.search.oldest, func(key chain.Key, _ uint64) bool { return !t.view.Set.Has(key) })
-	w := &walk{asked: map[chain.Key]bool{}, queue: slices.Concat(shuffled(t.cfg.Friends), t.search.seeds, shuffled(t.cfg.Node.Members()))}
+	w := &walk{asked: map[chain.Key]bool{}, queue: slices.Concat(shuffled(t.cfg.Friends), t.search.seeds)}
+	// The lower levels hold most followers, so they look only about them unless they are adrift.
+	if t.adrift() || t.level <= 2 {
+		w.queue = append(w.queue, shuffled(t.cfg.Node.Members())...)
+	}
 	t.refer(w, t.search.late)
 	t.search.late = nil
 	for _, u := range t.upstreams.list {
