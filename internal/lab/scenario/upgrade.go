@@ -42,9 +42,9 @@ func (r *run) switchProtocol(ctx context.Context, step *Step) error {
 
 var tooOldMetric = regexp.MustCompile(`(?m)^kestrel_too_old\S* 1$`)
 
-// expectTooOld waits until a process says so to probes, to clients and to scrapers alike.
+// expectTooOld waits until a process says so to probes, to clients and to scrapers alike. With no switch, it must be ready instead.
 func (r *run) expectTooOld(ctx context.Context, step *Step, node int) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, step.Within.Duration, fmt.Errorf("it did not say that it is too old within %s", step.Within))
+	ctx, cancel := context.WithTimeoutCause(ctx, step.Within.Duration, fmt.Errorf("it did not say rightly whether it is too old within %s", step.Within))
 	defer cancel()
 	refuses := func(path string) bool {
 		err := r.cluster.Probe(ctx, node, path, func(io.Reader) error { return nil })
@@ -57,7 +57,13 @@ func (r *run) expectTooOld(ctx context.Context, step *Step, node int) error {
 		}
 		return err
 	}
-	for r.switched && (!refuses("/readyz") || !refuses("/v1/status") || r.cluster.Probe(ctx, node, "/metrics", showsMetric) != nil) {
+	isRight := func() bool {
+		if !r.switched {
+			return r.cluster.IsReady(ctx, node)
+		}
+		return refuses("/readyz") && refuses("/v1/status") && r.cluster.Probe(ctx, node, "/metrics", showsMetric) == nil
+	}
+	for !isRight() {
 		if wait.For(ctx, groupPoll) != nil {
 			return context.Cause(ctx)
 		}
