@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"time"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
@@ -24,3 +26,14 @@ func (p *Pool) WantedFromBelow(now chain.Time, sent ledger.Lot) ledger.Lot {
 	}
 	return sent.Only(func(i int) bool { return wanted[i] })
 }
+
+// Lag is about how long payments queue for a batch, or 0 if the last batch left none waiting.
+func (p *Pool) Lag(now chain.Time) time.Duration {
+	if p.hadRoom.Load() {
+		return 0
+	}
+	return min(max(now.Sub(chain.Time(p.reached.Load())), Patience), longestWait)
+}
+
+// HearOfLag takes a validator's Lag. A follower sees no runs, and would take every payment that queues for overdue.
+func (p *Pool) HearOfLag(lag time.Duration) { p.lagAbove.Store(int64(min(max(lag, 0), longestWait))) }

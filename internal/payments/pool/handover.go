@@ -67,8 +67,9 @@ type handovers struct {
 
 // Reached says that batches have taken what reached them by some time, by this node's clock, and whether the last left nothing waiting.
 func (p *Pool) Reached(t chain.Time, hadRoom bool) {
-	p.reached.Store(int64(t))
-	p.hadRoom.Store(hadRoom)
+	lag := time.Duration(p.lagAbove.Load())
+	p.reached.Store(int64(t.Add(-lag)))
+	p.hadRoom.Store(hadRoom && lag == 0)
 }
 
 // isOverdue reports that younger payments have passed one. Waiting alone is no cause: in overload it would bring copies.

@@ -50,6 +50,7 @@ type Pool struct {
 	stats           atomic.Pointer[Stats]
 	reached         atomic.Int64
 	interval        atomic.Int64
+	lagAbove        atomic.Int64
 	tipTime         atomic.Int64
 	owedReady       atomic.Int64
 	owedBlocked     atomic.Int64

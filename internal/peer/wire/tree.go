@@ -1,6 +1,10 @@
 package wire
 
-import "harbor.example/kestrel/chain"
+import (
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
 
 // A Plea asks a node for a place below it in the tree of followers, or keeps one. The answer is a Place.
 type Plea struct {
@@ -36,6 +40,8 @@ type Place struct {
 	// Level is the sender's, and Serving says that it is ready and not cut off.
 	Level   uint8 `json:"level,omitempty"`
 	Serving bool  `json:"serving,omitempty"`
+	// Lag is how long payments queue for a batch, as the validator at the top of the branch sees it.
+	Lag time.Duration `json:"lag,omitempty"`
 	// Others are some of its neighbours in the tree.
 	Others []Contact `json:"others,omitempty"`
 	// Seen is for operators' pages. Nothing proves it, and nothing is decided by it.

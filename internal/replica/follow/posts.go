@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -83,6 +84,21 @@ func (t *Tree) checkPosts() {
 	})
 }
 
+func (t *Tree) lag() time.Duration {
+	if t.role == Follower {
+		return t.lagAbove()
+	}
+	return t.cfg.Pool.Lag(t.now())
+}
+
+// lagAbove is the least that the upstreams tell of, so that one liar can't excuse itself for dropping posts.
+func (t *Tree) lagAbove() time.Duration {
+	if t.role != Follower || len(t.upstreams.list) == 0 {
+		return 0
+	}
+	return slices.MinFunc(t.upstreams.list, func(a, b *upstream) int { return cmp.Compare(a.place.Lag, b.place.Lag) }).place.Lag
+}
+
 // passPostsUp sends the feed all that is new. The pool then treats the upstreams as it does a
 // sender's owners: at the pace of blocks it hands on what is overdue, and repeats what cancels.
 func (t *Tree) passPostsUp() {
@@ -119,7 +135,7 @@ func (t *Tree) passPostsUp() {
 			if up.overdue > 0 {
 				t.FeedFailed()
 			}
-			if censored {
+			if censored && t.lagAbove() == 0 {
 				t.blame()
 			}
 		}
@@ -132,17 +148,23 @@ type uplinks struct {
 	posts    map[chain.Key][]byte
 	maxBatch int
 	overdue  int
-	// failed are some of those that every upstream has had.
+	// failed are those that every upstream has had. The pool offers them anew, and then waits twice as long.
 	failed []chain.Payment
 }
 
-// offer gives the feed all after a mark, and the other upstream only what a busy chain would be offered: cancels, and what nobody took.
+// offer gives the feed all after a mark, and the other upstream only the cancels among those.
 func (up *uplinks) offer(from *pool.Pool, after uint64) (mark uint64) {
+	failed := map[chain.Signature]bool{}
+	for i := range up.failed {
+		failed[up.failed[i].Signature] = true
+	}
 	for i, key := range up.keys {
 		var payments []chain.Payment
 		payments, mark = from.Offers(after, i < len(up.keys)-1, math.MaxInt)
 		for at := range payments {
-			up.posts[key] = payments[at].Append(up.posts[key])
+			if !failed[payments[at].Signature] {
+				up.posts[key] = payments[at].Append(up.posts[key])
+			}
 		}
 	}
 	return mark
@@ -150,7 +172,7 @@ func (up *uplinks) offer(from *pool.Pool, after uint64) (mark uint64) {
 
 func (up *uplinks) Hand(payment *chain.Payment, _ chain.Key, rank int) (pool.Owner, bool) {
 	if rank >= len(up.keys) {
-		up.failed = append(up.failed[:min(len(up.failed), 15)], *payment)
+		up.failed = append(up.failed, *payment)
 		return pool.Owner{}, false
 	}
 	key := up.keys[rank]

@@ -211,6 +211,7 @@ func (t *Tree) Step() {
 	t.signWords()
 	t.pushNews()
 	t.checkPosts()
+	t.cfg.Pool.HearOfLag(t.lagAbove())
 	if t.role == Member && len(t.downstreams) == 0 {
 		return
 	}
