@@ -192,6 +192,10 @@ func (p *Pool) isBehindRation(e *entry) bool {
 	if isOrder(&e.Payment) {
 		return p.needsRation(e) && s.payer.scoutFor(e) != e && e.ahead() > reachPerMove*s.moved
 	}
+	// The nonces before it may have come by other nodes. A second owner would halve the ration, and spend its half on the same ones.
+	if e.Nonce > s.account.Nonce && !p.isOverdue(s.movedAt, 0) && p.rationFor(&e.Payment, s.account.Balance) == chain.ReasonOverdraft {
+		return true
+	}
 	next := s.waiting.first()
 	return next != e && next.Nonce == s.account.Nonce && p.rationFor(&next.Payment, s.account.Balance) != ""
 }
