@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"net/http"
 	"net/http/httputil"
 	"testing"
@@ -14,7 +15,18 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/internal/node/httpapi"
 )
+
+// awaitPruning returns once a node that retains nothing has pruned the blocks so far, and forgotten the anchor's oldest entries with them.
+func (c *cluster) awaitPruning(i int) {
+	c.Helper()
+	var through chain.Height
+	await(c, i, "/v1/overview", func(o httpapi.Overview) bool {
+		through = cmp.Or(through, max(o.Height, anchor.DrawSpan))
+		return o.FirstHeight > through
+	})
+}
 
 // The validator has forgotten the start of the log. Two followers are down during the restore: one holds it all, and one only its start.
 func TestANodeCrossesTheGapOfARestoreAndAnotherRefillsIt(t *testing.T) {
@@ -31,6 +43,7 @@ func TestANodeCrossesTheGapOfARestoreAndAnotherRefillsIt(t *testing.T) {
 	for nonce := range uint64(24) {
 		await(c, keeper, c.pay(validator, 1+nonce), final)
 	}
+	c.awaitPruning(validator)
 	stopKeeper()
 	await(c, validator, c.pay(validator, 25), final)
 	stopAnchor()
@@ -90,6 +103,7 @@ func TestANodeWithDiscardedBlocksCrossesAGapThatHoldsTheReset(t *testing.T) {
 	for nonce := range uint64(24) {
 		await(c, validator, c.pay(validator, 2+nonce), final)
 	}
+	c.awaitPruning(validator)
 	stopAnchor()
 
 	c.startEmptyAnchor(period)

@@ -62,6 +62,7 @@ func TestNodesAndTheAnchorGoOnFromSummaries(t *testing.T) {
 	payAt(0, 1)
 	stopReturner()
 	payAt(0, 8)
+	c.awaitPruning(0)
 	c.start(returner)
 	c.start(joiner)
 	payAt(returner, 1)
@@ -70,6 +71,9 @@ func TestNodesAndTheAnchorGoOnFromSummaries(t *testing.T) {
 	c.start(0)
 	payAt(0, 1)
 
+	for i := range urls {
+		c.awaitPruning(i)
+	}
 	stopAnchor()
 	startAnchor(false) // with an empty disk
 	await(c, 0, "/v1/status", func(s api.Status) bool { return s.Voting })
