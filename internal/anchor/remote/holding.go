@@ -110,13 +110,22 @@ type HandBack struct {
 	// Footing and Lineage are the reader's.
 	Footing anchor.Footing `json:"footing"`
 	Lineage anchor.Lineage `json:"lineage,omitempty"`
+	// Cuts gives the height up to which each of its last few abandoned forks is final.
+	Cuts map[chain.Fork]chain.Height `json:"cuts,omitempty"`
 	// Handovers are those in the reader's log.
 	Handovers []chain.Handover `json:"handovers,omitempty"`
 }
 
+// mostCuts keeps a page small after a storm of resets.
+const mostCuts = 256
+
 // PageToHandBack describes a reader's log, with up to limit entries from an index on if it holds those.
 func PageToHandBack(log *anchor.Log, from uint64, limit int) HandBack {
 	page := HandBack{First: log.First(), Newest: log.Newest(), Reset: log.LastReset(), Lineage: log.Lineage(), Handovers: log.Keys().Handovers}
+	page.Cuts = map[chain.Fork]chain.Height{}
+	for fork := log.Fork(); fork > log.FirstFork() && len(page.Cuts) < mostCuts; fork-- {
+		page.Cuts[fork-1] = log.Base(fork).Height
+	}
 	if from >= log.First() {
 		page.Entries = log.Entries(from, limit)
 	}

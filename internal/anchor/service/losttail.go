@@ -28,7 +28,11 @@ func (h *handing) noteWentOn() bool {
 	}
 	ours, other := log.Checkpoint(), h.checkpoint()
 	isShared := ours.Height == 0 || log.ProofOf(ours.Height).Index < p.kept
-	isPassed := log.Opening(ours.Fork).Index < p.kept && ours.Fork == other.Fork && ours.Height <= other.Height
+	keptFinal := other.Height
+	if other.Fork != ours.Fork {
+		keptFinal = h.Cuts[ours.Fork] // only a reader's word, but the drop needs a quorum's
+	}
+	isPassed := log.Opening(ours.Fork).Index < p.kept && ours.Height <= keptFinal
 	if p.kept <= log.First() || p.kept >= log.Len() || (!isShared && !isPassed) {
 		return false
 	}
