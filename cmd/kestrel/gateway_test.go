@@ -87,6 +87,7 @@ func TestAPayrollKeepsToAGatewaysLimitOnBodies(t *testing.T) {
 func TestAPayrollKeepsToAGatewaysLimitOnCalls(t *testing.T) {
 	cluster(t)
 	kestrels := loneValidator(t)
+	kestrels.Hold() // or one proof of the final table would end a run after its first burst of calls
 	// Some gateways refuse with 503, as nginx does by default.
 	for payer, status := range []int{http.StatusTooManyRequests, http.StatusServiceUnavailable} {
 		t.Run(fmt.Sprint(status), func(t *testing.T) {
