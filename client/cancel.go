@@ -124,7 +124,8 @@ func (w *Wallet) CancelPayroll(ctx context.Context, name string, placed time.Tim
 		err = w.client.persist(ctx, func(node string) error { return s.step(ctx, node) })
 	}
 	if err == nil && s.entered < s.began {
-		err = fmt.Errorf("%w, at %s; a run that was told to pay cancelled rows since then may still pay", ErrStoppedEarlier, dated(chain.Time(1000*s.entered)))
+		err = fmt.Errorf("%w %q, at %s; a run that was told to pay cancelled rows since then may still pay, until it is cancelled once more",
+			ErrStoppedEarlier, name, dated(chain.Time(1000*s.entered)))
 	}
 	outcomes := []Outcome{}
 	unread := w.shelf.lastUse(ctx, func(b *book) {

@@ -24,7 +24,16 @@ func FormatAddress(address chain.Key) string {
 
 // ParseAddress reads a payee as a person gave it. Letters of one case carry no
 // checksum, and then CheckPayee catches most slips but not all.
-func ParseAddress(text string) (address chain.Key, err error) {
+func ParseAddress(text string) (chain.Key, error) {
+	address, err := ReadAddress(text)
+	if err != nil {
+		return address, err
+	}
+	return address, CheckPayee(address)
+}
+
+// ReadAddress is ParseAddress without CheckPayee, which is too slow for a million addresses.
+func ReadAddress(text string) (address chain.Key, err error) {
 	if err := address.UnmarshalText([]byte(text)); err != nil {
 		return address, err
 	}
@@ -33,7 +42,7 @@ func ParseAddress(text string) (address chain.Key, err error) {
 	if digits != strings.ToLower(digits) && digits != strings.ToUpper(digits) && !HasChecksum(text, address) {
 		return address, errors.New("the address fails the checksum in its capital letters, so it is mistyped")
 	}
-	return address, CheckPayee(address)
+	return address, nil
 }
 
 // HasChecksum reports whether text spells an address as FormatAddress does.

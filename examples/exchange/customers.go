@@ -7,14 +7,17 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/google/renameio/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/keys"
 )
 
 // customers each have a deposit address of their own.
@@ -57,15 +60,37 @@ func (all *customers) add(addressText, numberText string) error {
 	if strings.EqualFold(addressText, "address") {
 		return nil
 	}
-	var address chain.Key
+	address, mistyped := keys.ReadAddress(addressText)
 	number, err := strconv.ParseUint(numberText, 10, 64)
-	if err := errors.Join(address.UnmarshalText([]byte(addressText)), err); err != nil {
+	if err := errors.Join(mistyped, err); err != nil {
 		return err
 	} else if all.watched.Has(address) {
 		return fmt.Errorf("%s is listed twice", address)
 	}
 	all.numbers[address] = number
 	return all.watched.Add(address)
+}
+
+// remember refuses a list that lacks an address of the last start, since the cursors would pass its deposits for good.
+func (all *customers) remember(path string) error {
+	before, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	for saved := range slices.Chunk(before, len(chain.Key{})) {
+		var address chain.Key
+		if copy(address[:], saved); all == nil || !all.watched.Has(address) {
+			return fmt.Errorf("-addresses lacks %s, which this book has watched; to give up its deposits, delete %s", address, path)
+		}
+	}
+	if all == nil {
+		return nil
+	}
+	var now []byte
+	for address := range all.numbers {
+		now = append(now, address[:]...)
+	}
+	return renameio.WriteFile(path, now, 0o600)
 }
 
 // customerOf leaves out what the exchange moves between its own addresses.

@@ -11,6 +11,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	neturl "net/url"
 	"os"
 	"os/signal"
 	"strings"
@@ -82,6 +83,9 @@ func keepBook(ctx context.Context, c *client.Client, path string, o options) err
 	if err != nil {
 		return err
 	}
+	if err := o.customers.remember(path + ".addresses"); err != nil {
+		return err
+	}
 	book.customers, book.hook = o.customers, o.hook
 	return collect(ctx, c, book, 5*time.Second)
 }
@@ -109,7 +113,7 @@ func collect(ctx context.Context, c *client.Client, book *book, pollEvery time.D
 			}
 		}
 	}
-	for url, node := range c.Each() {
+	for url, node := range each(c) {
 		hints := make(chan struct{}, 1)
 		readers.Go(func() { book.watch(ctx, node, func() { hint(hints) }) })
 		readers.Go(func() { repeat(hints, func() error { return catchUp(ctx, url, node, c, book) }) })
@@ -123,6 +127,17 @@ func collect(ctx context.Context, c *client.Client, book *book, pollEvery time.D
 	readers.Wait()
 	close(failures)
 	return <-failures
+}
+
+// each leaves API keys out of the nodes' URLs, since those go into the book.
+func each(c *client.Client) map[string]*client.Client {
+	nodes := map[string]*client.Client{}
+	for text, node := range c.Each() {
+		bare, _ := neturl.Parse(text) // the client has parsed it
+		bare.User = nil
+		nodes[bare.String()] = node
+	}
+	return nodes
 }
 
 func hint(hints chan<- struct{}) {
@@ -167,7 +182,7 @@ func catchUp(ctx context.Context, url string, node, all *client.Client, book *bo
 		if page.FromHeight < book.start(url, page.FromHeight) {
 			page.Next, page.More = "", true // an archive has filled in blocks behind the cursor, so read it again from the top
 		}
-		book.inherit(url, all.Each())
+		book.inherit(url, each(all))
 		if time.Since(began) < quickPage {
 			rows = min(2*rows, fullPage)
 		}

@@ -16,6 +16,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/intake"
+	"harbor.example/kestrel/keys"
 )
 
 const (
@@ -129,7 +130,7 @@ func (s *server) postWatchlist(c *call) error {
 		return err
 	}
 	return c.answer(func() (any, error) {
-		var posted api.Addresses
+		var posted struct{ Addresses []string }
 		decoder := json.NewDecoder(bytes.NewReader(intake.TrimJSON(body)))
 		decoder.DisallowUnknownFields()
 		if err := decoder.Decode(&posted); err != nil || decoder.More() {
@@ -137,7 +138,14 @@ func (s *server) postWatchlist(c *call) error {
 		} else if len(posted.Addresses) > api.MaxWatchedAtOnce {
 			return nil, errManyAddresses
 		}
-		made, err := s.watchlists.add(c.client, c.r.PathValue("id"), posted.Addresses)
+		addresses := make([]chain.Key, len(posted.Addresses))
+		for i, text := range posted.Addresses {
+			addresses[i], err = keys.ReadAddress(text)
+			if err != nil {
+				return nil, api.Refuse(api.CodeBadRequest, "addresses[%d]: %v", i, err)
+			}
+		}
+		made, err := s.watchlists.add(c.client, c.r.PathValue("id"), addresses)
 		final, _ := s.History.LastBefore(math.MaxInt64, true)
 		made.Cursor = api.EndOf(final).String()
 		return made, err

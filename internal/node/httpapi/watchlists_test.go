@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"harbor.example/kestrel/api"
@@ -71,7 +72,7 @@ func TestASubscriberWaitsForWhatIsFinal(t *testing.T) {
 	wantRefusal(t, n.do(http.MethodGet, path+list.Cursor, nil), http.StatusGone, api.CodeGone, "older")
 	wantRefusal(t, n.do(http.MethodGet, path+"x", nil), http.StatusBadRequest, api.CodeBadRequest, "cursor")
 	wantRefusal(t, n.do(http.MethodGet, "/v1/watchlists/other/payments", nil), http.StatusNotFound, api.CodeNotFound, "post the addresses again")
-	for _, body := range []string{``, `["ab"]`, `{"addresses": ["ab"]}`, `{"address": []}`, `{} {}`} {
+	for _, body := range []string{``, `["ab"]`, `{"addresses": ["ab"]}`, `{"addresses": [null]}`, `{"addresses": ["` + strings.Repeat("aB", 32) + `"]}`, `{"address": []}`, `{} {}`} {
 		wantRefusal(t, n.do(http.MethodPost, "/v1/watchlists", []byte(body)), http.StatusBadRequest, api.CodeBadRequest, "addresses")
 	}
 }
