@@ -193,7 +193,7 @@ func newServer(ctx context.Context, cfg Config) *server {
 		sweeps:    rate.Sometimes{Interval: time.Second},
 		encodings: newCache(cacheBytes),
 
-		watchlists: watchlists{quota: intake.NewQuota(limits.Watched, "watched addresses"), byID: map[string]*watchlist{}},
+		watchlists: watchlists{most: limits.Watched, quota: intake.NewQuota(limits.Watched, "watched addresses"), byID: map[string]*watchlist{}},
 	}
 	s.company.submit, s.company.lane = s.submit, s.payments
 	if cfg.Keeper != nil {

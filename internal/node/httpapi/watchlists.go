@@ -22,6 +22,8 @@ import (
 const (
 	// watchlistIdle is how long a list is kept that nobody reads. Its owner can always send it again.
 	watchlistIdle = 10 * time.Minute
+	// crowdedIdle takes its place once room is short, since each restart of a subscriber leaves a list behind.
+	crowdedIdle = 15 * time.Second
 	// leastWatched is the fewest addresses that a list counts as, which bounds the number of lists.
 	leastWatched = 256
 )
@@ -57,6 +59,7 @@ func (w *watchlist) matches(payees []tag, from, most int) (indexes []uint32) {
 
 // watchlists are kept only in memory, and share a quota of addresses.
 type watchlists struct {
+	most  int64
 	quota *intake.Quota
 	mu    sync.Mutex
 	byID  map[string]*watchlist
@@ -83,7 +86,7 @@ func (all *watchlists) findLocked(id string) (*watchlist, error) {
 func (all *watchlists) add(client intake.Client, id string, addresses []chain.Key) (made api.Watchlist, err error) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	all.sweep()
+	all.sweep(len(addresses))
 	w := &watchlist{tags: map[tag]struct{}{}, used: time.Now()}
 	if id == "" {
 		id = rand.Text()
@@ -108,9 +111,13 @@ func (all *watchlists) add(client intake.Client, id string, addresses []chain.Ke
 	return api.Watchlist{ID: id, Size: len(w.tags)}, err
 }
 
-func (all *watchlists) sweep() {
+func (all *watchlists) sweep(coming int) {
+	idle := watchlistIdle
+	if all.quota.Used()+int64(max(coming, leastWatched)) > all.most {
+		idle = crowdedIdle
+	}
 	maps.DeleteFunc(all.byID, func(_ string, w *watchlist) bool {
-		if time.Since(w.used) < watchlistIdle && !w.hold.Evicted() {
+		if time.Since(w.used) < idle && !w.hold.Evicted() {
 			return false
 		}
 		w.hold.Release()

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -95,6 +96,10 @@ func TestAListIsWholeOrForgotten(t *testing.T) {
 		if _, err := all.find(id); (err == nil) != kept {
 			t.Errorf("a list that should be kept (%t) gave %v", kept, err)
 		}
+	}
+	must.Get(all.find(modest.ID)).used = time.Now().Add(-crowdedIdle)
+	if _, err := add("b", "", 0, 900); err != nil {
+		t.Errorf("an abandoned list kept its room: %v", err)
 	}
 }
 
