@@ -163,6 +163,13 @@ groups:
         annotations:
           summary: Some peers run a release that can't link to this node's.
           runbook: docs/runbook.md#no-blocks
+      - alert: KestrelAnchorKeyRetired
+        expr: kestrel_warning{code="key_retired"} == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The anchor's key has been replaced, and this node reaches no member with the new one.
+          runbook: docs/runbook.md#no-blocks
       - alert: KestrelAnchorLogDamaged
         expr: kestrel_anchor_log_damaged == 1
         labels: {severity: critical}

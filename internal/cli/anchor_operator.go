@@ -19,13 +19,20 @@ type operatorAccess struct {
 	Token  string `required:"" env:"KESTREL_TOKEN" placeholder:"T" help:"The operator's token, from the anchor's home."`
 }
 
+// reachAnchor returns a client that takes no answer from a member with a retired key, and sends it no token.
+func reachAnchor(ctx context.Context, urls string) *remote.Client {
+	client := remote.NewClient(urls, chain.Key{})
+	client.Survey(ctx)
+	return client
+}
+
 type admitCommand struct {
 	operatorFlags
 	MaxStake chain.Stake `required:"" placeholder:"N" help:"The largest stake that the key may register."`
 }
 
 func (c *admitCommand) Run(ctx context.Context) error {
-	client := remote.NewClient(c.Anchor, chain.Key{})
+	client := reachAnchor(ctx, c.Anchor)
 	defer client.Close()
 	token, err := client.Admit(ctx, c.Token, remote.Grant{Key: c.Key, MaxStake: c.MaxStake})
 	if err != nil {
@@ -43,7 +50,7 @@ type removeCommand struct {
 }
 
 func (c *removeCommand) Run(ctx context.Context) error {
-	client := remote.NewClient(c.Anchor, chain.Key{})
+	client := reachAnchor(ctx, c.Anchor)
 	defer client.Close()
 	standing, err := client.Key(ctx, c.Key)
 	if err != nil {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/api"
-	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/launch"
@@ -44,7 +43,7 @@ type groupStatus struct {
 }
 
 func (c *groupStatus) Run(ctx context.Context) error {
-	client := remote.NewClient(c.Anchor, chain.Key{})
+	client := reachAnchor(ctx, c.Anchor)
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/api"
-	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/launch"
@@ -59,7 +58,7 @@ type groupChange struct {
 }
 
 func (f *changeFlags) change(ctx context.Context, coming []seatArgument, going string) (err error) {
-	c := &groupChange{Client: remote.NewClient(f.Anchor, chain.Key{}), token: f.Token}
+	c := &groupChange{Client: reachAnchor(ctx, f.Anchor), token: f.Token}
 	defer func() { c.Close() }()
 	ctx, cancel := context.WithTimeoutCause(ctx, f.Timeout, fmt.Errorf("gave up at the --timeout of %s", f.Timeout))
 	defer cancel()
@@ -83,7 +82,7 @@ func (f *changeFlags) change(ctx context.Context, coming []seatArgument, going s
 		}
 	}
 	if going != "" {
-		c.alsoAsk(f.Anchor)
+		c.alsoAsk(ctx, f.Anchor)
 		if err := c.remove(ctx, going); err != nil {
 			return printable(err)
 		}
@@ -102,9 +101,9 @@ func urlsOf(g *api.AnchorGroup) (urls []string) {
 }
 
 // alsoAsk adds the members' own URLs, since the one that was given may be of the member that goes.
-func (c *groupChange) alsoAsk(given string) {
+func (c *groupChange) alsoAsk(ctx context.Context, given string) {
 	c.Close()
-	c.Client = remote.NewClient(strings.Join(append(api.SplitURLs(given), urlsOf(c.seen)...), ","), chain.Key{})
+	c.Client = reachAnchor(ctx, strings.Join(append(api.SplitURLs(given), urlsOf(c.seen)...), ","))
 }
 
 func (c *groupChange) add(ctx context.Context, seat remote.Seat) error {

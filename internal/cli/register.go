@@ -33,7 +33,7 @@ func (c *registerCommand) Run(ctx context.Context) error {
 	// A member that answers only its probes uses up a whole timeout before the next is asked.
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(len(api.SplitURLs(h.Config.Anchor.URL)))*remote.TransferTimeout)
 	defer cancel()
-	client := remote.NewClient(h.Config.Anchor.URL, chain.Key{})
+	client := reachAnchor(ctx, h.Config.Anchor.URL)
 	defer client.Close()
 	registration := chain.Registration{Stake: c.Stake, Address: h.Config.Peers.Address()}
 	standing, err := client.Standing(ctx, h.Key.Public())

@@ -59,7 +59,7 @@ func (c *rulesShow) ask(ctx context.Context) (rules api.Rules, err error) {
 	case c.Anchor == "":
 		return rules, errors.New("say whom to ask, with --anchor, --home or --node")
 	}
-	client := remote.NewClient(c.Anchor, chain.Key{})
+	client := reachAnchor(ctx, c.Anchor)
 	defer client.Close()
 	return client.Rules(ctx)
 }
@@ -80,7 +80,7 @@ func (c *rulesPropose) Run(ctx context.Context) error {
 	if c.Notice != nil {
 		notice = *c.Notice
 	}
-	client := remote.NewClient(c.Anchor, chain.Key{})
+	client := reachAnchor(ctx, c.Anchor)
 	defer client.Close()
 	rules, err := client.Rules(ctx)
 	if err == nil {
@@ -109,7 +109,7 @@ func (c *rulesApprove) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	client := remote.NewClient(homes[0].Config.Anchor.URL, chain.Key{})
+	client := reachAnchor(ctx, homes[0].Config.Anchor.URL)
 	defer client.Close()
 	rules, err := client.Rules(ctx)
 	if err == nil && rules.Enactment(c.ID) == nil {
@@ -189,7 +189,7 @@ type rulesWithdraw struct {
 }
 
 func (c *rulesWithdraw) Run(ctx context.Context) error {
-	client := remote.NewClient(c.Anchor, chain.Key{})
+	client := reachAnchor(ctx, c.Anchor)
 	defer client.Close()
 	rules, err := client.WithdrawRules(ctx, c.Token, c.ID)
 	if err != nil {

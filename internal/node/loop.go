@@ -25,6 +25,7 @@ type loop struct {
 	contact *httpapi.Contact
 	clock   *clock
 	host    Host
+	key     keyWatch
 
 	// stepped is the wall time at which the last finished pass began, in Unix nanoseconds, or earlier if its outcome holds for less than the lease.
 	stepped atomic.Int64
@@ -75,8 +76,12 @@ func (l *loop) run(ctx context.Context) error {
 		l.clock.committed(tipTime)
 		l.pool.SetTipTime(tipTime)
 		l.mesh.AllowBatches(l.store.LargestBatch())
-		l.sparesAnchor.Store(!l.replica.ReadsAnchor())
-		l.history.SetState(history.State(l.replica.State()))
+		state := history.State(l.replica.State())
+		isRetired := l.key.step(l.replica.Anchor().Keys(), state.Ready, began)
+		state.Ready = state.Ready && !isRetired
+		l.sparesAnchor.Store(!l.replica.ReadsAnchor() && !isRetired)
+		l.history.SetState(state)
+		l.contact.SetKeyRetired(isRetired)
 		anchorKeys, _ := l.replica.AnchorKeys()
 		l.contact.SetHandovers(anchorKeys.Handovers)
 		l.contact.SetKeyInUse(l.mesh.KeyInUse())
@@ -94,6 +99,7 @@ func (l *loop) run(ctx context.Context) error {
 }
 
 func (l *loop) receive(e mesh.Event) {
+	l.key.receive(e)
 	switch e.Kind {
 	case mesh.Up:
 		l.replica.PeerUp(e.Peer)

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/logqueue"
 	"harbor.example/kestrel/internal/base/wait"
@@ -35,6 +36,7 @@ type node struct {
 	chainID chain.Hash
 	clock   *clock
 	host    Host
+	retired *remote.Retirements
 	log     *slog.Logger
 	// tasks run until the first of them fails or the node is told to stop.
 	tasks   *errgroup.Group
@@ -65,8 +67,11 @@ func Run(ctx context.Context, h *home.Node) error { return RunIn(ctx, h, alone{}
 func runOn(ctx context.Context, h *home.Node, clock *clock, host Host) error {
 	log, flush := logqueue.Open(os.Stderr, h.Config.Log.Logger)
 	defer flush()
+	retired := new(remote.Retirements)
 	for {
-		switch err := runOnce(ctx, h, clock, host, log); {
+		switch err := runOnce(ctx, h, clock, host, retired, log); {
+		case errors.Is(err, errMisled):
+			log.Error("starting afresh; take any stolen or forgotten member out of anchor.url", "cause", err)
 		case errors.Is(err, errClockAhead):
 			log.Warn("starting afresh on an earlier time; check this machine's clock and the anchor's", "cause", err)
 			clock.rewind()
@@ -84,8 +89,8 @@ func runOn(ctx context.Context, h *home.Node, clock *clock, host Host) error {
 	}
 }
 
-func runOnce(ctx context.Context, h *home.Node, clock *clock, host Host, log *slog.Logger) error {
-	n := &node{home: h, chainID: h.Genesis.ChainID(), clock: clock, host: host, log: log,
+func runOnce(ctx context.Context, h *home.Node, clock *clock, host Host, retired *remote.Retirements, log *slog.Logger) error {
+	n := &node{home: h, chainID: h.Genesis.ChainID(), clock: clock, host: host, retired: retired, log: log,
 		loaded: make(chan struct{}), metrics: newMetricSet()}
 	tasks, running := errgroup.WithContext(ctx)
 	n.tasks = tasks
@@ -119,6 +124,9 @@ func (n *node) start(ctx context.Context) error {
 		return err
 	}
 	n.closers = append(n.closers, signerLock.Close)
+	if err := n.setAside(); err != nil {
+		return fmt.Errorf("set a false history aside: %w", err)
+	}
 	if err := n.listen(ctx); err != nil {
 		return err
 	}

@@ -36,9 +36,10 @@ func (n *node) dataPath(name string) string { return filepath.Join(n.home.Path(h
 // challengeAnchor comes before the ledger is loaded, so that a slow answer costs no more time.
 func (n *node) challengeAnchor(ctx context.Context, challenge chain.Hash) *reader {
 	client := remote.NewClient(n.home.Config.Anchor.URL, n.home.Key.Public())
-	client.Dated = n.clock.confirm
+	client.Dated, client.Retired = n.clock.confirm, n.retired
 	n.closers = append(n.closers, func() error { client.Close(); return nil })
 	anchor := &reader{anchor: client, genesis: n.home.Genesis, chainID: n.chainID, key: n.home.Key, loaded: n.loaded, log: n.log}
+	anchor.surveyed, anchor.allSurveyed = client.StartSurvey(ctx)
 	n.tasks.Go(func() error { anchor.challenge(ctx, challenge); return nil })
 	return anchor
 }
@@ -139,10 +140,16 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 	}
 
 	anchor.loop = n.loop
+	log := n.loop.replica.Anchor()
+	n.loop.key = keyWatch{anchor: anchor.anchor, mesh: links, hearsPeers: config.Anchor.Relay, own: log.Keys()}
+	if log.Len() == 0 {
+		anchor.surveyed = anchor.allSurveyed
+	}
 	for _, address := range config.Peers.Seeds {
 		n.tasks.Go(func() error { n.findSeed(ctx, address); return nil })
 	}
-	n.tasks.Go(func() error { anchor.follow(ctx); return nil })
+	n.tasks.Go(func() error { <-anchor.surveyed; anchor.follow(ctx); return nil })
+	n.tasks.Go(func() error { return n.markIfMisled(anchor.watchKey(ctx)) })
 	n.tasks.Go(func() error { return explain("the receipt index failed", n.history.Run(ctx)) })
 	n.tasks.Go(func() error { return explain("the node can't safely go on", n.loop.run(ctx)) })
 	return nil

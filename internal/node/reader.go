@@ -39,7 +39,9 @@ type reader struct {
 	genesis *chain.Genesis
 	chainID chain.Hash
 	key     chain.Signer
-	// loop may be used once loaded is closed.
+	// surveyed is closed once enough members have been asked for their keys: half, or all if the log is empty.
+	surveyed, allSurveyed <-chan struct{}
+	// loop and surveyed may be used once loaded is closed.
 	loop     *loop
 	loaded   <-chan struct{}
 	log      *slog.Logger
@@ -146,6 +148,9 @@ func (r *reader) take(ctx context.Context, page remote.Page, held remote.Holding
 
 func (r *reader) deliver(ctx context.Context, page remote.Page) (refusal error) {
 	if err := r.loop.call(ctx, func(rep *replica.Replica) {
+		if refusal = r.checkSuccessors(rep.Anchor().Keys(), &page); refusal != nil {
+			return
+		}
 		if page.Summary != nil && page.Gap {
 			refusal = rep.AnchorGap(page.Summary, page.Bridge)
 		} else if page.Summary != nil {
@@ -227,6 +232,10 @@ func (r *reader) deliverHead(ctx context.Context, challenge chain.Hash) {
 		case <-r.loaded:
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+		<-r.surveyed
+		if err := r.checkSigner(head.Handovers); err != nil {
+			return err
 		}
 		err = r.loop.call(ctx, func(rep *replica.Replica) { refusal = rep.AnchorHead(head) })
 		if refusal != nil {

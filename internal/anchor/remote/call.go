@@ -53,11 +53,14 @@ func (c *Client) send(ctx context.Context, call call, into any) (copies int, err
 		return 0, err
 	}
 	var connected atomic.Int32
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Add(1) }})
+	trace := httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Add(1) }}
 	target := reflect.ValueOf(into).Elem()
 	try := func(ctx context.Context, m *member) (any, error) {
+		if err := c.vet(ctx, m); err != nil {
+			return nil, err
+		}
 		own := reflect.New(target.Type()).Interface() // attempts run side by side
-		return own, c.attempt(ctx, m, &call, own)
+		return own, c.attempt(httptrace.WithClientTrace(ctx, new(trace)), m, &call, own)
 	}
 	var answer any
 	if m := c.members.current.Load(); call.once {

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -21,15 +22,18 @@ const PollWait = 5 * time.Second
 type Client struct {
 	// Dated, if set before the first call, is told the time by the anchor's clock at each answer, rounded down to a second.
 	Dated func(time.Time)
+	// Retired may be replaced before the first call, by some that outlast the client.
+	Retired *Retirements
 
 	members *members
 	reader  chain.Key
+	known   atomic.Pointer[anchor.Keys]
 }
 
 // NewClient takes one URL, or several with commas. Its reads get the lag simulated for reader.
 // A caller that is not a node passes the zero key.
 func NewClient(urls string, reader chain.Key) *Client {
-	return &Client{members: newMembers(urls), reader: reader}
+	return &Client{Retired: new(Retirements), members: newMembers(urls), reader: reader}
 }
 
 // Trust is dial.Trust for this client.

@@ -35,6 +35,7 @@ const RoleHeader = "Kestrel-Role"
 type member struct {
 	url   string
 	heard atomic.Pointer[time.Time]
+	shown atomic.Pointer[showing]
 }
 
 func (m *member) hear() { m.heard.Store(new(time.Now())) }

@@ -58,6 +58,9 @@ type Status struct {
 	Damage string `json:"damage,omitempty"`
 	// TokenRevoked says that the operator's token in the anchor's home has been replaced, so that no token is accepted.
 	TokenRevoked bool `json:"token_revoked,omitempty"`
+	// Handovers lead from FirstKey, which is that of genesis, to Key.
+	FirstKey  chain.Key        `json:"first_key,omitzero"`
+	Handovers []chain.Handover `json:"handovers,omitempty"`
 	// Group is missing from a release that has no members.
 	Group *api.AnchorGroup `json:"group,omitempty"`
 }

@@ -111,6 +111,7 @@ func (v *View) Holds(entries uint64) bool {
 func (v *View) Status() remote.Status {
 	status := describe(v.log, chain.TimeOf(v.Now()))
 	status.Key, status.HoldProofs, status.TokenRevoked = v.log.Keys().Current(), v.Faults.HoldProofs, v.Revoked
+	status.FirstKey, status.Handovers = v.log.Keys().First, v.log.Keys().Handovers
 	status.Waiting, status.Stalled = v.Waiting, v.Stalled
 	return status
 }

@@ -30,6 +30,7 @@ const (
 	GenesisFile  = "genesis.toml"
 	AccountsFile = "accounts.csv"
 	APIKeysFile  = "api-keys.toml"
+	LockFile     = "lock"
 	DataDir      = "data"
 	SignerDir    = "signer"
 	ArchiveDir   = "archive"
@@ -193,7 +194,7 @@ func (h *Home) lockFolder(name string) (io.Closer, error) {
 	if err := disk.MakeFolder(h.Path(name), 0o700); err != nil {
 		return nil, err
 	}
-	lock := flock.New(filepath.Join(h.Path(name), "lock"))
+	lock := flock.New(filepath.Join(h.Path(name), LockFile))
 	held, err := lock.TryLock()
 	if err != nil {
 		return nil, fmt.Errorf("lock %s: %w", h.Path(name), err)

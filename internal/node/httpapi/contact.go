@@ -14,8 +14,8 @@ var errCutOff = api.Refuse(api.CodeCutOff,
 // A Contact tells the calls what the node has lately heard from the anchor and its peers.
 type Contact struct {
 	// anchorHeard is in Unix milliseconds.
-	anchorHeard            atomic.Int64
-	keyInUse, otherRelease atomic.Bool
+	anchorHeard                        atomic.Int64
+	keyInUse, otherRelease, keyRetired atomic.Bool
 	// anchorLead is how many milliseconds the anchor's clock is ahead of this machine's.
 	anchorLead atomic.Int64
 	handovers  atomic.Value
@@ -36,6 +36,12 @@ func (c *Contact) SetKeyInUse(inUse bool) { c.keyInUse.Store(inUse) }
 
 // SetOtherRelease notes whether a peer refuses this node's protocol.
 func (c *Contact) SetOtherRelease(refused bool) { c.otherRelease.Store(refused) }
+
+// SetKeyRetired notes whether the node's log ends under a key that the anchor has replaced.
+func (c *Contact) SetKeyRetired(retired bool) { c.keyRetired.Store(retired) }
+
+// KeyRetired returns what SetKeyRetired noted.
+func (c *Contact) KeyRetired() bool { return c.keyRetired.Load() }
 
 // SetHandovers notes those of the anchor's key that the node knows.
 func (c *Contact) SetHandovers(all []chain.Handover) {

@@ -23,6 +23,8 @@ type Overview struct {
 	// Release is this node's build, and OtherRelease says that a peer keeps refusing its protocol.
 	Release      string `json:"release"`
 	OtherRelease bool   `json:"other_release"`
+	// KeyRetired says that the node's copy of the anchor's log ends under a key that has been replaced.
+	KeyRetired bool `json:"key_retired,omitempty"`
 	// Node is this node's key.
 	Node chain.Key `json:"node"`
 	// Now is this node's clock, to count down to a deadline by.
@@ -108,6 +110,7 @@ func (s *server) overview(ctx context.Context) (Overview, error) {
 	o.CutOff, o.KeyInUse = s.summary().CutOff, s.Contact.keyInUse.Load()
 	o.LastFailure, o.IndexDamaged = chain.Time(s.vitals.failed.Load()), s.vitals.damaged.Load()
 	o.Archive = s.archiveStatus()
+	o.KeyRetired = s.Contact.KeyRetired()
 	o.Release, o.OtherRelease = release.Version(), s.Contact.otherRelease.Load()
 	o.PoolFull, o.PaymentWait, o.NewAccountWait = s.Pool.Full(), s.vitals.paymentWait.Load(), s.vitals.newAccountWait.Load()
 	// The warnings are as of the look, or they could disagree with its count of the votes.

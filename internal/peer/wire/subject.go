@@ -3,7 +3,7 @@ package wire
 import "iter"
 
 // A Subject is what a message is about, apart from the news that may ride along with
-// any: Status, Votes, Unheard, and the anchor's Summary, Entries and AnchorNotice.
+// any: Status, Votes, Unheard, and the anchor's Summary, Entries, AnchorNotice and Handovers.
 type Subject uint8
 
 // Each subject is named for its field.
