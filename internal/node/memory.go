@@ -17,6 +17,8 @@ const (
 	mostGarbageRoom  = 256 << 20
 	leastGCPercent   = 15
 	mostGCPercent    = 400
+	// largestGarbageRoom overrides leastGCPercent, which would give a ledger of 200 million accounts 2 GB.
+	largestGarbageRoom = 640 << 20
 )
 
 // paceCollector gives garbage a room that follows the load. Go's default would let the heap
@@ -50,5 +52,7 @@ func paceCollector(ctx context.Context, loaded <-chan struct{}) {
 
 func gcPercent(liveBytes, allocatedPerSecond uint64) int {
 	room := min(max(allocatedPerSecond, leastGarbageRoom), mostGarbageRoom)
-	return int(min(max(100*room/max(liveBytes, 1), leastGCPercent), mostGCPercent))
+	live := max(liveBytes, 1)
+	least := min(leastGCPercent, max(100*largestGarbageRoom/live, 1))
+	return int(min(max(100*room/live, least), mostGCPercent))
 }

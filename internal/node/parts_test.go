@@ -86,7 +86,7 @@ func TestAbandonedCallNeverRuns(t *testing.T) {
 }
 
 func TestGarbageGetsAboutTheSameRoomAtAnySize(t *testing.T) {
-	for live, want := range map[uint64]int{0: mostGCPercent, 64 << 20: 100, 400 << 20: 16, 4 << 30: leastGCPercent} {
+	for live, want := range map[uint64]int{0: mostGCPercent, 64 << 20: 100, 400 << 20: 16, 4 << 30: leastGCPercent, 13 << 30: 4, 80 << 30: 1} {
 		if got := gcPercent(live, 0); got != want {
 			t.Errorf("%d MiB live: got %d%%, want %d%%", live>>20, got, want)
 		}
