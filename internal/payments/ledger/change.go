@@ -2,33 +2,9 @@ package ledger
 
 import (
 	"cmp"
-	"slices"
-	"unsafe"
 
 	"harbor.example/kestrel/chain"
 )
-
-// A delta is what one batch adds to an account. The balance wraps, so that it can fall too.
-// Unlike a new value, it serves to undo the batch, and a payee's account need not be read to make it.
-type delta struct {
-	balance uint64
-	index   uint32
-	// nonce counts payments, under the two flags of a conversion.
-	nonce uint32
-}
-
-// flagShift moves an account's flags to the top of a delta's nonce.
-const flagShift = 21
-
-func (d *delta) nonces() uint64 {
-	const count = chain.UsedNoncesFlag>>flagShift - 1
-	return uint64(d.nonce&count) | uint64(d.nonce&^count)<<flagShift
-}
-
-func (d *delta) addTo(account *chain.Account) {
-	account.Balance += d.balance
-	account.Nonce += d.nonces()
-}
 
 // A Change is what one batch does to the ledger. It never changes once made.
 type Change struct {
@@ -53,14 +29,7 @@ func (s *State) Apply(batch chain.BatchRef, change *Change, preview *Preview) {
 	s.own.add(change.opened)
 	s.mu.Lock()
 	s.accounts.resize(s.Len() + len(change.opened))
-	for i := range change.deltas {
-		const ahead = 32
-		if i+ahead < len(change.deltas) {
-			fetch(unsafe.Pointer(s.accounts.at(int(change.deltas[i+ahead].index))), 1)
-		}
-		d := &change.deltas[i]
-		d.addTo(s.accounts.at(int(d.index)))
-	}
+	s.accounts.move(change.deltas, forward)
 	s.at, s.orders = batch, cmp.Or(change.orders, s.orders)
 	s.book.Store(cmp.Or(change.book, s.Book()))
 	s.mu.Unlock()
@@ -109,11 +78,9 @@ func (s *State) subtract(changes []*Change) {
 		if change.orders != nil && change.ordersBefore.olderThan(s.orders) {
 			s.orders = change.ordersBefore
 		}
+		s.accounts.move(change.deltas, backward)
 		for _, d := range change.deltas {
 			if index := int(d.index); index < s.Len() {
-				account := s.accounts.at(index)
-				account.Balance -= d.balance
-				account.Nonce -= d.nonces()
 				s.tree.markDirty(index / chain.LeafAccounts)
 			}
 		}
@@ -150,10 +117,17 @@ func (s *State) LeapTo(batch chain.BatchRef, branch *State, since func(branchAt 
 
 // copyLeaves copies another state's accounts. The leaves below sameNames have the same addresses as before.
 func (s *State) copyLeaves(from *State, sameNames int) {
-	for leaf := range leafCount(s.Len()) {
-		if ours, theirs := s.leaf(leaf), from.leaf(leaf); leaf >= sameNames || !slices.Equal(ours, theirs) {
-			copy(ours, theirs)
-			s.tree.markDirty(leaf)
-		}
+	last := leafCount(s.Len()) - 1
+	// With the last leaf marked, the marks need not grow while several cores set them.
+	for leaf := min(sameNames, last); leaf <= last; leaf++ {
+		s.tree.markDirty(leaf)
 	}
+	s.accounts.copyFrom(from.accounts, func(index int) { s.tree.markDirty(index / chain.LeafAccounts) })
+}
+
+// Differing counts the accounts in which a trunk differs from its branch, which are those that LeapTo copies. It is safe for anyone.
+func (s *State) Differing() int {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.accounts.differing()
 }

@@ -51,6 +51,10 @@ func (c *column[T]) resize(n int) {
 		}
 	}
 	for c.len < n {
+		if c.len%pageLen == 0 && n-c.len >= pageLen { // not touched here, so that whoever fills it takes the page faults
+			c.pages, c.len = append(c.pages, hugepages.Make[T](pageLen, pageLen)), c.len+pageLen
+			continue
+		}
 		c.push(*new(T))
 		last := &c.pages[len(c.pages)-1]
 		more := min(n-c.len, pageLen-len(*last))

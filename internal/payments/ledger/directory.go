@@ -1,13 +1,9 @@
 package ledger
 
 import (
-	"fmt"
-	"hash/maphash"
-	"math/bits"
 	"sync"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/hugepages"
 )
 
 // absent stands for the index of an address that has no account.
@@ -17,96 +13,7 @@ const absent = -1
 type directory struct {
 	mu        sync.RWMutex
 	addresses column[chain.Key]
-	table     table
-}
-
-// A table is an open-addressed hash table. A slot holds an index plus one, and
-// in its spare bits some of the hash, so that a probe seldom reads a wrong address.
-type table struct {
-	// seed is secret, so nobody can pay addresses that collide. No result depends on it.
-	seed      maphash.Seed
-	slots     []uint32
-	indexMask uint32
-}
-
-func (t *table) hash(address *chain.Key) uint64 { return maphash.Bytes(t.seed, address[:]) }
-
-func (t *table) home(hash uint64) int {
-	slot, _ := bits.Mul64(hash, uint64(len(t.slots)))
-	return int(slot)
-}
-
-// probe returns the index that the table has for address, or the free slot for it.
-func (t *table) probe(addresses *column[chain.Key], address *chain.Key, hash uint64) (index, free int) {
-	for at := t.home(hash); ; at++ {
-		if at == len(t.slots) {
-			at = 0
-		}
-		if t.slots[at] == 0 {
-			return absent, at
-		}
-		if index := t.candidate(t.slots[at], hash); index != absent && *addresses.at(index) == *address {
-			return index, 0
-		}
-	}
-}
-
-// guess returns the first index that probe would try, or absent if there is none.
-func (t *table) guess(hash uint64) int {
-	for at := t.home(hash); ; at++ {
-		if at == len(t.slots) {
-			at = 0
-		}
-		if index := t.candidate(t.slots[at], hash); index != absent || t.slots[at] == 0 {
-			return index
-		}
-	}
-}
-
-func (t *table) candidate(slot uint32, hash uint64) int {
-	if (slot^uint32(hash))&^t.indexMask != 0 {
-		return absent
-	}
-	return int(slot&t.indexMask) - 1
-}
-
-// insert enters the addresses from index from on. It stops at the first that it already has.
-func (t *table) insert(addresses *column[chain.Key], from int) error {
-	var hashes [window]uint64
-	for from < addresses.len {
-		run := addresses.span(from, from+window)
-		for i := range run {
-			hashes[i] = t.hash(&run[i])
-		}
-		t.prefetch(hashes[:len(run)])
-		for i := range run {
-			known, free := t.probe(addresses, &run[i], hashes[i])
-			if known != absent {
-				return fmt.Errorf("address %s is listed twice", run[i])
-			}
-			t.slots[free] = uint32(hashes[i])&^t.indexMask | uint32(from+i+1)
-		}
-		from += len(run)
-	}
-	return nil
-}
-
-// prefetch reads the first slot for each hash. The reads don't depend on
-// each other, so the processor overlaps their cache misses.
-//
-//go:noinline
-func (t *table) prefetch(hashes []uint64) (unused uint32) {
-	for _, hash := range hashes {
-		unused += t.slots[t.home(hash)]
-	}
-	return unused
-}
-
-// newTable indexes addresses, and is half full once it holds capacity of them.
-func newTable(addresses *column[chain.Key], capacity int) (table, error) {
-	size := 2*capacity + 2
-	t := table{seed: maphash.MakeSeed(), slots: hugepages.Make[uint32](size, size), indexMask: uint32(uint64(1)<<bits.Len(uint(size)) - 1)}
-	return t, t.insert(addresses, 0)
+	index     addressIndex
 }
 
 func (d *directory) len() int {
@@ -120,20 +27,39 @@ func (d *directory) add(addresses []chain.Key) {
 	if len(addresses) == 0 {
 		return
 	}
-	// A larger table is built aside, while readers go on using the old one.
-	t, from := d.table, d.addresses.len
-	if need := from + len(addresses); 5*need > 4*len(t.slots) {
-		t, _ = newTable(&d.addresses, need) // they were distinct when they were added
-	}
+	d.makeRoom(addresses)
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	from := d.addresses.len
 	for _, address := range addresses {
 		d.addresses.push(address)
 	}
-	if err := t.insert(&d.addresses, from); err != nil {
+	if err := d.index.insert(&d.addresses, from); err != nil {
 		panic("ledger: a change was applied to the wrong state: " + err.Error())
 	}
-	d.table = t
+}
+
+// makeRoom builds larger tables aside, while readers go on using the old ones.
+func (d *directory) makeRoom(addresses []chain.Key) {
+	total := d.addresses.len + len(addresses)
+	if len(d.index.tables) < tablesFor(total) {
+		index, _ := newAddressIndex(&d.addresses, total) // they were distinct when they were added
+		d.mu.Lock()
+		d.index = index
+		d.mu.Unlock()
+	}
+	var more tableCounts
+	for i := range addresses {
+		more[d.index.tableOf(d.index.hash(&addresses[i]))]++
+	}
+	for i := range d.index.tables {
+		if d.index.crowded(i, more[i], total) {
+			larger := d.index.regrown(&d.addresses, i, more[i], total)
+			d.mu.Lock()
+			d.index.tables[i] = larger
+			d.mu.Unlock()
+		}
+	}
 }
 
 func (d *directory) find(address *chain.Key) int {
@@ -142,7 +68,7 @@ func (d *directory) find(address *chain.Key) int {
 	if d.addresses.len == 0 {
 		return absent
 	}
-	index, _ := d.table.probe(&d.addresses, address, d.table.hash(address))
+	index, _ := d.index.probe(&d.addresses, address, d.index.hash(address))
 	return index
 }
 
@@ -159,20 +85,20 @@ func (d *directory) findAll(addresses []chain.Key, indexes []int, offset, limit 
 	n := 0
 	for i := range addresses {
 		if indexes[i] == absent {
-			hashes[n], wanted[n] = d.table.hash(&addresses[i]), uint8(i)
+			hashes[n], wanted[n] = d.index.hash(&addresses[i]), uint8(i)
 			n++
 		}
 	}
-	d.table.prefetch(hashes[:n])
+	d.index.prefetch(hashes[:n])
 	var guesses [window]int
 	for j, hash := range hashes[:n] {
-		guesses[j] = d.table.guess(hash)
+		guesses[j] = d.index.guess(hash)
 	}
 	d.prefetch(guesses[:n])
 	for j, i := range wanted[:n] {
 		index := guesses[j]
 		if index != absent && !same(d.addresses.at(index), &addresses[i]) {
-			index, _ = d.table.probe(&d.addresses, &addresses[i], hashes[j])
+			index, _ = d.index.probe(&d.addresses, &addresses[i], hashes[j])
 		}
 		if index != absent && index < limit {
 			indexes[i] = offset + index

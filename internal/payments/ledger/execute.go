@@ -104,6 +104,8 @@ type Execution struct {
 	placesSure bool
 	// found holds the state's indexes for the present window: sender, payee, sender, …
 	found [window]int
+	// senders holds their accounts in the state, or zero.
+	senders [window / 2]chain.Account
 }
 
 // Begin starts a batch dated at, which follows the state.
@@ -122,7 +124,7 @@ func (e *Execution) Run(s *State, payments []chain.Payment, places []Places, rep
 		run := payments[first:min(first+window/2, len(payments))]
 		e.lookUp(s, run, places[min(first, len(places)):])
 		for i := range run {
-			if result, refusal := e.enter(s, &run[i], i); !report(first+i, result, refusal) {
+			if result, refusal := e.enter(&run[i], i); !report(first+i, result, refusal) {
 				return
 			}
 		}
@@ -168,27 +170,28 @@ func (e *Execution) lookUp(s *State, payments []chain.Payment, places []Places) 
 		s.shared.confirm(addresses[:len(found)], found)
 	}
 	s.findRest(addresses[:len(found)], found)
-	e.prefetch(s, found)
+	var senders [window / 2]int
+	for i := range payments {
+		senders[i] = found[2*i]
+	}
+	s.accounts.gather(senders[:len(payments)], e.senders[:])
+	e.prefetch(found)
 	e.own.prefetch(found)
-	e.orders.lookUp(s, len(payments), func(i int) (*chain.Payment, int) { return &payments[i], found[2*i] })
+	e.orders.lookUp(e.senders[:len(payments)], func(i int) (*chain.Payment, int) { return &payments[i], found[2*i] })
 }
 
 //go:noinline
-func (e *Execution) prefetch(s *State, found []int) (unused uint64) {
-	for i, index := range found {
-		if index == absent {
-			continue
-		}
-		unused += uint64(e.own.marks[index/chain.LeafAccounts].accounts)
-		if i%2 == 0 {
-			unused += s.accounts.at(index).Nonce
+func (e *Execution) prefetch(found []int) (unused uint16) {
+	for _, index := range found {
+		if index != absent {
+			unused += e.own.marks[index/chain.LeafAccounts].accounts
 		}
 	}
 	return unused
 }
 
 // enter applies the window's i-th payment, or says why it may not enter.
-func (e *Execution) enter(s *State, p *chain.Payment, i int) (result chain.Result, refusal string) {
+func (e *Execution) enter(p *chain.Payment, i int) (result chain.Result, refusal string) {
 	from, to := e.resolve(e.found[2*i], &p.From), e.resolve(e.found[2*i+1], &p.To)
 	if from == absent {
 		return chain.Failed, NoSender.String()
@@ -196,7 +199,7 @@ func (e *Execution) enter(s *State, p *chain.Payment, i int) (result chain.Resul
 	if !Timely(p, e.at) {
 		return chain.Failed, "it has expired, or is dated too far ahead"
 	}
-	account := e.account(s, from)
+	account := e.account(e.senders[i], from)
 	if standing := e.orders.standing(i, p, account, uint32(from)); standing != Ready {
 		return chain.Failed, standing.String()
 	}
@@ -255,13 +258,10 @@ func (e *Execution) resolve(found int, address *chain.Key) int {
 	return found
 }
 
-// account returns an account as the payments so far have left it.
-func (e *Execution) account(s *State, index int) (account chain.Account) {
+// account returns one of the state's accounts as the payments so far have left it.
+func (e *Execution) account(account chain.Account, index int) chain.Account {
 	if index == e.feeIndex {
 		e.creditFees()
-	}
-	if index < s.Len() {
-		account = *s.accounts.at(index)
 	}
 	e.own.addTo(&account, uint32(index))
 	return account

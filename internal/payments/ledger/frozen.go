@@ -10,13 +10,18 @@ type Frozen struct {
 	Hashes []chain.Hash
 }
 
-// Freeze copies the balances and nonces. It shares the addresses and the orders, which never change.
+// Still returns the accounts and orders as they are now, for the calls that are safe for anyone.
+// It takes memory only for the accounts that differ from the head's.
+func (s *State) Still() *State {
+	still := &State{at: s.at, accounts: s.accounts.clone(), orders: s.orders, shared: s.shared, own: s.own, sharedLen: s.sharedLen}
+	still.book.Store(s.Book())
+	return still
+}
+
+// Freeze is Still, with the hashes of the runs.
 func (s *State) Freeze(runSize uint64) *Frozen {
 	s.refresh()
-	f := &Frozen{
-		state: &State{accounts: s.accounts.clone(), orders: s.orders, shared: s.shared, own: s.own, sharedLen: s.sharedLen},
-		runs:  s.Runs(runSize),
-	}
+	f := &Frozen{state: s.Still(), runs: s.Runs(runSize)}
 	for i := range f.runs.Count() {
 		f.Hashes = append(f.Hashes, s.runHash(f.runs, i))
 	}
@@ -31,8 +36,16 @@ func (f *Frozen) Run(buf []byte, r Runs, i uint64) ([]byte, chain.Hash) {
 	return f.state.appendRun(buf, r, i), f.Hashes[i]
 }
 
-// Graft makes a branch one of another trunk, from whose state its own descends. That trunk must not change meanwhile.
+// Graft makes a branch one of another trunk, from whose state its own descends. The caller must own both.
+// The trunk moves to the branch's array of balances, so that its own can be freed.
 func (s *State) Graft(trunk *State) {
+	moved := s.accounts.clone()
+	moved.resize(trunk.Len())
+	moved.copyFrom(trunk.accounts, func(int) {})
+	trunk.mu.Lock()
+	trunk.accounts = moved
+	trunk.mu.Unlock()
+
 	own := &directory{}
 	own.add(s.addresses(nil, trunk.Len(), s.Len()))
 	s.mu.Lock()

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -56,7 +57,7 @@ func Open(opening Opening, first chain.LedgerRules, at chain.BatchRef) (*State, 
 
 // Blank returns a state with no accounts, which can only be read.
 func Blank(first chain.LedgerRules, at chain.BatchRef) *State {
-	s := &State{at: at, shared: &directory{}, own: &directory{}}
+	s := &State{at: at, accounts: newBalances(column[chain.Account]{}), shared: &directory{}, own: &directory{}}
 	s.book.Store(&chain.RuleBook{First: first})
 	return s
 }
@@ -89,10 +90,7 @@ func (l *Loader) add(address chain.Key, account chain.Account) error {
 // SetRun takes run i in the form that State.Run gives. The caller checks the runs against a root.
 // Room is made only up to that run, since a false root can claim any Total.
 func (l *Loader) SetRun(r Runs, i uint64, run []byte) {
-	l.amendments = r.Amendments
-	if l.outline == nil {
-		l.outline, l.records = r.Orders, make([][]chain.PackedRecord, len(r.Orders.spans()))
-	}
+	l.expect(r)
 	if at, ok := r.recordRun(i); ok {
 		if count := int(r.Orders.Spans[at.span].Span.Count); l.records[at.span] == nil {
 			l.records[at.span] = hugepages.Make[chain.PackedRecord](count, count)
@@ -104,6 +102,47 @@ func (l *Loader) SetRun(r Runs, i uint64, run []byte) {
 		l.addresses.resize(end)
 		l.accounts.resize(end)
 	}
+	l.setAccounts(r, i, run)
+}
+
+// ReadRuns takes all the runs of a cut whose Total can be trusted. read may reuse buf. Unless the runs are tiny, several cores call it at once.
+func (l *Loader) ReadRuns(r Runs, read func(buf []byte, i uint64) ([]byte, error)) error {
+	each := func(from, end uint64, set func(Runs, uint64, []byte)) (err error) {
+		var run []byte
+		for i := from; i < end; i++ {
+			if run, err = read(run, i); err != nil {
+				return err
+			}
+			set(r, i, run)
+		}
+		return nil
+	}
+	if r.Size < pageLen {
+		return each(0, r.Count(), l.SetRun)
+	}
+	l.expect(r)
+	l.addresses.resize(int(r.Total))
+	l.accounts.resize(int(r.Total))
+	errs := make([]error, r.accountRuns())
+	cores.Split(int(r.Total), func(from, to int) {
+		if first, end := (uint64(from)+r.Size-1)/r.Size, (uint64(to)+r.Size-1)/r.Size; first < end {
+			errs[first] = each(first, end, l.setAccounts)
+		}
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return err
+	}
+	return each(r.accountRuns(), r.Count(), l.SetRun)
+}
+
+func (l *Loader) expect(r Runs) {
+	l.amendments = r.Amendments
+	if l.outline == nil {
+		l.outline, l.records = r.Orders, make([][]chain.PackedRecord, len(r.Orders.spans()))
+	}
+}
+
+func (l *Loader) setAccounts(r Runs, i uint64, run []byte) {
 	for at, end := r.bounds(i); at < end; {
 		accounts := l.accounts.span(at, end)
 		decodeAddresses(l.addresses.span(at, end), run)
@@ -128,7 +167,7 @@ func (l *Loader) Run(buf []byte, r Runs, i uint64) []byte {
 // account is opened last if it is not among them.
 func (l *Loader) Load(first chain.LedgerRules, at chain.BatchRef) (*State, error) {
 	own := &directory{addresses: l.addresses.sharingPages()}
-	s := &State{at: at, accounts: l.accounts.sharingPages(), shared: &directory{}, own: own}
+	s := &State{at: at, accounts: newBalances(l.accounts.sharingPages()), shared: &directory{}, own: own}
 	s.book.Store(&chain.RuleBook{First: first, Amendments: l.amendments})
 	rules := s.Book().Rules()
 	s.orders = l.outline.table(l.records, uint64(rules.OrderTable))
@@ -136,9 +175,9 @@ func (l *Loader) Load(first chain.LedgerRules, at chain.BatchRef) (*State, error
 	for leaf := range leafCount(s.Len()) {
 		s.tree.markDirty(leaf)
 	}
-	// The table waits for memory on one core, while hashing keeps the others busy.
+	// The index mostly waits for memory, while hashing keeps the cores busy.
 	var err error
-	cores.Beside(s.Len() >= pageLen, s.refresh, func() { own.table, err = newTable(&own.addresses, own.addresses.len) })
+	cores.Beside(s.Len() >= pageLen, s.refresh, func() { own.index, err = newAddressIndex(&own.addresses, own.addresses.len) })
 	if err != nil {
 		return nil, err
 	}

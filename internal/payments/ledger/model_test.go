@@ -67,6 +67,8 @@ type walk struct {
 	trunkModel, branchModel *ledgertest.Model
 	ahead                   []step // from the trunk to the branch
 	parted                  bool
+	still                   *State
+	stillModel              *ledgertest.Model
 }
 
 func newWalk(t must.Test, m *ledgertest.Model) *walk {
@@ -129,7 +131,7 @@ func grow(t must.Test, rng *rand.Rand, s *State, m *ledgertest.Model, most int) 
 }
 
 func (w *walk) move(t must.Test, rng *rand.Rand, most int) {
-	switch choice := rng.IntN(12); {
+	switch choice := rng.IntN(15); {
 	case choice < 4:
 		next := grow(t, rng, w.branch, w.branchModel, most)
 		w.branchModel, w.ahead = next.after, append(w.ahead, next)
@@ -151,12 +153,29 @@ func (w *walk) move(t must.Test, rng *rand.Rand, most int) {
 		past := 1 + rng.IntN(len(w.ahead))
 		w.trunk.LeapTo(chain.BatchRef{}, w.branch, func(chain.BatchRef) ([]*Change, bool) { return changes(w.ahead[past:]), true })
 		w.trunkModel, w.ahead = w.ahead[past-1].after, w.ahead[past:]
+	case choice == 12:
+		w.still, w.stillModel = w.trunk.Still(), w.trunkModel
+	case choice == 13:
+		w.still, w.stillModel = w.branch.Still(), w.branchModel
+	case choice == 14 && !w.parted:
+		w.trunk = reloaded(t, w.trunk)
+		w.branch.Graft(w.trunk)
 	}
 	sameAccounts(t, w.trunk, w.trunkModel)
 	sameAccounts(t, w.branch, w.branchModel)
 }
 
+func reloaded(t must.Test, s *State) *State {
+	var loader Loader
+	runs := s.Runs(4 * chain.LeafAccounts)
+	must.Pass(t, loader.ReadRuns(runs, func(buf []byte, i uint64) ([]byte, error) { return s.appendRun(buf[:0], runs, i), nil }))
+	return must.Get(loader.Load(s.Book().First, s.At()))
+}
+
 func (w *walk) checkRoots(t must.Test) {
+	if w.still != nil {
+		sameAccounts(t, w.still, w.stillModel)
+	}
 	if w.trunk.Root() != w.trunkModel.Root() || w.branch.Root() != w.branchModel.Root() {
 		t.Fatalf("a root differs from the model's")
 	}
@@ -198,6 +217,33 @@ func TestRefreshInSeveralRuns(t *testing.T) {
 	m := ledgertest.NewModel(chain.LeafAccounts<<15+777, 5, 1)
 	if open(t, m).Root() != m.Root() {
 		t.Fatal("root differs from the model's")
+	}
+}
+
+func TestATrunkMayMoveWhileItIsHashedInParts(t *testing.T) {
+	const wallets = 3 * chain.LeafAccounts << 14
+	trunk := must.Get(Open(Wallets(manyWallets(wallets)), chain.LedgerRules{FeeAccount: ledgertest.FeeAccount}, chain.BatchRef{}))
+	branch, nonce := trunk.Branch(), uint64(0)
+	pay := func(first, end int) {
+		var payments []chain.Payment
+		for to := first; to < end; to, nonce = to+chain.LeafAccounts, nonce+1 {
+			payments = append(payments, chain.Payment{From: ledgertest.Address(wallets - 1), To: ledgertest.Address(to), Amount: 1, Nonce: nonce})
+		}
+		_, change := selected(branch, payments, 0, len(payments))
+		branch.Apply(chain.BatchRef{}, change, branch.Preview(change))
+		trunk.Apply(chain.BatchRef{}, change, nil)
+	}
+	pay(0, wallets+20_000)
+	next := trunk.HashSome(0)
+	if next == 0 {
+		t.Fatal("it was all one part")
+	}
+	pay(1, wallets+40_000)
+	for next > 0 {
+		next = trunk.HashSome(next)
+	}
+	if trunk.Root() != branch.Root() {
+		t.Fatal("the roots differ")
 	}
 }
 

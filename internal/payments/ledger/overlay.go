@@ -3,7 +3,6 @@ package ledger
 import (
 	"math/bits"
 	"slices"
-	"sync"
 
 	"harbor.example/kestrel/chain"
 )
@@ -23,10 +22,15 @@ type mark struct {
 	accounts uint16 // a bit for each of the leaf's accounts that has a delta
 }
 
-var overlays = sync.Pool{New: func() any { return new(overlay) }}
+// spareOverlays is no sync.Pool, which would keep one for each core, at half a byte an account.
+var spareOverlays = make(chan *overlay, 4)
 
-func newOverlay(accounts int) *overlay {
-	o := overlays.Get().(*overlay)
+func newOverlay(accounts int) (o *overlay) {
+	select {
+	case o = <-spareOverlays:
+	default:
+		o = new(overlay)
+	}
 	o.cover(accounts)
 	return o
 }
@@ -43,7 +47,10 @@ func (o *overlay) release() {
 	}
 	clear(o.marked)
 	o.deltas, o.earlier = o.deltas[:0], o.earlier[:0]
-	overlays.Put(o)
+	select {
+	case spareOverlays <- o:
+	default:
+	}
 }
 
 func accountBit(index uint32) uint16 { return 1 << (index % chain.LeafAccounts) }

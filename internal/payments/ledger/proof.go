@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"errors"
-	"slices"
 
 	"harbor.example/kestrel/chain"
 )
@@ -16,12 +15,13 @@ func (s *State) Prove(address chain.Key) (chain.AccountProof, bool) {
 	}
 	s.Root()
 	leaf := index / chain.LeafAccounts
+	accounts := s.accounts.run(make([]chain.Account, chain.LeafAccounts), leaf*chain.LeafAccounts)
 	path := s.tree.path(leaf)
 	if annex := annexOf(s.orders, s.Book()); annex != (chain.Annex{}) {
 		path = append(path, annex.Hash())
 	}
 	return chain.AccountProof{
-		Total: uint64(s.Len()), Leaf: uint64(leaf), Accounts: slices.Clone(s.leaf(leaf)), Path: path,
+		Total: uint64(s.Len()), Leaf: uint64(leaf), Accounts: accounts, Path: path,
 		Addresses: s.addresses(nil, leaf*chain.LeafAccounts, (leaf+1)*chain.LeafAccounts),
 	}, true
 }

@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"slices"
-	"unsafe"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
@@ -23,7 +22,16 @@ func annexOf(orders *OrderTable, book *chain.RuleBook) chain.Annex {
 }
 
 func (s *State) refresh() {
-	s.tree.refresh(func(leaves []uint32, hashes []chain.Hash) { s.hashLeaves(leaves, &Change{}, hashes) })
+	for next := s.HashSome(0); next > 0; {
+		next = s.HashSome(next)
+	}
+	s.tree.dirty = s.tree.dirty[:0]
+}
+
+// HashSome does a part of the next Root's work. It takes 0 or what the last call returned,
+// and returns 0 at the end. A trunk may move between two calls.
+func (s *State) HashSome(from int) (next int) {
+	return s.tree.refreshRun(from, func(leaves []uint32, hashes []chain.Hash) { s.hashLeaves(leaves, &Change{}, hashes) })
 }
 
 // A Preview is the root that a change leads to, and the hashes on the way. Apply uses it up.
@@ -53,31 +61,32 @@ func (s *State) Preview(change *Change) *Preview {
 func (s *State) hashLeaves(leaves []uint32, change *Change, hashes []chain.Hash) {
 	const together = 256
 	cores.Split(len(leaves), func(from, to int) {
-		first, _ := slices.BinarySearchFunc(change.deltas, leaves[from]*chain.LeafAccounts, func(d delta, index uint32) int {
-			return cmp.Compare(d.index, index)
-		})
-		walk := leafWalk{state: s, deltas: change.deltas[first:]}
+		walk := leafWalk{state: s, deltas: change.deltas[firstFrom(change.deltas, int(leaves[from])*chain.LeafAccounts):]}
 		// Leaves that are already full all have one length, so they share the lanes.
 		full, _ := slices.BinarySearch(leaves[:to], uint32(s.names.len))
 		for ; from < full; from = min(from+together, full) {
 			run := leaves[from:min(from+together, full)]
 			s.prefetchNames(run)
 			s.nameLeaves(run)
+			s.accounts.hold()
 			chain.HashFullLeaves(hashes[from:from+len(run)], func(i int) (*chain.Hash, *[chain.LeafAccounts]chain.Account) {
 				if ahead := from + i + fetchAhead; ahead < full {
-					fetch(unsafe.Pointer(s.accounts.at(int(leaves[ahead])*chain.LeafAccounts)), int(unsafe.Sizeof(walk.accounts)))
+					s.accounts.fetch(int(leaves[ahead])*chain.LeafAccounts, chain.LeafAccounts)
 				}
 				return s.names.at(int(run[i])), walk.next(run[i])
 			})
+			s.accounts.release()
 		}
 		for ; from < to; from++ {
 			addresses := s.addressesAfter(int(leaves[from]), change.opened)
+			s.accounts.hold()
 			hashes[from] = chain.HashLeaf(chain.HashAddresses(addresses), walk.next(leaves[from])[:len(addresses)])
+			s.accounts.release()
 		}
 	})
 }
 
-// A leafWalk visits rising leaves, and adds their deltas to a copy of each.
+// A leafWalk visits rising leaves, and adds their deltas to a copy of each. Each step needs the balances held.
 type leafWalk struct {
 	state    *State
 	deltas   []delta
@@ -85,7 +94,7 @@ type leafWalk struct {
 }
 
 func (w *leafWalk) next(leaf uint32) *[chain.LeafAccounts]chain.Account {
-	clear(w.accounts[copy(w.accounts[:], w.state.leaf(int(leaf))):])
+	clear(w.accounts[len(w.state.accounts.heldRun(w.accounts[:], int(leaf)*chain.LeafAccounts)):])
 	n := 0
 	for ; n < len(w.deltas) && w.deltas[n].index/chain.LeafAccounts == leaf; n++ {
 		w.deltas[n].addTo(&w.accounts[w.deltas[n].index%chain.LeafAccounts])

@@ -113,11 +113,19 @@ func (r Runs) Verify(root chain.Hash, i uint64, data []byte, path []chain.Hash) 
 		return chain.Hash{}, fmt.Errorf("a ledger of %d accounts has no piece %d of %d bytes", r.Total, i, len(data))
 	}
 	hash, accounts, ok := r.climb(i, data, path)
-	annex := chain.Annex{Orders: r.Orders.root(), Rules: r.Amendments.Hash()}
-	if !ok || chain.LedgerRoot(annex.Above(accounts), r.Total) != root {
+	if !ok || r.rootAbove(accounts) != root {
 		return chain.Hash{}, fmt.Errorf("piece %d does not lead to the ledger root", i)
 	}
 	return hash, nil
+}
+
+// Root returns the ledger root that the hashes of all runs lead to.
+func (r Runs) Root(hashes []chain.Hash) chain.Hash {
+	return r.rootAbove(chain.NewMerkleTree(hashes[:r.accountRuns()]).Root())
+}
+
+func (r Runs) rootAbove(accounts chain.Hash) chain.Hash {
+	return chain.LedgerRoot(chain.Annex{Orders: r.Orders.root(), Rules: r.Amendments.Hash()}.Above(accounts), r.Total)
 }
 
 // climb returns a run's hash, and the top of the accounts that its path gives.
@@ -163,19 +171,23 @@ func hashRun(data []byte) []chain.Hash {
 	return leaves
 }
 
-// Run appends run i of the state to buf, and returns its hash as of the last
-// call to Root. It only reads, so it may run beside a Prove that follows that call.
+// Run appends run i of the state to buf, and returns its hash. It needs no tree, and so serves for a Still.
 func (s *State) Run(buf []byte, r Runs, i uint64) ([]byte, chain.Hash) {
-	return s.appendRun(buf, r, i), s.runHash(r, i)
+	start := len(buf)
+	if buf = s.appendRun(buf, r, i); i < r.accountRuns() {
+		return buf, chain.MerkleTop(hashRun(buf[start:]), r.level())
+	}
+	return buf, s.runHash(r, i)
 }
 
 func (s *State) appendRun(buf []byte, r Runs, i uint64) []byte {
 	if at, ok := r.recordRun(i); ok {
 		return chain.AppendRecords(buf, s.orders.kept()[at.span].records[at.from:at.end]...)
 	}
-	var addresses [window]chain.Key
+	var addresses [4 * window]chain.Key
+	var room [len(addresses)]chain.Account
 	for at, end := r.bounds(i); at < end; {
-		accounts := s.accounts.span(at, min(at+window, end))
+		accounts := s.accounts.run(room[:min(len(room), end-at)], at)
 		buf = appendAccounts(buf, s.addresses(addresses[:0], at, at+len(accounts)), accounts)
 		at += len(accounts)
 	}

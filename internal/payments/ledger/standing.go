@@ -44,8 +44,8 @@ type recentOrders struct {
 	known [window / 2]struct{ taken, stopped, barred bool }
 }
 
-// lookUp asks the table about a window of payments together. sender gives each one's index in the state.
-func (r *recentOrders) lookUp(s *State, n int, payment func(i int) (p *chain.Payment, sender int)) {
+// lookUp asks the table about a window of payments together. senders has their accounts in the state, and payment gives the indexes.
+func (r *recentOrders) lookUp(senders []chain.Account, payment func(i int) (p *chain.Payment, sender int)) {
 	if r.table == nil && r.fresh == nil {
 		return
 	}
@@ -53,7 +53,7 @@ func (r *recentOrders) lookUp(s *State, n int, payment func(i int) (p *chain.Pay
 	var own [window / 2]query
 	var stops [window]query
 	orders, ends := own[:0], stops[:0]
-	for i := range n {
+	for i := range senders {
 		p, sender := payment(i)
 		if sender == absent || !p.Kind().NamesOrder() || p.Since() <= r.table.Floor() {
 			continue
@@ -64,7 +64,7 @@ func (r *recentOrders) lookUp(s *State, n int, payment func(i int) (p *chain.Pay
 		if key.InSeries() {
 			ends = append(ends, newQuery(chain.PackKey(uint32(sender), key.Stop()), since, &known.stopped))
 		}
-		if s.accounts.at(sender).UsedNonces() {
+		if senders[i].UsedNonces() {
 			ends = append(ends, newQuery(chain.PackKey(uint32(sender), chain.ConversionKey), since, &known.barred))
 		}
 	}
@@ -141,11 +141,13 @@ func (s *State) readStandings(payments []*chain.Payment, into []Standing) {
 	}
 	s.findRest(senders[:len(payments)], indexes[:len(payments)])
 	orders := recentOrders{table: s.orders}
-	orders.lookUp(s, len(payments), func(i int) (*chain.Payment, int) { return payments[i], indexes[i] })
+	var accounts [window / 2]chain.Account
+	s.accounts.gather(indexes[:len(payments)], accounts[:])
+	orders.lookUp(accounts[:len(payments)], func(i int) (*chain.Payment, int) { return payments[i], indexes[i] })
 	for i, p := range payments {
 		into[i] = NoSender
 		if index := indexes[i]; index != absent {
-			into[i] = orders.standing(i, p, *s.accounts.at(index), uint32(index))
+			into[i] = orders.standing(i, p, accounts[i], uint32(index))
 		}
 	}
 }

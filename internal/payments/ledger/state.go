@@ -22,13 +22,13 @@ const (
 // method. Account is also safe for others, and waits at most for one Apply.
 //
 // A trunk, which Open or a Loader returns, only moves forward. A branch can be reset to its
-// trunk, and shares the trunk's addresses, which are half of a ledger's memory.
+// trunk. It shares the trunk's addresses, and the balances in which the two don't differ.
 type State struct {
 	book atomic.Pointer[chain.RuleBook]
 
 	mu       sync.RWMutex
 	at       chain.BatchRef
-	accounts column[chain.Account]
+	accounts *balances
 	orders   *OrderTable
 	// The first sharedLen addresses are in shared, and the rest in own.
 	shared, own *directory
@@ -68,7 +68,8 @@ func (s *State) Account(address chain.Key) (account chain.Account, exists bool, 
 	if index == absent {
 		return chain.Account{}, false, s.at
 	}
-	return *s.accounts.at(index), true, s.at
+	var room [1]chain.Account
+	return s.accounts.run(room[:], index)[0], true, s.at
 }
 
 // NoAccount stands for the nonce of an address that has no account.
@@ -111,10 +112,10 @@ func (s *State) readAccounts(addresses []*chain.Key, places []Places, into []cha
 		}
 	}
 	s.findRest(unplaced[:len(addresses)], indexes[:len(addresses)])
+	s.accounts.gather(indexes[:len(addresses)], into)
 	for i, index := range indexes[:len(addresses)] {
-		into[i].Nonce = NoAccount
-		if index != absent {
-			into[i] = *s.accounts.at(index)
+		if index == absent {
+			into[i].Nonce = NoAccount
 		}
 	}
 }
@@ -163,10 +164,10 @@ func (s *State) shareAddresses() {
 	s.mu.Unlock()
 }
 
-// Branch returns a copy of a trunk.
+// Branch returns a copy of a trunk. The first takes over the array of balances, and so is the faster of the two.
 func (s *State) Branch() *State {
 	branch := &State{
-		at: s.at, accounts: s.accounts.clone(), orders: s.orders, tree: s.tree.clone(), names: s.names.clone(),
+		at: s.at, accounts: s.accounts.handOver(), orders: s.orders, tree: s.tree.clone(), names: s.names.clone(),
 		shared: s.own, own: &directory{}, sharedLen: s.Len(),
 	}
 	branch.book.Store(s.Book())
@@ -193,8 +194,4 @@ func (s *State) setStandIn(standIn *State) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.standIn = standIn
-}
-
-func (s *State) leaf(leaf int) []chain.Account {
-	return s.accounts.span(leaf*chain.LeafAccounts, (leaf+1)*chain.LeafAccounts)
 }

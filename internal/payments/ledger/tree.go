@@ -136,20 +136,24 @@ func (t *tree) apply(p patch) {
 	}
 }
 
-// refresh hashes the dirty leaves, in runs that bound the memory it takes.
-func (t *tree) refresh(hashLeaves func(leaves []uint32, into []chain.Hash)) {
+// refreshRun hashes a run of the dirty leaves from a word of the marks on, which bounds the memory
+// and the time that it takes. It returns the word to go on from, or 0 after the last.
+func (t *tree) refreshRun(word int, hashLeaves func(leaves []uint32, into []chain.Hash)) (next int) {
 	const runLeaves = 1 << 15
 	var leaves []uint32
-	for word, set := range t.dirty {
-		for ; set != 0; set &= set - 1 {
+	for ; word < len(t.dirty) && len(leaves) < runLeaves; word++ {
+		for set := t.dirty[word]; set != 0; set &= set - 1 {
 			leaves = append(leaves, uint32(word*64+bits.TrailingZeros64(set)))
 		}
-		if len(leaves) >= runLeaves || (word == len(t.dirty)-1 && len(leaves) > 0) {
-			t.apply(t.plan(leaves, hashLeaves))
-			leaves = leaves[:0]
-		}
+		t.dirty[word] = 0
 	}
-	t.dirty = t.dirty[:0]
+	if len(leaves) > 0 {
+		t.apply(t.plan(leaves, hashLeaves))
+	}
+	if word >= len(t.dirty) {
+		return 0
+	}
+	return word
 }
 
 // truncate drops any leaves from index leaves on.

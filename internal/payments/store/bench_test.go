@@ -6,9 +6,8 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -38,9 +37,7 @@ func newBench(b *testing.B) *bench {
 	must.Pass(b, err)
 	n := &bench{b: b, path: b.TempDir(), rng: rand.New(rand.NewPCG(1, 1)), nonces: make([]uint32, *wallets),
 		genesis: &chain.Genesis{Fee: 1, FeeAccount: ledgertest.FeeAccount, MaxBatch: 1 << 20, LedgerRoot: root}}
-	file, err := os.Create(filepath.Join(n.path, "accounts"))
-	must.Pass(b, err)
-	must.Pass(b, ledger.WriteOpening(file, testWallets(*wallets, 1e9)), file.Sync(), file.Close())
+	debug.FreeOSMemory()
 	n.open()
 	n.refs = []chain.BatchRef{n.Base().Tip}
 	b.Cleanup(func() { must.Pass(b, n.Close()) })
@@ -54,7 +51,11 @@ func (n *bench) open() {
 	}
 	dir, err := disk.OS(n.path)
 	must.Pass(n.b, err)
-	n.Store, err = Open(dir, n.genesis, func() (io.ReadCloser, error) { return os.Open(filepath.Join(n.path, "accounts")) })
+	n.Store, err = Open(dir, n.genesis, func() (io.ReadCloser, error) {
+		file, w := io.Pipe() // a large ledger's accounts file would take more disk than its snapshot
+		go func() { w.CloseWithError(ledger.WriteOpening(w, testWallets(*wallets, 1e9))) }()
+		return file, nil
+	})
 	must.Pass(n.b, err)
 }
 
@@ -184,11 +185,13 @@ func (n *bench) timeReads(t timings) (stop func()) {
 	}
 }
 
-func (n *bench) reportHeap() {
+func (n *bench) reportHeap() { n.reportHeapAs("heap-MB") }
+
+func (n *bench) reportHeapAs(unit string) {
 	var memory runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
-	n.b.ReportMetric(float64(int(memory.HeapAlloc)-4*len(n.nonces))/1e6, "heap-MB")
+	n.b.ReportMetric(float64(int(memory.HeapAlloc)-4*len(n.nonces))/1e6, unit)
 }
 
 // BenchmarkGrowth opens 3 million accounts, which makes the address table grow.
@@ -211,6 +214,45 @@ func BenchmarkGrowth(b *testing.B) {
 	stop()
 	t.report(b)
 	n.reportHeap()
+}
+
+// BenchmarkSize takes a ledger through all that costs memory or time by its size, and reports the live heap after each step.
+func BenchmarkSize(b *testing.B) {
+	n, t := newBench(b), timings{}
+	step := func(name string, work func()) {
+		t.time(name, work)
+		n.reportHeapAs(name + "-MB")
+	}
+	unanchored := func() {
+		for range 24 {
+			n.commit(n.traffic(100_000))
+		}
+	}
+	finalize := func() { must.Pass(b, n.Finalize(n.block())) }
+	for b.Loop() {
+		for range 20 {
+			payments := n.traffic(100_000)
+			t.time("block", func() { n.commit(payments) })
+			t.time("finalize", finalize)
+		}
+		n.reportHeapAs("calm-MB")
+		step("snapshot", func() { must.Pass(b, n.Snapshot()) })
+		final := n.tip()
+		unanchored()
+		n.reportHeapAs("unanchored-MB")
+		var view *View
+		step("lend", func() { view = must.Get(n.Freeze(n.tip())) })
+		runtime.KeepAlive(view)
+		step("rollback", func() { must.Pass(b, n.MoveTo(final)) })
+		must.Pass(b, n.MoveTo(n.tip()))
+		step("carry-final", finalize)
+		step("prove", func() { must.Get(n.ProveAccount(ledgertest.FeeAccount)) })
+		must.Pass(b, n.Close())
+		n.Store = nil
+		debug.FreeOSMemory()
+		step("restart", n.open)
+	}
+	t.report(b)
 }
 
 // BenchmarkJoin times checking and installing a peer's snapshot, with no network.

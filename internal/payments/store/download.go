@@ -154,6 +154,8 @@ func (d *Download) load(loader *ledger.Loader, w io.Writer, m manifest, rules ch
 // Restore makes a finished download both states and the only snapshot, and uses
 // it up. It returns ErrSettled if the final state has got as far by itself, or ErrNoRoom.
 func (b *Store) Restore(d *Download, short Shortfall) error {
+	b.saving.Lock()
+	defer b.saving.Unlock()
 	b.finalLane.Lock()
 	defer b.finalLane.Unlock()
 	if !d.Done() {

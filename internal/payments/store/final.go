@@ -3,7 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io"
+	"runtime"
 	"slices"
 
 	"harbor.example/kestrel/chain"
@@ -13,8 +13,8 @@ import (
 // finalizeRun is how many batches are finalized before proofs and rollbacks get a turn.
 const finalizeRun = 16
 
-// accountsPerPayment is how many accounts can be compared in the time that one payment is read and executed.
-const accountsPerPayment = 64
+// accountsPerPayment is how many differing accounts can be copied in the time that one payment is read and executed.
+const accountsPerPayment = 16
 
 func (b *Store) finalAt() chain.BatchRef {
 	_, _, at := b.final.Load().Account(b.rules.first.FeeAccount)
@@ -41,11 +41,11 @@ func (b *Store) Finalize(block chain.Header) error {
 			final.At().Seq, block.Tip.Seq, block.Height)
 	}
 	payments := b.paymentsToExecute(path)
-	leapt := payments*accountsPerPayment > final.Len() && b.leap(final, block)
-	if !leapt && len(path) > finalizeRun && payments > final.Len() {
+	leapt := payments*accountsPerPayment > final.Differing() && b.leap(final, block)
+	if !leapt && len(path) > finalizeRun && payments > final.Size() {
 		// On the way the state is at no block, for far longer than a copy takes. So readers get a copy.
 		b.finalMu.Lock()
-		b.lastFinal.Store(final.Branch())
+		b.lastFinal.Store(final.Still())
 		b.finalMu.Unlock()
 		defer b.lastFinal.Store(nil)
 	}
@@ -58,6 +58,10 @@ func (b *Store) Finalize(block chain.Header) error {
 	}
 	b.changes.dropThrough(block.Tip.Seq)
 	b.rules.dropThrough(block.Tip.Seq)
+	if !b.saving.TryLock() {
+		return nil // the saved head goes later
+	}
+	defer b.saving.Unlock()
 	return b.dropSavedHead()
 }
 
@@ -98,32 +102,6 @@ func (b *Store) advance(final *ledger.State, run []chain.BatchRef, block chain.H
 		b.finalBlock = block
 	}
 	return err
-}
-
-// Snapshot saves the final state under the last finalized block, and deletes
-// snapshots that are no longer needed.
-func (b *Store) Snapshot() error {
-	b.finalLane.Lock()
-	defer b.finalLane.Unlock()
-	if b.finalBlock.Height == 0 || !b.finalIsLoaded() || slices.Contains(b.Snapshots(), b.finalBlock.Height) {
-		return nil
-	}
-	// Finalize hashes nothing, so this is where the final state is checked.
-	final := b.final.Load()
-	b.finalMu.Lock()
-	err := b.checkRoot(final)
-	b.finalMu.Unlock()
-	if err != nil {
-		return err
-	}
-	tip, _ := b.BatchHeader(final.At().ID)
-	runs := final.Runs(uint64(b.options.PieceAccounts))
-	if err := b.snapshots.write(b.finalBlock, tip, runs, func(w io.Writer, m manifest) error {
-		return writeSnapshot(w, m, final.Run)
-	}); err != nil {
-		return err
-	}
-	return b.snapshots.retire()
 }
 
 // Snapshots returns the heights of the snapshots that can be served, rising.
@@ -173,7 +151,7 @@ func (b *Store) ProveAccount(address chain.Key) (*FinalAccount, error) {
 }
 
 func (b *Store) proveAccount(address chain.Key) (*FinalAccount, *ledger.OrderTable, *chain.RuleBook, error) {
-	b.finalMu.Lock()
+	b.lockHashedFinal()
 	defer b.finalMu.Unlock()
 	final, batch, err := b.restingFinal()
 	if err != nil {
@@ -184,6 +162,17 @@ func (b *Store) proveAccount(address chain.Key) (*FinalAccount, *ledger.OrderTab
 		return nil, nil, nil, fmt.Errorf("account %s: %w", address, ErrNotFound)
 	}
 	return &FinalAccount{Block: b.finalBlock, Batch: batch, Account: proof}, final.Orders(), final.Book(), nil
+}
+
+// lockHashedFinal takes finalMu for a proof. The first after a long while may need the whole
+// ledger hashed, so that is done in parts, and Finalize gets its turn between them.
+func (b *Store) lockHashedFinal() {
+	b.finalMu.Lock()
+	for next := b.final.Load().HashSome(0); next > 0; next = b.final.Load().HashSome(next) {
+		b.finalMu.Unlock()
+		runtime.Gosched()
+		b.finalMu.Lock()
+	}
 }
 
 // restingFinal returns the final state and its batch, unless it is between two blocks. It needs finalMu.

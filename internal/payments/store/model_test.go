@@ -23,6 +23,8 @@ type machine struct {
 	head, final *made
 	snapshot    *made // the newest that was acknowledged
 	attempted   *made // the newest that may be on disk
+	still       *Still
+	stillAt     *made
 }
 
 func newMachine(t must.Test, w *world) *machine {
@@ -130,6 +132,23 @@ func (m *machine) takeSnapshot(must.Test) error {
 	return err
 }
 
+func (m *machine) takeStill(must.Test) error {
+	m.still, m.stillAt = m.store.StillFinal(), m.final
+	return nil
+}
+
+// saveStill comes any number of steps after takeStill, as on a slow disk.
+func (m *machine) saveStill(must.Test) error {
+	if m.still != nil && m.stillAt.Header.Seq > m.snapshot.Header.Seq {
+		m.attempted = m.stillAt
+	}
+	err := m.store.SaveSnapshot(m.still)
+	if err == nil {
+		m.snapshot = m.attempted
+	}
+	return err
+}
+
 func (m *machine) prune(must.Test) error {
 	limit := m.store.PruneLimit(int64(m.rng.IntN(3)) * minBatchBytes)
 	m.stored = slices.DeleteFunc(m.stored, func(batch *made) bool { return batch.Header.Seq < limit })
@@ -152,7 +171,7 @@ func (m *machine) restore(t must.Test) error {
 }
 
 func (m *machine) restart(t must.Test) error {
-	m.dir = m.dir.Crash(m.rng)
+	m.dir, m.still = m.dir.Crash(m.rng), nil
 	m.store = m.open(t, m.dir)
 	base := m.byRef[m.store.Base().Tip]
 	if (base != m.snapshot && base != m.attempted) || len(m.store.Repairs()) > 0 {
@@ -186,7 +205,7 @@ func (m *machine) check(t must.Test) {
 }
 
 func (m *machine) actions() []func(must.Test) error {
-	return []func(must.Test) error{m.add, m.add, m.add, m.add, m.add, m.addRun, m.move, m.move, m.finalize, m.finalize, m.takeSnapshot, m.prune, m.restore, m.restart}
+	return []func(must.Test) error{m.add, m.add, m.add, m.add, m.add, m.addRun, m.move, m.move, m.finalize, m.finalize, m.takeSnapshot, m.takeStill, m.saveStill, m.prune, m.restore, m.restart}
 }
 
 func TestTheStoreFollowsTheModel(t *testing.T) {

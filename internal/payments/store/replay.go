@@ -65,7 +65,11 @@ func (b *Store) checkRoot(state *ledger.State) error {
 	if !ok {
 		return settled(state.At()) // it was pruned
 	}
-	if root := state.Root(); root != header.LedgerRoot {
+	return sameRoot(state.Root(), header)
+}
+
+func sameRoot(root chain.Hash, header chain.BatchHeader) error {
+	if root != header.LedgerRoot {
 		return fmt.Errorf("the ledger after batch %d has root %s, but the batch says %s", header.Seq, root, header.LedgerRoot)
 	}
 	return nil

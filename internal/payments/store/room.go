@@ -66,8 +66,8 @@ func (b *Store) spareBytes() int64 {
 }
 
 func (b *Store) keepOneSnapshot() error {
-	b.finalLane.Lock()
-	defer b.finalLane.Unlock()
+	b.saving.Lock()
+	defer b.saving.Unlock()
 	return b.snapshots.remove(func(_ *keptSnapshot, newer int) bool { return newer > 0 })
 }
 

@@ -142,7 +142,7 @@ type FinalRules struct {
 
 // ProveRules proves the amendments of the final state. It returns ErrBusy in the middle of a long Finalize.
 func (b *Store) ProveRules() (*FinalRules, error) {
-	b.finalMu.Lock()
+	b.lockHashedFinal()
 	defer b.finalMu.Unlock()
 	final, batch, err := b.restingFinal()
 	if err != nil {

@@ -10,7 +10,6 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/codec"
-	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/payments/ledger"
@@ -80,15 +79,20 @@ func (s *snapshot) damaged(cause any) error {
 	return fmt.Errorf("%s is %w: %v", s.name, reclog.ErrDamaged, cause)
 }
 
+// writeSnapshot fails unless the runs lead to the batch's root. Finalize hashes nothing, so this is where the final state is checked.
 func writeSnapshot(w io.Writer, m manifest, appendRun func([]byte, ledger.Runs, uint64) ([]byte, chain.Hash)) error {
 	var run []byte
+	var hashes []chain.Hash
 	for i := range m.runs().Count() {
 		var hash chain.Hash
 		run, hash = appendRun(run[:0], m.runs(), i)
-		m.Hashes = append(m.Hashes, hash[:]...)
+		hashes, m.Hashes = append(hashes, hash), append(m.Hashes, hash[:]...)
 		if _, err := w.Write(run); err != nil {
 			return err
 		}
+	}
+	if err := sameRoot(m.runs().Root(hashes), m.Batch); err != nil {
+		return err
 	}
 	tail := codec.Encode(m)
 	tail = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(tail, uint32(len(tail))), snapshotVersion)
@@ -172,17 +176,7 @@ func (s *snapshot) readRun(buf []byte, i uint64) ([]byte, error) {
 // load returns the state, once it has matched the batch's ledger root.
 func (s *snapshot) load(rules chain.LedgerRules) (*ledger.State, error) {
 	loader := &ledger.Loader{}
-	var run, next []byte
-	run, err := s.readRun(nil, 0)
-	for i := uint64(0); i < s.runs().Count() && err == nil; i++ {
-		cores.Beside(s.Size >= leastBeside, func() {
-			if i+1 < s.runs().Count() {
-				next, err = s.readRun(next, i+1)
-			}
-		}, func() { loader.SetRun(s.runs(), i, run) })
-		run, next = next, run
-	}
-	if err != nil {
+	if err := loader.ReadRuns(s.runs(), s.readRun); err != nil {
 		return nil, err
 	}
 	state, err := loader.Load(rules, s.Block.Tip)

@@ -1,8 +1,9 @@
 // Package store owns a node's copy of the ledger: the stored batches, the head
 // state, the final state, and snapshots of the final state.
 //
-// Three callers run at once. The Ledger lane calls Add, Build, Amend, MoveTo, Restore, Borrow, Backfill and
-// Freeze, and works on drafts. The Final lane calls Finalize, Snapshot, SaveHead, Prune and PruneSettled. Anyone may read.
+// Four callers run at once. The Ledger lane calls Add, Build, Amend, MoveTo, Restore, Borrow, Backfill and
+// Freeze, and works on drafts. The Final lane calls Finalize, StillFinal, Shed, Prune and PruneSettled.
+// A fourth may call SaveSnapshot and SaveHead. Anyone may read.
 package store
 
 import (
@@ -40,7 +41,7 @@ type Options struct {
 	PieceAccounts int
 }
 
-// A Store is safe for the three callers that the package names.
+// A Store is safe for the callers that the package names.
 type Store struct {
 	chainID chain.Hash
 	rules   rules
@@ -70,6 +71,8 @@ type Store struct {
 
 	loanAllowance uint64
 
+	// saving is held to write or delete snapshots and saved heads. It comes before finalLane.
+	saving sync.Mutex
 	// finalLane is held for a whole call on the Final lane, so Restore can exclude it.
 	finalLane sync.Mutex
 	// finalMu is held briefly, to change the final state or to keep it still.

@@ -45,11 +45,11 @@ func (v *View) Piece(index uint64) (*SnapshotPiece, error) {
 func (b *Store) SavedHead() uint64 { return b.savedHead.Load() }
 
 // SaveHead writes a view in place of the last, so that a start need not execute the batches up to it, or have them.
-// It belongs to the Final lane. The file is only a shortcut, and goes once the final state has reached it.
+// Both states may move meanwhile. The file is only a shortcut, and goes once the final state has reached it.
 func (b *Store) SaveHead(v *View) error {
-	b.finalLane.Lock()
-	defer b.finalLane.Unlock()
-	if v.batch.Seq <= b.finalBlock.Tip.Seq {
+	b.saving.Lock()
+	defer b.saving.Unlock()
+	if v.batch.Seq <= b.finalAt().Seq {
 		return nil
 	}
 	runs := v.frozen.Runs()
@@ -59,15 +59,17 @@ func (b *Store) SaveHead(v *View) error {
 		return err
 	}
 	if old := b.savedHead.Swap(v.batch.Seq); old != 0 && old != v.batch.Seq {
-		return b.snapshots.dir.Remove(headName(old).String())
+		if err := b.snapshots.dir.Remove(headName(old).String()); err != nil {
+			return err
+		}
 	}
-	return nil
+	return b.dropSavedHead()
 }
 
-// dropSavedHead needs the Final lane.
+// dropSavedHead needs saving.
 func (b *Store) dropSavedHead() error {
 	seq := b.savedHead.Load()
-	if seq == 0 || seq > b.finalBlock.Tip.Seq {
+	if seq == 0 || seq > b.finalAt().Seq {
 		return nil
 	}
 	b.savedHead.Store(0)
