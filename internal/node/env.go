@@ -29,12 +29,12 @@ type env struct {
 	calls   sync.WaitGroup
 }
 
-var laneNames = [...]string{replica.Durable: "durable", replica.Ledger: "ledger", replica.Final: "final", replica.Parallel: "parallel"}
+var laneNames = [...]string{replica.Durable: "durable", replica.Ledger: "ledger", replica.Final: "final", replica.Saving: "saving", replica.Parallel: "parallel"}
 
 func newLanes() [replica.Parallel + 1]*lane {
 	return [...]*lane{
 		replica.Durable: newLane(1), replica.Ledger: newLane(1), replica.Final: newLane(1),
-		replica.Parallel: newLane(parallelWidth),
+		replica.Saving: newLane(1), replica.Parallel: newLane(parallelWidth),
 	}
 }
 

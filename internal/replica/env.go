@@ -24,6 +24,7 @@ const (
 	Durable  = jobs.Durable
 	Ledger   = jobs.Ledger
 	Final    = jobs.Final
+	Saving   = jobs.Saving
 	Parallel = jobs.Parallel
 )
 

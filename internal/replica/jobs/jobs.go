@@ -10,7 +10,8 @@ type Lane uint8
 const (
 	Durable  Lane = iota // the node's logs and the signer
 	Ledger               // the head state
-	Final                // the anchored state, snapshots and pruning
+	Final                // the anchored state and pruning
+	Saving               // snapshots and saved heads, which take too long for finality to wait
 	Parallel             // signatures, shards and reads for peers
 )
 

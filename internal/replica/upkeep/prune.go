@@ -63,21 +63,13 @@ func (m *Machine) within(block chain.Header, limit uint64) bool {
 // shed frees bytes at the cost of history, since a node that stops serves none.
 func (m *Machine) shed(bytes int64) {
 	maySnapshot, dropForgotten := m.hasRoomForSnapshot(), m.dropBatches(min(m.cfg.Chain.Oldest().Tip.Seq, m.mayPrune()), m.cfg.Spared(), m.cfg.OnlyBlocked())
-	m.tidy("make room on the disk", func() (uint64, error) {
-		// Batches from before a fetched snapshot are still on disk, though no block leads to them.
-		if err := dropForgotten(); err != nil {
-			return 0, err
-		}
-		return m.cfg.Store.Shed(bytes, maySnapshot)
-	})
-}
-
-// tidy runs a job on the snapshots, and then prunes up to the batch that it returns.
-func (m *Machine) tidy(what string, job func() (limit uint64, err error)) {
 	m.busy = true
 	var limit uint64
-	m.cfg.Jobs.Run(jobs.Final, what, func() (err error) {
-		limit, err = job()
+	m.cfg.Jobs.Run(jobs.Final, "make room on the disk", func() (err error) {
+		// Batches from before a fetched snapshot are still on disk, though no block leads to them.
+		if err = dropForgotten(); err == nil {
+			limit, err = m.cfg.Store.Shed(bytes, maySnapshot)
+		}
 		return err
 	}, func() {
 		m.busy = false

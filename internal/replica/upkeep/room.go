@@ -80,7 +80,7 @@ func (m *Machine) keepRoom(in Input) {
 	switch {
 	case short <= 0:
 		m.fruitless, m.replaceable = 0, 0
-	case !m.busy && !in.Installing && m.cfg.Clock.Every(&m.shedAt, shedEvery):
+	case !m.busy && !m.saving && !in.Installing && m.cfg.Clock.Every(&m.shedAt, shedEvery):
 		m.replaceable = m.cfg.Store.BytesBelow(m.mayPrune())
 		m.shedHarder(short)
 	}

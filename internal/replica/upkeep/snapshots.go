@@ -73,20 +73,57 @@ func endsStretch(last chain.BatchHeader, longest uint64, gap int64, headerOf fun
 	return false
 }
 
-func (m *Machine) snapshot() {
-	if m.hasRoomForSnapshot() {
-		m.tidy("write a snapshot", func() (uint64, error) {
-			err := disk.UnlessFull(m.cfg.Store.Snapshot())
-			return m.cfg.Store.PruneLimit(m.cfg.RetainBytes), err
-		})
+func (m *Machine) snapshotAtRest() {
+	m.busy = true
+	var still *store.Still
+	m.cfg.Jobs.Run(jobs.Final, "copy the anchored state", func() error {
+		still = m.cfg.Store.StillFinal()
+		return nil
+	}, func() {
+		m.busy = false
+		m.snapshot(still)
+	})
+}
+
+// snapshot writes a still, unless that is nil, and then prunes. If the disk falls behind, only the
+// newest waits. None does while room is short, or shedding might never get its turn.
+func (m *Machine) snapshot(still *store.Still) {
+	switch {
+	case still == nil:
+	case m.saving:
+		if !m.status.Shedding {
+			m.unsaved = still
+		}
+	case m.hasRoomForSnapshot():
+		var limit uint64
+		m.save("write a snapshot", func() error {
+			err := m.cfg.Store.SaveSnapshot(still)
+			limit = m.cfg.Store.PruneLimit(m.cfg.RetainBytes)
+			return err
+		}, func() { m.prune(min(limit, m.cfg.Chain.Final().Tip.Seq)) }) // the store may just have installed a fetched one
 	}
+}
+
+// save writes a file that may be left unwritten if it does not fit.
+func (m *Machine) save(what string, write func() error, done func()) {
+	m.saving = true
+	m.cfg.Jobs.Run(jobs.Saving, what, func() error { return disk.UnlessFull(write()) }, func() {
+		done()
+		m.saveNext()
+	})
+}
+
+func (m *Machine) saveNext() {
+	next := m.unsaved
+	m.saving, m.unsaved = false, nil
+	m.snapshot(next)
 }
 
 // saveHead writes the head state to disk if a start would otherwise take long to reach it: it rests on a loan,
 // or on many unanchored payments. It leaves a carry alone, since every payment waits for that.
 func (m *Machine) saveHead(in Input) {
 	tip := m.cfg.Chain.Head().Tip
-	if m.busy || in.Carrying || !in.AtTip || !m.cfg.Chain.BuildsOn(tip) {
+	if m.busy || m.saving || in.Carrying || !in.AtTip || !m.cfg.Chain.BuildsOn(tip) {
 		return
 	}
 	loan, counts := m.cfg.Chain.Loan()
@@ -105,13 +142,13 @@ func (m *Machine) saveHead(in Input) {
 	if !m.hasRoomForSnapshot() {
 		return
 	}
-	m.busy = true
+	m.saving = true
 	m.cfg.Freeze(tip, func(view *store.View) {
 		if view == nil {
-			m.busy = false
+			m.saveNext()
 			return
 		}
-		m.cfg.Jobs.Run(jobs.Final, "save the head state", func() error { return disk.UnlessFull(m.cfg.Store.SaveHead(view)) }, func() { m.busy = false })
+		m.save("save the head state", func() error { return m.cfg.Store.SaveHead(view) }, func() {})
 	})
 }
 

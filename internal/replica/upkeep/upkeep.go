@@ -1,5 +1,5 @@
-// Package upkeep owns the work of the Final lane. It moves the anchored state, takes snapshots, prunes
-// history and keeps the disk from filling, with one such job under way at a time.
+// Package upkeep owns the work of the Final and Saving lanes. It moves the anchored state, takes snapshots,
+// prunes history and keeps the disk from filling, with one such job under way on each lane.
 package upkeep
 
 import (
@@ -17,7 +17,8 @@ import (
 type Store interface {
 	BatchHeader(id chain.Hash) (chain.BatchHeader, bool)
 	Finalize(block chain.Header) error
-	Snapshot() error
+	StillFinal() *store.Still
+	SaveSnapshot(*store.Still) error
 	Snapshots() []chain.Height
 	SnapshotBytes() int64
 	SavedHead() uint64
@@ -74,10 +75,12 @@ type Input struct {
 	AtTip bool
 }
 
-// A Machine decides the next job of the Final lane.
+// A Machine decides the next job of each lane.
 type Machine struct {
-	cfg  Config
-	busy bool
+	cfg Config
+	// busy and saving say that the Final and the Saving lane have a job. unsaved is the snapshot that waits for the latter.
+	busy, saving bool
+	unsaved      *store.Still
 	// finalSince is when the anchored state last moved, and weighed the last block considered for a resting snapshot.
 	finalSince chain.Time
 	weighed    chain.Height
@@ -105,8 +108,8 @@ func (m *Machine) finalize(in Input) {
 	if m.busy || in.Installing || (in.Carrying && in.Executing) {
 		return
 	}
-	if m.restingSnapshotDue(in.Fork) {
-		m.snapshot()
+	if !m.saving && m.restingSnapshotDue(in.Fork) {
+		m.snapshotAtRest()
 		return
 	}
 	anchored := m.cfg.Anchor.Anchored()
@@ -121,7 +124,14 @@ func (m *Machine) finalize(in Input) {
 		m.cfg.Jobs.Fail(err)
 	}
 	m.busy = true
-	m.cfg.Jobs.Run(jobs.Final, "apply anchored batches", func() error { return m.cfg.Store.Finalize(block) }, func() {
+	var still *store.Still
+	m.cfg.Jobs.Run(jobs.Final, "apply anchored batches", func() error {
+		err := m.cfg.Store.Finalize(block)
+		if snapshot {
+			still = m.cfg.Store.StillFinal()
+		}
+		return err
+	}, func() {
 		m.busy = false
 		if block.Height <= m.cfg.Chain.Final().Height {
 			return // a fetched snapshot has overtaken it
@@ -130,8 +140,6 @@ func (m *Machine) finalize(in Input) {
 		m.cfg.Chain.Finalize(block)
 		m.finalSince = m.now()
 		m.cfg.Finalized(block)
-		if snapshot {
-			m.snapshot()
-		}
+		m.snapshot(still)
 	})
 }

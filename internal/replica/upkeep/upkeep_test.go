@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica/alarm"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/chainstate/chainstatetest"
+	"harbor.example/kestrel/internal/replica/jobs"
 	"harbor.example/kestrel/internal/replica/jobs/jobstest"
 )
 
@@ -35,13 +37,14 @@ type rig struct {
 	stored       int64
 	snapshots    []chain.Height
 	pauses       []bool
+	finalized    chain.Height
+	stills       map[*store.Still]chain.Height
 }
 
 func (r *rig) Checkpoint() chain.Header              { return r.made.Blocks[r.anchored] }
 func (r *rig) Anchored() []chain.Header              { return r.made.Blocks[:r.anchored+1] }
 func (r *rig) AnchoredAt(h chain.Height) (int, bool) { return int(h), int(h) <= r.anchored }
 
-func (r *rig) Finalize(chain.Header) error      { return nil }
 func (r *rig) Snapshots() []chain.Height        { return r.snapshots }
 func (r *rig) SnapshotBytes() int64             { return snapshotBytes }
 func (r *rig) BytesBelow(uint64) int64          { return r.stored }
@@ -57,14 +60,25 @@ func (r *rig) BatchHeader(id chain.Hash) (chain.BatchHeader, bool) {
 	return b.Header, b.Known()
 }
 
-func (r *rig) Snapshot() error {
-	r.snapshots = append(r.snapshots, r.known.Final().Height)
+func (r *rig) Finalize(block chain.Header) error {
+	r.finalized = block.Height
+	return nil
+}
+
+func (r *rig) StillFinal() *store.Still {
+	still := new(store.Still)
+	r.stills[still] = r.finalized
+	return still
+}
+
+func (r *rig) SaveSnapshot(still *store.Still) error {
+	r.snapshots = append(r.snapshots, r.stills[still])
 	return nil
 }
 
 func newRig(t *testing.T) *rig {
 	t.Helper()
-	r := &rig{queue: jobstest.New(), archived: blocks}
+	r := &rig{queue: jobstest.New(), archived: blocks, stills: map[*store.Still]chain.Height{}}
 	r.made, r.known = chainstatetest.New(blocks)
 	r.made.Commit(r.known, blocks)
 	for _, header := range r.made.Batches[1:] {
@@ -100,6 +114,29 @@ func TestTheAnchoredStateStopsForEachSnapshot(t *testing.T) {
 	r.anchor(9, 0)
 	if r.known.Final().Height != 9 || !slices.Equal(r.snapshots, []chain.Height{4, 8}) {
 		t.Errorf("block %d is final, with snapshots at %v", r.known.Final().Height, r.snapshots)
+	}
+}
+
+func TestBlocksBecomeFinalWhileASnapshotIsWritten(t *testing.T) {
+	r := newRig(t)
+	var writes []jobs.Job
+	r.m.cfg.SnapshotEvery, r.m.cfg.Jobs = 2, jobs.New(func(lane jobs.Lane, job jobs.Job) {
+		if lane == jobs.Saving {
+			writes = append(writes, job)
+		} else {
+			r.queue.Beside(job)
+		}
+	})
+	for height := 1; height <= 7; height++ {
+		if r.anchor(height, 0); int(r.known.Final().Height) != height {
+			t.Fatalf("block %d waits", height)
+		}
+	}
+	for i := 0; i < len(writes); i++ {
+		writes[i]()()
+	}
+	if !slices.Equal(r.snapshots, []chain.Height{2, 6}) {
+		t.Errorf("the slow disk got snapshots at %v, and not the first and the newest", r.snapshots)
 	}
 }
 
