@@ -11,6 +11,9 @@ import (
 // MaxPayments is the most payments that one POST /v1/payments may hold.
 const MaxPayments = 1000
 
+// MaxProofRows is the most rows that one proof can be asked to cover too. It keeps the URL within what gateways take.
+const MaxProofRows = 500
+
 // NewSenderHold is the longest that a node holds a post while it finds out whether a sender has just been paid.
 func NewSenderHold(g *chain.Genesis) time.Duration {
 	return min(max(3*g.BlockInterval, time.Second), 20*time.Second)

@@ -126,13 +126,10 @@ func hashReceipts(leaves []Hash, body []byte, ids []Hash) {
 	})
 }
 
-// ReceiptTree builds the tree under ReceiptsRoot from the batch's Claims.
-func (b *Batch) ReceiptTree(claims []Claim) MerkleTree {
-	leaves := make([]Hash, len(claims))
-	for i := range claims {
-		leaves[i] = claims[i].Digest
-	}
-	hashReceipts(leaves, b.Body, leaves)
+// ReceiptTree builds the tree under ReceiptsRoot.
+func (b *Batch) ReceiptTree(chainID Hash) MerkleTree {
+	leaves := make([]Hash, b.Len())
+	hashReceipts(leaves, b.Body, b.IDs(chainID))
 	return NewMerkleTree(leaves)
 }
 

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"crypto/sha256"
+	"math/bits"
 
 	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/base/manyhash"
@@ -86,4 +87,44 @@ func MerkleRoot(leaf Hash, index uint64, path []Hash) (root Hash, ok bool) {
 		index >>= 1
 	}
 	return leaf, index == 0
+}
+
+// MerkleHeight returns the length of each path in a tree of so many leaves.
+func MerkleHeight(leaves uint32) int { return bits.Len32(max(leaves, 1) - 1) }
+
+// Node returns the node at a depth above the leaves, or the zero hash if the tree has none there.
+func (t MerkleTree) Node(depth int, index uint32) Hash {
+	if depth >= len(t) {
+		return Hash{}
+	}
+	return nodeAt(t[depth], int(index))
+}
+
+// A MerkleNode is a hash and its place in its level.
+type MerkleNode struct {
+	Index uint32
+	Hash  Hash
+}
+
+// MerkleJoin returns the nodes that lie height levels above some leaves, whose indexes must rise. It overwrites the leaves.
+// It asks for each sibling that they don't give, level by level and from left to right. For one leaf, those are its path.
+func MerkleJoin(level []MerkleNode, height int, sibling func(depth int, index uint32) Hash) []MerkleNode {
+	for depth := range height {
+		parents := level[:0]
+		for i := 0; i < len(level); i++ {
+			node := level[i]
+			switch {
+			case node.Index&1 == 1:
+				node.Hash = MerkleParent(sibling(depth, node.Index-1), node.Hash)
+			case i+1 < len(level) && level[i+1].Index == node.Index+1:
+				i++
+				node.Hash = MerkleParent(node.Hash, level[i].Hash)
+			default:
+				node.Hash = MerkleParent(node.Hash, sibling(depth, node.Index+1))
+			}
+			parents = append(parents, MerkleNode{node.Index / 2, node.Hash})
+		}
+		level = parents
+	}
+	return level
 }

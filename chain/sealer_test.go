@@ -52,7 +52,7 @@ func TestHashingTogetherMatchesHashingOneByOne(t *testing.T) {
 		if grown := sealer.Seal(chain.BatchRef{}, 0, body, ids, chain.Hash{}); grown.Header != want || whole.Header != want {
 			t.Fatalf("a batch of %d has the wrong header", count)
 		}
-		if !slices.Equal(whole.IDs(chainID), ids) || whole.ReceiptTree(whole.Claims(chainID)).Root() != want.ReceiptsRoot {
+		if !slices.Equal(whole.IDs(chainID), ids) || whole.ReceiptTree(chainID).Root() != want.ReceiptsRoot {
 			t.Fatalf("a batch of %d has the wrong IDs or tree", count)
 		}
 	}

@@ -8,8 +8,6 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 )
@@ -45,9 +43,6 @@ type Page struct {
 	// FromHeight is the first block that the node has. Above 1, there may be older payments than it can list.
 	FromHeight chain.Height `json:"from_height"`
 }
-
-// proofsAtOnce hides the round trips of a page's proofs without crowding the node.
-const proofsAtOnce = 8
 
 // History returns a page of an account's payments, each checked against its proof and against the cursor.
 // A page that reaches the newest payments comes from a node that is up to date, and one that
@@ -152,31 +147,6 @@ func (c *Client) historyAt(ctx context.Context, node string, q Query, known floo
 		return Page{}, plain(err)
 	}
 	return page, q.checkOrder(page)
-}
-
-func (c *Client) proveRows(ctx context.Context, node string, want Firmness, belongs func(*chain.Payment) bool, rows []api.AccountPayment, proved *provedRows) ([]Outcome, error) {
-	listed := map[chain.Hash]bool{}
-	for _, row := range rows {
-		id := row.Payment.ID(c.ChainID())
-		if listed[id] || !belongs(&row.Payment) {
-			return nil, fmt.Errorf("it lists payment %s twice, or under the wrong account", id)
-		}
-		listed[id] = true
-	}
-	outcomes := make([]Outcome, len(rows))
-	proofs, ctx := errgroup.WithContext(ctx)
-	proofs.SetLimit(proofsAtOnce)
-	for i, row := range rows {
-		proofs.Go(func() (err error) {
-			id := row.Payment.ID(c.ChainID())
-			outcomes[i], err = proved.get(id, func() (Outcome, error) { return c.prove(ctx, node, id) })
-			if err == nil && !want.metBy(outcomes[i].Receipt.Status) {
-				return fmt.Errorf("it lists payment %s as final, but proves only %s", id, outcomes[i].Receipt.Status)
-			}
-			return err
-		})
-	}
-	return outcomes, proofs.Wait()
 }
 
 // checkOrder makes sure that the proven places of a page lead from the query's cursor to the

@@ -14,29 +14,32 @@ type provedRows struct {
 	// most is 0 for no limit.
 	most int
 	mu   sync.Mutex
-	rows map[chain.Hash]Outcome
+	rows map[chain.Hash]*Outcome
 }
 
-func (p *provedRows) get(id chain.Hash, prove func() (Outcome, error)) (Outcome, error) {
+func (p *provedRows) get(id chain.Hash) (outcome Outcome, known bool) {
 	p.mu.Lock()
-	outcome, known := p.rows[id]
-	p.mu.Unlock()
-	if !known {
-		var err error
-		if outcome, err = prove(); err != nil || !outcome.Receipt.Status.Settled() || outcome.Receipt.Batch.IsZero() {
-			return outcome, err
-		}
-		p.keep(outcome)
+	defer p.mu.Unlock()
+	if kept := p.rows[id]; kept != nil {
+		return kept.unshared(), true
 	}
-	outcome.Payment, outcome.Block = new(*outcome.Payment), new(*outcome.Block) // callers may change theirs
-	return outcome, nil
+	return Outcome{}, false
 }
 
 func (p *provedRows) keep(outcome Outcome) {
+	if !outcome.Receipt.Status.Settled() || outcome.Receipt.Batch.IsZero() {
+		return
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.rows == nil || len(p.rows) == p.most {
-		p.rows = map[chain.Hash]Outcome{}
+		p.rows = map[chain.Hash]*Outcome{}
 	}
-	p.rows[outcome.Receipt.ID] = outcome
+	p.rows[outcome.Receipt.ID] = new(outcome.unshared())
+}
+
+// unshared returns a copy, since callers may change theirs.
+func (o Outcome) unshared() Outcome {
+	o.Payment, o.Block = new(*o.Payment), new(*o.Block)
+	return o
 }

@@ -87,10 +87,14 @@ type saidReceipt struct {
 
 func isOpen(s chain.Status) bool { return s == chain.StatusPending || s == chain.StatusReverted }
 
+func proofURL(node string, id chain.Hash) string {
+	return fmt.Sprintf("%s/v1/payments/%s/proof?headers=%d", node, id, headersInProof)
+}
+
 // prove gets a proof from one node and checks it.
 func (c *Client) prove(ctx context.Context, node string, id chain.Hash) (Outcome, error) {
 	var p receiptproof.Proof
-	if err := c.call(ctx, fmt.Sprintf("%s/v1/payments/%s/proof?headers=%d", node, id, headersInProof), 0, nil, &p); err != nil {
+	if err := c.call(ctx, proofURL(node, id), 0, nil, &p); err != nil {
 		return Outcome{}, err
 	}
 	return c.verify(ctx, node, &p, id)

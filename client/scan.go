@@ -71,32 +71,31 @@ func (c *Client) FinalCursor(ctx context.Context) (string, error) {
 }
 
 func (c *Client) outcomesIn(ctx context.Context, node string, header *chain.BatchHeader, wanted func(*chain.Payment) bool) ([]Outcome, error) {
-	ids, err := c.paymentsIn(ctx, node, header, wanted)
-	outcomes := make([]Outcome, len(ids))
-	for i := 0; i < len(ids) && err == nil; i++ {
-		outcomes[i], err = c.proveFirm(ctx, node, ids[i], Final)
+	rows, err := c.paymentsIn(ctx, node, header, wanted)
+	if err != nil {
+		return nil, err
 	}
-	return outcomes, err
+	return c.proveRows(ctx, node, Final, wanted, rows, &c.rows)
 }
 
 // A rawBody is an answer that is no JSON, and whose length is known.
 type rawBody []byte
 
-// paymentsIn downloads a batch, and returns the IDs of its wanted payments.
-func (c *Client) paymentsIn(ctx context.Context, node string, header *chain.BatchHeader, wanted func(*chain.Payment) bool) (ids []chain.Hash, err error) {
+// paymentsIn downloads a batch, and returns its wanted payments with their IDs and places.
+func (c *Client) paymentsIn(ctx context.Context, node string, header *chain.BatchHeader, wanted func(*chain.Payment) bool) (rows []api.AccountPayment, err error) {
 	if header.Count == 0 {
 		return nil, nil
 	}
-	batch := chain.Batch{Body: make([]byte, int(header.Count)*chain.EntrySize)}
-	if err := c.call(ctx, fmt.Sprintf("%s/v1/batches/%s/body", node, header.ID()), 0, nil, rawBody(batch.Body)); err != nil {
+	id, batch := header.ID(), chain.Batch{Body: make([]byte, int(header.Count)*chain.EntrySize)}
+	if err := c.call(ctx, fmt.Sprintf("%s/v1/batches/%s/body", node, id), 0, nil, rawBody(batch.Body)); err != nil {
 		return nil, err
 	} else if sha256.Sum256(batch.Body) != header.BodyHash {
 		return nil, chain.ErrWrongBody
 	}
 	for i := range batch.Len() {
 		if p := batch.Payment(i); wanted(&p) {
-			ids = append(ids, p.ID(c.ChainID()))
+			rows = append(rows, api.AccountPayment{Payment: p, Receipt: chain.Receipt{ID: p.ID(c.ChainID()), Batch: id, Index: uint32(i)}})
 		}
 	}
-	return ids, nil
+	return rows, nil
 }

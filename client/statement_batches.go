@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 )
 
@@ -38,12 +39,13 @@ func (g *gathering) checkBatches(ctx context.Context) error {
 }
 
 func (g *gathering) checkBatch(ctx context.Context, header *chain.BatchHeader) error {
-	var ids []chain.Hash
+	var rows []api.AccountPayment
 	err := g.fromAny(ctx, func(node string) (err error) {
-		ids, err = g.paymentsIn(ctx, node, header, Query{Account: g.address}.wants)
+		rows, err = g.paymentsIn(ctx, node, header, Query{Account: g.address}.wants)
 		return err
 	})
-	for _, id := range ids {
+	for i := range rows {
+		id := rows[i].Receipt.ID
 		if _, listed := g.rows[id]; !listed {
 			return fmt.Errorf("%w: payment %s is in batch %d", errLeftOut, id, header.Seq)
 		}

@@ -12,6 +12,8 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
+const firstPage, largestPage = 100, 1000
+
 var errLeftOut = errors.New("the only node that keeps the span has left a payment out of its list")
 
 // A gathering joins several nodes' lists of an account's final payments, back to a time.
@@ -31,6 +33,8 @@ type gathering struct {
 type list struct {
 	cursor string
 	ended  bool
+	// limit is that of the next page. It grows while pages arrive, so a short span or a slow link costs little.
+	limit int
 	// short says why the node does not reach back far enough, if it does not.
 	short error
 }
@@ -88,7 +92,8 @@ func (g *gathering) read(ctx context.Context, node string) error {
 		if time.Now().After(end) {
 			return errors.New("its list is still being read")
 		}
-		q := Query{Account: g.address, FinalOnly: true, NewestFirst: true, Cursor: l.cursor}
+		q := Query{Account: g.address, FinalOnly: true, NewestFirst: true, Cursor: l.cursor, Limit: max(l.limit, firstPage)}
+		l.limit = 0
 		page, err := g.historyAt(ctx, node, q, floor{final: g.block.Height}, g.proved)
 		if hasCode(err, api.CodeGone) {
 			l.cursor = "" // it pruned the rest meanwhile, and will say where it starts now
@@ -96,6 +101,7 @@ func (g *gathering) read(ctx context.Context, node string) error {
 		if err != nil {
 			return err
 		}
+		l.limit = min(2*q.Limit, largestPage)
 		for _, outcome := range page.Outcomes {
 			if outcome.Receipt.Time < g.since {
 				l.ended = true

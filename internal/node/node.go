@@ -153,11 +153,12 @@ func (n *node) start(ctx context.Context) error {
 	}
 	n.tasks.Go(func() error { return n.stopOnDamage(ctx) })
 	n.tasks.Go(func() error { return n.watchDisk(ctx) })
+	connections := n.home.Config.Limits.APIConnections
 	api := httpapi.New(ctx, httpapi.Config{
 		Key: n.home.Key.Public(), DataDir: n.home.Path(home.DataDir),
 		Genesis: n.home.Genesis, Store: n.store, Pool: n.pool, History: n.history, Verifier: keys.Verifier{},
 		Now: n.clock.now, Wake: n.loop.wake, Metrics: n.metrics.handler(), Observe: n.metrics.observeRequest,
-		Limits:   httpapi.Limits{Waiters: httpapi.WaitersAmong(n.home.Config.Limits.APIConnections)},
+		Limits:   httpapi.Limits{Waiters: httpapi.WaitersAmong(connections), Streams: httpapi.StreamsAmong(connections)},
 		Sentries: n.home.Config.Peers.Sentries(), Keeper: n.keeper, Contact: n.loop.contact, Log: n.log,
 		AnchorURL: n.home.Config.Anchor.URL, AnchorGroup: anchor.anchor.Group,
 		OnLoop: func(ctx context.Context, f func(httpapi.Replica)) error {

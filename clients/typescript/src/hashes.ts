@@ -54,3 +54,14 @@ export function merkleRoot(leaf: Hex, index: bigint, path: Hex[]): Hex {
     leaf,
   );
 }
+
+/** Returns the root above leaves whose indexes rise. The siblings that they don't give come level by level, from left to right. */
+export function merkleJoin(leaves: { index: bigint; hash: Hex }[], count: bigint, siblings: Hex[]): Hex | undefined {
+  let [level, used] = [new Map(leaves.map(({ index, hash }) => [index, hash])), 0];
+  for (let width = count; width > 1n; width = (width + 1n) / 2n) {
+    const [children, parents] = [level, new Set([...level.keys()].map((index) => index / 2n))];
+    const child = (index: bigint) => children.get(index) ?? siblings[used++] ?? zero;
+    level = new Map([...parents].map((index) => [index, digest("\x01", [child(2n * index), child(2n * index + 1n)])]));
+  }
+  return used === siblings.length ? level.get(0n) : undefined;
+}

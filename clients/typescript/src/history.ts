@@ -1,13 +1,14 @@
 // An account's anchored payments. Every row is proven, but that none is missing is one node's word.
 
 import * as v from "valibot";
+import { headersInProof } from "./ancestry.js";
 import type { Chain } from "./chain.js";
 import { ensure } from "./errors.js";
 import { paymentID } from "./hashes.js";
 import type { Node } from "./node.js";
-import type { Proven } from "./proof.js";
-import { isSettled, prove } from "./receipts.js";
-import { type Hex, list, Payment, Uint } from "./shapes.js";
+import { type Proven, type Row, verifyRows } from "./proof.js";
+import { checkProof, isSettled, prove } from "./receipts.js";
+import { Hash, type Hex, list, Payment, Proof, Uint } from "./shapes.js";
 
 export interface HistoryQuery {
   /** The last page's next. It holds on every node, through resets and restarts. */
@@ -30,10 +31,13 @@ export interface HistoryPage {
 }
 
 const Listed = v.object({ payment: Payment });
-const Page = v.object({ payments: list(Listed), next: v.string(), more: v.boolean(), from_height: Uint });
+/** A receipt only says which proof to ask for, so a row with none is proven alone. */
+const Placed = v.object({ payment: Payment, receipt: v.optional(v.object({ batch: Hash, index: Uint })) });
+const Page = v.object({ payments: list(Placed), next: v.string(), more: v.boolean(), from_height: Uint });
 
 /** A browser has six connections to a node, and other calls need some. */
 const atOnce = 4;
+const rowsInProof = 500;
 
 const position = (seq: bigint, index: bigint) => (seq << 32n) + index;
 
@@ -53,10 +57,16 @@ export async function pageAt(chain: Chain, node: Node, address: Hex, query: Hist
     signal,
   );
   ensure(said.payments.length <= limit, "its page is longer than was asked for");
-  const payments = said.payments.map(({ payment }) => payment).filter((p) => !known?.has(paymentID(chain.genesis.chainID, p)));
-  const rows: Proven[] = [];
-  for (let from = 0; from < payments.length; from += atOnce)
-    rows.push(...(await Promise.all(payments.slice(from, from + atOnce).map((p) => proveEntered(chain, node, p, signal)))));
+  const listed = said.payments.map(({ payment, receipt }) => ({
+    id: paymentID(chain.genesis.chainID, payment),
+    payment,
+    index: 0n,
+    ...receipt,
+  }));
+  const unknown = listed.filter(({ id }) => !known?.has(id));
+  const [runs, rows] = [runsOf(unknown), [] as Proven[]];
+  for (let from = 0; from < runs.length; from += atOnce)
+    rows.push(...(await Promise.all(runs.slice(from, from + atOnce).map((run) => proveRun(chain, node, run, signal)))).flat());
   ensure(
     rows.every(({ payment, status }) => isSettled(status) && (payment.from === address || (payment.to === address && !sentOnly))),
     "it lists a payment that is not anchored, or is another account's",
@@ -70,6 +80,35 @@ export async function pageAt(chain: Chain, node: Node, address: Hex, query: Hist
     "its page is out of order",
   );
   return { covers, page: { rows, next: said.next, more: said.more, fromHeight: said.from_height } satisfies HistoryPage };
+}
+
+/** Neighbouring rows of a page that share a batch, and so a proof. */
+interface Run {
+  first: Row & { batch?: Hex };
+  others: Row[];
+}
+
+function runsOf(rows: Run["first"][]): Run[] {
+  const runs: Run[] = [];
+  for (const row of rows) {
+    const run = runs.at(-1);
+    if (row.batch && run?.first.batch === row.batch && run.others.length < rowsInProof) run.others.push(row);
+    else runs.push({ first: row, others: [] });
+  }
+  return runs;
+}
+
+/** Checks the first row as any other payment, and the rest against the batch that this proves. It keeps their order. */
+async function proveRun(chain: Chain, node: Node, { first, others }: Run, signal: AbortSignal): Promise<Proven[]> {
+  if (!others.length) return [await proveEntered(chain, node, first.payment, signal)];
+  const rising = others.toSorted((a, b) => Number(a.index - b.index));
+  ensure(new Set(others.map(({ index }) => index)).size === others.length, "its page is out of order");
+  const wanted = `headers=${headersInProof}&rows=${rising.map(({ index }) => index).join()}`;
+  const { said } = await node.ask(`/v1/payments/${first.id}/proof?${wanted}`, Proof, signal);
+  const { proven } = await checkProof(chain, node, said, signal, first.id);
+  ensure(proven.place, "it gave a payment that is in no block");
+  const byIndex = new Map(verifyRows(said, proven.block, rising).map((row) => [row.place?.index, row]));
+  return [proven, ...others.flatMap(({ index }) => byIndex.get(index) ?? [])];
 }
 
 /** Asks one node for the payment that used a sender's nonce. */

@@ -4,7 +4,19 @@ import * as v from "valibot";
 import { type BatchRef, notAncestor } from "./ancestry.js";
 import { ensure } from "./errors.js";
 import type { Genesis } from "./genesis.js";
-import { batchID, blockHash, digest, entryHash, merkleRoot, paymentID, ranked, setHash, termsHash, voteHash } from "./hashes.js";
+import {
+  batchID,
+  blockHash,
+  digest,
+  entryHash,
+  merkleJoin,
+  merkleRoot,
+  paymentID,
+  ranked,
+  setHash,
+  termsHash,
+  voteHash,
+} from "./hashes.js";
 import { signed } from "./key.js";
 import { byAccount, byRival, byTable, reasons } from "./reasons.js";
 import {
@@ -94,10 +106,41 @@ function verifyFact(genesis: Genesis, proof: Proof, id: Hex, batch: Batch): Omit
     ensure(included !== id, "the rival is not a different payment");
     return { status: "dropped", reason: byRival(payment, rival, second, paid), rival };
   }
-  const place = { batch: batchID(batch), seq: batch.seq, index, time: batch.time };
+  return entered({ batch: batchID(batch), seq: batch.seq, index, time: batch.time }, paid, opened);
+}
+
+function entered(place: NonNullable<Proven["place"]>, paid: boolean, opened?: boolean): Omit<Proven, "id" | "payment" | "block"> {
   return paid
     ? { status: "final", place, ...(opened && { opened }) }
     : { status: "dropped", reason: "insufficient_funds", place };
+}
+
+/** A node's word that a payment has a place in some batch. The ID is the caller's own hash of the payment. */
+export interface Row {
+  id: Hex;
+  payment: Payment;
+  index: bigint;
+}
+
+/** Returns what an anchored proof shows of more rows of its batch. They count only if verifyProof has given that block for it. */
+export function verifyRows(proof: Proof, block: Header, rows: Row[]): Proven[] {
+  const [batch] = proof.batches;
+  ensure(proof.anchored, "it lists a payment that is not anchored");
+  ensure(batch && proof.rows?.results.length === rows.length, "the proof does not cover the rows that were asked for");
+  const { results, siblings } = proof.rows;
+  ensure(
+    rows.every(({ index }, i) => index < batch.count && index > (rows[i - 1]?.index ?? -1n)),
+    "a payment is out of its place in the batch",
+  );
+  const leaves = rows.map(({ id, index }, i) => ({ index, hash: digest("kestrel/receipt", [id], [BigInt(results.charAt(i))]) }));
+  ensure(merkleJoin(leaves, batch.count, siblings) === batch.receipts_root, "the rows do not lead to the batch's receipts root");
+  const place = { batch: batchID(batch), seq: batch.seq, time: batch.time };
+  return rows.map(({ id, payment, index }, i) => ({
+    id,
+    payment,
+    block,
+    ...entered({ ...place, index }, results[i] !== "0", results[i] === "2"),
+  }));
 }
 
 function verifyBatches(first: Batch, later: Batch[], { tip }: Header): BatchRef {

@@ -108,6 +108,7 @@ export const Proof = v.object({
   ),
   account: v.optional(AccountProof),
   orders: v.optional(OrderProof),
+  rows: v.optional(v.object({ results: v.pipe(v.string(), v.regex(/^[012]*$/)), siblings: list(Hash) })),
   batches: list(Batch),
   certificate: v.optional(Certificate),
   anchored: v.optional(Entry),

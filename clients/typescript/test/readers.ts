@@ -5,10 +5,11 @@ import type { Chain } from "../src/chain.js";
 import { ensure } from "../src/errors.js";
 import { events } from "../src/events.js";
 import { retry } from "../src/failover.js";
-import { batchID } from "../src/hashes.js";
+import { batchID, digest, zero } from "../src/hashes.js";
 import { sleep } from "../src/http.js";
 import { Node } from "../src/node.js";
-import { Anything, type Batch, toJSON } from "../src/shapes.js";
+import { type Row, verifyRows } from "../src/proof.js";
+import { Anything, type Batch, type Header, type Proof, toJSON } from "../src/shapes.js";
 
 const hash = (n: number) => n.toString(16).padStart(64, "0");
 const patienceMs = 1000;
@@ -44,6 +45,31 @@ export const cases: Record<string, (signal: AbortSignal) => Promise<void>> = {
   async "an answer that keeps coming is waited for"(signal) {
     await mockNode(() => [..."[1, 2, 3, 4, 5, 6, 7]"], patienceMs / 10).ask("/", Anything, signal);
     ensure(await fails(mockNode(() => ["["], 0, true).ask("/", Anything, signal)), "a silent node was believed");
+  },
+
+  async "rows that share a proof can't be doctored"() {
+    const leaf = (result: number) => digest("kestrel/receipt", [hash(result)], [BigInt(result)]);
+    const join = (left: string, right: string) => digest("\x01", [left, right]);
+    const [receipts_root, count] = [join(join(leaf(0), leaf(1)), join(leaf(2), zero)), 3n];
+    const batches = [{ parent: zero, seq: 1n, time: 1n, count, body_hash: zero, receipts_root, ledger_root: zero }];
+    const row = (id: number, index = id) => ({ id: hash(id), index: BigInt(index) }) as Row;
+    const show = async (rows: Row[], results = "02", siblings = [leaf(1), zero], signed: object = { anchored: {} }) =>
+      verifyRows({ batches, rows: { results, siblings }, ...signed } as Proof, {} as Header, rows);
+    const honest = [row(0), row(2)];
+    const shown = (await show(honest)).map(({ status, opened = false }) => `${status} ${opened}`).join();
+    ensure(shown === "dropped false,final true", shown);
+    const lies = {
+      forged: () => show([row(0), row(7, 2)]),
+      reordered: () => show([row(2), row(0)], "20", [zero, leaf(1)]),
+      "repeated place": () => show([row(0), row(7, 2), row(2)], "012"),
+      "beyond the tree": () => show([...honest, row(7, 4)], "021", [leaf(1), zero, zero, zero]),
+      missing: () => show(honest, "0"),
+      "paid after all": () => show(honest, "12"),
+      "no opening fee": () => show(honest, "01"),
+      "a missing sibling": () => show(honest, "02", [leaf(1)]),
+      "only committed": () => show(honest, "02", undefined, { certificate: {} }),
+    };
+    for (const [name, lie] of Object.entries(lies)) ensure(await fails(lie()), `${name} was believed`);
   },
 
   async "a gateway's 429 is obeyed"(signal) {

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -82,8 +83,8 @@ type server struct {
 	summary func() history.Chain
 
 	// Each kind of call has a lane of its own, so a storm of one leaves the others alone.
-	lookups, payments, blocks, reports, feeds, scrapes, probes *lane
-	waiters, streams, uploads, downloads                       *intake.Quota
+	lookups, payments, blocks, balances, proofs, reports, feeds, scrapes, probes *lane
+	waiters, streams, uploads, downloads                                         *intake.Quota
 
 	room       room
 	company    company
@@ -92,6 +93,8 @@ type server struct {
 	// sweeps spaces out the walks of what is pending, in case the pool really holds it all.
 	sweeps    rate.Sometimes
 	encodings *cache
+	evidence  *cache
+	logView   atomic.Pointer[logView]
 	last      lastOverview
 	lastGroup lastGroup
 	vitals    vitals
@@ -113,11 +116,11 @@ func (s *server) routes() []route {
 		{post, "/v1/payments", s.payments, false, s.inContact(s.postPayments)},
 		{post, "/v1/orders", s.payments, false, s.inContact(s.postOrder)},
 		{get, "/v1/payments/{id}", s.lookups, false, s.getReceipt},
-		{get, "/v1/payments/{id}/proof", s.reports, false, s.getProof},
+		{get, "/v1/payments/{id}/proof", s.proofs, false, s.getProof},
 		{get, "/v1/payments/{id}/details", s.lookups, false, s.getDetails},
 		{get, "/v1/rules/proof", s.reports, false, s.getRulesProof},
 		{get, "/v1/accounts/{address}", s.lookups, false, s.getAccount},
-		{get, "/v1/accounts/{address}/proof", s.reports, false, s.getAccountProof},
+		{get, "/v1/accounts/{address}/proof", s.balances, false, s.getAccountProof},
 		{get, "/v1/accounts/{address}/payments", s.reports, false, s.getAccountPayments},
 		{get, "/v1/accounts/{address}/orders", s.reports, false, s.getOrders},
 		{get, "/v1/accounts/{address}/orders/{key}", s.reports, false, s.getOrder},
@@ -182,7 +185,9 @@ func newServer(ctx context.Context, cfg Config) *server {
 		lookups:   newLane("lookups", limits.LookupsPerSecond, 2*limits.Workers),
 		payments:  newLane("payment posts", limits.PostsPerSecond, limits.Workers),
 		blocks:    newLane("reads of blocks and batches", limits.BlocksPerSecond, limits.Workers),
-		reports:   newLane("proofs and reports", limits.ReportsPerSecond, limits.Workers),
+		balances:  newLane("proofs of balances", limits.BalancesPerSecond, limits.Workers),
+		proofs:    newLane("proofs of payments", limits.ProofsPerSecond, limits.Workers),
+		reports:   newLane("pages and reports", limits.ReportsPerSecond, limits.Workers),
 		feeds:     newLane("payment events", limits.LookupsPerSecond, limits.Workers),
 		scrapes:   newLane("metrics scrapes", scrapesPerSecond, 4),
 		probes:    newLane("health checks", probesPerSecond, 1),
@@ -192,6 +197,7 @@ func newServer(ctx context.Context, cfg Config) *server {
 		downloads: intake.NewQuota(limits.DownloadBytes, "bytes of answers being sent"),
 		sweeps:    rate.Sometimes{Interval: time.Second},
 		encodings: newCache(cacheBytes),
+		evidence:  newCache(evidenceBytes),
 
 		watchlists: watchlists{most: limits.Watched, quota: intake.NewQuota(limits.Watched, "watched addresses"), byID: map[string]*watchlist{}},
 	}

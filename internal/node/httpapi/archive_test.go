@@ -73,7 +73,7 @@ func TestAnArchiveAnswersAsIfNothingWerePruned(t *testing.T) {
 	began := n.Now
 	paths := []string{"/v1/outlines/0", "/v1/outlines/2"}
 	for _, p := range n.varyHistory() {
-		paths = append(paths, n.path(p), n.path(p)+"/details", n.path(p)+"/proof", fmt.Sprintf("/v1/accounts/%s/nonces/%d", p.From, p.Nonce))
+		paths = append(paths, n.path(p), n.path(p)+"/details", n.path(p)+"/proof", n.path(p)+"/proof?rows=1", fmt.Sprintf("/v1/accounts/%s/nonces/%d", p.From, p.Nonce))
 	}
 	for _, block := range n.Blocks[1:] {
 		paths = append(paths, fmt.Sprint("/v1/blocks/", block.Header.Height), fmt.Sprint("/v1/blocks/", block.Header.Hash()), fmt.Sprintf("/v1/batches/%s/body", block.Header.Tip.ID))

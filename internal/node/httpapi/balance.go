@@ -5,8 +5,6 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 	"harbor.example/kestrel/internal/payments/store"
 )
@@ -38,18 +36,4 @@ func (s *server) getAccountProof(c *call) error {
 
 func errNoAccount(address chain.Key) error {
 	return api.Refuse(api.CodeNoProof, "%s has no account in the final state, and an account's absence can't be proved", address)
-}
-
-// entryFor returns the anchor's entry for a final block, or nil for the genesis block.
-func (s *server) entryFor(c *call, height chain.Height) (entry *anchor.Entry, err error) {
-	if height == 0 {
-		return nil, nil
-	}
-	if err := s.OnLoop(c.r.Context(), func(r Replica) { entry = r.Anchor().ProofOf(height) }); err != nil {
-		return nil, errStopping
-	}
-	if entry == nil {
-		return nil, history.ErrBusy
-	}
-	return entry, nil
 }

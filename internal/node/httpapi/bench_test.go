@@ -20,7 +20,7 @@ import (
 func BenchmarkCalls(b *testing.B) {
 	const unlimited = 1 << 30
 	n := newTestNode(b, func(cfg *Config) {
-		cfg.Limits = Limits{LookupsPerSecond: unlimited, PostsPerSecond: unlimited, BlocksPerSecond: unlimited, ReportsPerSecond: unlimited}
+		cfg.Limits = Limits{LookupsPerSecond: unlimited, PostsPerSecond: unlimited, BlocksPerSecond: unlimited, ReportsPerSecond: unlimited, ProofsPerSecond: unlimited}
 	})
 	var payments []chain.Payment
 	for i := range 4000 {

@@ -9,18 +9,21 @@ import (
 const (
 	// cacheBytes holds the last few seconds' batches, which every client that follows the chain asks for.
 	cacheBytes = 16 << 20
+	// evidenceBytes holds what the proofs of some 30 million payments share.
+	evidenceBytes = 32 << 20
 	// itemBytes is what an item costs besides its value, so that empty ones count too.
 	itemBytes = 512
 )
 
-// A form is something worked out from a batch.
+// A form is something worked out from a batch, or a block's certificate.
 type form uint8
 
 const (
 	asJSON form = iota
 	asResults
 	asListing
-	asTree
+	asTops
+	asCertificate
 	asPayees
 )
 
@@ -67,13 +70,16 @@ func (c *cache) put(key cacheKey, value any, size int) {
 
 // cached returns a form of a batch, and takes a worker only if it must be built.
 func cached[T any](s *server, c *call, id chain.Hash, form form, build func(*chain.Batch) (value T, size int)) (value T, err error) {
-	key := cacheKey{id, form}
-	value, held := s.encodings.get(key).(T)
+	key, kept := cacheKey{id, form}, s.encodings
+	if form == asTops { // one large batch in JSON would push them all out
+		kept = s.evidence
+	}
+	value, held := kept.get(key).(T)
 	if held {
 		return value, nil
 	}
 	err = c.work(func() error {
-		if value, held = s.encodings.get(key).(T); held { // built while this call queued
+		if value, held = kept.get(key).(T); held { // built while this call queued
 			return nil
 		}
 		batch, err := s.batch(id)
@@ -82,7 +88,7 @@ func cached[T any](s *server, c *call, id chain.Hash, form form, build func(*cha
 		}
 		var size int
 		value, size = build(batch)
-		s.encodings.put(key, value, size)
+		kept.put(key, value, size)
 		return nil
 	})
 	return value, err

@@ -19,7 +19,7 @@ type Limits struct {
 	// Workers is how many calls of one kind use a core at once.
 	Workers int
 	// Calls a second, of each kind.
-	LookupsPerSecond, PostsPerSecond, BlocksPerSecond, ReportsPerSecond int
+	LookupsPerSecond, PostsPerSecond, BlocksPerSecond, ReportsPerSecond, BalancesPerSecond, ProofsPerSecond int
 	// The bytes of all the bodies being received, and of all the large answers being sent.
 	UploadBytes, DownloadBytes int64
 	// Watched bounds the addresses of all watchlists.
@@ -30,8 +30,9 @@ type Limits struct {
 func DefaultLimits() Limits {
 	cores := runtime.GOMAXPROCS(0)
 	return Limits{
-		Waiters: 50_000, Streams: 1024, Workers: max(1, cores/2),
+		Waiters: 50_000, Streams: 2500 * cores, Workers: max(1, cores/2),
 		LookupsPerSecond: 5000 * cores, PostsPerSecond: 3000 * cores, BlocksPerSecond: 2000 * cores, ReportsPerSecond: 1000 * cores,
+		BalancesPerSecond: 6000 * cores, ProofsPerSecond: 3000 * cores,
 		UploadBytes: 64 << 20, DownloadBytes: 128 << 20, Watched: 4 * api.MaxWatched,
 	}
 }
@@ -42,6 +43,7 @@ func (l Limits) withDefaults() Limits {
 		cmp.Or(l.Waiters, d.Waiters), cmp.Or(l.Streams, d.Streams), cmp.Or(l.Workers, d.Workers),
 		cmp.Or(l.LookupsPerSecond, d.LookupsPerSecond), cmp.Or(l.PostsPerSecond, d.PostsPerSecond),
 		cmp.Or(l.BlocksPerSecond, d.BlocksPerSecond), cmp.Or(l.ReportsPerSecond, d.ReportsPerSecond),
+		cmp.Or(l.BalancesPerSecond, d.BalancesPerSecond), cmp.Or(l.ProofsPerSecond, d.ProofsPerSecond),
 		cmp.Or(l.UploadBytes, d.UploadBytes), cmp.Or(l.DownloadBytes, d.DownloadBytes), cmp.Or(l.Watched, d.Watched),
 	}
 }

@@ -97,6 +97,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/Headers"
+        - {name: rows, in: query, description: "The indexes of up to 500 more payments to prove in the same batch, rising, with commas.", schema: {type: string, pattern: "^[0-9]+(,[0-9]+)*$"}}
       responses:
         "200":
           description: The proof.
@@ -1072,6 +1073,13 @@ components:
             path: {$ref: "#/components/schemas/Hashes"}
         account: {$ref: "#/components/schemas/AccountProof"}
         orders: {$ref: "#/components/schemas/OrderProof"}
+        rows:
+          type: object
+          description: The rows that were asked for, and their joint way to the receipts root.
+          required: [results, siblings]
+          properties:
+            results: {type: string, pattern: "^[012]+$", description: "A digit for each row: 0 if it failed, 1 if it paid, 2 if it paid the opening fee too."}
+            siblings: {$ref: "#/components/schemas/Hashes"}
         batches: {type: array, description: Up to the block's tip., items: {$ref: "#/components/schemas/BatchHeader"}}
         parent: {$ref: "#/components/schemas/Header"}
         certificate:

@@ -5,16 +5,19 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sort"
+	"strconv"
+	"strings"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/payments/archive"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 	"harbor.example/kestrel/internal/payments/store"
 )
+
+// groupHeight makes the kept part of a batch's tree a byte for each payment. A proof then hashes 64 of them.
+const groupHeight = 6
 
 func (s *server) getProof(c *call) error {
 	var id chain.Hash
@@ -25,13 +28,67 @@ func (s *server) getProof(c *call) error {
 	if err != nil {
 		return err
 	}
+	rows, err := c.rows()
+	if err != nil {
+		return err
+	}
 	return s.whenSteady(c, func() error {
 		p, err := s.proveAnywhere(c, id, headers)
+		if err == nil && rows != nil {
+			p.Rows, err = s.proveRows(c, &p.Batches[0], rows)
+		}
 		if err != nil {
 			return about("payment", id, err)
 		}
 		return c.answer(func() (any, error) { return p, nil })
 	})
+}
+
+func (c *call) rows() (indexes []uint32, err error) {
+	if c.query("rows") == "" {
+		return nil, nil
+	}
+	for text := range strings.SplitSeq(c.query("rows"), ",") {
+		index, err := strconv.ParseUint(text, 10, 32)
+		if err != nil || len(indexes) == api.MaxProofRows || (indexes != nil && uint32(index) <= indexes[len(indexes)-1]) {
+			return nil, api.Refuse(api.CodeBadRequest, "rows must be at most %d rising indexes with commas between them, so %.20q can't come next", api.MaxProofRows, text)
+		}
+		indexes = append(indexes, uint32(index))
+	}
+	return indexes, nil
+}
+
+func (s *server) proveRows(c *call, batch *chain.BatchHeader, indexes []uint32) (rows *receiptproof.Rows, err error) {
+	if last := indexes[len(indexes)-1]; last >= batch.Count {
+		return nil, api.Refuse(api.CodeBadRequest, "the proof's batch has %d payments, so it has no row %d", batch.Count, last)
+	}
+	var tree *receiptproof.Tree
+	if id := batch.ID(); s.past.Past == nil || s.Store.HasBody(id) {
+		tree, err = s.recentTree(c, id, batch.Count)
+	} else {
+		err = c.work(func() error { tree, err = s.past.Past.Tree(id); return err })
+	}
+	if err == nil {
+		err = c.work(func() error { rows, err = tree.Prove(indexes); return err })
+	}
+	if errors.Is(err, store.ErrNotFound) {
+		return nil, history.ErrBusy // it has just been pruned
+	}
+	return rows, err
+}
+
+func (s *server) recentTree(c *call, id chain.Hash, count uint32) (tree *receiptproof.Tree, err error) {
+	tree = &receiptproof.Tree{
+		ChainID: s.chainID, Count: count, GroupHeight: groupHeight,
+		Read: func(first, count int) ([]byte, error) { return s.Store.Entries(id, first, count) },
+	}
+	if count > 1<<groupHeight {
+		tree.Tops, err = cached(s, c, id, asTops, func(b *chain.Batch) (chain.MerkleTree, int) {
+			tops := slices.Clone(b.ReceiptTree(s.chainID)[groupHeight:]) // or the lower levels would stay too
+			return tops, 2 * len(chain.Hash{}) * len(tops[0])
+		})
+	}
+	return tree, err
 }
 
 // proveAnywhere proves an outcome from recent history or the archive, with up to so many headers.
@@ -82,7 +139,7 @@ func (s *server) prove(c *call, id chain.Hash) (*receiptproof.Proof, error) {
 		block, err = s.attachAnchored(c, p, first.Seq)
 	} else {
 		p.Parent = record.Parent
-		block, err = s.attachCertificate(c, p, receipt.Height)
+		block, err = s.attachCertificate(c, p, &receipt)
 	}
 	if err != nil {
 		return nil, err
@@ -98,18 +155,18 @@ func (s *server) prove(c *call, id chain.Hash) (*receiptproof.Proof, error) {
 }
 
 func (s *server) proveInclusion(c *call, p *receiptproof.Proof, at *chain.Receipt) (chain.BatchHeader, error) {
-	tree, err := cached(s, c, at.Batch, asTree, func(b *chain.Batch) (chain.MerkleTree, int) {
-		return b.ReceiptTree(b.Claims(s.chainID)), 2 * len(chain.Hash{}) * b.Len()
-	})
-	if err != nil {
-		return chain.BatchHeader{}, err
+	header, kept := s.Store.BatchHeader(at.Batch)
+	if !kept {
+		return header, store.ErrNotFound
 	}
-	included, result, err := s.Store.Entry(at.Batch, int(at.Index))
-	p.Inclusion = receiptproof.NewInclusion(result, at.Index, tree.Path(int(at.Index)))
-	if at.ID != p.Payment.ID(s.chainID) {
-		p.Inclusion.Rival = &included
+	tree, err := s.recentTree(c, at.Batch, header.Count)
+	if err == nil {
+		err = c.work(func() error { p.Inclusion, err = tree.Include(at.Index); return err })
 	}
-	header, _ := s.Store.BatchHeader(at.Batch)
+	if err == nil && at.ID != p.Payment.ID(s.chainID) {
+		p.Inclusion.Rival = new(chain.Payment)
+		*p.Inclusion.Rival, _, err = s.Store.Entry(at.Batch, int(at.Index))
+	}
 	return header, err
 }
 
@@ -150,10 +207,15 @@ func (s *server) proveUnusedNonce(p *receiptproof.Proof) (chain.BatchHeader, err
 	return account.Batch, nil
 }
 
-func (s *server) attachCertificate(c *call, p *receiptproof.Proof, height chain.Height) (*chain.Header, error) {
+// attachCertificate visits the replica's loop once for each block.
+func (s *server) attachCertificate(c *call, p *receiptproof.Proof, at *chain.Receipt) (*chain.Header, error) {
+	key := cacheKey{chain.Digest("block", nil, uint64(at.Fork), uint64(at.Height)), asCertificate}
+	if p.Certificate, _ = s.evidence.get(key).(*chain.Certificate); p.Certificate != nil {
+		return &p.Certificate.Header, nil
+	}
 	var read func() (*chain.Certificate, error)
 	var ok bool
-	if err := s.OnLoop(c.r.Context(), func(r Replica) { read, ok = r.Certificate(height) }); err != nil {
+	if err := s.OnLoop(c.r.Context(), func(r Replica) { read, ok = r.Certificate(at.Height) }); err != nil {
 		return nil, errStopping
 	}
 	if !ok {
@@ -163,29 +225,16 @@ func (s *server) attachCertificate(c *call, p *receiptproof.Proof, height chain.
 	if p.Certificate, err = read(); err != nil {
 		return nil, err
 	}
+	if p.Certificate.Header.Fork == at.Fork { // a reset may have come between
+		s.evidence.put(key, p.Certificate, 2*len(chain.Signature{})*len(p.Certificate.Signatures))
+	}
 	return &p.Certificate.Header, nil
 }
 
 // attachAnchored finds the first accepted proof that reaches a batch.
-func (s *server) attachAnchored(c *call, p *receiptproof.Proof, seq uint64) (*chain.Header, error) {
-	var entries []anchor.Entry
-	if err := s.OnLoop(c.r.Context(), func(r Replica) { entries = r.Anchor().Entries(0, int(r.Anchor().Len())) }); err != nil {
-		return nil, errStopping
-	}
-	nextProof := func(from int) *anchor.Entry {
-		for i := from; i < len(entries); i++ {
-			if entries[i].Proof != nil {
-				return &entries[i]
-			}
-		}
-		return nil
-	}
-	p.Anchored = nextProof(sort.Search(len(entries), func(i int) bool {
-		entry := nextProof(i)
-		return entry == nil || entry.Proof.Tip.Seq >= seq
-	}))
-	if p.Anchored == nil {
-		return nil, history.ErrBusy
+func (s *server) attachAnchored(c *call, p *receiptproof.Proof, seq uint64) (_ *chain.Header, err error) {
+	if p.Anchored, err = s.firstAnchored(c, func(block *chain.Header) bool { return block.Tip.Seq >= seq }); err != nil {
+		return nil, err
 	}
 	return p.Anchored.Proof, nil
 }

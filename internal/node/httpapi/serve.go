@@ -28,3 +28,8 @@ func NewLoop(connections int, door intake.Door, log *slog.Logger) *intake.Server
 
 // WaitersAmong leaves a sixth of the connections to calls that don't wait.
 func WaitersAmong(connections int) int { return max(1, intake.Affordable(connections)*5/6) }
+
+// StreamsAmong leaves half of that sixth to calls that end, unless there are few connections.
+func StreamsAmong(connections int) int {
+	return min(DefaultLimits().Streams, max(1024, intake.Affordable(connections)/12))
+}

@@ -31,8 +31,6 @@ type reading struct {
 	*Archive
 	batch batchRow
 	id    chain.Hash
-	// result is that of the last payment.
-	result chain.Result
 	// unindexed are the holes that its searches have met.
 	unindexed holes
 }
@@ -57,11 +55,11 @@ func (r *reading) payment(place uint64) (found api.AccountPayment, err error) {
 		return found, err
 	}
 	one := chain.Batch{Body: entry}
-	found.Payment, r.result = one.Payment(0), one.Result(0)
+	found.Payment = one.Payment(0)
 	found.Receipt = chain.Receipt{
 		ID: found.Payment.ID(r.chainID), Status: chain.StatusFinal,
 		Fork: r.batch.Fork, Height: r.batch.Height, Batch: r.id, Index: index, Time: r.batch.Header.Time,
-		Fee: r.rulesOf(chain.BatchRef{ID: r.id, Seq: seq}).Charge(r.result),
+		Fee: r.rulesOf(chain.BatchRef{ID: r.id, Seq: seq}).Charge(one.Result(0)),
 	}
 	if !one.Paid(0) {
 		found.Receipt.Status, found.Receipt.Reason = chain.StatusDropped, chain.ReasonInsufficientFunds
@@ -95,8 +93,11 @@ func (a *Archive) Prove(id chain.Hash, headers int) (*receiptproof.Proof, error)
 	if err != nil {
 		return nil, err
 	}
-	in := receiptproof.NewInclusion(r.result, found.Receipt.Index, nil)
-	in.Path, err = a.path(&r.batch, int(in.Index))
+	tree, err := a.tree(&r.batch)
+	if err != nil {
+		return nil, err
+	}
+	in, err := tree.Include(found.Receipt.Index)
 	if err != nil {
 		return nil, err
 	}
@@ -116,18 +117,23 @@ func (a *Archive) Prove(id chain.Hash, headers int) (*receiptproof.Proof, error)
 	return p, err
 }
 
-// path returns the Merkle path of a receipt: through its group, and then through the tops.
-func (a *Archive) path(batch *batchRow, index int) ([]chain.Hash, error) {
-	first := index / groupPayments * groupPayments
-	entries, err := a.payments.Read(batch.Payments+uint64(first), min(groupPayments, int(batch.Header.Count)-first))
+// Tree returns the receipt tree of a batch, or history.ErrUnknown.
+func (a *Archive) Tree(id chain.Hash) (*receiptproof.Tree, error) {
+	batch, err := a.batchByID(id)
 	if err != nil {
 		return nil, err
 	}
-	group := chain.Batch{Body: entries}
-	path := group.ReceiptTree(group.Claims(a.chainID)).Path(index - first)
+	return a.tree(&batch)
+}
+
+func (a *Archive) tree(batch *batchRow) (*receiptproof.Tree, error) {
+	tree := &receiptproof.Tree{
+		ChainID: a.chainID, Count: batch.Header.Count, GroupHeight: groupHeight,
+		Read: func(first, count int) ([]byte, error) { return a.payments.Read(batch.Payments+uint64(first), count) },
+	}
 	tops := make([]chain.Hash, topsOf(batch.Header.Count))
 	if len(tops) == 0 {
-		return path, nil
+		return tree, nil
 	}
 	data, err := a.tops.Read(batch.Tops, len(tops))
 	if err != nil {
@@ -136,8 +142,8 @@ func (a *Archive) path(batch *batchRow, index int) ([]chain.Hash, error) {
 	for i := range tops {
 		tops[i] = chain.Hash(data[i*len(chain.Hash{}):])
 	}
-	path = append(path, make([]chain.Hash, groupHeight-len(path))...) // a short last group has no siblings there
-	return append(path, chain.NewMerkleTree(tops).Path(index/groupPayments)...), nil
+	tree.Tops = chain.NewMerkleTree(tops)
+	return tree, nil
 }
 
 // ByNonce returns the payment that used a sender's nonce, or history.ErrUnknown. A sender's nonces rise with their places, so it bisects.

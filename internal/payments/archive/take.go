@@ -280,7 +280,7 @@ func (a *Archive) digest(batch *chain.Batch) (body, error) {
 	}
 	b := body{entries: batch.Body, slots: a.paymentSlots(batch, placeOf(batch.Header.Seq, 0))}
 	if topsOf(batch.Header.Count) > 0 {
-		for _, top := range batch.ReceiptTree(batch.Claims(a.chainID))[groupHeight] {
+		for _, top := range batch.ReceiptTree(a.chainID)[groupHeight] {
 			b.tops = append(b.tops, top[:]...)
 		}
 	}

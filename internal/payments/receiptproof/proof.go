@@ -24,6 +24,9 @@ type Proof struct {
 	// Orders shows that a payment which names an order has not entered, and never can.
 	Orders *chain.OrderProof `json:"orders,omitempty"`
 
+	// Rows are other payments of the first batch, if the caller named any.
+	Rows *Rows `json:"rows,omitempty"`
+
 	// Batches follow one another up to the tip of the block, or for as far as the caller asked.
 	Batches []chain.BatchHeader `json:"batches"`
 

@@ -194,7 +194,7 @@ func (s *story) receipt(name, want string, proof receiptproof.Proof) {
 func (s *story) byInclusion(p, entered chain.Payment) receiptproof.Proof {
 	for _, batch := range s.batches {
 		if i := slices.Index(batch.IDs(s.ChainID), entered.ID(s.ChainID)); i >= 0 {
-			in := &receiptproof.Inclusion{Paid: batch.Paid(i), Index: uint32(i), Path: batch.ReceiptTree(batch.Claims(s.ChainID)).Path(i)}
+			in := &receiptproof.Inclusion{Paid: batch.Paid(i), Index: uint32(i), Path: batch.ReceiptTree(s.ChainID).Path(i)}
 			if p != entered {
 				in.Rival = &entered
 			}

@@ -212,26 +212,39 @@ func (s *batchStore) read(id chain.Hash) (*chain.Batch, error) {
 }
 
 func (s *batchStore) entry(id chain.Hash, index int) (payment chain.Payment, result chain.Result, err error) {
-	stored, err := s.locate(id)
+	body, err := s.entries(id, index, 1)
 	if err != nil {
 		return payment, chain.Failed, err
 	}
-	count, group := int(stored.header.Count), index/groupEntries
-	if index < 0 || index >= count {
-		return payment, chain.Failed, fmt.Errorf("payment %d of a batch of %d: %w", index, count, ErrNotFound)
+	one := chain.Batch{Body: body}
+	return one.Payment(0), one.Result(0), nil
+}
+
+// entries reads a part of a body, and checks the groups that hold it.
+func (s *batchStore) entries(id chain.Hash, first, count int) ([]byte, error) {
+	stored, err := s.locate(id)
+	if err != nil {
+		return nil, err
 	}
-	buf := make([]byte, 4+min(groupEntries, count-group*groupEntries)*chain.EntrySize)
-	sum, entries := buf[:4], chain.Batch{Body: buf[4:]}
-	if err = s.log.ReadUnchecked(stored.record, bodyOffset+group*groupBytes, entries.Body); err == nil {
-		err = s.log.ReadUnchecked(stored.record, bodyOffset+count*chain.EntrySize+4*group, sum)
+	all, end := int(stored.header.Count), first+count
+	if first < 0 || end > all {
+		return nil, fmt.Errorf("payment %d of a batch of %d: %w", end-1, all, ErrNotFound)
 	}
-	if err == nil && binary.BigEndian.Uint32(sum) != groupSum(id, group, entries.Body) {
-		err = stored.damaged(fmt.Sprintf("payment %d fails its checksum", index))
+	from, to := first/groupEntries, (end+groupEntries-1)/groupEntries
+	buf := make([]byte, 4*(to-from)+min(to*groupBytes, all*chain.EntrySize)-from*groupBytes)
+	sums, body := buf[:4*(to-from)], buf[4*(to-from):]
+	if err = s.log.ReadUnchecked(stored.record, bodyOffset+from*groupBytes, body); err == nil {
+		err = s.log.ReadUnchecked(stored.record, bodyOffset+all*chain.EntrySize+4*from, sums)
+	}
+	for i := 0; i < to-from && err == nil; i++ {
+		if binary.BigEndian.Uint32(sums[4*i:]) != groupSum(id, from+i, body[i*groupBytes:min((i+1)*groupBytes, len(body))]) {
+			err = stored.damaged(fmt.Sprintf("payment %d fails its checksum", max(first, (from+i)*groupEntries)))
+		}
 	}
 	if err != nil {
-		return payment, chain.Failed, stored.readFailed(err)
+		return nil, stored.readFailed(err)
 	}
-	return entries.Payment(index % groupEntries), entries.Result(index % groupEntries), nil
+	return body[first%groupEntries*chain.EntrySize:][:count*chain.EntrySize], nil
 }
 
 // beyond walks back from tip over retainBytes of batches, and returns the Seq

@@ -114,6 +114,12 @@ func (b *Store) Entry(id chain.Hash, index int) (payment chain.Payment, result c
 	return payment, result, b.noteDamage(err)
 }
 
+// Entries reads a part of a batch's body, or returns ErrNotFound.
+func (b *Store) Entries(id chain.Hash, first, count int) ([]byte, error) {
+	body, err := b.batches.entries(id, first, count)
+	return body, b.noteDamage(err)
+}
+
 // Damage delivers the first damage that a reader of batches finds, whoever it was reading for.
 func (b *Store) Damage() <-chan error { return b.damage }
 
