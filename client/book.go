@@ -16,6 +16,7 @@ type book struct {
 	payer   chain.Key
 	chainID chain.Hash
 
+	// orders lacks the rows that are in the annex, so use order or entries for any that may be closed.
 	orders map[string]*Entry
 	// open has the keys of the orders that are not closed, by what the ledger calls them, and byFormer by the nonce of their Former.
 	open     map[chain.OrderKey]string
@@ -24,10 +25,15 @@ type book struct {
 	register
 	former
 	notes
+	annex
+	// damage says why the annex could not be read. Nothing that was worked out without it counts.
+	damage error
 
 	// unsaved is what has changed since the last save, and outdated counts the entries that saves have replaced.
 	unsaved  []page
 	outdated int
+	// loose counts the rows that belong in the annex, and were saved outside it.
+	loose int
 }
 
 // notes are a book's small facts. The last that were written hold.
@@ -69,15 +75,17 @@ type page struct {
 	Accounted []uint64   `json:"accounted,omitempty"`
 	Strangers []stranger `json:"strangers,omitempty"`
 	notes
+	annex
 }
 
 func newBook(payer chain.Key, chainID chain.Hash) *book {
-	return &book{
+	b := &book{
 		payer: payer, chainID: chainID, orders: map[string]*Entry{}, open: map[chain.OrderKey]string{},
 		byFormer: map[uint64]map[string]bool{}, payrolls: map[string]payrollNote{},
-		register: register{records: map[uint32]map[uint64][]record{}},
-		former:   former{accounted: map[uint64]bool{}, strangers: map[terms][]stranger{}},
+		former: former{accounted: map[uint64]bool{}, strangers: map[terms][]stranger{}},
 	}
+	b.register = newRegister(b.unpack)
+	return b
 }
 
 // write makes a change, which is saved when the book is put back.
@@ -102,6 +110,12 @@ func (b *book) put(e *Entry) *Entry {
 }
 
 func (b *book) apply(p *page) {
+	if len(p.sheets) > 0 { // only a summary has any, and it comes first
+		b.annex = p.annex
+	}
+	for _, t := range p.Tallies {
+		b.beyond[t.moment] += t.Count
+	}
 	for _, key := range p.Withdrawn {
 		b.remove(key)
 	}
@@ -110,6 +124,8 @@ func (b *book) apply(p *page) {
 		b.orders[e.Key] = e
 		if !e.State.Closed() {
 			b.open[e.order(b.payer).Key()] = e.Key
+		} else if e.annexed() {
+			b.loose++
 		}
 		if e.Former != nil {
 			if b.byFormer[e.Former.Nonce] == nil {
@@ -150,11 +166,11 @@ func (b *book) remove(key string) {
 
 // summary returns one page with all that is still worth keeping.
 func (b *book) summary() page {
-	p := page{Payrolls: b.payrolls, horizon: b.horizon, Nonces: b.nonces, Compared: b.compared, notes: b.notes}
-	p.Orders = b.entries(func(e *Entry) bool {
+	p := page{Payrolls: b.payrolls, horizon: b.horizon, Nonces: b.nonces, Compared: b.compared, notes: b.notes, annex: b.annex}
+	p.Orders = b.entriesAtHand(func(e *Entry) bool {
 		return !e.State.Closed() || e.Number+keylessKept > b.Count || madeDate(e.Key) == 0
 	})
-	p.Records = b.all()
+	p.Records = b.atHand()
 	p.Accounted = slices.Collect(maps.Keys(b.accounted))
 	for _, equals := range b.strangers {
 		p.Strangers = append(p.Strangers, equals...)
@@ -163,7 +179,12 @@ func (b *book) summary() page {
 }
 
 // entries returns the orders that pass a test, oldest first.
-func (b *book) entries(test func(*Entry) bool) (found []*Entry) {
+func (b *book) entries(test func(*Entry) bool) []*Entry {
+	b.unpack()
+	return b.entriesAtHand(test)
+}
+
+func (b *book) entriesAtHand(test func(*Entry) bool) (found []*Entry) {
 	for _, e := range b.orders {
 		if test(e) {
 			found = append(found, e)
@@ -186,8 +207,16 @@ func (b *book) openEntries(test func(*Entry) bool) (found []*Entry) {
 
 func byNumber(a, b *Entry) int { return cmp.Compare(a.Number, b.Number) }
 
+// order returns the entry with a key, or nil.
+func (b *book) order(key string) *Entry {
+	if isRow(key) {
+		b.unpack()
+	}
+	return b.orders[key]
+}
+
 // latest returns the book's copy of an entry, or else the entry itself.
-func (b *book) latest(e *Entry) *Entry { return cmp.Or(b.orders[e.Key], e) }
+func (b *book) latest(e *Entry) *Entry { return cmp.Or(b.order(e.Key), e) }
 
 // joined returns changes as one page, which is saved as one line, and so wholly or not at all.
 func joined(changes []page) (all page) {

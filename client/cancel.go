@@ -23,7 +23,7 @@ func (w *Wallet) Cancel(ctx context.Context, keys ...string) ([]Outcome, error) 
 	var unknown error
 	err := w.shelf.use(ctx, func(b *book) {
 		for i, key := range keys {
-			if entries[i] = b.latest(&Entry{Key: key, Placed: madeDate(key)}); b.orders[key] == nil && madeDate(key) == 0 {
+			if entries[i] = b.latest(&Entry{Key: key, Placed: madeDate(key)}); b.order(key) == nil && madeDate(key) == 0 {
 				unknown = fmt.Errorf("%w as %q, so nothing was cancelled", ErrNoOrder, key)
 			}
 		}
@@ -195,14 +195,14 @@ func (s *stopping) settle(b *book, key chain.OrderKey, seen sight) (unfinished e
 	first, found := b.first(key, s.placed)
 	own := first.Since == s.stop.Since
 	switch {
-	case !found || !seen.includes(first):
+	case !found || !seen.includes(first.moment()):
 		if !b.enters(s.stop.Since, seen) {
 			s.note(b, &stopNote{Round: s.stop.Round, Followup: s.stop.Followup})
 		}
 		return errors.New("it does not show that the stop has entered")
 	// Another device may have gone on since an earlier stop, with rows that no proof shows yet. A cancel follows up its
 	// own stop unprompted only once, or calls that are too short to see a stop become final would never end.
-	case first.Second < s.began && (!own || !s.stop.Followup || b.records[series(s.payer, s.name, s.placed, s.stop.Round+1).Key().Series] != nil):
+	case first.Second < s.began && (!own || !s.stop.Followup || b.inSeries(series(s.payer, s.name, s.placed, s.stop.Round+1).Key().Series) != nil):
 		s.note(b, &stopNote{Round: b.openRound(s.name, s.placed), Followup: own})
 		return errors.New("the payroll was stopped before, and its next round is to be stopped too")
 	}

@@ -2,7 +2,9 @@ package client
 
 import (
 	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
+	"strconv"
 
 	"harbor.example/kestrel/chain"
 )
@@ -103,18 +105,29 @@ func (e *Entry) order(payer chain.Key) chain.Order {
 		return chain.Order{Payer: payer, ID: e.Key, Placed: e.Placed}
 	}
 	o := series(payer, e.Payroll, e.Placed, e.Round)
-	o.ID = fmt.Sprintf("%s/%d/%d/%d/%d", e.To, e.Amount, e.Reference, e.Twin, e.Try)
+	o.ID = string(appendFields(make([]byte, 0, 128), '/', e.To, e.Amount, e.Reference, uint64(e.Twin), uint64(e.Try)))
 	return o
+}
+
+func appendFields(text []byte, between byte, payee chain.Key, numbers ...uint64) []byte {
+	text = hex.AppendEncode(text, payee[:])
+	for _, n := range numbers {
+		text = strconv.AppendUint(append(text, between), n, 10)
+	}
+	return text
 }
 
 func (e *Entry) payment(payer chain.Key, since uint64) *chain.Payment {
 	return new(e.order(payer).Pay(e.To, e.Amount, e.Reference, since))
 }
 
+const rowPrefix = "row-"
+
 func newRow(payroll string, placed uint64, t terms, twin int) *Entry {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q %s %d %d %d", payroll, t.to, t.amount, t.reference, twin))
+	name := append(strconv.AppendQuote(make([]byte, 0, 256), payroll), ' ')
+	sum := sha256.Sum256(appendFields(name, ' ', t.to, t.amount, t.reference, uint64(twin)))
 	return &Entry{
-		Key: fmt.Sprintf("row-%x", sum[:12]), State: Recorded, Placed: placed,
+		Key: rowPrefix + hex.EncodeToString(sum[:12]), State: Recorded, Placed: placed,
 		To: t.to, Amount: t.amount, Reference: t.reference, Payroll: payroll, attempt: attempt{Twin: twin},
 	}
 }

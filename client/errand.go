@@ -108,7 +108,7 @@ func (e *errand) update(ctx context.Context, change func(*book) *Entry) error {
 		if state := e.entry.State; e.aim == toCancel && !state.Closed() && state != Cancelling && state != Unverified {
 			e.entry = e.entry.in(Cancelling)
 		}
-		if e.entry = change(b); b.orders[asked.Key] != nil || (e.entry.hasTerms() && (e.entry.State.live() || e.entry.State == Paid)) {
+		if e.entry = change(b); b.order(asked.Key) != nil || (e.entry.hasTerms() && (e.entry.State.live() || e.entry.State == Paid)) {
 			e.entry = b.put(e.entry)
 		}
 		reused = e.entry.differsFrom(asked)
@@ -209,7 +209,7 @@ func (e *errand) take(ctx context.Context, r *report) error {
 	e.proof = r.entered
 	return e.update(ctx, func(b *book) *Entry {
 		b.learn(r.entered)
-		if b.orders[e.entry.Key] == nil && r.entered.Receipt.Status.Settled() {
+		if b.order(e.entry.Key) == nil && r.entered.Receipt.Status.Settled() {
 			return b.closedBy(e.entry, r.entered)
 		}
 		return b.latest(e.entry)

@@ -111,7 +111,7 @@ func (k *keeper) endWaiver(ctx context.Context, node string, s sight) error {
 		return err
 	}
 	return k.save(ctx, func(b *book) {
-		whole := book{former: b.former, register: register{records: map[uint32]map[uint64][]record{}}}
+		whole := book{former: b.former, register: newRegister(func() {})}
 		for _, r := range b.all() {
 			whole.add(r)
 		}

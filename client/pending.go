@@ -28,7 +28,7 @@ func (w *Wallet) Pending(ctx context.Context) (pending []Entry, err error) {
 
 // Has reports whether the book has an order with a key, in any state.
 func (w *Wallet) Has(ctx context.Context, key string) (has bool, err error) {
-	err = w.shelf.use(ctx, func(b *book) { has = b.orders[key] != nil })
+	err = w.shelf.use(ctx, func(b *book) { has = b.order(key) != nil })
 	return has, err
 }
 

@@ -108,7 +108,7 @@ func (p *Preview) findMissing(b *book) {
 		}
 	}
 	for round := range b.openRound(name, placed) + 1 {
-		for _, records := range b.records[series(b.payer, name, placed, round).Key().Series] {
+		for _, records := range b.inSeries(series(b.payer, name, placed, round).Key().Series) {
 			if r := records[len(records)-1]; r.Outcome == chain.OrderPaid && r.Meets(placed) && !paid[r.Key] {
 				p.MissingElsewhere++
 			}

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"harbor.example/kestrel/chain"
@@ -11,6 +13,14 @@ type record struct {
 	chain.OrderRecord
 	Seq uint64 `json:"seq"`
 }
+
+// A moment is all that a count needs of a record.
+type moment struct {
+	Second uint64 `json:"second"`
+	Seq    uint64 `json:"seq"`
+}
+
+func (r record) moment() moment { return moment{r.Second, r.Seq} }
 
 // A horizon says that a register has all of the key's records from before a second, and how many they are.
 type horizon struct {
@@ -25,9 +35,15 @@ type register struct {
 	horizon
 	// records are by series and number, oldest first.
 	records map[uint32]map[uint64][]record
-	// beyond has those from Through on. Neither it nor Counted has the conversion, which proofs
+	// beyond counts those from Through on. Neither it nor Counted has the conversion, which proofs
 	// go by its since for, and so leave out if it was signed before Through and entered after.
-	beyond []record
+	beyond map[moment]uint64
+	// fetch brings in the records of series, if they are still in a book's annex.
+	fetch func()
+}
+
+func newRegister(fetch func()) register {
+	return register{records: map[uint32]map[uint64][]record{}, beyond: map[moment]uint64{}, fetch: fetch}
 }
 
 // A sight says that a register has every record for some keys, up to an anchored batch.
@@ -43,21 +59,33 @@ type sight struct {
 	waived uint64
 }
 
-func (s sight) includes(r record) bool { return r.Second < s.second || r.Seq <= s.seq }
+func (s sight) includes(at moment) bool { return at.Second < s.second || at.Seq <= s.seq }
 
 // outlasts reports whether a payment that is signed from a second can enter no later batch.
 func (s sight) outlasts(since uint64) bool {
 	return since <= s.floor || s.second > since+uint64(chain.OrderLife.Seconds())
 }
 
-func (r *register) of(key chain.OrderKey) []record { return r.records[key.Series][key.Number] }
+func (r *register) inSeries(series uint32) map[uint64][]record {
+	if (chain.OrderKey{Series: series}).InSeries() {
+		r.fetch()
+	}
+	return r.records[series]
+}
+
+func (r *register) of(key chain.OrderKey) []record { return r.inSeries(key.Series)[key.Number] }
 
 // has goes by the second too, since a series may be stopped more than once.
 func (r *register) has(key chain.OrderKey, second uint64) bool {
 	return slices.ContainsFunc(r.of(key), func(known record) bool { return known.Second == second })
 }
 
-func (r *register) all() (all []record) {
+func (r *register) all() []record {
+	r.fetch()
+	return r.atHand()
+}
+
+func (r *register) atHand() (all []record) {
 	for _, numbers := range r.records {
 		for _, records := range numbers {
 			all = append(all, records...)
@@ -67,25 +95,29 @@ func (r *register) all() (all []record) {
 }
 
 func (r *register) add(added record) {
-	key := added.Key
-	if r.has(key, added.Second) {
-		return
+	if r.insert(added) && added.Second >= r.Through && added.Key != chain.ConversionKey {
+		r.beyond[added.moment()]++
 	}
+}
+
+// insert reports whether a record is new among those at hand. Whoever wrote it has made sure that the annex lacks it.
+func (r *register) insert(added record) bool {
+	key := added.Key
 	if r.records[key.Series] == nil {
 		r.records[key.Series] = map[uint64][]record{}
 	}
-	all := append(r.of(key), added)
-	slices.SortFunc(all, func(a, b record) int { return int(a.Second) - int(b.Second) })
-	r.records[key.Series][key.Number] = all
-	if added.Second >= r.Through && key != chain.ConversionKey {
-		r.beyond = append(r.beyond, added)
+	numbers := r.records[key.Series]
+	at, known := slices.BinarySearchFunc(numbers[key.Number], added, func(a, b record) int { return cmp.Compare(a.Second, b.Second) })
+	if !known {
+		numbers[key.Number] = slices.Insert(numbers[key.Number], at, added)
 	}
+	return !known
 }
 
 func (r *register) moveTo(h horizon) {
 	if h.Through != 0 && h.Through >= r.Through {
 		r.horizon = h
-		r.beyond = slices.DeleteFunc(r.beyond, func(known record) bool { return known.Second < h.Through })
+		maps.DeleteFunc(r.beyond, func(at moment, _ uint64) bool { return at.Second < h.Through })
 	}
 }
 
@@ -106,15 +138,15 @@ func (r *register) deciding(o chain.Order, s sight) (record, bool) {
 		return own, found
 	}
 	stop, found := r.first(key.Stop(), o.Placed)
-	return stop, found && s.includes(stop)
+	return stop, found && s.includes(stop.moment())
 }
 
 // count returns how many of the key's records the register is sure are in the sight's batch or before it.
 func (r *register) count(s sight) uint64 {
 	count := r.Counted
-	for _, known := range r.beyond {
-		if s.includes(known) {
-			count++
+	for at, records := range r.beyond {
+		if s.includes(at) {
+			count += records
 		}
 	}
 	return count
@@ -123,9 +155,9 @@ func (r *register) count(s sight) uint64 {
 // reaching returns the horizon of a register that has all records from before a second.
 func (r *register) reaching(second uint64) horizon {
 	h := r.horizon
-	for _, known := range r.beyond {
-		if known.Second < second {
-			h.Counted++
+	for at, records := range r.beyond {
+		if at.Second < second {
+			h.Counted += records
 		}
 	}
 	h.Through = max(h.Through, second)

@@ -124,7 +124,7 @@ func (b *book) takeReleased(pages []releasedPage, sure bool) {
 
 // merged returns what the book is to have for a released order, which both wallets may have signed for.
 func (b *book) merged(released *Entry) *Entry {
-	own := b.orders[released.Key]
+	own := b.order(released.Key)
 	stranded := released.Former != nil && b.nonces != nil && released.Former.Nonce >= *b.nonces
 	switch {
 	case own == nil:

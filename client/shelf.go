@@ -9,6 +9,8 @@ import (
 const (
 	// spareEntries is how many outdated entries a book may gather before it is written afresh.
 	spareEntries = 1024
+	// rowBytes is about what a row takes in the annex.
+	rowBytes = 1000
 	// lastWait is how long a call that has ended still waits for the book, to save what it has learned.
 	lastWait = 3 * time.Second
 )
@@ -47,7 +49,7 @@ func (s *shelf) use(ctx context.Context, f func(*book)) error {
 	}
 	if s.open == nil {
 		f(s.book)
-		s.turnPage()
+		s.turnPage(false)
 		return nil
 	}
 	first := s.file == nil
@@ -102,13 +104,14 @@ func (s *shelf) read(first bool) error {
 }
 
 func (s *shelf) save() (err error) {
-	if s.book.unsaved == nil {
-		return nil
+	if s.book.damage != nil || s.book.unsaved == nil {
+		return s.book.damage
 	}
-	if changes, whole := s.turnPage(); whole || s.file.Len() == 0 {
-		err = s.file.Replace([]page{s.book.summary()})
-	} else {
-		err = s.file.Append(joined(changes))
+	p, whole := s.turnPage(s.file.Len() == 0 || s.book.hasRowsToPack())
+	if !whole {
+		err = s.file.Append(p)
+	} else if p, err = p.packed(); err == nil {
+		err, s.book.outdated, s.book.loose = s.file.Replace([]page{p}), 0, 0
 	}
 	if err != nil {
 		return fmt.Errorf("save the wallet's book: %w", err)
@@ -116,14 +119,22 @@ func (s *shelf) save() (err error) {
 	return nil
 }
 
-// turnPage takes what is unsaved. If most of what was ever written is outdated, it starts the book afresh from its summary.
-func (s *shelf) turnPage() (unsaved []page, afresh bool) {
+// hasRowsToPack reports that a large payroll has ended.
+func (b *book) hasRowsToPack() bool { return b.loose >= spareEntries && len(b.open) < spareEntries }
+
+// turnPage takes what is unsaved, or the summary if that is wanted. If most of what was ever written is outdated,
+// it starts the book afresh from its summary, and returns that.
+func (s *shelf) turnPage(wantsSummary bool) (p page, isSummary bool) {
 	b := s.book
-	unsaved, afresh = b.unsaved, b.outdated > 2*len(b.orders)+spareEntries
+	unsaved := b.unsaved
 	b.unsaved = nil
-	if afresh {
-		s.book = newBook(b.payer, b.chainID)
-		s.book.apply(new(b.summary()))
+	switch {
+	case b.outdated > 2*(len(b.orders)+len(b.sheets)/rowBytes)+spareEntries:
+		s.book, p = newBook(b.payer, b.chainID), b.summary()
+		s.book.apply(&p)
+		return p, true
+	case wantsSummary:
+		return b.summary(), true
 	}
-	return unsaved, afresh
+	return joined(unsaved), false
 }

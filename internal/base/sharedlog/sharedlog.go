@@ -3,6 +3,7 @@
 //
 // The first line names the format, the file and this copy of it. Each other line is a checksum in hex, a space, and
 // a record. The checksum covers the first line and the record's place too, so nothing from elsewhere passes.
+// A record's annex follows it after a tab.
 package sharedlog
 
 import (
@@ -13,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -39,6 +39,9 @@ var headingOfVersion1 = regexp.MustCompile("^kestrel records v1 [A-Z2-7]+\n$")
 
 // ErrDamaged means that a record which was once whole is no longer.
 var ErrDamaged = errors.New("damaged")
+
+// An Annexed record has text beside its JSON, which a Log checks but does not parse. It must hold no newline.
+type Annexed interface{ Annex() *[]byte }
 
 // A Log is one process's view of the file, for one goroutine at a time. Read, Append and Replace need the lock.
 type Log[T any] struct {
@@ -82,8 +85,12 @@ func (l *Log[T]) Read() (records []T, anew bool, err error) {
 	if err != nil || l.heading == nil || !bytes.Equal(heading, l.heading) {
 		anew, end, count = true, 0, 0
 	}
-	text, err := io.ReadAll(io.NewSectionReader(file, end, 1<<62))
+	info, err := file.Stat()
 	if err != nil {
+		return nil, false, err
+	}
+	text := make([]byte, max(info.Size()-end, 0))
+	if _, err := file.ReadAt(text, end); err != nil {
 		return nil, false, err
 	}
 	for line := range bytes.Lines(text) {
@@ -127,7 +134,13 @@ func decode(line []byte, seed uint32, into any) bool {
 		return false
 	}
 	record := line[sumWidth : len(line)-1]
-	return bytes.Equal(line[:sumWidth], appendSum(nil, seed, record)) && json.Unmarshal(record, into) == nil
+	if !bytes.Equal(line[:sumWidth], appendSum(nil, seed, record)) {
+		return false
+	}
+	if annexed, ok := into.(Annexed); ok {
+		record, *annexed.Annex(), _ = bytes.Cut(record, []byte{'\t'})
+	}
+	return json.Unmarshal(record, into) == nil
 }
 
 func appendSum(to []byte, seed uint32, record []byte) []byte {
@@ -140,6 +153,9 @@ func encode[T any](heading []byte, offset int64, records []T) (to []byte, err er
 		record, err := json.Marshal(&records[i])
 		if err != nil {
 			return nil, err
+		}
+		if annexed, ok := any(&records[i]).(Annexed); ok && len(*annexed.Annex()) > 0 {
+			record = append(append(record, '\t'), *annexed.Annex()...)
 		}
 		to = append(append(appendSum(to, seed(heading, offset+int64(len(to))), record), record...), '\n')
 	}
