@@ -45,9 +45,12 @@ type list struct {
 func (g *gathering) gather(ctx context.Context, whole func([]Outcome) bool) (rows []Outcome, err error) {
 	var short error
 	alone := false
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	read := g.readAhead(ctx)
 	err = retry(ctx, func() error {
 		err := g.sweep(ctx, func(node string) error {
-			if err := g.read(ctx, node); err != nil {
+			if err := read(node); err != nil {
 				return plain(err)
 			}
 			rows = slices.SortedFunc(maps.Values(g.rows), func(a, b Outcome) int { return b.place.Compare(a.place) })
@@ -81,6 +84,31 @@ func (g *gathering) gather(ctx context.Context, whole func([]Outcome) bool) (row
 			"allow more time, name a second node that keeps it, or believe that one by setting the witnesses to 1: %w", plain(err))
 	}
 	return rows, err
+}
+
+// readAhead begins the first stay at all the witnesses at once. It returns read, but for that it waits for such a stay and takes its rows.
+func (g *gathering) readAhead(ctx context.Context) func(node string) error {
+	type stay struct {
+		gathering
+		ended chan error
+	}
+	stays, first := map[string]*stay{}, g.first.Load()
+	for i := range uint64(g.witnesses) {
+		node, s := g.nodes[(first+i)%uint64(len(g.nodes))], &stay{*g, make(chan error, 1)}
+		stays[node], s.rows, s.lists = s, map[chain.Hash]Outcome{}, map[string]*list{}
+		go func() { s.ended <- s.read(ctx, node) }()
+	}
+	return func(node string) error {
+		s := stays[node]
+		if s == nil {
+			return g.read(ctx, node)
+		}
+		delete(stays, node)
+		err := <-s.ended
+		maps.Copy(g.rows, s.rows)
+		maps.Copy(g.lists, s.lists)
+		return err
+	}
 }
 
 // read goes on with a node's list, for one stay.
