@@ -60,17 +60,18 @@ func (o Order) seriesHash() orderHash {
 	return orderHash(Digest("kestrel/series/v1", []Hash{Hash(o.Payer), sha256.Sum256([]byte(o.Series))}, o.Placed))
 }
 
-func (o Order) hash() orderHash {
-	return orderHash(Digest("kestrel/order/v1", []Hash{Hash(o.seriesHash()), sha256.Sum256([]byte(o.ID))}))
+func (o Order) hashIn(series orderHash) orderHash {
+	return orderHash(Digest("kestrel/order/v1", []Hash{Hash(series), sha256.Sum256([]byte(o.ID))}))
 }
 
 // Key returns the order's short hash.
 func (o Order) Key() OrderKey {
-	hash := o.hash()
+	series := o.seriesHash()
+	hash := o.hashIn(series)
 	if o.Series == "" {
 		return OrderKey{hash.series(), hash.number()}
 	}
-	return OrderKey{seriesFlag | o.seriesHash().series(), hash.number()}
+	return OrderKey{seriesFlag | series.series(), hash.number()}
 }
 
 // Pay returns the unsigned payment of the order. since is the signer's word that the ledger has no earlier
@@ -84,7 +85,7 @@ func (o Order) Pay(to Key, amount, reference, since uint64) Payment {
 // Void returns the unsigned payment that cancels the order. since is as for Pay.
 func (o Order) Void(since uint64) Payment {
 	p := orderPayment(KindVoid, o.Payer, o.Key(), since)
-	p.Reference = o.hash().check()
+	p.Reference = o.hashIn(o.seriesHash()).check()
 	return p
 }
 

@@ -69,14 +69,16 @@ func (c Choice) check() error {
 	return nil
 }
 
-func (o *Order) check() error {
+func (o *Order) check() error { return o.checkGiven(keys.CheckPayee(o.To)) }
+
+func (o *Order) checkGiven(badPayee error) error {
 	switch {
 	case o.Expiry != 0 && (o.Expiry < chain.OrderLife || o.Expiry > chain.MaxExpiry):
 		return fmt.Errorf("the expiry is %s, but the ledger gives every payment %s; cancel an order to end it sooner", o.Expiry, chain.OrderLife)
 	case o.To.Forgeable():
 		return fmt.Errorf("anyone could spend what is paid to %s; is the payee's address missing?", o.To)
 	}
-	return errors.Join(o.checkName(), o.IfHeld.check(), keys.CheckPayee(o.To))
+	return errors.Join(o.checkName(), o.IfHeld.check(), badPayee)
 }
 
 func (o *Order) checkName() error {

@@ -10,10 +10,8 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"golang.org/x/sync/errgroup"
-
-	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/keys"
 )
 
 // MaxPayroll is the most orders in one payroll. All of them are held in memory.
@@ -180,14 +178,10 @@ func (p *Payroll) check() error {
 	if len(p.Orders) > MaxPayroll {
 		return fmt.Errorf("a payroll may have %d orders, not %d", MaxPayroll, len(p.Orders))
 	}
-	var checks errgroup.Group // a payee's check costs as much as a signature
-	for start := 0; start < len(p.Orders); start += api.MaxPayments {
-		checks.Go(func() error { return checkRows(p.Orders[:min(start+api.MaxPayments, len(p.Orders))], start) })
-	}
 	if p.Repeats {
 		p.IfRepeated = cmp.Or(p.IfRepeated, PayAnyway)
 	}
-	return errors.Join(checkPayrollName(p.Name, p.Source), checkDate(p.Placed), checks.Wait(), p.IfRepeated.check(), p.IfHeld.check(), p.IfCancelled.check())
+	return errors.Join(checkPayrollName(p.Name, p.Source), checkDate(p.Placed), checkRows(p.Orders), p.IfRepeated.check(), p.IfHeld.check(), p.IfCancelled.check())
 }
 
 func checkPayrollName(name, source string) error {
@@ -200,11 +194,15 @@ func checkPayrollName(name, source string) error {
 	return nil
 }
 
-func checkRows(orders []Order, start int) error {
-	for i := start; i < len(orders); i++ {
+func checkRows(orders []Order) error {
+	payees := make([]chain.Key, len(orders))
+	for i := range orders {
+		payees[i] = orders[i].To
+	}
+	for i, badPayee := range keys.CheckPayees(payees) {
 		if o := &orders[i]; o.Key != "" || !o.Placed.IsZero() {
 			return fmt.Errorf("order %d has a key or a date, but a payroll gives its own", i)
-		} else if err := o.check(); err != nil {
+		} else if err := o.checkGiven(badPayee); err != nil {
 			return fmt.Errorf("order %d: %w", i, err)
 		}
 	}

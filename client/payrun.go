@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// firstWindow is small, so that a short call on a slow link still gets some rows through. Each next one is twice as large.
+	// firstWindow is small, so that a short call on a slow link still gets some rows through. Each next one is four times as large.
 	firstWindow = 256
+	// largestWindow is about what a wallet signs and saves while one block is made. A block takes at most two windows.
+	largestWindow = 8 * api.MaxBulkPayments
 	// lifeToSpare is how long a row's payment must still have, or it is signed anew.
 	lifeToSpare = 60
 )
@@ -101,7 +103,7 @@ func (r *payrun) step(ctx context.Context, node string) error {
 	var posted []*row
 	var last *chain.Payment
 	var refusal error
-	for waiting := r.open(r.rows); len(waiting) > 0 && refusal == nil; r.window = min(2*r.window, api.MaxBulkPayments) {
+	for waiting := r.open(r.rows); len(waiting) > 0 && refusal == nil; r.window = min(4*r.window, largestWindow) {
 		window := waiting[:min(r.window, len(waiting))]
 		waiting, posted = waiting[len(window):], append(r.open(posted), window...)
 		before := last
@@ -192,6 +194,8 @@ func (r *payrun) settle(b *book, rows []*row) {
 func (r *payrun) sign(ctx context.Context, rows []*row) (payments []*chain.Payment, err error) {
 	var tooOld error
 	err = r.save(ctx, func(b *book) {
+		var unsigned []*chain.Payment
+		defer func() { r.signAll(unsigned) }() // before the book is saved, or anyone else has it
 		r.settle(b, rows)
 		for _, row := range rows {
 			e := row.entry
@@ -203,7 +207,8 @@ func (r *payrun) sign(ctx context.Context, rows []*row) (payments []*chain.Payme
 				if tooOld = r.checkSince(since); tooOld != nil {
 					return
 				}
-				row.entry, row.made = b.put(e.signed(Sent, r.signed(*e.payment(r.payer, since)))), true
+				row.entry, row.made = b.put(e.signed(Sent, e.payment(r.payer, since))), true
+				unsigned = append(unsigned, row.entry.Payment)
 			}
 			payments = append(payments, row.entry.Payment)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
 )
 
 // A teller is what all of a wallet's calls share: the key, and making it ready to take orders.
@@ -26,6 +27,14 @@ type teller struct {
 func (t *teller) signed(p chain.Payment) *chain.Payment {
 	p.Sign(t.client.ChainID(), t.key)
 	return &p
+}
+
+func (t *teller) signAll(payments []*chain.Payment) {
+	cores.Split(len(payments), func(from, to int) {
+		for _, p := range payments[from:to] {
+			p.Sign(t.client.ChainID(), t.key)
+		}
+	})
 }
 
 // glance asks all nodes at once, the first time. That sets the clock, passes over nodes that are frozen, and refuses a key with no account.

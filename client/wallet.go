@@ -12,7 +12,7 @@ import (
 )
 
 // A Wallet pays orders from one key. Any number of wallets may use a key at once, with one book, their own, or none.
-// It is safe for concurrent use.
+// It is safe for concurrent use. Its key must be too, since a payroll is signed on all cores.
 type Wallet struct {
 	// Placing, if set, is told the key that Pay has made up for an order with none, before anything is signed.
 	Placing func(key string)

@@ -2,10 +2,7 @@ package keys
 
 import (
 	"errors"
-	"fmt"
 	"strings"
-
-	"github.com/oasisprotocol/curve25519-voi/curve"
 
 	"harbor.example/kestrel/chain"
 )
@@ -48,14 +45,4 @@ func ReadAddress(text string) (address chain.Key, err error) {
 // HasChecksum reports whether text spells an address as FormatAddress does.
 func HasChecksum(text string, address chain.Key) bool {
 	return strings.HasSuffix(strings.TrimSpace(text), FormatAddress(address))
-}
-
-// CheckPayee refuses an address that no seed gives, since money sent there is
-// gone. Only one in 16 strings of hex digits is a point of the curve's main subgroup.
-func CheckPayee(address chain.Key) error {
-	point, err := curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(&address))
-	if err != nil || point.IsSmallOrder() || !point.IsTorsionFree() {
-		return fmt.Errorf("%s is no wallet's address, so it is mistyped", address)
-	}
-	return nil
 }

@@ -43,7 +43,8 @@ func readPayroll(path string, expiry time.Duration) (*payrollFile, error) {
 		fmt.Fprintf(os.Stderr, "Ignoring the columns %.40q.\n", table.Ignored)
 	}
 	f := &payrollFile{unchecked: map[chain.Key]int{}}
-	var problems sheet.Problems
+	var payees []chain.Key
+	var failures []error
 	for row, err := range table.Rows() {
 		order := client.Order{Expiry: expiry}
 		if err == nil {
@@ -54,10 +55,17 @@ func readPayroll(path string, expiry time.Duration) (*payrollFile, error) {
 			}
 		}
 		f.orders, f.lines = append(f.orders, order), append(f.lines, row.Line)
-		problems.Add(err)
+		payees, failures = append(payees, order.To), append(failures, err)
 		if len(f.orders) > client.MaxPayroll {
 			return nil, fmt.Errorf("%s has over %s rows; split it", path, number(client.MaxPayroll))
 		}
+	}
+	var problems sheet.Problems
+	for i, err := range keys.CheckPayees(payees) {
+		if err != nil && failures[i] == nil {
+			failures[i] = fmt.Errorf("line %d: to: %.20q: %w", f.lines[i], payees[i], err)
+		}
+		problems.Add(failures[i])
 	}
 	if err := problems.Err(path); err != nil {
 		return nil, fmt.Errorf("nothing was sent, since %w", err)
@@ -101,7 +109,7 @@ func (f *payrollFile) leaveOut(rows []int, why string) {
 }
 
 func parseOrder(cells []string, order *client.Order) (err error) {
-	order.To, err = keys.ParseAddress(cells[0])
+	order.To, err = keys.ReadAddress(cells[0])
 	if err != nil {
 		return fmt.Errorf("to: %.20q: %w", cells[0], err)
 	}

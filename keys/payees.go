@@ -1,0 +1,58 @@
+package keys
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
+)
+
+// CheckPayee refuses an address that no seed gives, since money sent there is
+// gone. Only one in 16 strings of hex digits is a point of the curve's main subgroup.
+func CheckPayee(address chain.Key) error { return CheckPayees([]chain.Key{address})[0] }
+
+// CheckPayees is CheckPayee for each address, and several times as fast for thousands.
+func CheckPayees(addresses []chain.Key) []error {
+	failures := make([]error, len(addresses))
+	cores.Split(len(addresses), func(from, to int) {
+		points := make([]curve.EdwardsPoint, to-from)
+		for i := range points {
+			if _, err := points[i].SetCompressedY((*curve.CompressedEdwardsY)(&addresses[from+i])); err != nil {
+				points[i].Identity() // which has a small order
+			}
+		}
+		allFree := len(points) > heaps*shuffles && heapsAreTorsionFree(points)
+		for i := range points {
+			if points[i].IsSmallOrder() || (!allFree && !points[i].IsTorsionFree()) {
+				failures[from+i] = fmt.Errorf("%s is no wallet's address, so it is mistyped", addresses[from+i])
+			}
+		}
+	})
+	return failures
+}
+
+const heaps, shuffles = 64, 8
+
+// heapsAreTorsionFree adds the points up in random heaps, and checks only the sums. A lone point outside the main
+// subgroup always shows. Several cancel in one shuffle at most once in 64 times, and so in all at most once in 2^48.
+func heapsAreTorsionFree(points []curve.EdwardsPoint) bool {
+	for range shuffles {
+		var sums [heaps]curve.EdwardsPoint
+		for i := range sums {
+			sums[i].Identity()
+		}
+		for i := range points {
+			sum := &sums[rand.N(heaps)]
+			sum.Add(sum, &points[i])
+		}
+		for i := range sums {
+			if !sums[i].IsTorsionFree() {
+				return false
+			}
+		}
+	}
+	return true
+}
