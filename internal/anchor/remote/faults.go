@@ -13,7 +13,7 @@ import (
 // MaxLag is the longest lag that a reader can be given.
 const MaxLag = 24 * time.Hour
 
-// Faults are the outages that the anchor simulates. A restart clears them.
+// Faults are the outages that the anchor simulates. A single anchor forgets them when it restarts.
 type Faults struct {
 	// HoldProofs loses every proof, as if no prover were running.
 	HoldProofs bool

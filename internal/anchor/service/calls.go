@@ -70,7 +70,7 @@ func (s *Service) Remove(key chain.Key, done func(remote.Posted, error)) {
 	})
 }
 
-// SetFaults replaces the simulated faults. They last as long as the group does.
+// SetFaults replaces the simulated faults. A new group keeps only the lags.
 func (s *Service) SetFaults(faults *remote.Faults, done func(error)) {
 	s.submit(done, func() (*command, step) {
 		if s.token().RevokedBy(s.authority.Log()) {

@@ -95,7 +95,8 @@ func (s *Service) Restore(data []byte) error {
 
 // Begin implements group.Machine.
 func (s *Service) Begin(id group.ID, tail [][]byte) error {
-	s.state = state{Group: id, Roll: s.state.Roll, Carried: s.state.Carried}
+	// A lag stands for a reader's network, which a power cut does not mend.
+	s.state = state{Group: id, Roll: s.state.Roll, Carried: s.state.Carried, Faults: &remote.Faults{Lag: s.faults().Lag}}
 	s.authority.Restart()
 	for _, data := range tail {
 		c, err := decode[command](data)
