@@ -43,7 +43,7 @@ func (r *Replica) openStartUp() {
 	r.freshness = startup.NewFreshness(r.anchor, r.cfg.Verifier, r.cfg.Challenge)
 	r.start = startup.New(startup.Config{
 		ChainID: r.chainID, Self: r.self, Verifier: r.cfg.Verifier, Challenge: r.cfg.Challenge,
-		BlockInterval: r.blockInterval, Epoch: r.anchor.EpochLength, Log: r.cfg.Log,
+		BlockInterval: r.blockInterval, Epoch: r.anchor.EpochLength, Log: r.cfg.Log, Rebooted: r.signer.Rebooted(),
 		SetAt: r.anchor.SetAt, SettledAt: r.settledAt, Linked: r.surveyed, Unstarted: r.unstarted,
 		Listed:      func() chain.Hash { return r.anchor.ListedRecord(r.self) },
 		AwaitsStart: func(record chain.Hash) bool { return r.anchor.AwaitsStart(r.self, record) },
@@ -190,6 +190,11 @@ func (r *Replica) unstarted() bool { return r.anchor.Unstarted(r.self) }
 
 // reportIsPartial reports that this node may once have held better certificates than it does.
 func (r *Replica) reportIsPartial() bool { return r.start.LostData() }
+
+// onlyRebooted reports that a reboot is all that makes this node's report partial, and that its disk is no older than the reset's checkpoint.
+func (r *Replica) onlyRebooted() bool {
+	return r.fork > r.anchor.FirstFork() && r.start.OnlyRebootedSince(r.anchor.Base(r.fork))
+}
 
 func (r *Replica) sitsOut() bool { return r.start.SitsOut(r.fork, r.height.number) }
 

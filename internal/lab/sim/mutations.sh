@@ -104,7 +104,7 @@ mutate internal/replica/startup/guard.go 'm.marks = m.marks.WithFloor(g.fork, g.
 directed TestWipedValidatorSitsOutTheHeightThatItVotedAt 'no double signing'
 
 echo "without the signing record's witness"
-mutate internal/replica/signer/signer.go 'if !newest {' 'if !newest && false {'
+mutate internal/replica/signer/signer.go 'if said != vouched {' 'if said != vouched && false {'
 directed TestADiskSnapshotCommitsNoSecondBlock 'no double signing|one block a height'
 
 echo "without the anchor's listing of signing records"

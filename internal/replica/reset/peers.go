@@ -37,8 +37,10 @@ type peer struct {
 	demand *chain.Certificate
 	// offers are the lowest commit that it reports of each fork, which it may be alone in holding.
 	offers map[chain.Fork]*chain.Certificate
-	// counted says that it has reported in full for this fork, and lied that it sent a bad certificate.
-	counted, lied bool
+	// told is the most that its reports for this fork have been worth.
+	told weight
+	// lied says that it sent a bad certificate.
+	lied bool
 	// failures counts the requests that it has left unanswered. A good batch clears none, or a liar would answer every other time.
 	failures int
 }

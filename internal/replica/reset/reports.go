@@ -23,8 +23,11 @@ const (
 
 // reports is the exchange of what each node knows of the abandoned forks.
 type reports struct {
-	// enough says that a quorum of every old set has reported.
-	enough, recount bool
+	// quorum is the most that the reports of a quorum of every old set are worth.
+	quorum  weight
+	recount bool
+	// heardOut says that no peer's report was awaited, at some moment since quorum was afterReboot.
+	heardOut bool
 	// checking has the peers whose certificates are being verified: one with stake, and one guest.
 	checking [2]*peer
 	// pulls are for the claimed certificates.
@@ -48,7 +51,7 @@ type pull struct {
 func (m *Machine) Report(partial, whole bool) *wire.Report {
 	p := m.Carry()
 	report := &wire.Report{
-		Fork: m.fork, Partial: partial, Done: p.Done, Insists: p.Held > 0, Latest: m.cfg.Latest(),
+		Fork: m.fork, Partial: partial, Rebooted: partial && m.cfg.OnlyRebooted(), Done: p.Done, Insists: p.Held > 0, Latest: m.cfg.Latest(),
 		Owes: m.Fallback().Guards, Holds: m.fallback.hold.heldLately(m.in.Now), Serves: m.serves(), Gaps: m.fallback.gaps,
 	}
 	list := func(cert chain.Certificate) {
@@ -153,7 +156,7 @@ func (m *Machine) readReports() {
 			p.report = nil
 			continue
 		}
-		known, counts := true, !p.report.Partial
+		known, counts := true, true
 		for i := range p.report.Orphans {
 			switch cert := &p.report.Orphans[i]; {
 			case cert.Header.Cursor > m.cfg.Anchor.Registrations():
@@ -167,8 +170,8 @@ func (m *Machine) readReports() {
 				}
 			}
 		}
-		if counts && !p.counted {
-			p.counted, m.reports.recount = true, true
+		if told := weightOf(p.report.Partial, p.report.Rebooted); counts && told > p.told {
+			p.told, m.reports.recount = told, true
 		}
 		if known || m.in.Now.Sub(p.heard) > forgetGuestAfter {
 			p.report = nil
@@ -245,28 +248,6 @@ func (m *Machine) Checked(from chain.Key, allSound bool) {
 			m.peers.putLast(p) // or one that always has news would keep the turn
 		}
 	}
-}
-
-// enoughReports says whether a quorum of each old set has reported. It then shares an
-// honest validator with the quorum of any commit, and that one reports the block.
-func (m *Machine) enoughReports() bool {
-	r := &m.reports
-	if r.recount {
-		r.recount = false
-		r.enough = !slices.ContainsFunc(m.oldCursors(), func(cursor uint64) bool {
-			set := m.cfg.Anchor.SetAt(cursor)
-			return !set.IsQuorum(set.StakeOf(m.hasReported))
-		})
-	}
-	return r.enough
-}
-
-func (m *Machine) hasReported(key chain.Key) bool {
-	if key == m.cfg.Self {
-		return !m.in.Partial
-	}
-	p := m.peers.byKey[key]
-	return p != nil && p.counted
 }
 
 // oldCursors gives the sets that could have committed a block beyond the best known of each abandoned fork.

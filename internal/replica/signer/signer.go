@@ -22,6 +22,8 @@ type Signer struct {
 	witness witness
 	record  Record
 	foreign error
+	// rebooted says that nothing but the witness was missing when the record was opened.
+	rebooted bool
 }
 
 // Open loads the record. It opens as recovering unless memory, a folder that no restored disk takes back, vouches for it.
@@ -54,12 +56,13 @@ func (s *Signer) load(dir disk.Dir) error {
 			stored.Owner.Key, stored.Owner.ChainID, foreignName)
 		stored.Record = lostRecord()
 	}
-	newest, err := s.witness.vouchesFor(stored.sector())
+	said, err := s.witness.testify(stored.sector())
 	if err != nil {
 		return err
 	}
 	s.record = stored.Record
-	if !newest {
+	s.rebooted = said == forgotten && !s.record.Recovering && !s.record.LostData
+	if said != vouched {
 		s.record.Recovering, s.record.LostData, s.record.Name = true, true, chain.Hash{}
 	}
 	// A vote that is on record is sent again with no new write, and the last process's sync may
@@ -69,6 +72,9 @@ func (s *Signer) load(dir disk.Dir) error {
 
 // Foreign says whose record Open found in place of this key's, or returns nil.
 func (s *Signer) Foreign() error { return s.foreign }
+
+// Rebooted reports that Open found no witness, and no other sign that the record is old.
+func (s *Signer) Rebooted() bool { return s.rebooted }
 
 // Close releases the files.
 func (s *Signer) Close() error { return errors.Join(s.file.Close(), s.witness.file.Close()) }

@@ -37,10 +37,26 @@ func (w witness) expect(one, other []byte) error {
 	return nil
 }
 
-func (w witness) vouchesFor(sector []byte) (bool, error) {
+// A testimony is what a witness says of a record.
+type testimony uint8
+
+const (
+	// forgotten is all that it can say after a reboot.
+	forgotten testimony = iota
+	vouched
+	denied
+)
+
+func (w witness) testify(sector []byte) (testimony, error) {
 	expected, hash := make([]byte, 2*sha256.Size), sha256.Sum256(sector)
 	if _, err := w.file.ReadAt(expected, 0); err != nil && !errors.Is(err, io.EOF) {
-		return false, fmt.Errorf("read the signing record's witness: %w", err)
+		return denied, fmt.Errorf("read the signing record's witness: %w", err)
 	}
-	return bytes.HasPrefix(expected, hash[:]) || bytes.HasSuffix(expected, hash[:]), nil
+	switch {
+	case bytes.HasPrefix(expected, hash[:]) || bytes.HasSuffix(expected, hash[:]):
+		return vouched, nil
+	case bytes.Equal(expected, make([]byte, len(expected))):
+		return forgotten, nil
+	}
+	return denied, nil
 }

@@ -26,6 +26,8 @@ type Config struct {
 	Challenge            chain.Hash
 	BlockInterval, Epoch func() time.Duration
 	Log                  *slog.Logger
+	// Rebooted says that the record is in doubt only for want of its witness.
+	Rebooted bool
 
 	// SetAt returns the validators after so many registrations.
 	SetAt func(cursor uint64) *chain.Set
@@ -125,6 +127,8 @@ type Machine struct {
 	marks, saved signer.Marks
 	// lastAtStart is the highest thing that the record showed at this start.
 	lastAtStart chain.Position
+	// shownOld says that something since this start has shown the record or the data folder to be old.
+	shownOld bool
 
 	survey    survey
 	guard     guard
@@ -176,6 +180,7 @@ func (m *Machine) Inspect(v *View, record signer.Record, best map[chain.Fork]cha
 	last := record.Last
 	if last.Fork > v.Fork || (last.Fork == v.Fork && last.Height > v.Head.Height+1) || lacks(record.Lock) || lacks(record.PriorLock) {
 		m.marks.LostData = true
+		m.shownOld = true
 	}
 	return m.unsaved()
 }
