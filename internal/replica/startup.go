@@ -66,6 +66,8 @@ func (r *Replica) startUpView() *startup.View {
 		v.Follows, v.Current, v.Touched = true, r.tree.Current(), r.tree.Renewed()
 	}
 	v.PublishedAt, v.CheckpointFork = r.PublishedAt(), r.anchor.Checkpoint().Fork
+	keys, _ := r.freshness.Keys()
+	v.Handovers = len(keys.Handovers)
 	if rounds := r.height.machine; rounds != nil {
 		v.RoundEnds = rounds.RoundEnds()
 	}
@@ -112,6 +114,7 @@ func (r *Replica) settledAt(fork chain.Fork) chain.Height {
 // It reports whether the rest of the replica can run.
 func (r *Replica) startUp() bool {
 	r.freshness.Step()
+	r.freshness.ReadStart(r.now)
 	if r.anchorIsFresh() {
 		if err := release.Newest().CheckReaches(r.anchor.Protocol()); err != nil {
 			r.jobs.Fail(err)
@@ -138,6 +141,9 @@ func (r *Replica) startUp() bool {
 		r.net.Send(key, &wire.Message{Unheard: true})
 	}
 	for _, need := range out.Needs {
+		if need == anchor.NeedStart {
+			r.freshness.AwaitStart(r.self, r.signing.Record().Name)
+		}
 		r.cfg.Env.Request(r.anchor.Request(need, r.cfg.Key, r.signing.Record().Name, r.chain.Head().Height))
 	}
 	r.reached(out.Wake)

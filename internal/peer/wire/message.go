@@ -227,6 +227,8 @@ type Survey struct {
 	// Recovering says that the sender has lost signatures, and Unconfirmed that it has yet to rule that out.
 	Recovering  bool `json:"recovering,omitempty"`
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// Handovers counts the replacements of the anchor's key that the sender knows of.
+	Handovers int `json:"handovers,omitempty"`
 }
 
 // A Kind says what a Want asks for.

@@ -25,11 +25,14 @@ type Freshness struct {
 	// announced are the hand-overs in the last head, which the log may not have reached. answered says that there has been one.
 	announced []chain.Handover
 	answered  bool
+	// loaded is how far the log on disk went, and start an entry that would do in place of a head.
+	loaded footing
+	start  askedStart
 }
 
 // NewFreshness watches a log that it only reads. The challenge must be new and unguessable.
 func NewFreshness(log *anchor.Log, verifier chain.Verifier, challenge chain.Hash) *Freshness {
-	return &Freshness{log: log, verifier: verifier, challenge: challenge, heldLen: log.Len()}
+	return &Freshness{log: log, verifier: verifier, challenge: challenge, heldLen: log.Len(), loaded: footingOf(log)}
 }
 
 // Challenge replaces the challenge, which must be new and unguessable.

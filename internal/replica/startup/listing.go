@@ -19,15 +19,18 @@ func (m *Machine) awaitsStart() bool { return m.cfg.AwaitsStart(m.marks.Name) }
 // followListing names a record that has no name, and doubts one that the log has replaced.
 // That gets a new name too, so no request from before the doubt can have it listed again.
 func (m *Machine) followListing(v *View) {
+	listed, running := m.cfg.Listed(), m.listing.compared
 	if !v.Fresh {
+		if m.marks.Name.IsZero() && !listed.IsZero() && m.cfg.Rebooted {
+			m.marks.Name = m.successorOf(listed)
+		}
 		return
 	}
-	listed, running := m.cfg.Listed(), m.listing.compared
 	m.listing.compared = true
 	if !m.marks.Name.IsZero() && (listed.IsZero() || listed == m.marks.Name) {
 		return
 	}
-	successor := chain.Digest("kestrel/record-name/v1", []chain.Hash{m.cfg.Challenge, listed})
+	successor := m.successorOf(listed)
 	if m.marks.Name == successor {
 		return
 	}
@@ -43,10 +46,27 @@ func (m *Machine) followListing(v *View) {
 	}
 }
 
+// successorOf returns a name that nobody can have known before this start.
+func (m *Machine) successorOf(listed chain.Hash) chain.Hash {
+	return chain.Digest("kestrel/record-name/v1", []chain.Hash{m.cfg.Challenge, listed})
+}
+
+// mayAskEarly reports that a node whose log is not yet fresh may ask for its start, and take that entry for proof that it is.
+// Peers may relay the entry, and one of them may hold a key that the anchor has retired. So a quorum must know of no later key or fork.
+func (m *Machine) mayAskEarly(v *View) bool {
+	if !v.Set.IsQuorum(m.tallyOf(v.Set).answered) || m.cfg.Unstarted() || m.marks.Name != m.successorOf(m.cfg.Listed()) {
+		return false
+	}
+	return v.Set.IsQuorum(v.Set.StakeOf(func(key chain.Key) bool {
+		a := m.answerOf(v, key)
+		return key == m.cfg.Self || (a != nil && a.Handovers <= v.Handovers)
+	}))
+}
+
 // askForStart waits for the marks to reach the disk, or a crash after the anchor's entry would leave the record in doubt.
 func (m *Machine) askForStart(v *View) {
 	l := &m.listing
-	if !v.Fresh || !m.awaitsStart() || v.Marks != m.marks || !m.reached(v, l.askedAt.Add(requestEvery)) {
+	if !m.awaitsStart() || v.Marks != m.marks || !m.reached(v, l.askedAt.Add(requestEvery)) || (!v.Fresh && !m.mayAskEarly(v)) {
 		return
 	}
 	// A second process with the key gets no links, and so can't displace the first.

@@ -49,6 +49,8 @@ type View struct {
 	Fork chain.Fork
 	// Fresh says that the anchor's log is at least as new as this start, and NewFork that Fork opened after it.
 	Fresh, NewFork bool
+	// Handovers counts the known replacements of the anchor's key.
+	Handovers int
 	// Head is the newest committed block, and HeadCert its certificate, if the node has that.
 	Head     chain.Header
 	HeadCert *chain.Certificate

@@ -71,7 +71,7 @@ func (m *Machine) Answer(v *View, asker chain.Key, challenge chain.Hash, seen *c
 	next := v.Head.Height + 1
 	answer := &wire.Survey{
 		Challenge: challenge, Fork: v.Fork, Height: v.Head.Height, Valid: v.validRank(), Yours: seen,
-		Recovering: m.marks.SitsOut(v.Fork, next), Unconfirmed: !m.confirmed(v.Fork, next),
+		Recovering: m.marks.SitsOut(v.Fork, next), Unconfirmed: !m.confirmed(v.Fork, next), Handovers: v.Handovers,
 	}
 	if held, ok := m.held[asker]; ok && (seen == nil || held.Compare(seen.Position) >= 0) {
 		answer.Yours = &held

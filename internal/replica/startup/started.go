@@ -1,0 +1,57 @@
+package startup
+
+import (
+	"math"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+)
+
+// A footing is what decides whose word a node takes: that of the set, and that of the anchor's key.
+type footing struct {
+	fork          chain.Fork
+	registrations uint64
+	handovers     int
+}
+
+func footingOf(log *anchor.Log) footing {
+	return footing{log.Fork(), log.Registrations(), len(log.Keys().Handovers)}
+}
+
+// An askedStart is an entry that the node asked for when its log had so many.
+type askedStart struct {
+	key    chain.Key
+	record chain.Hash
+	after  uint64
+}
+
+// AwaitStart says that the node is asking the anchor to list a record, whose name it has made since its start.
+// That proves nothing if the footing has moved, since a peer may have forged the set that the node has surveyed.
+func (f *Freshness) AwaitStart(key chain.Key, record chain.Hash) {
+	if !f.fresh && footingOf(f.log) == f.loaded {
+		f.start = askedStart{key, record, f.log.Len()}
+	}
+}
+
+// ReadStart takes that entry for a head, once the log holds it. The anchor can have signed it only since this start.
+func (f *Freshness) ReadStart(now chain.Time) {
+	asked := f.start
+	if asked.record.IsZero() || f.log.ListedRecord(asked.key) != asked.record {
+		return
+	}
+	f.start = askedStart{}
+	since := f.log.Entries(asked.after, math.MaxInt)
+	at := slices.IndexFunc(since, func(e anchor.Entry) bool {
+		return e.Started != nil && *e.Started == asked.key && e.Record != nil && *e.Record == asked.record
+	})
+	// A head comes with the anchor's time, without which a clock that is ahead would date batches.
+	if at < 0 || f.fresh || f.fault != nil || f.AwaitsHandover() || now.Sub(since[at].Time) > slowestReader {
+		return
+	}
+	// A fork that opened before the entry may be younger than the head that is on its way, and would then free the node.
+	old := f.loaded.fork
+	if f.log.Fork() == old || (f.log.FirstFork() <= old && f.log.Opening(old+1).Index > since[at].Index) {
+		f.fresh, f.oldFork = true, old
+	}
+}
