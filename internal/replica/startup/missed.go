@@ -19,6 +19,8 @@ const (
 type missed struct {
 	// since is when they were first found to be needed, or 0.
 	since chain.Time
+	// plain says that waiting could not show the need to be less, or a fork to free too few.
+	plain bool
 	// looked is when that was last weighed, which takes time in proportion to the set.
 	looked chain.Time
 	// failed says whether each proposer's last turn has failed, since somebody sat out and an honest turn was last known to work.
@@ -35,7 +37,7 @@ func (m *Machine) TurnEnded(proposer chain.Key, committed bool) {
 	m.missed.failed[proposer] = !committed
 }
 
-// missesSitters reports that the need has lasted for long enough to hear of those who start a little later.
+// missesSitters reports that the need is plain, or has lasted for long enough to hear of those who start a little later.
 func (m *Machine) missesSitters(v *View) bool {
 	s := &m.missed
 	if look := m.contact.looks[silentLooks]; look != s.looked {
@@ -49,8 +51,21 @@ func (m *Machine) missesSitters(v *View) bool {
 		} else if s.since == 0 {
 			s.since = look
 		}
+		s.plain = s.since != 0 && m.needIsPlain(v)
 	}
-	return s.since != 0 && s.looked.Sub(s.since) >= patience
+	return s.plain || (s.since != 0 && s.looked.Sub(s.since) >= patience)
+}
+
+// needIsPlain reports that a fork would leave a quorum free to sign, and that the absent are no hope:
+// too many sit out for them to make a quorum, or the chain has already waited for them.
+func (m *Machine) needIsPlain(v *View) bool {
+	sitsOut := func(s *wire.Status) bool { return s.SitsOut && s.Height >= v.Head.Height }
+	sound, sittingOut := m.stakePresent(v, sitsOut)
+	starting := m.stakeSaying(v, func(s *wire.Status) bool { return !s.Voting && !s.SitsOut })
+	if v.Set.IsQuorum(sound) || !v.Set.IsQuorum(sound+sittingOut-starting) {
+		return false
+	}
+	return v.Set.MeetsEveryQuorum(sittingOut) || v.Now.Sub(m.requests.headAt) > m.lateBlock()
 }
 
 func (m *Machine) needsSitters(v *View) bool {
