@@ -27,6 +27,7 @@ func TestOpenABatchThatAllItsHoldersLoseIsAnchored(t *testing.T) {
 		}
 		each(losers, func(n *node) { n.replaceDisks(disk.NewMemory(), nil) })
 		lost := w.model.head().Tip.Seq
+		w.runFor(w.anchor.uploadTime) // or their renewal would overtake the proof
 		each(w.nodes, (*node).start)
 		if !w.runUntil(anchoringLimit, func() bool { return w.model.checkpoint().Tip.Seq > lost }) {
 			return fmt.Errorf("batch %d is final and nobody has it, so none followed in %s", w.model.checkpoint().Tip.Seq, anchoringLimit)
