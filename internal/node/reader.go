@@ -205,6 +205,7 @@ func (r *reader) status(ctx context.Context) (remote.Status, error) {
 // challenge gets the fresh head without which the replica signs nothing. It then
 // keeps asking, so that the replica learns of an anchor that has lost entries.
 func (r *reader) challenge(ctx context.Context, challenge chain.Hash) {
+	r.anchor.SeekLeader()
 	for ctx.Err() == nil {
 		r.deliverHead(ctx, challenge)
 		if wait.For(ctx, challengeEvery) != nil {

@@ -42,6 +42,9 @@ func (c *Client) Trust(roots *x509.CertPool) { dial.Trust(c.members.http, roots)
 // Close drops the idle connections.
 func (c *Client) Close() { c.members.http.CloseIdleConnections() }
 
+// SeekLeader returns at once, and starts later calls at the leader. A node that has just started would otherwise wait on a lost first member.
+func (c *Client) SeekLeader() { c.members.seekLeader(c.members.current.Load()) }
+
 // PassOver starts later calls at the next member, for a caller that has found an answer to be false or another chain's.
 func (c *Client) PassOver() { c.members.passOver(c.members.current.Load()) }
 
