@@ -125,7 +125,7 @@ func (r *Replica) wireStatus() *wire.Status {
 		Sources: r.news.sources.Tags(), Lag: r.news.sources.Lag(),
 		Oldest: oldest.Seq + 1, Held: r.held(), Snapshots: r.cfg.Store.Snapshots(), Archived: r.archived(),
 		Voting: r.freeToSign(), SitsOut: r.awaitsFork(), Replaying: r.replaying(), Vouches: r.lender.Vouches(r.lendable()), Custody: r.custody(),
-		Spreads: r.spread.Owner.Spreads(), Cancelling: r.spread.Owner.Cancelling(), VoidsMayWait: r.voidsMayWait(),
+		Spreads: r.spread.Owner.Spreads(), Cancelling: r.spread.Owner.Cancelling(), VoidsMayWait: r.voidsMayWait(), VoidsSum: r.spread.Owner.VoidsSum(),
 		InTree: !r.inMesh(), Hidden: r.cfg.Tree.Hidden, Challenge: r.tree.Challenge(),
 	}
 }

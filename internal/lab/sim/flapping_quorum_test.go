@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"harbor.example/kestrel/internal/lab/openbug"
+	"harbor.example/kestrel/internal/base/must"
 )
 
 // flappingStarves has one validator down, another away for 3 s between spells of some length, and a void that waits for good.
@@ -42,7 +42,7 @@ func TestAQuorumThatComesAndGoesStillTakesPayments(t *testing.T) {
 	}
 }
 
-func TestOpenAQuorumThatNeverLastsTakesNoPayments(t *testing.T) {
+func TestAQuorumThatNeverLastsStillTakesPayments(t *testing.T) {
 	t.Parallel()
-	openbug.Expect(t, flappingStarves(t, 2*time.Second))
+	must.Pass(t, flappingStarves(t, 2*time.Second))
 }

@@ -92,6 +92,8 @@ type Stats struct {
 	Waiting, Posted, Owned int
 	// Aside are stuck, and count as neither. Orders, and the Voids of nonces, may be any of these.
 	Aside, Orders, Voids int
+	// VoidsSum is the same in two pools that hold the same Voids.
+	VoidsSum uint64
 	// Ready and Rationed count the senders whose next payment waits for credit, and for a ration.
 	Ready, Rationed int
 	// Offered payments are for coming proposers.

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -232,6 +233,7 @@ func (p *Pool) count(e *entry, sign int) {
 		p.counts.Orders += sign
 	} else if e.IsVoid() {
 		p.counts.Voids += sign
+		p.counts.VoidsSum += uint64(sign) * binary.BigEndian.Uint64(e.Signature[:])
 	}
 	if e.aside {
 		p.counts.Aside += sign

@@ -123,6 +123,8 @@ type Status struct {
 	Cancelling bool `json:"cancelling,omitempty"`
 	// VoidsMayWait has a validator that comes back wait for notices.
 	VoidsMayWait bool `json:"voids,omitempty"`
+	// VoidsSum spares that wait to one that holds the same voids. It is 0 unless the sender holds all that it knows of.
+	VoidsSum uint64 `json:"voids_sum,omitempty"`
 	// InTree says that it is a follower, which has no use for votes. Hidden says that its links are to its sentries.
 	InTree bool `json:"in_tree,omitempty"`
 	Hidden bool `json:"hidden,omitempty"`

@@ -33,6 +33,7 @@ type Peer struct {
 	Status   wire.Status
 	// HasStatus says that one has come since it was linked.
 	HasStatus bool
+	StatusAt  chain.Time
 	// Voted is when it was linked, or last said that it votes.
 	Voted chain.Time
 	// Link changes whenever it may have missed messages, or restarted.
@@ -113,7 +114,7 @@ func (t *Table) Hear(from chain.Key, status *wire.Status) *Peer {
 	}
 	p.Heard = t.clock.Now()
 	if status != nil {
-		p.Status, p.HasStatus = *status, true
+		p.Status, p.HasStatus, p.StatusAt = *status, true, p.Heard
 		if status.Voting {
 			p.Voted = p.Heard
 		}

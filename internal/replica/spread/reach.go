@@ -103,7 +103,13 @@ func (r *reach) mayOffer() bool {
 func (r *reach) awaitsBriefing(q quorum) bool {
 	allLinked := min(max(q.since, r.lackedAt), q.since.Add(relinkTime))
 	due := allLinked.Add(pool.Patience)
-	return r.notices.holdsAnyBefore(due) || (r.Clock.Now() < due && (r.forgot || slices.ContainsFunc(r.Peers.Connected(), warnsOfVoids)))
+	mayHaveNews := func(p *peers.Peer) bool { return warnsOfVoids(p) && !r.sharesVoids(p, q.since) }
+	return r.notices.holdsAnyBefore(due) || (r.Clock.Now() < due && (r.forgot || slices.ContainsFunc(r.Peers.Connected(), mayHaveNews)))
+}
+
+// sharesVoids reports that a peer has said, since some time, that it holds just the voids that this node does.
+func (r *reach) sharesVoids(p *peers.Peer, since chain.Time) bool {
+	return p.StatusAt >= since && p.Status.VoidsSum != 0 && p.Status.VoidsSum == r.Pool.Stats().VoidsSum
 }
 
 // warnsOfVoids waits for a validator's first status, but not for a guest's, since a program that only listens never sends one.
@@ -113,6 +119,14 @@ func warnsOfVoids(p *peers.Peer) bool {
 
 // NoteRestart says that this node has run before, and so may have held voids.
 func (o *Owner) NoteRestart() { o.reach.forgot = true }
+
+// VoidsSum is as in wire.Status.
+func (o *Owner) VoidsSum() uint64 {
+	if o.runs.traffic.inLargeCancel() || o.reach.forgot {
+		return 0
+	}
+	return o.Pool.Stats().VoidsSum
+}
 
 // VoidsMayWait reports that this node holds voids, has heard that others do, or can't know.
 func (o *Owner) VoidsMayWait() bool {
