@@ -256,7 +256,7 @@ func (s *server) serve(route route, w http.ResponseWriter, r *http.Request) {
 	case r.Method != route.method && (r.Method != http.MethodHead || route.method != http.MethodGet):
 		w.Header().Set("Allow", route.method)
 		err = api.Refuse(api.CodeMethodNotAllowed, "%s takes %s, not %.20s", route.path, route.method, r.Method)
-	case !route.always && !s.summary().Ready:
+	case !route.always && !s.becomesReady(r):
 		err = errNotReady
 	default:
 		err = route.handle(c)

@@ -46,6 +46,8 @@ type State struct {
 	Voting bool
 	// CutOff says that the chain could be going on without this node.
 	CutOff bool
+	// AllWait says that it is not ready, and that too few validators vote for any other node to do better.
+	AllWait bool
 }
 
 // SetState passes on the replica's state, from its loop. It takes effect only after all that was announced

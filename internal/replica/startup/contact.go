@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 const (
@@ -30,6 +31,8 @@ type contact struct {
 	set                  chain.Hash
 	// linked says that it has been in touch with a quorum since it started.
 	linked, cutOff bool
+	// tooFewVoted is when over a third of the stake last said that it may not sign, while this node was catching up after a reboot.
+	tooFewVoted chain.Time
 }
 
 // since is the start of the time in which a peer must have been heard.
@@ -50,6 +53,9 @@ func (m *Machine) stepContact(v *View) {
 	c.looks[silentLooks] = v.Now
 	m.reviewPeers(v)
 	m.dropSettledVotes(v)
+	if m.cfg.Rebooted && !m.readiness.caughtUp && v.Set.MeetsEveryQuorum(m.stakeSaying(v, func(s *wire.Status) bool { return !s.Voting })) {
+		c.tooFewVoted = v.Now
+	}
 
 	if v.HeadCert != nil && v.HeadCert != c.cert {
 		c.certified = v.Now

@@ -104,6 +104,8 @@ type State struct {
 	Voting bool
 	// CutOff says that the chain could be going on without this node.
 	CutOff bool
+	// AllWait says that it is not ready, and that too few validators vote for any other node to do better.
+	AllWait bool
 }
 
 // Output is what a Step asks of its caller.
@@ -244,6 +246,7 @@ func (m *Machine) Publish(v *View) {
 		Voting: m.MaySign(v.Fork, v.Head.Height+1, v.Last.Position) && v.Set.Has(m.cfg.Self),
 		CutOff: m.contact.cutOff,
 	}
+	m.state.AllWait = !m.state.Ready && m.contact.tooFewVoted > m.contact.since()
 	if m.state.Ready && (m.state.Voting || !v.Set.Has(m.cfg.Self)) {
 		m.readiness.rejoined = true
 	}
