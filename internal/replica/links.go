@@ -80,7 +80,8 @@ func (r *Replica) keepLinks() {
 	case told.SavedReset.IsZero() && !r.savedReset().IsZero():
 		period = 0 // the fork block waits for this
 	case told.Voting != r.freeToSign() || told.SitsOut != r.awaitsFork() || told.Replaying != r.replaying() || told.Fork != r.fork || (r.carrying() && told.Held != r.held()),
-		told.Custody != r.custody() && r.custody() != nil, told.InTree == r.inMesh(), !told.Cancelling && r.spread.Owner.Cancelling():
+		told.Custody != r.custody() && r.custody() != nil, told.InTree == r.inMesh(), !told.Cancelling && r.spread.Owner.Cancelling(),
+		told.VoidsMayWait && !told.Spreads && r.spread.Owner.Spreads():
 		period = r.paced(newsHeartbeat, heartbeatGap/4)
 	case r.voting() && stalled:
 		period = r.paced(stalledHeartbeat, heartbeatGap)

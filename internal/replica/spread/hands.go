@@ -27,6 +27,9 @@ func (o *Owner) newHands(spreads bool) *hands {
 	owners := o.runs.owners.present()
 	h := &hands{owners: owners, self: o.Self, batch: o.runs.credit.batch(), able: make([]bool, len(owners.members)), handed: make([][]byte, len(owners.members))}
 	h.notices, h.maxBatch = map[chain.Key][]byte{}, o.maxBatch()
+	if o.reach.ownersStart {
+		return h // they become able one by one, so a sender's backlog would be split among several, and none could spread it
+	}
 	for i, v := range owners.members {
 		p := o.Peers.Get(v.Key)
 		h.able[i] = (v.Key == o.Self && spreads) || (o.Peers.Serves(p) && p.Status.Spreads)

@@ -42,6 +42,8 @@ type Owner struct {
 	// relayed says that its newest run went through relays.
 	beating, checking, relayed bool
 	reach                      reach
+	// handedNone says that the last beat was waiting for the owners to start.
+	handedNone bool
 }
 
 func newOwner(cfg Config, runs *Runs, known *knownAccounts) *Owner {
@@ -129,7 +131,8 @@ func (o *Owner) NextBeat(planner func() Planner) SendJob {
 	hurried, last := o.hurried, o.last
 	o.beatAt, o.hurried = now, false
 	own, hands, mostVoids := o.ownHanded(), o.newHands(spreads), o.mostVoids()
-	briefing, returning := o.nextBriefing(hands), o.reach.heard.there && !o.reach.mayOffer()
+	briefing, returning := o.nextBriefing(hands), o.handedNone || (o.reach.heard.there && !o.reach.mayOffer())
+	o.handedNone = o.reach.ownersStart
 	cut := func() func() Outgoing { return func() Outgoing { return Outgoing{} } }
 	var repeats []Send
 	if spreads {

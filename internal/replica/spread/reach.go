@@ -14,7 +14,8 @@ const (
 	// Every status asks for a count of the whole set, so one stands for recountEach a validator.
 	recountEach = 100 * time.Microsecond
 	// relinkTime is how long after the first links the last may come: a dial times out, and the next waits its turn.
-	relinkTime = 3 * time.Second
+	relinkTime      = 3 * time.Second
+	longestBriefing = relinkTime + pool.Patience
 )
 
 // reach is whether this node has a quorum about it, and has had for long enough to have heard of all cancels.
@@ -29,6 +30,8 @@ type reach struct {
 	absent              map[chain.Key]absence
 	// forgot says that a restart has emptied its pool, and that it has yet to be briefed.
 	forgot bool
+	// ownersStart says that it has restarted, and that the other owners may be doing so too.
+	ownersStart bool
 }
 
 // A quorum has been there since a start, a pause or a cut.
@@ -61,6 +64,8 @@ func (r *reach) recount() {
 	r.noteAbsent(set)
 	knowsOfNone := func(key chain.Key) bool { return !warnsOfVoids(r.Peers.Get(key)) }
 	r.forgot = r.forgot && r.awaitsBriefing(r.heard) && !set.MeetsEveryQuorum(set.StakeOf(knowsOfNone))
+	starts := func(v chain.Validator) bool { p := r.Peers.Get(v.Key); return r.Peers.Serves(p) && !p.Status.Spreads }
+	r.ownersStart = r.ownersStart && (!r.heard.there || (now.Sub(r.heard.since) < longestBriefing && slices.ContainsFunc(set.Members(), starts)))
 	r.recountAt = now.Add(time.Duration(set.Len()) * recountEach)
 }
 
@@ -95,7 +100,6 @@ func (r *reach) isBriefed() bool {
 
 // mayOffer also outwaits the owners' own briefings while only they know of a cancel, since none takes a payment before.
 func (r *reach) mayOffer() bool {
-	const longestBriefing = relinkTime + pool.Patience
 	return r.isBriefed() && (!r.traffic.inLargeCancel() || r.Clock.Now() >= r.heard.since.Add(2*longestBriefing))
 }
 
@@ -118,7 +122,7 @@ func warnsOfVoids(p *peers.Peer) bool {
 }
 
 // NoteRestart says that this node has run before, and so may have held voids.
-func (o *Owner) NoteRestart() { o.reach.forgot = true }
+func (o *Owner) NoteRestart() { o.reach.forgot, o.reach.ownersStart = true, true }
 
 // VoidsSum is as in wire.Status.
 func (o *Owner) VoidsSum() uint64 {
