@@ -67,6 +67,7 @@ These twelve decisions shaped Kestrel most.
 - [typescript-orders](typescript-orders.md): the TypeScript wallet on orders.
 - [archive](archive.md): keeping every final payment.
 - [client](client.md): what a client can believe.
+- [waits-after-reboots](waits-after-reboots.md): the rules that end the waits after a reboot or a power cut, and what each gives up.
 - [stale-answers](stale-answers.md): telling a stale, partial or foreign answer from the truth.
 - [cut-off-nodes](cut-off-nodes.md): sending clients elsewhere.
 - [sharing-limits](sharing-limits.md): keeping one client from shutting out the rest.

@@ -8,6 +8,8 @@
 
 **Fix.** A validator that has stayed away from a quorum for 3 s counts as down until it links again, and is not waited for.
 
-**Left.** The older wait of 2 s still starts at each return, so shorter spells take no payments while a void waits. A node can't know that no cancel came while it was away, and we would rather delay payments than pay a cancelled one. We tried no other rule. `TestOpenAQuorumThatNeverLastsTakesNoPayments` shows it.
+**Left.** The older wait of 2 s still starts at each return, so shorter spells take no payments while a void waits. A node can't know that no cancel came while it was away, and we would rather delay payments than pay a cancelled one.
+
+**Fixed later.** A status now sums up its sender's voids, so a node can know that none is new. `TestAQuorumThatNeverLastsStillTakesPayments` holds that.
 
 **Test.** `TestAQuorumThatComesAndGoesStillTakesPayments`.
