@@ -49,9 +49,12 @@ func ProofRefusal(err error) error {
 func (s *Service) Prove(proof anchor.Proof, newest *chain.Certificate, done func(remote.Checkpoint, error)) {
 	answer := func(err error) { done(describe(s.authority.Log(), 0).Checkpoint, err) }
 	if s.state.Stage == Signing && !s.authority.EpochIsDue(s.now()) {
-		err := s.takeProof(proof, newest)
+		if err := s.takeProof(proof, newest); err != nil {
+			answer(err)
+			return
+		}
 		s.advance()
-		answer(err)
+		s.Fresh(answer) // the notice is out already, but a leader that is cut off must send the prover on to the next
 		return
 	}
 	s.submit(answer, func() (*command, step) {
