@@ -13,10 +13,12 @@ type footing struct {
 	fork          chain.Fork
 	registrations uint64
 	handovers     int
+	// empty is no footing to go by, since the founders may have left long ago.
+	empty bool
 }
 
 func footingOf(log *anchor.Log) footing {
-	return footing{log.Fork(), log.Registrations(), len(log.Keys().Handovers)}
+	return footing{log.Fork(), log.Registrations(), len(log.Keys().Handovers), log.Len() == 0}
 }
 
 // An askedStart is an entry that the node asked for when its log had so many.
@@ -29,7 +31,7 @@ type askedStart struct {
 // AwaitStart says that the node is asking the anchor to list a record, whose name it has made since its start.
 // That proves nothing if the footing has moved, since a peer may have forged the set that the node has surveyed.
 func (f *Freshness) AwaitStart(key chain.Key, record chain.Hash) {
-	if !f.fresh && footingOf(f.log) == f.loaded {
+	if !f.fresh && !f.loaded.empty && footingOf(f.log) == f.loaded {
 		f.start = askedStart{key, record, f.log.Len()}
 	}
 }
