@@ -44,7 +44,8 @@ export async function provenBalance(chain: Chain, address: Hex, signal: AbortSig
  * Asks all nodes at once whether a payer has an account, which also sets the clock. One yes is enough, since nothing rests on it.
  * A payment from no account would wait, and pay unasked once there is one.
  */
-export function glance({ nodes, patienceMs }: Chain, address: Hex, signal: AbortSignal): Promise<void> {
+export function glance(chain: Chain, address: Hex, signal: AbortSignal): Promise<void> {
+  const { nodes, patienceMs } = chain;
   const began = performance.now();
   const look = async (asking: AbortSignal, watchdog: Watchdog) => {
     const hear = async (node: Node) => {
@@ -69,7 +70,7 @@ export function glance({ nodes, patienceMs }: Chain, address: Hex, signal: Abort
     const verdict = nodes.verdict(answers);
     throw hasCode(verdict, "wrong_chain") ? verdict : new Error(verdict.message);
   };
-  return retry(signal, () => within(signal, patienceMs, look));
+  return retry(signal, () => within(signal, chain.patienceMs, look));
 }
 
 const absent = "it knows no such account";
@@ -100,7 +101,7 @@ export async function sightAccount(chain: Chain, address: Hex, signal: AbortSign
   };
 
   return retry(signal, async () => {
-    const watchdog = new Watchdog(signal, patienceMs);
+    const watchdog = new Watchdog(signal, chain.patienceMs);
     const answers = nodes.all.map(async (node) => {
       const answer = await hear(node, watchdog.signal);
       // Once enough nodes agree, the rest get only a moment.

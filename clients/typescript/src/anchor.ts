@@ -26,7 +26,6 @@ export class Anchor {
     private readonly genesis: Genesis,
     readonly keys: AnchorKeys,
     private readonly nodes: Nodes,
-    private readonly patienceMs: number,
     /** Throws unless a batch is a tip or one of its ancestors. */
     private readonly checkAncestor: (batch: Header["tip"], tip: Header["tip"], signal: AbortSignal) => Promise<void>,
   ) {}
@@ -40,7 +39,7 @@ export class Anchor {
   async terms(signal: AbortSignal, cursor = 0n): Promise<Terms> {
     await Promise.all([this.keys.recall(signal), orGiveUp(this.#survey(), signal, "the nodes")]);
     try {
-      return await within(signal, this.patienceMs, (signal) =>
+      return await within(signal, this.members.patience.ms, (signal) =>
         this.members.first(signal, (get, signal) => this.#ask(get, signal, cursor, this.#last)),
       );
     } catch (cause) {
@@ -132,7 +131,7 @@ export class Anchor {
   }
 
   #firstEntry(height: bigint, seq: bigint, signal: AbortSignal): Promise<Entry> {
-    return within(signal, this.patienceMs, (signal) =>
+    return within(signal, this.members.patience.ms, (signal) =>
       this.members.first(signal, async (get) => {
         const entry = fromJSON(Entry, await get(`/v1/first-proof?height=${height}&seq=${seq}`));
         if (signedBy(this.#trust(), entry)) return entry;

@@ -12,6 +12,7 @@ import { type HistoryPage, type HistoryQuery, pageAt, placeOfCursor, userAt } fr
 import { serverAt } from "./http.js";
 import { Members } from "./members.js";
 import { Node } from "./node.js";
+import { Patience } from "./patience.js";
 import type { Outcome, Proven } from "./proof.js";
 import { type Firmness, presentOutcome, Wait } from "./receipts.js";
 import { feesOf, presentRules, type Rules } from "./rules.js";
@@ -27,7 +28,7 @@ export interface Config {
   nodes: string[];
   /** How many nodes must agree on what has no proof. The default is 2, or 1 if there is only one node. */
   witnesses?: number;
-  /** How long a node gets before the next is asked. The default is 3 s. */
+  /** How long a node gets before the next is asked. The default is 3 s. It grows while none answers. */
   patienceMs?: number;
 }
 
@@ -61,14 +62,24 @@ export class Client {
         `${witnesses} witnesses among ${servers.length} nodes; want at least 1, and no more than there are nodes`,
       );
     }
-    const all = servers.map((server) => new Node(server, genesis.chainID, patienceMs));
+    const patience = new Patience(patienceMs, servers.length);
+    const all = servers.map((server) => new Node(server, genesis.chainID, patience));
     const [nodes, ancestry] = [new Nodes(all, witnesses), new Ancestry()];
     const keys = new AnchorKeys(genesis, shaped(Hash, config.anchorKey ?? genesis.anchor, "anchorKey"));
-    const anchor = new Anchor(new Members(config.anchor, patienceMs), genesis, keys, nodes, patienceMs, (batch, tip, signal) =>
+    const anchor = new Anchor(new Members(config.anchor, patienceMs), genesis, keys, nodes, (batch, tip, signal) =>
       nodes.sweep(signal, (node) => ancestry.check(node, batch, tip, signal)),
     );
     this.genesis = genesis;
-    this.chain = { genesis, nodes, anchor, floor: new Floor(), ancestry, patienceMs };
+    this.chain = {
+      genesis,
+      nodes,
+      anchor,
+      floor: new Floor(),
+      ancestry,
+      get patienceMs() {
+        return patience.ms;
+      },
+    };
   }
 
   /** Asks the anchor and each node once, and names each that is down or not of this chain. A settings page calls it. */

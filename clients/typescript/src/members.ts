@@ -1,5 +1,6 @@
 import { messageOf, Refusal } from "./errors.js";
 import { request, type Server, serverAt, textOf } from "./http.js";
+import { Patience } from "./patience.js";
 import { Failure, fromJSON } from "./shapes.js";
 
 /** Returns the text of one member's answer. If that is the anchor's refusal, the error has it as its cause. */
@@ -7,6 +8,7 @@ export type Get = (path: string) => Promise<string>;
 
 /** Members are the URLs of one anchor. Any of them takes any call. */
 export class Members {
+  readonly patience: Patience;
   readonly #servers: Server[];
   /** Later calls start at the member that last answered. */
   #first = 0;
@@ -16,6 +18,7 @@ export class Members {
   constructor(list: string | string[], patienceMs: number) {
     this.#servers = (typeof list === "string" ? split(list) : list).map(serverAt);
     if (!this.#servers.length) throw new TypeError("want the anchor's URL, such as http://127.0.0.1:7100");
+    this.patience = new Patience(patienceMs, this.#servers.length);
     this.#headStartMs = patienceMs / Math.max(this.#servers.length, 4);
   }
 
@@ -30,7 +33,7 @@ export class Members {
         const server = waiting.shift();
         if (!server) return;
         if (waiting.length) timer = setTimeout(askNext, this.#headStartMs);
-        attempt((path) => get(server, path, signal), signal).then(
+        attempt((path) => get(server, path, signal, this.patience), signal).then(
           (answer) => {
             [this.#first, waiting.length] = [this.#servers.indexOf(server), 0];
             clearTimeout(timer);
@@ -52,8 +55,8 @@ export class Members {
 /** A path may hold a comma too, so once any URL names its scheme, only a comma before a scheme parts two. */
 const split = (list: string) => list.replace(/[,\s]+$/, "").split(list.includes("://") ? /,(?=\s*\w+:\/\/)/ : ",");
 
-async function get(server: Server, path: string, signal: AbortSignal): Promise<string> {
-  const response = await request(server, path, signal);
+async function get(server: Server, path: string, signal: AbortSignal, patience: Patience): Promise<string> {
+  const response = await patience.watch(server.url, request(server, path, signal));
   const text = await textOf(response);
   if (response.status === 200) return text;
   throw new Error(`HTTP status ${response.status}`, { cause: refusalIn(text) });

@@ -1,5 +1,6 @@
 import { ensure, Refusal } from "./errors.js";
 import { request, type Server, staysInPatiences, textOf, within } from "./http.js";
+import type { Patience } from "./patience.js";
 import { Failure, fromJSON, type Hex, type Shape } from "./shapes.js";
 
 /** How much of the chain a node had when it answered. */
@@ -33,8 +34,12 @@ export class Node {
   constructor(
     private readonly server: Server,
     private readonly chainID: Hex,
-    readonly patienceMs: number,
+    private readonly patience: Patience,
   ) {}
+
+  get patienceMs(): number {
+    return this.patience.ms;
+  }
 
   get url(): string {
     return this.server.url;
@@ -63,7 +68,7 @@ export class Node {
   async open(path: string, signal: AbortSignal, body?: string): Promise<{ response: Response; covers: Covers }> {
     const busy = this.#busy.get(!!body);
     if (busy && performance.now() < busy.until) throw busy.refusal;
-    const response = await this.#request(path, signal, body);
+    const response = await this.patience.watch(this.url, this.#request(path, signal, body), !!body);
     const [, chainID, fork = 0, first = 0, final = 0, height = 0, isCutOff] =
       coversForm.exec(response.headers.get("Kestrel-Covers") ?? "") ?? [];
     if (response.status === unauthorized)

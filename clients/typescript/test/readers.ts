@@ -8,6 +8,7 @@ import { retry } from "../src/failover.js";
 import { batchID, digest, zero } from "../src/hashes.js";
 import { sleep } from "../src/http.js";
 import { Node } from "../src/node.js";
+import { Patience } from "../src/patience.js";
 import { type Row, verifyRows } from "../src/proof.js";
 import { Anything, type Batch, type Header, type Proof, toJSON } from "../src/shapes.js";
 
@@ -32,7 +33,7 @@ function mockNode(answer: (url: URL) => string[], pauseMs: number, staysOpen = f
     return new Response(body, { headers });
   };
   Object.assign(globalThis, { fetch });
-  return new Node({ url: "http://node.invalid", headers: {} }, hash(1), patienceMs);
+  return new Node({ url: "http://node.invalid", headers: {} }, hash(1), new Patience(patienceMs, 1));
 }
 
 const fails = (work: Promise<unknown>) =>
@@ -120,7 +121,7 @@ export const cases: Record<string, (signal: AbortSignal) => Promise<void>> = {
 };
 
 const askOnce = (url: string, path: string) =>
-  new Node({ url, headers: {} }, hash(1), patienceMs).ask(path, Anything, new AbortController().signal);
+  new Node({ url, headers: {} }, hash(1), new Patience(patienceMs, 1)).ask(path, Anything, new AbortController().signal);
 
 /** Every request begins with a look-up that takes longer than the patience, as in Node with a dead first nameserver. */
 function askBySlowName(signal: AbortSignal) {
@@ -134,4 +135,4 @@ function askBySlowName(signal: AbortSignal) {
   return retry(signal, () => node.ask("/v1/status", Anything, signal));
 }
 
-Object.assign(globalThis, { cases, askOnce, askBySlowName });
+Object.assign(globalThis, { cases: { ...cases, askBySlowName }, askOnce });
