@@ -135,4 +135,4 @@ function askBySlowName(signal: AbortSignal) {
   return retry(signal, () => node.ask("/v1/status", Anything, signal));
 }
 
-Object.assign(globalThis, { cases: { ...cases, askBySlowName }, askOnce });
+Object.assign(globalThis, { cases: { ...cases, askBySlowName: () => askBySlowName(AbortSignal.timeout(8000)) }, askOnce });
