@@ -30,6 +30,10 @@ These twelve decisions shaped Kestrel most.
 - [anchor-group](anchor-group.md): Raft for the anchor, and the rule for old disks.
 - [anchor-on-raft](anchor-on-raft.md): signing only what the group has committed.
 - [group-model](group-model.md): a search of that rule, with weaker rules that fail.
+- [final-in-two-seconds](final-in-two-seconds.md): a proof for each block, pushed notices, and what each change gains.
+- [changing-the-rules](changing-the-rules.md): how a change is proposed, approved and enacted.
+- [rules-by-batch](rules-by-batch.md): why the ledger's rules change by a batch of their own.
+- [replacing-the-anchors-key](replacing-the-anchors-key.md): who signs a hand-over, and how old receipts stay provable.
 
 ## The reset
 
@@ -46,11 +50,14 @@ These twelve decisions shaped Kestrel most.
 - [peer-links](peer-links.md): what a message costs, and how links share bandwidth.
 - [one-way-to-transfer](one-way-to-transfer.md): one window, a refusal, and a limit on silence that counts bytes.
 - [shards](shards.md): the choice of erasure code.
+- [the-tree-of-followers](the-tree-of-followers.md): followers that follow each other, and know when they are stale.
 
 ## The cost of a payment
 
 - [hashing](hashing.md): sixteen SHA-256 hashes at once.
 - [ledger-layout](ledger-layout.md): two states in little memory.
+- [one-array-of-accounts](one-array-of-accounts.md): 200 million accounts, with one array for all states.
+- [lanes-without-ifma](lanes-without-ifma.md): the same verifier with AVX2 and plain AVX-512.
 - [ledger-speed](ledger-speed.md): a microsecond a payment.
 - [way-in-and-out](way-in-and-out.md): posts and results at 200,000 a second.
 - [the-door](the-door.md): 50,000 waiting wallets, and what one payment with its receipt costs.
@@ -66,6 +73,8 @@ These twelve decisions shaped Kestrel most.
 - [wallet-on-orders](wallet-on-orders.md): the Go wallet on orders, and why it shrank by only a ninth.
 - [typescript-orders](typescript-orders.md): the TypeScript wallet on orders.
 - [archive](archive.md): keeping every final payment.
+- [watchlists](watchlists.md): one subscription for a million addresses.
+- [many-rows-and-reads](many-rows-and-reads.md): one proof for a page's rows, and what a read costs.
 - [client](client.md): what a client can believe.
 - [waits-after-reboots](waits-after-reboots.md): the rules that end the waits after a reboot or a power cut, and what each gives up.
 - [stale-answers](stale-answers.md): telling a stale, partial or foreign answer from the truth.
@@ -79,6 +88,8 @@ These twelve decisions shaped Kestrel most.
 - [launch-ceremony](launch-ceremony.md): starting a real chain with no shared key.
 - [health](health.md): one judgement for the status, the probes and the alerts.
 - [real-networks](real-networks.md): slow names, silent connections, gateways and failover.
+- [tls-and-api-keys](tls-and-api-keys.md): a second address, and keys in URLs.
+- [rolling-upgrades](rolling-upgrades.md): one version for the wire, Raft and the disk.
 - [silent-faults](silent-faults.md): alarms for slow payments, dead validators and stuck starts.
 - [misplaced-bytes](misplaced-bytes.md): what each checksum covers, and how released files were carried over.
 - [disk-room](disk-room.md): going on when the disk fills.
@@ -89,6 +100,7 @@ These twelve decisions shaped Kestrel most.
 
 - [taking-replica-apart](taking-replica-apart.md): splitting the core into machines, with the simulator's traces as the check.
 - [formats](formats.md): entries, batches and payments that can grow.
+- [worst-final-wait](worst-final-wait.md): measuring the wait for `final` on bad days.
 - [faster-ci](faster-ci.md): where CI's time went.
 - [simulator-findings](simulator-findings.md): the bugs that random faults found.
 - [coalition](coalition.md): hostile validators that act as one.
