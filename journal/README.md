@@ -38,7 +38,6 @@ These twelve decisions shaped Kestrel most.
 ## The reset
 
 - [rollback-state](rollback-state.md): keeping the tip's state, against executing again.
-- [waits-after-reboots](waits-after-reboots.md): the rules that end each wait after a power cut.
 - [bad-resets](bad-resets.md): lost turns, power cuts and the fallback.
 
 ## Consensus and peers
