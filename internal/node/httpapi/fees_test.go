@@ -34,11 +34,17 @@ func TestReceiptsAndProofsGiveTheFeeThatWasCharged(t *testing.T) {
 	if listed := get[api.Batch](n, "/v1/batches/"+amending.Header.ID().String()); listed.Change == nil || listed.Change.Rules.Fee != 5 {
 		t.Errorf("the batch lists the change %+v", listed.Change)
 	}
-	if fee := get[api.Status](n, "/v1/status").Fee; fee != 7 {
-		t.Errorf("the status has a fee of %d", fee)
+	wantStatus := func(fee uint64) {
+		t.Helper()
+		if got := get[api.Status](n, "/v1/status"); got.Fee != fee {
+			t.Errorf("the status has a fee of %d at height %d", got.Fee, got.Height)
+		}
 	}
+	wantStatus(7)
 	n.Reset()
+	wantStatus(1)
 	n.Carry(4)
+	wantStatus(7)
 	wantFees("once carried")
 	n.Commit()
 	n.Finalize(n.Head().Height)

@@ -100,7 +100,8 @@ type Chain struct {
 	Height, FinalHeight chain.Height
 	// FirstHeight is the lowest block that is still kept.
 	FirstHeight chain.Height
-	// Time is that of the newest batch in a block.
+	// Tip is the newest batch in a block, and Time is its time.
+	Tip  chain.BatchRef
 	Time chain.Time
 	// Unanchored counts the payments that a reset would roll back.
 	Unanchored uint64
@@ -228,6 +229,6 @@ func (h *History) update(change func()) {
 	close(h.summary.Swap(&Chain{
 		State: h.state, Cuts: h.cuts, Fork: h.line.fork, Height: h.line.height(), FinalHeight: h.line.final,
 		FirstHeight: h.line.base + 1, Unanchored: head.payments - final.payments, Orphaned: h.line.orphanPayments,
-		Time: head.time, Changed: make(chan struct{}),
+		Tip: head.tip, Time: head.time, Changed: make(chan struct{}),
 	}).Changed)
 }

@@ -95,13 +95,23 @@ func (b *Store) FinalBook() *chain.RuleBook { return b.final.Load().Book() }
 
 // RulesOf returns the rules that a batch was made under. It must be anchored, or a stored descendant of the final state.
 func (b *Store) RulesOf(batch chain.BatchRef) chain.LedgerRules {
+	return b.rulesBefore(batch.Seq, batch)
+}
+
+// RulesAfter returns those of a batch that would follow such a one.
+func (b *Store) RulesAfter(batch chain.BatchRef) chain.LedgerRules {
+	return b.rulesBefore(batch.Seq+1, batch)
+}
+
+// rulesBefore goes by the changes before a batch number, among a batch and its ancestors.
+func (b *Store) rulesBefore(until uint64, batch chain.BatchRef) chain.LedgerRules {
 	for {
 		_, unanchored := b.rules.read()
 		book := b.FinalBook()
-		last := book.Before(batch.Seq)
+		last := book.Before(until)
 		seq, rules := last.Seq, last.Change.Rules
 		for _, a := range unanchored {
-			if a.Seq <= seq || a.Seq >= batch.Seq {
+			if a.Seq <= seq || a.Seq >= until {
 				continue
 			}
 			if _, descends := b.batches.path(a.BatchRef, batch); descends {
