@@ -20,11 +20,14 @@ type timing struct {
 	overrun time.Duration
 	// graceEnds is the earliest that a deadline can be missed after an outage, since no proof could come during that.
 	graceEnds chain.Time
+	// otherClock says that entries since due may be dated by another member's clock, or by this one before it was set.
+	otherClock bool
 }
 
 // ClockSet says that the clock was moved by step, so that the epoch keeps its real length.
 func (a *Authority) ClockSet(step time.Duration) {
 	a.timing.due, a.timing.graceEnds = a.timing.due.Add(step), a.timing.graceEnds.Add(step)
+	a.timing.otherClock = a.timing.otherClock || step != 0
 }
 
 // Follow is Apply for a change that another member drafted. Clocks differ, so this one goes by how much of the epoch
@@ -51,7 +54,7 @@ func (a *Authority) Restart() {
 func (a *Authority) TakeOver(now chain.Time) {
 	ends := a.log.Epoch().Ends
 	due := min(max(a.timing.due, ends), now.Add(a.log.EpochLength()))
-	a.timing = timing{due: due, overrun: max(due.Sub(ends), 0), graceEnds: now.Add(min(a.log.EpochLength(), grace))}
+	a.timing = timing{due: due, overrun: max(due.Sub(ends), 0), graceEnds: now.Add(min(a.log.EpochLength(), grace)), otherClock: now >= due}
 }
 
 // DraftEpoch starts the next epoch if it is due, and otherwise returns when to call again.
@@ -82,7 +85,7 @@ func (a *Authority) nextEpoch(now chain.Time) anchor.Entry {
 // logged. A registration that was posted meanwhile still gets a whole epoch, and a long overrun counts as an outage.
 func (a *Authority) nextEpochRunsFrom(now chain.Time) chain.Time {
 	from, waited := a.timing.due, false
-	if a.isDue(a.log.Required()) || now.Sub(from) > a.log.NextEpochLength()/2 {
+	if a.timing.otherClock || a.isDue(a.log.Required()) || now.Sub(from) > a.log.NextEpochLength()/2 {
 		return now
 	}
 	for _, e := range slices.Backward(a.log.Entries(0, math.MaxInt)) {
