@@ -168,7 +168,11 @@ func (p *Pool) HandOver(now chain.Time, busy bool, mostOffered int, owners Owner
 			return true
 		}
 		moved, busy := o.stop >= 0 || o.queued, busy && !isCancel(&o.Payment)
-		moves := !moved && (p.isOverdue(o.at, 0) || (o.stop == unhanded && (busy || unhandedHere > mostOffered)))
+		overdue := !moved && p.isOverdue(o.at, 0)
+		if overdue && !isOrder(&o.Payment) {
+			o.sender.overdueBelow = max(o.sender.overdueBelow, o.Nonce+1)
+		}
+		moves := overdue || (!moved && o.stop == unhanded && (busy || unhandedHere > mostOffered || o.sender.waitsAtOwner()))
 		if moves {
 			due = append(due, o.entry)
 		}
@@ -185,6 +189,10 @@ func (p *Pool) HandOver(now chain.Time, busy bool, mostOffered int, owners Owner
 	}
 	p.sendOutbox(now, owners)
 }
+
+// waitsAtOwner reports that some of a sender's overdue payments have yet to commit. The rest must then follow them to the
+// owner at once. Otherwise it and the proposers each have gaps that only the other can close, and every payment falls overdue.
+func (s *sender) waitsAtOwner() bool { return s.account.Nonce < s.overdueBelow }
 
 // isBehindRation reports that a payment's owner is not to blame for its wait. If all four had it, each would spread it.
 func (p *Pool) isBehindRation(e *entry) bool {

@@ -58,7 +58,9 @@ type sender struct {
 	leastBalance uint64
 	// parked says that some of its payments are handed on only when its nonce moves.
 	parked bool
-	index  int
+	// overdueBelow is the nonce after its last that proposers did not take in time.
+	overdueBelow uint64
+	index        int
 	place
 	// payer is nil for a sender of nonce payments. Any other uses only the fields about its account and rations.
 	payer *payer
