@@ -177,8 +177,16 @@ func (w *world) readAnchor(p *process) {
 		fresh := authority.Head(p.challenge)
 		head, p.hasHead = &fresh, true
 	}
+	answersPoll := p.learnsLag && !p.polling && length > p.replica.Anchor().Len()
+	p.polling = p.polling || answersPoll
 	p.later(p.lag+w.delay(), func() {
 		p.input(func() {
+			if answersPoll {
+				p.polling = false
+			}
+			if answersPoll && length <= p.replica.Anchor().Len() {
+				w.must(p.replica.AnchorEntries(w.model.log[length-1 : length]))
+			}
 			w.showLog(p, authority, length, summary)
 			if pending != nil {
 				w.saveNotice(p, &pending.Notice)

@@ -13,6 +13,7 @@ import (
 func (w *world) spreadLags() {
 	for i, n := range w.nodes {
 		n.lag = 4 * time.Second * time.Duration(i) / time.Duration(len(w.nodes)-1)
+		n.learnsLag = true
 	}
 }
 

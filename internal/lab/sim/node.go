@@ -36,8 +36,13 @@ type node struct {
 	process      *process
 
 	skew, lag time.Duration
+	// learnsLag has its polls bring even an entry that a peer brought first, as a real node's do. Its status then tells its true lag.
+	learnsLag bool
 	// slowerBy is the share by which its cores take longer than the plan says.
 	slowerBy float64
+	// syncTime is how long each sync keeps its job from ending, and syncs counts the present job's.
+	syncTime time.Duration
+	syncs    int
 	// ledgerBusyUntil holds back the jobs of the Ledger lane.
 	ledgerBusyUntil chain.Time
 	// unborn is a spare that has never run. retired is a member of a dead old set, or a leaver that has gone.
@@ -148,7 +153,12 @@ func (n *node) start() {
 	if n.crashLooping {
 		n.fuse = &fuse{changes: n.w.dice.IntN(30), err: errPowerCut}
 	}
-	hook := func(disk.Op, string) error { return n.fuse.burn() }
+	hook := func(op disk.Op, _ string) error {
+		if op == disk.Sync {
+			n.syncs++
+		}
+		return n.fuse.burn()
+	}
 	n.data.SetHook(hook)
 	n.signerDisk.SetHook(hook)
 	if n.receiptIndex == nil {

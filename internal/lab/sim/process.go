@@ -32,6 +32,8 @@ type process struct {
 
 	challenge chain.Hash
 	hasHead   bool
+	// polling says that the answer to a poll for entries is on its way.
+	polling bool
 	// sparesAnchor says that the tree of followers brings it the log.
 	sparesAnchor bool
 	// reader is nil unless the anchor is a group.
@@ -238,7 +240,7 @@ func (p *process) runLane(queue *lane) {
 
 func (p *process) runJob(job func() func(), then func()) {
 	p.later(p.jobTime(), func() {
-		p.cores.claims = 0
+		p.cores.claims, p.syncs = 0, 0
 		done := job()
 		if !p.survives(nil) {
 			return
@@ -249,7 +251,7 @@ func (p *process) runJob(job func() func(), then func()) {
 			}
 			then()
 		}
-		switch wait := p.chargeChecks(); {
+		switch wait := p.chargeChecks() + time.Duration(p.syncs)*p.syncTime; {
 		case wait > 0:
 			p.later(wait, finish)
 		case p.w.dice.chance(0.25):
