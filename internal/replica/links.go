@@ -80,7 +80,7 @@ func (r *Replica) keepLinks() {
 	case told.SavedReset.IsZero() && !r.savedReset().IsZero():
 		period = 0 // the fork block waits for this
 	case told.Voting != r.freeToSign() || told.SitsOut != r.awaitsFork() || told.Replaying != r.replaying() || told.Fork != r.fork || (r.carrying() && told.Held != r.held()),
-		told.Custody != r.custody() && r.custody() != nil, told.InTree == r.inMesh(), !told.Cancelling && r.spread.Owner.Cancelling(),
+		told.Custody != r.custody() && r.custody() != nil, told.InTree == r.inMesh(), told.Slow != r.table.SaysSlow(r.self), !told.Cancelling && r.spread.Owner.Cancelling(),
 		told.VoidsMayWait && !told.Spreads && r.spread.Owner.Spreads():
 		period = r.paced(newsHeartbeat, heartbeatGap/4)
 	case r.voting() && stalled:
@@ -125,7 +125,7 @@ func (r *Replica) wireStatus() *wire.Status {
 		Entries: r.anchor.Len(), Registrations: r.anchor.Registrations(), SavedReset: r.savedReset(),
 		Sources: r.news.sources.Tags(), Lag: r.news.sources.Lag(),
 		Oldest: oldest.Seq + 1, Held: r.held(), Snapshots: r.cfg.Store.Snapshots(), Archived: r.archived(),
-		Voting: r.freeToSign(), SitsOut: r.awaitsFork(), Replaying: r.replaying(), Vouches: r.lender.Vouches(r.lendable()), Custody: r.custody(),
+		Voting: r.freeToSign(), SitsOut: r.awaitsFork(), Replaying: r.replaying(), Slow: r.table.SaysSlow(r.self), Vouches: r.lender.Vouches(r.lendable()), Custody: r.custody(),
 		Spreads: r.spread.Owner.Spreads(), Cancelling: r.spread.Owner.Cancelling(), VoidsMayWait: r.voidsMayWait(), VoidsSum: r.spread.Owner.VoidsSum(),
 		InTree: !r.inMesh(), Hidden: r.cfg.Tree.Hidden, Challenge: r.tree.Challenge(),
 	}

@@ -17,8 +17,9 @@ import (
 func Open(cfg Config, now chain.Time) (*Replica, error) {
 	r := &Replica{
 		cfg: cfg, chainID: cfg.Genesis.ChainID(), self: cfg.Key.Public(), now: now,
-		jobs: jobs.New(cfg.Env.Run), chain: chainstate.New(), began: now,
+		chain: chainstate.New(), began: now,
 	}
+	r.disk, r.jobs = jobs.NewGauge(&r.clock, cfg.Env.Run)
 	err := r.loadAnchorLog()
 	if err != nil {
 		return nil, err

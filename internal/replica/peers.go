@@ -47,6 +47,10 @@ func (r *Replica) presence(key chain.Key) consensus.Presence {
 // proposerPresence also asks whether a validator could build a fresh batch, if one comes next. A voter whose own
 // ledger is replaying waits as usual, or rounds would be used up before any proposer could use them.
 func (r *Replica) proposerPresence(key chain.Key) consensus.Presence {
+	// In a large set, one height's collectors could make a validator seem silent.
+	if set := r.height.set; r.table.Excused(set, key) || (!r.net.InLargeSet() && r.table.Silent(set, key)) {
+		return consensus.Gone
+	}
 	presence, p := r.presence(key), r.net.Find(key)
 	if presence == consensus.Up && p != nil && p.Status.Replaying && !r.replaying() && r.carryEnd() == r.chain.Head().Tip {
 		return consensus.Lagging
@@ -55,6 +59,11 @@ func (r *Replica) proposerPresence(key chain.Key) consensus.Presence {
 		return consensus.Gone // it has had its grace already, and would say at once if it could now sign
 	}
 	return presence
+}
+
+// noteOwnDisk gives up no turn in a carry or the fallback, since this node may be the only one with the orphans.
+func (r *Replica) noteOwnDisk() {
+	r.table.SetSlow(r.disk.Slow() && !r.carrying() && !r.orphans.Reincludes())
 }
 
 func (r *Replica) paced(least, perPeer time.Duration) time.Duration {

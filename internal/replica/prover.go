@@ -74,7 +74,7 @@ func (r *Replica) prove() {
 
 // couldProve reports that a validator is there, and says that it has about as many of the unanchored batches as this node.
 func (r *Replica) couldProve(key chain.Key, anchored, kept chain.BatchRef) bool {
-	if r.presence(key) == consensus.Gone {
+	if r.presence(key) == consensus.Gone || r.table.Excused(r.height.set, key) {
 		return false
 	}
 	p := r.net.Find(key)

@@ -28,6 +28,7 @@ type Replica struct {
 	// began is when the node started.
 	now, began chain.Time
 	jobs       *jobs.Runner
+	disk       *jobs.Gauge
 
 	// Only jobs on the Durable lane write to these three.
 	signer    *signer.Signer
@@ -87,6 +88,7 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		r.cfg.Pool.SetBlockInterval(r.blockInterval())
 		r.ledger.CountLoan(r.catchUp.LoanCounts(r.height.set, r.orphans.Carry().Path))
 		r.stepOrphans()
+		r.noteOwnDisk()
 		r.checkRebuiltBodies()
 		if r.upkeep.HasRoomForBlocks() && r.inMesh() {
 			r.runHeight()

@@ -16,4 +16,6 @@ The stall is old. Chance can explain these differences, but so few draws would n
 
 It is the bug of [seed 91000086](three-reshuffled-load-seeds.md). In the tree of `TestOpenAFloodStallsAThinGraph`, relayed offers are 57 to 75% of the bytes of large messages. They also lead in the one failed draw at `10d83d2` that we measured. So checking a batch ahead of posts is unlikely to be enough. Nothing paces offers by what a relay can bear, as [hand-overs are paced](hand-overs-swamp-an-owner.md).
 
-**No fix was tried.** For a while the seed was a case of that test. Other changes then moved it again, so that it passes by chance, and it is back in `regressions`.
+**One fix was tried.** [A proposer that is reached through others is offered a quarter as many after each failed round](../alternatives/relayed-offers-shrink-by-round.patch). In 16 draws of the tree, the longest wait for a block went from 4.3 to 10.7 s (two over 10) to 4.1 to 9.3 s, and its median from 6.5 to 5.7 s. That hides the stall in most draws and does not cure it, so it is not in the product. Both figures were taken with [proposers' heartbeats](../passing-over.md).
+
+For a while the seed was a case of that test. Other changes then moved it again, so that it passes by chance, and it is back in `regressions`.

@@ -28,6 +28,8 @@ type crowd struct {
 	eager bool
 	// failsOver lifts the limit for a payment whose node is gone.
 	failsOver bool
+	// balanced posts only to nodes that are ready, as a balancer that asks /readyz does.
+	balanced bool
 
 	nonces map[int]uint64
 	orders []*order

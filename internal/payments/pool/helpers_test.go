@@ -151,7 +151,12 @@ func (o *fourOwners) Hand(p *chain.Payment, _ chain.Key, from int) (Owner, bool)
 	return Owner{}, false
 }
 
-func (o *fourOwners) Share(owner chain.Key) (int, bool) { return ownersShare, !o.gone[owner[0]] }
+func (o *fourOwners) Share(owner chain.Key) (int, Health) {
+	if o.gone[owner[0]] {
+		return ownersShare, Unable
+	}
+	return ownersShare, Able
+}
 
 func (o *fourOwners) Batch() int { return roomy }
 

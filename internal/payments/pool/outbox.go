@@ -23,6 +23,13 @@ func (o *outbox) add(e *entry, nextStop int8) {
 	e.queued, e.nextStop, o.entries = true, nextStop, append(o.entries, e)
 }
 
+// KeepPace lets the hand-overs of another block go, although the ledger has not followed it.
+func (p *Pool) KeepPace() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.handovers.outbox.sent = 0
+}
+
 // sendOutbox may send a quarter of a batch more than the last block paid. Each beat leaves half of that for what comes later.
 func (p *Pool) sendOutbox(now chain.Time, owners Owners) {
 	o := &p.handovers.outbox

@@ -168,7 +168,7 @@ func (p post) Hand(payment *chain.Payment, _ chain.Key, rank int) (Owner, bool) 
 	return Owner{chain.Key{byte(rank)}, rank, rank == p.self}, true
 }
 
-func (post) Share(chain.Key) (int, bool) { return ownersShare, true }
+func (post) Share(chain.Key) (int, Health) { return ownersShare, Able }
 
 func (post) Batch() int { return roomy }
 

@@ -12,12 +12,22 @@ type Owners interface {
 	// The key is the sender's, or else Scattered.
 	Hand(payment *chain.Payment, by chain.Key, from int) (to Owner, ok bool)
 	// Share returns an owner's part of a batch, and whether it is able to take payments.
-	Share(owner chain.Key) (payments int, able bool)
+	Share(owner chain.Key) (payments int, health Health)
 	// Batch returns how many payments a block can take.
 	Batch() int
 	// Tell sends a payment as a notice to some peers and an audience, and returns to how many.
 	Tell(payment *chain.Payment, peers []chain.Key, also Audience) (sent int)
 }
+
+// Health is whether an owner can take payments.
+type Health uint8
+
+// An Unable owner keeps its payments for a while, since it may be back in a moment. A Lost one gives them up at once.
+const (
+	Unable Health = iota
+	Able
+	Lost
+)
 
 // An Audience is who is sent a notice although it is not known to have a rival.
 type Audience int
@@ -85,12 +95,12 @@ func (r *route) add(now chain.Time, e *entry) {
 // is parked, since that one's own node will hand it on. An order stays only while its payer has older ones here, since an
 // owner could pass it over for ever.
 func (p *Pool) takeOverdue(now chain.Time, r *route, owners Owners) (due []*entry) {
-	share, able := owners.Share(r.owner)
-	if able {
+	share, health := owners.Share(r.owner)
+	if health == Able {
 		r.ableAt = now
 	}
 	// The usual wait is no reason to stay with an owner that has gone.
-	lost := r.ableAt.Add(Patience) <= chain.Time(p.reached.Load())
+	lost := health == Lost || r.ableAt.Add(Patience) <= chain.Time(p.reached.Load())
 	for left := len(r.entries); left > 0; left-- {
 		e := r.entries[0]
 		if !e.gone && !lost && !p.isOverdue(e.since, e.laps) {

@@ -180,8 +180,11 @@ func (up *uplinks) Hand(payment *chain.Payment, _ chain.Key, rank int) (pool.Own
 	return pool.Owner{Key: key, Rank: rank}, true
 }
 
-func (up *uplinks) Share(key chain.Key) (payments int, able bool) {
-	return 0, slices.Contains(up.keys, key)
+func (up *uplinks) Share(key chain.Key) (payments int, health pool.Health) {
+	if slices.Contains(up.keys, key) {
+		return 0, pool.Able
+	}
+	return 0, pool.Unable
 }
 
 func (up *uplinks) Batch() int { return up.maxBatch }

@@ -67,6 +67,7 @@ type Table struct {
 	widenedUntil chain.Time
 	flight       flight
 	gauge        gauge
+	slow         bool
 }
 
 // New returns an empty table. Others must not know the seed, or they could tell whom it will ask.

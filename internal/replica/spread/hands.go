@@ -15,8 +15,8 @@ type hands struct {
 	// batch is the unit of credit, which is more than a small maxBatch.
 	batch    float64
 	maxBatch int
-	// able says which owners can take payments, and handed has those of each.
-	able   []bool
+	// health says which owners can take payments, and handed has those of each.
+	health []pool.Health
 	handed [][]byte
 	// notices are for the peers in told.
 	notices map[chain.Key][]byte
@@ -25,22 +25,31 @@ type hands struct {
 
 func (o *Owner) newHands(spreads bool) *hands {
 	owners := o.runs.owners.present()
-	h := &hands{owners: owners, self: o.Self, batch: o.runs.credit.batch(), able: make([]bool, len(owners.members)), handed: make([][]byte, len(owners.members))}
+	h := &hands{owners: owners, self: o.Self, batch: o.runs.credit.batch(), health: make([]pool.Health, len(owners.members)), handed: make([][]byte, len(owners.members))}
 	h.notices, h.maxBatch = map[chain.Key][]byte{}, o.maxBatch()
 	if o.reach.ownersStart {
 		return h // they become able one by one, so a sender's backlog would be split among several, and none could spread it
 	}
 	for i, v := range owners.members {
-		p := o.Peers.Get(v.Key)
-		h.able[i] = (v.Key == o.Self && spreads) || (o.Peers.Serves(p) && p.Status.Spreads)
+		h.health[i] = o.healthOf(owners.set, v.Key, spreads)
 	}
 	return h
+}
+
+func (o *Owner) healthOf(set *chain.Set, owner chain.Key, selfSpreads bool) pool.Health {
+	switch p := o.Peers.Get(owner); {
+	case o.Peers.Silent(set, owner), o.Peers.Excused(set, owner):
+		return pool.Lost
+	case owner == o.Self && selfSpreads, o.Peers.Serves(p) && p.Status.Spreads:
+		return pool.Able
+	}
+	return pool.Unable
 }
 
 func (h *hands) Hand(payment *chain.Payment, by chain.Key, from int) (to pool.Owner, ok bool) {
 	ranked := h.owners.of(&by)
 	rank := from
-	for rank < len(ranked) && !h.able[ranked[rank]] {
+	for rank < len(ranked) && h.health[ranked[rank]] != pool.Able {
 		rank++
 	}
 	if rank >= len(ranked) {
@@ -54,11 +63,13 @@ func (h *hands) Hand(payment *chain.Payment, by chain.Key, from int) (to pool.Ow
 	return pool.Owner{Key: key, Rank: rank, IsSelf: key == h.self}, true
 }
 
-func (h *hands) Share(owner chain.Key) (payments int, able bool) {
-	i, member := h.owners.indexes[owner]
+func (h *hands) Share(owner chain.Key) (payments int, health pool.Health) {
+	if i, member := h.owners.indexes[owner]; member {
+		health = h.health[i]
+	}
 	// A cheap seat's own part may be nothing, and it could then keep a sender by dripping.
 	share := max(h.owners.shares[owner], 1/float64(len(h.owners.members)))
-	return int(share * h.batch), member && h.able[i]
+	return int(share * h.batch), health
 }
 
 func (h *hands) Batch() int { return h.maxBatch }

@@ -36,6 +36,7 @@ type Owner struct {
 	last   *run
 	// beatAt is when its last beat was, and next when another is due.
 	beatAt, next chain.Time
+	beatHeight   chain.Height
 	// hurried says that a pile has brought the next forward. None does so before hurryFrom.
 	hurried   bool
 	hurryFrom chain.Time
@@ -129,7 +130,10 @@ func (o *Owner) NextBeat(planner func() Planner) SendJob {
 	now, busy, spreads, ended := o.Clock.Now(), o.runs.traffic.isBusy(), o.Spreads(), o.runs.ended
 	o.beating, o.next, o.runs.ended = true, nextBeat(now, o.Turns.Interval(), early), nil
 	hurried, last := o.hurried, o.last
-	o.beatAt, o.hurried = now, false
+	// A slow disk holds the ledger back, and clients' payments must not wait here for that.
+	height := o.Turns.Present().Height
+	outrun := height != o.beatHeight && o.Peers.SaysSlow(o.Self)
+	o.beatAt, o.beatHeight, o.hurried = now, height, false
 	own, hands, mostVoids := o.ownHanded(), o.newHands(spreads), o.mostVoids()
 	briefing, returning := o.nextBriefing(hands), o.handedNone || (o.reach.heard.there && !o.reach.mayOffer())
 	o.handedNone = o.reach.ownersStart
@@ -146,6 +150,9 @@ func (o *Owner) NextBeat(planner func() Planner) SendJob {
 		owned := own()
 		if returning {
 			o.Pool.Unstrand()
+		}
+		if outrun {
+			o.Pool.KeepPace()
 		}
 		o.Pool.HandOver(now, busy, o.mostOffered(), hands)
 		o.Pool.Tell(now, o.mostTold(), mostVoids, hands)

@@ -19,7 +19,7 @@ func (silentOwners) Hand(_ *chain.Payment, _ chain.Key, from int) (pool.Owner, b
 	return pool.Owner{Rank: from}, true
 }
 func (silentOwners) Batch() int                                          { return 1 << 20 }
-func (silentOwners) Share(chain.Key) (int, bool)                         { return 1, true }
+func (silentOwners) Share(chain.Key) (int, pool.Health)                  { return 1, pool.Able }
 func (silentOwners) Tell(*chain.Payment, []chain.Key, pool.Audience) int { return 0 }
 
 // Batches are four-fifths full, and a cheap seat has sent a run that names itself in After, so no proposer names it.

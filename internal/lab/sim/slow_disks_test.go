@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
+
+// comingProposers returns those with the next turns, as many as the quorum can do without.
+func (w *world) comingProposers() (coming []*node) {
+	set := w.members.latest()
+	for _, key := range w.byFirstTurn(0, w.model.head().Height+1) {
+		rest := func(other chain.Key) bool { return other != key && !slices.Contains(coming, w.nodeOf(other)) }
+		if set.IsQuorum(set.StakeOf(rest)) {
+			coming = append(coming, w.nodeOf(key))
+		}
+	}
+	return coming
+}
+
+// strikeComingProposers has a fault meet the worst draw of turns, on a quiet chain and on a busy one. In each
+// second of a span from then, 99% of the payments must commit within the limit.
+func strikeComingProposers(t *testing.T, span, limit time.Duration, fault func(*crowd, []*node)) {
+	t.Helper()
+	for _, rate := range []int{150, 900} {
+		for seed := range uint64(max(*seedCount/100, 1)) {
+			t.Run(fmt.Sprintf("%d a second/%d", rate, seed), func(t *testing.T) {
+				t.Parallel()
+				once(t, seed, loaded(12, 3000), func(w *world) {
+					w.commitBlocks(2)
+					crowd := w.gatherCrowd()
+					crowd.balanced = true
+					crowd.offer(rate, 4*time.Second)
+					w.commitBlocks(1)
+					w.runFor(w.dice.span(0, 600*time.Millisecond))
+					began := w.now
+					fault(crowd, w.comingProposers())
+					w.runFor(span + 2*limit)
+					var worst time.Duration
+					for from := began - 1000; from < began.Add(span); from += 1000 {
+						worst = max(worst, crowd.wait(0.99, from, from+1000))
+					}
+					t.Logf("the worst p99 is %s", describeWait(worst))
+					w.expect(worst <= limit, "the worst p99 is %s", describeWait(worst))
+				})
+			})
+		}
+	}
+}
+
+func TestSlowDisksKeepNoPaymentWaitingLong(t *testing.T) {
+	t.Parallel()
+	strikeComingProposers(t, 15*time.Second, 4500*time.Millisecond, func(_ *crowd, slow []*node) {
+		each(slow, func(n *node) { n.syncTime = time.Second })
+	})
+}
+
+// Clients of the lost nodes post again at once, so that only the chain's waits count.
+func TestASilentSiteKeepsNoPaymentWaitingLong(t *testing.T) {
+	t.Parallel()
+	strikeComingProposers(t, 5*time.Second, 3800*time.Millisecond, func(c *crowd, lost []*node) {
+		each(lost, func(n *node) { pause(n) })
+		for _, o := range c.orders {
+			if !o.paid && slices.Contains(lost, o.at.node) {
+				c.post(o)
+			}
+		}
+	})
+}
+
+func TestTheTurnsOfSlowValidatorsCostNoTimeAndComeBack(t *testing.T) {
+	t.Parallel()
+	play(t, 2, func(p *plan) { p.epoch = 2 * time.Minute }, func(w *world) {
+		slow, other := w.nodes[0], w.nodes[1]
+		extraRoundsOfItsNextTurn := func() uint64 {
+			for w.commitBlocks(1); w.rota(0, w.model.head().Height+1)[0] != slow.id; {
+				w.commitBlocks(1)
+			}
+			began := w.now
+			w.awaitLevel(other, time.Second)
+			before := statusOf(other).Counters.ExtraRounds
+			w.commitBlocks(1)
+			w.expect(w.now.Sub(began) < 1200*time.Millisecond, "the block took %s", w.now.Sub(began))
+			w.awaitLevel(other, time.Second)
+			return statusOf(other).Counters.ExtraRounds - before
+		}
+		slow.syncTime = time.Second
+		w.commitBlocks(4)
+		w.expect(extraRoundsOfItsNextTurn() == 1, "it was not passed over")
+		slow.syncTime = 0
+		w.commitBlocks(6)
+		w.expect(extraRoundsOfItsNextTurn() == 0, "it is still passed over")
+	})
+}

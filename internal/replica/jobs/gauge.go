@@ -1,0 +1,68 @@
+package jobs
+
+import (
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/alarm"
+)
+
+const (
+	// A job is late after half of what voters give a proposer, which must sync its batch and then its signing record.
+	lateAfter = 500 * time.Millisecond
+	// A spell of late jobs counts once it has lasted so long. A pause makes all jobs late, but only for an instant.
+	slowAfter = 250 * time.Millisecond
+	// A spell ends when none has been late for two blocks' time.
+	calmAfter = 2 * time.Second
+)
+
+// A Gauge tells from the Durable lane's jobs, which do little but sync, whether the disk keeps up with blocks.
+type Gauge struct {
+	clock *alarm.Alarm
+	// given has when each unfinished job was, oldest first.
+	given []chain.Time
+	// These are the first and last sightings of a late job in the newest spell.
+	firstLate, lastLate chain.Time
+	lasted              bool
+}
+
+// NewGauge returns a gauge, and a Runner whose jobs it times.
+func NewGauge(clock *alarm.Alarm, start func(Lane, Job)) (*Gauge, *Runner) {
+	g := &Gauge{clock: clock}
+	return g, New(func(lane Lane, job Job) {
+		if lane == Durable {
+			job = g.timed(job)
+		}
+		start(lane, job)
+	})
+}
+
+func (g *Gauge) timed(job Job) Job {
+	g.given = append(g.given, g.clock.Now())
+	return func() func() {
+		done := job()
+		return func() {
+			g.look()
+			g.given = g.given[1:]
+			done()
+		}
+	}
+}
+
+func (g *Gauge) look() {
+	now := g.clock.Now()
+	if len(g.given) == 0 || !g.clock.Reached(g.given[0].Add(lateAfter)) {
+		return
+	}
+	if now.Sub(g.lastLate) > calmAfter {
+		g.firstLate = now
+	}
+	g.lastLate = now
+	g.lasted = g.clock.Reached(g.firstLate.Add(slowAfter))
+}
+
+// Slow reports that the disk has lately been too slow for this node to propose in time.
+func (g *Gauge) Slow() bool {
+	g.look()
+	return g.lasted && g.clock.Now().Sub(g.lastLate) <= calmAfter
+}

@@ -1,0 +1,37 @@
+package jobs_test
+
+import (
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/alarm"
+	"harbor.example/kestrel/internal/replica/jobs"
+)
+
+func TestAHungSyncMakesADiskSlowButAPauseDoesNot(t *testing.T) {
+	var clock alarm.Alarm
+	var job jobs.Job
+	gauge, runner := jobs.NewGauge(&clock, func(_ jobs.Lane, given jobs.Job) { job = given })
+	expect := func(now chain.Time, slow bool) {
+		t.Helper()
+		if clock.Set(now); gauge.Slow() != slow {
+			t.Fatalf("at %d ms, slow is %t", now, !slow)
+		}
+	}
+	sync := func() { runner.Run(jobs.Durable, "sync", func() error { return nil }, nil) }
+
+	expect(10_000, false)
+	sync()
+	expect(20_000, false) // the whole process stood still
+	job()()
+	expect(21_000, false)
+
+	expect(30_000, false)
+	sync()
+	expect(30_500, false)
+	expect(30_750, true)
+	expect(32_000, true)
+	job()()
+	expect(34_000, true)
+	expect(34_001, false)
+}

@@ -1,0 +1,42 @@
+package peers
+
+import (
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
+
+// silentAfter is one missed heartbeat.
+const silentAfter = 1500 * time.Millisecond
+
+// SetSlow says whether this node's own disk is too slow, as its status tells others.
+func (t *Table) SetSlow(slow bool) { t.slow = slow }
+
+// SaysSlow returns a node's own word on its disk.
+func (t *Table) SaysSlow(key chain.Key) bool {
+	if key == t.self {
+		return t.slow
+	}
+	p := t.byKey[key]
+	return p != nil && p.Status.Slow
+}
+
+// Excused reports that a validator says that its disk is slow, and that those which don't are a quorum. Its work then goes
+// to them. Only its own word counts, so a liar can give up nothing but its own turns and senders, as it could by leaving.
+func (t *Table) Excused(set *chain.Set, key chain.Key) bool { return t.standsOut(set, key, t.SaysSlow) }
+
+// Silent reports that a validator has missed a heartbeat while a quorum has not, so the fault is not with this node's link.
+func (t *Table) Silent(set *chain.Set, key chain.Key) bool {
+	return t.standsOut(set, key, func(key chain.Key) bool {
+		p := t.byKey[key]
+		return key != t.self && (p == nil || (!p.Indirect && t.clock.Reached(p.Heard.Add(silentAfter))))
+	})
+}
+
+// standsOut reports that a validator has a fault, and that a quorum of live voters is free of it.
+func (t *Table) standsOut(set *chain.Set, key chain.Key, faulty func(chain.Key) bool) bool {
+	return faulty(key) && set.IsQuorum(set.StakeOf(func(other chain.Key) bool {
+		p := t.byKey[other]
+		return !faulty(other) && (other == t.self || (t.Live(p) && p.Status.Voting))
+	}))
+}
