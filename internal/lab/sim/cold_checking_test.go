@@ -18,17 +18,13 @@ func TestColdNodesWaitOutABatchTheyCannotExecute(t *testing.T) {
 			shape := func(p *plan) { p.spares, p.lateSpares, p.extraWallets, p.paymentGap = 3, 3, 4000, 100*time.Millisecond }
 			onceSuited(t, shape, func(w *world) (suited bool) {
 				w.commitBlocks(24)
-				old, joiners := w.nodes[:4], w.nodes[4:]
+				joiners := w.nodes[4:]
 				release := w.holdProofs()
 				w.commitBlocks(20)
 				each(joiners, func(n *node) { w.register(n.key, usualStake) })
-				var orphan *batchState
-				for { // any checkpoint will do at which the first orphan is not empty
-					next := w.model.checkpoint().Height + 1
-					if orphan = w.model.batch(w.model.decided[slot{0, next}].Tip.ID); orphan.header.Count > 0 {
-						break
-					}
-					w.must(w.proveThrough(old[0], next))
+				orphan := w.model.batch(w.model.decided[slot{0, w.model.checkpoint().Height + 1}].Tip.ID)
+				if orphan.header.Count == 0 {
+					return false
 				}
 				w.awaitReset()
 				leader := w.nodeOf(w.rota(1, w.model.checkpoint().Height+2)[0])
