@@ -49,6 +49,7 @@ These twelve decisions shaped Kestrel most.
 - [gathering-votes](gathering-votes.md): collectors, for 1,000 validators.
 - [peer-links](peer-links.md): what a message costs, and how links share bandwidth.
 - [one-way-to-transfer](one-way-to-transfer.md): one window, a refusal, and a limit on silence that counts bytes.
+- [passing-over](passing-over.md): silent and slow validators lose their turns and senders at once.
 - [shards](shards.md): the choice of erasure code.
 - [the-tree-of-followers](the-tree-of-followers.md): followers that follow each other, and know when they are stale.
 
