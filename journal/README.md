@@ -101,6 +101,7 @@ These twelve decisions shaped Kestrel most.
 
 - [taking-replica-apart](taking-replica-apart.md): splitting the core into machines, with the simulator's traces as the check.
 - [formats](formats.md): entries, batches and payments that can grow.
+- [bad-days-in-turn](bad-days-in-turn.md): the calm and bad days, before and after the work on finality.
 - [worst-final-wait](worst-final-wait.md): measuring the wait for `final` on bad days.
 - [faster-ci](faster-ci.md): where CI's time went.
 - [simulator-findings](simulator-findings.md): the bugs that random faults found.

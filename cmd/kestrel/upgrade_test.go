@@ -71,6 +71,9 @@ func goOnFrom(t *testing.T, homes string) {
 		background(t, "node", "--home", in("net/node", i))
 	}
 	devnettest.Eventually(t, "the locked height to be final", func() bool { return status(urls[0]).FinalHeight > before.Locked })
+	// With the homes' own setting, a validator that is five batches behind skips to a snapshot, and so lacks the blocks that are compared.
+	settings := in("net/node3/config.toml")
+	must.Pass(t, os.WriteFile(settings, []byte(strings.Replace(string(must.Get(os.ReadFile(settings))), "snapshot_every = 4", "snapshot_every = 1024", 1)), 0o600))
 	background(t, "node", "--home", in("net/node3"))
 	for _, url := range urls {
 		devnettest.Eventually(t, url+" to vote", func() bool {
