@@ -16,7 +16,7 @@ const (
 	MaxBlockInterval = time.Minute
 )
 
-// FirstProtocol is the protocol's version on a chain that has not changed it.
+// FirstProtocol is the protocol's version on a chain whose log names no other.
 const FirstProtocol = 5
 
 // maxNewEpoch is bounded because a mistake takes two epochs to undo, and no reset can come sooner.

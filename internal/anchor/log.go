@@ -133,6 +133,10 @@ func (l *Log) checkRun(entries []Entry) error {
 			return fmt.Errorf("entry %d starts epoch %d, not %d", e.Index, e.Epoch.Number, nextEpoch)
 		case e.Epoch != nil:
 			nextEpoch++
+		case e.Fact != nil && e.Fact.Kind == FoundingKind:
+			if err := e.checkFounding(); err != nil {
+				return fmt.Errorf("entry %d: %w", e.Index, err)
+			}
 		case e.Fact != nil:
 			if err := e.Fact.checkUnderstood(); err != nil {
 				return fmt.Errorf("entry %d: %w", e.Index, err)

@@ -25,6 +25,7 @@ func proveOn(c *anchortest.Chain, log *anchor.Log) {
 func TestABuildReadsOnUntilAVersionThatItLacksBegins(t *testing.T) {
 	c, next := anchortest.New(4, 4, epoch), release.Newest()+1
 	whole, reader := begunLog(c), anchor.NewLog(c.Genesis)
+	c.Write(whole, start, anchor.Founding(release.Newest()))
 	id := c.Enact(whole, start, chain.Settings{"protocol": fmt.Sprint(next)}, 0)
 	must.Get(reader.Extend(verifier, whole.Entries(0, 100)))
 	if reader.Allows(next) || !reader.Allows(release.FirstProtocol) {
@@ -37,5 +38,39 @@ func TestABuildReadsOnUntilAVersionThatItLacksBegins(t *testing.T) {
 	joined := anchor.NewLog(c.Genesis).StartFrom(whole.Summarize(c.Anchor, tiny))
 	if !errors.Is(read, anchor.ErrTooOld) || !errors.Is(joined, anchor.ErrTooOld) || reader.Checkpoint().Height > 0 || !whole.Allows(next) {
 		t.Errorf("a reader got %v and block %d, and a joiner %v", read, reader.Checkpoint().Height, joined)
+	}
+}
+
+func TestANewChainStartsOnTheVersionThatItsLogNames(t *testing.T) {
+	c := anchortest.New(4, 4, epoch)
+	whole, reader, joiner := begunLog(c), anchor.NewLog(c.Genesis), anchor.NewLog(c.Genesis)
+	c.Write(whole, start, anchor.Founding(release.Newest()))
+	c.ChangeRules(whole, start, chain.Settings{"fee": "7"})
+	proveOn(c, whole)
+	must.Get(reader.Extend(verifier, whole.Entries(0, 100)))
+	must.Do(joiner.StartFrom(whole.Summarize(c.Anchor, tiny)))
+	for _, log := range []*anchor.Log{reader, joiner} {
+		if log.Protocol() != release.Newest() || log.NewestRules() != log.Rules() {
+			t.Errorf("the rules in force are %+v, and the newest %+v", log.Rules(), log.NewestRules())
+		}
+	}
+}
+
+func TestTheAnchorAloneCanNotSwitchARunningChain(t *testing.T) {
+	c := anchortest.New(4, 4, epoch)
+	whole := begunLog(c)
+	proveOn(c, whole)
+	c.Write(whole, whole.Time(), anchor.Founding(release.Newest()))
+	if _, err := anchor.NewLog(c.Genesis).Extend(verifier, whole.Entries(0, 100)); err == nil {
+		t.Error("a reader took a late first protocol")
+	}
+}
+
+func TestABuildIsTooOldForAChainThatStartsPastIt(t *testing.T) {
+	c := anchortest.New(4, 4, epoch)
+	whole := begunLog(c)
+	c.Write(whole, start, anchor.Founding(release.Newest()+1))
+	if _, err := anchor.NewLog(c.Genesis).Extend(verifier, whole.Entries(0, 100)); !errors.Is(err, anchor.ErrTooOld) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -63,6 +63,8 @@ func (r *roster) note(e *Entry, g *chain.Genesis) {
 	switch {
 	case e.IsRuleStep():
 		r.book = r.book.after(e, g)
+	case e.FirstProtocol() > 0:
+		r.book.FirstProtocol = e.FirstProtocol()
 	case e.Handover() != nil:
 		r.handovers = append(slices.Clip(r.handovers), loggedHandover{*e.Handover(), e.Index})
 	case e.Fact != nil:

@@ -49,7 +49,9 @@ type Enactment struct {
 
 // A rulebook is what the log says of changes of rules. It is copied on writing, so a frozen log may share it.
 type rulebook struct {
-	Proposed *Proposal `json:"proposed,omitempty"`
+	// FirstProtocol is that of the founding entry, or 0.
+	FirstProtocol uint64    `json:"first_protocol,omitempty"`
+	Proposed      *Proposal `json:"proposed,omitempty"`
 	// Enacted holds every change since genesis, by number.
 	Enacted []Enactment `json:"enacted,omitempty"`
 	// LastStep is the index of the newest entry about the rules.
@@ -87,7 +89,9 @@ func (b rulebook) after(e *Entry, g *chain.Genesis) rulebook {
 // rules returns those after so many changes.
 func (b rulebook) rules(g *chain.Genesis, changes int) chain.Rules {
 	if changes == 0 {
-		return g.Rules()
+		first := g.Rules()
+		first.Protocol = max(first.Protocol, b.FirstProtocol)
+		return first
 	}
 	return b.Enacted[changes-1].Rules
 }
@@ -101,7 +105,7 @@ func (b rulebook) inForceWith(g *chain.Genesis, also chain.Hash) chain.Rules {
 			maps.Copy(all, e.Set)
 		}
 	}
-	rules, _ := g.Rules().Overlay(all) // readers have refused rules that they don't know
+	rules, _ := b.rules(g, 0).Overlay(all) // readers have refused rules that they don't know
 	return rules
 }
 
@@ -121,6 +125,9 @@ func (l *Log) settleRules(s *Summary, f *fold) (err error) {
 		f.rulebook = l.rosterAfter(l.firstRoster, l.entries[:s.Last.Index-l.First()]).book
 		f.Base.Seats = l.lastOf(f.Base.Cursor).Seats
 		return nil
+	}
+	if l.Len() > foundingIndex && f.FirstProtocol != l.book.FirstProtocol {
+		return fmt.Errorf("%w (the summary starts on another protocol)", ErrDiverged)
 	}
 	for i, held := range l.book.Enacted {
 		if i >= len(f.Enacted) || f.Enacted[i].RuleChange.ID(l.chainID) != held.ID || f.Enacted[i].Date != held.Date {
@@ -167,7 +174,7 @@ func (l *Log) RulesOnceBegun(id chain.Hash) chain.Rules { return l.book.inForceW
 // the epoch as EpochLength says, and the largest set as SeatsAt says.
 func (l *Log) Rules() chain.Rules {
 	if l.book.inForce == nil {
-		return l.genesis.Rules()
+		return l.book.rules(l.genesis, 0)
 	}
 	return *l.book.inForce
 }

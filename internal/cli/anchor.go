@@ -11,6 +11,7 @@ import (
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/base/logqueue"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/node/home"
 )
 
@@ -65,6 +66,6 @@ func (c *anchorCommand) serve(ctx context.Context, h *home.Anchor) error {
 	return h.BlameGenesis(server.Serve(ctx, listener, server.Config{
 		Genesis: h.Genesis, Key: h.Key, Keys: ring, Token: h.Token,
 		Door: door, Dir: data, Group: member, Alone: c.Alone, ListenFor: authority.RollCallTime,
-		Log: log, Loaded: h.RememberGenesis, Resigns: true,
+		FirstProtocol: release.Newest(), Log: log, Loaded: h.RememberGenesis, Resigns: true,
 	}))
 }

@@ -10,6 +10,7 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/keyring"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 // ErrStorage means that the log could not be saved. Every later write fails too.
@@ -39,10 +40,15 @@ type Authority struct {
 	proofs    proofs
 	timing    timing
 	failure   error
+	// firstProtocol is what a log that is still empty will start on.
+	firstProtocol release.Protocol
 }
 
 // SetPeriod replaces anchor.DefaultPeriod, so that a test need not wait hours for a summary.
 func (a *Authority) SetPeriod(p anchor.Period) { a.period = p }
+
+// StartOn names the version of a new chain. It means nothing to one that has begun.
+func (a *Authority) StartOn(p release.Protocol) { a.firstProtocol = p }
 
 // admit follows entries that the log has just folded.
 func (a *Authority) admit(added []anchor.Entry) {

@@ -7,6 +7,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 // grace is the time that a proof which is due gets after an outage, and for its notice.
@@ -74,11 +75,16 @@ func (a *Authority) DraftEpoch(now chain.Time) (_ *Change, next chain.Time) {
 	if until := a.overtime(now); now < until {
 		return nil, until
 	}
-	return a.Draft(now, a.nextEpoch(now)), now
+	return a.Draft(now, a.nextEpoch(now)...), now
 }
 
-func (a *Authority) nextEpoch(now chain.Time) anchor.Entry {
-	return anchor.Entry{Epoch: &anchor.Epoch{Number: a.log.Epochs(), Ends: a.nextEpochRunsFrom(now).Add(a.log.NextEpochLength())}, New: a.log.Len() == 0}
+// nextEpoch returns its entry. A new chain's version comes with the first.
+func (a *Authority) nextEpoch(now chain.Time) []anchor.Entry {
+	epoch := anchor.Entry{Epoch: &anchor.Epoch{Number: a.log.Epochs(), Ends: a.nextEpochRunsFrom(now).Add(a.log.NextEpochLength())}, New: a.log.Len() == 0}
+	if epoch.New && a.firstProtocol > release.FirstProtocol {
+		return []anchor.Entry{epoch, anchor.Founding(a.firstProtocol)}
+	}
+	return []anchor.Entry{epoch}
 }
 
 // nextEpochRunsFrom keeps later deadlines in place when an epoch ran over only until a proof that came in time was

@@ -68,7 +68,7 @@ func (a *Authority) DraftStart(now chain.Time, t Token, roll chain.Hash) *Change
 	var before []anchor.Entry
 	switch used := a.log.Tokens(); {
 	case a.log.Len() == 0:
-		before = append(before, a.nextEpoch(now))
+		before = a.nextEpoch(now)
 	case t.RevokedBy(a.log):
 		t.mark = used[len(used)-1]
 	case len(used) == 0 && a.log.Len() > 1:

@@ -82,9 +82,10 @@ type Config struct {
 	// Group is this member's place in the group, but for its Chain and Log. With no Name the anchor is alone.
 	// With no Dir, Raft's log is kept in memory, which only an anchor that stays alone can afford.
 	Group group.Config
-	// Alone and ListenFor are as in service.Config.
-	Alone     bool
-	ListenFor time.Duration
+	// FirstProtocol, Alone and ListenFor are as in service.Config.
+	FirstProtocol release.Protocol
+	Alone         bool
+	ListenFor     time.Duration
 	// Period is for tests. The zero value is anchor.DefaultPeriod.
 	Period anchor.Period
 	Log    *slog.Logger
@@ -139,7 +140,7 @@ func newServer(cfg Config) (*server, error) {
 	var s *server
 	decider, err := service.Open(service.Config{
 		Genesis: g, Keys: ring, Verifier: cfg.verifier, Token: cfg.Token, Dir: cfg.Dir, Alone: cfg.Alone, ListenFor: cfg.ListenFor,
-		Period: cfg.Period, Clock: service.Clock{Steady: time.Now, Wall: cfg.wall}, Log: cfg.Log,
+		FirstProtocol: cfg.FirstProtocol, Period: cfg.Period, Clock: service.Clock{Steady: time.Now, Wall: cfg.wall}, Log: cfg.Log,
 		Members: func() []group.MemberStatus { return s.group.Status().Members },
 	})
 	if err != nil {

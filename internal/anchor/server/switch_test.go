@@ -1,10 +1,7 @@
-//go:build faults
-
 package server
 
 import (
 	"fmt"
-	"os/exec"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -50,14 +47,6 @@ func (r *restart) wantSwitch(waiting string) {
 }
 
 func TestASwitchOfVersionIsHeld(t *testing.T) {
-	if release.Newest() < nextProtocol {
-		out, err := exec.CommandContext(t.Context(), "go", "test", "-tags", "faults", "-run", "^"+t.Name()+"$",
-			"-ldflags", "-X harbor.example/kestrel/internal/base/release.ahead=1", ".").CombinedOutput()
-		if err != nil {
-			t.Fatalf("as the next release: %v\n%s", err, out)
-		}
-		return
-	}
 	t.Run("for the coming set", func(t *testing.T) { synctest.Test(t, holdForTheComingSet) })
 	t.Run("for a carry", func(t *testing.T) { synctest.Test(t, holdForACarry) })
 }

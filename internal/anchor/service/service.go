@@ -19,6 +19,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/anchor/keyring"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 // Config is what a Service is built from.
@@ -39,6 +40,8 @@ type Config struct {
 	// ListenFor is how long a roll call listens for lost entries, though the anchor is alone or all the stake has
 	// answered. The only set that an old copy knows may have gone back with it.
 	ListenFor time.Duration
+	// FirstProtocol is the version that a new chain starts on. The zero value is release.FirstProtocol.
+	FirstProtocol release.Protocol
 	// Period is for tests. The zero value is anchor.DefaultPeriod.
 	Period anchor.Period
 	Clock  Clock
@@ -80,6 +83,7 @@ func Open(cfg Config) (*Service, error) {
 		return nil, fmt.Errorf("%w; if the genesis file was edited, put the original back; if the log can't be mended, move the data folder away, put back the newest backup if there is one, and start again: the other members or the validators will hand back the rest", err)
 	}
 	a.SetPeriod(cmp.Or(cfg.Period, anchor.DefaultPeriod))
+	a.StartOn(cfg.FirstProtocol)
 	operator, err := a.Token(HashToken(cfg.Token), isYoung(cfg.Token))
 	if err != nil {
 		return nil, errors.Join(err, a.Close())

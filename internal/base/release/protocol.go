@@ -17,7 +17,7 @@ const (
 	// FirstProtocol is on until the log names another. No earlier one could run beside its successor.
 	FirstProtocol Protocol = chain.FirstProtocol
 
-	newest = FirstProtocol
+	newest Protocol = 6
 )
 
 // ahead lets the linker make a stand-in for the next release, to rehearse an upgrade with.

@@ -40,7 +40,10 @@ func (w *world) startAnchor() {
 		return
 	}
 	w.note("anchor start")
-	authority, err := authority.Open(w.genesis, a.key, w.verifier(), a.disk, w.now)
+	authority, err := authority.Load(w.genesis, a.key, w.verifier(), a.disk)
+	w.must(err)
+	authority.StartOn(w.plan.protocol)
+	_, err = authority.Tick(w.now)
 	w.must(err)
 	a.authority = authority
 	authority.SetPeriod(cmp.Or(w.plan.summaries, anchor.DefaultPeriod))

@@ -161,7 +161,7 @@ func (m *anchorMember) start() {
 	var err error
 	life.Service, err = service.Open(service.Config{
 		Genesis: w.genesis, Keys: m.g.newRing(), Verifier: w.verifier(), Token: m.token, Dir: m.disks.log,
-		Period: w.plan.summaries, Clock: service.Clock{Steady: m.now, Wall: m.now}, Log: log,
+		FirstProtocol: w.plan.protocol, Period: w.plan.summaries, Clock: service.Clock{Steady: m.now, Wall: m.now}, Log: log,
 	})
 	w.must(err)
 	life.raft, err = group.OpenInline(group.Config{

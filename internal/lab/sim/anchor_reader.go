@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/anchor/service"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 // handBackPage is small, so that a restore takes several.
@@ -49,7 +50,7 @@ func (r *anchorReader) poll() {
 		return
 	}
 	read := &service.Read{Holding: r.replica.AnchorHolding(), ByNode: true, Limit: pick(r.w.dice, 4, remote.MaxPage), Summarized: r.replica.Summarized()}
-	if read.Reader = r.id; r.w.adversary.deniesNotice(r.process) {
+	if read.Reader, read.Build = r.id, release.Running(); r.w.adversary.deniesNotice(r.process) {
 		read.Noted = 0
 	}
 	r.call(func(m *anchorMember, reply func(func())) {

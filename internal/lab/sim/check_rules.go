@@ -51,6 +51,9 @@ func (m *model) rulesAt(entries uint64) chain.Rules {
 	}
 	rules, err := m.w.genesis.Rules().Overlay(set)
 	m.w.must(err)
+	if entries > 1 {
+		rules.Protocol = max(rules.Protocol, uint64(m.w.plan.protocol))
+	}
 	return rules
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 // A plan is the shape of one run. Each seed uses only some kinds of fault and
@@ -60,6 +61,8 @@ type plan struct {
 	// pests are the kinds of hostile client. They make up to pestPayments, and pestPost for one post.
 	pests                  []string
 	pestPayments, pestPost int
+	// protocol is the version that the chain starts on.
+	protocol release.Protocol
 	// orders adds workers that act about every orderGap. orderTable is as in a genesis.
 	orders     bool
 	orderGap   time.Duration
@@ -82,7 +85,7 @@ type plan struct {
 // quietPlan has four honest validators, and no fault until a script causes one.
 func quietPlan(seed uint64) plan {
 	return plan{
-		seed: seed, validators: 4, maxValidators: 16,
+		seed: seed, protocol: release.Newest(), validators: 4, maxValidators: 16,
 		epoch: 6 * time.Second, blockInterval: time.Second, maxBatch: 16, snapshotEvery: 8, relay: true,
 		latency: 40 * time.Millisecond, jobTime: 5 * time.Millisecond, paymentGap: 400 * time.Millisecond,
 	}
@@ -99,6 +102,9 @@ func (p *plan) limitMachines(limit int) {
 func drawPlan(seed uint64, validators int) plan {
 	d := newDice(seed, 0)
 	p := quietPlan(seed)
+	if seed%4 == 0 { // a build also runs chains that have not switched yet
+		p.protocol = p.protocol.Oldest()
+	}
 	p.validators = pick(d, 1, 2, 3, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 6, 7, 7, 10)
 	if validators > 0 {
 		p.validators = validators
