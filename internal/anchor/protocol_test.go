@@ -45,7 +45,7 @@ func TestANewChainStartsOnTheVersionThatItsLogNames(t *testing.T) {
 	c := anchortest.New(4, 4, epoch)
 	whole, reader, joiner := begunLog(c), anchor.NewLog(c.Genesis), anchor.NewLog(c.Genesis)
 	c.Write(whole, start, anchor.Founding(release.Newest()))
-	c.ChangeRules(whole, start, chain.Settings{"fee": "7"})
+	c.ChangeRules(whole, start, chain.Settings{"block_interval": "7ms"})
 	proveOn(c, whole)
 	must.Get(reader.Extend(verifier, whole.Entries(0, 100)))
 	must.Do(joiner.StartFrom(whole.Summarize(c.Anchor, tiny)))
