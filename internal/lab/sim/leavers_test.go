@@ -33,8 +33,10 @@ func (w *world) expectPlaces(leavers, validators []*node) {
 }
 
 // expectPaidIn fails if a payment up to a batch could still enter the chain.
-func (w *world) expectPaidIn(tip chain.BatchRef) {
-	accounts := w.model.batch(w.model.head().Tip.ID).accounts
+func (w *world) expectPaidIn(tip chain.BatchRef) { w.expectPaidBy(w.model.head(), tip) }
+
+func (w *world) expectPaidBy(block chain.Header, tip chain.BatchRef) {
+	accounts := w.model.batch(block.Tip.ID).accounts
 	for _, pay := range w.wallets.payments {
 		_, committed := pay.placeIn(w.model.batch(tip.ID))
 		w.expect(!committed || accounts[pay.From].Nonce != pay.Nonce || pay.ExpiredAt(w.now), "payment %s was left out", short(pay.id))
@@ -64,9 +66,14 @@ func TestLeaversStayUntilTheNewSetHasTheirPayments(t *testing.T) {
 				release()
 				w.within(anchoringLimit, "the new set anchors a block", func() bool { return w.model.checkpoint().SetCursor == 8 })
 				w.runFor(10 * time.Second)
-				w.expect(!slices.ContainsFunc(leavers, func(n *node) bool { return n.retired }), "a leaver was let go")
+				needed := slices.DeleteFunc(slices.Clone(leavers), func(n *node) bool { return n.retired })
+				if len(needed) < len(leavers) {
+					// Wallets post to joiners too, which may thus get every discarded payment without a batch.
+					w.expect(byReset && w.model.checkpoint().Tip.Seq > w.model.forks[1].base.Tip.Seq, "a leaver was let go")
+					w.expectPaidBy(w.model.checkpoint(), w.model.forks[0].head.Tip)
+				}
 				w.expect(byReset || w.model.fork() == 0, "the handover was not proved in time")
-				w.expectPlaces(leavers, joiners)
+				w.expectPlaces(needed, joiners)
 
 				heal()
 				w.within(time.Minute, "all are let go", func() bool { return !slices.ContainsFunc(leavers, (*node).running) })
