@@ -18,11 +18,11 @@ These are `worst_final_p99_s`, with 12 validators, a group of three, 3,000 payme
 | With posts held until the node is ready | 3.59, 4.07, 3.91 | |
 | **As kept:** with the whole roll call, hellos at their usual pace, and the whole wait for notices after a restart | **8.14, 7.97, 7.78** | **3.69, 3.36, 3.71** |
 
-Rules 1 to 4 were timed together. Their own gains below are read from the logs of those runs, and not from runs with one rule at a time.
+Every row from the third on includes rule 1, which is gone. Rules 1 to 4 were timed together. Their own gains below are read from the logs of those runs, and not from runs with one rule at a time.
 
 ## The rules
 
-**1. Reports of validators that have only rebooted count (5.3 s to 0.2).** A reboot made a report partial, so no quorum ever reported. A trial ended the wait once the whole set had, but one absent validator brought it back. Now a report counts if only the witness is missing and the signing record had reached the checkpoint. Such a quorum still waits for every node that was heard in the last 4.5 s, and for those that may be dialling.
+**1. Taken back, since it [revoked receipts](bugs/silent-holder-gets-no-wait.md): reports of validators that have only rebooted count (5.3 s to 0.2).** A reboot made a report partial, so no quorum ever reported. A trial ended the wait once the whole set had, but one absent validator brought it back. Now a report counts if only the witness is missing and the signing record had reached the checkpoint. Such a quorum still waits for every node that was heard in the last 4.5 s, and for those that may be dialling.
 
 This is not quite as safe. If liars and disks restored from copies newer than the checkpoint pass a third, and the only holder has been silent for 4.5 s, it no longer gets 4.5 s more. A lost site looks exactly like that holder, so no rule can wait for the one and not the other. Its payments come back through the fallback. The first version waited only for live links, and a model's review showed that a holder which was paused for 3 s would have lost.
 

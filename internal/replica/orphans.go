@@ -35,7 +35,6 @@ func (r *Replica) openReset() {
 	r.orphans.Machine = reset.New(reset.Config{
 		Self: r.self, MaxBatch: r.cfg.Genesis.MaxBatch, IdlePace: r.idlePace,
 		Anchor: r.anchor, Batches: knownBatches{r.chain}, Peers: r.table, Latest: r.latestTime,
-		OnlyRebooted: r.onlyRebooted,
 	}, r.fork, r.now)
 	r.orphans.worker = fallback.New(fallback.Config{
 		MaxBatch: r.cfg.Genesis.MaxBatch, Jobs: r.jobs, Pool: r.cfg.Pool, Read: r.cfg.Store.Batch, Fed: r.orphans.Fed,

@@ -45,7 +45,7 @@ func (r *Replica) propose() {
 		r.proposeFresh(fallback.Only)
 		return
 	}
-	if tip == r.chain.Head().Tip && !r.holdsOthersUp() && (!due || (!r.carrying() && r.nearlyHolds(tip) && !r.reached(h.due.Add(tipPatience)))) {
+	if tip == r.chain.Head().Tip && !r.holdsOthersUp() && !r.opensIdle() && (!due || (!r.carrying() && r.nearlyHolds(tip) && !r.reached(h.due.Add(tipPatience)))) {
 		return
 	}
 	p := &wire.Proposal{Header: r.child(r.carrying()), Round: round}
@@ -65,6 +65,12 @@ func (r *Replica) holdsOthersUp() bool {
 		return true
 	}
 	return r.paymentsOverdue() && r.carryEnd() == tip && !r.chain.Holds(tip) && !r.nearlyHolds(tip) && r.quorumHeld() >= tip.Seq
+}
+
+// opensIdle reports that the block after the fork block, which promise 5 times, would gain no batch by waiting to be due.
+func (r *Replica) opensIdle() bool {
+	forkBlock, _ := r.anchor.ForkBlock(r.fork)
+	return r.chain.Head() == forkBlock && r.orphans.AwaitsOnlyTheSilent()
 }
 
 // nearlyHolds reports that the tip is worth waiting for. A proposer further behind passes

@@ -197,11 +197,6 @@ func (r *Replica) unstarted() bool { return r.anchor.Unstarted(r.self) }
 // reportIsPartial reports that this node may once have held better certificates than it does.
 func (r *Replica) reportIsPartial() bool { return r.start.LostData() }
 
-// onlyRebooted reports that a reboot is all that makes this node's report partial, and that its disk is no older than the reset's checkpoint.
-func (r *Replica) onlyRebooted() bool {
-	return r.fork > r.anchor.FirstFork() && r.start.OnlyRebootedSince(r.anchor.Base(r.fork))
-}
-
 func (r *Replica) sitsOut() bool { return r.start.SitsOut(r.fork, r.height.number) }
 
 // awaitsFork waits for a fresh log, since only a fork that opens after that frees the node.

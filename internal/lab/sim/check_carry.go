@@ -100,21 +100,8 @@ func (m *model) excuse(block *committedBlock, f chain.Fork) string {
 		return "the carry timed out"
 	case !signers.IsQuorum(sound):
 		return "a third of its signers' set is faulty"
-	case m.isOnNoDisk(block):
-		return "all who knew of it have lost their disks"
 	}
 	return ""
-}
-
-// isOnNoDisk reports that every node that announced a block, or voted for it at all, has since lost that disk. No wait could bring it.
-func (m *model) isOnNoDisk(block *committedBlock) bool {
-	hash := block.Hash()
-	for ballot, t := range m.tallies {
-		if ballot.Value == hash && slices.ContainsFunc(t.signers, witness.intact) {
-			return false
-		}
-	}
-	return len(block.witnesses) > 0 && !slices.ContainsFunc(block.witnesses, witness.intact)
 }
 
 // timedOut reports that a fork's carry ran through a whole wait, which began before all that it could wait for was in reach.

@@ -43,7 +43,8 @@ func TestARebootedValidatorDoesNotWaitOutItsLagIfAPeerIsPrompt(t *testing.T) {
 		n.cutPower()
 		w.runFor(5 * time.Second)
 		n.start()
-		w.within(2*time.Second, "fresh batches resume", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
+		w.within(2*time.Second, "a block follows the fork block", func() bool { return w.model.fork() == 1 && w.isPastForkBlock() })
+		w.within(reportWait+time.Second/2, "fresh batches resume", func() bool { return !w.model.head().Carrying })
 		w.expectNoneRevoked()
 	})
 }

@@ -103,7 +103,7 @@ func TestARebootThatTheQuorumNeedsCostsOneRenewalAndNoReceipt(t *testing.T) {
 				block := w.now.Sub(began)
 				w.within(commitLimit, "fresh batches resume", func() bool { return !w.model.head().Carrying })
 				t.Logf("a block after %s, and fresh batches after %s", block, w.now.Sub(began))
-				w.expect(w.now.Sub(began) < 4*time.Second+test.lag, "fresh batches resumed after %s", w.now.Sub(began))
+				w.expect(block < 4*time.Second+test.lag && w.now.Sub(began) < block+reportWait+time.Second/2, "fresh batches resumed after %s", w.now.Sub(began))
 				w.runFor(30 * time.Second)
 				w.expect(w.model.fork() == 1 && allVote(w.nodes[:7-test.down]), "%d forks", w.model.fork())
 				w.expectNoneRevoked()

@@ -190,8 +190,6 @@ type Report struct {
 	Orphans []chain.Certificate `json:"orphans"`
 	// Partial means that the sender lost data, so it may have known of better ones.
 	Partial bool `json:"partial,omitempty"`
-	// Rebooted means that it is Partial only for a reboot, and that the sender's signing record had reached the reset's checkpoint.
-	Rebooted bool `json:"rebooted,omitempty"`
 	// Done means that the sender is still carrying, but knows of nothing more to carry.
 	Done bool `json:"done,omitempty"`
 	// Insists says that the first of Orphans is the sender's target, and that it holds batches on the way there.

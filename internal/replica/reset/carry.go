@@ -138,7 +138,7 @@ func (m *Machine) Carry() Progress {
 	c := &m.carry
 	p := Progress{
 		Target: c.route.target, Path: c.route.path, Held: c.held, Lacks: c.route.lacks, Gaps: c.route.gaps,
-		Reported: c.waited >= reportWait || m.enoughReports(), Timeouts: c.timeouts,
+		Reported: c.waited >= reportWait || m.quorumTold() == inFull, Timeouts: c.timeouts,
 	}
 	p.Open = min(c.route.led, len(m.ripe(p)))
 	p.Done = p.Reported && len(p.Path) == 0 && p.Lacks.ID.IsZero()

@@ -67,8 +67,6 @@ type Config struct {
 	Peers *table.Table
 	// Latest returns the latest time at which the node has saved a block, though its clock may have fallen back since.
 	Latest func() chain.Time
-	// OnlyRebooted is the node's own wire.Report.Rebooted.
-	OnlyRebooted func() bool
 }
 
 // Input is the node's state at a Step.
@@ -135,8 +133,6 @@ type Machine struct {
 	fork chain.Fork
 	in   Input
 	out  Output
-	// started is when the node did.
-	started chain.Time
 
 	// firstLive is the oldest fork that has not expired. holders is nil when it must be worked out again.
 	firstLive chain.Fork
@@ -153,7 +149,7 @@ type Machine struct {
 // New returns the Machine of a node that is on the given fork.
 func New(cfg Config, fork chain.Fork, now chain.Time) *Machine {
 	cfg.MaxBatch = min(cfg.MaxBatch, largestBatch)
-	m := &Machine{cfg: cfg, started: now, peers: peers{byKey: map[chain.Key]*peer{}}}
+	m := &Machine{cfg: cfg, peers: peers{byKey: map[chain.Key]*peer{}}}
 	m.Open(fork, now)
 	return m
 }

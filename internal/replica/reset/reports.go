@@ -26,8 +26,6 @@ type reports struct {
 	// quorum is the most that the reports of a quorum of every old set are worth.
 	quorum  weight
 	recount bool
-	// heardOut says that no peer's report was awaited, at some moment since quorum was afterReboot.
-	heardOut bool
 	// checking has the peers whose certificates are being verified: one with stake, and one guest.
 	checking [2]*peer
 	// pulls are for the claimed certificates.
@@ -51,7 +49,7 @@ type pull struct {
 func (m *Machine) Report(partial, whole bool) *wire.Report {
 	p := m.Carry()
 	report := &wire.Report{
-		Fork: m.fork, Partial: partial, Rebooted: partial && m.cfg.OnlyRebooted(), Done: p.Done, Insists: p.Held > 0, Latest: m.cfg.Latest(),
+		Fork: m.fork, Partial: partial, Done: p.Done, Insists: p.Held > 0, Latest: m.cfg.Latest(),
 		Owes: m.Fallback().Guards, Holds: m.fallback.hold.heldLately(m.in.Now), Serves: m.serves(), Gaps: m.fallback.gaps,
 	}
 	list := func(cert chain.Certificate) {
@@ -170,7 +168,7 @@ func (m *Machine) readReports() {
 				}
 			}
 		}
-		if told := weightOf(p.report.Partial, p.report.Rebooted); counts && told > p.told {
+		if told := weightOf(p.report.Partial); counts && told > p.told {
 			p.told, m.reports.recount = told, true
 		}
 		if known || m.in.Now.Sub(p.heard) > forgetGuestAfter {

@@ -51,8 +51,7 @@ func newRig(t *testing.T) *rig {
 	r.batches[first.ID()] = Batch{Header: first, Stored: true, Published: true}
 	r.base = chain.Header{Height: 10, Cursor: oldCursor, SetCursor: oldCursor, Tip: first.Ref()}
 	r.clock.Set(dawn)
-	r.Machine = New(Config{Self: key(11), MaxBatch: maxBatch, IdlePace: func() time.Duration { return time.Second }, Anchor: r, Batches: r, Peers: table.New(key(11), &r.clock, 1), Latest: func() chain.Time { return r.latest },
-		OnlyRebooted: func() bool { return false }}, 1, dawn)
+	r.Machine = New(Config{Self: key(11), MaxBatch: maxBatch, IdlePace: func() time.Duration { return time.Second }, Anchor: r, Batches: r, Peers: table.New(key(11), &r.clock, 1), Latest: func() chain.Time { return r.latest }}, 1, dawn)
 	r.in = Input{Now: dawn, Published: true, Level: true, Peers: 4}
 	r.in.Head, _ = r.ForkBlock(1)
 	r.Committed(r.in.Head, dawn)

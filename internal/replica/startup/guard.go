@@ -59,12 +59,6 @@ func (m *Machine) LostData() bool {
 	return m.marks.LostData || (!m.guard.bounded && !m.guard.trusts)
 }
 
-// OnlyRebootedSince reports that the node shows no sign of a loss but a reboot, and had signed as far as a block.
-// If its disk is an old copy all the same, the copy was made after that.
-func (m *Machine) OnlyRebootedSince(block chain.Header) bool {
-	return m.cfg.Rebooted && !m.shownOld && m.lastAtStart.Compare(chain.Position{Fork: block.Fork, Height: max(block.Height, 1)}) >= 0
-}
-
 func (m *Machine) stepGuard(v *View) {
 	g := &m.guard
 	if !v.Fresh {
@@ -178,7 +172,6 @@ func (m *Machine) foundLost(signed, last chain.Position) {
 	}
 	m.marks = m.marks.WithFloor(signed.Fork, signed.Height)
 	m.marks.Recovering, m.marks.LostData = true, true
-	m.shownOld = true
 	// Answers that a signature has proved wrong bound nothing.
 	if m.guard.pastBound(signed.Fork, signed.Height) {
 		m.guard.bounded = false

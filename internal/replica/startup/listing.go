@@ -37,7 +37,6 @@ func (m *Machine) followListing(v *View) {
 	if !m.marks.Name.IsZero() {
 		m.cfg.Log.Warn("the anchor lists another signing record for this key, so it may have signed on another machine")
 		m.marks.Recovering, m.marks.LostData = true, true
-		m.shownOld = true
 	}
 	m.marks.Name = successor
 	if running {

@@ -131,8 +131,6 @@ type Machine struct {
 	marks, saved signer.Marks
 	// lastAtStart is the highest thing that the record showed at this start.
 	lastAtStart chain.Position
-	// shownOld says that something since this start has shown the record or the data folder to be old.
-	shownOld bool
 
 	survey    survey
 	guard     guard
@@ -184,7 +182,6 @@ func (m *Machine) Inspect(v *View, record signer.Record, best map[chain.Fork]cha
 	last := record.Last
 	if last.Fork > v.Fork || (last.Fork == v.Fork && last.Height > v.Head.Height+1) || lacks(record.Lock) || lacks(record.PriorLock) {
 		m.marks.LostData = true
-		m.shownOld = true
 	}
 	return m.unsaved()
 }
