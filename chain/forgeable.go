@@ -18,5 +18,9 @@ var smallOrderKeys = [...]string{
 // signature is valid for every message from such a key, and the zero key is one.
 func (k Key) Forgeable() bool {
 	k[31] &= 0x7f
-	return slices.Contains(smallOrderKeys[:], k.String())
+	switch k[31] { // this spares nearly all keys the spelling
+	case 0x00, 0x05, 0x7a, 0x7f:
+		return slices.Contains(smallOrderKeys[:], k.String())
+	}
+	return false
 }

@@ -24,11 +24,16 @@ func testSeed(family string, i int) [32]byte {
 // on, using one core. It is several times as fast as TestWallet on processors with
 // AVX2. Its timing there depends on the keys, which is why it takes no other seeds.
 func TestAddresses(family string, first int, into []chain.Key) {
+	TestAddressesOf(family, func(i int) int { return first + i }, into)
+}
+
+// TestAddressesOf is TestAddresses for wallets that are not in a row.
+func TestAddressesOf(family string, wallet func(i int) int, into []chain.Key) {
 	if lanes.Available {
-		lanes.AddressesOfPublicSeeds(into, func(i int) [32]byte { return testSeed(family, first+i) })
+		lanes.AddressesOfPublicSeeds(into, func(i int) [32]byte { return testSeed(family, wallet(i)) })
 		return
 	}
 	for i := range into {
-		into[i] = TestWallet(family, first+i).Public()
+		into[i] = TestWallet(family, wallet(i)).Public()
 	}
 }

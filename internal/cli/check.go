@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"harbor.example/kestrel/internal/base/tomlfile"
 	"harbor.example/kestrel/internal/lab/check"
 	"harbor.example/kestrel/internal/lab/load"
 	"harbor.example/kestrel/internal/lab/testnet"
@@ -28,6 +29,7 @@ type checkCommand struct {
 	Series  string   `placeholder:"FILE" help:"Write the waits of each second as CSV."`
 
 	MaxWorstFinal time.Duration `placeholder:"DURATION" help:"Fail if the worst final wait is longer."`
+	MaxGrowth     tomlfile.Size `placeholder:"SIZE" help:"Fail if a node's peak memory or disk grew by more, from the load's middle third to its last."`
 	Withheld      []string      `placeholder:"FROM-TO" help:"When your own faults withheld proofs or a quorum, in Unix seconds by the anchor's clock."`
 }
 
@@ -61,7 +63,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(report)
 	}
-	return errors.Join(verdict(report), c.punctuality(report), thoroughness(evidence), writeIfAsked(c.Report, asJSON),
+	return errors.Join(verdict(report), c.punctuality(report), report.Growth.Within(int64(c.MaxGrowth)), thoroughness(evidence), writeIfAsked(c.Report, asJSON),
 		writeIfAsked(c.Plot, report.Plot), writeIfAsked(c.Series, report.WriteSeries))
 }
 

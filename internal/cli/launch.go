@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -104,7 +105,7 @@ func (c *launchAssemble) Run() error {
 	bundle, err := launch.Assemble(c.Out, chain.Genesis{
 		Name: c.Chain, Time: chain.TimeOf(c.Start), Epoch: c.Epoch, BlockInterval: c.BlockInterval,
 		Fee: c.Fee, FeeAccount: feeAccount, MaxValidators: c.MaxValidators, MaxBatch: c.MaxBatch, OrderTable: c.OrderTable,
-	}, c.Applications, wallets)
+	}, c.Applications, wallets, showAccounts)
 	if err != nil {
 		return err
 	}
@@ -113,12 +114,18 @@ func (c *launchAssemble) Run() error {
 	return nil
 }
 
-func readBalances(path string) ([]ledger.Wallet, error) {
-	wallets, ignored, err := launch.ReadBalances(path)
+func readBalances(path string) (ledger.Opening, error) {
+	// Nearly all the heap is then balances, which cost nothing to scan, and the default would let it double.
+	debug.SetGCPercent(20)
+	wallets, ignored, err := launch.ReadBalances(path, showAccounts)
 	if len(ignored) > 0 {
 		fmt.Fprintf(os.Stderr, "Ignoring the columns %.40q.\n", ignored)
 	}
 	return wallets, err
+}
+
+func showAccounts(done string, accounts int) {
+	fmt.Fprintf(os.Stderr, "%s %s accounts.\n", done, number(accounts))
 }
 
 type launchVerify struct {
@@ -127,7 +134,7 @@ type launchVerify struct {
 }
 
 func (c *launchVerify) Run() error {
-	bundle, err := launch.Verify(c.Bundle)
+	bundle, err := launch.Verify(c.Bundle, showAccounts)
 	if err != nil {
 		return err
 	}
@@ -152,7 +159,7 @@ type launchJoin struct {
 }
 
 func (c *launchJoin) Run() error {
-	bundle, err := launch.Verify(c.Bundle)
+	bundle, err := launch.Verify(c.Bundle, showAccounts)
 	if err != nil {
 		return err
 	}

@@ -2,8 +2,10 @@ package launch
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math/bits"
+	"os"
 	"slices"
 	"strings"
 
@@ -13,8 +15,12 @@ import (
 	"harbor.example/kestrel/keys"
 )
 
-// maxBalancesBytes is about 50 million accounts.
-const maxBalancesBytes = 4 << 30
+const (
+	// leastExportBytes is more rows than a spreadsheet holds.
+	leastExportBytes = 128 << 20
+	// maxSheetBytes is about 50 million accounts.
+	maxSheetBytes = 4 << 30
+)
 
 var balanceColumns = []sheet.Column{
 	{Names: []string{"address", "account", "wallet", "public key", "key", "to"}},
@@ -28,10 +34,27 @@ type balanceRow struct {
 	err   error
 }
 
-// ReadBalances reads a spreadsheet of opening balances. The result is in the order of
+// ReadBalances reads a file of opening balances. The result is in the order of
 // the addresses, so that the order of the rows makes no difference to the chain.
-func ReadBalances(path string) (wallets []ledger.Wallet, ignored []string, err error) {
-	table, err := sheet.ReadFile(path, maxBalancesBytes, balanceColumns...)
+func ReadBalances(path string, progress Progress) (_ ledger.Opening, ignored []string, err error) {
+	if info, err := os.Stat(path); err == nil && info.Size() >= leastExportBytes {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, nil, err
+		}
+		defer file.Close()
+		if opening, err := readExport(file, progress); err == nil {
+			return opening, nil, nil
+		} else if !errors.Is(err, ledger.ErrNotPlain) || info.Size() > maxSheetBytes {
+			return nil, nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	wallets, ignored, err := readSheet(path)
+	return ledger.Wallets(wallets), ignored, err
+}
+
+func readSheet(path string) (wallets []ledger.Wallet, ignored []string, err error) {
+	table, err := sheet.ReadFile(path, maxSheetBytes, balanceColumns...)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -32,7 +32,7 @@ type Bundle struct {
 }
 
 // Assemble writes a bundle to dir. terms has the rules, and the applications give the anchor and the validators.
-func Assemble(dir string, terms chain.Genesis, applicationPaths []string, wallets []ledger.Wallet) (*Bundle, error) {
+func Assemble(dir string, terms chain.Genesis, applicationPaths []string, wallets ledger.Opening, progress Progress) (*Bundle, error) {
 	genesisPath := filepath.Join(dir, home.GenesisFile)
 	if _, err := os.Lstat(genesisPath); err == nil {
 		return nil, fmt.Errorf("%s already holds a chain; choose a new folder", dir)
@@ -50,7 +50,7 @@ func Assemble(dir string, terms chain.Genesis, applicationPaths []string, wallet
 		return nil, fmt.Errorf("%d validators have applied, but the set has room for %d; raise --max-validators", len(validators), terms.MaxValidators)
 	}
 	terms.Anchor, terms.Validators = anchor, validators
-	terms.LedgerRoot, err = b.count(ledger.Wallets(wallets))
+	terms.LedgerRoot, err = b.count(progress.of("Hashed", wallets))
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +75,7 @@ func Assemble(dir string, terms chain.Genesis, applicationPaths []string, wallet
 		}
 	}
 	if err := wholefile.Write(filepath.Join(dir, home.AccountsFile), 0o644, func(w io.Writer) error {
-		return ledger.WriteOpening(w, ledger.Wallets(wallets))
+		return ledger.WriteOpening(w, progress.of("Wrote", wallets))
 	}); err != nil {
 		return nil, err
 	}
@@ -84,7 +84,7 @@ func Assemble(dir string, terms chain.Genesis, applicationPaths []string, wallet
 }
 
 // Verify reads a bundle, and checks that its genesis file follows from its applications and balances.
-func Verify(dir string) (b *Bundle, err error) {
+func Verify(dir string, progress Progress) (b *Bundle, err error) {
 	b = &Bundle{Dir: dir}
 	b.Genesis, err = genesis.Read(filepath.Join(dir, home.GenesisFile))
 	if err != nil {
@@ -117,7 +117,7 @@ func Verify(dir string) (b *Bundle, err error) {
 		return nil, err
 	}
 	defer file.Close()
-	if root, err := b.count(ledger.ReadOpening(file)); err != nil {
+	if root, err := b.count(progress.of("Checked", ledger.ReadOpening(file))); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	} else if root != b.Genesis.LedgerRoot {
 		return nil, fmt.Errorf("%s holds other balances than the genesis file commits to", path)
@@ -126,19 +126,20 @@ func Verify(dir string) (b *Bundle, err error) {
 }
 
 // Opens reports whether the chain starts with exactly these balances, as ReadBalances returns them.
-func (b *Bundle) Opens(wallets []ledger.Wallet) (bool, error) {
-	root, err := ledger.Root(ledger.Wallets(wallets), b.Genesis.FeeAccount)
+func (b *Bundle) Opens(wallets ledger.Opening) (bool, error) {
+	root, err := ledger.Root(wallets, b.Genesis.FeeAccount)
 	return root == b.Genesis.LedgerRoot, err
 }
 
+// count returns an opening's root. Its addresses must rise, which shows that none is listed twice.
 func (b *Bundle) count(opening ledger.Opening) (chain.Hash, error) {
-	return ledger.Root(ledger.ForNewChain(func(yield func(ledger.Wallet, error) bool) {
-		for wallet, err := range opening {
-			b.Accounts, b.Supply = b.Accounts+1, b.Supply+wallet.Balance
-			if !yield(wallet, err) {
-				return
-			}
+	var last chain.Key
+	return ledger.Root(ledger.Checked(ledger.ForNewChain(opening), func(wallet ledger.Wallet) error {
+		if wallet.Address.Compare(last) <= 0 {
+			return fmt.Errorf("the address %s is listed twice, or out of order", wallet.Address)
 		}
+		last, b.Accounts, b.Supply = wallet.Address, b.Accounts+1, b.Supply+wallet.Balance
+		return nil
 	}), b.Genesis.FeeAccount)
 }
 

@@ -45,12 +45,12 @@ func applications(t *testing.T) []string {
 }
 
 func assemble(t *testing.T, chainName, balances string, paths ...string) (*Bundle, error) {
-	wallets, _, err := ReadBalances(write(t, balances))
+	wallets, _, err := ReadBalances(write(t, balances), nil)
 	if err != nil {
 		return nil, err
 	}
 	terms := chain.Genesis{Name: chainName, Time: 1000, Epoch: time.Minute, FeeAccount: key(9).Public(), MaxValidators: 4, MaxBatch: 100}
-	return Assemble(t.TempDir(), terms, paths, wallets)
+	return Assemble(t.TempDir(), terms, paths, wallets, nil)
 }
 
 var clean = fmt.Sprintf("address,balance\n%s,1000000\n%s,25\n", address(1), address(2))
@@ -73,7 +73,7 @@ func TestTheChainIDDoesNotDependOnHowItsFilesWereSaved(t *testing.T) {
 		strings.ToUpper(address(2)), address(1))
 	bundle := must.Get(assemble(t, norm.NFD.String(name)+" ", saved, paths[2], filepath.Dir(paths[0]), paths[1], paths[2]))
 	edit(t, filepath.Join(bundle.Dir, home.GenesisFile), norm.NFD.String)
-	verified := must.Get(Verify(bundle.Dir))
+	verified := must.Get(Verify(bundle.Dir, nil))
 	if bundle.Genesis.ChainID() != want || verified.Genesis.ChainID() != want || verified.Supply != 1_000_025 || verified.Accounts != 2 {
 		t.Fatalf("assembled %s and verified %+v, want %s", bundle.Genesis.ChainID(), verified, want)
 	}
@@ -120,7 +120,7 @@ func TestVerifyCatchesACoordinatorThatCheats(t *testing.T) {
 	} {
 		bundle := must.Get(assemble(t, name, clean, applications(t)...))
 		edit(t, filepath.Join(bundle.Dir, c.file), func(text string) string { return strings.Replace(text, c.old, c.new, 1) })
-		_, err := Verify(bundle.Dir)
+		_, err := Verify(bundle.Dir, nil)
 		expectError(t, err, c.cause)
 	}
 }
@@ -151,9 +151,9 @@ func TestBalancesSortedWithTheirHeaderAreAllReadOnceATotalRulesOutATitle(t *test
 		lines = append(lines, address(i)+",5\n")
 	}
 	slices.Sort(lines)
-	_, _, err := ReadBalances(write(t, strings.Join(lines, "")))
+	_, _, err := readSheet(write(t, strings.Join(lines, "")))
 	expectError(t, err, "line 1: it is read as a row, but stands above the header")
-	wallets, _, err := ReadBalances(write(t, strings.Join(lines, "")+"Total,150\n"))
+	wallets, _, err := readSheet(write(t, strings.Join(lines, "")+"Total,150\n"))
 	if err != nil || len(wallets) != 30 || strings.HasPrefix(lines[0], "address") || strings.HasPrefix(lines[30], "address") {
 		t.Fatalf("read %v, %v", wallets, err)
 	}
@@ -161,15 +161,15 @@ func TestBalancesSortedWithTheirHeaderAreAllReadOnceATotalRulesOutATitle(t *test
 
 func TestADoubtfulBalanceIsRefusedUnlessATotalSettlesIt(t *testing.T) {
 	doubtful := "address;balance\n" + address(1) + ";1,250\n"
-	_, _, err := ReadBalances(write(t, doubtful))
+	_, _, err := readSheet(write(t, doubtful))
 	expectError(t, err, `line 2: "1,250" is read as 1250`)
-	_, _, err = ReadBalances(write(t, doubtful+"Total;1250\n"))
+	_, _, err = readSheet(write(t, doubtful+"Total;1250\n"))
 	must.Pass(t, err)
 	for _, misreadAlike := range []string{
 		doubtful + "Total;1,250\n",
 		"address,balance,note\n" + address(1) + ",5,000\n" + address(2) + ",20,000\nTotal,25,000\n",
 	} {
-		_, _, err = ReadBalances(write(t, misreadAlike))
+		_, _, err = readSheet(write(t, misreadAlike))
 		expectError(t, err, "line 2: ")
 	}
 }

@@ -61,7 +61,10 @@ func (n *node) openStore(ctx context.Context) error {
 			context.AfterFunc(ctx, func() { accounts.Close() })
 		}
 		return accounts, err
-	}, store.Options{DeferOpening: true, SegmentBytes: n.fileBytes})
+	}, store.Options{DeferOpening: true, SegmentBytes: n.fileBytes, OpeningProgress: func(accounts int) error {
+		n.log.Info("reading the opening balances", "accounts", accounts)
+		return ctx.Err()
+	}})
 	if err != nil {
 		return err
 	}

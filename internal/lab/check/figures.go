@@ -68,7 +68,7 @@ func (j *judge) measure() *Report {
 	report.Series = t.series()
 	report.Recovery = t.recovery(lead.Plan.Phases)
 	report.Alone, report.Openings = j.measureAlone(), j.measureOpenings()
-	report.Storm = j.wholeStorm()
+	report.Storm, report.Growth = j.wholeStorm(), j.growth()
 	return report
 }
 

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"hash/maphash"
 	"math"
 	"sync"
 
@@ -20,28 +21,30 @@ type model struct {
 	accounts map[chain.Key]*chain.Account
 	// byIndex finds a test wallet's account faster than accounts does, once it has been met.
 	byIndex []*chain.Account
-	// wallets gives every test wallet. That takes seconds for millions, so it is asked only about others' payments.
-	wallets    func() map[chain.Key]bool
+	// wallets knows every test wallet. That takes seconds for millions, so it is asked only about others' payments.
+	wallets    func() func(chain.Key) bool
 	feeAccount *chain.Account
 	// lastChange is the number of the last change of rules, and charged has the fee of each payment in the last batch.
 	lastChange uint64
 	charged    []uint64
 	// orders has every order that has entered. stops has, for each stopped series, the latest since that is barred.
-	orders map[rules.OrderID]bool
+	orders map[orderMark]bool
 	stops  map[rules.OrderID]uint64
+	seeds  [2]maphash.Seed
+}
+
+// An orderMark stands for an order, of which a long run has hundreds of millions. Were two to share one, the check would fail, not pass.
+type orderMark [3]uint32
+
+func (m *model) mark(order rules.OrderID) orderMark {
+	wide := maphash.Comparable(m.seeds[0], order)
+	return orderMark{uint32(wide), uint32(wide >> 32), uint32(maphash.Comparable(m.seeds[1], order))}
 }
 
 func newModel(found *violations, r *load.Record, first chain.LedgerRules, opening uint64) *model {
 	m := &model{violations: found, chainID: r.ChainID, rules: first, opening: opening, accounts: map[chain.Key]*chain.Account{},
-		orders: map[rules.OrderID]bool{}, stops: map[rules.OrderID]uint64{}, byIndex: make([]*chain.Account, r.Plan.Wallets),
-		wallets: sync.OnceValue(func() map[chain.Key]bool {
-			addresses := r.Plan.Addresses()
-			wallets := make(map[chain.Key]bool, len(addresses))
-			for _, address := range addresses {
-				wallets[address] = true
-			}
-			return wallets
-		})}
+		orders: map[orderMark]bool{}, stops: map[rules.OrderID]uint64{}, byIndex: make([]*chain.Account, r.Plan.Wallets),
+		wallets: sync.OnceValue(r.Plan.WalletTest), seeds: [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}}
 	m.feeAccount = &chain.Account{} // a test chain's first is none of its wallets
 	m.accounts[first.FeeAccount] = m.feeAccount
 	return m
@@ -52,7 +55,7 @@ func (m *model) account(address chain.Key, knownWallet bool) (chain.Account, boo
 	if account, touched := m.accounts[address]; touched {
 		return *account, true
 	}
-	if !load.IsNewPayee(address) && (knownWallet || m.wallets()[address]) {
+	if !load.IsNewPayee(address) && (knownWallet || m.wallets()(address)) {
 		return chain.Account{Balance: m.opening}, true
 	}
 	return chain.Account{}, false
@@ -155,7 +158,7 @@ func (m *model) execute(entry *api.Entry, sender *chain.Account, fromLoad bool, 
 
 // enterOrder holds the chain to what the rule for orders promises those who sign by it, whatever the table has forgotten.
 func (m *model) enterOrder(entry *api.Entry, order rules.Order, sender chain.Account) {
-	stop := rules.OrderID{Payer: order.Payer, Series: order.Series}
+	mark, stop := m.mark(order.OrderID), rules.OrderID{Payer: order.Payer, Series: order.Series}
 	switch converts := order.Number == 0 && order.Series == 0; {
 	case converts != rules.MustConvert(sender) || (converts && entry.Payment.Reference != sender.Nonce):
 		m.add(Ledger, "payment %s names an order or a conversion that its sender's nonce %d does not allow", entry.ID, sender.Nonce)
@@ -164,10 +167,10 @@ func (m *model) enterOrder(entry *api.Entry, order rules.Order, sender chain.Acc
 		m.stops[stop] = max(m.stops[stop], order.Since)
 	case order.Kind == rules.Stop:
 		m.stops[stop] = math.MaxUint64
-	case m.orders[order.OrderID]:
+	case m.orders[mark]:
 		m.add(AtMostOnce, "payment %s is for an order that had already entered", entry.ID)
 	case order.InSeries() && order.Since <= m.stops[stop]:
 		m.add(AtMostOnce, "payment %s passed the stop of its series", entry.ID)
 	}
-	m.orders[order.OrderID] = true
+	m.orders[mark] = true
 }

@@ -49,6 +49,8 @@ type Report struct {
 	Alone    Spread    `json:"alone,omitzero"`
 	Openings *Openings `json:"openings,omitempty"`
 	Storm    *Storm    `json:"storm,omitempty"`
+	// Growth is absent after a short load.
+	Growth *Growth `json:"growth,omitempty"`
 
 	inspected []string
 	// wholeLoad is the load's parts divided by those that were given, whose rates are all that the report has.
@@ -151,6 +153,9 @@ func (r *Report) Summary() string {
 				line("", "%s", p.Resources.median(p.CommittedPerS*r.wholeLoad))
 			}
 		}
+	}
+	if g := r.Growth; g != nil {
+		line("Growth", "from the middle third to the last, at the worst node: memory %+.0f MB, disk %+.0f MB", g.MemoryMB, g.DiskMB)
 	}
 	if r.Recovery != nil {
 		line("Recovery", "from the burst's end to a p99 under %s: %s", normalWait, *r.Recovery)

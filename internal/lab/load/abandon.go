@@ -43,10 +43,14 @@ func (r *run) abandon(ctx context.Context, nodes []string) (accepted int, err er
 // behindGaps makes one node's share of the abandoned payments, of which each wallet has so many.
 func (r *run) behindGaps(first, each int) []signed {
 	expires := uint64(time.Now().Add(lifetime).Unix())
-	return r.purse.signAll(r.Abandon, func(_ *pen, k int, p *chain.Payment) (sender, serial uint32) {
-		wallet := r.Plan.senders() + (first+k)/each
-		*p = chain.Payment{From: r.purse.addresses[wallet], To: r.purse.addresses[0], Amount: 1, Expires: expires,
-			Nonce: r.purse.firstNonce(uint32(wallet)) + uint64(1+(first+k)%each)}
-		return uint32(wallet), uint32(first + k)
+	tickets := make([]ticket, r.Abandon)
+	for k := range tickets {
+		tickets[k] = ticket{order: order{uint32(r.Plan.senders() + (first+k)/each), uint32(1 + (first+k)%each)}, number: uint32(first + k)}
+	}
+	return r.purse.signAll(tickets, func(payments []chain.Payment, tickets []ticket) {
+		for i, t := range tickets {
+			parties := r.purse.addresses.find([]uint32{t.sender, 0})
+			payments[i] = chain.Payment{From: parties[0], To: parties[1], Amount: 1, Expires: expires, Nonce: r.purse.firstNonce(t.sender) + uint64(t.nonce)}
+		}
 	})
 }

@@ -61,6 +61,7 @@ func (d *Drill) changes() []Member {
 
 // Reshuffle returns a change of membership. The first standby joins with the
 // median stake, the last validator leaves, and every tenth gains or loses a tenth.
+// Nobody leaves a set of four or fewer that nobody joins, since it could then bear no fault.
 func Reshuffle(members []Member) (changes []Member) {
 	validators := slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return m.Stake == 0 })
 	if len(validators) == 0 {
@@ -69,7 +70,7 @@ func Reshuffle(members []Member) (changes []Member) {
 	if i := slices.IndexFunc(members, func(m Member) bool { return m.Stake == 0 }); i >= 0 {
 		changes = append(changes, Member{members[i].Key, validators[len(validators)/2].Stake, members[i].Address})
 	}
-	if last := len(validators) - 1; last > 0 {
+	if last := len(validators) - 1; last > 0 && (len(changes) > 0 || len(validators) > 4) {
 		changes = append(changes, Member{validators[last].Key, 0, validators[last].Address})
 		validators = validators[:last]
 	}

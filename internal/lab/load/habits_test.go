@@ -91,10 +91,11 @@ func TestMostOverdraftsAreJustOverTheBalance(t *testing.T) {
 	pen, shopper := newPurse(&Record{Plan: plan}).pen(), newShopper(&plan)
 	near, huge := 0, 0
 	for i := range plan.Len() {
-		var p chain.Payment
-		pen.write(&p, 0, uint32(i), shopper.next(i))
+		written := make([]chain.Payment, 1)
+		pen.writeAll(written, []ticket{{shopper.next(i), 0, uint32(i)}})
+		p := written[0]
 		switch {
-		case p.From != pen.addresses[0] || (p.Amount > plan.Balance) != plan.Overdraft(i):
+		case p.From != pen.addresses.listed[0] || (p.Amount > plan.Balance) != plan.Overdraft(i):
 			t.Fatalf("payment %d is %+v", i, p)
 		case p.Amount > 2*plan.Balance:
 			huge++

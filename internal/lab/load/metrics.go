@@ -55,6 +55,8 @@ func parseUsage(text string) (usage Usage) {
 			usage.CPUSeconds = value
 		case strings.HasSuffix(name, "process_resident_memory_bytes"):
 			usage.RSSBytes = value
+		case strings.HasSuffix(name, "disk_free_bytes"):
+			usage.FreeBytes = value
 		case strings.HasSuffix(name, "sent_bytes_total"):
 			usage.SentBytes += value
 		}

@@ -74,6 +74,7 @@ type Renewal struct {
 // renewAll signs again the orders that have expired, or that the ledger's floor has passed, until ctx ends.
 func (r *run) renewAll(ctx context.Context) {
 	for pause(ctx, renewEvery) {
+		r.with(r.retireFinal) // a little at a time, or the first search after a reset would hold up the clients
 		status, err := r.client.Status(ctx, r.roster.urls[r.roster.pickEvenly()])
 		if err != nil {
 			continue

@@ -12,7 +12,7 @@ import (
 
 const (
 	// One overdraft in hugeEvery is huge. The others ask for a tenth more than the opening balance, which a node can't rule
-	// out at a glance. A wallet would need 20 million payments of the load to gain so much.
+	// out at a glance.
 	hugeEvery  = 8
 	hugeAmount = 1 << 62
 	// lifetime leaves room under chain.MaxExpiry for a node whose clock is behind.
@@ -26,17 +26,10 @@ type signed struct {
 	payment chain.Payment
 }
 
-// Addresses derives every test wallet's address.
-func (p *Plan) Addresses() []chain.Key {
-	addresses := make([]chain.Key, p.Wallets)
-	cores.Split(len(addresses), func(from, to int) { keys.TestAddresses(p.Family, from, addresses[from:to]) })
-	return addresses
-}
-
 // A purse makes a load's payments. It gives the same one every time that it is asked for a number.
 type purse struct {
 	record    *Record
-	addresses []chain.Key
+	addresses addressBook
 	// nonces holds each wallet's next nonce when the load began. It is empty if none had paid.
 	nonces []uint64
 	signer *keys.TestSigner
@@ -46,7 +39,7 @@ type purse struct {
 
 func newPurse(record *Record) *purse {
 	plan := &record.Plan
-	p := &purse{record: record, addresses: plan.Addresses(), signer: keys.NewTestSigner(plan.Family, plan.Seed*MaxParts+uint64(plan.Part))}
+	p := &purse{record: record, addresses: newAddressBook(plan), signer: keys.NewTestSigner(plan.Family, plan.Seed*MaxParts+uint64(plan.Part))}
 	for _, renewal := range record.Renewals {
 		p.renewed.Store(renewal.Number, renewal.Since)
 	}
@@ -73,56 +66,96 @@ func (p *purse) pen() *pen {
 	return w
 }
 
-// write fills in all but the signature of any part's payment, and returns the payee's index.
-func (w *pen) write(p *chain.Payment, part int, number uint32, o order) (payee uint32) {
-	plan, i := &w.record.Plan, int(number&^Respent)
-	w.source.Seed(plan.Seed, uint64(part+1)<<32|uint64(number))
+// A ticket is all that a payment of any part follows from.
+type ticket struct {
+	order
+	part   int
+	number uint32
+}
+
+// writeAll fills in all but the signatures, and returns each payment's wallets.
+func (w *pen) writeAll(payments []chain.Payment, tickets []ticket) []Parties {
+	wallets, parties := make([]uint32, 0, 2*len(tickets)), make([]Parties, len(tickets))
+	for _, t := range tickets {
+		wallets = append(wallets, t.sender, w.begin(t))
+	}
+	addresses := w.addresses.find(wallets)
+	for i, t := range tickets {
+		payments[i].From, payments[i].To = addresses[2*i], addresses[2*i+1]
+		parties[i] = Parties{t.sender, w.write(&payments[i], t)}
+	}
+	return parties
+}
+
+// begin starts a payment's draws afresh, and makes the first: the wallet that it pays.
+func (w *pen) begin(t ticket) (payee uint32) {
+	plan, i := &w.record.Plan, int(t.number&^Respent)
+	w.source.Seed(plan.Seed, uint64(t.part+1)<<32|uint64(t.number))
 	payee = uint32(plan.Wallets - 1 - uneven(w.rng, plan.Wallets))
+	if plan.isGift(i) && !plan.Overdraft(i) {
+		return uint32(plan.senders() - 1 - i)
+	}
+	return payee
+}
+
+// write completes a payment that has its wallets' addresses, and returns the payee's index.
+func (w *pen) write(p *chain.Payment, t ticket) (payee uint32) {
+	plan, i := &w.record.Plan, int(t.number&^Respent)
+	payee = w.begin(t)
 	due, _ := plan.Due(i)
-	p.From, p.To, p.Amount, p.Nonce = w.addresses[o.sender], w.addresses[payee], 1+w.rng.Uint64N(10_000), w.firstNonce(o.sender)+uint64(o.nonce)
+	p.Amount, p.Nonce = 1+w.rng.Uint64N(plan.largestAmount()), w.firstNonce(t.sender)+uint64(t.nonce)
 	// It is salted as wallets' are, which costs bytes in runs.
-	p.Expires = chain.Salted(uint64(w.record.Start.Unix())+uint64((due+lifetime)/time.Second), uint64(p.To[0])<<13|uint64(number))
-	p.Reference = w.record.reference(part, number)
+	p.Expires = chain.Salted(uint64(w.record.Start.Unix())+uint64((due+lifetime)/time.Second), uint64(p.To[0])<<13|uint64(t.number))
+	p.Reference = w.record.reference(t.part, t.number)
 	switch {
 	case plan.Overdraft(i) && (plan.Balance == 0 || w.rng.IntN(hugeEvery) == 0):
 		p.Amount += hugeAmount
 	case plan.Overdraft(i):
 		p.Amount += plan.Balance + plan.Balance/10
 	case plan.isGift(i):
-		payee = uint32(plan.senders() - 1 - i)
-		p.To, p.Amount = w.addresses[payee], p.Amount+plan.Balance/giftShare
+		p.Amount += plan.Balance / giftShare
 	case plan.Opener(i) != NoOpener:
 		p.To, payee = newPayee(w.rng, p.Reference), NoWallet
 	}
-	if w.paysByOrder(o.sender) && !w.asOrder(p, part, number) {
-		return o.sender
+	if w.paysByOrder(t.sender) && !w.asOrder(p, t.part, t.number) {
+		return t.sender
 	}
 	return payee
 }
 
-// sign makes this part's payments with these numbers and orders.
-func (p *purse) sign(numbers []uint32, orders []order) []signed {
-	return p.signAll(len(numbers), func(w *pen, i int, payment *chain.Payment) (sender, number uint32) {
-		w.write(payment, p.record.Plan.Part, numbers[i], orders[i])
-		return orders[i].sender, numbers[i]
-	})
+// largestAmount is such that a wallet would need 20 million payments to make an overdraft good. A large chain's wallets are poorer.
+func (p *Plan) largestAmount() uint64 {
+	if p.Wallets > 10_000_000 {
+		return max(p.Balance/1e8, 1)
+	}
+	return 10_000
 }
 
-// A writer fills in the i-th of some payments.
-type writer func(w *pen, i int, payment *chain.Payment) (sender, number uint32)
+// sign makes this part's payments with these numbers and orders.
+func (p *purse) sign(numbers []uint32, orders []order) []signed {
+	tickets := make([]ticket, len(numbers))
+	for i := range tickets {
+		tickets[i] = ticket{orders[i], p.record.Plan.Part, numbers[i]}
+	}
+	return p.signAll(tickets, func(payments []chain.Payment, tickets []ticket) { p.pen().writeAll(payments, tickets) })
+}
 
-func (p *purse) signAll(count int, write writer) []signed {
-	made := make([]signed, count)
-	cores.Split(count, func(from, to int) { p.signInto(made[from:to], from, write) })
+// A writer fills in a payment for each ticket.
+type writer func([]chain.Payment, []ticket)
+
+func (p *purse) signAll(tickets []ticket, write writer) []signed {
+	made := make([]signed, len(tickets))
+	cores.Split(len(made), func(from, to int) { p.signInto(made[from:to], tickets[from:to], write) })
 	return made
 }
 
-func (p *purse) signInto(made []signed, first int, write writer) {
-	n, pen := len(made), p.pen()
+func (p *purse) signInto(made []signed, tickets []ticket, write writer) {
+	n := len(made)
 	payments, ids, claims, signers := make([]chain.Payment, n), make([]chain.Hash, n), make([]chain.Claim, n), make([]keys.TestOrder, n)
-	for i := range made {
-		signers[i].Wallet, signers[i].Serial = write(pen, first+i, &payments[i])
+	for i, t := range tickets {
+		signers[i] = keys.TestOrder{Wallet: t.sender, Serial: t.number}
 	}
+	write(payments, tickets)
 	chain.PaymentIDs(p.record.ChainID, payments, ids)
 	for i := range made {
 		claims[i] = chain.Claim{Key: payments[i].From, Digest: ids[i]}

@@ -54,6 +54,7 @@ func (b *rebuilder) rebuild(id chain.Hash, o *Outline) *Contents {
 	c := &Contents{api.Batch{ID: id, Parent: o.Parent, Payments: make([]api.Entry, n)}, make([]Parties, n)}
 	pen, listing := b.pen(), api.NewListing(o.Parent, n)
 	var payments [atOnce]chain.Payment
+	var tickets [atOnce]ticket
 	var ids [atOnce]chain.Hash
 	for first := 0; first < n; first += atOnce {
 		some := payments[:min(atOnce, n-first)]
@@ -62,9 +63,9 @@ func (b *rebuilder) rebuild(id chain.Hash, o *Outline) *Contents {
 			if part >= MaxParts || int(number&^Respent) >= len(b.orders[part]) {
 				return nil
 			}
-			order := b.orders[part][number&^Respent]
-			c.Parties[first+k] = Parties{order.sender, pen.write(&some[k], part, number, order)}
+			tickets[k] = ticket{b.orders[part][number&^Respent], part, number}
 		}
+		copy(c.Parties[first:], pen.writeAll(some, tickets[:len(some)]))
 		chain.PaymentIDs(b.record.ChainID, some, ids[:])
 		for k := range some {
 			entry := &c.Payments[first+k]

@@ -135,6 +135,8 @@ type Usage struct {
 	CPUSeconds float64       `json:"cpu"`
 	RSSBytes   float64       `json:"rss"`
 	SentBytes  float64       `json:"sent"`
+	// FreeBytes is the room on the node's disk.
+	FreeBytes float64 `json:"free,omitempty"`
 }
 
 // Traffic counts what the clients did besides sending each payment once.

@@ -210,7 +210,7 @@ func (r *run) readPast(ctx context.Context, record *Record, nodes []string) erro
 	}
 	if len(nonces) > 0 {
 		t.Nonces = make([]uint64, r.Plan.Wallets)
-		for i, address := range r.purse.addresses {
+		for i, address := range r.Plan.addresses() {
 			t.Nonces[i] = nonces[address]
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// A slot is all that is kept of a payment: 32 bytes, since it can be signed again.
+// A slot is all that is kept of a payment, since it can be signed again.
 type slot struct {
 	order
 	fingerprint uint64
@@ -31,6 +31,8 @@ type slot struct {
 	gaveUp bool
 	// taken says that its order has an outcome, perhaps by its respend.
 	taken bool
+	// final says that it is in an anchored block.
+	final bool
 }
 
 // Slots are kept in pages, so that growing never copies millions while others wait for the lock.
@@ -63,12 +65,16 @@ type tracker struct {
 	indexed int
 	// forsaken counts the payments that were given up, and not seen since.
 	forsaken int
+	// open has the numbers below opened that are not final, and retired the blocks whose payments have left it.
+	open    []uint32
+	opened  int
+	retired map[int]bool
 }
 
 func newTracker(record *Record, at api.Status) *tracker {
 	return &tracker{record: record, fork: at.Fork, height: at.Height, finalHeight: at.FinalHeight,
 		numbers: map[uint64]uint32{}, blocks: map[chain.Hash]int{}, batches: map[chain.Hash]int{},
-		finals: map[chain.Hash]bool{}, listed: map[int]chain.Fork{}, line: map[chain.Height]int{}, unpaid: map[order]uint32{}}
+		finals: map[chain.Hash]bool{}, listed: map[int]chain.Fork{}, line: map[chain.Height]int{}, unpaid: map[order]uint32{}, retired: map[int]bool{}}
 }
 
 func (t *tracker) now() time.Duration { return time.Since(t.record.Start) }
@@ -286,20 +292,63 @@ func (t *tracker) unsettled(limit int) []uint32 {
 func (t *tracker) unsettledIf(limit int, wanted func(number uint32, s *slot) bool) (numbers []uint32) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	included := make([]bool, t.record.Sent)
-	for _, batch := range t.batchesIn(0, t.height) {
-		for _, number := range slices.Concat(batch.Paid, batch.Failed) {
-			if int(number) < len(included) {
-				included[number] = true
-			}
+	t.retireFinal()
+	if len(t.open) == 0 {
+		return nil
+	}
+	first := t.open[0]
+	included := make([]bool, t.record.Sent-int(first))
+	for _, block := range t.line {
+		if !t.retired[block] {
+			t.eachNumber(block, func(number uint32) {
+				if number >= first {
+					included[number-first] = true
+				}
+			})
 		}
 	}
 	taken := map[bool]int{}
-	for i := range included {
-		if s := t.slot(uint32(i)); !included[i] && taken[s.seen] < limit && wanted(uint32(i), s) {
+	for _, number := range t.open {
+		if s := t.slot(number); !included[number-first] && taken[s.seen] < limit && wanted(number, s) {
 			taken[s.seen]++
-			numbers = append(numbers, uint32(i))
+			numbers = append(numbers, number)
 		}
 	}
 	return numbers
+}
+
+// retireFinal brings open up to date, so that a search costs no more in a long run than in a short one. It needs the lock.
+func (t *tracker) retireFinal() {
+	var finalParent chain.Hash
+	for height := t.finalHeight; height > 0; height-- {
+		block, known := t.line[height]
+		if !known {
+			continue
+		}
+		b := &t.record.Blocks[block]
+		if b.Hash != finalParent && !t.finals[b.Hash] {
+			continue
+		}
+		if finalParent = b.Parent; !t.retired[block] {
+			t.retired[block] = true
+			t.eachNumber(block, func(number uint32) { t.slot(number).final = true })
+		}
+	}
+	for ; t.opened < t.record.Sent; t.opened++ {
+		t.open = append(t.open, uint32(t.opened))
+	}
+	t.open = slices.DeleteFunc(t.open, func(number uint32) bool { return t.slot(number).final })
+}
+
+// eachNumber visits a block's payments, without the respends. It needs the lock.
+func (t *tracker) eachNumber(block int, visit func(uint32)) {
+	for _, batch := range t.record.Blocks[block].Batches {
+		for _, list := range []Numbers{t.record.Batches[batch].Paid, t.record.Batches[batch].Failed} {
+			for _, number := range list {
+				if int(number) < t.record.Sent {
+					visit(number)
+				}
+			}
+		}
+	}
 }

@@ -34,6 +34,8 @@ type Expect struct {
 	MaxRecovery         tomlfile.Duration `toml:"max_recovery"`
 	MaxAloneP99         tomlfile.Duration `toml:"max_alone_p99"`
 	MaxOvertaken        tomlfile.Duration `toml:"max_overtaken"`
+	MaxMemory           tomlfile.Size     `toml:"max_memory"`
+	MaxGrowth           tomlfile.Size     `toml:"max_growth"`
 	Fallback            bool              `toml:"fallback"`
 	AllowRevoked        bool              `toml:"allow_revoked"`
 	Voting              Nodes             `toml:"voting"`
@@ -95,6 +97,11 @@ func (e *Expect) unmet(o findings, size int) (unmet []error) {
 	want(within(recovery, e.MaxRecovery), "recovery from the burst took %s, over %s", recovery, e.MaxRecovery)
 	want(within(alone, e.MaxAloneP99), "the p99 of payments sent alone was %s, over %s", alone, e.MaxAloneP99)
 	want(within(overtaken, e.MaxOvertaken), "payments to new accounts were overtaken by ones %s younger, over %s", overtaken, e.MaxOvertaken)
+	peak := o.Resources.MemoryMB.Max
+	want(e.MaxMemory == 0 || (peak > 0 && peak*1e6 <= float64(e.MaxMemory)), "a validator's memory peaked at %.0f MB, where the limit is %.0f MB", peak, float64(e.MaxMemory)/1e6)
+	if err := o.Growth.Within(int64(e.MaxGrowth)); err != nil {
+		unmet = append(unmet, err)
+	}
 	want(o.Traffic.Respends >= e.MinRespends, "%d nonces were respent, fewer than %d", o.Traffic.Respends, e.MinRespends)
 	want(o.renewals >= e.MinRenewals, "%d orders were renewed, fewer than %d", o.renewals, e.MinRenewals)
 	want(o.turnsMissed >= e.MinTurnsMissed, "%d of the awaited turns had no proposal, fewer than %d", o.turnsMissed, e.MinTurnsMissed)

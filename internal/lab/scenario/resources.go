@@ -8,23 +8,24 @@ import (
 	"github.com/shirou/gopsutil/v4/mem"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/testnet"
 )
 
 // What a run uses, in bytes, measured on bench-reset.toml and rounded up.
 const (
-	nodeMemory         = 70e6
-	nodeMemoryByWallet = 105
-	nodeMemoryByPeer   = 300e3
-	nodeMemoryByRate   = 10e3
-	runnerMemory       = 500e6
-	runnerMemoryByItem = 100 // a wallet in the model, or a payment in the record
+	nodeMemory           = 70e6
+	nodeMemoryByWallet   = 80
+	nodeMemoryByPeer     = 300e3
+	nodeMemoryByRate     = 10e3
+	runnerMemory         = 500e6
+	runnerMemoryByItem   = 100 // an account in the model, or a payment in the record
+	runnerMemoryByWallet = 16
 
 	nodeDisk          = 20e6
 	nodeDiskByPayment = 210
 	nodeDiskByWallet  = 50 // in each snapshot
 	keptSnapshots     = 3  // two, and one being written
 	savedHeads        = 2  // one, and one being written
-	accountsByWallet  = 80
 
 	// usableShare leaves some of what is free to the machine's other work.
 	usableShare = 0.9
@@ -56,9 +57,19 @@ func (s *Scenario) needs() (memory, disk float64) {
 	if payments*chain.EntrySize > wallets*nodeDiskByWallet { // a node saves its head state once its unanchored payments outweigh that
 		snapshots += savedHeads
 	}
-	memory = nodes*(nodeMemory+nodes*nodeMemoryByPeer+wallets*nodeMemoryByWallet+rate*nodeMemoryByRate) + runnerMemory + (wallets+payments)*runnerMemoryByItem
-	disk = nodes*(nodeDisk+payments*nodeDiskByPayment+snapshots*wallets*nodeDiskByWallet) + wallets*accountsByWallet
+	memory = nodes*(nodeMemory+nodes*nodeMemoryByPeer+wallets*nodeMemoryByWallet+rate*nodeMemoryByRate) +
+		runnerMemory + wallets*runnerMemoryByWallet + (min(wallets, 2*payments)+payments)*runnerMemoryByItem
+	disk = nodes*(nodeDisk+min(payments, s.mostStored(rate))*nodeDiskByPayment+snapshots*wallets*nodeDiskByWallet) + float64(testnet.AccountsBytes(s.Cluster.Wallets))
 	return memory, disk
+}
+
+// mostStored estimates how many payments a node keeps in a run that is long enough for it to prune.
+func (s *Scenario) mostStored(rate float64) float64 {
+	unpruned := 10 * time.Minute
+	for _, step := range s.Steps {
+		unpruned += time.Duration(step.Blocks) * s.Cluster.BlockInterval.Duration
+	}
+	return rate*unpruned.Seconds() + float64(s.Cluster.Retain)/chain.EntrySize
 }
 
 // slowProcessor notes that a high rate was set for a faster processor than this one.

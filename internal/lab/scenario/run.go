@@ -31,6 +31,8 @@ import (
 const (
 	// bootLimit bounds the wait for the nodes to be ready, before the load and after it.
 	bootLimit = 3 * time.Minute
+	// bootByWallet allows a slow core to derive each wallet at the first start.
+	bootByWallet = 5 * time.Microsecond
 	// overrunLimit is how far past twice its expected length a run may go.
 	overrunLimit = 3 * time.Minute
 	// failedDrain bounds the wait for final receipts after a step has failed.
@@ -213,7 +215,8 @@ func (r *run) places() (members []testnet.Endpoint, places []testnet.Place, err 
 }
 
 func (r *run) boot(ctx context.Context) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, bootLimit, fmt.Errorf("the cluster was not running after %s", bootLimit))
+	limit := bootLimit + time.Duration(r.Cluster.Wallets)*bootByWallet
+	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("the cluster was not running after %s", limit.Round(time.Second)))
 	defer cancel()
 	warm := where(r.size(), func(i int) bool { return !r.Cluster.Cold.has(i) })
 	if err := r.cluster.Boot(ctx, warm); err != nil {

@@ -7,8 +7,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/wholefile"
 	"harbor.example/kestrel/internal/node/home"
@@ -38,39 +36,41 @@ func (p *Plan) WriteAccounts(dir, shared string) (err error) {
 		return err
 	}
 	defer file.Close()
-	if p.Genesis.LedgerRoot, err = ledger.Root(p.expected(ledger.ForNewChain(ledger.ReadOpening(file))), p.Genesis.FeeAccount); err != nil {
+	opening := ledger.WithProgress(ledger.ReadOpening(file), p.showProgress)
+	if p.Genesis.LedgerRoot, err = ledger.Root(p.expected(ledger.ForNewChain(opening)), p.Genesis.FeeAccount); err != nil {
 		return fmt.Errorf("%s: %w", p.accountsPath, err)
 	}
 	return nil
 }
 
-func (p *Plan) writeWallets(w io.Writer) error { return ledger.WriteOpening(w, p.deriveWallets) }
+// mostListed wallets take 800 MB as text. More are only described in the accounts file, and each node derives them.
+const mostListed = 10_000_000
+
+// AccountsBytes is about the size of the accounts file for so many wallets.
+func AccountsBytes(wallets int) int {
+	if wallets > mostListed {
+		return 0
+	}
+	return 80 * wallets
+}
+
+func (p *Plan) writeWallets(w io.Writer) error {
+	wallets := ledger.TestWallets{Family: p.Family, Count: p.Wallets, Balance: Balance(p.Wallets)}
+	if p.Wallets > mostListed {
+		return wallets.Write(w)
+	}
+	return ledger.WriteOpening(w, wallets.Derive)
+}
 
 func (p *Plan) wallet(i int) ledger.Wallet {
 	return ledger.Wallet{Address: keys.TestWallet(p.Family, i).Public(), Balance: Balance(p.Wallets)}
 }
 
-// deriveWallets yields the wallets in order, deriving a chunk at a time on all cores.
-func (p *Plan) deriveWallets(yield func(ledger.Wallet, error) bool) {
-	const chunkWallets = 1 << 18
-	for first := 0; first < p.Wallets; first += chunkWallets {
-		chunk := make([]ledger.Wallet, min(chunkWallets, p.Wallets-first))
-		cores.Split(len(chunk), func(from, to int) {
-			addresses := make([]chain.Key, to-from)
-			keys.TestAddresses(p.Family, first+from, addresses)
-			for i, address := range addresses {
-				chunk[from+i] = ledger.Wallet{Address: address, Balance: Balance(p.Wallets)}
-			}
-		})
-		for _, wallet := range chunk {
-			if !yield(wallet, nil) {
-				return
-			}
-		}
-		if p.Progress != nil && p.Wallets > chunkWallets {
-			fmt.Fprintf(p.Progress, "Derived %d of %d wallets.\n", first+len(chunk), p.Wallets)
-		}
+func (p *Plan) showProgress(wallets int) error {
+	if p.Progress != nil {
+		fmt.Fprintf(p.Progress, "Hashed %d of %d wallets.\n", wallets, p.Wallets)
 	}
+	return nil
 }
 
 // expected passes an opening through, and fails if it was made for another family or count.

@@ -20,7 +20,7 @@ import (
 
 const (
 	// MaxWallets is the most that a test chain may open with.
-	MaxWallets = 100_000_000
+	MaxWallets = 1_000_000_000
 	// EvenStake is each validator's stake when all are equal.
 	EvenStake chain.Stake = 100
 	// DefaultMaxBatch lets a one-second block hold 200,000 payments, and those that a reset kept waiting.
@@ -34,7 +34,10 @@ const (
 
 // Balance returns what each of so many test wallets starts with. The sum must fit in 64 bits.
 func Balance(wallets int) uint64 {
-	if wallets > 10_000_000 {
+	switch {
+	case wallets > 100_000_000:
+		return 10_000_000_000
+	case wallets > 10_000_000:
 		return 100_000_000_000
 	}
 	return 1_000_000_000_000

@@ -3,7 +3,9 @@ package ledger
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -42,6 +44,34 @@ func WriteOpening(w io.Writer, opening Opening) error {
 // ReadOpening streams an accounts file. The result can be ranged over once.
 func ReadOpening(r io.Reader) Opening {
 	return func(yield func(Wallet, error) bool) {
+		file := bufio.NewReader(r)
+		// A failed read fails again below.
+		if start, _ := file.Peek(file.Size()); bytes.HasPrefix(start, []byte(testWalletsLine)) {
+			readTestWallets(start[len(testWalletsLine):], yield)
+		} else {
+			readLines(file, parseLine)(yield)
+		}
+	}
+}
+
+// ErrNotPlain means that a line is in another form than ReadPlain takes.
+var ErrNotPlain = errors.New(`want the heading "` + heading + `", or an address in lower case, a comma and digits`)
+
+// ReadPlain is ReadOpening for a file that nothing else checks. It takes only lines that have one reading, and skips none but the heading.
+func ReadPlain(r io.Reader) Opening {
+	return readLines(r, func(line []byte) (_ Wallet, _ bool, err error) {
+		if text := string(bytes.TrimSpace(line)); text != "" && text != heading && text != versionLine {
+			err = ErrNotPlain
+		}
+		return Wallet{}, false, err
+	})
+}
+
+// A lineReader reads a line that is not plain, and says whether it holds a wallet.
+type lineReader func(line []byte) (Wallet, bool, error)
+
+func readLines(r io.Reader, other lineReader) Opening {
+	return func(yield func(Wallet, error) bool) {
 		chunks := bufio.NewScanner(r)
 		chunks.Buffer(nil, 2*chunkBytes)
 		chunks.Split(wholeLines)
@@ -49,7 +79,7 @@ func ReadOpening(r io.Reader) Opening {
 		fail := func(err error) { yield(Wallet{}, fmt.Errorf("accounts file, line %d: %w", number, err)) }
 		var lines []accountLine
 		for chunks.Scan() {
-			lines = parseLines(lines[:0], chunks.Bytes())
+			lines = parseLines(lines[:0], chunks.Bytes(), other)
 			for i := range lines {
 				if line := &lines[i]; line.err != nil {
 					fail(line.err)
@@ -84,7 +114,7 @@ type accountLine struct {
 	err    error
 }
 
-func parseLines(lines []accountLine, chunk []byte) []accountLine {
+func parseLines(lines []accountLine, chunk []byte, other lineReader) []accountLine {
 	for text := range bytes.Lines(chunk) {
 		lines = append(lines, accountLine{text: text})
 	}
@@ -93,7 +123,7 @@ func parseLines(lines []accountLine, chunk []byte) []accountLine {
 			line := &lines[i]
 			line.ok = parsePlain(line.text, &line.wallet)
 			if !line.ok {
-				line.wallet, line.ok, line.err = parseLine(line.text)
+				line.wallet, line.ok, line.err = other(line.text)
 			}
 		}
 	})
@@ -103,9 +133,17 @@ func parseLines(lines []accountLine, chunk []byte) []accountLine {
 // parsePlain reads a line as WriteOpening writes it, without the allowances that slow parseLine.
 func parsePlain(line []byte, wallet *Wallet) bool {
 	const comma, mostDigits = 2 * len(chain.Key{}), 19 // so the balance can't overflow
-	digits := len(line) - comma - 2
-	if digits < 1 || digits > mostDigits || line[comma] != ',' || line[len(line)-1] != '\n' {
+	line = bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r"))
+	digits := len(line) - comma - 1
+	if digits < 1 || digits > mostDigits || line[comma] != ',' {
 		return false
+	}
+	// Of the hexadecimal digits, only capitals lack this bit. They may hold a checksum.
+	const lowerCase = 0x2020202020202020
+	for at := 0; at < comma; at += 8 {
+		if binary.LittleEndian.Uint64(line[at:])&lowerCase != lowerCase {
+			return false
+		}
 	}
 	var balance uint64
 	for _, digit := range line[comma+1:][:digits] {

@@ -58,7 +58,7 @@ func TestBadAccountsFiles(t *testing.T) {
 		"add up to more than":              version1 + strings.Repeat("11", 32) + ",1",
 		"line 1: longer than":              strings.Repeat("a", 1<<17),
 	} {
-		if _, err := Root(ReadOpening(strings.NewReader(text)), chain.Key{1}); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Open(ReadOpening(strings.NewReader(text)), chain.LedgerRules{}, chain.BatchRef{}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)
 		}
 	}

@@ -52,7 +52,7 @@ func manyWallets(n int) (wallets []Wallet) {
 func TestARepeatIsFoundAmongManyTables(t *testing.T) {
 	wallets := manyWallets(2 * splitFrom)
 	wallets[splitFrom] = wallets[0]
-	if _, err := Root(Wallets(wallets), ledgertest.FeeAccount); err == nil || !strings.Contains(err.Error(), "listed twice") {
+	if _, err := Open(Wallets(wallets), chain.LedgerRules{}, chain.BatchRef{}); err == nil || !strings.Contains(err.Error(), "listed twice") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -2,58 +2,11 @@ package ledger
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
-	"iter"
-	"math/bits"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/base/hugepages"
 )
-
-// A Wallet is an opening balance.
-type Wallet struct {
-	Address chain.Key
-	Balance uint64
-}
-
-// An Opening lists a chain's first accounts in order, and stops at an error.
-type Opening = iter.Seq2[Wallet, error]
-
-// Wallets returns a slice as an Opening.
-func Wallets(wallets []Wallet) Opening {
-	return func(yield func(Wallet, error) bool) {
-		for _, wallet := range wallets {
-			if !yield(wallet, nil) {
-				return
-			}
-		}
-	}
-}
-
-// Root returns the LedgerRoot for a genesis with this opening and fee account.
-func Root(opening Opening, feeAccount chain.Key) (chain.Hash, error) {
-	s, err := Open(opening, chain.LedgerRules{FeeAccount: feeAccount}, chain.BatchRef{})
-	if err != nil {
-		return chain.Hash{}, err
-	}
-	return s.Root(), nil
-}
-
-// Open returns a trunk with the opening's accounts, named at.
-func Open(opening Opening, first chain.LedgerRules, at chain.BatchRef) (*State, error) {
-	var loader Loader
-	for wallet, err := range opening {
-		if err == nil {
-			err = loader.add(wallet.Address, chain.Account{Balance: wallet.Balance})
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return loader.Load(first, at)
-}
 
 // Blank returns a state with no accounts, which can only be read.
 func Blank(first chain.LedgerRules, at chain.BatchRef) *State {
@@ -66,25 +19,10 @@ func Blank(first chain.LedgerRules, at chain.BatchRef) *State {
 type Loader struct {
 	addresses  column[chain.Key]
 	accounts   column[chain.Account]
-	supply     uint64
 	outline    *Outline
 	amendments chain.Amendments
 	// records has those of each span.
 	records [][]chain.PackedRecord
-}
-
-func (l *Loader) add(address chain.Key, account chain.Account) error {
-	supply, overflow := bits.Add64(l.supply, account.Balance, 0)
-	switch {
-	case overflow != 0:
-		return errors.New("the balances add up to more than 18446744073709551615")
-	case l.accounts.len == MaxAccounts:
-		return fmt.Errorf("there are more than %d accounts", MaxAccounts)
-	}
-	l.supply = supply
-	l.addresses.push(address)
-	l.accounts.push(account)
-	return nil
 }
 
 // SetRun takes run i in the form that State.Run gives. The caller checks the runs against a root.

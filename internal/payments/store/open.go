@@ -31,6 +31,7 @@ func Open(dir disk.Dir, g *chain.Genesis, accounts func() (io.ReadCloser, error)
 	if len(options) > 0 {
 		b.options = options[0]
 	}
+	b.opening.progress = b.options.OpeningProgress
 	b.options.SegmentBytes = cmp.Or(b.options.SegmentBytes, defaultSegmentBytes)
 	b.spares = newSpares()
 	b.loanAllowance = loanAllowance

@@ -10,8 +10,9 @@ import (
 
 // opening is the way to the state at genesis.
 type opening struct {
-	genesis *chain.Genesis
-	open    func() (io.ReadCloser, error)
+	genesis  *chain.Genesis
+	open     func() (io.ReadCloser, error)
+	progress func(accounts int) error
 	// file stays open while the reading is put off.
 	file io.ReadCloser
 	// blank, which has no accounts, stands in for both states while the reading is put off.
@@ -20,7 +21,7 @@ type opening struct {
 
 func (o *opening) read(rules chain.LedgerRules) (*ledger.State, error) {
 	defer o.close()
-	state, err := ledger.Open(ledger.ReadOpening(o.file), rules, o.genesis.Header().Tip)
+	state, err := ledger.Open(ledger.WithProgress(ledger.ReadOpening(o.file), o.progress), rules, o.genesis.Header().Tip)
 	if err != nil {
 		return nil, fmt.Errorf("opening balances: %w", err)
 	}

@@ -35,6 +35,8 @@ type Options struct {
 	// that is sent a later state saves over a second by it (journal/cold-joiners.md). A node turns it on. It is
 	// off for other callers, because they would have to ask Loaded before each read.
 	DeferOpening bool
+	// OpeningProgress, if set, is told now and then how many opening balances have been read. An error ends the reading.
+	OpeningProgress func(accounts int) error
 	// SegmentBytes is the size at which the batch log starts a new file.
 	SegmentBytes int64
 	// PieceAccounts is a power of two from 16 up. All nodes must agree on it.

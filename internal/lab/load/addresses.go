@@ -1,0 +1,72 @@
+package load
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
+	"harbor.example/kestrel/keys"
+)
+
+// mostListed wallets take half a gigabyte, and some seconds to derive.
+const mostListed = 1 << 24
+
+// An addressBook gives the test wallets' addresses. Those of a large chain are derived for each payment, which costs about as much as signing it.
+type addressBook struct {
+	family string
+	listed []chain.Key
+}
+
+func newAddressBook(plan *Plan) addressBook {
+	book := addressBook{family: plan.Family}
+	if plan.Wallets <= mostListed {
+		book.listed = plan.derive(0, make([]chain.Key, plan.Wallets))
+	}
+	return book
+}
+
+func (b *addressBook) find(wallets []uint32) []chain.Key {
+	addresses := make([]chain.Key, len(wallets))
+	if b.listed == nil {
+		keys.TestAddressesOf(b.family, func(i int) int { return int(wallets[i]) }, addresses)
+		return addresses
+	}
+	for i, wallet := range wallets {
+		addresses[i] = b.listed[wallet]
+	}
+	return addresses
+}
+
+func (p *Plan) derive(first int, into []chain.Key) []chain.Key {
+	cores.Split(len(into), func(from, to int) { keys.TestAddresses(p.Family, first+from, into[from:to]) })
+	return into
+}
+
+// addresses yields every test wallet's index and address.
+func (p *Plan) addresses() iter.Seq2[int, chain.Key] {
+	return func(yield func(int, chain.Key) bool) {
+		chunk := make([]chain.Key, min(p.Wallets, 1<<18))
+		for first := 0; first < p.Wallets; first += len(chunk) {
+			for i, address := range p.derive(first, chunk[:min(len(chunk), p.Wallets-first)]) {
+				if !yield(first+i, address) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// WalletTest returns a test of whether an address is a test wallet's. It goes by the first eight bytes, which are random.
+func (p *Plan) WalletTest() func(chain.Key) bool {
+	starts := make([]uint64, p.Wallets)
+	for i, address := range p.addresses() {
+		starts[i] = binary.BigEndian.Uint64(address[:])
+	}
+	slices.Sort(starts)
+	return func(address chain.Key) bool {
+		_, found := slices.BinarySearch(starts, binary.BigEndian.Uint64(address[:]))
+		return found
+	}
+}

@@ -1,0 +1,64 @@
+package launch
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/keys"
+)
+
+// readExport reads balances as a database writes them. It takes 40 bytes for each account, where a sheet takes over ten times that.
+func readExport(r io.Reader, progress Progress) (ledger.Opening, error) {
+	// Addresses are even in their first byte, so each list is short enough to grow, and is sorted on a core of its own.
+	var byFirstByte [256][]ledger.Wallet
+	unchecked := make([]chain.Key, 0, 1<<18)
+	for wallet, err := range progress.of("Read", ledger.ReadPlain(r)) {
+		if err == nil && len(unchecked) == cap(unchecked) {
+			err, unchecked = cmp.Or(keys.CheckPayees(unchecked)...), unchecked[:0]
+		}
+		if err != nil {
+			return nil, err
+		}
+		unchecked = append(unchecked, wallet.Address)
+		byFirstByte[wallet.Address[0]] = append(byFirstByte[wallet.Address[0]], wallet)
+	}
+	if err := cmp.Or(keys.CheckPayees(unchecked)...); err != nil {
+		return nil, err
+	}
+	var sorting errgroup.Group
+	sorting.SetLimit(runtime.GOMAXPROCS(0))
+	for _, wallets := range byFirstByte {
+		sorting.Go(func() error { return sortDistinct(wallets) })
+	}
+	return ledger.Wallets(byFirstByte[:]...), sorting.Wait()
+}
+
+func sortDistinct(wallets []ledger.Wallet) error {
+	slices.SortFunc(wallets, func(a, b ledger.Wallet) int { return a.Address.Compare(b.Address) })
+	for i := 1; i < len(wallets); i++ {
+		if wallets[i].Address == wallets[i-1].Address {
+			return fmt.Errorf("the address %s is on two lines; give each one row", wallets[i].Address)
+		}
+	}
+	return nil
+}
+
+// Progress is told how long work on many accounts goes, as a verb and a count. It may be nil.
+type Progress func(done string, accounts int)
+
+func (p Progress) of(done string, opening ledger.Opening) ledger.Opening {
+	if p == nil {
+		return opening
+	}
+	return ledger.WithProgress(opening, func(accounts int) error {
+		p(done, accounts)
+		return nil
+	})
+}
