@@ -1,0 +1,11 @@
+# Questions that only more machines can answer
+
+Each question was written here before its machines were started.
+
+## 1. What stops a validator of 8 cores short of 600,000 a second?
+
+One machine of 32 cores can't hold even four such validators beside the clients that sign that load. Every validator checks and executes every payment, so twelve show the limit as well as fifty do. The run has 12 validators and a standby of 8 cores, in two sites 70 ms apart, three members of the anchor, and six clients of 8 cores.
+
+## 2. Do the 2 s and the 5 s hold among 150?
+
+They were measured among 12. A set of 150 votes through collectors, relays notices over a thinner graph, and has 150 polls at the anchor for each step. On one machine 150 validators share 32 cores, so their waits say little. The run is the reference cluster: a calm day, a reset at 100,000 a second, the loss of a site with the anchor's leader, and the highest rate.
