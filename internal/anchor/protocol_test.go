@@ -50,6 +50,9 @@ func TestANewChainStartsOnTheVersionThatItsLogNames(t *testing.T) {
 	must.Get(reader.Extend(verifier, whole.Entries(0, 100)))
 	must.Do(joiner.StartFrom(whole.Summarize(c.Anchor, tiny)))
 	for _, log := range []*anchor.Log{reader, joiner} {
+		if _, kept := log.Fact(anchor.FoundingKind); !kept {
+			t.Error("nothing tells a build from before such facts that it is too old")
+		}
 		if log.Protocol() != release.Newest() || log.NewestRules() != log.Rules() {
 			t.Errorf("the rules in force are %+v, and the newest %+v", log.Rules(), log.NewestRules())
 		}

@@ -65,6 +65,7 @@ func (r *roster) note(e *Entry, g *chain.Genesis) {
 		r.book = r.book.after(e, g)
 	case e.FirstProtocol() > 0:
 		r.book.FirstProtocol = e.FirstProtocol()
+		r.facts.keep(*e.Fact) // a build that knows no such field must stop at a summary too
 	case e.Handover() != nil:
 		r.handovers = append(slices.Clip(r.handovers), loggedHandover{*e.Handover(), e.Index})
 	case e.Fact != nil:
