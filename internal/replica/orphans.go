@@ -37,7 +37,7 @@ func (r *Replica) openReset() {
 		Anchor: r.anchor, Batches: knownBatches{r.chain}, Peers: r.table, Latest: r.latestTime,
 	}, r.fork, r.now)
 	r.orphans.worker = fallback.New(fallback.Config{
-		MaxBatch: r.cfg.Genesis.MaxBatch, Jobs: r.jobs, Pool: r.cfg.Pool, Read: r.cfg.Store.Batch, Fed: r.orphans.Fed,
+		ChainID: r.chainID, Jobs: r.jobs, Pool: r.cfg.Pool, Read: r.cfg.Store.Batch, Fed: r.orphans.Fed,
 	}, r.fork)
 	r.openGate()
 }

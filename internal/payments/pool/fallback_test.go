@@ -8,6 +8,28 @@ import (
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
+func orphanOf(payments ...chain.Payment) Orphan {
+	lot := ledger.NewLot(chain.Hash{}, slices.Clone(payments), nil)
+	return Orphan{ID: chain.Digest("orphan", lot.IDs), Lot: lot}
+}
+
+func (r *rig) Reinclude(now chain.Time, payments []chain.Payment) {
+	r.Pool.Reinclude(now, orphanOf(payments...))
+}
+
+func TestOrphansAreNextOnlyWhileTheyNeedNoReordering(t *testing.T) {
+	r := newRig(t, roomy)
+	first, blocked, second, filler, last := orphanOf(pay(1, 0)), orphanOf(pay(2, 1)), orphanOf(pay(1, 1), pay(3, 5)), orphanOf(pay(2, 0)), orphanOf(pay(1, 2))
+	r.Pool.Reinclude(0, first, blocked, second)
+	r.Pool.Reinclude(0, filler, last)
+	if next := r.NextOrphans(); len(next) != 2 || next[0].ID != first.ID || next[1].ID != second.ID {
+		t.Errorf("%d orphans are next", len(next))
+	}
+	if lot, found := r.OwedOf(blocked.ID); !found || lot.Len() != 1 || r.Owed() != 5 || r.OwedBlocked() != 1 {
+		t.Errorf("%d are owed and %d blocked; an orphan that is not next is found: %t", r.Owed(), r.OwedBlocked(), found)
+	}
+}
+
 func TestOnlyExactCopiesOfOwedPaymentsGoUnchecked(t *testing.T) {
 	r := newRig(t, roomy)
 	owed := run(1, 0, 4)

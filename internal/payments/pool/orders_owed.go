@@ -47,18 +47,14 @@ func (p *Pool) passesOwed(batch *chain.Batch) bool {
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
 	// An honest batch is nearly always the start of what is owed, or has all of that first.
-	same := 0
-	for same < min(batch.Len(), len(p.owed)) && batch.Payment(same) == p.owed[same] {
-		same++
-	}
-	if same == batch.Len() || same == len(p.owed) {
+	if same := p.owed.sharedStart(batch); same == batch.Len() || same == p.owed.count {
 		return false
 	}
 	payments := make([]chain.Payment, batch.Len())
 	for i := range payments {
 		payments[i] = batch.Payment(i)
 	}
-	if !hasOrders(payments) && !hasOrders(p.owed) {
+	if !hasOrders(payments) && !slices.ContainsFunc(p.owed.orphans, func(o owedOrphan) bool { return hasOrders(o.Payments) }) {
 		return false
 	}
 	groups, indexes, excused := map[clash][]int{}, indexesBySlot(batch), make([]bool, batch.Len())
@@ -68,7 +64,7 @@ func (p *Pool) passesOwed(batch *chain.Batch) bool {
 			groups[group] = append(groups[group], i)
 		}
 	}
-	for _, owed := range p.owedFirst(batch.Header.Time, len(p.owed)).picked {
+	for _, owed := range p.owedFirst(batch.Header.Time, p.owed.count).picked {
 		at, included := indexes[slotOf(owed)]
 		if included {
 			excused[at] = true

@@ -265,7 +265,7 @@ func TestNothingPassesWhatTheFallbackOwes(t *testing.T) {
 		"a first nonce":           {list{fresh}, list{r.Pay(4, 1, 5, 0)}},
 	} {
 		pool := New(r.ChainID, r.Store, roomy, time.Second)
-		pool.Reinclude(r.Now, c.owed)
+		pool.Reinclude(r.Now, orphanOf(c.owed...))
 		build := func(payments list) *chain.Batch { return must.Get(r.Store.Build(r.Head().Tip, r.Now, payments, roomy)) }
 		if wrongs, _ := pool.CompareWithOwed(build(c.rivals)); !wrongs {
 			t.Errorf("%s passed what is owed", name)

@@ -4,7 +4,7 @@
 //   - the node is their sender's owner, so it cuts them into runs, in order (adopt.go, cut.go).
 //
 // Of rivals for one nonce only one goes on (rivals.go). Orders wait for the same two reasons, but in no sequence (orders.go).
-// Beside the queue are the owed payments, which the fallback re-includes from orphans (fallback.go).
+// Beside the queue are the owed payments, which the fallback re-includes from orphans (owed.go, fallback.go).
 // Those that can't enter a batch yet keep their nonces (reserved.go).
 // Callers check signatures. A Pool has no clock and starts no goroutine. It is safe for concurrent use.
 package pool
@@ -68,7 +68,7 @@ type Pool struct {
 	openings  openings
 
 	owedMu sync.Mutex
-	owed   []chain.Payment
+	owed   owed
 	early  []earlyOrphan
 }
 

@@ -90,8 +90,8 @@ func newReservations(at chain.Time) *reservations {
 func (p *Pool) reserve(now chain.Time) {
 	blocked := newReservations(p.BatchTime(now))
 	if p.Owed() == 0 {
-		for _, payment := range p.owed {
-			blocked.add(payment)
+		for payment := range p.owed.payments {
+			blocked.add(*payment)
 		}
 	}
 	p.reserved.Store(blocked)

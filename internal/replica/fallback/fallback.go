@@ -6,6 +6,8 @@ import (
 	"errors"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica/jobs"
 	"harbor.example/kestrel/internal/replica/reset"
@@ -13,7 +15,7 @@ import (
 
 // Pool is the part of pool.Pool that holds owed payments.
 type Pool interface {
-	Reinclude(now chain.Time, payments []chain.Payment) (taken int)
+	Reinclude(now chain.Time, orphans ...pool.Orphan) (taken int)
 	Reserve(now chain.Time, orphan chain.Hash, payments []chain.Payment) (open int)
 	Release(orphan chain.Hash) []chain.Payment
 	ForgetEarly(now chain.Time)
@@ -22,9 +24,9 @@ type Pool interface {
 
 // Config is all that a Worker may touch.
 type Config struct {
-	MaxBatch int
-	Jobs     *jobs.Runner
-	Pool     Pool
+	ChainID chain.Hash
+	Jobs    *jobs.Runner
+	Pool    Pool
 	// Read returns a stored batch, off the loop.
 	Read func(id chain.Hash) (*chain.Batch, error)
 	// Fed says how many of the payments that were read are still owed.
@@ -48,8 +50,8 @@ func New(cfg Config, fork chain.Fork) *Worker { return &Worker{cfg: cfg, fork: f
 
 // Open starts afresh on a later fork. What was read ahead of a hole is read again, or never fed.
 func (w *Worker) Open(fork chain.Fork, now chain.Time) {
-	if pool := w.cfg.Pool; w.reserved {
-		w.cfg.Jobs.Run(jobs.Ledger, "forget reserved nonces", func() error { pool.ForgetEarly(now); return nil }, nil)
+	if cfg := w.cfg; w.reserved {
+		w.cfg.Jobs.Run(jobs.Ledger, "forget reserved nonces", func() error { cfg.Pool.ForgetEarly(now); return nil }, nil)
 	}
 	*w = Worker{cfg: w.cfg, fork: fork}
 }
@@ -58,19 +60,20 @@ func (w *Worker) Open(fork chain.Fork, now chain.Time) {
 func (w *Worker) Feed(now chain.Time, batches []chain.Batch) {
 	cfg := w.cfg
 	w.read(func() (owed int, err error) {
-		count := 0
+		orphans := make([]pool.Orphan, len(batches))
 		for i := range batches {
-			count += min(int(batches[i].Header.Count), cfg.MaxBatch)
-		}
-		payments := make([]chain.Payment, 0, count)
-		for i := range batches {
-			if kept := cfg.Pool.Release(batches[i].Header.ID()); kept != nil {
-				payments = append(payments, kept...)
-			} else if payments, err = cfg.appendPayments(payments, &batches[i]); err != nil {
+			orphans[i].ID = batches[i].Header.ID()
+			if kept := cfg.Pool.Release(orphans[i].ID); kept != nil {
+				orphans[i].Lot = ledger.NewLot(cfg.ChainID, kept, nil)
+				continue
+			}
+			whole, err := cfg.withBody(&batches[i])
+			if err != nil {
 				return 0, err
 			}
+			orphans[i].Lot = ledger.Lot{Payments: paymentsOf(whole), IDs: whole.IDs(cfg.ChainID)}
 		}
-		return cfg.Pool.Reinclude(now, payments), nil
+		return cfg.Pool.Reinclude(now, orphans...), nil
 	})
 }
 
@@ -79,12 +82,12 @@ func (w *Worker) Reserve(now chain.Time, batches []chain.Batch) {
 	cfg := w.cfg
 	w.reserved = true
 	w.read(func() (owed int, err error) {
-		var payments []chain.Payment
 		for i := range batches {
-			if payments, err = cfg.appendPayments(payments[:0], &batches[i]); err != nil {
+			whole, err := cfg.withBody(&batches[i])
+			if err != nil {
 				return 0, err
 			}
-			owed += cfg.Pool.Reserve(now, batches[i].Header.ID(), payments)
+			owed += cfg.Pool.Reserve(now, batches[i].Header.ID(), paymentsOf(whole))
 		}
 		return owed, nil
 	})
@@ -104,21 +107,27 @@ func (w *Worker) read(job func() (owed int, err error)) {
 	})
 }
 
-func (cfg Config) appendPayments(payments []chain.Payment, whole *chain.Batch) (_ []chain.Payment, err error) {
+// withBody returns an empty batch for one that has no payments to give.
+func (cfg Config) withBody(whole *chain.Batch) (_ *chain.Batch, err error) {
 	if whole.Body == nil {
 		if whole, err = cfg.Read(whole.Header.ID()); errors.Is(err, store.ErrNotFound) {
-			return payments, nil
+			return &chain.Batch{}, nil
 		} else if err != nil {
 			return nil, err
 		}
 	}
 	if _, amends := whole.LedgerChange(); amends {
-		return payments, nil // the new fork makes that change by itself
+		return &chain.Batch{}, nil // the new fork makes that change by itself
 	}
-	for i := range whole.Len() {
-		payments = append(payments, whole.Payment(i))
+	return whole, nil
+}
+
+func paymentsOf(whole *chain.Batch) []chain.Payment {
+	payments := make([]chain.Payment, whole.Len())
+	for i := range payments {
+		payments[i].Decode(whole.Body[i*chain.EntrySize:])
 	}
-	return payments, nil
+	return payments
 }
 
 // Compare returns how a stored batch stands to the owed payments, or false if it must be asked again.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica/jobs/jobstest"
 )
@@ -26,11 +27,13 @@ func batchOf(nonce uint64) chain.Batch {
 
 func (r *rig) CompareWithOwed(*chain.Batch) (respends, others bool) { return true, false }
 
-func (r *rig) Reinclude(_ chain.Time, payments []chain.Payment) int {
-	for _, p := range payments {
-		r.nonces = append(r.nonces, p.Nonce)
+func (r *rig) Reinclude(_ chain.Time, orphans ...pool.Orphan) (taken int) {
+	for _, orphan := range orphans {
+		for _, p := range orphan.Payments {
+			r.nonces, taken = append(r.nonces, p.Nonce), taken+1
+		}
 	}
-	return len(payments)
+	return taken
 }
 
 func (r *rig) Reserve(_ chain.Time, orphan chain.Hash, payments []chain.Payment) int {
@@ -44,7 +47,7 @@ func (r *rig) ForgetEarly(chain.Time)                    { clear(r.early) }
 func newRig() *rig {
 	r := &rig{queue: jobstest.New(), early: map[chain.Hash][]chain.Payment{}}
 	r.Worker = New(Config{
-		MaxBatch: 1, Jobs: r.queue.Runner, Pool: r, Fed: func(owed int) { r.fed = append(r.fed, owed) },
+		Jobs: r.queue.Runner, Pool: r, Fed: func(owed int) { r.fed = append(r.fed, owed) },
 		Read: func(id chain.Hash) (*chain.Batch, error) {
 			if id != stored.Header.ID() {
 				return nil, store.ErrNotFound

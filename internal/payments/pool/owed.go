@@ -1,0 +1,204 @@
+package pool
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+// expiredKept lets a voter know an owed payment that a proposer with a slower clock has included.
+const expiredKept = 10 * time.Second
+
+// An Orphan is the checked payments of a batch that a reset has discarded, or those of them that are not settled.
+type Orphan struct {
+	ID chain.Hash
+	ledger.Lot
+}
+
+// owed is the fallback's payments, in their old order.
+type owed struct {
+	orphans []owedOrphan
+	count   int
+	// line has those that could enter a batch, as of the last Prune. It is nil while there are no orphans.
+	line *owedLine
+	// listed is read without a lock.
+	listed atomic.Pointer[listedOrphans]
+}
+
+type owedOrphan struct {
+	Orphan
+	// ready counts the payments that it added to the line. reordered says that some of those had waited for it.
+	ready     int
+	reordered bool
+}
+
+type listedOrphans struct {
+	byID map[chain.Hash]ledger.Lot
+	next []Orphan
+}
+
+func (o *owed) payments(yield func(*chain.Payment) bool) {
+	for _, orphan := range o.orphans {
+		for i := range orphan.Payments {
+			if !yield(&orphan.Payments[i]) {
+				return
+			}
+		}
+	}
+}
+
+// Reinclude takes orphans in their old order, and returns how many of their payments are still owed. Those are selected
+// before all others and so win their nonce. They are never forwarded, since every node reads the same ones. They count
+// against no limit: the caller reads more as Owed falls.
+func (p *Pool) Reinclude(now chain.Time, orphans ...Orphan) (taken int) {
+	p.owedMu.Lock()
+	defer p.owedMu.Unlock()
+	before := p.owed.count
+	for _, orphan := range orphans {
+		p.owe(now, orphan)
+	}
+	p.listOwed(now)
+	return p.owed.count - before
+}
+
+// Owed returns how many of the fallback's payments could enter a batch, as of the last Reinclude or Prune.
+func (p *Pool) Owed() int { return int(p.owedReady.Load()) }
+
+// OwedBlocked returns how many others there are, which wait for an earlier nonce or for their sender's account.
+func (p *Pool) OwedBlocked() int { return int(p.owedBlocked.Load()) }
+
+// OwedOf returns the payments of an orphan that are not settled, if it has been read and has any.
+func (p *Pool) OwedOf(orphan chain.Hash) (ledger.Lot, bool) {
+	listed := p.owed.listed.Load()
+	if listed == nil {
+		return ledger.Lot{}, false
+	}
+	lot, found := listed.byID[orphan]
+	return lot, found
+}
+
+// NextOrphans returns those that give the first owed payments when they are executed just as they stand.
+func (p *Pool) NextOrphans() []Orphan {
+	if listed := p.owed.listed.Load(); listed != nil {
+		return listed.next
+	}
+	return nil
+}
+
+func (p *Pool) isOwed(payment *chain.Payment) bool {
+	p.owedMu.Lock()
+	defer p.owedMu.Unlock()
+	for owed := range p.owed.payments {
+		if sameID(*owed, payment) {
+			return true
+		}
+	}
+	return false
+}
+
+// sameID leaves the signatures out, as a payment's ID does.
+func sameID(a chain.Payment, b *chain.Payment) bool {
+	a.Signature = b.Signature
+	return a == *b
+}
+
+func (p *Pool) pruneOwed(now chain.Time) {
+	p.owedMu.Lock()
+	defer p.owedMu.Unlock()
+	if p.owed.count+len(p.early) == 0 {
+		return
+	}
+	p.settleEarly(now)
+	orphans := p.owed.orphans
+	p.owed.orphans, p.owed.count, p.owed.line = nil, 0, nil
+	for _, orphan := range orphans {
+		p.owe(now, orphan.Orphan)
+	}
+	p.listOwed(now)
+}
+
+// owe adds what is not settled of an orphan.
+func (p *Pool) owe(now chain.Time, orphan Orphan) {
+	o, prospects := &p.owed, p.prospects(orphan.Lot)
+	for i := range prospects {
+		prospects[i].closed = prospects[i].settles(now.Add(-expiredKept), &orphan.Payments[i])
+	}
+	if closed := func(its prospect) bool { return its.closed }; slices.ContainsFunc(prospects, closed) {
+		orphan.Lot = orphan.Only(func(i int) bool { return !prospects[i].closed })
+		prospects = slices.DeleteFunc(prospects, closed)
+	}
+	if orphan.Len() == 0 {
+		return
+	}
+	if o.line == nil {
+		o.line = p.newOwedLine(now, math.MaxInt)
+	}
+	o.line.at = now
+	before := len(o.line.picked)
+	reordered := o.line.extend(orphan.Lot, prospects)
+	o.orphans, o.count = append(o.orphans, owedOrphan{orphan, len(o.line.picked) - before, reordered}), o.count+orphan.Len()
+}
+
+// listOwed publishes what is read without a lock.
+func (p *Pool) listOwed(now chain.Time) {
+	listed, ready, reordered := &listedOrphans{byID: make(map[chain.Hash]ledger.Lot, len(p.owed.orphans))}, 0, false
+	for _, orphan := range p.owed.orphans {
+		listed.byID[orphan.ID], ready, reordered = orphan.Lot, ready+orphan.ready, reordered || orphan.reordered
+		if orphan.ready > 0 && !reordered {
+			listed.next = append(listed.next, orphan.Orphan)
+		}
+	}
+	p.owed.listed.Store(listed)
+	p.owedReady.Store(int64(ready))
+	p.owedBlocked.Store(int64(p.owed.count - ready))
+	p.reserve(now)
+}
+
+// An owedLine is a lineup with no ration. It also admits a sender whose account an earlier pick would open:
+// putting that one off for a batch could leave its payees short, and void their receipts.
+type owedLine struct {
+	*Lineup
+	// payees are those of the first noted picks. They are listed only once a sender has no account.
+	payees map[chain.Key]bool
+	noted  int
+}
+
+func (p *Pool) newOwedLine(now chain.Time, limit int) *owedLine {
+	line := &owedLine{Lineup: p.NewLineup(now, limit, ledger.Ration{}), payees: map[chain.Key]bool{}}
+	line.ration = nil
+	return line
+}
+
+// extend reports whether one of a lot's payments has let in another that came before it.
+func (l *owedLine) extend(lot ledger.Lot, prospects []prospect) (reordered bool) {
+	for i := 0; i < lot.Len() && !l.Full(); i++ {
+		payment, its, before := &lot.Payments[i], prospects[i], len(l.picked)
+		if its.Nonce == ledger.NoAccount && l.pays(payment.From) {
+			its.Nonce = 0
+		}
+		l.add(payment, its)
+		reordered = reordered || len(l.picked) > before+1
+	}
+	return reordered
+}
+
+func (l *owedLine) pays(address chain.Key) bool {
+	for ; l.noted < len(l.picked); l.noted++ {
+		l.payees[l.picked[l.noted].To] = true
+	}
+	return l.payees[address]
+}
+
+// owedFirst starts a lineup on the present head with the owed payments. It needs owedMu.
+func (p *Pool) owedFirst(now chain.Time, limit int) *Lineup {
+	line := p.newOwedLine(now, limit)
+	for i := 0; i < len(p.owed.orphans) && !line.Full(); i++ {
+		lot := p.owed.orphans[i].Lot
+		line.extend(lot, p.prospects(lot))
+	}
+	return line.Lineup
+}
