@@ -26,8 +26,7 @@ type orphans struct {
 	disputed bool
 	// untold says that the fork has parted from orphans which the observer may not know of.
 	untold bool
-	// fits is how many owed payments this node expects to get through a round, or 0 for any number.
-	fits int
+	sizes  fallback.Sizes
 }
 
 // openReset readies the reset's state, once the anchor's log is loaded.
@@ -200,33 +199,4 @@ func (r *Replica) learnProposedOrphan(cert *chain.Certificate) {
 // ledgerAtTip reports that the pool has been pruned of all that the head settles, and of nothing else.
 func (r *Replica) ledgerAtTip() bool {
 	return r.chain.Published() == r.chain.Head() && r.ledger.RestsAt(r.chain.Head().Tip)
-}
-
-// leastFit is a batch of 160 kB, which is not worth making smaller.
-const leastFit = 1000
-
-// fallbackLimit keeps to what this node's link has been seen to carry. A holder starts small: it reads the
-// orphans far faster than it can send them, and one useless body would keep them from the others for a minute.
-func (r *Replica) fallbackLimit() int {
-	if r.orphans.fits == 0 && r.orphans.ReadsFromDisk() {
-		r.orphans.fits = leastFit
-	}
-	if r.orphans.fits > 0 && r.orphans.Fallback().Active {
-		return min(r.orphans.fits, r.orphans.BatchLimit())
-	}
-	return r.orphans.BatchLimit()
-}
-
-// noteOwnBatch takes the outcome of a round. Only one that this node opened with owed payments counts.
-func (r *Replica) noteOwnBatch(round chain.Round, committed bool) {
-	prop := r.proposalAt(round)
-	if prop == nil || prop.Proposer != r.self || prop.Signed.Batch == nil || !r.orphans.Fallback().Active {
-		return
-	}
-	switch count := int(prop.Signed.Batch.Count); {
-	case !committed:
-		r.orphans.fits = max(count/4, leastFit)
-	case r.orphans.fits > 0:
-		r.orphans.fits = max(r.orphans.fits, count*3/2)
-	}
 }

@@ -80,7 +80,7 @@ func (r *Replica) nearlyHolds(tip chain.BatchRef) bool {
 	return !r.chain.Holds(tip) && (!b.Known() || r.chain.Holds(b.Header.ParentRef()) || r.quorumHeld()+1 < tip.Seq)
 }
 
-// streams reports that this node's batch goes in parts. The fallback's payments keep their order only in a whole body.
+// streams reports that this node's batch goes in parts of runs and offers, which have no place for the fallback's payments.
 func (r *Replica) streams() bool {
 	return !r.height.plain && !r.orphans.Fallback().Only && r.cfg.Pool.Owed() == 0 && r.carryEnd() == r.chain.Head().Tip && r.spread.Streamer.Streams()
 }
@@ -115,6 +115,9 @@ func (r *Replica) proposeFresh(owedOnly bool) {
 	}
 	if change, due := r.dueChange(); due && !r.spread.Streamer.Busy() {
 		r.proposeChange(change)
+		return
+	}
+	if r.nameOrphans() {
 		return
 	}
 	if r.spread.Streamer.Busy() || (!owedOnly && !r.gathered()) {

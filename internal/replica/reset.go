@@ -3,6 +3,7 @@ package replica
 import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/blocklog"
+	"harbor.example/kestrel/internal/replica/fallback"
 )
 
 // relayedTail is enough of the log for a peer that was in step to switch without asking.
@@ -40,7 +41,7 @@ func (r *Replica) enterFork() {
 	r.fork = r.anchor.Fork()
 	r.prover.Close()
 	r.openProver()
-	r.orphans.headers, r.orphans.fits = nil, 0
+	r.orphans.headers, r.orphans.sizes = nil, fallback.Sizes{}
 	r.orphans.worker.Open(r.fork, r.now)
 	r.orphans.Open(r.fork, r.now)
 	r.openGate()

@@ -16,6 +16,8 @@ type Protocol uint64
 const (
 	// FirstProtocol is on until the log names another. No earlier one could run beside its successor.
 	FirstProtocol Protocol = chain.FirstProtocol
+	// NamedOrphans lets a part name orphans, in place of the payments that the fallback has read from them.
+	NamedOrphans Protocol = 6
 
 	newest Protocol = 6
 )

@@ -28,6 +28,9 @@ func (p *Pool) CompareWithOwed(batch *chain.Batch) (wrongs, others bool) {
 	if p.Owed() == 0 && !p.reserved.Load().touches(batch) && !p.reservedEarly.Load().touches(batch) {
 		return false, batch.Len() > 0 // blocked payments can last an hour, and must cost a busy chain little
 	}
+	if p.beginsOwed(batch) {
+		return false, false
+	}
 	// Rival orphans can owe two payments with one nonce, and then either will do.
 	owed, rivalled := make([]bool, batch.Len()), make([]bool, batch.Len())
 	p.matchOwed(batch, func(i int, payment *chain.Payment) {
@@ -144,4 +147,11 @@ func (o *owed) sharedStart(batch *chain.Batch) (same int) {
 		same++
 	}
 	return same
+}
+
+// beginsOwed reports that a batch is the first owed payments, just as they stand. It has been executed, so they are in order.
+func (p *Pool) beginsOwed(batch *chain.Batch) bool {
+	p.owedMu.Lock()
+	defer p.owedMu.Unlock()
+	return p.owed.sharedStart(batch) == batch.Len()
 }

@@ -21,6 +21,8 @@ type Step struct {
 	// Spelled are payments in the compact form. They come first, but a void goes where a picked run has the payment that it cancels.
 	Spelled []byte `json:"spelled,omitempty"`
 	Picks   []Pick `json:"picks,omitempty"`
+	// Orphans are batches that the fallback has read. Their payments come last.
+	Orphans []chain.Hash `json:"orphans,omitempty"`
 }
 
 // A Grant is how many of a source's payments may fail, and how many may open an account.

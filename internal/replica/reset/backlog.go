@@ -27,7 +27,7 @@ type parted struct {
 	fork  chain.Fork
 	stage stage
 	// body is nil for one that is stored on disk.
-	body   []byte
+	body   *chain.Batch
 	stored bool
 	// skips says that it has given up waiting for its parent.
 	skips bool
@@ -177,7 +177,10 @@ func (q *backlog) read(b *parted, purpose reading, next stage) chain.Batch {
 		q.firstRead = append(q.firstRead, b)
 	}
 	q.reading, q.batches, b.stage = purpose, q.batches+1, next
-	return chain.Batch{Header: b.header, Body: b.body}
+	if b.body != nil {
+		return *b.body
+	}
+	return chain.Batch{Header: b.header}
 }
 
 // newlyRead counts the payments in the batches that the present reading is the first of.

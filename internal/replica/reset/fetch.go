@@ -315,7 +315,7 @@ func (m *Machine) BatchChecked(from chain.Key, batch *chain.Batch, err error) {
 		}
 		return
 	case err == nil:
-		b.body = batch.Body
+		b.body = batch
 		if slices.Contains(b.doubted, p) {
 			p.failures = max(p.failures-doubt, 0)
 		}
@@ -337,8 +337,8 @@ func (m *Machine) Headers(id chain.Hash) (headers []chain.BatchHeader) {
 
 // Body returns a parted batch that came from a peer, while it is in memory.
 func (m *Machine) Body(id chain.Hash) *chain.Batch {
-	if b := m.fallback.known[id]; b != nil && b.body != nil {
-		return &chain.Batch{Header: b.header, Body: b.body}
+	if b := m.fallback.known[id]; b != nil {
+		return b.body
 	}
 	return nil
 }

@@ -93,3 +93,12 @@ func (m *Machine) MayBeRefused() bool {
 }
 
 func (m *Machine) owes(p *peer) bool { return p != nil && p.owes && m.lately(p) }
+
+// ReadByQuorum reports that a quorum offers a parted batch, and so has it in hand.
+func (m *Machine) ReadByQuorum(id chain.Hash) bool {
+	b, set := m.fallback.known[id], m.cfg.Anchor.SetAt(m.in.Head.Cursor)
+	return b != nil && set.IsQuorum(set.StakeOf(func(key chain.Key) bool {
+		p := m.peers.byKey[key]
+		return key == m.cfg.Self || (p != nil && m.lately(p) && p.gives(b))
+	}))
+}

@@ -47,13 +47,16 @@ func (r *Receiver) Draft(ledgerAt chain.BatchRef) (todo Drafting) {
 			if p != nil && len(p.unfound) > 0 {
 				todo.Pulls = append(todo.Pulls, r.findRuns(s, p)...)
 			}
+			if p != nil {
+				r.findOrphans(s, p)
+			}
 		}
 		p := s.parts[s.next]
 		switch {
 		case s.busy || s.ended || p == nil || p.step == nil:
 		case p.unchecked.Len() > 0:
 			todo.Checks = append(todo.Checks, r.checkLot(s, p))
-		case len(p.unfound) > 0:
+		case len(p.unfound) > 0 || p.lacksOrphans():
 		case (s.next > 0 && p.step.Parent != s.parts[0].step.Parent) || (s.next == maxParts-1 && !p.step.Last):
 			r.breakStream(s, errors.New("they make no batch"))
 		case d != nil && d.proposal.Batch.ParentRef() != p.step.Parent:
@@ -90,14 +93,18 @@ func (r *Receiver) work(s *stream, p *part) Work {
 	for i, named := range p.runs {
 		w.Servings = append(w.Servings, &store.Serving{Lot: named.lot, Ration: s.rationOf(p.step.Picks[i].Source)})
 	}
+	for _, lot := range p.orphans {
+		w.Servings = append(w.Servings, &store.Serving{Lot: lot})
+	}
 	w.Done = func(draft *store.Draft, built *chain.Batch, err error) {
-		for i, served := range w.Servings[1:] {
+		for i, served := range w.Servings[1 : 1+len(p.runs)] {
 			s.readings = append(s.readings, reading{
 				run: p.runs[i].run, seq: w.Parent.Seq + 1, entered: served.Entered,
 				toEnd: served.Read == served.Len(), whole: served.Entered == served.Len(), failed: served.Failed,
 			})
 		}
 		s.busy, p.runs, p.spelled = false, nil, ledger.Lot{}
+		clear(p.orphans)
 		switch {
 		case err != nil:
 			r.breakStream(s, err)
@@ -154,7 +161,7 @@ func (r *Receiver) progressOf(d *delivery) progress {
 			return partsBroken
 		case p == nil || !p.done:
 			reached = partsComing
-		case p.lacking:
+		case p.lacking || p.lacksOrphans():
 			reached = min(reached, runsComing)
 		}
 	}

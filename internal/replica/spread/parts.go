@@ -45,9 +45,10 @@ type part struct {
 	step      *pack.Step
 	spelled   ledger.Lot
 	unchecked ledger.Signatures
-	// runs are filled in as they are found, and found counts their payments.
-	runs  []namedRun
-	found int
+	// runs and orphans are filled in as they are found, and found counts their payments.
+	runs    []namedRun
+	orphans []ledger.Lot
+	found   int
 	// unfound are the indexes of the picks whose runs are not ready, and lacking says that some are not even here.
 	unfound []int
 	lacking bool
@@ -181,9 +182,7 @@ func (r *Receiver) findRuns(s *stream, p *part) (sends []Send) {
 		}
 		return standing == ready
 	})
-	if s.named > r.mostNamed() {
-		r.breakStream(s, errors.New("they name more than a batch"))
-	}
+	r.limitNamed(s)
 	p.lacking = len(lacks) > 0
 	if p.lacking && !s.ended && r.Clock.Reached(p.pullAt) {
 		r.Log.Debug("pulling runs", "at", s.at, "runs", len(lacks), "tries", p.tries)
@@ -193,6 +192,12 @@ func (r *Receiver) findRuns(s *stream, p *part) (sends []Send) {
 		r.Clock.WakeAt(p.pullAt)
 	}
 	return sends
+}
+
+func (r *Receiver) limitNamed(s *stream) {
+	if s.named > r.mostNamed() {
+		r.breakStream(s, errors.New("they name more than a batch"))
+	}
 }
 
 // Streaming reports that a part for the present round has lately come from its proposer.

@@ -44,9 +44,14 @@ type Plan struct {
 	inline *chain.Batch
 }
 
+// SendsDirectly reports that a body is small enough to go straight to all, with its proposal.
+func (p Planner) SendsDirectly(bytes int) bool {
+	return bytes*len(p.Relays) <= cmp.Or(p.DirectBytes, directBytes)
+}
+
 // Batch plans a fresh batch that was not streamed.
 func (p Planner) Batch(built *chain.Batch) Plan {
-	if len(built.Body)*len(p.Relays) <= cmp.Or(p.DirectBytes, directBytes) {
+	if p.SendsDirectly(len(built.Body)) {
 		return Plan{inline: built}
 	}
 	return p.forRelays(built.Body, bytesPerRelay)

@@ -137,7 +137,7 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 	}
 	s.busy, t.sentAt = true, s.Clock.Now()
 	step.Grants = slices.Clone(t.grants[t.granted:])
-	announced := &wire.Part{Streamer: s.Self, Fork: t.at.Fork, Height: t.at.Height, Round: t.at.Round, Index: uint32(len(t.layouts))}
+	announced := s.nextAnnouncement()
 	lineup, read, known, plans := t.offers, s.tray.read(t.at, s.lastCheck()), s.known.count(), planner()
 	return func() func() Outgoing {
 		lots, done := read()
@@ -150,9 +150,7 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 		if spelled.Len() > 0 {
 			step.Spelled, spelled.Places = s.Packer.Pack(nil, spelled.Payments, known)
 		}
-		plan := plans.part(step.Encode())
-		announced.Shards = plan.layout
-		announced.Signature = s.Key.Sign(announced.Claim(s.ChainID).Digest)
+		plan := s.announce(announced, step, plans)
 		return func() Outgoing {
 			s.busy = false
 			done()
@@ -165,6 +163,19 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 			return plan.shardsUnder(wire.Message{Part: announced})
 		}
 	}
+}
+
+func (s *Streamer) nextAnnouncement() *wire.Part {
+	t := s.present()
+	return &wire.Part{Streamer: s.Self, Fork: t.at.Fork, Height: t.at.Height, Round: t.at.Round, Index: uint32(len(t.layouts))}
+}
+
+// announce cuts a step into shards and signs for them, off the loop.
+func (s *Streamer) announce(announced *wire.Part, step *pack.Step, plans Planner) Plan {
+	plan := plans.part(step.Encode())
+	announced.Shards = plan.layout
+	announced.Signature = s.Key.Sign(announced.Claim(s.ChainID).Digest)
+	return plan
 }
 
 // OfferedRation returns what a batch takes of the payments that this node sends itself.
