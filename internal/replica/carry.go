@@ -50,7 +50,20 @@ func (r *Replica) judgeOrphans(block chain.Header, round chain.Round) consensus.
 	}
 	compare := func() (reset.Comparison, bool) { return r.orphans.worker.Compare(block.Tip, r.ledgerAtTip()) }
 	at := chain.Position{Fork: r.fork, Height: block.Height, Round: round}
-	return verdictOf(r.orphans.JudgeFresh(at, compare), consensus.Arriving)
+	return verdictOf(r.orphans.JudgeFresh(at, r.prevotersOf(round), compare), consensus.Arriving)
+}
+
+// prevotersOf matches the validators that have prevoted for a round's proposal, which must be kept.
+func (r *Replica) prevotersOf(round chain.Round) reset.Backers {
+	h, block := r.height, r.proposalAt(round).Hash
+	return func(key chain.Key) bool {
+		i, member := h.set.Index(key)
+		if !member {
+			return false
+		}
+		vote, _ := h.tally.Cast(i, chain.Position{Fork: r.fork, Height: h.number, Round: round, Step: chain.Prevote})
+		return vote.Value == block
+	}
 }
 
 func verdictOf(v reset.Verdict, waiting consensus.Verdict) consensus.Verdict {

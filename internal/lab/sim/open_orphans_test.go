@@ -76,14 +76,31 @@ func TestOpenAnOldSetKeepsSlowVotersChecking(t *testing.T) {
 	}, false))
 }
 
-// Two of seven are down. The old set has each of the others in turn refuse batches for a rival, until that one gives way.
-func TestOpenNeededVotersRefusalsAddUp(t *testing.T) {
+// undercutInTurn has the old set make each group of the new set in turn refuse batches for a rival, for 20 s.
+func undercutInTurn(o *oldSet, groups ...[]*node) {
+	began := o.w.now
+	o.undercutEachProposal(func(n *node) bool {
+		return slices.Contains(groups[int(o.w.now.Sub(began)/(20*time.Second))%len(groups)], n)
+	})
+}
+
+func ofSeven(p *plan) { p.spares, p.maxBatch = 7, 200 }
+
+// Two of seven are down, so the quorum needs each of the others.
+func TestNeededVotersRefusalsDoNotAddUp(t *testing.T) {
 	t.Parallel()
-	openbug.Expect(t, heldTooLong(t, func(p *plan) { p.spares, p.maxBatch = 7, 200 }, func(o *oldSet) {
-		voters, began := o.w.nodes[4:9], o.w.now
+	if err := heldTooLong(t, ofSeven, func(o *oldSet) {
 		each(o.w.nodes[9:], (*node).kill)
-		o.undercutEachProposal(func(n *node) bool { return n == voters[int(o.w.now.Sub(began)/(20*time.Second))%len(voters)] })
-	}, true))
+		undercutInTurn(o, slices.Collect(slices.Chunk(o.w.nodes[4:9], 1))...)
+	}, true); err != nil {
+		t.Error(err)
+	}
+}
+
+// Each group is over a third of the stake, is honest and reads the orphans. So each has promised to refuse 20 batches.
+func TestOpenEachThirdOfTheVotersRefusesInTurn(t *testing.T) {
+	t.Parallel()
+	openbug.Expect(t, heldTooLong(t, ofSeven, func(o *oldSet) { undercutInTurn(o, o.w.nodes[4:7], o.w.nodes[7:10]) }, true))
 }
 
 // A third of the new set lies, from 20 seats, so the quorum needs a tiny validator with orphans of its own. Each seat

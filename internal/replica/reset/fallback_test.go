@@ -191,7 +191,7 @@ func TestVotersHoldProposersToTheFallback(t *testing.T) {
 	} {
 		r.in.Owed = c.owed
 		r.step()
-		if got := r.JudgeFresh(chain.Position{Height: 13}, func() (Comparison, bool) { return c.found, true }); got != c.want {
+		if got := r.JudgeFresh(chain.Position{Height: 13}, backedBy(), func() (Comparison, bool) { return c.found, true }); got != c.want {
 			t.Errorf("case %d: verdict %d, want %d", i, got, c.want)
 		}
 	}
@@ -204,8 +204,8 @@ func (r *rig) refusalsOf(most int) (count int) {
 		r.in.Head.Height++
 		r.step()
 		at := chain.Position{Height: r.in.Head.Height}
-		r.JudgeFresh(at, rival) // a proposal is judged many times
-		if r.JudgeFresh(at, rival) != Refuse {
+		r.JudgeFresh(at, backedBy(), rival) // a proposal is judged many times
+		if r.JudgeFresh(at, backedBy(), rival) != Refuse {
 			break
 		}
 	}

@@ -50,9 +50,12 @@ type Comparison struct {
 	Wrongs, Others bool
 }
 
+// Backers matches the validators that have prevoted for a proposal.
+type Backers func(chain.Key) bool
+
 // JudgeFresh is the rule for a first proposal of a fresh batch. compare
 // reports false while the batch has yet to be compared with the pool as it now is.
-func (m *Machine) JudgeFresh(at chain.Position, compare func() (Comparison, bool)) Verdict {
+func (m *Machine) JudgeFresh(at chain.Position, backs Backers, compare func() (Comparison, bool)) Verdict {
 	demands := m.Fallback()
 	if !demands.Guards || m.givesWay() {
 		return Accept
@@ -61,21 +64,47 @@ func (m *Machine) JudgeFresh(at chain.Position, compare func() (Comparison, bool
 	case !done:
 		return Wait
 	case c.Wrongs:
-		return m.refuse(at)
+		return m.refuse(at, backs)
 	case !c.Others || !demands.Only || !m.inCompany():
 		return Accept // or a hostile old set could have one needed voter after another hold all payments back
 	case m.in.Owed < m.fallback.full:
 		return Wait // the proposer may have read further
 	}
-	return m.refuse(at)
+	return m.refuse(at, backs)
 }
 
-func (m *Machine) refuse(at chain.Position) Verdict {
-	m.fallback.refusals.add(at)
-	if m.givesWay() {
+func (m *Machine) refuse(at chain.Position, backs Backers) Verdict {
+	r := &m.fallback.refusals
+	r.add(at)
+	switch {
+	case m.givesWay():
 		return Accept
+	case r.byFew < refusalsAlone:
+		return Refuse
+	case m.thirdMayRefuse(backs):
+		return Wait // for the others' prevotes, and it is a refusal if they don't come
 	}
-	return Refuse
+	r.withdraw()
+	return Accept
+}
+
+// thirdMayRefuse reports that those at work on the fallback who have not backed a batch have over a third of the stake.
+func (m *Machine) thirdMayRefuse(backs Backers) bool {
+	return m.cfg.Anchor.SetAt(m.in.Head.Cursor).MeetsEveryQuorum(m.stakeAgainst(backs))
+}
+
+func (m *Machine) stakeAgainst(backs Backers) chain.Stake {
+	return m.cfg.Anchor.SetAt(m.in.Head.Cursor).StakeOf(func(key chain.Key) bool {
+		return ((key == m.cfg.Self && m.Fallback().Guards) || m.owes(m.peers.byKey[key])) && !backs(key)
+	})
+}
+
+// FreshFailed says that a round with a fresh batch has ended with no commit.
+func (m *Machine) FreshFailed(backs Backers) {
+	set, against := m.cfg.Anchor.SetAt(m.in.Head.Cursor), m.stakeAgainst(backs)
+	if backed := set.StakeOf(backs); !set.IsQuorum(backed) && set.IsQuorum(backed+against) && !set.MeetsEveryQuorum(against) {
+		m.fallback.refusals.byFew++
+	}
 }
 
 func (m *Machine) givesWay() bool { return m.fallback.refusals.givesWay(m.inCompany) }

@@ -22,6 +22,9 @@ const refusalsPerBatch = 2
 type refusals struct {
 	count int
 	last  chain.Position
+	// byFew counts the batches that failed for want of any voters, if those at work on the fallback had a third
+	// of the stake or less. Every voter counts them, so an old set can't use up one voter's refusals after another's.
+	byFew int
 	// owed and tip are as of the last call of forget.
 	owed int
 	tip  uint64
@@ -32,6 +35,8 @@ func (r *refusals) add(at chain.Position) {
 		r.count, r.last = r.count+1, at
 	}
 }
+
+func (r *refusals) withdraw() { r.count, r.last = max(r.count-1, 0), chain.Position{} }
 
 func (r *refusals) givesWay(inCompany func() bool) bool {
 	return r.count > refusalsInCompany || (r.count > refusalsAlone && !inCompany())
@@ -47,7 +52,7 @@ func (r *refusals) forget(c *credit, demands Fallback, in *Input, full int, gave
 		}
 	case !demands.Active || (in.Owed < r.owed && !gaveWay):
 		if r.owed >= full || worth(r.owed-in.Owed) >= refusalCost {
-			r.count = 0
+			r.count, r.byFew = 0, 0
 		}
 		cost := time.Duration(r.count) * refusalCost
 		r.count -= int((cost - c.buyBack(cost, 0, cost)) / refusalCost)
