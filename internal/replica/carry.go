@@ -32,6 +32,9 @@ func (r *Replica) carryLacks() (lacked []chain.BatchRef) {
 	for _, gap := range r.orphans.Carry().Gaps {
 		lacked = append(lacked, gap.Lacks)
 	}
+	for _, probe := range r.orphans.Probes() {
+		lacked = append(lacked, probe.Lacks)
+	}
 	return lacked
 }
 

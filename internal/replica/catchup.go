@@ -42,7 +42,7 @@ func (r *Replica) runCatchUp() {
 		r.doom(work.Doomed, work.Invalid)
 	}
 	r.chain.DropBodies(func(ref chain.BatchRef) bool {
-		return r.catchUp.Needs(ref) || r.spread.Receiver.Expects(ref) || r.tree.Expects(ref)
+		return r.catchUp.Needs(ref) || r.spread.Receiver.Expects(ref) || r.tree.Expects(ref) || r.probed(ref)
 	})
 }
 

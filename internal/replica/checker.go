@@ -13,7 +13,7 @@ func (r *Replica) openChecker() {
 		Jobs: r.jobs, Chain: r.chain, Log: r.cfg.Log, Checked: r.cfg.Pool.Checked,
 		Old: r.catchUp.Backlog, Expected: r.spread.Receiver.Expects, Refetch: r.catchUp.WrongBody, Invalid: r.markInvalid,
 		Wanted: func(ref chain.BatchRef) bool {
-			return ref == r.height.wanted || ref == r.chain.Head().Tip || r.catchUp.Needs(ref) || r.isInPlay(ref) || r.tree.Expects(ref)
+			return ref == r.height.wanted || ref == r.chain.Head().Tip || r.catchUp.Needs(ref) || r.isInPlay(ref) || r.tree.Expects(ref) || r.probed(ref)
 		},
 	})
 }

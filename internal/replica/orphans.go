@@ -19,8 +19,9 @@ const wholeReports = 8
 // orphans is the reset machine, with the requests and jobs that are under way for it.
 type orphans struct {
 	*reset.Machine
-	// headers go by the certificate's tip, so that a request outlasts a short answer.
+	// headers and probes go by the certificate's tip, so that a request outlasts a short answer.
 	headers map[chain.BatchRef]*peers.Request
+	probes  map[chain.BatchRef]*peers.Request
 	worker  *fallback.Worker
 	// disputed says that a voter has given the carry up for ended since this node last proposed one.
 	disputed bool
@@ -100,6 +101,7 @@ func (r *Replica) stepOrphans() {
 		r.orphans.worker.Reserve(r.now, out.Reserve)
 	}
 	r.pullOrphanHeaders()
+	r.pullProbes()
 	if !out.GaveUp.ID.IsZero() {
 		r.cfg.Log.Warn("the carry timed out", "fork", r.fork, "batch", out.GaveUp.ID, "seq", out.GaveUp.Seq)
 	}
@@ -130,6 +132,37 @@ func (r *Replica) pullOrphanHeaders() {
 		r.orphans.headers[gap.Tip] = cmp.Or(before[gap.Tip], &peers.Request{})
 		r.catchUp.PullBatchHeaders(r.orphans.headers[gap.Tip], gap.Lacks, r.chain.Head().Tip.Seq)
 	}
+}
+
+func (r *Replica) pullProbes() {
+	probes, before := r.orphans.Probes(), r.orphans.probes
+	if len(probes)+len(before) == 0 {
+		return
+	}
+	r.orphans.probes = map[chain.BatchRef]*peers.Request{}
+	for _, probe := range probes {
+		q, b := cmp.Or(before[probe.Tip], &peers.Request{}), r.chain.Batch(probe.Lacks.ID)
+		r.orphans.probes[probe.Tip] = q
+		want := wire.Want{Kind: wire.WantBatch, ID: probe.Lacks.ID, From: probe.Lacks.Seq}
+		from := peers.Sources{Need: peers.Next, Claims: func(p *peers.Peer) bool { return r.orphans.Insists(p.Key, probe.Tip) }}
+		switch {
+		case probe.Header:
+			want.Kind, want.Count = wire.WantBatchHeaders, probe.Lacks.Seq-r.chain.Head().Tip.Seq
+			r.table.Pull(q, want, from)
+		case b.Stage != chainstate.Missing:
+			r.table.Land(q)
+		case b.Header.Count == 0:
+			r.checkWhole(probe.Lacks, nil)
+		case !r.upkeep.Disk().Full:
+			from.Bytes = int(b.Header.Count) * chain.EntrySize
+			r.table.Pull(q, want, from)
+		}
+	}
+}
+
+// probed reports that a batch is the next of a carry that another voter demands.
+func (r *Replica) probed(ref chain.BatchRef) bool {
+	return slices.ContainsFunc(r.orphans.Probes(), func(p reset.Probe) bool { return p.Lacks == ref })
 }
 
 // announceReset sends the first report, behind the entries that make a peer switch too.

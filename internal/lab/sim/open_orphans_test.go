@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -104,11 +105,11 @@ func TestOpenEachThirdOfTheVotersRefusesInTurn(t *testing.T) {
 }
 
 // A third of the new set lies, from 20 seats, so the quorum needs a tiny validator with orphans of its own. Each seat
-// insists on a higher one that nobody serves, and gets its turn in the others' downloads first. In the control they are silent.
-func TestOpenLiarsThatNameOtherOrphansDelayACarry(t *testing.T) {
+// insists on a higher one that can't be carried.
+func TestLiarsThatNameOtherOrphansDoNotDelayACarry(t *testing.T) {
 	t.Parallel()
 	const seats = 20
-	play := func(naming int) error {
+	play := func(t *testing.T, orphan falseOrphan) error {
 		return heldTooLong(t, func(p *plan) { p.spares, p.maxValidators = 4+seats, 8+seats }, func(o *oldSet) {
 			stakes := slices.Concat([]chain.Stake{30, 7333, 7333, 7333}, slices.Repeat([]chain.Stake{11_000 / seats}, seats))
 			for i, stake := range stakes {
@@ -117,29 +118,49 @@ func TestOpenLiarsThatNameOtherOrphansDelayACarry(t *testing.T) {
 			full := o.deadEnds(8, 1000)
 			o.showABranchToOne(full)
 			z := o.w.takeOver(o.w.nodes[8:], func() bool { return false })
-			told := map[*node]bool{}
+			told, named := map[*node]bool{}, sync.OnceValue(func() (tips []chain.BatchRef) {
+				for i := range seats {
+					tips = append(tips, orphan(o, i))
+				}
+				return tips
+			})
 			// They speak once the lists are full, so that no voter takes their orphans for its own target.
 			o.w.drop(func(from, to *node, m *wire.Message) bool {
 				if m.Report != nil && len(m.Report.Orphans) == len(full) && from == o.nodes[0] && !told[to] {
 					told[to] = true
-					o.w.after(100*time.Millisecond, func() { o.keepInsisting(z.nodes[:naming], to) })
+					o.w.after(100*time.Millisecond, func() { o.keepInsisting(z.nodes, named(), to) })
 				}
 				return false
 			})
 		}, false)
 	}
-	if err := play(0); err != nil {
-		t.Fatal("in the control, ", err)
+	for name, orphan := range falseOrphans {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if err := play(t, orphan); err != nil {
+				t.Error(err)
+			}
+		})
 	}
-	openbug.Expect(t, play(seats))
 }
 
-// keepInsisting has each liar name an orphan of its own that was never made.
-func (o *oldSet) keepInsisting(liars []*node, to *node) {
-	o.w.after(time.Second, func() { o.keepInsisting(liars, to) })
+type falseOrphan func(o *oldSet, seat int) chain.BatchRef
+
+var falseOrphans = map[string]falseOrphan{
+	"never made": func(o *oldSet, seat int) chain.BatchRef { return o.unmade(100 + chain.Height(seat)).Header.Tip },
+	"a header with no body": func(o *oldSet, seat int) chain.BatchRef {
+		return o.serve(&chain.Batch{Header: chain.BatchHeader{Parent: o.tip.ID, Seq: o.tip.Seq + 1, Time: o.w.now, Count: uint32(1 + seat)}}).Header.Ref()
+	},
+	"a wrong ledger root": func(o *oldSet, seat int) chain.BatchRef {
+		return o.serve(chain.NewBatch(o.w.chainID, o.tip, o.w.now, nil, chain.Hash{byte(1 + seat)})).Header.Ref()
+	},
+}
+
+// keepInsisting has each liar name an orphan of its own.
+func (o *oldSet) keepInsisting(liars []*node, tips []chain.BatchRef, to *node) {
+	o.w.after(time.Second, func() { o.keepInsisting(liars, tips, to) })
 	for i, liar := range liars {
-		height := 100 + chain.Height(i)
-		cert := o.certifyAs(chain.Prevote, o.unmade(height).Header.Tip, height)
+		cert := o.certifyAs(chain.Prevote, tips[i], 100+chain.Height(i))
 		o.send(liar, to, &wire.Message{Report: &wire.Report{Fork: 1, Insists: true, Orphans: []chain.Certificate{cert}}})
 	}
 }

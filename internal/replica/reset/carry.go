@@ -181,6 +181,9 @@ func (m *Machine) Goal() chain.BatchRef {
 	if below := c.route.below; len(below) > 0 && !m.cfg.Batches.Holds(below[len(below)-1]) {
 		return below[len(below)-1]
 	}
+	if answered := c.others.answered; len(answered) > 0 {
+		return answered[0]
+	}
 	if lacked := m.lackedDemands(); len(lacked) > 0 {
 		if len(c.route.spare) == 0 {
 			return lacked[turn%len(lacked)]
@@ -249,6 +252,7 @@ func (m *Machine) advanceCarry() {
 	if !c.closed && c.spent >= carryWait {
 		m.closeCarry()
 	}
+	m.findProbes()
 	if m.reached(c.countUntil) {
 		return
 	}

@@ -15,6 +15,9 @@ type demands struct {
 	stale bool
 	// proposed is the last certificate that a proposer carried to, and that found no room among the orphans.
 	proposed *chain.Certificate
+	probes   []Probe
+	// answered are the tips whose next batch has come and is not yet executed, in the order that those came.
+	answered []chain.BatchRef
 }
 
 // meets reports that a certificate does at least as much for a tip as the one demanded.
