@@ -36,6 +36,7 @@ func (r *Replica) markStored(whole *chain.Batch) {
 		r.cfg.Observer.Stored(whole)
 		r.server.Stored(whole)
 		r.tree.Push(whole)
+		r.expectComparison(whole)
 	}
 }
 

@@ -51,3 +51,10 @@ func (r *Replica) noteOwnBatch(round chain.Round, committed bool) {
 		r.orphans.sizes.Note(int(prop.Signed.Batch.Count), len(prop.Signed.Parts) > 0, committed)
 	}
 }
+
+func (r *Replica) expectComparison(whole *chain.Batch) {
+	if !r.orphans.Fallback().Active {
+		whole = nil
+	}
+	r.orphans.worker.Stored(whole)
+}

@@ -153,5 +153,9 @@ func (o *owed) sharedStart(batch *chain.Batch) (same int) {
 func (p *Pool) beginsOwed(batch *chain.Batch) bool {
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
-	return p.owed.sharedStart(batch) == batch.Len()
+	begins := p.owed.sharedStart(batch) == batch.Len()
+	if begins {
+		p.owed.leading = batch.Header
+	}
+	return begins
 }

@@ -13,6 +13,9 @@ import (
 // expiredKept lets a voter know an owed payment that a proposer with a slower clock has included.
 const expiredKept = 10 * time.Second
 
+// sendersKept bounds a line's memory, for each payment that is still owed.
+const sendersKept = 4
+
 // An Orphan is the checked payments of a batch that a reset has discarded, or those of them that are not settled.
 type Orphan struct {
 	ID chain.Hash
@@ -25,6 +28,8 @@ type owed struct {
 	count   int
 	// line has those that could enter a batch, as of the last Prune. It is nil while there are no orphans.
 	line *owedLine
+	// leading is the last batch that was found to be the first owed payments, just as they stand.
+	leading chain.BatchHeader
 	// listed is read without a lock.
 	listed atomic.Pointer[listedOrphans]
 }
@@ -113,12 +118,43 @@ func (p *Pool) pruneOwed(now chain.Time) {
 		return
 	}
 	p.settleEarly(now)
-	orphans := p.owed.orphans
-	p.owed.orphans, p.owed.count, p.owed.line = nil, 0, nil
+	if !p.owed.passLeading(p.headRef()) {
+		p.oweAfresh(now, p.owed.orphans)
+	}
+	p.listOwed(now)
+}
+
+func (p *Pool) headRef() chain.BatchRef {
+	_, _, at := p.head.Head(chain.Key{})
+	return at
+}
+
+func (p *Pool) oweAfresh(now chain.Time, orphans []owedOrphan) {
+	p.owed.orphans, p.owed.count, p.owed.line, p.owed.leading = nil, 0, nil, chain.BatchHeader{}
 	for _, orphan := range orphans {
 		p.owe(now, orphan.Orphan)
 	}
-	p.listOwed(now)
+}
+
+// passLeading drops the first orphans if the head's batch was just those, since the line then holds for the rest.
+func (o *owed) passLeading(head chain.BatchRef) bool {
+	line, taken := o.line, int(o.leading.Count)
+	if taken == 0 || o.leading.Ref() != head || o.leading.ParentRef() != line.head {
+		return false
+	}
+	if line.noted > 0 || len(line.accounts) > sendersKept*(o.count-taken) {
+		return false // an opening may have failed, or the line is mostly of senders that have left it
+	}
+	rest, left := o.orphans, taken
+	for ; left > 0 && rest[0].ready == rest[0].Len(); rest = rest[1:] {
+		left -= rest[0].Len()
+	}
+	if left != 0 {
+		return false
+	}
+	o.orphans, o.count, o.leading = slices.Clone(rest), o.count-taken, chain.BatchHeader{}
+	line.picked, line.head = slices.Delete(line.picked, 0, taken), head
+	return true
 }
 
 // owe adds what is not settled of an orphan.
@@ -136,6 +172,7 @@ func (p *Pool) owe(now chain.Time, orphan Orphan) {
 	}
 	if o.line == nil {
 		o.line = p.newOwedLine(now, math.MaxInt)
+		o.line.head = p.headRef()
 	}
 	o.line.at = now
 	before := len(o.line.picked)
@@ -162,6 +199,7 @@ func (p *Pool) listOwed(now chain.Time) {
 // putting that one off for a batch could leave its payees short, and void their receipts.
 type owedLine struct {
 	*Lineup
+	head chain.BatchRef
 	// payees are those of the first noted picks. They are listed only once a sender has no account.
 	payees map[chain.Key]bool
 	noted  int

@@ -35,14 +35,17 @@ type Config struct {
 
 // A Worker has one feed and one comparison under way at most.
 type Worker struct {
-	cfg     Config
-	fork    chain.Fork
-	feeding bool
+	cfg  Config
+	fork chain.Fork
+	// readings counts those that have begun, and ended those that are over.
+	readings, ended int
 	// reserved says that the pool may have payments that were read ahead of a hole.
 	reserved bool
 	// result is for the batch compared, and nil while the job runs.
 	compared chain.BatchRef
 	result   *reset.Comparison
+	// newest spares its comparison a read from the disk.
+	newest *chain.Batch
 }
 
 // New returns an idle worker for a fork.
@@ -95,13 +98,20 @@ func (w *Worker) Reserve(now chain.Time, batches []chain.Batch) {
 
 func (w *Worker) read(job func() (owed int, err error)) {
 	fork, owed := w.fork, 0
-	w.feeding, w.compared, w.result = true, chain.BatchRef{}, nil
-	w.cfg.Jobs.Run(jobs.Ledger, "read orphaned batches", func() (err error) {
+	w.readings++
+	if w.result != nil && *w.result != allOwed {
+		w.compared, w.result = chain.BatchRef{}, nil
+	}
+	lane := jobs.Parallel // so that the next batch is executed meanwhile
+	if w.reserved {
+		lane = jobs.Ledger // so that no batch is built while payments are neither reserved nor owed
+	}
+	w.cfg.Jobs.Run(lane, "read orphaned batches", func() (err error) {
 		owed, err = job()
 		return err
 	}, func() {
 		if w.fork == fork {
-			w.feeding = false
+			w.ended++
 			w.cfg.Fed(owed)
 		}
 	})
@@ -130,24 +140,32 @@ func paymentsOf(whole *chain.Batch) []chain.Payment {
 	return payments
 }
 
+// allOwed is the one comparison that further orphans can't change.
+var allOwed reset.Comparison
+
+// Stored takes a batch that may soon be compared, or nil.
+func (w *Worker) Stored(whole *chain.Batch) { w.newest = whole }
+
 // Compare returns how a stored batch stands to the owed payments, or false if it must be asked again.
 // level says that the pool has been pruned of all that the head settles, and of nothing else.
 func (w *Worker) Compare(ref chain.BatchRef, level bool) (reset.Comparison, bool) {
 	if w.compared == ref && w.result != nil {
 		return *w.result, true
 	}
-	if w.compared != ref && !w.feeding && level {
+	if w.compared != ref && level && (w.readings == w.ended || w.newest != nil) {
 		w.startComparing(ref)
 	}
 	return reset.Comparison{}, false
 }
 
 func (w *Worker) startComparing(ref chain.BatchRef) {
-	w.compared, w.result = ref, nil
-	cfg := w.cfg
+	cfg, whole, ended := w.cfg, w.newest, w.ended
+	w.compared, w.result, w.newest = ref, nil, nil
 	var result reset.Comparison
-	cfg.Jobs.Run(jobs.Ledger, "compare a batch with the fallback's payments", func() error {
-		whole, err := cfg.Read(ref.ID)
+	cfg.Jobs.Run(jobs.Ledger, "compare a batch with the fallback's payments", func() (err error) {
+		if whole == nil || whole.Header.Ref() != ref {
+			whole, err = cfg.Read(ref.ID)
+		}
 		if err == nil {
 			result.Wrongs, result.Others = cfg.Pool.CompareWithOwed(whole)
 		} else if errors.Is(err, store.ErrNotFound) {
@@ -155,8 +173,12 @@ func (w *Worker) startComparing(ref chain.BatchRef) {
 		}
 		return err
 	}, func() {
-		if w.compared == ref {
+		switch {
+		case w.compared != ref:
+		case w.readings == ended || result == allOwed:
 			w.result = &result
+		default:
+			w.compared = chain.BatchRef{}
 		}
 	})
 }

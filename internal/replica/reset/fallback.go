@@ -48,6 +48,8 @@ type fallback struct {
 	counted chain.Time
 	// busyAt is when this node last had payments of the fallback on hand.
 	busyAt chain.Time
+	// fullUntil is the number of the last batch that owed payments were enough to fill.
+	fullUntil uint64
 }
 
 // A supply is what can be had of the backlog, here or from peers.
@@ -85,6 +87,11 @@ func newFallback(full int) fallback {
 func (f *fallback) awaits() bool { return f.sure && f.supply != dry }
 
 func (f *fallback) holdsBack() bool { return f.awaits() && f.hold.lasts() }
+
+// hurries also holds for the rest that full batches leave, since all other payments wait behind it.
+func (f *fallback) hurries(in *Input) bool {
+	return in.Owed >= f.full || (in.Owed > 0 && f.fullUntil > 0 && in.Head.Tip.Seq == f.fullUntil && !f.awaits())
+}
 
 // ReadsFromDisk reports that this node is a holder of orphans that the fork has parted from.
 func (m *Machine) ReadsFromDisk() bool { return m.fallback.onDisk != span{} }
@@ -133,6 +140,9 @@ func (m *Machine) advanceFallback() {
 	}
 	if m.in.Level && f.reading == idle && f.supply != dry {
 		m.readParted()
+	}
+	if m.in.Level && m.in.Owed >= f.full {
+		f.fullUntil = m.in.Head.Tip.Seq + 1
 	}
 	f.refusals.forget(&m.credit, m.Fallback(), &m.in, f.full, m.givesWay())
 	f.outcomes.note(&m.in, f.reading != idle)

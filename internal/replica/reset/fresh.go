@@ -26,7 +26,7 @@ func (m *Machine) Fallback() Fallback {
 	}
 	in, only := &m.in, m.fallback.holdsBack()
 	return Fallback{
-		Active: only || in.Owed > 0, Only: only, Hurry: in.Owed >= m.fallback.full,
+		Active: only || in.Owed > 0, Only: only, Hurry: m.fallback.hurries(in),
 		Guards: only || in.unsettled() > 0 || m.fallback.reading == reserving,
 	}
 }
