@@ -37,7 +37,7 @@ func (r *Replica) openReset() {
 		Anchor: r.anchor, Batches: knownBatches{r.chain}, Peers: r.table, Latest: r.latestTime,
 	}, r.fork, r.now)
 	r.orphans.worker = fallback.New(fallback.Config{
-		ChainID: r.chainID, Jobs: r.jobs, Pool: r.cfg.Pool, Read: r.cfg.Store.Batch, Fed: r.orphans.Fed,
+		ChainID: r.chainID, Jobs: r.jobs, Pool: r.cfg.Pool, Read: r.cfg.Store.Batch, Fed: r.orphans.Fed, Shelved: r.orphans.Shelved,
 	}, r.fork)
 	r.openGate()
 }
@@ -82,7 +82,7 @@ func (r *Replica) stepOrphans() {
 		Now: r.now, Head: r.chain.Head(), Final: r.chain.Final(), Partial: r.reportIsPartial(), Published: published, Full: r.upkeep.Disk().Full,
 		Oldest: r.chain.Oldest().Tip.Seq, Level: published && r.ledger.RestsAt(reach.Tip) && r.anchorIsFresh(), OutOfReach: r.chain.Head().Height - reach.Height,
 		Owed: r.cfg.Pool.Owed(), Peers: min(len(r.net.Connected()), r.height.set.Len()), Borrowing: r.catchUp.Borrowing(), Blocked: r.cfg.Pool.OwedBlocked(),
-		Early: r.cfg.Pool.OwedEarly(), Settled: r.cfg.Store.Settled(),
+		Unpaying: r.cfg.Pool.OwedUnpaying(), Early: r.cfg.Pool.OwedEarly(), Settled: r.cfg.Store.Settled(),
 	})
 	r.reached(out.Wake)
 	if out.Report != nil {
@@ -99,6 +99,9 @@ func (r *Replica) stepOrphans() {
 	}
 	if len(out.Reserve) > 0 {
 		r.orphans.worker.Reserve(r.now, out.Reserve)
+	}
+	if out.Shelve {
+		r.orphans.worker.Shelve(r.now)
 	}
 	r.pullOrphanHeaders()
 	r.pullProbes()

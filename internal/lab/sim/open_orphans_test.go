@@ -77,12 +77,10 @@ func TestOpenAnOldSetKeepsSlowVotersChecking(t *testing.T) {
 	}, false))
 }
 
-// undercutInTurn has the old set make each group of the new set in turn refuse batches for a rival, for 20 s.
-func undercutInTurn(o *oldSet, groups ...[]*node) {
-	began := o.w.now
-	o.undercutEachProposal(func(n *node) bool {
-		return slices.Contains(groups[int(o.w.now.Sub(began)/(20*time.Second))%len(groups)], n)
-	})
+// undercutInTurn has the old set make each of five voters in turn refuse batches for a rival.
+func undercutInTurn(o *oldSet) {
+	voters, began := o.w.nodes[4:9], o.w.now
+	o.undercutEachProposal(func(n *node) bool { return n == voters[int(o.w.now.Sub(began)/(20*time.Second))%len(voters)] })
 }
 
 func ofSeven(p *plan) { p.spares, p.maxBatch = 7, 200 }
@@ -92,16 +90,28 @@ func TestNeededVotersRefusalsDoNotAddUp(t *testing.T) {
 	t.Parallel()
 	if err := heldTooLong(t, ofSeven, func(o *oldSet) {
 		each(o.w.nodes[9:], (*node).kill)
-		undercutInTurn(o, slices.Collect(slices.Chunk(o.w.nodes[4:9], 1))...)
+		undercutInTurn(o)
 	}, true); err != nil {
 		t.Error(err)
 	}
 }
 
-// Each group is over a third of the stake, is honest and reads the orphans. So each has promised to refuse 20 batches.
-func TestOpenEachThirdOfTheVotersRefusesInTurn(t *testing.T) {
+// Two liars of seven say that they read the orphans, and back no batch. Each needed voter in turn then sees what one of
+// an honest third would, which has promised to refuse 20 batches.
+func TestOpenLiarsGiveEachNeededVoterFalseCompany(t *testing.T) {
 	t.Parallel()
-	openbug.Expect(t, heldTooLong(t, ofSeven, func(o *oldSet) { undercutInTurn(o, o.w.nodes[4:7], o.w.nodes[7:10]) }, true))
+	openbug.Expect(t, heldTooLong(t, ofSeven, func(o *oldSet) {
+		liars := o.w.takeOver(o.w.nodes[9:], func() bool { return false }).nodes
+		o.w.drop(func(from, to *node, m *wire.Message) bool {
+			if m.Report != nil && from == o.nodes[0] {
+				each(liars, func(liar *node) {
+					o.w.after(0, func() { o.send(liar, to, &wire.Message{Report: &wire.Report{Fork: 1, Owes: true}}) })
+				})
+			}
+			return false
+		})
+		undercutInTurn(o)
+	}, true))
 }
 
 // A third of the new set lies, from 20 seats, so the quorum needs a tiny validator with orphans of its own. Each seat

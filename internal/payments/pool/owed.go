@@ -36,14 +36,21 @@ type owed struct {
 
 type owedOrphan struct {
 	Orphan
-	// ready counts the payments that it added to the line. reordered says that some of those had waited for it.
-	ready     int
+	extension
+}
+
+// An extension is the payments that an orphan has added to a line.
+type extension struct {
+	// paying counts those of the ready that their senders' own money covers, and that are not about to expire.
+	ready, paying int
+	// reordered says that some of them came earlier, and had waited for it.
 	reordered bool
 }
 
 type listedOrphans struct {
-	byID map[chain.Hash]ledger.Lot
-	next []Orphan
+	byID     map[chain.Hash]ledger.Lot
+	next     []Orphan
+	unpaying int
 }
 
 func (o *owed) payments(yield func(*chain.Payment) bool) {
@@ -56,18 +63,40 @@ func (o *owed) payments(yield func(*chain.Payment) bool) {
 	}
 }
 
-// Reinclude takes orphans in their old order, and returns how many of their payments are still owed. Those are selected
-// before all others and so win their nonce. They are never forwarded, since every node reads the same ones. They count
-// against no limit: the caller reads more as Owed falls.
-func (p *Pool) Reinclude(now chain.Time, orphans ...Orphan) (taken int) {
+// Reinclude takes orphans in their old order, and returns how many of their payments are still owed, and how many more
+// are now ready to pay a fee. Owed payments are selected before all others and so win their nonce. They are never
+// forwarded, since every node reads the same ones. They count against no limit: the caller reads more as Owed falls.
+func (p *Pool) Reinclude(now chain.Time, orphans ...Orphan) (open, paying int) {
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
 	before := p.owed.count
 	for _, orphan := range orphans {
-		p.owe(now, orphan)
+		paying += p.owe(now, orphan).paying
 	}
 	p.listOwed(now)
-	return p.owed.count - before
+	return p.owed.count - before, paying
+}
+
+// Shelve lets the newest orphans go until at most so many payments are left. It returns those orphans, and that count.
+func (p *Pool) Shelve(now chain.Time, most int) (orphans []chain.Hash, kept int) {
+	p.owedMu.Lock()
+	defer p.owedMu.Unlock()
+	rest := p.owed.orphans
+	for kept = p.owed.count; kept > most; rest = rest[:len(rest)-1] {
+		newest := &rest[len(rest)-1]
+		orphans, kept = append(orphans, newest.ID), kept-newest.Len()
+	}
+	p.oweAfresh(now, rest)
+	p.listOwed(now)
+	return orphans, kept
+}
+
+// OwedUnpaying returns how many of the Owed may well fail or expire, and so pay no fee.
+func (p *Pool) OwedUnpaying() int {
+	if listed := p.owed.listed.Load(); listed != nil {
+		return listed.unpaying
+	}
+	return 0
 }
 
 // Owed returns how many of the fallback's payments could enter a batch, as of the last Reinclude or Prune.
@@ -158,7 +187,7 @@ func (o *owed) passLeading(head chain.BatchRef) bool {
 }
 
 // owe adds what is not settled of an orphan.
-func (p *Pool) owe(now chain.Time, orphan Orphan) {
+func (p *Pool) owe(now chain.Time, orphan Orphan) (added extension) {
 	o, prospects := &p.owed, p.prospects(orphan.Lot)
 	for i := range prospects {
 		prospects[i].closed = prospects[i].settles(now.Add(-expiredKept), &orphan.Payments[i])
@@ -168,16 +197,16 @@ func (p *Pool) owe(now chain.Time, orphan Orphan) {
 		prospects = slices.DeleteFunc(prospects, closed)
 	}
 	if orphan.Len() == 0 {
-		return
+		return added
 	}
 	if o.line == nil {
 		o.line = p.newOwedLine(now, math.MaxInt)
 		o.line.head = p.headRef()
 	}
 	o.line.at = now
-	before := len(o.line.picked)
-	reordered := o.line.extend(orphan.Lot, prospects)
-	o.orphans, o.count = append(o.orphans, owedOrphan{orphan, len(o.line.picked) - before, reordered}), o.count+orphan.Len()
+	added = o.line.extend(orphan.Lot, prospects)
+	o.orphans, o.count = append(o.orphans, owedOrphan{orphan, added}), o.count+orphan.Len()
+	return added
 }
 
 // listOwed publishes what is read without a lock.
@@ -185,6 +214,7 @@ func (p *Pool) listOwed(now chain.Time) {
 	listed, ready, reordered := &listedOrphans{byID: make(map[chain.Hash]ledger.Lot, len(p.owed.orphans))}, 0, false
 	for _, orphan := range p.owed.orphans {
 		listed.byID[orphan.ID], ready, reordered = orphan.Lot, ready+orphan.ready, reordered || orphan.reordered
+		listed.unpaying += orphan.ready - orphan.paying
 		if orphan.ready > 0 && !reordered {
 			listed.next = append(listed.next, orphan.Orphan)
 		}
@@ -211,17 +241,26 @@ func (p *Pool) newOwedLine(now chain.Time, limit int) *owedLine {
 	return line
 }
 
-// extend reports whether one of a lot's payments has let in another that came before it.
-func (l *owedLine) extend(lot ledger.Lot, prospects []prospect) (reordered bool) {
+func (l *owedLine) extend(lot ledger.Lot, prospects []prospect) (added extension) {
+	soon := l.pool.BatchTime(l.at).Add(expiredKept)
 	for i := 0; i < lot.Len() && !l.Full(); i++ {
 		payment, its, before := &lot.Payments[i], prospects[i], len(l.picked)
 		if its.Nonce == ledger.NoAccount && l.pays(payment.From) {
 			its.Nonce = 0
 		}
+		balance := its.Balance
+		if account, seen := l.accounts[payment.From]; seen {
+			balance = account.Balance
+		}
 		l.add(payment, its)
-		reordered = reordered || len(l.picked) > before+1
+		for _, pick := range l.picked[before:] {
+			added.ready, added.reordered = added.ready+1, added.reordered || pick != payment
+			if cost := l.pool.CostOf(pick); cost <= balance && !pick.ExpiredAt(soon) {
+				added.paying, balance = added.paying+1, balance-cost
+			}
+		}
 	}
-	return reordered
+	return added
 }
 
 func (l *owedLine) pays(address chain.Key) bool {

@@ -15,7 +15,8 @@ import (
 
 // Pool is the part of pool.Pool that holds owed payments.
 type Pool interface {
-	Reinclude(now chain.Time, orphans ...pool.Orphan) (taken int)
+	Reinclude(now chain.Time, orphans ...pool.Orphan) (open, paying int)
+	Shelve(now chain.Time, most int) (orphans []chain.Hash, kept int)
 	Reserve(now chain.Time, orphan chain.Hash, payments []chain.Payment) (open int)
 	Release(orphan chain.Hash) []chain.Payment
 	ForgetEarly(now chain.Time)
@@ -29,8 +30,9 @@ type Config struct {
 	Pool    Pool
 	// Read returns a stored batch, off the loop.
 	Read func(id chain.Hash) (*chain.Batch, error)
-	// Fed says how many of the payments that were read are still owed.
-	Fed func(owed int)
+	// Fed and Shelved are the reset machine's.
+	Fed     func(open, paying int)
+	Shelved func(orphans []chain.Hash, kept int)
 }
 
 // A Worker has one feed and one comparison under way at most.
@@ -62,7 +64,7 @@ func (w *Worker) Open(fork chain.Fork, now chain.Time) {
 // Feed gives the pool the payments of some orphans. Those with no body are read from the store, unless they were reserved.
 func (w *Worker) Feed(now chain.Time, batches []chain.Batch) {
 	cfg := w.cfg
-	w.read(func() (owed int, err error) {
+	w.read(func() (open, paying int, err error) {
 		orphans := make([]pool.Orphan, len(batches))
 		for i := range batches {
 			orphans[i].ID = batches[i].Header.ID()
@@ -72,11 +74,12 @@ func (w *Worker) Feed(now chain.Time, batches []chain.Batch) {
 			}
 			whole, err := cfg.withBody(&batches[i])
 			if err != nil {
-				return 0, err
+				return 0, 0, err
 			}
 			orphans[i].Lot = ledger.Lot{Payments: paymentsOf(whole), IDs: whole.IDs(cfg.ChainID)}
 		}
-		return cfg.Pool.Reinclude(now, orphans...), nil
+		open, paying = cfg.Pool.Reinclude(now, orphans...)
+		return open, paying, nil
 	})
 }
 
@@ -84,20 +87,34 @@ func (w *Worker) Feed(now chain.Time, batches []chain.Batch) {
 func (w *Worker) Reserve(now chain.Time, batches []chain.Batch) {
 	cfg := w.cfg
 	w.reserved = true
-	w.read(func() (owed int, err error) {
+	w.read(func() (open, paying int, err error) {
 		for i := range batches {
 			whole, err := cfg.withBody(&batches[i])
 			if err != nil {
-				return 0, err
+				return 0, 0, err
 			}
-			owed += cfg.Pool.Reserve(now, batches[i].Header.ID(), paymentsOf(whole))
+			open += cfg.Pool.Reserve(now, batches[i].Header.ID(), paymentsOf(whole))
 		}
-		return owed, nil
+		return open, 0, nil
 	})
 }
 
-func (w *Worker) read(job func() (owed int, err error)) {
-	fork, owed := w.fork, 0
+// Shelve has the pool let go of the blocked payments that it has no room for.
+func (w *Worker) Shelve(now chain.Time) {
+	cfg, fork, kept := w.cfg, w.fork, 0
+	var orphans []chain.Hash
+	cfg.Jobs.Run(jobs.Ledger, "shelve blocked payments", func() error {
+		orphans, kept = cfg.Pool.Shelve(now, reset.MostBlocked)
+		return nil
+	}, func() {
+		if w.fork == fork {
+			cfg.Shelved(orphans, kept)
+		}
+	})
+}
+
+func (w *Worker) read(job func() (open, paying int, err error)) {
+	fork, open, paying := w.fork, 0, 0
 	w.readings++
 	if w.result != nil && *w.result != allOwed {
 		w.compared, w.result = chain.BatchRef{}, nil
@@ -107,12 +124,12 @@ func (w *Worker) read(job func() (owed int, err error)) {
 		lane = jobs.Ledger // so that no batch is built while payments are neither reserved nor owed
 	}
 	w.cfg.Jobs.Run(lane, "read orphaned batches", func() (err error) {
-		owed, err = job()
+		open, paying, err = job()
 		return err
 	}, func() {
 		if w.fork == fork {
 			w.ended++
-			w.cfg.Fed(owed)
+			w.cfg.Fed(open, paying)
 		}
 	})
 }

@@ -27,14 +27,16 @@ func batchOf(nonce uint64) chain.Batch {
 
 func (r *rig) CompareWithOwed(*chain.Batch) (respends, others bool) { return true, false }
 
-func (r *rig) Reinclude(_ chain.Time, orphans ...pool.Orphan) (taken int) {
+func (r *rig) Reinclude(_ chain.Time, orphans ...pool.Orphan) (taken, paying int) {
 	for _, orphan := range orphans {
 		for _, p := range orphan.Payments {
 			r.nonces, taken = append(r.nonces, p.Nonce), taken+1
 		}
 	}
-	return taken
+	return taken, taken
 }
+
+func (r *rig) Shelve(chain.Time, int) ([]chain.Hash, int) { return nil, 0 }
 
 func (r *rig) Reserve(_ chain.Time, orphan chain.Hash, payments []chain.Payment) int {
 	r.early[orphan] = slices.Clone(payments)
@@ -47,7 +49,7 @@ func (r *rig) ForgetEarly(chain.Time)                    { clear(r.early) }
 func newRig() *rig {
 	r := &rig{queue: jobstest.New(), early: map[chain.Hash][]chain.Payment{}}
 	r.Worker = New(Config{
-		Jobs: r.queue.Runner, Pool: r, Fed: func(owed int) { r.fed = append(r.fed, owed) },
+		Jobs: r.queue.Runner, Pool: r, Fed: func(owed, _ int) { r.fed = append(r.fed, owed) },
 		Read: func(id chain.Hash) (*chain.Batch, error) {
 			if id != stored.Header.ID() {
 				return nil, store.ErrNotFound

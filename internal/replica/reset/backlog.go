@@ -45,6 +45,7 @@ const (
 	idle reading = iota
 	feeding
 	reserving
+	shelving
 )
 
 // A backlog puts the parted batches in order. It says which to fetch, which to read, and which wait for a hole.
@@ -62,6 +63,7 @@ type backlog struct {
 	firstRead []*parted
 	// recent have been read, and are kept for peers that are behind.
 	recent []*parted
+	shelf  shelf
 }
 
 func newBacklog(full int) backlog { return backlog{full: full, known: map[chain.Hash]*parted{}} }
@@ -73,8 +75,12 @@ func (q *backlog) add(run []*parted, belowOthers bool) {
 		q.known[b.header.ID()], q.queue = b, append(q.queue, b)
 	}
 	if belowOthers {
-		slices.SortStableFunc(q.queue, func(a, b *parted) int { return cmp.Compare(a.header.Seq, b.header.Seq) })
+		q.sortQueue()
 	}
+}
+
+func (q *backlog) sortQueue() {
+	slices.SortStableFunc(q.queue, func(a, b *parted) int { return cmp.Compare(a.header.Seq, b.header.Seq) })
 }
 
 func (q *backlog) queuesStored() bool {
@@ -193,6 +199,9 @@ func (q *backlog) newlyRead() (payments int) {
 
 // endReading frees all but the newest bodies. The pool has what it needs of a reserved batch.
 func (q *backlog) endReading() {
+	if q.reading == feeding && slices.ContainsFunc(q.firstRead, q.shelf.follows) {
+		q.unshelve()
+	}
 	q.recent = append(q.recent, q.firstRead...)
 	q.reading, q.batches, q.firstRead = idle, 0, nil
 	kept := 0
@@ -227,6 +236,7 @@ func (q *backlog) passHoles(vain map[*parted]int, offered func(*parted) bool) {
 
 // expire forgets the batches of forks whose payments can no longer pay.
 func (q *backlog) expire(firstLive chain.Fork) {
+	q.shelf.batches = slices.DeleteFunc(q.shelf.batches, func(b *parted) bool { return b.fork < firstLive })
 	q.queue = slices.DeleteFunc(q.queue, func(b *parted) bool {
 		if b.fork < firstLive {
 			b.stage = fed

@@ -20,6 +20,8 @@ const (
 	// holeWait is how long the chain goes on, with nothing to feed, before batches pass a missing one. They wait at all
 	// since a payment may spend what an earlier one brought.
 	holeWait = carryWait
+	// unpaidRest leaves some batches to other payments, between readings that pay for no hold.
+	unpaidRest = 2 * time.Second
 )
 
 // fallback re-includes the payments of the orphans that the new fork has parted from. Every node
@@ -48,6 +50,8 @@ type fallback struct {
 	counted chain.Time
 	// busyAt is when this node last had payments of the fallback on hand.
 	busyAt chain.Time
+	// unpaid says that the last feed brought many open payments, of which few will pay a fee.
+	unpaid bool
 	// fullUntil is the number of the last batch that owed payments were enough to fill.
 	fullUntil uint64
 }
@@ -108,8 +112,10 @@ func (m *Machine) KeepsOrphans() bool {
 // owesFromDisk reports that this node holds orphans which it has yet to read, or whose payments may yet become ready.
 // Others keep those only in memory, so it must be there for any that restart.
 func (m *Machine) owesFromDisk() bool {
-	return m.ReadsFromDisk() && len(m.orphans) > 0 && (m.in.Blocked > 0 || m.fallback.queuesStored())
+	return m.ReadsFromDisk() && len(m.orphans) > 0 && (m.anyBlocked() || m.fallback.queuesStored())
 }
+
+func (m *Machine) anyBlocked() bool { return m.in.Blocked+len(m.fallback.shelf.batches) > 0 }
 
 // outcomesAnchored reports that no reset can undo the carry, nor a block that has settled an owed payment.
 func (m *Machine) outcomesAnchored() bool {
@@ -134,6 +140,7 @@ func (m *Machine) advanceFallback() {
 		// A liar that drips the hole, or offers more and more of it, must not outlast the hold.
 		f.passHoles(nil, func(*parted) bool { return false })
 	}
+	m.limitBlocked()
 	m.fetchParted()
 	if f.sure {
 		m.out.Parted, f.untold = f.untold, 0
@@ -162,7 +169,7 @@ func (m *Machine) countWaits() {
 	if f.holdsBack() {
 		f.hold.heldAt = now
 	}
-	plenty, chainWentOn := m.in.Owed >= f.full, max(min(now, m.carry.countUntil).Sub(f.counted), 0)
+	plenty, chainWentOn := m.in.fills(f.full), max(min(now, m.carry.countUntil).Sub(f.counted), 0)
 	if !plenty {
 		passed := now.Sub(cmp.Or(f.counted, now))
 		if f.awaits() {
@@ -171,7 +178,7 @@ func (m *Machine) countWaits() {
 		anyHeld := f.hold.heldLately(now) || slices.ContainsFunc(m.peers.list, func(p *peer) bool { return p.holds && m.lately(p) })
 		f.hold.count(passed, f.awaits(), anyHeld)
 	}
-	if len(f.queue) == 0 || f.reading == feeding || plenty {
+	if len(f.queue) == 0 || f.reading == feeding || m.in.Owed >= f.full {
 		f.starved = 0
 	} else if m.in.Level {
 		f.starved += chainWentOn
@@ -183,7 +190,7 @@ func (m *Machine) countWaits() {
 func (m *Machine) restFallback() {
 	f := &m.fallback
 	f.forget(len(f.recent))
-	if len(f.queue) == 0 && !f.replan && m.in.Blocked == 0 && m.outcomesAnchored() {
+	if len(f.queue) == 0 && !f.replan && !m.anyBlocked() && m.outcomesAnchored() {
 		f.sure, f.untold = false, 0
 		for _, o := range m.orphans {
 			o.done = o.done || o.planned
@@ -254,9 +261,30 @@ func (m *Machine) find(id chain.Hash) (Batch, bool) {
 	return Batch{Header: header}, found
 }
 
+// limitBlocked shelves what the pool has no room for. It has that read again when many others have been freed, and from time to time.
+func (m *Machine) limitBlocked() {
+	switch f := &m.fallback; {
+	case f.reading != idle || !m.in.Level:
+	case m.in.Blocked > MostBlocked && m.in.Owed == 0:
+		f.reading, m.out.Shelve = shelving, true
+	case len(f.shelf.batches) > 0 && (m.in.Blocked < f.shelf.kept/2 || m.reached(f.shelf.at.Add(shelfWait))):
+		f.unshelve()
+		f.lookAt = 0
+	}
+}
+
+// Shelved ends a Shelve, which has let some orphans go and kept so many payments.
+func (m *Machine) Shelved(orphans []chain.Hash, kept int) {
+	m.fallback.shelve(orphans, kept, m.in.Now)
+	m.fallback.lookAt = 0
+}
+
 // readParted tops the pool up. No batch is fed ahead of its parent before holeWait is over, but its nonces are reserved at once.
 func (m *Machine) readParted() {
 	f := &m.fallback
+	if m.in.Blocked > MostBlocked || (f.unpaid && !f.hold.lasts() && (m.in.Owed > 0 || !m.reached(f.busyAt.Add(unpaidRest)))) {
+		return
+	}
 	if room := batchesFed*f.full - m.in.Owed; room > 0 {
 		m.out.Feed = f.feed(room)
 	}
@@ -273,13 +301,16 @@ func (m *Machine) roomAhead() int {
 	return mostReserved - m.in.Early
 }
 
-// Fed ends a Feed or a Reserve, of whose payments so many were still owed.
-func (m *Machine) Fed(owed int) {
+// Fed ends a Feed or a Reserve, of whose payments so many were not settled. paying counts those that a Feed has made ready, and that will pay a fee.
+func (m *Machine) Fed(open, paying int) {
 	f := &m.fallback
-	f.sure, f.lookAt = f.sure || owed > 0, 0
-	if f.reading != reserving {
-		f.hold.earn(&m.credit, owed, f.batches)
+	f.sure, f.lookAt = f.sure || open > 0, 0
+	if f.reading == reserving {
+		paying = open // they buy their time in advance
+	} else {
+		f.hold.earn(&m.credit, paying, min(open, f.batches))
+		f.unpaid = 2*(open-paying) >= max(f.full, open)
 	}
-	f.hold.excuse(&m.credit, max(f.newlyRead()-owed, 0))
+	f.hold.excuse(&m.credit, max(f.newlyRead()-paying, 0))
 	f.endReading()
 }

@@ -116,7 +116,7 @@ func (m *Machine) fetchParted() {
 }
 
 func (f *fallback) ownSupply() supply {
-	return [...]supply{idle: dry, feeding: flowing, reserving: stalled}[f.reading]
+	return [...]supply{idle: dry, feeding: flowing, reserving: stalled, shelving: dry}[f.reading]
 }
 
 func (m *Machine) fetchInOrder(servers []*peer) {

@@ -59,15 +59,15 @@ func (h *hold) count(passed time.Duration, awaited, anyHeld bool) {
 	}
 }
 
-// earn gives time back for the owed payments that some batches have brought.
-func (h *hold) earn(c *credit, owed, batches int) {
-	repaid := min(worth(owed), h.advanced)
+// earn gives time back for some batches, which have made so many payments ready to pay their fees.
+func (h *hold) earn(c *credit, paying, batches int) {
+	repaid := min(worth(paying), h.advanced)
 	h.advanced -= repaid
-	h.buyBack(c, worth(owed)-repaid, time.Duration(min(owed, batches))*holdBackPerBatch)
+	h.buyBack(c, worth(paying)-repaid, time.Duration(batches)*holdBackPerBatch)
 }
 
-// excuse gives time back for reading payments that proved to be settled. Those cost a hostile old set nothing, so they take credit.
-func (h *hold) excuse(c *credit, settled int) { h.buyBack(c, 0, worth(settled)) }
+// excuse gives time back for reading payments that are settled, blocked or likely to fail. Those cost a hostile old set nothing, so they take credit.
+func (h *hold) excuse(c *credit, payments int) { h.buyBack(c, 0, worth(payments)) }
 
 func (h *hold) buyBack(c *credit, earned, asked time.Duration) {
 	behind := max(h.own, h.all)

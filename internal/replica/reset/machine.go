@@ -89,6 +89,8 @@ type Input struct {
 	// Owed is how many of the fallback's payments in the pool could enter a batch, Blocked how many wait for
 	// a nonce or an account, and Early how many wait for a hole.
 	Owed, Blocked, Early int
+	// Unpaying is how many of the Owed may well fail or expire, and so pay no fee.
+	Unpaying int
 	// Settled are the orphans that the node has deleted, since an anchored state leaves none of their payments open.
 	Settled map[chain.Hash]chain.BatchHeader
 	// Peers is the number of links.
@@ -96,6 +98,11 @@ type Input struct {
 }
 
 func (in *Input) unsettled() int { return in.Owed + in.Blocked + in.Early }
+
+func (in *Input) paying() int { return in.Owed - in.Unpaying }
+
+// fills reports that owed payments fill the next batch, and that their fees pay for the time.
+func (in *Input) fills(full int) bool { return in.Owed >= full && 2*in.paying() >= full }
 
 // Output is what a Step asks the caller to do.
 type Output struct {
@@ -108,6 +115,8 @@ type Output struct {
 	Feed []chain.Batch
 	// Reserve is like Feed, but the pool only keeps the payments' nonces from rivals, until a Feed has those batches.
 	Reserve []chain.Batch
+	// Shelve asks the pool to let its newest orphans go until MostBlocked payments are left, and is answered by a call of Shelved.
+	Shelve bool
 	// GaveUp is a batch that the carry has just stopped waiting for, or zero.
 	GaveUp chain.BatchRef
 	// Parted is how many more orphans have just become the fallback's.

@@ -1,13 +1,11 @@
 package reset
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -111,25 +109,4 @@ func TestNoRivalEntersWhileSettledPaymentsAreRead(t *testing.T) {
 			}
 		}
 	}
-}
-
-// Anyone can sign payments from keys with no account, and a hostile old set can certify any number of those.
-func TestOpenPaymentsThatCanNeverEnterAreReadWithoutLimit(t *testing.T) {
-	r := newRig(t)
-	headers, offer := r.part(400, false)
-	r.sendHeaders(1, headers)
-	for range 120 {
-		r.report(1, offer)
-		r.idle(1)
-		r.supply(1, headers)
-		if r.fallback.reading == feeding {
-			r.in.Blocked += largestBatch
-			r.Fed(largestBatch)
-		}
-	}
-	var wrong error
-	if r.Fallback().Only && r.in.Blocked > 100*largestBatch {
-		wrong = fmt.Errorf("after two minutes it holds other payments back, and keeps %d that can't enter", r.in.Blocked)
-	}
-	openbug.Expect(t, wrong)
 }

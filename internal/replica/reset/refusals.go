@@ -25,9 +25,8 @@ type refusals struct {
 	// byFew counts the batches that failed for want of any voters, if those at work on the fallback had a third
 	// of the stake or less. Every voter counts them, so an old set can't use up one voter's refusals after another's.
 	byFew int
-	// owed and tip are as of the last call of forget.
-	owed int
-	tip  uint64
+	// before is the input at the last call of forget.
+	before Input
 }
 
 func (r *refusals) add(at chain.Position) {
@@ -47,15 +46,15 @@ func (r *refusals) givesWay(inCompany func() bool) bool {
 func (r *refusals) forget(c *credit, demands Fallback, in *Input, full int, gaveWay bool) {
 	switch {
 	case demands.Guards && !demands.Active && !gaveWay:
-		if in.Head.Tip.Seq != r.tip {
+		if in.Head.Tip.Seq != r.before.Head.Tip.Seq {
 			r.count = max(r.count-refusalsPerBatch, 0)
 		}
-	case !demands.Active || (in.Owed < r.owed && !gaveWay):
-		if r.owed >= full || worth(r.owed-in.Owed) >= refusalCost {
+	case !demands.Active || (in.Owed < r.before.Owed && !gaveWay):
+		if r.before.fills(full) || worth(r.before.paying()-in.paying()) >= refusalCost {
 			r.count, r.byFew = 0, 0
 		}
 		cost := time.Duration(r.count) * refusalCost
 		r.count -= int((cost - c.buyBack(cost, 0, cost)) / refusalCost)
 	}
-	r.owed, r.tip = in.Owed, in.Head.Tip.Seq
+	r.before = *in
 }

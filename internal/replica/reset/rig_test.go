@@ -186,3 +186,6 @@ func (r *rig) expectFresh(want Verdict, when string) {
 		r.t.Fatalf("%s, the verdict on a fresh batch is %d, want %d", when, got, want)
 	}
 }
+
+// Fed ends a reading whose open payments will all pay.
+func (r *rig) Fed(open int) { r.Machine.Fed(open, open) }

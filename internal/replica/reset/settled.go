@@ -16,7 +16,7 @@ const gapsReported = 1024
 // Until then a peer that restarts must be able to read them all, in order and with no wait.
 func (m *Machine) OnlyBlocked() bool {
 	f := &m.fallback
-	return m.in.Blocked > 0 && m.in.Owed == 0 && f.reading == idle && !f.replan && !f.queuesStored() && m.outcomesAnchored()
+	return m.anyBlocked() && m.in.Owed == 0 && f.reading == idle && !f.replan && !f.queuesStored() && m.outcomesAnchored()
 }
 
 // findGaps lists the orphans that this node lacks because they were deleted.
