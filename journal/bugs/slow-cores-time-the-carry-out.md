@@ -10,6 +10,6 @@
 
 **Cost.** A hostile old set can hold payments up for as long as it supplies valid ones as fast as the voters check them, even if that is under 20,000 a second. Each payment buys its check and 25 µs, so that takes voters which check under 40,000 a second. The default `max_batch` demands 65,000.
 
-**What lost.** [Taking checks out of the time that the old fork had](../alternatives/checks-on-credit.patch) cut such a hold to 24 s. But joiners that check more slowly than the old fork paid then revoked an honest set's receipts again. They see the same in both cases, and a delay is the lesser harm. `TestOpenAnOldSetKeepsSlowVotersChecking` is expected to fail.
+**What lost.** [Taking checks out of the time that the old fork had](../alternatives/checks-on-credit.patch) cut such a hold to 24 s. But joiners that check more slowly than the old fork paid then revoked an honest set's receipts again. They see the same in both cases, and a delay is the lesser harm. `TestOpenAnOldSetKeepsSlowVotersChecking` is expected to fail, and is listed among the limits: in its run the old set sends nothing that an honest one could not.
 
 **Test.** `TestAJoinersOwnSlowCoresRevokeNoReceipt`, `TestALongCheckStopsTheCarrysClockOnlyIfTheOrphanIsGood`.

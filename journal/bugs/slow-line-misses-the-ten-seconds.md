@@ -8,6 +8,8 @@
 
 **Fix.** During a carry, a validator that reaches over a third of the stake only through others pings at once. The same block now takes 4.2 to 8.0 s, in 24 seeds.
 
+**Why the margin is small.** In 120 later seeds the block took 4.3 to 6.9 s, but for one at 8.2 s. The fork block always takes 2.5 s, since word of the saved reset and then the precommits must each cross the line. In the slow seed the first proposal had payments. A proposal travels at 0.1 s a hop, but its batch is pulled from neighbour to neighbour at about 0.25 s a hop. The far voters gave up after 1 s, and a failed round costs 3.2 s there. An idle block always follows, in 2.4 s, so about 8.2 s is the most that honest nodes take. The test's five seeds take 4.3 to 6.1 s today, and any change that reshuffles them can draw that case. Nothing was changed.
+
 **Left.** No protocol meets a fixed time on every connected graph. In a line of 150, the nearest quorum spans 100 hops, so at 150 ms each its signatures need 7.5 s to meet for the fork block alone. Promise 5 has to assume a bound on delay.
 
 **Cost.** A ping a second during a carry, in such graphs only.

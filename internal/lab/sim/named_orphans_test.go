@@ -1,9 +1,7 @@
 package sim
 
 import (
-	"slices"
 	"testing"
-	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/release"
@@ -69,53 +67,5 @@ func TestAVoterThatLacksTheNamedOrphansStopsNothing(t *testing.T) {
 		r.holder.start()
 		r.expectAllBack()
 		w.expect(named > 0, "no orphan was named")
-	})
-}
-
-// A wallet's first payment expires, and more wait behind it than a node keeps.
-func TestMoreBlockedPaymentsThanANodeKeepsAllComeBack(t *testing.T) {
-	t.Parallel()
-	needsFaultsTag(t)
-	const batches, batchSize, mostKept = 29, 20_000, 1 << 19
-	shape := func(p *plan) {
-		noWallets(p)
-		p.validators, p.spares, p.lateSpares, p.snapshotEvery, p.bulky = 1, 1, 1, 1024, true
-		p.maxBatch, p.rich, p.extraWallets = batchSize, true, 1
-	}
-	once(t, 0, shape, func(w *world) {
-		holder, joiner, release := w.nodes[0], w.nodes[1], w.holdProofs()
-		w.commitApart(w.newPaymentFor(payingWallets, 0, 30*time.Second))
-		var last *payment
-		for i := range uint64(batches * batchSize) {
-			last = w.smallPayment(payingWallets, 1+i)
-			holder.process.submit(last)
-			if (i+1)%batchSize == 0 {
-				w.within(commitLimit, "the batch commits", func() bool { return w.hasCommitted(last) })
-			}
-		}
-		free := w.smallPayment(1, 0)
-		w.commitApart(free)
-		holder.kill()
-		w.post(joiner.key, usualStake)
-		w.post(holder.key, 0)
-		joiner.start()
-		release()
-		w.awaitReset()
-		w.within(anchoringLimit, "the new fork goes on", w.freshBatchIsAnchored)
-
-		holder.start()
-		w.within(time.Minute, "the payment after them is re-included", func() bool { return w.hasCommitted(free) })
-		w.runFor(5 * time.Second)
-		kept := joiner.process.pool.OwedBlocked()
-		w.expect(kept > mostKept/2 && kept <= mostKept, "%d are kept", kept)
-		rival := last.Payment
-		rival.Amount++
-		joiner.process.submit(w.smallPayment(payingWallets, 0))
-		spoiler := w.signPayment(payingWallets, rival)
-		w.within(time.Minute, "all are re-included", func() bool {
-			joiner.process.submit(spoiler)
-			return w.hasCommitted(last)
-		})
-		w.expect(slices.Contains(w.committedPayments(), last.Payment), "a rival has taken a shelved payment's nonce")
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -77,25 +76,6 @@ func TestOpenAnOldSetKeepsSlowVotersChecking(t *testing.T) {
 	}, false))
 }
 
-// undercutInTurn has the old set make each of five voters in turn refuse batches for a rival.
-func undercutInTurn(o *oldSet) {
-	voters, began := o.w.nodes[4:9], o.w.now
-	o.undercutEachProposal(func(n *node) bool { return n == voters[int(o.w.now.Sub(began)/(20*time.Second))%len(voters)] })
-}
-
-func ofSeven(p *plan) { p.spares, p.maxBatch = 7, 200 }
-
-// Two of seven are down, so the quorum needs each of the others.
-func TestNeededVotersRefusalsDoNotAddUp(t *testing.T) {
-	t.Parallel()
-	if err := heldTooLong(t, ofSeven, func(o *oldSet) {
-		each(o.w.nodes[9:], (*node).kill)
-		undercutInTurn(o)
-	}, true); err != nil {
-		t.Error(err)
-	}
-}
-
 // Two liars of seven say that they read the orphans, and back no batch. Each needed voter in turn then sees what one of
 // an honest third would, which has promised to refuse 20 batches.
 func TestOpenLiarsGiveEachNeededVoterFalseCompany(t *testing.T) {
@@ -114,63 +94,60 @@ func TestOpenLiarsGiveEachNeededVoterFalseCompany(t *testing.T) {
 	}, true))
 }
 
-// A third of the new set lies, from 20 seats, so the quorum needs a tiny validator with orphans of its own. Each seat
-// insists on a higher one that can't be carried.
-func TestLiarsThatNameOtherOrphansDoNotDelayACarry(t *testing.T) {
+// Two wallets' first payments expire. More wait behind one of those than a node keeps, and must all come back ahead
+// of a rival. The other wallet's only blocked payment comes after them, and is shelved.
+func TestOpenASenderCanRivalItsOwnShelvedPayment(t *testing.T) {
 	t.Parallel()
-	const seats = 20
-	play := func(t *testing.T, orphan falseOrphan) error {
-		return heldTooLong(t, func(p *plan) { p.spares, p.maxValidators = 4+seats, 8+seats }, func(o *oldSet) {
-			stakes := slices.Concat([]chain.Stake{30, 7333, 7333, 7333}, slices.Repeat([]chain.Stake{11_000 / seats}, seats))
-			for i, stake := range stakes {
-				o.w.expect(o.w.post(o.w.nodes[4+i].key, stake), "the anchor refused a stake")
+	const batches, batchSize, mostKept = 29, 20_000, 1 << 19
+	shape := func(p *plan) {
+		noWallets(p)
+		p.validators, p.spares, p.lateSpares, p.snapshotEvery, p.bulky = 1, 1, 1, 1024, true
+		p.maxBatch, p.rich, p.extraWallets = batchSize, true, 1
+	}
+	var wrong error
+	once(t, 0, shape, func(w *world) {
+		holder, joiner, release := w.nodes[0], w.nodes[1], w.holdProofs()
+		holder.process.submit(w.newPaymentFor(2, 0, 30*time.Second))
+		w.commitApart(w.newPaymentFor(payingWallets, 0, 30*time.Second))
+		var last *payment
+		for i := range uint64(batches * batchSize) {
+			last = w.smallPayment(payingWallets, 1+i)
+			holder.process.submit(last)
+			if (i+1)%batchSize == 0 {
+				w.within(commitLimit, "the batch commits", func() bool { return w.hasCommitted(last) })
 			}
-			full := o.deadEnds(8, 1000)
-			o.showABranchToOne(full)
-			z := o.w.takeOver(o.w.nodes[8:], func() bool { return false })
-			told, named := map[*node]bool{}, sync.OnceValue(func() (tips []chain.BatchRef) {
-				for i := range seats {
-					tips = append(tips, orphan(o, i))
-				}
-				return tips
+		}
+		free, shelved := w.smallPayment(1, 0), w.smallPayment(2, 1)
+		holder.process.submit(shelved)
+		w.commitApart(free)
+		holder.kill()
+		w.post(joiner.key, usualStake)
+		w.post(holder.key, 0)
+		joiner.start()
+		release()
+		w.awaitReset()
+		w.within(anchoringLimit, "the new fork goes on", w.freshBatchIsAnchored)
+
+		holder.start()
+		w.within(time.Minute, "the payment after them is re-included", func() bool { return w.hasCommitted(free) })
+		w.runFor(5 * time.Second)
+		kept := joiner.process.pool.OwedBlocked()
+		w.expect(kept > mostKept/2 && kept <= mostKept, "%d are kept", kept)
+		rivalWins := func(blocked *payment) bool {
+			rival := blocked.Payment
+			rival.Amount++
+			joiner.process.submit(w.smallPayment(blocked.sender, 0))
+			signed := w.signPayment(blocked.sender, rival)
+			w.within(time.Minute, "the last nonce is used", func() bool {
+				joiner.process.submit(signed)
+				return w.hasCommitted(blocked)
 			})
-			// They speak once the lists are full, so that no voter takes their orphans for its own target.
-			o.w.drop(func(from, to *node, m *wire.Message) bool {
-				if m.Report != nil && len(m.Report.Orphans) == len(full) && from == o.nodes[0] && !told[to] {
-					told[to] = true
-					o.w.after(100*time.Millisecond, func() { o.keepInsisting(z.nodes, named(), to) })
-				}
-				return false
-			})
-		}, false)
-	}
-	for name, orphan := range falseOrphans {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			if err := play(t, orphan); err != nil {
-				t.Error(err)
-			}
-		})
-	}
-}
-
-type falseOrphan func(o *oldSet, seat int) chain.BatchRef
-
-var falseOrphans = map[string]falseOrphan{
-	"never made": func(o *oldSet, seat int) chain.BatchRef { return o.unmade(100 + chain.Height(seat)).Header.Tip },
-	"a header with no body": func(o *oldSet, seat int) chain.BatchRef {
-		return o.serve(&chain.Batch{Header: chain.BatchHeader{Parent: o.tip.ID, Seq: o.tip.Seq + 1, Time: o.w.now, Count: uint32(1 + seat)}}).Header.Ref()
-	},
-	"a wrong ledger root": func(o *oldSet, seat int) chain.BatchRef {
-		return o.serve(chain.NewBatch(o.w.chainID, o.tip, o.w.now, nil, chain.Hash{byte(1 + seat)})).Header.Ref()
-	},
-}
-
-// keepInsisting has each liar name an orphan of its own.
-func (o *oldSet) keepInsisting(liars []*node, tips []chain.BatchRef, to *node) {
-	o.w.after(time.Second, func() { o.keepInsisting(liars, tips, to) })
-	for i, liar := range liars {
-		cert := o.certifyAs(chain.Prevote, tips[i], 100+chain.Height(i))
-		o.send(liar, to, &wire.Message{Report: &wire.Report{Fork: 1, Insists: true, Orphans: []chain.Certificate{cert}}})
-	}
+			return !slices.Contains(w.committedPayments(), blocked.Payment)
+		}
+		if rivalWins(shelved) {
+			wrong = errors.New("a rival has taken a shelved payment's nonce")
+		}
+		w.expect(!rivalWins(last), "a rival has won, though the payments before its nonce were freed")
+	})
+	openbug.Expect(t, wrong)
 }

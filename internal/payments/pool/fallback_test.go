@@ -30,6 +30,23 @@ func TestOrphansAreNextOnlyWhileTheyNeedNoReordering(t *testing.T) {
 	}
 }
 
+func TestOnlyPaymentsThatCanEnterAndPayCountAsPaying(t *testing.T) {
+	r, brief := newRig(t, roomy), pay(5, 0)
+	r.closed[key(2)], r.balances[key(3)], brief.Expires = true, 0, 5
+	open, paying := r.Pool.Reinclude(0, orphanOf(pay(1, 0), pay(2, 0), pay(3, 0), pay(4, 1), brief))
+	if open != 5 || paying != 1 || r.Owed() != 3 || r.OwedUnpaying() != 2 {
+		t.Errorf("%d are open and %d paying; %d are owed and %d unpaying", open, paying, r.Owed(), r.OwedUnpaying())
+	}
+}
+
+func TestTheNewestOrphansAreShelved(t *testing.T) {
+	r, newest := newRig(t, roomy), orphanOf(run(2, 1, 3)...)
+	r.Pool.Reinclude(0, orphanOf(run(1, 1, 3)...), newest)
+	if gone, kept := r.Shelve(0, 5); !slices.Equal(gone, []chain.Hash{newest.ID}) || kept != 3 || r.OwedBlocked() != 3 {
+		t.Errorf("%d orphans went, and %d payments are kept", len(gone), kept)
+	}
+}
+
 func TestOnlyExactCopiesOfOwedPaymentsGoUnchecked(t *testing.T) {
 	r := newRig(t, roomy)
 	owed := run(1, 0, 4)

@@ -1,0 +1,19 @@
+# Payments that paid no fee held others up, and filled memory
+
+**Found by** a model, by reading, while it mended [the reserve](rival-enters-past-the-reserve.md).
+
+**How it showed.** A hostile old set certified payments from keys with no account. After two minutes a node still held all other payments back, and kept over 13 million that could never enter.
+
+**Cause.** Every payment that was read and not settled bought 50 µs of the hold, and stayed in the pool until it expired. By reading, overdrafts and payments about to expire bought time as cheaply, and full batches of overdrafts left no room for others even with no hold.
+
+**Fix.** Only a payment that is ready, that its sender's own balance covers and that has 10 s left buys time freely. Any other takes the capped credit, as a settled one does. Once the hold is over, a node rests for 2 s between large readings of those. It keeps 524,288 blocked payments, shelves the newest orphans beyond that, and reads them again later.
+
+| Weighed for memory | Why not |
+|---|---|
+| Stop reading at the limit | Ready payments in later orphans would wait until they expired. |
+| Keep only a hash of each | It is smaller, but as unbounded. |
+| Shelve senders with no account first | One real account with a gap in its nonces makes as many. |
+
+**Cost.** Nothing guards a shelved payment's nonce until it is read again. No bounded memory can tell the rivals of any number of payments from all others, so some limit must exist. The rival needs the payment's own sender to fill the gap before it. If the missing orphan fills the gap, or half of the kept payments are freed, the shelf is read at once. On a chain with no fee, valid payments are still free.
+
+**Tests.** `TestPaymentsThatCanNeverEnterBuyNoTimeAndFillNoMemory` replaces the open test. `TestPaymentsThatFailLeaveBatchesToOthers`, `TestShelvedOrphansAreReadAgain`. `TestOpenASenderCanRivalItsOwnShelvedPayment` demands that 580,000 blocked payments all come back, and shows the cost.
