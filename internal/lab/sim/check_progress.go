@@ -199,7 +199,7 @@ func (w *world) keepProbing() (stop func()) {
 		w.after(probeEvery, again)
 		accounts := w.model.batch(w.model.head().Tip.ID).accounts
 		account := func(sender int) chain.Account { return accounts[w.wallets.keys[sender].Public()] }
-		if probe != nil && probe.Nonce == account(probe.sender).Nonce && probe.holder != nil && probe.holder.alive() && probe.holder.pool.Holds(probe.id) {
+		if probe != nil && probe.Nonce == account(probe.sender).Nonce && probe.holder != nil && probe.holder.alive() && probe.holder.pool.Holds(&probe.Payment, probe.id) {
 			return
 		}
 		richest := 0

@@ -82,7 +82,7 @@ func (m *model) waiting(pay *payment) bool {
 		return false
 	}
 	if m.nonceWasUsed(pay) || m.givenUp(pay) {
-		return pay.holder.pool.Holds(pay.id)
+		return pay.holder.pool.Holds(&pay.Payment, pay.id)
 	}
 	return true
 }

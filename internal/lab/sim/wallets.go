@@ -142,8 +142,9 @@ func (p *process) post(pay *payment) (taken bool) {
 	if p == nil {
 		return false
 	}
-	checked, err := p.pool.Screen(p.localTime(), &pay.Payment, pay.id)
-	if err != nil {
+	var refusal [1]error
+	checked := p.pool.Screen(p.localTime(), ledger.LotOf(&pay.Payment, pay.id), refusal[:])[0]
+	if refusal[0] != nil {
 		return false
 	}
 	cost := p.w.plan.signatureTime

@@ -69,7 +69,7 @@ func BenchmarkNewPayments(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
-				c.History.ForgetPending(func(chain.Hash) bool { return false })
+				c.History.ForgetPending(func(*chain.Payment, chain.Hash) bool { return false })
 				n := newTestNode(b, func(cfg *Config) {
 					cfg.Genesis, cfg.Store, cfg.History, cfg.Verifier, cfg.Limits.PostsPerSecond = c.Genesis, c.Store, c.History, trusting{}, 1<<30
 					cfg.Pool = pool.New(c.ChainID, c.Store, 1<<19, time.Second)

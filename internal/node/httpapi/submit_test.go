@@ -15,6 +15,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/keys"
 )
@@ -189,11 +190,12 @@ func TestAGivenUpPaymentThatIsRefusedAgainIsNotCalledPending(t *testing.T) {
 	n := newTestNode(t)
 	p := n.Pay(0, 1, 1, 0)
 	id := p.ID(n.Genesis.ChainID())
-	if _, err := n.server.admit(&p, id, func() error { return nil }); err != nil {
+	if _, err := n.History.Admit(&p, id, func() error { return nil }); err != nil {
 		t.Fatal(err)
 	}
-	if got, err := n.server.admit(&p, id, func() error { return &pool.Refusal{} }); !errors.Is(err, pool.ErrFull) {
-		t.Errorf("got %+v, %v", got, err)
+	n.server.Pool.Pause(true)
+	if got := n.server.admit(n.server.Now(), ledger.LotOf(&p, id))[0]; !errors.Is(got.Err, pool.ErrFull) {
+		t.Errorf("got %+v", got)
 	}
 }
 
@@ -212,7 +214,7 @@ func TestAPaymentThatACarryMayBringBackIsNotYetGivenUp(t *testing.T) {
 	n := newTestNode(t)
 	p := n.Pay(0, 1, 1, 0)
 	id := p.ID(n.Genesis.ChainID())
-	if _, err := n.server.admit(&p, id, func() error { return nil }); err != nil {
+	if _, err := n.History.Admit(&p, id, func() error { return nil }); err != nil {
 		t.Fatal(err)
 	}
 	n.Reset()

@@ -36,7 +36,7 @@ func (s *server) sampleWaits(seen waiting, now chain.Time) {
 	for id, since := range seen {
 		p, pending := s.History.Remembered(id)
 		// What the pool has given up is still pending, but is no sign of the present.
-		if !pending || !s.couldPay(&p, now) || !s.Pool.Holds(id) {
+		if !pending || !s.couldPay(&p, now) || !s.Pool.Holds(&p, id) {
 			delete(seen, id)
 		} else if _, exists, _ := s.Store.Head(p.To); exists {
 			longest = max(longest, now.Sub(since))

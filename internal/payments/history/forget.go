@@ -1,15 +1,21 @@
 package history
 
 import (
-	"maps"
+	"slices"
 
 	"harbor.example/kestrel/chain"
 )
 
 // ForgetPending makes room by forgetting the pending payments that keep rejects. A payment
-// that the pool has let go would otherwise take up a place until it expired.
-func (h *History) ForgetPending(keep func(id chain.Hash) bool) {
-	h.pending.mu.Lock()
-	defer h.pending.mu.Unlock()
-	maps.DeleteFunc(h.pending.byID, func(id chain.Hash, p held) bool { return !p.closed && !keep(id) })
+// that the pool has let go would otherwise take up a place until it expired. They lack their signatures.
+func (h *History) ForgetPending(keep func(p *chain.Payment, id chain.Hash) bool) {
+	t := &h.pending
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var payment chain.Payment
+	for _, p := range slices.Collect(t.byID.All()) {
+		if payment = p.payment(); !p.closed && !keep(&payment, p.id) {
+			t.byID.Delete(p.id)
+		}
+	}
 }

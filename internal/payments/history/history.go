@@ -36,6 +36,7 @@ type Store interface {
 	Head(address chain.Key) (chain.Account, bool, chain.BatchRef)
 	Final(address chain.Key) (chain.Account, bool, chain.BatchRef)
 	HeadStandings(n int, payment func(i int) *chain.Payment) []ledger.Standing
+	HeadStandingsAt([]chain.Payment) ([]ledger.Standing, chain.BatchRef)
 	FinalStandings(n int, payment func(i int) *chain.Payment) []ledger.Standing
 	FinalFloor() uint64
 	RulesOf(chain.BatchRef) chain.LedgerRules
@@ -115,7 +116,7 @@ type Chain struct {
 func Open(cfg Config) (*History, error) {
 	h := &History{store: cfg.Store, dir: cfg.Dir, chainID: cfg.Genesis.ChainID(), session: cfg.Session, now: cfg.Now, firstHiddenRun: lastRun}
 	h.inbox.wake = make(chan struct{}, 1)
-	h.pending.byID = map[chain.Hash]held{}
+	h.pending = newPending()
 	if h.now == nil {
 		h.now = func() chain.Time { return 0 }
 	}

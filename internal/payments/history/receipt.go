@@ -78,7 +78,16 @@ func (w *Watch) lookUp() (Record, error) {
 	if p, ok := h.pending.get(w.id); ok {
 		return h.fate(Record{Receipt: chain.Receipt{ID: w.id, Status: chain.StatusPending}, Payment: p})
 	}
-	if w.absent && w.searched == h.index.added {
+	return w.search()
+}
+
+// isAbsent reports that the payment is known to be in no indexed batch. It needs the lock.
+func (w *Watch) isAbsent() bool { return w.absent && w.searched == w.h.index.added }
+
+// search looks in the index.
+func (w *Watch) search() (Record, error) {
+	h := w.h
+	if w.isAbsent() {
 		return Record{}, ErrUnknown
 	}
 	var found Record

@@ -15,20 +15,10 @@ type reach struct {
 	orphanExpiry uint64
 }
 
-// watchNew starts to watch a client's payment, from the oldest run that could hold it. No
+// watchNew starts to watch clients' payments, each from the oldest run that could hold it. No
 // run could hold a new one, even in the midst of a reset, so taking payments searches nothing.
-func (h *History) watchNew(p *chain.Payment, id chain.Hash) Watch {
-	w := Watch{h: h, id: id}
-	account, _, at := h.store.Head(p.From)
-	unused := p.Nonce >= account.Nonce
-	if p.Kind().NamesOrder() {
-		unused = !h.store.HeadStandings(1, func(int) *chain.Payment { return p })[0].Closed()
-		_, _, still := h.store.Head(p.From)
-		unused = unused && still == at
-	}
-	if !unused {
-		return w
-	}
+func (h *History) watchNew(payments []chain.Payment, watches []Watch) {
+	standings, at := h.store.HeadStandingsAt(payments)
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	r := h.lastReach.Load()
@@ -36,14 +26,19 @@ func (h *History) watchNew(p *chain.Payment, id chain.Hash) Watch {
 		r = h.reachAfter(at)
 		h.lastReach.Store(r)
 	}
-	w.fromRun = min(r.laterRun, h.firstHiddenRun)
-	if p.Expiry() <= r.orphanExpiry {
-		w.fromRun = min(w.fromRun, r.orphanRun)
+	for i, standing := range standings {
+		if standing.Closed() {
+			continue
+		}
+		w := &watches[i]
+		w.fromRun = min(r.laterRun, h.firstHiddenRun)
+		if payments[i].Expiry() <= r.orphanExpiry {
+			w.fromRun = min(w.fromRun, r.orphanRun)
+		}
+		if w.fromRun == lastRun {
+			w.foundNothing()
+		}
 	}
-	if w.fromRun == lastRun {
-		w.foundNothing()
-	}
-	return w
 }
 
 // reachAfter needs the lock.

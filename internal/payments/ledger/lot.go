@@ -21,6 +21,11 @@ func NewLot(chainID chain.Hash, payments []chain.Payment, places []Places) Lot {
 	return lot
 }
 
+// LotOf returns a lot of one payment.
+func LotOf(payment *chain.Payment, id chain.Hash) Lot {
+	return Lot{Payments: []chain.Payment{*payment}, IDs: []chain.Hash{id}}
+}
+
 // Len returns the number of payments.
 func (l Lot) Len() int { return len(l.Payments) }
 

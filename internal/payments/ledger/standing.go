@@ -127,12 +127,24 @@ func (s *State) Standings(n int, payment func(i int) *chain.Payment) []Standing 
 	return standings
 }
 
-func (s *State) readStandings(payments []*chain.Payment, into []Standing) {
+// StandingsAtOnce is how many payments StandingsAt takes.
+const StandingsAtOnce = window / 2
+
+// StandingsAt is Standings with no Apply midway. It also returns the batch after which they were so.
+func (s *State) StandingsAt(payments []chain.Payment) ([]Standing, chain.BatchRef) {
+	var each [StandingsAtOnce]*chain.Payment
+	for i := range payments {
+		each[i] = &payments[i]
+	}
+	standings := make([]Standing, len(payments))
+	return standings, s.readStandings(each[:len(payments)], standings)
+}
+
+func (s *State) readStandings(payments []*chain.Payment, into []Standing) (at chain.BatchRef) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.standIn != nil {
-		s.standIn.readStandings(payments, into)
-		return
+		return s.standIn.readStandings(payments, into)
 	}
 	var senders [window]chain.Key
 	var indexes [window]int
@@ -150,6 +162,7 @@ func (s *State) readStandings(payments []*chain.Payment, into []Standing) {
 			into[i] = orders.standing(i, p, accounts[i], uint32(index))
 		}
 	}
+	return s.at
 }
 
 // Orders returns the state's table. It is safe for anyone.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 // ErrFull means that there is no room for a payment now. It may be sent again.
@@ -39,23 +40,35 @@ func horizon(waiting, limit int) uint64 {
 }
 
 // Full reports that Submit would refuse nearly any payment.
-func (p *Pool) Full() bool { return p.stats.Load().Posted >= p.limit }
+func (p *Pool) Full() bool {
+	stats := p.Stats()
+	return stats.Posted >= stats.Room
+}
 
-// Screen spares a crowded node the check of a signature, since it is mostly sent what it must refuse or has already.
-// It returns the *Refusal that Submit would, or reports that this very payment has been checked.
-func (p *Pool) Screen(now chain.Time, payment *chain.Payment, id chain.Hash) (checked bool, err error) {
-	if p.Stats().Waiting < p.limit/2 && !p.Paused() {
-		return false, nil
+// Screen spares a crowded node the checks of signatures, since it is mostly sent what it must refuse or has already.
+// It gives a payment the *Refusal that SubmitLot would, or reports that this very one has been checked.
+// It skips those that have a refusal already.
+func (p *Pool) Screen(now chain.Time, lot ledger.Lot, refusals []error) (checked []bool) {
+	checked = make([]bool, lot.Len())
+	if stats := p.Stats(); stats.Waiting < stats.Room/2 && !p.Paused() {
+		return checked
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if isOrder(payment) {
-		return p.screenOrder(payment, id)
-	}
+	p.visit(lot, func(i int, its prospect) {
+		switch payment := &lot.Payments[i]; {
+		case refusals[i] != nil:
+		case isOrder(payment):
+			checked[i], refusals[i] = p.screenOrder(payment, lot.IDs[i], its)
+		default:
+			checked[i], refusals[i] = p.screenByNonce(now, payment, lot.IDs[i], orEmpty(its.Account))
+		}
+	})
+	return checked
+}
+
+func (p *Pool) screenByNonce(now chain.Time, payment *chain.Payment, id chain.Hash, account chain.Account) (checked bool, err error) {
 	if e := p.holding(payment, id); e != nil {
 		return e.Signature == payment.Signature, nil // a payment's ID leaves its signature out
 	}
-	account, _, _ := p.head.Head(payment.From)
 	if payment.Nonce < account.Nonce {
 		return false, nil
 	}
@@ -63,12 +76,12 @@ func (p *Pool) Screen(now chain.Time, payment *chain.Payment, id chain.Hash) (ch
 }
 
 func (p *Pool) refuse(now chain.Time, payment *chain.Payment, next uint64) error {
-	top := p.senders[payment.From].at(payment.Nonce)
+	top := p.senders.Get(payment.From).at(payment.Nonce)
 	hasRoom := (top.isCancelledBy(payment) && top.posted) || payment.Nonce-next < horizon(p.counts.Posted, p.limit)
 	if hasRoom && p.takesRival(now, top, payment) && !p.Paused() {
 		return nil
 	}
-	if s := p.senders[payment.From]; s != nil {
+	if s := p.senders.Get(payment.From); s != nil {
 		next = max(next, s.gap)
 	}
 	return &Refusal{SendFirst: min(next, payment.Nonce), RetryAfter: p.retryAfter()}
@@ -77,7 +90,10 @@ func (p *Pool) refuse(now chain.Time, payment *chain.Payment, next uint64) error
 func (p *Pool) retryAfter() time.Duration { return min(max(p.handovers.wait/2, Patience/4), Patience) }
 
 func (p *Pool) holding(payment *chain.Payment, id chain.Hash) *entry {
-	return p.senders[payment.From].at(payment.Nonce).find(id)
+	if isOrder(payment) {
+		return p.orders.bySlot.Get(slotOf(payment)).find(id)
+	}
+	return p.senders.Get(payment.From).at(payment.Nonce).find(id)
 }
 
 // find looks at an entry and those beneath it.
@@ -88,15 +104,28 @@ func (e *entry) find(id chain.Hash) *entry {
 	return e
 }
 
-// Submit keeps a client's payment until its nonce is used, it expires, a void cancels it, or the node gives it up.
-// The only error is a *Refusal.
+// SubmitLot keeps each of some clients' payments until its nonce is used, it expires, a void cancels it, or the node gives it up.
+// It skips those that have a refusal already, and gives a *Refusal to those that it has no room for.
+func (p *Pool) SubmitLot(now chain.Time, lot ledger.Lot, refusals []error) {
+	p.visit(lot, func(i int, its prospect) {
+		switch payment := &lot.Payments[i]; {
+		case refusals[i] != nil:
+		case isOrder(payment):
+			refusals[i] = p.submitOrder(now, payment, lot.IDs[i], its)
+		default:
+			refusals[i] = p.submitByNonce(now, payment, lot.IDs[i], orEmpty(its.Account))
+		}
+	})
+}
+
+// Submit is SubmitLot for one payment.
 func (p *Pool) Submit(now chain.Time, payment *chain.Payment, id chain.Hash) error {
-	p.mu.Lock()
-	defer p.unlock()
-	if isOrder(payment) {
-		return p.submitOrder(now, payment, id)
-	}
-	account, _, _ := p.head.Head(payment.From)
+	var refusal [1]error
+	p.SubmitLot(now, ledger.LotOf(payment, id), refusal[:])
+	return refusal[0]
+}
+
+func (p *Pool) submitByNonce(now chain.Time, payment *chain.Payment, id chain.Hash, account chain.Account) error {
 	if payment.Nonce < account.Nonce || p.expired(payment, now) {
 		return nil
 	}
@@ -105,7 +134,7 @@ func (p *Pool) Submit(now chain.Time, payment *chain.Payment, id chain.Hash) err
 		if err := p.refuse(now, payment, account.Nonce); err != nil {
 			return err
 		}
-		top := p.senders[payment.From].at(payment.Nonce)
+		top := p.senders.Get(payment.From).at(payment.Nonce)
 		if p.outranks(now, top, payment, math.MaxInt64) {
 			p.replaced++
 			return nil
@@ -135,11 +164,11 @@ func (p *Pool) answerFor(now chain.Time, e *entry) {
 }
 
 // Holds reports whether a client's payment is still waiting here.
-func (p *Pool) Holds(id chain.Hash) bool {
+func (p *Pool) Holds(payment *chain.Payment, id chain.Hash) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	_, held := p.posted[id]
-	return held
+	e := p.holding(payment, id)
+	return e != nil && e.posted
 }
 
 // Why returns what holds up a payment that a client posted here, or "" if only its turn or an earlier nonce does.
@@ -149,7 +178,7 @@ func (p *Pool) Why(now chain.Time, payment *chain.Payment, id chain.Hash) chain.
 	}
 	p.mu.Lock()
 	account, _, _ := p.head.Head(payment.From)
-	top := p.senders[payment.From].at(payment.Nonce)
+	top := p.senders.Get(payment.From).at(payment.Nonce)
 	held := top.find(id) != nil
 	cancelled := !held && top != nil && top.IsVoid()
 	p.mu.Unlock()

@@ -34,7 +34,7 @@ func TestACrowdedQueueKnowsOnlyExactCopiesAsChecked(t *testing.T) {
 	forged := held[0]
 	forged.Signature[0]++
 	for p, want := range map[chain.Payment]bool{held[0]: true, forged: false, rival(held[0]): false, pay(1, 0): false} {
-		if checked, err := r.Screen(0, &p, p.ID(chain.Hash{})); checked != want || err != nil {
+		if checked, err := r.screen(p); checked != want || err != nil {
 			t.Errorf("nonce %d: checked is %t, with %v", p.Nonce, checked, err)
 		}
 	}
@@ -76,7 +76,7 @@ func TestAPausedPoolTakesNothing(t *testing.T) {
 	r := newRig(t, roomy)
 	r.Pause(true)
 	p := pay(1, 0)
-	if _, err := r.Screen(0, &p, p.ID(chain.Hash{})); err == nil || r.post(0, p) == nil {
+	if _, err := r.screen(p); err == nil || r.post(0, p) == nil {
 		t.Error("it took a payment")
 	}
 }
@@ -123,8 +123,8 @@ func TestRandomTrafficAllCommitsAndLeavesNothingBehind(t *testing.T) {
 			step(false)
 		}
 		s := r.Stats()
-		if s.Waiting+s.Posted+s.Owned+s.Ready+s.Rationed+s.Offered+len(r.senders)+len(r.all)+len(r.posted) != 0 || r.nonces[key(0)] != each {
-			t.Fatalf("seed %d: %+v, with %d senders", seed, s, len(r.senders))
+		if s.Waiting+s.Posted+s.Owned+s.Ready+s.Rationed+s.Offered+r.senders.Len()+len(r.all)+r.Stats().Posted != 0 || r.nonces[key(0)] != each {
+			t.Fatalf("seed %d: %+v, with %d senders", seed, s, r.senders.Len())
 		}
 	}
 }

@@ -27,23 +27,21 @@ func (p *Pool) Own(now chain.Time, checked ledger.Lot, d Delivery) (freed int) {
 
 // adopt takes the payments that are here already, and the others too if they are checked. It reports which others it has room for.
 func (p *Pool) adopt(now chain.Time, lot ledger.Lot, d Delivery, checked bool) (wanted []bool, freed int) {
-	p.mu.Lock()
-	defer p.unlock()
 	wanted = make([]bool, lot.Len())
 	peer := &holders{key: d.From}
-	for i, its := range p.prospects(lot) {
+	p.visit(lot, func(i int, its prospect) {
 		payment, account := &lot.Payments[i], its.Account
 		if isOrder(payment) {
 			wanted[i] = !d.Notice && p.adoptOrder(now, payment, lot.IDs[i], its, checked)
 			if wanted[i] && checked {
 				freed++
 			}
-			continue
+			return
 		}
 		if account.Nonce == ledger.NoAccount || payment.Nonce < account.Nonce || !p.timely(payment, now) {
-			continue
+			return
 		}
-		e := p.senders[payment.From].at(payment.Nonce)
+		e := p.senders.Get(payment.From).at(payment.Nonce)
 		switch top := e; {
 		case top != nil && top.id == lot.IDs[i]:
 			e.noteHolder(peer)
@@ -52,10 +50,10 @@ func (p *Pool) adopt(now chain.Time, lot ledger.Lot, d Delivery, checked bool) (
 				p.noteMisled(top, d.From)
 			}
 		case !p.takesRival(now, top, payment) || (!top.isCancelledBy(payment) && payment.Nonce-account.Nonce >= horizon(p.counts.Owned, p.ownerLimit())):
-			continue
+			return
 		case !checked:
 			wanted[i] = true
-			continue
+			return
 		default:
 			e = p.insert(now, payment, lot.IDs[i], account)
 			e.arrived = d.At
@@ -78,7 +76,7 @@ func (p *Pool) adopt(now chain.Time, lot ledger.Lot, d Delivery, checked bool) (
 			e.guards = true
 		}
 		p.settle(e.sender)
-	}
+	})
 	return wanted, freed
 }
 

@@ -11,19 +11,17 @@ import (
 // Anyone can follow, so they get no more than a client's would, and they leave the last quarter of the room to this node's clients.
 func (p *Pool) WantedFromBelow(now chain.Time, sent ledger.Lot) ledger.Lot {
 	sent = sent.Only(func(i int) bool { return sent.Payments[i].CheckForm() == nil })
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	wanted, taken := make([]bool, sent.Len()), p.counts.Posted+p.limit/4
-	for i, its := range p.prospects(sent) {
-		payment := &sent.Payments[i]
-		switch _, held := p.posted[sent.IDs[i]]; {
-		case held || its.Nonce == ledger.NoAccount:
+	wanted := make([]bool, sent.Len())
+	p.visit(sent, func(i int, its prospect) {
+		payment, taken := &sent.Payments[i], p.counts.Posted+p.limit/4
+		switch held := p.holding(payment, sent.IDs[i]); {
+		case (held != nil && held.posted) || its.Nonce == ledger.NoAccount:
 		case isOrder(payment):
 			wanted[i] = p.worthHolding(now, payment, its) && p.hasRoomForOrder(payment, taken, p.limit)
 		case payment.Nonce >= its.Nonce && p.timely(payment, now):
-			wanted[i] = payment.Nonce-its.Nonce < min(horizon(taken, p.limit), uint64(4*p.limit)) || p.senders[payment.From].at(payment.Nonce).isCancelledBy(payment)
+			wanted[i] = payment.Nonce-its.Nonce < min(horizon(taken, p.limit), uint64(4*p.limit)) || p.senders.Get(payment.From).at(payment.Nonce).isCancelledBy(payment)
 		}
-	}
+	})
 	return sent.Only(func(i int) bool { return wanted[i] })
 }
 

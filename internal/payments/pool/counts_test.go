@@ -25,7 +25,7 @@ func (r *rig) checkBooks() {
 		}
 	}
 	var counted Stats
-	posted, ownedAside := 0, 0
+	ownedAside := 0
 	for _, s := range r.all {
 		gap := s.account.Nonce
 		for s.at(gap) != nil {
@@ -43,8 +43,8 @@ func (r *rig) checkBooks() {
 			}
 			for e := top; e != nil; e = e.beneath {
 				counted.Waiting++
-				if e.posted {
-					posted++
+				if r.Holds(&e.Payment, e.id) != e.posted {
+					r.t.Fatalf("Holds is wrong about nonce %d", e.Nonce)
 				}
 				if e.aside {
 					counted.Aside++
@@ -62,7 +62,7 @@ func (r *rig) checkBooks() {
 			}
 		}
 	}
-	if s := r.Stats(); s.Waiting != counted.Waiting || s.Posted != counted.Posted || s.Owned != counted.Owned || s.Aside != counted.Aside || r.ownedAside != ownedAside || len(r.posted) != posted {
+	if s := r.Stats(); s.Waiting != counted.Waiting || s.Posted != counted.Posted || s.Owned != counted.Owned || s.Aside != counted.Aside || r.ownedAside != ownedAside {
 		r.t.Fatalf("it says %+v, and holds %+v", s, counted)
 	}
 }

@@ -29,6 +29,8 @@ type cut struct {
 	most    int
 	spare   int
 	entries []*entry
+	// due is room for dueOrders.
+	due []dueOrder
 	// called is the sender whose turn it is to open an account.
 	called *sender
 }
@@ -36,6 +38,18 @@ type cut struct {
 // Cut returns up to most payments for the run with a number, oldest first. Each follows the ledger's nonce or this
 // node's earlier runs with no gap. spare is the credit that the node can afford to waste.
 func (p *Pool) Cut(now chain.Time, number uint32, most, spare int, shares Shares) (run ledger.Lot) {
+	entries := p.cut(now, number, most, spare, shares)
+	if len(entries) == 0 {
+		return run
+	}
+	run.Payments, run.IDs = make([]chain.Payment, len(entries)), make([]chain.Hash, len(entries))
+	for i, e := range entries { // neither ever changes, so this needs no lock
+		run.Payments[i], run.IDs[i] = e.Payment, e.id
+	}
+	return run
+}
+
+func (p *Pool) cut(now chain.Time, number uint32, most, spare int, shares Shares) []*entry {
 	p.mu.Lock()
 	defer p.unlock()
 	c, saved := &cut{Pool: p, now: now, number: number, most: most, spare: spare}, &p.cuts.saved
@@ -44,31 +58,23 @@ func (p *Pool) Cut(now chain.Time, number uint32, most, spare int, shares Shares
 	c.serve(&p.overdrawn, 1, func() bool { return saved.overdrafts >= 1 })
 	c.serveOpeners()
 	c.serve(&p.ready, sendersAtOnce, func() bool { return true })
-	if len(c.entries) == 0 {
-		return run
+	if len(c.entries) > 0 {
+		p.cuts.byNumber[number] = c.entries
 	}
-	p.cuts.byNumber[number] = c.entries
-	run.Payments, run.IDs = make([]chain.Payment, len(c.entries)), make([]chain.Hash, len(c.entries))
-	for i, e := range c.entries {
-		run.Payments[i], run.IDs[i] = e.Payment, e.id
-	}
-	return run
+	return c.entries
 }
 
 func (c *cut) serve(l *line, atOnce int, affordable func() bool) {
-	for l.Len() > 0 && len(c.entries) < c.most && affordable() {
+	for l.len() > 0 && len(c.entries) < c.most && affordable() {
 		c.takeFromEach(l.take(min(atOnce, c.most-len(c.entries))))
 	}
 }
 
 func (c *cut) serveOpeners() {
 	for c.opening.len() > 0 && len(c.entries) < c.most && c.cuts.saved.openings >= 1 {
-		places, next := c.opening.next(c.now).take(1)
-		if oldest := *c.opening.oldest(); len(oldest) > 0 {
-			next = oldest[0].since
-		}
+		places, _ := c.opening.next(c.now).take(1)
 		c.called = places[0].sender
-		c.takeFromEach(places, next)
+		c.takeFromEach(places, c.opening.oldest().oldest())
 	}
 	c.called = nil
 }
@@ -81,12 +87,13 @@ func (c *cut) takeFromEach(places []*place, by chain.Time) {
 		}
 	}
 	c.refresh(c.now, senders) // another owner may have had them too
+	due := c.dueOrders(places, by)
 	for _, at := range places {
 		if at.orders == nil {
 			c.takeFrom(at.sender, by)
 		} else {
 			at.leaveLine() // another of its payer's queues may have put it back
-			c.takeOrders(at.orders, by)
+			due = c.takeOrders(at.orders, due)
 		}
 		c.settle(at.sender)
 	}
@@ -124,14 +131,14 @@ func (c *cut) afford(e *entry) (lacks chain.Reason) {
 	needs := c.rationFor(&e.Payment, s.unspent())
 	if needs == chain.ReasonOverdraft {
 		earned := s.paid >= ledger.PaidPerOverdraft
-		if !earned && (saved.overdrafts < 1 || !e.precedes(c.overdrawn)) {
+		if !earned && (saved.overdrafts < 1 || !e.precedes(&c.overdrawn)) {
 			return needs
 		}
 		c.ration(s, &saved.overdrafts)
 		return ""
 	}
 	if needs == chain.ReasonNewAccount {
-		if saved.openings < 1 || (s != c.called && !e.precedes(*c.opening.oldest())) {
+		if saved.openings < 1 || (s != c.called && !e.precedes(c.opening.oldest())) {
 			return needs
 		}
 		c.ration(s, &saved.openings)
@@ -146,7 +153,7 @@ func (c *cut) afford(e *entry) (lacks chain.Reason) {
 // needySince puts a sender that has just had a ration at the back, or one long chain would take them all.
 func (e *entry) needySince() chain.Time { return max(e.arrived, e.sender.rationedAt) }
 
-func (e *entry) precedes(l line) bool { return len(l) == 0 || e.needySince() <= l[0].since }
+func (e *entry) precedes(l *line) bool { return e.needySince() <= l.oldest() }
 
 // ration spends one on a sender that has its turn.
 func (c *cut) ration(s *sender, saved *float64) {
@@ -158,12 +165,12 @@ func (c *cut) ration(s *sender, saved *float64) {
 func (p *Pool) Recall(now chain.Time, number uint32) {
 	p.mu.Lock()
 	defer p.unlock()
-	var left []*entry
+	var left, orders []*entry
 	var senders []*sender
 	for _, e := range p.cuts.byNumber[number] {
 		if isOrder(&e.Payment) {
 			if e.run == number {
-				p.recallOrder(now, e)
+				orders = append(orders, e)
 			}
 			continue
 		}
@@ -173,6 +180,9 @@ func (p *Pool) Recall(now chain.Time, number uint32) {
 		if e != nil && e.run == number {
 			left, senders = append(left, e), append(senders, e.sender)
 		}
+	}
+	for i, standing := range p.standingsOf(orders) {
+		p.recallOrder(now, orders[i], standing)
 	}
 	delete(p.cuts.byNumber, number)
 	p.cuts.risks.end(number)

@@ -97,7 +97,13 @@ func (r *rig) post(now chain.Time, p chain.Payment) error {
 	return r.Submit(now, &p, p.ID(chain.Hash{}))
 }
 
-func (r *rig) holds(p chain.Payment) bool { return r.Holds(p.ID(chain.Hash{})) }
+func (r *rig) screen(p chain.Payment) (checked bool, err error) {
+	var refusal [1]error
+	checked = r.Screen(0, ledger.LotOf(&p, p.ID(chain.Hash{})), refusal[:])[0]
+	return checked, refusal[0]
+}
+
+func (r *rig) holds(p chain.Payment) bool { return r.Holds(&p, p.ID(chain.Hash{})) }
 
 func (r *rig) why(now chain.Time, p chain.Payment) chain.Reason {
 	return r.Why(now, &p, p.ID(chain.Hash{}))

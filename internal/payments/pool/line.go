@@ -7,55 +7,104 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// A line is a heap of senders' places, with the one whose next payment is oldest first.
-type line []*place
+// A line has senders' places, with the one whose next payment is oldest first. However many stand in it, they
+// came in few milliseconds, so only those are kept in order.
+type line struct {
+	cohorts cohorts
+	bySince map[chain.Time]*cohort
+	places  int
+}
+
+// A cohort is the places of one millisecond, in the order in which they joined.
+type cohort struct {
+	fifo[place, *place]
+	since chain.Time
+	rank  int
+}
 
 // A place is where a sender stands for its nonce payments, or for one queue of its orders.
 type place struct {
+	links[place]
 	sender *sender
 	// orders is nil for nonce payments.
 	orders *orderQueue
 	// line is nil while it is in none.
 	line  *line
-	rank  int
 	since chain.Time
 }
 
-func (l line) Len() int           { return len(l) }
-func (l line) Less(i, j int) bool { return l[i].since < l[j].since }
+func (l *line) len() int { return l.places }
 
-func (l line) Swap(i, j int) {
-	l[i], l[j] = l[j], l[i]
-	l[i].rank, l[j].rank = i, j
+// first returns nil if the line is empty.
+func (l *line) first() *place {
+	if l.places == 0 {
+		return nil
+	}
+	return l.cohorts[0].first
 }
 
-func (l *line) Push(at any) { *l = append(*l, at.(*place)) }
-
-func (l *line) Pop() any {
-	last := len(*l) - 1
-	at := (*l)[last]
-	(*l)[last], *l, at.line = nil, (*l)[:last], nil
-	return at
+// oldest returns when the payment of the first place came, or the end of time.
+func (l *line) oldest() chain.Time {
+	if l.places == 0 {
+		return math.MaxInt64
+	}
+	return l.cohorts[0].since
 }
 
 func (l *line) join(at *place, since chain.Time) {
-	at.line, at.rank, at.since = l, len(*l), since
-	heap.Push(l, at)
+	its := l.bySince[since]
+	if its == nil {
+		if l.bySince == nil {
+			l.bySince = map[chain.Time]*cohort{}
+		}
+		its = &cohort{since: since, rank: len(l.cohorts)}
+		l.bySince[since] = its
+		heap.Push(&l.cohorts, its)
+	}
+	its.pushBack(at)
+	at.line, at.since = l, since
+	l.places++
 }
 
 func (at *place) leaveLine() {
-	if at.line != nil {
-		heap.Remove(at.line, at.rank)
+	l := at.line
+	if l == nil {
+		return
+	}
+	its := l.bySince[at.since]
+	its.remove(at)
+	at.line = nil
+	l.places--
+	if its.first == nil {
+		heap.Remove(&l.cohorts, its.rank)
+		delete(l.bySince, its.since)
 	}
 }
 
 // take removes up to n of the oldest places, and returns when the payment of the one after them came.
 func (l *line) take(n int) (places []*place, next chain.Time) {
-	for len(*l) > 0 && len(places) < n {
-		places = append(places, heap.Pop(l).(*place))
+	places = make([]*place, min(n, l.places))
+	for i := range places {
+		places[i] = l.first()
+		places[i].leaveLine()
 	}
-	if len(*l) == 0 {
-		return places, math.MaxInt64
-	}
-	return places, (*l)[0].since
+	return places, l.oldest()
+}
+
+// cohorts are a heap, with the oldest first.
+type cohorts []*cohort
+
+func (c cohorts) Len() int           { return len(c) }
+func (c cohorts) Less(i, j int) bool { return c[i].since < c[j].since }
+
+func (c cohorts) Swap(i, j int) {
+	c[i], c[j] = c[j], c[i]
+	c[i].rank, c[j].rank = i, j
+}
+
+func (c *cohorts) Push(added any) { *c = append(*c, added.(*cohort)) }
+
+func (c *cohorts) Pop() any {
+	*c = (*c)[:len(*c)-1]
+	return nil
 }

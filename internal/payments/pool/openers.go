@@ -16,7 +16,7 @@ type openers struct {
 
 func (o *openers) len() (count int) {
 	for i := range o.byMeans {
-		count += o.byMeans[i].Len()
+		count += o.byMeans[i].len()
 	}
 	return count
 }
@@ -39,9 +39,9 @@ func (o *openers) next(now chain.Time) *line {
 // best returns an empty line if all are.
 func (o *openers) best(claim func(first *place) float64) *line {
 	best := &o.byMeans[0]
-	for i, l := range &o.byMeans {
-		if len(l) > 0 && (best.Len() == 0 || claim(l[0]) > claim((*best)[0])) {
-			best = &o.byMeans[i]
+	for i := range o.byMeans {
+		if l := &o.byMeans[i]; l.len() > 0 && (best.len() == 0 || claim(l.first()) > claim(best.first())) {
+			best = l
 		}
 	}
 	return best

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/hashtable"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -10,11 +11,15 @@ import (
 
 // orders has one payment for each order that waits here, whichever signings of it have come.
 type orders struct {
-	bySlot map[slot]*entry
+	bySlot *hashtable.Table[slot, entry]
 	// payers are kept apart from the senders of nonce payments, since a key that is about to convert is both.
-	payers map[chain.Key]*sender
+	payers *hashtable.Table[chain.Key, sender]
 	sweep  orderSweep
 	waste  orderWaste
+}
+
+func newOrders() orders {
+	return orders{bySlot: hashtable.New(func(e *entry) slot { return slotOf(&e.Payment) }), payers: newSenders()}
 }
 
 // A payer is what a sender of orders has beside its account.
@@ -50,7 +55,7 @@ func (e *entry) ahead() uint64 {
 // Voids and stops are counted apart and have a further quarter of the room, so a backlog keeps none out.
 func (p *Pool) hasRoomForOrder(payment *chain.Payment, waiting, limit int) bool {
 	var has payer
-	if s := p.orders.payers[payment.From]; s != nil {
+	if s := p.orders.payers.Get(payment.From); s != nil {
 		has.came, has.left, has.cancels = s.payer.came, s.payer.left, s.payer.cancels
 	}
 	if isCancel(payment) {
@@ -73,7 +78,7 @@ func (p *Pool) yields(now chain.Time, held *entry, rival *chain.Payment) bool {
 
 // standIn returns the entry that is on its way in a payment's place, or nil if the payment must go itself.
 func (p *Pool) standIn(now chain.Time, payment *chain.Payment, id chain.Hash) *entry {
-	held := p.orders.bySlot[slotOf(payment)]
+	held := p.orders.bySlot.Get(slotOf(payment))
 	if held == nil || (held.id != id && p.yields(now, held, payment)) {
 		return nil
 	}
@@ -82,10 +87,10 @@ func (p *Pool) standIn(now chain.Time, payment *chain.Payment, id chain.Hash) *e
 
 // insertOrder adds a payment that has no stand-in. It takes over the duties of the one that yields to it.
 func (p *Pool) insertOrder(now chain.Time, payment *chain.Payment, id chain.Hash, account chain.Account) *entry {
-	s := p.orders.payers[payment.From]
+	s := p.orders.payers.Get(payment.From)
 	if s == nil {
 		s = newPayer(payment.From, account)
-		p.orders.payers[s.key] = s
+		p.orders.payers.Put(s)
 	}
 	e := &entry{Payment: *payment, id: id, sender: s, arrived: now, orderState: orderState{number: s.payer.came, stage: notOwned}}
 	s.payer.came++
@@ -93,7 +98,7 @@ func (p *Pool) insertOrder(now chain.Time, payment *chain.Payment, id chain.Hash
 		s.payer.cancels++
 	}
 	p.count(e, 1)
-	if rival := p.orders.bySlot[slotOf(payment)]; rival != nil {
+	if rival := p.orders.bySlot.Get(slotOf(payment)); rival != nil {
 		if rival.posted {
 			e.outlivedBy = rival.outlivedBy
 			e.standInFor(&rival.Payment)
@@ -105,7 +110,7 @@ func (p *Pool) insertOrder(now chain.Time, payment *chain.Payment, id chain.Hash
 		}
 		p.dropOrder(rival)
 	}
-	p.orders.bySlot[slotOf(payment)] = e
+	p.orders.bySlot.Put(e)
 	p.orders.sweep.coming = append(p.orders.sweep.coming, e)
 	return e
 }
@@ -120,7 +125,7 @@ func (p *Pool) dropOrder(e *entry) {
 	s := e.sender
 	e.moveTo(notOwned)
 	p.forget(e)
-	delete(p.orders.bySlot, slotOf(&e.Payment))
+	p.orders.bySlot.Delete(slotOf(&e.Payment))
 	s.payer.left++
 	if isCancel(&e.Payment) {
 		s.payer.cancels--
@@ -129,25 +134,25 @@ func (p *Pool) dropOrder(e *entry) {
 }
 
 func (p *Pool) refuseOrder(payment *chain.Payment) error {
-	held := p.orders.bySlot[slotOf(payment)]
+	held := p.orders.bySlot.Get(slotOf(payment))
 	if p.Paused() || ((held == nil || !held.posted) && !p.hasRoomForOrder(payment, p.counts.Posted, p.limit)) {
 		return &Refusal{RetryAfter: p.retryAfter()}
 	}
 	return nil
 }
 
-func (p *Pool) screenOrder(payment *chain.Payment, id chain.Hash) (checked bool, err error) {
-	if held := p.orders.bySlot[slotOf(payment)]; held != nil && held.id == id {
+func (p *Pool) screenOrder(payment *chain.Payment, id chain.Hash, its prospect) (checked bool, err error) {
+	if held := p.orders.bySlot.Get(slotOf(payment)); held != nil && held.id == id {
 		return held.Signature == payment.Signature, nil
 	}
-	if p.standingOf(payment).Closed() {
+	if its.closed {
 		return false, nil
 	}
 	return false, p.refuseOrder(payment)
 }
 
-func (p *Pool) submitOrder(now chain.Time, payment *chain.Payment, id chain.Hash) error {
-	if p.expired(payment, now) || p.standingOf(payment).Closed() {
+func (p *Pool) submitOrder(now chain.Time, payment *chain.Payment, id chain.Hash, its prospect) error {
+	if p.expired(payment, now) || its.closed {
 		return nil
 	}
 	e := p.standIn(now, payment, id)
@@ -157,8 +162,7 @@ func (p *Pool) submitOrder(now chain.Time, payment *chain.Payment, id chain.Hash
 		}
 	}
 	if e == nil {
-		account, _, _ := p.head.Head(payment.From)
-		e = p.insertOrder(now, payment, id, account)
+		e = p.insertOrder(now, payment, id, orEmpty(its.Account))
 	}
 	e.standInFor(payment)
 	if !e.posted {
@@ -194,7 +198,7 @@ func sinceOf(payment *chain.Payment) chain.Time { return chain.Time(payment.Sinc
 
 func (p *Pool) whyOrder(now chain.Time, payment *chain.Payment) chain.Reason {
 	p.mu.Lock()
-	held := p.orders.bySlot[slotOf(payment)] != nil
+	held := p.orders.bySlot.Get(slotOf(payment)) != nil
 	p.mu.Unlock()
 	switch {
 	case p.expired(payment, now) || p.standingOf(payment).Closed():

@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"container/list"
 	"encoding/binary"
 
 	"harbor.example/kestrel/chain"
@@ -26,8 +25,8 @@ const (
 type orderState struct {
 	// number counts its payer's orders that came before it.
 	number uint64
-	// element is its place in its stage's queue.
-	element *list.Element
+	// links are its place in its stage's queue.
+	links[entry]
 	// outlivedBy counts the clients' signings that it stands in for, and that have a later since. They are lost when it goes.
 	outlivedBy uint32
 	stage      stage
@@ -35,10 +34,8 @@ type orderState struct {
 
 type orderQueue struct {
 	place
-	entries list.List
+	fifo[entry, *entry]
 }
-
-func (q *orderQueue) first() *entry { return q.entries.Front().Value.(*entry) }
 
 func newPayer(key chain.Key, account chain.Account) *sender {
 	s := &sender{key: key, account: account, leastBalance: account.Balance, movedAt: never, payer: &payer{}}
@@ -53,20 +50,20 @@ func newPayer(key chain.Key, account chain.Account) *sender {
 func (e *entry) moveTo(next stage) {
 	s := e.sender
 	if e.stage < inRun {
-		s.payer.queues[e.stage].entries.Remove(e.element)
+		s.payer.queues[e.stage].remove(e)
 	} else if e.stage == inRun {
 		s.payer.inRuns, s.spent = s.payer.inRuns-1, s.spent-e.cost
 		e.run, e.cost = 0, 0
 	}
-	e.stage, e.element = next, nil
+	e.stage = next
 	switch {
 	case next == inRun:
 		s.payer.inRuns, s.spent = s.payer.inRuns+1, s.spent+e.cost
 	case next > inRun:
 	case e.Kind() == chain.KindStop || (isCancel(&e.Payment) && next != cancelling):
-		e.element = s.payer.queues[next].entries.PushFront(e)
+		s.payer.queues[next].pushFront(e)
 	default:
-		e.element = s.payer.queues[next].entries.PushBack(e)
+		s.payer.queues[next].pushBack(e)
 	}
 }
 
@@ -87,54 +84,80 @@ func stageFor(e *entry, needs chain.Reason) stage {
 func (p *Pool) settlePayer(s *sender) {
 	for its := range inRun {
 		switch q := &s.payer.queues[its]; {
-		case q.entries.Len() == 0 || (its == readyToCut && p.orders.waste.restrains(s.payer)):
+		case q.first == nil || (its == readyToCut && p.orders.waste.restrains(s.payer)):
 			q.leaveLine()
 		case q.line != nil:
 		case its == cancelling:
 			p.ready.join(&q.place, never)
 		case its == readyToCut:
-			p.ready.join(&q.place, q.first().arrived)
+			p.ready.join(&q.place, q.first.arrived)
 		case its == needsMoney:
-			p.overdrawn.join(&q.place, q.first().needySince())
+			p.overdrawn.join(&q.place, q.first.needySince())
 		default:
-			p.opening.lineFor(s).join(&q.place, q.first().needySince())
+			p.opening.lineFor(s).join(&q.place, q.first.needySince())
 		}
 	}
-	if s.payer.came == s.payer.left && p.orders.payers[s.key] == s {
-		delete(p.orders.payers, s.key)
+	if s.payer.came == s.payer.left && p.orders.payers.Get(s.key) == s {
+		p.orders.payers.Delete(s.key)
 	}
 }
 
 // mayEnter reports that a batch of the present would take an order, and that no stop here is about to end it.
 func (p *Pool) mayEnter(now chain.Time, e *entry, standing ledger.Standing) bool {
 	stop, isRow := stopSlotOf(&e.Payment)
-	return standing == ledger.Ready && p.timely(&e.Payment, now) && (!isRow || p.orders.bySlot[stop] == nil) && !p.rivalsOwed(&e.Payment)
+	return standing == ledger.Ready && p.timely(&e.Payment, now) && (!isRow || p.orders.bySlot.Get(stop) == nil) && !p.rivalsOwed(&e.Payment)
 }
 
 func (p *Pool) standingsOf(entries []*entry) []ledger.Standing {
+	if len(entries) == 0 {
+		return nil
+	}
 	return p.head.HeadStandings(len(entries), func(i int) *chain.Payment { return &entries[i].Payment })
 }
 
-// takeOrders takes a queue's first order, and those after it that came by some time. One that must wait steps aside.
-func (c *cut) takeOrders(q *orderQueue, by chain.Time) {
-	var due []*entry
-	for at := q.entries.Front(); at != nil && len(due) < min(sendersAtOnce, c.most-len(c.entries)); at = at.Next() {
-		e := at.Value.(*entry)
-		if len(due) > 0 && e.stage != cancelling && (e.arrived > by || e.stage != readyToCut) {
-			break
+// A dueOrder has its turn in a queue.
+type dueOrder struct {
+	*entry
+	queue    *orderQueue
+	standing ledger.Standing
+}
+
+// dueOrders returns the first order of each queue among some places, and those after it that came by some time, as far as the run has room.
+func (c *cut) dueOrders(places []*place, by chain.Time) []dueOrder {
+	due := c.due[:0]
+	for _, at := range places {
+		if at.orders == nil {
+			continue
 		}
-		due = append(due, e)
+		most := min(len(due)+sendersAtOnce, c.most-len(c.entries))
+		for e := at.orders.first; e != nil && len(due) < most; e = e.after {
+			if e != at.orders.first && e.stage != cancelling && (e.arrived > by || e.stage != readyToCut) {
+				break
+			}
+			due = append(due, dueOrder{entry: e, queue: at.orders})
+		}
 	}
-	for i, standing := range c.standingsOf(due) {
-		switch e := due[i]; {
-		case e.stage == readyToCut && c.orders.waste.restrains(e.sender.payer):
-			return
-		case !c.mayEnter(c.now, e, standing) || (c.isFleeting(e) && c.cuts.risks.fleeting >= c.spare):
+	if len(due) > 0 {
+		for i, standing := range c.head.HeadStandings(len(due), func(i int) *chain.Payment { return &due[i].Payment }) {
+			due[i].standing = standing
+		}
+	}
+	c.due = due
+	return due
+}
+
+// takeOrders takes a queue's orders from the front of those that are due, and returns the rest. One that must wait steps aside.
+func (c *cut) takeOrders(q *orderQueue, due []dueOrder) []dueOrder {
+	for ; len(due) > 0 && due[0].queue == q; due = due[1:] {
+		switch e := due[0].entry; {
+		case len(c.entries) == c.most || (e.stage == readyToCut && c.orders.waste.restrains(e.sender.payer)):
+		case !c.mayEnter(c.now, e, due[0].standing) || (c.isFleeting(e) && c.cuts.risks.fleeting >= c.spare):
 			e.moveTo(heldBack)
 		default:
 			c.takeOrder(e)
 		}
 	}
+	return due
 }
 
 func (c *cut) takeOrder(e *entry) {
@@ -152,8 +175,7 @@ func (c *cut) takeOrder(e *entry) {
 }
 
 // recallOrder takes back an order whose run has ended.
-func (p *Pool) recallOrder(now chain.Time, e *entry) {
-	standing := p.standingOf(&e.Payment)
+func (p *Pool) recallOrder(now chain.Time, e *entry, standing ledger.Standing) {
 	if standing.Closed() {
 		p.closeOrder(now, e, standing)
 		return

@@ -41,13 +41,13 @@ func (w *orderWaste) endBlock(now chain.Time) {
 }
 
 // pruneOrders looks at each order once at most. Those that leave don't count as work, or a sweep could fall behind the blocks.
-func (p *Pool) pruneOrders(now chain.Time, crowd crowding) {
+func (p *Pool) pruneOrders(now chain.Time, crowd crowding, most int) {
 	p.mu.Lock()
 	sweep := &p.orders.sweep
 	sweep.block++
 	left := len(sweep.passed) + len(sweep.coming)
 	p.mu.Unlock()
-	for kept := 0; left > 0 && kept < mostSwept; {
+	for kept := 0; left > 0 && kept < most; {
 		looked, stayed := p.sweepOrders(now, min(left, sendersAtOnce), crowd)
 		left, kept = left-looked, kept+stayed
 	}
@@ -66,6 +66,7 @@ func (p *Pool) sweepOrders(now chain.Time, most int, crowd crowding) (looked, st
 	sweep.coming = sweep.coming[looked:]
 	standings := p.standingsOf(entries)
 	accounts := p.head.HeadSenders(len(entries), func(i int) (*chain.Key, ledger.Places) { return &entries[i].From, ledger.Places{} })
+	p.warm(len(entries), func(i int) *chain.Payment { return &entries[i].Payment })
 	for i, e := range entries {
 		p.followPayer(now, e.sender, accounts[i])
 		if standings[i].Closed() || p.expired(&e.Payment, now) {
@@ -79,9 +80,7 @@ func (p *Pool) sweepOrders(now chain.Time, most int, crowd crowding) (looked, st
 }
 
 func (p *Pool) followPayer(now chain.Time, s *sender, account chain.Account) {
-	if account.Nonce == ledger.NoAccount {
-		account = chain.Account{} // a reset has closed it
-	}
+	account = orEmpty(account)
 	if account.Nonce != s.account.Nonce {
 		s.moved, s.movedAt = account.Sent()-min(account.Sent(), s.account.Sent()), now
 	}

@@ -66,8 +66,8 @@ func (r *orderRig) block(payments ...chain.Payment) {
 func (r *orderRig) wantEmpty() {
 	r.t.Helper()
 	p := r.pool
-	if s := p.Stats(); s.Waiting+s.Posted+s.Owned+s.Aside+s.Ready+s.Rationed+len(p.orders.bySlot)+len(p.orders.payers)+len(p.posted) != 0 {
-		r.t.Errorf("it still holds %+v, of %d payers", s, len(p.orders.payers))
+	if s := p.Stats(); s.Waiting+s.Posted+s.Owned+s.Aside+s.Ready+s.Rationed+p.orders.bySlot.Len()+p.orders.payers.Len()+p.Stats().Posted != 0 {
+		r.t.Errorf("it still holds %+v, of %d payers", s, p.orders.payers.Len())
 	}
 }
 

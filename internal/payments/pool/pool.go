@@ -25,6 +25,18 @@ func DefaultLimit(maxBatch int) int {
 	return min(max(1<<15, 8*maxBatch), 1<<18)
 }
 
+// A node through which far more are paid holds what it has lately seen paid in blocksHeld blocks, up to mostRoom. So only
+// one that needs the memory takes it, and payments wait no longer there.
+const (
+	blocksHeld = 4
+	mostRoom   = 3 << 19
+)
+
+// fitRoom takes how many of its clients' payments a block has paid.
+func (p *Pool) fitRoom(paid int) {
+	p.limit = max(p.leastLimit, min(blocksHeld*paid, mostRoom), p.limit-p.limit/16)
+}
+
 // Head reads the ledger's head, which a reset can move back.
 type Head interface {
 	Head(chain.Key) (account chain.Account, exists bool, at chain.BatchRef)
@@ -40,7 +52,6 @@ type Head interface {
 type Pool struct {
 	chainID chain.Hash
 	head    Head
-	limit   int
 
 	// These are read without a lock, so that the deciding loop never waits for the ledger.
 	scarce, paused  atomic.Bool
@@ -61,6 +72,8 @@ type Pool struct {
 	// mu is held while accounts are read too, so that no sender goes back to an older one.
 	mu sync.Mutex
 	queue
+	// limit is the room for clients' payments, which is never below leastLimit.
+	limit, leastLimit int
 	orders    orders
 	handovers handovers
 	notices   notices
@@ -72,15 +85,15 @@ type Pool struct {
 	early  []earlyOrphan
 }
 
-// New returns an empty pool that refuses clients once limit payments wait.
+// New returns an empty pool that refuses clients once limit payments wait, unless blocks take them fast.
 func New(chainID chain.Hash, head Head, limit int, interval time.Duration) *Pool {
-	p := &Pool{chainID: chainID, head: head, limit: limit, queue: newQueue(), cuts: cuts{byNumber: map[uint32][]*entry{}}}
-	p.orders = orders{bySlot: map[slot]*entry{}, payers: map[chain.Key]*sender{}}
+	p := &Pool{chainID: chainID, head: head, limit: limit, leastLimit: limit, queue: newQueue(), cuts: cuts{byNumber: map[uint32][]*entry{}}}
+	p.orders = newOrders()
 	p.cuts.risks.byRun = map[uint32]int{}
 	p.handovers.routes.byName = map[routeName]*route{}
 	p.rules.Store(new(head.HeadRules()))
 	p.SetBlockInterval(interval)
-	p.stats.Store(&Stats{})
+	p.stats.Store(&Stats{Room: limit})
 	p.reserved.Store(&reservations{})
 	p.reservedEarly.Store(newReservations(0))
 	return p
@@ -90,6 +103,8 @@ func New(chainID chain.Hash, head Head, limit int, interval time.Duration) *Pool
 type Stats struct {
 	// Waiting is all payments. Posted came from this node's clients, and Owned are for it to spread. Some are both.
 	Waiting, Posted, Owned int
+	// Room is how many may be Posted.
+	Room int
 	// Aside are stuck, and count as neither. Orders, and the Voids of nonces, may be any of these.
 	Aside, Orders, Voids int
 	// VoidsSum is the same in two pools that hold the same Voids.
@@ -110,8 +125,8 @@ func (p *Pool) Stats() Stats { return *p.stats.Load() }
 
 func (p *Pool) unlock() {
 	s := p.counts
-	s.Ready, s.Rationed = p.ready.Len(), p.overdrawn.Len()+p.opening.len()
-	s.Offered = len(p.handovers.offered)
+	s.Ready, s.Rationed = p.ready.len(), p.overdrawn.len()+p.opening.len()
+	s.Offered, s.Room = len(p.handovers.offered), p.limit
 	p.stats.Store(&s)
 	p.mu.Unlock()
 }

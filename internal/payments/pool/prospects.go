@@ -11,7 +11,7 @@ import (
 type slot struct {
 	from   chain.Key
 	nonce  uint64
-	series uint32
+	series uint64 // with no padding, a slot is hashed in one step
 }
 
 // orderSlots keeps the numbers of orders apart from nonces.
@@ -29,7 +29,7 @@ func slotOf(payment *chain.Payment) slot {
 }
 
 func orderSlot(payer chain.Key, key chain.OrderKey) slot {
-	return slot{payer, orderSlots | key.Number, key.Series}
+	return slot{payer, orderSlots | key.Number, uint64(key.Series)}
 }
 
 // stopSlotOf returns the slot of the stop that would end a payment, if any can.
@@ -77,6 +77,36 @@ func (p *Pool) prospects(lot ledger.Lot) []prospect {
 		}
 	}
 	return all
+}
+
+// orEmpty takes an account that does not exist, as after a reset has closed it, for an empty one.
+func orEmpty(account chain.Account) chain.Account {
+	if account.Nonce == ledger.NoAccount {
+		return chain.Account{}
+	}
+	return account
+}
+
+// visit calls each for a lot's payments in turn, under the lock. It takes them in stretches, whose
+// cache misses overlap, and between which others can have the lock.
+func (p *Pool) visit(lot ledger.Lot, each func(i int, its prospect)) {
+	for from := 0; from < lot.Len(); from += sendersAtOnce {
+		some := ledger.Lot{Payments: lot.Payments[from:min(from+sendersAtOnce, lot.Len())]}
+		p.mu.Lock()
+		p.warm(some.Len(), func(i int) *chain.Payment { return &some.Payments[i] })
+		for i, its := range p.prospects(some) {
+			each(from+i, its)
+		}
+		p.unlock()
+	}
+}
+
+// warm readies the tables for some payments.
+func (p *Pool) warm(n int, payment func(i int) *chain.Payment) {
+	sender := func(i int) chain.Key { return payment(i).From }
+	p.senders.Warm(n, sender)
+	p.orders.payers.Warm(n, sender)
+	p.orders.bySlot.Warm(n, func(i int) slot { return slotOf(payment(i)) })
 }
 
 func (p *Pool) standingOf(payment *chain.Payment) ledger.Standing {

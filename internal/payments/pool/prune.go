@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// mostSwept bounds the senders and payments that one block visits, however many wait.
+	// mostSwept bounds the senders and payments that one block visits in vain, however many wait, unless the room has grown.
 	mostSwept = 1 << 16
 	// sendersAtOnce are read from the ledger together.
 	sendersAtOnce = 256
@@ -24,16 +24,17 @@ func (p *Pool) Prune(now, dated chain.Time) {
 	// So it stays a line, which moves as fast as the plenty allows.
 	p.rationsOpenings.Store(p.Scarce() || p.opening.len() > 0)
 	p.replaced = 0
-	left, crowd := len(p.all), p.crowding()
+	left, crowd, most := len(p.all), p.crowding(), max(mostSwept, p.limit-p.leastLimit)
 	p.mu.Unlock()
-	for work := 0; left > 0 && work < mostSwept; left -= sendersAtOnce {
+	for work := 0; left > 0 && work < most; left -= sendersAtOnce {
 		work += p.sweep(now, min(left, sendersAtOnce), crowd)
 	}
-	p.pruneOrders(now, crowd)
+	p.pruneOrders(now, crowd, most)
 	p.mu.Lock()
 	defer p.unlock()
 	p.giveUpFarthest(now)
 	p.orders.waste.endBlock(now)
+	p.fitRoom(int(p.handovers.count))
 	p.handovers.endBlock(p.hadRoom.Load() || p.counts.Posted == 0)
 }
 
@@ -49,8 +50,9 @@ func (p *Pool) sweep(now chain.Time, count int, crowd crowding) (work int) {
 		p.swept -= len(senders)
 		count -= len(senders)
 		p.refresh(now, senders)
+		p.senders.Warm(len(senders), func(i int) chain.Key { return senders[i].key })
 		for _, s := range slices.Backward(senders) {
-			work += 1 + p.shed(now, s, crowd)
+			work += min(len(s.waiting), 1) + p.shed(now, s, crowd)
 			p.settle(s)
 		}
 	}

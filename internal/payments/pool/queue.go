@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/hashtable"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -17,11 +18,10 @@ const noNonce = math.MaxUint64
 
 // A queue has one payment on its way for each nonce of each sender.
 type queue struct {
-	senders map[chain.Key]*sender
+	senders *hashtable.Table[chain.Key, sender]
 	// all has the senders in no order, and swept is how far Prune has got through them.
 	all    []*sender
 	swept  int
-	posted map[chain.Hash]struct{}
 	// A sender is in one of these lines while the next payment to spread is here.
 	ready, overdrawn line
 	opening          openers
@@ -34,7 +34,11 @@ type queue struct {
 }
 
 func newQueue() queue {
-	return queue{senders: map[chain.Key]*sender{}, posted: map[chain.Hash]struct{}{}}
+	return queue{senders: newSenders()}
+}
+
+func newSenders() *hashtable.Table[chain.Key, sender] {
+	return hashtable.New(func(s *sender) chain.Key { return s.key })
 }
 
 type sender struct {
@@ -64,6 +68,12 @@ type sender struct {
 	place
 	// payer is nil for a sender of nonce payments. Any other uses only the fields about its account and rations.
 	payer *payer
+	// lone is the room in which waiting and tickets begin, since most senders have one payment here.
+	lone struct {
+		chunks  [1][]*entry
+		entries [1]*entry
+		tickets [1]chain.Time
+	}
 }
 
 type entry struct {
@@ -106,15 +116,14 @@ func (s *sender) at(nonce uint64) *entry {
 
 // insert adds a payment whose nonce is unused. It takes the place of a rival.
 func (p *Pool) insert(now chain.Time, payment *chain.Payment, id chain.Hash, account chain.Account) *entry {
-	s := p.senders[payment.From]
-	if s == nil {
-		s = &sender{key: payment.From, account: account, unsent: account.Nonce, gap: account.Nonce, movedAt: never, index: len(p.all)}
-		s.leastBalance, s.sender = account.Balance, s
-		p.senders[s.key], p.all = s, append(p.all, s)
-	}
-	p.follow(now, s, account)
+	s := p.senders.Get(payment.From)
 	e := &entry{Payment: *payment, id: id, sender: s, arrived: now, ticket: now}
 	p.count(e, 1)
+	if s == nil {
+		p.addSender(e, account)
+		return e
+	}
+	p.follow(now, s, account)
 	if rival := s.at(e.Nonce); rival != nil {
 		p.oust(now, rival, e)
 		s.leaveLine()
@@ -126,11 +135,20 @@ func (p *Pool) insert(now chain.Time, payment *chain.Payment, id chain.Hash, acc
 	return e
 }
 
+// addSender starts a sender with its first payment.
+func (p *Pool) addSender(first *entry, account chain.Account) {
+	s := &sender{key: first.From, account: account, unsent: account.Nonce, gap: account.Nonce, movedAt: never, index: len(p.all)}
+	s.leastBalance, s.sender, first.sender = account.Balance, s, s
+	s.lone.entries[0], s.lone.chunks[0] = first, s.lone.entries[:]
+	s.waiting, s.tickets = s.lone.chunks[:], s.lone.tickets[:0]
+	s.closeGaps()
+	p.senders.Put(s)
+	p.all = append(p.all, s)
+}
+
 // follow brings a sender up to its account, and drops the payments whose nonces are used. The caller then calls settle.
 func (p *Pool) follow(now chain.Time, s *sender, account chain.Account) {
-	if account.Nonce == ledger.NoAccount {
-		account = chain.Account{} // a reset has closed it
-	}
+	account = orEmpty(account)
 	if account == s.account {
 		return
 	}
@@ -185,11 +203,11 @@ func (p *Pool) settle(s *sender) {
 		return
 	}
 	s.leaveLine()
-	if len(s.waiting) == 0 && p.senders[s.key] == s {
+	if len(s.waiting) == 0 && s.index < len(p.all) && p.all[s.index] == s {
 		last := p.all[len(p.all)-1]
 		p.all[s.index], last.index = last, s.index
 		p.all = slices.Delete(p.all, len(p.all)-1, len(p.all))
-		delete(p.senders, s.key)
+		p.senders.Delete(s.key)
 	}
 }
 
@@ -254,14 +272,13 @@ func (p *Pool) count(e *entry, sign int) {
 
 func (p *Pool) notePosted(e *entry) {
 	p.count(e, -1)
-	e.posted, e.accepted, p.posted[e.id] = true, true, struct{}{}
+	e.posted, e.accepted = true, true
 	p.count(e, 1)
 }
 
 func (p *Pool) dropPosted(e *entry) {
 	p.count(e, -1)
 	e.posted = false
-	delete(p.posted, e.id)
 	p.count(e, 1)
 }
 

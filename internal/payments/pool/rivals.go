@@ -257,7 +257,7 @@ func (p *Pool) withVoids(at chain.Time, payments []chain.Payment) []*chain.Payme
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i, payment := range chosen {
-		if top := p.senders[payment.From].at(payment.Nonce); top != nil && top.IsVoid() && p.timely(&top.Payment, at) {
+		if top := p.senders.Get(payment.From).at(payment.Nonce); top != nil && top.IsVoid() && p.timely(&top.Payment, at) {
 			chosen[i] = &top.Payment
 		}
 	}

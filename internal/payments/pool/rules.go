@@ -59,7 +59,7 @@ func (p *Pool) reprice() {
 			}
 		}
 	}
-	places, _ := p.overdrawn.take(p.overdrawn.Len())
+	places, _ := p.overdrawn.take(p.overdrawn.len())
 	for _, at := range places {
 		p.settle(at.sender)
 	}

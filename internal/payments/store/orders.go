@@ -10,6 +10,11 @@ func (b *Store) HeadStandings(n int, payment func(i int) *chain.Payment) []ledge
 	return b.head.Load().Standings(n, payment)
 }
 
+// HeadStandingsAt is HeadStandings for up to ledger.StandingsAtOnce payments, all in the state after one batch.
+func (b *Store) HeadStandingsAt(payments []chain.Payment) ([]ledger.Standing, chain.BatchRef) {
+	return b.head.Load().StandingsAt(payments)
+}
+
 // FinalStandings is HeadStandings for the final state, where a closed standing is for good.
 func (b *Store) FinalStandings(n int, payment func(i int) *chain.Payment) []ledger.Standing {
 	return b.readableFinal().Standings(n, payment)

@@ -71,9 +71,7 @@ func (t *Tree) checkPosts() {
 		}
 		forgers := ledger.DropForged(t.cfg.Verifier, lots)
 		for _, lot := range lots {
-			for i := range lot.Payments {
-				_ = t.cfg.Pool.Submit(now, &lot.Payments[i], lot.IDs[i]) // as with no room above
-			}
+			t.cfg.Pool.SubmitLot(now, lot, make([]error, lot.Len())) // a refusal is as with no room above
 		}
 		return func() {
 			t.posts.checking = false

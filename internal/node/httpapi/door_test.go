@@ -14,7 +14,7 @@ func TestPaymentsThatThePoolLetGoDoNotCloseTheNode(t *testing.T) {
 	held, evicted := n.Pay(1, 0, 5, 7), n.Pay(2, 0, 5, 7)
 	decode[chain.Receipt](t, n.post(held))
 	var id chain.Hash
-	for i := range uint64(history.MaxPending - 1) {
+	for i := range uint64(history.PendingRoom - 1) {
 		binary.BigEndian.PutUint64(id[:], i)
 		must.Get(n.server.History.Admit(&evicted, id, func() error { return nil }))
 	}

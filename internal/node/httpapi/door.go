@@ -1,0 +1,105 @@
+package httpapi
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/internal/payments/pool"
+)
+
+// submit works out the outcome of each payment that is not refused already. Each step
+// takes all of them, so that they share its locks and their cache misses overlap.
+func (s *server) submit(payments []chain.Payment, outcomes []api.Outcome) {
+	now, lot, refusals := s.Now(), ledger.NewLot(s.chainID, payments, nil), make([]error, len(payments))
+	for i := range payments {
+		if refusals[i] = checkForm(&payments[i]); outcomes[i].Error != nil {
+			refusals[i] = outcomes[i].Error
+		}
+	}
+	checked := s.Pool.Screen(now, lot, refusals)
+	s.checkSignatures(lot, checked, refusals)
+	answers := s.admit(now, unrefused(lot, refusals))
+	for i, err := range refusals {
+		if err == nil {
+			outcomes[i].Receipt, err, answers = answers[0].Receipt, answers[0].Err, answers[1:]
+		}
+		if err != nil {
+			outcomes[i].Error = s.explainRefusal(&payments[i], lot.IDs[i], err)
+		}
+	}
+	s.settleFromArchive(payments, lot.IDs, outcomes)
+}
+
+func (s *server) checkSignatures(lot ledger.Lot, checked []bool, refusals []error) {
+	unchecked := make([]int, 0, lot.Len())
+	for i := range refusals {
+		if refusals[i] == nil && !checked[i] {
+			unchecked = append(unchecked, i)
+		}
+	}
+	var signatures ledger.Signatures
+	signatures.AddSome(lot, unchecked)
+	for _, forged := range signatures.Forged(s.Verifier) {
+		i := unchecked[forged.Index]
+		refusals[i] = api.Refuse(api.CodeBadSignature,
+			"the signature is not the sender's over the payment's ID, which is %s on chain %s", lot.IDs[i], s.chainID)
+	}
+}
+
+func unrefused(lot ledger.Lot, refusals []error) ledger.Lot {
+	if cmp.Or(refusals...) == nil {
+		return lot
+	}
+	return lot.Only(func(i int) bool { return refusals[i] == nil })
+}
+
+// admit takes payments whose signatures are good.
+func (s *server) admit(now chain.Time, lot ledger.Lot) []history.Answer {
+	admission := s.History.StartAdmission(lot)
+	s.checkPayments(lot, s.Pool.BatchTime(now), admission.Refusals)
+	if slices.Contains(admission.Refusals, nil) {
+		s.Pool.SubmitLot(now, lot, admission.Refusals)
+		s.Wake()
+	}
+	answers := admission.End(s.pendingRoomFor(lot.Len()))
+	for i, refusal := range admission.Refusals {
+		// One that the pool has let go is pending still, so the client must hear if it is refused when it comes again.
+		if answers[i].Err == nil && answers[i].Receipt.Status == chain.StatusPending && errors.Is(refusal, pool.ErrFull) {
+			answers[i] = history.Answer{Err: refusal}
+		}
+	}
+	return answers
+}
+
+// pendingRoomFor returns how many payments may be pending. Those that the pool has let go don't keep new ones out.
+func (s *server) pendingRoomFor(added int) int {
+	room := max(history.PendingRoom, 2*s.Pool.Stats().Room)
+	if s.History.Pending()+added > room {
+		s.sweeps.Do(func() { s.History.ForgetPending(s.Pool.Holds) })
+	}
+	return room
+}
+
+func (s *server) explainRefusal(p *chain.Payment, id chain.Hash, err error) *api.Error {
+	if full, ok := errors.AsType[*pool.Refusal](err); ok {
+		return overloaded(full, p.Kind())
+	}
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		return refusal
+	}
+	return s.explain(about("payment", id, err), "/v1/payments")
+}
+
+// overloaded formats nothing, since a node may refuse most of what it is sent.
+func overloaded(full *pool.Refusal, kind chain.PaymentKind) *api.Error {
+	refusal := &api.Error{Code: api.CodeOverloaded, Message: pool.ErrFull.Error(), RetryAfterMS: full.RetryAfter.Milliseconds()}
+	if kind == chain.KindNonce {
+		refusal.SendFirst = &full.SendFirst
+	}
+	return refusal
+}
