@@ -57,18 +57,45 @@ func TestANewerRivalGoesFirstAndTheOlderComesBackIfThatExpires(t *testing.T) {
 	}
 }
 
-func TestABlockVisitsOnlySoManySendersAndInTimeAll(t *testing.T) {
+func TestABlockVisitsOnlySoManySendersInVainAndInTimeAll(t *testing.T) {
 	const senders = 3 * mostSwept
 	r := newRig(t, roomy)
 	for sender := range senders {
-		r.submit(0, pay(sender, 0))
+		r.submit(0, run(sender, 0, 2)...)
 		r.nonces[key(sender)]++
 	}
 	for left := senders - mostSwept; left >= 0; left -= mostSwept {
 		r.block(1000)
-		if got := r.Stats().Waiting; got != left {
-			t.Fatalf("%d wait, want %d", got, left)
+		if got := r.Stats().Waiting; got != senders+left {
+			t.Fatalf("%d wait, want %d", got, senders+left)
 		}
+	}
+	for sender := range senders {
+		r.nonces[key(sender)]++
+	}
+	if r.block(2000); r.Stats().Waiting != 0 {
+		t.Errorf("%d wait that have paid, so the sweep could fall behind the blocks", r.Stats().Waiting)
+	}
+}
+
+func TestTheRoomFollowsWhatBlocksPay(t *testing.T) {
+	const least = 100
+	r := newRig(t, least)
+	for block := range 3 {
+		var taken []chain.Payment
+		for r.post(0, pay(len(taken), r.nonces[key(len(taken))])) == nil {
+			taken = append(taken, pay(len(taken), r.nonces[key(len(taken))]))
+		}
+		if want := []int{least, least * blocksHeld, least * blocksHeld * blocksHeld}[block]; len(taken) != want {
+			t.Fatalf("it took %d, want %d", len(taken), want)
+		}
+		r.block(0, taken...)
+	}
+	for range 100 {
+		r.block(0)
+	}
+	if got := r.Stats().Room; got != least {
+		t.Errorf("an idle node has room for %d", got)
 	}
 }
 

@@ -10,33 +10,40 @@ import (
 const chunkSize = 512
 
 // byNonce is one sender's entries, by rising nonce, in chunks of which none is empty.
-type byNonce [][]*entry
+type byNonce [][]numbered
+
+// numbered repeats an entry's nonce, so that a search reads no entry.
+type numbered struct {
+	nonce uint64
+	*entry
+}
 
 // search returns where a nonce is, or belongs. The list must not be empty.
 func (l byNonce) search(nonce uint64) (chunk, at int, found bool) {
-	chunk, _ = slices.BinarySearchFunc(l[:len(l)-1], nonce, func(c []*entry, nonce uint64) int { return cmp.Compare(c[len(c)-1].Nonce, nonce) })
-	at, found = slices.BinarySearchFunc(l[chunk], nonce, func(e *entry, nonce uint64) int { return cmp.Compare(e.Nonce, nonce) })
+	chunk, _ = slices.BinarySearchFunc(l[:len(l)-1], nonce, func(c []numbered, nonce uint64) int { return cmp.Compare(c[len(c)-1].nonce, nonce) })
+	at, found = slices.BinarySearchFunc(l[chunk], nonce, func(e numbered, nonce uint64) int { return cmp.Compare(e.nonce, nonce) })
 	return chunk, at, found
 }
 
 func (l byNonce) at(nonce uint64) *entry {
 	if len(l) > 0 {
 		if chunk, at, found := l.search(nonce); found {
-			return l[chunk][at]
+			return l[chunk][at].entry
 		}
 	}
 	return nil
 }
 
-func (l byNonce) first() *entry { return l[0][0] }
+func (l byNonce) first() *entry { return l[0][0].entry }
 
 // put replaces the entry with the same nonce, if there is one.
-func (l *byNonce) put(e *entry) {
+func (l *byNonce) put(added *entry) {
+	e := numbered{added.Nonce, added}
 	if len(*l) == 0 {
 		*l = byNonce{{e}}
 		return
 	}
-	chunk, at, found := l.search(e.Nonce)
+	chunk, at, found := l.search(e.nonce)
 	if found {
 		(*l)[chunk][at] = e
 		return
@@ -57,7 +64,7 @@ func (l byNonce) between(from, to uint64) iter.Seq[*entry] {
 		}
 		for chunk, at, _ := l.search(from); chunk < len(l); chunk, at = chunk+1, 0 {
 			for _, e := range l[chunk][at:] {
-				if e.Nonce >= to || !yield(e) {
+				if e.nonce >= to || !yield(e.entry) {
 					return
 				}
 			}
@@ -81,11 +88,11 @@ func (l *byNonce) dropBelow(nonce uint64) {
 
 // replaceEach keeps what with returns for each entry, unless that is nil.
 func (l *byNonce) replaceEach(with func(*entry) *entry) {
-	var kept []*entry
+	var kept []numbered
 	for _, chunk := range *l {
 		for _, e := range chunk {
-			if top := with(e); top != nil {
-				kept = append(kept, top)
+			if top := with(e.entry); top != nil {
+				kept = append(kept, numbered{e.nonce, top})
 			}
 		}
 	}

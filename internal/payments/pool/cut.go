@@ -57,7 +57,7 @@ func (p *Pool) cut(now chain.Time, number uint32, most, spare int, shares Shares
 	p.orders.waste.spare = spare
 	c.serve(&p.overdrawn, 1, func() bool { return saved.overdrafts >= 1 })
 	c.serveOpeners()
-	c.serve(&p.ready, sendersAtOnce, func() bool { return true })
+	c.serve(&p.ready, stretch, func() bool { return true })
 	if len(c.entries) > 0 {
 		p.cuts.byNumber[number] = c.entries
 	}

@@ -12,10 +12,10 @@ func TestARunWithRoomStopsAtAGap(t *testing.T) {
 func TestASendersNewPaymentWaitsForOthersOlderOnes(t *testing.T) {
 	r := newRig(t, roomy)
 	r.hand(1, pay(0, 0))
-	for sender := range sendersAtOnce {
+	for sender := range stretch {
 		r.hand(2, pay(1+sender, 0))
 	}
 	r.hand(3, pay(0, 1))
-	r.cut(4, sendersAtOnce+1)
+	r.cut(4, stretch+1)
 	expect(t, r.cut(5, roomy), pay(0, 1))
 }

@@ -3,6 +3,7 @@ package pool
 import (
 	"container/heap"
 	"math"
+	"slices"
 
 	"harbor.example/kestrel/chain"
 )
@@ -15,22 +16,22 @@ type line struct {
 	places  int
 }
 
-// A cohort is the places of one millisecond, in the order in which they joined.
+// A cohort is the places of one millisecond, in no order.
 type cohort struct {
-	fifo[place, *place]
-	since chain.Time
-	rank  int
+	places []*place
+	since  chain.Time
+	rank   int
 }
 
 // A place is where a sender stands for its nonce payments, or for one queue of its orders.
 type place struct {
-	links[place]
 	sender *sender
 	// orders is nil for nonce payments.
 	orders *orderQueue
-	// line is nil while it is in none.
-	line  *line
-	since chain.Time
+	// line and cohort are nil while it is in none.
+	line *line
+	*cohort
+	index int
 }
 
 func (l *line) len() int { return l.places }
@@ -40,7 +41,7 @@ func (l *line) first() *place {
 	if l.places == 0 {
 		return nil
 	}
-	return l.cohorts[0].first
+	return l.cohorts[0].places[0]
 }
 
 // oldest returns when the payment of the first place came, or the end of time.
@@ -61,8 +62,7 @@ func (l *line) join(at *place, since chain.Time) {
 		l.bySince[since] = its
 		heap.Push(&l.cohorts, its)
 	}
-	its.pushBack(at)
-	at.line, at.since = l, since
+	at.line, at.cohort, at.index, its.places = l, its, len(its.places), append(its.places, at)
 	l.places++
 }
 
@@ -71,11 +71,12 @@ func (at *place) leaveLine() {
 	if l == nil {
 		return
 	}
-	its := l.bySince[at.since]
-	its.remove(at)
-	at.line = nil
+	its, last := at.cohort, len(at.places)-1
+	its.places[at.index], its.places[last].index = its.places[last], at.index
+	its.places[last], its.places = nil, its.places[:last]
+	at.line, at.cohort = nil, nil
 	l.places--
-	if its.first == nil {
+	if last == 0 {
 		heap.Remove(&l.cohorts, its.rank)
 		delete(l.bySince, its.since)
 	}
@@ -83,10 +84,15 @@ func (at *place) leaveLine() {
 
 // take removes up to n of the oldest places, and returns when the payment of the one after them came.
 func (l *line) take(n int) (places []*place, next chain.Time) {
-	places = make([]*place, min(n, l.places))
-	for i := range places {
-		places[i] = l.first()
-		places[i].leaveLine()
+	places = make([]*place, 0, min(n, l.places))
+	for len(places) < cap(places) {
+		// The first, and then the last ones, since no other place has to move for those.
+		oldest, from := l.cohorts[0].places, len(places)
+		places = append(places, oldest[0])
+		places = append(places, oldest[max(1, len(oldest)-cap(places)+len(places)):]...)
+		for _, at := range slices.Backward(places[from:]) {
+			at.leaveLine()
+		}
 	}
 	return places, l.oldest()
 }

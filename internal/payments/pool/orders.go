@@ -27,7 +27,9 @@ type payer struct {
 	// came counts the orders that it has ever had here, and left those of them that have gone.
 	came, left uint64
 	cancels    uint64
-	queues     [inRun]orderQueue
+	// queues are made as they are needed. Most payers need only one, which is in lone.
+	queues [inRun]*orderQueue
+	lone   orderQueue
 	flight
 	// scout goes from owner to owner for all of its clients' orders that wait for a ration. The rest follow as the payer moves.
 	scout *entry
@@ -54,14 +56,14 @@ func (e *entry) ahead() uint64 {
 // hasRoomForOrder is horizon's rule, with a payer's count in place of a nonce's distance.
 // Voids and stops are counted apart and have a further quarter of the room, so a backlog keeps none out.
 func (p *Pool) hasRoomForOrder(payment *chain.Payment, waiting, limit int) bool {
-	var has payer
+	var waits, cancels uint64
 	if s := p.orders.payers.Get(payment.From); s != nil {
-		has.came, has.left, has.cancels = s.payer.came, s.payer.left, s.payer.cancels
+		waits, cancels = s.payer.came-s.payer.left, s.payer.cancels
 	}
 	if isCancel(payment) {
-		return has.cancels < horizon(waiting, limit+limit/4)
+		return cancels < horizon(waiting, limit+limit/4)
 	}
-	return has.came-has.left < horizon(waiting, limit)
+	return waits < horizon(waiting, limit)
 }
 
 // yields reports that a held payment gives way to another for its order. A void beats a payment, and otherwise the
@@ -89,10 +91,11 @@ func (p *Pool) standIn(now chain.Time, payment *chain.Payment, id chain.Hash) *e
 func (p *Pool) insertOrder(now chain.Time, payment *chain.Payment, id chain.Hash, account chain.Account) *entry {
 	s := p.orders.payers.Get(payment.From)
 	if s == nil {
-		s = newPayer(payment.From, account)
+		s = p.newPayer(payment.From, account)
 		p.orders.payers.Put(s)
 	}
-	e := &entry{Payment: *payment, id: id, sender: s, arrived: now, orderState: orderState{number: s.payer.came, stage: notOwned}}
+	e := p.newEntry(now, payment, id, s)
+	e.number, e.stage = s.payer.came, notOwned
 	s.payer.came++
 	if isCancel(payment) {
 		s.payer.cancels++

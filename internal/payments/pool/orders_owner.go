@@ -25,8 +25,8 @@ const (
 type orderState struct {
 	// number counts its payer's orders that came before it.
 	number uint64
-	// links are its place in its stage's queue.
-	links[entry]
+	// before and after are its neighbours in its stage's queue.
+	before, after *entry
 	// outlivedBy counts the clients' signings that it stands in for, and that have a later since. They are lost when it goes.
 	outlivedBy uint32
 	stage      stage
@@ -34,16 +34,49 @@ type orderState struct {
 
 type orderQueue struct {
 	place
-	fifo[entry, *entry]
+	first, last *entry
 }
 
-func newPayer(key chain.Key, account chain.Account) *sender {
-	s := &sender{key: key, account: account, leastBalance: account.Balance, movedAt: never, payer: &payer{}}
-	for i := range s.payer.queues {
-		q := &s.payer.queues[i]
-		q.sender, q.orders = s, q
+// insert puts an order between two neighbours. nil stands for either end.
+func (q *orderQueue) insert(before, e, after *entry) {
+	q.connect(before, e)
+	q.connect(e, after)
+}
+
+func (q *orderQueue) remove(e *entry) {
+	q.connect(e.before, e.after)
+	e.before, e.after = nil, nil
+}
+
+func (q *orderQueue) connect(before, after *entry) {
+	if before == nil {
+		q.first = after
+	} else {
+		before.after = after
 	}
+	if after == nil {
+		q.last = before
+	} else {
+		after.before = before
+	}
+}
+
+func (p *Pool) newPayer(key chain.Key, account chain.Account) *sender {
+	s := p.newSender(key, account)
+	s.payer = p.stock.payers.take()
 	return s
+}
+
+func (s *sender) queueFor(its stage) *orderQueue {
+	q := s.payer.queues[its]
+	if q == nil {
+		q = &s.payer.lone
+		if q.sender != nil {
+			q = &orderQueue{}
+		}
+		q.sender, q.orders, s.payer.queues[its] = s, q, q
+	}
+	return q
 }
 
 // moveTo changes an order's stage. The caller then calls settle.
@@ -61,9 +94,11 @@ func (e *entry) moveTo(next stage) {
 		s.payer.inRuns, s.spent = s.payer.inRuns+1, s.spent+e.cost
 	case next > inRun:
 	case e.Kind() == chain.KindStop || (isCancel(&e.Payment) && next != cancelling):
-		s.payer.queues[next].pushFront(e)
+		q := s.queueFor(next)
+		q.insert(nil, e, q.first)
 	default:
-		s.payer.queues[next].pushBack(e)
+		q := s.queueFor(next)
+		q.insert(q.last, e, nil)
 	}
 }
 
@@ -83,7 +118,8 @@ func stageFor(e *entry, needs chain.Reason) stage {
 // settlePayer puts a payer's queues in their lines, and forgets a payer that has nothing left.
 func (p *Pool) settlePayer(s *sender) {
 	for its := range inRun {
-		switch q := &s.payer.queues[its]; {
+		switch q := s.payer.queues[its]; {
+		case q == nil:
 		case q.first == nil || (its == readyToCut && p.orders.waste.restrains(s.payer)):
 			q.leaveLine()
 		case q.line != nil:
@@ -124,12 +160,19 @@ type dueOrder struct {
 
 // dueOrders returns the first order of each queue among some places, and those after it that came by some time, as far as the run has room.
 func (c *cut) dueOrders(places []*place, by chain.Time) []dueOrder {
+	firsts := make([]*entry, 0, stretch)
+	for _, at := range places {
+		if at.orders != nil && at.orders.first != nil {
+			firsts = append(firsts, at.orders.first)
+		}
+	}
+	c.warmEntries(firsts)
 	due := c.due[:0]
 	for _, at := range places {
 		if at.orders == nil {
 			continue
 		}
-		most := min(len(due)+sendersAtOnce, c.most-len(c.entries))
+		most := min(len(due)+stretch, c.most-len(c.entries))
 		for e := at.orders.first; e != nil && len(due) < most; e = e.after {
 			if e != at.orders.first && e.stage != cancelling && (e.arrived > by || e.stage != readyToCut) {
 				break

@@ -48,7 +48,7 @@ func (p *Pool) pruneOrders(now chain.Time, crowd crowding, most int) {
 	left := len(sweep.passed) + len(sweep.coming)
 	p.mu.Unlock()
 	for kept := 0; left > 0 && kept < most; {
-		looked, stayed := p.sweepOrders(now, min(left, sendersAtOnce), crowd)
+		looked, stayed := p.sweepOrders(now, min(left, stretch), crowd)
 		left, kept = left-looked, kept+stayed
 	}
 }
@@ -61,12 +61,13 @@ func (p *Pool) sweepOrders(now chain.Time, most int, crowd crowding) (looked, st
 		sweep.passed, sweep.coming = nil, sweep.passed
 	}
 	looked = min(most, len(sweep.coming))
+	p.warmEntries(sweep.coming[:looked])
 	entries := slices.DeleteFunc(slices.Clone(sweep.coming[:looked]), func(e *entry) bool { return e.gone })
 	clear(sweep.coming[:looked])
 	sweep.coming = sweep.coming[looked:]
 	standings := p.standingsOf(entries)
 	accounts := p.head.HeadSenders(len(entries), func(i int) (*chain.Key, ledger.Places) { return &entries[i].From, ledger.Places{} })
-	p.warm(len(entries), func(i int) *chain.Payment { return &entries[i].Payment })
+	p.warmTables(len(entries), func(i int) *chain.Payment { return &entries[i].Payment })
 	for i, e := range entries {
 		p.followPayer(now, e.sender, accounts[i])
 		if standings[i].Closed() || p.expired(&e.Payment, now) {

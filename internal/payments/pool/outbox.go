@@ -41,9 +41,16 @@ func (p *Pool) sendOutbox(now chain.Time, owners Owners) {
 		// The oldest may be junk, so they get only half of the growth.
 		due = p.soonestFirst(now, due, room*growth/2/(growth+o.paid))
 	}
-	for ; len(due) > 0 && o.sent < until; due = due[1:] {
-		due[0].queued = false
-		p.handOn(now, due[0], owners)
+	for i := 0; i < len(due) && o.sent < until; i++ {
+		if i%stretch == 0 {
+			p.unlock() // so that posts need not wait for a whole beat
+			p.mu.Lock()
+			p.warmEntries(due[i:min(i+stretch, len(due))])
+		}
+		if !due[i].gone {
+			due[i].queued = false
+			p.handOn(now, due[i], owners)
+		}
 	}
 	o.entries = slices.DeleteFunc(o.entries, func(e *entry) bool { return !e.queued })
 }

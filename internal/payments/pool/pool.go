@@ -74,11 +74,14 @@ type Pool struct {
 	queue
 	// limit is the room for clients' payments, which is never below leastLimit.
 	limit, leastLimit int
-	orders    orders
-	handovers handovers
-	notices   notices
-	cuts      cuts
-	openings  openings
+	orders            orders
+	handovers         handovers
+	notices           notices
+	cuts              cuts
+	openings          openings
+	// stock is set during a visit, and warmed is what touch has returned.
+	stock  *stock
+	warmed byte
 
 	owedMu sync.Mutex
 	owed   owed

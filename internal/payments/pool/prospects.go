@@ -87,28 +87,6 @@ func orEmpty(account chain.Account) chain.Account {
 	return account
 }
 
-// visit calls each for a lot's payments in turn, under the lock. It takes them in stretches, whose
-// cache misses overlap, and between which others can have the lock.
-func (p *Pool) visit(lot ledger.Lot, each func(i int, its prospect)) {
-	for from := 0; from < lot.Len(); from += sendersAtOnce {
-		some := ledger.Lot{Payments: lot.Payments[from:min(from+sendersAtOnce, lot.Len())]}
-		p.mu.Lock()
-		p.warm(some.Len(), func(i int) *chain.Payment { return &some.Payments[i] })
-		for i, its := range p.prospects(some) {
-			each(from+i, its)
-		}
-		p.unlock()
-	}
-}
-
-// warm readies the tables for some payments.
-func (p *Pool) warm(n int, payment func(i int) *chain.Payment) {
-	sender := func(i int) chain.Key { return payment(i).From }
-	p.senders.Warm(n, sender)
-	p.orders.payers.Warm(n, sender)
-	p.orders.bySlot.Warm(n, func(i int) slot { return slotOf(payment(i)) })
-}
-
 func (p *Pool) standingOf(payment *chain.Payment) ledger.Standing {
 	return p.head.HeadStandings(1, func(int) *chain.Payment { return payment })[0]
 }

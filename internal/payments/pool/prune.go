@@ -6,12 +6,8 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-const (
-	// mostSwept bounds the senders and payments that one block visits in vain, however many wait, unless the room has grown.
-	mostSwept = 1 << 16
-	// sendersAtOnce are read from the ledger together.
-	sendersAtOnce = 256
-)
+// mostSwept bounds the senders and payments that one block visits in vain, however many wait, unless the room has grown.
+const mostSwept = 1 << 16
 
 // Prune drops what the ledger's head or the time has settled, and makes room in a crowded queue. Call it whenever
 // the head moves, with the time of its batch.
@@ -26,8 +22,8 @@ func (p *Pool) Prune(now, dated chain.Time) {
 	p.replaced = 0
 	left, crowd, most := len(p.all), p.crowding(), max(mostSwept, p.limit-p.leastLimit)
 	p.mu.Unlock()
-	for work := 0; left > 0 && work < most; left -= sendersAtOnce {
-		work += p.sweep(now, min(left, sendersAtOnce), crowd)
+	for work := 0; left > 0 && work < most; left -= stretch {
+		work += p.sweep(now, min(left, stretch), crowd)
 	}
 	p.pruneOrders(now, crowd, most)
 	p.mu.Lock()

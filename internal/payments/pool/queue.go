@@ -20,8 +20,8 @@ const noNonce = math.MaxUint64
 type queue struct {
 	senders *hashtable.Table[chain.Key, sender]
 	// all has the senders in no order, and swept is how far Prune has got through them.
-	all    []*sender
-	swept  int
+	all   []*sender
+	swept int
 	// A sender is in one of these lines while the next payment to spread is here.
 	ready, overdrawn line
 	opening          openers
@@ -70,8 +70,8 @@ type sender struct {
 	payer *payer
 	// lone is the room in which waiting and tickets begin, since most senders have one payment here.
 	lone struct {
-		chunks  [1][]*entry
-		entries [1]*entry
+		chunks  [1][]numbered
+		entries [1]numbered
 		tickets [1]chain.Time
 	}
 }
@@ -117,7 +117,7 @@ func (s *sender) at(nonce uint64) *entry {
 // insert adds a payment whose nonce is unused. It takes the place of a rival.
 func (p *Pool) insert(now chain.Time, payment *chain.Payment, id chain.Hash, account chain.Account) *entry {
 	s := p.senders.Get(payment.From)
-	e := &entry{Payment: *payment, id: id, sender: s, arrived: now, ticket: now}
+	e := p.newEntry(now, payment, id, s)
 	p.count(e, 1)
 	if s == nil {
 		p.addSender(e, account)
@@ -135,11 +135,23 @@ func (p *Pool) insert(now chain.Time, payment *chain.Payment, id chain.Hash, acc
 	return e
 }
 
+func (p *Pool) newEntry(now chain.Time, payment *chain.Payment, id chain.Hash, of *sender) *entry {
+	e := p.stock.entries.take()
+	e.Payment, e.id, e.sender, e.arrived, e.ticket = *payment, id, of, now, now
+	return e
+}
+
+func (p *Pool) newSender(key chain.Key, account chain.Account) *sender {
+	s := p.stock.senders.take()
+	s.key, s.account, s.leastBalance, s.movedAt = key, account, account.Balance, never
+	return s
+}
+
 // addSender starts a sender with its first payment.
 func (p *Pool) addSender(first *entry, account chain.Account) {
-	s := &sender{key: first.From, account: account, unsent: account.Nonce, gap: account.Nonce, movedAt: never, index: len(p.all)}
-	s.leastBalance, s.sender, first.sender = account.Balance, s, s
-	s.lone.entries[0], s.lone.chunks[0] = first, s.lone.entries[:]
+	s := p.newSender(first.From, account)
+	s.unsent, s.gap, s.index, s.sender, first.sender = account.Nonce, account.Nonce, len(p.all), s, s
+	s.lone.entries[0], s.lone.chunks[0] = numbered{first.Nonce, first}, s.lone.entries[:]
 	s.waiting, s.tickets = s.lone.chunks[:], s.lone.tickets[:0]
 	s.closeGaps()
 	p.senders.Put(s)
@@ -184,6 +196,7 @@ func (p *Pool) follow(now chain.Time, s *sender, account chain.Account) {
 
 // refresh is follow for many senders, whose cache misses then overlap.
 func (p *Pool) refresh(now chain.Time, senders []*sender) {
+	p.warmSenders(senders)
 	accounts := p.head.HeadSenders(len(senders), func(i int) (*chain.Key, ledger.Places) { return &senders[i].key, ledger.Places{} })
 	for i, s := range senders {
 		p.follow(now, s, accounts[i])
