@@ -34,7 +34,7 @@ func paceCollector(ctx context.Context, loaded <-chan struct{}) {
 	case <-loaded:
 	case <-ctx.Done():
 	}
-	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(heap)
 	var perSecond uint64
 	for ctx.Err() == nil {
@@ -42,7 +42,7 @@ func paceCollector(ctx context.Context, loaded <-chan struct{}) {
 		metrics.Read(heap)
 		perSecond = (7*perSecond + heap[1].Value.Uint64() - before) / 8
 		// Setting it stops the world, so small changes are left alone.
-		if want := gcPercent(heap[0].Value.Uint64(), perSecond); 5*want < 4*percent || 4*want > 5*percent {
+		if want := gcPercent(heap[0].Value.Uint64(), heap[2].Value.Uint64(), perSecond); 5*want < 4*percent || 4*want > 5*percent {
 			percent = want
 			debug.SetGCPercent(percent)
 		}
@@ -50,8 +50,9 @@ func paceCollector(ctx context.Context, loaded <-chan struct{}) {
 	}
 }
 
-func gcPercent(liveBytes, allocatedPerSecond uint64) int {
-	room := min(max(allocatedPerSecond, leastGarbageRoom), mostGarbageRoom)
+// gcPercent adds the bytes that have pointers to the upper bound, since a collection costs by those. A busy pool has many.
+func gcPercent(liveBytes, scannedBytes, allocatedPerSecond uint64) int {
+	room := min(max(allocatedPerSecond, leastGarbageRoom), mostGarbageRoom+scannedBytes)
 	live := max(liveBytes, 1)
 	least := min(leastGCPercent, max(100*largestGarbageRoom/live, 1))
 	return int(min(max(100*room/live, least), mostGCPercent))

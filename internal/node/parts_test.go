@@ -87,7 +87,7 @@ func TestAbandonedCallNeverRuns(t *testing.T) {
 
 func TestGarbageGetsAboutTheSameRoomAtAnySize(t *testing.T) {
 	for live, want := range map[uint64]int{0: mostGCPercent, 64 << 20: 100, 400 << 20: 16, 4 << 30: leastGCPercent, 13 << 30: 4, 80 << 30: 1} {
-		if got := gcPercent(live, 0); got != want {
+		if got := gcPercent(live, 0, 0); got != want {
 			t.Errorf("%d MiB live: got %d%%, want %d%%", live>>20, got, want)
 		}
 	}
@@ -95,7 +95,7 @@ func TestGarbageGetsAboutTheSameRoomAtAnySize(t *testing.T) {
 
 func TestGarbageGetsMoreRoomUnderLoadUpToALimit(t *testing.T) {
 	for perSecond, want := range map[uint64]int{5 << 20: 16, 100 << 20: 25, 4 << 30: 64} {
-		if got := gcPercent(400<<20, perSecond); got != want {
+		if got := gcPercent(400<<20, 0, perSecond); got != want {
 			t.Errorf("%d MiB a second: got %d%%, want %d%%", perSecond>>20, got, want)
 		}
 	}
