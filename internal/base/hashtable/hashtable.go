@@ -6,8 +6,11 @@ import (
 	"hash/maphash"
 	"iter"
 	"math/rand/v2"
+	"runtime"
+	"sync/atomic"
 
 	"harbor.example/kestrel/internal/base/hugepages"
+	"harbor.example/kestrel/internal/base/warm"
 )
 
 const (
@@ -16,6 +19,9 @@ const (
 	sparsest = 64
 	// warmedAtOnce is more misses than a core can have under way.
 	warmedAtOnce = 64
+	// A table of up to cachedSlots needs no warming, and nearly every key is found within usualProbes.
+	cachedSlots = 1024
+	usualProbes = 8
 )
 
 // A Table holds values that know their keys. It is not safe for concurrent use.
@@ -25,9 +31,8 @@ type Table[K comparable, V any] struct {
 	// slots are a power of two, and are probed in line.
 	slots []slot[V]
 	count int
-	// warmed keeps the compiler from dropping Warm's reads.
-	warmedHash uint64
-	warmedKey  K
+	// shown is slots again, for Warm.
+	shown atomic.Pointer[[]slot[V]]
 }
 
 type slot[V any] struct {
@@ -94,6 +99,7 @@ func (t *Table[K, V]) Delete(key K) {
 func (t *Table[K, V]) resize(slots int) {
 	old := t.slots
 	t.slots = hugepages.Make[slot[V]](slots, slots)
+	t.shown.Store(new(t.slots))
 	for _, s := range old {
 		if s.value == nil {
 			continue
@@ -106,32 +112,37 @@ func (t *Table[K, V]) resize(slots int) {
 	}
 }
 
-// Warm brings into the cache what calls with n keys will read. No read here waits for another, so their misses overlap.
+// Warm brings into the cache what calls with n keys will read. It alone is safe for anyone at any time,
+// so that the misses can be taken before a lock is: what it reads decides only what else it reads.
+//
+//go:norace
 func (t *Table[K, V]) Warm(n int, key func(i int) K) {
-	if n < 2 || t.count == 0 {
+	shown := t.shown.Load()
+	if n < 2 || shown == nil || len(*shown) <= cachedSlots {
 		return
 	}
+	slots, mask := *shown, uint64(len(*shown)-1)
 	var room [warmedAtOnce]uint64
 	var found [warmedAtOnce]*V
 	for from := 0; from < n; from += warmedAtOnce {
-		hashes, values := room[:min(warmedAtOnce, n-from)], found[:0]
+		hashes, values, sum := room[:min(warmedAtOnce, n-from)], found[:0], uint64(0)
 		for i := range hashes {
 			hashes[i] = maphash.Comparable(t.seed, key(from+i))
 		}
 		for _, hash := range hashes {
-			t.warmedHash += t.slots[t.wrap(hash)].hash + t.slots[t.wrap(hash+2)].hash // a probe may reach the next cache line
+			sum += slots[hash&mask].hash + slots[(hash+2)&mask].hash // a probe may reach the next cache line
 		}
+		runtime.KeepAlive(sum)
 		for _, hash := range hashes {
-			at := t.wrap(hash)
-			for t.slots[at].value != nil && t.slots[at].hash != hash {
-				at = t.wrap(at + 1)
-			}
-			if value := t.slots[at].value; value != nil {
-				values = append(values, value)
+			for at := hash; at < hash+usualProbes && slots[at&mask].value != nil; at++ {
+				if slots[at&mask].hash == hash {
+					values = append(values, slots[at&mask].value)
+					break
+				}
 			}
 		}
 		for _, value := range values {
-			t.warmedKey = t.keyOf(value)
+			warm.Value(value)
 		}
 	}
 }

@@ -72,8 +72,8 @@ func (t *pending) get(id chain.Hash) (chain.Payment, bool) {
 func (t *pending) visit(ids []chain.Hash, each func(i int)) {
 	for from := 0; from < len(ids); from += pendingAtOnce {
 		some := ids[from:min(from+pendingAtOnce, len(ids))]
-		t.mu.Lock()
 		t.byID.Warm(len(some), func(i int) chain.Hash { return some[i] })
+		t.mu.Lock()
 		for i := range some {
 			each(from + i)
 		}

@@ -39,6 +39,11 @@ func horizon(waiting, limit int) uint64 {
 	return uint64(math.Pow(float64(limit), 2*float64(limit-waiting)/float64(limit)))
 }
 
+// withinHorizon spares most payments the power.
+func withinHorizon(ahead uint64, waiting, limit int) bool {
+	return waiting < limit && (ahead == 0 || ahead < horizon(waiting, limit))
+}
+
 // Full reports that Submit would refuse nearly any payment.
 func (p *Pool) Full() bool {
 	stats := p.Stats()
@@ -77,7 +82,7 @@ func (p *Pool) screenByNonce(now chain.Time, payment *chain.Payment, id chain.Ha
 
 func (p *Pool) refuse(now chain.Time, payment *chain.Payment, next uint64) error {
 	top := p.senders.Get(payment.From).at(payment.Nonce)
-	hasRoom := (top.isCancelledBy(payment) && top.posted) || payment.Nonce-next < horizon(p.counts.Posted, p.limit)
+	hasRoom := (top.isCancelledBy(payment) && top.posted) || withinHorizon(payment.Nonce-next, p.counts.Posted, p.limit)
 	if hasRoom && p.takesRival(now, top, payment) && !p.Paused() {
 		return nil
 	}

@@ -8,8 +8,16 @@ import (
 // cuts is what this node has spread as an owner, and has yet to see the end of.
 type cuts struct {
 	byNumber map[uint32][]*entry
-	saved    savings
-	risks    risks
+	// paid counts the payments of each run that were dropped because the ledger has them. Most runs have no others.
+	paid  map[uint32]int
+	saved savings
+	risks risks
+}
+
+func (c *cuts) notePaid(e *entry) {
+	if _, live := c.byNumber[e.run]; live {
+		c.paid[e.run]++
+	}
 }
 
 // isReady reports that a payment is the next for this node to spread.
@@ -167,7 +175,11 @@ func (p *Pool) Recall(now chain.Time, number uint32) {
 	defer p.unlock()
 	var left, orders []*entry
 	var senders []*sender
-	for _, e := range p.cuts.byNumber[number] {
+	entries := p.cuts.byNumber[number]
+	if p.cuts.paid[number] == len(entries) {
+		entries = nil
+	}
+	for _, e := range entries {
 		if isOrder(&e.Payment) {
 			if e.run == number {
 				orders = append(orders, e)
@@ -185,6 +197,7 @@ func (p *Pool) Recall(now chain.Time, number uint32) {
 		p.recallOrder(now, orders[i], standing)
 	}
 	delete(p.cuts.byNumber, number)
+	delete(p.cuts.paid, number)
 	p.cuts.risks.end(number)
 	p.refresh(now, senders)
 	for _, e := range left {

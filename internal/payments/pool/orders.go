@@ -61,9 +61,9 @@ func (p *Pool) hasRoomForOrder(payment *chain.Payment, waiting, limit int) bool 
 		waits, cancels = s.payer.came-s.payer.left, s.payer.cancels
 	}
 	if isCancel(payment) {
-		return cancels < horizon(waiting, limit+limit/4)
+		return withinHorizon(cancels, waiting, limit+limit/4)
 	}
-	return waits < horizon(waiting, limit)
+	return withinHorizon(waits, waiting, limit)
 }
 
 // yields reports that a held payment gives way to another for its order. A void beats a payment, and otherwise the

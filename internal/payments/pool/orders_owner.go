@@ -160,13 +160,13 @@ type dueOrder struct {
 
 // dueOrders returns the first order of each queue among some places, and those after it that came by some time, as far as the run has room.
 func (c *cut) dueOrders(places []*place, by chain.Time) []dueOrder {
-	firsts := make([]*entry, 0, stretch)
+	firsts := make([]*entry, 0, len(places))
 	for _, at := range places {
 		if at.orders != nil && at.orders.first != nil {
 			firsts = append(firsts, at.orders.first)
 		}
 	}
-	c.warmEntries(firsts)
+	warmEntries(firsts)
 	due := c.due[:0]
 	for _, at := range places {
 		if at.orders == nil {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -48,36 +49,55 @@ func (p *Pool) pruneOrders(now chain.Time, crowd crowding, most int) {
 	left := len(sweep.passed) + len(sweep.coming)
 	p.mu.Unlock()
 	for kept := 0; left > 0 && kept < most; {
-		looked, stayed := p.sweepOrders(now, min(left, stretch), crowd)
-		left, kept = left-looked, kept+stayed
+		entries := p.nextSweptOrders(min(left, sweptAtOnce))
+		left, kept = left-max(len(entries), 1), kept+p.sweepOrders(now, entries, crowd)
 	}
 }
 
-func (p *Pool) sweepOrders(now chain.Time, most int, crowd crowding) (looked, stayed int) {
+func (p *Pool) nextSweptOrders(most int) []*entry {
 	p.mu.Lock()
-	defer p.unlock()
+	defer p.mu.Unlock()
 	sweep := &p.orders.sweep
 	if len(sweep.coming) == 0 {
 		sweep.passed, sweep.coming = nil, sweep.passed
 	}
-	looked = min(most, len(sweep.coming))
-	p.warmEntries(sweep.coming[:looked])
-	entries := slices.DeleteFunc(slices.Clone(sweep.coming[:looked]), func(e *entry) bool { return e.gone })
-	clear(sweep.coming[:looked])
-	sweep.coming = sweep.coming[looked:]
-	standings := p.standingsOf(entries)
-	accounts := p.head.HeadSenders(len(entries), func(i int) (*chain.Key, ledger.Places) { return &entries[i].From, ledger.Places{} })
-	p.warmTables(len(entries), func(i int) *chain.Payment { return &entries[i].Payment })
-	for i, e := range entries {
-		p.followPayer(now, e.sender, accounts[i])
-		if standings[i].Closed() || p.expired(&e.Payment, now) {
-			p.closeOrder(now, e, standings[i])
-			continue
+	entries := slices.Clone(sweep.coming[:min(most, len(sweep.coming))])
+	clear(sweep.coming[:len(entries)])
+	sweep.coming = sweep.coming[len(entries):]
+	return entries
+}
+
+func (p *Pool) sweepOrders(now chain.Time, entries []*entry, crowd crowding) (stayed int) {
+	standings, accounts := make([]ledger.Standing, len(entries)), make([]chain.Account, len(entries))
+	cores.Split(len(entries), func(from, to int) {
+		for some := range slices.Chunk(entries[from:to], stretch) {
+			copy(standings[from:], p.standingsOf(some))
+			from += copy(accounts[from:], p.head.HeadSenders(len(some), func(i int) (*chain.Key, ledger.Places) { return &some[i].From, ledger.Places{} }))
 		}
-		p.reviewOrder(now, e, standings[i], crowd)
-		sweep.passed, stayed = append(sweep.passed, e), stayed+1
+	})
+	for some := range slices.Chunk(entries, stretch) {
+		warmEntries(some)
+		p.warmTables(len(some), func(i int) *chain.Payment { return &some[i].Payment })
+		p.mu.Lock()
+		for i, e := range some {
+			if !e.gone && p.sweepOrder(now, e, standings[i], accounts[i], crowd) {
+				p.orders.sweep.passed, stayed = append(p.orders.sweep.passed, e), stayed+1
+			}
+		}
+		p.unlock()
+		standings, accounts = standings[len(some):], accounts[len(some):]
 	}
-	return max(looked, 1), stayed
+	return stayed
+}
+
+func (p *Pool) sweepOrder(now chain.Time, e *entry, standing ledger.Standing, account chain.Account, crowd crowding) (stays bool) {
+	p.followPayer(now, e.sender, account)
+	if standing.Closed() || p.expired(&e.Payment, now) {
+		p.closeOrder(now, e, standing)
+		return false
+	}
+	p.reviewOrder(now, e, standing, crowd)
+	return true
 }
 
 func (p *Pool) followPayer(now chain.Time, s *sender, account chain.Account) {
@@ -99,6 +119,7 @@ func (p *Pool) closeOrder(now chain.Time, e *entry, standing ledger.Standing) {
 	p.counts.GivenUp += uint64(e.outlivedBy) // which ends their clients' waits, in case they can still enter
 	if e.stage == inRun && standing == ledger.Taken {
 		e.sender.payer.landed++
+		p.cuts.notePaid(e)
 	} else if e.stage == inRun {
 		p.orders.waste.lately++
 	}

@@ -43,9 +43,9 @@ func (p *Pool) sendOutbox(now chain.Time, owners Owners) {
 	}
 	for i := 0; i < len(due) && o.sent < until; i++ {
 		if i%stretch == 0 {
-			p.unlock() // so that posts need not wait for a whole beat
+			p.unlock()
+			warmEntries(due[i:min(i+stretch, len(due))])
 			p.mu.Lock()
-			p.warmEntries(due[i:min(i+stretch, len(due))])
 		}
 		if !due[i].gone {
 			due[i].queued = false

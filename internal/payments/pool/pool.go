@@ -6,7 +6,7 @@
 // Of rivals for one nonce only one goes on (rivals.go). Orders wait for the same two reasons, but in no sequence (orders.go).
 // Beside the queue are the owed payments, which the fallback re-includes from orphans (owed.go, fallback.go).
 // Those that can't enter a batch yet keep their nonces (reserved.go).
-// Callers check signatures. A Pool has no clock and starts no goroutine. It is safe for concurrent use.
+// Callers check signatures. A Pool has no clock, and keeps no goroutine. It is safe for concurrent use.
 package pool
 
 import (
@@ -69,7 +69,7 @@ type Pool struct {
 	reserved        atomic.Pointer[reservations]
 	reservedEarly   atomic.Pointer[reservations]
 
-	// mu is held while accounts are read too, so that no sender goes back to an older one.
+	// What is read of the ledger without mu must still be its head when mu is taken.
 	mu sync.Mutex
 	queue
 	// limit is the room for clients' payments, which is never below leastLimit.
@@ -79,9 +79,8 @@ type Pool struct {
 	notices           notices
 	cuts              cuts
 	openings          openings
-	// stock is set during a visit, and warmed is what touch has returned.
-	stock  *stock
-	warmed byte
+	// stock is set during a visit.
+	stock *stock
 
 	owedMu sync.Mutex
 	owed   owed
@@ -90,7 +89,7 @@ type Pool struct {
 
 // New returns an empty pool that refuses clients once limit payments wait, unless blocks take them fast.
 func New(chainID chain.Hash, head Head, limit int, interval time.Duration) *Pool {
-	p := &Pool{chainID: chainID, head: head, limit: limit, leastLimit: limit, queue: newQueue(), cuts: cuts{byNumber: map[uint32][]*entry{}}}
+	p := &Pool{chainID: chainID, head: head, limit: limit, leastLimit: limit, queue: newQueue(), cuts: cuts{byNumber: map[uint32][]*entry{}, paid: map[uint32]int{}}}
 	p.orders = newOrders()
 	p.cuts.risks.byRun = map[uint32]int{}
 	p.handovers.routes.byName = map[routeName]*route{}

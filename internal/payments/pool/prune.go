@@ -4,13 +4,17 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
 )
 
 // mostSwept bounds the senders and payments that one block visits in vain, however many wait, unless the room has grown.
 const mostSwept = 1 << 16
 
+// sweptAtOnce are read from the ledger together, on all cores.
+const sweptAtOnce = 1 << 14
+
 // Prune drops what the ledger's head or the time has settled, and makes room in a crowded queue. Call it whenever
-// the head moves, with the time of its batch.
+// the head moves, with the time of its batch. The head must stay there meanwhile.
 func (p *Pool) Prune(now, dated chain.Time) {
 	p.pruneOwed(now)
 	p.mu.Lock()
@@ -22,8 +26,9 @@ func (p *Pool) Prune(now, dated chain.Time) {
 	p.replaced = 0
 	left, crowd, most := len(p.all), p.crowding(), max(mostSwept, p.limit-p.leastLimit)
 	p.mu.Unlock()
-	for work := 0; left > 0 && work < most; left -= stretch {
-		work += p.sweep(now, min(left, stretch), crowd)
+	for work := 0; left > 0 && work < most; {
+		senders := p.nextSwept(min(left, sweptAtOnce))
+		left, work = left-max(len(senders), 1), work+p.sweep(now, senders, crowd)
 	}
 	p.pruneOrders(now, crowd, most)
 	p.mu.Lock()
@@ -34,23 +39,34 @@ func (p *Pool) Prune(now, dated chain.Time) {
 	p.handovers.endBlock(p.hadRoom.Load() || p.counts.Posted == 0)
 }
 
-// sweep visits the next senders. It goes backward, since the last sender takes the place of one that leaves.
-func (p *Pool) sweep(now chain.Time, count int, crowd crowding) (work int) {
-	p.mu.Lock()
-	defer p.unlock()
-	for count > 0 && len(p.all) > 0 {
-		if p.swept == 0 || p.swept > len(p.all) {
-			p.swept = len(p.all)
-		}
-		senders := slices.Clone(p.all[max(0, p.swept-count):p.swept])
-		p.swept -= len(senders)
-		count -= len(senders)
-		p.refresh(now, senders)
-		p.senders.Warm(len(senders), func(i int) chain.Key { return senders[i].key })
-		for _, s := range slices.Backward(senders) {
+func (p *Pool) sweep(now chain.Time, senders []*sender, crowd crowding) (work int) {
+	accounts := make([]chain.Account, len(senders))
+	cores.Split(len(senders), func(from, to int) { copy(accounts[from:], p.accountsOf(senders[from:to])) })
+	for some := range slices.Chunk(senders, stretch) {
+		warmSenders(some)
+		p.senders.Warm(len(some), func(i int) chain.Key { return some[i].key })
+		p.mu.Lock()
+		warmFirstPayments(some)
+		for i, s := range some {
+			p.follow(now, s, accounts[i])
 			work += min(len(s.waiting), 1) + p.shed(now, s, crowd)
 			p.settle(s)
 		}
+		p.unlock()
+		accounts = accounts[len(some):]
 	}
 	return work
+}
+
+// nextSwept goes round the senders backward, since the last takes the place of one that leaves. It stops at the end of a round.
+func (p *Pool) nextSwept(most int) []*sender {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.swept == 0 || p.swept > len(p.all) {
+		p.swept = len(p.all)
+	}
+	senders := slices.Clone(p.all[max(0, p.swept-most):p.swept])
+	p.swept -= len(senders)
+	slices.Reverse(senders)
+	return senders
 }

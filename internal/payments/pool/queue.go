@@ -172,6 +172,7 @@ func (p *Pool) follow(now chain.Time, s *sender, account chain.Account) {
 	}
 	for e := range s.waiting.between(0, account.Nonce) {
 		p.handovers.noteWait(now, e)
+		p.cuts.notePaid(e)
 		for ; e != nil; e = e.beneath {
 			p.forget(e)
 		}
@@ -196,11 +197,15 @@ func (p *Pool) follow(now chain.Time, s *sender, account chain.Account) {
 
 // refresh is follow for many senders, whose cache misses then overlap.
 func (p *Pool) refresh(now chain.Time, senders []*sender) {
-	p.warmSenders(senders)
-	accounts := p.head.HeadSenders(len(senders), func(i int) (*chain.Key, ledger.Places) { return &senders[i].key, ledger.Places{} })
-	for i, s := range senders {
-		p.follow(now, s, accounts[i])
+	warmSenders(senders)
+	warmFirstPayments(senders)
+	for i, account := range p.accountsOf(senders) {
+		p.follow(now, senders[i], account)
 	}
+}
+
+func (p *Pool) accountsOf(senders []*sender) []chain.Account {
+	return p.head.HeadSenders(len(senders), func(i int) (*chain.Key, ledger.Places) { return &senders[i].key, ledger.Places{} })
 }
 
 // settle puts a sender that has changed where it belongs: in line, or out of the queue.

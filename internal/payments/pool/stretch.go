@@ -2,37 +2,45 @@ package pool
 
 import (
 	"sync"
-	"unsafe"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/warm"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
-// A busy pool is far larger than any cache, and a miss costs more than all else that is done for a payment. So the
-// pool works in stretches: it first reads what a stretch will need, in loops whose misses overlap. See journal/400000-posts.md.
+// A busy pool is far larger than any cache, and a miss costs more than all else that is done for a payment. So the pool
+// works in stretches. It reads what each will need before it takes the lock, in loops whose misses overlap. See journal/400000-posts.md.
 
-const (
-	// stretch is how many payments or senders are taken together.
-	stretch   = 256
-	cacheLine = 64
-)
+// stretch is how many payments or senders are taken together. They fit in a core's own cache.
+const stretch = 512
 
-// visit calls each for a lot's payments in turn, under the lock. Others can have the lock between stretches.
+// visit calls each for a lot's payments in turn, under the lock.
 func (p *Pool) visit(lot ledger.Lot, each func(i int, its prospect)) {
 	spare := stocks.Get().(*stock)
 	defer stocks.Put(spare)
 	for from := 0; from < lot.Len(); from += stretch {
-		some := ledger.Lot{Payments: lot.Payments[from:min(from+stretch, lot.Len())]}
-		spare.fill(some.Len())
+		some := lot.Payments[from:min(from+stretch, lot.Len())]
+		payment := func(i int) *chain.Payment { return &some[i] }
+		spare.fill(len(some))
+		readAt := p.headAt()
+		prospects := p.prospects(ledger.Lot{Payments: some})
+		p.warmTables(len(some), payment)
 		p.mu.Lock()
+		if p.headAt() != readAt { // or a sender could go back to an older account
+			prospects = p.prospects(ledger.Lot{Payments: some})
+		}
 		p.stock = spare
-		p.warmTables(some.Len(), func(i int) *chain.Payment { return &some.Payments[i] })
-		for i, its := range p.prospects(some) {
+		for i, its := range prospects {
 			each(from+i, its)
 		}
 		p.stock = nil
 		p.unlock()
 	}
+}
+
+func (p *Pool) headAt() chain.BatchRef {
+	_, _, at := p.head.Head(chain.Key{})
+	return at
 }
 
 // A stock is what a stretch of new payments may need. It is allocated before the lock is taken.
@@ -73,44 +81,36 @@ func (p *Pool) warmTables(n int, payment func(i int) *chain.Payment) {
 	p.orders.bySlot.Warm(n, func(i int) slot { return slotOf(payment(i)) })
 }
 
-// warmEntries reads some entries, and then their senders.
-func (p *Pool) warmEntries(entries []*entry) {
+// warmEntries warms some entries, and then their senders. It needs no lock, since neither link ever changes.
+func warmEntries(entries []*entry) {
 	for _, e := range entries {
-		p.warmed += touch(e)
+		warm.Value(e)
 	}
 	for _, e := range entries {
-		p.warmed += touch(e.sender)
+		warm.Value(e.sender)
 	}
 	for _, e := range entries {
-		p.warmed += touch(e.sender.payer)
+		warm.Value(e.sender.payer)
 	}
 }
 
-// warmSenders reads some senders of nonce payments, and then the first payment of each.
-func (p *Pool) warmSenders(senders []*sender) {
+func warmSenders(senders []*sender) {
 	for _, s := range senders {
-		p.warmed += touch(s)
+		warm.Value(s)
 	}
+}
+
+// warmFirstPayments needs the lock.
+func warmFirstPayments(senders []*sender) {
 	for _, s := range senders {
 		if len(s.waiting) > 0 {
-			p.warmed += touch(&s.waiting[0][0])
+			warm.Value(&s.waiting[0][0])
+			warm.Value(&s.tickets[:1][0])
 		}
 	}
 	for _, s := range senders {
 		if len(s.waiting) > 0 {
-			p.warmed += touch(s.waiting.first())
+			warm.Value(s.waiting.first())
 		}
 	}
-}
-
-// touch reads a byte in each of a value's cache lines. The caller must keep the sum, or the compiler would drop the reads.
-func touch[T any](value *T) (sum byte) {
-	if value == nil {
-		return 0
-	}
-	bytes := unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
-	for at := 0; at < len(bytes); at += cacheLine {
-		sum += bytes[at]
-	}
-	return sum + bytes[len(bytes)-1]
 }

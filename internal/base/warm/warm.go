@@ -1,0 +1,26 @@
+// Package warm brings memory into the processor's cache ahead of its use. In a loop over many values the
+// misses overlap, and each costs a twentieth of one that is waited for (journal/400000-posts.md).
+package warm
+
+import (
+	"runtime"
+	"unsafe"
+)
+
+const cacheLine = 64
+
+// Value reads a byte in each of a value's cache lines, unless it is nil. It needs no lock, since it uses nothing that it reads.
+func Value[T any](value *T) {
+	if value != nil {
+		read(unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value)))
+	}
+}
+
+//go:norace
+func read(bytes []byte) {
+	sum := bytes[len(bytes)-1]
+	for at := 0; at < len(bytes); at += cacheLine {
+		sum += bytes[at]
+	}
+	runtime.KeepAlive(sum)
+}
