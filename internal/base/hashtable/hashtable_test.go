@@ -3,6 +3,7 @@ package hashtable
 import (
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 )
 
@@ -30,5 +31,26 @@ func TestItAgreesWithAMapAsItGrowsAndShrinks(t *testing.T) {
 	}
 	if len(table.slots) > leastSlots*sparsest {
 		t.Errorf("%d values keep %d slots", table.Len(), len(table.slots))
+	}
+}
+
+func TestWarmingNeedsNoLock(t *testing.T) {
+	const keys = 20 * cachedSlots
+	table := New(func(v *int) int { return *v })
+	for key := range cachedSlots {
+		table.Put(&key)
+	}
+	var warmer sync.WaitGroup
+	warmer.Go(func() {
+		for range 20 {
+			table.Warm(keys, func(i int) int { return i })
+		}
+	})
+	for key := range keys {
+		table.Put(&key)
+		table.Delete(key / 2)
+	}
+	if warmer.Wait(); table.Len() != keys/2 {
+		t.Errorf("it has %d values, want %d", table.Len(), keys/2)
 	}
 }
