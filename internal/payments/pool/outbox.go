@@ -36,7 +36,7 @@ func (p *Pool) sendOutbox(now chain.Time, owners Owners) {
 	growth := max(owners.Batch()/4, leastHanded)
 	until := (o.sent + growth + o.paid + 1) / 2
 	o.entries = slices.DeleteFunc(o.entries, func(e *entry) bool { return e.gone })
-	due := o.entries
+	due := slices.Clone(o.entries) // the lock is let go between stretches
 	if room := until - o.sent; room > 0 && len(due) > room {
 		// The oldest may be junk, so they get only half of the growth.
 		due = p.soonestFirst(now, due, room*growth/2/(growth+o.paid))
@@ -47,7 +47,7 @@ func (p *Pool) sendOutbox(now chain.Time, owners Owners) {
 			warmEntries(due[i:min(i+stretch, len(due))])
 			p.mu.Lock()
 		}
-		if !due[i].gone {
+		if due[i].queued && !due[i].gone {
 			due[i].queued = false
 			p.handOn(now, due[i], owners)
 		}
