@@ -48,7 +48,7 @@ func (r *Replica) heeds(p *peer, subject wire.Subject) bool {
 	case wire.AboutEnvelope, wire.AboutBulletins, wire.AboutPing:
 		return true
 	case wire.AboutPart, wire.AboutBundle, wire.AboutRun, wire.AboutChecked, wire.AboutHanded,
-		wire.AboutPayments, wire.AboutPulled, wire.AboutLacks, wire.AboutWantRuns:
+		wire.AboutPayments, wire.AboutPulled, wire.AboutLacks, wire.AboutWantRuns, wire.AboutWithdrawn:
 		return r.chainIsOpen() && r.inMesh() && !r.forgedBulk.Has(r.now, p.Key)
 	}
 	return r.chainIsOpen()
@@ -81,6 +81,8 @@ func (r *Replica) onSubject(p *peer, subject wire.Subject, m *wire.Message) {
 		passOn(r.spread.Runs.OnBundle(p.Key, m))
 	case wire.AboutRun:
 		r.spread.Runs.OnRun(p.Key, m)
+	case wire.AboutWithdrawn:
+		r.spread.Runs.OnWithdrawn(p.Key, m.Withdrawn)
 	case wire.AboutChecked:
 		r.spread.Runs.OnChecked(p.Key, m.Checked)
 	case wire.AboutHanded:

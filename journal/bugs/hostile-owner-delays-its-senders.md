@@ -1,4 +1,4 @@
-# A hostile owner delays its senders (open)
+# A hostile owner delays its senders (a limit of the design)
 
 **Found by** reviews of [the owners](../owners.md#left-open), by models.
 
@@ -20,5 +20,7 @@ We then shortened only the first owner's patience, and also put what it had fail
 None ends the delay, and each slows an honest overload. Any guest could also jump the line, by handing its payments to a second owner.
 
 **Why nothing finer works.** A node sees only its own clients' payments, and can't tell how long an owner's line is. An owner that spreads nothing could be left sooner, but a liar can fill its credit with other payments, and then looks just like an honest one with a backlog. For the same reason it can keep a sender by dripping at the average owner's share. To copy every payment to a second owner would double what all must check.
+
+**Why it is a limit.** Take two runs in which the usual wait is W. In one the owner is honest, and the payment stands in its line for W. In the other the owner drops it, and spreads the same runs meanwhile. The payment's node receives the same bytes in both until W has passed. If it hands the payment on before then, it does so in every honest overload too, which the table prices. If it waits, the payment is at least W late, since a second owner can't believe an age that it did not see: any guest would claim one. So no rule ends the delay. Its size is a choice: by the table, leaving at W would save about a fifth of the wait, and lengthen a storm by a fifth.
 
 **Test.** `TestOpenAHostileOwnerTriplesTheWaitInOverload`.

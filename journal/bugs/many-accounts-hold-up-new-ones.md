@@ -1,4 +1,4 @@
-# One client could hold up all new accounts (partly open)
+# One client could hold up all new accounts (partly a limit of the design)
 
 **Found by** a model, from the manual's own words.
 
@@ -14,6 +14,6 @@
 
 **What no rule can reach.** A client that funds each of 20,000 accounts as well as the honest payer is, to every node, 20,000 payers who came first. A price would tell them apart, but payments carry no bid. Without the ration one client [added 100 GB a day](../who-gets-room.md#new-accounts) to every node's memory.
 
-**The order across owners** is a separate matter. `overload-new-accounts` wants no payment overtaken by one over 5 s younger. On four cores it gave 6.6 s at worst and 3.3 s at the p99, and all 114,283 payments paid. Each owner keeps its own line, and lines differ by chance. With the fix it gave 5.3 s. Handing a waiting payment to all its owners at once gave 5.2 and 6.4 s, and was left out. That misses a target for waits, and breaks no promise. The scenario keeps its limit.
+**The order across owners** is a separate matter. `overload-new-accounts` wants no payment overtaken by one over 5 s younger. On four cores it gave 6.6 s at worst and 3.3 s at the p99, and all 114,283 payments paid. Each owner keeps its own line, and lines differ by chance. With the fix it gave 5.3 s. Handing a waiting payment to all its owners at once gave 5.2 and 6.4 s, and was left out. That guess at the cause was wrong: see [new accounts at the ration](../new-accounts-at-the-ration.md).
 
 **Tests.** Those in `openers_test.go`, and `TestOpenManyAccountsHoldUpOthersNewAccounts`.

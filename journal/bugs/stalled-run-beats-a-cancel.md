@@ -12,7 +12,7 @@
 
 **Cost.** While it holds any void, a proposer looks up each payment that it lists. It spells out at most `max_batch` in all, which bounds the voters' work.
 
-**Left.** In a large cancel only a sender's four owners have the voids, so among more validators the proposer may have none. To mend that, owners would send them to the coming proposers, and every run would wait half a second for that while anyone claims a large cancel. We did not build it, since any guest could then slow the chain. `TestOpenAStalledRunBeatsALargeCancel` shows the case.
+**Left at first.** In a large cancel only a sender's four owners have the voids, so among more validators the proposer may have none. To mend that, owners would send them to the coming proposers, and every run would wait half a second for that while anyone claims a large cancel. We did not build it, since any guest could then slow the chain.
 
 **An attempt at the large cancel, which lost.** [It](../alternatives/large-cancel-paced-to-all.patch) adds no wait. Owners get the voids at once, as now, and the other validators get each once, at the pace that a small cancel is allowed. A model built it and measured it among 16 simulated validators with `max_batch` 2,000, where that pace is 15 voids a beat.
 
@@ -30,6 +30,13 @@ The first form made a new loss. Every validator came to hold many voids, so none
 
 Both pass the open test's case, but only move the limit: by arithmetic, to about 330 voids in 3 s among 150. Voids that pay no fee come to take an owner's room at every validator. All of those then send them again whenever an owner relinks, so that burst grows with the set. No slower blocks showed among 16, and larger sets were not measured. Both forms also break the bound in `TestAFloodOfVoidsGoesOnlyToOwnersAndItsRestToAll`, with 360 sends for 270. The random seeds and the mutations were not run to their end.
 
-This does not show that no fix is possible. Two ideas are untried, and each needs a new field in a message. Paced voids could be marked, so that nodes neither count nor repeat them. Or a run could carry its date, so that only late runs wait for the owners' voids.
+**The fix for a large cancel.** A run says at which height it was cut. While a large cancel is under way, a run that has been over a second on its way waits 2 s before anyone proposes it. Its owner is one of the four that hear of the voids, and tells all to drop each run in which a void has ousted a payment. It later cuts what is left again.
 
-**Tests.** `TestACancelBeatsARunInAStalledLink`, `TestAnOwnerWhoseLinksStalledProposesNothingCancelled` and `spread/voids_test.go`.
+- The withdrawal is 16 bytes however many voids there are, so no limit is merely moved. With 20 voids and with 400, none paid in five seeds each, on a busy chain and on a quiet one.
+- Nodes honour it only for a run that came late, so a client can't spoil every run for one fee each.
+- A guest that claims a large cancel delays only runs that are late already.
+- Heights need no clock that two nodes share. An earlier build ignores both fields, and behaves as before.
+
+A cancel still loses if the run was proposed before its owner could hear of the voids, as when the owner dies just as its link delivers. Any cancel that follows its payment runs that risk.
+
+**Tests.** `TestACancelBeatsARunInAStalledLink`, `TestAnOwnerWhoseLinksStalledProposesNothingCancelled`, `TestALargeCancelBeatsAStalledRun`, `spread/voids_test.go` and `spread/late_test.go`.

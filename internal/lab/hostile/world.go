@@ -12,6 +12,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/lab/coalition"
+	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica"
 	"harbor.example/kestrel/keys"
@@ -144,7 +145,7 @@ func (w *world) Batch(tip chain.BatchRef) (batch *chain.Batch) {
 		}
 		built := make(chan *chain.Batch)
 		m.Run(replica.Ledger, func() func() {
-			waiting, _ := m.node.Pool.Offers(0, false, 1)
+			waiting, _ := m.node.Pool.Offers(0, pool.ToProposers, 1)
 			own, _ := m.node.Store.Build(tip, w.Now(), waiting, 1) // nil if the node lacks the tip
 			built <- own
 			return nil

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/spread"
 )
@@ -165,9 +164,10 @@ func TestAnOwnerWhoseLinksStalledProposesNothingCancelled(t *testing.T) {
 	cancelCase{seeds: 60, voids: 1, validators: 4}.wins(t, cancelRace.stallTheOwner)
 }
 
-func TestOpenAStalledRunBeatsALargeCancel(t *testing.T) {
+func TestALargeCancelBeatsAStalledRun(t *testing.T) {
 	t.Parallel()
-	openbug.Expect(t, manyVoids.loses(t, cancelRace.stallTheOwner))
+	manyVoids.wins(t, cancelRace.stallTheOwner)
+	cancelCase{seeds: 5, voids: 400, validators: 16}.wins(t, cancelRace.stallTheOwner)
 }
 
 // The owner's links break just after it has cut a run, which has not ended when they come back.

@@ -35,7 +35,6 @@ func (n *node) postAll(payments ...*payment) {
 	}
 }
 
-// The same race beats a cancel by voids of nonces, in TestOpenAStalledRunBeatsALargeCancel.
 func TestAStalledRunCannotBeatAStop(t *testing.T) {
 	t.Parallel()
 	shape := func(p *plan) {

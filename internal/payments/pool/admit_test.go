@@ -117,7 +117,7 @@ func TestRandomTrafficAllCommitsAndLeavesNothingBehind(t *testing.T) {
 		runs := map[uint32][]chain.Payment{}
 		step := func(faulty bool) {
 			now += 500
-			r.HandOver(now, true, roomy, &fourOwners{isSelf: true})
+			r.HandOver(now, ToOwners, roomy, &fourOwners{isSelf: true})
 			cut := r.cut(now, 1+dice.IntN(30))
 			runs[r.runs], live = cut, append(live, r.runs)
 			for len(live) > dice.IntN(3) {

@@ -22,7 +22,7 @@ func TestWhatTheBatchesTimeHasExpiredKeepsNoPaymentOut(t *testing.T) {
 				r.submit(0, expired...)
 				r.SetTipTime(tip)
 				send(r, now, next)
-				r.HandOver(now, true, roomy, &fourOwners{isSelf: true})
+				r.HandOver(now, ToOwners, roomy, &fourOwners{isSelf: true})
 				expect(t, r.cut(now, roomy), next)
 				if givenUp := r.Stats().GivenUp; givenUp > 0 || r.why(now, expired[0]) != "" {
 					t.Errorf("%d expired payments count as given up, and the reason of one is %q", givenUp, r.why(now, expired[0]))

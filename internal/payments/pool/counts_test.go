@@ -88,7 +88,7 @@ func TestTheBooksBalanceThroughFailoverAndResets(t *testing.T) {
 				r.hand(now, draw())
 			}
 			r.goneOwners[dice.IntN(4)], r.behind = dice.IntN(3) == 0, dice.IntN(2) == 0
-			r.HandOver(now, dice.IntN(4) > 0, roomy, &fourOwners{gone: r.goneOwners, isSelf: dice.IntN(3) == 0})
+			r.HandOver(now, WayOf(dice.IntN(4) > 0), roomy, &fourOwners{gone: r.goneOwners, isSelf: dice.IntN(3) == 0})
 			r.Tell(now, 10, 10, &fourOwners{})
 			r.checkBooks()
 			r.cut(now, dice.IntN(5))

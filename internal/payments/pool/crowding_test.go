@@ -66,7 +66,7 @@ func TestAClientThatResendsInAnyOrderCatchesUp(t *testing.T) {
 		for ; len(lap) > 0 && dice.IntN(2*batch) > 0; lap = lap[1:] {
 			_ = r.post(now, lap[0]) // it may be refused
 		}
-		r.HandOver(now, true, roomy, &fourOwners{isSelf: true})
+		r.HandOver(now, ToOwners, roomy, &fourOwners{isSelf: true})
 		r.block(now+1000, r.cut(now, batch)...)
 		unpaid = slices.DeleteFunc(unpaid, func(p chain.Payment) bool { return p.Nonce < r.nonces[p.From] })
 	}

@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"slices"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
@@ -9,9 +11,11 @@ import (
 type cuts struct {
 	byNumber map[uint32][]*entry
 	// paid counts the payments of each run that were dropped because the ledger has them. Most runs have no others.
-	paid  map[uint32]int
-	saved savings
-	risks risks
+	paid map[uint32]int
+	// voided are the runs in which a void has taken the place of a payment.
+	voided []uint32
+	saved  savings
+	risks  risks
 }
 
 func (c *cuts) notePaid(e *entry) {
@@ -169,6 +173,13 @@ func (c *cut) ration(s *sender, saved *float64) {
 	s.rationedAt, s.paid, s.leastBalance = c.now, 0, s.account.Balance
 }
 
+// Voided returns the numbers of the runs that hold a payment which has been cancelled since.
+func (p *Pool) Voided() []uint32 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Clone(p.cuts.voided)
+}
+
 // Recall ends the run with a number, from which proposers take no more. Whatever is left of it will be cut again.
 func (p *Pool) Recall(now chain.Time, number uint32) {
 	p.mu.Lock()
@@ -198,6 +209,7 @@ func (p *Pool) Recall(now chain.Time, number uint32) {
 	}
 	delete(p.cuts.byNumber, number)
 	delete(p.cuts.paid, number)
+	p.cuts.voided = slices.DeleteFunc(p.cuts.voided, func(run uint32) bool { return run == number })
 	p.cuts.risks.end(number)
 	p.refresh(now, senders)
 	for _, e := range left {

@@ -26,6 +26,30 @@ const (
 	stranded = -2
 )
 
+// A Way is where a node first sends its clients' payments.
+type Way uint8
+
+// The first two are those of a quiet chain and a busy one, and the last is a follower's.
+const (
+	ToProposers Way = iota
+	ToOwners
+	ToUpstreams
+)
+
+// WayOf returns the way of a node that is no follower.
+func WayOf(busy bool) Way {
+	if busy {
+		return ToOwners
+	}
+	return ToProposers
+}
+
+// goesToOwner reports that a payment is offered only if no owner takes it. The stops and voids of
+// orders must pass the runs, and a new account must not pass the owners' lines.
+func (p *Pool) goesToOwner(e *entry, way Way) bool {
+	return !isCancel(&e.Payment) && (way == ToOwners || (way == ToProposers && p.queuesToOpen(e)))
+}
+
 // handing is how far a client's payment has been handed on.
 type handing struct {
 	stop, laps int8
@@ -114,16 +138,16 @@ func (p *Pool) offer(now chain.Time, e *entry, stop int8) {
 	p.handovers.offered = append(p.handovers.offered, offer{e, now, p.counts.NewestOffer})
 }
 
-// Offers returns the payments for a proposer that has had all up to a mark, and the new mark. A busy chain offers
-// only those that no owner took, and the stops and voids of orders, which must pass the runs. The nearest to their senders' next nonces come first, since the rest may find no room.
-func (p *Pool) Offers(after uint64, busy bool, most int) (payments []chain.Payment, mark uint64) {
+// Offers returns the payments for a proposer that has had all up to a mark, and the new mark.
+// The nearest to their senders' next nonces come first, since the rest may find no room.
+func (p *Pool) Offers(after uint64, way Way, most int) (payments []chain.Payment, mark uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	offered := p.handovers.offered
 	first, _ := slices.BinarySearchFunc(offered, after+1, func(e offer, mark uint64) int { return cmp.Compare(e.mark, mark) })
 	var chosen []*entry
 	for _, o := range offered[first:] {
-		if !o.isStale() && (o.stop == stranded || isCancel(&o.Payment) || (!busy && o.run == 0)) {
+		if !o.isStale() && (o.stop == stranded || isCancel(&o.Payment) || (o.run == 0 && !p.goesToOwner(o.entry, way))) {
 			chosen = append(chosen, o.entry)
 		}
 	}
@@ -144,10 +168,10 @@ func (p *Pool) Unstrand() {
 	}
 }
 
-// HandOver moves clients' payments to their next stop: the overdue ones, and new ones too if the chain is busy or they
+// HandOver moves clients' payments to their next stop: the overdue ones, and new ones too if that is their way or they
 // are more than a turn is offered. On a quiet chain they are also offered for a while longer. Other nodes' payments of
 // the same senders are with the proposer, and the owner may be hostile.
-func (p *Pool) HandOver(now chain.Time, busy bool, mostOffered int, owners Owners) {
+func (p *Pool) HandOver(now chain.Time, way Way, mostOffered int, owners Owners) {
 	p.mu.Lock()
 	defer p.unlock()
 	h := &p.handovers
@@ -167,16 +191,16 @@ func (p *Pool) HandOver(now chain.Time, busy bool, mostOffered int, owners Owner
 		if o.isStale() {
 			return true
 		}
-		moved, busy := o.stop >= 0 || o.queued, busy && !isCancel(&o.Payment)
+		moved, toOwner := o.stop >= 0 || o.queued, p.goesToOwner(o.entry, way)
 		overdue := !moved && p.isOverdue(o.at, 0)
 		if overdue && !isOrder(&o.Payment) {
 			o.sender.overdueBelow = max(o.sender.overdueBelow, o.Nonce+1)
 		}
-		moves := overdue || (!moved && o.stop == unhanded && (busy || unhandedHere > mostOffered || o.sender.waitsAtOwner()))
+		moves := overdue || (!moved && o.stop == unhanded && (toOwner || unhandedHere > mostOffered || o.sender.waitsAtOwner()))
 		if moves {
 			due = append(due, o.entry)
 		}
-		return (moves || moved) && (busy || p.isOverdue(o.at, 1))
+		return (moves || moved) && (toOwner || p.isOverdue(o.at, 1))
 	})
 	for _, e := range due {
 		switch {

@@ -7,7 +7,7 @@ import (
 )
 
 func (r *rig) offers(busy bool) []chain.Payment {
-	payments, _ := r.Offers(0, busy, roomy)
+	payments, _ := r.Offers(0, WayOf(busy), roomy)
 	return payments
 }
 

@@ -134,7 +134,7 @@ func (r *rig) block(now chain.Time, payments ...chain.Payment) {
 // handOver returns the payments that go to an owner of each rank.
 func (r *rig) handOver(now chain.Time, busy bool) (byRank [4][]chain.Payment) {
 	owners := fourOwners{gone: r.goneOwners}
-	r.HandOver(now, busy, roomy, &owners)
+	r.HandOver(now, WayOf(busy), roomy, &owners)
 	return owners.handed
 }
 

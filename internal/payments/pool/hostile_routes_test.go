@@ -14,7 +14,7 @@ func TestRivalsBeneathAnOwnedPaymentAreGivenUp(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r, now := newRig(t, DefaultLimit(2000)), chain.Time(0)
 			second := func() {
-				r.HandOver(now, true, roomy, &fourOwners{isSelf: owns})
+				r.HandOver(now, ToOwners, roomy, &fourOwners{isSelf: owns})
 				now += 1000
 				r.block(now)
 			}

@@ -15,7 +15,7 @@ func (r *rig) selfOwned(now chain.Time, honest int) (taken int) {
 			taken++
 		}
 	}
-	r.HandOver(now, true, roomy, &fourOwners{isSelf: true})
+	r.HandOver(now, ToOwners, roomy, &fourOwners{isSelf: true})
 	r.block(now+1000, r.cut(now, roomy)...)
 	r.Recall(now+1000, r.runs)
 	return taken

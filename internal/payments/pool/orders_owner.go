@@ -181,7 +181,9 @@ func (c *cut) dueOrders(places []*place, by chain.Time) []dueOrder {
 		}
 	}
 	if len(due) > 0 {
-		for i, standing := range c.head.HeadStandings(len(due), func(i int) *chain.Payment { return &due[i].Payment }) {
+		payment := func(i int) *chain.Payment { return &due[i].Payment }
+		c.warmPayees(len(due), payment)
+		for i, standing := range c.head.HeadStandings(len(due), payment) {
 			due[i].standing = standing
 		}
 	}

@@ -76,8 +76,10 @@ func (p *Pool) sweepOrders(now chain.Time, entries []*entry, crowd crowding) (st
 		}
 	})
 	for some := range slices.Chunk(entries, stretch) {
+		payment := func(i int) *chain.Payment { return &some[i].Payment }
 		warmEntries(some)
-		p.warmTables(len(some), func(i int) *chain.Payment { return &some[i].Payment })
+		p.warmTables(len(some), payment)
+		p.warmPayees(len(some), payment)
 		p.mu.Lock()
 		for i, e := range some {
 			if !e.gone && p.sweepOrder(now, e, standings[i], accounts[i], crowd) {

@@ -144,8 +144,8 @@ func TestAStopGoesAheadOfItsRowsAndOfABacklog(t *testing.T) {
 		t.Fatalf("a crowded node answered %v", err)
 	}
 	r.submit(void, stop)
-	r.pool.HandOver(r.Now, true, roomy, &fourOwners{})
-	offered, _ := r.pool.Offers(0, true, roomy)
+	r.pool.HandOver(r.Now, ToOwners, roomy, &fourOwners{})
+	offered, _ := r.pool.Offers(0, ToOwners, roomy)
 	expect(t, offered, stop, void)
 
 	r.hand(void, stop)
@@ -163,7 +163,7 @@ func TestARichPayersOrdersGoToManyOwners(t *testing.T) {
 	for amount, want := range map[uint64]int{5: 20, historytest.Balance / 100: 1} {
 		r.submit(r.rows(fmt.Sprint(amount), 20, amount)...)
 		routes := routesSeen{seen: map[chain.Key]bool{}}
-		if r.pool.HandOver(r.Now, true, roomy, &routes); len(routes.seen) != want {
+		if r.pool.HandOver(r.Now, ToOwners, roomy, &routes); len(routes.seen) != want {
 			t.Errorf("orders of %d took %d routes, want %d", amount, len(routes.seen), want)
 		}
 	}
@@ -185,7 +185,7 @@ func TestAnOwnerCannotPassOverOneOrderOfABusyPayer(t *testing.T) {
 	r.submit(rows...)
 	owners := &fourOwners{}
 	for paid := range slices.Chunk(rows[1:], 2*ownersShare) {
-		r.pool.HandOver(r.Now, true, roomy, owners)
+		r.pool.HandOver(r.Now, ToOwners, roomy, owners)
 		r.block(paid...)
 	}
 	expect(t, owners.handed[1], rows[0])
@@ -199,12 +199,12 @@ func TestOverdraftsAtALostOwnerGoOnOneAtATime(t *testing.T) {
 	r.submit(overdrafts...)
 	owners := &fourOwners{}
 	for range 4 {
-		r.pool.HandOver(r.Now, true, roomy, owners)
+		r.pool.HandOver(r.Now, ToOwners, roomy, owners)
 		r.block()
 	}
 	expect(t, owners.handed[1], overdrafts[0])
 	r.block(overdrafts[0])
-	r.pool.HandOver(r.Now, true, roomy, owners)
+	r.pool.HandOver(r.Now, ToOwners, roomy, owners)
 	if got := len(owners.handed[1]); got < 2 || got == len(overdrafts) {
 		t.Errorf("after one has failed, %d have gone to the second owner", got)
 	}

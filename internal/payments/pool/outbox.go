@@ -7,8 +7,12 @@ import (
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
-// leastHanded payments swamp no owner, so small batches fill without a slow start.
-const leastHanded = 500
+const (
+	// leastHanded payments swamp no owner, so small batches fill without a slow start.
+	leastHanded = 500
+	// afterAllOthers is more blocks than any payment is away.
+	afterAllOthers = 1 << 32
+)
 
 // An outbox has the payments that are due at an owner. Every node may hold the same backlog, and if all
 // handed it over at once, its owner would have no time to vote. So blocks set the pace.
@@ -68,6 +72,9 @@ func (p *Pool) soonestFirst(now chain.Time, due []*entry, oldest int) []*entry {
 
 // blocksAway guesses how soon a payment can pay. Only fees bring one to 0, so junk holds up no sender that is paying.
 func (p *Pool) blocksAway(now chain.Time, e *entry) uint64 {
+	if isOrder(&e.Payment) && p.queuesToOpen(e) {
+		return afterAllOthers + e.ahead() // or its payer's later orders would wait for it
+	}
 	s := e.sender
 	distance := e.ahead()
 	if now < s.movedAt.Add(2*max(Patience, p.blockInterval())) {

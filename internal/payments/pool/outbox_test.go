@@ -17,7 +17,7 @@ func (*smallBatchOwners) Batch() int { return smallBatch }
 func (r *rig) handOverBeats(now chain.Time, beats int) []chain.Payment {
 	var owners smallBatchOwners
 	for range beats {
-		r.HandOver(now, true, roomy, &owners)
+		r.HandOver(now, ToOwners, roomy, &owners)
 	}
 	return slices.Concat(owners.handed[:]...)
 }

@@ -19,10 +19,7 @@ func (p *Pool) Prune(now, dated chain.Time) {
 	p.pruneOwed(now)
 	p.mu.Lock()
 	p.followRules()
-	p.scarce.Store(p.openings.observe(dated, p.head.HeadSize(), p.openingsPerSecond()))
-	// A line that left all at once would end the plenty with one batch, and the rest of it would be spread for nothing.
-	// So it stays a line, which moves as fast as the plenty allows.
-	p.rationsOpenings.Store(p.Scarce() || p.opening.len() > 0)
+	p.followOpenings(dated)
 	p.replaced = 0
 	left, crowd, most := len(p.all), p.crowding(), max(mostSwept, p.limit-p.leastLimit)
 	p.mu.Unlock()

@@ -13,10 +13,10 @@ import (
 const (
 	// OverdraftsPerSecond is for all owners together, beside what paying payments earn.
 	OverdraftsPerSecond = 256
-	// openingBurst accounts may open at once, and as many as the rules say over a long time.
+	// At least openingBurst accounts may open at once, and as many as the rules say over a long time.
 	openingBurst = 1 << 16
-	// mostOwed allows for the burst and a full batch, since openings count only once they have committed.
-	mostOwed = openingBurst + 1<<19
+	// mostOwed allows for a full batch beyond the burst, since openings count only once they have committed.
+	mostOwed = 1 << 19
 	// An owner saves up its rations for savedFor.
 	savedFor = 2 * time.Second
 	// Of a ration that owners use too, a proposer gives one part in offeredPart to payments that came through no owner.
@@ -28,7 +28,7 @@ type Shares struct{ Overdrafts, Openings float64 }
 
 // RationOf returns what one batch takes from an owner. It is twice what the owner can save up, or spread between two batches.
 func (p *Pool) RationOf(shares Shares) ledger.Ration {
-	seconds := 2 * max(savedFor, p.blockInterval()).Seconds()
+	seconds := p.rationSeconds()
 	ration := ledger.Ration{Overdrafts: int(math.Round(seconds * shares.Overdrafts * OverdraftsPerSecond)), Openings: math.MaxInt32}
 	if p.Scarce() {
 		ration.Openings = int(math.Round(seconds * shares.Openings * p.openingsPerSecond()))
@@ -55,9 +55,25 @@ func (p *Pool) OfferedRation(parent, at chain.Time, ownersOverdraw bool) ledger.
 // openingRate is how many accounts an owner may open in a second while it has a line for that. Its share would leave
 // most of the chain's rate unused, so it may also spend what has built up, slowly enough to see others do the same.
 func (p *Pool) openingRate(shares Shares) float64 {
-	plenty := max(0, openingBurst-p.openings.spent)
-	return max(shares.Openings*p.openingsPerSecond(), plenty/(2*max(savedFor, p.blockInterval()).Seconds()))
+	return max(shares.Openings*p.openingsPerSecond(), p.openings.plenty/p.rationSeconds())
 }
+
+func (p *Pool) rationSeconds() float64 { return 2 * max(savedFor, p.blockInterval()).Seconds() }
+
+// followOpenings takes in the ledger's growth.
+func (p *Pool) followOpenings(dated chain.Time) {
+	// A lone owner reaches the chain's whole rate with this much plenty, so no line leaves more, and the burst must be larger.
+	steady := p.rationSeconds() * p.openingsPerSecond()
+	p.openings.observe(dated, p.head.HeadSize(), p.openingsPerSecond(), max(openingBurst, 2*steady))
+	p.openings.mayQueue = p.openings.plenty < 1.5*steady
+	p.scarce.Store(p.openings.plenty <= 0)
+	// A line that left all at once would end the plenty with one batch, and the rest of it would be spread for nothing.
+	// So it stays a line, which moves as fast as the plenty allows.
+	p.rationsOpenings.Store(p.Scarce() || p.opening.len() > 0)
+}
+
+// queuesToOpen reports that a payment opens an account while owners may have lines for that.
+func (p *Pool) queuesToOpen(e *entry) bool { return p.openings.mayQueue && p.opens(&e.Payment) }
 
 func (p *Pool) openingsPerSecond() float64 { return float64(p.Rules().NewAccounts) }
 
@@ -108,15 +124,18 @@ type openings struct {
 	at   chain.Time
 	// spent is the accounts opened, less what the rate has made good.
 	spent float64
+	// plenty is what that leaves of the burst, and mayQueue says that it is as little as while some owner has a line.
+	plenty   float64
+	mayQueue bool
 }
 
-// observe reports whether the burst is spent. It goes by batches' times, since a node that catches up sees days of growth in a moment.
-func (o *openings) observe(dated chain.Time, accounts int, perSecond float64) (scarce bool) {
+// observe goes by batches' times, since a node that catches up sees days of growth in a moment.
+func (o *openings) observe(dated chain.Time, accounts int, perSecond, burst float64) {
 	if o.most == 0 {
 		o.most, o.at = accounts, dated
 	}
 	opened, passed := float64(max(0, accounts-o.most)), max(0, dated.Sub(o.at)).Seconds()
 	o.most, o.at = max(o.most, accounts), max(o.at, dated)
-	o.spent = min(max(0, o.spent+opened-float64(passed*perSecond)), mostOwed)
-	return o.spent >= openingBurst
+	o.spent = min(max(0, o.spent+opened-float64(passed*perSecond)), burst+mostOwed)
+	o.plenty = burst - o.spent
 }

@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,5 +60,52 @@ func TestGrowthThatANodeCatchesUpOnMakesNothingScarce(t *testing.T) {
 	r.Prune(day+1000, day)
 	if r.Scarce() {
 		t.Error("a dozen accounts a second have spent the burst")
+	}
+}
+
+func TestALoneSenderGetsTwentyThousandNewAccountsASecond(t *testing.T) {
+	const perSecond, seconds = 20_000, 20
+	r := newRig(t, roomy)
+	r.headRules.NewAccounts = perSecond
+	r.Prune(0, 0)
+	r.opened += 8 * perSecond
+	r.Prune(0, 0)
+	rate := 0.0
+	for second := range chain.Time(seconds) {
+		rate = r.openingRate(Shares{Openings: 0.01})
+		r.opened += int(rate)
+		r.block(1000 * (second + 1))
+	}
+	if rate < 0.99*perSecond || rate > perSecond {
+		t.Errorf("an owner with a hundredth of the stake comes to open %.0f a second", rate)
+	}
+}
+
+// A proposer would take them at once, ahead of older ones that wait at their owners.
+func TestScarceNewAccountsGoToTheirOwnersOnAQuietChain(t *testing.T) {
+	r := scarceWithALine(t, 0, plenty)
+	opening, other := pay(1, 0), pay(2, 0)
+	other.To = key(3)
+	r.submit(1000, opening, other)
+	offered, _ := r.Offers(0, ToProposers, roomy)
+	expect(t, offered, other)
+	passedUp, _ := r.Offers(0, ToUpstreams, roomy)
+	expect(t, passedUp, opening, other)
+	expect(t, r.handOver(1000, false)[0], opening)
+}
+
+func TestOrdersToNewAccountsKeepNoLaterOneFromItsOwner(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	r.block()
+	r.pool.openings.spent = 2 * openingBurst
+	r.block()
+	for i := range 2 * smallBatch {
+		r.submit(r.Order(0, "payroll", fmt.Sprint(i)).Pay(key(i+1), 1, 0, r.Now.Seconds()))
+	}
+	later := r.PayOrder(r.Order(0, "", "invoice"), 1)
+	r.submit(later)
+	var owners smallBatchOwners
+	if r.pool.HandOver(r.Now, ToOwners, roomy, &owners); !slices.Contains(owners.handed[0], later) || len(owners.handed[0]) < smallBatch/8 {
+		t.Errorf("a beat hands over %d, and must have the later order among them", len(owners.handed[0]))
 	}
 }

@@ -93,6 +93,8 @@ func (p *Pool) oust(now chain.Time, rival, e *entry) {
 	rival.cost = 0
 	if !rival.isCancelledBy(&e.Payment) {
 		p.replaced++
+	} else if e.run != 0 && !slices.Contains(p.cuts.voided, e.run) {
+		p.cuts.voided = append(p.cuts.voided, e.run)
 	}
 	switch {
 	case e.IsVoid():

@@ -186,7 +186,7 @@ func (w *web) run(seconds int) {
 	for range 2 * seconds {
 		w.now += 500
 		for i, n := range w.nodes {
-			n.HandOver(w.now, w.dice.IntN(2) == 0, roomy, post{w, i})
+			n.HandOver(w.now, WayOf(w.dice.IntN(2) == 0), roomy, post{w, i})
 			n.Tell(w.now, roomy, roomy, post{w, i})
 			n.checkBooks()
 		}

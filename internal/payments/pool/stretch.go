@@ -114,3 +114,10 @@ func warmFirstPayments(senders []*sender) {
 		}
 	}
 }
+
+// warmPayees readies the ledger for opens, if that will be asked.
+func (p *Pool) warmPayees(n int, payment func(i int) *chain.Payment) {
+	if n > 1 && (p.rationsOpenings.Load() || p.Rules().OpeningFee > 0) {
+		p.head.HeadSenders(n, func(i int) (*chain.Key, ledger.Places) { return &payment(i).To, ledger.Places{} })
+	}
+}

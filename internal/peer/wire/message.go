@@ -23,9 +23,12 @@ type Message struct {
 	// Shard is a piece of Part or Bundle, or else of Proposal's batch. Relay asks the receiver to pass it to all.
 	Shard *shard.Shard `json:"shard,omitempty"`
 	Relay bool         `json:"relay,omitempty"`
-	// Run is the sender's own, for all. After names its run before, while that one is on its way.
-	Run   []byte   `json:"run,omitempty"`
-	After *RunName `json:"after,omitempty"`
+	// Run is the sender's own, for all. After names its run before, while that one is on its way, and CutAt is the height that it was cut at.
+	Run   []byte       `json:"run,omitempty"`
+	After *RunName     `json:"after,omitempty"`
+	CutAt chain.Height `json:"cut_at,omitempty"`
+	// Withdrawn are runs of the sender's that hold cancelled payments.
+	Withdrawn []RunName `json:"withdrawn,omitempty"`
 	// Checked is the names of runs that the sender has checked, for a coming proposer.
 	Checked []byte `json:"checked,omitempty"`
 	// WantRuns asks for runs, which come as Pulled. Lacks tells a proposer that runs it named did not come from their origins.

@@ -18,6 +18,7 @@ const (
 	AboutPart
 	AboutBundle
 	AboutRun
+	AboutWithdrawn
 	AboutChecked
 	AboutHanded
 	AboutPayments
@@ -50,6 +51,7 @@ func (m *Message) Subjects() iter.Seq[Subject] {
 			AboutPart:         m.Part != nil,
 			AboutBundle:       m.Bundle != nil,
 			AboutRun:          len(m.Run) > 0,
+			AboutWithdrawn:    len(m.Withdrawn) > 0,
 			AboutChecked:      len(m.Checked) > 0,
 			AboutHanded:       len(m.Handed) > 0,
 			AboutPayments:     len(m.Payments) > 0,

@@ -9,7 +9,7 @@ import (
 // A field that is added to Message with no subject would never reach a handler.
 func TestEachFieldIsOneSubjectOrRidesAlong(t *testing.T) {
 	news := []string{"Status", "Votes", "Unheard", "Summary", "Entries", "AnchorNotice", "Handovers"}
-	details := []string{"Shard", "Relay", "Notice", "After", "Audiences"}
+	details := []string{"Shard", "Relay", "Notice", "After", "CutAt", "Audiences"}
 	seen := map[Subject]bool{}
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[Message]()) {
 		if slices.Contains(news, field.Name) || slices.Contains(details, field.Name) {

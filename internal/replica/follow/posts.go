@@ -118,7 +118,7 @@ func (t *Tree) passPostsUp() {
 	p.sending, p.sentTo, p.sentAt, p.swept = true, t.upstreams.list[0], now, t.beat
 	t.cfg.Jobs.Beside(func() func() {
 		if sweeps {
-			t.cfg.Pool.HandOver(now, false, math.MaxInt, up)
+			t.cfg.Pool.HandOver(now, pool.ToUpstreams, math.MaxInt, up)
 			t.cfg.Pool.Tell(now, postsAtOnce, math.MaxInt, up)
 		}
 		newest := up.offer(t.cfg.Pool, mark)
@@ -158,7 +158,11 @@ func (up *uplinks) offer(from *pool.Pool, after uint64) (mark uint64) {
 	}
 	for i, key := range up.keys {
 		var payments []chain.Payment
-		payments, mark = from.Offers(after, i < len(up.keys)-1, math.MaxInt)
+		way := pool.ToUpstreams
+		if i < len(up.keys)-1 {
+			way = pool.ToOwners
+		}
+		payments, mark = from.Offers(after, way, math.MaxInt)
 		for at := range payments {
 			if !failed[payments[at].Signature] {
 				up.posts[key] = payments[at].Append(up.posts[key])

@@ -49,7 +49,7 @@ func (o *Owner) repeatRuns(present audience) (sends []Send) {
 }
 
 func (held *run) message() *wire.Message {
-	m := &wire.Message{Run: held.body}
+	m := &wire.Message{Run: held.body, CutAt: held.cutAt}
 	if held.after != (wire.RunName{}) {
 		m.After = new(held.after)
 	}

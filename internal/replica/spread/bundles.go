@@ -97,7 +97,7 @@ func (r *Runs) openBundle(b *bundle) Job {
 				if b.cover.Bundle.Resent {
 					r.takeResent(b.source, names[i], body)
 				} else {
-					r.take(b.source, names[i], b.cover.Bundle.After, body)
+					r.take(b.source, names[i], b.cover.Bundle.After, b.cover.Bundle.Height, body)
 				}
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/peers/peerstest"
 )
@@ -30,7 +31,7 @@ func TestACheapSeatCannotKeepASenderByDripping(t *testing.T) {
 						r.Hear(v.Key, &wire.Status{Spreads: true})
 					}
 				}
-				r.cfg.Pool.HandOver(r.Clock.Now(), true, 0, r.Owner.newHands(true))
+				r.cfg.Pool.HandOver(r.Clock.Now(), pool.ToOwners, 0, r.Owner.newHands(true))
 				if r.cfg.Pool.Stats().HandedAgain > 0 {
 					return
 				}

@@ -62,7 +62,7 @@ func (n *naming) name(runs *Runs, step *pack.Step, batch Batch) (named []namedRu
 	// The second also takes the runs that came before those that they follow.
 	for pass := range 2 {
 		for _, held := range runs.live {
-			if held.lot == nil || held.namedIn == n.at || held.origin == failed || !runs.isNext(held, n.at) {
+			if !runs.mayPropose(held) || held.namedIn == n.at || held.origin == failed || !runs.isNext(held, n.at) {
 				continue
 			}
 			owner := n.ownerOf(runs, held.origin)

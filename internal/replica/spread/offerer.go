@@ -6,6 +6,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/peers"
 )
@@ -55,7 +56,7 @@ func (o *Offerer) Next(round Round) SendJob {
 		marks, counts := make([]uint64, len(turns)), make([]int, len(turns))
 		for i, t := range turns {
 			var payments []chain.Payment
-			payments, marks[i] = o.Pool.Offers(t.mark, busy, o.mostOffered()-t.count)
+			payments, marks[i] = o.Pool.Offers(t.mark, pool.WayOf(busy), o.mostOffered()-t.count)
 			if onlyOrders {
 				payments = slices.DeleteFunc(payments, func(p chain.Payment) bool { return !p.Kind().NamesOrder() })
 			}

@@ -42,8 +42,11 @@ type run struct {
 	lot *ledger.Lot
 	// arrived is when it came, or for a run that is not live, when it ended.
 	arrived chain.Time
+	// heldUntil is set on one that came late.
+	heldUntil chain.Time
 	// These are set on this node's own.
 	number   uint32
+	cutAt    chain.Height
 	audience audience
 	// live says that this node's batches may name it. It then holds cost of its origin's credit.
 	live bool
@@ -85,11 +88,11 @@ func (r *Runs) OnRun(origin chain.Key, m *wire.Message) {
 		after = *m.After
 	}
 	if len(m.Run) <= maxRunBytes && r.Turns.Set().Has(origin) {
-		r.take(origin, pack.Name(m.Run), after, m.Run)
+		r.take(origin, pack.Name(m.Run), after, m.CutAt, m.Run)
 	}
 }
 
-func (r *Runs) take(origin chain.Key, name, after wire.RunName, body []byte) {
+func (r *Runs) take(origin chain.Key, name, after wire.RunName, cutAt chain.Height, body []byte) {
 	if len(body) > maxRunBytes {
 		return
 	}
@@ -105,6 +108,7 @@ func (r *Runs) take(origin chain.Key, name, after wire.RunName, body []byte) {
 		return
 	}
 	r.keepLive(fresh)
+	r.holdIfLate(fresh, cutAt)
 	r.queue(fresh)
 }
 

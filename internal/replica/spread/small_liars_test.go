@@ -35,7 +35,7 @@ func TestOneStuckRunDoesNotStopFailover(t *testing.T) {
 			r.submit(t, pay(800_000, 0))
 			began := r.Clock.Now()
 			for block := uint64(0); r.cfg.Pool.Stats().HandedAgain == 0; block++ {
-				r.cfg.Pool.HandOver(r.Clock.Now(), true, 0, silentOwners{})
+				r.cfg.Pool.HandOver(r.Clock.Now(), pool.ToOwners, 0, silentOwners{})
 				for owner := 1; owner <= 16; owner++ {
 					r.show(owner, runOf(400*owner, 400, block))
 				}

@@ -192,8 +192,8 @@ func (s *Streamer) Whole(batch Batch) (most int, read func() (lots []ledger.Lot,
 	offers := s.tray.read(s.present().at, s.lastCheck())
 	var fromRuns []ledger.Lot
 	for i, count := 0, 0; i < len(s.runs.live) && count < 2*s.mostSpelled(0) && s.reach.isBriefed(); i++ {
-		if lot := s.runs.live[i].lot; lot != nil {
-			fromRuns, count = append(fromRuns, *lot), count+lot.Len()
+		if held := s.runs.live[i]; s.runs.mayPropose(held) {
+			fromRuns, count = append(fromRuns, *held.lot), count+held.lot.Len()
 		}
 	}
 	return s.mostSpelled(batch.FailedRounds), func() ([]ledger.Lot, func()) {

@@ -1,0 +1,59 @@
+package spread
+
+import (
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/pool"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// In a large cancel only owners hear of the voids, so a proposer can't put them in place of a run's payments. That matters
+// if the run sat in a stalled link while they were posted. So such a run waits, and its owner withdraws it if it has been voided.
+
+// lateAfter is how long a run can be on its way and still be taken at once.
+const lateAfter = time.Second
+
+// holdIfLate takes a run that has just come, and the height at which it was cut, or 0 if its owner does not say.
+func (r *Runs) holdIfLate(fresh *run, cutAt chain.Height) {
+	present := r.Turns.Present().Height
+	if cutAt == 0 || cutAt >= present || !r.traffic.inLargeCancel() {
+		return
+	}
+	if wholeBlocks := time.Duration(present - cutAt - 1); wholeBlocks*max(r.Turns.Interval(), freeBeatGap) >= lateAfter {
+		fresh.heldUntil = r.Clock.Now().Add(pool.Patience)
+	}
+}
+
+// mayPropose reports that a live run is checked, and that its owner has had the time to withdraw it.
+func (r *Runs) mayPropose(held *run) bool { return held.lot != nil && r.Clock.Now() >= held.heldUntil }
+
+// OnWithdrawn ends only runs that came late. Otherwise a client could spoil every run, for one fee each.
+func (r *Runs) OnWithdrawn(origin chain.Key, names []wire.RunName) {
+	for _, name := range names {
+		if held := r.byName[name]; held != nil && held.live && held.origin == origin && held.heldUntil != 0 {
+			r.end(held)
+		}
+	}
+	r.dropEnded()
+}
+
+// withdrawals name this node's live runs among some voided ones. They go at every beat, since one may pass its run.
+func (o *Owner) withdrawals(voided []uint32) (sends []Send) {
+	if len(voided) == 0 || !o.runs.traffic.inLargeCancel() {
+		return nil
+	}
+	m := &wire.Message{}
+	for _, own := range o.runs.live {
+		if slices.Contains(voided, own.number) {
+			m.Withdrawn = append(m.Withdrawn, own.name)
+		}
+	}
+	for _, v := range o.Turns.Set().Members() {
+		if v.Key != o.Self && len(m.Withdrawn) > 0 {
+			sends = append(sends, Send{v.Key, m})
+		}
+	}
+	return sends
+}

@@ -1,0 +1,39 @@
+package spread
+
+import (
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/pack"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/peers/peerstest"
+)
+
+func TestOnlyALateRunInALargeCancelWaitsAndCanBeWithdrawn(t *testing.T) {
+	const owner, payments = 2, 10
+	for name, c := range map[string]struct {
+		blocksSince        chain.Height
+		withdrawnBy, left  int
+		cancelling, isHeld bool
+	}{
+		"late":                 {blocksSince: 2, cancelling: true, withdrawnBy: owner, isHeld: true},
+		"withdrawn by another": {blocksSince: 2, cancelling: true, withdrawnBy: 3, isHeld: true, left: payments},
+		"across one commit":    {blocksSince: 1, cancelling: true, withdrawnBy: owner, left: payments},
+		"with no cancel":       {blocksSince: 2, withdrawnBy: owner, left: payments},
+	} {
+		r, body := newEqualRig(), runOf(0, payments, 0)
+		for range 3 {
+			r.commitEmpty()
+		}
+		if c.cancelling {
+			r.Owner.OnCancelling(peerstest.Key(5))
+		}
+		r.Runs.OnRun(peerstest.Key(owner), &wire.Message{Run: body, CutAt: r.Present().Height - c.blocksSince})
+		r.checkRuns()
+		isHeld := !r.Runs.mayPropose(r.Runs.live[0])
+		r.Runs.OnWithdrawn(peerstest.Key(c.withdrawnBy), []wire.RunName{pack.Name(body)})
+		if left := r.Runs.Stats().InRuns; isHeld != c.isHeld || left != c.left {
+			t.Errorf("%s: held is %t, and %d payments are left", name, isHeld, left)
+		}
+	}
+}

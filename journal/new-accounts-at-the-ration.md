@@ -1,0 +1,28 @@
+# New accounts at the ration
+
+## The problem
+
+The rules may allow 20,000 new accounts a second, from one payer or from many, and `overload-new-accounts` wants none overtaken by one over 5 s younger. It gave 6.0 s here, and up to 7.0 s earlier.
+
+## What was wrong
+
+| Fault | How it showed | Change |
+|---|---|---|
+| On a quiet chain, proposers spend a quarter of the ration on payments that are offered to them. Those were a few seconds old, and passed the owners' lines. | The overtaking was about the longest wait, less the 4 to 5 s for which a payment stays on offer. | Once the burst is nearly spent, a payment to a new account goes straight to its owner. It is offered only after every owner has had it, so hostile owners still can't keep it out. |
+| An owner may spend a quarter of what is left of the burst each second, and the burst was always 65,536. | A lone owner with little stake could not pass 16,384 a second. | The burst is at least eight seconds of the ration. |
+| A node hands a payer's orders over oldest first, at the pace of blocks. | With a small `max_batch`, an ordinary order stayed behind its payer's payroll to new accounts. | Orders that would only join a line for the ration are handed over last. |
+
+**The wrong guess** was that owners' lines drift apart by chance. They do, by about a second. Handing every waiting payment to all its owners had been tried against that, and gained nothing.
+
+## Results
+
+All ran on four cores of a shared machine.
+
+| `overload-new-accounts` | Before | After, in two runs |
+|---|--:|--:|
+| Overtaken by, at worst | 6.03 s | 1.40 s and 1.14 s |
+| The same at the p99 | 3.31 s | 0.29 s and 0.31 s |
+| An ordinary payer's longest wait | 11.9 s | 15.9 s and 15.6 s |
+| A rich payer's longest wait | 19.5 s | 32.1 s and 27.7 s |
+
+The waits are longer because the chain now keeps to its ration. Before, the proposers' quarter came on top of the owners' whole.
