@@ -23,7 +23,7 @@ type ledgerChanges struct {
 
 func (r *Replica) followLedgerChanges() {
 	c := &r.ledgerChanges
-	r.orphans.SetMaxBatch(r.cfg.Pool.Rules().MaxBatch)
+	r.orphans.Fallback.SetMaxBatch(r.cfg.Pool.Rules().MaxBatch)
 	if c.read == r.anchor.Len() {
 		return
 	}

@@ -14,7 +14,7 @@ func (r *Replica) held() uint64 {
 		next, _ := r.catchUp.Next()
 		return max(next.Seq, r.chain.Published().Tip.Seq+1) - 1
 	}
-	if carried := max(r.carryHeld(), r.orphans.HeldBelow()); carried > 0 {
+	if carried := max(r.carryHeld(), r.orphans.Carry.HeldBelow()); carried > 0 {
 		return max(tip.Seq, carried)
 	}
 	if r.awaitsHistory() {

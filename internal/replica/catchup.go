@@ -62,7 +62,7 @@ func (r *Replica) doom(tip, invalid chain.BatchRef) {
 
 // carryThrough returns the end of the carry, unless a vote waits for a batch that is off its way.
 func (r *Replica) carryThrough() chain.BatchRef {
-	path, wanted := r.orphans.Carry().Path, r.height.wanted
+	path, wanted := r.orphans.Carry.Progress().Path, r.height.wanted
 	if len(path) == 0 || (!wanted.ID.IsZero() && !slices.Contains(path, wanted)) {
 		return chain.BatchRef{}
 	}

@@ -1,6 +1,6 @@
 package replica
 
-import "harbor.example/kestrel/internal/replica/reset"
+import "harbor.example/kestrel/internal/replica/reset/carry"
 
 // awaitsHistory reports that a new set has yet to show that it has the ledger, and that this node can answer no client: it has only a loan,
 // or lacks blocks' headers. It must then back no fresh batch, since one that is anchored frees the old set to stop, and take those along.
@@ -24,7 +24,7 @@ func (r *Replica) awaitsHistory() bool {
 func (r *Replica) mostlyStays(cursor uint64) bool {
 	h := r.height
 	if _, known := h.stays[cursor]; !known {
-		h.stays = map[uint64]bool{cursor: reset.ShareTwoThirds(r.anchor.SetAt(cursor), h.set)}
+		h.stays = map[uint64]bool{cursor: carry.ShareTwoThirds(r.anchor.SetAt(cursor), h.set)}
 	}
 	return h.stays[cursor]
 }

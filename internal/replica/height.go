@@ -187,7 +187,7 @@ func (r *Replica) leaveRound(round chain.Round) {
 	h.tipRefused = h.tipRefused || (prop != nil && prop.Signed.Header.Tip != r.chain.Head().Tip)
 	r.noteOwnBatch(round, false)
 	if prop != nil && prop.Fresh && r.fork > 0 {
-		r.orphans.FreshFailed(r.prevotersOf(round))
+		r.orphans.Fallback.Guard.Failed(r.prevotersOf(round))
 	}
 	r.start.TurnEnded(r.proposerOf(round), false)
 	h.roundBegan = r.now

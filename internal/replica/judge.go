@@ -5,7 +5,7 @@ import (
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/consensus"
 	"harbor.example/kestrel/internal/replica/pace"
-	"harbor.example/kestrel/internal/replica/reset"
+	"harbor.example/kestrel/internal/replica/reset/carry"
 )
 
 // judge answers the consensus machine's questions about blocks.
@@ -86,9 +86,9 @@ func (j judge) Welcome(round chain.Round) consensus.Verdict {
 	if !block.Carrying && r.ledgerChanges.tooEarly(&b.Header) {
 		return consensus.Undecided
 	}
-	ahead := b.Header.Time > r.now.Add(reset.MaxClockLead)
+	ahead := b.Header.Time > r.now.Add(carry.MaxClockLead)
 	if block.Carrying {
-		ahead = r.orphans.DatedAhead(block.Tip)
+		ahead = r.orphans.Carry.Dates.Ahead(block.Tip)
 	}
 	// Times never decrease, so the tip speaks for every batch that the block adds.
 	if tip := r.chain.Batch(r.chain.Head().Tip.ID); ahead && (!tip.Known() || b.Header.Time > tip.Header.Time) {

@@ -43,7 +43,7 @@ func (r *Replica) reach() chain.Header {
 func (r *Replica) moveLedger() {
 	// An empty node leaves the opening balances unread until it knows that the chain has not moved on from them.
 	// With no word from the anchor it reads them anyway, so that a wrong file is soon reported.
-	unsure := (r.anchor.Len() == 0 && !r.reached(r.began.Add(anchorcopy.StartPatience))) || (r.carrying() && !r.orphans.Carry().Reported)
+	unsure := (r.anchor.Len() == 0 && !r.reached(r.began.Add(anchorcopy.StartPatience))) || (r.carrying() && !r.orphans.Carry.Progress().Reported)
 	if reach := r.reach(); reach != r.chain.Head() {
 		r.ledger.FollowTo(reach.Tip)
 	} else if end := r.carryEnd(); end.Seq > 0 || !unsure || r.cfg.Store.Loaded() {

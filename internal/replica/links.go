@@ -63,11 +63,11 @@ func (r *Replica) stillNeeded() bool {
 	}
 	// It may also have joined and left between two of those sets.
 	wasIn := func(cursor uint64) bool { return seated(cursor) || r.anchor.LeftSince(r.self, cursor) }
-	return slices.ContainsFunc(linked[1:], wasIn) || (r.keepsOrphans() && slices.ContainsFunc(r.orphans.Holders(), wasIn))
+	return slices.ContainsFunc(linked[1:], wasIn) || (r.keepsOrphans() && slices.ContainsFunc(r.orphans.Book.Holders(), wasIn))
 }
 
 func (r *Replica) keepLinks() {
-	r.net.Want(r.linkedSets(), r.orphans.Holders())
+	r.net.Want(r.linkedSets(), r.orphans.Book.Holders())
 	r.lookAtTree()
 	r.tree.Step()
 	r.net.Link(r.inMesh(), r.tree.Links())

@@ -191,5 +191,5 @@ func (r *Replica) announceHistory() {
 		r.holdReset(untoldReset{old: r.fork - 1, fork: r.fork, cut: r.chain.Head(), atStart: true}) // no block of the new fork will say so yet
 	}
 	r.counters = Counters{}
-	r.cfg.Observer.Orphaned(history.Orphaned(r.orphans.Tips(chain.Precommit)))
+	r.cfg.Observer.Orphaned(history.Orphaned(r.orphans.Book.Tips(chain.Precommit)))
 }

@@ -7,9 +7,12 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/chainstate"
-	"harbor.example/kestrel/internal/replica/fallback"
 	"harbor.example/kestrel/internal/replica/peers"
 	"harbor.example/kestrel/internal/replica/reset"
+	"harbor.example/kestrel/internal/replica/reset/carry"
+	"harbor.example/kestrel/internal/replica/reset/fallback"
+	"harbor.example/kestrel/internal/replica/reset/reports"
+	"harbor.example/kestrel/internal/replica/reset/view"
 )
 
 // wholeReports is how many peers get this node's report with its signatures, unasked. A certificate
@@ -36,8 +39,8 @@ func (r *Replica) openReset() {
 		Self: r.self, MaxBatch: r.cfg.Genesis.MaxBatch, IdlePace: r.idlePace,
 		Anchor: r.anchor, Batches: knownBatches{r.chain}, Peers: r.table, Latest: r.latestTime,
 	}, r.fork, r.now)
-	r.orphans.worker = fallback.New(fallback.Config{
-		ChainID: r.chainID, Jobs: r.jobs, Pool: r.cfg.Pool, Read: r.cfg.Store.Batch, Fed: r.orphans.Fed, Shelved: r.orphans.Shelved,
+	r.orphans.worker = fallback.NewWorker(fallback.WorkerConfig{
+		ChainID: r.chainID, Jobs: r.jobs, Pool: r.cfg.Pool, Read: r.cfg.Store.Batch, Fed: r.orphans.Fallback.Fed, Shelved: r.orphans.Fallback.Shelved,
 	}, r.fork)
 	r.openGate()
 }
@@ -59,9 +62,9 @@ func (r *Replica) latestTime() chain.Time {
 // knownBatches is all that the reset machine sees of the chain.
 type knownBatches struct{ *chainstate.State }
 
-func (k knownBatches) Find(id chain.Hash) (reset.Batch, bool) {
+func (k knownBatches) Find(id chain.Hash) (view.Batch, bool) {
 	b := k.Batch(id)
-	return reset.Batch{
+	return view.Batch{
 		Header: b.Header, Stored: b.OnDisk(), Published: b.Published, InHand: b.InHand() && !b.OnDisk(),
 		Borrowed: b.Stage != chainstate.Stored, Passed: b.Header.Seq <= k.Final().Tip.Seq,
 	}, b.Known()
@@ -79,10 +82,12 @@ func (r *Replica) stepOrphans() {
 	reach := r.reach()
 	published := r.chain.Published() == reach
 	out := r.orphans.Step(reset.Input{
-		Now: r.now, Head: r.chain.Head(), Final: r.chain.Final(), Partial: r.reportIsPartial(), Published: published, Full: r.upkeep.Disk().Full,
-		Oldest: r.chain.Oldest().Tip.Seq, Level: published && r.ledger.RestsAt(reach.Tip) && r.anchorIsFresh(), OutOfReach: r.chain.Head().Height - reach.Height,
-		Owed: r.cfg.Pool.Owed(), Peers: min(len(r.net.Connected()), r.height.set.Len()), Borrowing: r.catchUp.Borrowing(), Blocked: r.cfg.Pool.OwedBlocked(),
-		Unpaying: r.cfg.Pool.OwedUnpaying(), Early: r.cfg.Pool.OwedEarly(), Settled: r.cfg.Store.Settled(),
+		Now: r.now, Head: r.chain.Head(), Links: min(len(r.net.Connected()), r.height.set.Len()), Partial: r.reportIsPartial(), Borrowing: r.catchUp.Borrowing(),
+		Fallback: fallback.Input{
+			Final: r.chain.Final(), Oldest: r.chain.Oldest().Tip.Seq, Settled: r.cfg.Store.Settled(), Full: r.upkeep.Disk().Full,
+			Published: published, Level: published && r.ledger.RestsAt(reach.Tip) && r.anchorIsFresh(), OutOfReach: r.chain.Head().Height - reach.Height,
+			Owed: r.cfg.Pool.Owed(), Unpaying: r.cfg.Pool.OwedUnpaying(), Blocked: r.cfg.Pool.OwedBlocked(), Early: r.cfg.Pool.OwedEarly(),
+		},
 	})
 	r.reached(out.Wake)
 	if out.Report != nil {
@@ -120,12 +125,12 @@ func (r *Replica) stepOrphans() {
 func (r *Replica) announceParted() {
 	if final := r.chain.Final(); r.orphans.untold && final.Fork == r.fork && !final.Carrying {
 		r.orphans.untold = false
-		r.cfg.Observer.Orphaned(r.chain.OffChain(r.orphans.Tips(chain.Precommit)))
+		r.cfg.Observer.Orphaned(r.chain.OffChain(r.orphans.Book.Tips(chain.Precommit)))
 	}
 }
 
 func (r *Replica) pullOrphanHeaders() {
-	gaps := r.orphans.Carry().Gaps
+	gaps := r.orphans.Carry.Progress().Gaps
 	if len(gaps)+len(r.orphans.headers) == 0 {
 		return
 	}
@@ -138,7 +143,7 @@ func (r *Replica) pullOrphanHeaders() {
 }
 
 func (r *Replica) pullProbes() {
-	probes, before := r.orphans.Probes(), r.orphans.probes
+	probes, before := r.orphans.Carry.Demands.Probes(), r.orphans.probes
 	if len(probes)+len(before) == 0 {
 		return
 	}
@@ -147,7 +152,7 @@ func (r *Replica) pullProbes() {
 		q, b := cmp.Or(before[probe.Tip], &peers.Request{}), r.chain.Batch(probe.Lacks.ID)
 		r.orphans.probes[probe.Tip] = q
 		want := wire.Want{Kind: wire.WantBatch, ID: probe.Lacks.ID, From: probe.Lacks.Seq}
-		from := peers.Sources{Need: peers.Next, Claims: func(p *peers.Peer) bool { return r.orphans.Insists(p.Key, probe.Tip) }}
+		from := peers.Sources{Need: peers.Next, Claims: func(p *peers.Peer) bool { return r.orphans.Carry.Demands.Insists(p.Key, probe.Tip) }}
 		switch {
 		case probe.Header:
 			want.Kind, want.Count = wire.WantBatchHeaders, probe.Lacks.Seq-r.chain.Head().Tip.Seq
@@ -165,12 +170,12 @@ func (r *Replica) pullProbes() {
 
 // probed reports that a batch is the next of a carry that another voter demands.
 func (r *Replica) probed(ref chain.BatchRef) bool {
-	return slices.ContainsFunc(r.orphans.Probes(), func(p reset.Probe) bool { return p.Lacks == ref })
+	return slices.ContainsFunc(r.orphans.Carry.Demands.Probes(), func(p carry.Probe) bool { return p.Lacks == ref })
 }
 
 // announceReset sends the first report, behind the entries that make a peer switch too.
 func (r *Replica) announceReset() {
-	m := &wire.Message{Report: r.orphans.Report(r.reportIsPartial(), false)}
+	m := &wire.Message{Report: r.orphans.Own.Report(r.reportIsPartial(), false)}
 	// In a large set only the first to switch send the entries, since each copy reaches everyone.
 	told := r.net.InLargeSet() && slices.ContainsFunc(r.net.Connected(), func(p *peer) bool { return p.Status.Fork == r.fork })
 	if r.cfg.Relay && !told {
@@ -186,7 +191,7 @@ func (r *Replica) announceReset() {
 	}
 }
 
-func (r *Replica) report() *wire.Report { return r.orphans.Report(r.reportIsPartial(), true) }
+func (r *Replica) report() *wire.Report { return r.orphans.Own.Report(r.reportIsPartial(), true) }
 
 func (r *Replica) onReport(p *peer, report wire.Report) {
 	if p.Indirect {
@@ -195,27 +200,27 @@ func (r *Replica) onReport(p *peer, report wire.Report) {
 	if !r.height.set.Has(p.Key) {
 		report.Done, report.Insists, report.Holds = false, false, false // it has no vote to withhold
 	}
-	if r.orphans.Disputes(&report) {
+	if r.orphans.Carry.Disputes(&report) {
 		r.orphans.disputed = true
 	}
 	r.net.Complain(p, r.orphans.OnReport(p.Key, &report, r.now))
 }
 
-func (r *Replica) checkOrphans(check reset.Check) {
+func (r *Replica) checkOrphans(check reports.Check) {
 	p, fork := r.net.Find(check.From), r.fork
 	r.verifyCertificates(p, check.Certificates, func(good []chain.Certificate) {
 		for i := range good {
 			r.learnOrphan(&good[i])
 		}
 		if r.fork == fork {
-			r.orphans.Checked(check.From, len(good) == len(check.Certificates))
+			r.orphans.Reports.Checked(check.From, len(good) == len(check.Certificates))
 		}
 	})
 }
 
 func (r *Replica) keepOrphan(cert *chain.Certificate) { r.orphans.Keep(cert) }
-func (r *Replica) keepsOrphans() bool                 { return r.orphans.KeepsOrphans() }
-func (r *Replica) abandoned(block chain.Header) bool  { return r.orphans.Abandoned(block) }
+func (r *Replica) keepsOrphans() bool                 { return r.orphans.Fallback.Keeper.KeepsOrphans() }
+func (r *Replica) abandoned(block chain.Header) bool  { return r.orphans.View.Abandoned(block) }
 
 func (r *Replica) learnOrphan(cert *chain.Certificate) {
 	if r.orphans.Keep(cert) {
@@ -224,12 +229,12 @@ func (r *Replica) learnOrphan(cert *chain.Certificate) {
 }
 
 func (r *Replica) wantsProposedOrphan(cert *chain.Certificate) bool {
-	return r.orphans.WantsProposed(cert)
+	return r.orphans.Carry.Demands.WantsProposed(cert)
 }
 
 func (r *Replica) learnProposedOrphan(cert *chain.Certificate) {
 	r.learnOrphan(cert)
-	r.orphans.Proposed(cert)
+	r.orphans.Carry.Demands.Proposed(cert)
 }
 
 // ledgerAtTip reports that the pool has been pruned of all that the head settles, and of nothing else.

@@ -63,7 +63,7 @@ func (r *Replica) proposerPresence(key chain.Key) consensus.Presence {
 
 // noteOwnDisk gives up no turn in a carry or the fallback, since this node may be the only one with the orphans.
 func (r *Replica) noteOwnDisk() {
-	r.table.SetSlow(r.disk.Slow() && !r.carrying() && !r.orphans.Reincludes())
+	r.table.SetSlow(r.disk.Slow() && !r.carrying() && !r.orphans.Fallback.Reincludes())
 }
 
 func (r *Replica) paced(least, perPeer time.Duration) time.Duration {

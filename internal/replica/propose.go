@@ -35,7 +35,7 @@ func (r *Replica) propose() {
 		r.signProposal(&wire.Proposal{Header: valid.Header, Round: round, Evidence: valid}, spread.Plan{})
 		return
 	}
-	due, fallback := r.reached(h.due), r.orphans.Fallback()
+	due, fallback := r.reached(h.due), r.orphans.Fallback.Demands()
 	if !due && !r.paymentsOverdue() && !fallback.Hurry {
 		r.streamAhead()
 		return
@@ -70,7 +70,7 @@ func (r *Replica) holdsOthersUp() bool {
 // opensIdle reports that the block after the fork block, which promise 5 times, would gain no batch by waiting to be due.
 func (r *Replica) opensIdle() bool {
 	forkBlock, _ := r.anchor.ForkBlock(r.fork)
-	return r.chain.Head() == forkBlock && r.orphans.AwaitsOnlyTheSilent()
+	return r.chain.Head() == forkBlock && r.orphans.Carry.AwaitsOnlyTheSilent()
 }
 
 // nearlyHolds reports that the tip is worth waiting for. A proposer further behind passes
@@ -82,7 +82,7 @@ func (r *Replica) nearlyHolds(tip chain.BatchRef) bool {
 
 // streams reports that this node's batch goes in parts of runs and offers, which have no place for the fallback's payments.
 func (r *Replica) streams() bool {
-	return !r.height.plain && !r.orphans.Fallback().Only && r.cfg.Pool.Owed() == 0 && r.carryEnd() == r.chain.Head().Tip && r.spread.Streamer.Streams()
+	return !r.height.plain && !r.orphans.Fallback.Demands().Only && r.cfg.Pool.Owed() == 0 && r.carryEnd() == r.chain.Head().Tip && r.spread.Streamer.Streams()
 }
 
 // ledgerIsReady reports that the ledger and the pool have followed the head's batch.
@@ -155,7 +155,7 @@ func (r *Replica) gathered() bool {
 // timeout going. After one, the quorum may need a validator that lacks the ledger, whatever the others claim to hold,
 // or one that refuses batches for the fallback's sake.
 func (r *Replica) idleAfterFailure() bool {
-	return r.height.tipRefused && (r.carrying() || r.orphans.MayBeRefused() || r.table.AnyLacks(r.progress(), r.chain.Head().Tip.Seq))
+	return r.height.tipRefused && (r.carrying() || r.orphans.Fallback.Guard.MayBeRefused() || r.table.AnyLacks(r.progress(), r.chain.Head().Tip.Seq))
 }
 
 // nextTip chooses between a fresh batch, orphans, and leaving the tip where it is.
@@ -165,10 +165,10 @@ func (r *Replica) nextTip() (tip chain.BatchRef, evidence *chain.Certificate, fr
 	if quorumHeld+peers.Slack < tip.Seq || r.idleAfterFailure() {
 		return tip, nil, false
 	}
-	if demanded, cert := r.orphans.Demanded(); cert != nil {
+	if demanded, cert := r.orphans.Carry.Demanded(); cert != nil {
 		return demanded, cert, false
 	}
-	carry := r.orphans.Carry()
+	carry := r.orphans.Carry.Progress()
 	if !r.carrying() || carry.Done {
 		return tip, nil, r.chain.Holds(tip) && !r.awaitsHistory() && !r.upkeep.Disk().Full
 	}

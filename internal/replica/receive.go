@@ -134,10 +134,10 @@ func (r *Replica) onBatch(p *peer, whole *chain.Batch, cover *wire.Proposal) {
 	if r.takesBody(p, whole, cover) {
 		r.checkWhole(ref, whole.Body)
 	}
-	if len(whole.Body) <= int(whole.Header.Count)*chain.EntrySize && r.orphans.OnBatch(p.Key, ref.ID) {
+	if len(whole.Body) <= int(whole.Header.Count)*chain.EntrySize && r.orphans.Fallback.Fetcher.OnBatch(p.Key, ref.ID) {
 		r.checker.CheckOrphan(whole, func(err error) {
 			r.net.Complain(p, err)
-			r.orphans.BatchChecked(p.Key, whole, err)
+			r.orphans.Fallback.Fetcher.BatchChecked(p.Key, whole, err)
 		})
 	}
 }
@@ -163,5 +163,5 @@ func (r *Replica) onBatchHeaders(p *peer, headers []chain.BatchHeader) {
 		r.chain.Note(header)
 		r.carryChanged()
 	}
-	r.orphans.OnHeaders(p.Key, headers)
+	r.orphans.Fallback.Fetcher.OnHeaders(p.Key, headers)
 }

@@ -86,7 +86,7 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 	if r.jobs.Err() == nil && r.startUp() {
 		r.followLedgerChanges()
 		r.cfg.Pool.SetBlockInterval(r.blockInterval())
-		r.ledger.CountLoan(r.catchUp.LoanCounts(r.height.set, r.orphans.Carry().Path))
+		r.ledger.CountLoan(r.catchUp.LoanCounts(r.height.set, r.orphans.Carry.Progress().Path))
 		r.stepOrphans()
 		r.noteOwnDisk()
 		r.checkRebuiltBodies()

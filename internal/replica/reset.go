@@ -3,7 +3,7 @@ package replica
 import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/blocklog"
-	"harbor.example/kestrel/internal/replica/fallback"
+	"harbor.example/kestrel/internal/replica/reset/fallback"
 )
 
 // relayedTail is enough of the log for a peer that was in step to switch without asking.

@@ -53,9 +53,9 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 	case wire.WantSurvey:
 		answer(wire.Message{Survey: r.surveyFor(p, want.ID)})
 	case wire.WantOrphanHeaders:
-		answer(wire.Message{BatchHeaders: r.orphans.Headers(want.ID)})
+		answer(wire.Message{BatchHeaders: r.orphans.Fallback.Offer.Headers(want.ID)})
 	case wire.WantOrphan:
-		r.server.Orphan(p.Peer, want, r.orphans.Body(want.ID))
+		r.server.Orphan(p.Peer, want, r.orphans.Fallback.Offer.Body(want.ID))
 	case wire.WantCommits:
 		r.serveCommits(p, want)
 	case wire.WantBatch:

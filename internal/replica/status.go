@@ -117,7 +117,7 @@ func (r *Replica) Status() Status {
 		Registrations: r.anchor.Registrations(), Included: r.chain.Head().Cursor, Anchored: checkpoint.Cursor,
 		Deadline: r.anchor.NextDeadline(), Counters: r.counters, Tree: r.tree.Status(),
 	}
-	s.Rejoining, s.Reincluding = !r.start.Rejoined(), r.orphans.Reincludes()
+	s.Rejoining, s.Reincluding = !r.start.Rejoined(), r.orphans.Fallback.Reincludes()
 	s.MayStop = r.chainIsOpen() && !set.Has(r.self) && !s.StillNeeded && r.hasLeft()
 	r.describeStartUp(&s)
 	for _, p := range r.net.Connected() {
@@ -143,7 +143,7 @@ func (r *Replica) Status() Status {
 	if r.carrying() {
 		s.Carry = &CarryStatus{
 			From: r.anchor.Base(r.fork).Tip.Seq, Tip: r.chain.Head().Tip.Seq, Held: r.held(), Target: r.carryEnd().Seq,
-			Reported: r.orphans.Carry().Reported, Timeouts: r.orphans.Carry().Timeouts,
+			Reported: r.orphans.Carry.Progress().Reported, Timeouts: r.orphans.Carry.Progress().Timeouts,
 		}
 	}
 	return s

@@ -21,9 +21,9 @@ func (r *Replica) openUpkeep() {
 	r.upkeep = upkeep.New(upkeep.Config{
 		SnapshotEvery: r.cfg.SnapshotEvery, RetainBytes: r.cfg.RetainBytes, RetainFor: r.cfg.RetainFor, MayPrune: r.cfg.MayPrune,
 		Clock: &r.clock, Jobs: r.jobs, Chain: r.chain, Anchor: r.anchor, Store: r.cfg.Store, Log: r.cfg.Log,
-		Spared:       func() map[chain.Hash]bool { return r.orphans.Spared() },
-		SettledAfter: func(height chain.Height) map[chain.Hash]bool { return r.orphans.SettledAfter(height) },
-		OnlyBlocked:  func() bool { return r.orphans.OnlyBlocked() },
+		Spared:       func() map[chain.Hash]bool { return r.orphans.Fallback.Keeper.Spared() },
+		SettledAfter: func(height chain.Height) map[chain.Hash]bool { return r.orphans.Fallback.Keeper.SettledAfter(height) },
+		OnlyBlocked:  func() bool { return r.orphans.Fallback.Keeper.OnlyBlocked() },
 		Freeze:       r.ledger.Freeze, Pause: r.cfg.Pool.Pause, Finalized: r.cfg.Observer.Finalized,
 		Pruned: func(through chain.Header) {
 			r.cfg.Observer.Pruned(through)
@@ -32,7 +32,7 @@ func (r *Replica) openUpkeep() {
 				r.feed.Forget(min(through.Height, anchor.SpanAbove(r.height.number))) // the turns need the span's registrations
 			}
 		},
-		DropBlocks: func(firstKept uint32) { r.blockLog.DropBefore(firstKept, r.orphans.Unsettled()) },
+		DropBlocks: func(firstKept uint32) { r.blockLog.DropBefore(firstKept, r.orphans.Fallback.Keeper.Unsettled()) },
 	})
 }
 

@@ -1,0 +1,124 @@
+package fallback
+
+import (
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/reset/view/viewtest"
+)
+
+const floodCredit = 10 * time.Second
+
+// A flood has a holder serve orphans in which no payment will pay a fee.
+type flood struct {
+	*rig
+	headers []chain.BatchHeader
+	// pooled are the orphans whose payments are blocked in the pool.
+	pooled []chain.Hash
+	read   map[chain.Hash]int
+}
+
+func newFlood(t *testing.T, orphans, each int) *flood {
+	f := &flood{rig: newRig(t), read: map[chain.Hash]int{}}
+	f.limitCredit(floodCredit)
+	f.SetMaxBatch(each)
+	f.headers, _ = f.partWith(orphans, uint32(each), false)
+	f.sendHeaders(1, f.headers)
+	return f
+}
+
+func (f *flood) supplyFor(served []chain.BatchHeader) {
+	f.report(1, offerOf(served))
+	f.Idle(1)
+	f.supply(1, served)
+}
+
+// block plays a second in which all that is read proves to be blocked.
+func (f *flood) block(served []chain.BatchHeader) {
+	f.supplyFor(served)
+	if len(f.feed) > 0 {
+		for _, b := range f.feed {
+			f.pooled = append(f.pooled, b.Header.ID())
+			f.read[b.Header.ID()]++
+		}
+		f.Fed(len(f.feed)*largestBatch, 0)
+		f.feed, f.in.Blocked = nil, len(f.pooled)*largestBatch
+	}
+	f.Settle()
+	if kept := mostBlocked / largestBatch; f.work.Shelve {
+		f.Shelved(f.pooled[kept:], mostBlocked)
+		f.pooled, f.in.Blocked = f.pooled[:kept], mostBlocked
+	}
+}
+
+// Anyone can sign payments from keys with no account, and a hostile old set can certify any number of those.
+func TestPaymentsThatCanNeverEnterBuyNoTimeAndFillNoMemory(t *testing.T) {
+	f, held := newFlood(t, 1000, largestBatch), time.Duration(0)
+	limit := holdBack + floodCredit
+	for second := range 120 {
+		f.block(f.headers)
+		if f.in.Blocked > mostBlocked {
+			t.Fatalf("after %d s it keeps %d that can't enter", second, f.in.Blocked)
+		}
+		if f.Demands().Only {
+			held += time.Second
+		}
+	}
+	if len(f.read) < 100 || held > limit {
+		t.Errorf("it read %d orphans, and held other payments back for %s", len(f.read), held)
+	}
+}
+
+func TestPaymentsThatFailLeaveBatchesToOthers(t *testing.T) {
+	f, free := newFlood(t, 400, viewtest.MaxBatch), 0
+	for range 120 {
+		f.supplyFor(f.headers)
+		if len(f.feed) > 0 {
+			f.feed, f.in.Owed = nil, f.in.Owed+2*viewtest.MaxBatch
+			f.Fed(2*viewtest.MaxBatch, 0)
+		}
+		f.in.Unpaying = f.in.Owed
+		if f.Settle(); !f.Demands().Active {
+			free++
+		}
+		f.in.Owed = max(f.in.Owed-viewtest.MaxBatch, 0)
+		f.in.Unpaying = f.in.Owed
+	}
+	if free < 30 || f.Fetcher.arrived < 30 {
+		t.Errorf("%d batches of 120 were left to others, and %d orphans were fetched", free, f.Fetcher.arrived)
+	}
+}
+
+func TestShelvedOrphansAreReadAgain(t *testing.T) {
+	const soon = 12
+	for name, c := range map[string]struct {
+		freed, holeFills bool
+		seconds, want    int
+	}{
+		"not at once":                {false, false, soon, 1},
+		"in time":                    {false, false, int(shelfWait/time.Second) + soon, 2},
+		"once many others are freed": {true, false, soon, 2},
+		"once the hole is filled":    {false, true, soon, 2},
+	} {
+		f := newFlood(t, 8, viewtest.MaxBatch)
+		served, last := f.headers[1:], f.headers[7].ID()
+		for range 60 {
+			if f.read[last] == 0 {
+				f.block(served)
+			}
+		}
+		if c.freed {
+			f.pooled, f.in.Blocked = nil, 0
+		}
+		if c.holeFills {
+			served = f.headers
+		}
+		for range c.seconds {
+			f.block(served)
+		}
+		if f.read[last] != c.want {
+			t.Errorf("%s: the last orphan was read %d times", name, f.read[last])
+		}
+	}
+}
