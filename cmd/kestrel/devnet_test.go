@@ -15,6 +15,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/internal/lab/testnet"
@@ -120,7 +121,11 @@ func joinFromScratch(t *testing.T, m *testnet.Manifest) {
 		t.Fatal(err)
 	}
 	home, url := filepath.Join(t.TempDir(), "new"), "http://"+places[0].API.Listen
-	succeed(t, "init", "--home", home, "--genesis", filepath.Join(m.Nodes[0].Home, "genesis.toml"),
+	genesis := filepath.Join(t.TempDir(), "genesis.toml") // with no opening balances beside it
+	if err := disk.CopyFile(filepath.Join(m.Nodes[0].Home, "genesis.toml"), genesis); err != nil {
+		t.Fatal(err)
+	}
+	succeed(t, "init", "--home", home, "--genesis", genesis,
 		"--anchor", m.Anchor.API, "--listen", places[0].Peers.Listen, "--api", places[0].API.Listen)
 	before, _ := os.ReadDir(home)
 	background(t, "node", "--home", home)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,7 +18,7 @@ import (
 type initCommand struct {
 	Home      string   `required:"" type:"path" placeholder:"DIR" help:"The new node's folder."`
 	Genesis   string   `required:"" type:"existingfile" placeholder:"FILE" help:"The chain's genesis file."`
-	Accounts  string   `type:"path" placeholder:"FILE" help:"Share this file of opening balances, which must stay in place. By default the one beside the genesis file is copied into the home."`
+	Accounts  string   `type:"path" placeholder:"FILE" help:"Share this file of opening balances, which must stay in place. By default the one beside the genesis file is copied into the home. With none, the node fetches the ledger from its peers."`
 	Anchor    string   `required:"" placeholder:"URL" help:"The anchor's HTTP API, or its members' with commas."`
 	Listen    string   `placeholder:"HOST:PORT" help:"Where other nodes connect (default 127.0.0.1:7201)."`
 	Advertise string   `placeholder:"HOST:PORT" help:"The address that other nodes dial, if not --listen."`
@@ -35,10 +36,12 @@ func (c *initCommand) Run() error {
 	config.Anchor.URL, config.Peers.Advertise = c.Anchor, c.Advertise
 	config.Peers.Listen, config.API.Listen = cmp.Or(c.Listen, config.Peers.Listen), cmp.Or(c.API, config.API.Listen)
 	config.Peers.Seeds = c.Seeds
-	if err := checkAccounts(config.Storage.Accounts, genesis); err != nil {
+	accounts := config.Storage.Accounts
+	err = checkAccounts(accounts, genesis)
+	bare := c.Accounts == "" && errors.Is(err, os.ErrNotExist)
+	if err != nil && !bare {
 		return err
 	}
-	accounts := config.Storage.Accounts
 	if c.Accounts == "" {
 		config.Storage.Accounts = home.AccountsFile
 	}
@@ -46,7 +49,9 @@ func (c *initCommand) Run() error {
 	if err := home.CreateNode(c.Home, key, config, genesis); err != nil {
 		return err
 	}
-	if c.Accounts == "" {
+	if bare {
+		fmt.Printf("There is no %s, so the node will fetch the ledger from its peers.\n", accounts)
+	} else if c.Accounts == "" {
 		// The home stays whole when the download that it came from is cleared away.
 		if err := disk.CopyFile(accounts, filepath.Join(c.Home, home.AccountsFile)); err != nil {
 			return err
@@ -63,7 +68,7 @@ Once it is ready, join:   kestrel register --home %[1]s --stake N --token T
 func checkAccounts(path string, genesis *chain.Genesis) error {
 	file, err := os.Open(path)
 	if err != nil {
-		return fmt.Errorf("a node needs the opening balances (see --accounts): %w", err)
+		return fmt.Errorf("read the opening balances: %w", err)
 	}
 	defer file.Close()
 	root, err := ledger.Root(ledger.ReadOpening(file), genesis.FeeAccount)

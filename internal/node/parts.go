@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	mathrand "math/rand/v2"
 	"path/filepath"
 
@@ -56,6 +58,10 @@ func (n *node) openStore(ctx context.Context) error {
 	n.fileBytes = room.FileBytes()
 	n.store, err = store.Open(dir, n.home.Genesis, func() (io.ReadCloser, error) {
 		accounts, err := n.home.OpenAccounts()
+		if errors.Is(err, fs.ErrNotExist) && n.home.Config.Storage.Accounts == home.AccountsFile {
+			n.log.Warn("the home has no opening balances, so this node needs a snapshot from its peers", "file", n.home.Path(home.AccountsFile))
+			return nil, store.ErrNoOpening
+		}
 		if err == nil {
 			// Reading millions of accounts must not hold up a stop.
 			context.AfterFunc(ctx, func() { accounts.Close() })

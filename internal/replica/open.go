@@ -19,6 +19,9 @@ func Open(cfg Config, now chain.Time) (*Replica, error) {
 		cfg: cfg, chainID: cfg.Genesis.ChainID(), self: cfg.Key.Public(), now: now,
 		chain: chainstate.New(), began: now,
 	}
+	if cfg.Store.Bare() {
+		r.chain.LackOpening()
+	}
 	r.disk, r.jobs = jobs.NewGauge(&r.clock, cfg.Env.Run)
 	err := r.loadAnchorLog()
 	if err != nil {

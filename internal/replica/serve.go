@@ -64,6 +64,7 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 		if want.From == 0 {
 			r.lend(p, want)
 		} else {
+			r.upkeep.AskedForSnapshot()
 			r.server.Piece(p.Peer, want)
 		}
 	case wire.WantOutline:
@@ -97,7 +98,7 @@ func (r *Replica) serveCommits(p *peer, want wire.Want) {
 
 // lendable returns the end of the carry if this node can vouch for it, and otherwise zero.
 func (r *Replica) lendable() chain.BatchRef {
-	if !r.carrying() || r.replaying() || r.chain.Batch(r.carryEnd().ID).Stage != chainstate.Stored {
+	if !r.carrying() || r.replaying() || r.chain.Bare() || r.chain.Batch(r.carryEnd().ID).Stage != chainstate.Stored {
 		return chain.BatchRef{}
 	}
 	return r.carryEnd()

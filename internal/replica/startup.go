@@ -227,6 +227,8 @@ func (r *Replica) describeStartUp(s *Status) {
 		s.Waiting = "the anchor to show the history that this node holds"
 	case !v.Fresh:
 		s.Waiting = "a fresh answer from the anchor"
+	case r.chain.Bare() && !r.catchUp.Downloading():
+		s.Waiting = "a peer that has a snapshot, since this node has no accounts file"
 	case r.catchUp.Downloading():
 		s.Waiting = "a snapshot from peers"
 	case r.start.State().Ready && r.startedOnUntoldReset():

@@ -13,6 +13,8 @@ type plan struct {
 	seed uint64
 	// Spares start as followers with no stake.
 	validators, spares, byzantine int
+	// bareLast is how many of the nodes, from the last, have no accounts file.
+	bareLast int
 	// lateSpares is how many of the spares stay off until they register.
 	lateSpares    int
 	maxValidators int

@@ -95,7 +95,7 @@ func (p *process) open() {
 
 func (p *process) assemble() (err error) {
 	w := p.w
-	p.store, err = w.openStore(p.data)
+	p.store, err = w.openStoreOf(p.index, p.data)
 	if err != nil {
 		return err
 	}

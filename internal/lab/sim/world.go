@@ -94,8 +94,15 @@ func (w *world) drawStake() chain.Stake {
 	return chain.Stake(w.dice.between(usualStake/2, pick(w.dice, 1, 2, 4)*usualStake))
 }
 
-func (w *world) openStore(dir disk.Dir) (*store.Store, error) {
-	opening := func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(w.opening)), nil }
+func (w *world) openStore(dir disk.Dir) (*store.Store, error) { return w.openStoreOf(0, dir) }
+
+func (w *world) openStoreOf(node int, dir disk.Dir) (*store.Store, error) {
+	opening := func() (io.ReadCloser, error) {
+		if w.plan.bareLast > 0 && node >= w.plan.validators+w.plan.spares-w.plan.bareLast {
+			return nil, store.ErrNoOpening
+		}
+		return io.NopCloser(bytes.NewReader(w.opening)), nil
+	}
 	options := store.Options{SegmentBytes: 2048, PieceAccounts: 16}
 	if w.plan.bulky {
 		options = store.Options{SegmentBytes: 1 << 20, PieceAccounts: 4096}

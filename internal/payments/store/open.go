@@ -159,11 +159,12 @@ func (b *Store) loadGenesis(g *chain.Genesis, borrowed bool) error {
 			"put the original back. Otherwise a snapshot is missing or the data is another chain's; empty the data folder to sync from peers")
 	}
 	file, err := b.opening.open()
-	if err != nil {
+	deferred := b.options.DeferOpening && !b.batches.leadsOn(genesis.Ref(), 1)
+	if err != nil && (!deferred || !errors.Is(err, ErrNoOpening)) {
 		return fmt.Errorf("open the accounts file: %w", err)
 	}
 	b.opening.file = file
-	if b.options.DeferOpening && !b.batches.leadsOn(genesis.Ref(), 1) {
+	if deferred {
 		b.deferOpening()
 		return nil
 	}

@@ -1,12 +1,19 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
+
+// ErrNoOpening is what a node with no accounts file gives Open. If it has put off the opening, the store is then Bare.
+var ErrNoOpening = errors.New("there is no accounts file")
+
+// Bare reports that the store has no state of its own, and can get one only from a snapshot.
+func (b *Store) Bare() bool { return !b.finalIsLoaded() && b.opening.file == nil }
 
 // opening is the way to the state at genesis.
 type opening struct {
@@ -20,6 +27,9 @@ type opening struct {
 }
 
 func (o *opening) read(rules chain.LedgerRules) (*ledger.State, error) {
+	if o.file == nil {
+		return nil, ErrNoOpening
+	}
 	defer o.close()
 	state, err := ledger.Open(ledger.WithProgress(ledger.ReadOpening(o.file), o.progress), rules, o.genesis.Header().Tip)
 	if err != nil {

@@ -225,6 +225,11 @@ func (m *Machine) fetchToward(f *batchFetch, tip chain.BatchRef, goal Goal, work
 		f.path = f.path[1:]
 	}
 	room, run := !f.resting, 0
+	executes := f.skipped == 0 && !f.resting
+	if m.Chain.Bare() && len(f.path) > 0 {
+		first := m.Chain.Batch(f.path[0].ID).Header
+		executes = executes && m.Chain.BuildsOn(first.ParentRef())
+	}
 	for i, ref := range m.slideWindow(f) {
 		b, t := m.Chain.Batch(ref.ID), f.window[ref]
 		if b.Stage != chainstate.Missing {
@@ -243,7 +248,7 @@ func (m *Machine) fetchToward(f *batchFetch, tip chain.BatchRef, goal Goal, work
 			want := wire.Want{Kind: wire.WantBatch, ID: ref.ID, From: ref.Seq, Count: t.packedFor}
 			m.Peers.Pull(&t.Request, want, m.sourcesOf(b.Header, m.needAt(f, i, goal), goal))
 			room = room && (i < urgentBatches || t.Tries() > 0)
-		case b.Stage == chainstate.Checked && i == len(next) && run < f.runPayments && !goal.fullAfter(run) && f.skipped == 0 && !f.resting:
+		case b.Stage == chainstate.Checked && i == len(next) && run < f.runPayments && !goal.fullAfter(run) && executes:
 			next, run = append(next, ref), run+int(b.Header.Count)
 		}
 	}

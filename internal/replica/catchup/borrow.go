@@ -134,7 +134,7 @@ func (m *Machine) bestVouched(goal Goal) (best chain.BatchRef) {
 // worthBorrowing reports that the batches known to be missing up to a tip would take longer than its state.
 func (m *Machine) worthBorrowing(tip chain.BatchRef, goal Goal) bool {
 	if goal.empty() {
-		return !m.Chain.Holds(tip) // it needs some state anyway, and waiting for reports and headers would cost it half a second
+		return tip.Seq > 0 && !m.Chain.Holds(tip) // it needs some state anyway, and waiting for reports and headers would cost it half a second
 	}
 	batches, payments := 0, 0
 	for b := m.Chain.Batch(tip.ID); b.Known() && !m.Chain.Holds(tip); b = m.Chain.Batch(tip.ID) {

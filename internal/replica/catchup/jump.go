@@ -46,6 +46,8 @@ func (m *Machine) worthJumpingBeyond(goal Goal) (seq uint64, ok bool) {
 	switch {
 	case goal.NoRoomForSnapshot:
 		return 0, false
+	case m.Chain.Bare():
+		return 0, true
 	case goal.Archive && published.Height < m.Anchor.Anchored()[0].Height:
 		return have, true // without the anchor's entries, the archive could not take what the node replays
 	case goal.Archive || (runForHistory && !goneEverywhere):

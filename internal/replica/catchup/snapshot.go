@@ -20,9 +20,11 @@ const (
 	// A download has stalled after downloadStall with no piece, or after backedStall if an honest validator lists its snapshot.
 	downloadStall = 5 * time.Second
 	backedStall   = time.Minute
-	// The batches that a snapshot would skip are not fetched for piecePause after each piece, up to longestPause in all.
+	// The batches that a snapshot would skip are not fetched for piecePause after each piece. That lasts for
+	// longestPause in all, or for pieceCredit a piece if that is more, which takes 100 Mbit/s.
 	piecePause   = 2 * time.Second
 	longestPause = 30 * time.Second
+	pieceCredit  = 60 * time.Millisecond
 )
 
 // A Snapshot collects the pieces of an anchored block's state, or of a loan's, whose Block has only a Tip. Accept runs in the caller's jobs.
@@ -40,6 +42,7 @@ type download struct {
 	requests map[uint64]*transfer
 	// accepted is when the last piece was, and kept when the download was last found to be the best despite a stall.
 	accepted, kept chain.Time
+	credit         time.Duration
 	// backed says that an honest validator is among those that list the snapshot.
 	backed     bool
 	installing bool
@@ -63,18 +66,18 @@ func (m *Machine) Installing() bool { return m.download.installing && !m.downloa
 func (m *Machine) Installed() { m.landed, m.download = m.landed || !m.download.isLoan(), download{} }
 
 // Paused reports that no batch can be executed until a snapshot has come.
-func (m *Machine) Paused() bool { return m.lowest() == &m.batches && m.arriving() }
+func (m *Machine) Paused() bool { return m.lowest() == &m.batches && (m.arriving() || m.Chain.Bare()) }
 
 // arriving reports that a snapshot is on its way, so that fetching old batches would be wasted.
 // One that only a few list is fetched beside the batches, since those few could drip it.
 func (m *Machine) arriving() bool {
 	d := &m.download
-	return d.installing || (d.backed && !m.Clock.Reached(min(d.accepted.Add(piecePause), d.began.Add(longestPause))))
+	return d.installing || (d.backed && !m.Clock.Reached(min(d.accepted.Add(piecePause), d.began.Add(max(longestPause, d.credit)))))
 }
 
 func (m *Machine) fetchSnapshot(goal Goal) (install Snapshot) {
 	d, now, published := &m.download, m.Clock.Now(), m.Chain.Published()
-	behind := m.Anchor.Checkpoint().Tip.Seq > published.Tip.Seq
+	behind := m.Anchor.Checkpoint().Tip.Seq > published.Tip.Seq || m.Chain.Bare()
 	if !behind && d.snapshot == nil {
 		d.began, m.stall, m.landed = 0, stall{}, false
 	}
@@ -152,6 +155,9 @@ func (m *Machine) consider(goal Goal) {
 		return
 	}
 	block, byValidator := m.bestListed(goal)
+	if block.Height == 0 && m.Chain.Bare() {
+		m.askForSnapshot()
+	}
 	if block.Height == 0 || block.Height == d.height {
 		return
 	}
@@ -168,6 +174,14 @@ func (m *Machine) consider(goal Goal) {
 	}
 }
 
+// askForSnapshot is for a young chain, whose nodes take their first when a peer asks for a piece of any.
+func (m *Machine) askForSnapshot() {
+	checkpoint := m.Anchor.Checkpoint()
+	if p := m.Peers.Pick(func(p *peers.Peer) bool { return len(p.Status.Snapshots) == 0 }); p != nil && checkpoint.Height > 0 {
+		m.Peers.Ask(p, wire.Want{Kind: wire.WantPiece, From: uint64(checkpoint.Height), ID: checkpoint.Tip.ID})
+	}
+}
+
 // bestListed returns the newest worthwhile snapshot that an honest validator lists, or else the one that most stake does.
 func (m *Machine) bestListed(goal Goal) (best chain.Header, byValidator bool) {
 	beyond, ok := m.worthJumpingBeyond(goal)
@@ -177,7 +191,7 @@ func (m *Machine) bestListed(goal Goal) (best chain.Header, byValidator bool) {
 	support := map[chain.Height]uint64{}
 	worthwhile := func(height chain.Height) bool {
 		i, ok := m.Anchor.AnchoredAt(height)
-		return ok && m.Anchor.Anchored()[i].Tip.Seq > beyond
+		return ok && height > 0 && (m.Anchor.Anchored()[i].Tip.Seq > beyond || m.Chain.Bare())
 	}
 	count := func(p *peers.Peer) {
 		for k, height := range p.Status.Snapshots {
@@ -228,7 +242,7 @@ func (m *Machine) PieceChecked(snapshot Snapshot, index uint64, good bool) {
 	switch d := &m.download; {
 	case d.snapshot != snapshot || d.requests[index] == nil:
 	case good:
-		d.accepted = m.Clock.Now()
+		d.accepted, d.credit = m.Clock.Now(), d.credit+pieceCredit
 		delete(d.requests, index)
 	default:
 		d.requests[index].checking = false

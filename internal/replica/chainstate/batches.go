@@ -44,6 +44,9 @@ func (s *State) Batch(id chain.Hash) Batch { return s.batches[id] }
 
 // Keeps reports whether a batch and all before it are on disk, or already in the anchored state.
 func (s *State) Keeps(ref chain.BatchRef) bool {
+	if s.Bare() {
+		return ref == chain.BatchRef{}
+	}
 	return s.batches[ref.ID].Stage == Stored || ref.Seq <= s.final.Tip.Seq
 }
 

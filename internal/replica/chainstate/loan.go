@@ -38,7 +38,7 @@ func (s *State) CountLoan(counts bool) { s.loan.counts = counts }
 
 // BuildsOn reports whether the store can reach the state after a batch, and so execute a child of it.
 func (s *State) BuildsOn(ref chain.BatchRef) bool {
-	return s.batches[ref.ID].Stage == Stored || (s.loan.counts && s.loan.covers[ref] && ref.Seq >= s.loan.tip.Seq)
+	return (s.batches[ref.ID].Stage == Stored && !s.Bare()) || (s.loan.counts && s.loan.covers[ref] && ref.Seq >= s.loan.tip.Seq)
 }
 
 func (s *State) coverAncestors() {

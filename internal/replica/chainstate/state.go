@@ -37,6 +37,7 @@ type Reader interface {
 	Keeps(chain.BatchRef) bool
 	Holds(chain.BatchRef) bool
 	BuildsOn(chain.BatchRef) bool
+	Bare() bool
 	Loan() (tip chain.BatchRef, counts bool)
 }
 
@@ -53,12 +54,20 @@ type State struct {
 	loan  loan
 	// stored counts the batches that have come to be kept.
 	stored uint64
+	// noOpening says that the node lacks the state at genesis.
+	noOpening bool
 }
 
 // New returns a State that knows nothing.
 func New() *State {
 	return &State{blocks: map[chain.Height]Block{}, batches: map[chain.Hash]Batch{}, bodies: map[chain.Hash]*chain.Batch{}}
 }
+
+// LackOpening says that the node has no opening balances.
+func (s *State) LackOpening() { s.noOpening = true }
+
+// Bare reports that no batch is kept until a snapshot comes, not even that of genesis.
+func (s *State) Bare() bool { return s.noOpening && s.final.Height == 0 }
 
 // Head returns the newest block known to be committed.
 func (s *State) Head() chain.Header { return s.head }
