@@ -48,20 +48,27 @@ func (p *purse) order(part int, number uint32, payer chain.Key) (o chain.Order, 
 
 // asOrder makes a payment that of an order, and reports whether it still goes to its payee.
 // Voids and stops keep the load's reference, by which it finds its payments.
-func (p *purse) asOrder(payment *chain.Payment, part int, number uint32) (toPayee bool) {
-	o, since := p.order(part, number, payment.From)
-	plan, i, reference := &p.record.Plan, int(number&^Respent), payment.Reference
+func (p *purse) asOrder(payment *chain.Payment, t ticket) (toPayee bool) {
+	o, since := p.order(t.part, t.number, payment.From)
+	plan, i, reference := &p.record.Plan, int(t.number&^Respent), payment.Reference
 	ordinary := !plan.Overdraft(i) && !plan.isGift(i) && plan.Opener(i) == NoOpener
 	switch {
-	case ordinary && i%cycle == stopAt:
+	case ordinary && i%cycle == stopAt && !plan.stopsWouldCollide(i, t.sender):
 		*payment = o.Stop(since)
-	case ordinary && (i%cycle == voidAt || (number&Respent != 0 && i%4 < 2)):
+	case ordinary && (i%cycle == voidAt || i%cycle == stopAt || (t.number&Respent != 0 && i%4 < 2)):
 		*payment = o.Void(since)
 	default:
 		*payment = o.Pay(payment.To, payment.Amount, reference, since)
 	}
 	payment.Reference = reference
 	return payment.Kind() == chain.KindOrder
+}
+
+// stopsWouldCollide holds for a busy sender at a high rate. A series has a short hash, so among dozens of
+// stops a second one would soon end another series by chance, and the ledger would rightly refuse its payments.
+func (p *Plan) stopsWouldCollide(i int, sender uint32) bool {
+	_, phase := p.Due(i)
+	return p.Phases[phase].Rate > 20_000 && int(sender) < busyWallets*p.parts()
 }
 
 // A Renewal is a payment that could enter no more, and whose order was signed again from an anchored proof.

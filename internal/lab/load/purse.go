@@ -117,7 +117,7 @@ func (w *pen) write(p *chain.Payment, t ticket) (payee uint32) {
 	case plan.Opener(i) != NoOpener:
 		p.To, payee = newPayee(w.rng, p.Reference), NoWallet
 	}
-	if w.paysByOrder(t.sender) && !w.asOrder(p, t.part, t.number) {
+	if w.paysByOrder(t.sender) && !w.asOrder(p, t) {
 		return t.sender
 	}
 	return payee
