@@ -45,7 +45,7 @@ func (n *node) openArchive(ctx context.Context) error {
 // archiveRoom has the archive stop after the node has begun to delete what is archived, and before it refuses payments.
 func (n *node) archiveRoom() (int64, error) {
 	disk, err := roomAt(n.home.Path(home.ArchiveDir))
-	return disk.Free - n.store.SnapshotBytes() - disk.Margin()*3/2, err
+	return disk.Free - n.store.NextSnapshotBytes() - disk.Margin()*3/2, err
 }
 
 func (n *node) keepArchive(ctx context.Context, own archive.Source) {

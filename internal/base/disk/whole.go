@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -30,6 +31,31 @@ func Replace(dir Dir, name string, write func(io.Writer) error) error {
 		return fmt.Errorf("write %s: %w", name, err)
 	}
 	return dir.Rename(name+TempSuffix, name)
+}
+
+// cachedBytes is the size of a write that goes through the page cache.
+const cachedBytes = 128 << 10
+
+// Cached is for a file that the next start reads. It keeps what write writes in the page cache, which a large append would pass by.
+func Cached(write func(io.Writer) error) func(io.Writer) error {
+	return func(w io.Writer) error {
+		buffered := bufio.NewWriterSize(smallWrites{w}, cachedBytes)
+		if err := write(buffered); err != nil {
+			return err
+		}
+		return buffered.Flush()
+	}
+}
+
+type smallWrites struct{ io.Writer }
+
+func (w smallWrites) Write(data []byte) (done int, err error) {
+	for done < len(data) && err == nil {
+		var n int
+		n, err = w.Writer.Write(data[done:min(done+cachedBytes, len(data))])
+		done += n
+	}
+	return done, err
 }
 
 type syncingWriter struct {

@@ -18,6 +18,8 @@ const (
 	FirstProtocol Protocol = chain.FirstProtocol
 	// NamedOrphans lets a part name orphans, in place of the payments that the fallback has read from them.
 	NamedOrphans Protocol = 6
+	// SnapshotsOfChanges are stored in place of whole ones.
+	SnapshotsOfChanges Protocol = 6
 
 	newest Protocol = 6
 )

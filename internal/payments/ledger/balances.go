@@ -97,6 +97,28 @@ func (b *balances) gather(indexes []int, into []chain.Account) {
 	}
 }
 
+// gatherInPage is gather for many indexes of one page. It puts each account at its place in page, and leaves nonsense between them.
+func (b *balances) gatherInPage(indexes []int, page []chain.Account) {
+	if len(indexes) == 0 {
+		return
+	}
+	b.hold()
+	defer b.release()
+	inArray := b.array.accounts.span(indexes[0]&^(pageLen-1), b.len)
+	for _, index := range indexes {
+		at := index % pageLen
+		page[at] = chain.Account{}
+		if at < len(inArray) {
+			page[at] = inArray[at]
+		}
+	}
+	for index, amount := range b.own.inPage(indexes[0] >> pageBits) {
+		if at := index % pageLen; at < len(page) {
+			page[at] = plus(page[at], amount)
+		}
+	}
+}
+
 // run reads accounts from an index on, up to the end of room, of their page or of all.
 func (b *balances) run(room []chain.Account, from int) []chain.Account {
 	b.hold()

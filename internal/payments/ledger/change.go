@@ -28,8 +28,8 @@ func (c *Change) Bytes() int {
 func (s *State) Apply(batch chain.BatchRef, change *Change, preview *Preview) {
 	s.own.add(change.opened)
 	s.mu.Lock()
-	s.accounts.resize(s.Len() + len(change.opened))
-	s.accounts.move(change.deltas, forward)
+	s.resize(s.Len() + len(change.opened))
+	s.move(change.deltas, forward)
 	s.at, s.orders = batch, cmp.Or(change.orders, s.orders)
 	s.book.Store(cmp.Or(change.book, s.Book()))
 	s.mu.Unlock()
@@ -55,7 +55,7 @@ func (s *State) Undo(batch chain.BatchRef, since []*Change) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if count < s.Len() {
-		s.accounts.resize(count)
+		s.resize(count)
 		s.names.resize(count / chain.LeafAccounts)
 		s.tree.truncate(leafCount(count))
 	}
@@ -78,7 +78,7 @@ func (s *State) subtract(changes []*Change) {
 		if change.orders != nil && change.ordersBefore.olderThan(s.orders) {
 			s.orders = change.ordersBefore
 		}
-		s.accounts.move(change.deltas, backward)
+		s.move(change.deltas, backward)
 		for _, d := range change.deltas {
 			if index := int(d.index); index < s.Len() {
 				s.tree.markDirty(index / chain.LeafAccounts)
@@ -107,7 +107,7 @@ func (s *State) LeapTo(batch chain.BatchRef, branch *State, since func(branchAt 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.at, s.orders = batch, branch.orders
-	s.accounts.resize(count)
+	s.resize(count)
 	s.names.resize(count / chain.LeafAccounts)
 	s.copyLeaves(branch, had/chain.LeafAccounts)
 	s.book.Store(bookBefore(branch.Book(), undo))
@@ -122,7 +122,10 @@ func (s *State) copyLeaves(from *State, sameNames int) {
 	for leaf := min(sameNames, last); leaf <= last; leaf++ {
 		s.tree.markDirty(leaf)
 	}
-	s.accounts.copyFrom(from.accounts, func(index int) { s.tree.markDirty(index / chain.LeafAccounts) })
+	s.accounts.copyFrom(from.accounts, func(index int) {
+		s.tree.markDirty(index / chain.LeafAccounts)
+		s.markChanged(index)
+	})
 }
 
 // Differing counts the accounts in which a trunk differs from its branch, which are those that LeapTo copies. It is safe for anyone.

@@ -17,6 +17,8 @@ const (
 type column[T any] struct {
 	pages [][]T
 	len   int
+	// The first fixed pages are never written, so clones share them.
+	fixed int
 }
 
 func pagesFor(n int) int { return (n + pageLen - 1) / pageLen }
@@ -47,8 +49,12 @@ func (c *column[T]) resize(n int) {
 		pages := pagesFor(n)
 		c.pages, c.len = slices.Delete(c.pages, pages, len(c.pages)), n
 		if n%pageLen != 0 {
+			if pages <= c.fixed {
+				c.pages[pages-1] = slices.Clone(c.pages[pages-1])
+			}
 			c.pages[pages-1] = c.pages[pages-1][:n%pageLen]
 		}
+		c.fixed = min(c.fixed, n/pageLen)
 	}
 	for c.len < n {
 		if c.len%pageLen == 0 && n-c.len >= pageLen { // not touched here, so that whoever fills it takes the page faults
@@ -63,14 +69,24 @@ func (c *column[T]) resize(n int) {
 }
 
 // sharingPages returns a column of the same elements, which can grow while c is being read.
-func (c *column[T]) sharingPages() column[T] { return column[T]{slices.Clone(c.pages), c.len} }
+func (c *column[T]) sharingPages() column[T] {
+	return column[T]{pages: slices.Clone(c.pages), len: c.len}
+}
+
+// fix promises that no element of a page that is now full will be written.
+func (c *column[T]) fix() { c.fixed = c.len / pageLen }
+
+// fixedPart returns a column that anyone may read while c changes.
+func (c *column[T]) fixedPart() column[T] {
+	return column[T]{slices.Clone(c.pages[:c.fixed]), c.fixed * pageLen, c.fixed}
+}
 
 func (c *column[T]) clone() column[T] {
-	pages := make([][]T, len(c.pages))
+	pages := slices.Clone(c.pages)
 	cores.Split(c.len, func(from, to int) {
-		for i := pagesFor(from); i < pagesFor(to); i++ {
+		for i := max(pagesFor(from), c.fixed); i < pagesFor(to); i++ {
 			pages[i] = append(hugepages.Make[T](0, cap(c.pages[i])), c.pages[i]...)
 		}
 	})
-	return column[T]{pages, c.len}
+	return column[T]{pages, c.len, c.fixed}
 }

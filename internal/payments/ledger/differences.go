@@ -137,6 +137,12 @@ func (d *differences) inPage(page int) iter.Seq2[int, chain.Account] {
 
 // addTo adds the differences to a run of accounts, which starts at index from and lies in one page.
 func (d *differences) addTo(run []chain.Account, from int) {
+	if len(run) == pageLen {
+		for index, amount := range d.inPage(from >> pageBits) {
+			run[index-from] = plus(run[index-from], amount)
+		}
+		return
+	}
 	if p := &d.pages[from>>pageBits]; p.count > 0 {
 		for i := range run {
 			if at := p.slot(keyInPage(from + i)); p.keys[at] != 0 {

@@ -69,7 +69,7 @@ func TestRunsAreReadOnSeveralCores(t *testing.T) {
 				if i == bad {
 					return nil, unreadable
 				}
-				return s.appendRun(buf[:0], runs, i), nil
+				return s.AppendRun(buf[:0], runs, i), nil
 			})
 			if bad < runs.Count() && !errors.Is(err, unreadable) {
 				t.Errorf("with run %d unreadable: %v", bad, err)

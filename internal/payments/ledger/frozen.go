@@ -13,10 +13,13 @@ type Frozen struct {
 // Still returns the accounts and orders as they are now, for the calls that are safe for anyone.
 // It takes memory only for the accounts that differ from the head's.
 func (s *State) Still() *State {
-	still := &State{at: s.at, accounts: s.accounts.clone(), orders: s.orders, shared: s.shared, own: s.own, sharedLen: s.sharedLen}
+	still := &State{at: s.at, accounts: s.accounts.clone(), orders: s.orders, shared: s.shared, own: s.own, sharedLen: s.sharedLen, names: s.names.fixedPart()}
 	still.book.Store(s.Book())
 	return still
 }
+
+// Release spares the head the upkeep of a Still before the collector would. Nobody may read the Still again.
+func (s *State) Release() { s.accounts.own.dropped.Store(true) }
 
 // Freeze is Still, with the hashes of the runs.
 func (s *State) Freeze(runSize uint64) *Frozen {
@@ -33,7 +36,7 @@ func (f *Frozen) Runs() Runs { return f.runs }
 
 // Run is State.Run.
 func (f *Frozen) Run(buf []byte, r Runs, i uint64) ([]byte, chain.Hash) {
-	return f.state.appendRun(buf, r, i), f.Hashes[i]
+	return f.state.AppendRun(buf, r, i), f.Hashes[i]
 }
 
 // Graft makes a branch one of another trunk, from whose state its own descends. The caller must own both.

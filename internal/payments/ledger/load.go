@@ -61,7 +61,7 @@ func (l *Loader) ReadRuns(r Runs, read func(buf []byte, i uint64) ([]byte, error
 	l.expect(r)
 	l.addresses.resize(int(r.Total))
 	l.accounts.resize(int(r.Total))
-	errs := make([]error, r.accountRuns())
+	errs := make([]error, r.AccountRuns())
 	cores.Split(int(r.Total), func(from, to int) {
 		if first, end := (uint64(from)+r.Size-1)/r.Size, (uint64(to)+r.Size-1)/r.Size; first < end {
 			errs[first] = each(first, end, l.setAccounts)
@@ -70,7 +70,7 @@ func (l *Loader) ReadRuns(r Runs, read func(buf []byte, i uint64) ([]byte, error
 	if err := cmp.Or(errs...); err != nil {
 		return err
 	}
-	return each(r.accountRuns(), r.Count(), l.SetRun)
+	return each(r.AccountRuns(), r.Count(), l.SetRun)
 }
 
 func (l *Loader) expect(r Runs) {
@@ -119,6 +119,8 @@ func (l *Loader) Load(first chain.LedgerRules, at chain.BatchRef) (*State, error
 	if err != nil {
 		return nil, err
 	}
+	s.names.fix()
+	s.TakeChanged()
 	s.Apply(at, s.openFeeAccount(rules.FeeAccount), nil)
 	return s, nil
 }

@@ -168,7 +168,7 @@ func (w *walk) move(t must.Test, rng *rand.Rand, most int) {
 func reloaded(t must.Test, s *State) *State {
 	var loader Loader
 	runs := s.Runs(4 * chain.LeafAccounts)
-	must.Pass(t, loader.ReadRuns(runs, func(buf []byte, i uint64) ([]byte, error) { return s.appendRun(buf[:0], runs, i), nil }))
+	must.Pass(t, loader.ReadRuns(runs, func(buf []byte, i uint64) ([]byte, error) { return s.AppendRun(buf[:0], runs, i), nil }))
 	return must.Get(loader.Load(s.Book().First, s.At()))
 }
 

@@ -105,12 +105,21 @@ func (r Runs) runsOf(s chain.Span) uint64 {
 	return (s.Count + r.recordsPerRun() - 1) / r.recordsPerRun()
 }
 
+// Spans returns those of the table of orders.
+func (r Runs) Spans() []OutlineSpan { return r.Orders.spans() }
+
+// InSpan returns the span that a run of records belongs to, and the bytes of that span before the run.
+func (r Runs) InSpan(i uint64) (span int, offset int64) {
+	at, _ := r.recordRun(i)
+	return at.span, int64(at.from) * chain.RecordSize
+}
+
 // recordRun locates run i, unless it holds accounts.
 func (r Runs) recordRun(i uint64) (run recordRun, ok bool) {
-	if i < r.accountRuns() {
+	if i < r.AccountRuns() {
 		return run, false
 	}
-	run.index = i - r.accountRuns()
+	run.index = i - r.AccountRuns()
 	for _, s := range r.Orders.spans() {
 		if run.index < r.runsOf(s.Span) {
 			run.from, run.end = run.index*r.recordsPerRun(), min((run.index+1)*r.recordsPerRun(), s.Span.Count)

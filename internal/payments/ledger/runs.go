@@ -21,9 +21,13 @@ func decodeAddresses(into []chain.Key, run []byte) {
 
 func decodeAccounts(into []chain.Account, run []byte) {
 	for i := range into {
-		numbers := run[i*AccountBytes+len(chain.Key{}):]
-		into[i] = chain.Account{Balance: binary.BigEndian.Uint64(numbers), Nonce: binary.BigEndian.Uint64(numbers[8:])}
+		into[i] = accountIn(run, i)
 	}
+}
+
+func accountIn(run []byte, place int) chain.Account {
+	numbers := run[place*AccountBytes+len(chain.Key{}):][:16]
+	return chain.Account{Balance: binary.BigEndian.Uint64(numbers), Nonce: binary.BigEndian.Uint64(numbers[8:])}
 }
 
 func appendAccounts(buf []byte, addresses []chain.Key, accounts []chain.Account) []byte {
@@ -60,14 +64,15 @@ func (r Runs) Check() error {
 
 // Count returns the number of runs.
 func (r Runs) Count() uint64 {
-	count := r.accountRuns()
+	count := r.AccountRuns()
 	for _, s := range r.Orders.spans() {
 		count += r.runsOf(s.Span)
 	}
 	return count
 }
 
-func (r Runs) accountRuns() uint64 { return (r.Total + r.Size - 1) / r.Size }
+// AccountRuns returns the number of runs that hold accounts.
+func (r Runs) AccountRuns() uint64 { return (r.Total + r.Size - 1) / r.Size }
 
 // Offset returns the length of the runs before run i, which may be Count.
 func (r Runs) Offset(i uint64) int64 {
@@ -91,7 +96,7 @@ func (r Runs) level() int { return bits.Len(uint(leafCount(int(min(r.Size, r.Tot
 // Paths returns a function that gives each run's path, from the hashes of all. A path leads to the top of the
 // accounts' tree. For a run of records it leads to the top of its span, and ends with the top of the accounts.
 func (r Runs) Paths(hashes []chain.Hash) func(i uint64) []chain.Hash {
-	accounts, rest := chain.NewMerkleTree(hashes[:r.accountRuns()]), hashes[r.accountRuns():]
+	accounts, rest := chain.NewMerkleTree(hashes[:r.AccountRuns()]), hashes[r.AccountRuns():]
 	var spans []chain.MerkleTree
 	for _, s := range r.Orders.spans() {
 		spans, rest = append(spans, chain.NewMerkleTree(rest[:r.runsOf(s.Span)])), rest[r.runsOf(s.Span):]
@@ -121,7 +126,7 @@ func (r Runs) Verify(root chain.Hash, i uint64, data []byte, path []chain.Hash) 
 
 // Root returns the ledger root that the hashes of all runs lead to.
 func (r Runs) Root(hashes []chain.Hash) chain.Hash {
-	return r.rootAbove(chain.NewMerkleTree(hashes[:r.accountRuns()]).Root())
+	return r.rootAbove(chain.NewMerkleTree(hashes[:r.AccountRuns()]).Root())
 }
 
 func (r Runs) rootAbove(accounts chain.Hash) chain.Hash {
@@ -135,7 +140,7 @@ func (r Runs) climb(i uint64, data []byte, path []chain.Hash) (hash, accounts ch
 		hash = chain.MerkleTop(hashRun(data), r.level())
 		accounts, ok = chain.MerkleRoot(hash, i, path)
 		// A longer path could step over the annex, and so pass for that of a ledger with no orders.
-		return hash, accounts, ok && len(path) == bits.Len64(r.accountRuns()-1)
+		return hash, accounts, ok && len(path) == bits.Len64(r.AccountRuns()-1)
 	}
 	if len(path) == 0 {
 		return hash, accounts, false
@@ -174,13 +179,42 @@ func hashRun(data []byte) []chain.Hash {
 // Run appends run i of the state to buf, and returns its hash. It needs no tree, and so serves for a Still.
 func (s *State) Run(buf []byte, r Runs, i uint64) ([]byte, chain.Hash) {
 	start := len(buf)
-	if buf = s.appendRun(buf, r, i); i < r.accountRuns() {
+	if buf = s.AppendRun(buf, r, i); i < r.AccountRuns() {
 		return buf, chain.MerkleTop(hashRun(buf[start:]), r.level())
 	}
 	return buf, s.runHash(r, i)
 }
 
-func (s *State) appendRun(buf []byte, r Runs, i uint64) []byte {
+// RunHashes returns the hash of each run. Like Run it serves for a Still, and it spares hashing most addresses again.
+func (s *State) RunHashes(r Runs) []chain.Hash {
+	hashes := make([]chain.Hash, r.Count())
+	named := uint64(0)
+	if r.Size <= pageLen {
+		named = uint64(s.names.fixed) * pageLen * chain.LeafAccounts / r.Size
+	}
+	if named > 0 {
+		accounts, leaves := make([]chain.Account, r.Size), make([]chain.Hash, r.Size/chain.LeafAccounts)
+		for i := range named {
+			from, _ := r.bounds(i)
+			s.accounts.run(accounts, from)
+			chain.HashFullLeaves(leaves, func(leaf int) (*chain.Hash, *[chain.LeafAccounts]chain.Account) {
+				return s.names.at(from/chain.LeafAccounts + leaf), (*[chain.LeafAccounts]chain.Account)(accounts[leaf*chain.LeafAccounts:])
+			})
+			hashes[i] = chain.MerkleTop(leaves, r.level())
+		}
+	}
+	var run []byte
+	for i := named; i < r.AccountRuns(); i++ {
+		run, hashes[i] = s.Run(run[:0], r, i)
+	}
+	for i := r.AccountRuns(); i < uint64(len(hashes)); i++ {
+		hashes[i] = s.runHash(r, i)
+	}
+	return hashes
+}
+
+// AppendRun is Run without the hash.
+func (s *State) AppendRun(buf []byte, r Runs, i uint64) []byte {
 	if at, ok := r.recordRun(i); ok {
 		return chain.AppendRecords(buf, s.orders.kept()[at.span].records[at.from:at.end]...)
 	}

@@ -39,6 +39,8 @@ type State struct {
 	tree tree
 	// names caches the hash of each full leaf's addresses. Zero means not yet known.
 	names column[chain.Hash]
+	// changed is nil unless the state is a trunk.
+	changed *Marks
 }
 
 // At returns the last batch applied.
@@ -183,7 +185,7 @@ func (s *State) ResetTo(trunk *State) {
 	sameNames := s.sharedLen / chain.LeafAccounts
 	s.names.resize(sameNames)
 	s.names.resize(trunk.Len() / chain.LeafAccounts)
-	s.accounts.resize(trunk.Len())
+	s.resize(trunk.Len())
 	s.tree.truncate(leafCount(trunk.Len()))
 	s.at, s.orders, s.own, s.sharedLen = trunk.at, trunk.orders, &directory{}, trunk.Len()
 	s.book.Store(trunk.Book())

@@ -127,9 +127,11 @@ func TestDamagedSnapshotsFallBackOnlyWhereBatchesReach(t *testing.T) {
 			before, _ := dir.List()
 			b, err := Open(dir, w.genesis, w.opening, small)
 			if c.want == nil {
-				wantMessage(t, err, nameOf(line[6])+" is damaged", "sync from peers")
-				if after, _ := dir.List(); !slices.Equal(before, after) {
-					t.Fatalf("a failed Open left %v of %v", after, before)
+				must.Pass(t, err)
+				wantMessage(t, errors.Join(b.Repairs()...), nameOf(line[6])+" is damaged", errStateLost.Error())
+				w.wantState(t, b.Final, line[0])
+				if after := slices.DeleteFunc(must.Get(dir.List()), func(name string) bool { return name == borrowedMark }); !slices.Equal(before, after) {
+					t.Fatalf("a start with no sound state left %v of %v", after, before)
 				}
 				return
 			}
@@ -159,7 +161,7 @@ func TestOpenRefusesWhatItCannotTrust(t *testing.T) {
 	joiner := w.open(t, fetched)
 	must.Pass(t, joiner.Restore(fetch(t, joiner, w.open(t, whole), line[6].block()), Shortfall{}))
 	disktest.Rewrite(t, fetched, nameOf(line[6]), func(data []byte) []byte { return data[:5] })
-	wantMessage(t, open(fetched, w), "is damaged", "sync from peers")
+	wantMessage(t, errors.Join(w.open(t, fetched).Repairs()...), "is damaged", errStateLost.Error())
 
 	must.Pass(t, w.open(t, whole).Prune(4, nil), whole.Remove(nameOf(line[4])), whole.Remove(nameOf(line[6])))
 	wantMessage(t, open(whole, w), "a snapshot is missing")

@@ -204,6 +204,7 @@ func (b *Store) install(block chain.Header, tip chain.BatchHeader, state *ledger
 	defer b.finalMu.Unlock()
 	b.final.Store(state)
 	b.finalBlock = block
+	b.unsaved.dropThrough(block.Height)
 	b.rules.dropThrough(tip.Seq)
 	if l := b.loan.Load(); l != nil && l.ref.Seq > tip.Seq {
 		b.head.Store(l.head)

@@ -105,13 +105,7 @@ func (b *Store) advance(final *ledger.State, run []chain.BatchRef, block chain.H
 }
 
 // Snapshots returns the heights of the snapshots that can be served, rising.
-func (b *Store) Snapshots() []chain.Height {
-	var heights []chain.Height
-	for _, s := range b.snapshots.list() {
-		heights = append(heights, s.Block.Height)
-	}
-	return heights
-}
+func (b *Store) Snapshots() []chain.Height { return b.snapshots.heights() }
 
 // PruneLimit returns the highest batch that may go, or 0. No kept snapshot needs
 // it, and retainBytes of history from before the oldest snapshot would remain.

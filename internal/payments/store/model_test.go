@@ -125,11 +125,17 @@ func (m *machine) finalize(must.Test) error {
 
 func (m *machine) takeSnapshot(must.Test) error {
 	m.attempted = m.final
-	err := m.store.Snapshot()
+	err := m.store.SaveSnapshot(m.store.StillFinal(), Purpose(m.rng.IntN(3)))
 	if err == nil {
 		m.snapshot = m.final
 	}
 	return err
+}
+
+func (m *machine) allowChanges(must.Test) error {
+	m.changes = true
+	m.store.AllowChanges()
+	return nil
 }
 
 func (m *machine) takeStill(must.Test) error {
@@ -142,7 +148,7 @@ func (m *machine) saveStill(must.Test) error {
 	if m.still != nil && m.stillAt.Header.Seq > m.snapshot.Header.Seq {
 		m.attempted = m.stillAt
 	}
-	err := m.store.SaveSnapshot(m.still)
+	err := m.store.SaveSnapshot(m.still, Purpose(m.rng.IntN(3)))
 	if err == nil {
 		m.snapshot = m.attempted
 	}
@@ -212,7 +218,7 @@ func TestTheStoreFollowsTheModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		world := worlds[rapid.IntRange(0, 1).Draw(t, "orders")]
 		m := newMachine(t, world(t, rapid.IntRange(0, 70).Draw(t, "wallets"), rapid.Uint64().Draw(t, "seed")))
-		actions := m.actions()
+		actions := append(m.actions(), m.allowChanges)
 		for range rapid.IntRange(1, 80).Draw(t, "steps") {
 			if rapid.IntRange(0, 9).Draw(t, "fault") == 5 {
 				m.dir.FailAfter(rapid.IntRange(0, 12).Draw(t, "writes"), syscall.ENOSPC)

@@ -66,14 +66,14 @@ func (b *Store) load(names []string, g *chain.Genesis) error {
 			unwanted = append(unwanted, text)
 		}
 	}
+	borrowed := slices.Contains(names, borrowedMark)
 	var saved *loan
-	var unsound []string
 	var damage, headErr, finalErr error
 	cores.Beside(len(heads) > 0 && b.options.PieceAccounts >= leastBeside, func() {
 		if len(heads) > 0 {
 			saved, damage, headErr = b.loadHead(heads[0])
 		}
-	}, func() { unsound, finalErr = b.loadFinal(found, slices.Contains(names, borrowedMark), g) })
+	}, func() { finalErr = b.loadFinal(found, borrowed, g) })
 	if err := cmp.Or(finalErr, headErr); err != nil {
 		return err
 	}
@@ -90,7 +90,15 @@ func (b *Store) load(names []string, g *chain.Genesis) error {
 	for _, name := range heads {
 		unwanted = append(unwanted, name.String())
 	}
-	for _, name := range append(unwanted, unsound...) {
+	if b.base.Height > 0 {
+		if err := b.snapshots.keepServed(keptSnapshots + maxPinned); err != nil {
+			return err
+		}
+		if borrowed {
+			unwanted = append(unwanted, borrowedMark)
+		}
+	}
+	for _, name := range unwanted {
 		if err := b.snapshots.dir.Remove(name); err != nil {
 			return err
 		}
@@ -98,58 +106,69 @@ func (b *Store) load(names []string, g *chain.Genesis) error {
 	return b.loadSettled(names)
 }
 
-// loadFinal starts from one of the snapshots found, or from genesis, and returns the files that are of no use.
-func (b *Store) loadFinal(found []snapshotName, borrowed bool, g *chain.Genesis) (unwanted []string, err error) {
+// loadFinal starts from one of the snapshots found, or else from genesis. Then their files stay until a sound one replaces them.
+func (b *Store) loadFinal(found []snapshotName, borrowed bool, g *chain.Genesis) error {
 	// An older start will do only if the stored batches reach the newest snapshot from it.
 	reaches := func(from chain.BatchRef) bool { return len(found) == 0 || b.batches.leadsOn(from, found[0].seq) }
-	for _, name := range found {
-		keep, err := b.loadSnapshot(name, reaches)
-		if errors.Is(err, reclog.ErrDamaged) {
+	for _, name := range slices.Backward(found) {
+		file, err := openSnapshotFile(b.snapshots.dir, name, b.chainID)
+		switch {
+		case errors.Is(err, reclog.ErrDamaged):
+			b.repairs, b.snapshots.unsound = append(b.repairs, err), append(b.snapshots.unsound, name)
+		case err != nil:
+			return err
+		default:
+			b.snapshots.files = append(b.snapshots.files, file)
+		}
+	}
+	for _, file := range slices.Backward(b.snapshots.files) {
+		if err := b.loadSnapshot(file, reaches); errors.Is(err, reclog.ErrDamaged) {
 			b.repairs = append(b.repairs, err)
 		} else if err != nil {
-			return nil, err
-		}
-		if !keep {
-			unwanted = append(unwanted, name.String())
+			return err
 		}
 	}
 	genesis := g.Batch()
 	if b.final.Load() == nil {
-		if !reaches(genesis.Ref()) {
-			return nil, fmt.Errorf("%w; the stored batches can't rebuild it, so empty the data folder to sync from peers", errors.Join(b.repairs...))
+		lost := !reaches(genesis.Ref())
+		if err := b.loadGenesis(g, borrowed || lost); err != nil {
+			return errors.Join(append(b.repairs, err)...)
 		}
-		if err := b.loadGenesis(g, borrowed); err != nil {
-			return nil, errors.Join(append(b.repairs, err)...)
+		if lost {
+			b.repairs = append(b.repairs, errStateLost)
+			if err := disk.Replace(b.snapshots.dir, borrowedMark, disk.Bytes(nil)); err != nil {
+				return err
+			}
 		}
 	} else if b.batches.leadsOn(genesis.Ref(), 1) || b.finalBlock.Tip.Seq == 0 {
 		b.batches.put(storedBatch{header: genesis})
 	}
-	if borrowed && b.finalBlock.Height > 0 {
-		unwanted = append(unwanted, borrowedMark)
-	}
 	b.base = b.finalBlock
-	return unwanted, nil
+	return nil
 }
 
-// loadSnapshot keeps a snapshot if it is of any use, and starts from the first such.
-func (b *Store) loadSnapshot(name snapshotName, reaches func(chain.BatchRef) bool) (keep bool, err error) {
-	s, err := openSnapshot(b.snapshots.dir, name, b.chainID)
-	if err != nil {
-		return false, err
+var errStateLost = errors.New("no snapshot is sound, and the stored batches can't rebuild one, so this node needs a snapshot from its peers")
+
+// loadSnapshot keeps a file's snapshot if it is of any use, and starts from the first such. Most files only serve later ones to rest on.
+func (b *Store) loadSnapshot(file *snapshotFile, reaches func(chain.BatchRef) bool) error {
+	newest := file == b.snapshots.files[len(b.snapshots.files)-1]
+	s, err := b.snapshots.snapshotOf(file)
+	if err != nil && newest {
+		return err
 	}
-	if !reaches(s.Block.Tip) {
-		return false, s.file.Close()
+	if s == nil || (!s.served() && !newest) || !reaches(s.Block.Tip) {
+		return nil
 	}
 	if b.final.Load() == nil {
 		state, err := s.load(b.rules.first)
 		if err != nil {
-			return false, errors.Join(err, s.file.Close())
+			return err
 		}
 		b.install(s.Block, s.Batch, state)
 	}
 	b.batches.put(storedBatch{header: s.Batch})
 	b.snapshots.kept = slices.Insert(b.snapshots.kept, 0, &keptSnapshot{snapshot: s})
-	return true, nil
+	return nil
 }
 
 func (b *Store) loadGenesis(g *chain.Genesis, borrowed bool) error {

@@ -10,13 +10,27 @@ import (
 const (
 	// accountBytes is what an account takes in a snapshot.
 	accountBytes = 48
+	// editBytes is what it takes in a file of changes, if its balance is very large.
+	editBytes = 12
 	// A node that is short of room ends a file once it has this fraction of the usual size.
 	leastSegmentShare = 64
 )
 
-// SnapshotBytes is about how much room the next snapshot needs.
+// SnapshotBytes is about the size of a whole snapshot.
 func (b *Store) SnapshotBytes() int64 {
 	return accountBytes*int64(b.HeadSize()) + chain.RecordSize*int64(b.head.Load().Orders().Len())
+}
+
+// NextSnapshotBytes is about the most room that the next snapshot can need. One of changes may have
+// every balance and order, but only the new addresses and its turn's share of those that the base lacks.
+func (b *Store) NextSnapshotBytes() int64 {
+	newest := b.snapshots.newest()
+	if newest == nil || !b.changesAllowed.Load() {
+		return b.SnapshotBytes()
+	}
+	saved := min(newest.Total, uint64(b.HeadSize()))
+	restated := (saved - min(saved, newest.files[0].Total)) / min(longestCycle, newest.runs().AccountRuns())
+	return b.SnapshotBytes() - (accountBytes-editBytes)*int64(saved-restated)
 }
 
 // SnapshotBytes is about how much room the piece's whole snapshot needs.
@@ -40,7 +54,7 @@ func (b *Store) Shed(want int64, maySnapshot bool) (limit uint64, err error) {
 		b.batches.log.EndSegment(b.options.SegmentBytes / leastSegmentShare)
 	}
 	if maySnapshot && spare < want && b.snapshotPays(spare) {
-		if err := b.Snapshot(); err != nil {
+		if err := b.SaveSnapshot(b.StillFinal(), ForPeers); err != nil {
 			return 0, err
 		}
 		if err := b.keepOneSnapshot(); err != nil {
@@ -52,7 +66,7 @@ func (b *Store) Shed(want int64, maySnapshot bool) (limit uint64, err error) {
 
 // snapshotPays reports whether a snapshot of the final state would free more than it takes.
 func (b *Store) snapshotPays(spare int64) bool {
-	final, cost := b.finalAt(), b.SnapshotBytes()
+	final, cost := b.finalAt(), b.NextSnapshotBytes()
 	return b.batches.bytesThrough(final)-spare > max(cost, b.options.SegmentBytes) ||
 		b.freedBySnapshot(final.Seq)-b.freedBySnapshot(b.PruneLimit(0)) > cost
 }
@@ -68,7 +82,7 @@ func (b *Store) spareBytes() int64 {
 func (b *Store) keepOneSnapshot() error {
 	b.saving.Lock()
 	defer b.saving.Unlock()
-	return b.snapshots.remove(func(_ *keptSnapshot, newer int) bool { return newer > 0 })
+	return b.snapshots.keepServed(1)
 }
 
 // bytesThrough counts the stored batches up to tip, as beyond does.

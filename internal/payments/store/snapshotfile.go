@@ -15,11 +15,13 @@ import (
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
-// A snapshot file is every account, the records of the table of orders, and a trailer. The ledger root checks the first two.
+// A whole snapshot file is every account, the records of the table of orders, and a trailer. The ledger root checks the first two.
 //
 //	accounts (48 each) | records (16 each) | manifest (CBOR) | its length (4) | version (4) | CRC-32C of the last three (4)
 const (
 	snapshotVersion = 5
+	// A file of changes has the same trailer.
+	changesVersion = 6
 	// A file of this version is one with no orders.
 	firstSnapshotVersion = 1
 	trailerBytes         = 12
@@ -34,20 +36,37 @@ type manifest struct {
 	Size       uint64            `json:"piece_accounts"`
 	Orders     *ledger.Outline   `json:"orders,omitempty"`
 	Amendments chain.Amendments  `json:"amendments,omitempty"`
-	// Hashes are the pieces' subtree roots, end to end.
-	Hashes []byte `json:"hashes"`
+	// Hashes are the pieces' subtree roots, end to end. A snapshot that is not served has none.
+	Hashes  []byte      `json:"hashes"`
+	Changes *changeList `json:"changes,omitempty"`
+}
+
+func newManifest(chainID chain.Hash, block chain.Header, tip chain.BatchHeader, runs ledger.Runs) manifest {
+	return manifest{ChainID: chainID, Block: block, Batch: tip, Total: runs.Total, Size: runs.Size, Orders: runs.Orders, Amendments: runs.Amendments}
+}
+
+// setHashes fails unless they lead to the batch's root. Finalize hashes nothing, so this is where the final state is checked.
+func (m *manifest) setHashes(hashes []chain.Hash) error {
+	m.Hashes = nil
+	for _, hash := range hashes {
+		m.Hashes = append(m.Hashes, hash[:]...)
+	}
+	return sameRoot(m.runs().Root(hashes), m.Batch)
 }
 
 func (m *manifest) runs() ledger.Runs {
 	return ledger.Runs{Total: m.Total, Size: m.Size, Orders: m.Orders, Amendments: m.Amendments}
 }
 
-// A snapshot is an open snapshot file.
-type snapshot struct {
+// wholeBytes is about the size of a whole file of the state.
+func (m *manifest) wholeBytes() int64 { return m.runs().Offset(m.runs().Count()) }
+
+// A snapshotFile is an open file, whole or of changes.
+type snapshotFile struct {
 	manifest
+	placement
 	name snapshotName
 	file disk.File
-	path func(piece uint64) []chain.Hash
 }
 
 // A snapshotName says where a snapshot was taken even if the file is unreadable. A saved head has no height.
@@ -75,38 +94,44 @@ func parseSnapshotName(text string) (name snapshotName, ok bool) {
 	return name, err == nil && text == name.String()
 }
 
-func (s *snapshot) damaged(cause any) error {
+func (s *snapshotFile) damaged(cause any) error {
 	return fmt.Errorf("%s is %w: %v", s.name, reclog.ErrDamaged, cause)
 }
 
-// writeSnapshot fails unless the runs lead to the batch's root. Finalize hashes nothing, so this is where the final state is checked.
+// writeSnapshot writes a whole file, and fails unless the runs lead to the batch's root.
 func writeSnapshot(w io.Writer, m manifest, appendRun func([]byte, ledger.Runs, uint64) ([]byte, chain.Hash)) error {
 	var run []byte
-	var hashes []chain.Hash
-	for i := range m.runs().Count() {
-		var hash chain.Hash
-		run, hash = appendRun(run[:0], m.runs(), i)
-		hashes, m.Hashes = append(hashes, hash), append(m.Hashes, hash[:]...)
+	hashes := make([]chain.Hash, m.runs().Count())
+	for i := range hashes {
+		run, hashes[i] = appendRun(run[:0], m.runs(), uint64(i))
 		if _, err := w.Write(run); err != nil {
 			return err
 		}
 	}
-	if err := sameRoot(m.runs().Root(hashes), m.Batch); err != nil {
+	if err := m.setHashes(hashes); err != nil {
 		return err
 	}
-	tail := codec.Encode(m)
-	tail = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(tail, uint32(len(tail))), snapshotVersion)
-	_, err := w.Write(binary.BigEndian.AppendUint32(tail, crc32.Checksum(tail, castagnoli)))
+	_, err := w.Write(m.trailer())
 	return err
 }
 
-// openSnapshot reads and checks the manifest, but not the accounts.
-func openSnapshot(dir disk.Dir, name snapshotName, chainID chain.Hash) (*snapshot, error) {
+func (m *manifest) trailer() []byte {
+	version := uint32(snapshotVersion)
+	if m.Changes != nil {
+		version = changesVersion
+	}
+	tail := codec.Encode(m)
+	tail = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(tail, uint32(len(tail))), version)
+	return binary.BigEndian.AppendUint32(tail, crc32.Checksum(tail, castagnoli))
+}
+
+// openSnapshotFile reads and checks the manifest, but not the accounts.
+func openSnapshotFile(dir disk.Dir, name snapshotName, chainID chain.Hash) (*snapshotFile, error) {
 	file, err := dir.Open(name.String())
 	if err != nil {
 		return nil, err
 	}
-	s := &snapshot{name: name, file: file}
+	s := &snapshotFile{name: name, file: file}
 	if err = s.readManifest(); err == nil && s.ChainID != chainID {
 		err = fmt.Errorf("%s belongs to chain %s, not to this genesis file's %s", name, s.ChainID, chainID)
 	}
@@ -116,7 +141,7 @@ func openSnapshot(dir disk.Dir, name snapshotName, chainID chain.Hash) (*snapsho
 	return s, nil
 }
 
-func (s *snapshot) readManifest() error {
+func (s *snapshotFile) readManifest() error {
 	size, err := s.file.Size()
 	if err != nil {
 		return err
@@ -134,29 +159,31 @@ func (s *snapshot) readManifest() error {
 	if binary.BigEndian.Uint32(trailer[8:]) != crc32.Checksum(tail, castagnoli) {
 		return s.damaged("its manifest fails its checksum")
 	}
-	if found := binary.BigEndian.Uint32(trailer[4:]); found != snapshotVersion && found != firstSnapshotVersion {
-		return fmt.Errorf("%s: %w", s.name, unknownVersion(int(found), snapshotVersion))
+	if found := binary.BigEndian.Uint32(trailer[4:]); !slices.Contains([]uint32{firstSnapshotVersion, snapshotVersion, changesVersion}, found) {
+		return fmt.Errorf("%s: %w", s.name, unknownVersion(int(found), changesVersion))
 	}
 	if err := codec.Decode(tail[:length], &s.manifest); err != nil {
 		return s.damaged(err)
 	}
-	if s.runs().Check() != nil || start != s.runs().Offset(s.runs().Count()) || uint64(len(s.Hashes)) != 32*s.runs().Count() ||
+	if err := s.runs().Check(); err != nil {
+		return s.damaged(err)
+	}
+	if s.placement, err = s.place(); err != nil {
+		return s.damaged(err)
+	}
+	unserved := s.Changes != nil && len(s.Hashes) == 0
+	if start != s.bodyBytes || (uint64(len(s.Hashes)) != 32*s.runs().Count() && !unserved) ||
 		s.Batch.Ref() != s.Block.Tip || s.name != (snapshotName{s.Block.Height, s.Block.Tip.Seq}) {
 		return s.damaged("its manifest does not describe it")
 	}
-	var hashes []chain.Hash
-	for hash := range slices.Chunk(s.Hashes, 32) {
-		hashes = append(hashes, chain.Hash(hash))
-	}
-	s.path = s.runs().Paths(hashes)
 	return nil
 }
 
-func (s *snapshot) read(offset int64, length int) ([]byte, error) {
+func (s *snapshotFile) read(offset int64, length int) ([]byte, error) {
 	return s.readInto(nil, offset, length)
 }
 
-func (s *snapshot) readInto(buf []byte, offset int64, length int) ([]byte, error) {
+func (s *snapshotFile) readInto(buf []byte, offset int64, length int) ([]byte, error) {
 	if offset < 0 {
 		return nil, s.damaged("it is too short")
 	}
@@ -169,40 +196,11 @@ func (s *snapshot) readInto(buf []byte, offset int64, length int) ([]byte, error
 	return buf, nil
 }
 
-func (s *snapshot) readRun(buf []byte, i uint64) ([]byte, error) {
-	return s.readInto(buf, s.runs().Offset(i), s.runs().Bytes(i))
-}
-
-// load returns the state, once it has matched the batch's ledger root.
-func (s *snapshot) load(rules chain.LedgerRules) (*ledger.State, error) {
-	loader := &ledger.Loader{}
-	if err := loader.ReadRuns(s.runs(), s.readRun); err != nil {
-		return nil, err
+// readAccounts returns run i of a whole file, which is empty if its ledger ended before that.
+func (s *snapshotFile) readAccounts(buf []byte, i uint64) ([]byte, error) {
+	runs := s.runs()
+	if i >= runs.AccountRuns() {
+		return buf[:0], nil
 	}
-	state, err := loader.Load(rules, s.Block.Tip)
-	if err != nil {
-		return nil, s.damaged(err)
-	}
-	if state.Root() != s.Batch.LedgerRoot {
-		return nil, s.damaged("its contents don't match its ledger root")
-	}
-	return state, nil
-}
-
-// piece checks what it reads, so that damage shows here and not at a peer.
-func (s *snapshot) piece(index uint64) (*SnapshotPiece, error) {
-	if index >= s.runs().Count() {
-		return nil, fmt.Errorf("piece %d of %s: %w", index, s.name, ErrNotFound)
-	}
-	run, err := s.readRun(nil, index)
-	if err != nil {
-		return nil, err
-	}
-	piece := &SnapshotPiece{
-		Height: s.Block.Height, Index: index, Batch: s.Batch, Total: s.Total, Orders: s.Orders, Amendments: s.Amendments, Accounts: run, Path: s.path(index),
-	}
-	if _, err := piece.verify(s.Block, s.Size); err != nil {
-		return nil, s.damaged(err)
-	}
-	return piece, nil
+	return s.readInto(buf, runs.Offset(i), runs.Bytes(i))
 }

@@ -10,31 +10,40 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 const (
-	// keptSnapshots leaves one to fall back on if the newest is damaged.
+	// keptSnapshots that are served leave one to fall back on if the newest is damaged.
 	keptSnapshots = 2
 	// A joiner's reads pin an older snapshot until a whole interval between two
 	// snapshots passes with none. These limits keep a peer from filling the disk so.
 	maxPinned   = 2
 	maxReprieve = 8
+	// A large snapshot takes longer to fetch, so it gets a reprieve for each reprieveBytes if those are more.
+	reprieveBytes = 256 << 20
 )
 
-// A snapshotStore is the snapshots on disk, oldest first. One caller at a time changes it.
+// A snapshotStore is the snapshots on disk. One caller at a time changes it.
 type snapshotStore struct {
 	dir     disk.Dir
 	chainID chain.Hash
+	// unsound names the files that a start found to be of no use. The next sweep deletes them.
+	unsound []snapshotName
 
-	mu   sync.Mutex
-	kept []*keptSnapshot
+	mu sync.Mutex
+	// kept has some that are served, oldest first, and ends with the newest of any kind. files are all that they rest on.
+	kept  []*keptSnapshot
+	files []*snapshotFile
+	// damaged is the newest snapshot in which a reader has found damage, and mended the newest that was written with that in mind.
+	damaged, mended chain.Height
 }
 
 type keptSnapshot struct {
 	*snapshot
 	read      bool
-	reprieves int
+	reprieves int64
 }
 
 func (s *snapshotStore) list() []*keptSnapshot {
@@ -43,24 +52,71 @@ func (s *snapshotStore) list() []*keptSnapshot {
 	return slices.Clone(s.kept)
 }
 
-// write saves a snapshot that is newer than all that are kept.
+// newest returns nil if there is none.
+func (s *snapshotStore) newest() *snapshot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.kept) == 0 {
+		return nil
+	}
+	return s.kept[len(s.kept)-1].snapshot
+}
+
+// write saves a snapshot that is at least as new as all that are kept.
 func (s *snapshotStore) write(block chain.Header, tip chain.BatchHeader, runs ledger.Runs, write func(io.Writer, manifest) error) error {
 	name := snapshotName{block.Height, block.Tip.Seq}
-	m := manifest{ChainID: s.chainID, Block: block, Batch: tip, Total: runs.Total, Size: runs.Size, Orders: runs.Orders, Amendments: runs.Amendments}
-	if err := disk.Replace(s.dir, name.String(), func(w io.Writer) error { return write(w, m) }); err != nil {
+	if err := disk.Replace(s.dir, name.String(), disk.Cached(func(w io.Writer) error { return write(w, newManifest(s.chainID, block, tip, runs)) })); err != nil {
 		return err
 	}
-	written, err := openSnapshot(s.dir, name, s.chainID)
+	return s.adopt(name)
+}
+
+// adopt keeps a finished file as the newest snapshot.
+func (s *snapshotStore) adopt(name snapshotName) error {
+	file, err := openSnapshotFile(s.dir, name, s.chainID)
 	if err != nil {
 		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.kept = append(s.kept, &keptSnapshot{snapshot: written})
+	if replaced := s.file(name.String()); replaced != nil {
+		_ = replaced.file.Close() // it was only read
+		s.files = slices.DeleteFunc(s.files, func(f *snapshotFile) bool { return f == replaced })
+		s.kept = slices.DeleteFunc(s.kept, func(k *keptSnapshot) bool { return k.snapshotFile == replaced })
+	}
+	s.unsound = slices.DeleteFunc(s.unsound, func(n snapshotName) bool { return n == name })
+	s.files = append(s.files, file)
+	adopted, err := s.snapshotOf(file)
+	if err == nil {
+		s.kept = append(s.kept, &keptSnapshot{snapshot: adopted})
+	}
+	return err
+}
+
+func (s *snapshotStore) file(name string) *snapshotFile {
+	if i := slices.IndexFunc(s.files, func(f *snapshotFile) bool { return f.name.String() == name }); i >= 0 {
+		return s.files[i]
+	}
 	return nil
 }
 
-// retire deletes the snapshots that are neither among the newest nor pinned.
+// snapshotOf finds the files that one rests on.
+func (s *snapshotStore) snapshotOf(own *snapshotFile) (*snapshot, error) {
+	if own.Changes == nil {
+		return newSnapshot(nil, own), nil
+	}
+	var under []*snapshotFile
+	for _, name := range own.Changes.Under {
+		file := s.file(name)
+		if file == nil {
+			return nil, own.damaged("it rests on " + name + ", which is missing or damaged")
+		}
+		under = append(under, file)
+	}
+	return newSnapshot(under, own), nil
+}
+
+// retire deletes the snapshots that are neither among the newest nor pinned. It follows each that is served.
 func (s *snapshotStore) retire() error {
 	pinned := 0
 	return s.remove(func(k *keptSnapshot, newer int) bool {
@@ -69,7 +125,7 @@ func (s *snapshotStore) retire() error {
 		if newer < keptSnapshots {
 			return false
 		}
-		if !read || k.reprieves == maxReprieve || pinned == maxPinned {
+		if !read || k.reprieves == max(maxReprieve, k.wholeBytes()/reprieveBytes) || pinned == maxPinned {
 			return true
 		}
 		k.reprieves++
@@ -78,32 +134,70 @@ func (s *snapshotStore) retire() error {
 	})
 }
 
-// remove deletes the snapshots that drop picks, given how many are newer.
+// remove deletes the served snapshots that drop picks, given how many such are newer. Of the others only the newest stays.
 func (s *snapshotStore) remove(drop func(k *keptSnapshot, newer int) bool) error {
-	var kept, dropped []*keptSnapshot
+	newer := len(s.heights())
 	s.mu.Lock()
+	var kept []*keptSnapshot
 	for i, k := range s.kept {
-		if drop(k, len(s.kept)-1-i) {
-			dropped = append(dropped, k)
-		} else {
+		keep := i == len(s.kept)-1
+		if k.served() {
+			newer--
+			keep = !drop(k, newer)
+		}
+		if keep {
 			kept = append(kept, k)
 		}
 	}
 	s.kept = kept
 	s.mu.Unlock()
+	return s.sweep()
+}
+
+// keepServed is remove for all but the newest n that are served.
+func (s *snapshotStore) keepServed(n int) error {
+	return s.remove(func(_ *keptSnapshot, newer int) bool { return newer >= n })
+}
+
+// sweep deletes the files that no kept snapshot rests on.
+func (s *snapshotStore) sweep() error {
+	var needless []*snapshotFile
+	s.mu.Lock()
+	s.files = slices.DeleteFunc(s.files, func(f *snapshotFile) bool {
+		needed := slices.ContainsFunc(s.kept, func(k *keptSnapshot) bool { return slices.Contains(k.files, f) })
+		if !needed {
+			needless = append(needless, f)
+		}
+		return !needed
+	})
+	s.mu.Unlock()
 	var errs []error
-	for _, k := range dropped {
-		errs = append(errs, k.file.Close(), s.dir.Remove(k.name.String()))
+	for _, name := range s.unsound {
+		errs = append(errs, s.dir.Remove(name.String()))
+	}
+	s.unsound = nil
+	for _, f := range needless {
+		errs = append(errs, f.file.Close(), s.dir.Remove(f.name.String()))
 	}
 	return errors.Join(errs...)
 }
 
-// pin returns the snapshot at a height, or nil.
+// heights returns those of the snapshots that are served, rising.
+func (s *snapshotStore) heights() (heights []chain.Height) {
+	for _, k := range s.list() {
+		if k.served() {
+			heights = append(heights, k.Block.Height)
+		}
+	}
+	return heights
+}
+
+// pin returns the snapshot that is served at a height, or nil.
 func (s *snapshotStore) pin(height chain.Height) *snapshot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, k := range s.kept {
-		if k.Block.Height == height {
+		if k.Block.Height == height && k.served() {
 			k.read = true
 			return k.snapshot
 		}
@@ -111,20 +205,36 @@ func (s *snapshotStore) pin(height chain.Height) *snapshot {
 	return nil
 }
 
+// piece reads one of a snapshot that may be nil, and notes any damage for the next snapshot to mend.
+func (s *snapshotStore) piece(from *snapshot, index uint64) (*SnapshotPiece, error) {
+	if from == nil {
+		return nil, ErrNotFound
+	}
+	piece, err := from.piece(index)
+	if errors.Is(err, fs.ErrClosed) { // it was retired just now
+		return nil, ErrNotFound
+	}
+	if errors.Is(err, reclog.ErrDamaged) {
+		s.noteDamage(from)
+	}
+	return piece, err
+}
+
 func (s *snapshotStore) close() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	var errs []error
-	for _, k := range s.list() {
-		errs = append(errs, k.file.Close())
+	for _, f := range s.files {
+		errs = append(errs, f.file.Close())
 	}
 	return errors.Join(errs...)
 }
 
 // Piece reads a piece of a snapshot, or returns ErrNotFound. Reading a snapshot keeps it for a while.
 func (b *Store) Piece(height, index uint64) (*SnapshotPiece, error) {
-	if s := b.snapshots.pin(chain.Height(height)); s != nil {
-		if piece, err := s.piece(index); !errors.Is(err, fs.ErrClosed) { // closed if it was retired just now
-			return piece, err
-		}
+	piece, err := b.snapshots.piece(b.snapshots.pin(chain.Height(height)), index)
+	if err != nil {
+		return nil, fmt.Errorf("snapshot at height %d: %w", height, err)
 	}
-	return nil, fmt.Errorf("snapshot at height %d: %w", height, ErrNotFound)
+	return piece, nil
 }

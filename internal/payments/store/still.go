@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
@@ -16,7 +17,22 @@ type Still struct {
 	state *ledger.State
 }
 
-// StillFinal returns the final state for SaveSnapshot, or nil if there is none to save. It belongs to the Final lane.
+// A Purpose says what a snapshot is taken for. Each includes those before it.
+type Purpose int
+
+const (
+	// ForRestarts only spares a start the batches up to it.
+	ForRestarts Purpose = iota
+	// ForPeers is served too, and so lets history be pruned.
+	ForPeers
+	// ForBase may be written whole if that pays, since the disk has room.
+	ForBase
+)
+
+// AllowChanges lets the store write files of changes, which the release before can't read.
+func (b *Store) AllowChanges() { b.changesAllowed.Store(true) }
+
+// StillFinal returns the final state for SaveSnapshot, or nil if there is none to save.
 func (b *Store) StillFinal() *Still {
 	b.finalMu.Lock()
 	defer b.finalMu.Unlock()
@@ -24,22 +40,135 @@ func (b *Store) StillFinal() *Still {
 	if err != nil || b.finalBlock.Height == 0 {
 		return nil
 	}
+	b.unsaved.add(b.finalBlock.Height, final.TakeChanged())
 	return &Still{b.finalBlock, batch, final.Still()}
 }
 
-// SaveSnapshot writes a snapshot unless there is one as new, and deletes those that are no longer needed. Both states may move meanwhile.
-func (b *Store) SaveSnapshot(s *Still) error {
+// NewestSnapshot returns the block that a start would begin at, whether or not its snapshot is served, or 0.
+func (b *Store) NewestSnapshot() chain.Height {
+	if newest := b.snapshots.newest(); newest != nil {
+		return newest.Block.Height
+	}
+	return 0
+}
+
+// SaveSnapshot writes a snapshot unless there is one as good, and deletes those that are no
+// longer needed. It uses up the Still. Both states may move meanwhile.
+func (b *Store) SaveSnapshot(s *Still, purpose Purpose) error {
 	b.saving.Lock()
 	defer b.saving.Unlock()
-	if s == nil || slices.ContainsFunc(b.Snapshots(), func(kept chain.Height) bool { return kept >= s.block.Height }) {
+	if s == nil || s.state == nil {
 		return nil
 	}
-	write := func(w io.Writer, m manifest) error { return writeSnapshot(w, m, s.state.Run) }
+	defer func() {
+		s.state.Release()
+		s.state = nil
+	}()
+	before, damage := b.snapshots.newest(), b.snapshots.unmendedDamage()
+	var write func(io.Writer, manifest) error
+	switch {
+	case before != nil && before.Block.Height >= s.block.Height:
+		if before.Block.Height > s.block.Height || before.served() || purpose == ForRestarts {
+			return nil
+		}
+		write, damage = s.writeServed(before), noDamage
+	case before == nil || !b.changesAllowed.Load() || (purpose == ForBase && (damage == damagedBase || before.needsNewBase())):
+		write = func(w io.Writer, m manifest) error { return writeSnapshot(w, m, s.state.Run) }
+	default:
+		write = s.writeChanges(before, damage == damagedContents, b.unsaved.all(), purpose)
+	}
 	if err := b.snapshots.write(s.block, s.batch, s.state.Runs(uint64(b.options.PieceAccounts)), write); err != nil {
 		return err
+	}
+	b.unsaved.dropThrough(s.block.Height)
+	written := b.snapshots.newest()
+	if written.Changes == nil || damage == damagedContents {
+		b.snapshots.noteMended(written)
+	}
+	if !written.served() {
+		return errors.Join(b.snapshots.keepServed(keptSnapshots+maxPinned), b.dropSavedHead())
 	}
 	return errors.Join(b.snapshots.retire(), b.dropSavedHead())
 }
 
 // Snapshot saves the final state where it is.
-func (b *Store) Snapshot() error { return b.SaveSnapshot(b.StillFinal()) }
+func (b *Store) Snapshot() error { return b.SaveSnapshot(b.StillFinal(), ForBase) }
+
+// needsNewBase reports that a whole file would soon repay its writing. Addresses that the base lacks
+// are written again in each cycle, and the changes to a small ledger can outweigh it many times.
+func (s *snapshot) needsNewBase() bool {
+	var changeBytes int64
+	for _, f := range s.files[1:] {
+		changeBytes += f.bodyBytes
+	}
+	return 4*s.files[0].Total < 3*s.Total || changeBytes > 2*s.wholeBytes()
+}
+
+func (s *Still) writeChanges(before *snapshot, damaged bool, changed *ledger.Marks, purpose Purpose) func(io.Writer, manifest) error {
+	return func(w io.Writer, m manifest) (err error) {
+		if m.Changes, err = newChangeWriter(before, damaged, s.state, m.runs(), changed).writeBody(w); err != nil {
+			return err
+		}
+		return s.writeTrailer(w, m, purpose)
+	}
+}
+
+// writeServed copies a file of this state that was only for restarts, and adds the hashes that peers need.
+func (s *Still) writeServed(unserved *snapshot) func(io.Writer, manifest) error {
+	return func(w io.Writer, _ manifest) error {
+		if _, err := io.Copy(w, io.NewSectionReader(unserved.file, 0, unserved.bodyBytes)); err != nil {
+			return err
+		}
+		return s.writeTrailer(w, unserved.manifest, ForPeers)
+	}
+}
+
+func (s *Still) writeTrailer(w io.Writer, m manifest, purpose Purpose) error {
+	if purpose != ForRestarts {
+		if err := m.setHashes(s.state.RunHashes(m.runs())); err != nil {
+			return err
+		}
+	}
+	_, err := w.Write(m.trailer())
+	return err
+}
+
+// unsavedMarks are on the accounts that the final state changed between the newest snapshot and the newest Still.
+type unsavedMarks struct {
+	mu sync.Mutex
+	// sets are oldest first.
+	sets []markSet
+}
+
+type markSet struct {
+	through chain.Height
+	*ledger.Marks
+}
+
+// mostMarkSets has one each for the Still that is being saved, the one that waits, and the one that takes its place.
+const mostMarkSets = 3
+
+func (u *unsavedMarks) add(through chain.Height, marks *ledger.Marks) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.sets = append(u.sets, markSet{through, marks}); len(u.sets) > mostMarkSets {
+		u.sets[1].Add(u.sets[0].Marks)
+		u.sets = slices.Delete(u.sets, 0, 1)
+	}
+}
+
+func (u *unsavedMarks) all() *ledger.Marks {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	all := &ledger.Marks{}
+	for _, set := range u.sets {
+		all.Add(set.Marks)
+	}
+	return all
+}
+
+func (u *unsavedMarks) dropThrough(saved chain.Height) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.sets = slices.DeleteFunc(u.sets, func(set markSet) bool { return set.through <= saved })
+}

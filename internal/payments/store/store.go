@@ -2,8 +2,8 @@
 // state, the final state, and snapshots of the final state.
 //
 // Four callers run at once. The Ledger lane calls Add, Build, Amend, MoveTo, Restore, Borrow, Backfill and
-// Freeze, and works on drafts. The Final lane calls Finalize, StillFinal, Shed, Prune and PruneSettled.
-// A fourth may call SaveSnapshot and SaveHead. Anyone may read.
+// Freeze, and works on drafts. The Final lane calls Finalize, StillFinal, Prune and PruneSettled.
+// The Saving lane calls SaveSnapshot, SaveHead and Shed. Anyone may read.
 package store
 
 import (
@@ -57,6 +57,9 @@ type Store struct {
 	snapshots *snapshotStore
 	changes   changeCache
 	settled   settledBatches
+	unsaved   unsavedMarks
+	// changesAllowed says that files of changes may be written.
+	changesAllowed atomic.Bool
 	// Only Restore replaces the final state. The head is own, or else the loan's.
 	head, final atomic.Pointer[ledger.State]
 	loan        atomic.Pointer[loan]

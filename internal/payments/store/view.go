@@ -52,8 +52,7 @@ func (b *Store) SaveHead(v *View) error {
 	if v.batch.Seq <= b.finalAt().Seq {
 		return nil
 	}
-	runs := v.frozen.Runs()
-	m := manifest{ChainID: b.chainID, Block: chain.Header{Tip: v.batch.Ref()}, Batch: v.batch, Total: runs.Total, Size: runs.Size, Orders: runs.Orders, Amendments: runs.Amendments}
+	m := newManifest(b.chainID, chain.Header{Tip: v.batch.Ref()}, v.batch, v.frozen.Runs())
 	write := func(w io.Writer) error { return writeSnapshot(w, m, v.frozen.Run) }
 	if err := disk.Replace(b.snapshots.dir, headName(v.batch.Seq).String(), write); err != nil {
 		return err
@@ -78,10 +77,10 @@ func (b *Store) dropSavedHead() error {
 
 // loadHead reads a saved head as a loan. Damage gives no loan, and is not the caller's failure.
 func (b *Store) loadHead(name snapshotName) (l *loan, damage, err error) {
-	s, err := openSnapshot(b.snapshots.dir, name, b.chainID)
+	s, err := openSnapshotFile(b.snapshots.dir, name, b.chainID)
 	if err == nil {
 		var state *ledger.State
-		state, err = s.load(b.rules.first)
+		state, err = newSnapshot(nil, s).load(b.rules.first)
 		if err = errors.Join(err, s.file.Close()); err == nil {
 			return newLoan(s.Batch, state), nil, nil
 		}

@@ -52,6 +52,8 @@ type world struct {
 	root     *made
 	byRef    map[chain.BatchRef]*made
 	amends   bool
+	// changes has its stores write snapshots of changes.
+	changes bool
 }
 
 func newWorld(t must.Test, wallets int, seed uint64) *world {
@@ -101,6 +103,9 @@ func (w *world) open(t must.Test, dir disk.Dir) *Store {
 	b, err := Open(dir, w.genesis, w.opening, small)
 	must.Pass(t, err)
 	b.Enact(ledgertest.Changes)
+	if w.changes {
+		b.AllowChanges()
+	}
 	return b
 }
 

@@ -19,7 +19,7 @@ func (s fullStore) SavedHead() uint64 { return 0 }
 // SnapshotBytes is small, so that the unanchored payments outweigh it.
 func (s fullStore) SnapshotBytes() int64 { return 1 }
 
-func (s fullStore) SaveSnapshot(*store.Still) error {
+func (s fullStore) SaveSnapshot(*store.Still, store.Purpose) error {
 	s.tried["snapshot"] = true
 	return syscall.ENOSPC
 }

@@ -63,24 +63,24 @@ func (m *Machine) within(block chain.Header, limit uint64) bool {
 // shed frees bytes at the cost of history, since a node that stops serves none.
 func (m *Machine) shed(bytes int64) {
 	maySnapshot, dropForgotten := m.hasRoomForSnapshot(), m.dropBatches(min(m.cfg.Chain.Oldest().Tip.Seq, m.mayPrune()), m.cfg.Spared(), m.cfg.OnlyBlocked())
-	m.busy = true
+	m.saving = makingRoom
 	var limit uint64
-	m.cfg.Jobs.Run(jobs.Final, "make room on the disk", func() (err error) {
+	m.cfg.Jobs.Run(jobs.Saving, "make room on the disk", func() (err error) {
 		// Batches from before a fetched snapshot are still on disk, though no block leads to them.
 		if err = dropForgotten(); err == nil {
 			limit, err = m.cfg.Store.Shed(bytes, maySnapshot)
 		}
 		return err
 	}, func() {
-		m.busy = false
 		m.prune(limit)
+		m.saveNext()
 	})
 }
 
 // prune forgets history up to a batch.
 func (m *Machine) prune(limit uint64) {
 	through := m.cfg.Chain.Oldest()
-	for {
+	for through.Height < m.cfg.Chain.Final().Height { // the store may be further on
 		b, kept := m.cfg.Chain.Block(through.Height + 1)
 		if !kept || !m.within(b.Header, limit) || m.retains(b.Header) {
 			break

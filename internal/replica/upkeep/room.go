@@ -47,7 +47,9 @@ type room struct {
 	// fruitless counts the tries in a row that left history starting at oldest.
 	fruitless int
 	oldest    chain.Height
-	offered   int64
+	// offered is the size of a peer's snapshot. Room is kept for it until the anchored state has moved on to offeredUntil.
+	offered      int64
+	offeredUntil chain.Height
 	// replaceable is the bytes of batches that a fetched snapshot may settle, and unfitAt when one last settled too few.
 	replaceable int64
 	unfitAt     chain.Time
@@ -78,9 +80,13 @@ func (m *Machine) keepRoom(in Input) {
 		m.announcePause()
 	}
 	switch {
-	case short <= 0:
+	case short <= 0 && m.lacksToJump() == 0:
 		m.fruitless, m.replaceable = 0, 0
-	case !m.busy && !m.saving && !in.Installing && m.cfg.Clock.Every(&m.shedAt, shedEvery):
+	case short <= 0:
+		if m.fruitless = 0; m.cfg.Clock.Every(&m.shedAt, shedEvery) {
+			m.replaceable = m.cfg.Store.BytesBelow(m.mayPrune())
+		}
+	case !m.busy && m.saving == idle && !in.Installing && m.cfg.Clock.Every(&m.shedAt, shedEvery):
 		m.replaceable = m.cfg.Store.BytesBelow(m.mayPrune())
 		m.shedHarder(short)
 	}
@@ -132,7 +138,7 @@ func (m *Machine) lacksToJump() int64 {
 	if m.disk.Size == 0 {
 		return 0
 	}
-	return max(m.nextSnapshotBytes()*17/16-m.disk.Free, 0)
+	return max(max(m.cfg.Store.SnapshotBytes(), m.offered)*17/16-m.disk.Free, 0)
 }
 
 // Shortfall says what must go before a fetched snapshot can be saved.
@@ -143,13 +149,25 @@ func (m *Machine) Shortfall() store.Shortfall {
 // DidNotFit notes that a snapshot was fetched in vain.
 func (m *Machine) DidNotFit() { m.unfitAt = m.now() }
 
-func (m *Machine) nextSnapshotBytes() int64 { return max(m.cfg.Store.SnapshotBytes(), m.offered) }
+func (m *Machine) nextSnapshotBytes() int64 {
+	if m.cfg.Chain.Final().Height >= m.offeredUntil {
+		return m.cfg.Store.NextSnapshotBytes()
+	}
+	return max(m.cfg.Store.NextSnapshotBytes(), m.offered)
+}
 
 // Offered gives the proved size of a peer's snapshot, which may have outgrown this node's ledger.
-func (m *Machine) Offered(bytes int64) { m.offered = max(m.offered, bytes) }
+func (m *Machine) Offered(bytes int64) {
+	m.offered, m.offeredUntil = max(m.offered, bytes), m.cfg.Chain.Final().Height+1
+}
 
 func (m *Machine) hasRoomForSnapshot() bool {
-	return m.disk.Size == 0 || m.disk.Free > m.cfg.Store.SnapshotBytes()+m.disk.Margin()/16
+	return m.disk.Size == 0 || m.disk.Free > m.cfg.Store.NextSnapshotBytes()+m.disk.Margin()/16
+}
+
+// hasRoomForBase reports that a whole snapshot would cost no history.
+func (m *Machine) hasRoomForBase() bool {
+	return m.disk.Size == 0 || m.disk.Free > m.cfg.Store.SnapshotBytes()+m.status.Needed+m.disk.Margin()
 }
 
 // UnanchoredPayments is what a reset would roll back now.

@@ -6,6 +6,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/jobs"
@@ -16,6 +17,33 @@ const leastSnapshotGap = 512 << 20
 
 // restingAfter is how long the checkpoint stands still before its state is worth a snapshot.
 const restingAfter = 10 * time.Second
+
+// Between the snapshots that it serves, a node takes one after restartPayments, which a start executes in about a second.
+// At the highest rates it waits for leastRestartGap, since each also restates a share of the ledger.
+const (
+	restartPayments = 1_000_000
+	leastRestartGap = 8 * time.Second
+)
+
+func (m *Machine) savesChanges() bool { return m.cfg.Anchor.Allows(release.SnapshotsOfChanges) }
+
+// restartSnapshotDue reports whether to take a snapshot at an anchored block only so that a start is quick.
+func (m *Machine) restartSnapshotDue(block chain.Header) bool {
+	if !m.savesChanges() || m.saving != idle || m.now().Sub(m.savedAt) < leastRestartGap {
+		return false
+	}
+	newest := m.cfg.Store.NewestSnapshot()
+	if newest == 0 && m.cfg.Store.SnapshotBytes() > leastSnapshotGap {
+		return true // the opening balances take far longer to read
+	}
+	return m.paymentsBetween(newest, block.Height) >= restartPayments
+}
+
+func (m *Machine) paymentsBetween(since, height chain.Height) int64 {
+	from, _ := m.cfg.Chain.Block(min(max(since, m.cfg.Chain.Oldest().Height), height))
+	to, _ := m.cfg.Chain.Block(height)
+	return int64(to.Payments - from.Payments)
+}
 
 // restingSnapshotDue reports whether to take a snapshot of a checkpoint that a reset has gone back to, or may.
 // Joiners and restarted nodes then replay only the orphans, and not also the blocks since the last snapshot.
@@ -28,14 +56,12 @@ func (m *Machine) restingSnapshotDue(fork chain.Fork) bool {
 		return false
 	}
 	m.weighed = final.Height
-	since := m.cfg.Chain.Oldest().Height
+	var since chain.Height
 	if kept := m.cfg.Store.Snapshots(); len(kept) > 0 {
-		since = max(since, kept[len(kept)-1])
+		since = kept[len(kept)-1]
 	}
-	from, _ := m.cfg.Chain.Block(since)
-	to, _ := m.cfg.Chain.Block(final.Height)
 	// A shorter replay costs less than the snapshot would.
-	return int64(to.Payments-from.Payments)*chain.EntrySize > m.cfg.Store.SnapshotBytes()/4
+	return m.paymentsBetween(since, final.Height)*chain.EntrySize > m.cfg.Store.NextSnapshotBytes()/4
 }
 
 // snapshotDue reports whether to take a snapshot at an anchored block, given the one before.
@@ -45,8 +71,11 @@ func (m *Machine) snapshotDue(before, block chain.Header) bool {
 	if period := block.Tip.Seq / every; period > before.Tip.Seq/every && period+1 >= m.cfg.Anchor.Checkpoint().Tip.Seq/every {
 		return true
 	}
-	// A large ledger waits for at least its own size. Rounding keeps nodes whose heads differ in step.
-	gap := max(leastSnapshotGap, int64(1)<<bits.Len64(uint64(m.cfg.Store.SnapshotBytes())))
+	gap := int64(leastSnapshotGap)
+	if !m.savesChanges() {
+		// A large ledger waits for at least its own size. Rounding keeps nodes whose heads differ in step.
+		gap = max(gap, int64(1)<<bits.Len64(uint64(m.cfg.Store.SnapshotBytes())))
+	}
 	for tip := block.Tip; tip.Seq > before.Tip.Seq; {
 		header, known := m.cfg.Store.BatchHeader(tip.ID)
 		if !known {
@@ -90,23 +119,35 @@ func (m *Machine) snapshotAtRest() {
 func (m *Machine) snapshot(still *store.Still) {
 	switch {
 	case still == nil:
-	case m.saving:
-		if !m.status.Shedding {
+	case m.saving != idle:
+		if !m.status.Shedding || m.saving != savingForPeers {
 			m.unsaved = still
 		}
 	case m.hasRoomForSnapshot():
 		var limit uint64
-		m.save("write a snapshot", func() error {
-			err := m.cfg.Store.SaveSnapshot(still)
+		purpose := store.ForPeers
+		if m.hasRoomForBase() {
+			purpose = store.ForBase
+		}
+		m.savedAt = m.now()
+		m.save(savingForPeers, "write a snapshot", func() error {
+			err := m.cfg.Store.SaveSnapshot(still, purpose)
 			limit = m.cfg.Store.PruneLimit(m.cfg.RetainBytes)
 			return err
 		}, func() { m.prune(min(limit, m.cfg.Chain.Final().Tip.Seq)) }) // the store may just have installed a fetched one
 	}
 }
 
+func (m *Machine) snapshotForRestarts(still *store.Still) {
+	m.savedAt = m.now()
+	if still != nil && m.saving == idle && m.hasRoomForSnapshot() {
+		m.save(savingForRestarts, "write a snapshot", func() error { return m.cfg.Store.SaveSnapshot(still, store.ForRestarts) }, func() {})
+	}
+}
+
 // save writes a file that may be left unwritten if it does not fit.
-func (m *Machine) save(what string, write func() error, done func()) {
-	m.saving = true
+func (m *Machine) save(job savingJob, what string, write func() error, done func()) {
+	m.saving = job
 	m.cfg.Jobs.Run(jobs.Saving, what, func() error { return disk.UnlessFull(write()) }, func() {
 		done()
 		m.saveNext()
@@ -115,7 +156,7 @@ func (m *Machine) save(what string, write func() error, done func()) {
 
 func (m *Machine) saveNext() {
 	next := m.unsaved
-	m.saving, m.unsaved = false, nil
+	m.saving, m.unsaved = idle, nil
 	m.snapshot(next)
 }
 
@@ -123,7 +164,7 @@ func (m *Machine) saveNext() {
 // or on many unanchored payments. It leaves a carry alone, since every payment waits for that.
 func (m *Machine) saveHead(in Input) {
 	tip := m.cfg.Chain.Head().Tip
-	if m.busy || m.saving || in.Carrying || !in.AtTip || !m.cfg.Chain.BuildsOn(tip) {
+	if m.busy || m.saving != idle || in.Carrying || !in.AtTip || !m.cfg.Chain.BuildsOn(tip) {
 		return
 	}
 	loan, counts := m.cfg.Chain.Loan()
@@ -142,13 +183,13 @@ func (m *Machine) saveHead(in Input) {
 	if !m.hasRoomForSnapshot() {
 		return
 	}
-	m.saving = true
+	m.saving = savingForRestarts
 	m.cfg.Freeze(tip, func(view *store.View) {
 		if view == nil {
 			m.saveNext()
 			return
 		}
-		m.save("save the head state", func() error { return m.cfg.Store.SaveHead(view) }, func() {})
+		m.save(savingForRestarts, "save the head state", func() error { return m.cfg.Store.SaveHead(view) }, func() {})
 	})
 }
 

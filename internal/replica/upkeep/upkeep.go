@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica/alarm"
 	"harbor.example/kestrel/internal/replica/chainstate"
@@ -18,9 +19,12 @@ type Store interface {
 	BatchHeader(id chain.Hash) (chain.BatchHeader, bool)
 	Finalize(block chain.Header) error
 	StillFinal() *store.Still
-	SaveSnapshot(*store.Still) error
+	SaveSnapshot(*store.Still, store.Purpose) error
+	AllowChanges()
+	NewestSnapshot() chain.Height
 	Snapshots() []chain.Height
 	SnapshotBytes() int64
+	NextSnapshotBytes() int64
 	SavedHead() uint64
 	SaveHead(*store.View) error
 	PruneLimit(retainBytes int64) uint64
@@ -35,6 +39,7 @@ type Anchor interface {
 	Checkpoint() chain.Header
 	Anchored() []chain.Header
 	AnchoredAt(chain.Height) (int, bool)
+	Allows(release.Protocol) bool
 }
 
 // Config is all that the machine may touch. replica.Config explains the settings.
@@ -75,12 +80,25 @@ type Input struct {
 	AtTip bool
 }
 
+// A savingJob is what the Saving lane is doing.
+type savingJob int
+
+const (
+	idle savingJob = iota
+	savingForPeers
+	savingForRestarts
+	makingRoom
+)
+
 // A Machine decides the next job of each lane.
 type Machine struct {
 	cfg Config
-	// busy and saving say that the Final and the Saving lane have a job. unsaved is the snapshot that waits for the latter.
-	busy, saving bool
-	unsaved      *store.Still
+	// busy says that the Final lane has a job. unsaved is the snapshot that waits for the Saving lane.
+	busy    bool
+	saving  savingJob
+	unsaved *store.Still
+	// savedAt is when the last snapshot was begun.
+	savedAt chain.Time
 	// finalSince is when the anchored state last moved, and weighed the last block considered for a resting snapshot.
 	finalSince chain.Time
 	weighed    chain.Height
@@ -95,6 +113,9 @@ func New(cfg Config) *Machine { return &Machine{cfg: cfg} }
 
 // Step starts the job that is most needed, if none is under way.
 func (m *Machine) Step(in Input) {
+	if m.savesChanges() {
+		m.cfg.Store.AllowChanges()
+	}
 	m.finalize(in)
 	m.saveHead(in)
 	m.keepRoom(in)
@@ -108,7 +129,7 @@ func (m *Machine) finalize(in Input) {
 	if m.busy || in.Installing || (in.Carrying && in.Executing) {
 		return
 	}
-	if !m.saving && m.restingSnapshotDue(in.Fork) {
+	if m.saving == idle && m.restingSnapshotDue(in.Fork) {
 		m.snapshotAtRest()
 		return
 	}
@@ -124,10 +145,11 @@ func (m *Machine) finalize(in Input) {
 		m.cfg.Jobs.Fail(err)
 	}
 	m.busy = true
+	forRestarts := !snapshot && m.restartSnapshotDue(block)
 	var still *store.Still
 	m.cfg.Jobs.Run(jobs.Final, "apply anchored batches", func() error {
 		err := m.cfg.Store.Finalize(block)
-		if snapshot {
+		if snapshot || forRestarts {
 			still = m.cfg.Store.StillFinal()
 		}
 		return err
@@ -140,6 +162,10 @@ func (m *Machine) finalize(in Input) {
 		m.cfg.Chain.Finalize(block)
 		m.finalSince = m.now()
 		m.cfg.Finalized(block)
-		m.snapshot(still)
+		if forRestarts {
+			m.snapshotForRestarts(still)
+		} else {
+			m.snapshot(still)
+		}
 	})
 }

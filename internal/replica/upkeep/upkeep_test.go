@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica/alarm"
 	"harbor.example/kestrel/internal/replica/chainstate"
@@ -36,6 +37,8 @@ type rig struct {
 	archived     uint64
 	stored       int64
 	snapshots    []chain.Height
+	newest       chain.Height
+	changes      bool
 	pauses       []bool
 	finalized    chain.Height
 	stills       map[*store.Still]chain.Height
@@ -45,6 +48,10 @@ func (r *rig) Checkpoint() chain.Header              { return r.made.Blocks[r.an
 func (r *rig) Anchored() []chain.Header              { return r.made.Blocks[:r.anchored+1] }
 func (r *rig) AnchoredAt(h chain.Height) (int, bool) { return int(h), int(h) <= r.anchored }
 
+func (r *rig) Allows(release.Protocol) bool     { return r.changes }
+func (r *rig) AllowChanges()                    {}
+func (r *rig) NewestSnapshot() chain.Height     { return r.newest }
+func (r *rig) NextSnapshotBytes() int64         { return snapshotBytes }
 func (r *rig) Snapshots() []chain.Height        { return r.snapshots }
 func (r *rig) SnapshotBytes() int64             { return snapshotBytes }
 func (r *rig) BytesBelow(uint64) int64          { return r.stored }
@@ -71,7 +78,10 @@ func (r *rig) StillFinal() *store.Still {
 	return still
 }
 
-func (r *rig) SaveSnapshot(still *store.Still) error {
+func (r *rig) SaveSnapshot(still *store.Still, purpose store.Purpose) error {
+	if r.newest = r.stills[still]; purpose == store.ForRestarts {
+		return nil
+	}
 	r.snapshots = append(r.snapshots, r.stills[still])
 	return nil
 }
