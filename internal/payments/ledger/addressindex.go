@@ -56,7 +56,22 @@ func newAddressIndex(addresses *column[chain.Key], capacity int) (addressIndex, 
 	for i := range x.tables {
 		x.tables[i] = newTable(capacity/len(x.tables), capacity)
 	}
+	if addresses.len >= splitFrom {
+		return x, x.build(addresses)
+	}
 	return x, x.insert(addresses, 0)
+}
+
+func listedTwice(address *chain.Key) error { return fmt.Errorf("address %s is listed twice", *address) }
+
+// enter gives the address at an index its slot, and leaves the counting to the caller.
+func (x *addressIndex) enter(addresses *column[chain.Key], index int, hash uint64) error {
+	known, free := x.probe(addresses, addresses.at(index), hash)
+	if known != absent {
+		return listedTwice(addresses.at(index))
+	}
+	*free = x.tables[x.tableOf(hash)].slotFor(index, hash)
+	return nil
 }
 
 func (x *addressIndex) hash(address *chain.Key) uint64 { return maphash.Bytes(x.seed, address[:]) }
@@ -159,13 +174,10 @@ func (x *addressIndex) fill(first, end int, addresses *column[chain.Key], from i
 		}
 		x.prefetch(ours[:n])
 		for j, hash := range ours[:n] {
-			address, t := addresses.at(indexes[j]), x.tableOf(hash)
-			known, free := x.probe(addresses, address, hash)
-			if known != absent {
-				return fmt.Errorf("address %s is listed twice", *address)
+			if err := x.enter(addresses, indexes[j], hash); err != nil {
+				return err
 			}
-			*free = x.tables[t].slotFor(indexes[j], hash)
-			added[t]++
+			added[x.tableOf(hash)]++
 		}
 	}
 	for t := first; t < end; t++ {

@@ -109,17 +109,11 @@ func (l *Loader) Load(first chain.LedgerRules, at chain.BatchRef) (*State, error
 	s.book.Store(&chain.RuleBook{First: first, Amendments: l.amendments})
 	rules := s.Book().Rules()
 	s.orders = l.outline.table(l.records, uint64(rules.OrderTable))
-	s.names.resize(s.Len() / chain.LeafAccounts)
-	for leaf := range leafCount(s.Len()) {
-		s.tree.markDirty(leaf)
-	}
-	// The index mostly waits for memory, while hashing keeps the cores busy.
 	var err error
-	cores.Beside(s.Len() >= pageLen, s.refresh, func() { own.index, err = newAddressIndex(&own.addresses, own.addresses.len) })
-	if err != nil {
+	if own.index, err = newAddressIndex(&own.addresses, own.addresses.len); err != nil {
 		return nil, err
 	}
-	s.names.fix()
+	s.hashAll()
 	s.TakeChanged()
 	s.Apply(at, s.openFeeAccount(rules.FeeAccount), nil)
 	return s, nil

@@ -255,6 +255,48 @@ func BenchmarkSize(b *testing.B) {
 	t.report(b)
 }
 
+// BenchmarkChanges takes a snapshot after each million payments, for more than a cycle, and then restarts with a million more to execute.
+func BenchmarkChanges(b *testing.B) {
+	const snapshots, batches, size = longestCycle + 8, 10, 100_000
+	n, t := newBench(b), timings{}
+	n.AllowChanges()
+	anchor := func(batches int) {
+		for range batches {
+			n.commit(n.traffic(size))
+			must.Pass(b, n.Finalize(n.block()))
+		}
+	}
+	anchor(1)
+	t.time("base", func() { must.Pass(b, n.Snapshot()) })
+	for b.Loop() {
+		for i := range snapshots {
+			anchor(batches)
+			if i%6 == 0 {
+				t.time("for-peers", func() { must.Pass(b, n.SaveSnapshot(n.StillFinal(), ForPeers)) })
+			} else {
+				t.time("for-restarts", func() { must.Pass(b, n.SaveSnapshot(n.StillFinal(), ForRestarts)) })
+			}
+			must.Pass(b, n.Prune(n.tip().Seq, nil))
+		}
+		var kept int64
+		for _, f := range n.snapshots.files {
+			kept += must.Get(f.file.Size())
+		}
+		b.ReportMetric(float64(kept)/1e6, "kept-MB")
+		b.ReportMetric(float64(must.Get(n.snapshots.newest().file.Size()))/1e6, "last-file-MB")
+		n.reportHeap()
+		anchor(batches)
+		for range 3 {
+			must.Pass(b, n.Close())
+			n.Store = nil
+			debug.FreeOSMemory()
+			t.time("open", n.open)
+			t.time("replay", func() { must.Pass(b, n.MoveTo(n.tip())) })
+		}
+	}
+	t.report(b)
+}
+
 // BenchmarkJoin times checking and installing a peer's snapshot, with no network.
 func BenchmarkJoin(b *testing.B) {
 	source, joiner, t := newBench(b), newBench(b), timings{}
