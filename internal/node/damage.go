@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/payments/store"
 )
 
@@ -15,18 +14,7 @@ const (
 	// scrubBytesPerSecond reads the default 2 GiB of history in under ten minutes.
 	scrubBytesPerSecond = 4 << 20
 	scrubEvery          = 24 * time.Hour
-	checkSnapshotEvery  = time.Hour
 )
-
-// checkSnapshots finds damage while the state is in memory to mend it from. A start has just read everything.
-func (n *node) checkSnapshots(ctx context.Context) {
-	pause := func(bytes int) error { return wait.For(ctx, time.Duration(bytes)*time.Second/scrubBytesPerSecond) }
-	for wait.For(ctx, checkSnapshotEvery) == nil {
-		if err := n.store.CheckSnapshot(pause); err != nil && ctx.Err() == nil {
-			n.log.Warn("a snapshot can't be read, so the next one will replace what it needs", "folder", n.dataPath(storeDir), "cause", err)
-		}
-	}
-}
 
 // stopOnDamage returns an error once a stored batch is found damaged. A node that
 // went on would claim to hold a batch that a reset's carry could not get from it.

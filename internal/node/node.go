@@ -152,7 +152,6 @@ func (n *node) start(ctx context.Context) error {
 		return err
 	}
 	n.tasks.Go(func() error { return n.stopOnDamage(ctx) })
-	n.tasks.Go(func() error { n.checkSnapshots(ctx); return nil })
 	n.tasks.Go(func() error { return n.watchDisk(ctx) })
 	connections := n.home.Config.Limits.APIConnections
 	api := httpapi.New(ctx, httpapi.Config{

@@ -57,6 +57,42 @@ func TestARepeatIsFoundAmongManyTables(t *testing.T) {
 	}
 }
 
+func TestALargeLedgerIsIndexedAndHashedAsASmallOne(t *testing.T) {
+	const wallets = (chain.LeafAccounts+2)*pageLen + 5
+	trunk := must.Get(Open(Wallets(manyWallets(wallets)), chain.LedgerRules{FeeAccount: ledgertest.FeeAccount}, chain.BatchRef{}))
+	for n := range wallets {
+		if got := trunk.find(new(ledgertest.Address(n))); got != n {
+			t.Fatalf("address %d has index %d", n, got)
+		}
+	}
+	branch, still, runs := trunk.Branch(), trunk.Still(), trunk.Runs(pageLen)
+	for n := range uint32(2 * recentBatches) {
+		branch.Apply(chain.BatchRef{}, &Change{deltas: []delta{{index: n, balance: 1}, {index: wallets - n, nonce: 1}}}, nil)
+	}
+	hashes := still.RunHashes(runs)
+	for i, hash := range hashes {
+		if _, want := still.Run(nil, runs, uint64(i)); hash != want {
+			t.Fatalf("run %d has another hash than its bytes", i)
+		}
+	}
+	if still.names.fixed == 0 || runs.Root(hashes) != trunk.Root() {
+		t.Fatalf("with %d pages of names shared, the runs lead to %s, want %s", still.names.fixed, runs.Root(hashes), trunk.Root())
+	}
+}
+
+func TestAnIndexOfSeveralRegionsFindsEveryAddress(t *testing.T) {
+	var addresses column[chain.Key]
+	for n := range 4 * splitFrom {
+		addresses.push(ledgertest.Address(n))
+	}
+	d := &directory{addresses: addresses, index: must.Get(newAddressIndex(&addresses, manyTables*regionSlots))}
+	for n := range addresses.len {
+		if got := d.find(addresses.at(n)); got != n {
+			t.Fatalf("address %d has index %d", n, got)
+		}
+	}
+}
+
 func TestRunsAreReadOnSeveralCores(t *testing.T) {
 	rules := chain.LedgerRules{FeeAccount: ledgertest.FeeAccount}
 	s := must.Get(Open(Wallets(manyWallets(5*pageLen+9)), rules, chain.BatchRef{}))

@@ -271,7 +271,7 @@ func BenchmarkChanges(b *testing.B) {
 	for b.Loop() {
 		for i := range snapshots {
 			anchor(batches)
-			if i%6 == 0 {
+			if i%4 == 0 {
 				t.time("for-peers", func() { must.Pass(b, n.SaveSnapshot(n.StillFinal(), ForPeers)) })
 			} else {
 				t.time("for-restarts", func() { must.Pass(b, n.SaveSnapshot(n.StillFinal(), ForRestarts)) })

@@ -6,11 +6,9 @@ import (
 	"syscall"
 	"testing"
 
-	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/disk/disktest"
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/base/reclog"
 )
 
 func snapshotFiles(dir disk.Dir) []string {
@@ -128,6 +126,17 @@ func TestASnapshotForRestartsCanBeServedLater(t *testing.T) {
 	fetch(t, b, w.wantSoundStart(t, dir, line[5]), line[5].block())
 }
 
+func TestAChangeThatWasMissedIsFoundBeforeHistoryGoes(t *testing.T) {
+	w := newWorld(t, 700, 4)
+	b, dir, line := w.aged(t, 3)
+	line = w.line(line[3], 5)
+	addAll(t, b, line)
+	must.Pass(t, b.Finalize(line[5].block()))
+	b.final.Load().TakeChanged()
+	wantError(t, b.SaveSnapshot(b.StillFinal(), ForPeers), ErrFlawed)
+	w.wantSoundStart(t, dir, line[5])
+}
+
 func harms(size int) []func([]byte) []byte {
 	all := []func([]byte) []byte{func(data []byte) []byte { return data[:len(data)/2] }, flip(size - 1)}
 	for at := 0; at < size; at += 1 + size/8 {
@@ -174,13 +183,17 @@ func TestDamageThatIsFoundWhileRunningIsMended(t *testing.T) {
 			dir := whole.Clone()
 			b := w.open(t, dir)
 			disktest.Rewrite(t, dir, name, harm)
-			if err := b.CheckSnapshot(func(int) error { return nil }); err != nil {
-				wantError(t, err, reclog.ErrDamaged)
+			must.Pass(t, b.Add(next.Batch), b.Finalize(next.block()))
+			purpose := ForPeers
+			if b.snapshots.newest().files[0].checkManifest() != nil {
+				purpose = ForBase
+			}
+			if err := b.SaveSnapshot(b.StillFinal(), purpose); err != nil {
+				wantError(t, err, ErrFlawed)
 				wantMessage(t, err, name)
 				found++
 			}
-			must.Pass(t, b.Add(next.Batch), b.Finalize(next.block()), b.Snapshot())
-			if started := w.open(t, dir); started.Base().Height != chain.Height(2*next.Header.Seq) {
+			if started := w.open(t, dir); started.Base() != next.block() {
 				t.Fatalf("damage to %s outlasted a snapshot: %v", name, started.Repairs())
 			}
 		}

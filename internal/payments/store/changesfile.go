@@ -90,12 +90,9 @@ type changeWriter struct {
 	inBase, inState []byte
 }
 
-// newChangeWriter leads on from a snapshot. If that may be damaged, it trusts nothing but what it reads from the base and compares.
-func newChangeWriter(before *snapshot, damaged bool, state *ledger.State, runs ledger.Runs, changed *ledger.Marks) *changeWriter {
-	w := &changeWriter{state: state, runs: runs, editor: state.Editor(int(before.Total), changed), turn: 1, cycle: min(longestCycle, runs.Count())}
-	if damaged {
-		w.cycle = 1
-	}
+// newChangeWriter leads on from a snapshot. With a cycle of 1, it trusts nothing but what it reads from the base and compares.
+func newChangeWriter(before *snapshot, cycle uint64, state *ledger.State, runs ledger.Runs, changed *ledger.Marks) *changeWriter {
+	w := &changeWriter{state: state, runs: runs, editor: state.Editor(int(before.Total), changed), turn: 1, cycle: min(cycle, runs.Count())}
 	if before.Changes != nil {
 		w.turn = before.Changes.Turn + 1
 	}

@@ -1,83 +1,56 @@
 package store
 
 import (
+	"bytes"
 	"errors"
-
-	"harbor.example/kestrel/internal/base/reclog"
+	"fmt"
 )
 
-// Snapshots share their files, so damage is mended while the state is still in memory. Only a start would have to fetch it.
-type snapshotDamage int
+// readBackBytes is how much of a snapshot is compared with the state before history is pruned for it. Of a larger one, the next goes on from there.
+const readBackBytes = 512 << 20
 
-const (
-	noDamage snapshotDamage = iota
-	// damagedContents is mended by restating every run.
-	damagedContents
-	// damagedBase means that a start could not even open the base, so only a whole file mends it.
-	damagedBase
-)
+// ErrFlawed comes from a SaveSnapshot that succeeded, with a flaw that it found in the files, for the operator's log.
+var ErrFlawed = errors.New("a snapshot did not read back as it should")
 
-func (s *snapshotStore) noteDamage(in *snapshot) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.damaged = max(s.damaged, in.Block.Height)
-}
-
-func (s *snapshotStore) noteMended(by *snapshot) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.mended = by.Block.Height
-}
-
-func (s *snapshotStore) unmendedDamage() snapshotDamage {
-	s.mu.Lock()
-	unmended := s.damaged > 0 && s.damaged >= s.mended
-	s.mu.Unlock()
-	switch {
-	case !unmended:
-		return noDamage
-	case s.newest().files[0].checkManifest() != nil:
-		return damagedBase
+// checkAndMend reads back the snapshot of changes that was just written. Snapshots share their
+// files, so a flaw must be mended while the state is in memory. A start would have to fetch it.
+func (b *Store) checkAndMend(s *Still, purpose Purpose) (flaw, err error) {
+	written := b.snapshots.newest()
+	if flaw = b.snapshots.readBack(written, s); flaw == nil {
+		return nil, nil
 	}
-	return damagedContents
+	write := s.writeWhole
+	if purpose != ForBase {
+		if written.files[0].checkManifest() != nil {
+			return fmt.Errorf("%w, and there is no room to write it whole: %w", ErrFlawed, flaw), nil
+		}
+		write = s.writeChanges(written, 1, b.unsaved.all(), purpose)
+	}
+	return fmt.Errorf("%w, so it was written again: %w", ErrFlawed, flaw), b.snapshots.write(s.block, s.batch, written.runs(), write)
+}
+
+func (s *snapshotStore) readBack(written *snapshot, still *Still) (err error) {
+	for _, f := range written.files {
+		if err := f.checkManifest(); err != nil {
+			return err
+		}
+	}
+	runs := written.runs()
+	count, first := runs.Count(), s.readBackFrom.Load()
+	var onDisk, inMemory []byte
+	i := first
+	for left := readBackBytes; i < first+count && left > 0; i, left = i+1, left-len(onDisk) {
+		if onDisk, err = written.readRun(onDisk, i%count); err != nil {
+			return err
+		}
+		if inMemory = still.state.AppendRun(inMemory[:0], runs, i%count); !bytes.Equal(onDisk, inMemory) {
+			return written.unsound(fmt.Sprintf("piece %d is not that of the state", i%count))
+		}
+	}
+	s.readBackFrom.CompareAndSwap(first, i%count)
+	return nil
 }
 
 func (s *snapshotFile) checkManifest() error {
 	return (&snapshotFile{name: s.name, file: s.file}).readManifest()
-}
-
-// CheckSnapshot reads every piece of the newest snapshot that is served, and goes on in a newer one if that comes.
-// It calls pause with the bytes of each, and ends with pause's error or the first damage, which the next snapshot mends.
-func (b *Store) CheckSnapshot(pause func(bytes int) error) error {
-	for index := uint64(0); ; index++ {
-		var newest *snapshot
-		for _, k := range b.snapshots.list() {
-			if k.served() {
-				newest = k.snapshot
-			}
-		}
-		piece, err := b.snapshots.piece(newest, index)
-		if errors.Is(err, ErrNotFound) {
-			return b.checkManifests()
-		} else if err != nil {
-			return err
-		}
-		if err := pause(len(piece.Accounts)); err != nil {
-			return err
-		}
-	}
-}
-
-func (b *Store) checkManifests() error {
-	newest := b.snapshots.newest()
-	if newest == nil {
-		return nil
-	}
-	for _, f := range newest.files {
-		if err := f.checkManifest(); errors.Is(err, reclog.ErrDamaged) {
-			b.snapshots.noteDamage(newest)
-			return err
-		}
-	}
-	return nil
 }

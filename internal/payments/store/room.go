@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 
 	"harbor.example/kestrel/chain"
@@ -40,7 +41,7 @@ func (p *SnapshotPiece) SnapshotBytes() int64 {
 
 // Shed gives up spare data so that about want bytes can be freed, and returns the highest batch that
 // may then go. The oldest history goes first, and then every snapshot but the newest. If
-// maySnapshot is set, it takes a snapshot ahead of time when that frees more than it costs.
+// maySnapshot is set, it takes a snapshot ahead of time when that frees more than it costs. ErrFlawed is no failure.
 func (b *Store) Shed(want int64, maySnapshot bool) (limit uint64, err error) {
 	want += b.options.SegmentBytes // only whole files go
 	if b.spareBytes() < want {
@@ -53,15 +54,16 @@ func (b *Store) Shed(want int64, maySnapshot bool) (limit uint64, err error) {
 		// The file being written can't go, and would never fill while payments are paused.
 		b.batches.log.EndSegment(b.options.SegmentBytes / leastSegmentShare)
 	}
+	var flaw error
 	if maySnapshot && spare < want && b.snapshotPays(spare) {
-		if err := b.SaveSnapshot(b.StillFinal(), ForPeers); err != nil {
-			return 0, err
+		if flaw = b.SaveSnapshot(b.StillFinal(), ForPeers); flaw != nil && !errors.Is(flaw, ErrFlawed) {
+			return 0, flaw
 		}
 		if err := b.keepOneSnapshot(); err != nil {
 			return 0, err
 		}
 	}
-	return b.PruneLimit(max(0, b.spareBytes()-want)), nil
+	return b.PruneLimit(max(0, b.spareBytes()-want)), flaw
 }
 
 // snapshotPays reports whether a snapshot of the final state would free more than it takes.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
@@ -31,13 +32,13 @@ type snapshotStore struct {
 	chainID chain.Hash
 	// unsound names the files that a start found to be of no use. The next sweep deletes them.
 	unsound []snapshotName
+	// readBackFrom is the run at which the next snapshot is first compared with its state.
+	readBackFrom atomic.Uint64
 
 	mu sync.Mutex
 	// kept has some that are served, oldest first, and ends with the newest of any kind. files are all that they rest on.
 	kept  []*keptSnapshot
 	files []*snapshotFile
-	// damaged is the newest snapshot in which a reader has found damage, and mended the newest that was written with that in mind.
-	damaged, mended chain.Height
 }
 
 type keptSnapshot struct {
@@ -205,21 +206,6 @@ func (s *snapshotStore) pin(height chain.Height) *snapshot {
 	return nil
 }
 
-// piece reads one of a snapshot that may be nil, and notes any damage for the next snapshot to mend.
-func (s *snapshotStore) piece(from *snapshot, index uint64) (*SnapshotPiece, error) {
-	if from == nil {
-		return nil, ErrNotFound
-	}
-	piece, err := from.piece(index)
-	if errors.Is(err, fs.ErrClosed) { // it was retired just now
-		return nil, ErrNotFound
-	}
-	if errors.Is(err, reclog.ErrDamaged) {
-		s.noteDamage(from)
-	}
-	return piece, err
-}
-
 func (s *snapshotStore) close() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -232,9 +218,14 @@ func (s *snapshotStore) close() error {
 
 // Piece reads a piece of a snapshot, or returns ErrNotFound. Reading a snapshot keeps it for a while.
 func (b *Store) Piece(height, index uint64) (*SnapshotPiece, error) {
-	piece, err := b.snapshots.piece(b.snapshots.pin(chain.Height(height)), index)
-	if err != nil {
-		return nil, fmt.Errorf("snapshot at height %d: %w", height, err)
+	if s := b.snapshots.pin(chain.Height(height)); s != nil {
+		piece, err := s.piece(index)
+		if errors.Is(err, reclog.ErrDamaged) {
+			b.snapshots.readBackFrom.Store(index)
+		}
+		if !errors.Is(err, fs.ErrClosed) { // closed if it was retired just now
+			return piece, err
+		}
 	}
-	return piece, nil
+	return nil, fmt.Errorf("snapshot at height %d: %w", height, ErrNotFound)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -53,7 +54,7 @@ func (b *Store) NewestSnapshot() chain.Height {
 }
 
 // SaveSnapshot writes a snapshot unless there is one as good, and deletes those that are no
-// longer needed. It uses up the Still. Both states may move meanwhile.
+// longer needed. It uses up the Still. Both states may move meanwhile. ErrFlawed is no failure.
 func (b *Store) SaveSnapshot(s *Still, purpose Purpose) error {
 	b.saving.Lock()
 	defer b.saving.Unlock()
@@ -64,32 +65,46 @@ func (b *Store) SaveSnapshot(s *Still, purpose Purpose) error {
 		s.state.Release()
 		s.state = nil
 	}()
-	before, damage := b.snapshots.newest(), b.snapshots.unmendedDamage()
-	var write func(io.Writer, manifest) error
-	switch {
-	case before != nil && before.Block.Height >= s.block.Height:
-		if before.Block.Height > s.block.Height || before.served() || purpose == ForRestarts {
-			return nil
-		}
-		write, damage = s.writeServed(before), noDamage
-	case before == nil || !b.changesAllowed.Load() || (purpose == ForBase && (damage == damagedBase || before.needsNewBase())):
-		write = func(w io.Writer, m manifest) error { return writeSnapshot(w, m, s.state.Run) }
-	default:
-		write = s.writeChanges(before, damage == damagedContents, b.unsaved.all(), purpose)
+	write := b.writerFor(s, purpose)
+	if write == nil {
+		return nil
 	}
 	if err := b.snapshots.write(s.block, s.batch, s.state.Runs(uint64(b.options.PieceAccounts)), write); err != nil {
 		return err
 	}
 	b.unsaved.dropThrough(s.block.Height)
-	written := b.snapshots.newest()
-	if written.Changes == nil || damage == damagedContents {
-		b.snapshots.noteMended(written)
-	}
-	if !written.served() {
+	var flaw, err error
+	switch written := b.snapshots.newest(); {
+	case !written.served():
 		return errors.Join(b.snapshots.keepServed(keptSnapshots+maxPinned), b.dropSavedHead())
+	case written.Changes != nil:
+		if flaw, err = b.checkAndMend(s, purpose); err != nil {
+			return err
+		}
 	}
-	return errors.Join(b.snapshots.retire(), b.dropSavedHead())
+	return cmp.Or(errors.Join(b.snapshots.retire(), b.dropSavedHead()), flaw)
 }
+
+// A snapshotWriter writes a file, given the manifest of its state.
+type snapshotWriter = func(io.Writer, manifest) error
+
+// writerFor returns nil if the newest snapshot already serves the purpose.
+func (b *Store) writerFor(s *Still, purpose Purpose) snapshotWriter {
+	switch before := b.snapshots.newest(); {
+	case before == nil:
+		return s.writeWhole
+	case before.Block.Height == s.block.Height && !before.served() && purpose != ForRestarts:
+		return s.writeServed(before)
+	case before.Block.Height >= s.block.Height:
+		return nil
+	case !b.changesAllowed.Load() || (purpose == ForBase && before.needsNewBase()):
+		return s.writeWhole
+	default:
+		return s.writeChanges(before, longestCycle, b.unsaved.all(), purpose)
+	}
+}
+
+func (s *Still) writeWhole(w io.Writer, m manifest) error { return writeSnapshot(w, m, s.state.Run) }
 
 // Snapshot saves the final state where it is.
 func (b *Store) Snapshot() error { return b.SaveSnapshot(b.StillFinal(), ForBase) }
@@ -104,9 +119,9 @@ func (s *snapshot) needsNewBase() bool {
 	return 4*s.files[0].Total < 3*s.Total || changeBytes > 2*s.wholeBytes()
 }
 
-func (s *Still) writeChanges(before *snapshot, damaged bool, changed *ledger.Marks, purpose Purpose) func(io.Writer, manifest) error {
+func (s *Still) writeChanges(before *snapshot, cycle uint64, changed *ledger.Marks, purpose Purpose) snapshotWriter {
 	return func(w io.Writer, m manifest) (err error) {
-		if m.Changes, err = newChangeWriter(before, damaged, s.state, m.runs(), changed).writeBody(w); err != nil {
+		if m.Changes, err = newChangeWriter(before, cycle, s.state, m.runs(), changed).writeBody(w); err != nil {
 			return err
 		}
 		return s.writeTrailer(w, m, purpose)
@@ -114,7 +129,7 @@ func (s *Still) writeChanges(before *snapshot, damaged bool, changed *ledger.Mar
 }
 
 // writeServed copies a file of this state that was only for restarts, and adds the hashes that peers need.
-func (s *Still) writeServed(unserved *snapshot) func(io.Writer, manifest) error {
+func (s *Still) writeServed(unserved *snapshot) snapshotWriter {
 	return func(w io.Writer, _ manifest) error {
 		if _, err := io.Copy(w, io.NewSectionReader(unserved.file, 0, unserved.bodyBytes)); err != nil {
 			return err

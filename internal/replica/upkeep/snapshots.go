@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"errors"
 	"math/bits"
 	"time"
 
@@ -134,7 +135,9 @@ func (m *Machine) snapshot(still *store.Still) {
 			err := m.cfg.Store.SaveSnapshot(still, purpose)
 			limit = m.cfg.Store.PruneLimit(m.cfg.RetainBytes)
 			return err
-		}, func() { m.prune(min(limit, m.cfg.Chain.Final().Tip.Seq)) }) // the store may just have installed a fetched one
+		}, func() {
+			m.prune(min(limit, m.cfg.Chain.Final().Tip.Seq)) // the store may just have installed a fetched one
+		})
 	}
 }
 
@@ -148,7 +151,17 @@ func (m *Machine) snapshotForRestarts(still *store.Still) {
 // save writes a file that may be left unwritten if it does not fit.
 func (m *Machine) save(job savingJob, what string, write func() error, done func()) {
 	m.saving = job
-	m.cfg.Jobs.Run(jobs.Saving, what, func() error { return disk.UnlessFull(write()) }, func() {
+	var flaw error
+	m.cfg.Jobs.Run(jobs.Saving, what, func() error {
+		err := write()
+		if errors.Is(err, store.ErrFlawed) {
+			flaw, err = err, nil
+		}
+		return disk.UnlessFull(err)
+	}, func() {
+		if flaw != nil {
+			m.cfg.Log.Warn("found damage in the ledger's files", "cause", flaw)
+		}
 		done()
 		m.saveNext()
 	})
