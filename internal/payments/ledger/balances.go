@@ -27,11 +27,14 @@ type sharedArray struct {
 	// write only their own, under the read lock, so they never hold up the head's reads.
 	mu       sync.RWMutex
 	accounts column[chain.Account]
+	holder   *balances
 	others   []*differences
 }
 
 func newBalances(accounts column[chain.Account]) *balances {
-	return &balances{array: &sharedArray{accounts: accounts}, len: accounts.len}
+	array := &sharedArray{accounts: accounts}
+	array.holder = &balances{array: array, len: accounts.len}
+	return array.holder
 }
 
 // hold keeps the array still until release. Calls must not nest.
@@ -66,7 +69,8 @@ func (b *balances) handOver() *balances {
 		return b.clone()
 	}
 	b.differ(b)
-	return &balances{array: b.array, len: b.len}
+	b.array.holder = &balances{array: b.array, len: b.len}
+	return b.array.holder
 }
 
 // fetch asks for n accounts ahead of their use. It needs the array's lock.
@@ -169,10 +173,15 @@ func (b *balances) move(deltas []delta, way direction) {
 			*account = plus(*account, deltas[i].amount(way))
 		}
 	})
-	a.others = slices.DeleteFunc(a.others, func(d *differences) bool { return d.dropped.Load() })
-	for _, other := range a.others {
+	for _, other := range a.readable() {
 		other.offset(deltas, way)
 	}
+}
+
+// readable returns the others that are not dropped. It needs the write lock.
+func (a *sharedArray) readable() []*differences {
+	a.others = slices.DeleteFunc(a.others, func(d *differences) bool { return d.dropped.Load() })
+	return a.others
 }
 
 // A term is an amount to add to the account at an index.
@@ -198,7 +207,7 @@ func (b *balances) add(terms []term) {
 		account := a.accounts.at(t.index)
 		*account = plus(*account, t.amount)
 	}
-	for _, other := range a.others {
+	for _, other := range a.readable() {
 		for _, t := range terms {
 			other.add(t.index, negated(t.amount))
 		}

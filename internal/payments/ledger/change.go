@@ -49,8 +49,7 @@ func (s *State) Apply(batch chain.BatchRef, change *Change, preview *Preview) {
 func (s *State) Undo(batch chain.BatchRef, since []*Change) {
 	count, own := s.lenBefore(since), s.own
 	if count < s.Len() {
-		own = &directory{}
-		own.add(s.own.read(nil, 0, count-s.sharedLen))
+		own = s.own.clone(count - s.sharedLen)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

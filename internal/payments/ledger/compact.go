@@ -48,10 +48,19 @@ func (p Places) below(limit int) (from, to int) {
 }
 
 // A Packer turns payments into their compact form and back. It is safe for anyone to use.
-type Packer struct{ anchored *directory }
+type Packer struct {
+	anchored *directory
+	// lent, if it is set, has more addresses to unpack.
+	lent *State
+}
 
-// Packer returns a packer for the accounts of a trunk that only ever applies anchored batches.
-func (s *State) Packer() Packer { return Packer{s.own} }
+// Packer returns a packer for the accounts of a trunk that only ever applies anchored batches, or of what LoadAfter returned.
+func (s *State) Packer() Packer {
+	if s.sharedLen > 0 {
+		return Packer{s.shared, s}
+	}
+	return Packer{anchored: s.own}
+}
 
 // Accounts returns the number of accounts whose indexes the packer can read.
 func (p Packer) Accounts() int { return p.anchored.len() }
@@ -220,7 +229,7 @@ func (r *compactReader) read(payments []chain.Payment, places []Places) {
 		p.Expires, p.Reference = r.expires, r.number()
 		r.bytes(p.Signature[:])
 	}
-	if r.err == nil && !r.anchored.name(payments, places) {
+	if r.err == nil && !r.anchored.name(payments, places) && !r.nameLent(payments, places) {
 		r.err = ErrUnknownAccount
 	}
 }
@@ -263,6 +272,26 @@ func (d *directory) name(payments []chain.Payment, places []Places) bool {
 		}
 		if to != absent {
 			payments[i].To = *d.addresses.at(to)
+		}
+	}
+	return true
+}
+
+func (p Packer) nameLent(payments []chain.Payment, places []Places) bool {
+	name := func(address *chain.Key, index int) bool {
+		if index == absent {
+			return true
+		}
+		if p.lent == nil || index >= p.lent.Len() {
+			return false
+		}
+		var room [1]chain.Key
+		*address = p.lent.addresses(room[:0], index, index+1)[0]
+		return true
+	}
+	for i := range payments {
+		if from, to := places[i].indexes(); !name(&payments[i].From, from) || !name(&payments[i].To, to) {
+			return false
 		}
 	}
 	return true

@@ -31,6 +31,9 @@ func (s *State) Freeze(runSize uint64) *Frozen {
 	return f
 }
 
+// Still returns the state.
+func (f *Frozen) Still() *State { return f.state }
+
 // Runs returns the cut.
 func (f *Frozen) Runs() Runs { return f.runs }
 
@@ -42,6 +45,9 @@ func (f *Frozen) Run(buf []byte, r Runs, i uint64) ([]byte, chain.Hash) {
 // Graft makes a branch one of another trunk, from whose state its own descends. The caller must own both.
 // The trunk moves to the branch's array of balances, so that its own can be freed.
 func (s *State) Graft(trunk *State) {
+	if s.RestsOn(trunk) {
+		return
+	}
 	moved := s.accounts.clone()
 	moved.resize(trunk.Len())
 	moved.copyFrom(trunk.accounts, func(int) {})

@@ -5,19 +5,16 @@ import (
 	"harbor.example/kestrel/internal/base/cores"
 )
 
-// hashAll makes the tree of a state that was just loaded. It reads the arrays in order and with no locks, since nobody else has them yet.
+// hashAll makes the tree of a state that was just loaded. It reads the arrays in order, and the addresses with no lock, since nobody else has them yet.
 func (s *State) hashAll() {
-	addresses, accounts := &s.own.addresses, &s.accounts.array.accounts
 	full := s.Len() / chain.LeafAccounts
 	s.names = filledColumn(full, full, func(first int, names []chain.Hash) {
-		chain.HashFullAddresses(names, func(i int) *[chain.LeafAccounts]chain.Key { return leafOf(addresses, first+i) })
-	})
-	s.names.fix()
-	level := filledColumn(leafCount(s.Len()), full, func(first int, leaves []chain.Hash) {
-		chain.HashFullLeaves(leaves, func(i int) (*chain.Hash, *[chain.LeafAccounts]chain.Account) {
-			return s.names.at(first + i), leafOf(accounts, first+i)
+		chain.HashFullAddresses(names, func(i int) *[chain.LeafAccounts]chain.Key {
+			return (*[chain.LeafAccounts]chain.Key)(s.own.addresses.span((first+i)*chain.LeafAccounts, s.Len()))
 		})
 	})
+	s.names.fix()
+	level := filledColumn(leafCount(s.Len()), full, s.hashInOrder)
 	if level.len == 0 {
 		return
 	}
@@ -32,8 +29,19 @@ func (s *State) hashAll() {
 	}
 }
 
-func leafOf[T any](c *column[T], leaf int) *[chain.LeafAccounts]T {
-	return (*[chain.LeafAccounts]T)(c.span(leaf*chain.LeafAccounts, c.len))
+// hashInOrder hashes full leaves from the first on. Their addresses must have been hashed.
+func (s *State) hashInOrder(first int, leaves []chain.Hash) {
+	room := pageRooms.Get().(*pageRoom)
+	defer pageRooms.Put(room)
+	var accounts []chain.Account
+	chain.HashFullLeaves(leaves, func(i int) (*chain.Hash, *[chain.LeafAccounts]chain.Account) {
+		if len(accounts) == 0 {
+			accounts = s.accounts.run(room.accounts[:], (first+i)*chain.LeafAccounts)
+		}
+		leaf := (*[chain.LeafAccounts]chain.Account)(accounts)
+		accounts = accounts[chain.LeafAccounts:]
+		return s.names.at(first + i), leaf
+	})
 }
 
 // filledColumn returns one of n hashes, and has all cores fill in the first of them, a run at a time.

@@ -23,6 +23,8 @@ type Loader struct {
 	amendments chain.Amendments
 	// records has those of each span.
 	records [][]chain.PackedRecord
+	// like, if it is set, has the accounts.
+	like *likeness
 }
 
 // SetRun takes run i in the form that State.Run gives. The caller checks the runs against a root.
@@ -30,17 +32,27 @@ type Loader struct {
 func (l *Loader) SetRun(r Runs, i uint64, run []byte) {
 	l.expect(r)
 	if at, ok := r.recordRun(i); ok {
+		if l.like.span(r.Orders.Spans[at.span]) != nil {
+			return
+		}
 		if count := int(r.Orders.Spans[at.span].Span.Count); l.records[at.span] == nil {
 			l.records[at.span] = hugepages.Make[chain.PackedRecord](count, count)
 		}
 		chain.DecodeRecords(l.records[at.span][at.from:at.end], run)
 		return
 	}
-	if _, end := r.bounds(i); end > l.accounts.len {
-		l.addresses.resize(end)
-		l.accounts.resize(end)
-	}
+	_, end := r.bounds(i)
+	l.grow(end, r)
 	l.setAccounts(r, i, run)
+}
+
+func (l *Loader) grow(n int, r Runs) {
+	if l.like != nil {
+		l.like.grow(&l.addresses, n, int(r.Total))
+	} else if n > l.accounts.len {
+		l.addresses.resize(n)
+		l.accounts.resize(n)
+	}
 }
 
 // ReadRuns takes all the runs of a cut whose Total can be trusted. read may reuse buf. Unless the runs are tiny, several cores call it at once.
@@ -59,8 +71,7 @@ func (l *Loader) ReadRuns(r Runs, read func(buf []byte, i uint64) ([]byte, error
 		return each(0, r.Count(), l.SetRun)
 	}
 	l.expect(r)
-	l.addresses.resize(int(r.Total))
-	l.accounts.resize(int(r.Total))
+	l.grow(int(r.Total), r)
 	errs := make([]error, r.AccountRuns())
 	cores.Split(int(r.Total), func(from, to int) {
 		if first, end := (uint64(from)+r.Size-1)/r.Size, (uint64(to)+r.Size-1)/r.Size; first < end {
@@ -77,15 +88,24 @@ func (l *Loader) expect(r Runs) {
 	l.amendments = r.Amendments
 	if l.outline == nil {
 		l.outline, l.records = r.Orders, make([][]chain.PackedRecord, len(r.Orders.spans()))
+		for i, named := range r.Spans() {
+			if known := l.like.span(named); known != nil {
+				l.records[i] = known.records
+			}
+		}
 	}
 }
 
 func (l *Loader) setAccounts(r Runs, i uint64, run []byte) {
 	for at, end := r.bounds(i); at < end; {
-		accounts := l.accounts.span(at, end)
-		decodeAddresses(l.addresses.span(at, end), run)
-		decodeAccounts(accounts, run)
-		at, run = at+len(accounts), run[len(accounts)*AccountBytes:]
+		count := len(l.addresses.span(at, end))
+		if l.like != nil {
+			l.like.set(&l.addresses, at, run[:count*AccountBytes])
+		} else {
+			decodeAddresses(l.addresses.span(at, end), run)
+			decodeAccounts(l.accounts.span(at, end), run)
+		}
+		at, run = at+count, run[count*AccountBytes:]
 	}
 }
 
@@ -94,8 +114,13 @@ func (l *Loader) Run(buf []byte, r Runs, i uint64) []byte {
 	if at, ok := r.recordRun(i); ok {
 		return chain.AppendRecords(buf, l.records[at.span][at.from:at.end]...)
 	}
+	room := pageRooms.Get().(*pageRoom)
+	defer pageRooms.Put(room)
 	for at, end := r.bounds(i); at < end; {
 		accounts := l.accounts.span(at, end)
+		if l.like != nil {
+			accounts = l.like.accounts.run(room.accounts[:min(end-at, pageLen)], at)
+		}
 		buf, at = appendAccounts(buf, l.addresses.span(at, end), accounts), at+len(accounts)
 	}
 	return buf
@@ -105,16 +130,30 @@ func (l *Loader) Run(buf []byte, r Runs, i uint64) []byte {
 // account is opened last if it is not among them.
 func (l *Loader) Load(first chain.LedgerRules, at chain.BatchRef) (*State, error) {
 	own := &directory{addresses: l.addresses.sharingPages()}
-	s := &State{at: at, accounts: newBalances(l.accounts.sharingPages()), shared: &directory{}, own: own}
-	s.book.Store(&chain.RuleBook{First: first, Amendments: l.amendments})
-	rules := s.Book().Rules()
-	s.orders = l.outline.table(l.records, uint64(rules.OrderTable))
+	s := l.state(first, at, own)
 	var err error
 	if own.index, err = newAddressIndex(&own.addresses, own.addresses.len); err != nil {
 		return nil, err
 	}
 	s.hashAll()
 	s.TakeChanged()
-	s.Apply(at, s.openFeeAccount(rules.FeeAccount), nil)
+	s.Apply(at, s.openFeeAccount(s.Book().Rules().FeeAccount), nil)
 	return s, nil
+}
+
+// state returns one that has no index or tree yet.
+func (l *Loader) state(first chain.LedgerRules, at chain.BatchRef, own *directory) *State {
+	s := &State{at: at, accounts: newBalances(l.accounts.sharingPages()), shared: &directory{}, own: own}
+	if l.like != nil {
+		s.accounts = l.like.accounts
+	}
+	s.book.Store(&chain.RuleBook{First: first, Amendments: l.amendments})
+	spans := make([]*span, len(l.records))
+	for i, named := range l.outline.spans() {
+		if spans[i] = l.like.span(named); spans[i] == nil {
+			spans[i] = newSpan(named.Span, l.records[i])
+		}
+	}
+	s.orders = l.outline.table(spans, uint64(s.Book().Rules().OrderTable))
+	return s
 }

@@ -74,15 +74,11 @@ func (o *Outline) root() chain.Hash {
 	return chain.OrdersRoot(trail, o.Before.Last, uint64(len(o.Spans)))
 }
 
-// table takes over the records of each span.
-func (o *Outline) table(records [][]chain.PackedRecord, size uint64) *OrderTable {
+func (o *Outline) table(spans []*span, size uint64) *OrderTable {
 	if o == nil {
 		return nil
 	}
-	t := &OrderTable{before: o.Before, floor: o.Before.Last, records: o.Before.Records + o.Records(), loose: len(o.Spans)}
-	for i, s := range o.Spans {
-		t.spans = append(t.spans, newSpan(s.Span, records[i]))
-	}
+	t := &OrderTable{before: o.Before, spans: spans, floor: o.Before.Last, records: o.Before.Records + o.Records(), loose: len(spans)}
 	t.shelve(size)
 	return t
 }

@@ -188,20 +188,11 @@ func (s *State) Run(buf []byte, r Runs, i uint64) ([]byte, chain.Hash) {
 // RunHashes returns the hash of each run. Like Run it serves for a Still, and it spares hashing most addresses again.
 func (s *State) RunHashes(r Runs) []chain.Hash {
 	hashes := make([]chain.Hash, r.Count())
-	named := uint64(0)
-	if r.Size <= pageLen {
-		named = uint64(s.names.fixed) * pageLen * chain.LeafAccounts / r.Size
-	}
-	if named > 0 {
-		accounts, leaves := make([]chain.Account, r.Size), make([]chain.Hash, r.Size/chain.LeafAccounts)
-		for i := range named {
-			from, _ := r.bounds(i)
-			s.accounts.run(accounts, from)
-			chain.HashFullLeaves(leaves, func(leaf int) (*chain.Hash, *[chain.LeafAccounts]chain.Account) {
-				return s.names.at(from/chain.LeafAccounts + leaf), (*[chain.LeafAccounts]chain.Account)(accounts[leaf*chain.LeafAccounts:])
-			})
-			hashes[i] = chain.MerkleTop(leaves, r.level())
-		}
+	named := uint64(s.names.fixed) * pageLen * chain.LeafAccounts / r.Size
+	leaves := make([]chain.Hash, r.Size/chain.LeafAccounts)
+	for i := range named {
+		s.hashInOrder(int(i)*len(leaves), leaves)
+		hashes[i] = chain.MerkleTop(leaves, r.level())
 	}
 	var run []byte
 	for i := named; i < r.AccountRuns(); i++ {

@@ -176,18 +176,22 @@ func (s *State) Branch() *State {
 	return branch
 }
 
-// ResetTo makes a branch equal to its trunk, which must not change meanwhile.
+// ResetTo makes a branch equal to its trunk, or to a state that rests on the trunk, which must not change meanwhile.
 func (s *State) ResetTo(trunk *State) {
 	s.setStandIn(trunk)
 	defer s.setStandIn(nil)
 
+	own, sharedLen := &directory{}, trunk.Len()
+	if trunk.shared == s.shared {
+		own, sharedLen = trunk.own.clone(trunk.Len()-trunk.sharedLen), trunk.sharedLen
+	}
 	// Beyond the shared addresses, the same index may be someone else.
-	sameNames := s.sharedLen / chain.LeafAccounts
+	sameNames := min(s.sharedLen, sharedLen) / chain.LeafAccounts
 	s.names.resize(sameNames)
 	s.names.resize(trunk.Len() / chain.LeafAccounts)
 	s.resize(trunk.Len())
 	s.tree.truncate(leafCount(trunk.Len()))
-	s.at, s.orders, s.own, s.sharedLen = trunk.at, trunk.orders, &directory{}, trunk.Len()
+	s.at, s.orders, s.own, s.sharedLen = trunk.at, trunk.orders, own, sharedLen
 	s.book.Store(trunk.Book())
 	s.copyLeaves(trunk, sameNames)
 }

@@ -85,7 +85,8 @@ type changeWriter struct {
 	editor *ledger.Editor
 	// under are the files that the new one rests on, and dropped the others that the snapshot before it did.
 	under, dropped []*snapshotFile
-	turn, cycle    uint64
+	// A saved head has no cycle, since nothing rests on it.
+	turn, cycle uint64
 
 	inBase, inState []byte
 }
@@ -102,6 +103,9 @@ func newChangeWriter(before *snapshot, cycle uint64, state *ledger.State, runs l
 }
 
 func (w *changeWriter) mustRestate(run uint64) bool {
+	if w.cycle == 0 {
+		return false
+	}
 	return run%w.cycle == w.turn%w.cycle ||
 		(slices.ContainsFunc(w.dropped, func(f *snapshotFile) bool { return f.editBytes(run) > 0 }) &&
 			!slices.ContainsFunc(w.under, func(f *snapshotFile) bool { return f.restates(run) }))

@@ -3,11 +3,9 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -43,6 +41,7 @@ type Download struct {
 	mostRecords   uint64
 	anchored      []chain.Header
 	enacted       []chain.LedgerChange
+	newLoader     func(total uint64) *ledger.Loader
 
 	mu     sync.Mutex
 	batch  chain.BatchHeader
@@ -63,7 +62,7 @@ func (b *Store) NewDownload(block chain.Header, anchored ...chain.Header) *Downl
 	table := b.rules.largest(func(r *chain.LedgerRules) int { return r.OrderTable })
 	return &Download{
 		block: block, pieceAccounts: uint64(b.options.PieceAccounts), anchored: anchored,
-		loanAllowance: b.loanAllowance, mostRecords: uint64(table + b.LargestBatch()), enacted: enacted,
+		loanAllowance: b.loanAllowance, mostRecords: uint64(table + b.LargestBatch()), enacted: enacted, newLoader: b.newLoader,
 	}
 }
 
@@ -83,7 +82,7 @@ func (d *Download) Accept(piece *SnapshotPiece) error {
 			return err
 		}
 		d.batch, d.runs = piece.Batch, ledger.Runs{Total: piece.Total, Size: d.pieceAccounts, Orders: piece.Orders, Amendments: piece.Amendments}
-		d.loader, d.hashes = &ledger.Loader{}, map[uint64]chain.Hash{}
+		d.loader, d.hashes = d.newLoader(piece.Total), map[uint64]chain.Hash{}
 	}
 	if d.hashes[piece.Index].IsZero() {
 		d.loader.SetRun(d.runs, piece.Index, piece.Accounts)
@@ -127,94 +126,4 @@ func (d *Download) useUp() (*ledger.Loader, error) {
 	}
 	d.loader = nil
 	return loader, nil
-}
-
-func (d *Download) build(loader *ledger.Loader, rules chain.LedgerRules) (*ledger.State, error) {
-	if d.state != nil {
-		return d.state, nil
-	}
-	state, err := loader.Load(rules, d.block.Tip)
-	if err == nil && state.Root() != d.batch.LedgerRoot {
-		err = fmt.Errorf("the state after batch %d does not match its ledger root", d.batch.Seq)
-	}
-	return state, err
-}
-
-// load writes the snapshot's file while it makes the state.
-func (d *Download) load(loader *ledger.Loader, w io.Writer, m manifest, rules chain.LedgerRules) (state *ledger.State, err error) {
-	var writeErr error
-	cores.Beside(m.Total >= leastBeside, func() {
-		writeErr = writeSnapshot(w, m, func(buf []byte, r ledger.Runs, i uint64) ([]byte, chain.Hash) {
-			return loader.Run(buf, r, i), d.hashes[i]
-		})
-	}, func() { state, err = d.build(loader, rules) })
-	return state, errors.Join(err, writeErr)
-}
-
-// Restore makes a finished download both states and the only snapshot, and uses
-// it up. It returns ErrSettled if the final state has got as far by itself, or ErrNoRoom.
-func (b *Store) Restore(d *Download, short Shortfall) error {
-	b.saving.Lock()
-	defer b.saving.Unlock()
-	b.finalLane.Lock()
-	defer b.finalLane.Unlock()
-	if !d.Done() {
-		return errors.New("the snapshot's download is not finished")
-	}
-	if d.block.Height <= b.finalBlock.Height {
-		return fmt.Errorf("snapshot at height %d: %w", d.block.Height, ErrSettled)
-	}
-	loader, err := d.useUp()
-	if err != nil {
-		return err
-	}
-	var state *ledger.State
-	save := func() error {
-		return b.snapshots.write(d.block, d.batch, d.runs, func(w io.Writer, m manifest) (err error) {
-			state, err = d.load(loader, w, m, b.rules.first)
-			return err
-		})
-	}
-	if short.Bytes <= 0 {
-		err = noRoomIfFull(save())
-	} else {
-		d.state, err = d.build(loader, b.rules.first)
-		if err != nil {
-			return err
-		}
-		err = b.saveOverSettled(d, short, save)
-	}
-	if err != nil {
-		return err
-	}
-	b.install(d.block, d.batch, state)
-	if err := b.dropSavedHead(); err != nil {
-		return err
-	}
-	// Nobody could sync on from an older snapshot: the batches between are missing.
-	return b.snapshots.remove(func(_ *keptSnapshot, newer int) bool { return newer > 0 })
-}
-
-// install makes both states the one after an anchored block. A borrowed head that is further on stays.
-func (b *Store) install(block chain.Header, tip chain.BatchHeader, state *ledger.State) {
-	b.batches.put(storedBatch{header: tip})
-	b.children = nil
-	b.changes.dropThrough(tip.Seq)
-	b.finalMu.Lock()
-	defer b.finalMu.Unlock()
-	b.final.Store(state)
-	b.finalBlock = block
-	b.unsaved.dropThrough(block.Height)
-	b.rules.dropThrough(tip.Seq)
-	if l := b.loan.Load(); l != nil && l.ref.Seq > tip.Seq {
-		b.head.Store(l.head)
-		b.own = state.Branch()
-		return
-	}
-	// The trunk stands in for the head meanwhile, so the old states can be freed before the copy.
-	b.loan.Store(nil)
-	b.head.Store(state)
-	b.own = nil
-	b.own = state.Branch()
-	b.head.Store(b.own)
 }

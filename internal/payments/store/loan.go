@@ -20,8 +20,30 @@ type loan struct {
 	trunk, head *ledger.State
 }
 
-func newLoan(batch chain.BatchHeader, trunk *ledger.State) *loan {
-	return &loan{batch: batch, ref: batch.Ref(), trunk: trunk, head: trunk.Branch()}
+// takeLoan makes the state after a batch the head's, in place of any earlier loan, unless it does not match the batch's root.
+func (b *Store) takeLoan(loader *ledger.Loader, batch chain.BatchHeader) error {
+	state, err := b.build(loader, batch)
+	if err != nil {
+		return err
+	}
+	l := &loan{batch: batch, ref: batch.Ref(), trunk: state}
+	if state.RestsOn(b.final.Load()) {
+		l.head = b.own.Fork()
+		l.head.TakeArray() // while that costs nothing
+		l.head.ResetTo(state)
+		if err := sameRoot(l.head.Root(), batch); err != nil {
+			b.own.TakeArray()
+			b.head.Load().TakeArray()
+			return err
+		}
+	} else {
+		l.head = state.Branch()
+		l.head.TakeArray()
+		l.trunk = state.Still() // which needs no tree
+	}
+	b.loan.Store(l)
+	b.useHead(l.head)
+	return nil
 }
 
 // Loan returns the batch of the borrowed state, if there is one.
@@ -45,13 +67,9 @@ func (b *Store) Borrow(d *Download) error {
 	if err != nil {
 		return err
 	}
-	state, err := d.build(loader, b.rules.first)
-	if err != nil {
+	if err := b.takeLoan(loader, d.batch); err != nil {
 		return fmt.Errorf("the lent state is %w: %w", ErrInvalid, err)
 	}
-	l := newLoan(d.batch, state)
-	b.loan.Store(l)
-	b.useHead(l.head)
 	return nil
 }
 
@@ -115,6 +133,7 @@ func (b *Store) endLoan() {
 	} else if b.own == nil {
 		b.own = final.Branch()
 	}
+	b.own.TakeArray()
 	b.useHead(b.own)
 	b.loan.Store(nil)
 }

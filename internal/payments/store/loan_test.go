@@ -13,7 +13,7 @@ import (
 
 func (w *world) openDeferred(t must.Test, dir disk.Dir) *Store {
 	t.Helper()
-	options := small
+	options := w.options()
 	options.DeferOpening = true
 	b, err := Open(dir, w.genesis, w.opening, options)
 	must.Pass(t, err)

@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/payments/ledger"
@@ -18,6 +17,7 @@ import (
 const (
 	defaultSegmentBytes  = 64 << 20
 	defaultPieceAccounts = 1 << 14 // 768 KiB
+	defaultShareFrom     = 1 << 23 // 600 MB
 )
 
 // Open starts both states at the newest sound snapshot. If there is none it
@@ -36,6 +36,7 @@ func Open(dir disk.Dir, g *chain.Genesis, accounts func() (io.ReadCloser, error)
 	b.spares = newSpares()
 	b.loanAllowance = loanAllowance
 	b.options.PieceAccounts = cmp.Or(b.options.PieceAccounts, defaultPieceAccounts)
+	b.options.ShareFrom = cmp.Or(b.options.ShareFrom, defaultShareFrom)
 	if err := (ledger.Runs{Total: 1, Size: uint64(b.options.PieceAccounts)}).Check(); err != nil {
 		return nil, err
 	}
@@ -67,25 +68,18 @@ func (b *Store) load(names []string, g *chain.Genesis) error {
 		}
 	}
 	borrowed := slices.Contains(names, borrowedMark)
-	var saved *loan
-	var damage, headErr, finalErr error
-	cores.Beside(len(heads) > 0 && b.options.PieceAccounts >= leastBeside, func() {
-		if len(heads) > 0 {
-			saved, damage, headErr = b.loadHead(heads[0])
-		}
-	}, func() { finalErr = b.loadFinal(found, borrowed, g) })
-	if err := cmp.Or(finalErr, headErr); err != nil {
+	if err := b.loadFinal(found, borrowed, g); err != nil {
 		return err
 	}
-	if damage != nil {
-		b.repairs = append(b.repairs, damage)
-	}
-	if saved != nil && saved.ref.Seq > b.base.Tip.Seq {
-		heads = heads[1:]
-		b.savedHead.Store(saved.ref.Seq)
-		b.loan.Store(saved)
-		b.useHead(saved.head)
-		b.endLoan()
+	if len(heads) > 0 && heads[0].seq > b.base.Tip.Seq {
+		switch err := b.loadHead(heads[0]); {
+		case err == nil:
+			heads = heads[1:]
+		case errors.Is(err, reclog.ErrDamaged):
+			b.repairs = append(b.repairs, err)
+		case !errors.Is(err, errHeadPassedBy):
+			return err
+		}
 	}
 	for _, name := range heads {
 		unwanted = append(unwanted, name.String())

@@ -14,6 +14,8 @@ type snapshot struct {
 	*snapshotFile
 	// files has the base first, and its own last.
 	files []*snapshotFile
+	// over takes the place of the base in a saved head of changes.
+	over *ledger.State
 	// path is nil unless the snapshot is served.
 	path func(piece uint64) []chain.Hash
 }
@@ -51,7 +53,20 @@ func (s *snapshot) readRun(buf []byte, i uint64) ([]byte, error) {
 			return f.readInto(buf, at+offset, runs.Bytes(i))
 		}
 	}
+	if s.over != nil && s.over.Orders().Has(runs.Spans()[index]) {
+		return nil, nil // a loader that is like the state does not read it
+	}
 	return nil, s.unsound("a span of orders is missing")
+}
+
+func (s *snapshot) readBase(buf []byte, i uint64) ([]byte, error) {
+	if s.over == nil {
+		return s.files[0].readAccounts(buf, i)
+	}
+	if runs := (ledger.Runs{Total: uint64(s.over.Len()), Size: s.Size}); i < runs.AccountRuns() {
+		return s.over.AppendRun(buf[:0], runs, i), nil
+	}
+	return buf[:0], nil
 }
 
 // editedRun reads a run of accounts from the base, and makes its edits since it was last restated.
@@ -60,7 +75,7 @@ func (s *snapshot) editedRun(buf []byte, i uint64) ([]byte, error) {
 	for first > 0 && !s.files[first].restates(i) {
 		first--
 	}
-	run, unread := s.files[0].readAccounts(buf, i)
+	run, unread := s.readBase(buf, i)
 	var edits []byte
 	for _, f := range s.files[first:] {
 		if f.editBytes(i) == 0 {

@@ -41,6 +41,8 @@ type Options struct {
 	SegmentBytes int64
 	// PieceAccounts is a power of two from 16 up. All nodes must agree on it.
 	PieceAccounts int
+	// ShareFrom is the number of accounts from which a fetched state shares memory with the one that the node has.
+	ShareFrom int
 }
 
 // A Store is safe for the callers that the package names.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 
@@ -54,6 +55,7 @@ type world struct {
 	amends   bool
 	// changes has its stores write snapshots of changes.
 	changes bool
+	opened  uint
 }
 
 func newWorld(t must.Test, wallets int, seed uint64) *world {
@@ -98,9 +100,17 @@ func (w *world) opening() (io.ReadCloser, error) {
 	return io.NopCloser(bytes.NewReader(w.accounts)), nil
 }
 
+// options has half of the stores share memory between their states.
+func (w *world) options() Options {
+	options := small
+	w.opened++
+	options.ShareFrom = bits.OnesCount(w.opened) % 2
+	return options
+}
+
 func (w *world) open(t must.Test, dir disk.Dir) *Store {
 	t.Helper()
-	b, err := Open(dir, w.genesis, w.opening, small)
+	b, err := Open(dir, w.genesis, w.opening, w.options())
 	must.Pass(t, err)
 	b.Enact(ledgertest.Changes)
 	if w.changes {

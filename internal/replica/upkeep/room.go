@@ -161,8 +161,10 @@ func (m *Machine) Offered(bytes int64) {
 	m.offered, m.offeredUntil = max(m.offered, bytes), m.cfg.Chain.Final().Height+1
 }
 
-func (m *Machine) hasRoomForSnapshot() bool {
-	return m.disk.Size == 0 || m.disk.Free > m.cfg.Store.NextSnapshotBytes()+m.disk.Margin()/16
+func (m *Machine) hasRoomForSnapshot() bool { return m.hasRoomFor(m.cfg.Store.NextSnapshotBytes()) }
+
+func (m *Machine) hasRoomFor(bytes int64) bool {
+	return m.disk.Size == 0 || m.disk.Free > bytes+m.disk.Margin()/16
 }
 
 // hasRoomForBase reports that a whole snapshot would cost no history.

@@ -188,12 +188,15 @@ func (m *Machine) saveHead(in Input) {
 		}
 		m.headWeighed = m.now()
 		// Loading a state costs about as much as executing its size in payments. Once there is one, a newer costs no more.
-		size := m.cfg.Store.SnapshotBytes()
-		if bytesSince(m.cfg.Chain, m.cfg.Chain.Final().Tip.Seq) <= size || bytesSince(m.cfg.Chain, saved) <= size/4 {
+		size, unanchored := m.cfg.Store.SnapshotBytes(), bytesSince(m.cfg.Chain, m.cfg.Chain.Final().Tip.Seq)
+		if m.savesChanges() && m.cfg.Store.NewestSnapshot() > 0 {
+			size = min(size, max(2*restartPayments*chain.EntrySize, unanchored/2))
+		}
+		if unanchored <= size || bytesSince(m.cfg.Chain, saved) <= size/4 {
 			return
 		}
 	}
-	if !m.hasRoomForSnapshot() {
+	if !m.hasRoomFor(m.cfg.Store.HeadBytes()) {
 		return
 	}
 	m.saving = savingForRestarts

@@ -25,6 +25,7 @@ type Store interface {
 	Snapshots() []chain.Height
 	SnapshotBytes() int64
 	NextSnapshotBytes() int64
+	HeadBytes() int64
 	SavedHead() uint64
 	SaveHead(*store.View) error
 	PruneLimit(retainBytes int64) uint64

@@ -49,6 +49,7 @@ func (r *rig) Anchored() []chain.Header              { return r.made.Blocks[:r.a
 func (r *rig) AnchoredAt(h chain.Height) (int, bool) { return int(h), int(h) <= r.anchored }
 
 func (r *rig) Allows(release.Protocol) bool     { return r.changes }
+func (r *rig) HeadBytes() int64                 { return snapshotBytes }
 func (r *rig) AllowChanges()                    {}
 func (r *rig) NewestSnapshot() chain.Height     { return r.newest }
 func (r *rig) NextSnapshotBytes() int64         { return snapshotBytes }

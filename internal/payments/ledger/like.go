@@ -1,0 +1,226 @@
+package ledger
+
+import (
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+
+	"harbor.example/kestrel/chain"
+)
+
+// A likeness is what a Loader shares with a state that is already in memory. The runs may be false, so all of it is compared and none assumed.
+type likeness struct {
+	// accounts start as a copy of the state's.
+	accounts *balances
+	// addressPages are full, and so never written.
+	addressPages [][]chain.Key
+	orders       *OrderTable
+}
+
+// LoaderLike returns a loader that takes memory only where its runs differ from s. It is safe for anyone.
+func (s *State) LoaderLike() *Loader {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	like := &likeness{accounts: s.accounts.clone(), orders: s.orders, addressPages: s.own.fullPages(s.Len())}
+	if s.sharedLen > 0 {
+		like.addressPages = s.shared.fullPages(s.sharedLen)
+	}
+	return &Loader{like: like}
+}
+
+// fullPages returns those that lie within the first n addresses.
+func (d *directory) fullPages(n int) [][]chain.Key {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return slices.Clone(d.addresses.pages[:min(n, d.addresses.len)/pageLen])
+}
+
+// grow makes room for n of total accounts. Pages of addresses start as those of the likeness.
+func (k *likeness) grow(addresses *column[chain.Key], n, total int) {
+	if addresses.len == 0 {
+		addresses.pages = slices.Clone(k.addressPages[:min(len(k.addressPages), total/pageLen)])
+		addresses.len = len(addresses.pages) * pageLen
+	}
+	addresses.resize(max(n, addresses.len))
+	k.accounts.resize(min(max(n, k.accounts.len), total))
+}
+
+// set takes the part of a run that starts at an index and lies in one page.
+func (k *likeness) set(addresses *column[chain.Key], from int, run []byte) {
+	count, page := len(run)/AccountBytes, from>>pageBits
+	differs := func() bool {
+		for i := range count {
+			if !same(addresses.at(from+i), (*chain.Key)(run[i*AccountBytes:])) {
+				return true
+			}
+		}
+		return false
+	}
+	shared := page < len(k.addressPages) && &addresses.pages[page][0] == &k.addressPages[page][0]
+	if shared && differs() {
+		addresses.pages[page], shared = slices.Clone(addresses.pages[page]), false
+	}
+	if !shared {
+		decodeAddresses(addresses.span(from, from+count), run)
+	}
+	room := pageRooms.Get().(*pageRoom)
+	defer pageRooms.Put(room)
+	terms := room.terms[:0]
+	for i, account := range k.accounts.run(room.accounts[:count], from) {
+		if want := accountIn(run, i); account != want {
+			terms = append(terms, term{from + i, plus(want, negated(account))})
+		}
+	}
+	k.accounts.add(terms)
+}
+
+type pageRoom struct {
+	accounts [pageLen]chain.Account
+	terms    [pageLen]term
+}
+
+var pageRooms = sync.Pool{New: func() any { return new(pageRoom) }}
+
+// span returns the one that an outline names, or nil if the likeness lacks it or is nil.
+func (k *likeness) span(named OutlineSpan) *span {
+	if k == nil {
+		return nil
+	}
+	return k.orders.find(named)
+}
+
+func (t *OrderTable) find(named OutlineSpan) *span {
+	for _, s := range t.kept() {
+		if s.Span == named.Span && s.top() == named.Top {
+			return s
+		}
+	}
+	return nil
+}
+
+// Has reports whether a span is among those above the floor.
+func (t *OrderTable) Has(named OutlineSpan) bool { return t.find(named) != nil }
+
+// ErrUnrelated means that a state's addresses do not begin with those of a trunk.
+var ErrUnrelated = errors.New("its addresses do not begin with those of the anchored state")
+
+// LoadAfter is Load for a loader that is like a trunk. It returns a Still that uses the trunk's index, and has no tree.
+// A branch can be reset to that, and the trunk can become it. Anyone may call it, and after ErrUnrelated may still call Load.
+func (l *Loader) LoadAfter(trunk *State, at chain.BatchRef) (*State, error) {
+	trunk.mu.RLock()
+	anchored, related := trunk.Len(), l.like != nil && l.like.accounts.array == trunk.accounts.array
+	trunk.mu.RUnlock()
+	if !related || !trunk.own.beginsAs(&l.addresses, anchored) {
+		return nil, ErrUnrelated
+	}
+	s := l.state(trunk.Book().First, at, &directory{})
+	s.shared, s.sharedLen = trunk.own, anchored
+	for from := anchored; from < l.addresses.len; {
+		run := l.addresses.span(from, from+window)
+		known := slices.Repeat([]int{absent}, len(run))
+		trunk.own.findAll(run, known, 0, anchored)
+		for i := range run {
+			if known[i] != absent {
+				return nil, listedTwice(&run[i])
+			}
+			s.own.addresses.push(run[i])
+		}
+		from += len(run)
+	}
+	var err error
+	if s.own.index, err = newAddressIndex(&s.own.addresses, s.own.addresses.len); err != nil {
+		return nil, err
+	}
+	if s.find(new(s.Book().Rules().FeeAccount)) == absent {
+		return nil, errors.New("it lacks the fee account")
+	}
+	return s, nil
+}
+
+// beginsAs reports whether the first n addresses are those of a column.
+func (d *directory) beginsAs(addresses *column[chain.Key], n int) bool {
+	pages := d.fullPages(n)
+	pages = append(pages, d.read(nil, len(pages)*pageLen, n))
+	for i, ours := range pages {
+		theirs := addresses.span(i*pageLen, n)
+		if len(ours) != len(theirs) || (len(ours) > 0 && &ours[0] != &theirs[0] && !slices.Equal(ours, theirs)) {
+			return false
+		}
+	}
+	return true
+}
+
+// RestsOn reports that a state uses a trunk's index and array, as its branches do and what LoadAfter returns.
+func (s *State) RestsOn(trunk *State) bool {
+	trunk.mu.RLock()
+	defer trunk.mu.RUnlock()
+	return s.shared == trunk.own && s.accounts.array == trunk.accounts.array
+}
+
+// Become takes a trunk to an anchored state that LoadAfter returned, and uses that up. It hashes nothing.
+func (s *State) Become(later *State) {
+	had := s.Len()
+	s.own.add(later.addresses(nil, had, later.Len()))
+	differing := s.DiffersFrom(later)
+	for page := range differing.pages {
+		for index := range differing.within(page*pageLen, min((page+1)*pageLen, later.Len())) {
+			s.tree.markDirty(index / chain.LeafAccounts)
+		}
+	}
+	for leaf := had / chain.LeafAccounts; leaf < leafCount(later.Len()); leaf++ {
+		s.tree.markDirty(leaf)
+	}
+	s.names.resize(later.Len() / chain.LeafAccounts)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.Release()
+	s.at, s.accounts, s.orders = later.at, later.accounts, later.orders
+	s.book.Store(later.Book())
+	s.TakeChanged()
+}
+
+// DiffersFrom marks at least the accounts that differ between two states that share an array. Neither may move meanwhile.
+func (s *State) DiffersFrom(other *State) *Marks {
+	marks := &Marks{}
+	marks.cover(max(s.Len(), other.Len()))
+	for page := range marks.pages {
+		s.accounts.hold()
+		for _, differences := range [...]*differences{s.accounts.own, other.accounts.own} {
+			for index := range differences.inPage(page) {
+				marks.set(index)
+			}
+		}
+		s.accounts.release()
+	}
+	runtime.KeepAlive(other.accounts)
+	return marks
+}
+
+// Fork returns a copy of a branch, which is a branch of the same trunk.
+func (s *State) Fork() *State {
+	fork := s.Still()
+	fork.own, fork.tree, fork.names = s.own.clone(s.Len()-s.sharedLen), s.tree.clone(), s.names.clone()
+	return fork
+}
+
+// clone returns a directory of the first n addresses.
+func (d *directory) clone(n int) *directory {
+	clone := &directory{}
+	clone.add(d.read(nil, 0, n))
+	return clone
+}
+
+// TakeArray makes s the holder of its array of balances, and so the fastest of the states that share it. The holder must not move meanwhile.
+func (s *State) TakeArray() {
+	if s.accounts.own == nil {
+		return
+	}
+	taken := s.accounts.array.holder.handOver()
+	taken.resize(s.Len())
+	taken.copyFrom(s.accounts, func(int) {})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.Release()
+	s.accounts = taken
+}

@@ -1,0 +1,138 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+// newLoader returns one for another state of the ledger. A small one is quicker to load by itself, and one that has doubled has little to share.
+func (b *Store) newLoader(total uint64) *ledger.Loader {
+	like := b.final.Load()
+	if l := b.loan.Load(); l != nil && !b.finalIsLoaded() {
+		like = l.trunk
+	}
+	if like.Size() < b.options.ShareFrom || total > 2*uint64(like.Size()) {
+		return &ledger.Loader{}
+	}
+	return like.LoaderLike()
+}
+
+// build returns the state after a batch. If that rests on the final state, it has no tree, and its root is the caller's to check.
+func (b *Store) build(loader *ledger.Loader, batch chain.BatchHeader) (*ledger.State, error) {
+	if b.finalIsLoaded() {
+		if _, err := b.ownHead(); err != nil { // so that it is a state of this lane that holds the array
+			return nil, err
+		}
+	}
+	state, err := loader.LoadAfter(b.final.Load(), batch.Ref())
+	if !errors.Is(err, ledger.ErrUnrelated) {
+		return state, err
+	}
+	if state, err = loader.Load(b.rules.first, batch.Ref()); err != nil {
+		return nil, err
+	}
+	return state, sameRoot(state.Root(), batch)
+}
+
+// writeAndBuild writes the snapshot's file while it makes the state.
+func (b *Store) writeAndBuild(d *Download, loader *ledger.Loader, w io.Writer, m manifest) (state *ledger.State, err error) {
+	var writeErr error
+	cores.Beside(m.Total >= leastBeside, func() {
+		writeErr = writeSnapshot(w, m, func(buf []byte, r ledger.Runs, i uint64) ([]byte, chain.Hash) {
+			return loader.Run(buf, r, i), d.hashes[i]
+		})
+	}, func() {
+		if state = d.state; state == nil {
+			state, err = b.build(loader, d.batch)
+		}
+	})
+	return state, errors.Join(err, writeErr)
+}
+
+// Restore makes a finished download both states and the only snapshot, and uses
+// it up. It returns ErrSettled if the final state has got as far by itself, or ErrNoRoom.
+func (b *Store) Restore(d *Download, short Shortfall) error {
+	b.saving.Lock()
+	defer b.saving.Unlock()
+	b.finalLane.Lock()
+	defer b.finalLane.Unlock()
+	if !d.Done() {
+		return errors.New("the snapshot's download is not finished")
+	}
+	if d.block.Height <= b.finalBlock.Height {
+		return fmt.Errorf("snapshot at height %d: %w", d.block.Height, ErrSettled)
+	}
+	loader, err := d.useUp()
+	if err != nil {
+		return err
+	}
+	var state *ledger.State
+	save := func() error {
+		return b.snapshots.write(d.block, d.batch, d.runs, func(w io.Writer, m manifest) (err error) {
+			state, err = b.writeAndBuild(d, loader, w, m)
+			return err
+		})
+	}
+	if short.Bytes <= 0 {
+		err = noRoomIfFull(save())
+	} else {
+		d.state, err = b.build(loader, d.batch)
+		if err != nil {
+			return err
+		}
+		err = b.saveOverSettled(d, short, save)
+	}
+	if err != nil {
+		return err
+	}
+	b.install(d.block, d.batch, state)
+	if err := errors.Join(b.checkRoot(b.own), b.dropSavedHead()); err != nil {
+		return err
+	}
+	// Nobody could sync on from an older snapshot: the batches between are missing.
+	return b.snapshots.keepServed(1)
+}
+
+// install makes both states the one after an anchored block. A borrowed head that is further on stays.
+func (b *Store) install(block chain.Header, tip chain.BatchHeader, state *ledger.State) {
+	b.batches.put(storedBatch{header: tip})
+	b.children = nil
+	b.changes.dropThrough(tip.Seq)
+	b.finalMu.Lock()
+	defer b.finalMu.Unlock()
+	final := b.final.Load()
+	inPlace := final != nil && state.RestsOn(final)
+	if inPlace {
+		final.Become(state)
+	} else {
+		final = state
+		b.final.Store(final)
+	}
+	b.finalBlock = block
+	b.unsaved.dropThrough(block.Height)
+	b.rules.dropThrough(tip.Seq)
+	l := b.loan.Load()
+	loanStays := l != nil && l.ref.Seq > tip.Seq
+	if loanStays {
+		b.head.Store(l.head)
+	} else {
+		// The trunk stands in for the head meanwhile, so the old states can be freed before the copy.
+		b.head.Store(final)
+		b.loan.Store(nil)
+	}
+	if inPlace {
+		b.own.ResetTo(final)
+	} else {
+		b.own = nil
+		b.own = final.Branch()
+	}
+	if !loanStays {
+		b.own.TakeArray()
+		b.head.Store(b.own)
+	}
+}

@@ -1,0 +1,125 @@
+package store
+
+import (
+	"runtime"
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/payments/ledger/ledgertest"
+)
+
+func (w *world) openSharing(t must.Test, dir disk.Dir, options Options) *Store {
+	t.Helper()
+	options.ShareFrom = 1
+	b := must.Get(Open(dir, w.genesis, w.opening, options))
+	b.Enact(ledgertest.Changes)
+	b.AllowChanges()
+	return b
+}
+
+func TestStatesThatShareMemoryStayApart(t *testing.T) {
+	for seed := range uint64(60) {
+		w := worlds[seed%3](t, 150, seed)
+		line := w.line(w.root, 12)
+		rival := w.line(line[2], 6)
+		options := small
+		options.DeferOpening = seed%4 == 0
+		b, final := w.openSharing(t, disk.NewMemory(), options), w.root
+		if !options.DeferOpening {
+			addAll(t, b, line[:3])
+			addAll(t, b, rival[:3])
+			final = line[2]
+			must.Pass(t, b.Finalize(final.block()))
+		}
+		lent, at := line, 9
+		if seed%5 < 2 { // its new accounts have the indexes of others
+			lent, at = append(line[:2:2], rival...), 7
+		}
+		w.lend(t, b, lent, at)
+		addAll(t, b, lent[at:at+2])
+		w.wantState(t, b.Head, lent[at])
+		if !options.DeferOpening {
+			if !b.loan.Load().trunk.RestsOn(b.final.Load()) {
+				t.Fatal("the loan shares nothing")
+			}
+			w.wantState(t, b.Final, final)
+		}
+		final = line[4+w.rng.IntN(7)]
+		must.Pass(t, b.Restore(fetch(t, b, w.snapshotted(t, disk.NewMemory(), final), final.block()), Shortfall{}))
+		w.wantState(t, b.Final, final)
+		if _, borrowed := b.Loan(); borrowed {
+			w.wantState(t, b.Head, lent[at])
+		}
+		addAll(t, b, line[final.Header.Seq:])
+		must.Pass(t, b.Finalize(line[11].block()), b.MoveTo(line[12].ref()), b.Snapshot())
+		w.wantState(t, b.Final, line[11])
+		w.wantState(t, b.Head, line[12])
+		must.Get(must.Get(b.ProveAccount(ledgertest.FeeAccount)).Verify(ledgertest.FeeAccount))
+		if differing := b.head.Load().Differing(); differing > 0 {
+			t.Fatalf("the head differs from the array in %d accounts", differing)
+		}
+	}
+}
+
+func TestASavedHeadOfChangesLeadsOnFromLaterSnapshots(t *testing.T) {
+	for seed := range uint64(12) {
+		w := worlds[seed%3](t, 2000, seed)
+		b, dir, line := w.aged(t, 3)
+		line = w.line(line[3], 8)
+		addAll(t, b, line)
+		must.Pass(t, b.Finalize(line[2].block()), b.SaveHead(must.Get(b.Freeze(line[7].ref()))))
+		if size := len(must.Get(disk.ReadAll(dir, headName(line[7].Header.Seq).String()))); int64(size) > b.SnapshotBytes()/8 {
+			t.Fatalf("the saved head has %d bytes", size)
+		}
+		w.wantState(t, w.wantSoundStart(t, dir, line[0]).Head, line[7])
+		must.Pass(t, advance(b, line[4]))
+		started := w.wantSoundStart(t, dir, line[4])
+		w.wantState(t, started.Head, line[7])
+		w.wantState(t, started.Final, line[4])
+		rival := w.line(line[4], 2)
+		must.Pass(t, advance(b, rival[1]), advance(b, rival[2]))
+		started = w.wantSoundStart(t, dir, rival[2])
+		must.Pass(t, started.MoveTo(rival[2].ref()))
+		w.wantState(t, started.Head, rival[2])
+	}
+}
+
+func TestABorrowedStateTakesLittleMemoryAndCannotChangeAnAddress(t *testing.T) {
+	const wallets = 3*defaultPieceAccounts + 7
+	w := newWorld(t, wallets, 1)
+	tip := w.child(w.root)
+	b, lender := w.openSharing(t, disk.NewMemory(), Options{}), w.openSharing(t, disk.NewMemory(), Options{})
+	must.Pass(t, lender.Add(tip.Batch))
+	view := must.Get(lender.Freeze(tip.ref()))
+	runs := view.frozen.Runs()
+
+	forged := b.newLoader(runs.Total)
+	must.Pass(t, forged.ReadRuns(runs, func(_ []byte, i uint64) ([]byte, error) {
+		return flip(20)(must.Get(view.Piece(i)).Accounts), nil
+	}))
+	wantMessage(t, b.takeLoan(forged, tip.Header), "but the batch says")
+	w.wantState(t, b.Head, w.root)
+
+	live := func() int {
+		var memory runtime.MemStats
+		for range 3 { // pools are emptied in two
+			runtime.GC()
+		}
+		runtime.ReadMemStats(&memory)
+		return int(memory.HeapAlloc)
+	}
+	before := live()
+	d := b.NewDownload(chain.Header{Tip: tip.ref()})
+	for i := range runs.Count() {
+		must.Pass(t, d.Accept(must.Get(view.Piece(i))))
+	}
+	must.Pass(t, b.Borrow(d))
+	if took := live() - before; took > wallets*accountBytes/2 {
+		t.Errorf("a loan of %d accounts took %d bytes", wallets, took)
+	}
+	w.wantState(t, b.Head, tip)
+	runtime.KeepAlive(view)
+	runtime.KeepAlive(lender)
+}
