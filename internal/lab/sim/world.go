@@ -108,7 +108,7 @@ func (w *world) openStoreOf(node int, dir disk.Dir) (*store.Store, error) {
 		options = store.Options{SegmentBytes: 1 << 20, PieceAccounts: 4096}
 	}
 	options.DeferOpening = true
-	options.ShareFrom = int(w.genesis.ChainID()[0] % 2) // half of the worlds share memory as large ledgers do
+	options.ShareFrom = int(min(w.plan.seed%3, 1)) // most worlds share memory as large ledgers do
 	return store.Open(dir, w.genesis, opening, options)
 }
 

@@ -88,7 +88,8 @@ func (b *indexBuilder) file(from, to int) {
 			region := b.tableOf(hash)*b.regionsEach + home>>regionBits
 			gathered[region][counts[region]] = filed{t.slotFor(from, hash), uint32(hash/manyTables)<<regionBits | uint32(home)%regionSlots}
 			from++
-			if counts[region]++; counts[region] == filedTogether {
+			counts[region]++
+			if counts[region] == filedTogether {
 				b.put(region, gathered[region][:])
 				counts[region] = 0
 			}

@@ -129,7 +129,8 @@ func (l *Loader) LoadAfter(trunk *State, at chain.BatchRef) (*State, error) {
 		from += len(run)
 	}
 	var err error
-	if s.own.index, err = newAddressIndex(&s.own.addresses, s.own.addresses.len); err != nil {
+	s.own.index, err = newAddressIndex(&s.own.addresses, s.own.addresses.len)
+	if err != nil {
 		return nil, err
 	}
 	if s.find(new(s.Book().Rules().FeeAccount)) == absent {

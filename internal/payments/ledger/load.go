@@ -132,7 +132,8 @@ func (l *Loader) Load(first chain.LedgerRules, at chain.BatchRef) (*State, error
 	own := &directory{addresses: l.addresses.sharingPages()}
 	s := l.state(first, at, own)
 	var err error
-	if own.index, err = newAddressIndex(&own.addresses, own.addresses.len); err != nil {
+	own.index, err = newAddressIndex(&own.addresses, own.addresses.len)
+	if err != nil {
 		return nil, err
 	}
 	s.hashAll()
@@ -150,7 +151,8 @@ func (l *Loader) state(first chain.LedgerRules, at chain.BatchRef, own *director
 	s.book.Store(&chain.RuleBook{First: first, Amendments: l.amendments})
 	spans := make([]*span, len(l.records))
 	for i, named := range l.outline.spans() {
-		if spans[i] = l.like.span(named); spans[i] == nil {
+		spans[i] = l.like.span(named)
+		if spans[i] == nil {
 			spans[i] = newSpan(named.Span, l.records[i])
 		}
 	}

@@ -58,7 +58,8 @@ func (b *Store) headWriter(v *View, final *Still) snapshotWriter {
 	changed.Add(b.unsaved.all())
 	return func(w io.Writer, m manifest) (err error) {
 		changes := &changeWriter{state: head, runs: m.runs(), editor: head.Editor(int(before.Total), changed), under: before.files}
-		if m.Changes, err = changes.writeBody(w); err == nil {
+		m.Changes, err = changes.writeBody(w)
+		if err == nil {
 			_, err = w.Write(m.trailer())
 		}
 		return err

@@ -168,7 +168,8 @@ func (s *snapshotFile) readManifest() error {
 	if err := s.runs().Check(); err != nil {
 		return s.damaged(err)
 	}
-	if s.placement, err = s.place(); err != nil {
+	s.placement, err = s.place()
+	if err != nil {
 		return s.damaged(err)
 	}
 	unserved := s.Changes != nil && len(s.Hashes) == 0

@@ -121,7 +121,8 @@ func (s *snapshot) needsNewBase() bool {
 
 func (s *Still) writeChanges(before *snapshot, cycle uint64, changed *ledger.Marks, purpose Purpose) snapshotWriter {
 	return func(w io.Writer, m manifest) (err error) {
-		if m.Changes, err = newChangeWriter(before, cycle, s.state, m.runs(), changed).writeBody(w); err != nil {
+		m.Changes, err = newChangeWriter(before, cycle, s.state, m.runs(), changed).writeBody(w)
+		if err != nil {
 			return err
 		}
 		return s.writeTrailer(w, m, purpose)
@@ -166,7 +167,8 @@ const mostMarkSets = 3
 func (u *unsavedMarks) add(through chain.Height, marks *ledger.Marks) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.sets = append(u.sets, markSet{through, marks}); len(u.sets) > mostMarkSets {
+	u.sets = append(u.sets, markSet{through, marks})
+	if len(u.sets) > mostMarkSets {
 		u.sets[1].Add(u.sets[0].Marks)
 		u.sets = slices.Delete(u.sets, 0, 1)
 	}

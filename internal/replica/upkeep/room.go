@@ -83,7 +83,8 @@ func (m *Machine) keepRoom(in Input) {
 	case short <= 0 && m.lacksToJump() == 0:
 		m.fruitless, m.replaceable = 0, 0
 	case short <= 0:
-		if m.fruitless = 0; m.cfg.Clock.Every(&m.shedAt, shedEvery) {
+		m.fruitless = 0
+		if m.cfg.Clock.Every(&m.shedAt, shedEvery) {
 			m.replaceable = m.cfg.Store.BytesBelow(m.mayPrune())
 		}
 	case !m.busy && m.saving == idle && !in.Installing && m.cfg.Clock.Every(&m.shedAt, shedEvery):
