@@ -112,9 +112,9 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 	if err != nil {
 		return err
 	}
-	memory, err := disk.SharedMemory()
+	memory, err := config.Witness.Open(n.home.Path(home.SignerDir))
 	if err != nil {
-		return fmt.Errorf("find a place in memory for the signing record's witness: %w", err)
+		return err
 	}
 	links, err := mesh.Start(mesh.Config{
 		Key: n.home.Key, ChainID: n.chainID, MaxBatch: n.home.Genesis.MaxBatch,

@@ -11,7 +11,7 @@ import (
 	"harbor.example/kestrel/internal/base/disk"
 )
 
-// A witness keeps the mark of the last write in the machine's memory, which outlives the process and which no
+// A witness keeps the mark of the last write in a place that outlives the process and that no
 // restored disk takes back. Nothing on a disk can show that it is not an old copy.
 type witness struct{ file disk.File }
 
@@ -20,7 +20,7 @@ func WitnessName(chainID chain.Hash, member string) string {
 	return chain.Digest("kestrel/member-witness/v1", []chain.Hash{chainID, sha256.Sum256([]byte(member))}).String()
 }
 
-// openWitness returns a mark of 0, which no write has, after a reboot.
+// openWitness returns a mark of 0, which no write has, if the witness has forgotten.
 func openWitness(cfg Config) (w witness, mark uint64, err error) {
 	if w.file, err = cfg.Memory.Open(WitnessName(cfg.Chain, cfg.Name)); err != nil {
 		return w, 0, fmt.Errorf("open the member's witness: %w", err)
@@ -35,6 +35,9 @@ func openWitness(cfg Config) (w witness, mark uint64, err error) {
 func (w witness) tell(mark uint64) error {
 	if _, err := w.file.WriteAt(binary.BigEndian.AppendUint64(nil, mark), 0); err != nil {
 		return fmt.Errorf("tell the member's witness: %w", err)
+	}
+	if err := w.file.Sync(); err != nil {
+		return fmt.Errorf("sync the member's witness: %w", err)
 	}
 	return nil
 }

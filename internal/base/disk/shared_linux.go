@@ -3,26 +3,52 @@ package disk
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
 
 // SharedMemory returns this user's folder in the machine's memory. It outlives a process, but not a reboot.
-func SharedMemory() (Dir, error) {
-	return inMemory(fmt.Sprintf("/dev/shm/kestrel-%d", os.Geteuid()))
+func SharedMemory() (Dir, error) { return inMemory(usersFolder("/dev/shm")) }
+
+// Apart returns this user's folder under parent, which must not be on the volume of another folder.
+func Apart(parent, other string) (Dir, error) {
+	path := usersFolder(parent)
+	own, err := makePrivate(path)
+	if err != nil {
+		return nil, err
+	}
+	var others unix.Stat_t
+	if err := unix.Stat(other, &others); err != nil {
+		return nil, fmt.Errorf("examine %s: %w", other, err)
+	}
+	if own.Dev == others.Dev {
+		return nil, fmt.Errorf("%s is on the same volume as %s, so one snapshot would take both back", parent, other)
+	}
+	return OS(path)
+}
+
+func usersFolder(parent string) string {
+	return filepath.Join(parent, fmt.Sprint("kestrel-", os.Geteuid()))
+}
+
+func makePrivate(path string) (stat unix.Stat_t, err error) {
+	if err := MakeFolder(path, 0o700); err != nil {
+		return stat, err
+	}
+	// Anyone may be able to make a folder there, and so could have made this one.
+	if err := unix.Lstat(path, &stat); err != nil {
+		return stat, fmt.Errorf("examine %s: %w", path, err)
+	}
+	if int(stat.Uid) != os.Geteuid() || stat.Mode&(unix.S_IFMT|0o077) != unix.S_IFDIR {
+		return stat, fmt.Errorf("%s is not a folder for this user alone; remove it", path)
+	}
+	return stat, nil
 }
 
 func inMemory(path string) (Dir, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if _, err := makePrivate(path); err != nil {
 		return nil, err
-	}
-	// Anyone can make a folder there, and so could have made this one.
-	var stat unix.Stat_t
-	if err := unix.Lstat(path, &stat); err != nil {
-		return nil, fmt.Errorf("examine %s: %w", path, err)
-	}
-	if int(stat.Uid) != os.Geteuid() || stat.Mode&(unix.S_IFMT|0o077) != unix.S_IFDIR {
-		return nil, fmt.Errorf("%s is not a folder for this user alone; remove it", path)
 	}
 	var system unix.Statfs_t
 	if err := unix.Statfs(path, &system); err != nil {
@@ -31,5 +57,17 @@ func inMemory(path string) (Dir, error) {
 	if system.Type != unix.TMPFS_MAGIC {
 		return nil, fmt.Errorf("%s is not in memory; mount a tmpfs there", path)
 	}
-	return osDir(path), nil
+	return tmpfsDir{osDir(path)}, nil
 }
+
+// A tmpfsDir's files have nothing to sync.
+type tmpfsDir struct{ Dir }
+
+func (d tmpfsDir) Open(name string) (File, error) {
+	file, err := d.Dir.Open(name)
+	return tmpfsFile{file}, err
+}
+
+type tmpfsFile struct{ File }
+
+func (tmpfsFile) Sync() error { return nil }

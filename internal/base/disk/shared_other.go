@@ -2,5 +2,12 @@
 
 package disk
 
+import "errors"
+
 // SharedMemory ends with the process, since this system has no folder in memory.
 func SharedMemory() (Dir, error) { return NewMemory(), nil }
+
+// Apart is for Linux only.
+func Apart(string, string) (Dir, error) {
+	return nil, errors.New("a folder on another volume needs Linux")
+}

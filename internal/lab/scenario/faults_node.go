@@ -106,7 +106,7 @@ func (r *run) wipe(_ context.Context, step *Step, node int) error {
 	return nil
 }
 
-// reboot takes from a stopped node what a reboot would: its witness.
+// reboot takes from a stopped node what a reboot would: its witness, unless that is a lasting one.
 func (r *run) reboot(_ context.Context, _ *Step, node int) error {
 	if r.cluster.Process(node).Running() {
 		return errors.New("it is running; kill it first")
@@ -119,6 +119,14 @@ func (r *run) reboot(_ context.Context, _ *Step, node int) error {
 		return err
 	}
 	return nil // it was killed before it had opened its record
+}
+
+// witnessFolder stands in for a second volume with a folder in memory that no step empties.
+func (r *run) witnessFolder(homes string) home.WitnessFolder {
+	if !r.Cluster.LastingWitness {
+		return ""
+	}
+	return home.WitnessFolder(filepath.Join("/dev/shm", filepath.Base(homes)))
 }
 
 func (r *run) witnessOf(node int) string {

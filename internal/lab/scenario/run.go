@@ -109,6 +109,7 @@ func Run(ctx context.Context, s *Scenario, options Options) (*Report, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
+	defer os.RemoveAll(string(r.witnessFolder(dir)))
 	if err := r.prepare(dir); err != nil {
 		return nil, err
 	}
@@ -179,7 +180,7 @@ func (r *run) prepare(dir string) error {
 	if err != nil {
 		return err
 	}
-	r.plan.MoreAnchors, r.plan.Progress = members[1:], r.Out
+	r.plan.MoreAnchors, r.plan.Progress, r.plan.Witness = members[1:], r.Out, r.witnessFolder(dir)
 	if err := r.plan.WriteAll(dir, r.nodeConfig()); err != nil {
 		return err
 	}

@@ -53,6 +53,8 @@ type Cluster struct {
 	Retain        tomlfile.Size     `toml:"retain"`
 	Cores         uint8             `toml:"cores"`
 	LogLevel      string            `toml:"log_level"`
+
+	LastingWitness bool `toml:"lasting_witness"`
 }
 
 // Timeline is the [timeline] table.

@@ -253,7 +253,7 @@ func (m *anchorMember) kill() { m.stop((*disk.Memory).Clone) }
 // cutPower loses both.
 func (m *anchorMember) cutPower() {
 	m.stop(func(d *disk.Memory) *disk.Memory { return d.Crash(m.g.w.dice.Rand) })
-	m.memory = disk.NewMemory()
+	m.memory = m.g.w.witnessAfterPowerCut(m.memory)
 }
 
 func (m *anchorMember) stop(survivor func(*disk.Memory) *disk.Memory) {

@@ -174,8 +174,15 @@ func (n *node) kill() { n.stop((*disk.Memory).Clone, n.w.plan.latency) }
 // cutPower is halt, and also empties the machine's memory.
 func (n *node) cutPower() {
 	n.halt()
-	n.memory = disk.NewMemory()
+	n.memory = n.w.witnessAfterPowerCut(n.memory)
 	n.powerCuts++
+}
+
+func (w *world) witnessAfterPowerCut(before *disk.Memory) *disk.Memory {
+	if w.plan.lastingWitness {
+		return before.Crash(w.dice.Rand)
+	}
+	return disk.NewMemory()
 }
 
 // halt loses unsynced writes, and leaves peers to find out by timeout.

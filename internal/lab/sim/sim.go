@@ -29,6 +29,8 @@ type Options struct {
 	Rules bool
 	// Tree adds up to 30 followers, and has nodes lie to them.
 	Tree bool
+	// Lasting has the witnesses outlast power cuts.
+	Lasting bool
 	// OutcomesOnly lets a vote that breaks a rule pass, to show what harm it goes on to do.
 	OutcomesOnly bool
 	// Trace, if set, gets a line for each message, fault, commit and log record.
@@ -60,7 +62,7 @@ func (v *Violation) Error() string { return fmt.Sprintf("%s at %s: %s", v.Check,
 // Run simulates one seed. The same options always give the same result.
 func Run(o Options) Result {
 	p := drawPlan(o.Seed, o.Validators)
-	o.Group = o.Group || o.Rules
+	o.Group, p.lastingWitness = o.Group || o.Rules, o.Lasting
 	if o.Load {
 		p = withLoad(p)
 	}

@@ -98,6 +98,9 @@ func TestSeeds(t *testing.T) {
 		}
 		sweep(t, Options{Seed: 1, Tree: true}, *seedCount/12, expected)
 	})
+	t.Run("lasting witnesses", func(t *testing.T) {
+		sweep(t, Options{Seed: 1, Lasting: true, Group: true}, *seedCount/12, []string{"new leader", "crashed between two writes", "restored from a snapshot"})
+	})
 	t.Run("group under load", func(t *testing.T) {
 		needsFaultsTag(t)
 		sweep(t, Options{Seed: 1, Group: true, Load: true}, *seedCount/100, []string{"new leader"})
@@ -124,8 +127,8 @@ func sweep(t *testing.T, first Options, count int, expected []string) {
 	}
 	for seed, result := range Sweep(first, count, workers) {
 		if result.Violation != nil {
-			t.Fatalf("seed %d: %v\nreplay it: go run ./internal/lab/sim/simulate -seed %[1]d -coalition=%[3]t -load=%[4]t -orders=%[5]t -group=%[6]t -rules=%[7]t -tree=%[8]t -trace",
-				seed, result.Violation, first.Coalition, first.Load, first.Orders, first.Group, first.Rules, first.Tree)
+			t.Fatalf("seed %d: %v\nreplay it: go run ./internal/lab/sim/simulate -seed %[1]d -coalition=%[3]t -load=%[4]t -orders=%[5]t -group=%[6]t -rules=%[7]t -tree=%[8]t -lasting=%[9]t -trace",
+				seed, result.Violation, first.Coalition, first.Load, first.Orders, first.Group, first.Rules, first.Tree, first.Lasting)
 		}
 		if result.Counts["reset"] == 0 {
 			t.Errorf("seed %d had no reset", seed)

@@ -44,7 +44,7 @@ func (p *Plan) WriteAnchor(dir string) error {
 // WriteMember makes the home of the anchor's member i under dir.
 func (p *Plan) WriteMember(dir string, i int) error {
 	config := home.DefaultAnchorConfig()
-	config.Listen = p.Anchors()[i].Listen
+	config.Listen, config.Witness = p.Anchors()[i].Listen, p.Witness
 	if len(p.MoreAnchors) > 0 {
 		roster := group.Roster{Version: 1}
 		for j, member := range p.Anchors() {
@@ -57,6 +57,7 @@ func (p *Plan) WriteMember(dir string, i int) error {
 
 // WriteNode makes node i's home under dir, with config but for its addresses.
 func (p *Plan) WriteNode(dir string, i int, config home.Config) error {
+	config.Witness = p.Witness
 	node := p.Nodes[i]
 	config.Peers.Listen, config.Peers.Advertise = node.Peers.Listen, node.Peers.Public
 	config.API.Listen, config.Anchor.URL = node.API.Listen, cmp.Or(node.AnchorURL, p.AnchorURL())

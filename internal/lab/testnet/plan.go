@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/keys"
 )
 
@@ -89,6 +90,8 @@ type Plan struct {
 	AnchorKey   *keys.Private
 	Token       string
 	Nodes       []Node
+	// Witness is the setting of that name in every home.
+	Witness home.WitnessFolder
 	// Progress, if not nil, is told how a long derivation of wallets goes.
 	Progress io.Writer
 	// Genesis has no ledger root until WriteAccounts has run.

@@ -15,6 +15,7 @@ import (
 // Config is a node's config.toml. A key that is left out keeps its default.
 type Config struct {
 	Version int           `toml:"version" comment:"A Kestrel node's settings. A key that is left out keeps its default."`
+	Witness WitnessFolder `toml:"witness,omitempty" comment:"A folder on a volume that is never copied or restored. With it, a reboot costs no more than a restart."`
 	Peers   PeersConfig   `toml:"peers"`
 	API     APIConfig     `toml:"api"`
 	Anchor  AnchorLink    `toml:"anchor"`
@@ -94,12 +95,13 @@ type LogConfig struct {
 
 // AnchorConfig is the anchor's config.toml.
 type AnchorConfig struct {
-	Version        int        `toml:"version" comment:"The Kestrel anchor's settings. A key that is left out keeps its default."`
-	Listen         string     `toml:"listen" comment:"The anchor's HTTP API."`
-	TrustedProxies []string   `toml:"trusted_proxies,omitempty" comment:"Proxies whose X-Forwarded-For names the client, as addresses or prefixes. Limits are shared by client address."`
-	NeedsKey       string     `toml:"needs_key,omitempty" comment:"Which calls need an API key: none, operator or all."`
-	TLS            *TLSConfig `toml:"tls,omitempty"`
-	Log            LogConfig  `toml:"log"`
+	Version        int           `toml:"version" comment:"The Kestrel anchor's settings. A key that is left out keeps its default."`
+	Listen         string        `toml:"listen" comment:"The anchor's HTTP API."`
+	TrustedProxies []string      `toml:"trusted_proxies,omitempty" comment:"Proxies whose X-Forwarded-For names the client, as addresses or prefixes. Limits are shared by client address."`
+	NeedsKey       string        `toml:"needs_key,omitempty" comment:"Which calls need an API key: none, operator or all."`
+	Witness        WitnessFolder `toml:"witness,omitempty" comment:"A folder on a volume that is never copied or restored. With it, a reboot costs no more than a restart."`
+	TLS            *TLSConfig    `toml:"tls,omitempty"`
+	Log            LogConfig     `toml:"log"`
 	// Group is nil for an anchor that began alone.
 	Group *GroupConfig `toml:"group,omitempty"`
 }
@@ -125,6 +127,7 @@ func DefaultAnchorConfig() AnchorConfig {
 
 func (f *Config) Check(c *tomlfile.Checker) {
 	c.Version(f.Version)
+	f.Witness.check(c)
 	c.Listen("peers.listen", &f.Peers.Listen)
 	if f.Peers.Advertise != "" {
 		c.Dial("peers.advertise", &f.Peers.Advertise)
@@ -165,6 +168,7 @@ func (f *AnchorConfig) Check(c *tomlfile.Checker) {
 	c.Version(f.Version)
 	c.Listen("listen", &f.Listen)
 	f.door().check(c)
+	f.Witness.check(c)
 	f.checkGroup(c)
 	f.Log.Check(c)
 }

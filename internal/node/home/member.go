@@ -66,14 +66,14 @@ func (a *Anchor) Member() (cfg group.Config, err error) {
 	if cfg.Dir, err = disk.OS(a.Path(GroupDir)); err != nil {
 		return cfg, err
 	}
-	cfg.Memory, err = disk.SharedMemory()
+	cfg.Memory, err = a.Config.Witness.Open(a.Path(GroupDir))
 	return cfg, err
 }
 
 // CreateMember makes the home of another member, with this one's keys, token and chain, and none of its data.
 func (a *Anchor) CreateMember(dir, listen string, settings *GroupConfig) error {
 	config := a.Config
-	config.Listen, config.Group, config.TLS = listen, settings, nil // a certificate is one machine's
+	config.Listen, config.Group, config.TLS, config.Witness = listen, settings, nil, "" // a certificate or a volume is one machine's
 	if err := CreateAnchor(dir, a.Key, config, a.Genesis, a.Token); err != nil {
 		return err
 	}

@@ -155,5 +155,5 @@ func (s *Signer) write(sector []byte) error {
 	if err := saveSector(s.file, sector); err != nil {
 		return err
 	}
-	return s.witness.expect(sector, sector)
+	return s.witness.settle(sector)
 }

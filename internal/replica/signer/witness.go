@@ -11,7 +11,7 @@ import (
 	"harbor.example/kestrel/internal/base/disk"
 )
 
-// A witness keeps the record's hash in the machine's memory, which outlives the process and which no restored
+// A witness keeps the record's hash in a place that outlives the process and that no restored
 // disk takes back. It is all that tells the newest record from an old one, since a snapshot of a disk leaves no trace there.
 type witness struct{ file disk.File }
 
@@ -37,11 +37,22 @@ func (w witness) expect(one, other []byte) error {
 	return nil
 }
 
+// settle names the only sector that passes from now on. If the power fails before this, the new record is merely doubted.
+func (w witness) settle(sector []byte) error {
+	if err := w.expect(sector, sector); err != nil {
+		return err
+	}
+	if err := w.file.Sync(); err != nil {
+		return fmt.Errorf("sync its witness: %w", err)
+	}
+	return nil
+}
+
 // A testimony is what a witness says of a record.
 type testimony uint8
 
 const (
-	// forgotten is all that it can say after a reboot.
+	// forgotten is all that one in memory can say after a reboot.
 	forgotten testimony = iota
 	vouched
 	denied

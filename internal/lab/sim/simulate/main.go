@@ -29,6 +29,7 @@ func main() {
 	rules := flag.Bool("rules", false, "add operators who change the rules; implies -group")
 	group := flag.Bool("group", false, "run the anchor as one, three or five members, with faults of their own")
 	tree := flag.Bool("tree", false, "add up to 30 followers, and have nodes lie to them")
+	lasting := flag.Bool("lasting", false, "have the witnesses outlast power cuts")
 	outcomes := flag.Bool("outcomes", false, "let a vote that breaks a rule pass, to show what harm it goes on to do")
 	flag.Parse()
 	if flag.NArg() > 0 || *count < 1 || *workers < 1 || *validators < 0 || *validators > 1000 {
@@ -37,7 +38,7 @@ func main() {
 	}
 	debug.SetGCPercent(800) // runs keep little and allocate much
 
-	options := sim.Options{Seed: *first, Validators: *validators, Coalition: *coalition, Load: *load, Orders: *orders, Group: *group, Rules: *rules, Tree: *tree, OutcomesOnly: *outcomes}
+	options := sim.Options{Seed: *first, Validators: *validators, Coalition: *coalition, Load: *load, Orders: *orders, Group: *group, Rules: *rules, Tree: *tree, Lasting: *lasting, OutcomesOnly: *outcomes}
 	out := bufio.NewWriter(os.Stdout)
 	if *trace {
 		options.Trace, *count = out, 1
