@@ -10,6 +10,8 @@ const (
 	NeedStart Need = "start"
 	// NeedFork asks for a renewal, since the quorum needs validators that can't trust their signing records, or nobody supplies a batch.
 	NeedFork Need = "fork"
+	// NeedEcho asks for an entry that repeats a challenge, which the request holds in place of a record.
+	NeedEcho Need = "echo"
 )
 
 // A Request is signed by the node's key, and so needs no token. It has no answer but what the log then shows.

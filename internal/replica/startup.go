@@ -67,7 +67,7 @@ func (r *Replica) startUpView() *startup.View {
 	}
 	v.PublishedAt, v.CheckpointFork = r.PublishedAt(), r.anchor.Checkpoint().Fork
 	keys, _ := r.freshness.Keys()
-	v.Handovers = len(keys.Handovers)
+	v.Handovers, v.Echoes = len(keys.Handovers), r.anchor.Allows(release.Echoes)
 	if rounds := r.height.machine; rounds != nil {
 		v.RoundEnds = rounds.RoundEnds()
 	}
@@ -141,13 +141,21 @@ func (r *Replica) startUp() bool {
 		r.net.Send(key, &wire.Message{Unheard: true})
 	}
 	for _, need := range out.Needs {
-		if need == anchor.NeedStart {
-			r.freshness.AwaitStart(r.self, r.signing.Record().Name)
-		}
-		r.cfg.Env.Request(r.anchor.Request(need, r.cfg.Key, r.signing.Record().Name, r.chain.Head().Height))
+		r.request(need)
 	}
 	r.reached(out.Wake)
 	return true
+}
+
+func (r *Replica) request(need anchor.Need) {
+	sent := r.signing.Record().Name
+	if need == anchor.NeedEcho {
+		sent = r.cfg.Challenge
+	}
+	if need != anchor.NeedFork {
+		r.freshness.AwaitStart(r.self, sent)
+	}
+	r.cfg.Env.Request(r.anchor.Request(need, r.cfg.Key, sent, r.chain.Head().Height))
 }
 
 // judgeState comes last in a Step, so that clients are told of a state that agrees with all that it did.

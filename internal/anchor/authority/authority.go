@@ -33,6 +33,7 @@ type Authority struct {
 	summary    *anchor.Summary
 	admissions admissions
 	petition   petition
+	echoed     map[chain.Key]echo
 	starts     recentStarts
 	agreed     Agreed
 	// announced is the agreed announcement, signed.

@@ -8,6 +8,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 const (
@@ -32,6 +33,11 @@ type ask struct {
 	at   chain.Time
 }
 
+type echo struct {
+	ask
+	challenge chain.Hash
+}
+
 // recentStarts are the keys whose start was logged since a moment.
 type recentStarts struct {
 	since chain.Time
@@ -40,8 +46,8 @@ type recentStarts struct {
 
 // CheckRequest needs no Authority, so that a forgery never holds one up.
 func CheckRequest(chainID chain.Hash, v chain.Verifier, r anchor.Request) (Request, error) {
-	if r.Need != anchor.NeedStart && r.Need != anchor.NeedFork {
-		return Request{}, fmt.Errorf("need is %.20q, and must be %q or %q", r.Need, anchor.NeedStart, anchor.NeedFork)
+	if r.Need != anchor.NeedStart && r.Need != anchor.NeedFork && r.Need != anchor.NeedEcho {
+		return Request{}, fmt.Errorf("need is %.20q, and must be %q, %q or %q", r.Need, anchor.NeedStart, anchor.NeedFork, anchor.NeedEcho)
 	}
 	if r.Need == anchor.NeedStart && r.Record.IsZero() {
 		return Request{}, errors.New("a request for a start must name a signing record")
@@ -60,6 +66,8 @@ func (a *Authority) DraftRequests(now chain.Time, requests ...Request) *Change {
 		switch r := request.checked; {
 		case r.Need == anchor.NeedStart && r.Listed == a.log.ListedRecord(r.Key) && a.log.AwaitsStart(r.Key, r.Record) && a.starts.admit(now, r.Key):
 			entries = append(entries, anchor.Entry{Started: &r.Key, Record: &r.Record})
+		case r.Need == anchor.NeedEcho && a.admitEcho(now, &r):
+			entries = append(entries, anchor.Echo(r.Key, r.Record))
 		case r.Need == anchor.NeedFork && !a.log.Outdates(r.Progress) && a.mayFork():
 			renews = a.petitionForFork(now, r.Key, r.Progress) || renews
 		}
@@ -80,6 +88,19 @@ func (s *recentStarts) admit(now chain.Time, key chain.Key) bool {
 	was := s.keys[key]
 	s.keys[key] = true
 	return !was
+}
+
+// admitEcho answers a validator whose chain stands still, once for each challenge.
+func (a *Authority) admitEcho(now chain.Time, r *anchor.Request) bool {
+	if a.log.Outdates(r.Progress) || !a.log.SetAt(a.log.Required()).Has(r.Key) || !a.log.Allows(release.Echoes) {
+		return false
+	}
+	maps.DeleteFunc(a.echoed, func(_ chain.Key, last echo) bool { return a.log.Outdates(last.seen) })
+	if last, found := a.echoed[r.Key]; found && (last.challenge == r.Record || now.Sub(last.at).Abs() < startsApart) {
+		return false
+	}
+	a.echoed[r.Key] = echo{ask{r.Progress, now}, r.Record}
+	return true
 }
 
 // petitionForFork calls for a renewal once over a third of the set that would sign the fork block has asked. Unless a third

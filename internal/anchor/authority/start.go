@@ -96,7 +96,7 @@ func load(g *chain.Genesis, ring *keyring.Ring, v chain.Verifier, dir disk.Dir, 
 	}
 	a = &Authority{
 		genesis: g, log: anchor.NewLog(g), key: ring.First(), ring: ring, verifier: v, period: anchor.DefaultPeriod, dir: dir, shelf: shelf,
-		admissions: admissions{keys: map[chain.Key]anchor.Standing{}, departed: left}, petition: petition{},
+		admissions: admissions{keys: map[chain.Key]anchor.Standing{}, departed: left}, petition: petition{}, echoed: map[chain.Key]echo{},
 	}
 	var from reclog.Ref
 	if skipping {

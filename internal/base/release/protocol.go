@@ -20,6 +20,8 @@ const (
 	NamedOrphans Protocol = 6
 	// SnapshotsOfChanges are stored in place of whole ones.
 	SnapshotsOfChanges Protocol = 6
+	// Echoes lets a validator ask the anchor to log its challenge.
+	Echoes Protocol = 6
 
 	newest Protocol = 6
 )

@@ -31,7 +31,7 @@ type contact struct {
 	set                  chain.Hash
 	// linked says that it has been in touch with a quorum since it started.
 	linked, cutOff bool
-	// tooFewVoted is when over a third of the stake last said that it may not sign, while this node was catching up after a reboot.
+	// tooFewVoted is when over a third of the stake last said that it may not sign, while this node was catching up after a restart.
 	tooFewVoted chain.Time
 }
 
@@ -53,7 +53,7 @@ func (m *Machine) stepContact(v *View) {
 	c.looks[silentLooks] = v.Now
 	m.reviewPeers(v)
 	m.dropSettledVotes(v)
-	if m.cfg.Rebooted && !m.readiness.caughtUp && v.Set.MeetsEveryQuorum(m.stakeSaying(v, func(s *wire.Status) bool { return !s.Voting })) {
+	if m.lastAtStart.Height > 0 && !m.readiness.caughtUp && v.Set.MeetsEveryQuorum(m.stakeSaying(v, func(s *wire.Status) bool { return !s.Voting })) {
 		c.tooFewVoted = v.Now
 	}
 

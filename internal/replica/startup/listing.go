@@ -10,8 +10,8 @@ import (
 // that the key has since signed on another machine, but that machine had to have its own record listed first.
 type listing struct {
 	// compared says that the record has been compared with a fresh log.
-	compared bool
-	askedAt  chain.Time
+	compared             bool
+	askedAt, askedEchoAt chain.Time
 }
 
 func (m *Machine) awaitsStart() bool { return m.cfg.AwaitsStart(m.marks.Name) }
@@ -50,10 +50,15 @@ func (m *Machine) successorOf(listed chain.Hash) chain.Hash {
 	return chain.Digest("kestrel/record-name/v1", []chain.Hash{m.cfg.Challenge, listed})
 }
 
-// mayAskEarly reports that a node whose log is not yet fresh may ask for its start, and take that entry for proof that it is.
-// Peers may relay the entry, and one of them may hold a key that the anchor has retired. So a quorum must know of no later key or fork.
+// mayAskEarly reports that a node whose log is not yet fresh may ask for its start.
 func (m *Machine) mayAskEarly(v *View) bool {
-	if !v.Set.IsQuorum(m.tallyOf(v.Set).answered) || m.cfg.Unstarted() || m.marks.Name != m.successorOf(m.cfg.Listed()) {
+	return !m.cfg.Unstarted() && m.marks.Name == m.successorOf(m.cfg.Listed()) && m.entryWouldProveFresh(v)
+}
+
+// entryWouldProveFresh reports that an entry which the node asks for may stand for the anchor's answer. Peers may relay
+// the entry, and one of them may hold a key that the anchor has retired. So a quorum must know of no later key or fork.
+func (m *Machine) entryWouldProveFresh(v *View) bool {
+	if !v.Set.IsQuorum(m.tallyOf(v.Set).answered) {
 		return false
 	}
 	return v.Set.IsQuorum(v.Set.StakeOf(func(key chain.Key) bool {
@@ -72,5 +77,16 @@ func (m *Machine) askForStart(v *View) {
 	own := v.Set.StakeOf(func(key chain.Key) bool { return key == m.cfg.Self })
 	if m.cfg.Unstarted() || v.Set.IsQuorum(own+m.stakeSaying(v, func(*wire.Status) bool { return true })) {
 		l.askedAt, m.out.Needs = v.Now, append(m.out.Needs, anchor.NeedStart)
+	}
+}
+
+// askForEcho gives a node that needs no start the same way round its lag behind the anchor, while the chain waits for it.
+func (m *Machine) askForEcho(v *View) {
+	l := &m.listing
+	if v.Fresh || !v.Echoes || m.awaitsStart() || !v.Set.Has(m.cfg.Self) || !m.reached(v, l.askedEchoAt.Add(requestEvery)) {
+		return
+	}
+	if m.entryWouldProveFresh(v) && !m.othersVote(v) {
+		l.askedEchoAt, m.out.Needs = v.Now, append(m.out.Needs, anchor.NeedEcho)
 	}
 }

@@ -28,7 +28,7 @@ type askedStart struct {
 	after  uint64
 }
 
-// AwaitStart says that the node is asking the anchor to list a record, whose name it has made since its start.
+// AwaitStart says that the node is asking the anchor to log a record's name or a challenge, which it has made since its start.
 // That proves nothing if the footing has moved, since a peer may have forged the set that the node has surveyed.
 func (f *Freshness) AwaitStart(key chain.Key, record chain.Hash) {
 	if !f.fresh && !f.loaded.empty && footingOf(f.log) == f.loaded {
@@ -39,16 +39,17 @@ func (f *Freshness) AwaitStart(key chain.Key, record chain.Hash) {
 // ReadStart takes that entry for a head, once the log holds it. The anchor can have signed it only since this start.
 func (f *Freshness) ReadStart(now chain.Time) {
 	asked := f.start
-	if asked.record.IsZero() || f.log.ListedRecord(asked.key) != asked.record {
+	if asked.record.IsZero() || f.fresh {
+		return
+	}
+	since := f.log.Entries(asked.after, math.MaxInt)
+	at := slices.IndexFunc(since, func(e anchor.Entry) bool { return e.Repeats(asked.key, asked.record) })
+	if f.start.after = f.log.Len(); at < 0 {
 		return
 	}
 	f.start = askedStart{}
-	since := f.log.Entries(asked.after, math.MaxInt)
-	at := slices.IndexFunc(since, func(e anchor.Entry) bool {
-		return e.Started != nil && *e.Started == asked.key && e.Record != nil && *e.Record == asked.record
-	})
 	// A head comes with the anchor's time, without which a clock that is ahead would date batches.
-	if at < 0 || f.fresh || f.fault != nil || f.AwaitsHandover() || now.Sub(since[at].Time) > slowestReader {
+	if f.fault != nil || f.AwaitsHandover() || now.Sub(since[at].Time) > slowestReader {
 		return
 	}
 	// A fork that opened before the entry may be younger than the head that is on its way, and would then free the node.

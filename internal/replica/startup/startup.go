@@ -49,6 +49,8 @@ type View struct {
 	Fork chain.Fork
 	// Fresh says that the anchor's log is at least as new as this start, and NewFork that Fork opened after it.
 	Fresh, NewFork bool
+	// Echoes says that the anchor logs a challenge if it is asked to.
+	Echoes bool
 	// Handovers counts the known replacements of the anchor's key.
 	Handovers int
 	// Head is the newest committed block, and HeadCert its certificate, if the node has that.
@@ -226,6 +228,7 @@ func (m *Machine) Step(v *View) Output {
 	m.stepReadiness(v)
 	m.stepContact(v)
 	m.askForStart(v)
+	m.askForEcho(v)
 	m.stepRequests(v)
 	m.out.Save = m.unsaved()
 	return m.out
