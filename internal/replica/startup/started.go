@@ -44,7 +44,8 @@ func (f *Freshness) ReadStart(now chain.Time) {
 	}
 	since := f.log.Entries(asked.after, math.MaxInt)
 	at := slices.IndexFunc(since, func(e anchor.Entry) bool { return e.Repeats(asked.key, asked.record) })
-	if f.start.after = f.log.Len(); at < 0 {
+	if at < 0 {
+		f.start.after = f.log.Len()
 		return
 	}
 	f.start = askedStart{}
