@@ -239,10 +239,10 @@ func (h *History) indexAnew(header *chain.BatchHeader, arrived arrival) (b *batc
 		return nil, err
 	}
 	h.mu.Lock()
-	defer h.mu.Unlock()
 	h.index.add(b, e.slots)
 	b.hidden, h.firstHiddenRun = true, min(h.firstHiddenRun, b.run)
-	h.pending.remove(e.ids)
+	h.mu.Unlock()
+	h.pending.remove(e.ids) // readers need not wait, since a hidden batch's payments are pending too
 	return b, nil
 }
 
