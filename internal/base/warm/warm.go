@@ -4,10 +4,26 @@ package warm
 
 import (
 	"runtime"
+	"sync"
 	"unsafe"
 )
 
-const cacheLine = 64
+const (
+	cacheLine = 64
+	// spins take about a millisecond.
+	spins = 1 << 20
+)
+
+// Lock takes a lock that is held only briefly, and stays on its core meanwhile.
+// A goroutine that sleeps for a lock mostly wakes on another core, whose cache has nothing that it warmed.
+func Lock(mu *sync.Mutex) {
+	for range spins {
+		if mu.TryLock() {
+			return
+		}
+	}
+	mu.Lock()
+}
 
 // Value reads a byte in each of a value's cache lines, unless it is nil. It needs no lock, since it uses nothing that it reads.
 func Value[T any](value *T) {

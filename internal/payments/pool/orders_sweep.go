@@ -80,7 +80,7 @@ func (p *Pool) sweepOrders(now chain.Time, entries []*entry, crowd crowding) (st
 		warmEntries(some)
 		p.warmTables(len(some), payment)
 		p.warmPayees(len(some), payment)
-		p.mu.Lock()
+		p.lockFor(len(some))
 		for i, e := range some {
 			if !e.gone && p.sweepOrder(now, e, standings[i], accounts[i], crowd) {
 				p.orders.sweep.passed, stayed = append(p.orders.sweep.passed, e), stayed+1

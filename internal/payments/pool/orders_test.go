@@ -66,7 +66,7 @@ func (r *orderRig) block(payments ...chain.Payment) {
 func (r *orderRig) wantEmpty() {
 	r.t.Helper()
 	p := r.pool
-	if s := p.Stats(); s.Waiting+s.Posted+s.Owned+s.Aside+s.Ready+s.Rationed+p.orders.bySlot.Len()+p.orders.payers.Len()+p.Stats().Posted != 0 {
+	if s := p.Stats(); s.Waiting+s.Posted+s.Owned+s.Aside+s.Ready+s.Rationed+p.orders.bySlot.Len()+p.orders.payers.Len() != 0 {
 		r.t.Errorf("it still holds %+v, of %d payers", s, p.orders.payers.Len())
 	}
 }

@@ -42,7 +42,7 @@ func (p *Pool) sweep(now chain.Time, senders []*sender, crowd crowding) (work in
 	for some := range slices.Chunk(senders, stretch) {
 		warmSenders(some)
 		p.senders.Warm(len(some), func(i int) chain.Key { return some[i].key })
-		p.mu.Lock()
+		p.lockFor(len(some))
 		warmFirstPayments(some)
 		for i, s := range some {
 			p.follow(now, s, accounts[i])

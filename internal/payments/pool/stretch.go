@@ -12,7 +12,7 @@ import (
 // works in stretches. It reads what each will need before it takes the lock, in loops whose misses overlap. See journal/400000-posts.md.
 
 // stretch is how many payments or senders are taken together. They fit in a core's own cache.
-const stretch = 512
+const stretch = 256
 
 // visit calls each for a lot's payments in turn, under the lock.
 func (p *Pool) visit(lot ledger.Lot, each func(i int, its prospect)) {
@@ -25,7 +25,7 @@ func (p *Pool) visit(lot ledger.Lot, each func(i int, its prospect)) {
 		readAt := p.headAt()
 		prospects := p.prospects(ledger.Lot{Payments: some})
 		p.warmTables(len(some), payment)
-		p.mu.Lock()
+		p.lockFor(len(some))
 		if p.headAt() != readAt { // or a sender could go back to an older account
 			prospects = p.prospects(ledger.Lot{Payments: some})
 		}
@@ -35,6 +35,15 @@ func (p *Pool) visit(lot ledger.Lot, each func(i int, its prospect)) {
 		}
 		p.stock = nil
 		p.unlock()
+	}
+}
+
+// lockFor takes the lock for some payments that were just warmed. A few are not worth a core's wait.
+func (p *Pool) lockFor(warmed int) {
+	if warmed < stretch/4 {
+		p.mu.Lock()
+	} else {
+		warm.Lock(&p.mu)
 	}
 }
 
