@@ -150,7 +150,7 @@ func TestRandomTrafficAllCommitsAndLeavesNothingBehind(t *testing.T) {
 			step(false)
 		}
 		s := r.Stats()
-		if s.Waiting+s.Posted+s.Owned+s.Ready+s.Rationed+s.Offered+r.senders.Len()+len(r.all)+r.Stats().Posted != 0 || r.nonces[key(0)] != each {
+		if s.Waiting+s.Posted+s.Owned+s.Ready+s.Rationed+s.Offered+r.senders.Len()+len(r.all) != 0 || r.nonces[key(0)] != each {
 			t.Fatalf("seed %d: %+v, with %d senders", seed, s, r.senders.Len())
 		}
 	}

@@ -13,17 +13,21 @@ import (
 type orders struct {
 	bySlot *hashtable.Table[slot, entry]
 	// payers are kept apart from the senders of nonce payments, since a key that is about to convert is both.
-	payers *hashtable.Table[chain.Key, sender]
+	payers *hashtable.Table[chain.Key, payer]
 	sweep  orderSweep
 	waste  orderWaste
 }
 
 func newOrders() orders {
-	return orders{bySlot: hashtable.New(func(e *entry) slot { return slotOf(&e.Payment) }), payers: newSenders()}
+	return orders{
+		bySlot: hashtable.New(func(e *entry) slot { return slotOf(&e.Payment) }),
+		payers: hashtable.New(func(of *payer) chain.Key { return of.sender.key }),
+	}
 }
 
-// A payer is what a sender of orders has beside its account.
+// A payer is a sender of orders.
 type payer struct {
+	sender sender
 	// came counts the orders that it has ever had here, and left those of them that have gone.
 	came, left uint64
 	cancels    uint64
@@ -57,8 +61,8 @@ func (e *entry) ahead() uint64 {
 // Voids and stops are counted apart and have a further quarter of the room, so a backlog keeps none out.
 func (p *Pool) hasRoomForOrder(payment *chain.Payment, waiting, limit int) bool {
 	var waits, cancels uint64
-	if s := p.orders.payers.Get(payment.From); s != nil {
-		waits, cancels = s.payer.came-s.payer.left, s.payer.cancels
+	if of := p.orders.payers.Get(payment.From); of != nil {
+		waits, cancels = of.came-of.left, of.cancels
 	}
 	if isCancel(payment) {
 		return withinHorizon(cancels, waiting, limit+limit/4)
@@ -89,11 +93,7 @@ func (p *Pool) standIn(now chain.Time, payment *chain.Payment, id chain.Hash) *e
 
 // insertOrder adds a payment that has no stand-in. It takes over the duties of the one that yields to it.
 func (p *Pool) insertOrder(now chain.Time, payment *chain.Payment, id chain.Hash, account chain.Account) *entry {
-	s := p.orders.payers.Get(payment.From)
-	if s == nil {
-		s = p.newPayer(payment.From, account)
-		p.orders.payers.Put(s)
-	}
+	s := &p.payerFor(payment.From, account).sender
 	e := p.newEntry(now, payment, id, s)
 	e.number, e.stage = s.payer.came, notOwned
 	s.payer.came++

@@ -61,10 +61,16 @@ func (q *orderQueue) connect(before, after *entry) {
 	}
 }
 
-func (p *Pool) newPayer(key chain.Key, account chain.Account) *sender {
-	s := p.newSender(key, account)
-	s.payer = p.stock.payers.take()
-	return s
+// payerFor returns a key's payer, which it starts with an account if there is none.
+func (p *Pool) payerFor(key chain.Key, account chain.Account) *payer {
+	of := p.orders.payers.Get(key)
+	if of == nil {
+		of = p.stock.payers.take()
+		of.sender.start(key, account)
+		of.sender.payer = of
+		p.orders.payers.Put(of)
+	}
+	return of
 }
 
 func (s *sender) queueFor(its stage) *orderQueue {
@@ -133,7 +139,7 @@ func (p *Pool) settlePayer(s *sender) {
 			p.opening.lineFor(s).join(&q.place, q.first.needySince())
 		}
 	}
-	if s.payer.came == s.payer.left && p.orders.payers.Get(s.key) == s {
+	if s.payer.came == s.payer.left && p.orders.payers.Get(s.key) == s.payer {
 		p.orders.payers.Delete(s.key)
 	}
 }

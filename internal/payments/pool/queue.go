@@ -34,11 +34,7 @@ type queue struct {
 }
 
 func newQueue() queue {
-	return queue{senders: newSenders()}
-}
-
-func newSenders() *hashtable.Table[chain.Key, sender] {
-	return hashtable.New(func(s *sender) chain.Key { return s.key })
+	return queue{senders: hashtable.New(func(s *sender) chain.Key { return s.key })}
 }
 
 type sender struct {
@@ -141,15 +137,14 @@ func (p *Pool) newEntry(now chain.Time, payment *chain.Payment, id chain.Hash, o
 	return e
 }
 
-func (p *Pool) newSender(key chain.Key, account chain.Account) *sender {
-	s := p.stock.senders.take()
+func (s *sender) start(key chain.Key, account chain.Account) {
 	s.key, s.account, s.leastBalance, s.movedAt = key, account, account.Balance, never
-	return s
 }
 
 // addSender starts a sender with its first payment.
 func (p *Pool) addSender(first *entry, account chain.Account) {
-	s := p.newSender(first.From, account)
+	s := p.stock.senders.take()
+	s.start(first.From, account)
 	s.unsent, s.gap, s.index, s.sender, first.sender = account.Nonce, account.Nonce, len(p.all), s, s
 	s.lone.entries[0], s.lone.chunks[0] = numbered{first.Nonce, first}, s.lone.entries[:]
 	s.waiting, s.tickets = s.lone.chunks[:], s.lone.tickets[:0]
