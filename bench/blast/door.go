@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sort"
 	"sync/atomic"
 	"time"
 
@@ -47,7 +48,7 @@ func (d *door) blast(t *traffic) error {
 	began, turns := time.Now(), make(chan struct{}, postsAtOnce)
 	taken, waits := make([]time.Duration, len(t.bodies)), make([]time.Duration, len(t.bodies))
 	for i := 0; i < len(t.bodies) && ctx.Err() == nil; i++ {
-		due := began.Add(t.lasts * time.Duration(i+1) / time.Duration(len(t.bodies)))
+		due := began.Add(t.due(i))
 		time.Sleep(time.Until(due))
 		turns <- struct{}{}
 		all.Go(func() error {
@@ -65,10 +66,11 @@ func (d *door) blast(t *traffic) error {
 	if err := all.Wait(); err != nil {
 		return err
 	}
+	waits = waits[sort.Search(len(waits), func(i int) bool { return t.due(i) > ramp }):]
 	slices.Sort(waits)
-	count := len(t.bodies) * t.perPost
+	count := len(waits) * t.perPost
 	fmt.Printf("Taken: %d payments at %.0f a second, after %d refusals. To committed: p50 %.2f s, p99 %.2f s.\n",
-		count, float64(count)/slices.Max(taken).Seconds(), d.refused.Load(), waits[len(waits)/2].Seconds(), waits[len(waits)*99/100].Seconds())
+		count, float64(count)/(slices.Max(taken)-ramp).Seconds(), d.refused.Load(), waits[len(waits)/2].Seconds(), waits[len(waits)*99/100].Seconds())
 	return nil
 }
 

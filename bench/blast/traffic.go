@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strconv"
 	"time"
@@ -13,6 +14,9 @@ import (
 	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/keys"
 )
+
+// The rate rises evenly for ramp, while the node grows its heap. Those posts are checked but not timed.
+const ramp = 6 * time.Second
 
 // traffic is what is posted, and what the ledger must make of it.
 type traffic struct {
@@ -30,9 +34,9 @@ type traffic struct {
 type transfer struct{ from, to, nonce, amount uint32 }
 
 func (t *traffic) sign(manifest *testnet.Manifest, status api.Status) error {
-	count := int(t.lasts.Seconds() * float64(t.rate))
-	if t.perPost < 1 || t.perPost > min(count, api.MaxBulkPayments) || t.senders < 0 || t.senders > manifest.Wallets {
-		return fmt.Errorf("a post needs 1 to %d of the payments, and at most %d wallets can send", api.MaxBulkPayments, manifest.Wallets)
+	count := int((ramp/2 + t.lasts).Seconds() * float64(t.rate))
+	if t.perPost < 1 || t.perPost > min(t.rate, api.MaxBulkPayments) || t.lasts < time.Second || t.senders < 0 || t.senders > manifest.Wallets {
+		return fmt.Errorf("a run needs a second, a post 1 to %d of its payments, and at most %d wallets can send", api.MaxBulkPayments, manifest.Wallets)
 	}
 	t.chainID, t.addresses = status.ChainID, make([]chain.Key, manifest.Wallets)
 	cores.Split(len(t.addresses), func(from, to int) { keys.TestAddresses(manifest.Family, from, t.addresses[from:to]) })
@@ -45,6 +49,15 @@ func (t *traffic) sign(manifest *testnet.Manifest, status api.Status) error {
 		}
 	})
 	return nil
+}
+
+// due returns when a post is to be sent.
+func (t *traffic) due(post int) time.Duration {
+	atFullRate := float64((post+1)*t.perPost) / float64(t.rate) * float64(time.Second)
+	if atFullRate < float64(ramp/2) {
+		return time.Duration(math.Sqrt(2 * atFullRate * float64(ramp)))
+	}
+	return ramp/2 + time.Duration(atFullRate)
 }
 
 // draw has a hundredth of the senders make a fifth of the payments.

@@ -28,8 +28,24 @@ func Lock(mu *sync.Mutex) {
 // Value reads a byte in each of a value's cache lines, unless it is nil. It needs no lock, since it uses nothing that it reads.
 func Value[T any](value *T) {
 	if value != nil {
-		read(unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value)))
+		read(bytesOf(value))
 	}
+}
+
+// New is new, but also takes the page faults of memory that is fresh from the kernel, which new leaves to the first write.
+func New[T any]() *T {
+	value := new(T)
+	zero(bytesOf(value))
+	return value
+}
+
+// zero must not be inlined, or the compiler would see that it changes nothing.
+//
+//go:noinline
+func zero(bytes []byte) { clear(bytes) }
+
+func bytesOf[T any](value *T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
 }
 
 //go:norace

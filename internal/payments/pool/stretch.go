@@ -71,7 +71,7 @@ type spares[T any] []*T
 
 func (s *spares[T]) fill(count int) {
 	for len(*s) < count {
-		*s = append(*s, new(T))
+		*s = append(*s, warm.New[T]())
 	}
 }
 
