@@ -67,18 +67,21 @@ func (p *Pool) cut(now chain.Time, number uint32, most, spare int, shares Shares
 	c, saved := &cut{Pool: p, now: now, number: number, most: most, spare: spare}, &p.cuts.saved
 	saved.refill(now, shares.Overdrafts*OverdraftsPerSecond, p.openingRate(shares))
 	p.orders.waste.spare = spare
-	c.serve(&p.overdrawn, 1, func() bool { return saved.overdrafts >= 1 })
+	c.serveOverdrawn()
 	c.serveOpeners()
-	c.serve(&p.ready, stretch, func() bool { return true })
+	for p.ready.len() > 0 && len(c.entries) < most {
+		c.takeFromEach(p.ready.take(min(stretch, most-len(c.entries))))
+		c.serveOverdrawn() // with what those have earned, which is more than a small owner may save
+	}
 	if len(c.entries) > 0 {
 		p.cuts.byNumber[number] = c.entries
 	}
 	return c.entries
 }
 
-func (c *cut) serve(l *line, atOnce int, affordable func() bool) {
-	for l.len() > 0 && len(c.entries) < c.most && affordable() {
-		c.takeFromEach(l.take(min(atOnce, c.most-len(c.entries))))
+func (c *cut) serveOverdrawn() {
+	for c.overdrawn.len() > 0 && len(c.entries) < c.most && c.cuts.saved.overdrafts >= 1 {
+		c.takeFromEach(c.overdrawn.take(1))
 	}
 }
 

@@ -109,3 +109,30 @@ func TestOrdersToNewAccountsKeepNoLaterOneFromItsOwner(t *testing.T) {
 		t.Errorf("a beat hands over %d, and must have the later order among them", len(owners.handed[0]))
 	}
 }
+
+// One payment in 50 is an overdraft, so the others earn three times the room that those need.
+func TestASmallOwnersLineOfOverdraftsMovesByWhatPaymentsEarn(t *testing.T) {
+	const waiting, perBeat, owners = 100, 150, 150
+	r, senders := newRig(t, roomy), 0
+	hand := func(now chain.Time, count, overdraftEvery int) {
+		for range count {
+			if senders++; senders%overdraftEvery == 0 {
+				r.balances[key(senders)] = 0
+			}
+			r.hand(now, pay(senders, 0))
+		}
+	}
+	hand(0, waiting, 1)
+	for now := chain.Time(250); now <= 5000; now += 250 {
+		hand(now, perBeat, 50)
+		ration := r.RationOf(Shares{Overdrafts: 1.0 / owners})
+		for _, p := range r.Cut(now, uint32(now), roomy, 0, Shares{Overdrafts: 1.0 / owners}).Payments {
+			if _, overdraws := r.balances[p.From]; !ration.Admits(!overdraws, false) {
+				t.Fatal("a batch would skip one of the run's overdrafts")
+			}
+		}
+	}
+	if left := r.Stats().Rationed; left > 0 {
+		t.Errorf("%d overdrafts still wait after 5 s", left)
+	}
+}
