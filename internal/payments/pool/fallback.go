@@ -25,7 +25,7 @@ func (its prospect) settles(now chain.Time, payment *chain.Payment) bool {
 // its nonce or order, by passing it with a stop, or by failing it ahead of its money,
 // and whether it holds any payment that is not owed.
 func (p *Pool) CompareWithOwed(batch *chain.Batch) (wrongs, others bool) {
-	if p.Owed() == 0 && !p.reserved.Load().touches(batch) && !p.reservedEarly.Load().touches(batch) {
+	if p.Owed() == 0 && !p.owed.shelved.any() && !p.reserved.Load().touches(batch) && !p.reservedEarly.Load().touches(batch) {
 		return false, batch.Len() > 0 // blocked payments can last an hour, and must cost a busy chain little
 	}
 	if p.beginsOwed(batch) {

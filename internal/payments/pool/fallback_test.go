@@ -39,14 +39,6 @@ func TestOnlyPaymentsThatCanEnterAndPayCountAsPaying(t *testing.T) {
 	}
 }
 
-func TestTheNewestOrphansAreShelved(t *testing.T) {
-	r, newest := newRig(t, roomy), orphanOf(run(2, 1, 3)...)
-	r.Pool.Reinclude(0, orphanOf(run(1, 1, 3)...), newest)
-	if gone, kept := r.Shelve(0, 5); !slices.Equal(gone, []chain.Hash{newest.ID}) || kept != 3 || r.OwedBlocked() != 3 {
-		t.Errorf("%d orphans went, and %d payments are kept", len(gone), kept)
-	}
-}
-
 func TestOnlyExactCopiesOfOwedPaymentsGoUnchecked(t *testing.T) {
 	r := newRig(t, roomy)
 	owed := run(1, 0, 4)

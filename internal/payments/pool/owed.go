@@ -30,6 +30,7 @@ type owed struct {
 	line *owedLine
 	// leading is the last batch that was found to be the first owed payments, just as they stand.
 	leading chain.BatchHeader
+	shelved shelved
 	// listed is read without a lock.
 	listed atomic.Pointer[listedOrphans]
 }
@@ -72,23 +73,10 @@ func (p *Pool) Reinclude(now chain.Time, orphans ...Orphan) (open, paying int) {
 	before := p.owed.count
 	for _, orphan := range orphans {
 		paying += p.owe(now, orphan).paying
+		delete(p.owed.shelved.orphans, orphan.ID)
 	}
 	p.listOwed(now)
 	return p.owed.count - before, paying
-}
-
-// Shelve lets the newest orphans go until at most so many payments are left. It returns those orphans, and that count.
-func (p *Pool) Shelve(now chain.Time, most int) (orphans []chain.Hash, kept int) {
-	p.owedMu.Lock()
-	defer p.owedMu.Unlock()
-	rest := p.owed.orphans
-	for kept = p.owed.count; kept > most; rest = rest[:len(rest)-1] {
-		newest := &rest[len(rest)-1]
-		orphans, kept = append(orphans, newest.ID), kept-newest.Len()
-	}
-	p.oweAfresh(now, rest)
-	p.listOwed(now)
-	return orphans, kept
 }
 
 // OwedUnpaying returns how many of the Owed may well fail or expire, and so pay no fee.
@@ -143,6 +131,7 @@ func sameID(a chain.Payment, b *chain.Payment) bool {
 func (p *Pool) pruneOwed(now chain.Time) {
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
+	p.owed.shelved.forget(now, p.owed.count > 0)
 	if p.owed.count+len(p.early) == 0 {
 		return
 	}

@@ -164,5 +164,5 @@ func (p *Pool) rivalsOwed(payment *chain.Payment) bool {
 
 func (p *Pool) rivalsReserved(payment *chain.Payment, at chain.Time) bool {
 	early, blocked := p.reservedEarly.Load(), p.reserved.Load() // in the order that a payment moves
-	return (blocked.added.Load() > 0 && blocked.rival(*payment, at)) || (early.added.Load() > 0 && early.rival(*payment, at))
+	return (blocked.added.Load() > 0 && blocked.rival(*payment, at)) || (early.added.Load() > 0 && early.rival(*payment, at)) || p.owed.shelved.rival(payment, at)
 }

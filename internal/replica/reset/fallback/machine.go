@@ -247,6 +247,6 @@ func (m *Machine) Demands() Demands {
 	in, only := &m.in, m.holdsBack()
 	return Demands{
 		Active: only || in.Owed > 0, Only: only, Hurry: m.hurries(in),
-		Guards: only || in.unsettled() > 0 || m.reading == reserving,
+		Guards: only || in.unsettled() > 0 || m.Keeper.anyBlocked() || m.reading == reserving,
 	}
 }
