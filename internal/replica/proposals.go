@@ -42,11 +42,11 @@ func (r *Replica) proposalAt(round chain.Round) *proposals.Proposal {
 	return r.proposals.At(chain.Position{Fork: r.fork, Height: r.height.number, Round: round, Step: chain.Propose})
 }
 
-func (r *Replica) onProposal(p *peer, m *wire.Message) {
+func (r *Replica) onProposal(p *peer, m wire.Round) {
 	kept, err := r.proposals.Hear(p.Key, m.Proposal)
 	var toAll *wire.Message
 	if kept != nil && m.Shard != nil {
-		toAll, err = r.spread.Receiver.OnShard(p.Key, kept.Vote.Position, m)
+		toAll, err = r.spread.Receiver.OnShard(p.Key, kept.Vote.Position, m.Share)
 	}
 	r.net.Shun(p, &r.forgedBulk, err)
 	r.sendToAll(toAll)

@@ -15,9 +15,9 @@ func (r *Replica) Receive(from chain.Key, m *wire.Message) {
 		return
 	}
 	r.hearNews(p, m)
-	for subject := range m.Subjects() {
+	for _, subject := range m.Subjects() {
 		if r.heeds(p, subject) {
-			r.onSubject(p, subject, m)
+			r.onSubject(p, subject)
 		}
 	}
 	r.table.Deliver(p.Peer, m)
@@ -44,76 +44,76 @@ func (r *Replica) hearNews(p *peer, m *wire.Message) {
 
 // heeds reports whether to look at a subject at all.
 func (r *Replica) heeds(p *peer, subject wire.Subject) bool {
-	switch subject {
-	case wire.AboutEnvelope, wire.AboutBulletins, wire.AboutPing:
+	switch subject.(type) {
+	case *wire.Envelope, wire.Collection, wire.Echo:
 		return true
-	case wire.AboutPart, wire.AboutBundle, wire.AboutRun, wire.AboutChecked, wire.AboutHanded,
-		wire.AboutPayments, wire.AboutPulled, wire.AboutLacks, wire.AboutWantRuns, wire.AboutWithdrawn:
+	case wire.PartShare, wire.BundleShare, wire.Run, wire.Checked, wire.Handed,
+		wire.Offered, wire.Pulled, wire.Lacks, wire.WantRuns, wire.Withdrawn:
 		return r.chainIsOpen() && r.inMesh() && !r.forgedBulk.Has(r.now, p.Key)
 	}
 	return r.chainIsOpen()
 }
 
-func (r *Replica) onSubject(p *peer, subject wire.Subject, m *wire.Message) {
+func (r *Replica) onSubject(p *peer, subject wire.Subject) {
 	passOn := func(toAll *wire.Message, job spread.Job, err error) {
 		r.net.Shun(p, &r.forgedBulk, err)
 		r.sendToAll(toAll)
 		r.runBeside(job)
 	}
-	switch subject {
-	case wire.AboutEnvelope:
-		r.net.OnEnvelope(p, m.Envelope)
-	case wire.AboutBulletins:
+	switch m := subject.(type) {
+	case *wire.Envelope:
+		r.net.OnEnvelope(p, m)
+	case wire.Collection:
 		r.net.OnBulletins(p, m)
-	case wire.AboutPing:
+	case wire.Echo:
 		r.onPing(p, m)
-	case wire.AboutTree:
+	case wire.Tree:
 		r.net.Complain(p, r.tree.Receive(p.Peer, m))
-	case wire.AboutReport:
-		r.onReport(p, *m.Report)
-	case wire.AboutCommits:
-		r.catchUp.OnCommits(p.Peer, m.Commits, r.tree.IsUpstream(p.Key))
-	case wire.AboutRound:
+	case *wire.Report:
+		r.onReport(p, *m)
+	case wire.Commits:
+		r.catchUp.OnCommits(p.Peer, m, r.tree.IsUpstream(p.Key))
+	case wire.Round:
 		r.onRound(p, m)
-	case wire.AboutPart:
+	case wire.PartShare:
 		passOn(r.spread.Receiver.OnPart(p.Key, m))
-	case wire.AboutBundle:
+	case wire.BundleShare:
 		passOn(r.spread.Runs.OnBundle(p.Key, m))
-	case wire.AboutRun:
+	case wire.Run:
 		r.spread.Runs.OnRun(p.Key, m)
-	case wire.AboutWithdrawn:
-		r.spread.Runs.OnWithdrawn(p.Key, m.Withdrawn)
-	case wire.AboutChecked:
-		r.spread.Runs.OnChecked(p.Key, m.Checked)
-	case wire.AboutHanded:
-		r.net.Complain(p, r.spread.Owner.OnHanded(p.Key, m.Handed, m.Notice))
-	case wire.AboutPayments:
-		r.net.Complain(p, r.spread.Tray.OnOffer(p.Key, m.Payments))
-	case wire.AboutPulled:
-		r.counters.RunsPulled += uint64(r.spread.Runs.OnPulled(p.Key, m.Pulled))
-	case wire.AboutLacks:
-		r.spread.Runs.OnLacks(p.Key, m.Lacks)
-	case wire.AboutWantRuns:
-		r.spread.Runs.Serve(p.Key, m.WantRuns, func(answer *wire.Message) bool { return r.server.Offer(p.Peer, answer) })
-	case wire.AboutBatch:
-		r.onBatch(p, m.Batch, nil)
-	case wire.AboutHeaders:
-		r.onHeaders(m.Headers)
-	case wire.AboutBatchHeaders:
-		r.onBatchHeaders(p, m.BatchHeaders)
-	case wire.AboutPiece:
-		r.onPiece(p, m.Piece)
-	case wire.AboutSurvey:
-		r.onSurvey(p, m.Survey)
-	case wire.AboutOutline: // only errands ask for it
-	case wire.AboutRefused:
-		r.table.Refused(p.Peer, *m.Refused)
-	case wire.AboutWant:
-		r.serve(p, *m.Want)
+	case wire.Withdrawn:
+		r.spread.Runs.OnWithdrawn(p.Key, m)
+	case wire.Checked:
+		r.spread.Runs.OnChecked(p.Key, m)
+	case wire.Handed:
+		r.net.Complain(p, r.spread.Owner.OnHanded(p.Key, m.Payments, m.Notice))
+	case wire.Offered:
+		r.net.Complain(p, r.spread.Tray.OnOffer(p.Key, m))
+	case wire.Pulled:
+		r.counters.RunsPulled += uint64(r.spread.Runs.OnPulled(p.Key, m))
+	case wire.Lacks:
+		r.spread.Runs.OnLacks(p.Key, m)
+	case wire.WantRuns:
+		r.spread.Runs.Serve(p.Key, m, func(answer *wire.Message) bool { return r.server.Offer(p.Peer, answer) })
+	case wire.Batch:
+		r.onBatch(p, m.Whole, nil)
+	case wire.Headers:
+		r.onHeaders(m)
+	case wire.BatchHeaders:
+		r.onBatchHeaders(p, m)
+	case wire.Piece:
+		r.onPiece(p, m.SnapshotPiece)
+	case *wire.Survey:
+		r.onSurvey(p, m)
+	case *wire.Outline: // only errands ask for it
+	case *wire.Refused:
+		r.table.Refused(p.Peer, wire.Want(*m))
+	case *wire.Want:
+		r.serve(p, *m)
 	}
 }
 
-func (r *Replica) onRound(p *peer, m *wire.Message) {
+func (r *Replica) onRound(p *peer, m wire.Round) {
 	if m.Valid != nil {
 		r.height.evidence.OnValid(p.Peer, m.Valid)
 	}

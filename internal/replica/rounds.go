@@ -45,7 +45,7 @@ func (r *Replica) ping() {
 	}
 }
 
-func (r *Replica) onPing(p *peer, m *wire.Message) {
+func (r *Replica) onPing(p *peer, m wire.Echo) {
 	if !r.height.set.Has(p.Key) {
 		return
 	}

@@ -13,7 +13,7 @@ import (
 	"harbor.example/kestrel/internal/peer/shard"
 )
 
-// A Message has a Subject, news that rides along, or both.
+// A Message is the encoded form of a Subject, of news that rides along, or of both.
 type Message struct {
 	Status   *Status      `json:"status,omitempty"`
 	Votes    []chain.Vote `json:"votes,omitempty"`

@@ -1,83 +1,173 @@
 package wire
 
-import "iter"
-
-// A Subject is what a message is about, apart from the news that may ride along with
-// any: Status, Votes, Unheard, and the anchor's Summary, Entries, AnchorNotice and Handovers.
-type Subject uint8
-
-// Each subject is named for its field.
-const (
-	AboutEnvelope Subject = iota
-	AboutBulletins
-	AboutPing // or Pong
-	AboutTree // its Plea, Place, Assurance, Pushed or Posts
-	AboutReport
-	AboutCommits
-	AboutRound // its Valid or its Proposal, with a Shard or the whole Batch of that
-	AboutPart
-	AboutBundle
-	AboutRun
-	AboutWithdrawn
-	AboutChecked
-	AboutHanded
-	AboutPayments
-	AboutPulled
-	AboutLacks
-	AboutWantRuns
-	AboutBatch
-	AboutHeaders
-	AboutBatchHeaders
-	AboutPiece
-	AboutSurvey
-	AboutOutline
-	AboutRefused
-	AboutWant
-	subjects
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/peer/shard"
 )
 
-// Subjects yields what a message is about. An honest node's has one subject at most.
-// Several count as so many messages, which their sender could have put in any order.
-func (m *Message) Subjects() iter.Seq[Subject] {
-	return func(yield func(Subject) bool) {
-		for subject, has := range [subjects]bool{
-			AboutEnvelope:     m.Envelope != nil,
-			AboutBulletins:    len(m.Bulletins) > 0,
-			AboutPing:         m.Ping != 0 || m.Pong != 0,
-			AboutTree:         m.Plea != nil || m.Place != nil || m.Assurance != nil || m.Pushed != nil || len(m.Posts) > 0,
-			AboutReport:       m.Report != nil,
-			AboutCommits:      len(m.Commits) > 0,
-			AboutRound:        m.Valid != nil || m.Proposal != nil,
-			AboutPart:         m.Part != nil,
-			AboutBundle:       m.Bundle != nil,
-			AboutRun:          len(m.Run) > 0,
-			AboutWithdrawn:    len(m.Withdrawn) > 0,
-			AboutChecked:      len(m.Checked) > 0,
-			AboutHanded:       len(m.Handed) > 0,
-			AboutPayments:     len(m.Payments) > 0,
-			AboutPulled:       len(m.Pulled) > 0,
-			AboutLacks:        len(m.Lacks) > 0,
-			AboutWantRuns:     len(m.WantRuns) > 0,
-			AboutBatch:        m.Batch != nil && m.Proposal == nil,
-			AboutHeaders:      len(m.Headers) > 0,
-			AboutBatchHeaders: len(m.BatchHeaders) > 0,
-			AboutPiece:        m.Piece != nil,
-			AboutSurvey:       m.Survey != nil,
-			AboutOutline:      m.Outline != nil,
-			AboutRefused:      m.Refused != nil,
-			AboutWant:         m.Want != nil,
-		} {
-			if has && !yield(Subject(subject)) {
-				return
-			}
-		}
+// A Subject is what a message is about, apart from the news that may ride along with any: Status, Votes, Unheard,
+// and the anchor's Summary, Entries, AnchorNotice and Handovers. Each has its own type, so that a handler sees
+// only its own fields. Message says what those mean.
+type Subject interface{ subject() }
+
+// The subjects, besides *Envelope, *Report, *Survey, *Outline and *Want.
+type (
+	// A Collection is bulletins to pass on, or to collect.
+	Collection struct {
+		Bulletins []Bulletin
+		Audiences uint16
 	}
+	// An Echo measures a round trip.
+	Echo struct{ Ping, Pong chain.Time }
+	// Tree is for the tree of followers.
+	Tree struct {
+		Plea      *Plea
+		Place     *Place
+		Assurance *Assurance
+		Pushed    *chain.Batch
+		Posts     []byte
+	}
+	// Commits are certificates of blocks in a row.
+	Commits []chain.Certificate
+	// A Round is a prevote quorum or a proposal, with a shard or all of the proposal's batch.
+	Round struct {
+		Valid    *chain.Certificate
+		Proposal *Proposal
+		Batch    *chain.Batch
+		Share
+	}
+	// A PartShare is a shard of a proposer's part.
+	PartShare struct {
+		Part *Part
+		Share
+	}
+	// A BundleShare is a shard of an owner's runs.
+	BundleShare struct {
+		Bundle *Bundle
+		Share
+	}
+	// A Run is one that its owner sends straight to all.
+	Run struct {
+		Body  []byte
+		After *RunName
+		CutAt chain.Height
+	}
+	// Checked names the runs that the sender has checked.
+	Checked []byte
+	// Handed are payments for their senders' owner.
+	Handed struct {
+		Payments []byte
+		Notice   bool
+	}
+	// Offered are payments for a coming proposer.
+	Offered []byte
+	// Pulled are runs that were asked for.
+	Pulled [][]byte
+	// Lacks are runs that did not come from their origins.
+	Lacks []RunName
+	// Withdrawn are runs that hold cancelled payments.
+	Withdrawn []RunName
+	// WantRuns asks for runs.
+	WantRuns []RunName
+	// A Batch was asked for, by the chain or the fallback.
+	Batch struct{ Whole *chain.Batch }
+	// Headers are blocks', newest first.
+	Headers []chain.Header
+	// BatchHeaders are newest first too.
+	BatchHeaders []chain.BatchHeader
+	// A Piece is of a snapshot, or of a loan.
+	Piece struct{ *store.SnapshotPiece }
+	// Refused is a Want that will get no answer.
+	Refused Want
+)
+
+// A Share is a shard, and whether to pass it to all.
+type Share struct {
+	Shard *shard.Shard
+	Relay bool
 }
+
+func (*Envelope) subject()    {}
+func (Collection) subject()   {}
+func (Echo) subject()         {}
+func (Tree) subject()         {}
+func (*Report) subject()      {}
+func (Commits) subject()      {}
+func (Round) subject()        {}
+func (PartShare) subject()    {}
+func (BundleShare) subject()  {}
+func (Run) subject()          {}
+func (Checked) subject()      {}
+func (Handed) subject()       {}
+func (Offered) subject()      {}
+func (Pulled) subject()       {}
+func (Lacks) subject()        {}
+func (Withdrawn) subject()    {}
+func (WantRuns) subject()     {}
+func (Batch) subject()        {}
+func (Headers) subject()      {}
+func (BatchHeaders) subject() {}
+func (Piece) subject()        {}
+func (*Survey) subject()      {}
+func (*Outline) subject()     {}
+func (*Refused) subject()     {}
+func (*Want) subject()        {}
+
+// Subjects returns what a message is about. An honest node's has one subject at most.
+// Several count as so many messages, which their sender could have put in any order.
+func (m *Message) Subjects() (all []Subject) {
+	all = addIf(all, m.Envelope != nil, m.Envelope)
+	all = addIf(all, len(m.Bulletins) > 0, m.AsCollection())
+	all = addIf(all, m.Ping != 0 || m.Pong != 0, Echo{m.Ping, m.Pong})
+	all = addIf(all, m.Plea != nil || m.Place != nil || m.Assurance != nil || m.Pushed != nil || len(m.Posts) > 0,
+		Tree{m.Plea, m.Place, m.Assurance, m.Pushed, m.Posts})
+	all = addIf(all, m.Report != nil, m.Report)
+	all = addIf(all, len(m.Commits) > 0, Commits(m.Commits))
+	all = addIf(all, m.Valid != nil || m.Proposal != nil, Round{m.Valid, m.Proposal, m.Batch, m.AsShare()})
+	all = addIf(all, m.Part != nil, m.AsPart())
+	all = addIf(all, m.Bundle != nil, m.AsBundle())
+	all = addIf(all, len(m.Run) > 0, m.AsRun())
+	all = addIf(all, len(m.Withdrawn) > 0, Withdrawn(m.Withdrawn))
+	all = addIf(all, len(m.Checked) > 0, Checked(m.Checked))
+	all = addIf(all, len(m.Handed) > 0, Handed{m.Handed, m.Notice})
+	all = addIf(all, len(m.Payments) > 0, Offered(m.Payments))
+	all = addIf(all, len(m.Pulled) > 0, Pulled(m.Pulled))
+	all = addIf(all, len(m.Lacks) > 0, Lacks(m.Lacks))
+	all = addIf(all, len(m.WantRuns) > 0, WantRuns(m.WantRuns))
+	all = addIf(all, m.Batch != nil && m.Proposal == nil, Batch{m.Batch})
+	all = addIf(all, len(m.Headers) > 0, Headers(m.Headers))
+	all = addIf(all, len(m.BatchHeaders) > 0, BatchHeaders(m.BatchHeaders))
+	all = addIf(all, m.Piece != nil, Piece{m.Piece})
+	all = addIf(all, m.Survey != nil, m.Survey)
+	all = addIf(all, m.Outline != nil, m.Outline)
+	all = addIf(all, m.Refused != nil, (*Refused)(m.Refused))
+	return addIf(all, m.Want != nil, m.Want)
+}
+
+func addIf[S Subject](all []Subject, has bool, subject S) []Subject {
+	if has {
+		return append(all, subject)
+	}
+	return all
+}
+
+// AsCollection returns the fields of that subject.
+func (m *Message) AsCollection() Collection { return Collection{m.Bulletins, m.Audiences} }
+
+// AsShare returns the message's shard.
+func (m *Message) AsShare() Share { return Share{m.Shard, m.Relay} }
+
+// AsPart returns the fields of that subject.
+func (m *Message) AsPart() PartShare { return PartShare{m.Part, m.AsShare()} }
+
+// AsBundle returns the fields of that subject.
+func (m *Message) AsBundle() BundleShare { return BundleShare{m.Bundle, m.AsShare()} }
+
+// AsRun returns the fields of that subject.
+func (m *Message) AsRun() Run { return Run{m.Run, m.After, m.CutAt} }
 
 // Answers reports that a reply holds more than a status.
 func (m *Message) Answers() bool {
-	for range m.Subjects() {
-		return true
-	}
-	return m.Summary != nil || len(m.Entries) > 0
+	return len(m.Subjects()) > 0 || m.Summary != nil || len(m.Entries) > 0
 }

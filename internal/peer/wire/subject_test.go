@@ -1,16 +1,20 @@
 package wire
 
 import (
+	"bytes"
+	"os"
 	"reflect"
 	"slices"
 	"testing"
+
+	"harbor.example/kestrel/internal/base/must"
 )
 
 // A field that is added to Message with no subject would never reach a handler.
 func TestEachFieldIsOneSubjectOrRidesAlong(t *testing.T) {
 	news := []string{"Status", "Votes", "Unheard", "Summary", "Entries", "AnchorNotice", "Handovers"}
 	details := []string{"Shard", "Relay", "Notice", "After", "CutAt", "Audiences"}
-	seen := map[Subject]bool{}
+	seen := map[reflect.Type]bool{}
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[Message]()) {
 		if slices.Contains(news, field.Name) || slices.Contains(details, field.Name) {
 			continue
@@ -25,13 +29,13 @@ func TestEachFieldIsOneSubjectOrRidesAlong(t *testing.T) {
 		case reflect.Int64:
 			value.SetInt(1)
 		}
-		about := slices.Collect(m.Subjects())
+		about := m.Subjects()
 		if len(about) != 1 {
 			t.Fatalf("a message with only %s has subjects %v", field.Name, about)
 		}
-		seen[about[0]] = true
+		seen[reflect.TypeOf(about[0])] = true
 	}
-	if len(seen) != int(subjects) {
+	if subjects := bytes.Count(must.Get(os.ReadFile("subject.go")), []byte(") subject()")); len(seen) != subjects {
 		t.Errorf("fields make %d of the %d subjects", len(seen), subjects)
 	}
 }

@@ -241,7 +241,7 @@ func (t *Tree) Step() {
 }
 
 // Receive takes a message about the tree, and returns what is wrong with it.
-func (t *Tree) Receive(p *peers.Peer, m *wire.Message) error {
+func (t *Tree) Receive(p *peers.Peer, m wire.Tree) error {
 	switch {
 	case t.role == "":
 	case m.Assurance != nil:

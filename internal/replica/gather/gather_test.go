@@ -42,7 +42,7 @@ func (h *hall) deliver(from chain.Key, sends []Send) {
 	for _, send := range sends {
 		for _, to := range send.To {
 			if h.messages++; !h.down[to] {
-				h.nodes[to].Receive(h.now, from, send.Message)
+				h.nodes[to].Receive(h.now, from, send.Message.AsCollection())
 			}
 		}
 	}
@@ -116,12 +116,12 @@ func TestForgeryIsBlamedOnItsLinkAndHidesNothing(t *testing.T) {
 	forged := genuine
 	forged.Content = []byte{0xa0}
 	g := h.nodes[h.key(3)]
-	g.Receive(h.now, h.key(1), &wire.Message{Bulletins: []wire.Bulletin{forged}})
-	g.Receive(h.now, h.key(2), &wire.Message{Bulletins: []wire.Bulletin{genuine}})
+	g.Receive(h.now, h.key(1), wire.Collection{Bulletins: []wire.Bulletin{forged}})
+	g.Receive(h.now, h.key(2), wire.Collection{Bulletins: []wire.Bulletin{genuine}})
 	if h.check(); len(h.opened[h.key(3)]) != 1 || !slices.Equal(h.forgers, []chain.Key{h.key(1)}) {
 		t.Fatalf("opened %v, and blamed %v", h.opened, h.forgers)
 	}
-	if g.Receive(h.now, h.key(1), &wire.Message{Bulletins: []wire.Bulletin{h.post(0, 2)[0].Message.Bulletins[0]}}); g.NextCheck() != nil {
+	if g.Receive(h.now, h.key(1), wire.Collection{Bulletins: []wire.Bulletin{h.post(0, 2)[0].Message.Bulletins[0]}}); g.NextCheck() != nil {
 		t.Fatal("the forger's link is still heard")
 	}
 	if g.Want(nil); g.barred.Len() > 0 {
@@ -132,7 +132,7 @@ func TestForgeryIsBlamedOnItsLinkAndHidesNothing(t *testing.T) {
 func TestHeldBackBulletinDoesNotReplaceANewerStatus(t *testing.T) {
 	h := newHall(4)
 	older, newer := h.post(0, 1)[0].Message.Bulletins[0], h.post(0, 2)[0].Message.Bulletins[0]
-	h.nodes[h.key(3)].Receive(h.now, h.key(1), &wire.Message{Bulletins: []wire.Bulletin{newer, older, newer}})
+	h.nodes[h.key(3)].Receive(h.now, h.key(1), wire.Collection{Bulletins: []wire.Bulletin{newer, older, newer}})
 	h.check()
 	if got := h.opened[h.key(3)]; len(got) != 2 || got[0].Message.Status.Height != 2 || got[1].Message.Status != nil {
 		t.Fatalf("opened %v", got)
@@ -145,8 +145,8 @@ func TestCollectorMultipliesOnlySoMuchOfOneSendersAndNothingOfAnothers(t *testin
 	const flood = 200
 	for range flood {
 		m := &wire.Message{Bulletins: h.post(0, 1)[0].Message.Bulletins, Audiences: 0xffff}
-		collector.Receive(h.now, h.key(2), m)
-		collector.Receive(h.now, h.key(0), m)
+		collector.Receive(h.now, h.key(2), m.AsCollection())
+		collector.Receive(h.now, h.key(0), m.AsCollection())
 	}
 	h.check()
 	if passed := len(collector.Bundles()[0].Message.Bulletins); passed == 0 || passed > flood/2 {

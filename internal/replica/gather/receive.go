@@ -52,7 +52,7 @@ type arrival struct {
 }
 
 // Receive takes a peer's bulletins: a bundle, or the peer's own to be collected.
-func (g *Gatherer) Receive(now chain.Time, link chain.Key, m *wire.Message) {
+func (g *Gatherer) Receive(now chain.Time, link chain.Key, m wire.Collection) {
 	if peer := g.senders[wire.TagOf(link)]; peer == nil || peer.key != link || g.barred.Has(now, link) {
 		return
 	}

@@ -18,7 +18,7 @@ const (
 )
 
 // OnBulletins takes a collector's bundle, or a bulletin to collect.
-func (n *Network) OnBulletins(p *Peer, m *wire.Message) { n.gatherer.Receive(n.now(), p.Key, m) }
+func (n *Network) OnBulletins(p *Peer, m wire.Collection) { n.gatherer.Receive(n.now(), p.Key, m) }
 
 // InLargeSet reports that there are enough peers for collectors to pay.
 func (n *Network) InLargeSet() bool {

@@ -24,7 +24,7 @@ type assembly struct {
 
 // collect takes a message's shard. It returns the message to pass to all if the source asks for
 // that, and reports whether this shard completed the assembly.
-func (c *Config) collect(from chain.Key, a *assembly, m *wire.Message) (toAll *wire.Message, complete bool, err error) {
+func (c *Config) collect(from chain.Key, a *assembly, m wire.Share) (toAll *wire.Message, complete bool, err error) {
 	relay := m.Relay && from == a.source && a.relayed < c.relayQuota(a) && c.cutFinely(a.layout)
 	if a.done && !relay {
 		return nil, false, nil

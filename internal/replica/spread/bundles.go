@@ -28,7 +28,7 @@ type bundle struct {
 }
 
 // OnBundle takes a shard of a bundle. It may return a message to pass to all, and a job that opens the bundle.
-func (r *Runs) OnBundle(from chain.Key, m *wire.Message) (toAll *wire.Message, job Job, err error) {
+func (r *Runs) OnBundle(from chain.Key, m wire.BundleShare) (toAll *wire.Message, job Job, err error) {
 	announced := m.Bundle
 	name := *announced
 	name.Signature = chain.Signature{}
@@ -45,7 +45,7 @@ func (r *Runs) OnBundle(from chain.Key, m *wire.Message) (toAll *wire.Message, j
 		r.bundles[name] = b
 		r.charge(b, cost)
 	}
-	toAll, complete, err := r.collect(from, &b.assembly, m)
+	toAll, complete, err := r.collect(from, &b.assembly, m.Share)
 	if complete {
 		job = r.openBundle(b)
 	}

@@ -28,7 +28,7 @@ func TestOnlyALateRunInALargeCancelWaitsAndCanBeWithdrawn(t *testing.T) {
 		if c.cancelling {
 			r.Owner.OnCancelling(peerstest.Key(5))
 		}
-		r.Runs.OnRun(peerstest.Key(owner), &wire.Message{Run: body, CutAt: r.Present().Height - c.blocksSince})
+		r.Runs.OnRun(peerstest.Key(owner), wire.Run{Body: body, CutAt: r.Present().Height - c.blocksSince})
 		r.checkRuns()
 		isHeld := !r.Runs.mayPropose(r.Runs.live[0])
 		r.Runs.OnWithdrawn(peerstest.Key(c.withdrawnBy), []wire.RunName{pack.Name(body)})

@@ -15,7 +15,7 @@ import (
 func (r *rig) takeBundle(t *testing.T, shards []Send) {
 	t.Helper()
 	for _, s := range shards[len(shards)/2:] {
-		if _, open, err := r.Runs.OnBundle(s.To, s.Message); err != nil {
+		if _, open, err := r.Runs.OnBundle(s.To, s.Message.AsBundle()); err != nil {
 			t.Fatal(err)
 		} else if open != nil {
 			open()()
@@ -164,7 +164,7 @@ func TestAStreamTakesOnlySoManyTinyParts(t *testing.T) {
 	for i := range uint32(2 * maxParts) {
 		layout, shards := shard.Split([]byte{byte(i)}, 1)
 		part := &wire.Part{Streamer: proposer, Height: 1, Index: i, Shards: layout}
-		if _, open, _ := r.Receiver.OnPart(proposer, &wire.Message{Part: part, Shard: &shards[0]}); open != nil {
+		if _, open, _ := r.Receiver.OnPart(proposer, wire.PartShare{Part: part, Share: wire.Share{Shard: &shards[0]}}); open != nil {
 			taken++
 		}
 	}

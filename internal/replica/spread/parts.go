@@ -63,7 +63,7 @@ type namedRun struct {
 }
 
 // OnPart takes a shard of a part. It may return a message to pass to all, and a job that opens the part.
-func (r *Receiver) OnPart(from chain.Key, m *wire.Message) (toAll *wire.Message, job Job, err error) {
+func (r *Receiver) OnPart(from chain.Key, m wire.PartShare) (toAll *wire.Message, job Job, err error) {
 	announced := m.Part
 	s := r.streamAt(announced.Position())
 	if announced.Index >= maxParts || announced.Streamer == r.Self || (s != nil && s.streamer != announced.Streamer) {
@@ -82,7 +82,7 @@ func (r *Receiver) OnPart(from chain.Key, m *wire.Message) (toAll *wire.Message,
 	if p.layout != announced.Shards {
 		return nil, nil, nil
 	}
-	toAll, complete, err := r.collect(from, &p.assembly, m)
+	toAll, complete, err := r.collect(from, &p.assembly, m.Share)
 	s.heard = max(s.heard, p.heard)
 	if complete {
 		job = r.openPart(s, p)

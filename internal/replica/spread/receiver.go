@@ -77,7 +77,7 @@ func (r *Receiver) deliveryAt(at chain.Position) *delivery {
 func (r *Receiver) stageOf(d *delivery) chainstate.Stage { return r.Chain.Batch(d.tip().ID).Stage }
 
 // OnShard takes a shard of the proposal at a position. It may return a message to pass to all.
-func (r *Receiver) OnShard(from chain.Key, at chain.Position, m *wire.Message) (toAll *wire.Message, err error) {
+func (r *Receiver) OnShard(from chain.Key, at chain.Position, m wire.Share) (toAll *wire.Message, err error) {
 	if d := r.deliveryAt(at); d != nil {
 		d.done = d.done || r.stageOf(d) >= chainstate.Checked
 		toAll, _, err = r.collect(from, &d.assembly, m)

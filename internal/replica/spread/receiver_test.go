@@ -40,7 +40,7 @@ func (r *rig) propose(t *testing.T, built *chain.Batch, plan Plan) (*wire.Propos
 func (r *rig) deliver(t *testing.T, shards ...Send) {
 	t.Helper()
 	for _, s := range shards {
-		if _, err := r.Receiver.OnShard(peerstest.Key(2), r.Present(), s.Message); err != nil {
+		if _, err := r.Receiver.OnShard(peerstest.Key(2), r.Present(), s.Message.AsShare()); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -115,7 +115,7 @@ func TestRelayPassesOnWhatItsStakeIsDealtAndLittleMore(t *testing.T) {
 		_, shards := r.propose(t, built, r.planner().Batch(built))
 		relayed := 0
 		for _, s := range shards {
-			if toAll, _ := r.Receiver.OnShard(proposer, r.Present(), s.Message); toAll != nil {
+			if toAll, _ := r.Receiver.OnShard(proposer, r.Present(), s.Message.AsShare()); toAll != nil {
 				relayed++
 			}
 		}
@@ -131,7 +131,7 @@ func TestPartsAreBoundedAndDroppedWithTheirHeight(t *testing.T) {
 		for _, streamer := range []chain.Key{peerstest.Key(5), proposer} {
 			layout, shards := shard.Split(bytes.Repeat([]byte{byte(i)}, picksBytes/16), 1)
 			part := &wire.Part{Streamer: streamer, Height: 1, Index: i, Shards: layout}
-			if _, _, err := r.Receiver.OnPart(streamer, &wire.Message{Part: part, Shard: &shards[0]}); err != nil {
+			if _, _, err := r.Receiver.OnPart(streamer, wire.PartShare{Part: part, Share: wire.Share{Shard: &shards[0]}}); err != nil {
 				t.Fatal(err)
 			}
 		}

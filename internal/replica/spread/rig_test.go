@@ -167,7 +167,7 @@ func forgery(sender int) chain.Payment {
 // show has an owner send runs.
 func (r *rig) show(owner int, bodies ...[]byte) {
 	for _, body := range bodies {
-		r.Runs.OnRun(peerstest.Key(owner), &wire.Message{Run: body})
+		r.Runs.OnRun(peerstest.Key(owner), wire.Run{Body: body})
 	}
 }
 
@@ -198,7 +198,7 @@ func (r *rig) lastPart() *wire.Message {
 
 func (r *rig) takePart(t *testing.T, m *wire.Message) {
 	t.Helper()
-	_, job, err := r.Receiver.OnPart(proposer, m)
+	_, job, err := r.Receiver.OnPart(proposer, m.AsPart())
 	if err != nil || job == nil {
 		t.Fatalf("the part was not taken: %v", err)
 	}

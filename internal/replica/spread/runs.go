@@ -82,13 +82,13 @@ func newRuns(cfg Config, owners *draw, forgers *forgers) *Runs {
 }
 
 // OnRun takes a run straight from its owner. One that has no credit is nobody's fault, since a proposer may still name it.
-func (r *Runs) OnRun(origin chain.Key, m *wire.Message) {
+func (r *Runs) OnRun(origin chain.Key, m wire.Run) {
 	var after wire.RunName
 	if m.After != nil {
 		after = *m.After
 	}
-	if len(m.Run) <= maxRunBytes && r.Turns.Set().Has(origin) {
-		r.take(origin, pack.Name(m.Run), after, m.CutAt, m.Run)
+	if len(m.Body) <= maxRunBytes && r.Turns.Set().Has(origin) {
+		r.take(origin, pack.Name(m.Body), after, m.CutAt, m.Body)
 	}
 }
 

@@ -15,7 +15,7 @@ func TestVoterDraftsWhatTheProposerDoesAndChecksEachSignatureOnce(t *testing.T) 
 	voter, leader := newEqualRig(), newRigOf(proposer, maxBatch, equalStakes...)
 	first, later, withheld := runOf(0, 10, 0), runOf(0, 10, 1), runOf(10, 5, 0)
 	for _, r := range []*rig{voter, leader} {
-		r.Runs.OnRun(peerstest.Key(2), &wire.Message{Run: later, After: new(pack.Name(first))}) // it overtook the relays
+		r.Runs.OnRun(peerstest.Key(2), wire.Run{Body: later, After: new(pack.Name(first))}) // it overtook the relays
 		r.show(2, first)
 	}
 	leader.show(9, withheld)
@@ -193,9 +193,9 @@ func TestARunThatIsCutAgainDoesNotWaitForItsOwnFollower(t *testing.T) {
 	leader := newRigOf(proposer, maxBatch, equalStakes...)
 	first, later := runOf(0, 10, 0), runOf(0, 10, 1)
 	leader.show(2, first)
-	leader.Runs.OnRun(peerstest.Key(2), &wire.Message{Run: later, After: new(pack.Name(first))})
+	leader.Runs.OnRun(peerstest.Key(2), wire.Run{Body: later, After: new(pack.Name(first))})
 	leader.Runs.endWhere(func(held *run) bool { return held.name == pack.Name(first) })
-	leader.Runs.OnRun(peerstest.Key(2), &wire.Message{Run: first, After: new(pack.Name(later))})
+	leader.Runs.OnRun(peerstest.Key(2), wire.Run{Body: first, After: new(pack.Name(later))})
 	leader.show(2, first)
 	leader.lastPart()
 	if got := len(leader.execute(leader.follow(nil))); got != 20 {

@@ -30,7 +30,7 @@ func TestOneStuckRunDoesNotStopFailover(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRigOf(self, batch, append(slices.Clone(equalStakes), 1)...)
 			if body := runOf(900_000, 1, 0); name == "attack" {
-				r.Runs.OnRun(peerstest.Key(20), &wire.Message{Run: body, After: new(pack.Name(body))})
+				r.Runs.OnRun(peerstest.Key(20), wire.Run{Body: body, After: new(pack.Name(body))})
 			}
 			r.submit(t, pay(800_000, 0))
 			began := r.Clock.Now()
@@ -86,7 +86,7 @@ func TestAFalseAfterHidesNoHonestRun(t *testing.T) {
 			if name == "attack" {
 				m.After = new(pack.Name(body))
 			}
-			r.Runs.OnRun(peerstest.Key(20), m)
+			r.Runs.OnRun(peerstest.Key(20), m.AsRun())
 			r.show(2, body)
 			if got := r.commit() + r.commit() + r.commit(); got != 1000 {
 				t.Errorf("three honest batches took %d of the 1,000", got)
