@@ -6,15 +6,18 @@
 
 **Cause.** Every payment that was read and not settled bought 50 µs of the hold, and stayed in the pool until it expired. By reading, overdrafts and payments about to expire bought time as cheaply, and full batches of overdrafts left no room for others even with no hold.
 
-**Fix.** Only a payment that is ready, that its sender's own balance covers and that has 10 s left buys time freely. Any other takes the capped credit, as a settled one does. Once the hold is over, a node rests for 2 s between large readings of those. It keeps 524,288 blocked payments, shelves the newest orphans beyond that, and reads them again later. It keeps 16 bytes of each shelved payment, up to 7 million, which is enough to tell a rival.
+**Fix.** Only a payment that is ready, that its sender's own balance covers and that has 10 s left buys time freely. Any other takes the capped credit, as a settled one does. Once the hold is over, a node rests for 2 s between large readings of those. It keeps 524,288 blocked payments, shelves the newest orphans beyond that, and reads them again later. It keeps 16 bytes of each shelved payment, which is enough to tell a rival.
 
 | Weighed for memory | Why not |
 |---|---|
 | Stop reading at the limit | Ready payments in later orphans would wait until they expired. |
 | Keep nothing of a shelved payment | It was built first. An honest rollback of 2.6 million with a lost orphan could then pass the limit, and a sender's rival won in the simulator. |
 | Keep each sender's lowest shelved nonce | If the holder left, the sender could not post the very same payments again until they expired. |
+| A filter of fixed size | A hostile old set could fill it, and every payment would then look like a rival. |
 | Shelve senders with no account first | One real account with a gap in its nonces makes as many. |
 
-**Cost.** Past those 7 million, nothing guards a shelved payment's nonce until it is read again. No bounded memory can tell the rivals of any number of payments from all others, so some limit must exist. The rival needs the payment's own sender to fill the gap before it. If the missing orphan fills the gap, or half of the kept payments are freed, the shelf is read at once. On a chain with no fee, valid payments are still free.
+**Still open.** The hashes have no limit. A key with no account can be given one at any time, so each of its payments needs a guard, and no bounded memory can tell the rivals of any number from all others.
 
-**Tests.** `TestPaymentsThatCanNeverEnterBuyNoTimeAndFillNoMemory` replaces the open test. `TestPaymentsThatFailLeaveBatchesToOthers`, `TestShelvedOrphansAreReadAgain`. `TestShelvedPaymentsComeBackAheadOfTheirRivals` has 580,000 blocked payments. `TestOpenNoncesAreGuardedOnlyUpToALimit` shows the cost.
+**Cost.** If an honest fallback is mostly blocked or failing payments, other payments wait for it only as long as the old fork took to make them, plus 4 s. On a chain with no fee, valid payments still buy time for nothing.
+
+**Tests.** `TestPaymentsThatCanNeverEnterBuyNoTimeAndFillNoMemory` replaces the open test. `TestPaymentsThatFailLeaveBatchesToOthers`, `TestShelvedOrphansAreReadAgain`. `TestShelvedPaymentsComeBackAheadOfTheirRivals` has 580,000 blocked payments. `TestOpenHashesOfBlockedPaymentsGrowWithoutLimit` is expected to fail.

@@ -9,29 +9,33 @@ import (
 )
 
 // Two wallets' first payments expire. More wait behind one of those than a node keeps, and must all come back ahead
-// of a rival. The other wallet's only blocked payment comes after them, and is shelved.
+// of a rival. The other wallet's only blocked payment is among the last, and is shelved.
 func TestShelvedPaymentsComeBackAheadOfTheirRivals(t *testing.T) {
 	t.Parallel()
 	const batches, batchSize, mostKept = 29, 20_000, 1 << 19
 	shape := func(p *plan) {
 		noWallets(p)
 		p.validators, p.spares, p.lateSpares, p.snapshotEvery, p.bulky = 1, 1, 1, 1024, true
-		p.maxBatch, p.rich, p.extraWallets = batchSize, true, 1
+		p.maxBatch, p.rich, p.extraWallets = batchSize+1000, true, 1
 	}
 	once(t, 0, shape, func(w *world) {
 		holder, joiner, release := w.nodes[0], w.nodes[1], w.holdProofs()
-		holder.process.submit(w.newPaymentFor(2, 0, 30*time.Second))
+		w.commitApart(w.newPaymentFor(2, 0, 30*time.Second))
 		w.commitApart(w.newPaymentFor(payingWallets, 0, 30*time.Second))
 		var last *payment
+		shelved := w.smallPayment(2, 1)
 		for i := range uint64(batches * batchSize) {
 			last = w.smallPayment(payingWallets, 1+i)
 			holder.process.submit(last)
+			if i == (batches-2)*batchSize {
+				holder.process.submit(shelved)
+			}
 			if (i+1)%batchSize == 0 {
 				w.within(commitLimit, "the batch commits", func() bool { return w.hasCommitted(last) })
 			}
 		}
-		free, shelved := w.smallPayment(1, 0), w.smallPayment(2, 1)
-		holder.process.submit(shelved)
+		free := w.smallPayment(1, 0)
+		w.expect(w.hasCommitted(shelved), "the other wallet's payment did not commit")
 		w.commitApart(free)
 		holder.kill()
 		w.post(joiner.key, usualStake)

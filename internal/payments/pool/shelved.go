@@ -8,9 +8,6 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// mostShelved payments keep their nonces after the pool has let them go, which takes about 300 MB.
-const mostShelved = 7_000_000
-
 // shelved has a short hash of each blocked payment that the pool had no room for.
 type shelved struct {
 	// until is their latest expiry, or 0 if there are none. It spares such a chain the lock.
@@ -33,7 +30,7 @@ func (p *Pool) Shelve(now chain.Time, most int) (orphans []chain.Hash, kept int)
 	for kept = p.owed.count; kept > most; rest = rest[:len(rest)-1] {
 		newest := &rest[len(rest)-1]
 		orphans, kept = append(orphans, newest.ID), kept-newest.Len()
-		p.owed.shelved.add(newest.Orphan, p.BatchTime(now), mostShelved)
+		p.owed.shelved.add(newest.Orphan, p.BatchTime(now))
 	}
 	p.oweAfresh(now, rest)
 	p.listOwed(now)
@@ -41,7 +38,7 @@ func (p *Pool) Shelve(now chain.Time, most int) (orphans []chain.Hash, kept int)
 }
 
 // add cuts short an expiry that is too far off for any batch, or the hashes would never be freed.
-func (s *shelved) add(orphan Orphan, now chain.Time, most int) {
+func (s *shelved) add(orphan Orphan, now chain.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.bySlot == nil {
@@ -49,7 +46,7 @@ func (s *shelved) add(orphan Orphan, now chain.Time, most int) {
 	}
 	s.orphans[orphan.ID] = true
 	latest := now.Add(chain.MaxExpiry).Seconds()
-	for i := 0; i < orphan.Len() && len(s.bySlot) < most; i++ {
+	for i := range orphan.Payments {
 		payment := &orphan.Payments[i]
 		if at, expiry := maphash.Comparable(s.seed, slotOf(payment)), min(payment.Expiry(), latest); uint64(s.bySlot[at].expiry) < expiry {
 			s.bySlot[at] = shelvedPayment{s.hashOf(*payment), uint32(expiry)}

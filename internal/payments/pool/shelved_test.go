@@ -29,13 +29,18 @@ func TestTheNewestOrphansAreShelvedAndKeepTheirNonces(t *testing.T) {
 	}
 }
 
-// The limit is lowered to two, since the true one takes millions of payments.
-func TestOpenNoncesAreGuardedOnlyUpToALimit(t *testing.T) {
+// Anyone can sign payments from keys with no account, and a hostile old set can certify any number of those.
+func TestOpenHashesOfBlockedPaymentsGrowWithoutLimit(t *testing.T) {
+	const keys = 2000
 	r := newRig(t, roomy)
-	r.owed.shelved.add(orphanOf(run(1, 1, 3)...), 0, 2)
+	for sender := 1; sender <= keys; sender++ {
+		r.closed[key(sender)] = true
+		r.Reinclude(0, run(sender, 0, 1))
+		r.Shelve(0, 0)
+	}
 	var wrong error
-	if r.isWronging(rival(pay(1, 2))) && !r.isWronging(rival(pay(1, 3))) {
-		wrong = errors.New("a rival may take the nonce of a payment past the limit")
+	if len(r.owed.shelved.bySlot) == keys {
+		wrong = errors.New("it keeps a hash of every payment that it was told to let go")
 	}
 	openbug.Expect(t, wrong)
 }
