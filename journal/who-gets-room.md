@@ -74,3 +74,11 @@ that uses many nodes would get one payment a block. The gain under real overload
 - Each validator's floor of 64 checks counts seats, so 1,000 hostile seats can waste 64,000 checks a turn.
 - A guest that forges is barred by its key, and can return with another. It then wastes the guests' turns only.
 - About 1,000 funded accounts behind gaps can still keep others' out-of-order payments from one node. Payments in order enter.
+
+## What payments earn was lost in a large set
+
+On 150 machines at 100,000 a second, the longest wait climbed to 13.5 s and stayed there. The first guess was a sender whose nonces came out of order. But in one client's record, all 842 payments that waited over 8 s were overdrafts.
+
+An owner served its line of overdrafts first, and only then cut the payments that earn room for them. It could carry over two seconds of its share of the floor, which is 3 among 150 owners. So once a line had formed it moved by 13 or 14 a second, and one overdraft in 50 brought 13. Later nonces of those senders waited too. An owner now serves the line after each stretch of paying payments as well. In `TestASmallOwnersLineOfOverdraftsMovesByWhatPaymentsEarn` a line of 100 had grown to 103 after 5 s, and is now gone by then.
+
+A rich payer's overdrawn orders still all go to one owner, though its paying ones earn room at every owner. Scattering them too was not built: if the payer were then partly funded, every owner would spend the same money.

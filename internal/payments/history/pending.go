@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/base/hashtable"
 )
 
@@ -153,21 +154,34 @@ func (h *History) closePending(final block) closedRange {
 
 // ruledOutBy returns the held payments that an anchored block lets enter no more.
 func (h *History) ruledOutBy(final block) (ids []chain.Hash) {
-	isThere := func() bool {
-		_, _, at := h.store.Final(chain.Key{})
-		return at == final.tip
+	if !h.ledgerIsAt(final) {
+		return nil // it is already at a later block, whose turn will come
 	}
-	if !isThere() {
-		return nil // the ledger is already at a later block, whose turn will come
-	}
+	var mu sync.Mutex
+	all := h.pending.all()
+	cores.Split(len(all), func(from, to int) {
+		found := h.ruledOutAmong(all[from:to], final)
+		mu.Lock()
+		defer mu.Unlock()
+		ids = append(ids, found...)
+	})
+	return ids
+}
+
+func (h *History) ledgerIsAt(final block) bool {
+	_, _, at := h.store.Final(chain.Key{})
+	return at == final.tip
+}
+
+func (h *History) ruledOutAmong(all []*held, final block) (ids []chain.Hash) {
 	var payments []chain.Payment
-	for some := range slices.Chunk(h.pending.all(), pendingAtOnce) {
+	for some := range slices.Chunk(all, pendingAtOnce) {
 		payments = payments[:0]
 		for _, p := range some {
 			payments = append(payments, p.payment())
 		}
 		standings := h.store.FinalStandings(len(some), func(i int) *chain.Payment { return &payments[i] })
-		if !isThere() {
+		if !h.ledgerIsAt(final) {
 			break
 		}
 		for i, p := range some {
