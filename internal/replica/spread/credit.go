@@ -81,10 +81,10 @@ func (c *credit) forgives() bool {
 
 func (c *credit) isRecent(t chain.Time) bool { return c.Clock.Now().Sub(t) < claimLife }
 
-// claims also holds while debt takes up an owner's own part.
+// claims also holds while runs and debt take up an owner's own part, however long a height takes.
 func (c *credit) claims(owner chain.Key) bool {
 	a := c.of(owner)
-	return c.isRecent(a.claimedAt) || a.debt+1 >= c.base(owner)
+	return c.isRecent(a.claimedAt) || float64(a.held+1)+a.debt >= c.base(owner)
 }
 
 // partAmong is an owner's part of something that is shared by stake among it and those that want it too.

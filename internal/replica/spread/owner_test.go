@@ -140,3 +140,20 @@ func TestBeatsComeInTimeForEachBatch(t *testing.T) {
 		t.Errorf("beats come at %v, want %v", times, want)
 	}
 }
+
+// Owners that have no credit left send nothing, and must not be taken for ones that want no more.
+func TestASlowHeightGivesNoOwnerMoreCredit(t *testing.T) {
+	r := newRigOf(self, 1<<16, equalStakes...)
+	credit := &r.Runs.credit
+	for range 2 {
+		for _, v := range r.Set().Members() {
+			credit.take(v.Key, credit.room(v.Key))
+		}
+	}
+	r.Wait(2 * claimLife)
+	credit.release(self, 1, 0)
+	credit.take(self, 1)
+	if room := credit.room(self); room > 0 {
+		t.Errorf("with two batches on their way, an owner may spread %d more", room)
+	}
+}
