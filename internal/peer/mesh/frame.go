@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
@@ -48,14 +50,27 @@ func (m *Mesh) AllowBatches(payments int) { m.maxMessage.Store(int64(MaxMessage(
 
 func (m *Mesh) longest() int { return int(m.maxMessage.Load()) }
 
-// buffers are lent to links for as long as they are busy.
-var buffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
+// buffers are lent to links for as long as they are busy. Each pool's are twice as large as the last's, up to the size of a full run.
+var buffers [6]sync.Pool
 
-func lend() []byte { return buffers.Get().(*[bufferSize]byte)[:0] }
+func lend() []byte { return lendFor(bufferSize) }
+
+func poolFor(size int) int { return bits.Len(uint(size-1) / bufferSize) }
+
+// lendFor returns an empty buffer with room for size bytes, and under twice that if it is not of the smallest kind.
+func lendFor(size int) []byte {
+	pool := poolFor(size)
+	if pool < len(buffers) {
+		if start, ok := buffers[pool].Get().(*byte); ok {
+			return unsafe.Slice(start, bufferSize<<pool)[:0]
+		}
+	}
+	return make([]byte, 0, bufferSize<<pool)
+}
 
 func giveBack(buffer []byte) {
-	if cap(buffer) == bufferSize {
-		buffers.Put((*[bufferSize]byte)(buffer[:bufferSize]))
+	if pool := poolFor(cap(buffer)); pool < len(buffers) && cap(buffer) == bufferSize<<pool {
+		buffers[pool].Put(unsafe.SliceData(buffer)) // a slice would cost an allocation
 	}
 }
 
@@ -109,7 +124,9 @@ func (a *assembler) next(deliver func(message []byte) error) error {
 	// Doubling copies a long message twice in all, where append's gentler growth would five times.
 	end := len(*partial) + n
 	if end > cap(*partial) {
-		*partial = append(make([]byte, 0, 2*end), *partial...)
+		outgrown := *partial
+		*partial = append(lendFor(end), outgrown...)
+		giveBack(outgrown)
 	}
 	if _, err := io.ReadFull(a.from, (*partial)[end-n:end]); err != nil {
 		return err
