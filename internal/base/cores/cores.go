@@ -8,8 +8,12 @@ import (
 
 // Split shares out n items, if there are enough to repay waking another core.
 // A smaller share of signatures would also cost more for each.
-func Split(n int, work func(from, to int)) {
-	const minShare = 1024
+func Split(n int, work func(from, to int)) { split(n, 1024, work) }
+
+// SplitCheap is Split for items that take only a few nanoseconds each.
+func SplitCheap(n int, work func(from, to int)) { split(n, 16384, work) }
+
+func split(n, minShare int, work func(from, to int)) {
 	if n < 2*minShare {
 		work(0, n)
 		return

@@ -80,7 +80,7 @@ mutate internal/payments/ledger/standing.go 'case nonce == sender.Nonce:' 'case 
 random 'a payment applies once'
 
 echo "without the table of orders"
-mutate internal/payments/ledger/standing.go 'case r.known[i].taken || r.fresh.has(own):' 'case r.fresh.has(own):'
+mutate internal/payments/ledger/standing.go 'case r.known[i].met&ownRecord != 0 || r.fresh.has(own):' 'case r.fresh.has(own):'
 random 'an order enters once|a payment applies once' -orders
 
 echo "without the table's floor"
@@ -88,7 +88,7 @@ mutate internal/payments/ledger/standing.go 'if since <= r.table.Floor() {' 'if 
 random 'an order enters once|a payment applies once' -orders
 
 echo "without stops"
-mutate internal/payments/ledger/standing.go 'case r.known[i].stopped || key.InSeries() && r.fresh.hasStop(stop):' 'case r.fresh.hasStop(stop) && false:'
+mutate internal/payments/ledger/standing.go 'case r.known[i].met&stopRecord != 0 || key.InSeries() && r.fresh.hasStop(stop):' 'case r.fresh.hasStop(stop) && false:'
 random 'no row follows its stop' -orders
 
 echo "without the anchor's overdue check"

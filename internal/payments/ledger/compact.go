@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
 )
 
 // The compact form of a run of payments is their number and then, for each:
@@ -67,20 +68,32 @@ func (p Packer) Accounts() int { return p.anchored.len() }
 
 // Pack appends the compact form of payments, for a reader that has at least known Accounts.
 func (p Packer) Pack(buf []byte, payments []chain.Payment, known int) (packed []byte, places []Places) {
-	w, places := p.newWriter(buf, len(payments), known), make([]Places, len(payments))
+	w, places := compactWriter{Packer: p, known: known, buf: beginCompact(buf, len(payments))}, make([]Places, len(payments))
 	for first := 0; first < len(payments); first += window / 2 {
 		w.write(payments[first:min(first+window/2, len(payments))], places[first:], func(int) chain.Result { return 0 })
 	}
 	return w.buf, places
 }
 
-// PackBody is Pack for a batch's payments and their results.
+// PackBody is Pack for a batch's payments and their results. It uses all cores.
 func (p Packer) PackBody(buf []byte, batch *chain.Batch, known int) []byte {
-	w := p.newWriter(buf, batch.Len(), known)
+	buf = beginCompact(buf, batch.Len())
+	for packed := range cores.Ahead(stretchesFor(batch.Len()), func(i int) []byte { return p.packStretch(batch, i*stretchPayments, known) }) {
+		buf = append(buf, packed...)
+	}
+	return buf
+}
+
+func (p Packer) packStretch(batch *chain.Batch, first, known int) []byte {
+	end := min(first+stretchPayments, batch.Len())
+	w := compactWriter{Packer: p, known: known, buf: make([]byte, 0, (end-first)*UsualCompactBytes*9/8)}
+	if first > 0 {
+		w.expires = batch.Payment(first - 1).Expires
+	}
 	var payments [window / 2]chain.Payment
 	var places [window / 2]Places
-	for first := 0; first < batch.Len(); first += len(payments) {
-		run := payments[:min(len(payments), batch.Len()-first)]
+	for ; first < end; first += len(payments) {
+		run := payments[:min(len(payments), end-first)]
 		for i := range run {
 			run[i].Decode(batch.Body[(first+i)*chain.EntrySize:])
 		}
@@ -140,8 +153,8 @@ type compactWriter struct {
 	expires uint64
 }
 
-func (p Packer) newWriter(buf []byte, count, known int) compactWriter {
-	return compactWriter{Packer: p, known: known, buf: binary.AppendUvarint(slices.Grow(buf, count*UsualCompactBytes), uint64(count))}
+func beginCompact(buf []byte, count int) []byte {
+	return binary.AppendUvarint(slices.Grow(buf, count*UsualCompactBytes), uint64(count))
 }
 
 // write takes up to half a window of payments.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"iter"
 	"math/bits"
 	"time"
 
@@ -29,54 +30,19 @@ func Early(p *chain.Payment, at chain.Time) bool {
 // Execute checks that every payment in a batch may enter it and has the result
 // that it claims. It leaves the state as it is.
 func (s *State) Execute(batch *chain.Batch) (*Change, error) {
-	return s.ExecuteLocated(Located{Batch: batch})
-}
-
-// A Located batch has had its accounts looked up, which is half of executing it and can be done on another core.
-type Located struct {
-	Batch  *chain.Batch
-	places []Places
-	in     *directory
-}
-
-// Locate looks a batch's addresses up among those that a branch shares with its trunk. It is safe for anyone.
-func (s *State) Locate(batch *chain.Batch) Located {
-	l := Located{Batch: batch, places: make([]Places, batch.Len()), in: s.shared}
-	var addresses [window]chain.Key
-	for first := 0; first < batch.Len(); first += window / 2 {
-		places := l.places[first:min(first+window/2, batch.Len())]
-		for i := range places {
-			entry := batch.Body[(first+i)*chain.EntrySize:]
-			addresses[2*i], addresses[2*i+1] = chain.Key(entry), chain.Key(entry[len(chain.Key{}):])
-		}
-		l.in.place(addresses[:2*len(places)], places, MaxAccounts)
+	if c, amends := batch.LedgerChange(); amends {
+		return s.Amend(batch.Header.Time, c)
 	}
-	return l
-}
-
-// ExecuteLocated is Execute with the looking up done.
-func (s *State) ExecuteLocated(l Located) (*Change, error) {
-	if c, amends := l.Batch.LedgerChange(); amends {
-		return s.Amend(l.Batch.Header.Time, c)
-	}
-	batch, e := l.Batch, s.Begin(l.Batch.Header.Time)
-	e.placesSure = l.in == s.shared
-	payments := make([]chain.Payment, 0, min(window/2, batch.Len()))
+	e := s.Begin(batch.Header.Time)
 	var err error
-	for first := 0; first < batch.Len() && err == nil; first += len(payments) {
-		payments = payments[:min(cap(payments), batch.Len()-first)]
-		for i := range payments {
-			payments[i].Decode(batch.Body[(first+i)*chain.EntrySize:])
+	e.enterAll(s.sightBatch(batch), make([]Portion, 1), func(_, i int, result chain.Result, refusal string) bool {
+		if refusal != "" {
+			err = fmt.Errorf("payment %d may not enter: %s", i, refusal)
+		} else if claimed := batch.Result(i); claimed != result {
+			err = fmt.Errorf("payment %d claims the result %d, but it has %d", i, claimed, result)
 		}
-		e.Run(s, payments, l.places[min(first, len(l.places)):], func(i int, result chain.Result, refusal string) bool {
-			if refusal != "" {
-				err = fmt.Errorf("payment %d may not enter: %s", first+i, refusal)
-			} else if claimed := batch.Result(first + i); claimed != result {
-				err = fmt.Errorf("payment %d claims the result %d, but it has %d", first+i, claimed, result)
-			}
-			return err == nil
-		})
-	}
+		return err == nil
+	})
 	if err != nil {
 		e.Abandon()
 		return nil, err
@@ -86,9 +52,6 @@ func (s *State) ExecuteLocated(l Located) (*Change, error) {
 
 // An Execution runs one batch's payments as they come, and changes no state.
 type Execution struct {
-	// Ration, unless it is nil, keeps out the payments that are beyond it. It may change between calls of Run.
-	Ration *Ration
-
 	rules  chain.LedgerRules
 	at     chain.Time
 	own    *overlay
@@ -100,12 +63,6 @@ type Execution struct {
 	feeIndex  int
 	// fees is what the fee account has gained and own does not yet show.
 	fees uint64
-	// placesSure says that the places were found for these very payments, and so need no check.
-	placesSure bool
-	// found holds the state's indexes for the present window: sender, payee, sender, …
-	found [window]int
-	// senders holds their accounts in the state, or zero.
-	senders [window / 2]chain.Account
 }
 
 // Begin starts a batch dated at, which follows the state.
@@ -120,14 +77,34 @@ func (s *State) Begin(at chain.Time) *Execution {
 // Run enters payments in order, and reports each one's result, or why it may not enter, until report
 // returns false. s must be at the batch where the execution began. places may be nil.
 func (e *Execution) Run(s *State, payments []chain.Payment, places []Places, report func(i int, result chain.Result, refusal string) bool) {
-	for first := 0; first < len(payments); first += window / 2 {
-		run := payments[first:min(first+window/2, len(payments))]
-		e.lookUp(s, run, places[min(first, len(places)):])
-		for i := range run {
-			if result, refusal := e.enter(&run[i], i); !report(first+i, result, refusal) {
-				return
+	e.RunAll(s, []Portion{{Payments: payments, Places: places}}, func(_, i int, result chain.Result, refusal string) bool { return report(i, result, refusal) })
+}
+
+// A Report is told what came of a portion's i-th payment, and returns whether to go on.
+type Report func(portion, i int, result chain.Result, refusal string) bool
+
+// RunAll is Run for one portion after another.
+func (e *Execution) RunAll(s *State, portions []Portion, report Report) {
+	e.enterAll(s.sightPortions(portions), portions, report)
+}
+
+// enterAll is the only part of an execution that can't be shared among the cores.
+func (e *Execution) enterAll(stretches iter.Seq[*stretch], portions []Portion, report Report) {
+	for t := range stretches {
+		for k := range t.sightings {
+			w := &t.sightings[k]
+			found := w.found[:2*len(w.payments)]
+			e.prefetch(found)
+			e.own.prefetch(found)
+			e.orders.fresh.prefetch(w.known[:len(w.payments)])
+			e.orders.known = w.known
+			for i := range w.payments {
+				if result, refusal := e.enter(w, i, portions[w.portion].Ration); !report(w.portion, w.first+i, result, refusal) {
+					return
+				}
 			}
 		}
+		t.release()
 	}
 }
 
@@ -155,31 +132,6 @@ func (e *Execution) Abandon() {
 	e.orders.fresh.release()
 }
 
-// lookUp finds a window's accounts together, because their cache misses are most of the cost.
-func (e *Execution) lookUp(s *State, payments []chain.Payment, places []Places) {
-	var addresses [window]chain.Key
-	found := e.found[:2*len(payments)]
-	for i := range payments {
-		addresses[2*i], addresses[2*i+1] = payments[i].From, payments[i].To
-		found[2*i], found[2*i+1] = absent, absent
-		if i < len(places) {
-			found[2*i], found[2*i+1] = places[i].below(s.sharedLen)
-		}
-	}
-	if len(places) > 0 && !e.placesSure {
-		s.shared.confirm(addresses[:len(found)], found)
-	}
-	s.findRest(addresses[:len(found)], found)
-	var senders [window / 2]int
-	for i := range payments {
-		senders[i] = found[2*i]
-	}
-	s.accounts.gather(senders[:len(payments)], e.senders[:])
-	e.prefetch(found)
-	e.own.prefetch(found)
-	e.orders.lookUp(e.senders[:len(payments)], func(i int) (*chain.Payment, int) { return &payments[i], found[2*i] })
-}
-
 //go:noinline
 func (e *Execution) prefetch(found []int) (unused uint16) {
 	for _, index := range found {
@@ -191,15 +143,16 @@ func (e *Execution) prefetch(found []int) (unused uint16) {
 }
 
 // enter applies the window's i-th payment, or says why it may not enter.
-func (e *Execution) enter(p *chain.Payment, i int) (result chain.Result, refusal string) {
-	from, to := e.resolve(e.found[2*i], &p.From), e.resolve(e.found[2*i+1], &p.To)
+func (e *Execution) enter(w *sighting, i int, ration *Ration) (result chain.Result, refusal string) {
+	p := &w.payments[i]
+	from, to := e.resolve(w.found[2*i], &p.From), e.resolve(w.found[2*i+1], &p.To)
 	if from == absent {
 		return chain.Failed, NoSender.String()
 	}
 	if !Timely(p, e.at) {
 		return chain.Failed, "it has expired, or is dated too far ahead"
 	}
-	account := e.account(e.senders[i], from)
+	account := e.account(w.senders[i], from)
 	if standing := e.orders.standing(i, p, account, uint32(from)); standing != Ready {
 		return chain.Failed, standing.String()
 	}
@@ -209,7 +162,7 @@ func (e *Execution) enter(p *chain.Payment, i int) (result chain.Result, refusal
 	}
 	cost, overflow := bits.Add64(p.Amount, fee, 0)
 	pays := overflow == 0 && account.Balance >= cost && (to != absent || e.size < mostOpened)
-	if !e.Ration.Admits(pays, to == absent) {
+	if !ration.Admits(pays, to == absent) {
 		return chain.Failed, "it is beyond its source's ration"
 	}
 	sender := e.own.touch(uint32(from))
@@ -244,7 +197,7 @@ func conversionFlags(account chain.Account) uint64 {
 
 func (e *Execution) record(sender uint32, p *chain.Payment, paid bool) {
 	if e.orders.fresh == nil {
-		e.orders.fresh = freshPool.Get().(*freshOrders)
+		e.orders.fresh = newFreshOrders()
 	}
 	e.orders.fresh.add(sender, p, paid)
 }

@@ -2,9 +2,6 @@ package ledger
 
 import (
 	"math/bits"
-	"slices"
-	"sync"
-	"unsafe"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/hugepages"
@@ -26,7 +23,17 @@ const (
 	leastSlots = 64
 )
 
-var freshPool = sync.Pool{New: func() any { return &freshOrders{slots: make([]uint32, leastSlots)} }}
+// spareFresh is no sync.Pool, which the collector would empty between two large batches.
+var spareFresh = make(chan *freshOrders, 2)
+
+func newFreshOrders() *freshOrders {
+	select {
+	case f := <-spareFresh:
+		return f
+	default:
+		return &freshOrders{slots: make([]uint32, leastSlots)}
+	}
+}
 
 func (f *freshOrders) release() {
 	if f == nil {
@@ -36,15 +43,23 @@ func (f *freshOrders) release() {
 	f.slots = f.slots[:min(len(f.slots), max(leastSlots, 2<<bits.Len(uint(len(f.records)))))]
 	clear(f.slots)
 	*f = freshOrders{records: f.records[:0], sinces: f.sinces[:0], slots: f.slots}
-	freshPool.Put(f)
+	select {
+	case spareFresh <- f:
+	default:
+	}
 }
 
 func slotTag(hash uint64) uint32 { return uint32(hash>>32) >> placeBits << placeBits }
 
-func (f *freshOrders) prefetch(hash uint64) {
-	if f != nil {
-		fetch(unsafe.Pointer(&f.slots[hash&uint64(len(f.slots)-1)]), 1)
+//go:noinline
+func (f *freshOrders) prefetch(orders []tableAnswer) (unused uint32) {
+	if f == nil {
+		return 0
 	}
+	for _, order := range orders {
+		unused += f.slots[order.hash&uint32(len(f.slots)-1)]
+	}
+	return unused
 }
 
 // slot returns the key's slot, or the empty one that it would take.
@@ -79,8 +94,12 @@ func (f *freshOrders) add(account uint32, p *chain.Payment, paid bool) {
 		f.index(len(f.records) - 1)
 		return
 	}
-	f.slots = slices.Grow(f.slots[:0], 4*len(f.slots))[:4*len(f.slots)]
-	clear(f.slots)
+	if size := 4 * len(f.slots); size > cap(f.slots) {
+		f.slots = hugepages.Make[uint32](size, size)
+	} else {
+		f.slots = f.slots[:size]
+		clear(f.slots)
+	}
 	for place := range f.records {
 		f.index(place)
 	}

@@ -52,16 +52,18 @@ func (f filter) word(hash uint64) *uint64 {
 type query struct {
 	key               chain.PackedRecord
 	hash, bits, since uint64
-	found             *bool
+	// If so, the window's payment has met that obstacle.
+	payment uint8
+	obstacle
 }
 
-func newQuery(key chain.PackedRecord, since uint64, found *bool) query {
+func newQuery(key chain.PackedRecord, since uint64, payment int, o obstacle) query {
 	hash := hashKey(key)
-	return query{key, hash, filterBits(hash), since, found}
+	return query{key, hash, filterBits(hash), since, uint8(payment), o}
 }
 
 // sift calls passed for each of up to a window of queries that the filter passes, and whose since is no later than last.
-func (f filter) sift(queries []query, last uint64, passed func(q []query)) {
+func (f filter) sift(queries []query, last uint64, passed func(i int)) {
 	var missing [window]uint64
 	for i := range queries { // no branch here waits for a load, so the cache misses overlap
 		if q := &queries[i]; q.since <= last {
@@ -70,13 +72,17 @@ func (f filter) sift(queries []query, last uint64, passed func(q []query)) {
 	}
 	for i := range queries {
 		if missing[i] == 0 && queries[i].since <= last {
-			passed(queries[i : i+1])
+			passed(i)
 		}
 	}
 }
 
-func (s *span) answer(queries []query) {
-	s.filter.sift(queries, s.Last, func(q []query) { *q[0].found = *q[0].found || s.has(q[0].key, q[0].since) })
+func (s *span) answer(queries []query, known *tableAnswers) {
+	s.filter.sift(queries, s.Last, func(i int) {
+		if q := &queries[i]; known[q.payment].met&q.obstacle == 0 && s.has(q.key, q.since) {
+			known[q.payment].met |= q.obstacle
+		}
+	})
 }
 
 // A shelf is one filter for several spans. An order with an old since asks a few shelves, and not hundreds of spans.
@@ -105,7 +111,7 @@ func (t *OrderTable) shelve(size uint64) {
 }
 
 // answer looks up to a window of queries up. It may miss records that are below the floor.
-func (t *OrderTable) answer(queries []query) {
+func (t *OrderTable) answer(queries []query, known *tableAnswers) {
 	if t == nil || len(queries) == 0 {
 		return
 	}
@@ -115,14 +121,14 @@ func (t *OrderTable) answer(queries []query) {
 	}
 	for _, s := range t.spans[len(t.spans)-t.loose:] {
 		if s.Last >= oldest {
-			s.answer(queries)
+			s.answer(queries, known)
 		}
 	}
 	for _, s := range t.shelves {
 		if s.last() >= oldest {
-			s.filter.sift(queries, s.last(), func(q []query) {
+			s.filter.sift(queries, s.last(), func(i int) {
 				for _, span := range s.spans {
-					span.answer(q)
+					span.answer(queries[i:i+1], known)
 				}
 			})
 		}

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
+	"harbor.example/kestrel/internal/base/hugepages"
 )
 
 // An overlay gathers a delta for each account that payments touch. It files them by leaf, so it
@@ -126,11 +128,13 @@ func (o *overlay) drain() []delta {
 		m := &o.marks[leaf]
 		m.latest, next = uint32(next), next+bits.OnesCount16(m.accounts) // now where the leaf's deltas start
 	}
-	sorted := make([]delta, len(o.deltas))
-	for _, d := range o.deltas {
-		m := o.marks[d.index/chain.LeafAccounts]
-		sorted[int(m.latest)+bits.OnesCount16(m.accounts&(accountBit(d.index)-1))] = d
-	}
+	sorted := hugepages.Make[delta](len(o.deltas), len(o.deltas))
+	cores.SplitCheap(len(sorted), func(from, to int) {
+		for _, d := range o.deltas[from:to] {
+			m := o.marks[d.index/chain.LeafAccounts]
+			sorted[int(m.latest)+bits.OnesCount16(m.accounts&(accountBit(d.index)-1))] = d
+		}
+	})
 	return sorted
 }
 

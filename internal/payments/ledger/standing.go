@@ -40,16 +40,32 @@ func (s Standing) String() string {
 type recentOrders struct {
 	table *OrderTable
 	fresh *freshOrders
-	// known has what the table holds against each payment of the present window.
-	known [window / 2]struct{ taken, stopped, barred bool }
+	known tableAnswers
 }
+
+// tableAnswers has what the table holds against each payment of a window.
+type tableAnswers [window / 2]tableAnswer
+
+type tableAnswer struct {
+	// hash is the low half of that of the order's key, or zero.
+	hash uint32
+	// met has a bit for each kind of record that was found.
+	met obstacle
+}
+
+type obstacle uint8
+
+const (
+	ownRecord obstacle = 1 << iota
+	stopRecord
+	conversionRecord
+)
 
 // lookUp asks the table about a window of payments together. senders has their accounts in the state, and payment gives the indexes.
 func (r *recentOrders) lookUp(senders []chain.Account, payment func(i int) (p *chain.Payment, sender int)) {
-	if r.table == nil && r.fresh == nil {
+	if r.table == nil {
 		return
 	}
-	clear(r.known[:])
 	var own [window / 2]query
 	var stops [window]query
 	orders, ends := own[:0], stops[:0]
@@ -58,18 +74,18 @@ func (r *recentOrders) lookUp(senders []chain.Account, payment func(i int) (p *c
 		if sender == absent || !p.Kind().NamesOrder() || p.Since() <= r.table.Floor() {
 			continue
 		}
-		key, since, known := p.OrderKey(), p.Since(), &r.known[i]
-		orders = append(orders, newQuery(chain.PackKey(uint32(sender), key), since, &known.taken))
-		r.fresh.prefetch(orders[len(orders)-1].hash)
+		key, since := p.OrderKey(), p.Since()
+		orders = append(orders, newQuery(chain.PackKey(uint32(sender), key), since, i, ownRecord))
+		r.known[i].hash = uint32(orders[len(orders)-1].hash)
 		if key.InSeries() {
-			ends = append(ends, newQuery(chain.PackKey(uint32(sender), key.Stop()), since, &known.stopped))
+			ends = append(ends, newQuery(chain.PackKey(uint32(sender), key.Stop()), since, i, stopRecord))
 		}
 		if senders[i].UsedNonces() {
-			ends = append(ends, newQuery(chain.PackKey(uint32(sender), chain.ConversionKey), since, &known.barred))
+			ends = append(ends, newQuery(chain.PackKey(uint32(sender), chain.ConversionKey), since, i, conversionRecord))
 		}
 	}
-	r.table.answer(orders)
-	r.table.answer(ends)
+	r.table.answer(orders, &r.known)
+	r.table.answer(ends, &r.known)
 }
 
 // standing is the rule of who may enter, for the window's i-th payment, whose sender has the given account and index.
@@ -91,11 +107,11 @@ func (r *recentOrders) standing(i int, p *chain.Payment, sender chain.Account, i
 	switch {
 	case !sender.TakesOrders():
 		return Waiting
-	case r.known[i].taken || r.fresh.has(own):
+	case r.known[i].met&ownRecord != 0 || r.fresh.has(own):
 		return Taken
-	case r.known[i].stopped || key.InSeries() && r.fresh.hasStop(stop):
+	case r.known[i].met&stopRecord != 0 || key.InSeries() && r.fresh.hasStop(stop):
 		return Stopped
-	case r.known[i].barred || r.fresh.bars(conversion, since):
+	case r.known[i].met&conversionRecord != 0 || r.fresh.bars(conversion, since):
 		return Converted
 	}
 	return Ready

@@ -28,6 +28,8 @@ type Draft struct {
 	record    *reclog.Ahead
 	body      []byte
 	ids       []chain.Hash
+	// caughtUp counts the payments that the sealer and the record have been shown.
+	caughtUp int
 	// These expire first and last, and since is the latest of any order. All payments are timely whenever these are.
 	soonest, latest chain.Payment
 	since           uint64
@@ -70,17 +72,17 @@ func (d *Draft) Append(servings ...*Serving) error {
 	if d.execution == nil || head.At() != d.ref {
 		return ErrStale
 	}
-	total := 0
-	for _, s := range servings {
-		total += s.Len()
+	total, portions := 0, make([]ledger.Portion, len(servings))
+	for i, s := range servings {
+		total, portions[i] = total+s.Len(), ledger.Portion{Payments: s.Payments, Places: s.Places, Ration: s.Ration}
+	}
+	if total == 0 || d.Len() == d.limit {
+		return nil
 	}
 	d.reserve(total)
-	for _, s := range servings {
-		if d.Len() == d.limit {
-			break
-		}
-		d.execution.Ration = s.Ration
-		d.execution.Run(head, s.Payments, s.Places, func(i int, result chain.Result, refusal string) bool {
+	d.catchUpBeside(func() {
+		d.execution.RunAll(head, portions, func(serving, i int, result chain.Result, refusal string) bool {
+			s := servings[serving]
 			s.Read++
 			if refusal == "" {
 				s.Entered++
@@ -91,14 +93,23 @@ func (d *Draft) Append(servings ...*Serving) error {
 			}
 			return d.Len() < d.limit
 		})
-	}
-	cores.Beside(total >= 4*leastBeside, func() {
-		if d.number == d.store.newestDraft {
-			d.store.batches.isolateIfLarge(d.body)
-			d.record.Grow(d.body)
-		}
-	}, func() { d.sealer.Absorb(d.body, d.ids) })
+	})
 	return nil
+}
+
+// catchUpBeside has other cores hash and write the payments that have entered so far, while it does some work.
+func (d *Draft) catchUpBeside(work func()) {
+	body, ids, newest := d.body, d.ids, d.number == d.store.newestDraft
+	large := len(ids)-d.caughtUp >= leastBeside
+	d.caughtUp = len(ids)
+	cores.Beside(large, work, func() {
+		cores.Beside(large, func() {
+			if newest {
+				d.store.batches.isolateIfLarge(body)
+				d.record.Grow(body)
+			}
+		}, func() { d.sealer.Absorb(body, ids) })
+	})
 }
 
 // reserve expects a batch a little larger than its parent, so that the body is seldom copied.
@@ -147,9 +158,12 @@ func (d *Draft) Finish(at chain.Time) (*chain.Batch, error) {
 	if d.Len() > 0 && (!ledger.Timely(&d.soonest, at) || !ledger.Timely(&d.latest, at) || d.since > at.Seconds()) {
 		return d.redo(at)
 	}
-	change := d.execution.End(at)
-	d.execution = nil
-	preview := d.store.head.Load().Preview(change)
+	var change *ledger.Change
+	var preview *ledger.Preview
+	d.catchUpBeside(func() {
+		change, d.execution = d.execution.End(at), nil
+		preview = d.store.head.Load().Preview(change)
+	})
 	if cap(d.ids) > 3*len(d.ids) { // callers count a batch's memory by its length
 		d.body, d.ids = slices.Clone(d.body), slices.Clone(d.ids)
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
 )
 
 // A batch's record is a version byte, its header, its body, and a checksum for
@@ -49,10 +50,14 @@ func groupSum(id chain.Hash, group int, entries []byte) uint32 {
 // encodeRecord returns the parts of a batch's record.
 func encodeRecord(batch *chain.Batch) (start, body, sums []byte) {
 	id := batch.Header.ID()
-	sums = make([]byte, 0, 4*(batch.Len()/groupEntries+1))
-	for entries := range slices.Chunk(batch.Body, groupBytes) {
-		sums = binary.BigEndian.AppendUint32(sums, groupSum(id, len(sums)/4, entries))
-	}
+	groups := (len(batch.Body) + groupBytes - 1) / groupBytes
+	sums = make([]byte, 4*groups)
+	cores.Split(groups, func(from, to int) {
+		for entries := range slices.Chunk(batch.Body[from*groupBytes:min(to*groupBytes, len(batch.Body))], groupBytes) {
+			binary.BigEndian.PutUint32(sums[4*from:], groupSum(id, from, entries))
+			from++
+		}
+	})
 	return appendHeader([]byte{recordVersion}, &batch.Header), batch.Body, sums
 }
 

@@ -16,26 +16,24 @@ const leastBeside = 1024
 // replay applies stored batches one at a time, so that readers always see the
 // state after one of them. It hashes nothing.
 func (b *Store) replay(state *ledger.State, path []chain.BatchRef) error {
-	var next ledger.Located // the batch to apply next, if it was read ahead
+	var next *chain.Batch // the batch to apply next, if it was read ahead
 	for i, ref := range path {
 		this := next
-		next = ledger.Located{}
+		next = nil
 		if change := b.changes.get(ref); change != nil {
 			state.Apply(ref, change, nil)
 			continue
 		}
 		var err error
-		if this.Batch == nil {
-			this.Batch, err = b.batches.read(ref.ID)
+		if this == nil {
+			this, err = b.batches.read(ref.ID)
 			if err != nil {
 				return err
 			}
 		}
-		cores.Beside(this.Batch.Len() >= leastBeside, func() {
+		cores.Beside(this.Len() >= leastBeside, func() {
 			if i+1 < len(path) && b.changes.get(path[i+1]) == nil {
-				if batch, err := b.batches.read(path[i+1].ID); err == nil { // or else the next pass reads it again, and says why
-					next = state.Locate(batch)
-				}
+				next, _ = b.batches.read(path[i+1].ID) // if this fails, the next pass reads it again and says why
 			}
 		}, func() { err = b.execute(state, this) })
 		if err != nil {
@@ -45,9 +43,8 @@ func (b *Store) replay(state *ledger.State, path []chain.BatchRef) error {
 	return nil
 }
 
-func (b *Store) execute(state *ledger.State, located ledger.Located) error {
-	batch := located.Batch
-	change, err := state.ExecuteLocated(located)
+func (b *Store) execute(state *ledger.State, batch *chain.Batch) error {
+	change, err := state.Execute(batch)
 	if err != nil {
 		return fmt.Errorf("stored batch %d no longer executes: %w", batch.Header.Seq, err)
 	}

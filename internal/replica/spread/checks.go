@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -78,15 +79,21 @@ func (r *Runs) nextInLine(waiting []*run) (chosen []*run, count int) {
 // open runs off the loop. What it leaves out of a run is what every node's draft would skip.
 func (r *Runs) open(bodies [][]byte) (lots []ledger.Lot, faults []error) {
 	lots, faults = make([]ledger.Lot, len(bodies)), make([]error, len(bodies))
+	starts, total := make([]int, len(bodies)), 0
 	for i, body := range bodies {
-		var lot ledger.Lot
-		lot.Payments, lot.Places, faults[i] = r.Packer.Unpack(body, MaxRun)
-		lot = ledger.NewLot(r.ChainID, lot.Payments, lot.Places)
+		starts[i], total = total, total+max(ledger.PackedCount(body), 1)
+	}
+	cores.Split(total, func(from, to int) {
+		for i, _ := slices.BinarySearch(starts, from); i < len(starts) && starts[i] < to; i++ {
+			payments, places, err := r.Packer.Unpack(bodies[i], MaxRun)
+			lots[i], faults[i] = ledger.NewLot(r.ChainID, payments, places), err
+		}
+	})
+	for i, lot := range lots {
 		// A run that a batch has come to has lost its first payment, so one look spares most runs the rest.
 		if lot.Len() > 0 && r.Pool.Unused(ledger.Lot{Payments: lot.Payments[:1], IDs: lot.IDs[:1]}).Len() == 0 {
-			lot = r.Pool.Unused(lot)
+			lots[i] = r.Pool.Unused(lot)
 		}
-		lots[i] = lot
 	}
 	for _, i := range ledger.DropForged(r.Verifier, lots) {
 		faults[i] = ledger.ErrForged
