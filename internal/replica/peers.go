@@ -5,7 +5,9 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/consensus"
+	"harbor.example/kestrel/internal/replica/jobs"
 	"harbor.example/kestrel/internal/replica/network"
 	"harbor.example/kestrel/internal/replica/peers"
 )
@@ -61,9 +63,22 @@ func (r *Replica) proposerPresence(key chain.Key) consensus.Presence {
 	return presence
 }
 
-// noteOwnDisk gives up no turn in a carry or the fallback, since this node may be the only one with the orphans.
-func (r *Replica) noteOwnDisk() {
-	r.table.SetSlow(r.disk.Slow() && !r.carrying() && !r.orphans.Fallback.Reincludes())
+// noteOwnPace gives up no turn in a carry or the fallback, since this node may be the only one with the orphans.
+func (r *Replica) noteOwnPace() {
+	holdsOrphans, slowDisk := r.carrying() || r.orphans.Fallback.Reincludes(), r.disk.Slow()
+	if holdsOrphans || slowDisk || !r.height.set.Has(r.self) {
+		r.arrears = jobs.Arrears{} // they would say nothing of a validator's cores
+		r.table.SetSlow(slowDisk && !holdsOrphans)
+		return
+	}
+	r.table.SetSlow(r.arrears.Slow(&r.clock, r.chain.Head().Tip.Seq, r.held(), r.nextWaitsForCores()))
+}
+
+// nextWaitsForCores reports that all of the next batch to execute has come.
+func (r *Replica) nextWaitsForCores() bool {
+	next, known := r.catchUp.Next()
+	stage := r.chain.Batch(next.ID).Stage
+	return known && (r.spread.Receiver.Assembled(next) || (stage >= chainstate.Checking && stage <= chainstate.Adding))
 }
 
 func (r *Replica) paced(least, perPeer time.Duration) time.Duration {

@@ -29,6 +29,7 @@ type Replica struct {
 	now, began chain.Time
 	jobs       *jobs.Runner
 	disk       *jobs.Gauge
+	arrears    jobs.Arrears
 
 	// Only jobs on the Durable lane write to these three.
 	signer    *signer.Signer
@@ -88,7 +89,7 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		r.cfg.Pool.SetBlockInterval(r.blockInterval())
 		r.ledger.CountLoan(r.catchUp.LoanCounts(r.height.set, r.orphans.Carry.Progress().Path))
 		r.stepOrphans()
-		r.noteOwnDisk()
+		r.noteOwnPace()
 		r.checkRebuiltBodies()
 		if r.upkeep.HasRoomForBlocks() && r.inMesh() {
 			r.runHeight()

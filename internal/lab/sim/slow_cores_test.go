@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -34,4 +35,26 @@ func replayOnSlowCores(t *testing.T, slowdown time.Duration) {
 		w.within(slowdown*2*time.Minute, "a fresh batch", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
 		w.expectNoneRevoked()
 	})
+}
+
+// It can't keep up with the load. Its turns and its senders would take the p99 over 3 s.
+func TestOneValidatorWithSlowCoresSetsNobodysWait(t *testing.T) {
+	t.Parallel()
+	for _, slowerBy := range []float64{1.5, 4} {
+		t.Run(fmt.Sprint(slowerBy), func(t *testing.T) {
+			t.Parallel()
+			once(t, 0, loaded(7, 1000), func(w *world) {
+				w.commitBlocks(2)
+				crowd := w.gatherCrowd()
+				crowd.balanced = true
+				w.nodes[2].slowerBy = slowerBy
+				crowd.offer(600, 10*time.Second)
+				began := w.now
+				w.runFor(25 * time.Second)
+				wait := crowd.wait(0.99, began, began.Add(20*time.Second))
+				t.Logf("the p99 is %s", describeWait(wait))
+				w.expect(wait <= 2*time.Second, "the p99 is %s", describeWait(wait))
+			})
+		})
+	}
 }

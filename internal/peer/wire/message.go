@@ -116,7 +116,7 @@ type Status struct {
 	SitsOut bool `json:"out,omitempty"`
 	// Replaying says that its ledger is still crossing stored batches, so it can't yet build on them.
 	Replaying bool `json:"replaying,omitempty"`
-	// Slow says that its disk does not keep up, so that others may pass over its turns and its senders.
+	// Slow says that its disk or its cores do not keep up, so that others may pass over its turns and its senders.
 	Slow bool `json:"slow,omitempty"`
 	// Vouches are carried tips that it has on disk with all before them, and whose states it serves.
 	Vouches []chain.BatchRef `json:"vouches,omitempty"`

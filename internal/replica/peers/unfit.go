@@ -9,10 +9,10 @@ import (
 // silentAfter is one missed heartbeat.
 const silentAfter = 1500 * time.Millisecond
 
-// SetSlow says whether this node's own disk is too slow, as its status tells others.
+// SetSlow says whether this node's own disk or cores are too slow, as its status tells others.
 func (t *Table) SetSlow(slow bool) { t.slow = slow }
 
-// SaysSlow returns a node's own word on its disk.
+// SaysSlow returns a node's own word on that.
 func (t *Table) SaysSlow(key chain.Key) bool {
 	if key == t.self {
 		return t.slow
@@ -21,7 +21,7 @@ func (t *Table) SaysSlow(key chain.Key) bool {
 	return p != nil && p.Status.Slow
 }
 
-// Excused reports that a validator says that its disk is slow, and that those which don't are a quorum. Its work then goes
+// Excused reports that a validator says that it is slow, and that those which don't are a quorum. Its work then goes
 // to them. Only its own word counts, so a liar can give up nothing but its own turns and senders, as it could by leaving.
 func (t *Table) Excused(set *chain.Set, key chain.Key) bool { return t.standsOut(set, key, t.SaysSlow) }
 

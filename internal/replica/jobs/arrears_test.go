@@ -1,0 +1,40 @@
+package jobs
+
+import (
+	"strings"
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/alarm"
+)
+
+func TestWhenArrearsMakeANodeSlow(t *testing.T) {
+	// Each sign is a second with one block. Its batch is held at once (.), or after 0.9 s that went on the cores (c) or the link (l).
+	for name, c := range map[string]struct{ blocks, slow string }{
+		"one late batch":                    {"..c....", "......."},
+		"two":                               {"..cc...", "......."},
+		"some, with gaps":                   {"c.c.c.c", "......."},
+		"a spell, and a rest as long":       {"cccc.....", "..SSSSS.."},
+		"batches that are kept from it":     {"llllll", "......"},
+		"a spell that ends with a download": {"cccll......", "..SSSSSSS.."},
+	} {
+		var a Arrears
+		var clock alarm.Alarm
+		var got strings.Builder
+		for i, sign := range c.blocks {
+			head, slow := uint64(i+1), false
+			for ms := 0; ms < 1000; ms += 100 {
+				clock.Set(chain.Time(1000*(i+1) + ms))
+				held := head
+				if sign != '.' && ms < 900 {
+					held--
+				}
+				slow = a.Slow(&clock, head, held, sign == 'c')
+			}
+			got.WriteString(map[bool]string{false: ".", true: "S"}[slow])
+		}
+		if got.String() != c.slow {
+			t.Errorf("%s: slow at %s, want %s", name, got.String(), c.slow)
+		}
+	}
+}
