@@ -21,12 +21,7 @@ func (r *Replica) openChecker() {
 // checkWhole takes a body as it came from a peer, which may have packed it.
 func (r *Replica) checkWhole(ref chain.BatchRef, body []byte) {
 	count := int(r.chain.Batch(ref.ID).Header.Count)
-	r.checker.Check(ref, func() ([]byte, error) {
-		if len(body) < count*chain.EntrySize {
-			return r.cfg.Store.UnpackBody(body, min(count, r.cfg.Store.LargestBatch()))
-		}
-		return body, nil
-	})
+	r.checker.Check(ref, func() ([]byte, error) { return r.cfg.Store.WholeBody(body, count) })
 }
 
 // isInPlay reports that the present round may yet commit a batch, or that a quorum has prevoted for it.

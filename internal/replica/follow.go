@@ -10,7 +10,7 @@ import (
 func (r *Replica) openTree() {
 	r.tree = follow.New(follow.Config{
 		Settings: r.cfg.Tree, ChainID: r.chainID, MaxBatch: r.cfg.Store.LargestBatch, Key: r.cfg.Key, Verifier: r.cfg.Verifier,
-		Clock: &r.clock, Jobs: r.jobs, Peers: r.table, Pool: r.cfg.Pool, Node: branch{r}, Log: r.cfg.Log,
+		Clock: &r.clock, Jobs: r.jobs, Peers: r.table, Pool: r.cfg.Pool, Packer: r.cfg.Store, Node: branch{r}, Log: r.cfg.Log,
 	})
 }
 
@@ -67,6 +67,7 @@ type branch struct{ r *Replica }
 func (b branch) Send(to chain.Key, m *wire.Message)      { b.r.net.Send(to, m) }
 func (b branch) SendAll(to []chain.Key, m *wire.Message) { b.r.cfg.Env.SendAll(to, m) }
 func (b branch) Status() *wire.Status                    { return b.r.wireStatus() }
+func (b branch) KnownAccounts() int                      { return b.r.spread.KnownAccounts() }
 func (b branch) Members() []chain.Validator              { return b.r.net.Members() }
 
 func (b branch) Entries(from uint64, limit int) []anchor.Entry {
@@ -83,5 +84,5 @@ func (b branch) TakeBatch(whole *chain.Batch) {
 	}
 	r.chain.Note(whole.Header)
 	r.carryChanged()
-	r.checker.Check(ref, func() ([]byte, error) { return whole.Body, nil })
+	r.checker.CheckHashed(whole)
 }

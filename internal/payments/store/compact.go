@@ -39,3 +39,19 @@ func (b *Store) UnpackBody(packed []byte, limit int) ([]byte, error) {
 	}
 	return body, err
 }
+
+// ShortestBody is PackBody, unless the body is no longer as it is. So the length tells which form it has.
+func (b *Store) ShortestBody(batch *chain.Batch, known int) []byte {
+	if packed := b.PackBody(nil, batch, known); len(packed) < len(batch.Body) {
+		return packed
+	}
+	return batch.Body
+}
+
+// WholeBody undoes ShortestBody, for a batch of count payments.
+func (b *Store) WholeBody(body []byte, count int) ([]byte, error) {
+	if len(body) < count*chain.EntrySize {
+		return b.UnpackBody(body, min(count, b.LargestBatch()))
+	}
+	return body, nil
+}

@@ -17,6 +17,8 @@ type Plea struct {
 	// Feed asks for each new batch, and Needs is the first that the sender lacks.
 	Feed  bool   `json:"feed,omitempty"`
 	Needs uint64 `json:"needs,omitempty"`
+	// Accounts counts those that the sender has seen anchored. A build that can't read a packed batch leaves it out.
+	Accounts uint32 `json:"accounts,omitempty"`
 	// Summarized is the length of the sender's newest summary of the anchor's log.
 	Summarized uint64 `json:"summarized,omitempty"`
 	// Stranded says that it has found no free place anywhere.

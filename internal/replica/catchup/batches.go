@@ -18,6 +18,8 @@ const (
 	// source's timeout to check, so the cores stay busy while a stalled batch is asked for again.
 	fetchWindow   = 256
 	fetchPayments = 600_000
+	// leastWindow batches are fetched however large they are, or a node that fell behind would wait for each in turn, and never catch up.
+	leastWindow = 4
 	// urgentBatches are the next to execute, which are asked for whatever else is on its way.
 	urgentBatches = 2
 	// runPayments end a run of batches that are executed in one job and share a sync.
@@ -283,7 +285,7 @@ func (m *Machine) accountsFor(f *batchFetch, goal Goal) uint64 {
 
 func (m *Machine) slideWindow(f *batchFetch) []chain.BatchRef {
 	size := 0
-	for payments := 0; size < min(len(f.path), fetchWindow) && payments < f.windowPayments; size++ {
+	for payments := 0; size < min(len(f.path), fetchWindow) && (payments < f.windowPayments || (size < leastWindow && f == &m.batches)); size++ {
 		ref := f.path[size]
 		if f.window[ref] == nil {
 			f.window[ref] = &transfer{}

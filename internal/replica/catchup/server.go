@@ -17,7 +17,7 @@ import (
 // Shelf is the part of store.Store that peers read.
 type Shelf interface {
 	Batch(id chain.Hash) (*chain.Batch, error)
-	PackBody(buf []byte, batch *chain.Batch, known int) []byte
+	ShortestBody(batch *chain.Batch, known int) []byte
 	Piece(height, index uint64) (*store.SnapshotPiece, error)
 }
 
@@ -76,18 +76,10 @@ func (s *Server) Batch(p *peers.Peer, want wire.Want) {
 	s.FromDisk(p, want, func(m *wire.Message) (err error) {
 		m.Batch, err = s.cfg.Store.Batch(want.ID)
 		if err == nil && want.Count > 0 {
-			m.Batch = s.packed(m.Batch, want.Count)
+			m.Batch = &chain.Batch{Header: m.Batch.Header, Body: s.cfg.Store.ShortestBody(m.Batch, int(min(want.Count, math.MaxInt32)))}
 		}
 		return err
 	})
-}
-
-// packed returns a batch in the shortest form that a peer with so many anchored accounts can read.
-func (s *Server) packed(whole *chain.Batch, accounts uint64) *chain.Batch {
-	if body := s.cfg.Store.PackBody(nil, whole, int(min(accounts, math.MaxInt32))); len(body) < len(whole.Body) {
-		return &chain.Batch{Header: whole.Header, Body: body}
-	}
-	return whole
 }
 
 // Stored sends a batch to the peers that asked for it too soon.

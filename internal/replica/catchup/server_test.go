@@ -19,8 +19,8 @@ type halvingShelf struct {
 	whole *chain.Batch
 }
 
-func (s halvingShelf) Batch(chain.Hash) (*chain.Batch, error)          { return s.whole, nil }
-func (s halvingShelf) PackBody(_ []byte, b *chain.Batch, _ int) []byte { return b.Body[:len(b.Body)/2] }
+func (s halvingShelf) Batch(chain.Hash) (*chain.Batch, error)    { return s.whole, nil }
+func (s halvingShelf) ShortestBody(b *chain.Batch, _ int) []byte { return b.Body[:len(b.Body)/2] }
 
 func TestABatchIsSentOnceStoredAndPackedOnlyOnRequest(t *testing.T) {
 	made, known := chainstatetest.New(1)

@@ -59,13 +59,22 @@ func New(cfg Config) *Checker { return &Checker{cfg: cfg, inLine: map[line][]fun
 
 // Check takes a body for a batch that the chain knows.
 func (c *Checker) Check(ref chain.BatchRef, body Body) {
+	c.begin(&check{ref: ref, whole: &chain.Batch{Header: c.cfg.Chain.Batch(ref.ID).Header}, body: body})
+}
+
+// CheckHashed is Check for a batch that has passed VerifyHashes.
+func (c *Checker) CheckHashed(whole *chain.Batch) {
+	c.begin(&check{ref: whole.Header.Ref(), whole: whole, hashed: true})
+}
+
+func (c *Checker) begin(k *check) {
+	ref := k.ref
 	if !c.cfg.Chain.BeginCheck(ref.ID) {
 		if c.isChecking(ref) {
-			c.wait(line{batch: ref.ID}, func() { c.Check(ref, body) })
+			c.wait(line{batch: ref.ID}, func() { c.begin(k) })
 		}
 		return
 	}
-	k := &check{ref: ref, whole: &chain.Batch{Header: c.cfg.Chain.Batch(ref.ID).Header}, body: body}
 	c.cfg.Log.Debug("batch arrived", "seq", ref.Seq, "payments", k.whole.Header.Count)
 	if c.cfg.Old(ref) {
 		c.queueOld(k)

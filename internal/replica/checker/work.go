@@ -23,7 +23,9 @@ type check struct {
 	whole *chain.Batch
 	// body is nil once whole has it.
 	body Body
-	err  error
+	// hashed says that the hashes are known to be right.
+	hashed bool
+	err    error
 	// left are a long check's signatures that have yet to pass.
 	left    ledger.Signatures
 	running bool
@@ -43,7 +45,7 @@ func (k *check) readBody() {
 // open checks the hashes, and reports whether the signatures are worth checking.
 func (k *check) open(chainID chain.Hash) bool {
 	k.readBody()
-	if k.err == nil {
+	if k.err == nil && !k.hashed {
 		k.err = k.whole.VerifyHashes(chainID)
 	}
 	return k.err == nil

@@ -64,10 +64,23 @@ func (t *Tree) pushNews() {
 // Push sends a new batch to the followers that this node feeds. A validator has it two votes before it commits.
 func (t *Tree) Push(whole *chain.Batch) {
 	p, seq := &t.pushes, whole.Header.Seq
-	fed := t.downstreamKeys(func(d *downstream) bool { return d.plea.Feed && seq >= d.plea.Needs && seq-d.plea.Needs < feedWithin })
-	if ref := whole.Header.Ref(); len(fed) > 0 && seq+peers.Slack >= t.view.Head.Tip.Seq && !slices.Contains(p.sent, ref) {
-		p.sent = append(p.sent[max(len(p.sent)-takenInAll, 0):], ref)
-		t.cfg.Node.SendAll(fed, &wire.Message{Pushed: &chain.Batch{Header: whole.Header, Body: whole.Body}})
+	fed := func(d *downstream) bool { return d.plea.Feed && seq >= d.plea.Needs && seq-d.plea.Needs < feedWithin }
+	ref := whole.Header.Ref()
+	if !slices.ContainsFunc(t.downstreams, fed) || seq+peers.Slack < t.view.Head.Tip.Seq || slices.Contains(p.sent, ref) {
+		return
+	}
+	p.sent = append(p.sent[max(len(p.sent)-takenInAll, 0):], ref)
+	send := func(to []chain.Key, body []byte) {
+		t.cfg.Node.SendAll(to, &wire.Message{Pushed: &chain.Batch{Header: whole.Header, Body: body}})
+	}
+	known := t.cfg.Node.KnownAccounts()
+	unpacks := func(d *downstream) bool { return whole.Len() > 0 && int(d.plea.Accounts) >= max(known, 1) }
+	send(t.downstreamKeys(func(d *downstream) bool { return fed(d) && !unpacks(d) }), whole.Body)
+	if readers := t.downstreamKeys(func(d *downstream) bool { return fed(d) && unpacks(d) }); len(readers) > 0 {
+		t.cfg.Jobs.Beside(func() func() {
+			body := t.cfg.Packer.ShortestBody(whole, known)
+			return func() { send(readers, body) }
+		})
 	}
 }
 
@@ -85,8 +98,11 @@ func (t *Tree) onPushed(from chain.Key, pushed *chain.Batch) {
 	}
 	p.taken = append(p.taken, ref)
 	t.cfg.Jobs.Beside(func() func() {
-		whole := &chain.Batch{Header: pushed.Header, Body: pushed.Body}
-		err := whole.VerifyHashes(t.cfg.ChainID)
+		body, err := t.cfg.Packer.WholeBody(pushed.Body, int(pushed.Header.Count))
+		whole := &chain.Batch{Header: pushed.Header, Body: body}
+		if err == nil {
+			err = whole.VerifyHashes(t.cfg.ChainID)
+		}
 		return func() {
 			if err != nil {
 				p.taken = slices.DeleteFunc(p.taken, func(other chain.BatchRef) bool { return other == ref })

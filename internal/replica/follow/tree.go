@@ -65,12 +65,20 @@ type Config struct {
 	// MaxBatch returns the most payments that a batch may hold.
 	MaxBatch func() int
 
-	Clock *alarm.Alarm
-	Jobs  *jobs.Runner
-	Peers *peers.Table
-	Pool  *pool.Pool
-	Node  Node
-	Log   *slog.Logger
+	Clock  *alarm.Alarm
+	Jobs   *jobs.Runner
+	Peers  *peers.Table
+	Pool   *pool.Pool
+	Packer Packer
+	Node   Node
+	Log    *slog.Logger
+}
+
+// A Packer turns a batch's body into its compact form and back. It may be used off the loop.
+type Packer interface {
+	AnchoredAccounts() int
+	ShortestBody(batch *chain.Batch, known int) []byte
+	WholeBody(body []byte, count int) ([]byte, error)
 }
 
 // Node is the replica around a Tree.
@@ -85,6 +93,8 @@ type Node interface {
 	Sightings() []wire.Sighting
 	// Entries returns the anchor's log from an index on, as far as the node has it.
 	Entries(from uint64, limit int) []anchor.Entry
+	// KnownAccounts returns how many accounts a follower that is current has seen anchored.
+	KnownAccounts() int
 	// TakeBatch is given a pushed batch whose body fits its header.
 	TakeBatch(*chain.Batch)
 }

@@ -114,7 +114,10 @@ func (t *Tree) inTouch() bool {
 }
 
 func (t *Tree) plea() *wire.Plea {
-	return &wire.Plea{Level: t.level, Address: t.cfg.Address, Challenge: t.lease.newest(), Needs: t.view.needs(), Summarized: t.view.summarized()}
+	return &wire.Plea{
+		Level: t.level, Address: t.cfg.Address, Challenge: t.lease.newest(),
+		Needs: t.view.needs(), Accounts: uint32(t.cfg.Packer.AnchoredAccounts()), Summarized: t.view.summarized(),
+	}
 }
 
 func (t *Tree) pleadWithAll() {

@@ -74,6 +74,8 @@ type Machines struct {
 	Tray     *Tray
 	Streamer *Streamer
 	Receiver *Receiver
+	// KnownAccounts returns how many accounts peers can be taken to have seen anchored.
+	KnownAccounts func() int
 }
 
 // New takes a test of whether the node is working toward a batch, whose parts are then executed whatever the round.
@@ -84,7 +86,7 @@ func New(cfg Config, needs func(chain.BatchRef) bool) Machines {
 	runs.traffic, owner.reach.traffic, tray.reach = traffic, traffic, &owner.reach
 	receiver := &Receiver{Config: cfg, needs: needs, runs: runs}
 	return Machines{
-		Runs: runs, Tray: tray, Receiver: receiver,
+		Runs: runs, Tray: tray, Receiver: receiver, KnownAccounts: known.count,
 		Owner:    owner,
 		Offerer:  &Offerer{coming: coming{Config: cfg}, traffic: traffic, tray: tray, reach: tray.reach},
 		Witness:  &Witness{coming: coming{Config: cfg}, runs: runs},
