@@ -62,27 +62,48 @@ func newQuery(key chain.PackedRecord, since uint64, payment int, o obstacle) que
 	return query{key, hash, filterBits(hash), since, uint8(payment), o}
 }
 
-// sift calls passed for each of up to a window of queries that the filter passes, and whose since is no later than last.
-func (f filter) sift(queries []query, last uint64, passed func(i int)) {
-	var missing [window]uint64
-	for i := range queries { // no branch here waits for a load, so the cache misses overlap
-		if q := &queries[i]; q.since <= last {
-			missing[i] = q.bits &^ *f.word(q.hash)
-		}
-	}
-	for i := range queries {
-		if missing[i] == 0 && queries[i].since <= last {
-			passed(i)
-		}
-	}
+// An inquiry is up to a window of queries, and where their answers go. Its methods take some of them, by their indexes.
+type inquiry struct {
+	queries []query
+	known   *tableAnswers
 }
 
-func (s *span) answer(queries []query, known *tableAnswers) {
-	s.filter.sift(queries, s.Last, func(i int) {
-		if q := &queries[i]; known[q.payment].met&q.obstacle == 0 && s.has(q.key, q.since) {
-			known[q.payment].met |= q.obstacle
+// sift appends those that a filter passes, and whose since is no later than last.
+func (n inquiry) sift(passed, some []uint8, f filter, last uint64) []uint8 {
+	var passes [window]bool
+	for _, i := range some { // no branch here waits for a load, so the cache misses overlap
+		if q := &n.queries[i]; q.since <= last {
+			passes[i] = q.bits&^*f.word(q.hash) == 0
 		}
-	})
+	}
+	for _, i := range some {
+		if q := &n.queries[i]; passes[i] && n.known[q.payment].met&q.obstacle == 0 {
+			passed = append(passed, i)
+		}
+	}
+	return passed
+}
+
+// ask makes its binary searches a step of each in turn, so that their cache misses overlap too.
+func (n inquiry) ask(s *span, some []uint8) {
+	some = n.sift(make([]uint8, 0, window), some, s.filter, s.Last)
+	if len(some) == 0 {
+		return
+	}
+	var starts [window]uint32
+	for left := uint32(len(s.records)); left > 1; left -= left / 2 {
+		for k, i := range some {
+			record, key := s.records[starts[k]+left/2], n.queries[i].key
+			_, less := bits.Sub64(record.Low, key.Low, 0)
+			_, less = bits.Sub64(record.High, key.High, less)
+			starts[k] += uint32(less) * (left / 2)
+		}
+	}
+	for k, i := range some {
+		if q := &n.queries[i]; s.hasFrom(int(starts[k]), q.key, q.since) {
+			n.known[q.payment].met |= q.obstacle
+		}
+	}
 }
 
 // A shelf is one filter for several spans. An order with an old since asks a few shelves, and not hundreds of spans.
@@ -115,22 +136,23 @@ func (t *OrderTable) answer(queries []query, known *tableAnswers) {
 	if t == nil || len(queries) == 0 {
 		return
 	}
-	oldest := queries[0].since
+	n, oldest, all := inquiry{queries, known}, queries[0].since, make([]uint8, 0, window)
 	for i := range queries {
-		oldest = min(oldest, queries[i].since)
+		oldest, all = min(oldest, queries[i].since), append(all, uint8(i))
 	}
 	for _, s := range t.spans[len(t.spans)-t.loose:] {
 		if s.Last >= oldest {
-			s.answer(queries, known)
+			n.ask(s, all)
 		}
 	}
 	for _, s := range t.shelves {
-		if s.last() >= oldest {
-			s.filter.sift(queries, s.last(), func(i int) {
-				for _, span := range s.spans {
-					span.answer(queries[i:i+1], known)
-				}
-			})
+		if s.last() < oldest {
+			continue
+		}
+		if passed := n.sift(make([]uint8, 0, window), all, s.filter, s.last()); len(passed) > 0 {
+			for _, span := range s.spans {
+				n.ask(span, passed)
+			}
 		}
 	}
 }

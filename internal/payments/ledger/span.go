@@ -39,13 +39,13 @@ func (s *span) search(key chain.PackedRecord) int {
 	return at
 }
 
-// has reports whether a key has a record that Meets a since.
-func (s *span) has(key chain.PackedRecord, since uint64) bool {
-	for _, record := range s.records[s.search(key):] {
-		if record.Bare() != key {
+// hasFrom reports whether a key has a record that Meets a since. No record before first may have the key.
+func (s *span) hasFrom(first int, key chain.PackedRecord, since uint64) bool {
+	for _, record := range s.records[first:] {
+		if key.Less(record.Bare()) {
 			break
 		}
-		if record.Unpack(s.Start).Meets(since) {
+		if record.Bare() == key && record.Unpack(s.Start).Meets(since) {
 			return true
 		}
 	}
