@@ -37,6 +37,9 @@ const (
 // A slot is a 32-bit tag, then the payment's number in the run doubled, plus 1 for its sender.
 const slotSize = 8
 
+// mostSlots is how many a payment has if it names an order.
+const mostSlots = 4
+
 // A place is where a payment may be. Only part of a key is kept, so the reader checks the payment itself.
 type place struct {
 	batch  *batch
@@ -98,7 +101,7 @@ type keyed struct{ page, tag, number uint32 }
 
 // sort counts each page's slots first, so that it can then put each straight in its place.
 func (x *index) sort(stored *chain.Batch, ids []chain.Hash) sortedSlots {
-	layout, next, unsorted := x.Layout, make([]uint32, len(x.pages)), slices.Grow(x.unsorted[:0], 3*len(ids))
+	layout, next, unsorted := x.Layout, make([]uint32, len(x.pages)), slices.Grow(x.unsorted[:0], mostSlots*len(ids))
 	note := func(t table, key *[32]byte, number uint32) {
 		page, tag := layout.locate(t, key)
 		unsorted = append(unsorted, keyed{page, tag, number})
@@ -147,9 +150,9 @@ func (x *index) add(b *batch, sorted sortedSlots) {
 
 // startRun follows the open run, which is now in a file.
 func (x *index) startRun(file *runFile) {
+	usual := 2 * slotSize * int(max(x.RunPayments, x.payments())) >> x.BucketBits
 	x.runs, x.files = append(x.runs, nil), append(x.files, file)
 	x.lastLabel = file.label
-	usual := 2 * slotSize * int(x.RunPayments) >> x.BucketBits
 	for i, page := range x.pages {
 		x.pages[i] = page[:0]
 		if cap(page) > 4*usual {
