@@ -17,8 +17,10 @@ const (
 	tipPatience = 500 * time.Millisecond
 	// checkPatience is how long it waits for a backlog of payments to be checked.
 	checkPatience = 250 * time.Millisecond
-	// streamPatience is how long it goes on streaming a backlog. Voters wait longer only while parts keep coming.
-	streamPatience = 400 * time.Millisecond
+	// It streams a backlog for up to streamPatience, since votes and the ledger's move take about as long whatever
+	// the batch. But it aims to propose by proposeBy, which leaves slower voters half a second.
+	streamPatience = 700 * time.Millisecond
+	proposeBy      = time.Second
 	// forwardPatience lets payments reach a proposer that stands in after a failed round.
 	forwardPatience = 120 * time.Millisecond
 )
@@ -145,7 +147,10 @@ func (r *Replica) gathered() bool {
 		return false
 	}
 	if r.streams() && r.spread.Streamer.Backlogged() {
-		return r.reached(began.Add(streamPatience))
+		if r.paymentsOverdue() {
+			began = h.roundBegan // voters don't count from the due time then
+		}
+		return r.reached(began.Add(min(streamPatience, proposeBy-r.spread.Streamer.TimeToEnd())))
 	}
 	unready := r.spread.Offerer.Owes() || (!r.carrying() && r.spread.Streamer.Unready(began))
 	return !unready || r.reached(began.Add(checkPatience))

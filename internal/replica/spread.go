@@ -105,7 +105,7 @@ func (r *Replica) spreadPayments() {
 	if !r.inMesh() {
 		return
 	}
-	finishing := s.Receiver.Finishing()
+	finishing := s.Receiver.Finishing() || r.worksOnLateBlock()
 	r.runBeside(s.Runs.NextCheck(finishing, r.proposerOf(h.round()) == r.self))
 	if !finishing {
 		r.runBeside(s.Tray.NextCheck())
@@ -118,6 +118,12 @@ func (r *Replica) spreadPayments() {
 		r.runAndSend(s.Offerer.Next(round))
 		r.runAndSend(s.Owner.NextBeat(r.planner))
 	}
+}
+
+// worksOnLateBlock reports that the cores have work which a block is waiting for, past its time.
+// Checks of later payments would slow that, and the votes will leave them time.
+func (r *Replica) worksOnLateBlock() bool {
+	return r.now >= r.height.due && turns{r}.Level() && (r.ledger.Moving() || r.spread.Streamer.Busy() || r.spread.Receiver.Drafting())
 }
 
 func (r *Replica) offeringRound() spread.Round {

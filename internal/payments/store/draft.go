@@ -63,6 +63,8 @@ type Serving struct {
 	// Read counts the payments that were looked at before the batch was full, Entered those of them that may
 	// enter it, and Failed those that entered and did not pay.
 	Read, Entered, Failed int
+	// Skipped has the indexes of those that were read and did not enter.
+	Skipped []int
 }
 
 // Append executes payments whose signatures were checked, and skips those that may not enter or find no room.
@@ -87,6 +89,8 @@ func (d *Draft) Append(servings ...*Serving) error {
 			if refusal == "" {
 				s.Entered++
 				d.enter(&s.Payments[i], &s.IDs[i], result)
+			} else {
+				s.Skipped = append(s.Skipped, i)
 			}
 			if refusal == "" && result == chain.Failed {
 				s.Failed++

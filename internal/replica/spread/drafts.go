@@ -96,11 +96,17 @@ func (r *Receiver) work(s *stream, p *part) Work {
 	for _, lot := range p.orphans {
 		w.Servings = append(w.Servings, &store.Serving{Lot: lot})
 	}
+	given := r.Clock.Now()
 	w.Done = func(draft *store.Draft, built *chain.Batch, err error) {
+		s.took += r.Clock.Now().Sub(given)
+		for _, served := range w.Servings {
+			s.read += served.Read
+		}
 		for i, served := range w.Servings[1 : 1+len(p.runs)] {
 			s.readings = append(s.readings, reading{
 				run: p.runs[i].run, seq: w.Parent.Seq + 1, entered: served.Entered,
 				toEnd: served.Read == served.Len(), whole: served.Entered == served.Len(), failed: served.Failed,
+				left: leftover{p.runs[i].lot, served.Skipped, served.Read},
 			})
 		}
 		s.busy, p.runs, p.spelled = false, nil, ledger.Lot{}
@@ -133,6 +139,11 @@ func (r *Receiver) Finishing() bool {
 	d := r.deliveryAt(r.Turns.Present())
 	return busy(r.Chain.Batch(r.Chain.Head().Tip.ID).Stage) || (d != nil && busy(r.stageOf(d))) ||
 		slices.ContainsFunc(r.streams, func(s *stream) bool { return s.busy && s.parts[s.next].step.Last })
+}
+
+// Drafting reports that the cores are at work on some part of a batch.
+func (r *Receiver) Drafting() bool {
+	return slices.ContainsFunc(r.streams, func(s *stream) bool { return s.busy })
 }
 
 // A progress is how far a proposal's parts have got.

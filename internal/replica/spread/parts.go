@@ -37,6 +37,9 @@ type stream struct {
 	voids          map[slot]spelledVoid
 	// ended says that it has made its batch, or never will.
 	busy, ended bool
+	// read counts the payments that the draft has been given, and took is how long they needed.
+	read int
+	took time.Duration
 }
 
 type part struct {

@@ -233,6 +233,8 @@ func (r *rig) execute(w Work) (entered []chain.Payment) {
 				r.nonces[p.From]++
 				s.Entered++
 				entered = append(entered, p)
+			} else {
+				s.Skipped = append(s.Skipped, s.Read)
 			}
 		}
 	}

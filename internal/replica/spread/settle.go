@@ -2,6 +2,7 @@ package spread
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -53,32 +54,46 @@ type reading struct {
 	entered, failed int
 	// toEnd says that the batch had room for all of it, and whole that all of it entered.
 	toEnd, whole bool
+	left         leftover
+}
+
+// A leftover is the payments of a lot that a batch skipped, and those from unread on.
+type leftover struct {
+	lot     ledger.Lot
+	skipped []int
+	unread  int
+}
+
+func (l leftover) payments() ledger.Lot {
+	if l.unread == 0 {
+		return l.lot
+	}
+	return l.lot.Only(func(i int) bool {
+		_, skipped := slices.BinarySearch(l.skipped, i)
+		return skipped || i >= l.unread
+	})
 }
 
 // Settle returns a job that ends the runs which the batches up to a tip have spent or left behind.
 // It is to be run once the ledger's head is there. It asks the ledger only about what this node's own drafts can't tell.
 func (r *Runs) Settle(tip chain.BatchRef) Job {
-	readings, at := []reading(nil), tip
-	for d, known := r.drafted[at]; known && at != r.tip; d, known = r.drafted[at] {
-		readings, at = append(readings, d.readings...), d.parent
-	}
-	exact := at == r.tip
+	readings, exact := r.readingsUpTo(tip)
 	var doubtful []*run
+	var left []leftover
 	for _, read := range readings {
 		if !read.whole && read.run.lot != nil {
-			doubtful = append(doubtful, read.run)
+			doubtful, left = append(doubtful, read.run), append(left, read.left)
 		}
 	}
 	if !exact {
-		readings, doubtful = nil, slices.DeleteFunc(slices.Clone(r.live), func(held *run) bool { return held.lot == nil })
-	}
-	lots := make([]ledger.Lot, len(doubtful))
-	for i, held := range doubtful {
-		lots[i] = *held.lot
+		for _, held := range r.mayHaveFed(tip) {
+			doubtful, left = append(doubtful, held), append(left, leftover{lot: *held.lot})
+		}
 	}
 	return func() func() {
+		lots := make([]ledger.Lot, len(left))
 		for i := range lots {
-			lots[i] = r.Pool.Unused(lots[i])
+			lots[i] = r.Pool.Unused(left[i].payments())
 		}
 		return func() {
 			r.noteReadings(readings)
@@ -88,6 +103,33 @@ func (r *Runs) Settle(tip chain.BatchRef) Job {
 			r.passTo(tip)
 		}
 	}
+}
+
+// readingsUpTo returns what the batches since the last settled one took from runs, or false if this node did not draft them all.
+func (r *Runs) readingsUpTo(at chain.BatchRef) (readings []reading, exact bool) {
+	for at != r.tip {
+		d, known := r.drafted[at]
+		if !known {
+			return nil, false
+		}
+		readings, at = append(readings, d.readings...), d.parent
+	}
+	return readings, true
+}
+
+// mayHaveFed returns the runs that batches which came whole are likely to have taken from. One batch takes the oldest, and
+// a search of all the backlog would make the next proposer miss its turn. A later draft skips whatever this overlooks.
+func (r *Runs) mayHaveFed(tip chain.BatchRef) (runs []*run) {
+	room := math.MaxInt
+	if header := r.Chain.Batch(tip.ID).Header; header.ParentRef() == r.tip {
+		room = mostPart + 4*int(header.Count)
+	}
+	for _, held := range r.live {
+		if held.lot != nil && room > 0 {
+			runs, room = append(runs, held), room-held.lot.Len()
+		}
+	}
+	return runs
 }
 
 func (r *Runs) noteReadings(readings []reading) {

@@ -111,6 +111,17 @@ func (s *Streamer) fresh() int {
 // Backlogged reports that more waits than a part takes.
 func (s *Streamer) Backlogged() bool { return s.hasRoom() && s.fresh() > mostPart }
 
+// TimeToEnd is about how long after a last part the batch would be ready, at the pace of its parts so far.
+func (s *Streamer) TimeToEnd() time.Duration {
+	t := s.present()
+	own := s.receiver.streamAt(t.at)
+	if own == nil {
+		return 0
+	}
+	left := t.spelled + t.fromRuns - own.read + 2*mostPart // hashing and storing take about as long as that part
+	return own.took * time.Duration(left) / time.Duration(max(own.read, mostPart))
+}
+
 // LastPart returns the job that ends the batch, which is dated batch.Time.
 func (s *Streamer) LastPart(batch Batch, planner func() Planner) SendJob {
 	s.present().closed = true
