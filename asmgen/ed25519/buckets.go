@@ -89,6 +89,7 @@ func bucketKernels() {
 			asm.MOVL(offsets.Offset(step*stepBytes+4*lane), offset.As32())
 			return buckets.Idx(offset, 1)
 		}
+		negatedProduct := factor(q.product.negated())
 		repeat("step", integer("count"), func() {
 			chosen := newRows()
 			for lane := range chosen {
@@ -103,7 +104,7 @@ func bucketKernels() {
 			total := pointOf(chosen.gather(20, loose)).plusAddend(
 				func() element { return chooseElement(negative, q.difference, q.sum) },
 				func() element { return chooseElement(negative, q.sum, q.difference) },
-				func() element { return chooseElement(negative, q.product.negated(), q.product) })
+				func() element { return chooseElement(negative, negatedProduct, q.product) })
 			result := pointAt(reserve(20 * vectorBytes))
 			total.extend(result)
 			chosen.scatter(result.limbs())

@@ -23,7 +23,10 @@ const (
 	loose = 1 << 60
 )
 
-var prime = new(big.Int).Sub(powerOfTwo(255), big.NewInt(19))
+var (
+	prime      = new(big.Int).Sub(powerOfTwo(255), big.NewInt(19))
+	primeLimbs = [5]uint64{1<<limbBits - 19, 1<<limbBits - 1, 1<<limbBits - 1, 1<<limbBits - 1, 1<<limbBits - 1}
+)
 
 func elementAt(at operand.Mem, index int, limit uint64) element {
 	return vectors(at.Offset(index*elementBytes), 5, limit)
@@ -53,15 +56,14 @@ func (a element) plus(b element) element {
 
 // minus first adds a multiple of p that is at least b in every limb.
 func (a element) minus(b element) element {
-	p := [5]uint64{1<<limbBits - 19, 1<<limbBits - 1, 1<<limbBits - 1, 1<<limbBits - 1, 1<<limbBits - 1}
 	var multiple uint64
 	for i := range b {
-		multiple = max(multiple, b[i].max/p[i]+1)
+		multiple = max(multiple, b[i].max/primeLimbs[i]+1)
 	}
 	require(multiple <= anyWord>>limbBits, "the multiple of p may overflow")
 	difference := make(element, 5)
 	for i := range difference {
-		difference[i] = kept(padMinus(a[i], multiple*p[i], b[i]))
+		difference[i] = kept(padMinus(a[i], multiple*primeLimbs[i], b[i]))
 	}
 	return difference
 }
@@ -91,14 +93,14 @@ func (a element) times(b element) element {
 	if current.ifma {
 		return a.timesByIFMA(b)
 	}
-	return productOfPieces(a, b)
+	return productByFMA(a, b)
 }
 
 func (a element) squared() element {
 	if current.ifma {
 		return a.squaredByIFMA()
 	}
-	return productOfPieces(a, nil)
+	return productByFMA(a, nil)
 }
 
 // canonical gives the one form that is under p, with 51 bits in each limb.

@@ -10,7 +10,7 @@ type target struct {
 	name string
 	// wide says that a register holds all eight lanes. Otherwise a kernel runs twice, on four each time.
 	wide bool
-	// ifma says that the multiplier takes 52 bits. Otherwise it takes 32.
+	// ifma says that the multiplier takes 52 bits. Otherwise products go through floats.
 	ifma bool
 }
 

@@ -24,8 +24,11 @@ type turn struct {
 
 const halfBits = 128
 
-// layouts has the fewest windows for each width from 4 bits to 8. The buckets of wider ones outgrow a second cache that two threads share.
-var layouts = []layout{newLayout(4), newLayout(5), newLayout(6), newLayout(7), newLayout(8)}
+// layouts has the fewest windows for each width from 4 bits to 8, and for 10.
+var layouts = []layout{newLayout(4), newLayout(5), newLayout(6), newLayout(7), newLayout(8), newLayout(10)}
+
+// cachedDigits is the most whose buckets fit a second cache that two threads share. With IFMA an addition is too short to hide a miss.
+const cachedDigits = 128
 
 func newLayout(maxWidth int) layout {
 	l := layout{windows: (halfBits + maxWidth - 1) / maxWidth, largest: 1 << (maxWidth - 1)}
@@ -55,7 +58,7 @@ func (l *layout) cost(groups int) int {
 func cheapestLayout(groups int) *layout {
 	best := &layouts[0]
 	for i := range layouts {
-		if layouts[i].cost(groups) < best.cost(groups) {
+		if layouts[i].cost(groups) < best.cost(groups) && (chosen != ifma || layouts[i].largest <= cachedDigits) {
 			best = &layouts[i]
 		}
 	}

@@ -3,10 +3,8 @@
 package lanes
 
 import (
-	"encoding/binary"
+	"math/big"
 	"math/bits"
-
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
 // Without IFMA, scalars are a small part of the work, so they go one lane at a time.
@@ -34,30 +32,59 @@ func multiplyScalars(out, a, b *words) {
 	}
 	for lane := range laneCount {
 		var wide [8]uint64
+		factor := [4]uint64{b[0][lane], b[1][lane], b[2][lane], b[3][lane]}
 		for i := range a {
-			var carry uint64
-			for j := range b {
-				high, low := bits.Mul64(a[i][lane], b[j][lane])
-				low, first := bits.Add64(low, wide[i+j], 0)
-				low, second := bits.Add64(low, carry, 0)
-				wide[i+j], carry = low, high+first+second
+			if a[i][lane] != 0 { // a weight has no upper half
+				wide[i+4] = addProduct((*[4]uint64)(wide[i:]), &factor, a[i][lane])
 			}
-			wide[i+len(b)] = carry
 		}
 		out.setReduced(lane, wide[:])
 	}
 }
 
-// setReduced takes up to eight words. voi's calls fail only for a wrong length.
-func (w *words) setReduced(lane int, wide []uint64) {
-	var bytes [64]byte
-	for i, word := range wide {
-		binary.LittleEndian.PutUint64(bytes[8*i:], word)
+// addProduct adds a·b to the sum, and returns the word that passes its end.
+func addProduct(sum, a *[4]uint64, b uint64) (carry uint64) {
+	for i := range sum {
+		high, low := bits.Mul64(a[i], b)
+		low, first := bits.Add64(low, sum[i], 0)
+		low, second := bits.Add64(low, carry, 0)
+		sum[i], carry = low, high+first+second
 	}
-	var reduced scalar.Scalar
-	_, _ = reduced.SetBytesModOrderWide(bytes[:])
-	_ = reduced.ToBytes(bytes[:32])
-	for i := range w {
-		w[i][lane] = binary.LittleEndian.Uint64(bytes[8*i:])
+	return carry
+}
+
+// orderWords are those of ℓ, which is 2²⁵² and an excess of 125 bits.
+var orderWords = [4]uint64{0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, 1 << 60}
+
+// upperWeights are what the fifth to the eighth word of a number weigh, modulo ℓ.
+var upperWeights = func() (weights [4][4]uint64) {
+	order := new(big.Int).SetBits([]big.Word{big.Word(orderWords[0]), big.Word(orderWords[1]), 0, big.Word(orderWords[3])})
+	for i := range weights {
+		for j, word := range new(big.Int).Exp(big.NewInt(2), big.NewInt(int64(64*(i+4))), order).Bits() {
+			weights[i][j] = uint64(word)
+		}
+	}
+	return weights
+}()
+
+// setReduced takes four to eight words modulo ℓ. voi's call for that would be a tenth of a signature's time.
+func (w *words) setReduced(lane int, wide []uint64) {
+	// Each weight is under 2²⁵³, so top stays under 2⁶³.
+	low, top := [4]uint64(wide), uint64(0)
+	for i, word := range wide[4:] {
+		top += addProduct(&low, &upperWeights[i], word)
+	}
+	// Each 2²⁵² counts as minus the excess. Those take under 2¹⁹², so one ℓ makes up for them.
+	var taken [5]uint64
+	excess := [4]uint64{orderWords[0], orderWords[1]}
+	addProduct((*[4]uint64)(taken[:]), &excess, low[3]>>60|top<<4)
+	addProduct((*[4]uint64)(taken[1:]), &excess, top>>60)
+	low[3] %= 1 << 60
+	var borrow, carry uint64
+	for i := range low {
+		low[i], borrow = bits.Sub64(low[i], taken[i], borrow)
+	}
+	for i := range low {
+		w[i][lane], carry = bits.Add64(low[i], orderWords[i]*borrow, carry)
 	}
 }

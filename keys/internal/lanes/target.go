@@ -28,7 +28,7 @@ func Worthwhile(claims int) bool {
 func bestTarget() target {
 	wide := cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL
 	switch {
-	case !cpu.X86.HasAVX2:
+	case !cpu.X86.HasAVX2 || !cpu.X86.HasFMA:
 		return noLanes
 	case !wide:
 		return avx2
