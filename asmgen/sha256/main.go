@@ -1,5 +1,5 @@
 // Command sha256 prints the assembly of internal/base/manyhash, which hashes
-// sixteen messages at once, one in each 32-bit lane.
+// sixteen messages at once, one in each 32-bit lane, or else two at once with the SHA instructions.
 package main
 
 import (
@@ -24,7 +24,12 @@ func main() {
 	for i := range 16 {
 		DATA(4*i, U32(0x00010203+0x04040404*uint32(i%4)))
 	}
+	sum16(initial, rounds, byteSwap)
+	sumPair(initial, rounds, byteSwap)
+	Generate()
+}
 
+func sum16(initial, rounds, byteSwap Mem) {
 	TEXT("sum16", 0, "func(sums *[16][32]byte, messages *byte, blocks int)")
 	sums, block, left := Load(Param("sums"), GP64()), Load(Param("messages"), GP64()), Load(Param("blocks"), GP64())
 	stride := GP64()
@@ -74,7 +79,6 @@ func main() {
 	}
 	VZEROUPPER()
 	RET()
-	Generate()
 }
 
 // fractionsOfRoots defines SHA-256's constants: the first 32 bits after the point in roots of the first primes.

@@ -2,6 +2,4 @@
 
 package manyhash
 
-var vectors = false
-
-func sum16(*[16][32]byte, *byte, int) { panic("manyhash: this processor has no lanes") }
+func kernels() []kernel { return nil }

@@ -1,5 +1,5 @@
 // Package manyhash computes SHA-256 of many short messages of one length. With AVX-512 it hashes
-// sixteen at once, at a fraction of the cost of hashing each alone: see journal/hashing.md.
+// sixteen at once, at a fraction of the cost of hashing each alone, and otherwise two if it can: see journal/hashing.md.
 package manyhash
 
 import (
@@ -19,6 +19,12 @@ const (
 	leastLanes = 4
 )
 
+// A kernel hashes sixteen padded messages of the given number of blocks, which lie end to end.
+type kernel func(sums *[lanes][sha256.Size]byte, messages *byte, blocks int)
+
+// together is nil if the processor has no kernel.
+var together = append(kernels(), nil)[0]
+
 // A bench has two sets of messages, so that one is written while the other is hashed.
 // Reading a whole block straight after it was written in pieces would stall the processor.
 type bench struct {
@@ -34,7 +40,7 @@ func Sum[H ~[sha256.Size]byte](sums []H, prefix []byte, size int, fill func(i in
 	b := benches.Get().(*bench)
 	defer benches.Put(b)
 	end, done := len(prefix)+size, 0
-	if vectors && len(sums) >= leastLanes {
+	if together != nil && len(sums) >= leastLanes {
 		if done = len(sums); done%lanes < leastLanes {
 			done -= done % lanes
 		}
@@ -68,7 +74,7 @@ func sumInLanes[H ~[sha256.Size]byte](b *bench, sums []H, prefix []byte, end int
 	write(0)
 	for first := 0; first < len(sums); first += lanes {
 		write(first + lanes)
-		sum16(&b.sums, &b.messages[first/lanes%2][0], blocks)
+		together(&b.sums, &b.messages[first/lanes%2][0], blocks)
 		for i := range min(lanes, len(sums)-first) {
 			sums[first+i] = b.sums[i]
 		}

@@ -9,11 +9,12 @@ import (
 )
 
 func eachWay[T interface{ Run(string, func(T)) bool }](t T, run func(T)) {
-	defer func(had bool) { vectors = had }(vectors)
-	if vectors {
-		t.Run("lanes", run)
+	defer func(had kernel) { together = had }(together)
+	for i, k := range kernels() {
+		together = k
+		t.Run(fmt.Sprint("kernel ", i), run)
 	}
-	vectors = false
+	together = nil
 	t.Run("alone", run)
 }
 
