@@ -127,6 +127,32 @@ func TestAThousandFollowersKeepUpThroughAReset(t *testing.T) {
 	playTree(t, 1000)
 }
 
+func TestBatchesArePushedPackedToThoseThatCanReadThem(t *testing.T) {
+	t.Parallel()
+	once(t, 0, withFollowers(2), func(w *world) {
+		newer, older := w.nodes[w.plan.validators], w.nodes[w.plan.validators+1]
+		packed, whole := map[*node]int{}, map[*node]int{}
+		defer w.drop(func(from, to *node, m *wire.Message) bool {
+			switch {
+			case m.Plea != nil && from == older:
+				m.Plea.Accounts = 0
+			case m.Pushed == nil || m.Pushed.Header.Count == 0:
+			case len(m.Pushed.Body) < int(m.Pushed.Header.Count)*chain.EntrySize:
+				packed[to]++
+			default:
+				whole[to]++
+			}
+			return false
+		})()
+		w.awaitTree(time.Minute)
+		pulled := statusOf(newer).Counters.BatchesPulled
+		w.commitBlocks(10)
+		w.awaitLevel(newer, time.Second)
+		w.expect(packed[newer] > 3 && statusOf(newer).Counters.BatchesPulled == pulled, "it was sent %d packed batches, or had to pull some", packed[newer])
+		w.expect(packed[older] == 0 && whole[older] > 3, "one that can't unpack was sent %d packed batches and %d whole", packed[older], whole[older])
+	})
+}
+
 func TestAFollowerReplacesTwoUpstreamsThatLie(t *testing.T) {
 	t.Parallel()
 	for _, lie := range []string{"withhold blocks", "forge a batch", "lower the words", "repeat one word", "replay old words"} {

@@ -18,7 +18,7 @@ func TestPaymentsAndBodiesSurviveTheCompactForm(t *testing.T) {
 	if packed, _ := packer.Pack(nil, []chain.Payment{largest}, 0); len(packed) != 1+MaxCompactBytes {
 		t.Fatalf("the largest payment takes %d bytes", len(packed)-1)
 	}
-	for _, count := range []int{0, 1, 63, 64, 65, 500} {
+	for _, count := range []int{0, 1, 63, 64, 65, 500, 2*stretchPayments + 1} {
 		for _, known := range []int{0, 150, math.MaxInt32} {
 			payments, batch := append(m.Traffic(rng, count, now), largest)[min(count, 1):][:count], &chain.Batch{}
 			for i := range payments {

@@ -59,6 +59,38 @@ func TestADraftMakesTheSameBatchHoweverItsPaymentsCome(t *testing.T) {
 	}
 }
 
+// Other cores look such a batch up ahead of its execution, in stretches that cut across the servings.
+func TestALargeBatchMatchesTheModelAsADraftAndWhole(t *testing.T) {
+	for seed, newWorld := range worlds {
+		w := newWorld(t, 3000, uint64(seed))
+		w.genesis.MaxBatch = 9000
+		parent, at := w.genesis.Header().Tip, w.genesis.Time
+		candidates := w.root.after.Traffic(w.rng, 3*w.genesis.MaxBatch, at)
+		b := w.open(t, disk.NewMemory())
+		var servings []*Serving
+		for run := range slices.Chunk(candidates, 777) {
+			_, places := b.Pack(nil, run, b.AnchoredAccounts())
+			servings = append(servings, &Serving{Lot: ledger.NewLot(b.chainID, run, places)}, &Serving{})
+		}
+		d := must.Get(b.Begin(parent, at))
+		must.Pass(t, d.Append(servings[:15]...), d.Append(servings[15:]...))
+		batch := must.Get(d.Finish(at))
+
+		after, body := w.root.after.Next(candidates, at, w.genesis.MaxBatch)
+		if batch.Len() != w.genesis.MaxBatch || batch.Header != chain.NewBatch(b.chainID, parent, at, body, after.Root()).Header {
+			t.Fatalf("a batch of %d differs from the model's", batch.Len())
+		}
+		var entered []chain.Hash
+		for _, s := range servings {
+			entered = append(entered, s.Only(func(i int) bool { return i < s.Read && !slices.Contains(s.Skipped, i) }).IDs...)
+		}
+		if !slices.Equal(entered, batch.IDs(b.chainID)) {
+			t.Fatal("the servings don't tell which payments entered")
+		}
+		must.Pass(t, w.open(t, disk.NewMemory()).Add(batch))
+	}
+}
+
 func TestADraftFinishedAtAnotherTimeDropsWhatIsNotTimely(t *testing.T) {
 	dropped := 0
 	for seed := range uint64(120) {
