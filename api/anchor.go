@@ -10,4 +10,7 @@ const (
 	CodeProofsHeld      Code = "proofs_held"
 	CodeOtherHistory    Code = "other_history"
 	CodeAheadOfLog      Code = "ahead_of_log"
+	CodeBadDeposit      Code = "bad_deposit"
+	CodeDepositConflict Code = "deposit_conflict"
+	CodeEscrowClosed    Code = "escrow_closed"
 )

@@ -143,8 +143,8 @@ func (b *Batch) Verify(chainID Hash, v Verifier) error {
 	if err := b.VerifyHashes(chainID); err != nil {
 		return err
 	}
-	if _, amends := b.LedgerChange(); amends {
-		return nil // nobody signs that entry
+	if b.ByAnchor() {
+		return nil // nobody signs its entries
 	}
 	if forged := v.Forged(b.Claims(chainID)); len(forged) > 0 {
 		return fmt.Errorf("payment %d has a bad signature", forged[0])

@@ -5,15 +5,18 @@ import "errors"
 // A PaymentKind says what a payment asks of the ledger. It follows from the signed nonce.
 type PaymentKind uint8
 
-// The ledger refuses the last three.
+// A wallet may sign only the first four.
 const (
-	KindNonce      PaymentKind = iota // pays in its sender's sequence
-	KindOrder                         // pays an order
-	KindVoid                          // takes an order's place, so that it never pays
-	KindStop                          // ends a series of orders, or converts a key
-	KindWithdrawal                    // kept for orders that pay out of the ledger
-	KindAnchor                        // kept for entries that the anchor originates
-	KindUnknown                       // what a wallet that knows no orders signs on a converted key
+	KindNonce   PaymentKind = iota // pays in its sender's sequence
+	KindOrder                      // pays an order
+	KindVoid                       // takes an order's place, so that it never pays
+	KindStop                       // ends a series of orders, or converts a key
+	KindSpare                      // kept for another kind of order
+	KindChange                     // the entry of a change of the ledger's rules
+	KindDeposit                    // the entry of a Movement
+	KindClaim                      // the same
+	KindOpening                    // the same
+	KindUnknown                    // what a wallet that knows no orders signs on a converted key
 )
 
 // The ranges of a payment's nonce. An order's holds two bits for its kind, and then its number.
@@ -22,6 +25,8 @@ const (
 	orderNonces   = 1 << 51
 	unknownNonces = 1 << 52
 	numberBits    = 49
+	// The anchor's nonces hold two bits for their kind too.
+	anchorNumberBits = 48
 )
 
 // Kind decodes the payment's kind.
@@ -30,7 +35,7 @@ func (p *Payment) Kind() PaymentKind {
 	case p.Nonce < anchorNonces:
 		return KindNonce
 	case p.Nonce < orderNonces:
-		return KindAnchor
+		return KindChange + PaymentKind((p.Nonce-anchorNonces)>>anchorNumberBits)
 	case p.Nonce < unknownNonces:
 		return KindOrder + PaymentKind((p.Nonce-orderNonces)>>numberBits)
 	}
@@ -38,13 +43,21 @@ func (p *Payment) Kind() PaymentKind {
 }
 
 // NamesOrder reports whether such a payment has an OrderKey and a Since in place of a nonce.
-func (k PaymentKind) NamesOrder() bool { return k >= KindOrder && k <= KindWithdrawal }
+func (k PaymentKind) NamesOrder() bool { return k >= KindOrder && k <= KindSpare }
 
 // Credits reports whether such a payment, if it pays, gives its amount to its payee.
-func (k PaymentKind) Credits() bool { return k == KindNonce || k == KindOrder }
+func (k PaymentKind) Credits() bool { return k == KindNonce || k == KindOrder || k == KindDeposit }
+
+// Moves reports whether such an entry is a Movement, which has no sender's nonce and pays no fee.
+func (k PaymentKind) Moves() bool { return k >= KindDeposit && k <= KindOpening }
+
+// firstNonce is for the kinds that the anchor originates.
+func (k PaymentKind) firstNonce() uint64 {
+	return anchorNonces + uint64(k-KindChange)<<anchorNumberBits
+}
 
 func (k PaymentKind) String() string {
-	return [...]string{"nonce", "order", "void", "stop", "withdrawal", "anchor", "unknown"}[k]
+	return [...]string{"nonce", "order", "void", "stop", "spare", "change", "deposit", "claim", "opening", "unknown"}[k]
 }
 
 var (
@@ -64,7 +77,7 @@ func (p *Payment) CheckForm() error {
 		return nil
 	case kind == KindUnknown:
 		return errUnknownKind
-	case kind == KindAnchor || kind == KindWithdrawal:
+	case kind >= KindSpare:
 		return errReservedKind
 	case kind != KindStop && key.Number == 0:
 		return errOrderKey

@@ -74,6 +74,14 @@ func (r LedgerRules) Charge(result Result) uint64 {
 	return [...]uint64{Paid: r.Fee, PaidOpening: r.Fee + r.OpeningFee}[result]
 }
 
+// ChargeOf is Charge for any entry of a batch.
+func (r LedgerRules) ChargeOf(entry *Payment, result Result) uint64 {
+	if entry.Kind().Moves() {
+		return 0
+	}
+	return r.Charge(result)
+}
+
 // PaysFeesTo reports whether an address is paid fees, which no history lists.
 func (r LedgerRules) PaysFeesTo(address Key) bool {
 	return address == r.FeeAccount && r.Charge(PaidOpening) > 0

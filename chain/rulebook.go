@@ -5,12 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
 )
 
 // changeNumbers is the part of the anchor's nonces that stands for changes of the ledger's rules.
-const changeNumbers = 1 << 48
+const changeNumbers = 1 << anchorNumberBits
 
 // Body returns that of the batch which makes the change. Its one entry has the form of a failed payment of 0 between
 // zero keys, so a reader that knows no better credits nobody. The rules take the place of the signature.
@@ -70,10 +69,11 @@ func (all Amendments) Check() error {
 	return nil
 }
 
-// A RuleBook has the rules of every batch of one chain so far. It never changes.
+// A RuleBook has the rules of every batch of one chain so far, and the supply after the last. It never changes.
 type RuleBook struct {
 	First      LedgerRules
 	Amendments Amendments
+	Supply     Supply
 }
 
 // Last returns the newest amendment. Before any, it has the rules of genesis and zeros.
@@ -113,17 +113,19 @@ func (b *RuleBook) Amend(seq uint64, at Time, c LedgerChange) (*RuleBook, error)
 	case at < c.Date:
 		return nil, fmt.Errorf("change %d of the rules is not due for %s", c.Number, c.Date.Sub(at))
 	}
-	next := &RuleBook{b.First, append(slices.Clip(b.Amendments), Amendment{seq, at, c})}
+	next := &RuleBook{b.First, append(slices.Clip(b.Amendments), Amendment{seq, at, c}), b.Supply}
 	return next, c.Rules.Check()
 }
 
-// A RulesProof shows all the amendments of a ledger.
+// A RulesProof shows all the amendments of a ledger, and its supply.
 type RulesProof struct {
 	// Account may be any. The length of its path shows whether the ledger has an annex.
 	Account    AccountProof `json:"account"`
 	Amendments Amendments   `json:"amendments,omitempty"`
 	Orders     Hash         `json:"orders,omitzero"`
-	Deposits   Hash         `json:"deposits,omitzero"`
+	// Deposits is the Root of Supply, for a reader that needs only the rules.
+	Deposits Hash   `json:"deposits,omitzero"`
+	Supply   Supply `json:"supply,omitzero"`
 }
 
 // Verify returns the rule book of a chain's ledger with the given root.
@@ -135,13 +137,8 @@ func (p *RulesProof) Verify(root Hash, first LedgerRules) (*RuleBook, error) {
 	if err = errors.Join(err, p.Amendments.Check()); err != nil {
 		return nil, err
 	}
-	var above []Hash
-	if annex := (Annex{p.Orders, p.Amendments.Hash(), p.Deposits}); annex != (Annex{}) {
-		above = append(above, annex.Hash())
-	}
-	path, height := p.Account.Path, bits.Len64((p.Account.Total-1)/LeafAccounts)
-	if len(path) < height || !slices.Equal(path[height:], above) {
+	if p.Deposits != p.Supply.Root() || !p.Account.endsIn(Annex{p.Orders, p.Amendments.Hash(), p.Deposits}) {
 		return nil, errors.New("the proof of the rules does not lead to the ledger root")
 	}
-	return &RuleBook{first, p.Amendments}, nil
+	return &RuleBook{first, p.Amendments, p.Supply}, nil
 }

@@ -30,6 +30,9 @@ type Rules struct {
 	MaxValidators int
 	Protocol      uint64
 	AnchorKey     Key
+	// Escrow has the anchor take deposits and claims. MaxOutflow is the most that it pays on claims in any hour.
+	Escrow     bool
+	MaxOutflow uint64
 }
 
 // Rules returns those that the chain starts with.
@@ -81,6 +84,8 @@ func (r *Rules) list() []rule {
 		ruleFor("max_validators", &r.MaxValidators, strconv.Atoi, number),
 		ruleFor("protocol", &r.Protocol, parseUint, number),
 		ruleFor("anchor_key", &r.AnchorKey, parseKey, key),
+		ruleFor("escrow", &r.Escrow, strconv.ParseBool, "true or false"),
+		ruleFor("max_outflow", &r.MaxOutflow, parseUint, number),
 	}
 }
 
@@ -163,6 +168,8 @@ func (r Rules) checkAfter(before Rules) error {
 		return fmt.Errorf("block_interval is %s; want 0s to %s", r.BlockInterval, MaxBlockInterval)
 	case r.BlockInterval >= shortestEpoch:
 		return fmt.Errorf("block_interval would be %s while an epoch is %s; it must be shorter, or no deadline could be met", r.BlockInterval, shortestEpoch)
+	case r.Escrow && !before.Escrow && r.MaxOutflow == 0:
+		return errors.New("escrow=true needs a max_outflow above 0, or no withdrawal could be claimed")
 	case r.AnchorKey.Forgeable():
 		return errors.New("anchor_key is one that anyone could sign for")
 	}

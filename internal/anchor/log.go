@@ -113,6 +113,9 @@ func (l *Log) CheckExtension(v chain.Verifier, entries []Entry) ([]Entry, error)
 	if err := l.checkRun(entries); err != nil {
 		return nil, err
 	}
+	if err := l.checkEscrowSteps(entries); err != nil {
+		return nil, err
+	}
 	if err := l.checkRuleSteps(v, entries); err != nil {
 		return nil, err
 	}

@@ -12,6 +12,8 @@ const (
 	NeedFork Need = "fork"
 	// NeedEcho asks for an entry that repeats a challenge, which the request holds in place of a record.
 	NeedEcho Need = "echo"
+	// NeedSupply asks the log to show the supply of the node's final ledger, by opening the escrow or settling its movements.
+	NeedSupply Need = "supply"
 )
 
 // A Request is signed by the node's key, and so needs no token. It has no answer but what the log then shows.
@@ -23,6 +25,7 @@ type Request struct {
 	Record chain.Hash `json:"record"`
 	Listed chain.Hash `json:"listed"`
 	Progress
+	Supply    chain.Supply    `json:"supply,omitzero"`
 	Signature chain.Signature `json:"signature"`
 }
 
@@ -41,6 +44,9 @@ func (l *Log) Outdates(p Progress) bool {
 // Claim returns what the key signs.
 func (r *Request) Claim(chainID chain.Hash) chain.Claim {
 	digest := chain.Digest("kestrel/need-"+string(r.Need)+"/v2", []chain.Hash{chainID, chain.Hash(r.Key), r.Record, r.Listed}, uint64(r.Fork), uint64(r.Height))
+	if r.Need == NeedSupply {
+		digest = chain.Digest("kestrel/told-supply/v1", []chain.Hash{digest, r.Supply.Root()})
+	}
 	return chain.Claim{Key: r.Key, Digest: digest, Signature: r.Signature}
 }
 

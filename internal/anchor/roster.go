@@ -7,7 +7,7 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// A roster is what the log says of keys, tokens, rules and facts, apart from stakes.
+// A roster is what the log says of keys, tokens, rules, the escrow and facts, apart from stakes.
 type roster struct {
 	// unstarted holds the keys that have signed nothing past the checkpoint, and may not until an entry names them.
 	// A key that leaves stays in it until a summary forgets the key.
@@ -21,6 +21,7 @@ type roster struct {
 	facts     facts
 	book      rulebook
 	handovers []loggedHandover
+	escrow    Escrow
 }
 
 // rosterLists is a roster as a summary holds it. Logs from before there were rosters give empty
@@ -33,6 +34,7 @@ type rosterLists struct {
 	Records   []listing        `json:"records,omitempty"`
 	Facts     []Fact           `json:"facts,omitempty"`
 	Handovers []loggedHandover `json:"handovers,omitempty"`
+	Escrow    *Escrow          `json:"escrow,omitempty"`
 	rulebook
 }
 
@@ -47,6 +49,9 @@ func (l *Log) rosterAfter(lists rosterLists, entries []Entry) roster {
 		unstarted: setOf(lists.Unstarted), removed: setOf(lists.Removed), records: map[chain.Key]chain.Hash{},
 		tokens: slices.Clone(lists.Tokens), lineage: slices.Clone(lists.Lineage), facts: facts{}, book: lists.rulebook, handovers: lists.Handovers,
 	}
+	if lists.Escrow != nil {
+		r.escrow = lists.Escrow.apart()
+	}
 	for _, f := range lists.Facts {
 		r.facts.keep(f)
 	}
@@ -60,6 +65,7 @@ func (l *Log) rosterAfter(lists rosterLists, entries []Entry) roster {
 }
 
 func (r *roster) note(e *Entry, g *chain.Genesis) {
+	r.escrow.note(e)
 	switch {
 	case e.IsRuleStep():
 		r.book = r.book.after(e, g)
@@ -106,6 +112,9 @@ func (l *Log) NeedsMark(key chain.Key) bool { return !l.names(key) || l.Unstarte
 func (r *roster) lists() rosterLists {
 	lists := rosterLists{Unstarted: listOf(r.unstarted), Removed: listOf(r.removed), Tokens: r.tokens, Lineage: r.lineage, Facts: r.facts.list(), rulebook: r.book}
 	lists.Handovers = r.handovers
+	if r.escrow.IsOpen() {
+		lists.Escrow = new(r.escrow)
+	}
 	for _, key := range listOf(r.records) {
 		lists.Records = append(lists.Records, listing{key, r.records[key]})
 	}

@@ -159,6 +159,7 @@ func (l *Log) foldAt(i int) *fold {
 	f.Epochs = epochs[first-epochs[0].Number:]
 	roster := l.rosterAfter(l.firstRoster, l.entries[:i])
 	roster.forgetAllBut(newRegistry(f.Base, f.Posted, l.firstSeats))
+	roster.escrow.forgetSettled()
 	f.rosterLists = roster.lists()
 	return f
 }

@@ -15,7 +15,7 @@ type ledgerChanges struct {
 	// The first begun of the enacted may be made now. No restore of the anchor can lose those.
 	enacted []chain.LedgerChange
 	begun   int
-	// doubted are the batches that are invalid only because the log lacks their change, or an ancestor's.
+	// doubted are the batches that are invalid only because the log lacks their change or their movements, or an ancestor's.
 	doubted []chain.Hash
 	// retries counts the calls of retryDoubted that are on their way.
 	retries int
@@ -31,20 +31,25 @@ func (r *Replica) followLedgerChanges() {
 	c.read = r.anchor.Len()
 	c.enacted, c.begun = r.anchor.LedgerChanges()
 	c.doubted = slices.DeleteFunc(c.doubted, func(id chain.Hash) bool { return !r.chain.Batch(id).Known() })
-	if !slices.Equal(before, c.enacted) {
+	changed := !slices.Equal(before, c.enacted)
+	if changed {
 		r.cfg.Store.Enact(c.enacted)
+	}
+	if r.followEscrow() || changed {
 		c.retries++
-		r.jobs.Run(Ledger, "let the checks against older rules end", func() error { return nil }, r.retryDoubted)
+		r.jobs.Run(Ledger, "let the checks against an older log end", func() error { return nil }, r.retryDoubted)
 	}
 }
 
 // retryDoubted lets a node go on that had only been behind in the log.
 func (r *Replica) retryDoubted() {
+	if r.ledgerChanges.retries--; len(r.ledgerChanges.doubted) == 0 {
+		return
+	}
 	for _, id := range r.ledgerChanges.doubted {
 		r.chain.Pardon(id)
 	}
 	r.ledgerChanges.doubted = nil
-	r.ledgerChanges.retries--
 	r.batchesChanged()
 }
 
@@ -65,13 +70,22 @@ func (c *ledgerChanges) tooEarly(batch *chain.BatchHeader) bool {
 	return slices.ContainsFunc(c.enacted[c.begun:], batch.Makes)
 }
 
+func (c *ledgerChanges) madeBy(batch *chain.BatchHeader) bool {
+	return slices.ContainsFunc(c.enacted, batch.Makes)
+}
+
 func (r *Replica) proposeChange(change chain.LedgerChange) {
+	r.proposeForAnchor("build a change of the rules", func(parent chain.BatchRef) (*chain.Batch, error) { return r.cfg.Store.Amend(parent, change) })
+}
+
+// proposeForAnchor proposes a batch that the anchor's log calls for.
+func (r *Replica) proposeForAnchor(job string, build func(parent chain.BatchRef) (*chain.Batch, error)) {
 	at, parent, planner := turns{r}.Present(), r.chain.Head().Tip, r.planner()
 	r.height.proposed = uint64(at.Round) + 1
 	var built *chain.Batch
 	var plan spread.Plan
-	r.jobs.Run(Ledger, "build a change of the rules", func() error {
-		batch, err := r.cfg.Store.Amend(parent, change)
+	r.jobs.Run(Ledger, job, func() error {
+		batch, err := build(parent)
 		if err == nil {
 			built, plan = batch, planner.Batch(batch)
 		}

@@ -53,6 +53,7 @@ func (r *Replica) doom(tip, invalid chain.BatchRef) {
 	case doubted && r.ledgerChanges.retries > 0:
 	case doubted && tip != r.chain.Head().Tip:
 		r.markInvalid(tip, fmt.Errorf("it descends from batch %d, and %w", invalid.Seq, store.ErrNotEnacted))
+	case doubted && r.awaitsConfirmation():
 	case tip != r.chain.Head().Tip:
 		r.markInvalid(tip, errors.New("it descends from an invalid batch"))
 	case invalid.Seq <= r.anchor.Checkpoint().Tip.Seq:

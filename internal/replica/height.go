@@ -40,6 +40,8 @@ type height struct {
 	tipRefused bool
 	// readAtStart is how many registrations a quorum had read when the height began.
 	readAtStart uint64
+	// movementsAtStart is how many of the escrow's this node then knew to be confirmed.
+	movementsAtStart uint64
 	setbacks
 }
 
@@ -95,7 +97,7 @@ func (r *Replica) enterHeight() {
 	due, firstRound := start.Times()
 	h := &height{
 		number: r.chain.Head().Height + 1, parent: r.chain.Head(), setCursor: r.chain.Head().Cursor,
-		due: due, began: r.now, roundBegan: r.now,
+		due: due, began: r.now, roundBegan: r.now, movementsAtStart: r.escrow.confirmed,
 	}
 	if last := r.height; last != nil && last.tipRefused && start.SameTip && !start.Carrying {
 		h.setbacks = last.setbacks

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/consensus"
@@ -40,6 +42,9 @@ func (j judge) Valid(hash chain.Hash) consensus.Verdict {
 		return consensus.Accept // needs only headers, so cold nodes can vote
 	}
 	b := r.chain.Batch(block.Tip.ID)
+	if !block.Carrying && slices.Contains(r.ledgerChanges.doubted, block.Tip.ID) && r.awaitsConfirmation() {
+		return consensus.Undecided // its proposer may have read the anchor's log a moment sooner
+	}
 	if b.Known() && (b.Stage == chainstate.Invalid || b.Header.Seq != block.Tip.Seq || (!block.Carrying && b.Header.Parent != r.chain.Head().Tip.ID)) {
 		return consensus.Refuse
 	}
@@ -85,6 +90,9 @@ func (j judge) Welcome(round chain.Round) consensus.Verdict {
 	}
 	if !block.Carrying && r.ledgerChanges.tooEarly(&b.Header) {
 		return consensus.Undecided
+	}
+	if verdict := r.judgeMovements(&b.Header); !block.Carrying && verdict != consensus.Accept {
+		return verdict
 	}
 	ahead := b.Header.Time > r.now.Add(carry.MaxClockLead)
 	if block.Carrying {

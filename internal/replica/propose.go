@@ -38,7 +38,7 @@ func (r *Replica) propose() {
 		return
 	}
 	due, fallback := r.reached(h.due), r.orphans.Fallback.Demands()
-	if !due && !r.paymentsOverdue() && !fallback.Hurry {
+	if !due && !r.paymentsOverdue() && !fallback.Hurry && !r.movesNext() {
 		r.streamAhead()
 		return
 	}
@@ -112,11 +112,17 @@ func (r *Replica) freshDue() chain.Time {
 
 func (r *Replica) proposeFresh(owedOnly bool) {
 	h, streams := r.height, r.streams()
-	if (streams || r.ledgerChanges.begun > 0) && !r.ledgerIsReady() {
+	if (streams || r.ledgerChanges.begun > 0 || r.mayLackMovements(r.escrow.confirmed)) && !r.ledgerIsReady() {
 		return
 	}
 	if change, due := r.dueChange(); due && !r.spread.Streamer.Busy() {
 		r.proposeChange(change)
+		return
+	}
+	if r.movesNext() {
+		if !r.spread.Streamer.Busy() {
+			r.proposeMovements()
+		}
 		return
 	}
 	if r.nameOrphans() {

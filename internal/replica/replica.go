@@ -67,6 +67,7 @@ type Replica struct {
 	counters   Counters
 
 	ledgerChanges ledgerChanges
+	escrow        escrow
 }
 
 // SetTime gives the time for the inputs that follow. It must never go back.
@@ -107,6 +108,7 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		if r.mayProve() {
 			r.prove()
 		}
+		r.tellSupply()
 		r.keepLinks()
 		r.net.FollowSets()
 		r.judgeState()

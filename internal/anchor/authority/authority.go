@@ -34,6 +34,7 @@ type Authority struct {
 	admissions admissions
 	petition   petition
 	echoed     map[chain.Key]echo
+	supplies   supplies
 	starts     recentStarts
 	agreed     Agreed
 	// announced is the agreed announcement, signed.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -46,8 +47,8 @@ type recentStarts struct {
 
 // CheckRequest needs no Authority, so that a forgery never holds one up.
 func CheckRequest(chainID chain.Hash, v chain.Verifier, r anchor.Request) (Request, error) {
-	if r.Need != anchor.NeedStart && r.Need != anchor.NeedFork && r.Need != anchor.NeedEcho {
-		return Request{}, fmt.Errorf("need is %.20q, and must be %q, %q or %q", r.Need, anchor.NeedStart, anchor.NeedFork, anchor.NeedEcho)
+	if needs := []anchor.Need{anchor.NeedStart, anchor.NeedFork, anchor.NeedEcho, anchor.NeedSupply}; !slices.Contains(needs, r.Need) {
+		return Request{}, fmt.Errorf("need is %.20q, and must be one of %q", r.Need, needs)
 	}
 	if r.Need == anchor.NeedStart && r.Record.IsZero() {
 		return Request{}, errors.New("a request for a start must name a signing record")
@@ -70,7 +71,12 @@ func (a *Authority) DraftRequests(now chain.Time, requests ...Request) *Change {
 			entries = append(entries, anchor.Echo(r.Key, r.Record))
 		case r.Need == anchor.NeedFork && !a.log.Outdates(r.Progress) && a.mayFork():
 			renews = a.petitionForFork(now, r.Key, r.Progress) || renews
+		case r.Need == anchor.NeedSupply:
+			a.supplies.note(a.log, r.Key, r.Supply)
 		}
+	}
+	if step := a.supplies.step(a.log); step != nil && !renews {
+		entries = append(entries, step.Entry())
 	}
 	if renews {
 		entries = append(entries, anchor.Entry{Renewal: true})

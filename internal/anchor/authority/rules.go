@@ -8,6 +8,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 // ErrNotValidator refuses an approval that could not count.
@@ -21,6 +22,9 @@ func (a *Authority) DraftProposal(now chain.Time, set chain.Settings, noticeMS i
 	after, err := before.With(set)
 	if err != nil {
 		return nil, err
+	}
+	if (after.Escrow || after.MaxOutflow > 0) && !a.log.Allows(release.Escrow) {
+		return nil, fmt.Errorf("escrow and max_outflow need protocol %d; switch that on first", release.Escrow)
 	}
 	change := a.log.NextRuleChange()
 	if change.Set, change.NoticeMS = after.Since(before), noticeMS; len(change.Set) == 0 {

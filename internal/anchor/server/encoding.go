@@ -27,6 +27,9 @@ var statusOf = map[api.Code]int{
 	api.CodeOtherHistory:    http.StatusConflict,
 	api.CodeAheadOfLog:      http.StatusConflict,
 	api.CodeBadRegistration: http.StatusUnprocessableEntity,
+	api.CodeDepositConflict: http.StatusConflict,
+	api.CodeEscrowClosed:    http.StatusConflict,
+	api.CodeBadDeposit:      http.StatusUnprocessableEntity,
 	api.CodeBadProof:        http.StatusUnprocessableEntity,
 	api.CodeProofsHeld:      http.StatusServiceUnavailable,
 }

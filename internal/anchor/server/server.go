@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -257,6 +258,10 @@ func (s *server) routes(from origin) http.Handler {
 		{http.MethodPost, "/v1/rules/proposals", s.forOperator(s.onceSigning(s.postRuleProposal))},
 		{http.MethodPost, "/v1/rules/approvals", s.onceSigning(s.postRuleApproval)},
 		{http.MethodPost, "/v1/rules/withdrawals", s.forOperator(s.onceSigning(s.postRuleWithdrawal))},
+		{http.MethodGet, escrowPath, s.onceSigning(s.getEscrow)},
+		{http.MethodGet, "/v1/movements", s.onceSigning(s.getMovements)},
+		{http.MethodPost, "/v1/deposits", s.forOperator(s.onceSigning(s.postDeposit))},
+		{http.MethodPost, claimsPath, s.onceSigning(s.postClaim)},
 		{http.MethodPut, "/v1/faults", s.forOperator(s.putFaults)},
 	} {
 		mux.Handle(route.method+" "+route.path, s.answer(from, route.handle))
@@ -319,7 +324,7 @@ func (s *server) handleHere(reign *reign, r *http.Request, handle handler) (any,
 
 // reply dates an answer by the steady clock, since nodes check their own against it.
 func (s *server) reply(w http.ResponseWriter, r *http.Request, value any, err error) {
-	if r.URL.Path == termsPath || r.URL.Path == firstProofPath { // wallets in browsers read these, and they are public
+	if slices.Contains([]string{termsPath, firstProofPath, escrowPath, claimsPath}, r.URL.Path) { // wallets in browsers call these, and they are public
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 	}
 	w.Header().Set("Date", s.latest.Load().Now().UTC().Format(http.TimeFormat))

@@ -129,6 +129,7 @@ func (s *Service) Tick() time.Duration {
 		return idleTick
 	}
 	t.readers.sweep(s.signers())
+	s.tellConfirmed()
 	s.advance()
 	if !s.state.Stage.Signs() {
 		s.sayWhyWaiting()

@@ -40,6 +40,8 @@ type turn struct {
 	tasks    []*task
 	filings  []*filing
 	requests []request
+
+	instructions instructions
 	// wake is when the epoch next needs looking at.
 	wake  chain.Time
 	reads reads
@@ -94,6 +96,7 @@ func (s *Service) endTurn() {
 	for _, f := range t.filings {
 		f.done(nil, ErrNotLeading)
 	}
+	refuseAll(append(t.instructions.queued, t.instructions.unconfirmed...), ErrNotLeading)
 	for _, r := range t.requests {
 		r.done(ErrNotLeading)
 	}
@@ -154,6 +157,7 @@ func (s *Service) landed(c *command) {
 		s.beginSigning()
 	}
 	s.recountSavers()
+	s.tellConfirmed()
 	task := t.inFlight
 	t.inFlight = nil
 	s.run(task)
@@ -195,6 +199,9 @@ func (s *Service) goOnSigning() *command {
 	if set := s.signers(); s.state.Stage == Alone && set.IsQuorum(set.StakeOf(s.turn.readers.isUp)) {
 		s.log.Info("a quorum holds this log, so the anchor no longer signs alone")
 		return &command{Change: a.Draft(now), Stage: Signing}
+	}
+	if change := s.draftConfirmation(); change != nil {
+		return commandFor(change)
 	}
 	if change := s.draftRules(); change != nil {
 		return commandFor(change)

@@ -121,6 +121,7 @@ func (s *server) routes() []route {
 		{get, "/v1/rules/proof", s.reports, false, s.getRulesProof},
 		{get, "/v1/accounts/{address}", s.lookups, false, s.getAccount},
 		{get, "/v1/accounts/{address}/proof", s.balances, false, s.getAccountProof},
+		{get, "/v1/accounts/{address}/exit", s.balances, false, s.getExitProof},
 		{get, "/v1/accounts/{address}/payments", s.reports, false, s.getAccountPayments},
 		{get, "/v1/accounts/{address}/orders", s.reports, false, s.getOrders},
 		{get, "/v1/accounts/{address}/orders/{key}", s.reports, false, s.getOrder},

@@ -28,15 +28,19 @@ func (s *State) openFeeAccount(address chain.Key) *Change {
 // bookBefore returns the rules as they were before some changes, which may be in any order.
 func bookBefore(book *chain.RuleBook, changes []*Change) *chain.RuleBook {
 	for _, change := range changes {
-		if change.book != nil && len(change.bookBefore.Amendments) < len(book.Amendments) {
+		if change.book != nil && steps(change.bookBefore) < steps(book) {
 			book = change.bookBefore
 		}
 	}
 	return book
 }
 
+// steps rises with each batch that changes a book.
+func steps(book *chain.RuleBook) uint64 { return uint64(len(book.Amendments)) + book.Supply.Movements }
+
 // ProveRules returns the proof of the state's amendments under Root.
 func (s *State) ProveRules() chain.RulesProof {
 	account, _ := s.Prove(s.Book().First.FeeAccount)
-	return chain.RulesProof{Account: account, Amendments: s.Book().Amendments, Orders: s.orders.root()}
+	supply := s.Book().Supply
+	return chain.RulesProof{Account: account, Amendments: s.Book().Amendments, Orders: s.orders.root(), Deposits: supply.Root(), Supply: supply}
 }

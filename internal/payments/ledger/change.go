@@ -14,7 +14,7 @@ type Change struct {
 	ordersBefore, orders *OrderTable
 	// copiedRecords counts those of the span that it extended, which the next batch may copy again.
 	copiedRecords int
-	// Both of these are nil unless the batch changes the rules.
+	// Both of these are nil unless the batch changes the rules or the supply.
 	bookBefore, book *chain.RuleBook
 }
 

@@ -33,6 +33,9 @@ func (s *State) Execute(batch *chain.Batch) (*Change, error) {
 	if c, amends := batch.LedgerChange(); amends {
 		return s.Amend(batch.Header.Time, c)
 	}
+	if batch.Moves() {
+		return s.Move(batch)
+	}
 	e := s.Begin(batch.Header.Time)
 	var err error
 	e.enterAll(s.sightBatch(batch), make([]Portion, 1), func(_, i int, result chain.Result, refusal string) bool {

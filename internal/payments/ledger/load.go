@@ -21,6 +21,7 @@ type Loader struct {
 	accounts   column[chain.Account]
 	outline    *Outline
 	amendments chain.Amendments
+	moved      chain.Supply
 	// records has those of each span.
 	records [][]chain.PackedRecord
 	// like, if it is set, has the accounts.
@@ -85,7 +86,7 @@ func (l *Loader) ReadRuns(r Runs, read func(buf []byte, i uint64) ([]byte, error
 }
 
 func (l *Loader) expect(r Runs) {
-	l.amendments = r.Amendments
+	l.amendments, l.moved = r.Amendments, r.Supply
 	if l.outline == nil {
 		l.outline, l.records = r.Orders, make([][]chain.PackedRecord, len(r.Orders.spans()))
 		for i, named := range r.Spans() {
@@ -148,7 +149,7 @@ func (l *Loader) state(first chain.LedgerRules, at chain.BatchRef, own *director
 	if l.like != nil {
 		s.accounts = l.like.accounts
 	}
-	s.book.Store(&chain.RuleBook{First: first, Amendments: l.amendments})
+	s.book.Store(&chain.RuleBook{First: first, Amendments: l.amendments, Supply: l.moved})
 	spans := make([]*span, len(l.records))
 	for i, named := range l.outline.spans() {
 		spans[i] = l.like.span(named)

@@ -51,7 +51,8 @@ func (t *OrderTable) Prove(account chain.AccountProof, book *chain.RuleBook, pay
 		}
 	}
 	table := &chain.TableProof{
-		Before: t.trail(first), Spans: []chain.SpanProof{}, Floor: t.floor, KeptSpans: uint64(len(t.kept())), Rules: book.Amendments.Hash(),
+		Before: t.trail(first), Spans: []chain.SpanProof{}, Floor: t.floor, KeptSpans: uint64(len(t.kept())),
+		Rules: book.Amendments.Hash(), Deposits: book.Supply.Root(),
 	}
 	room := maxProofLeaves
 	for _, s := range t.spans[first:] {

@@ -18,7 +18,7 @@ func (s *State) Root() chain.Hash {
 }
 
 func annexOf(orders *OrderTable, book *chain.RuleBook) chain.Annex {
-	return chain.Annex{Orders: orders.root(), Rules: book.Amendments.Hash()}
+	return chain.Annex{Orders: orders.root(), Rules: book.Amendments.Hash(), Deposits: book.Supply.Root()}
 }
 
 func (s *State) refresh() {

@@ -44,11 +44,12 @@ type Runs struct {
 	Total, Size uint64
 	Orders      *Outline
 	Amendments  chain.Amendments
+	Supply      chain.Supply
 }
 
 // Runs returns the state's cut.
 func (s *State) Runs(size uint64) Runs {
-	return Runs{Total: uint64(s.Len()), Size: size, Orders: s.orders.outline(), Amendments: s.Book().Amendments}
+	return Runs{Total: uint64(s.Len()), Size: size, Orders: s.orders.outline(), Amendments: s.Book().Amendments, Supply: s.Book().Supply}
 }
 
 // Check refuses a cut that no ledger has.
@@ -130,7 +131,7 @@ func (r Runs) Root(hashes []chain.Hash) chain.Hash {
 }
 
 func (r Runs) rootAbove(accounts chain.Hash) chain.Hash {
-	return chain.LedgerRoot(chain.Annex{Orders: r.Orders.root(), Rules: r.Amendments.Hash()}.Above(accounts), r.Total)
+	return chain.LedgerRoot(chain.Annex{Orders: r.Orders.root(), Rules: r.Amendments.Hash(), Deposits: r.Supply.Root()}.Above(accounts), r.Total)
 }
 
 // climb returns a run's hash, and the top of the accounts that its path gives.

@@ -52,8 +52,8 @@ func (l Lot) claim(i int) chain.Claim {
 // AddBatch adds a batch's signatures, but for those that checked marks. It may be nil.
 func (s *Signatures) AddBatch(chainID chain.Hash, batch *chain.Batch, checked []bool) {
 	claims := batch.Claims(chainID)
-	if _, amends := batch.LedgerChange(); amends {
-		checked = []bool{true} // nobody signs that entry
+	if batch.ByAnchor() {
+		checked = []bool{} // nobody signs its entries
 	}
 	if checked == nil {
 		s.claims = append(s.claims, claims...)

@@ -123,6 +123,11 @@ func (b *Store) check(state *ledger.State, batch *chain.Batch) (child, error) {
 	if preview.Root != batch.Header.LedgerRoot {
 		return child{}, invalid(batch, "its payments don't lead to its ledger root")
 	}
+	if batch.Moves() {
+		if err := b.rules.admitSupply(change.Supply()); err != nil {
+			return child{}, fmt.Errorf("batch %d is %w", batch.Header.Seq, err)
+		}
+	}
 	b.rules.note(&batch.Header)
 	return child{batch.Header.Ref(), change, preview}, nil
 }

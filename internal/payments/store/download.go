@@ -18,6 +18,7 @@ type SnapshotPiece struct {
 	Total      uint64            `json:"total"`
 	Orders     *ledger.Outline   `json:"orders,omitempty"`
 	Amendments chain.Amendments  `json:"amendments,omitempty"`
+	Supply     chain.Supply      `json:"supply,omitzero"`
 	// Accounts holds the run, of either kind.
 	Accounts []byte       `json:"accounts"`
 	Path     []chain.Hash `json:"path"`
@@ -30,7 +31,7 @@ func (p *SnapshotPiece) verify(block chain.Header, pieceAccounts uint64) (chain.
 	if p.Height != block.Height || p.Batch.Ref() != block.Tip {
 		return chain.Hash{}, fmt.Errorf("piece %d is not of block %d", p.Index, block.Height)
 	}
-	return ledger.Runs{Total: p.Total, Size: pieceAccounts, Orders: p.Orders, Amendments: p.Amendments}.Verify(p.Batch.LedgerRoot, p.Index, p.Accounts, p.Path)
+	return ledger.Runs{Total: p.Total, Size: pieceAccounts, Orders: p.Orders, Amendments: p.Amendments, Supply: p.Supply}.Verify(p.Batch.LedgerRoot, p.Index, p.Accounts, p.Path)
 }
 
 // A Download collects a snapshot from peers that it need not trust. It is safe for concurrent use.
@@ -42,6 +43,7 @@ type Download struct {
 	anchored      []chain.Header
 	enacted       []chain.LedgerChange
 	newLoader     func(total uint64) *ledger.Loader
+	admitSupply   func(chain.Supply) error
 
 	mu     sync.Mutex
 	batch  chain.BatchHeader
@@ -62,7 +64,7 @@ func (b *Store) NewDownload(block chain.Header, anchored ...chain.Header) *Downl
 	table := b.rules.largest(func(r *chain.LedgerRules) int { return r.OrderTable })
 	return &Download{
 		block: block, pieceAccounts: uint64(b.options.PieceAccounts), anchored: anchored,
-		loanAllowance: b.loanAllowance, mostRecords: uint64(table + b.LargestBatch()), enacted: enacted, newLoader: b.newLoader,
+		loanAllowance: b.loanAllowance, mostRecords: uint64(table + b.LargestBatch()), enacted: enacted, newLoader: b.newLoader, admitSupply: b.rules.admitSupply,
 	}
 }
 
@@ -77,11 +79,11 @@ func (d *Download) Accept(piece *SnapshotPiece) error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.hashes) == 0 { // the ledger root covers Total, Orders and Amendments, so every piece has the same
+	if len(d.hashes) == 0 { // the ledger root covers Total, Orders, Amendments and Supply, so every piece has the same
 		if err := d.checkLoan(piece); err != nil && d.block.Height == 0 {
 			return err
 		}
-		d.batch, d.runs = piece.Batch, ledger.Runs{Total: piece.Total, Size: d.pieceAccounts, Orders: piece.Orders, Amendments: piece.Amendments}
+		d.batch, d.runs = piece.Batch, ledger.Runs{Total: piece.Total, Size: d.pieceAccounts, Orders: piece.Orders, Amendments: piece.Amendments, Supply: piece.Supply}
 		d.loader, d.hashes = d.newLoader(piece.Total), map[uint64]chain.Hash{}
 	}
 	if d.hashes[piece.Index].IsZero() {

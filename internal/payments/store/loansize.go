@@ -20,7 +20,7 @@ func (b *Store) Lend(v *View, index uint64) (*SnapshotPiece, error) {
 	return piece, err
 }
 
-// checkLoan refuses a loan's first piece if the state is larger than anchored facts allow, or has rules that were not enacted.
+// checkLoan refuses a loan's first piece if the state is larger than anchored facts allow, or has rules or movements that the anchor's log lacks.
 func (d *Download) checkLoan(piece *SnapshotPiece) error {
 	most := d.loanAllowance
 	if p := piece.Anchored; p != nil && len(p.Account.Addresses) > 0 {
@@ -33,6 +33,9 @@ func (d *Download) checkLoan(piece *SnapshotPiece) error {
 		if !slices.Contains(d.enacted, a.Change) {
 			return fmt.Errorf("a lent state is %w: %w", ErrInvalid, ErrNotEnacted)
 		}
+	}
+	if err := d.admitSupply(piece.Supply); err != nil {
+		return fmt.Errorf("a lent state is %w", err)
 	}
 	if piece.Total > most {
 		return fmt.Errorf("a lent state of %d accounts is %w: anchored data allows %d", piece.Total, ErrInvalid, most)

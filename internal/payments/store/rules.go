@@ -7,10 +7,11 @@ import (
 	"sync"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 )
 
-// ErrNotEnacted comes with ErrInvalid for a change of the rules that the anchor's log does not have. It may yet.
-var ErrNotEnacted = errors.New("the anchor's log has not enacted its change of the rules")
+// ErrNotEnacted comes with ErrInvalid for a change of the rules, or a movement, that the anchor's log does not have. It may yet.
+var ErrNotEnacted = errors.New("the anchor's log has not enacted its change of the rules, or confirmed its movements")
 
 // rules is what the store knows of changes, besides those that its states have made. Its slices are replaced, and never changed.
 type rules struct {
@@ -18,6 +19,7 @@ type rules struct {
 
 	mu      sync.RWMutex
 	enacted []chain.LedgerChange
+	escrow  anchor.Escrow
 	// unanchored are the stored batches, of any fork, that make a change and are past the final state.
 	unanchored []amendingBatch
 }

@@ -36,13 +36,14 @@ type manifest struct {
 	Size       uint64            `json:"piece_accounts"`
 	Orders     *ledger.Outline   `json:"orders,omitempty"`
 	Amendments chain.Amendments  `json:"amendments,omitempty"`
+	Supply     chain.Supply      `json:"supply,omitzero"`
 	// Hashes are the pieces' subtree roots, end to end. A snapshot that is not served has none.
 	Hashes  []byte      `json:"hashes"`
 	Changes *changeList `json:"changes,omitempty"`
 }
 
 func newManifest(chainID chain.Hash, block chain.Header, tip chain.BatchHeader, runs ledger.Runs) manifest {
-	return manifest{ChainID: chainID, Block: block, Batch: tip, Total: runs.Total, Size: runs.Size, Orders: runs.Orders, Amendments: runs.Amendments}
+	return manifest{ChainID: chainID, Block: block, Batch: tip, Total: runs.Total, Size: runs.Size, Orders: runs.Orders, Amendments: runs.Amendments, Supply: runs.Supply}
 }
 
 // setHashes fails unless they lead to the batch's root. Finalize hashes nothing, so this is where the final state is checked.
@@ -55,7 +56,7 @@ func (m *manifest) setHashes(hashes []chain.Hash) error {
 }
 
 func (m *manifest) runs() ledger.Runs {
-	return ledger.Runs{Total: m.Total, Size: m.Size, Orders: m.Orders, Amendments: m.Amendments}
+	return ledger.Runs{Total: m.Total, Size: m.Size, Orders: m.Orders, Amendments: m.Amendments, Supply: m.Supply}
 }
 
 // wholeBytes is about the size of a whole file of the state.

@@ -140,8 +140,8 @@ func (cfg WorkerConfig) withBody(whole *chain.Batch) (_ *chain.Batch, err error)
 			return nil, err
 		}
 	}
-	if _, amends := whole.LedgerChange(); amends {
-		return &chain.Batch{}, nil // the new fork makes that change by itself
+	if whole.ByAnchor() {
+		return &chain.Batch{}, nil // the new fork makes that again by itself
 	}
 	return whole, nil
 }
@@ -180,7 +180,7 @@ func (w *Worker) startComparing(ref chain.BatchRef) {
 		if whole == nil || whole.Header.Ref() != ref {
 			whole, err = cfg.Read(ref.ID)
 		}
-		if err == nil {
+		if err == nil && !whole.Moves() { // movements go ahead of owed payments
 			result.Wrongs, result.Others = cfg.Pool.CompareWithOwed(whole)
 		} else if errors.Is(err, store.ErrNotFound) {
 			return nil

@@ -1,0 +1,84 @@
+package anchor
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
+
+// Every summary holds the IDs, so their number is bounded. These make it half a million, in 12 MB.
+const (
+	idsPerPage = 1 << 12
+	idPages    = 1 << 7
+)
+
+// A DepositMark stands for a deposit's ID, and for its other terms.
+type DepositMark struct {
+	ID    [16]byte
+	Terms [8]byte
+}
+
+const markSize = len(DepositMark{}.ID) + len(DepositMark{}.Terms)
+
+// MarkOf returns that of a deposit.
+func MarkOf(m chain.Movement) DepositMark {
+	id, terms := sha256.Sum256([]byte(m.ID)), chain.Digest("kestrel/deposit-terms/v1", []chain.Hash{chain.Hash(m.To)}, m.Amount, m.Reference)
+	return DepositMark{[16]byte(id[:]), [8]byte(terms[:])}
+}
+
+// DepositIDs remember the newest deposits. Any ID up to the highest that they have forgotten may have been used.
+type DepositIDs struct {
+	Floor string   `json:"floor,omitempty"`
+	Full  []IDPage `json:"full,omitempty"`
+	Open  IDPage   `json:"open"`
+}
+
+// An IDPage holds the marks of some deposits, end to end.
+type IDPage struct {
+	Marks   []byte `json:"marks,omitempty"`
+	Highest string `json:"highest,omitempty"`
+}
+
+// higherID goes by length first, so that numbers need no zeros in front.
+func higherID(a, b string) string {
+	if cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) > 0 {
+		return a
+	}
+	return b
+}
+
+func (d *DepositIDs) add(m chain.Movement) {
+	mark := MarkOf(m)
+	d.Open = IDPage{append(append(d.Open.Marks, mark.ID[:]...), mark.Terms[:]...), higherID(d.Open.Highest, m.ID)}
+	if len(d.Open.Marks) < idsPerPage*markSize {
+		return
+	}
+	d.Full, d.Open = append(slices.Clip(d.Full), d.Open), IDPage{}
+	if len(d.Full) > idPages {
+		d.Floor, d.Full = higherID(d.Floor, d.Full[0].Highest), d.Full[1:]
+	}
+}
+
+// MayHaveForgotten reports that an ID which Find lacks may have been used all the same.
+func (d DepositIDs) MayHaveForgotten(id string) bool { return higherID(id, d.Floor) == d.Floor }
+
+// Find returns the marks that are remembered under some deposits' IDs. It reads them all, so ask about many at once.
+func (d DepositIDs) Find(deposits []chain.Movement) map[string]DepositMark {
+	wanted, found := map[[16]byte]string{}, map[string]DepositMark{}
+	for _, m := range deposits {
+		wanted[MarkOf(m).ID] = m.ID
+	}
+	if len(wanted) == 0 {
+		return found
+	}
+	for _, page := range append(slices.Clip(d.Full), d.Open) {
+		for mark := range slices.Chunk(page.Marks, markSize) {
+			if id, isWanted := wanted[[16]byte(mark)]; isWanted {
+				found[id] = DepositMark{[16]byte(mark), [8]byte(mark[16:])}
+			}
+		}
+	}
+	return found
+}

@@ -1,0 +1,34 @@
+package remote
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+)
+
+// Escrow returns the escrow's books.
+func (c *Client) Escrow(ctx context.Context) (books api.Escrow, err error) {
+	err = c.do(ctx, call{path: "/v1/escrow"}, &books)
+	return books, err
+}
+
+// Movements lists up to limit confirmed ones, from a number on.
+func (c *Client) Movements(ctx context.Context, from uint64, limit int) (page api.Movements, err error) {
+	err = c.do(ctx, call{path: fmt.Sprintf("/v1/movements?from=%d&limit=%d", from, limit), lookUp: true}, &page)
+	return page, err
+}
+
+// Deposit has an account credited. It takes the operator's token, and may be repeated.
+func (c *Client) Deposit(ctx context.Context, token string, d api.Deposit) (done api.Deposited, err error) {
+	err = c.do(ctx, call{method: http.MethodPost, path: "/v1/deposits", token: token, body: d}, &done)
+	return done, err
+}
+
+// Claim has the anchor pay out what an exit holds. It may be repeated.
+func (c *Client) Claim(ctx context.Context, proof *chain.ExitProof) (claimed api.Claimed, err error) {
+	err = c.do(ctx, call{method: http.MethodPost, path: "/v1/claims", body: proof}, &claimed)
+	return claimed, err
+}

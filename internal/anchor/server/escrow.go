@@ -1,0 +1,93 @@
+package server
+
+import (
+	"encoding/json"
+	"net/http"
+	"strconv"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/service"
+	"harbor.example/kestrel/keys"
+)
+
+const (
+	escrowPath = "/v1/escrow"
+	claimsPath = "/v1/claims"
+	// maxClaimBytes is over twice the proof of an account among a billion.
+	maxClaimBytes = 16 << 10
+	maxMovements  = 1000
+)
+
+func (s *server) getEscrow(r *http.Request) (any, error) {
+	return lookUp(r.Context(), s.shared, (*service.Service).Escrow)
+}
+
+func (s *server) getMovements(r *http.Request) (any, error) {
+	q := query{request: r}
+	from, limit := q.number("from", 0), min(q.number("limit", maxMovements), maxMovements)
+	if q.err != nil {
+		return nil, q.err
+	}
+	return lookUp(r.Context(), s.shared, func(s *service.Service) (api.Movements, error) { return s.Movements(from, limit) })
+}
+
+func (s *server) postDeposit(r *http.Request) (any, error) {
+	deposit, err := readDeposit(r)
+	if err != nil {
+		return nil, err
+	}
+	instruction, err := authority.CheckDeposit(deposit)
+	if err == nil {
+		_, err = s.instruct(r, instruction)
+	}
+	return api.Deposited{Deposit: deposit, Payment: deposit.PaymentID(s.chainID)}, err
+}
+
+// readDeposit takes numbers with or without quotes, as a node does, and checks the address as a person gave it.
+func readDeposit(r *http.Request) (d api.Deposit, err error) {
+	given := struct {
+		ID, To            string
+		Amount, Reference json.Number
+	}{Reference: "0"}
+	if err := readJSON(r, maxRequestBytes, "deposit", &given); err != nil {
+		return d, err
+	}
+	d.ID = given.ID
+	if d.To, err = keys.ParseAddress(given.To); err != nil {
+		return d, api.Refuse(api.CodeBadDeposit, "to: %v", err)
+	}
+	const want = "%s must be a whole number up to 2^64-1 in decimal digits, not %.40q"
+	if d.Amount, err = strconv.ParseUint(string(given.Amount), 10, 64); err != nil {
+		return d, api.Refuse(api.CodeBadDeposit, want, "amount", given.Amount)
+	}
+	if d.Reference, err = strconv.ParseUint(string(given.Reference), 10, 64); err != nil {
+		return d, api.Refuse(api.CodeBadDeposit, want, "reference", given.Reference)
+	}
+	return d, nil
+}
+
+func (s *server) postClaim(r *http.Request) (any, error) {
+	proof := new(chain.ExitProof)
+	if err := readJSON(r, maxClaimBytes, "proof of an exit", proof); err != nil {
+		return nil, err
+	}
+	instruction, err := authority.CheckClaim(proof)
+	if err != nil {
+		return nil, err
+	}
+	return s.instruct(r, instruction)
+}
+
+func (s *server) instruct(r *http.Request, i authority.Instruction) (api.Claimed, error) {
+	return call(r.Context(), s.shared, func(s *service.Service, done func(api.Claimed, error)) { s.Instruct(i, done) })
+}
+
+func escrowGauges(log *anchor.Log, now chain.Time, gauge func(name, help string, value float64)) {
+	escrow := log.Escrow()
+	gauge("escrow_balance", "The money in the escrow, or 0 until it opens.", float64(escrow.Supply().Total))
+	gauge("escrow_unsettled", "The deposits and claims that are not yet final in the ledger.", float64(escrow.Supply().Movements-escrow.Settled))
+	gauge("escrow_outflow_room", "How much more the cap lets out now.", float64(escrow.Outflow.Room(log.Rules().MaxOutflow, now)))
+}

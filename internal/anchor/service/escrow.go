@@ -1,0 +1,152 @@
+package service
+
+import (
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/authority"
+)
+
+const (
+	// confirmPatience is how long a caller waits for a quorum to save its movement.
+	confirmPatience = 10 * time.Second
+	// mostInstructed are judged together, which is too few to hold up an epoch for long.
+	mostInstructed = 256
+)
+
+var (
+	errUnconfirmed = retrySoon("no quorum of validators has saved the escrow's newest movements yet; send the same call again, which moves nothing twice")
+	errAlone       = api.Refuse(api.CodeNotReady, "the anchor signs alone, so its log may lack movements of the escrow; it takes none until a quorum is in touch")
+)
+
+// An instructed call waits first for the next command, and then until the supply that it saw is confirmed.
+type instructed struct {
+	authority.Instruction
+	done func(api.Claimed, error)
+
+	claimed api.Claimed
+	saw     chain.Supply
+	since   time.Time
+}
+
+// instructions are a turn's calls, in each of those two waits.
+type instructions struct{ queued, unconfirmed []*instructed }
+
+func refuseAll(calls []*instructed, err error) {
+	for _, c := range calls {
+		c.done(api.Claimed{}, err)
+	}
+}
+
+// Instruct makes a deposit for the operator, or a claim for anyone. It succeeds only once no restore can undo that.
+// After a temporary refusal the movement may yet be made, and the call may be repeated.
+func (s *Service) Instruct(i authority.Instruction, done func(api.Claimed, error)) {
+	if err := s.mayInstruct(i); err != nil {
+		done(api.Claimed{}, err)
+		return
+	}
+	calls := &s.turn.instructions
+	calls.queued = append(calls.queued, &instructed{Instruction: i, done: done})
+	var taken []*instructed
+	refuse := func(err error) { refuseAll(taken, err) }
+	s.submit(refuse, func() (*command, step) {
+		var all []authority.Instruction
+		for ; len(calls.queued) > 0 && len(taken) < mostInstructed; calls.queued = calls.queued[1:] {
+			c := calls.queued[0]
+			if err := s.mayInstruct(c.Instruction); err != nil {
+				c.done(api.Claimed{}, err)
+			} else {
+				taken, all = append(taken, c), append(all, c.Instruction)
+			}
+		}
+		if len(taken) == 0 {
+			return nil, nil
+		}
+		change, results := s.authority.DraftMovements(s.now(), all)
+		if change == nil {
+			saw := s.authority.Log().Escrow().Supply()
+			return s.onceFresh(refuse, func() { s.awaitConfirmation(taken, results, saw) })
+		}
+		return commandFor(change), last(func() { s.awaitConfirmation(taken, results, s.authority.Log().Escrow().Supply()) })
+	})
+}
+
+func (s *Service) mayInstruct(i authority.Instruction) error {
+	switch {
+	case s.turn != nil && s.state.Stage == Alone:
+		return errAlone
+	case i.IsDeposit():
+		return s.mustTakeToken()
+	}
+	return s.mustSign()
+}
+
+func (s *Service) awaitConfirmation(calls []*instructed, results []authority.Result, saw chain.Supply) {
+	for i, c := range calls {
+		if results[i].Err != nil {
+			c.done(api.Claimed{}, results[i].Err)
+			continue
+		}
+		c.claimed, c.saw, c.since = results[i].Claimed, saw, s.clock.Steady()
+		s.turn.instructions.unconfirmed = append(s.turn.instructions.unconfirmed, c)
+	}
+	s.tellConfirmed()
+}
+
+// tellConfirmed compares the supplies, since a roll call may have replaced the end of the log meanwhile.
+func (s *Service) tellConfirmed() {
+	calls, escrow := &s.turn.instructions, s.authority.Log().Escrow()
+	calls.unconfirmed = slices.DeleteFunc(calls.unconfirmed, func(c *instructed) bool {
+		switch logged, _ := escrow.SupplyAt(c.saw.Movements); {
+		case logged == c.saw && escrow.Confirmed >= c.saw.Movements:
+			c.done(c.claimed, nil)
+		case s.clock.since(c.since) > confirmPatience:
+			c.done(api.Claimed{}, errUnconfirmed)
+		default:
+			return false
+		}
+		return true
+	})
+}
+
+func (s *Service) draftConfirmation() *authority.Change {
+	if escrow := s.authority.Log().Escrow(); escrow.Confirmed == escrow.Supply().Movements {
+		return nil
+	}
+	return s.authority.DraftConfirmation(s.now(), s.turn.readers.saved(s.signers()))
+}
+
+// Escrow returns the escrow's books. It must follow Fresh.
+func (s *Service) Escrow() (api.Escrow, error) {
+	log := s.authority.Log()
+	escrow, rules := log.Escrow(), log.Rules()
+	deposited, claimed := escrow.Totals()
+	return api.Escrow{
+		On: rules.Escrow && escrow.IsOpen(), Supply: escrow.Supply(), Opening: escrow.Opening, Deposited: deposited.String(), Claimed: claimed.String(),
+		Confirmed: escrow.Confirmed, Settled: escrow.Settled, IDFloor: escrow.IDs.Floor,
+		MaxOutflow: rules.MaxOutflow, OutflowRoom: escrow.Outflow.Room(rules.MaxOutflow, s.now()),
+	}, s.mustSign()
+}
+
+// Movements lists up to limit confirmed ones, from a number on. It must follow Fresh.
+func (s *Service) Movements(from, limit uint64) (api.Movements, error) {
+	escrow := s.authority.Log().Escrow()
+	before, held := escrow.SupplyAt(from)
+	switch err := s.mustSign(); {
+	case err != nil:
+		return api.Movements{}, err
+	case from > escrow.Confirmed && held:
+		return api.Movements{}, errUnconfirmed
+	case from > escrow.Confirmed:
+		return api.Movements{}, api.Refuse(api.CodeNotFound, "only %d movements are confirmed, numbered from 0", escrow.Confirmed)
+	case !held:
+		return api.Movements{}, api.Refuse(api.CodeGone, "movements before number %d are only in /v1/log", escrow.Base.Movements)
+	}
+	page := api.Movements{Before: before, Movements: []api.Movement{}}
+	for i, m := range escrow.Between(from, from+min(limit, escrow.Confirmed-from)) {
+		page.Movements = append(page.Movements, api.Movement{Number: from + uint64(i), Movement: m.Movement, Time: m.Time, Balance: m.After.Total})
+	}
+	return page, nil
+}

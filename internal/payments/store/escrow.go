@@ -1,0 +1,83 @@
+package store
+
+import (
+	"fmt"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+// FollowEscrow takes what the anchor's log says of the escrow. The store takes no batch or loan with a movement that is not confirmed there.
+func (b *Store) FollowEscrow(e anchor.Escrow) {
+	b.rules.mu.Lock()
+	defer b.rules.mu.Unlock()
+	b.rules.escrow = e
+}
+
+// admitSupply refuses a supply that the confirmed movements don't lead to. Its hash covers them all.
+func (r *rules) admitSupply(supply chain.Supply) error {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if supply.Movements > r.escrow.Confirmed {
+		return fmt.Errorf("%w: %w", ErrInvalid, ErrNotEnacted)
+	}
+	// The log forgets only movements that are final, so no later block can have a ledger that lacks them.
+	if logged, held := r.escrow.SupplyAt(supply.Movements); held && logged != supply {
+		return fmt.Errorf("%w: its movements are not those of the anchor's log", ErrInvalid)
+	}
+	return nil
+}
+
+// MayMove says why a movement's entry could not follow the head state, or returns nil.
+func (b *Store) MayMove(entry *chain.Payment) error {
+	account, exists, _ := b.Head(ledger.Moved(entry))
+	return ledger.MayMove(entry, account, exists, b.HeadSize())
+}
+
+// BuildMovements makes and saves the child of parent that holds some movements, dated no earlier than at. If they can't all be made it takes
+// only the first, and returns ErrInvalid if that can't be either. It leaves the head at the parent.
+func (b *Store) BuildMovements(parent chain.BatchRef, at chain.Time, body []byte) (*chain.Batch, error) {
+	if err := b.MoveTo(parent); err != nil {
+		return nil, err
+	}
+	header, known := b.headerOf(parent.ID)
+	if !known {
+		return nil, settled(parent)
+	}
+	head := b.head.Load()
+	change, err := head.Move(&chain.Batch{Body: body})
+	if err != nil && len(body) > chain.EntrySize {
+		return b.BuildMovements(parent, at, body[:chain.EntrySize])
+	} else if err != nil {
+		return nil, fmt.Errorf("a movement is %w: %w", ErrInvalid, err)
+	}
+	batch := chain.NewBatch(b.chainID, parent, max(header.Time, at), body, head.Preview(change).Root)
+	return batch, b.Add(batch)
+}
+
+// SumFinal adds up the balances of the final state. It is for the Final lane.
+func (b *Store) SumFinal() (uint64, error) {
+	if err := b.LoadOpening(); err != nil {
+		return 0, err
+	}
+	b.finalLane.Lock()
+	defer b.finalLane.Unlock()
+	return b.final.Load().Sum(), nil
+}
+
+// ProveExit is ProveAccount for an address's exit.
+func (b *Store) ProveExit(to chain.Key) (*chain.ExitProof, error) {
+	b.lockHashedFinal()
+	defer b.finalMu.Unlock()
+	final, batch, err := b.restingFinal()
+	if err != nil {
+		return nil, err
+	}
+	proof, exists := final.ProveExit(to)
+	if !exists {
+		return nil, fmt.Errorf("the exit of %s: %w", to, ErrNotFound)
+	}
+	proof.Batch = batch
+	return proof, nil
+}
