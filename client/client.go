@@ -69,6 +69,7 @@ type shared struct {
 	patience time.Duration
 	http     *http.Client
 	anchor   anchorCalls
+	escrow   *remote.Client
 	clocks   clocks
 	depths   depths
 	// terms are the newest that the anchor has signed for this client, or nil.
@@ -122,6 +123,7 @@ func New(cfg Config) (*Client, error) {
 		patience: patience,
 		http:     dial.HTTP(),
 		anchor:   members,
+		escrow:   members,
 		depths:   depths{nodes: map[string]*depth{}},
 		walks:    walks{byTip: map[chain.BatchRef]*walk{}},
 		rows:     provedRows{most: rowsKept},

@@ -74,7 +74,9 @@ func (c *Client) FeeOf(ctx context.Context, outcome Outcome) (uint64, error) {
 }
 
 // feeBy needs a book that is no older than the outcome's block.
-func (o *Outcome) feeBy(book *chain.RuleBook) uint64 { return book.At(o.place.Seq).Charge(o.result) }
+func (o *Outcome) feeBy(book *chain.RuleBook) uint64 {
+	return book.At(o.place.Seq).ChargeOf(o.Payment, o.result)
+}
 
 // provenBook returns the rules of every batch up to an anchored block.
 func (c *Client) provenBook(ctx context.Context, height chain.Height) (book *chain.RuleBook, err error) {

@@ -142,14 +142,14 @@ func (r *rewind) statement(newestFirst []Outcome, until chain.Time) (Statement, 
 func (r *rewind) undo(outcome Outcome) (Line, error) {
 	p, line := outcome.Payment, Line{Outcome: outcome, Balance: r.Balance}
 	paid := outcome.Receipt.Status.Paid()
-	if p.From == r.address {
+	if p.From == r.address && !p.Kind().Moves() {
 		if r.Nonce == 0 || (p.Kind() == chain.KindNonce && p.Nonce != r.Nonce-1) {
 			return Line{}, errUnbalanced
 		}
 		r.Nonce--
-		if paid {
-			line.Sent, line.Fee = p.Amount, outcome.feeBy(r.book)
-		}
+	}
+	if p.From == r.address && paid && p.Kind() != chain.KindDeposit { // a deposit's source is only a name
+		line.Sent, line.Fee = p.Amount, outcome.feeBy(r.book)
 	}
 	if p.To == r.address && paid {
 		line.Received = p.Amount

@@ -17,7 +17,7 @@ type Escrow struct {
 	// Confirmed counts the movements that no restore can lose, and Settled those that a quorum has seen in a final ledger.
 	Confirmed uint64 `json:"confirmed"`
 	Settled   uint64 `json:"settled"`
-	// Due counts those that no batch of payments may pass. DueNext were confirmed when the present epoch began.
+	// Due counts those that no batch of payments may pass, once they are confirmed. DueNext were confirmed when the present epoch began.
 	Due     uint64 `json:"due"`
 	DueNext uint64 `json:"due_next"`
 
@@ -46,6 +46,9 @@ func (e Escrow) Supply() chain.Supply {
 	supply, _ := e.SupplyAt(e.Base.Movements + uint64(len(e.Held)))
 	return supply
 }
+
+// Overdue counts the movements that must come before the next payment.
+func (e Escrow) Overdue() uint64 { return min(e.Due, e.Confirmed) }
 
 // IsOpen reports whether the log has the first movement.
 func (e Escrow) IsOpen() bool { return e.Base.Movements > 0 || len(e.Held) > 0 }
@@ -87,8 +90,9 @@ func (e *Escrow) note(entry *Entry) {
 	if entry.Epoch != nil {
 		e.Due, e.DueNext = max(e.Due, e.DueNext), e.Confirmed
 	}
-	if entry.ForkBlock != nil { // the payments of any orphan may have spent these
-		e.Due = e.Confirmed
+	// An orphan's payments may have spent any of these, since a restore can lose the entry that confirmed one.
+	if entry.ForkBlock != nil {
+		e.Due = e.Supply().Movements
 	}
 	switch step := must.Get(entry.EscrowStep()); {
 	case step == nil:

@@ -34,8 +34,10 @@ type root struct {
 	Admit    admitCommand    `cmd:"" help:"As the anchor's operator, make the token with which one key can register."`
 	Remove   removeCommand   `cmd:"" help:"As the anchor's operator, remove a lost or hostile key for good."`
 	Rules    rulesCommand    `cmd:"" help:"Show the rules, and propose, approve or withdraw a change of them."`
+	Deposit  depositCommand  `cmd:"" help:"As the anchor's operator, credit an account with money that has come into the escrow."`
+	Escrow   escrowCommand   `cmd:"" help:"Show the escrow's books, and check the ledger's supply against them."`
 	Status   statusCommand   `cmd:"" help:"Show a node's health, and warn of a coming reset."`
-	Wallet   walletCommand   `cmd:"" help:"Make a key, pay, and show balances, receipts and history."`
+	Wallet   walletCommand   `cmd:"" help:"Make a key, pay, withdraw, and show balances, receipts and history."`
 	Load     loadCommand     `cmd:"" help:"Send open-loop load to a running cluster, and record what its clients are told."`
 	Check    checkCommand    `cmd:"" help:"Check the record of a load against the promises, and report its waits."`
 	Version  versionCommand  `cmd:"" help:"Print the version."`

@@ -22,11 +22,13 @@ func (n *number) UnmarshalText(text []byte) error {
 	return err
 }
 
-func (n number) String() string {
-	if n < 1000 {
-		return strconv.Itoa(int(n))
+func (n number) String() string { return grouped(strconv.FormatUint(uint64(n), 10)) }
+
+func grouped(digits string) string {
+	if len(digits) <= 3 {
+		return digits
 	}
-	return fmt.Sprintf("%s,%03d", n/1000, uint64(n%1000))
+	return grouped(digits[:len(digits)-3]) + "," + digits[len(digits)-3:]
 }
 
 // A table prints rows in aligned columns when it is flushed.

@@ -15,6 +15,8 @@ type walletCommand struct {
 	Address    walletAddressCommand    `cmd:"" help:"Print a key file's address."`
 	Passphrase walletPassphraseCommand `cmd:"" help:"Set, change or remove a key file's passphrase."`
 	Pay        walletPayCommand        `cmd:"" help:"Pay, and wait for a proven outcome."`
+	Withdraw   walletWithdrawCommand   `cmd:"" help:"Take money out of the chain, and have the anchor pay it once that is final."`
+	Claim      walletClaimCommand      `cmd:"" help:"Have the anchor pay out the final withdrawals to an address. It needs no key."`
 	Pending    walletPendingCommand    `cmd:"" help:"List the orders that are not yet paid for good, dropped or cancelled."`
 	Cancel     walletCancelCommand     `cmd:"" help:"Cancel orders, unless they pay first."`
 	Waive      walletWaiveCommand      `cmd:"" help:"Stop refusing orders for past payments that no node shows, or that were made by nonce. An order that one of them paid can then pay again."`

@@ -150,6 +150,12 @@ func historyCells(address chain.Key, outcome client.Outcome) (amount, other stri
 		sign, other = "", "itself: stops a payroll"
 	case p.Kind() == chain.KindVoid:
 		sign, other = "", "itself: cancels an order"
+	case p.Kind() == chain.KindDeposit && p.To == address:
+		sign, other = "+", "the anchor: a deposit"
+	case p.Kind() == chain.KindClaim && p.From == address:
+		other = "the anchor: a claim"
+	case p.To.IsExit() && p.From == address:
+		other = "the anchor: a withdrawal"
 	case p.From == p.To:
 		sign, other = "", "itself"
 	case p.To == address:

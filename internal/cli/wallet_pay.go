@@ -17,7 +17,7 @@ import (
 type walletPayCommand struct {
 	To        *payee           `arg:"" optional:"" help:"The payee's address: 64 hex digits."`
 	Amount    *number          `arg:"" optional:"" help:"Whole units, such as 2500 or 2,500. The chain's fee comes on top."`
-	Reference *number          `placeholder:"N" help:"A number for the payee, such as an exchange's deposit number."`
+	Reference *number          `placeholder:"N" help:"A number for the payee, such as your customer number at an exchange."`
 	Wait      *client.Firmness `enum:"committed,final" placeholder:"STATUS" help:"The outcome to wait for: committed (the default) or final (the default with --file)."`
 	ID        *string          `help:"A name for the order, such as an invoice's. The same --id, with the same --placed or none, never pays twice."`
 	Placed    *moment          `placeholder:"TIME" help:"The order's or payroll's own date, such as 2027-01-31T09:00:00Z. It then needs no book, and any number of workers may repeat it. Another date makes another order."`
@@ -42,12 +42,21 @@ func (c *walletPayCommand) Run(ctx context.Context) error {
 		return errors.New("give a payee and an amount, or --file")
 	case !reflect.ValueOf(c.payrollFlags).IsZero():
 		return errors.New("--name, --dry-run and a payroll's other flags go only with --file")
+	}
+	if err := c.checkName(); err != nil {
+		return err
+	}
+	return c.useWallet(ctx, true, c.payOne)
+}
+
+func (c *walletPayCommand) checkName() error {
+	switch {
 	case c.ID != nil && strings.TrimSpace(*c.ID) == "":
 		return errors.New("--id is empty")
 	case c.ID == nil && c.Placed != nil:
 		return errors.New("--placed needs an --id, by which a repeat is known")
 	}
-	return c.useWallet(ctx, true, c.payOne)
+	return nil
 }
 
 func (c *walletPayCommand) firmness(otherwise client.Firmness) client.Firmness {
@@ -58,6 +67,19 @@ func (c *walletPayCommand) firmness(otherwise client.Firmness) client.Firmness {
 func given[T any](flag *T) T { return *cmp.Or(flag, new(T)) }
 
 func (c *walletPayCommand) payOne(ctx context.Context, nodes *client.Client, wallet *client.Wallet) error {
+	outcome, err := c.place(ctx, nodes, wallet, func(ctx context.Context, order client.Order) (client.Outcome, error) {
+		return wallet.Pay(ctx, order, c.firmness(client.Committed))
+	})
+	if err != nil {
+		return err
+	}
+	return c.reportOutcome(outcome)
+}
+
+// A placing is a wallet's way to pay or withdraw an order.
+type placing func(context.Context, client.Order) (client.Outcome, error)
+
+func (c *walletPayCommand) place(ctx context.Context, nodes *client.Client, wallet *client.Wallet, by placing) (client.Outcome, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	patience := cmp.Or(c.Timeout, signingTimeout)
@@ -68,14 +90,14 @@ func (c *walletPayCommand) payOne(ctx context.Context, nodes *client.Client, wal
 	unsigned := time.AfterFunc(patience, func() { cancel(gaveUp) })
 	defer unsigned.Stop()
 	if err := c.To.check(ctx, nodes, wallet, strings.TrimSpace(given(c.ID))); err != nil {
-		return err
+		return client.Outcome{}, err
 	}
 	order := client.Order{
 		Key: strings.TrimSpace(given(c.ID)), Placed: given(c.Placed).Time, To: c.To.address, Amount: uint64(*c.Amount),
 		Reference: uint64(given(c.Reference)), Expiry: c.Expiry, IfHeld: given(c.Held),
 	}
 	if repeated, err := wallet.Has(ctx, order.Key); err != nil {
-		return err
+		return client.Outcome{}, err
 	} else if repeated {
 		unsigned.Stop()
 	}
@@ -87,14 +109,14 @@ func (c *walletPayCommand) payOne(ctx context.Context, nodes *client.Client, wal
 		unsigned.Stop()
 		fmt.Fprintf(os.Stderr, "Sending payment %s, as order %q.\n", p.ID(nodes.ChainID()), name)
 	}
-	outcome, err := wallet.Pay(ctx, order, c.firmness(client.Committed))
+	outcome, err := by(ctx, order)
 	if err != nil {
-		return c.advise(outcome, err)
+		return outcome, c.advise(outcome, err)
 	}
 	if outcome.Earlier && outcome.Receipt.Status.Paid() {
 		fmt.Fprintln(os.Stderr, "An earlier run made this payment, and it was not made again.")
 	}
-	return c.reportOutcome(outcome)
+	return outcome, nil
 }
 
 const (

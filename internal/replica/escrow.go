@@ -97,7 +97,7 @@ func (r *Replica) movesNext() bool {
 	if !r.mayLackMovements(logged.Confirmed) || !r.ledgerIsReady() {
 		return false
 	}
-	return r.lacksMovements(logged.Due) || (r.lacksMovements(r.height.movementsAtStart) && !r.tipMoved())
+	return r.lacksMovements(logged.Overdue()) || (r.lacksMovements(r.height.movementsAtStart) && !r.tipMoved())
 }
 
 func (r *Replica) tipMoved() bool {
@@ -126,7 +126,7 @@ func (r *Replica) proposeMovements() {
 // judgeMovements refuses a fresh batch of payments that passes a due movement. So no proposer can leave a deposit
 // out for long, or after a reset fail the payments that had spent one.
 func (r *Replica) judgeMovements(batch *chain.BatchHeader) consensus.Verdict {
-	switch due := r.anchor.Escrow().Due; {
+	switch due := r.anchor.Escrow().Overdue(); {
 	case !r.mayLackMovements(due) || !r.chain.Holds(batch.Ref()): // the question is put again once it is checked
 	case !r.ledgerIsReady():
 		return consensus.Arriving

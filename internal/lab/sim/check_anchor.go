@@ -30,6 +30,8 @@ func (m *model) readLog(log *anchor.Log) bool {
 		case e.Renewal:
 			m.w.note("renewal")
 			m.openFork(log)
+		case isEscrowStep(&e):
+			m.readEscrowStep(&e)
 		case e.IsRuleStep():
 			m.readRuleStep(&e)
 		case e.Epoch != nil:
@@ -60,7 +62,7 @@ func (m *model) openFork(log *anchor.Log) {
 	if checkpoint.Fork < m.fork() {
 		m.w.note("reset during a reset")
 	}
-	m.forks = append(m.forks, &forkState{opened: m.w.now, base: checkpoint, head: checkpoint, cutoff: cutoff})
+	m.forks = append(m.forks, &forkState{opened: m.w.now, base: checkpoint, head: checkpoint, cutoff: cutoff, movements: m.confirmedInLog()})
 	if old.calmFrom == math.MaxUint64 {
 		m.current().calmFrom = math.MaxUint64
 	}

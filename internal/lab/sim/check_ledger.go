@@ -18,6 +18,8 @@ type batchState struct {
 	rules     chain.LedgerRules
 	change    uint64
 	changedBy chain.Hash
+	// moved counts the escrow's movements so far.
+	moved int
 }
 
 // extends reports whether b is ancestor or comes after it on the same chain.
@@ -45,6 +47,10 @@ func (m *model) batch(id chain.Hash) *batchState {
 	}
 	if change, amends := body.LedgerChange(); amends {
 		m.amend(state, change)
+	} else if body.Moves() {
+		for i := range body.Len() {
+			m.move(state, i)
+		}
 	} else {
 		for i := range body.Len() {
 			m.apply(state, i)

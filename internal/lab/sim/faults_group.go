@@ -258,7 +258,7 @@ func (w *world) copiedEntries() (safe uint64, mayLoseRest bool) {
 			return n.running() && !n.faulty() && n.process.replica.AnchorSaved() >= safe && !w.group.checks.lost[n.process.replica.Anchor().Hash()]
 		})
 	})); safe-- {
-		if e := w.model.log[safe-1]; safe == 1 || e.ForkBlock != nil || (e.Proof == nil && e.Epoch == nil && !e.IsRuleStep() && e.Handover() == nil) {
+		if e := w.model.log[safe-1]; safe == 1 || e.ForkBlock != nil || (e.Proof == nil && e.Epoch == nil && !e.IsRuleStep() && !isEscrowStep(&e) && e.Handover() == nil) {
 			return 0, false
 		}
 	}

@@ -46,6 +46,7 @@ type model struct {
 	// anchored is the final chain, by height.
 	anchored []chain.Header
 	rules    rulesModel
+	money    moneyModel
 }
 
 type slot struct {
@@ -57,6 +58,8 @@ type forkState struct {
 	opened chain.Time
 	base   chain.Header
 	cutoff uint64
+	// movements were confirmed when it opened.
+	movements int
 	// saved says that a quorum of its first set has had the reset on disk.
 	saved bool
 	// calmFrom is the height from which a quorum of every set that may hold orphans was up and connected.
@@ -88,7 +91,9 @@ func newModel(w *world, opening []ledger.Wallet) *model {
 	genesis := w.genesis.Header()
 	first := &batchState{header: w.genesis.Batch(), accounts: map[chain.Key]chain.Account{w.genesis.FeeAccount: {}}}
 	first.orders, first.rules = rules.NewOrders(w.genesis.OrderTable), w.genesis.LedgerRules()
+	var supply uint64
 	for _, wallet := range opening {
+		supply += wallet.Balance
 		if wallet.Balance >= openingBalance {
 			first.accounts[wallet.Address] = chain.Account{Balance: wallet.Balance}
 		}
@@ -97,7 +102,7 @@ func newModel(w *world, opening []ledger.Wallet) *model {
 		w: w, headers: map[chain.Hash]chain.Header{}, decided: map[slot]chain.Header{}, tallies: map[chain.Ballot]*tally{},
 		forks:  []*forkState{{opened: dawn, base: genesis, head: genesis, calmFrom: math.MaxUint64}},
 		bodies: map[chain.Hash]*chain.Batch{}, batches: map[chain.Hash]*batchState{genesis.Tip.ID: first},
-		anchored: []chain.Header{genesis},
+		anchored: []chain.Header{genesis}, money: moneyModel{genesis: supply},
 	}
 }
 
@@ -138,6 +143,7 @@ func (m *model) commit(n *node, block chain.Header) {
 	if fork.blocks[at] == nil {
 		fork.blocks[at] = &committedBlock{Header: block, at: m.w.now}
 		m.checkMembership(block)
+		m.checkMovedFirst(block)
 		m.w.note("block committed")
 		if block.Height > fork.head.Height {
 			fork.head = block

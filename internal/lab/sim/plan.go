@@ -71,6 +71,8 @@ type plan struct {
 	orders     bool
 	orderGap   time.Duration
 	orderTable int
+	// withdrawals has some of the wallets' payments go to exits.
+	withdrawals bool
 	// rich gives each paying wallet enough for any script, since only payments that pay can fill a batch.
 	rich bool
 

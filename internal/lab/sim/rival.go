@@ -2,8 +2,10 @@ package sim
 
 import (
 	"crypto/sha256"
+	"math"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/peer/shard"
@@ -114,6 +116,18 @@ func (f forger) ownRulesOn(tip chain.BatchRef) *chain.Batch {
 	return batch
 }
 
+// ownMoneyOn is ownRulesOn for a deposit that the anchor has not made.
+func (f forger) ownMoneyOn(tip chain.BatchRef) *chain.Batch {
+	f.w.must(f.forge.MoveTo(tip))
+	entry := chain.Movement{Kind: chain.MovementDeposit, ID: "forged", To: f.w.wallets.keys[0].Public(), Amount: 1}.Entry(0)
+	after, err := f.forge.HeadBook().Supply.After(&entry)
+	f.w.must(err)
+	f.forge.FollowEscrow(anchor.Escrow{Base: after, Confirmed: after.Movements})
+	batch, err := f.forge.BuildMovements(tip, 0, chain.AppendEntry(nil, &entry, chain.Paid))
+	f.w.must(err)
+	return batch
+}
+
 // stock puts a batch and its ancestors in the forge.
 func (f forger) stock(id chain.Hash) bool {
 	if f.forge == nil {
@@ -130,6 +144,9 @@ func (f forger) stock(id chain.Hash) bool {
 	}
 	if change, amends := body.LedgerChange(); amends {
 		f.forge.Enact([]chain.LedgerChange{change})
+	}
+	if body.Moves() {
+		f.forge.FollowEscrow(anchor.Escrow{Confirmed: math.MaxUint64})
 	}
 	return f.forge.Add(body) == nil
 }
@@ -156,6 +173,10 @@ func (f forger) invalidBatch(p *wire.Proposal) *chain.Batch {
 	good := f.respend(p)
 	if good == nil || good.Len() == 0 {
 		return good
+	}
+	if f.w.plan.withdrawals && f.w.model.batch(good.Header.Parent).moved > 0 && f.w.dice.chance(0.5) {
+		f.w.note("deposit forged")
+		return f.ownMoneyOn(good.Header.ParentRef())
 	}
 	if len(f.w.model.rules.proposed) > 0 && f.w.dice.chance(0.5) {
 		return f.ownRulesOn(good.Header.ParentRef())

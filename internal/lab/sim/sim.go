@@ -27,6 +27,8 @@ type Options struct {
 	Group bool
 	// Rules adds operators who change the rules. It implies Group.
 	Rules bool
+	// Money adds deposits, withdrawals and claims. It implies Group.
+	Money bool
 	// Tree adds up to 30 followers, and has nodes lie to them.
 	Tree bool
 	// Lasting has the witnesses outlast power cuts.
@@ -62,7 +64,8 @@ func (v *Violation) Error() string { return fmt.Sprintf("%s at %s: %s", v.Check,
 // Run simulates one seed. The same options always give the same result.
 func Run(o Options) Result {
 	p := drawPlan(o.Seed, o.Validators)
-	o.Group, p.lastingWitness = o.Group || o.Rules, o.Lasting
+	o.Group, p.lastingWitness = o.Group || o.Rules || o.Money, o.Lasting
+	p.withdrawals = o.Money
 	if o.Load {
 		p = withLoad(p)
 	}
@@ -94,6 +97,10 @@ func Run(o Options) Result {
 		if o.Group {
 			w.demandWholeGroup()
 		}
+		if o.Money {
+			w.switchEscrowOn(pick[uint64](w.dice, openingBalance, 1<<40))
+			w.untilHealed(w.keepMovingMoney())
+		}
 		if o.Rules {
 			w.untilHealed(w.keepChangingRules())
 		}
@@ -117,6 +124,9 @@ func Run(o Options) Result {
 		w.demandNormalWaits()
 		w.awaitLedgerRules()
 		w.checkNodesRules()
+		if o.Money {
+			w.demandBalancedBooks()
+		}
 	})
 }
 

@@ -91,6 +91,12 @@ func TestSeeds(t *testing.T) {
 			"rules-withdrawn", "a batch changed the rules", "rules begun during a reset", "reset to a set of another size", "rules read from a summary", "new leader", "restore lost entries",
 		})
 	})
+	t.Run("money", func(t *testing.T) {
+		sweep(t, Options{Seed: 1, Money: true}, *seedCount/6, []string{
+			"deposit acknowledged", "deposit is reverted", "deposit forged", "logged: claim", "claim met the cap", "claim was paid before",
+			"movements made first after a reset", "restore lost a deposit", "new leader", "skipped to a summary", "snapshot installed",
+		})
+	})
 	t.Run("tree", func(t *testing.T) {
 		expected := []string{"three levels of followers"}
 		for _, name := range treeLieNames {
@@ -127,8 +133,8 @@ func sweep(t *testing.T, first Options, count int, expected []string) {
 	}
 	for seed, result := range Sweep(first, count, workers) {
 		if result.Violation != nil {
-			t.Fatalf("seed %d: %v\nreplay it: go run ./internal/lab/sim/simulate -seed %[1]d -coalition=%[3]t -load=%[4]t -orders=%[5]t -group=%[6]t -rules=%[7]t -tree=%[8]t -lasting=%[9]t -trace",
-				seed, result.Violation, first.Coalition, first.Load, first.Orders, first.Group, first.Rules, first.Tree, first.Lasting)
+			t.Fatalf("seed %d: %v\nreplay it: go run ./internal/lab/sim/simulate -seed %[1]d -coalition=%[3]t -load=%[4]t -orders=%[5]t -group=%[6]t -rules=%[7]t -tree=%[8]t -lasting=%[9]t -money=%[10]t -trace",
+				seed, result.Violation, first.Coalition, first.Load, first.Orders, first.Group, first.Rules, first.Tree, first.Lasting, first.Money)
 		}
 		if result.Counts["reset"] == 0 {
 			t.Errorf("seed %d had no reset", seed)

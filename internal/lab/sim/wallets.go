@@ -114,6 +114,9 @@ func (w *world) newPaymentFor(sender int, nonce uint64, life time.Duration) *pay
 	if w.dice.chance(0.03) {
 		p.To, p.Amount = chain.Key(w.dice.hash()), 1
 	}
+	if w.plan.withdrawals && w.dice.chance(0.2) {
+		p.To = chain.ExitOf(w.drawExitOwner())
+	}
 	return w.signPayment(sender, p)
 }
 

@@ -59,7 +59,7 @@ func (r *reading) payment(place uint64) (found api.AccountPayment, err error) {
 	found.Receipt = chain.Receipt{
 		ID: found.Payment.ID(r.chainID), Status: chain.StatusFinal,
 		Fork: r.batch.Fork, Height: r.batch.Height, Batch: r.id, Index: index, Time: r.batch.Header.Time,
-		Fee: r.rulesOf(chain.BatchRef{ID: r.id, Seq: seq}).ChargeOf(new(one.Payment(0)), one.Result(0)),
+		Fee: r.rulesOf(chain.BatchRef{ID: r.id, Seq: seq}).ChargeOf(&found.Payment, one.Result(0)),
 	}
 	if !one.Paid(0) {
 		found.Receipt.Status, found.Receipt.Reason = chain.StatusDropped, chain.ReasonInsufficientFunds

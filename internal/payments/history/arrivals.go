@@ -28,6 +28,9 @@ func (h *History) extract(stored *chain.Batch) *extract {
 		e.maxExpires = max(e.maxExpires, chain.Unsalted(binary.BigEndian.Uint64(entry[expiresAt:])))
 		e.listing = e.listing.Append(api.NewLine(binary.BigEndian.Uint64(entry[referenceAt:]), &e.ids[i], stored.Paid(i)))
 	}
+	if stored.Moves() { // those never expire, but a new fork makes them again before any payment
+		e.maxExpires = stored.Header.Time.Add(chain.MaxExpiry).Seconds()
+	}
 	e.slots = h.index.sort(stored, e.ids)
 	return e
 }

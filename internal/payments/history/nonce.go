@@ -78,7 +78,7 @@ func (h *History) spender(sender chain.Key, nonce, throughSeq uint64) (user api.
 		case p.From != sender || p.Kind() != chain.KindNonce:
 			return true
 		case p.Nonce == nonce:
-			user, in = api.AccountPayment{Payment: p, Receipt: h.receipt(h.standingOf(at.batch), p.ID(h.chainID), at, result)}, at.batch
+			user, in = api.AccountPayment{Payment: p, Receipt: h.receipt(h.standingOf(at.batch), p.ID(h.chainID), at, &p, result)}, at.batch
 		case p.Nonce > nonce:
 			skip = p.Nonce - nonce - 1
 			return true

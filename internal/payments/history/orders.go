@@ -84,7 +84,7 @@ func (h *History) firstFor(q OrderQuery) (found *api.AccountPayment, where place
 		}
 		p, result, err := h.read(at)
 		if err == nil && q.Matches(&p, at.batch.time) {
-			found, where = &api.AccountPayment{Payment: p, Receipt: h.receipt(h.standingOf(at.batch), p.ID(h.chainID), at, result)}, at
+			found, where = &api.AccountPayment{Payment: p, Receipt: h.receipt(h.standingOf(at.batch), p.ID(h.chainID), at, &p, result)}, at
 		} else if !errors.Is(err, ErrGone) {
 			failure = err
 		}

@@ -102,11 +102,11 @@ func (w *Watch) search() (Record, error) {
 			failure = err
 		case p.ID(h.chainID) != w.id:
 		case at.batch.height != 0:
-			found = Record{Receipt: h.receipt(h.standingOf(at.batch), w.id, at, result), Payment: p}
+			found = Record{Receipt: h.receipt(h.standingOf(at.batch), w.id, at, &p, result), Payment: p}
 			return false
 		case found.Receipt.Status != chain.StatusReverted || (!at.batch.hidden && at.batch.time > found.Receipt.Time):
 			// Of several discarded batches the newest counts, and a start may have indexed an older one after it.
-			found = Record{Receipt: h.receipt(h.standingOf(at.batch), w.id, at, result), Payment: p}
+			found = Record{Receipt: h.receipt(h.standingOf(at.batch), w.id, at, &p, result), Payment: p}
 		}
 		return failure == nil
 	})
@@ -168,7 +168,7 @@ func (h *History) standingOf(b *batch) standing {
 	}
 }
 
-func (h *History) receipt(s standing, id chain.Hash, at place, result chain.Result) chain.Receipt {
+func (h *History) receipt(s standing, id chain.Hash, at place, p *chain.Payment, result chain.Result) chain.Receipt {
 	if s.status == chain.StatusPending {
 		return chain.Receipt{ID: id, Status: s.status}
 	}
@@ -176,7 +176,7 @@ func (h *History) receipt(s standing, id chain.Hash, at place, result chain.Resu
 	switch {
 	case s.status == chain.StatusReverted:
 	case result != chain.Failed:
-		r.Fee = h.store.RulesOf(at.batch.BatchRef).Charge(result)
+		r.Fee = h.store.RulesOf(at.batch.BatchRef).ChargeOf(p, result)
 	case s.status == chain.StatusCommitted:
 		r.Status, r.Reason = chain.StatusFailed, chain.ReasonInsufficientFunds
 	case s.status == chain.StatusFinal:
@@ -191,6 +191,9 @@ func (h *History) fate(open Record) (Record, error) {
 	account, _, at := h.store.Final(p.From)
 	if at.Seq < final.tip.Seq {
 		return Record{}, ErrBusy
+	}
+	if p.Kind().Moves() {
+		return open, nil // every fork makes it
 	}
 	if p.Kind().NamesOrder() {
 		return h.orderFate(open)

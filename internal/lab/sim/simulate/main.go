@@ -26,6 +26,7 @@ func main() {
 	coalition := flag.Bool("coalition", false, "have the Byzantine validators act as one, and adapt to what they see")
 	load := flag.Bool("load", false, "have large batches, a crowd that may overload the machines, and heavier hostile clients")
 	orders := flag.Bool("orders", false, "add workers that pay, repeat, cancel and stop orders")
+	money := flag.Bool("money", false, "add deposits, withdrawals and claims; implies -group")
 	rules := flag.Bool("rules", false, "add operators who change the rules; implies -group")
 	group := flag.Bool("group", false, "run the anchor as one, three or five members, with faults of their own")
 	tree := flag.Bool("tree", false, "add up to 30 followers, and have nodes lie to them")
@@ -38,7 +39,7 @@ func main() {
 	}
 	debug.SetGCPercent(800) // runs keep little and allocate much
 
-	options := sim.Options{Seed: *first, Validators: *validators, Coalition: *coalition, Load: *load, Orders: *orders, Group: *group, Rules: *rules, Tree: *tree, Lasting: *lasting, OutcomesOnly: *outcomes}
+	options := sim.Options{Seed: *first, Validators: *validators, Coalition: *coalition, Load: *load, Orders: *orders, Group: *group, Rules: *rules, Money: *money, Tree: *tree, Lasting: *lasting, OutcomesOnly: *outcomes}
 	out := bufio.NewWriter(os.Stdout)
 	if *trace {
 		options.Trace, *count = out, 1

@@ -1,0 +1,132 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/keys"
+)
+
+// ErrEscrowClosed refuses a withdrawal that nobody could claim under the present rules.
+var ErrEscrowClosed = errors.New("the anchor pays no claims, since the rule escrow is false or max_outflow is 0")
+
+// Withdraw is Pay for an order that takes money out of the chain, to its To or else to the wallet's own address. It pays
+// that address's exit, and waits until that is final. Client.Claim then has the anchor pay it out, at once or at any later time.
+func (w *Wallet) Withdraw(ctx context.Context, order Order) (Outcome, error) {
+	order.To = cmp.Or(order.To, w.payer)
+	if err := order.check(); err != nil {
+		return Outcome{}, err
+	}
+	switch repeated, err := w.Has(ctx, order.Key); {
+	case err != nil:
+		return Outcome{}, err
+	case !repeated:
+		if books, err := w.client.Escrow(ctx); err != nil {
+			return Outcome{}, err
+		} else if !books.On || books.MaxOutflow == 0 {
+			return Outcome{}, fmt.Errorf("this call has sent nothing: %w", ErrEscrowClosed)
+		}
+	}
+	order.To = chain.ExitOf(order.To)
+	return w.placeChecked(ctx, order, &errand{teller: &w.teller, aim: toPay, want: Final, sending: w.Sending})
+}
+
+// Claim has the anchor pay out all final withdrawals to an address, as far as its cap allows: see the answer's Left.
+// It needs no key, and however often it is called, each withdrawal is paid once.
+func (c *Client) Claim(ctx context.Context, to chain.Key) (claimed api.Claimed, err error) {
+	err = retry(ctx, func() error {
+		terms, err := c.freshTerms(ctx, 0)
+		if err != nil {
+			return plain(err)
+		}
+		var absent int
+		var failure error
+		err = c.sweep(ctx, func(node string) error {
+			proof, err := c.exitAt(ctx, node, to, terms.Checkpoint)
+			if err != nil {
+				return err
+			} else if proof != nil {
+				if claimed, failure = c.escrow.Claim(ctx, proof); hasCode(failure, api.CodeBadProof) {
+					return fmt.Errorf("the anchor refuses its proof: %w", plain(failure))
+				}
+				return nil
+			}
+			if absent++; absent < c.witnesses {
+				return errors.New("too few others bear out its word that nothing was withdrawn to the address")
+			}
+			claimed, failure = api.Claimed{To: to}, nil
+			return nil
+		})
+		return cmp.Or(err, anchorsRuling(failure))
+	})
+	return claimed, err
+}
+
+// exitAt has one node prove an exit at the checkpoint or later. It returns nil if the node says that there is none.
+func (c *Client) exitAt(ctx context.Context, node string, to chain.Key, checkpoint chain.Header) (*chain.ExitProof, error) {
+	proof := new(chain.ExitProof)
+	switch covers, err := c.ask(ctx, node+"/v1/accounts/"+to.String()+"/exit", 0, nil, proof); {
+	case hasCode(err, api.CodeNoProof):
+		return nil, floor{final: checkpoint.Height}.check(covers)
+	case err != nil:
+		return nil, err
+	case proof.To != to:
+		return nil, errors.New("it proves the exit of another address")
+	case proof.Batch.Seq < checkpoint.Tip.Seq:
+		return nil, fmt.Errorf("it is behind: block %d is anchored, and not yet final there", checkpoint.Height)
+	}
+	return proof, nil
+}
+
+// Deposit has an account credited, and waits until that is proven so firm. It takes the token of the anchor's operator.
+// After any error, call it again with the same deposit, which is credited once.
+func (c *Client) Deposit(ctx context.Context, token string, d api.Deposit, want Firmness) (Outcome, error) {
+	if err := errors.Join(want.check(), keys.CheckPayee(d.To)); err != nil {
+		return Outcome{}, err
+	}
+	if err := retry(ctx, func() error {
+		_, err := c.escrow.Deposit(ctx, token, d)
+		return anchorsRuling(err)
+	}); err != nil {
+		return Outcome{}, err
+	}
+	return c.Wait(ctx, d.PaymentID(c.ChainID()), want)
+}
+
+// Escrow returns the anchor's books, on its unsigned word.
+func (c *Client) Escrow(ctx context.Context) (books api.Escrow, err error) {
+	err = retry(ctx, func() (err error) {
+		books, err = c.escrow.Escrow(ctx)
+		return anchorsRuling(err)
+	})
+	return books, err
+}
+
+// Supply returns the final ledger's, which is proven. It fails if the same number of movements left the escrow with any other.
+func (c *Client) Supply(ctx context.Context) (chain.Supply, error) {
+	book, err := c.provenBook(ctx, c.floorNow(ctx).final)
+	if err != nil {
+		return chain.Supply{}, err
+	}
+	var page api.Movements
+	err = retry(ctx, func() (err error) {
+		page, err = c.escrow.Movements(ctx, book.Supply.Movements, 0)
+		return anchorsRuling(err)
+	})
+	if err == nil && page.Before != book.Supply {
+		err = fmt.Errorf("the books don't balance: the ledger's supply is %+v, and the escrow's %+v", book.Supply, page.Before)
+	}
+	return book.Supply, err
+}
+
+// anchorsRuling ends a retry at a refusal that will stand.
+func anchorsRuling(err error) error {
+	if refused(err) {
+		return fmt.Errorf("%w: %w", errRefused, err)
+	}
+	return err
+}

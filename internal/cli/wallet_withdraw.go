@@ -1,0 +1,108 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client"
+)
+
+type walletWithdrawCommand struct {
+	Amount    number  `arg:"" help:"Whole units, such as 2500 or 2,500. The chain's fee comes on top."`
+	To        *payee  `placeholder:"ADDRESS" help:"Whom the anchor is to pay, if not the wallet's own address."`
+	Reference *number `placeholder:"N" help:"A number for your own statement."`
+	ID        *string `help:"A name for the order. The same --id, with the same --placed or none, never withdraws twice."`
+	Placed    *moment `placeholder:"TIME" help:"The order's own date, as for pay."`
+	NoClaim   bool    `help:"Stop once it is final, and leave the claim for later."`
+	bookFlags
+}
+
+func (c *walletWithdrawCommand) Run(ctx context.Context) error {
+	own, err := c.public()
+	if err != nil {
+		return err
+	}
+	if c.To == nil {
+		c.To = &payee{own, true}
+	}
+	c.dated = c.Placed != nil
+	order := walletPayCommand{To: c.To, Amount: &c.Amount, Reference: c.Reference, ID: c.ID, Placed: c.Placed, bookFlags: c.bookFlags}
+	if err := order.checkName(); err != nil {
+		return err
+	}
+	return c.useWallet(ctx, true, func(ctx context.Context, nodes *client.Client, wallet *client.Wallet) error {
+		outcome, err := order.place(ctx, nodes, wallet, wallet.Withdraw)
+		if err != nil {
+			return err
+		} else if c.NoClaim || !outcome.Receipt.Status.Paid() {
+			return c.reportOutcome(outcome)
+		}
+		claimed, err := nodes.Claim(ctx, c.To.address)
+		if err != nil {
+			err = errors.Join(c.printOutcome(outcome), err)
+		} else {
+			err = errors.Join(c.printWithdrawal(outcome, claimed), heldBack(claimed))
+		}
+		if err != nil {
+			return fmt.Errorf("%w\nThe withdrawal is final, so don't make it again. To have it paid out, run 'kestrel wallet claim %s'", err, c.To.address)
+		}
+		return nil
+	})
+}
+
+func (c *walletWithdrawCommand) printWithdrawal(outcome client.Outcome, claimed api.Claimed) error {
+	if !c.JSON {
+		return errors.Join(c.printOutcome(outcome), c.printClaim(claimed))
+	}
+	return printJSON(struct {
+		shownOutcome
+		Claim api.Claimed `json:"claim"`
+	}{show(outcome), claimed})
+}
+
+type walletClaimCommand struct {
+	Address *chain.Key `arg:"" optional:"" help:"Whom the withdrawals were to, if not the wallet's own address."`
+	walletFlags
+	chainFlags
+}
+
+func (c *walletClaimCommand) Run(ctx context.Context) error {
+	to, err := c.address(c.Address)
+	if err != nil {
+		return err
+	} else if to.IsExit() {
+		return errors.New("that is an exit; give the address that the withdrawal was to")
+	}
+	return c.use(ctx, true, func(ctx context.Context, nodes *client.Client) error {
+		claimed, err := nodes.Claim(ctx, to)
+		if err != nil {
+			return err
+		}
+		return errors.Join(c.printClaim(claimed), heldBack(claimed))
+	})
+}
+
+func (f *walletFlags) printClaim(c api.Claimed) error {
+	switch {
+	case f.JSON:
+		return printJSON(c)
+	case c.Paid > 0:
+		fmt.Printf("The anchor has paid out %s to %s, as movement %d.\n", number(c.Paid), c.To, c.Movement)
+	case c.Left == 0:
+		fmt.Printf("Nothing is left to claim: the anchor has paid out every final withdrawal to %s.\n", c.To)
+	}
+	return nil
+}
+
+func heldBack(c api.Claimed) error {
+	switch {
+	case c.Left == 0:
+		return nil
+	case c.Reopens == 0:
+		return fmt.Errorf("%s stays in the exit until the rule max_outflow is raised from 0", number(c.Left))
+	}
+	return fmt.Errorf("%s stays in the exit, since the hour's cap on the outflow is reached; there is room again at %s", number(c.Left), clockTime(c.Reopens))
+}
