@@ -40,7 +40,7 @@ type Claimed struct {
 	Reopens chain.Time `json:"reopens,omitempty"`
 }
 
-// Escrow answers the anchor's GET /v1/escrow. Opening plus Deposited, less Claimed, is the supply's Total.
+// Escrow answers the anchor's GET /v1/escrow, as of the confirmed movements. Opening plus Deposited, less Claimed, is the supply's Total.
 type Escrow struct {
 	// On says that the anchor takes deposits and claims.
 	On     bool         `json:"on"`
@@ -49,9 +49,9 @@ type Escrow struct {
 	Opening   uint64 `json:"opening,string"`
 	Deposited string `json:"deposited"`
 	Claimed   string `json:"claimed"`
-	// Confirmed counts the movements that no restore can lose, and Settled those that the anchor knows to be final in the ledger.
-	Confirmed uint64 `json:"confirmed"`
-	Settled   uint64 `json:"settled"`
+	// Unconfirmed counts the later movements, which a restore could still lose, and Settled those that the anchor knows to be final in the ledger.
+	Unconfirmed uint64 `json:"unconfirmed"`
+	Settled     uint64 `json:"settled"`
 	// OutflowRoom is how much of MaxOutflow may be claimed now.
 	MaxOutflow  uint64 `json:"max_outflow,string"`
 	OutflowRoom uint64 `json:"outflow_room,string"`

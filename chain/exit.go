@@ -21,6 +21,10 @@ func keyless(mark byte, name []byte) (address Key) {
 	return address
 }
 
+func (k *Key) isKeyless(mark byte) bool {
+	return k[0] == mark && k[1] == mark && *k == keyless(mark, k[markEnd:])
+}
+
 // ExitOf returns the account that a withdrawal to an address pays. Only a claim for that address takes money from it.
 func ExitOf(to Key) Key {
 	name := Digest("kestrel/exit/v1", []Hash{Hash(to)})
@@ -28,13 +32,16 @@ func ExitOf(to Key) Key {
 }
 
 // IsExit reports whether a payment to the address is a withdrawal.
-func (k Key) IsExit() bool { return k[0] == exitMark && k == keyless(exitMark, k[markEnd:]) }
+func (k Key) IsExit() bool { return k.isKeyless(exitMark) }
 
 // SourceOf returns the address that the deposit with an ID is shown to come from.
 func SourceOf(id string) Key {
 	name := Digest("kestrel/deposit/v1", []Hash{sha256.Sum256([]byte(id))})
 	return keyless(sourceMark, name[:])
 }
+
+// IsSource reports whether the address is such a one. Nobody can take money from it.
+func (k Key) IsSource() bool { return k.isKeyless(sourceMark) }
 
 // An ExitProof shows what had been withdrawn to an address after some batch, less the claims that the ledger had made by then.
 type ExitProof struct {

@@ -55,12 +55,14 @@ func (m Movement) Entry(number uint64) Payment {
 	p := Payment{Amount: m.Amount, Expires: math.MaxUint32}
 	switch m.Kind {
 	case MovementOpening:
-		p.Nonce = KindOpening.firstNonce()
+		p.From, p.Nonce = SourceOf(""), KindOpening.firstNonce()
 	case MovementDeposit:
 		p.From, p.To, p.Nonce, p.Reference = SourceOf(m.ID), m.To, KindDeposit.firstNonce(), m.Reference
+		return p
 	case MovementClaim:
 		p.From, p.Nonce = ExitOf(m.To), KindClaim.firstNonce()+number
 	}
+	p.To = p.From // so that a reader that knows no better credits nobody
 	return p
 }
 

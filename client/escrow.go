@@ -12,7 +12,7 @@ import (
 )
 
 // ErrEscrowClosed refuses a withdrawal that nobody could claim under the present rules.
-var ErrEscrowClosed = errors.New("the anchor pays no claims, since the rule escrow is false or max_outflow is 0")
+var ErrEscrowClosed = errors.New("the anchor pays no claims, since its escrow is not open or the rule max_outflow is 0")
 
 // Withdraw is Pay for an order that takes money out of the chain, to its To or else to the wallet's own address. It pays
 // that address's exit, and waits until that is final. Client.Claim then has the anchor pay it out, at once or at any later time.

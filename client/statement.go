@@ -148,10 +148,10 @@ func (r *rewind) undo(outcome Outcome) (Line, error) {
 		}
 		r.Nonce--
 	}
-	if p.From == r.address && paid && p.Kind() != chain.KindDeposit { // a deposit's source is only a name
+	if p.From == r.address && paid && !p.From.IsSource() { // a source is only a name
 		line.Sent, line.Fee = p.Amount, outcome.feeBy(r.book)
 	}
-	if p.To == r.address && paid {
+	if p.To == r.address && paid && p.Kind().Credits() {
 		line.Received = p.Amount
 	}
 	if r.Balance < line.Received {

@@ -26,7 +26,9 @@ func CheckPayees(addresses []chain.Key) []error {
 		}
 		allFree := len(points) > heaps*shuffles && heapsAreTorsionFree(points)
 		for i := range points {
-			if points[i].IsSmallOrder() || (!allFree && !points[i].IsTorsionFree()) {
+			if address := addresses[from+i]; address.IsExit() || address.IsSource() {
+				failures[from+i] = fmt.Errorf("%s is an exit or a deposit's source, and no wallet's address", address)
+			} else if points[i].IsSmallOrder() || (!allFree && !points[i].IsTorsionFree()) {
 				failures[from+i] = fmt.Errorf("%s is no wallet's address, so it is mistyped", addresses[from+i])
 			}
 		}

@@ -77,12 +77,18 @@ func (e Escrow) Body(from, until uint64) (body []byte) {
 	return body
 }
 
-// Totals returns the sums of all deposits and of all claims.
+// Totals returns the sums of all confirmed deposits and claims.
 func (e Escrow) Totals() (deposited, claimed *big.Int) {
 	whole := func(n uint64) *big.Int { return new(big.Int).SetUint64(n) }
 	deposited, claimed = whole(e.Deposited[0]), whole(e.Opening)
 	deposited.Lsh(deposited, 64).Add(deposited, whole(e.Deposited[1]))
-	return deposited, claimed.Add(claimed, deposited).Sub(claimed, whole(e.Supply().Total))
+	for _, m := range e.Between(e.Confirmed, e.Supply().Movements) {
+		if m.Kind == chain.MovementDeposit {
+			deposited.Sub(deposited, whole(m.Amount))
+		}
+	}
+	left, _ := e.SupplyAt(max(e.Confirmed, 1))
+	return deposited, claimed.Add(claimed, deposited).Sub(claimed, whole(left.Total))
 }
 
 // note takes any entry that has been checked.

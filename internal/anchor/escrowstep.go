@@ -12,9 +12,10 @@ import (
 // EscrowKind is the fact whose body is an EscrowStep in JSON.
 const EscrowKind Kind = "escrow"
 
-// An EscrowStep has one of its fields set. The last two raise the counts of those names in the Escrow.
+// An EscrowStep is a movement with its number, or else raises one of two counts in the Escrow.
 type EscrowStep struct {
 	Movement  *chain.Movement `json:"movement,omitempty"`
+	Number    uint64          `json:"number,omitempty"`
 	Confirmed uint64          `json:"confirmed,omitempty"`
 	Settled   uint64          `json:"settled,omitempty"`
 }
@@ -40,6 +41,8 @@ func (l *Log) checkEscrowSteps(run []Entry) error {
 		step, err := run[i].EscrowStep()
 		switch {
 		case err != nil || step == nil:
+		case step.Movement != nil && step.Number != supply.Movements:
+			err = fmt.Errorf("it has movement %d in place of %d", step.Number, supply.Movements)
 		case step.Movement != nil:
 			if err = step.Movement.Check(); err == nil {
 				supply, err = supply.After(new(step.Movement.Entry(supply.Movements)))

@@ -99,7 +99,7 @@ func (c *escrowCommand) print(e shownEscrow) error {
 	switch {
 	case c.JSON:
 		return printJSON(e)
-	case e.Supply.Movements == 0:
+	case e.Settled == 0:
 		fmt.Println("The escrow has not opened. It does so a few seconds after the rule escrow becomes true; see 'kestrel rules'.")
 		return nil
 	case !e.On:
@@ -110,7 +110,7 @@ func (c *escrowCommand) print(e shownEscrow) error {
 	rows.add("deposited", grouped(e.Deposited))
 	rows.add("claimed", grouped(e.Claimed))
 	rows.add("balance", number(e.Supply.Total))
-	rows.add("movements", fmt.Sprintf("%s, of which %s confirmed", number(e.Supply.Movements), number(e.Confirmed)))
+	rows.add("movements", fmt.Sprintf("%s confirmed, and %s more waiting", number(e.Supply.Movements), number(e.Unconfirmed)))
 	rows.add("may leave now", fmt.Sprintf("%s of %s an hour", number(e.OutflowRoom), number(e.MaxOutflow)))
 	if e.IDFloor != "" {
 		rows.add("IDs must pass", e.IDFloor)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/replica/consensus"
 )
 
@@ -84,6 +85,12 @@ func (r *Replica) lacksMovements(count uint64) bool {
 		return false
 	}
 	err := r.cfg.Store.MayMove(new(waiting[0].Entry(made)))
+	if made == 0 {
+		if r.openingSupply() == nil {
+			return false
+		}
+		err = ledger.MayOpen(waiting[0].Amount, r.escrow.opening.Total)
+	}
 	if err != nil && r.every(&r.escrow.warned, time.Minute) {
 		r.cfg.Log.Error("the ledger can't make the escrow's next movement", "number", made, "cause", err)
 	}

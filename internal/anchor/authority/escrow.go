@@ -72,8 +72,8 @@ func (a *Authority) DraftMovements(now chain.Time, instructions []Instruction) (
 		switch {
 		case !a.log.Rules().Escrow:
 			results[n].Err = api.Refuse(api.CodeEscrowClosed, "the rule escrow is false on this chain, so the anchor takes no deposit or claim")
-		case !escrow.IsOpen():
-			results[n].Err = api.Refuse(api.CodeNotReady, "the escrow opens once a quorum has told the anchor the ledger's supply")
+		case escrow.Settled == 0:
+			results[n].Err = api.Refuse(api.CodeNotReady, "the escrow opens once a final batch has borne out its first balance, a few seconds after the rule begins")
 		case i.IsDeposit():
 			results[n].Err = t.deposit(i.deposit)
 		default:
@@ -168,8 +168,9 @@ func (t *teller) paidSince(proof *chain.ExitProof, balance uint64) (uint64, erro
 }
 
 func (t *teller) move(m chain.Movement) (err error) {
-	if t.supply, err = t.supply.After(new(m.Entry(t.supply.Movements))); err == nil {
-		t.entries = append(t.entries, anchor.EscrowStep{Movement: &m}.Entry())
+	number := t.supply.Movements
+	if t.supply, err = t.supply.After(new(m.Entry(number))); err == nil {
+		t.entries = append(t.entries, anchor.EscrowStep{Movement: &m, Number: number}.Entry())
 	}
 	return err
 }

@@ -123,9 +123,10 @@ func (s *Service) Escrow() (api.Escrow, error) {
 	log := s.authority.Log()
 	escrow, rules := log.Escrow(), log.Rules()
 	deposited, claimed := escrow.Totals()
+	confirmed, _ := escrow.SupplyAt(escrow.Confirmed)
 	return api.Escrow{
-		On: rules.Escrow && escrow.IsOpen(), Supply: escrow.Supply(), Opening: escrow.Opening, Deposited: deposited.String(), Claimed: claimed.String(),
-		Confirmed: escrow.Confirmed, Settled: escrow.Settled, IDFloor: escrow.IDs.Floor,
+		On: rules.Escrow && escrow.Settled > 0, Supply: confirmed, Opening: escrow.Opening * min(escrow.Confirmed, 1), Deposited: deposited.String(), Claimed: claimed.String(),
+		Unconfirmed: escrow.Supply().Movements - escrow.Confirmed, Settled: escrow.Settled, IDFloor: escrow.IDs.Floor,
 		MaxOutflow: rules.MaxOutflow, OutflowRoom: escrow.Outflow.Room(rules.MaxOutflow, s.now()),
 	}, s.mustSign()
 }

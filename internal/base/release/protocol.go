@@ -22,6 +22,8 @@ const (
 	SnapshotsOfChanges Protocol = 6
 	// Echoes lets a validator ask the anchor to log its challenge.
 	Echoes Protocol = 6
+	// Escrow brings the rules escrow and max_outflow, and with them deposits and claims.
+	Escrow Protocol = 6
 
 	newest Protocol = 6
 )

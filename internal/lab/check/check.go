@@ -14,7 +14,7 @@ import (
 	"harbor.example/kestrel/internal/lab/load"
 )
 
-// A Promise names what a violation broke: one of the five, or the rules for payments and receipts.
+// A Promise names what a violation broke: one of the five, or the rules for payments, the escrow and receipts.
 type Promise string
 
 // The promises.
@@ -25,6 +25,7 @@ const (
 	AtMostOnce    Promise = "at_most_once"  // a rolled-back payment is re-included at most once, or reported dropped
 	Liveness      Promise = "liveness"      // after a reset, blocks commit in 10 s and anchor in 2 minutes
 	Ledger        Promise = "ledger"        // results and balances match the model
+	Escrow        Promise = "escrow"        // each deposit is credited once, and only final withdrawals are paid out, once and within the cap
 	Receipts      Promise = "receipts"      // receipts are true, and change only as their table allows
 )
 

@@ -31,6 +31,7 @@ type model struct {
 	orders map[orderMark]bool
 	stops  map[rules.OrderID]uint64
 	seeds  [2]maphash.Seed
+	books  books
 }
 
 // An orderMark stands for an order, of which a long run has hundreds of millions. Were two to share one, the check would fail, not pass.
@@ -45,6 +46,7 @@ func newModel(found *violations, r *load.Record, first chain.LedgerRules, openin
 	m := &model{violations: found, chainID: r.ChainID, rules: first, opening: opening, accounts: map[chain.Key]*chain.Account{},
 		orders: map[orderMark]bool{}, stops: map[rules.OrderID]uint64{}, byIndex: make([]*chain.Account, r.Plan.Wallets),
 		wallets: sync.OnceValue(r.Plan.WalletTest), seeds: [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}}
+	m.books = readBooks(found, r.Anchor)
 	m.feeAccount = &chain.Account{} // a test chain's first is none of its wallets
 	m.accounts[first.FeeAccount] = m.feeAccount
 	return m
@@ -85,12 +87,17 @@ func (m *model) wallet(index uint32, address *chain.Key) *chain.Account {
 // applyAll executes a batch that the chain holds, and checks its results.
 func (m *model) applyAll(batch *load.Contents) {
 	m.charged = m.charged[:0]
+	m.books.seq++
 	if batch.Change != nil {
 		m.amend(batch)
 		return
 	}
 	if len(batch.Payments) > m.rules.MaxBatch {
 		m.add(Ledger, "batch %s has %d payments, and its rules allow %d", batch.ID, len(batch.Payments), m.rules.MaxBatch)
+	}
+	if len(batch.Payments) > 0 && batch.Payments[0].Payment.Kind().Moves() {
+		m.moveAll(batch)
+		return
 	}
 	for i := range batch.Payments {
 		entry := &batch.Payments[i]
@@ -146,6 +153,9 @@ func (m *model) execute(entry *api.Entry, sender *chain.Account, fromLoad bool, 
 	pays := rules.Charge(sender, p, fee)
 	if pays != entry.Paid {
 		m.add(Ledger, "payment %s of %d has paid=%t, but its sender held %d", entry.ID, p.Amount, entry.Paid, before.Balance)
+	}
+	if pays && p.To.IsExit() {
+		m.books.unclaimed[p.To] = append(m.books.unclaimed[p.To], withdrawal{m.books.seq, p.Amount})
 	}
 	if pays {
 		payee().Balance += p.Amount

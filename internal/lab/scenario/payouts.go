@@ -84,7 +84,7 @@ func (r *run) payOut(ctx context.Context) error {
 	defer cancel()
 	f := &fleet{
 		Payouts: r.Payouts, key: keys.TestWallet(r.plan.Family, r.plan.Wallets-1), payee: keys.TestWallet("payouts", 0).Public(), began: time.Now(),
-		config: client.Config{Genesis: r.plan.Genesis, Anchor: r.plan.AnchorURL(), Nodes: r.urls(where(r.size(), func(int) bool { return true }))},
+		config: r.walletConfig(),
 	}
 	workers, working := errgroup.WithContext(ctx)
 	for worker := range f.Workers {
@@ -101,6 +101,10 @@ func (r *run) payOut(ctx context.Context) error {
 	}
 	r.report.Payouts = &PayoutFigures{f.Orders, f.calls.Load(), f.crashes.Load(), f.rolledBack()}
 	return nil
+}
+
+func (r *run) walletConfig() client.Config {
+	return client.Config{Genesis: r.plan.Genesis, Anchor: r.plan.AnchorURL(), Nodes: r.urls(where(r.size(), func(int) bool { return true }))}
 }
 
 // work sees the worker's own orders committed, and its neighbour's final. A crash leaves it only which calls have returned.

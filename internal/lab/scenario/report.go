@@ -28,6 +28,8 @@ type Report struct {
 	FinalityPauses []check.Seconds `json:"finality_pauses_s,omitempty"`
 	// Payouts is nil unless the scenario has some, and each was paid exactly once.
 	Payouts *PayoutFigures `json:"payouts,omitempty"`
+	// Money is nil unless the scenario moves some, and the books balanced.
+	Money *MoneyFigures `json:"money,omitempty"`
 	// Crashes counts the kills of crash-loop steps.
 	Crashes  int64   `json:"crash_loop_kills"`
 	Timeline []Event `json:"timeline"`
@@ -52,6 +54,9 @@ func (r *Report) Summary() string {
 	}
 	if p := r.Payouts; p != nil {
 		line("Payouts", fmt.Sprintf("%d orders paid once each, by %d calls and through %d crashes of workers; %d were rolled back", p.Orders, p.Calls, p.Crashes, p.RolledBack))
+	}
+	if m := r.Money; m != nil {
+		line("Money", fmt.Sprintf("%d customers deposited %d and claimed %d, and the books balance; %d of them spanned a reset", m.Customers, m.Deposited, m.Claimed, m.AcrossReset))
 	}
 	if r.HostileRun > 0 {
 		line("Hostile", fmt.Sprintf("the longest run of turns was %d", r.HostileRun))

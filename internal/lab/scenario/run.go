@@ -253,6 +253,7 @@ func (r *run) play(ctx context.Context) error {
 	})
 	var payouts sync.WaitGroup
 	payouts.Go(func() { r.unmet(r.payOut(loading)) })
+	payouts.Go(func() { r.unmet(r.moveMoney(loading, stepping)) })
 	record, err := load.Run(loading, r.loadConfig(stepping.Done()))
 	payouts.Wait()
 	stopWatching()

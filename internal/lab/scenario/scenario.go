@@ -30,6 +30,7 @@ type Scenario struct {
 	Cluster     Cluster `toml:"cluster"`
 	Load        Load    `toml:"load"`
 	Payouts     Payouts `toml:"payouts"`
+	Money       Money   `toml:"money"`
 	Timeline    `toml:"timeline"`
 	Expect      Expect `toml:"expect"`
 }

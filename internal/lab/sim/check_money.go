@@ -172,7 +172,7 @@ func (m *model) move(state *batchState, index int) {
 // checkMovedFirst judges a committed block.
 func (m *model) checkMovedFirst(block chain.Header) {
 	due := m.forks[block.Fork].movements
-	if due == 0 || block.Carrying {
+	if due <= 1 || block.Carrying { // no payment needs the opening
 		return
 	}
 	if b := m.batch(block.Tip.ID); !b.body.ByAnchor() && b.moved < due {

@@ -10,6 +10,8 @@ import (
 	"io"
 	"runtime/debug"
 	"time"
+
+	"harbor.example/kestrel/internal/base/release"
 )
 
 // Options choose one run.
@@ -65,7 +67,9 @@ func (v *Violation) Error() string { return fmt.Sprintf("%s at %s: %s", v.Check,
 func Run(o Options) Result {
 	p := drawPlan(o.Seed, o.Validators)
 	o.Group, p.lastingWitness = o.Group || o.Rules || o.Money, o.Lasting
-	p.withdrawals = o.Money
+	if o.Money {
+		p.withdrawals, p.protocol = true, max(p.protocol, release.Escrow)
+	}
 	if o.Load {
 		p = withLoad(p)
 	}

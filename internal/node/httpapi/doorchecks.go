@@ -61,6 +61,8 @@ func (s *server) checkPayment(p *chain.Payment, head chain.Account, final ledger
 		return api.Refuse(api.CodeUnknownSender, "sender %s has no account; an account opens when it is first paid", p.From)
 	case p.To.Forgeable():
 		return api.Refuse(api.CodeBadPayee, "payee %s is zero or another key of small order, so anyone could spend what it is paid", p.To)
+	case p.To.IsSource():
+		return api.Refuse(api.CodeBadPayee, "payee %s only names a deposit, so nobody could spend what it is paid", p.To)
 	case p.Kind().NamesOrder():
 		return checkOrder(p, head, final, now)
 	case head.Converted() || final == ledger.Converted:

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
 )
 
 // MayMove says why a movement's entry can't be made on a ledger of some size, given the account that it changes.
@@ -17,6 +19,14 @@ func MayMove(entry *chain.Payment, account chain.Account, exists bool, accounts 
 		return fmt.Errorf("it claims %d from an exit that holds %d", entry.Amount, account.Balance)
 	case kind == chain.KindDeposit && !exists && accounts >= mostOpened:
 		return errors.New("the ledger has no room for the account that it opens")
+	}
+	return nil
+}
+
+// MayOpen refuses an opening that is not the sum of the balances. The anchor has it only on a quorum's word.
+func MayOpen(opening, sum uint64) error {
+	if opening != sum {
+		return fmt.Errorf("it opens the escrow with %d, and the balances add up to %d", opening, sum)
 	}
 	return nil
 }
@@ -58,8 +68,10 @@ type moving struct {
 }
 
 func (m *moving) enter(entry *chain.Payment) (err error) {
-	if m.book.Supply, err = m.book.Supply.After(entry); err != nil || entry.Kind() == chain.KindOpening {
+	if m.book.Supply, err = m.book.Supply.After(entry); err != nil {
 		return err
+	} else if entry.Kind() == chain.KindOpening {
+		return MayOpen(entry.Amount, m.Sum())
 	}
 	address, size := Moved(entry), m.Len()+len(m.opened)
 	index, isNewcomer := m.newcomers[address]
@@ -86,16 +98,21 @@ func (m *moving) enter(entry *chain.Payment) (err error) {
 func (c *Change) Supply() chain.Supply { return c.book.Supply }
 
 // Sum adds up all the balances.
-func (s *State) Sum() (sum uint64) {
-	var room [4 * window]chain.Account
-	for at := 0; at < s.Len(); {
-		accounts := s.accounts.run(room[:], at)
-		for _, account := range accounts {
-			sum += account.Balance
+func (s *State) Sum() uint64 {
+	var all atomic.Uint64
+	cores.Split(s.Len(), func(from, to int) {
+		var room [4 * window]chain.Account
+		var sum uint64
+		for from < to {
+			accounts := s.accounts.run(room[:min(len(room), to-from)], from)
+			for _, account := range accounts {
+				sum += account.Balance
+			}
+			from += len(accounts)
 		}
-		at += len(accounts)
-	}
-	return sum
+		all.Add(sum)
+	})
+	return all.Load()
 }
 
 // ProveExit returns the proof of an address's exit under Root, but for its Batch, if anything was ever withdrawn to it.
