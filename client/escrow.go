@@ -18,7 +18,7 @@ var ErrEscrowClosed = errors.New("the anchor pays no claims, since its escrow is
 // that address's exit, and waits until that is final. Client.Claim then has the anchor pay it out, at once or at any later time.
 func (w *Wallet) Withdraw(ctx context.Context, order Order) (Outcome, error) {
 	order.To = cmp.Or(order.To, w.payer)
-	if err := order.check(); err != nil {
+	if err := keys.CheckPayee(order.To); err != nil {
 		return Outcome{}, err
 	}
 	switch repeated, err := w.Has(ctx, order.Key); {
@@ -32,7 +32,7 @@ func (w *Wallet) Withdraw(ctx context.Context, order Order) (Outcome, error) {
 		}
 	}
 	order.To = chain.ExitOf(order.To)
-	return w.placeChecked(ctx, order, &errand{teller: &w.teller, aim: toPay, want: Final, sending: w.Sending})
+	return w.Pay(ctx, order, Final)
 }
 
 // Claim has the anchor pay out all final withdrawals to an address, as far as its cap allows: see the answer's Left.

@@ -69,7 +69,12 @@ func (c Choice) check() error {
 	return nil
 }
 
-func (o *Order) check() error { return o.checkGiven(keys.CheckPayee(o.To)) }
+func (o *Order) check() error {
+	if o.To.IsExit() { // it has a checksum of its own
+		return o.checkGiven(nil)
+	}
+	return o.checkGiven(keys.CheckPayee(o.To))
+}
 
 func (o *Order) checkGiven(badPayee error) error {
 	switch {

@@ -70,10 +70,6 @@ func (w *Wallet) place(ctx context.Context, order Order, e *errand) (Outcome, er
 	if err := order.check(); err != nil {
 		return Outcome{}, err
 	}
-	return w.placeChecked(ctx, order, e)
-}
-
-func (w *Wallet) placeChecked(ctx context.Context, order Order, e *errand) (Outcome, error) {
 	if order.Key == "" {
 		if err := w.glance(ctx); err != nil {
 			return Outcome{}, err

@@ -1,6 +1,6 @@
 // The account's final payments, from the chain. A browser that has lost its orders still shows these.
 
-import { type Client, formatAddress, type Hex, isConversion, kindOf, type Proven } from "../src/index.js";
+import { type Client, formatAddress, type Hex, isConversion, isExit, kindOf, type Proven } from "../src/index.js";
 import { amountText, element } from "./forms.js";
 
 const perPage = 10;
@@ -38,10 +38,12 @@ export class History {
     const { from, to, amount, reference } = payment;
     const sum = amountText(amount) + (reference ? ` with reference ${reference}` : "");
     const fee = status === "final" ? `the fee of ${amountText(charged)}` : "nothing";
+    if (kindOf(payment) === "deposit") return `received a deposit of ${sum}`;
     if (from !== this.address) return `received ${sum} from ${formatAddress(from)}`;
     if (kindOf(payment) === "void") return `cancelled an order, which cost ${fee}`;
     if (kindOf(payment) === "stop")
       return `${isConversion(payment) ? "converted this key" : "stopped a payroll"}, which cost ${fee}`;
+    if (status === "final" && isExit(to)) return `withdrew ${sum}, and paid ${fee}`;
     return status === "final"
       ? `paid ${sum} to ${formatAddress(to)}, and ${fee}`
       : `had too little to pay ${sum} to ${formatAddress(to)}`;

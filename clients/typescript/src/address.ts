@@ -15,9 +15,27 @@ export function parseAddress(text: string): Hex {
   if (![address, address.toUpperCase(), formatAddress(address)].includes(text.trim().slice(-64))) {
     throw new TypeError("the address fails the checksum in its capital letters, so it is mistyped");
   }
+  if (isExit(address) || isKeyless(sourceMark, address))
+    throw new TypeError(`${address} is an exit or a deposit's source, and no wallet's address`);
   if (!inMainSubgroup(address)) throw new TypeError(`${address} is no wallet's address, so it is mistyped`);
   return address;
 }
+
+const [exitMark, sourceMark] = ["eeeeeeee", "dddddddd"];
+
+/** An address that nobody has the key of is a mark, a part of a hash, and a checksum of those two. */
+function keyless(mark: Hex, name: Hex): Hex {
+  const marked = mark + name.slice(0, 48);
+  return marked + digest("", [marked]).slice(0, 8);
+}
+
+const isKeyless = (mark: Hex, address: Hex) => /^[0-9a-f]{64}$/.test(address) && address === keyless(mark, address.slice(8));
+
+/** Returns the account that a withdrawal to an address pays. */
+export const exitOf = (address: Hex): Hex => keyless(exitMark, digest("kestrel/exit/v1", [shaped(Hash, address, "the address")]));
+
+/** Reports whether a payment to the address is a withdrawal. */
+export const isExit = (address: Hex): boolean => isKeyless(exitMark, address);
 
 function digitsOf(text: string): Hex {
   if (typeof text !== "string") throw new TypeError(`an address is a string, not ${typeof text}`);

@@ -3,6 +3,7 @@ import type { Anchor } from "./anchor.js";
 import { ensure } from "./errors.js";
 import type { Nodes } from "./failover.js";
 import type { Genesis } from "./genesis.js";
+import type { Members } from "./members.js";
 import { type Covers, cutOff } from "./node.js";
 
 /** A Chain is what the calls of one client share. */
@@ -10,6 +11,7 @@ export interface Chain {
   genesis: Genesis;
   nodes: Nodes;
   anchor: Anchor;
+  members: Members;
   floor: Floor;
   ancestry: Ancestry;
   patienceMs: number;

@@ -4,6 +4,7 @@ import { Anchor } from "./anchor.js";
 import { AnchorKeys } from "./anchorkeys.js";
 import { type Chain, Floor, floorNow } from "./chain.js";
 import { messageOf, Unknown } from "./errors.js";
+import { type Claimed, claim, type Escrow, escrowOf } from "./escrow.js";
 import { type ChainEvent, events } from "./events.js";
 import { Nodes, retry } from "./failover.js";
 import type { Genesis } from "./genesis.js";
@@ -66,7 +67,8 @@ export class Client {
     const all = servers.map((server) => new Node(server, genesis.chainID, patience));
     const [nodes, ancestry] = [new Nodes(all, witnesses), new Ancestry()];
     const keys = new AnchorKeys(genesis, shaped(Hash, config.anchorKey ?? genesis.anchor, "anchorKey"));
-    const anchor = new Anchor(new Members(config.anchor, patienceMs), genesis, keys, nodes, (batch, tip, signal) =>
+    const members = new Members(config.anchor, patienceMs);
+    const anchor = new Anchor(members, genesis, keys, nodes, (batch, tip, signal) =>
       nodes.sweep(signal, (node) => ancestry.check(node, batch, tip, signal)),
     );
     this.genesis = genesis;
@@ -74,6 +76,7 @@ export class Client {
       genesis,
       nodes,
       anchor,
+      members,
       floor: new Floor(),
       ancestry,
       get patienceMs() {
@@ -129,6 +132,16 @@ export class Client {
   /** Returns all the fees that each of some final or dropped payments was charged. They are proven. */
   async feesOf(outcomes: Proven[], options: CallOptions = {}): Promise<bigint[]> {
     return feesOf(this.chain, outcomes, signalOf(options));
+  }
+
+  /** Returns the books of the anchor's escrow, on its unsigned word. */
+  async escrow(options: CallOptions = {}): Promise<Escrow> {
+    return escrowOf(this.chain, signalOf(options));
+  }
+
+  /** Has the anchor pay out all final withdrawals to an address, as far as its cap allows. However often it is called, each is paid once. */
+  async claim(address: Hex, options: CallOptions = {}): Promise<Claimed> {
+    return claim(this.chain, shaped(Hash, address, "the address"), signalOf(options));
   }
 
   /** Returns a payment's present outcome. It throws Unknown if every node lacks it. */

@@ -1,11 +1,12 @@
 // A client for wallets in browsers and in Node. It trusts the genesis file and no single node: see docs/typescript.md.
 
 export type { Account } from "./accounts.js";
-export { formatAddress, parseAddress } from "./address.js";
+export { exitOf, formatAddress, isExit, parseAddress } from "./address.js";
 export { type Balance, type CallOptions, Client, type Config, type WaitOptions } from "./client.js";
 export { alike } from "./compare.js";
 export type { Entry, State } from "./entry.js";
 export { Cancelled, GaveUp, Held, KeyReused, NeedsArchive, Refusal, Unknown, Unsettled } from "./errors.js";
+export type { Claimed, Escrow } from "./escrow.js";
 export type { ChainEvent } from "./events.js";
 export { type Genesis, parseGenesis } from "./genesis.js";
 export type { HistoryPage, HistoryQuery } from "./history.js";

@@ -4,9 +4,10 @@ import type { Holding, Payment } from "./shapes.js";
 
 export type Unsigned = Omit<Payment, "signature">;
 
-const orderKinds = ["order", "void", "stop", "withdrawal"] as const;
-/** Only the first four kinds can enter a block. */
-export type Kind = "nonce" | (typeof orderKinds)[number] | "anchor" | "unknown";
+const orderKinds = ["order", "void", "stop", "spare"] as const;
+const anchorKinds = ["change", "deposit", "claim", "opening"] as const;
+/** A wallet may sign only the first four kinds. */
+export type Kind = "nonce" | (typeof orderKinds)[number] | (typeof anchorKinds)[number] | "unknown";
 
 const [anchorNonces, orderNonces, unknownNonces] = [1n << 50n, 1n << 51n, 1n << 52n];
 const saltMask = (1n << 53n) - (1n << 32n);
@@ -24,9 +25,13 @@ export const stopKeyOf = (key: OrderKey): OrderKey => key - (key % numbers);
 export const formatKey = (key: OrderKey): string => `${key / numbers}-${key % numbers}`;
 
 export function kindOf({ nonce }: Pick<Payment, "nonce">): Kind {
-  if (nonce < orderNonces) return nonce < anchorNonces ? "nonce" : "anchor";
+  if (nonce < anchorNonces) return "nonce";
+  if (nonce < orderNonces) return anchorKinds[Number((nonce - anchorNonces) >> 48n)] ?? "unknown";
   return orderKinds[Number((nonce - orderNonces) / numbers)] ?? "unknown";
 }
+
+/** Nobody signs such an entry, and it pays no fee. */
+export const isByAnchor = ({ nonce }: Unsigned): boolean => nonce >= anchorNonces && nonce < orderNonces;
 
 export const namesOrder = ({ nonce }: Unsigned): boolean => nonce >= orderNonces && nonce < unknownNonces;
 

@@ -3,8 +3,8 @@ import { request, type Server, serverAt, textOf } from "./http.js";
 import { Patience } from "./patience.js";
 import { Failure, fromJSON } from "./shapes.js";
 
-/** Returns the text of one member's answer. If that is the anchor's refusal, the error has it as its cause. */
-export type Get = (path: string) => Promise<string>;
+/** Returns the text of one member's answer, to a post if there is a body. If that is the anchor's refusal, the error has it as its cause. */
+export type Get = (path: string, body?: string) => Promise<string>;
 
 /** Members are the URLs of one anchor. Any of them takes any call. */
 export class Members {
@@ -33,7 +33,7 @@ export class Members {
         const server = waiting.shift();
         if (!server) return;
         if (waiting.length) timer = setTimeout(askNext, this.#headStartMs);
-        attempt((path) => get(server, path, signal, this.patience), signal).then(
+        attempt((path, body) => get(server, path, signal, this.patience, body), signal).then(
           (answer) => {
             [this.#first, waiting.length] = [this.#servers.indexOf(server), 0];
             clearTimeout(timer);
@@ -55,8 +55,8 @@ export class Members {
 /** A path may hold a comma too, so once any URL names its scheme, only a comma before a scheme parts two. */
 const split = (list: string) => list.replace(/[,\s]+$/, "").split(list.includes("://") ? /,(?=\s*\w+:\/\/)/ : ",");
 
-async function get(server: Server, path: string, signal: AbortSignal, patience: Patience): Promise<string> {
-  const response = await patience.watch(server.url, request(server, path, signal));
+async function get(server: Server, path: string, signal: AbortSignal, patience: Patience, body?: string): Promise<string> {
+  const response = await patience.watch(server.url, request(server, path, signal, body), !!body);
   const text = await textOf(response);
   if (response.status === 200) return text;
   throw new Error(`HTTP status ${response.status}`, { cause: refusalIn(text) });

@@ -5,6 +5,7 @@ import { ensure } from "./errors.js";
 import { retry } from "./failover.js";
 import type { Genesis } from "./genesis.js";
 import { digest, zero } from "./hashes.js";
+import { isByAnchor } from "./kinds.js";
 import type { Node } from "./node.js";
 import { type Proven, verifyTip } from "./proof.js";
 import { isSettled } from "./receipts.js";
@@ -109,8 +110,8 @@ export async function feesOf(chain: Chain, outcomes: Proven[], signal: AbortSign
   if (!outcomes.every(({ status }) => isSettled(status))) throw new TypeError("only a final or dropped payment has a proven fee");
   const prove = async (node: Node) => {
     const { amendments, block } = await rulesAt(chain, node, signal);
-    return outcomes.map(({ status, place, opened }) => {
-      if (status !== "final" || !place) return 0n;
+    return outcomes.map(({ status, place, opened, payment }) => {
+      if (status !== "final" || !place || isByAnchor(payment)) return 0n;
       ensure(block.tip.seq >= place.seq, "the payment is not yet final there");
       const earlier = amendments.filter(({ seq }) => seq < place.seq);
       return charge(after(chain, earlier), opened);

@@ -1,11 +1,11 @@
 import { glance } from "./accounts.js";
-import { parseAddress } from "./address.js";
+import { exitOf, isExit, parseAddress } from "./address.js";
 import { type CallOptions, type Client, signalOf, type WaitOptions } from "./client.js";
 import type { Ruling } from "./compare.js";
 import { Desk } from "./desk.js";
 import { checkKey, dateInKey, type Entry, isClosed, isReleasedKey, makeKey, secondOf } from "./entry.js";
 import { Errand, type Task } from "./errand.js";
-import { Cancelled, Held, KeyReused, Lasting, Unsettled } from "./errors.js";
+import { Cancelled, Held, KeyReused, Lasting, Refusal, Unsettled } from "./errors.js";
 import { retry } from "./failover.js";
 import { samePayment, sameTerms } from "./identity.js";
 import { type Signer, signed } from "./key.js";
@@ -66,6 +66,19 @@ export class Wallet {
   async pay(order: Order, want: Firmness, options: PayOptions = {}): Promise<Result> {
     checkFirmness(want);
     return resultOf(await this.#ask(order, { ...options, goal: "pay", want, signal: signalOf(options) }));
+  }
+
+  /**
+   * Is pay for an order that takes money out of the chain, to its `to` or else to the wallet's own address. It pays that
+   * address's exit, and waits until that is final. The client's claim then has the anchor pay it out, at once or at any later time.
+   */
+  async withdraw(order: Omit<Order, "to"> & { to?: string }, options: PayOptions = {}): Promise<Result> {
+    const [to, signal] = [exitOf(parseAddress(order.to ?? this.address)), signalOf(options)];
+    if (order.key === undefined || !(await this.order(order.key, { signal }))) {
+      const { on, max_outflow } = await this.client.escrow({ signal });
+      if (!on || !max_outflow) throw new Refusal("escrow_closed", "the anchor pays no claims, so this call has sent nothing");
+    }
+    return this.pay({ ...order, to }, "final", { ...options, signal });
   }
 
   /** Signs, but does not send. The same order gives the same payment until that expires. */
@@ -218,7 +231,7 @@ function termsOf({ to, amount, reference = 0n, expirySeconds = 1200 }: Order) {
   }
   if (!(expirySeconds >= 1200))
     throw new RangeError("a payment lasts 20 minutes; leave expirySeconds out, and cancel the order to end it sooner");
-  return { to: parseAddress(to), amount, reference };
+  return { to: isExit(to) ? to : parseAddress(to), amount, reference };
 }
 
 function dateOf({ key, placed }: Order & { key: string }): { placed?: Date } {

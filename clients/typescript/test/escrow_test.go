@@ -1,0 +1,36 @@
+package test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+)
+
+func TestMoneyComesInAndGoesOut(t *testing.T) {
+	t.Parallel()
+	site, net := openSite(t), devnettest.Start(t, time.Minute)
+	const unfunded, withdraw = 1000, `wallet.withdraw({key: "out", amount: 70n})`
+	p, owner := site.connect(t, net, unfunded, net.URLs...), devnettest.Wallet(unfunded).Public()
+	p.wantError(withdraw, "Refusal", "escrow_closed")
+	net.ChangeRules(chain.Settings{"escrow": "true", "max_outflow": "100"})
+	id := net.Deposit(api.Deposit{ID: "wire", To: owner, Amount: 500})
+
+	p.want(fmt.Sprintf(`client.wait("%s", "final").then((o) => [o.status, kestrel.kindOf(o.payment)])`, id), "final,deposit")
+	p.want(`kestrel.exitOf(wallet.address)`, chain.ExitOf(owner).String())
+	p.wantError(fmt.Sprintf(`wallet.pay({to: "%s", amount: 1n}, "final")`, chain.SourceOf("wire")), "TypeError", "a deposit's source")
+	const claim = `client.claim(wallet.address).then((c) => [c.paid, c.left])`
+	p.want(claim, "0,0")
+	for _, claimed := range []string{"70,0", "0,0"} {
+		p.want(withdraw+status, "final")
+		p.want(claim, claimed)
+	}
+	p.want(`wallet.withdraw({amount: 50n})`+status, "final")
+	p.want(claim, "30,20")
+	p.want(`client.escrow().then((e) => [e.deposited, e.claimed, e.supply.total - e.opening])`, "500,100,400")
+	p.want(`client.history(wallet.address).then(({rows}) => client.feesOf(rows))`, "0,1,1")
+	p.want(`client.balance(wallet.address).then((b) => b.balance)`, "378")
+}
