@@ -99,6 +99,9 @@ func (p plan) trouble(ctx, clients context.Context, r *recorder.Recorder, cluste
 	nearDeadline := make(chan time.Duration)
 	var group sync.WaitGroup
 	var payErr, haltErr, faultErr error
+	// The load withdraws about this much in four minutes.
+	escrowErr := r.OpenEscrow(ctx, uint64(p.rate*12_000))
+	r.Bank(load)
 	group.Go(func() { payErr = r.Pay(load, clients, p.rate) })
 	if cluster != nil {
 		cluster.StrandOrphans(ctx, r)
@@ -130,7 +133,7 @@ func (p plan) trouble(ctx, clients context.Context, r *recorder.Recorder, cluste
 	recorder.Sleep(ctx, 20*time.Second) // with the settling, the promised 30 s
 	endLoad()
 	group.Wait()
-	return errors.Join(payErr, haltErr, tokenErr, faultErr)
+	return errors.Join(escrowErr, payErr, haltErr, tokenErr, faultErr)
 }
 
 func local(ctx context.Context, flags *flag.FlagSet) error {

@@ -22,6 +22,7 @@ const (
 	AtMostOnce    Promise = "4 at most once"
 	Liveness      Promise = "5 liveness"
 	Orders        Promise = "orders"
+	Escrow        Promise = "escrow"
 	Ledger        Promise = "ledger"
 	Receipts      Promise = "receipts"
 	Proofs        Promise = "proofs"
@@ -64,6 +65,7 @@ type audit struct {
 	chainView
 	ledgerView
 	orderView
+	escrowView
 	queueView
 	spells    [][]spell // for each node
 	lostDisks []int
@@ -80,7 +82,9 @@ func Run(r *record.Record, options Options) *Report {
 	a.checkBlocks()
 	a.checkSignatures()
 	a.checkFinality()
+	a.checkMovements()
 	a.checkLedger()
+	a.checkEscrow()
 	a.checkAccounts()
 	a.checkOrders()
 	a.findQueues()

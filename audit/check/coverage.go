@@ -43,6 +43,9 @@ func (a *audit) checkCoverage(options Options) {
 	if a.Version > 4 {
 		wanted = append(wanted, "orders paid", "orders failed", "orders voided", "orders stopped", "orders renewed", "conversions")
 	}
+	if a.Version > 5 {
+		wanted = append(wanted, "deposits", "deposits refused for a used ID", "claims paid", "claims that came again", "books")
+	}
 	if a.Counts["faults: "+record.Surge] > 0 && a.Version > 2 {
 		wanted = append(wanted, "refusals with advice", "pending receipts with the reason given_up", "surges that had to be worked off")
 	}

@@ -103,7 +103,9 @@ func (a *audit) walkFinalChain() {
 			for _, result := range batch.Payments {
 				a.count("payments anchored")
 				a.outcomes[result.ID] = outcome{result, height, id}
-				if result.NamesOrder() {
+				if batch.Moves() {
+					continue
+				} else if result.NamesOrder() {
 					a.entered[result.From] = append(a.entered[result.From], a.outcomes[result.ID])
 					continue
 				}
@@ -140,6 +142,9 @@ func (a *audit) stateAfter(id spec.Hash) *spec.Ledger {
 	if batch.ChangesRules() {
 		a.states[id] = a.amend(state, batch)
 		return a.states[id]
+	} else if batch.Moves() {
+		a.states[id] = a.move(state, batch)
+		return a.states[id]
 	}
 	for _, result := range batch.Payments {
 		if result.Digest(a.chain) != result.ID || a.sent[result.ID] != result.Payment && !spec.Verify(result.From, result.ID, result.Signature) {
@@ -174,8 +179,11 @@ func (a *audit) amend(state *spec.Ledger, batch spec.Batch) *spec.Ledger {
 	return state
 }
 
-// rulesOf gives those of genesis for a batch whose ancestors were not seen.
+// rulesOf gives those of genesis for a batch whose ancestors were not seen. Movements pay no fee.
 func (a *audit) rulesOf(batch spec.Batch) spec.Rules {
+	if batch.Moves() {
+		return spec.Rules{MaxBatch: spec.MaxMovements}
+	}
 	return cmp.Or(a.stateAfter(batch.Parent), a.Opening).Rules(&a.Genesis)
 }
 

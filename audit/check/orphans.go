@@ -115,7 +115,7 @@ func (a *audit) checkFallback(run stranded, kept map[spec.Hash]bool) {
 		for _, id := range block.Batches {
 			payments := a.batches[id].Payments
 			begun = begun || slices.ContainsFunc(payments, func(p spec.Result) bool { return debts[p.ID].sealed })
-			if !begun {
+			if !begun || a.batches[id].Moves() {
 				continue
 			}
 			if a.during(record.Lying, a.Start, block.Answered) && !honest[place{block.Fork, height}] {
@@ -159,6 +159,9 @@ func (a *audit) debts(run stranded, kept map[spec.Hash]bool) (debts map[spec.Has
 	}
 	debts, excused = map[spec.Hash]owed{}, map[spec.Hash]bool{}
 	for _, id := range line {
+		if a.batches[id].Moves() { // The log brings those back, ahead of the fallback.
+			continue
+		}
 		block, listed := run.batches[id]
 		holders := a.holders(block, run.parting.Answered)
 		reset := a.resets[block.Fork].Absent

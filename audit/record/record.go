@@ -14,8 +14,8 @@ import (
 
 // Version is that of the file format. Version 1 lacks what answers cover, who was posted to, and liars.
 // Version 2 lacks attempts, vigils and a refusal's advice. Version 3 lacks words of custody, and how much ballast was refused.
-// Version 4 lacks orders.
-const Version = 5
+// Version 4 lacks orders, and version 5 the escrow.
+const Version = 6
 
 // Time is Unix milliseconds on the recorder's clock. No other machine's clock orders anything.
 type Time int64
@@ -62,6 +62,10 @@ type Record struct {
 	// Orders are the payments that name an order. They are not in Sent.
 	Orders       []spec.Payment
 	OrderReports []OrderReport
+
+	Deposits []Deposit
+	Claims   []Claim
+	Books    []Books
 
 	Polls    []Poll
 	Blocks   []Block

@@ -96,6 +96,8 @@ func (p *payer) invent() []spec.Payment {
 		odd = p.sign(odd)
 		odd.Amount++
 		beside = append(beside, odd)
+	case 17, 18: // a withdrawal
+		plain.To = spec.ExitOf(claimant(p.random))
 	}
 	return append(beside, p.remember(plain))
 }

@@ -19,7 +19,8 @@ type Account struct {
 type Ledger struct {
 	Order    []Hash // as they were opened
 	Accounts map[Hash]Account
-	Table    Table `json:"-"`
+	Table    Table  `json:"-"`
+	Supply   Supply `json:"-"`
 	amended  amended
 }
 
@@ -27,7 +28,7 @@ type Ledger struct {
 var ErrNonceUsed = errors.New("its nonce is used already")
 
 func (l *Ledger) Clone() *Ledger {
-	return &Ledger{slices.Clip(l.Order), maps.Clone(l.Accounts), l.Table, l.amended}
+	return &Ledger{slices.Clip(l.Order), maps.Clone(l.Accounts), l.Table, l.Supply, l.amended}
 }
 
 // Apply executes p in a batch of some second, and returns its result, with no ID. An error means that no batch may hold it here.
@@ -91,7 +92,7 @@ func (l *Ledger) Root() Hash {
 		}
 		leaves = append(leaves, AccountsLeaf(addresses, accounts))
 	}
-	return LedgerRoot(l.Table.above(MerkleRoot(leaves), l.amended.hash), uint64(len(l.Order)))
+	return LedgerRoot(l.Table.above(MerkleRoot(leaves), l.amended.hash, l.Supply.root()), uint64(len(l.Order)))
 }
 
 // AccountsLeaf is one leaf of the ledger's tree.

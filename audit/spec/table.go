@@ -102,8 +102,8 @@ func (s *span) hash() Hash {
 }
 
 // above joins the annex to the top of the accounts, once there is one.
-func (t *Table) above(accounts, rules Hash) Hash {
-	if len(t.spans) == 0 && rules == (Hash{}) {
+func (t *Table) above(accounts, rules, supply Hash) Hash {
+	if len(t.spans) == 0 && rules == (Hash{}) && supply == (Hash{}) {
 		return accounts
 	}
 	var trail Hash
@@ -116,5 +116,5 @@ func (t *Table) above(accounts, rules Hash) Hash {
 	if len(t.spans) > 0 {
 		table = H("kestrel/orders/v1", []Hash{trail}, records, last, t.Floor, uint64(len(t.spans)-t.forgotten))
 	}
-	return merkleParent(accounts, H("kestrel/annex/v1", []Hash{table, rules, {}}))
+	return merkleParent(accounts, H("kestrel/annex/v1", []Hash{table, rules, supply}))
 }
