@@ -12,5 +12,6 @@ const (
 	CodeAheadOfLog      Code = "ahead_of_log"
 	CodeBadDeposit      Code = "bad_deposit"
 	CodeDepositConflict Code = "deposit_conflict"
+	CodeDepositTooOld   Code = "deposit_too_old"
 	CodeEscrowClosed    Code = "escrow_closed"
 )

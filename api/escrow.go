@@ -9,11 +9,19 @@ type Deposit struct {
 	To        chain.Key `json:"to"`
 	Amount    uint64    `json:"amount,string"`
 	Reference uint64    `json:"reference,string,omitempty"`
+	// Placed is the transfer's own date, in Unix seconds, and the same in each repeat. Only deposits whose IDs rise can do without it.
+	Placed uint64 `json:"placed,omitempty"`
+}
+
+// A DepositRank orders deposits: by their dates, then by the lengths of their IDs, and then by the IDs.
+type DepositRank struct {
+	Placed uint64 `json:"placed,omitempty"`
+	ID     string `json:"id"`
 }
 
 // Movement returns the deposit as the anchor's log holds it.
 func (d Deposit) Movement() chain.Movement {
-	return chain.Movement{Kind: chain.MovementDeposit, ID: d.ID, To: d.To, Amount: d.Amount, Reference: d.Reference}
+	return chain.Movement{Kind: chain.MovementDeposit, ID: d.ID, To: d.To, Amount: d.Amount, Reference: d.Reference, Placed: d.Placed}
 }
 
 // PaymentID returns the ID under which nodes give the deposit's receipt and proof.
@@ -55,8 +63,8 @@ type Escrow struct {
 	// OutflowRoom is how much of MaxOutflow may be claimed now.
 	MaxOutflow  uint64 `json:"max_outflow,string"`
 	OutflowRoom uint64 `json:"outflow_room,string"`
-	// IDFloor is the highest ID of a deposit that the anchor has forgotten.
-	IDFloor string `json:"id_floor,omitempty"`
+	// Floor is the highest deposit that the anchor has forgotten.
+	Floor DepositRank `json:"floor,omitzero"`
 }
 
 // Movements answers the anchor's GET /v1/movements with confirmed ones.

@@ -27,8 +27,9 @@ type Movement struct {
 	// To is the account that a deposit credits, or the address that a claim pays outside the chain.
 	To     Key    `json:"to,omitzero"`
 	Amount uint64 `json:"amount,string"`
-	// ID and Reference are a deposit's.
+	// The rest are a deposit's. Placed is its own date, in Unix seconds.
 	ID        string `json:"id,omitempty"`
+	Placed    uint64 `json:"placed,omitempty"`
 	Reference uint64 `json:"reference,string,omitempty"`
 }
 

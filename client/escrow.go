@@ -36,7 +36,7 @@ func (w *Wallet) Withdraw(ctx context.Context, order Order) (Outcome, error) {
 }
 
 // Claim has the anchor pay out all final withdrawals to an address, as far as its cap allows: see the answer's Left.
-// It needs no key, and however often it is called, each withdrawal is paid once.
+// It needs no key, and however often it is called, each withdrawal is paid once. It fails if none was ever made.
 func (c *Client) Claim(ctx context.Context, to chain.Key) (claimed api.Claimed, err error) {
 	err = retry(ctx, func() error {
 		terms, err := c.freshTerms(ctx, 0)
@@ -58,7 +58,7 @@ func (c *Client) Claim(ctx context.Context, to chain.Key) (claimed api.Claimed, 
 			if absent++; absent < c.witnesses {
 				return errors.New("too few others bear out its word that nothing was withdrawn to the address")
 			}
-			claimed, failure = api.Claimed{To: to}, nil
+			claimed, failure = api.Claimed{}, api.Refuse(api.CodeNotFound, "the nodes know of no final withdrawal to %s", to)
 			return nil
 		})
 		return cmp.Or(err, anchorsRuling(failure))

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 )
 
@@ -24,26 +25,28 @@ const markSize = len(DepositMark{}.ID) + len(DepositMark{}.Terms)
 
 // MarkOf returns that of a deposit.
 func MarkOf(m chain.Movement) DepositMark {
-	id, terms := sha256.Sum256([]byte(m.ID)), chain.Digest("kestrel/deposit-terms/v1", []chain.Hash{chain.Hash(m.To)}, m.Amount, m.Reference)
+	id, terms := sha256.Sum256([]byte(m.ID)), chain.Digest("kestrel/deposit-terms/v1", []chain.Hash{chain.Hash(m.To)}, m.Amount, m.Reference, m.Placed)
 	return DepositMark{[16]byte(id[:]), [8]byte(terms[:])}
 }
 
-// DepositIDs remember the newest deposits. Any ID up to the highest that they have forgotten may have been used.
+// DepositIDs remember the newest deposits. Any that ranks up to the highest that they have forgotten may have been made.
 type DepositIDs struct {
-	Floor string   `json:"floor,omitempty"`
-	Full  []IDPage `json:"full,omitempty"`
-	Open  IDPage   `json:"open"`
+	Floor api.DepositRank `json:"floor,omitzero"`
+	Full  []IDPage        `json:"full,omitempty"`
+	Open  IDPage          `json:"open"`
 }
 
 // An IDPage holds the marks of some deposits, end to end.
 type IDPage struct {
-	Marks   []byte `json:"marks,omitempty"`
-	Highest string `json:"highest,omitempty"`
+	Marks   []byte          `json:"marks,omitempty"`
+	Highest api.DepositRank `json:"highest,omitzero"`
 }
 
-// higherID goes by length first, so that numbers need no zeros in front.
-func higherID(a, b string) string {
-	if cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) > 0 {
+func rankOf(m chain.Movement) api.DepositRank { return api.DepositRank{Placed: m.Placed, ID: m.ID} }
+
+// higher goes by length before spelling, so that numbers need no zeros in front.
+func higher(a, b api.DepositRank) api.DepositRank {
+	if cmp.Or(cmp.Compare(a.Placed, b.Placed), cmp.Compare(len(a.ID), len(b.ID)), cmp.Compare(a.ID, b.ID)) > 0 {
 		return a
 	}
 	return b
@@ -51,18 +54,20 @@ func higherID(a, b string) string {
 
 func (d *DepositIDs) add(m chain.Movement) {
 	mark := MarkOf(m)
-	d.Open = IDPage{append(append(d.Open.Marks, mark.ID[:]...), mark.Terms[:]...), higherID(d.Open.Highest, m.ID)}
+	d.Open = IDPage{append(append(d.Open.Marks, mark.ID[:]...), mark.Terms[:]...), higher(d.Open.Highest, rankOf(m))}
 	if len(d.Open.Marks) < idsPerPage*markSize {
 		return
 	}
 	d.Full, d.Open = append(slices.Clip(d.Full), d.Open), IDPage{}
 	if len(d.Full) > idPages {
-		d.Floor, d.Full = higherID(d.Floor, d.Full[0].Highest), d.Full[1:]
+		d.Floor, d.Full = higher(d.Floor, d.Full[0].Highest), d.Full[1:]
 	}
 }
 
-// MayHaveForgotten reports that an ID which Find lacks may have been used all the same.
-func (d DepositIDs) MayHaveForgotten(id string) bool { return higherID(id, d.Floor) == d.Floor }
+// MayHaveForgotten reports that a deposit which Find lacks may have been made all the same.
+func (d DepositIDs) MayHaveForgotten(m chain.Movement) bool {
+	return higher(rankOf(m), d.Floor) == d.Floor
+}
 
 // Find returns the marks that are remembered under some deposits' IDs. It reads them all, so ask about many at once.
 func (d DepositIDs) Find(deposits []chain.Movement) map[string]DepositMark {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -18,6 +19,7 @@ type depositCommand struct {
 	To        payee         `arg:"" help:"The account to credit: 64 hex digits."`
 	Amount    number        `arg:"" help:"Whole units, such as 2500 or 2,500."`
 	ID        string        `required:"" help:"A name for the transfer, which becomes public. The same --id is never credited twice."`
+	Placed    *moment       `placeholder:"TIME" help:"The transfer's own date, such as 2027-01-31T09:00:00Z, and the same in each repeat. Give it unless your IDs rise, since the anchor forgets old ones."`
 	Reference number        `placeholder:"N" help:"A number for the payee, as a payment has."`
 	Timeout   time.Duration `default:"1m" help:"When to give up."`
 	JSON      bool          `help:"Print JSON."`
@@ -26,6 +28,9 @@ type depositCommand struct {
 
 func (c *depositCommand) Run(ctx context.Context) error {
 	deposit := api.Deposit{ID: strings.TrimSpace(c.ID), To: c.To.address, Amount: uint64(c.Amount), Reference: uint64(c.Reference)}
+	if c.Placed != nil {
+		deposit.Placed = uint64(c.Placed.Unix())
+	}
 	if err := deposit.Movement().Check(); err != nil {
 		return err
 	}
@@ -112,8 +117,10 @@ func (c *escrowCommand) print(e shownEscrow) error {
 	rows.add("balance", number(e.Supply.Total))
 	rows.add("movements", fmt.Sprintf("%s confirmed, and %s more waiting", number(e.Supply.Movements), number(e.Unconfirmed)))
 	rows.add("may leave now", fmt.Sprintf("%s of %s an hour", number(e.OutflowRoom), number(e.MaxOutflow)))
-	if e.IDFloor != "" {
-		rows.add("IDs must pass", e.IDFloor)
+	if floor := e.Floor; floor.Placed > 0 {
+		rows.add("forgotten up to", time.Unix(int64(floor.Placed), 0).UTC().Format(time.RFC3339))
+	} else if floor.ID != "" {
+		rows.add("forgotten up to", strconv.Quote(floor.ID))
 	}
 	if l := e.Ledger; l != nil && l.Movements > 0 {
 		rows.add("final ledger", fmt.Sprintf("%s after %s, proven, which agrees", number(l.Total), count(l.Movements, "movement")))

@@ -20,7 +20,7 @@ import (
 type registerCommand struct {
 	Home    string      `required:"" type:"path" placeholder:"DIR" help:"The node's folder. The node may be running."`
 	Stake   chain.Stake `required:"" placeholder:"N" help:"The key's whole stake from now on. 0 leaves the set."`
-	Token   string      `required:"" env:"KESTREL_TOKEN" placeholder:"T" help:"This key's token from the anchor's operator, which stands in for the deposit."`
+	Token   string      `required:"" env:"KESTREL_TOKEN" placeholder:"T" help:"This key's token from the anchor's operator, which stands in for the money behind the stake."`
 	Unready bool        `help:"Add stake though the node is not ready. Until it votes, that stake counts against the quorum."`
 	Fragile bool        `help:"Go on though one validator could then stop the chain, or those that vote would be no quorum."`
 }

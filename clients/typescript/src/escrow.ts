@@ -2,7 +2,7 @@
 import * as v from "valibot";
 import { exitOf } from "./address.js";
 import { type Chain, floorNow } from "./chain.js";
-import { ensure, hasCode, messageOf } from "./errors.js";
+import { ensure, hasCode, messageOf, Refusal } from "./errors.js";
 import { retry } from "./failover.js";
 import { textOf, within } from "./http.js";
 import type { Node } from "./node.js";
@@ -56,8 +56,8 @@ export const escrowOf = (chain: Chain, signal: AbortSignal): Promise<Escrow> =>
   retry(signal, () => askAnchor(chain, "/v1/escrow", Escrow, signal));
 
 /** Brings the anchor a proof of an address's exit that is no older than the call. The anchor checks the rest of it. */
-export function claim(chain: Chain, to: Hex, signal: AbortSignal): Promise<Claimed> {
-  return retry(signal, async () => {
+export async function claim(chain: Chain, to: Hex, signal: AbortSignal): Promise<Claimed> {
+  const claimed = await retry(signal, async () => {
     const { checkpoint } = await chain.anchor.terms(signal);
     const floor = floorNow(chain);
     let absent = 0;
@@ -72,7 +72,7 @@ export function claim(chain: Chain, to: Hex, signal: AbortSignal): Promise<Claim
           !said.final.balance && ++absent >= chain.nodes.witnesses,
           "too few nodes say that nothing was withdrawn to the address",
         );
-        return { paid: 0n, left: 0n };
+        return undefined;
       }
       const shown = fromJSON(v.object({ to: Hash, batch: Batch }), proof);
       ensure(shown.to === to && shown.batch.seq >= checkpoint.tip.seq, "its proof is of another address, or is behind");
@@ -81,6 +81,8 @@ export function claim(chain: Chain, to: Hex, signal: AbortSignal): Promise<Claim
       });
     });
   });
+  if (!claimed) throw new Refusal("not_found", `the nodes know of no final withdrawal to ${to}`);
+  return claimed;
 }
 
 /** Returns the proof as text, to be passed on as it is. */

@@ -23,7 +23,7 @@ func TestMoneyComesInAndGoesOut(t *testing.T) {
 	p.want(`kestrel.exitOf(wallet.address)`, chain.ExitOf(owner).String())
 	p.wantError(fmt.Sprintf(`wallet.pay({to: "%s", amount: 1n}, "final")`, chain.SourceOf("wire")), "TypeError", "a deposit's source")
 	const claim = `client.claim(wallet.address).then((c) => [c.paid, c.left])`
-	p.want(claim, "0,0")
+	p.wantError(claim, "Refusal", "no final withdrawal")
 	for _, claimed := range []string{"70,0", "0,0"} {
 		p.want(withdraw+status, "final")
 		p.want(claim, claimed)

@@ -3,6 +3,7 @@ package authority
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -14,6 +15,8 @@ const (
 	mostUnsettled = 4096
 	// Anyone may claim, so claims stop sooner, and leave the rest to deposits.
 	mostUnsettledClaims = 512
+	// mostAhead keeps one wrong date from barring new deposits, once it is forgotten.
+	mostAhead = 5 * time.Minute
 )
 
 // An Instruction asks for a deposit, or else for a claim.
@@ -69,14 +72,9 @@ func (a *Authority) DraftMovements(now chain.Time, instructions []Instruction) (
 	}
 	results := make([]Result, len(instructions))
 	for n, i := range instructions {
-		switch {
-		case !a.log.Rules().Escrow:
-			results[n].Err = api.Refuse(api.CodeEscrowClosed, "the rule escrow is false on this chain, so the anchor takes no deposit or claim")
-		case escrow.Settled == 0:
-			results[n].Err = api.Refuse(api.CodeNotReady, "the escrow opens once a final batch has borne out its first balance, a few seconds after the rule begins")
-		case i.IsDeposit():
+		if i.IsDeposit() {
 			results[n].Err = t.deposit(i.deposit)
-		default:
+		} else if results[n].Err = t.mustBeOpen(); results[n].Err == nil {
 			results[n].Claimed, results[n].Err = t.claim(i.exit, i.balance)
 		}
 	}
@@ -103,15 +101,30 @@ type teller struct {
 
 var errBacklog = &api.Error{Code: api.CodeOverloaded, Message: "too many movements of the escrow have yet to become final in the ledger", RetryAfterMS: 1000}
 
+func (t *teller) mustBeOpen() error {
+	switch {
+	case !t.log.Rules().Escrow:
+		return api.Refuse(api.CodeEscrowClosed, "the rule escrow is false on this chain, so the anchor takes no deposit or claim")
+	case t.escrow.Settled == 0:
+		return api.Refuse(api.CodeNotReady, "the escrow opens once a final batch has borne out its first balance, a few seconds after the rule begins")
+	}
+	return nil
+}
+
+// deposit looks the ID up first, so that any later refusal means that it has not been credited.
 func (t *teller) deposit(m chain.Movement) error {
 	mark := anchor.MarkOf(m)
 	switch known, found := t.marks[m.ID]; {
 	case found && known == mark:
 		return nil
 	case found:
-		return api.Refuse(api.CodeDepositConflict, "the ID %q is that of a deposit with another address, amount or reference", m.ID)
-	case t.escrow.IDs.MayHaveForgotten(m.ID):
-		return api.Refuse(api.CodeDepositConflict, "the anchor has forgotten deposits with IDs up to %q, so %q may have been credited; a new ID must be longer, or as long and sort later", t.escrow.IDs.Floor, m.ID)
+		return api.Refuse(api.CodeDepositConflict, "the ID %q is that of a deposit with another address, amount, reference or date", m.ID)
+	case t.escrow.IDs.MayHaveForgotten(m):
+		return api.Refuse(api.CodeDepositTooOld, "%q may have been credited, since the anchor has forgotten deposits with as late a date and as high an ID; only if its log lacks this one, send it with a later date", m.ID)
+	case t.mustBeOpen() != nil:
+		return t.mustBeOpen()
+	case m.Placed > t.now.Add(mostAhead).Seconds():
+		return api.Refuse(api.CodeBadDeposit, "it is placed in the Unix second %d, and the anchor's clock says %d", m.Placed, t.now.Seconds())
 	case t.supply.Movements-t.escrow.Settled >= mostUnsettled:
 		return errBacklog
 	}

@@ -24,7 +24,7 @@ import (
 var rulings = []api.Code{
 	api.CodeBadRequest, api.CodeTooLarge, api.CodeGone, api.CodeUnauthorized, api.CodeBadRegistration, api.CodeWrongNonce,
 	api.CodeBadProof, api.CodeWrongFork, api.CodeProofsHeld, api.CodeOtherHistory, api.CodeAheadOfLog,
-	api.CodeBadDeposit, api.CodeDepositConflict, api.CodeEscrowClosed,
+	api.CodeBadDeposit, api.CodeDepositConflict, api.CodeDepositTooOld, api.CodeEscrowClosed,
 }
 
 // A call is a GET in JSON, unless it says otherwise.

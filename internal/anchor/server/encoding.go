@@ -28,6 +28,7 @@ var statusOf = map[api.Code]int{
 	api.CodeAheadOfLog:      http.StatusConflict,
 	api.CodeBadRegistration: http.StatusUnprocessableEntity,
 	api.CodeDepositConflict: http.StatusConflict,
+	api.CodeDepositTooOld:   http.StatusGone,
 	api.CodeEscrowClosed:    http.StatusConflict,
 	api.CodeBadDeposit:      http.StatusUnprocessableEntity,
 	api.CodeBadProof:        http.StatusUnprocessableEntity,

@@ -51,11 +51,12 @@ func readDeposit(r *http.Request) (d api.Deposit, err error) {
 	given := struct {
 		ID, To            string
 		Amount, Reference json.Number
+		Placed            uint64
 	}{Reference: "0"}
 	if err := readJSON(r, maxRequestBytes, "deposit", &given); err != nil {
 		return d, err
 	}
-	d.ID = given.ID
+	d.ID, d.Placed = given.ID, given.Placed
 	if d.To, err = keys.ParseAddress(given.To); err != nil {
 		return d, api.Refuse(api.CodeBadDeposit, "to: %v", err)
 	}

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -26,9 +27,9 @@ type instructed struct {
 	authority.Instruction
 	done func(api.Claimed, error)
 
-	claimed api.Claimed
-	saw     chain.Supply
-	since   time.Time
+	result authority.Result
+	saw    chain.Supply
+	since  time.Time
 }
 
 // instructions are a turn's calls, in each of those two waits.
@@ -83,13 +84,14 @@ func (s *Service) mayInstruct(i authority.Instruction) error {
 	return s.mustSign()
 }
 
+// awaitConfirmation holds a lasting refusal too, since a restore could lose its grounds.
 func (s *Service) awaitConfirmation(calls []*instructed, results []authority.Result, saw chain.Supply) {
 	for i, c := range calls {
-		if results[i].Err != nil {
-			c.done(api.Claimed{}, results[i].Err)
+		if refusal, refused := errors.AsType[*api.Error](results[i].Err); refused && refusal.Temporary() {
+			c.done(api.Claimed{}, refusal)
 			continue
 		}
-		c.claimed, c.saw, c.since = results[i].Claimed, saw, s.clock.Steady()
+		c.result, c.saw, c.since = results[i], saw, s.clock.Steady()
 		s.turn.instructions.unconfirmed = append(s.turn.instructions.unconfirmed, c)
 	}
 	s.tellConfirmed()
@@ -101,7 +103,7 @@ func (s *Service) tellConfirmed() {
 	calls.unconfirmed = slices.DeleteFunc(calls.unconfirmed, func(c *instructed) bool {
 		switch logged, _ := escrow.SupplyAt(c.saw.Movements); {
 		case logged == c.saw && escrow.Confirmed >= c.saw.Movements:
-			c.done(c.claimed, nil)
+			c.done(c.result.Claimed, c.result.Err)
 		case s.clock.since(c.since) > confirmPatience:
 			c.done(api.Claimed{}, errUnconfirmed)
 		default:
@@ -126,7 +128,7 @@ func (s *Service) Escrow() (api.Escrow, error) {
 	confirmed, _ := escrow.SupplyAt(escrow.Confirmed)
 	return api.Escrow{
 		On: rules.Escrow && escrow.Settled > 0, Supply: confirmed, Opening: escrow.Opening * min(escrow.Confirmed, 1), Deposited: deposited.String(), Claimed: claimed.String(),
-		Unconfirmed: escrow.Supply().Movements - escrow.Confirmed, Settled: escrow.Settled, IDFloor: escrow.IDs.Floor,
+		Unconfirmed: escrow.Supply().Movements - escrow.Confirmed, Settled: escrow.Settled, Floor: escrow.IDs.Floor,
 		MaxOutflow: rules.MaxOutflow, OutflowRoom: escrow.Outflow.Room(rules.MaxOutflow, s.now()),
 	}, s.mustSign()
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"math/bits"
 	"slices"
 
@@ -131,10 +132,13 @@ func (m *model) loseMoneyFrom(kept uint64) {
 	}
 }
 
-func (m *model) checkDeposited(d api.Deposit) {
+func (m *model) checkDeposited(d api.Deposit, err error) {
+	if refusal, refused := errors.AsType[*api.Error](err); err != nil && (!refused || refusal.Code != api.CodeDepositConflict) {
+		return
+	}
 	m.w.note("deposit acknowledged")
-	if !slices.ContainsFunc(m.money.logged[:m.money.confirmed], func(l loggedMovement) bool { return l.Movement == d.Movement() }) {
-		m.w.fail(checkAcknowledged, "%+v is not confirmed", d)
+	if !slices.ContainsFunc(m.money.logged[:m.money.confirmed], func(l loggedMovement) bool { return l.ID == d.ID && (l.Movement == d.Movement()) == (err == nil) }) {
+		m.w.fail(checkAcknowledged, "no confirmed movement bears out the answer to %+v, whose error is %v", d, err)
 	}
 }
 

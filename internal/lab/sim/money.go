@@ -10,8 +10,12 @@ import (
 	"harbor.example/kestrel/internal/anchor/authority"
 )
 
-// exitWallets is how many of the wallets have withdrawals made to them.
-const exitWallets = 3
+const (
+	// exitWallets is how many of the wallets have withdrawals made to them.
+	exitWallets = 3
+	// backlogBatches keeps new deposits to what a chain with tiny batches can work off before a run ends.
+	backlogBatches = 20
+)
 
 func (w *world) drawExitOwner() chain.Key { return w.wallets.keys[w.dice.IntN(exitWallets)].Public() }
 
@@ -20,16 +24,15 @@ func (w *world) switchEscrowOn(maxOutflow uint64) {
 }
 
 // instruct calls the anchor's leader in its own time, so that a leader may fail with the call in flight.
-func (w *world) instruct(i authority.Instruction, succeeded func(api.Claimed)) {
+func (w *world) instruct(i authority.Instruction, answered func(api.Claimed, error)) {
 	client := &anchorClient{w.group, w.dice.IntN(len(w.group.members))}
 	client.call(func(m *anchorMember, reply func(func())) {
 		m.life.Instruct(i, func(claimed api.Claimed, err error) {
 			reply(func() {
-				if err == nil {
-					succeeded(claimed)
-				} else {
+				if err != nil {
 					w.note("movement refused", err)
 				}
+				answered(claimed, err)
 			})
 		})
 	}, func(error) {})
@@ -39,13 +42,17 @@ func (w *world) deposit(d api.Deposit) {
 	instruction, err := authority.CheckDeposit(d)
 	w.must(err)
 	w.model.money.asked = append(w.model.money.asked, d)
-	w.instruct(instruction, func(api.Claimed) { w.model.checkDeposited(d) })
+	w.instruct(instruction, func(_ api.Claimed, err error) { w.model.checkDeposited(d, err) })
 }
 
 func (w *world) claim(proof *chain.ExitProof) {
 	instruction, err := authority.CheckClaim(proof)
 	w.must(err)
-	w.instruct(instruction, func(claimed api.Claimed) { w.model.checkClaimed(proof, claimed) })
+	w.instruct(instruction, func(claimed api.Claimed, err error) {
+		if err == nil {
+			w.model.checkClaimed(proof, claimed)
+		}
+	})
 }
 
 // exitProof asks some node, and returns nil if that has none.
@@ -78,6 +85,7 @@ func (w *world) keepMovingMoney() (stop func()) {
 			again := pick(d, money.asked...)
 			again.Reference = pick[uint64](d, again.Reference, again.Reference, 7)
 			w.deposit(again)
+		case len(money.logged)-money.settled > backlogBatches*w.plan.maxBatch:
 		case d.chance(0.1):
 			fresh.To, fresh.Amount = chain.Key(d.hash()), pick[uint64](d, 1, math.MaxUint64/2, math.MaxUint64)
 			w.deposit(fresh)

@@ -155,4 +155,28 @@ echo "without the check that a batch's change of rules was enacted"
 mutate internal/payments/store/rules.go 'amends && !slices.Contains(enacted, change) {' 'amends && false && !slices.Contains(enacted, change) {'
 random 'only a quorum changes the rules' -rules
 
+echo "without the wait for a quorum to save a movement"
+mutate internal/anchor/service/escrow.go 's.turn.readers.saved(s.signers()))' 's.authority.Log().Len())'
+directed TestAMovementOutlivesARestoreAtEachStep 'no restore loses a confirmed movement'
+
+echo "without the memory of deposits' IDs"
+mutate internal/anchor/escrow.go 'e.IDs.add(m)' ''
+random 'a deposit is credited once' -money
+
+echo "without the claims that a proof's ledger had yet to make"
+mutate internal/anchor/authority/escrow.go 'if m.Exit == exit {' 'if false {'
+random 'only what is final leaves, and once' -money
+
+echo "without the memory of the hour's claims"
+mutate internal/anchor/escrow.go 'e.Outflow.With(m.Amount, entry.Time)' 'nil'
+random 'the outflow is capped' -money
+
+echo "without the check that a batch's movements are the log's"
+mutate internal/payments/store/escrow.go 'admitSupply(supply chain.Supply) error {' $'admitSupply(supply chain.Supply) error {\nsupply = chain.Supply{}'
+random "the supply is the escrow's" -money
+
+echo "without the movements that are due after a reset"
+mutate internal/anchor/escrow.go 'return min(e.Due, e.Confirmed)' 'return 0'
+directed TestADepositThatAResetDiscardsComesBackBeforeThePaymentThatSpentIt 'movements go before the payments of a new fork'
+
 exit "$missed"

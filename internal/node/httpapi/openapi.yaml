@@ -157,6 +157,28 @@ paths:
                   batch: {$ref: "#/components/schemas/BatchHeader"}
                   anchored: {$ref: "#/components/schemas/AnchorEntry"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/accounts/{address}/exit:
+    get:
+      operationId: getExitProof
+      summary: The evidence for the final withdrawals to an address
+      description: 409 `no_proof` if none is final.
+      parameters: [{$ref: "#/components/parameters/Address"}]
+      responses:
+        "200":
+          description: The body for the anchor's `POST /v1/claims`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [to, batch, account]
+                properties:
+                  to: {$ref: "#/components/schemas/Hex32"}
+                  batch: {$ref: "#/components/schemas/BatchHeader"}
+                  account: {$ref: "#/components/schemas/AccountProof"}
+                  orders: {$ref: "#/components/schemas/Hex32"}
+                  rules: {$ref: "#/components/schemas/Hex32"}
+                  supply: {$ref: "#/components/schemas/Supply"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/accounts/{address}/payments:
     get:
       operationId: getAccountPayments
@@ -272,7 +294,7 @@ paths:
   /v1/watchlists:
     post:
       operationId: makeWatchlist
-      summary: Begin a list of up to 1,048,576 addresses whose deposits are wanted
+      summary: Begin a list of up to 1,048,576 addresses whose incoming payments are wanted
       requestBody:
         required: true
         content:
@@ -369,6 +391,7 @@ paths:
                             change: {$ref: "#/components/schemas/LedgerChange"}
                       orders: {$ref: "#/components/schemas/Hex32"}
                       deposits: {$ref: "#/components/schemas/Hex32"}
+                      supply: {$ref: "#/components/schemas/Supply"}
                   batch: {$ref: "#/components/schemas/BatchHeader"}
                   anchored: {$ref: "#/components/schemas/AnchorEntry"}
                   enacted:
@@ -946,6 +969,14 @@ components:
             new_accounts: {type: integer}
             max_batch: {type: integer}
             order_table: {type: integer}
+    Supply:
+      type: object
+      description: The sum of all balances after so many movements of the anchor's escrow, and their rolling hash.
+      required: [movements, hash, total]
+      properties:
+        movements: {type: integer, format: int64}
+        hash: {$ref: "#/components/schemas/Hex32"}
+        total: {$ref: "#/components/schemas/Decimal"}
     AccountPayment:
       type: object
       required: [payment, receipt]

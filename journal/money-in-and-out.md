@@ -1,0 +1,34 @@
+# Money in and out
+
+## The problem
+
+The supply was the genesis file for ever. Money has to come in once and go out once, though a reset can discard any block that is not anchored, and a restore can lose any entry of the anchor's log that no quorum has saved. Nothing here was chosen by timing, and the options that lost were not built.
+
+## One sequence on both sides
+
+The anchor numbers every movement, and the ledger makes the same ones in the same order. Both keep a count, a rolling hash and a total, so one comparison shows that the books balance. The total is held to 64 bits, and so no balance can overflow, with no check on the path of payments.
+
+Movements are a batch of their own, for the reasons that [a change of rules](rules-by-batch.md) is. It is proposed in the pause after a batch of payments, and dated so that the next one is due as before.
+
+The anchor has no accounts, so it does not know the supply of genesis. An operator's figure could be mistyped, and the genesis file has only a root. So the validators add up their ledgers, and the anchor logs a quorum's sum.
+
+## When a movement counts
+
+A ledger that made a movement which a restore then lost would part from the escrow for good. So a later entry confirms each movement once a quorum has saved it, and neither a caller nor a batch may rely on it before. The simulator fails a build without that wait.
+
+The first version answered refusals at once. A tester, which was a model, made 3,214 deposits through 14 resets and 9 restores. No unit was made or lost, but two deposits were refused for a rival that a restore then lost, and were credited later. It also found that a credited deposit was refused when it came again after the escrow had closed. The anchor now looks the ID up first, and holds a lasting refusal as it holds a success.
+
+## What a claim proves
+
+| Option | Why it lost or won |
+|---|---|
+| A kind of order that burns money; a claim brings its receipt, and the anchor keeps the paid IDs | Nodes prune receipts, so a withdrawal that nobody claimed in time would be lost. One above the cap could never be paid. Anyone could grow the set of IDs, which every summary would hold. |
+| **An ordinary order to an account with no key; a claim brings that account's balance** | A balance can be proved for ever, and paid in parts. The proof shows how many movements its ledger had made, so the anchor subtracts its own later claims and needs no set. Execution, the pool and the wallets' books are unchanged. It costs one account for each address that is paid. |
+
+## Remembering deposits
+
+Summaries have to stay small, so the anchor keeps 24 bytes for each of the last half a million IDs, and refuses whatever it may have forgotten. The first floor was the highest forgotten ID. The tester saw that random IDs, such as a transfer's hash, would then nearly all be refused. A deposit may now have its own date, as an order has, which ranks before the ID.
+
+## Forcing a deposit in
+
+Any honest proposer makes the waiting movements, which is enough on most days. It is not enough after a failed carry: a payment that had spent a deposit would fail if it came back first. So voters refuse a batch of payments while a movement from before the fork is missing, and the same rule bounds a deposit's wait at two epochs. A movement that the ledger can't make holds up no payment.
