@@ -14,11 +14,12 @@ type escrowView struct {
 	// confirmedAfter has, for each confirmed movement, a time when it was not yet.
 	confirmedAfter []record.Time
 	deposits       map[string]uint64 // each one's number, by its ID
+	depositEntries map[spec.Hash]bool
 }
 
 // checkMovements holds the log to the escrow's rules that need no ledger.
 func (a *audit) checkMovements() {
-	a.escrowView = escrowView{supplies: []spec.Supply{{}}, deposits: map[string]uint64{}}
+	a.escrowView = escrowView{supplies: []spec.Supply{{}}, deposits: map[string]uint64{}, depositEntries: map[spec.Hash]bool{}}
 	log := spec.NewLog(&a.Genesis)
 	var claims []record.Entry
 	var outflow uint64
@@ -44,7 +45,7 @@ func (a *audit) checkMovements() {
 			if first, again := a.deposits[m.ID]; again {
 				a.violate(Escrow, "deposit %q is both movement %d and %d", m.ID, first, number)
 			}
-			a.deposits[m.ID] = number
+			a.deposits[m.ID], a.depositEntries[m.Entry(number).Digest(a.chain)] = number, true
 		case spec.Claim:
 			claims, outflow = append(claims, entry), outflow+m.Amount
 			for ; claims[0].Time+uint64(time.Hour.Milliseconds()) <= entry.Time; claims = claims[1:] {
