@@ -20,7 +20,7 @@ func TestRulesThatWouldHaltTheChainAreRefusedByName(t *testing.T) {
 	for name, values := range map[string][]string{
 		"fee": {"-1", "1.5", "", "9223372036854775808"}, "fee_account": {"abc", nobody}, "max_batch": {"0"}, "order_table": {"0"},
 		"block_interval": {"-1s", "1m", "1"}, "epoch": {"0s", "1s", "10000h"}, "max_validators": {"0", "2049"},
-		"protocol": {"4", "7"}, "anchor_key": {nobody}, "colour": {"red"},
+		"protocol": {"4", "7"}, "anchor_key": {nobody}, "escrow": {"yes", "true"}, "max_outflow": {"-1"}, "colour": {"red"},
 	} {
 		for _, value := range values {
 			if _, err := firstRules().With(chain.Settings{name: value}); err == nil || !strings.Contains(err.Error(), name) {
@@ -35,11 +35,14 @@ func TestEveryRuleCanBeChangedAlone(t *testing.T) {
 	values := chain.Settings{
 		"fee": "2", "fee_account": other, "opening_fee": "9", "new_accounts": "5", "max_batch": "7", "order_table": "64",
 		"block_interval": "250ms", "epoch": "30s", "max_validators": "4", "protocol": "6", "anchor_key": other,
+		"escrow": "true", "max_outflow": "100",
 	}
+	before := firstRules()
+	before.MaxOutflow = 1
 	for _, name := range chain.RuleNames() {
 		change := chain.Settings{name: values[name]}
-		if after, err := firstRules().With(change); err != nil || !maps.Equal(after.Since(firstRules()), change) {
-			t.Errorf("%v changed %v: %v", change, after.Since(firstRules()), err)
+		if after, err := before.With(change); err != nil || !maps.Equal(after.Since(before), change) {
+			t.Errorf("%v changed %v: %v", change, after.Since(before), err)
 		}
 	}
 }

@@ -43,7 +43,8 @@ func (r *Replica) followLedgerChanges() {
 
 // retryDoubted lets a node go on that had only been behind in the log.
 func (r *Replica) retryDoubted() {
-	if r.ledgerChanges.retries--; len(r.ledgerChanges.doubted) == 0 {
+	r.ledgerChanges.retries--
+	if len(r.ledgerChanges.doubted) == 0 {
 		return
 	}
 	for _, id := range r.ledgerChanges.doubted {

@@ -120,7 +120,7 @@ func (t *teller) deposit(m chain.Movement) error {
 	case found:
 		return api.Refuse(api.CodeDepositConflict, "the ID %q is that of a deposit with another address, amount, reference or date", m.ID)
 	case t.escrow.IDs.MayHaveForgotten(m):
-		return api.Refuse(api.CodeDepositTooOld, "%q may have been credited, since the anchor has forgotten deposits with as late a date and as high an ID; only if its log lacks this one, send it with a later date", m.ID)
+		return api.Refuse(api.CodeDepositTooOld, "%q may have been credited, since the anchor has forgotten deposits with as late a date and as high an ID; only if its whole log, with no gap, lacks this one, send it with a later date", m.ID)
 	case t.mustBeOpen() != nil:
 		return t.mustBeOpen()
 	case m.Placed > t.now.Add(mostAhead).Seconds():

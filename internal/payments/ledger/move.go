@@ -68,7 +68,8 @@ type moving struct {
 }
 
 func (m *moving) enter(entry *chain.Payment) (err error) {
-	if m.book.Supply, err = m.book.Supply.After(entry); err != nil {
+	m.book.Supply, err = m.book.Supply.After(entry)
+	if err != nil {
 		return err
 	} else if entry.Kind() == chain.KindOpening {
 		return MayOpen(entry.Amount, m.Sum())
