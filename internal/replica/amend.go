@@ -87,7 +87,7 @@ func (r *Replica) proposeForAnchor(job string, build func(parent chain.BatchRef)
 	var plan spread.Plan
 	r.jobs.Run(Ledger, job, func() error {
 		batch, err := build(parent)
-		if err == nil {
+		if err == nil && batch != nil {
 			built, plan = batch, planner.Batch(batch)
 		}
 		return headstate.UnlessSettled(err)

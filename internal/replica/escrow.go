@@ -9,12 +9,8 @@ import (
 	"harbor.example/kestrel/internal/replica/consensus"
 )
 
-const (
-	// mostMovements make a batch that fits in the pause between two of payments.
-	mostMovements = 1024
-	// supplyEvery is the time between a validator's words to the anchor on its final supply.
-	supplyEvery = 2 * time.Second
-)
+// supplyEvery is the time between a validator's words to the anchor on its final supply.
+const supplyEvery = 2 * time.Second
 
 // escrow is what a node keeps beside the anchor's log, in order to make the escrow's movements in the ledger.
 type escrow struct {
@@ -122,11 +118,9 @@ func (r *Replica) holdsMovements(batch *chain.BatchHeader, from uint64) bool {
 }
 
 func (r *Replica) proposeMovements() {
-	logged, made := r.anchor.Escrow(), r.cfg.Store.HeadBook().Supply.Movements
-	body := logged.Body(made, min(logged.Confirmed, made+uint64(min(mostMovements, r.cfg.Store.HeadRules().MaxBatch))))
 	at := r.now.Add(-r.blockInterval()) // so that the next batch is due as if this one had not come between
 	r.proposeForAnchor("build a batch of movements", func(parent chain.BatchRef) (*chain.Batch, error) {
-		return r.cfg.Store.BuildMovements(parent, at, body)
+		return r.cfg.Store.BuildMovements(parent, at)
 	})
 }
 

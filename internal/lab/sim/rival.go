@@ -119,11 +119,11 @@ func (f forger) ownRulesOn(tip chain.BatchRef) *chain.Batch {
 // ownMoneyOn is ownRulesOn for a deposit that the anchor has not made.
 func (f forger) ownMoneyOn(tip chain.BatchRef) *chain.Batch {
 	f.w.must(f.forge.MoveTo(tip))
-	entry := chain.Movement{Kind: chain.MovementDeposit, ID: "forged", To: f.w.wallets.keys[0].Public(), Amount: 1}.Entry(0)
-	after, err := f.forge.HeadBook().Supply.After(&entry)
+	deposit, before := chain.Movement{Kind: chain.MovementDeposit, ID: "forged", To: f.w.wallets.keys[0].Public(), Amount: 1}, f.forge.HeadBook().Supply
+	after, err := before.After(new(deposit.Entry(0)))
 	f.w.must(err)
-	f.forge.FollowEscrow(anchor.Escrow{Base: after, Confirmed: after.Movements})
-	batch, err := f.forge.BuildMovements(tip, 0, chain.AppendEntry(nil, &entry, chain.Paid))
+	f.forge.FollowEscrow(anchor.Escrow{Base: before, Held: []anchor.HeldMovement{{Movement: deposit, After: after}}, Confirmed: after.Movements})
+	batch, err := f.forge.BuildMovements(tip, 0)
 	f.w.must(err)
 	return batch
 }

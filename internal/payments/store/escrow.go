@@ -8,6 +8,9 @@ import (
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
+// mostMovements make a batch that fits in the pause between two of payments.
+const mostMovements = 1024
+
 // FollowEscrow takes what the anchor's log says of the escrow. The store takes no batch or loan with a movement that is not confirmed there.
 func (b *Store) FollowEscrow(e anchor.Escrow) {
 	b.rules.mu.Lock()
@@ -35,9 +38,9 @@ func (b *Store) MayMove(entry *chain.Payment) error {
 	return ledger.MayMove(entry, account, exists, b.HeadSize())
 }
 
-// BuildMovements makes and saves the child of parent that holds some movements, dated no earlier than at. If they can't all be made it takes
-// only the first, and returns ErrInvalid if that can't be either. It leaves the head at the parent.
-func (b *Store) BuildMovements(parent chain.BatchRef, at chain.Time, body []byte) (*chain.Batch, error) {
+// BuildMovements makes and saves the child of parent that holds the next confirmed movements, dated no earlier than at. If they can't all
+// be made it takes only the first, and returns nil if that can't be either. It leaves the head at the parent.
+func (b *Store) BuildMovements(parent chain.BatchRef, at chain.Time) (*chain.Batch, error) {
 	if err := b.MoveTo(parent); err != nil {
 		return nil, err
 	}
@@ -46,14 +49,20 @@ func (b *Store) BuildMovements(parent chain.BatchRef, at chain.Time, body []byte
 		return nil, settled(parent)
 	}
 	head := b.head.Load()
-	change, err := head.Move(&chain.Batch{Body: body})
-	if err != nil && len(body) > chain.EntrySize {
-		return b.BuildMovements(parent, at, body[:chain.EntrySize])
-	} else if err != nil {
-		return nil, fmt.Errorf("a movement is %w: %w", ErrInvalid, err)
+	for _, most := range []int{min(mostMovements, head.Book().Rules().MaxBatch), 1} {
+		body := b.rules.confirmedBody(head.Book().Supply.Movements, uint64(most))
+		if change, err := head.Move(&chain.Batch{Body: body}); err == nil && len(body) > 0 {
+			batch := chain.NewBatch(b.chainID, parent, max(header.Time, at), body, head.Preview(change).Root)
+			return batch, b.Add(batch)
+		}
 	}
-	batch := chain.NewBatch(b.chainID, parent, max(header.Time, at), body, head.Preview(change).Root)
-	return batch, b.Add(batch)
+	return nil, nil
+}
+
+func (r *rules) confirmedBody(from, most uint64) []byte {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.escrow.Body(from, min(r.escrow.Confirmed, from+most))
 }
 
 // SumFinal adds up the balances of the final state. It is for the Final lane.
