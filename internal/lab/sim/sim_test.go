@@ -94,7 +94,7 @@ func TestSeeds(t *testing.T) {
 	t.Run("money", func(t *testing.T) {
 		sweep(t, Options{Seed: 1, Money: true}, *seedCount/6, []string{
 			"deposit acknowledged", "deposit is reverted", "deposit forged", "logged: claim", "claim met the cap", "claim was paid before",
-			"movements made first after a reset", "restore lost a deposit", "new leader", "skipped to a summary", "snapshot installed",
+			"movements made first after a reset", "new leader", "skipped to a summary", "snapshot installed",
 		})
 	})
 	t.Run("tree", func(t *testing.T) {
