@@ -9,3 +9,7 @@ One machine of 32 cores can't hold even four such validators beside the clients 
 ## 2. Do the 2 s and the 5 s hold among 150?
 
 They were measured among 12. A set of 150 votes through collectors, relays notices over a thinner graph, and has 150 polls at the anchor for each step. On one machine 150 validators share 32 cores, so their waits say little. The run is the reference cluster: a calm day, a reset at 100,000 a second, the loss of a site with the anchor's leader, and the highest rate.
+
+## 3. Do 200 million accounts hold 100,000 a second through a reset and the loss of the anchor's leader?
+
+Four such validators and their judges need over 100 GB and all 32 cores, with nothing left for the faults to be timed against. The run has four validators of 8 cores and 32 GiB, and three machines that each hold a member of the anchor and send a third of the load. The same machines then run 50 million accounts for an hour.
