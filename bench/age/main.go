@@ -61,6 +61,7 @@ func main() {
 	w.anchorDir, w.nodeDir = must.Get(disk.OS(filepath.Join(w.root, "anchor"))), must.Get(disk.OS(filepath.Join(w.root, "node")))
 	for _, age := range ages {
 		w.anchor, w.node = w.loadAnchor(), w.openNode(w.nodeDir)
+		do(w.node.Extend(w.Adopt(w.anchor.Log())))
 		w.ageTo(w.began.Add(age))
 		held := w.anchor.Log()
 		fmt.Printf("day %d: %d entries, %d registrations, %d resets\n", age/day, held.Len(), held.Registrations(), held.Fork())

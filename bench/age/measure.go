@@ -29,7 +29,7 @@ func (w *world) measure() {
 	starts("node's restart", func() io.Closer { return w.openNode(w.nodeDir) })
 	fmt.Printf("  on disk: anchor %.1f MB, node %.1f MB\n", megabytes(filepath.Join(w.root, "anchor")), megabytes(filepath.Join(w.root, "node")))
 
-	// The server stops before it could end an epoch, so it adds nothing to the log.
+	// The server stops before it could end an epoch, so it adds only its start to the log.
 	listener := &counting{Listener: must.Get(net.Listen("tcp", "127.0.0.1:0"))}
 	ctx, stop := context.WithTimeout(context.Background(), w.Genesis.Epoch/2)
 	stopped := make(chan error)

@@ -49,6 +49,16 @@ func (l *Life) Run(span time.Duration) []anchor.Entry {
 	return l.written
 }
 
+// Adopt goes on from a log that a server has added to, and returns the added entries.
+func (l *Life) Adopt(longer *anchor.Log) []anchor.Entry {
+	if longer.Len() <= l.log.Len() {
+		return nil
+	}
+	added := longer.Entries(l.log.Len(), int(longer.Len()-l.log.Len()))
+	l.log.Append(added)
+	return added
+}
+
 func (l *Life) write(e anchor.Entry) {
 	l.written = append(l.written, e)
 	last := l.written[len(l.written)-1:]

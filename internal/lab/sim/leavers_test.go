@@ -33,10 +33,8 @@ func (w *world) expectPlaces(leavers, validators []*node) {
 }
 
 // expectPaidIn fails if a payment up to a batch could still enter the chain.
-func (w *world) expectPaidIn(tip chain.BatchRef) { w.expectPaidBy(w.model.head(), tip) }
-
-func (w *world) expectPaidBy(block chain.Header, tip chain.BatchRef) {
-	accounts := w.model.batch(block.Tip.ID).accounts
+func (w *world) expectPaidIn(tip chain.BatchRef) {
+	accounts := w.model.batch(w.model.head().Tip.ID).accounts
 	for _, pay := range w.wallets.payments {
 		_, committed := pay.placeIn(w.model.batch(tip.ID))
 		w.expect(!committed || accounts[pay.From].Nonce != pay.Nonce || pay.ExpiredAt(w.now), "payment %s was left out", short(pay.id))
@@ -49,6 +47,7 @@ func TestLeaversStayUntilTheNewSetHasTheirPayments(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			play(t, 3, func(p *plan) { p.spares, p.lateSpares = 4, 4 }, func(w *world) {
 				leavers, joiners := w.nodes[:4], w.nodes[4:]
+				w.wallets.shunned = joiners // or they could get every discarded payment without a batch
 				w.commitBlocks(5)
 				w.within(commitLimit, "a payment commits", func() bool { return w.model.batch(w.model.head().Tip.ID).header.Count > 0 })
 				heal := w.drop(func(_, to *node, m *wire.Message) bool {
@@ -66,16 +65,12 @@ func TestLeaversStayUntilTheNewSetHasTheirPayments(t *testing.T) {
 				release()
 				w.within(anchoringLimit, "the new set anchors a block", func() bool { return w.model.checkpoint().SetCursor == 8 })
 				w.runFor(10 * time.Second)
-				needed := slices.DeleteFunc(slices.Clone(leavers), func(n *node) bool { return n.retired })
-				if len(needed) < len(leavers) {
-					// Wallets post to joiners too, which may thus get every discarded payment without a batch.
-					w.expect(byReset && w.model.checkpoint().Tip.Seq > w.model.forks[1].base.Tip.Seq, "a leaver was let go")
-					w.expectPaidBy(w.model.checkpoint(), w.model.forks[0].head.Tip)
-				}
+				w.expect(!slices.ContainsFunc(leavers, func(n *node) bool { return n.retired }), "a leaver was let go")
 				w.expect(byReset || w.model.fork() == 0, "the handover was not proved in time")
-				w.expectPlaces(needed, joiners)
+				w.expectPlaces(leavers, joiners)
 
 				heal()
+				w.wallets.shunned = nil
 				w.within(time.Minute, "all are let go", func() bool { return !slices.ContainsFunc(leavers, (*node).running) })
 				w.demandProgress(payments)
 				w.expectPaidIn(w.model.forks[0].head.Tip)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -22,6 +23,8 @@ var errRefused = errors.New("unknown sender, used nonce or expired")
 
 // wallets are the clients. They overdraw, let payments expire, resend, and reuse nonces.
 type wallets struct {
+	// shunned nodes get no posts.
+	shunned  []*node
 	keys     []chain.Signer
 	nonces   []uint64
 	payments []*payment
@@ -135,7 +138,7 @@ func (w *world) recentPayment() *payment {
 }
 
 func (w *world) submitAnywhere(pay *payment) {
-	if n := pick(w.dice, w.nodes...); n.running() {
+	if n := pick(w.dice, w.nodes...); n.running() && !slices.Contains(w.wallets.shunned, n) {
 		n.process.submit(pay)
 	}
 }
