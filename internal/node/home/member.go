@@ -66,8 +66,10 @@ func (a *Anchor) Member() (cfg group.Config, err error) {
 	if cfg.Dir, err = disk.OS(a.Path(GroupDir)); err != nil {
 		return cfg, err
 	}
-	cfg.Memory, err = a.Config.Witness.Open(a.Path(GroupDir))
-	return cfg, err
+	if cfg.Memory, err = a.Config.Witness.Open(a.Path(GroupDir)); err != nil {
+		return cfg, err
+	}
+	return cfg, a.eraseOtherWitnesses(group.WitnessName(a.Genesis.ChainID(), cfg.Name))
 }
 
 // CreateMember makes the home of another member, with this one's keys, token and chain, and none of its data.
