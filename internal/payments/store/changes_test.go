@@ -202,3 +202,57 @@ func TestDamageThatIsFoundWhileRunningIsMended(t *testing.T) {
 		t.Fatal("no damage was found")
 	}
 }
+
+func TestANodeSurvivesAnyOneDamagedSnapshotFileAlone(t *testing.T) {
+	w := orderWorld(t, 300, 3)
+	b, whole, line := w.aged(t, 8)
+	tip := line[8]
+	for range 2 {
+		tip = w.child(tip)
+		must.Pass(t, b.Add(tip.Batch), b.Finalize(tip.block()), b.SaveSnapshot(b.StillFinal(), ForBase), b.Prune(tip.Header.Seq, nil))
+	}
+	recovers := func(dir disk.Dir) {
+		b := w.open(t, dir)
+		must.Pass(t, b.Finalize(tip.block()))
+		w.wantState(t, b.Final, tip)
+	}
+	for _, name := range must.Get(whole.List()) {
+		if !strings.Contains(name, "snapshot-") {
+			continue
+		}
+		for _, harm := range harms(len(must.Get(disk.ReadAll(whole, name)))) {
+			dir := whole.Clone()
+			disktest.Rewrite(t, dir, name, harm)
+			recovers(dir)
+			recovers(dir)
+		}
+		dir := whole.Clone()
+		must.Pass(t, dir.Remove(name))
+		recovers(dir)
+	}
+	disktest.Rewrite(t, whole, snapshotFiles(whole)[0], flip(0))
+	for writes, err := 0, error(syscall.EIO); err != nil; writes++ {
+		dir := whole.Clone()
+		dir.FailAfter(writes, syscall.EIO)
+		_, err = Open(dir, w.genesis, w.opening, small)
+		recovers(dir.Crash(w.rng))
+	}
+}
+
+func TestADamagedCopyIsMadeAgainAndCopiesGoForRoom(t *testing.T) {
+	w := orderWorld(t, 300, 3)
+	b, dir, line := w.aged(t, 8)
+	must.Pass(t, b.Snapshot())
+	base, next := snapshotFiles(dir)[0], w.child(line[8])
+	disktest.Rewrite(t, dir, "copy-"+base, flip(0))
+	must.Pass(t, b.Add(next.Batch), b.Finalize(next.block()))
+	wantMessage(t, b.Snapshot(), "copy")
+	damaged := dir.Clone()
+	must.Pass(t, damaged.Remove(base))
+	w.wantState(t, w.open(t, damaged).Final, next)
+
+	must.Get(b.Shed(1<<30, false))
+	if slices.Contains(must.Get(dir.List()), "copy-"+base) {
+		t.Error("a disk that is short of room keeps the copy")
+	}
+}

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
@@ -28,6 +31,7 @@ func Open(dir disk.Dir, g *chain.Genesis, accounts func() (io.ReadCloser, error)
 	b.damage = make(chan error, 1)
 	b.changes.byBatch = map[chain.BatchRef]*ledger.Change{}
 	b.snapshots = &snapshotStore{dir: dir, chainID: b.chainID}
+	b.copies = &snapshotStore{dir: copyDir{dir}, chainID: b.chainID}
 	if len(options) > 0 {
 		b.options = options[0]
 	}
@@ -57,18 +61,16 @@ func Open(dir disk.Dir, g *chain.Genesis, accounts func() (io.ReadCloser, error)
 // load deletes nothing until it has a state, so a failure leaves the folder as it was.
 func (b *Store) load(names []string, g *chain.Genesis) error {
 	var unwanted []string
-	var found, heads []snapshotName // newest first
+	var heads []snapshotName // newest first
 	for _, text := range slices.Backward(names) {
-		if name, ok := parseSnapshotName(text); ok {
-			found = append(found, name)
-		} else if name, ok := parseHeadName(text); ok {
+		if name, ok := parseHeadName(text); ok {
 			heads = append(heads, name)
-		} else if strings.HasSuffix(text, disk.TempSuffix) && (strings.HasPrefix(text, "snapshot-") || strings.HasPrefix(text, "head-")) {
+		} else if strings.HasSuffix(text, disk.TempSuffix) && (strings.HasPrefix(strings.TrimPrefix(text, copyPrefix), "snapshot-") || strings.HasPrefix(text, "head-")) {
 			unwanted = append(unwanted, text)
 		}
 	}
 	borrowed := slices.Contains(names, borrowedMark)
-	if err := b.loadFinal(found, borrowed, g); err != nil {
+	if err := b.loadFinal(names, borrowed, g); err != nil {
 		return err
 	}
 	if len(heads) > 0 && heads[0].seq > b.base.Tip.Seq {
@@ -93,34 +95,28 @@ func (b *Store) load(names []string, g *chain.Genesis) error {
 		}
 	}
 	for _, name := range unwanted {
-		if err := b.snapshots.dir.Remove(name); err != nil {
+		if err := b.snapshots.dir.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) { // a repair may have reused it
 			return err
 		}
 	}
 	return b.loadSettled(names)
 }
 
-// loadFinal starts from one of the snapshots found, or else from genesis. Then their files stay until a sound one replaces them.
-func (b *Store) loadFinal(found []snapshotName, borrowed bool, g *chain.Genesis) error {
-	// An older start will do only if the stored batches reach the newest snapshot from it.
-	reaches := func(from chain.BatchRef) bool { return len(found) == 0 || b.batches.leadsOn(from, found[0].seq) }
-	for _, name := range slices.Backward(found) {
-		file, err := openSnapshotFile(b.snapshots.dir, name, b.chainID)
-		switch {
-		case errors.Is(err, reclog.ErrDamaged):
-			b.repairs, b.snapshots.unsound = append(b.repairs, err), append(b.snapshots.unsound, name)
-		case err != nil:
-			return err
-		default:
-			b.snapshots.files = append(b.snapshots.files, file)
-		}
+// loadFinal starts from a snapshot, from its copy, or else from genesis. Then their files stay until a sound one replaces them.
+func (b *Store) loadFinal(names []string, borrowed bool, g *chain.Genesis) error {
+	newest, damage, err := b.snapshots.takeAll(names, "")
+	if err != nil {
+		return err
 	}
-	for _, file := range slices.Backward(b.snapshots.files) {
-		if err := b.loadSnapshot(file, reaches); errors.Is(err, reclog.ErrDamaged) {
-			b.repairs = append(b.repairs, err)
-		} else if err != nil {
-			return err
-		}
+	newestCopy, damagedCopies, err := b.copies.takeAll(names, copyPrefix)
+	if err != nil {
+		return err
+	}
+	b.repairs = slices.Concat(b.repairs, damage, damagedCopies)
+	// An older start will do only if the stored batches reach the newest snapshot from it.
+	reaches := func(from chain.BatchRef) bool { return b.batches.leadsOn(from, max(newest, newestCopy)) }
+	if err := b.loadNewestSound(reaches); err != nil {
+		return err
 	}
 	genesis := g.Batch()
 	if b.final.Load() == nil {
@@ -143,6 +139,31 @@ func (b *Store) loadFinal(found []snapshotName, borrowed bool, g *chain.Genesis)
 
 var errStateLost = errors.New("no snapshot is sound, and the stored batches can't rebuild one, so this node needs a snapshot from its peers")
 
+// loadNewestSound turns to the copies once a served snapshot has failed, since those before it probably share the damage.
+func (b *Store) loadNewestSound(reaches func(chain.BatchRef) bool) error {
+	loadCopy := sync.OnceValue(func() error { return b.loadCopy(reaches) })
+	for _, file := range slices.Backward(b.snapshots.files) {
+		err := b.loadSnapshot(file, reaches)
+		if err == nil {
+			continue
+		}
+		if !errors.Is(err, reclog.ErrDamaged) {
+			return err
+		}
+		b.repairs = append(b.repairs, err)
+		if len(file.Hashes) == 0 {
+			continue
+		}
+		if err := loadCopy(); err != nil || b.final.Load() != nil {
+			return err
+		}
+	}
+	if b.final.Load() != nil {
+		return nil
+	}
+	return loadCopy()
+}
+
 // loadSnapshot keeps a file's snapshot if it is of any use, and starts from the first such. Most files only serve later ones to rest on.
 func (b *Store) loadSnapshot(file *snapshotFile, reaches func(chain.BatchRef) bool) error {
 	newest := file == b.snapshots.files[len(b.snapshots.files)-1]
@@ -154,7 +175,7 @@ func (b *Store) loadSnapshot(file *snapshotFile, reaches func(chain.BatchRef) bo
 		return nil
 	}
 	if b.final.Load() == nil {
-		state, err := s.load(b.rules.first)
+		state, err := b.loadAtStart(s)
 		if err != nil {
 			return err
 		}
@@ -163,6 +184,14 @@ func (b *Store) loadSnapshot(file *snapshotFile, reaches func(chain.BatchRef) bo
 	b.batches.put(storedBatch{header: s.Batch})
 	b.snapshots.kept = slices.Insert(b.snapshots.kept, 0, &keptSnapshot{snapshot: s})
 	return nil
+}
+
+func (b *Store) loadAtStart(s *snapshot) (*ledger.State, error) {
+	state, err := s.load(b.rules.first)
+	if err != nil && s.Total >= defaultShareFrom {
+		runtime.GC() // or the next try might not fit in memory
+	}
+	return state, err
 }
 
 func (b *Store) loadGenesis(g *chain.Genesis, borrowed bool) error {

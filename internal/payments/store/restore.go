@@ -95,7 +95,7 @@ func (b *Store) Restore(d *Download, short Shortfall) error {
 		return err
 	}
 	// Nobody could sync on from an older snapshot: the batches between are missing.
-	return b.snapshots.keepServed(1)
+	return errors.Join(b.copies.clear(), b.snapshots.keepServed(1))
 }
 
 // install makes both states the one after an anchored block. A borrowed head that is further on stays.

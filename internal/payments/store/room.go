@@ -40,7 +40,7 @@ func (p *SnapshotPiece) SnapshotBytes() int64 {
 }
 
 // Shed gives up spare data so that about want bytes can be freed, and returns the highest batch that
-// may then go. The oldest history goes first, and then every snapshot but the newest. If
+// may then go. The oldest history goes first, and then the copies and every snapshot but the newest. If
 // maySnapshot is set, it takes a snapshot ahead of time when that frees more than it costs. ErrFlawed is no failure.
 func (b *Store) Shed(want int64, maySnapshot bool) (limit uint64, err error) {
 	want += b.options.SegmentBytes // only whole files go
@@ -84,7 +84,7 @@ func (b *Store) spareBytes() int64 {
 func (b *Store) keepOneSnapshot() error {
 	b.saving.Lock()
 	defer b.saving.Unlock()
-	return b.snapshots.keepServed(1)
+	return errors.Join(b.copies.clear(), b.snapshots.keepServed(1))
 }
 
 // bytesThrough counts the stored batches up to tip, as beyond does.

@@ -68,6 +68,8 @@ type snapshotFile struct {
 	placement
 	name snapshotName
 	file disk.File
+	// checksum is that of the manifest.
+	checksum uint32
 }
 
 // A snapshotName says where a snapshot was taken even if the file is unreadable. A saved head has no height.
@@ -157,7 +159,8 @@ func (s *snapshotFile) readManifest() error {
 	if err != nil {
 		return err
 	}
-	if binary.BigEndian.Uint32(trailer[8:]) != crc32.Checksum(tail, castagnoli) {
+	s.checksum = binary.BigEndian.Uint32(trailer[8:])
+	if s.checksum != crc32.Checksum(tail, castagnoli) {
 		return s.damaged("its manifest fails its checksum")
 	}
 	if found := binary.BigEndian.Uint32(trailer[4:]); !slices.Contains([]uint32{firstSnapshotVersion, snapshotVersion, changesVersion}, found) {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -74,9 +75,24 @@ func (s *snapshotStore) write(block chain.Header, tip chain.BatchHeader, runs le
 
 // adopt keeps a finished file as the newest snapshot.
 func (s *snapshotStore) adopt(name snapshotName) error {
-	file, err := openSnapshotFile(s.dir, name, s.chainID)
+	file, err := s.take(name)
 	if err != nil {
 		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	adopted, err := s.snapshotOf(file)
+	if err == nil {
+		s.kept = append(s.kept, &keptSnapshot{snapshot: adopted})
+	}
+	return err
+}
+
+// take adds a finished file to those that are open, in place of any that had its name.
+func (s *snapshotStore) take(name snapshotName) (*snapshotFile, error) {
+	file, err := openSnapshotFile(s.dir, name, s.chainID)
+	if err != nil {
+		return nil, err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -87,11 +103,25 @@ func (s *snapshotStore) adopt(name snapshotName) error {
 	}
 	s.unsound = slices.DeleteFunc(s.unsound, func(n snapshotName) bool { return n == name })
 	s.files = append(s.files, file)
-	adopted, err := s.snapshotOf(file)
-	if err == nil {
-		s.kept = append(s.kept, &keptSnapshot{snapshot: adopted})
+	return file, nil
+}
+
+// takeAll opens the files whose names, in order, are a snapshot's after a prefix. It returns the last batch that one is named for, and their damage.
+func (s *snapshotStore) takeAll(names []string, prefix string) (newest uint64, damage []error, err error) {
+	for _, text := range names {
+		text, prefixed := strings.CutPrefix(text, prefix)
+		name, ok := parseSnapshotName(text)
+		if !prefixed || !ok {
+			continue
+		}
+		newest = name.seq
+		if _, err := s.take(name); errors.Is(err, reclog.ErrDamaged) {
+			damage, s.unsound = append(damage, fmt.Errorf("%s%w", prefix, err)), append(s.unsound, name)
+		} else if err != nil {
+			return 0, nil, err
+		}
 	}
-	return err
+	return newest, damage, nil
 }
 
 func (s *snapshotStore) file(name string) *snapshotFile {

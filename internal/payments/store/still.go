@@ -26,7 +26,7 @@ const (
 	ForRestarts Purpose = iota
 	// ForPeers is served too, and so lets history be pruned.
 	ForPeers
-	// ForBase may be written whole if that pays, since the disk has room.
+	// ForBase may be written whole if that pays, or else be given a copy, since the disk has room.
 	ForBase
 )
 
@@ -82,6 +82,11 @@ func (b *Store) SaveSnapshot(s *Still, purpose Purpose) error {
 			return err
 		}
 	}
+	flawInCopy, err := b.keepCopy(s, purpose)
+	if err != nil {
+		return err
+	}
+	flaw = errors.Join(flaw, flawInCopy)
 	return cmp.Or(errors.Join(b.snapshots.retire(), b.dropSavedHead()), flaw)
 }
 

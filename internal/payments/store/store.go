@@ -60,6 +60,7 @@ type Store struct {
 	changes   changeCache
 	settled   settledBatches
 	unsaved   unsavedMarks
+	copies    *snapshotStore
 	// changesAllowed says that files of changes may be written.
 	changesAllowed atomic.Bool
 	// Only Restore replaces the final state. The head is own, or else the loan's.
@@ -179,5 +180,5 @@ func (b *Store) HeadSize() int { return b.head.Load().Size() }
 // Close releases the files. Every call that returned has already been synced.
 func (b *Store) Close() error {
 	b.opening.close()
-	return errors.Join(b.batches.log.Close(), b.snapshots.close())
+	return errors.Join(b.batches.log.Close(), b.snapshots.close(), b.copies.close())
 }
