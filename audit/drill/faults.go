@@ -163,10 +163,9 @@ func (s *saboteur) wipeAnchor(ctx context.Context) error {
 }
 
 func (s *saboteur) logIsHeld() bool {
-	terms, stakes := s.r.Terms(), s.r.Stakes()
+	stakes := s.r.Stakes()
 	for i, node := range s.Net.Nodes {
-		poll := s.r.LastPoll(i)
-		if stakes[node.Key] > 0 && poll.Ready && poll.Epoch == terms.Epoch && poll.Registrations == terms.Posted && poll.Checkpoint.Height == terms.Checkpoint.Height {
+		if stakes[node.Key] > 0 && s.r.LastPoll(i).Ready && s.r.HoldsLog(node.Key) {
 			return true
 		}
 	}

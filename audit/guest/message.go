@@ -18,6 +18,7 @@ type Message struct {
 	Proposal *spec.Proposal `json:"proposal"`
 	Status   struct {
 		Fork    uint64          `json:"fork"`
+		Entries int             `json:"entries"`
 		Custody *spec.Custodian `json:"custody"` // with no key, since it is the sender's
 	} `json:"status"`
 	// Certificates are gathered from anywhere in the message.

@@ -39,6 +39,11 @@ func (r *Recorder) addMessage(m guest.Message, arrival record.Vote) {
 		arrival.Vote = vote
 		addOnce(r, vote, &r.record.Votes, arrival)
 	}
+	if m.Status.Entries > 0 {
+		r.mu.Lock()
+		r.entries[arrival.Signer] = m.Status.Entries
+		r.mu.Unlock()
+	}
 	if custody := m.Status.Custody; custody != nil {
 		custody.Key = arrival.Signer
 		addOnce(r, *custody, &r.record.Words, record.Word{Custodian: *custody, Fork: m.Status.Fork, Message: arrival.Message, Seen: arrival.Seen})

@@ -31,8 +31,9 @@ type Recorder struct {
 	mu      sync.Mutex
 	record  record.Record
 	log     *spec.Log
-	polls   []record.Poll // each node's latest
-	heard   map[any]bool  // votes, headers and certificates that the record has
+	polls   []record.Poll     // each node's latest
+	entries map[spec.Hash]int // how many of the log's each key last said that it holds
+	heard   map[any]bool      // votes, headers and certificates that the record has
 	batches map[spec.Hash]bool
 	liars   map[int]record.Time // since when
 	till    till
@@ -43,7 +44,7 @@ type Recorder struct {
 func Start(ctx context.Context, net *testnet.Net, seed uint64, liars []int) (*Recorder, error) {
 	r := &Recorder{
 		Net: net, Chain: net.Genesis.ChainID(), log: spec.NewLog(&net.Genesis), surges: make(chan func(), 1),
-		polls: make([]record.Poll, len(net.Nodes)), heard: map[any]bool{}, batches: map[spec.Hash]bool{}, liars: map[int]record.Time{},
+		polls: make([]record.Poll, len(net.Nodes)), entries: map[spec.Hash]int{}, heard: map[any]bool{}, batches: map[spec.Hash]bool{}, liars: map[int]record.Time{},
 		record: record.Record{
 			Version: record.Version, Seed: seed, Genesis: net.Genesis, Start: record.Now(),
 			Wallets: net.Wallets, Opening: &spec.Ledger{Accounts: map[spec.Hash]spec.Account{}},
@@ -134,6 +135,13 @@ func (r *Recorder) Removed(key spec.Hash) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.log.Removed[key]
+}
+
+// HoldsLog says whether a node has read as much of the anchor's log as the audit has.
+func (r *Recorder) HoldsLog(key spec.Hash) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.entries[key] >= len(r.record.Log)
 }
 
 // LastPoll is what the node last said of itself.
