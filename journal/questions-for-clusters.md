@@ -13,3 +13,7 @@ They were measured among 12. A set of 150 votes through collectors, relays notic
 ## 3. Do 200 million accounts hold 100,000 a second through a reset and the loss of the anchor's leader?
 
 Four such validators and their judges need over 100 GB and all 32 cores, with nothing left for the faults to be timed against. The run has four validators of 8 cores and 32 GiB, and three machines that each hold a member of the anchor and send a third of the load. The same machines then run 50 million accounts for an hour.
+
+## 4. Do 50 validators of 8 cores hold 600,000 a second for 120 s, through a reset?
+
+Twelve hold 450,000, but each of those takes four times as many posts as one of fifty would, and its pool is what gives way. Only the real set shows whether the rest keeps up.
