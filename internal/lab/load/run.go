@@ -179,14 +179,15 @@ func (r *run) meet(ctx context.Context) ([]string, error) {
 		}
 		r.say("the nodes accepted %d of %d payments that are abandoned behind gaps", record.Traffic.Abandoned, r.Abandon*len(ready))
 	}
-	wait := lead
+	now, wait := time.Now(), lead
 	if !r.Start.IsZero() {
-		wait = time.Until(r.Start)
+		wait = r.Start.Sub(now)
 		if wait < 0 {
 			return nil, fmt.Errorf("the start time passed %s ago", -wait.Round(time.Millisecond))
 		}
 	}
-	record.Start = time.Now().Add(wait) // unlike r.Start, it has a monotonic reading
+	// This adds a monotonic reading to r.Start. The parts must agree to the nanosecond, since each dates the others' orders again.
+	record.Start = now.Add(wait)
 	if !r.Plain {
 		record.Transcript.Start = record.Start
 	}
