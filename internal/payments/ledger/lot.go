@@ -38,17 +38,33 @@ func (l Lot) Sender(i int) (*chain.Key, Places) {
 }
 
 // Only returns a lot of the payments that pass.
-func (l Lot) Only(pass func(i int) bool) (kept Lot) {
+func (l Lot) Only(pass func(i int) bool) Lot {
+	var indexes []int
 	for i := range l.Payments {
-		if !pass(i) {
-			continue
-		}
-		kept.Payments, kept.IDs = append(kept.Payments, l.Payments[i]), append(kept.IDs, l.IDs[i])
-		if l.Places != nil {
-			kept.Places = append(kept.Places, l.Places[i])
+		if pass(i) {
+			indexes = append(indexes, i)
 		}
 	}
-	return kept
+	if len(indexes) == l.Len() {
+		return l
+	}
+	return l.At(indexes)
+}
+
+// At returns a lot of the payments at some indexes.
+func (l Lot) At(indexes []int) Lot {
+	return Lot{Payments: picked(l.Payments, indexes), IDs: picked(l.IDs, indexes), Places: picked(l.Places, indexes)}
+}
+
+func picked[T any](all []T, indexes []int) []T {
+	if all == nil || len(indexes) == 0 {
+		return nil
+	}
+	some := make([]T, len(indexes))
+	for k, i := range indexes {
+		some[k] = all[i]
+	}
+	return some
 }
 
 // Clone returns a copy that may be changed.

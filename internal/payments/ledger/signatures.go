@@ -99,6 +99,11 @@ func DropForged(verifier chain.Verifier, lots []Lot) (faulty []int) {
 	all := spareSignatures.Get().(*Signatures)
 	defer spareSignatures.Put(all)
 	all.claims, all.ends = all.claims[:0], all.ends[:0]
+	count := 0
+	for _, lot := range lots {
+		count += lot.Len()
+	}
+	all.Grow(count)
 	for _, lot := range lots {
 		all.AddLot(lot)
 	}

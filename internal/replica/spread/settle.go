@@ -68,10 +68,11 @@ func (l leftover) payments() ledger.Lot {
 	if l.unread == 0 {
 		return l.lot
 	}
-	return l.lot.Only(func(i int) bool {
-		_, skipped := slices.BinarySearch(l.skipped, i)
-		return skipped || i >= l.unread
-	})
+	indexes := slices.Clone(l.skipped)
+	for i := l.unread; i < l.lot.Len(); i++ {
+		indexes = append(indexes, i)
+	}
+	return l.lot.At(indexes)
 }
 
 // Settle returns a job that ends the runs which the batches up to a tip have spent or left behind.
