@@ -60,8 +60,8 @@ func (h *BatchHeader) ParentRef() BatchRef { return BatchRef{ID: h.Parent, Seq: 
 type Batch struct {
 	Header BatchHeader `json:"header"`
 	Body   []byte      `json:"body"`
-	// ids are kept from building or verifying the batch, so that a node hashes each payment once.
-	ids []Hash
+	// These are kept from building or verifying the batch, so that a node hashes each payment once.
+	ids, groups []Hash
 }
 
 // AppendEntry adds a payment and its result to a batch's body.
@@ -133,6 +133,10 @@ func (b *Batch) ReceiptTree(chainID Hash) MerkleTree {
 	return NewMerkleTree(leaves)
 }
 
+// ReceiptGroups returns the level of that tree at ReceiptGroupHeight, which the caller
+// must not change. It is nil unless the batch was built or verified here.
+func (b *Batch) ReceiptGroups() []Hash { return b.groups }
+
 // ErrWrongBody means that a body is not the one its header names. It says
 // nothing of the batch itself, so the body can be fetched again.
 var ErrWrongBody = errors.New("body does not match the batch's header")
@@ -167,8 +171,10 @@ func (b *Batch) VerifyHashes(chainID Hash) error {
 	}
 	b.ids = nil
 	b.ids = b.IDs(chainID)
-	if new(receipts).root(b.Body, b.ids) != b.Header.ReceiptsRoot {
+	root, groups := new(receipts).root(b.Body, b.ids)
+	if root != b.Header.ReceiptsRoot {
 		return errors.New("receipts root does not match the payments")
 	}
+	b.groups = groups
 	return nil
 }

@@ -33,13 +33,15 @@ func hashLevel(parents, level []Hash) {
 
 // MerkleTop returns the node that lies height levels above the leaves, which it overwrites.
 // There are from 1 to 2^height of them.
-func MerkleTop(leaves []Hash, height int) Hash {
+func MerkleTop(leaves []Hash, height int) Hash { return levelAbove(leaves, height)[0] }
+
+func levelAbove(leaves []Hash, height int) []Hash {
 	for range height {
 		parents := leaves[:(len(leaves)+1)/2]
 		hashLevel(parents, leaves)
 		leaves = parents
 	}
-	return leaves[0]
+	return leaves
 }
 
 // A MerkleTree holds every level of a binary hash tree, leaves first.

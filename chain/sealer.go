@@ -30,9 +30,10 @@ func (s *Sealer) Absorb(body []byte, ids []Hash) {
 // Seal makes the body a batch that follows parent and leaves the ledger at ledgerRoot. The batch keeps body and ids.
 func (s *Sealer) Seal(parent BatchRef, at Time, body []byte, ids []Hash, ledgerRoot Hash) *Batch {
 	s.Absorb(body, ids)
-	return &Batch{Body: body, ids: ids, Header: BatchHeader{
+	receiptsRoot, groups := s.receipts.root(body, ids)
+	return &Batch{Body: body, ids: ids, groups: groups, Header: BatchHeader{
 		Parent: parent.ID, Seq: parent.Seq + 1, Time: at, Count: uint32(len(ids)),
-		BodyHash: Hash(s.body.Sum(nil)), ReceiptsRoot: s.receipts.root(body, ids), LedgerRoot: ledgerRoot,
+		BodyHash: Hash(s.body.Sum(nil)), ReceiptsRoot: receiptsRoot, LedgerRoot: ledgerRoot,
 	}}
 }
 
@@ -42,35 +43,40 @@ const (
 	subtreeLeaves = 1 << subtreeHeight
 )
 
-// receipts holds the tops of a growing body's full subtrees.
-type receipts struct{ tops []Hash }
+// ReceiptGroupHeight is the level of the receipts' tree that a batch keeps, at half a byte for each payment. A proof then hashes 64 of them.
+const ReceiptGroupHeight = 6
+
+const groupsPerSubtree = subtreeLeaves >> ReceiptGroupHeight
+
+// receipts holds the hashes of the groups in a growing body's full subtrees.
+type receipts struct{ groups []Hash }
 
 func (r *receipts) absorb(body []byte, ids []Hash) {
-	done := len(r.tops)
-	r.tops = append(r.tops, make([]Hash, len(ids)/subtreeLeaves-done)...)
-	cores.Split((len(r.tops)-done)*subtreeLeaves, func(from, to int) {
+	done, full := len(r.groups)/groupsPerSubtree, len(ids)/subtreeLeaves
+	r.groups = append(r.groups, make([]Hash, (full-done)*groupsPerSubtree)...)
+	cores.Split((full-done)*subtreeLeaves, func(from, to int) {
 		for i := done + from/subtreeLeaves; i < done+to/subtreeLeaves; i++ {
-			r.tops[i] = subtreeTop(body, ids[:(i+1)*subtreeLeaves], i*subtreeLeaves, subtreeHeight)
+			appendLevel(r.groups[:i*groupsPerSubtree], body, ids[:(i+1)*subtreeLeaves], i*subtreeLeaves, ReceiptGroupHeight)
 		}
 	})
 }
 
-func (r *receipts) root(body []byte, ids []Hash) Hash {
+func (r *receipts) root(body []byte, ids []Hash) (root Hash, groups []Hash) {
 	if len(ids) == 0 {
-		return Hash{}
+		return Hash{}, nil
 	}
 	r.absorb(body, ids)
-	tops, height := slices.Clone(r.tops), bits.Len(uint(len(ids)-1))
-	if first := len(tops) * subtreeLeaves; first < len(ids) {
-		tops = append(tops, subtreeTop(body, ids, first, min(height, subtreeHeight)))
+	groups, height := slices.Clone(r.groups), bits.Len(uint(len(ids)-1))
+	if first := len(groups) << ReceiptGroupHeight; first < len(ids) {
+		groups = appendLevel(groups, body, ids, first, min(height, ReceiptGroupHeight))
 	}
-	return MerkleTop(tops, max(0, height-subtreeHeight))
+	return MerkleTop(slices.Clone(groups), max(0, height-ReceiptGroupHeight)), groups
 }
 
-// subtreeTop hashes the receipts from first on.
-func subtreeTop(body []byte, ids []Hash, first, height int) Hash {
+// appendLevel hashes the receipts from first on, up to a height.
+func appendLevel(to []Hash, body []byte, ids []Hash, first, height int) []Hash {
 	var room [subtreeLeaves]Hash
-	leaves := room[:len(ids)-first]
-	hashReceipts(leaves, body[first*EntrySize:], ids[first:])
-	return MerkleTop(leaves, height)
+	level := room[:len(ids)-first]
+	hashReceipts(level, body[first*EntrySize:], ids[first:])
+	return append(to, levelAbove(level, height)...)
 }

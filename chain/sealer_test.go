@@ -55,6 +55,9 @@ func TestHashingTogetherMatchesHashingOneByOne(t *testing.T) {
 		if !slices.Equal(whole.IDs(chainID), ids) || whole.ReceiptTree(chainID).Root() != want.ReceiptsRoot {
 			t.Fatalf("a batch of %d has the wrong IDs or tree", count)
 		}
+		if tree := whole.ReceiptTree(chainID); len(tree) > chain.ReceiptGroupHeight && !slices.Equal(whole.ReceiptGroups(), tree[chain.ReceiptGroupHeight]) {
+			t.Fatalf("a batch of %d has the wrong groups", count)
+		}
 	}
 }
 

@@ -16,9 +16,6 @@ import (
 	"harbor.example/kestrel/internal/payments/store"
 )
 
-// groupHeight makes the kept part of a batch's tree a byte for each payment. A proof then hashes 64 of them.
-const groupHeight = 6
-
 func (s *server) getProof(c *call) error {
 	var id chain.Hash
 	if err := c.pathValue("id", &id); err != nil {
@@ -79,17 +76,23 @@ func (s *server) proveRows(c *call, batch *chain.BatchHeader, indexes []uint32) 
 
 func (s *server) recentTree(c *call, id chain.Hash, count uint32) (tree *receiptproof.Tree, err error) {
 	tree = &receiptproof.Tree{
-		ChainID: s.chainID, Count: count, GroupHeight: groupHeight,
+		ChainID: s.chainID, Count: count, GroupHeight: chain.ReceiptGroupHeight,
 		Read: func(first, count int) ([]byte, error) { return s.Store.Entries(id, first, count) },
 	}
-	if count > 1<<groupHeight {
+	key := cacheKey{id, asTops}
+	if groups := s.Store.ReceiptGroups(id); groups != nil && s.evidence.get(key) == nil {
+		s.evidence.put(key, chain.NewMerkleTree(groups), treeBytes(len(groups)))
+	}
+	if count > 1<<chain.ReceiptGroupHeight {
 		tree.Tops, err = cached(s, c, id, asTops, func(b *chain.Batch) (chain.MerkleTree, int) {
-			tops := slices.Clone(b.ReceiptTree(s.chainID)[groupHeight:]) // or the lower levels would stay too
-			return tops, 2 * len(chain.Hash{}) * len(tops[0])
+			tops := slices.Clone(b.ReceiptTree(s.chainID)[chain.ReceiptGroupHeight:]) // or the lower levels would stay too
+			return tops, treeBytes(len(tops[0]))
 		})
 	}
 	return tree, err
 }
+
+func treeBytes(leaves int) int { return 2 * len(chain.Hash{}) * leaves }
 
 // proveAnywhere proves an outcome from recent history or the archive, with up to so many headers.
 func (s *server) proveAnywhere(c *call, id chain.Hash, headers int) (*receiptproof.Proof, error) {

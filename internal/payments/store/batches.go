@@ -46,6 +46,8 @@ type batchStore struct {
 	byID map[chain.Hash]storedBatch
 	// bySegment lists each segment's batches. Those with no record are under 0.
 	bySegment map[uint32][]chain.Hash
+
+	groups recentGroups
 }
 
 func openBatches(dir disk.Dir, chainID chain.Hash, names []string, segmentBytes int64) (*batchStore, error) {
@@ -138,6 +140,7 @@ func (s *batchStore) isolateIfLarge(body []byte) {
 // write adds a batch to the log. Nobody sees it until it is published.
 func (s *batchStore) write(batch *chain.Batch, record *reclog.Ahead) (storedBatch, error) {
 	s.unlistedFrom.Store(s.filling)
+	s.groups.put(batch)
 	s.isolateIfLarge(batch.Body)
 	ref, err := record.Append(encodeRecord(batch))
 	return storedBatch{batch.Header, ref}, err
