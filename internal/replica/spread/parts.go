@@ -187,7 +187,9 @@ func (r *Receiver) findRuns(s *stream, p *part) (sends []Send) {
 	})
 	r.limitNamed(s)
 	p.lacking = len(lacks) > 0
-	if p.lacking && !s.ended && r.Clock.Reached(p.pullAt) {
+	// A node that is far behind has kept no run, and would take the whole batch from the proposer just when its link is needed.
+	hopeless := r.runs.isFarBehind() && !r.Chain.Holds(p.step.Parent)
+	if p.lacking && !hopeless && !s.ended && r.Clock.Reached(p.pullAt) {
 		r.Log.Debug("pulling runs", "at", s.at, "runs", len(lacks), "tries", p.tries)
 		sends = r.runs.pull(s.streamer, lacks, p.tries)
 		p.tries++

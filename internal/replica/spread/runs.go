@@ -114,8 +114,10 @@ func (r *Runs) take(origin chain.Key, name, after wire.RunName, cutAt chain.Heig
 
 // admits takes nothing while the ledger is far behind, since the runs would be spent before it could use them.
 func (r *Runs) admits(origin chain.Key, cost int) bool {
-	return origin != r.Self && !r.forgers.barred(origin) && r.tip.Seq+farBehind >= r.Chain.Head().Tip.Seq && r.credit.allows(origin, cost)
+	return origin != r.Self && !r.forgers.barred(origin) && !r.isFarBehind() && r.credit.allows(origin, cost)
 }
+
+func (r *Runs) isFarBehind() bool { return r.tip.Seq+farBehind < r.Chain.Head().Tip.Seq }
 
 func (r *Runs) keepOwn(own *run, lot ledger.Lot) {
 	r.keepLive(own)
