@@ -26,7 +26,7 @@ func newSpares() spares { return spares{free: make(chan []byte, mostSpares)} }
 
 // take returns an empty slice with room for at least size bytes. Only the Ledger lane calls it.
 func (s *spares) take(size int) []byte {
-	s.peak = max(size, s.peak-s.peak/32)
+	s.peak = max(size, s.peak-s.peak/8)
 	if size < leastSpareBytes {
 		s.fitting(0)
 		return make([]byte, 0, size)
