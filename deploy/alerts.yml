@@ -204,6 +204,12 @@ groups:
         annotations:
           summary: The node deletes history, or takes no payments, for lack of room.
           runbook: docs/runbook.md#a-disk-is-filling
+      - alert: KestrelMemoryLow
+        expr: kestrel_warning{code="memory_low"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The ledger is outgrowing the node's memory.
+          runbook: docs/runbook.md#the-ledger-is-outgrowing-the-memory
       - alert: KestrelArchiveStopped
         expr: kestrel_warning{code="archive_stopped"} == 1
         labels: {severity: critical}

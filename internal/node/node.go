@@ -17,6 +17,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/base/logqueue"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/node/home"
@@ -155,7 +156,7 @@ func (n *node) start(ctx context.Context) error {
 	n.tasks.Go(func() error { return n.watchDisk(ctx) })
 	connections := n.home.Config.Limits.APIConnections
 	api := httpapi.New(ctx, httpapi.Config{
-		Key: n.home.Key.Public(), DataDir: n.home.Path(home.DataDir),
+		Key: n.home.Key.Public(), DataDir: n.home.Path(home.DataDir), MemoryLimit: intake.MemoryLimit(),
 		Genesis: n.home.Genesis, Store: n.store, Pool: n.pool, History: n.history, Verifier: keys.Verifier{},
 		Now: n.clock.now, Wake: n.loop.wake, Metrics: n.metrics.handler(), Observe: n.metrics.observeRequest,
 		Limits:   httpapi.Limits{Waiters: httpapi.WaitersAmong(connections), Streams: httpapi.StreamsAmong(connections)},

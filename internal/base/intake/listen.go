@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net"
@@ -20,7 +21,15 @@ const (
 // Affordable lowers a limit of connections to what the process may have open, and to half of its machine's or
 // container's memory, so that clients can't make it fail.
 func Affordable(connections int) int {
-	return affordable(connections, openFileLimit(), leastMemory(memlimit.FromSystem, memlimit.FromCgroup))
+	return affordable(connections, openFileLimit(), cmp.Or(MemoryLimit(), math.MaxUint64))
+}
+
+// MemoryLimit returns the bytes that the machine or the container has, or 0 if neither can be read.
+func MemoryLimit() uint64 {
+	if least := leastMemory(memlimit.FromSystem, memlimit.FromCgroup); least < math.MaxUint64 {
+		return least
+	}
+	return 0
 }
 
 // leastMemory passes over a limit that is not set, or can't be read.

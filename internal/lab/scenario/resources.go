@@ -23,9 +23,10 @@ const (
 
 	nodeDisk          = 20e6
 	nodeDiskByPayment = 210
-	nodeDiskByWallet  = 50 // in each snapshot
-	keptSnapshots     = 3  // two, and one being written
-	savedHeads        = 2  // one, and one being written
+	nodeDiskByWallet  = 50 // in the base
+	// Snapshots of changes take so much for each payment, until they reach mostChangesByWallet.
+	changesByPayment    = 40
+	mostChangesByWallet = 100
 
 	// usableShare leaves some of what is free to the machine's other work.
 	usableShare = 0.9
@@ -52,24 +53,22 @@ func (s *Scenario) length() time.Duration {
 func (s *Scenario) needs() (memory, disk float64) {
 	nodes, wallets := float64(s.size()), float64(s.Cluster.Wallets)
 	payments, rate := s.Load.volume(s.length())
-	batches := int64(s.length() / max(s.Cluster.BlockInterval.Duration, 100*time.Millisecond))
-	snapshots := float64(min(keptSnapshots, batches/max(s.Cluster.SnapshotEvery, 1)))
-	if payments*chain.EntrySize > wallets*nodeDiskByWallet { // a node saves its head state once its unanchored payments outweigh that
-		snapshots += savedHeads
-	}
+	snapshots := wallets*nodeDiskByWallet + min(min(payments, s.mostStored(rate))*changesByPayment, wallets*mostChangesByWallet)
 	memory = nodes*(nodeMemory+nodes*nodeMemoryByPeer+wallets*nodeMemoryByWallet+rate*nodeMemoryByRate) +
 		runnerMemory + wallets*runnerMemoryByWallet + (min(wallets, 2*payments)+payments)*runnerMemoryByItem
-	disk = nodes*(nodeDisk+min(payments, s.mostStored(rate))*nodeDiskByPayment+snapshots*wallets*nodeDiskByWallet) + float64(testnet.AccountsBytes(s.Cluster.Wallets))
+	disk = nodes*(nodeDisk+min(payments, s.mostStored(rate))*nodeDiskByPayment+snapshots) + float64(testnet.AccountsBytes(s.Cluster.Wallets))
 	return memory, disk
 }
 
 // mostStored estimates how many payments a node keeps in a run that is long enough for it to prune.
 func (s *Scenario) mostStored(rate float64) float64 {
-	unpruned := 10 * time.Minute
+	const mostBetweenSnapshots = 6.6e6
+	between := min(rate*float64(s.Cluster.SnapshotEvery)*max(s.Cluster.BlockInterval.Seconds(), 0.1), mostBetweenSnapshots)
+	unpruned := 30 * time.Second
 	for _, step := range s.Steps {
 		unpruned += time.Duration(step.Blocks) * s.Cluster.BlockInterval.Duration
 	}
-	return rate*unpruned.Seconds() + float64(s.Cluster.Retain)/chain.EntrySize
+	return 2*between + rate*unpruned.Seconds() + float64(s.Cluster.Retain)/chain.EntrySize
 }
 
 // slowProcessor notes that a high rate was set for a faster processor than this one.

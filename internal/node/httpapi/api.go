@@ -45,12 +45,14 @@ type Replica interface {
 type Config struct {
 	Genesis *chain.Genesis
 	// Key is the node's own, and DataDir is where its operator leaves an Acknowledgement.
-	Key      chain.Key
-	DataDir  string
-	Store    *store.Store
-	Pool     *pool.Pool
-	History  *history.History
-	Verifier chain.Verifier
+	Key     chain.Key
+	DataDir string
+	// MemoryLimit is the bytes that the node may use, or 0 if that is not known.
+	MemoryLimit uint64
+	Store       *store.Store
+	Pool        *pool.Pool
+	History     *history.History
+	Verifier    chain.Verifier
 	// Sentries are the only peers of a hidden node, and empty for any other.
 	Sentries []chain.Key
 	// Keeper is nil unless the node keeps an archive.

@@ -1279,6 +1279,11 @@ components:
             shedding: {type: boolean, description: The node deletes history that it was set to retain.}
             paused: {type: boolean, description: It takes and proposes no new payments.}
             full: {type: boolean, description: "It stores no batches, and so falls behind."}
+        memory:
+          type: object
+          properties:
+            ledger_bytes: {type: integer, format: int64, description: About what the accounts and the table of orders take.}
+            limit_bytes: {type: integer, format: int64, description: "The memory of the machine or its container, or 0 if that is not known."}
         pending_payments: {type: integer, description: "This node's clients', in no block yet."}
         orphaned_payments: {type: integer, description: In kept batches that a reset discarded and no fork has carried.}
         last_reset: {$ref: "#/components/schemas/Reset"}

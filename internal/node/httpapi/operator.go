@@ -75,6 +75,7 @@ type Overview struct {
 	// LastFailure is when a call last got 500.
 	LastFailure  chain.Time     `json:"last_failure"`
 	IndexDamaged bool           `json:"index_damaged"`
+	Memory       MemoryStatus   `json:"memory"`
 	Archive      *ArchiveStatus `json:"archive,omitempty"`
 	Warnings     []Warning      `json:"warnings"`
 }
@@ -109,7 +110,7 @@ func (s *server) overview(ctx context.Context) (Overview, error) {
 	o := seen.overview
 	o.CutOff, o.KeyInUse = s.summary().CutOff, s.Contact.keyInUse.Load()
 	o.LastFailure, o.IndexDamaged = chain.Time(s.vitals.failed.Load()), s.vitals.damaged.Load()
-	o.Archive = s.archiveStatus()
+	o.Memory, o.Archive = s.memoryStatus(), s.archiveStatus()
 	o.KeyRetired = s.Contact.KeyRetired()
 	o.Release, o.OtherRelease = release.Version(), s.Contact.otherRelease.Load()
 	o.PoolFull, o.PaymentWait, o.NewAccountWait = s.Pool.Full(), s.vitals.paymentWait.Load(), s.vitals.newAccountWait.Load()

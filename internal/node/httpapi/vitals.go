@@ -26,12 +26,13 @@ type vitals struct {
 	damaged atomic.Bool
 }
 
-// watchHead runs until the node stops, and has the index and the payments' waits watched for as long.
+// watchHead runs until the node stops, and has the index, the payments' waits and the memory watched for as long.
 func (s *server) watchHead() {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	go s.watchIndex(ctx)
 	go s.watchWaits(ctx)
+	go s.watchMemory(ctx)
 	for before := s.summary(); ; {
 		select {
 		case <-s.stopping:

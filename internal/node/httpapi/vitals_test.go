@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,4 +28,14 @@ func TestDamageToTheIndexIsFoundBeforeAnyClientReadsIt(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	wantRefusal(t, n.do(http.MethodGet, "/readyz", nil), 503, api.CodeNotReady, "index_damaged")
+}
+
+func TestANodeWarnsOfALedgerThatOutgrowsItsMemory(t *testing.T) {
+	for times, want := range map[uint64]bool{0: false, 1: true, 2: false} {
+		n := newTestNode(t, func(c *Config) { c.MemoryLimit = times * c.Store.MemoryBytes() })
+		o := must.Get(n.server.overview(t.Context()))
+		if got := slices.ContainsFunc(o.Warnings, func(w Warning) bool { return w.Code == "memory_low" }); got != want {
+			t.Errorf("with %+v, the warnings are %v", o.Memory, o.Warnings)
+		}
+	}
 }

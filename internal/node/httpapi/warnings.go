@@ -158,6 +158,8 @@ func (o *Overview) judgeNode(v verdict) {
 	// An outage of the provers fills every node's disk at once, so this leaves the node in a balancer.
 	v.warn(o.Disk.Shedding || o.Disk.Paused || o.Disk.Full, "disk_low",
 		"The disk has only %d MB free. The node deletes old history to make room, and takes no payments below %d MB.", o.Disk.Free/1e6, o.Disk.Needed/1e6)
+	v.warn(o.Memory.low(), "memory_low",
+		"The ledger takes %d MB, and the node may use only %d MB. Give it more memory before the ledger grows further.", o.Memory.Ledger/1e6, o.Memory.Limit/1e6)
 	v.warnUnfit(o.IndexDamaged, true, "index_damaged", "The receipt index is damaged, so some reads fail. Stop the node, delete data/index, and start it.")
 	v.warn(o.LastFailure != 0 && !o.older(o.LastFailure, failureMemory), "reads_failing",
 		"The node answered a call with 500, %s ago. Its log has the cause.", o.since(o.LastFailure))

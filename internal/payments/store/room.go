@@ -17,6 +17,12 @@ const (
 	leastSegmentShare = 64
 )
 
+// MemoryBytes is about what the ledger takes at rest. An order's share includes those that are kept below the floor.
+func (b *Store) MemoryBytes() uint64 {
+	const perAccount, perOrder = 70, 30
+	return perAccount*uint64(b.HeadSize()) + perOrder*b.head.Load().Orders().Len()
+}
+
 // SnapshotBytes is about the size of a whole snapshot.
 func (b *Store) SnapshotBytes() int64 {
 	return accountBytes*int64(b.HeadSize()) + chain.RecordSize*int64(b.head.Load().Orders().Len())

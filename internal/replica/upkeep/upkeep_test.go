@@ -89,8 +89,13 @@ func (r *rig) SaveSnapshot(still *store.Still, purpose store.Purpose) error {
 
 func newRig(t *testing.T) *rig {
 	t.Helper()
+	return newRigOf(t, 1)
+}
+
+func newRigOf(t *testing.T, paymentsEach uint32) *rig {
+	t.Helper()
 	r := &rig{queue: jobstest.New(), archived: blocks, stills: map[*store.Still]chain.Height{}}
-	r.made, r.known = chainstatetest.New(blocks)
+	r.made, r.known = chainstatetest.NewOf(blocks, paymentsEach)
 	r.made.Commit(r.known, blocks)
 	for _, header := range r.made.Batches[1:] {
 		r.known.Store(header)
@@ -125,6 +130,29 @@ func TestTheAnchoredStateStopsForEachSnapshot(t *testing.T) {
 	r.anchor(9, 0)
 	if r.known.Final().Height != 9 || !slices.Equal(r.snapshots, []chain.Height{4, 8}) {
 		t.Errorf("block %d is final, with snapshots at %v", r.known.Final().Height, r.snapshots)
+	}
+}
+
+func TestSnapshotsForRestartsComeBetweenThoseForPeers(t *testing.T) {
+	for _, c := range []struct {
+		changes bool
+		every   time.Duration
+		want    []chain.Height
+	}{
+		{true, leastRestartGap, []chain.Height{0, 2, 4, 6, 8}},
+		{true, leastRestartGap/3 + time.Millisecond, []chain.Height{0, 2, 5, 8}},
+		{false, leastRestartGap, []chain.Height{0, 8}},
+	} {
+		r := newRigOf(t, restartPayments/2)
+		r.m.cfg.SnapshotEvery, r.changes = 8, c.changes
+		var newest []chain.Height
+		for height := 1; height <= 9; height++ {
+			r.anchor(height, c.every)
+			newest = append(newest, r.newest)
+		}
+		if !slices.Equal(slices.Compact(newest), c.want) || !slices.Equal(r.snapshots, []chain.Height{8}) {
+			t.Errorf("%+v gave snapshots at %v, and serves %v", c, newest, r.snapshots)
+		}
 	}
 }
 

@@ -1,0 +1,38 @@
+package httpapi
+
+import (
+	"context"
+	"time"
+
+	"harbor.example/kestrel/internal/base/wait"
+)
+
+const (
+	// ledgerPercent of the memory leaves room for a busy pool, for garbage, for catching up, and for hours of new accounts.
+	ledgerPercent = 60
+	weighEvery    = 10 * time.Second
+	remindEvery   = time.Hour
+)
+
+// MemoryStatus compares the ledger with the memory of the machine or its container.
+type MemoryStatus struct {
+	Ledger uint64 `json:"ledger_bytes"`
+	// Limit is 0 if it is not known.
+	Limit uint64 `json:"limit_bytes"`
+}
+
+func (m MemoryStatus) low() bool { return m.Limit > 0 && m.Ledger > m.Limit/100*ledgerPercent }
+
+func (s *server) memoryStatus() MemoryStatus {
+	return MemoryStatus{Ledger: s.Store.MemoryBytes(), Limit: s.MemoryLimit}
+}
+
+func (s *server) watchMemory(ctx context.Context) {
+	for pause := time.Duration(0); wait.For(ctx, pause) == nil; {
+		pause = weighEvery
+		if m := s.memoryStatus(); m.low() {
+			s.Log.Warn("the ledger is outgrowing this node's memory", "ledger_bytes", m.Ledger, "limit_bytes", m.Limit)
+			pause = remindEvery
+		}
+	}
+}
