@@ -13,6 +13,7 @@ import (
 	anchorlog "harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/node/httpapi"
 	"harbor.example/kestrel/internal/payments/history"
@@ -141,7 +142,12 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 	if n.keeper != nil {
 		wiring.ReadArchive = n.readArchive
 	}
-	wiring.RequireProtocol = links.Require
+	wiring.RequireProtocol = func(on release.Protocol) {
+		links.Require(on)
+		if n.keeper != nil && on >= release.PackedArchiveIndex {
+			n.keeper.Archive.AllowPacking()
+		}
+	}
 	n.host.Wrap(&wiring)
 	n.loop.replica, err = replica.Open(wiring, n.loop.clock.now())
 	if err != nil {

@@ -24,6 +24,8 @@ const (
 	Echoes Protocol = 6
 	// Escrow brings the rules escrow and max_outflow, and with them deposits and claims.
 	Escrow Protocol = 6
+	// PackedArchiveIndex lets an archive store its index in fewer bytes.
+	PackedArchiveIndex Protocol = 6
 
 	newest Protocol = 6
 )

@@ -60,6 +60,7 @@ type Archive struct {
 
 	contents atomic.Pointer[contents]
 	lastRun  atomic.Uint64
+	packs    atomic.Bool
 	// promised is the room that the merges in progress may take.
 	promised atomic.Int64
 	// searching is held by searches, so that a merge does not delete a run under them.
@@ -119,6 +120,16 @@ func Open(ctx context.Context, cfg Config) (*Archive, error) {
 	}
 	cfg.Log.Warn("the archive's index lacks a file or is of an older format, so the node works it out again before it starts", "payments", a.Size())
 	return a, a.reindex(ctx, a.contents.Load())
+}
+
+// AllowPacking lets the archive pack the new files of its index, which the release before can't read.
+func (a *Archive) AllowPacking() { a.packs.Store(true) }
+
+func (a *Archive) runForm() places.Form {
+	if a.packs.Load() || a.contents.Load().Version == packedVersion {
+		return places.Packed
+	}
+	return places.Plain
 }
 
 func (a *Archive) tables() []*rowfile.Table {

@@ -20,6 +20,8 @@ const (
 	contentsFile  = "contents"
 	spareFile     = "contents-spare"
 	formatVersion = 3
+	// packedVersion follows it once a run is packed.
+	packedVersion = 6
 )
 
 // contents are never changed once they are shared.
@@ -56,8 +58,8 @@ func (a *Archive) load(names []string) error {
 	switch err := codec.Decode(data, c); {
 	case err != nil:
 		return err
-	case c.Version != formatVersion && c.Version != unlabelledVersion:
-		return fmt.Errorf("it has format version %d, and this program reads versions %d and %d", c.Version, unlabelledVersion, formatVersion)
+	case !slices.Contains([]int{unlabelledVersion, formatVersion, packedVersion}, c.Version):
+		return fmt.Errorf("it has format version %d, and this program reads versions up to %d", c.Version, packedVersion)
 	case c.ChainID != a.chainID:
 		return fmt.Errorf("it is of the chain %.12s, not %.12s", c.ChainID, a.chainID)
 	}
@@ -88,6 +90,9 @@ func (a *Archive) save(change func(*contents)) error {
 	c := *a.contents.Load()
 	c.Spans, c.Runs = slices.Clone(c.Spans), slices.Clone(c.Runs)
 	change(&c)
+	if slices.ContainsFunc(c.Runs, func(r places.Run) bool { return r.PackedPages > 0 }) {
+		c.Version = packedVersion
+	}
 	data := codec.Encode(&c)
 	data = binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 	for _, name := range []string{contentsFile, spareFile} {

@@ -47,3 +47,16 @@ func TestEitherCopyOfTheContentsMendsTheOther(t *testing.T) {
 		t.Errorf("with neither copy it gave %v", err)
 	}
 }
+
+func TestTheIndexKeepsItsOldFormUntilPackingIsAllowed(t *testing.T) {
+	m, dir := variedChain(14), disk.NewMemory()
+	a := must.Get(Open(t.Context(), Config{Log: quiet, Genesis: m.genesis, Verifier: keys.Verifier{}, Dir: dir}))
+	must.Pass(t, takeAll(a, m.between(0, 8)))
+	before := a.contents.Load().Version
+	a.AllowPacking()
+	must.Pass(t, takeAll(a, m.between(0, 14)))
+	if after := a.contents.Load().Version; before != formatVersion || after != packedVersion {
+		t.Errorf("its version went from %d to %d", before, after)
+	}
+	wantWhole(t, m.open(dir), m)
+}

@@ -120,7 +120,9 @@ func (m *madeChain) Body(_ context.Context, header *chain.BatchHeader) ([]byte, 
 }
 
 func (m *madeChain) open(dir disk.Dir) *Archive {
-	return must.Get(Open(context.Background(), Config{Log: quiet, Genesis: m.genesis, Verifier: keys.Verifier{}, Dir: dir}))
+	a := must.Get(Open(context.Background(), Config{Log: quiet, Genesis: m.genesis, Verifier: keys.Verifier{}, Dir: dir}))
+	a.AllowPacking()
+	return a
 }
 
 func (m *madeChain) checker() receiptproof.Checker {

@@ -147,7 +147,7 @@ func TestMendsAnIndexWhoseChecksumsPassOnOtherRows(t *testing.T) {
 		m, dir, payments := mendable(t)
 		a := m.open(dir)
 		run := a.contents.Load().Runs[0]
-		must.Get(places.Write(a.folder, run.Number, make([]places.Slot, run.Slots)))
+		must.Get(places.Write(a.folder, run.Number, places.Packed, make([]places.Slot, run.Slots)))
 		keepFor(t, time.Minute, a, m)
 		wantMended(t, a, m, payments)
 	})

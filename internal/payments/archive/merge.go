@@ -23,7 +23,7 @@ func (a *Archive) Merge(ctx context.Context) (merged bool, err error) {
 	}
 	a.promised.Add(bytes)
 	defer a.promised.Add(-bytes)
-	run, err := places.Merge(ctx, a.folder, a.lastRun.Add(1), due)
+	run, err := places.Merge(ctx, a.folder, a.lastRun.Add(1), a.runForm(), due)
 	if errors.Is(err, reclog.ErrDamaged) {
 		if a.mayMerge(due) {
 			a.condemnIndex(err)

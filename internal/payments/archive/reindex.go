@@ -106,7 +106,7 @@ func (t *taking) leaveHole(height chain.Height, from, until uint64, cause error)
 // mergeDue leaves a merge that does not fit to the keeper, since a start must not wait for room.
 func (t *taking) mergeDue(ctx context.Context) error {
 	if due := places.Due(t.next.Runs); due != nil && t.needRoom(bytesOf(due)) == nil {
-		run, err := places.Merge(ctx, t.folder, t.lastRun.Add(1), due)
+		run, err := places.Merge(ctx, t.folder, t.lastRun.Add(1), t.runForm(), due)
 		if err != nil {
 			return err
 		}

@@ -303,7 +303,7 @@ func (t *taking) index(slots ...places.Slot) (err error) {
 }
 
 func (t *taking) writeRun() error {
-	run, err := places.Write(t.folder, t.lastRun.Add(1), t.slots)
+	run, err := places.Write(t.folder, t.lastRun.Add(1), t.runForm(), t.slots)
 	t.next.Runs, t.slots = append(t.next.Runs, run), t.slots[:0]
 	return err
 }

@@ -9,9 +9,9 @@ import (
 
 // Find answers a search from some runs, with one file open at a time.
 func Find(dir rowfile.Folder, runs []Run, s Search) (found []uint64, err error) {
-	var buffer []byte
+	var spare reader
 	for _, run := range runs {
-		if found, err = run.find(dir, s, found, &buffer); err != nil {
+		if found, err = run.find(dir, s, found, &spare); err != nil {
 			return nil, err
 		}
 		if found = First(found, s.Limit, s.Backward); len(found) == s.Limit && s.Backward {

@@ -23,9 +23,13 @@ func TestFindsWhatAScanWould(t *testing.T) {
 			slots[i] = Slot{random.Uint64N(1 + random.Uint64N(2000)), next}
 			byKey[slots[i].Key] = append(byKey[slots[i].Key], next)
 		}
-		runs = append(runs, must.Get(Write(dir, uint64(number), slots)))
+		runs = append(runs, must.Get(Write(dir, uint64(number), Form(number%2), slots)))
 	}
-	for _, runs := range [][]Run{runs, {must.Get(Merge(t.Context(), dir, 99, runs))}} {
+	plain, packed := must.Get(Merge(t.Context(), dir, 98, Plain, runs)), must.Get(Merge(t.Context(), dir, 99, Packed, runs))
+	if packed.Bytes() > plain.Bytes()/2 {
+		t.Errorf("packing leaves %d of %d bytes", packed.Bytes(), plain.Bytes())
+	}
+	for _, runs := range [][]Run{runs, {plain}, {packed}} {
 		for range 2000 {
 			s := Search{Key: random.Uint64N(1 + random.Uint64N(2100)), From: random.Uint64N(next) >> random.IntN(20), Limit: 1 + random.IntN(600), Backward: random.IntN(2) == 0}
 			s.Until = s.From + random.Uint64N(2*next)
@@ -43,7 +47,7 @@ func TestFindsWhatAScanWould(t *testing.T) {
 func TestRunsStayFew(t *testing.T) {
 	var runs []Run
 	for number := range uint64(100_000) {
-		runs = append(runs, Run{number, 18_000})
+		runs = append(runs, Run{Number: number, Slots: 18_000})
 		for due := Due(runs); due != nil; due = Due(runs) {
 			merged := Run{Number: due[0].Number}
 			for _, run := range due {
