@@ -297,6 +297,49 @@ func BenchmarkChanges(b *testing.B) {
 	t.report(b)
 }
 
+var missed = flag.Int("missed", 24, "the batches of 100,000 by which BenchmarkSecondState's second state is ahead")
+
+// BenchmarkSecondState takes a state beside the store's own in each of the three ways, and reports the live heap at its highest.
+// The store's own head is the source, since two large ledgers would not fit. So the figure for a fetch includes a lent view.
+func BenchmarkSecondState(b *testing.B) {
+	n, t := newBench(b), timings{}
+	n.AllowChanges()
+	n.grow(1)
+	must.Pass(b, n.Finalize(n.block()), n.Snapshot())
+	for b.Loop() {
+		final := n.tip()
+		for range *missed {
+			n.commit(n.traffic(100_000))
+		}
+		t.time("save-head", func() { must.Pass(b, n.SaveHead(must.Get(n.Freeze(n.tip())))) })
+		must.Pass(b, n.Close())
+		n.Store = nil
+		debug.FreeOSMemory()
+		t.time("open-with-head", n.open)
+		n.reportHeapAs("opened-MB")
+		fetch := func(block chain.Header) *Download {
+			view, d := must.Get(n.Freeze(n.tip())), n.NewDownload(block)
+			d.loanAllowance = ledger.MaxAccounts
+			must.Pass(b, n.MoveTo(final))
+			for i := range view.frozen.Runs().Count() {
+				piece := must.Get(view.Piece(i))
+				piece.Height = block.Height
+				must.Pass(b, d.Accept(piece))
+			}
+			view.frozen.Still().Release()
+			return d
+		}
+		d := fetch(chain.Header{Tip: n.tip()})
+		t.time("borrow", func() { must.Pass(b, n.Borrow(d)) })
+		n.reportHeapAs("borrowed-MB")
+		d = fetch(n.block())
+		n.reportHeapAs("fetched-MB")
+		t.time("restore", func() { must.Pass(b, n.snapshots.remove(func(*keptSnapshot, int) bool { return true }), n.Restore(d, Shortfall{})) })
+		n.reportHeapAs("restored-MB")
+	}
+	t.report(b)
+}
+
 // BenchmarkJoin times checking and installing a peer's snapshot, with no network.
 func BenchmarkJoin(b *testing.B) {
 	source, joiner, t := newBench(b), newBench(b), timings{}
