@@ -155,3 +155,16 @@ func TestNodeGoesOnWithOneFolderSetBack(t *testing.T) {
 		}
 	}
 }
+
+func TestAValidatorWithNoSoundSnapshotNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	play(t, 3, nil, func(w *world) {
+		n := w.nodes[0]
+		w.within(2*time.Minute, "it prunes", func() bool { return n.process.store.Stored()[0].Seq > 1 })
+		w.ageWithABackup(n)
+		for _, name := range w.filesOf(n.data, "snapshot-") {
+			w.copyFile(n.data, n.data, name, func(size int) int { return size / 2 })
+		}
+		w.expectFullRecovery(n)
+	})
+}
