@@ -113,3 +113,19 @@ and that works out at up to about 50 after such a year, so searches would take a
 ## Not done
 
 A scrub and the repair of rows came later: see [archive-damage-and-gaps](bugs/archive-damage-and-gaps.md). The node's own memory is not in the figures for 100 million, since that chain is synthetic and no node can follow it.
+
+## Packing the index
+
+Of the 214 bytes, 165 are the payment's row and 48 its three slots. Rows are found by their number, so shorter ones would need an index of their own, and 64 of their bytes are a signature. Cutting keys short would save 12 bytes, and make accounts collide. So the slots are now stored as differences from the slot before, which loses nothing.
+
+Old and new ran alternately, three times each, at 10 million payments by nonce on a shared machine. An order has one slot more.
+
+| | Plain | Packed |
+|---|---|---|
+| Bytes a payment | 214 | 197 |
+| CPU to build, µs a payment | 1.75, 1.72, 1.81 | 1.95, 1.87, 1.81 |
+| A warm receipt, ms | 0.16, 0.17, 0.19 | 0.25, 0.23, 0.26 |
+| A cold one | 3.2, 3.0, 5.5 | 3.5, 3.0, 3.4 |
+| The p99 of 100 cold ones | 7, 7, 13 | 11, 44, 44 |
+
+A search now unpacks a page in each file, and reads no more pages than before. The worse p99 was not traced. For a wallet's history it went both ways.

@@ -43,8 +43,7 @@ A snapshot is slower because it is now hashed from the bytes that are written, s
 
 ## What is left
 
-- A snapshot is still written whole, though on a lane of its own, so that blocks become final meanwhile. Only one that is taken to make room on the disk holds them up.
-- A start misses its 15 s on four cores, and must then execute the batches since the snapshot.
-- A fetched or borrowed state shares nothing with the node's own until the loan ends.
+[Snapshots of changes](snapshots-of-changes.md) came next, with a quicker start and fetched states that share the array.
+
 - A read of the final state now searches the deltas of up to four batches. What that costs a post was not timed.
-- Each of the two states has its own tree and hashes of addresses, which are 6 bytes an account.
+- Each of the two states has its own tree, which is 4 bytes an account.

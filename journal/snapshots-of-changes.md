@@ -17,8 +17,43 @@ Only the last was built. The figures for the others are arithmetic, for even tra
 
 A piece is restated by comparing memory with the base's bytes. So accounts that never change cost nothing, and damage to the base is mended on the way.
 
-Two snapshots are no longer two copies. A reviewer pointed out that one missed mark would spoil every node's files alike. So a snapshot that lets history be pruned is first read back and compared with memory, up to 512 MB of it in turn, and is written again if it differs. A start that finds no sound snapshot now fetches one, where it used to refuse.
+Two snapshots are no longer two copies. A reviewer pointed out that one missed mark would spoil every node's files alike. So a snapshot that lets history be pruned is first read back and compared with memory, up to 512 MB of it in turn, and is written again if it differs. A start that finds no sound snapshot now fetches one, where it used to refuse. We guessed that this was enough, and [it was not](bugs/one-base-for-all.md): the files now have copies while there is room.
 
 ## Opening
 
 The index took 85 ns an address, since each entry missed the cache and every core read all hashes. It is now built in two passes, the second within the cache. The table's own empty half holds what the first pass files, so that takes no more memory. The tree was hashed by the code for scattered leaves, with a lock for each, and is now hashed in order.
+
+Old and new ran alternately at 20 million accounts, from a whole file. Opening took 1.19, 1.67 and 1.08 s before, and 0.49, 0.39 and 0.46 s after. The two changes were not timed apart. Marking the accounts took the finalizing of 100,000 payments from 0.4 ms to 0.9.
+
+## A second state
+
+A fetched snapshot, a loan and a saved head were each loaded as a whole second ledger, which is 27 GB at 200 million by arithmetic. A loader now compares each piece with the state in memory. It shares equal pages of addresses, and keeps balances as differences from the one array. If the addresses begin with the anchored ones, it uses the anchored state's index too. Ledgers under 8 million accounts are still loaded apart, since moving millions of differences takes longer than that.
+
+Dropping the old ledger first would have been simpler, but readers would have had no right answer meanwhile.
+
+## What it costs
+
+`BenchmarkChanges` takes 40 snapshots, each after a million evenly spread payments by nonce. It ran once at each size, on four cores of a busy shared machine, with no copies. The times are medians, and at 200 million the worst open took 6.9 s.
+
+| | 4 million | 20 million | 200 million |
+|---|---|---|---|
+| Live heap, MB | 336 | 1,443 | 13,501 |
+| A whole snapshot, MB | 192 | 960 | 9,600 |
+| The last file of changes, MB | 12 | 17 | 29 |
+| All files that are kept, MB | 642 | 1,598 | 10,469 |
+| Writing changes, s | 0.04 | 0.09 | 0.28 |
+| The same for peers, with hashing and reading back | 0.45 | 0.65 | 2.8 |
+| Opening | 0.23 | 0.71 | 6.7 |
+| Executing the million payments since | 0.23 | 0.35 | 1.2 |
+
+At 200 million only a third of the accounts had ever changed. Once all have, a file should take about 50 MB.
+
+`BenchmarkSecondState` ran once at 200 million, with a state that was 2.4 million payments ahead. The live heap was 14.0 GB after a start with a saved head, which took 9.0 s. It was 14.8 GB with a loan, and 14.5 GB with a fetched snapshot. Taking the loan took 2.1 s, and installing the snapshot 13 s, with its file.
+
+`national-restart.toml` ran twice, with the node and its load on the same four cores, before there were copies. The node voted 7.7 and 9.8 s after its start. The first run failed its limit, at a peak of 17.7 GB. Its node was overloaded throughout and committed 40,000 a second, and no profile shows what took the memory. The second had a cheaper door. It held 100,000 a second in 14.8 GB, with no wait over 1.4 s in its progress lines before the kill, and peaked at 15.5 GB in the backlog after it.
+
+## What is left
+
+- A snapshot that differs in over a quarter of the accounts takes 18 bytes for every account until it is installed. At 200 million that is 3.6 GB, and past 16 GiB. A loan that differs so widely takes twice that.
+- A joiner that has only a loan builds a second index for its first snapshot, and a whole second ledger if it reads the accounts file.
+- A start from a cold disk was not timed.

@@ -23,7 +23,7 @@ const (
 
 	nodeDisk          = 20e6
 	nodeDiskByPayment = 210
-	nodeDiskByWallet  = 50 // in the base
+	nodeDiskByWallet  = 50 // in the base, whose copy is made only if there is room
 	// Snapshots of changes take so much for each payment, until they reach mostChangesByWallet.
 	changesByPayment    = 40
 	mostChangesByWallet = 100
