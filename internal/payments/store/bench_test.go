@@ -334,7 +334,9 @@ func BenchmarkSecondState(b *testing.B) {
 		n.reportHeapAs("borrowed-MB")
 		d = fetch(n.block())
 		n.reportHeapAs("fetched-MB")
-		t.time("restore", func() { must.Pass(b, n.snapshots.remove(func(*keptSnapshot, int) bool { return true }), n.Restore(d, Shortfall{})) })
+		t.time("restore", func() {
+			must.Pass(b, n.snapshots.remove(func(*keptSnapshot, int) bool { return true }), n.Restore(d, Shortfall{}))
+		})
 		n.reportHeapAs("restored-MB")
 	}
 	t.report(b)

@@ -7,6 +7,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/payments/ledger/ledgertest"
 )
 
@@ -122,4 +123,23 @@ func TestABorrowedStateTakesLittleMemoryAndCannotChangeAnAddress(t *testing.T) {
 	w.wantState(t, b.Head, tip)
 	runtime.KeepAlive(view)
 	runtime.KeepAlive(lender)
+}
+
+func TestASharedLoanUnpacksPaymentsToItsNewAccounts(t *testing.T) {
+	w := newWorld(t, 150, 1)
+	line := w.line(w.root, 12)
+	b, peer := w.openSharing(t, disk.NewMemory(), small), w.snapshotted(t, disk.NewMemory(), line[12])
+	w.lend(t, b, line, 6)
+	addresses, lent := line[12].after.Order, len(line[6].after.Order)
+	if lent == b.AnchoredAccounts() {
+		t.Fatal("the loan has no new account")
+	}
+	payments := []chain.Payment{{From: addresses[0], To: addresses[lent-1]}, {From: addresses[0], To: addresses[lent]}}
+	packed, _ := peer.Pack(nil, payments[:1], len(addresses))
+	if got, _, err := b.Unpack(packed, 1); err != nil || got[0] != payments[0] {
+		t.Errorf("got %v, %v", got, err)
+	}
+	packed, _ = peer.Pack(nil, payments[1:], len(addresses))
+	_, _, err := b.Unpack(packed, 1)
+	wantError(t, err, ledger.ErrUnknownAccount)
 }
