@@ -34,6 +34,25 @@ Small batches stay with voi: under 8 claims with AVX-512, and under 48 with AVX2
 
 **AVX2 gains 1.7 times, and the estimate was 2.5.** The lanes cost what was estimated, but voi is faster alone than the 18 µs that it took inside a node. A signature needs about 52,000 vector instructions, so four a cycle would take about 4 µs. A quarter of those that add to a bucket only move data.
 
+## Products through floats
+
+With the ten pieces, `bench-100k` committed 65,000 a second on 32 cores of a Zen 3, which has only AVX2. A product took about 270 vector instructions, and a square 170.
+
+The multiplier for floats takes 53 bits. Two fused multiply-adds split the product of two limbs exactly, so the five limbs need no cutting, and the counts fall to about 180 and 125. The generator proves that each half stays within its power of two. Limbs of 21 bits as floats need no splitting, but by count they gain nothing, since all 144 products use two pipes.
+
+| µs for a claim among 2,048, and among 8,192 | AVX-512 | AVX2 |
+|---|---|---|
+| Ten pieces | 6.5; 4.8 | 14.1; 8.1 |
+| Floats | 3.2; 5.6 | 8.6; 6.0 |
+| Also scalars reduced in a few words, and not by voi | 3.5; 3.2 | 7.0; 5.9 |
+| Also windows of 10 bits in large sums | 3.2; 2.7 | 5.9; 5.1 |
+
+Those are single runs on a busy Zen 5, where voi's own time moved by up to half. On the quiet Zen 3, three alternate runs at 8,192 gave 10.4, 9.3 and 8.9 µs before, and 6.1, 6.7 and 5.2 after. voi took 15 to 18.
+
+Such processors also hashed one message at a time. Taking turns between two took a payment's ID from 198 to 203 ns down to 72 to 87.
+
+With these and [the other changes of that time](the-ledger-lane.md), `bench-100k` passed on the Zen 3, with a steady p99 of 1.49 s, a reset wait of 1.61 s and 1.40 cores a validator. `bad-day-reset-peak` had a worst final wait of 2.73 s. Each ran once. Fuzzing the new kernels against voi ran 10,000 inputs with AVX-512 and 13,000 with AVX2.
+
 ## Checks
 
 Every test of the package runs on each target that the processor has. Fuzzing against voi ran 19,000 inputs with AVX-512 and 14,000 with AVX2, and found no difference. The generator's allocator would use registers that AVX2 lacks if it ran short, so CI also runs the kernels on an emulated Haswell.

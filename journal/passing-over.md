@@ -30,6 +30,21 @@ On real processes, the worst p99 to final was 3.02 and 2.79 s in two runs of `ba
 
 **What is left.** A node learns that its disk is slow only when it next writes, so the onset can cost two turns. A slow node falls behind, because it syncs four times for each block, and stops answering clients once it is eight blocks behind.
 
+## Slow cores
+
+A validator whose cores could not keep up still said that it was able. Its turns came late, and its senders waited 2 s for another owner. It now says `slow` once committed batches have kept waiting half a second for its cores, through 2 s. It stays so for as long again, since it may catch up by a snapshot and fall behind at once. A shorter test would excuse many nodes after one large batch, and the copies of their senders' payments would add to the overload.
+
+One of 12 simulated validators was slowed, on machines that were otherwise about half full. Each figure is the worst p99 to commit in four spans of 10 s, for each of four seeds. With none slow it is 1.5 s.
+
+| Its cores take | Before | After |
+|---|---|---|
+| 1.65 times as long | Not run | 1.5, 1.5, 1.5, 2.4 s |
+| 1.8 times | 3.3, 1.5, 1.5, 3.8 s | 1.5, 1.5, 1.5, 1.8 s |
+| 2.5 times | 3.1, 3.1, 3.1, 2.1 s | 1.5 s in all |
+| 5 times | 3.3, 3.2, 3.1, 3.2 s | 1.6, 1.5, 1.5, 1.5 s |
+
+A validator that only just keeps up is not passed over, and can cost its senders one block. Among seven validators that gave 2.4 s, against 2.6 before. Counting a relapse within 30 s as the same spell changed nothing there.
+
 ## A sender that stayed behind
 
 On a quiet chain, one wallet posted 100 payments a second, with every twentieth 2.5 s late. A single one that was 6 s late took the median wait from 3.1 to 6.1 s for good. The owner held the overdue payments and proposers the younger ones, and each had gaps that only the other could close. Now all of a sender's payments go to its owner too while any overdue one waits, and the median returns to 3.1 or 3.2 s.
