@@ -22,6 +22,7 @@ func (r *Replica) runCatchUp() {
 		Follower: !set.Has(r.self) && !r.net.Joining(), DiskFull: r.upkeep.Disk().Full, NoRoomForBlocks: !r.upkeep.HasRoomForBlocks(),
 		NoRoomForSnapshot: !r.upkeep.HasRoomToJump(), Archive: r.keepsArchive(), Unarchived: r.unarchived(),
 		Starting: !r.State().Ready && !r.State().Voting, Needed: r.stillNeeded(), Room: r.upkeep.UntilFull(), Lacking: r.tree.Lacking(),
+		Partial: r.cfg.Store.PartialSnapshot(),
 	})
 	if work.Commits != nil {
 		r.verifyCommits(work.Commits)

@@ -101,7 +101,7 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		r.publish()
 		r.moveLedger()
 		r.upkeep.Step(upkeep.Input{
-			Fork: r.fork, Carrying: r.carrying(), Installing: r.catchUp.Installing(),
+			Fork: r.fork, Carrying: r.carrying(), Installing: r.catchUp.Installing(), Downloading: r.catchUp.Downloading(),
 			Executing: r.checker.CatchingUp() || r.ledger.Adding(), AtTip: r.ledgerIsReady(),
 		})
 		r.spreadPayments()

@@ -64,8 +64,7 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 		if want.From == 0 {
 			r.lend(p, want)
 		} else {
-			r.upkeep.AskedForSnapshot()
-			r.server.Piece(p.Peer, want)
+			r.servePiece(p, want)
 		}
 	case wire.WantOutline:
 		r.server.Refuse(p.Peer, want)
@@ -109,6 +108,16 @@ func (r *Replica) expectJoiners() {
 	if tip := r.lendable(); r.lender.Expects(tip, r.height.set, r.table, r.self) {
 		r.ledger.Freeze(tip, r.lender.Froze)
 	}
+}
+
+// servePiece makes no edits for a guest, whose budget counts only the bytes that it is sent.
+func (r *Replica) servePiece(p *peer, want wire.Want) {
+	var lent *store.View
+	if !p.Guest() {
+		lent = r.lender.Read(want.ID)
+	}
+	r.upkeep.AskedForSnapshot()
+	r.server.Piece(p.Peer, want, lent)
 }
 
 // lend serves a piece of the head state, to validators only, since no quorum waits for anyone else.

@@ -30,7 +30,7 @@ func (r *Replica) openTransfers() {
 		Clock: &r.clock, Peers: r.table, Chain: r.chain, Anchor: r.anchor,
 		Relay: r.cfg.Relay, SnapshotEvery: r.cfg.SnapshotEvery, Log: r.cfg.Log,
 		NewSnapshot: func(block chain.Header) catchup.Snapshot {
-			return r.cfg.Store.NewDownload(block, r.anchor.Anchored()...)
+			return r.cfg.Store.NewDownload(block, r.anchor.Anchored()...).WithRoom(r.upkeep.UntilFull())
 		},
 	})
 	r.lender = catchup.NewLender(&r.clock)

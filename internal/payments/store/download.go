@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 
 	"harbor.example/kestrel/chain"
@@ -22,6 +23,8 @@ type SnapshotPiece struct {
 	// Accounts holds the run, of either kind.
 	Accounts []byte       `json:"accounts"`
 	Path     []chain.Hash `json:"path"`
+	// Edited says that Accounts holds edits to the state that the asker has borrowed.
+	Edited bool `json:"edited,omitempty"`
 	// Anchored bounds the size of a loan, which no anchored block stands behind.
 	Anchored *FinalAccount `json:"anchored,omitempty"`
 }
@@ -44,6 +47,13 @@ type Download struct {
 	enacted       []chain.LedgerChange
 	newLoader     func(total uint64) *ledger.Loader
 	admitSupply   func(chain.Supply) error
+	// lent is the borrowed state, if this is a snapshot behind a loan.
+	lent    *ledger.State
+	partial *partial
+	room    int64
+	// onDisk is nil if the pieces are only in memory. It is set once, with the first piece.
+	onDisk   *partialLease
+	openFile sync.Once
 
 	mu     sync.Mutex
 	batch  chain.BatchHeader
@@ -51,6 +61,10 @@ type Download struct {
 	loader *ledger.Loader
 	// hashes has the subtree root of each piece that has come.
 	hashes map[uint64]chain.Hash
+	// unread has the paths of the pieces that an earlier download left on disk.
+	unread map[uint64][]chain.Hash
+	// All pieces below lowest have come.
+	lowest uint64
 	// state is set if it was needed before the snapshot could be written.
 	state *ledger.State
 }
@@ -62,10 +76,21 @@ var errUsedUp = errors.New("the snapshot's download was already used")
 func (b *Store) NewDownload(block chain.Header, anchored ...chain.Header) *Download {
 	enacted, _ := b.rules.read()
 	table := b.rules.largest(func(r *chain.LedgerRules) int { return r.OrderTable })
-	return &Download{
+	d := &Download{
 		block: block, pieceAccounts: uint64(b.options.PieceAccounts), anchored: anchored,
-		loanAllowance: b.loanAllowance, mostRecords: uint64(table + b.LargestBatch()), enacted: enacted, newLoader: b.newLoader, admitSupply: b.rules.admitSupply,
+		loanAllowance: b.loanAllowance, mostRecords: uint64(table + b.LargestBatch()), enacted: enacted, newLoader: b.newLoader,
+		admitSupply: b.rules.admitSupply, partial: &b.partial,
 	}
+	if l := b.loan.Load(); l != nil && block.Height > 0 {
+		d.lent = l.trunk
+	}
+	return d
+}
+
+// WithRoom says how many bytes the disk can spare, or 0 if that is unknown.
+func (d *Download) WithRoom(bytes int64) *Download {
+	d.room = bytes
+	return d
 }
 
 // Block returns the block whose snapshot this is.
@@ -73,33 +98,93 @@ func (d *Download) Block() chain.Header { return d.block }
 
 // Accept keeps a piece, or returns ErrInvalid. A repeat changes nothing.
 func (d *Download) Accept(piece *SnapshotPiece) error {
-	hash, err := piece.verify(d.block, d.pieceAccounts)
+	var hash chain.Hash
+	piece, err := d.inFull(piece)
+	if err == nil {
+		hash, err = piece.verify(d.block, d.pieceAccounts)
+	}
 	if err != nil {
 		return fmt.Errorf("snapshot piece is %w: %w", ErrInvalid, err)
 	}
+	if err := d.begin(piece); err != nil {
+		return err
+	}
+	d.openFile.Do(d.resume)
+	d.onDisk.write(piece) // first, so that a download that is Done has filled its file
+	d.keep(piece, hash)
+	d.readOn(*piece)
+	return nil
+}
+
+// begin learns the ledger's size from the first piece. The ledger root covers that, so every piece has the same.
+func (d *Download) begin(piece *SnapshotPiece) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.hashes) == 0 { // the ledger root covers Total, Orders, Amendments and Supply, so every piece has the same
-		if err := d.checkLoan(piece); err != nil && d.block.Height == 0 {
-			return err
-		}
-		d.batch, d.runs = piece.Batch, ledger.Runs{Total: piece.Total, Size: d.pieceAccounts, Orders: piece.Orders, Amendments: piece.Amendments, Supply: piece.Supply}
-		d.loader, d.hashes = d.newLoader(piece.Total), map[uint64]chain.Hash{}
+	if d.hashes != nil {
+		return nil
 	}
+	if err := d.checkLoan(piece); err != nil && d.block.Height == 0 {
+		return err
+	}
+	d.batch, d.runs = piece.Batch, ledger.Runs{Total: piece.Total, Size: d.pieceAccounts, Orders: piece.Orders, Amendments: piece.Amendments, Supply: piece.Supply}
+	d.loader, d.hashes = d.newLoader(piece.Total), map[uint64]chain.Hash{}
+	return nil
+}
+
+func (d *Download) keep(piece *SnapshotPiece, hash chain.Hash) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	if d.hashes[piece.Index].IsZero() {
 		d.loader.SetRun(d.runs, piece.Index, piece.Accounts)
 		d.hashes[piece.Index] = hash
 	}
-	return nil
+}
+
+// rereadRun is how many pieces on disk follow each that is fetched again. So they are read in short jobs, on all cores.
+const rereadRun = 64
+
+func (d *Download) resume() {
+	if d.block.Height == 0 || d.runs.Count() < leastPartialPieces {
+		return
+	}
+	// A node fetches a snapshot only while one more would fit.
+	hasRoom := d.room == 0 || d.room > d.runs.Offset(d.runs.Count())*17/8
+	d.onDisk = d.partial.take(snapshotName{d.block.Height, d.block.Tip.Seq}, d.runs, hasRoom)
+	unread := d.onDisk.paths()
+	maps.DeleteFunc(unread, func(i uint64, _ []chain.Hash) bool { return i%rereadRun == 0 })
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.unread = unread
+}
+
+// readOn takes the pieces on disk that follow one. Any that fails is missing again.
+func (d *Download) readOn(piece SnapshotPiece) {
+	for {
+		d.mu.Lock()
+		delete(d.unread, piece.Index)
+		piece.Index++
+		piece.Path = d.unread[piece.Index]
+		d.mu.Unlock()
+		if piece.Path == nil {
+			return
+		}
+		piece.Accounts = d.onDisk.read(piece.Index)
+		if hash, err := piece.verify(d.block, d.pieceAccounts); err == nil {
+			d.keep(&piece, hash)
+		}
+	}
 }
 
 // Missing returns up to limit pieces to ask for. Until one has come, that is just piece 0.
 func (d *Download) Missing(limit int) []uint64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	for !d.hashes[d.lowest].IsZero() {
+		d.lowest++
+	}
 	var missing []uint64
-	for i, count := uint64(0), d.pieces(); i < count && len(missing) < limit; i++ {
-		if d.hashes[i].IsZero() {
+	for i, count := d.lowest, d.pieces(); i < count && len(missing) < limit; i++ {
+		if d.hashes[i].IsZero() && d.unread[i] == nil {
 			missing = append(missing, i)
 		}
 	}
@@ -128,4 +213,13 @@ func (d *Download) useUp() (*ledger.Loader, error) {
 	}
 	d.loader = nil
 	return loader, nil
+}
+
+// finishFile reports whether the file that the download has filled is now its snapshot's.
+func (d *Download) finishFile(chainID chain.Hash) bool {
+	m, hashes := newManifest(chainID, d.block, d.batch, d.runs), make([]chain.Hash, d.runs.Count())
+	for i := range hashes {
+		hashes[i] = d.hashes[uint64(i)]
+	}
+	return m.setHashes(hashes) == nil && d.onDisk.finish(m.trailer())
 }

@@ -19,6 +19,7 @@ import (
 
 const (
 	defaultSegmentBytes  = 64 << 20
+	defaultPinBytes      = 4 << 30
 	defaultPieceAccounts = 1 << 14 // 768 KiB
 	defaultShareFrom     = 1 << 23 // 600 MB
 )
@@ -37,6 +38,8 @@ func Open(dir disk.Dir, g *chain.Genesis, accounts func() (io.ReadCloser, error)
 	}
 	b.opening.progress = b.options.OpeningProgress
 	b.options.SegmentBytes = cmp.Or(b.options.SegmentBytes, defaultSegmentBytes)
+	b.options.PinBytes = cmp.Or(b.options.PinBytes, defaultPinBytes)
+	b.partial.dir = dir
 	b.spares = newSpares()
 	b.loanAllowance = loanAllowance
 	b.options.PieceAccounts = cmp.Or(b.options.PieceAccounts, defaultPieceAccounts)
@@ -65,6 +68,8 @@ func (b *Store) load(names []string, g *chain.Genesis) error {
 	for _, text := range slices.Backward(names) {
 		if name, ok := parseHeadName(text); ok {
 			heads = append(heads, name)
+		} else if name, ok := parsePartialName(text); ok && b.PartialSnapshot() == 0 {
+			_ = b.partial.become(name) // there is no other to delete
 		} else if strings.HasSuffix(text, disk.TempSuffix) && (strings.HasPrefix(strings.TrimPrefix(text, copyPrefix), "snapshot-") || strings.HasPrefix(text, "head-")) {
 			unwanted = append(unwanted, text)
 		}

@@ -78,9 +78,13 @@ func (b *Store) Restore(d *Download, short Shortfall) error {
 			return err
 		})
 	}
-	if short.Bytes <= 0 {
+	switch {
+	case d.finishFile(b.chainID):
+		state, err = b.build(loader, d.batch)
+		err = errors.Join(err, b.snapshots.adopt(snapshotName{d.block.Height, d.block.Tip.Seq}))
+	case short.Bytes <= 0:
 		err = noRoomIfFull(save())
-	} else {
+	default:
 		d.state, err = b.build(loader, d.batch)
 		if err != nil {
 			return err

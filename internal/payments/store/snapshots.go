@@ -19,12 +19,8 @@ import (
 const (
 	// keptSnapshots that are served leave one to fall back on if the newest is damaged.
 	keptSnapshots = 2
-	// A joiner's reads pin an older snapshot until a whole interval between two
-	// snapshots passes with none. These limits keep a peer from filling the disk so.
-	maxPinned   = 2
-	maxReprieve = 8
-	// A large snapshot takes longer to fetch, so it gets a reprieve for each reprieveBytes if those are more.
-	reprieveBytes = 256 << 20
+	// A joiner's reads pin an older snapshot until a whole interval between two snapshots passes with none.
+	maxPinned = 2
 )
 
 // A snapshotStore is the snapshots on disk. One caller at a time changes it.
@@ -44,8 +40,7 @@ type snapshotStore struct {
 
 type keptSnapshot struct {
 	*snapshot
-	read      bool
-	reprieves int64
+	read bool
 }
 
 func (s *snapshotStore) list() []*keptSnapshot {
@@ -148,18 +143,20 @@ func (s *snapshotStore) snapshotOf(own *snapshotFile) (*snapshot, error) {
 }
 
 // retire deletes the snapshots that are neither among the newest nor pinned. It follows each that is served.
-func (s *snapshotStore) retire() error {
-	pinned := 0
-	return s.remove(func(k *keptSnapshot, newer int) bool {
+//
+// A pin holds back pruning, so it ends once the batches since outweigh two whole snapshots. Batches travel at
+// half their size, so a reader that is not done by then has a link too slow to follow the chain.
+func (b *Store) retire() error {
+	pinned, stored := 0, b.batches.bytesThrough(b.snapshots.newest().Block.Tip)
+	return b.snapshots.remove(func(k *keptSnapshot, newer int) bool {
 		read := k.read
 		k.read = false
 		if newer < keptSnapshots {
 			return false
 		}
-		if !read || k.reprieves == max(maxReprieve, k.wholeBytes()/reprieveBytes) || pinned == maxPinned {
+		if !read || pinned == maxPinned || stored-b.batches.bytesThrough(k.Block.Tip) > max(b.options.PinBytes, 2*k.wholeBytes()) {
 			return true
 		}
-		k.reprieves++
 		pinned++
 		return false
 	})

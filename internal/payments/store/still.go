@@ -87,7 +87,7 @@ func (b *Store) SaveSnapshot(s *Still, purpose Purpose) error {
 		return err
 	}
 	flaw = errors.Join(flaw, flawInCopy)
-	return cmp.Or(errors.Join(b.snapshots.retire(), b.dropSavedHead()), flaw)
+	return cmp.Or(errors.Join(b.retire(), b.dropSavedHead()), flaw)
 }
 
 // A snapshotWriter writes a file, given the manifest of its state.

@@ -39,6 +39,8 @@ type Options struct {
 	OpeningProgress func(accounts int) error
 	// SegmentBytes is the size at which the batch log starts a new file.
 	SegmentBytes int64
+	// PinBytes is how much history a peer may hold back by reading a small snapshot.
+	PinBytes int64
 	// PieceAccounts is a power of two from 16 up. All nodes must agree on it.
 	PieceAccounts int
 	// ShareFrom is the number of accounts from which a fetched state shares memory with the one that the node has.
@@ -57,6 +59,7 @@ type Store struct {
 
 	batches   *batchStore
 	snapshots *snapshotStore
+	partial   partial
 	changes   changeCache
 	settled   settledBatches
 	unsaved   unsavedMarks
@@ -180,5 +183,7 @@ func (b *Store) HeadSize() int { return b.head.Load().Size() }
 // Close releases the files. Every call that returned has already been synced.
 func (b *Store) Close() error {
 	b.opening.close()
-	return errors.Join(b.batches.log.Close(), b.snapshots.close(), b.copies.close())
+	b.partial.mu.Lock()
+	defer b.partial.mu.Unlock()
+	return errors.Join(b.partial.become(b.partial.name), b.batches.log.Close(), b.snapshots.close(), b.copies.close())
 }

@@ -125,9 +125,10 @@ func TestReadsPinASnapshotForAWhile(t *testing.T) {
 	line := w.line(w.root, 16)
 	b := w.snapshotted(t, disk.NewMemory(), line[1], line[2])
 	addAll(t, b, line[2:])
+	b.options.PinBytes = 9 * minBatchBytes
 	for seq := 3; seq <= 16; seq++ {
 		_, err := b.Piece(2, 0)
-		if pinned := seq <= 3+maxReprieve; pinned != (err == nil) || pinned != (b.PruneLimit(0) == 1) {
+		if pinned := seq <= 11; pinned != (err == nil) || pinned != (b.PruneLimit(0) == 1) {
 			t.Fatalf("before snapshot %d: limit %d, %v", seq, b.PruneLimit(0), err)
 		}
 		must.Pass(t, b.Finalize(line[seq].block()), b.Snapshot(), b.Prune(99, nil))

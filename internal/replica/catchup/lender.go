@@ -70,12 +70,21 @@ func (l *Lender) Expects(held chain.BatchRef, set *chain.Set, table *peers.Table
 	return true
 }
 
+// Read returns the view of a batch and keeps it for a while, or returns nil.
+func (l *Lender) Read(batch chain.Hash) *store.View {
+	i := slices.IndexFunc(l.views, func(v lentView) bool { return v.tip.ID == batch })
+	if i < 0 {
+		return nil
+	}
+	l.views[i].read = l.clock.Now()
+	return l.views[i].View
+}
+
 // Request calls serve with the view of a batch, now or once it is frozen, or with nil if there will be none.
 // It reports whether the caller must freeze the state at held, and then call Froze.
 func (l *Lender) Request(from chain.Key, batch chain.Hash, held chain.BatchRef, serve func(*store.View)) (freeze bool) {
-	if i := slices.IndexFunc(l.views, func(v lentView) bool { return v.tip.ID == batch }); i >= 0 {
-		l.views[i].read = l.clock.Now()
-		serve(l.views[i].View)
+	if view := l.Read(batch); view != nil {
+		serve(view)
 		return false
 	}
 	if freeze = l.freezing.ID.IsZero() && !batch.IsZero() && batch == held.ID; freeze {

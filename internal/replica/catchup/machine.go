@@ -75,6 +75,8 @@ type Goal struct {
 	NoRoomForBlocks   bool
 	// Room is how many more bytes make the disk full, or 0 if that is unknown.
 	Room int64
+	// Partial is the block whose snapshot was being fetched when the node last stopped, or 0.
+	Partial chain.Height
 	// Archive says that the node keeps one, and Unarchived that it has yet to take some of the node's final blocks.
 	Archive, Unarchived bool
 }

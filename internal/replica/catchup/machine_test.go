@@ -30,6 +30,7 @@ type endless struct {
 }
 
 func (s *endless) Block() chain.Header               { return s.block }
+func (s *endless) Like() chain.BatchRef              { return s.block.Tip }
 func (s *endless) Missing(int) []uint64              { return []uint64{s.held} }
 func (s *endless) Done() bool                        { return false }
 func (s *endless) Install() error                    { return nil }

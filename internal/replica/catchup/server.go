@@ -102,10 +102,13 @@ func (s *Server) Orphan(p *peers.Peer, want wire.Want, inMemory *chain.Batch) {
 	})
 }
 
-// Piece answers a WantPiece for a snapshot.
-func (s *Server) Piece(p *peers.Peer, want wire.Want) {
+// Piece answers a WantPiece for a snapshot. lent is the state that the peer has borrowed, or nil.
+func (s *Server) Piece(p *peers.Peer, want wire.Want, lent *store.View) {
 	s.FromDisk(p, want, func(m *wire.Message) (err error) {
 		m.Piece, err = s.cfg.Store.Piece(want.From, want.Count)
+		if err == nil && lent != nil {
+			m.Piece.EditFrom(lent)
+		}
 		return err
 	})
 }

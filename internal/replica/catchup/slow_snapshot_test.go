@@ -19,6 +19,7 @@ type puzzle struct {
 }
 
 func (s puzzle) Block() chain.Header                 { return s.block }
+func (s puzzle) Like() chain.BatchRef                { return s.block.Tip }
 func (s puzzle) Done() bool                          { return len(s.held) == snapshotPieces }
 func (s puzzle) Accept(p *store.SnapshotPiece) error { s.held[p.Index] = true; return nil }
 

@@ -30,6 +30,8 @@ const (
 // A Snapshot collects the pieces of an anchored block's state, or of a loan's, whose Block has only a Tip. Accept runs in the caller's jobs.
 type Snapshot interface {
 	Block() chain.Header
+	// Like is the batch whose state a source may send edits to.
+	Like() chain.BatchRef
 	Missing(limit int) []uint64
 	Done() bool
 	Accept(*store.SnapshotPiece) error
@@ -139,7 +141,7 @@ func (m *Machine) pullPieces() {
 			d.requests[index] = &transfer{}
 		}
 		if t := d.requests[index]; !t.checking && (room || t.Tries() > 0) {
-			m.Peers.Pull(&t.Request, wire.Want{Kind: wire.WantPiece, From: uint64(d.height), ID: d.snapshot.Block().Tip.ID, Count: index}, from)
+			m.Peers.Pull(&t.Request, wire.Want{Kind: wire.WantPiece, From: uint64(d.height), ID: d.snapshot.Like().ID, Count: index}, from)
 			room = room && t.Tries() > 0
 		}
 		from.Need = peers.Ahead
@@ -155,6 +157,9 @@ func (m *Machine) consider(goal Goal) {
 		return
 	}
 	block, byValidator := m.bestListed(goal)
+	if i, ok := m.Anchor.AnchoredAt(goal.Partial); ok && d.began == 0 && block.Height > 0 && m.mayResume(goal.Partial) {
+		block = m.Anchor.Anchored()[i]
+	}
 	if block.Height == 0 && m.Chain.Bare() {
 		m.askForSnapshot()
 	}
@@ -172,6 +177,10 @@ func (m *Machine) consider(goal Goal) {
 		snapshot: m.NewSnapshot(block), height: block.Height, requests: map[uint64]*transfer{},
 		accepted: now, backed: backed, began: cmp.Or(d.began, now), next: d.next,
 	}
+}
+
+func (m *Machine) mayResume(height chain.Height) bool {
+	return height > m.Chain.Published().Height && m.Peers.Pick(listing(height)) != nil
 }
 
 // askForSnapshot is for a young chain, whose nodes take their first when a peer asks for a piece of any.

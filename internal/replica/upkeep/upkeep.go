@@ -26,6 +26,8 @@ type Store interface {
 	SnapshotBytes() int64
 	NextSnapshotBytes() int64
 	HeadBytes() int64
+	PartialSnapshot() chain.Height
+	DropPartialSnapshot() error
 	SavedHead() uint64
 	SaveHead(*store.View) error
 	PruneLimit(retainBytes int64) uint64
@@ -77,6 +79,8 @@ type Input struct {
 	Fork chain.Fork
 	// Installing says that a fetched snapshot is replacing the state, and Executing that old batches are being checked or run.
 	Carrying, Installing, Executing bool
+	// Downloading says that a snapshot is being fetched.
+	Downloading bool
 	// AtTip says that the head state rests at the head's tip.
 	AtTip bool
 }
@@ -119,6 +123,7 @@ func (m *Machine) Step(in Input) {
 	}
 	m.finalize(in)
 	m.saveHead(in)
+	m.dropPartial(in)
 	m.keepRoom(in)
 }
 

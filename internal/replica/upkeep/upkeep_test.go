@@ -54,6 +54,7 @@ func (r *rig) AllowChanges()                    {}
 func (r *rig) NewestSnapshot() chain.Height     { return r.newest }
 func (r *rig) NextSnapshotBytes() int64         { return snapshotBytes }
 func (r *rig) Snapshots() []chain.Height        { return r.snapshots }
+func (r *rig) PartialSnapshot() chain.Height    { return 0 }
 func (r *rig) SnapshotBytes() int64             { return snapshotBytes }
 func (r *rig) BytesBelow(uint64) int64          { return r.stored }
 func (r *rig) PruneLimit(int64) uint64          { return r.known.Final().Tip.Seq }
