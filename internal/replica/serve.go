@@ -106,8 +106,13 @@ func (r *Replica) lendable() chain.BatchRef {
 // expectJoiners readies the state for those that the carry needs.
 func (r *Replica) expectJoiners() {
 	if tip := r.lendable(); r.lender.Expects(tip, r.height.set, r.table, r.self) {
-		r.ledger.Freeze(tip, r.lender.Froze)
+		r.beginLending(tip)
 	}
+}
+
+func (r *Replica) beginLending(tip chain.BatchRef) {
+	r.ledger.Freeze(tip, r.lender.Froze)
+	r.upkeep.ExpectBorrowers()
 }
 
 // servePiece makes no edits for a guest, whose budget counts only the bytes that it is sent.
@@ -135,6 +140,6 @@ func (r *Replica) lend(p *peer, want wire.Want) {
 	if tip := r.lendable(); p.Guest() {
 		serve(nil)
 	} else if r.lender.Request(p.Key, want.ID, tip, serve) {
-		r.ledger.Freeze(tip, r.lender.Froze)
+		r.beginLending(tip)
 	}
 }

@@ -26,8 +26,8 @@ const (
 	runPayments = 50_000
 	// backfillPayments end one that votes must wait behind, at about 50 ms.
 	backfillPayments = 12_000
-	// backfillWindow is small, so that little is left to finish when the live batches need the cores.
-	backfillWindow = 100_000
+	// backfillWindow keeps two cores busy through a round trip, and leaves little to finish when the live batches need them.
+	backfillWindow = 300_000
 )
 
 // timeAPayment is what a link of 13 Mbit/s takes.

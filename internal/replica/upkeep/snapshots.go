@@ -182,6 +182,9 @@ func (m *Machine) saveHead(in Input) {
 	}
 	loan, counts := m.cfg.Chain.Loan()
 	saved := m.cfg.Store.SavedHead()
+	if counts && m.loanIsBrief(loan) {
+		return
+	}
 	if !counts || saved >= loan.Seq {
 		if m.now().Sub(max(m.finalSince, m.headWeighed)) < restingAfter {
 			return
@@ -207,6 +210,14 @@ func (m *Machine) saveHead(in Input) {
 		}
 		m.save(savingForRestarts, "save the head state", func() error { return m.cfg.Store.SaveHead(view) }, func() {})
 	})
+}
+
+// loanIsBrief reports that a large loan is likely to end before saving it would pay. The writing would hold up that end, and so finality.
+func (m *Machine) loanIsBrief(loan chain.BatchRef) bool {
+	if m.loan != loan {
+		m.loan, m.borrowedAt = loan, m.now()
+	}
+	return m.cfg.Store.SnapshotBytes() > leastSnapshotGap && m.now().Sub(m.borrowedAt) < time.Minute
 }
 
 // bytesSince measures the payments from the head's tip down to a batch.

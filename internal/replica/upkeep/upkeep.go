@@ -110,6 +110,9 @@ type Machine struct {
 	newlyFinal newlyFinal
 	// headWeighed is when saving the head state was last considered.
 	headWeighed chain.Time
+	// loan is the last that could have been saved, and borrowedAt when it first could.
+	loan       chain.BatchRef
+	borrowedAt chain.Time
 	room
 }
 
