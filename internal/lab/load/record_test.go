@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
 )
 
 // scatteredRecord spreads payments over batches as uneven links would: each lands in its second's batch or the next.
@@ -85,4 +86,17 @@ func FuzzDecoders(f *testing.F) {
 			t.Error("a stream that ends must be an error")
 		}
 	})
+}
+
+func TestAWalkerTakesNoDiscardedBlockFromTheTranscript(t *testing.T) {
+	transcript := &Transcript{Blocks: map[chain.Height]api.Block{}}
+	for _, at := range [][2]int{{0, 1}, {0, 2}, {0, 3}, {1, 2}, {0, 4}} {
+		var block api.Block
+		block.Fork, block.Height = chain.Fork(at[0]), chain.Height(at[1])
+		transcript.addBlock(&block)
+	}
+	kept := (&Client{}).Walker(nil, &Record{Transcript: transcript}).transcript.Blocks
+	if len(kept) != 2 || kept[2].Fork != 1 {
+		t.Fatalf("kept %v", kept)
+	}
 }

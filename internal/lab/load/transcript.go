@@ -7,8 +7,10 @@ import (
 	"encoding/gob"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -58,6 +60,18 @@ func (t *Transcript) addBlock(b *api.Block) {
 	if other, known := t.Blocks[b.Height]; !known || other.Fork < b.Fork {
 		t.Blocks[b.Height] = *b
 	}
+}
+
+// standing leaves out the discarded blocks at heights that a later fork had not reached when the load ended.
+func (t *Transcript) standing() map[chain.Height]api.Block {
+	blocks := map[chain.Height]api.Block{}
+	var fork chain.Fork
+	for _, height := range slices.Sorted(maps.Keys(t.Blocks)) {
+		if b := t.Blocks[height]; b.Fork >= fork {
+			blocks[height], fork = b, b.Fork
+		}
+	}
+	return blocks
 }
 
 const (

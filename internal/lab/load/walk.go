@@ -27,6 +27,7 @@ func (c *Client) Walker(nodes []string, record *Record) *Walker {
 	w := &Walker{client: c, nodes: nodes, rebuilder: sync.OnceValue(func() *rebuilder { return newRebuilder(record) })}
 	if record != nil && record.Transcript != nil {
 		w.transcript = *record.Transcript
+		w.transcript.Blocks = record.Transcript.standing()
 	}
 	return w
 }
