@@ -36,18 +36,23 @@ func TestBodiesFitEachOtherWhileBatchesSwingAndShrinkWithTheLoad(t *testing.T) {
 	s := newSpares()
 	s.peak = large
 	s.free <- make([]byte, 0, large)
-	kept := s.take(small)
+	var held [][]byte // or the collector would choose which of them come back as spares
+	take := func() []byte {
+		held = append(held, s.take(small))
+		return held[len(held)-1]
+	}
+	kept := take()
 	if cap(kept) != large {
 		t.Fatalf("a small batch after a large one got %d bytes, and not the spare", cap(kept))
 	}
-	if fresh := s.take(small); cap(fresh) < large/2 {
+	if fresh := take(); cap(fresh) < large/2 {
 		t.Fatalf("a new body of %d bytes could not serve the next large batch", cap(fresh))
 	}
 	for range 20 {
-		s.take(small)
+		take()
 	}
-	if body := s.take(small); cap(body) > 2*small {
+	if body := take(); cap(body) > 2*small {
 		t.Fatalf("long after the load fell, a body still has %d bytes", cap(body))
 	}
-	runtime.KeepAlive(kept)
+	runtime.KeepAlive(held)
 }
