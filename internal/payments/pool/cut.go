@@ -70,6 +70,7 @@ func (p *Pool) cut(now chain.Time, number uint32, most, spare int, shares Shares
 	c.serveOverdrawn()
 	c.serveOpeners()
 	for p.ready.len() > 0 && len(c.entries) < most {
+		c.warmNext()
 		c.takeFromEach(p.ready.take(min(stretch, most-len(c.entries))))
 		c.serveOverdrawn() // with what those have earned, which is more than a small owner may save
 	}
@@ -77,6 +78,25 @@ func (p *Pool) cut(now chain.Time, number uint32, most, spare int, shares Shares
 		p.cuts.byNumber[number] = c.entries
 	}
 	return c.entries
+}
+
+// warmNext lets others have the lock while it warms the next stretch of a long line.
+func (c *cut) warmNext() {
+	if c.ready.len() < stretch {
+		return
+	}
+	if len(c.entries) > 0 {
+		c.cuts.byNumber[c.number] = c.entries
+	}
+	places := c.ready.peek(stretch)
+	c.unlock()
+	senders := make([]*sender, len(places))
+	for i, at := range places {
+		senders[i] = at.sender
+	}
+	warmSenders(senders)
+	c.accountsOf(senders)
+	c.lockFor(stretch)
 }
 
 func (c *cut) serveOverdrawn() {

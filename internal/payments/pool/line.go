@@ -58,7 +58,7 @@ func (l *line) join(at *place, since chain.Time) {
 		if l.bySince == nil {
 			l.bySince = map[chain.Time]*cohort{}
 		}
-		its = &cohort{since: since, rank: len(l.cohorts)}
+		its = &cohort{since: since}
 		l.bySince[since] = its
 		heap.Push(&l.cohorts, its)
 	}
@@ -82,17 +82,29 @@ func (at *place) leaveLine() {
 	}
 }
 
+// peek returns up to n of the oldest places.
+func (l *line) peek(n int) []*place {
+	places := make([]*place, 0, min(n, l.places))
+	var passed []*cohort
+	for len(places) < cap(places) {
+		oldest := l.cohorts[0]
+		// The first, and then the last ones, since no other place has to move when those leave.
+		places = append(places, oldest.places[0])
+		places = append(places, oldest.places[max(1, len(oldest.places)-cap(places)+len(places)):]...)
+		heap.Pop(&l.cohorts)
+		passed = append(passed, oldest)
+	}
+	for _, its := range passed {
+		heap.Push(&l.cohorts, its)
+	}
+	return places
+}
+
 // take removes up to n of the oldest places, and returns when the payment of the one after them came.
 func (l *line) take(n int) (places []*place, next chain.Time) {
-	places = make([]*place, 0, min(n, l.places))
-	for len(places) < cap(places) {
-		// The first, and then the last ones, since no other place has to move for those.
-		oldest, from := l.cohorts[0].places, len(places)
-		places = append(places, oldest[0])
-		places = append(places, oldest[max(1, len(oldest)-cap(places)+len(places)):]...)
-		for _, at := range slices.Backward(places[from:]) {
-			at.leaveLine()
-		}
+	places = l.peek(n)
+	for _, at := range slices.Backward(places) {
+		at.leaveLine()
 	}
 	return places, l.oldest()
 }
@@ -108,7 +120,10 @@ func (c cohorts) Swap(i, j int) {
 	c[i].rank, c[j].rank = i, j
 }
 
-func (c *cohorts) Push(added any) { *c = append(*c, added.(*cohort)) }
+func (c *cohorts) Push(added any) {
+	its := added.(*cohort)
+	its.rank, *c = len(*c), append(*c, its)
+}
 
 func (c *cohorts) Pop() any {
 	*c = (*c)[:len(*c)-1]

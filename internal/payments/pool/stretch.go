@@ -107,6 +107,9 @@ func warmSenders(senders []*sender) {
 	for _, s := range senders {
 		warm.Value(s)
 	}
+	for _, s := range senders {
+		warm.Value(s.payer)
+	}
 }
 
 // warmFirstPayments needs the lock.
