@@ -13,8 +13,13 @@ func (r *Replica) openLedger() {
 		Settle: func(tip chain.BatchRef) jobs.Job {
 			now, dated, settle := r.now, r.chain.Batch(tip.ID).Header.Time, r.spread.Runs.Settle(tip)
 			return func() func() {
-				r.cfg.Pool.Prune(now, dated)
-				return settle()
+				sweepDue, settled := r.cfg.Pool.FollowHead(now, dated), settle()
+				return func() {
+					if sweepDue {
+						r.jobs.Beside(r.sweepPool)
+					}
+					settled()
+				}
 			}
 		},
 		LoanChanged: func() {
@@ -22,6 +27,11 @@ func (r *Replica) openLedger() {
 			r.carryChanged()
 		},
 	})
+}
+
+func (r *Replica) sweepPool() (done func()) {
+	r.cfg.Pool.Sweep()
+	return func() {}
 }
 
 // replaying reports a long move, as after a start, which takes seconds if millions of payments are unanchored.

@@ -176,13 +176,19 @@ func TestARefusalNamesTheNonceToSendFirstAndAReceiptSaysWhyItWaits(t *testing.T)
 	}
 	n.server.Pool.Reached(n.server.Now().Add(time.Minute), true)
 	for nearer := range 2 { // these fill the room for what is set aside, which leaves the last the farthest
-		n.server.Pool.Prune(n.server.Now(), n.server.Now())
+		n.sweepPool()
 		gapped = n.Pay(3+2*nearer, 0, 1, 2)
 		decode[[]api.Outcome](t, n.post([]chain.Payment{n.Pay(2+2*nearer, 0, 1, 1), gapped}))
 	}
-	n.server.Pool.Prune(n.server.Now(), n.server.Now())
+	n.sweepPool()
 	if got := reason(gapped, "?wait=committed&timeout=30s"); got != chain.ReasonGivenUp {
 		t.Errorf("the payment that a crowded node let go has the reason %q", got)
+	}
+}
+
+func (n *testNode) sweepPool() {
+	if n.server.Pool.FollowHead(n.server.Now(), n.server.Now()) {
+		n.server.Pool.Sweep()
 	}
 }
 

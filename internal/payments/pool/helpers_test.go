@@ -131,6 +131,13 @@ func (r *rig) block(now chain.Time, payments ...chain.Payment) {
 	r.Prune(now, now)
 }
 
+// Prune is all that a node does for its pool when the head has moved.
+func (p *Pool) Prune(now, dated chain.Time) {
+	if p.FollowHead(now, dated) {
+		p.Sweep()
+	}
+}
+
 // handOver returns the payments that go to an owner of each rank.
 func (r *rig) handOver(now chain.Time, busy bool) (byRank [4][]chain.Payment) {
 	owners := fourOwners{gone: r.goneOwners}

@@ -8,10 +8,11 @@ import (
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
-// An orderSweep goes round the orders, oldest first. Both lists may hold some that have gone.
+// An orderSweep goes round the orders.
 type orderSweep struct {
-	passed, coming []*entry
-	// block counts the calls of Prune.
+	// coming has them all, and some that have gone. One that stays goes to the back.
+	coming []*entry
+	// block counts the sweeps.
 	block uint64
 }
 
@@ -46,7 +47,7 @@ func (p *Pool) pruneOrders(now chain.Time, crowd crowding, most int) {
 	p.mu.Lock()
 	sweep := &p.orders.sweep
 	sweep.block++
-	left := len(sweep.passed) + len(sweep.coming)
+	left := len(sweep.coming)
 	p.mu.Unlock()
 	for kept := 0; left > 0 && kept < most; {
 		entries := p.nextSweptOrders(min(left, sweptAtOnce))
@@ -58,9 +59,6 @@ func (p *Pool) nextSweptOrders(most int) []*entry {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	sweep := &p.orders.sweep
-	if len(sweep.coming) == 0 {
-		sweep.passed, sweep.coming = nil, sweep.passed
-	}
 	entries := slices.Clone(sweep.coming[:min(most, len(sweep.coming))])
 	clear(sweep.coming[:len(entries)])
 	sweep.coming = sweep.coming[len(entries):]
@@ -69,10 +67,14 @@ func (p *Pool) nextSweptOrders(most int) []*entry {
 
 func (p *Pool) sweepOrders(now chain.Time, entries []*entry, crowd crowding) (stayed int) {
 	standings, accounts := make([]ledger.Standing, len(entries)), make([]chain.Account, len(entries))
+	read := func(some []*entry, at int) {
+		copy(standings[at:], p.standingsOf(some))
+		copy(accounts[at:], p.head.HeadSenders(len(some), func(i int) (*chain.Key, ledger.Places) { return &some[i].From, ledger.Places{} }))
+	}
+	readAt := p.headAt()
 	cores.Split(len(entries), func(from, to int) {
-		for some := range slices.Chunk(entries[from:to], stretch) {
-			copy(standings[from:], p.standingsOf(some))
-			from += copy(accounts[from:], p.head.HeadSenders(len(some), func(i int) (*chain.Key, ledger.Places) { return &some[i].From, ledger.Places{} }))
+		for ; from < to; from += stretch {
+			read(entries[from:min(from+stretch, to)], from)
 		}
 	})
 	for some := range slices.Chunk(entries, stretch) {
@@ -81,9 +83,12 @@ func (p *Pool) sweepOrders(now chain.Time, entries []*entry, crowd crowding) (st
 		p.warmTables(len(some), payment)
 		p.warmPayees(len(some), payment)
 		p.lockFor(len(some))
+		if p.headAt() != readAt {
+			read(some, 0)
+		}
 		for i, e := range some {
 			if !e.gone && p.sweepOrder(now, e, standings[i], accounts[i], crowd) {
-				p.orders.sweep.passed, stayed = append(p.orders.sweep.passed, e), stayed+1
+				p.orders.sweep.coming, stayed = append(p.orders.sweep.coming, e), stayed+1
 			}
 		}
 		p.unlock()

@@ -26,7 +26,7 @@ type Orphan struct {
 type owed struct {
 	orphans []owedOrphan
 	count   int
-	// line has those that could enter a batch, as of the last Prune. It is nil while there are no orphans.
+	// line has those that could enter a batch, as of the last FollowHead. It is nil while there are no orphans.
 	line *owedLine
 	// leading is the last batch that was found to be the first owed payments, just as they stand.
 	leading chain.BatchHeader
@@ -87,7 +87,7 @@ func (p *Pool) OwedUnpaying() int {
 	return 0
 }
 
-// Owed returns how many of the fallback's payments could enter a batch, as of the last Reinclude or Prune.
+// Owed returns how many of the fallback's payments could enter a batch, as of the last Reinclude or FollowHead.
 func (p *Pool) Owed() int { return int(p.owedReady.Load()) }
 
 // OwedBlocked returns how many others there are, which wait for an earlier nonce or for their sender's account.

@@ -57,17 +57,19 @@ type Pool struct {
 	scarce, paused  atomic.Bool
 	hadRoom         atomic.Bool
 	rationsOpenings atomic.Bool
-	rules           atomic.Pointer[chain.LedgerRules]
-	stats           atomic.Pointer[Stats]
-	reached         atomic.Int64
-	interval        atomic.Int64
-	lagAbove        atomic.Int64
-	tipTime         atomic.Int64
-	owedReady       atomic.Int64
-	owedBlocked     atomic.Int64
-	owedEarly       atomic.Int64
-	reserved        atomic.Pointer[reservations]
-	reservedEarly   atomic.Pointer[reservations]
+	// sweepsOwed counts the calls of FollowHead that no finished sweep has followed, and sweptFor is the time of the last.
+	sweepsOwed, sweptFor atomic.Int64
+	rules                atomic.Pointer[chain.LedgerRules]
+	stats                atomic.Pointer[Stats]
+	reached              atomic.Int64
+	interval             atomic.Int64
+	lagAbove             atomic.Int64
+	tipTime              atomic.Int64
+	owedReady            atomic.Int64
+	owedBlocked          atomic.Int64
+	owedEarly            atomic.Int64
+	reserved             atomic.Pointer[reservations]
+	reservedEarly        atomic.Pointer[reservations]
 
 	// What is read of the ledger without mu must still be its head when mu is taken.
 	mu sync.Mutex

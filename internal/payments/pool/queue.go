@@ -19,13 +19,13 @@ const noNonce = math.MaxUint64
 // A queue has one payment on its way for each nonce of each sender.
 type queue struct {
 	senders *hashtable.Table[chain.Key, sender]
-	// all has the senders in no order, and swept is how far Prune has got through them.
+	// all has the senders in no order, and swept is how far FollowHead has got through them.
 	all   []*sender
 	swept int
 	// A sender is in one of these lines while the next payment to spread is here.
 	ready, overdrawn line
 	opening          openers
-	// replaced counts the rivals that were let in since the last Prune.
+	// replaced counts the rivals that were let in since the last FollowHead.
 	replaced int
 	// aside has the entries that are set aside, and some that have gone. ownedAside counts those in the owner's room.
 	aside      []*entry

@@ -8,7 +8,7 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// Rules returns the ledger's, as of the last Prune.
+// Rules returns the ledger's, as of the last FollowHead.
 func (p *Pool) Rules() *chain.LedgerRules { return p.rules.Load() }
 
 // SetBlockInterval takes the time between blocks.

@@ -270,7 +270,9 @@ func (r *rig) settle(batch chain.BatchHeader) {
 	r.state.Store(batch)
 	r.state.JumpTo(chain.Header{Height: r.state.Head().Height + 1, Tip: batch.Ref()})
 	r.Receiver.Retain(func(chain.Position) bool { return false })
-	r.cfg.Pool.Prune(r.Clock.Now(), r.Clock.Now())
+	if r.cfg.Pool.FollowHead(r.Clock.Now(), r.Clock.Now()) {
+		r.cfg.Pool.Sweep()
+	}
 	r.Runs.Settle(batch.Ref())()()
 	r.Wait(time.Second)
 	r.Runs.Age()

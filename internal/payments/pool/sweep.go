@@ -10,22 +10,48 @@ import (
 // mostSwept bounds the senders and payments that one block visits in vain, however many wait, unless the room has grown.
 const mostSwept = 1 << 16
 
+// A shortQueue is swept in a few milliseconds.
+const shortQueue = 1 << 12
+
 // sweptAtOnce are read from the ledger together, on all cores.
 const sweptAtOnce = 1 << 14
 
-// Prune drops what the ledger's head or the time has settled, and makes room in a crowded queue. Call it whenever
-// the head moves, with the time of its batch. The head must stay there meanwhile.
-func (p *Pool) Prune(now, dated chain.Time) {
+// FollowHead drops what the ledger's head or the time has settled. Call it whenever the head moves, with the time of its batch.
+// The next block waits for that, so if the queue is long it only reports that a Sweep is due.
+func (p *Pool) FollowHead(now, dated chain.Time) (sweepDue bool) {
 	p.pruneOwed(now)
 	p.mu.Lock()
 	p.followRules()
 	p.followOpenings(dated)
-	p.replaced = 0
+	p.replaced, sweepDue = 0, p.counts.Waiting > shortQueue
+	p.mu.Unlock()
+	p.sweptFor.Store(int64(now))
+	if p.sweepsOwed.Add(1) > 1 {
+		return false // the one under way goes round again
+	}
+	if !sweepDue {
+		p.Sweep()
+	}
+	return sweepDue
+}
+
+// Sweeping reports that a Sweep is due or under way.
+func (p *Pool) Sweeping() bool { return p.sweepsOwed.Load() > 0 }
+
+// Sweep drops the queue's settled payments, and makes room if it is crowded. Call it once whenever FollowHead says so.
+func (p *Pool) Sweep() {
+	for owed := p.sweepsOwed.Load(); owed > 0; owed = p.sweepsOwed.Add(-owed) {
+		p.sweepOnce(chain.Time(p.sweptFor.Load()))
+	}
+}
+
+func (p *Pool) sweepOnce(now chain.Time) {
+	p.mu.Lock()
 	left, crowd, most := len(p.all), p.crowding(), max(mostSwept, p.limit-p.leastLimit)
 	p.mu.Unlock()
 	for work := 0; left > 0 && work < most; {
 		senders := p.nextSwept(min(left, sweptAtOnce))
-		left, work = left-max(len(senders), 1), work+p.sweep(now, senders, crowd)
+		left, work = left-max(len(senders), 1), work+p.sweepSenders(now, senders, crowd)
 	}
 	p.pruneOrders(now, crowd, most)
 	p.mu.Lock()
@@ -36,13 +62,16 @@ func (p *Pool) Prune(now, dated chain.Time) {
 	p.handovers.endBlock(p.hadRoom.Load() || p.counts.Posted == 0)
 }
 
-func (p *Pool) sweep(now chain.Time, senders []*sender, crowd crowding) (work int) {
-	accounts := make([]chain.Account, len(senders))
+func (p *Pool) sweepSenders(now chain.Time, senders []*sender, crowd crowding) (work int) {
+	accounts, readAt := make([]chain.Account, len(senders)), p.headAt()
 	cores.Split(len(senders), func(from, to int) { copy(accounts[from:], p.accountsOf(senders[from:to])) })
 	for some := range slices.Chunk(senders, stretch) {
 		warmSenders(some)
 		p.senders.Warm(len(some), func(i int) chain.Key { return some[i].key })
 		p.lockFor(len(some))
+		if p.headAt() != readAt {
+			copy(accounts, p.accountsOf(some))
+		}
 		warmFirstPayments(some)
 		for i, s := range some {
 			p.follow(now, s, accounts[i])
