@@ -11,14 +11,15 @@ import (
 const (
 	cacheLine = 64
 	// spins take about a millisecond.
-	spins = 1 << 20
+	spins = 1 << 19
 )
 
 // Lock takes a lock that is held only briefly, and stays on its core meanwhile.
 // A goroutine that sleeps for a lock mostly wakes on another core, whose cache has nothing that it warmed.
-func Lock(mu *sync.Mutex) {
+// For a while it also leaves the lock to others, as long as yields says so.
+func Lock(mu *sync.Mutex, yields func() bool) {
 	for range spins {
-		if mu.TryLock() {
+		if !yields() && mu.TryLock() {
 			return
 		}
 	}

@@ -73,6 +73,8 @@ type Pool struct {
 
 	// What is read of the ledger without mu must still be its head when mu is taken.
 	mu sync.Mutex
+	// draining counts those that wait for mu in lockFor.
+	draining atomic.Int32
 	queue
 	// limit is the room for clients' payments, which is never below leastLimit.
 	limit, leastLimit int

@@ -25,7 +25,7 @@ func (p *Pool) visit(lot ledger.Lot, each func(i int, its prospect)) {
 		readAt := p.headAt()
 		prospects := p.prospects(ledger.Lot{Payments: some})
 		p.warmTables(len(some), payment)
-		p.lockFor(len(some))
+		p.lockToTake(len(some))
 		if p.headAt() != readAt { // or a sender could go back to an older account
 			prospects = p.prospects(ledger.Lot{Payments: some})
 		}
@@ -38,12 +38,23 @@ func (p *Pool) visit(lot ledger.Lot, each func(i int, its prospect)) {
 	}
 }
 
-// lockFor takes the lock for some payments that were just warmed. A few are not worth a core's wait.
+// lockFor takes the lock to send on or drop some payments that were just warmed.
 func (p *Pool) lockFor(warmed int) {
+	p.draining.Add(1)
+	defer p.draining.Add(-1)
+	p.lockWarm(warmed, func() bool { return false })
+}
+
+// lockToTake is lockFor for new payments, which go second. A pool that took more than it sent on would only grow, and get slower.
+func (p *Pool) lockToTake(warmed int) {
+	p.lockWarm(warmed, func() bool { return p.draining.Load() > 0 })
+}
+
+func (p *Pool) lockWarm(warmed int, yields func() bool) {
 	if warmed < stretch/4 {
-		p.mu.Lock()
+		p.mu.Lock() // so few are not worth a core's wait
 	} else {
-		warm.Lock(&p.mu)
+		warm.Lock(&p.mu, yields)
 	}
 }
 
