@@ -11,7 +11,7 @@ import (
 const (
 	cacheLine = 64
 	// spins take about a millisecond.
-	spins = 1 << 19
+	spins = 1 << 18
 )
 
 // Lock takes a lock that is held only briefly, and stays on its core meanwhile.

@@ -205,14 +205,32 @@ func (p *Pool) Voided() []uint32 {
 
 // Recall ends the run with a number, from which proposers take no more. Whatever is left of it will be cut again.
 func (p *Pool) Recall(now chain.Time, number uint32) {
+	for some := range slices.Chunk(p.endRun(number), stretch) {
+		warmEntries(some)
+		p.warmTables(len(some), func(i int) *chain.Payment { return &some[i].Payment })
+		p.recall(now, number, some)
+	}
+}
+
+// endRun returns a run's entries, unless all have paid.
+func (p *Pool) endRun(number uint32) (entries []*entry) {
 	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.cuts.paid[number] < len(p.cuts.byNumber[number]) {
+		entries = p.cuts.byNumber[number]
+	}
+	delete(p.cuts.byNumber, number)
+	delete(p.cuts.paid, number)
+	p.cuts.voided = slices.DeleteFunc(p.cuts.voided, func(run uint32) bool { return p.cuts.byNumber[run] == nil })
+	p.cuts.risks.end(number)
+	return entries
+}
+
+func (p *Pool) recall(now chain.Time, number uint32, entries []*entry) {
+	p.lockFor(len(entries))
 	defer p.unlock()
 	var left, orders []*entry
 	var senders []*sender
-	entries := p.cuts.byNumber[number]
-	if p.cuts.paid[number] == len(entries) {
-		entries = nil
-	}
 	for _, e := range entries {
 		if isOrder(&e.Payment) {
 			if e.run == number {
@@ -230,10 +248,6 @@ func (p *Pool) Recall(now chain.Time, number uint32) {
 	for i, standing := range p.standingsOf(orders) {
 		p.recallOrder(now, orders[i], standing)
 	}
-	delete(p.cuts.byNumber, number)
-	delete(p.cuts.paid, number)
-	p.cuts.voided = slices.DeleteFunc(p.cuts.voided, func(run uint32) bool { return run == number })
-	p.cuts.risks.end(number)
 	p.refresh(now, senders)
 	for _, e := range left {
 		if !e.gone {

@@ -42,16 +42,17 @@ func (w *orderWaste) endBlock(now chain.Time) {
 	w.lately, w.wary = 0, now < w.waryUntil
 }
 
-// pruneOrders looks at each order once at most. Those that leave don't count as work, or a sweep could fall behind the blocks.
-func (p *Pool) pruneOrders(now chain.Time, crowd crowding, most int) {
+// pruneOrders looks at each order once at most. Each that leaves earns a look at one that stays, so the work follows what blocks pay.
+func (p *Pool) pruneOrders(now chain.Time, crowd crowding) {
 	p.mu.Lock()
 	sweep := &p.orders.sweep
 	sweep.block++
 	left := len(sweep.coming)
 	p.mu.Unlock()
-	for kept := 0; left > 0 && kept < most; {
+	for inVain := 0; left > 0 && inVain < mostSwept; {
 		entries := p.nextSweptOrders(min(left, sweptAtOnce))
-		left, kept = left-max(len(entries), 1), kept+p.sweepOrders(now, entries, crowd)
+		stayed := p.sweepOrders(now, entries, crowd)
+		left, inVain = left-max(len(entries), 1), inVain+stayed-(len(entries)-stayed)
 	}
 }
 

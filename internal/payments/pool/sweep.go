@@ -53,7 +53,7 @@ func (p *Pool) sweepOnce(now chain.Time) {
 		senders := p.nextSwept(min(left, sweptAtOnce))
 		left, work = left-max(len(senders), 1), work+p.sweepSenders(now, senders, crowd)
 	}
-	p.pruneOrders(now, crowd, most)
+	p.pruneOrders(now, crowd)
 	p.mu.Lock()
 	defer p.unlock()
 	p.giveUpFarthest(now)
