@@ -148,7 +148,7 @@ func (p *Pool) submitByNonce(now chain.Time, payment *chain.Payment, id chain.Ha
 		if top != nil {
 			p.succeed(e, top)
 		}
-		p.settle(e.sender)
+		p.settleGain(e.sender)
 	} else if !e.posted && !e.aside && payment.Nonce-account.Nonce >= horizon(p.counts.Posted, p.limit) {
 		return p.refuse(now, payment, account.Nonce) // what it holds as an owner would take the clients' room too
 	}

@@ -75,7 +75,7 @@ func (p *Pool) adopt(now chain.Time, lot ledger.Lot, d Delivery, checked bool) (
 			p.own(e)
 			e.guards = true
 		}
-		p.settle(e.sender)
+		p.settleGain(e.sender)
 	})
 	return wanted, freed
 }

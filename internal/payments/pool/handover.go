@@ -273,7 +273,7 @@ func (p *Pool) handOn(now chain.Time, e *entry, owners Owners) {
 	r.add(now, e)
 	if to.IsSelf {
 		p.own(e)
-		p.settle(e.sender)
+		p.settleGain(e.sender)
 	} else {
 		e.holders = e.holders.with(r.holder)
 		p.handovers.outbox.sent++

@@ -224,6 +224,13 @@ func (p *Pool) settle(s *sender) {
 	}
 }
 
+// settleGain is settle for a sender that has only gained a payment, which takes none out of its line.
+func (p *Pool) settleGain(s *sender) {
+	if s.line == nil {
+		p.settle(s)
+	}
+}
+
 // rewind makes a sender's payments from a nonce on unsent again.
 func (s *sender) rewind(nonce uint64) {
 	if nonce >= s.unsent {

@@ -29,6 +29,7 @@ func (p *Pool) visit(lot ledger.Lot, each func(i int, its prospect)) {
 		if p.headAt() != readAt { // or a sender could go back to an older account
 			prospects = p.prospects(ledger.Lot{Payments: some})
 		}
+		p.warmChains(some)
 		p.stock = spare
 		for i, its := range prospects {
 			each(from+i, its)
@@ -120,6 +121,28 @@ func warmSenders(senders []*sender) {
 	}
 	for _, s := range senders {
 		warm.Value(s.payer)
+	}
+}
+
+// warmChains warms the ends of the chains that some payments will join. It needs the lock.
+func (p *Pool) warmChains(payments []chain.Payment) {
+	if len(payments) < 2 || p.senders.Len() == 0 {
+		return
+	}
+	senders := make([]*sender, 0, stretch)
+	for i := range payments {
+		if s := p.senders.Get(payments[i].From); s != nil && len(s.waiting) > 0 {
+			senders = append(senders, s)
+		}
+	}
+	for _, s := range senders {
+		warm.Value(&s.waiting[len(s.waiting)-1])
+		warm.Value(&s.tickets[:1][0])
+	}
+	for _, s := range senders {
+		chunk := s.waiting[len(s.waiting)-1]
+		warm.Value(&chunk[len(chunk)/2])
+		warm.Value(&chunk[len(chunk)-1])
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/pool"
@@ -43,7 +43,10 @@ type owners struct {
 	// seed changes with every member.
 	seed uint64
 	// ranked has each bucket's indexes into members, a byte each, once they have been worked out.
-	ranked [buckets]atomic.Pointer[[]uint8]
+	ranked [buckets]struct {
+		once    sync.Once
+		indexes [ownersEach]uint8
+	}
 }
 
 func newOwners(set *chain.Set) *owners {
@@ -63,12 +66,9 @@ func newOwners(set *chain.Set) *owners {
 // of returns the indexes of a sender's owners.
 func (o *owners) of(sender *chain.Key) []uint8 {
 	bucket := mix(binary.LittleEndian.Uint64(sender[:])) % buckets
-	ranked := o.ranked[bucket].Load()
-	if ranked == nil {
-		ranked = new(o.rank(bucket))
-		o.ranked[bucket].Store(ranked)
-	}
-	return *ranked
+	ranked := &o.ranked[bucket]
+	ranked.once.Do(func() { copy(ranked.indexes[:], o.rank(bucket)) })
+	return ranked.indexes[:min(ownersEach, len(o.members))]
 }
 
 // rank draws the first owner by the keys alone, so a registration moves only the buckets that its validator wins or
