@@ -4,27 +4,10 @@ package warm
 
 import (
 	"runtime"
-	"sync"
 	"unsafe"
 )
 
-const (
-	cacheLine = 64
-	// spins take about a millisecond.
-	spins = 1 << 18
-)
-
-// Lock takes a lock that is held only briefly, and stays on its core meanwhile.
-// A goroutine that sleeps for a lock mostly wakes on another core, whose cache has nothing that it warmed.
-// For a while it also leaves the lock to others, as long as yields says so.
-func Lock(mu *sync.Mutex, yields func() bool) {
-	for range spins {
-		if !yields() && mu.TryLock() {
-			return
-		}
-	}
-	mu.Lock()
-}
+const cacheLine = 64
 
 // Value reads a byte in each of a value's cache lines, unless it is nil. It needs no lock, since it uses nothing that it reads.
 func Value[T any](value *T) {

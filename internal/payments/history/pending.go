@@ -11,6 +11,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/base/hashtable"
+	"harbor.example/kestrel/internal/base/warm"
 )
 
 const (
@@ -44,7 +45,7 @@ func (p *held) payment() chain.Payment {
 
 // pending holds clients' payments that are in no indexed batch. Its lock comes after the History's.
 type pending struct {
-	mu   sync.Mutex
+	mu   warm.Mutex
 	byID *hashtable.Table[chain.Hash, held]
 	// closed lists the closed ones, oldest first. forgotten counts those before them.
 	closed    []chain.Hash
@@ -74,7 +75,7 @@ func (t *pending) visit(ids []chain.Hash, each func(i int)) {
 	for from := 0; from < len(ids); from += pendingAtOnce {
 		some := ids[from:min(from+pendingAtOnce, len(ids))]
 		t.byID.Warm(len(some), func(i int) chain.Hash { return some[i] })
-		t.mu.Lock()
+		t.mu.LockFirst(len(some))
 		for i := range some {
 			each(from + i)
 		}

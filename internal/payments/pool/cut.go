@@ -96,7 +96,7 @@ func (c *cut) warmNext() {
 	}
 	warmSenders(senders)
 	c.accountsOf(senders)
-	c.lockFor(stretch)
+	c.mu.LockFirst(stretch)
 }
 
 func (c *cut) serveOverdrawn() {
@@ -227,7 +227,7 @@ func (p *Pool) endRun(number uint32) (entries []*entry) {
 }
 
 func (p *Pool) recall(now chain.Time, number uint32, entries []*entry) {
-	p.lockFor(len(entries))
+	p.mu.LockFirst(len(entries))
 	defer p.unlock()
 	var left, orders []*entry
 	var senders []*sender

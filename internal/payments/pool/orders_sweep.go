@@ -83,7 +83,7 @@ func (p *Pool) sweepOrders(now chain.Time, entries []*entry, crowd crowding) (st
 		warmEntries(some)
 		p.warmTables(len(some), payment)
 		p.warmPayees(len(some), payment)
-		p.lockFor(len(some))
+		p.mu.LockFirst(len(some))
 		if p.headAt() != readAt {
 			read(some, 0)
 		}

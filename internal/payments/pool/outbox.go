@@ -49,7 +49,7 @@ func (p *Pool) sendOutbox(now chain.Time, owners Owners) {
 		if i%stretch == 0 {
 			p.unlock()
 			warmEntries(due[i:min(i+stretch, len(due))])
-			p.lockFor(len(due) - i)
+			p.mu.LockFirst(len(due) - i)
 		}
 		if due[i].queued && !due[i].gone {
 			due[i].queued = false

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/warm"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -72,9 +73,7 @@ type Pool struct {
 	reservedEarly        atomic.Pointer[reservations]
 
 	// What is read of the ledger without mu must still be its head when mu is taken.
-	mu sync.Mutex
-	// draining counts those that wait for mu in lockFor.
-	draining atomic.Int32
+	mu warm.Mutex
 	queue
 	// limit is the room for clients' payments, which is never below leastLimit.
 	limit, leastLimit int

@@ -25,8 +25,8 @@ func (p *Pool) visit(lot ledger.Lot, each func(i int, its prospect)) {
 		readAt := p.headAt()
 		prospects := p.prospects(ledger.Lot{Payments: some})
 		p.warmTables(len(some), payment)
-		p.lockToTake(len(some))
-		if p.headAt() != readAt { // or a sender could go back to an older account
+		p.mu.LockSecond(len(some)) // a pool that took more than it sent on would only grow, and get slower
+		if p.headAt() != readAt {  // or a sender could go back to an older account
 			prospects = p.prospects(ledger.Lot{Payments: some})
 		}
 		p.warmChains(some)
@@ -36,26 +36,6 @@ func (p *Pool) visit(lot ledger.Lot, each func(i int, its prospect)) {
 		}
 		p.stock = nil
 		p.unlock()
-	}
-}
-
-// lockFor takes the lock to send on or drop some payments that were just warmed.
-func (p *Pool) lockFor(warmed int) {
-	p.draining.Add(1)
-	defer p.draining.Add(-1)
-	p.lockWarm(warmed, func() bool { return false })
-}
-
-// lockToTake is lockFor for new payments, which go second. A pool that took more than it sent on would only grow, and get slower.
-func (p *Pool) lockToTake(warmed int) {
-	p.lockWarm(warmed, func() bool { return p.draining.Load() > 0 })
-}
-
-func (p *Pool) lockWarm(warmed int, yields func() bool) {
-	if warmed < stretch/4 {
-		p.mu.Lock() // so few are not worth a core's wait
-	} else {
-		warm.Lock(&p.mu, yields)
 	}
 }
 

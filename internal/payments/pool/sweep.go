@@ -68,7 +68,7 @@ func (p *Pool) sweepSenders(now chain.Time, senders []*sender, crowd crowding) (
 	for some := range slices.Chunk(senders, stretch) {
 		warmSenders(some)
 		p.senders.Warm(len(some), func(i int) chain.Key { return some[i].key })
-		p.lockFor(len(some))
+		p.mu.LockFirst(len(some))
 		if p.headAt() != readAt {
 			copy(accounts, p.accountsOf(some))
 		}
