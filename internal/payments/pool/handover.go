@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -70,13 +71,16 @@ type offer struct {
 	*entry
 	at chain.Time
 	// mark rises in the order in which offers were made.
-	mark uint64
+	mark  uint64
+	ended bool
 }
 
-func (o offer) isStale() bool { return o.gone || o.mark != o.entry.mark }
+func (o offer) isStale() bool { return o.ended || o.gone || o.mark != o.entry.mark }
 
 // handovers has each client's payment in a list, unless it is parked.
 type handovers struct {
+	// turn is held throughout a HandOver, which lets go of the pool's lock between stretches.
+	turn     sync.Mutex
 	offered  []offer
 	routes   routes
 	unparked []*entry
@@ -135,7 +139,7 @@ func (p *Pool) offer(now chain.Time, e *entry, stop int8) {
 		p.counts.NewestStranded = p.counts.NewestOffer
 	}
 	e.stop, e.since, e.mark = stop, now, p.counts.NewestOffer
-	p.handovers.offered = append(p.handovers.offered, offer{e, now, p.counts.NewestOffer})
+	p.handovers.offered = append(p.handovers.offered, offer{entry: e, at: now, mark: p.counts.NewestOffer})
 }
 
 // Offers returns the payments for a proposer that has had all up to a mark, and the new mark.
@@ -172,46 +176,68 @@ func (p *Pool) Unstrand() {
 // are more than a turn is offered. On a quiet chain they are also offered for a while longer. Other nodes' payments of
 // the same senders are with the proposer, and the owner may be hostile.
 func (p *Pool) HandOver(now chain.Time, way Way, mostOffered int, owners Owners) {
+	h := &p.handovers
+	h.turn.Lock()
+	defer h.turn.Unlock()
 	p.mu.Lock()
 	defer p.unlock()
-	h := &p.handovers
 	due := h.unparked
 	h.unparked = nil
 	for _, r := range slices.Clone(h.routes.all) {
 		due = append(due, p.takeOverdue(now, r, owners)...)
 	}
 	h.routes.dropEmpty()
-	unhandedHere := 0
-	for _, o := range h.offered {
-		if !o.gone && !o.queued && o.stop == unhanded {
-			unhandedHere++
+	for _, e := range due {
+		p.moveOn(e)
+	}
+	p.moveOffersOn(way, h.hasMoreUnhanded(mostOffered))
+	p.sendOutbox(now, owners)
+}
+
+func (h *handovers) hasMoreUnhanded(than int) bool {
+	for i := 0; i < len(h.offered) && than >= 0; i++ {
+		if o := h.offered[i]; !o.gone && !o.queued && o.stop == unhanded {
+			than--
 		}
 	}
-	h.offered = slices.DeleteFunc(h.offered, func(o offer) bool {
+	return than < 0
+}
+
+// moveOffersOn moves on the offered payments that are due at an owner, and ends the offers that have had their time.
+func (p *Pool) moveOffersOn(way Way, tooMany bool) {
+	h := &p.handovers
+	entries := make([]*entry, len(h.offered))
+	for i, o := range h.offered {
+		entries[i] = o.entry
+	}
+	for i := range p.inStretches(entries) {
+		o := &h.offered[i]
 		if o.isStale() {
-			return true
+			o.ended = true
+			continue
 		}
 		moved, toOwner := o.stop >= 0 || o.queued, p.goesToOwner(o.entry, way)
 		overdue := !moved && p.isOverdue(o.at, 0)
 		if overdue && !isOrder(&o.Payment) {
 			o.sender.overdueBelow = max(o.sender.overdueBelow, o.Nonce+1)
 		}
-		moves := overdue || (!moved && o.stop == unhanded && (toOwner || unhandedHere > mostOffered || o.sender.waitsAtOwner()))
+		moves := overdue || (!moved && o.stop == unhanded && (toOwner || tooMany || o.sender.waitsAtOwner()))
 		if moves {
-			due = append(due, o.entry)
+			p.moveOn(o.entry)
 		}
-		return (moves || moved) && (toOwner || p.isOverdue(o.at, 1))
-	})
-	for _, e := range due {
-		switch {
-		case e.gone:
-		case e.stop >= 0 && p.isBehindRation(e):
-			e.parked, e.sender.parked = true, true
-		default:
-			h.outbox.add(e, max(e.stop+1, 0))
-		}
+		o.ended = (moves || moved) && (toOwner || p.isOverdue(o.at, 1))
 	}
-	p.sendOutbox(now, owners)
+	h.offered = slices.DeleteFunc(h.offered, func(o offer) bool { return o.ended })
+}
+
+func (p *Pool) moveOn(e *entry) {
+	switch {
+	case e.gone:
+	case e.stop >= 0 && p.isBehindRation(e):
+		e.parked, e.sender.parked = true, true
+	default:
+		p.handovers.outbox.add(e, max(e.stop+1, 0))
+	}
 }
 
 // waitsAtOwner reports that some of a sender's overdue payments have yet to commit. The rest must then follow them to the

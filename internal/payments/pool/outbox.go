@@ -39,24 +39,32 @@ func (p *Pool) sendOutbox(now chain.Time, owners Owners) {
 	o := &p.handovers.outbox
 	growth := max(owners.Batch()/4, leastHanded)
 	until := (o.sent + growth + o.paid + 1) / 2
+	if len(o.entries) <= until-o.sent {
+		p.send(now, o.entries, until, owners)
+		o.entries = nil
+		return
+	}
 	o.entries = slices.DeleteFunc(o.entries, func(e *entry) bool { return e.gone })
-	due := slices.Clone(o.entries) // the lock is let go between stretches
+	due := o.entries
 	if room := until - o.sent; room > 0 && len(due) > room {
 		// The oldest may be junk, so they get only half of the growth.
 		due = p.soonestFirst(now, due, room*growth/2/(growth+o.paid))
 	}
-	for i := 0; i < len(due) && o.sent < until; i++ {
-		if i%stretch == 0 {
-			p.unlock()
-			warmEntries(due[i:min(i+stretch, len(due))])
-			p.mu.LockFirst(len(due) - i)
+	p.send(now, due, until, owners)
+	o.entries = slices.DeleteFunc(o.entries, func(e *entry) bool { return !e.queued })
+}
+
+// send hands on payments of the outbox, until so many have gone to peers since the last block.
+func (p *Pool) send(now chain.Time, due []*entry, until int, owners Owners) {
+	for _, e := range p.inStretches(due) {
+		if p.handovers.outbox.sent >= until {
+			return
 		}
-		if due[i].queued && !due[i].gone {
-			due[i].queued = false
-			p.handOn(now, due[i], owners)
+		if !e.gone {
+			e.queued = false
+			p.handOn(now, e, owners)
 		}
 	}
-	o.entries = slices.DeleteFunc(o.entries, func(e *entry) bool { return !e.queued })
 }
 
 // soonestFirst takes some of the oldest with no gap before them to be able to pay at once, or younger ones would pass them for ever.

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"iter"
 	"sync"
 
 	"harbor.example/kestrel/chain"
@@ -36,6 +37,22 @@ func (p *Pool) visit(lot ledger.Lot, each func(i int, its prospect)) {
 		}
 		p.stock = nil
 		p.unlock()
+	}
+}
+
+// inStretches yields entries under the lock, which the caller holds. It lets go of that while it warms each stretch of a long list.
+func (p *Pool) inStretches(entries []*entry) iter.Seq2[int, *entry] {
+	return func(yield func(int, *entry) bool) {
+		for i, e := range entries {
+			if i%stretch == 0 && i+stretch <= len(entries) {
+				p.unlock()
+				warmEntries(entries[i : i+stretch])
+				p.mu.LockFirst(stretch)
+			}
+			if !yield(i, e) {
+				return
+			}
+		}
 	}
 }
 
