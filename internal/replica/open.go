@@ -52,7 +52,7 @@ func Open(cfg Config, now chain.Time) (*Replica, error) {
 		r.enterHeight()
 	}
 	if !r.chainIsOpen() || r.chain.Head().Height > 0 {
-		r.spread.Owner.NoteRestart()
+		r.spread.Owner.NoteRestart(!r.signer.Record().NoVoids)
 	}
 	return r, r.jobs.Err()
 }

@@ -68,6 +68,7 @@ func (r *Replica) startUpView() *startup.View {
 	v.PublishedAt, v.CheckpointFork = r.PublishedAt(), r.anchor.Checkpoint().Fork
 	keys, _ := r.freshness.Keys()
 	v.Handovers, v.Echoes = len(keys.Handovers), r.anchor.Allows(release.Echoes)
+	v.NoVoids = !r.spread.Owner.VoidsMayWait() && r.anchor.Allows(release.NoVoidsMark)
 	if rounds := r.height.machine; rounds != nil {
 		v.RoundEnds = rounds.RoundEnds()
 	}

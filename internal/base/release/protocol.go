@@ -26,6 +26,8 @@ const (
 	Escrow Protocol = 6
 	// PackedArchiveIndex lets an archive store its index in fewer bytes.
 	PackedArchiveIndex Protocol = 6
+	// NoVoidsMark lets a signing record say that its node holds no void.
+	NoVoidsMark Protocol = 6
 
 	newest Protocol = 6
 )

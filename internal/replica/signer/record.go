@@ -46,6 +46,8 @@ type Marks struct {
 	LostData bool
 	// Name is what the anchor's log lists the record by. One that may be a copy has none, until start-up gives it a new one.
 	Name chain.Hash
+	// NoVoids means that the node knows of no void that waits, so that a restart would make it forget none.
+	NoVoids bool
 }
 
 // SitsOut reports whether lost signatures bar the validator from a height.
@@ -83,7 +85,7 @@ func lostRecord() Record { return Record{Marks: Marks{Recovering: true, LostData
 // fields gives their order on disk.
 func (stored *storedRecord) fields() []any {
 	r := &stored.Record
-	return []any{&stored.Version, &r.Last, &r.Lock, &r.Recovering, &r.FloorFork, &r.Floor, &r.LostData, &r.PriorLock, &stored.Owner, &r.Name}
+	return []any{&stored.Version, &r.Last, &r.Lock, &r.Recovering, &r.FloorFork, &r.Floor, &r.LostData, &r.PriorLock, &stored.Owner, &r.Name, &r.NoVoids}
 }
 
 func (stored storedRecord) sector() []byte {

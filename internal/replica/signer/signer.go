@@ -63,7 +63,7 @@ func (s *Signer) load(dir disk.Dir) error {
 	s.record = stored.Record
 	s.rebooted = said == forgotten && !s.record.Recovering && !s.record.LostData
 	if said != vouched {
-		s.record.Recovering, s.record.LostData, s.record.Name = true, true, chain.Hash{}
+		s.record.Recovering, s.record.LostData, s.record.Name, s.record.NoVoids = true, true, chain.Hash{}, false
 	}
 	// A vote that is on record is sent again with no new write, and the last process's sync may
 	// not have happened. If it failed, Linux keeps the page but won't sync it until it is written again.

@@ -121,8 +121,8 @@ func warnsOfVoids(p *peers.Peer) bool {
 	return p == nil || p.Status.VoidsMayWait || (!p.HasStatus && !p.Guest())
 }
 
-// NoteRestart says that this node has run before, and so may have held voids.
-func (o *Owner) NoteRestart() { o.reach.forgot, o.reach.ownersStart = true, true }
+// NoteRestart says that this node has run before, and whether it may have held voids then.
+func (o *Owner) NoteRestart(heldVoids bool) { o.reach.forgot, o.reach.ownersStart = heldVoids, true }
 
 // VoidsSum is as in wire.Status.
 func (o *Owner) VoidsSum() uint64 {

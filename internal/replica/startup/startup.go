@@ -51,6 +51,8 @@ type View struct {
 	Fresh, NewFork bool
 	// Echoes says that the anchor logs a challenge if it is asked to.
 	Echoes bool
+	// NoVoids says that the node knows of no void that waits, and that its record may say so.
+	NoVoids bool
 	// Handovers counts the known replacements of the anchor's key.
 	Handovers int
 	// Head is the newest committed block, and HeadCert its certificate, if the node has that.
@@ -133,6 +135,8 @@ type Machine struct {
 	marks, saved signer.Marks
 	// lastAtStart is the highest thing that the record showed at this start.
 	lastAtStart chain.Position
+	// voidsAt is when a void last may have waited.
+	voidsAt chain.Time
 
 	survey    survey
 	guard     guard
@@ -230,6 +234,7 @@ func (m *Machine) Step(v *View) Output {
 	m.askForStart(v)
 	m.askForEcho(v)
 	m.stepRequests(v)
+	m.markVoids(v)
 	m.out.Save = m.unsaved()
 	return m.out
 }
