@@ -105,6 +105,9 @@ func (r *Replica) spreadPayments() {
 	if !r.inMesh() {
 		return
 	}
+	if r.carrying() && r.orphans.Carry.AwaitsOnlyTheSilent() {
+		s.Owner.NoteHold()
+	}
 	finishing := s.Receiver.Finishing() || r.worksOnLateBlock()
 	r.runBeside(s.Runs.NextCheck(finishing, r.proposerOf(h.round()) == r.self))
 	if !finishing {

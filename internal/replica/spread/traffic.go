@@ -14,6 +14,8 @@ type traffic struct {
 	Config
 	busy   bool
 	busyAt chain.Time
+	// last is the newest batch.
+	last chain.BatchHeader
 	// A peer's word that it is cancelling holds until heardUntil, and a guest's is passed on until echoUntil.
 	heardUntil, echoUntil chain.Time
 }
@@ -38,6 +40,16 @@ func (o *Owner) OnCancelling(from chain.Key) {
 	t.heardUntil = t.Clock.Now().Add(staysBusy)
 	if !t.Turns.Set().Has(from) {
 		t.echoUntil = t.heardUntil
+	}
+}
+
+// NoteHold says that no fresh batch can come for seconds, though a quorum is up. If the last batch's rate has
+// made a backlog by now, that goes to the owners, so that every node checks it meanwhile and not afterwards.
+func (o *Owner) NoteHold() {
+	t, now := o.runs.traffic, o.Clock.Now()
+	missed := now.Sub(t.last.Time) / max(t.Turns.Interval(), freeBeatGap)
+	if int(t.last.Count)*int(missed) >= t.busyFrom() {
+		t.busy, t.busyAt = true, now
 	}
 }
 
