@@ -102,6 +102,9 @@ func (r *registry) add(p posted) {
 // names reports that a key has stake at the base, or has registered since.
 func (r *registry) names(key chain.Key) bool { return r.latest[key] > 0 }
 
+// HasStake reports that a key has some after every registration, with a seat or without.
+func (r *registry) HasStake(key chain.Key) bool { return r.names(key) && !r.LeftSince(key, 0) }
+
 // LeftSince reports that a key's newest registration is a leave, and is not among the first cursor.
 func (r *registry) LeftSince(key chain.Key, cursor uint64) bool {
 	i := r.latest[key] - len(r.base.Staked) - 1

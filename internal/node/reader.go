@@ -208,7 +208,11 @@ func (r *reader) challenge(ctx context.Context, challenge chain.Hash) {
 	r.anchor.SeekLeader()
 	for ctx.Err() == nil {
 		r.deliverHead(ctx, challenge)
-		if wait.For(ctx, challengeEvery) != nil {
+		awaitsHead := make(chan bool, 1)
+		if wait.For(ctx, lastRetry) != nil || r.loop.call(ctx, func(rep *replica.Replica) { awaitsHead <- rep.AwaitsHead() }) != nil {
+			return
+		}
+		if !<-awaitsHead && wait.For(ctx, challengeEvery-lastRetry) != nil {
 			return
 		}
 		r.awaitNeed(ctx)

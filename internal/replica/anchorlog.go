@@ -100,7 +100,13 @@ func (r *Replica) AnchorFooting() anchor.Footing {
 func (r *Replica) AnchorSaved() uint64 { return r.anchorLog.Saved() }
 
 // Able reports that the node would vote and be heard, were it in the set.
-func (r *Replica) Able() bool { return r.chainIsOpen() && r.freeToSign() && !r.State().CutOff }
+func (r *Replica) Able() bool {
+	if !r.chainIsOpen() || r.State().CutOff {
+		return false
+	}
+	// A follower holds its survey only once it has links to the set.
+	return r.freeToSign() || (!r.inMesh() && r.State().Ready)
+}
 
 // Summarized returns the length that a summary must pass to be of use to this node.
 func (r *Replica) Summarized() uint64 { return r.feed.Summarized() }

@@ -17,9 +17,10 @@ func (r *Replica) openTree() {
 // Tree returns the node's part of the tree of followers.
 func (r *Replica) Tree() *follow.Tree { return r.tree }
 
-// ReadsAnchor reports that the node must call the anchor itself. A follower need not while all is well.
+// ReadsAnchor reports that the node must call the anchor itself. A follower need not while all is well,
+// unless it has stake: the anchor lets the set grow only by keys that it knows to be ready.
 func (r *Replica) ReadsAnchor() bool {
-	return !r.cfg.Relay || !r.anchorIsFresh() || r.freshness.Fault() != nil || r.freshness.AwaitsHandover() || !r.tree.BringsLog()
+	return !r.cfg.Relay || r.anchor.HasStake(r.self) || !r.anchorIsFresh() || r.freshness.Fault() != nil || r.freshness.AwaitsHandover() || !r.tree.BringsLog()
 }
 
 // mayProve lets a follower stand in for validators that are gone, but only at the first level, which has few.

@@ -36,6 +36,9 @@ func (r *Replica) PublishedAt() chain.Time {
 // ChallengeAnchor replaces Config.Challenge, so that the anchor can be checked again.
 func (r *Replica) ChallengeAnchor(challenge chain.Hash) { r.freshness.Challenge(challenge) }
 
+// AwaitsHead reports that no answer has yet shown the log to be fresh. The last one never will, if a restore has since lost its entries.
+func (r *Replica) AwaitsHead() bool { return !r.anchorIsFresh() }
+
 // AnchorHead takes the anchor's answer to the challenge.
 func (r *Replica) AnchorHead(head anchor.Head) error { return r.freshness.Head(head) }
 

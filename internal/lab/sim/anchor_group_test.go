@@ -376,3 +376,20 @@ func TestAWipedMemberCopiesALogThatHasAGap(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeWhoseFirstHeadARestoreLostAsksForAnother(t *testing.T) {
+	playWithGroup(t, 2, 1, nil, func(w *world, g *anchorGroup) {
+		n := w.nodes[0]
+		g.each((*anchorMember).takeBackup)
+		each(w.nodes, func(n *node) { n.lag = time.Second })
+		n.kill()
+		w.runFor(3 * time.Second)
+		w.finalizeBlock()
+		n.start()
+		w.runFor(200 * time.Millisecond)
+		g.checks.mayLoseFrom, _ = w.copiedEntries()
+		onGroup((*anchorGroup).restoreAll)(w)()
+		w.within(wholeLimit, "the restore loses entries", func() bool { return w.counts["restore lost entries"] > 0 })
+		w.within(7*time.Second, "the node votes", func() bool { return statusOf(n).Voting })
+	})
+}

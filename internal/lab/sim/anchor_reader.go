@@ -242,7 +242,7 @@ func (r *anchorReader) send(held remote.Holding, page remote.HandBack, done func
 	}, func(err error) { done(remote.HandedBack{}, err) })
 }
 
-// askHead asks again while its head is older than its summary or a restore has lost it, as a node's later challenges do.
+// askHead asks again while its log is not fresh, as a node's later challenges do.
 func (r *anchorReader) askHead() {
 	again := func(error) { r.later(3*retryAnchor, r.askHead) }
 	if r.isCutOff() {
@@ -252,17 +252,11 @@ func (r *anchorReader) askHead() {
 	r.head(r.challenge, func(head anchor.Head) {
 		r.onLoop(r.lag, func() {
 			r.mustFit(r.replica.AnchorHead(head))
-			r.checkHeadLater(head)
+			r.onLoop(time.Second, func() {
+				if r.replica.AwaitsHead() {
+					r.askHead()
+				}
+			})
 		})
 	}, again)
-}
-
-func (r *anchorReader) checkHeadLater(head anchor.Head) {
-	if log := r.replica.Anchor(); head.Len < log.First() {
-		r.askHead()
-	} else if head.Len > log.Len() {
-		r.onLoop(time.Second, func() { r.checkHeadLater(head) })
-	} else if lost := r.g.checks.lost; lost[head.Hash] && !lost[log.Hash()] {
-		r.later(3*retryAnchor, r.askHead)
-	}
 }

@@ -49,11 +49,16 @@ func TestAClusterThatMovesBackAsAWholeCommitsNoSecondBlock(t *testing.T) {
 	play(t, 4, func(p *plan) { p.manyLostDisks = true }, func(w *world) {
 		w.commitBlocks(3)
 		var back []func()
+		var release func()
 		each(w.nodes, func(n *node) {
+			// No batch may become final that is on none of the old machines.
+			if len(back) == len(w.nodes)-1 {
+				release = w.holdProofs()
+				w.commitBlocks(1)
+			}
 			back = append(back, n.moveToNewMachine(true))
 			w.within(commitLimit, "it votes on the new machine", func() bool { return allVote(w.nodes) })
 		})
-		release := w.holdProofs()
 		w.commitBlocks(3)
 		for _, moveBack := range back {
 			moveBack()

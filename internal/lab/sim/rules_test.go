@@ -83,3 +83,15 @@ func TestAChangeOfRulesOutlivesARestoreAtEachStep(t *testing.T) {
 		}
 	}
 }
+
+// The larger set's quorum needs keys that are further back in line than the reserve, whose nodes are plain followers.
+func TestASetGrowsByManyWhoHaveOnlyFollowed(t *testing.T) {
+	playWithGroup(t, 2, 1, func(p *plan) { p.validators, p.epoch = 6, time.Minute }, func(w *world, _ *anchorGroup) {
+		for _, seats := range []int{2, 6} {
+			w.changeRules(chain.Settings{"max_validators": fmt.Sprint(seats)})
+			w.runFor(40 * time.Second)
+			w.finalizeBlock()
+			w.expect(w.members.sets[w.model.checkpoint().SetCursor].Len() == seats && w.model.fork() == 0, "the set is not of %d, or came by a reset", seats)
+		}
+	})
+}
