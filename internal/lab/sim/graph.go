@@ -43,7 +43,7 @@ func (w *world) connect(up func(*node) bool) {
 			w.mend(follower, n)
 		}
 	}
-	for _, set := range w.members.distinct {
+	for _, set := range slices.Concat(w.members.distinct, w.members.resized(w.members.stakes)) {
 		inside := shuffled(w.dice, w.nodesWhere(func(n *node) bool { return up(n) && set.Has(n.id) }))
 		if len(inside) == 0 {
 			continue
