@@ -23,23 +23,16 @@ func TestARestartThatForgotNoVoidWaitsForNoNotices(t *testing.T) {
 func TestTheBacklogIsCheckedDuringTheWaitForReports(t *testing.T) {
 	t.Parallel()
 	const backlog = 3000
-	once(t, 0, func(p *plan) { loaded(7, 1000)(p); p.maxBatch, p.extraWallets, p.paymentTime = 16000, backlog+300, 0 }, func(w *world) {
-		pay := func(from, to int) {
-			for i := from; i < to; i++ {
-				w.nodes[i%len(w.nodes)].process.post(w.signFeePayment(payingWallets+i, 0, 1, longLife))
-			}
-		}
+	once(t, 0, func(p *plan) { loaded(7, 1000)(p); p.maxBatch, p.extraWallets, p.paymentTime = 16000, backlog, 0 }, func(w *world) {
 		w.commitBlocks(2)
-		pay(backlog, backlog+300)
-		w.commitBlocks(1)
-		w.runFor(300 * time.Millisecond)
 		each(w.nodes, (*node).cutPower)
-		w.runFor(20 * time.Second)
 		each(w.nodes, (*node).start)
 		w.within(commitLimit, "a fork block", func() bool { return w.model.head().Fork == 1 })
 		began := w.now
 		w.runFor(time.Second)
-		pay(0, backlog)
+		for i := range backlog {
+			w.nodes[i%len(w.nodes)].process.post(w.signFeePayment(payingWallets+i, 0, 1, longLife))
+		}
 		w.within(commitLimit, "a fresh batch", func() bool { return !w.model.head().Carrying })
 		took, count := w.now.Sub(began), w.model.batch(w.model.head().Tip.ID).header.Count
 		w.expect(took < reportWait+time.Second && count == backlog, "the first fresh batch came %s after the fork block, with %d payments", took, count)

@@ -180,7 +180,6 @@ func (r *Runs) passTo(tip chain.BatchRef) {
 	r.dropEnded()
 	reached := r.reachedBy(header)
 	r.Pool.Reached(reached, !r.isFull(int(header.Count)) && !r.leftOut(header))
-	r.traffic.last = header
 	r.traffic.noteBatch(int(header.Count), r.credit.held)
 	r.endWhere(func(held *run) bool { return reached.Sub(r.waitingSince(held)) >= runLife })
 	stats := r.Pool.Stats()

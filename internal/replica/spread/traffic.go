@@ -14,8 +14,6 @@ type traffic struct {
 	Config
 	busy   bool
 	busyAt chain.Time
-	// last is the newest batch.
-	last chain.BatchHeader
 	// A peer's word that it is cancelling holds until heardUntil, and a guest's is passed on until echoUntil.
 	heardUntil, echoUntil chain.Time
 }
@@ -43,15 +41,9 @@ func (o *Owner) OnCancelling(from chain.Key) {
 	}
 }
 
-// NoteHold says that no fresh batch can come for seconds, though a quorum is up. If the last batch's rate has
-// made a backlog by now, that goes to the owners, so that every node checks it meanwhile and not afterwards.
-func (o *Owner) NoteHold() {
-	t, now := o.runs.traffic, o.Clock.Now()
-	missed := now.Sub(t.last.Time) / max(t.Turns.Interval(), freeBeatGap)
-	if int(t.last.Count)*int(missed) >= t.busyFrom() {
-		t.busy, t.busyAt = true, now
-	}
-}
+// NoteHold says that no fresh batch can come for seconds, though a quorum is up. The backlog
+// then goes to the owners, so that every node checks it meanwhile and not afterwards.
+func (o *Owner) NoteHold() { o.runs.traffic.busy, o.runs.traffic.busyAt = true, o.Clock.Now() }
 
 // isFull reports that a batch had no room to spare.
 func (c *Config) isFull(count int) bool { return count > c.maxBatch()*3/4 }
