@@ -105,7 +105,8 @@ func (r *Replica) spreadPayments() {
 	if !r.inMesh() {
 		return
 	}
-	if r.carrying() && r.orphans.Carry.AwaitsOnlyTheSilent() {
+	held := r.carrying() && r.orphans.Carry.AwaitsOnlyTheSilent()
+	if held {
 		s.Owner.NoteHold()
 	}
 	finishing := s.Receiver.Finishing() || r.worksOnLateBlock()
@@ -118,7 +119,9 @@ func (r *Replica) spreadPayments() {
 	round := r.offeringRound()
 	r.sendEach(s.Witness.Next(round))
 	if !r.tree.Role().Follows() {
-		r.runAndSend(s.Offerer.Next(round))
+		if !held || !s.Owner.AwaitsOwners() { // or each idle block's proposer would check the backlog for nothing
+			r.runAndSend(s.Offerer.Next(round))
+		}
 		r.runAndSend(s.Owner.NextBeat(r.planner))
 	}
 }

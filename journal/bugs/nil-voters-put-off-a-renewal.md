@@ -17,5 +17,10 @@ These were weighed, and not built:
 | Believe each key quickly, but only once a day | Each of 49 liars then has a reset a day. |
 | Count the sitters' stake toward the third | It does not help when one validator sits out, and liars that all claim to would need one honest failure. |
 | All echo each proposal and lock, so that a nil vote has no excuse | This could work, but is another consensus protocol: voters could no longer refuse a block by their own view of registrations, the carry or the fallback. |
+| Ask after a few rounds whose prevotes lacked only the sitters' | It would pass both tests, and fix nothing: a hostile proposer gets such a round by showing its block to just enough voters. |
+| Count no validator as sound that answers no survey | The liars then answer. The rebooted validator still sits out the present height, at which they vote nil. |
+| After two failed rounds, all vote for the idle block with no proposer, and peers survey on the sitter's behalf | Liars must then free the sitter or give themselves away. But it adds a rule on which safety rests, and two doubtful heights of three rounds each still take over 10 s. |
+
+A validator with [a lasting witness](../lasting-witness.md) does not sit out after a reboot, so for it this is left only after a lost disk. `TestLiarsThatVoteNilStopNoValidatorWithALastingWitness` holds that.
 
 **Tests.** `TestOpenLiarsThatVoteNilPutOffARenewal` is expected to fail. `TestLiarsThatWasteTheirTurnsForceNoRenewal` holds what a fix must keep.

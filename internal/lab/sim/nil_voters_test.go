@@ -18,23 +18,38 @@ func withThirtyOne(p *plan) {
 	p.validators, p.maxValidators, p.epoch, p.snapshotEvery = 31, 31, time.Hour, 1024
 }
 
-// The liars answer no survey and vote nil, so the quorum needs the validator that has rebooted.
+// rebootAmongNilVoters has the liars answer no survey and vote nil, so the quorum needs the validator that has rebooted.
+func (w *world) rebootAmongNilVoters() {
+	rebooted, liars := w.nodes[0], w.nodes[1:11]
+	w.commitBlocks(2)
+	w.runFor(300 * time.Millisecond)
+	w.drop(func(from, to *node, m *wire.Message) bool {
+		lies := slices.Contains(liars, from)
+		lost := (lies && m.Survey != nil) || ((lies || slices.Contains(liars, to)) && m.Proposal != nil)
+		if lost && m.Status != nil {
+			w.transmit(from.process, to, &wire.Message{Status: m.Status})
+		}
+		return lost
+	})
+	rebooted.cutPower()
+	rebooted.start()
+}
+
+func TestLiarsThatVoteNilStopNoValidatorWithALastingWitness(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		once(t, seed, func(p *plan) { withThirtyOne(p); p.lastingWitness = true }, func(w *world) {
+			w.rebootAmongNilVoters()
+			w.commitBlocks(1)
+			w.expect(w.model.fork() == 0 && statusOf(w.nodes[0]).Voting, "it needed a renewal")
+		})
+	}
+}
+
 func TestOpenLiarsThatVoteNilPutOffARenewal(t *testing.T) {
 	t.Parallel()
 	openbug.Expect(t, firstMiss(t, 3, "", withThirtyOne, func(w *world) error {
-		rebooted, liars := w.nodes[0], w.nodes[1:11]
-		w.commitBlocks(2)
-		w.runFor(300 * time.Millisecond)
-		w.drop(func(from, to *node, m *wire.Message) bool {
-			lies := slices.Contains(liars, from)
-			lost := (lies && m.Survey != nil) || ((lies || slices.Contains(liars, to)) && m.Proposal != nil)
-			if lost && m.Status != nil {
-				w.transmit(from.process, to, &wire.Message{Status: m.Status})
-			}
-			return lost
-		})
-		rebooted.cutPower()
-		rebooted.start()
+		w.rebootAmongNilVoters()
 		began := w.now
 		w.within(55*time.Second, "a renewal", func() bool { return w.model.fork() == 1 })
 		if took := w.now.Sub(began); took > commitLimit {

@@ -35,6 +35,6 @@ func TestTheBacklogIsCheckedDuringTheWaitForReports(t *testing.T) {
 		}
 		w.within(commitLimit, "a fresh batch", func() bool { return !w.model.head().Carrying })
 		took, count := w.now.Sub(began), w.model.batch(w.model.head().Tip.ID).header.Count
-		w.expect(took < reportWait+time.Second && count == backlog, "the first fresh batch came %s after the fork block, with %d payments", took, count)
+		w.expect(took < reportWait+time.Second && count >= backlog, "the first fresh batch came %s after the fork block, with %d payments", took, count)
 	})
 }

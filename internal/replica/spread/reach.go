@@ -124,6 +124,9 @@ func warnsOfVoids(p *peers.Peer) bool {
 // NoteRestart says that this node has run before, and whether it may have held voids then.
 func (o *Owner) NoteRestart(heldVoids bool) { o.reach.forgot, o.reach.ownersStart = heldVoids, true }
 
+// AwaitsOwners reports that payments have found no owner here only because the owners are starting.
+func (o *Owner) AwaitsOwners() bool { return o.reach.ownersStart || o.handedNone }
+
 // VoidsSum is as in wire.Status.
 func (o *Owner) VoidsSum() uint64 {
 	if o.runs.traffic.inLargeCancel() || o.reach.forgot {
