@@ -24,7 +24,7 @@ type links struct {
 	told   wire.Status
 	toldAt chain.Time
 	pings  pings
-	// proposes is the last height at which it has shown itself as the first proposer.
+	// proposes is the last height at which it has shown itself as a coming proposer.
 	proposes chain.Height
 }
 
@@ -94,8 +94,12 @@ func (r *Replica) keepLinks() {
 }
 
 // showProposer goes round a large set's collectors. If hostile ones have lost its last few votes, voters would take it for gone.
+// It does so a height ahead too, since a voter that enters an overdue height first would not wait for the word.
 func (r *Replica) showProposer() {
-	if r.links.proposes != r.height.number && r.net.InLargeSet() && r.proposerOf(0) == r.self {
+	if r.links.proposes == r.height.number || !r.net.InLargeSet() {
+		return
+	}
+	if r.proposerOf(0) == r.self || r.rotaAt(r.height.number+1).Proposer(0) == r.self {
 		r.links.proposes = r.height.number
 		r.cfg.Env.Broadcast(r.heartbeat())
 	}
