@@ -120,6 +120,21 @@ func TestARestartedQuorumWaitsForAFollowersCancel(t *testing.T) {
 	})
 }
 
+// The owner's record says that it knew of no void, and the client posts the payments to it as soon as it is back.
+func TestAnOwnerThatWasDownDuringACancelWaitsForIt(t *testing.T) {
+	t.Parallel()
+	script := func(r cancelRace) {
+		r.runFor(5 * time.Second)
+		r.owner.kill()
+		r.cancel(r.others[0])
+		r.owner.start()
+		r.within(commitLimit, "a ready owner", r.owner.process.answers)
+		r.pay(r.owner)
+	}
+	oneVoid.wins(t, script)
+	manyVoids.wins(t, script)
+}
+
 func TestAnOwnerWaitsForHoldersOutsideItsFirstQuorum(t *testing.T) {
 	t.Parallel()
 	manyVoids.wins(t, func(r cancelRace) {

@@ -54,7 +54,7 @@ func TestAClusterThatMovesBackAsAWholeCommitsNoSecondBlock(t *testing.T) {
 			// No batch may become final that is on none of the old machines.
 			if len(back) == len(w.nodes)-1 {
 				release = w.holdProofs()
-				w.commitBlocks(1)
+				w.awaitLevel(n, commitLimit)
 			}
 			back = append(back, n.moveToNewMachine(true))
 			w.within(commitLimit, "it votes on the new machine", func() bool { return allVote(w.nodes) })
