@@ -94,13 +94,13 @@ func (r *Replica) lacksMovements(count uint64) bool {
 }
 
 // movesNext reports that this node's next batch should be one of movements. Unless they are due, it follows one of
-// payments at once, and so delays none. Any that are confirmed later in the pause wait for the next.
+// payments at once, and so delays none. Any that are confirmed later in the pause wait for the next. A fallback that hurries has no pauses.
 func (r *Replica) movesNext() bool {
 	logged := r.anchor.Escrow()
 	if !r.mayLackMovements(logged.Confirmed) || !r.ledgerIsReady() {
 		return false
 	}
-	return r.lacksMovements(logged.Overdue()) || (r.lacksMovements(r.height.movementsAtStart) && !r.tipMoved())
+	return r.lacksMovements(logged.Overdue()) || (!r.orphans.Fallback.Demands().Hurry && r.lacksMovements(r.height.movementsAtStart) && !r.tipMoved())
 }
 
 func (r *Replica) tipMoved() bool {

@@ -111,7 +111,7 @@ func (w *world) resetWithoutHolders(releaseProofs func()) (old []*node) {
 // committedPayments lists the chain's payments, newest first.
 func (w *world) committedPayments() (all []chain.Payment) {
 	for b := w.model.batch(w.model.head().Tip.ID); b.body != nil; b = b.parent {
-		for i := b.body.Len() - 1; i >= 0; i-- {
+		for i := b.body.Len() - 1; i >= 0 && !b.body.Moves(); i-- {
 			all = append(all, b.body.Payment(i))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 // playWithEscrow starts a script once the escrow's opening is final, and ends it by balancing the books.
@@ -129,5 +130,24 @@ func TestDepositsTakeNoTurnFromPayments(t *testing.T) {
 			}
 		}
 		w.expect(others >= 19 && movements >= 15, "20 s brought %d batches of payments, and %d of deposits", others, movements)
+	})
+}
+
+func TestDepositsTakeFewTurnsFromTheFallback(t *testing.T) {
+	t.Parallel()
+	play(t, 2, func(p *plan) { forNaming(release.Escrow)(p); p.anchors, p.lateSpares = 1, 0 }, func(w *world) {
+		w.switchEscrowOn(1)
+		w.demandBalancedBooks()
+		each(w.nodes[1:], (*node).kill)
+		r := w.revokePayments(120)
+		r.holder.start()
+		w.within(time.Minute, "a payment is back", func() bool { return len(w.committedPayments()) > 0 })
+		for i := range 20 {
+			w.after(time.Duration(i)*100*time.Millisecond, func() { w.depositTo(0, 1) })
+		}
+		r.expectAllBack()
+		w.expect(w.movedAtHead() < 10, "%d movements went between the owed payments", w.movedAtHead())
+		w.runFor(2 * time.Second)
+		w.demandBalancedBooks()
 	})
 }
