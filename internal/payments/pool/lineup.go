@@ -2,6 +2,7 @@ package pool
 
 import (
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/hashtable"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -18,13 +19,20 @@ type Lineup struct {
 	// taken counts the picks that Take has returned.
 	taken int
 	// accounts are the senders' after the picks.
-	accounts map[chain.Key]chain.Account
+	accounts *hashtable.Table[chain.Key, linedSender]
+	// spare saves an allocation for each sender.
+	spare []linedSender
 	// early holds payments that wait for an earlier nonce.
 	early map[slot]earlyPayment
 	// decided are the nonces in runs whose voids have been picked, and the orders that no later payment may have.
 	decided map[slot]bool
 	// conversions has the since of each that has been picked.
 	conversions map[chain.Key]uint64
+}
+
+type linedSender struct {
+	key chain.Key
+	chain.Account
 }
 
 type earlyPayment struct {
@@ -36,7 +44,8 @@ type earlyPayment struct {
 func (p *Pool) NewLineup(at chain.Time, limit int, ration ledger.Ration) *Lineup {
 	return &Lineup{
 		pool: p, ration: &ration, at: at, limit: limit,
-		accounts: map[chain.Key]chain.Account{}, early: map[slot]earlyPayment{}, decided: map[slot]bool{},
+		accounts: hashtable.New(func(s *linedSender) chain.Key { return s.key }),
+		early:    map[slot]earlyPayment{}, decided: map[slot]bool{},
 		conversions: map[chain.Key]uint64{},
 	}
 }
@@ -60,10 +69,7 @@ func (l *Lineup) Add(lots ...ledger.Lot) {
 
 func (l *Lineup) add(payment *chain.Payment, its prospect) {
 	from := payment.From
-	account, seen := l.accounts[from]
-	if !seen {
-		account = its.Account
-	}
+	account := l.accountOf(from, its)
 	if account.Nonce == ledger.NoAccount || its.closed || (l.ration != nil && l.pool.rivalsOwed(payment)) {
 		return
 	}
@@ -86,7 +92,27 @@ func (l *Lineup) add(payment *chain.Payment, its prospect) {
 		account.Nonce++
 		payment = l.early[slot{from: from, nonce: account.Nonce}].Payment
 	}
-	l.accounts[from] = account
+	l.setAccount(from, account)
+}
+
+func (l *Lineup) accountOf(sender chain.Key, its prospect) chain.Account {
+	if lined := l.accounts.Get(sender); lined != nil {
+		return lined.Account
+	}
+	return its.Account
+}
+
+func (l *Lineup) setAccount(sender chain.Key, account chain.Account) {
+	if lined := l.accounts.Get(sender); lined != nil {
+		lined.Account = account
+		return
+	}
+	if len(l.spare) == 0 {
+		l.spare = make([]linedSender, min(16+len(l.picked), 4096))
+	}
+	l.spare[0] = linedSender{sender, account}
+	l.accounts.Put(&l.spare[0])
+	l.spare = l.spare[1:]
 }
 
 // AddVoidsFor picks the voids that cancel payments of a run, each once, whether or not they are next.

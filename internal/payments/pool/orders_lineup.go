@@ -28,7 +28,8 @@ func (l *Lineup) addOrder(payment *chain.Payment, account chain.Account) {
 		l.conversions[payment.From] = payment.Since()
 	}
 	account.Nonce |= chain.ConvertedFlag
-	l.picked, l.accounts[payment.From] = append(l.picked, payment), account
+	l.picked = append(l.picked, payment)
+	l.setAccount(payment.From, account)
 }
 
 // addCancels picks the stops among some lots, and then the voids of orders.

@@ -16,6 +16,9 @@ const expiredKept = 10 * time.Second
 // sendersKept bounds a line's memory, for each payment that is still owed.
 const sendersKept = 4
 
+// sendersWarmed are looked up together, so that their cache misses overlap.
+const sendersWarmed = 64
+
 // An Orphan is the checked payments of a batch that a reset has discarded, or those of them that are not settled.
 type Orphan struct {
 	ID chain.Hash
@@ -160,7 +163,7 @@ func (o *owed) passLeading(head chain.BatchRef) bool {
 	if taken == 0 || o.leading.Ref() != head || o.leading.ParentRef() != line.head {
 		return false
 	}
-	if line.noted > 0 || len(line.accounts) > sendersKept*(o.count-taken) {
+	if line.noted > 0 || line.accounts.Len() > sendersKept*(o.count-taken) {
 		return false // an opening may have failed, or the line is mostly of senders that have left it
 	}
 	rest, left := o.orphans, taken
@@ -233,14 +236,15 @@ func (p *Pool) newOwedLine(now chain.Time, limit int) *owedLine {
 func (l *owedLine) extend(lot ledger.Lot, prospects []prospect) (added extension) {
 	soon := l.pool.BatchTime(l.at).Add(expiredKept)
 	for i := 0; i < lot.Len() && !l.Full(); i++ {
+		if i%sendersWarmed == 0 {
+			coming := lot.Payments[i:min(i+sendersWarmed, lot.Len())]
+			l.accounts.Warm(len(coming), func(k int) chain.Key { return coming[k].From })
+		}
 		payment, its, before := &lot.Payments[i], prospects[i], len(l.picked)
 		if its.Nonce == ledger.NoAccount && l.pays(payment.From) {
 			its.Nonce = 0
 		}
-		balance := its.Balance
-		if account, seen := l.accounts[payment.From]; seen {
-			balance = account.Balance
-		}
+		balance := l.accountOf(payment.From, its).Balance
 		l.add(payment, its)
 		for _, pick := range l.picked[before:] {
 			added.ready, added.reordered = added.ready+1, added.reordered || pick != payment

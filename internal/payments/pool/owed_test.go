@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 // A namedHead says which batch it is at, which lets a pool keep its line across that batch.
@@ -59,4 +60,17 @@ func TestALineThatIsKeptOwesWhatAFreshOneDoes(t *testing.T) {
 	if kept < 50 {
 		t.Errorf("the line was kept only %d times", kept)
 	}
+}
+
+func BenchmarkOwedLine(b *testing.B) {
+	r, payments := newRig(b, roomy), make([]chain.Payment, 500_000)
+	for i := range payments {
+		payments[i] = pay(1+i, 0)
+	}
+	lot := ledger.Lot{Payments: payments}
+	prospects := r.prospects(lot)
+	for b.Loop() {
+		r.newOwedLine(0, len(payments)).extend(lot, prospects)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(payments)), "ns/payment")
 }
