@@ -27,7 +27,7 @@ All runs are `bench/scenarios/reset-fallback-small.toml`: three nodes, the ancho
 | `e4c9d777` | 27.6 s | 27.3 s | 26.2 s |
 | All the changes below, with other work on the pool and snapshots | 17.8 s | 15.6 s | 13.9 s |
 
-**The target is missed on these cores.** In a profiled run they were 88% busy, and a fetching node spent about 5.4 µs a payment, a third of it on signatures. The seven-node scenario was not run.
+**The target is missed on these cores.** In a profiled run they were 88% busy, and a fetching node spent about 5.4 µs a payment, a third of it on signatures. The seven-node benchmark was not run. `scenarios/fallback.toml`, with seven nodes on the same four cores and other tests beside it, took 85 s before and 26 s after, in one run each.
 
 Each step was run once, with debug logs. The first row shows how far the machine's other load moves a figure.
 
