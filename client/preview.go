@@ -19,6 +19,8 @@ var (
 	ErrPayrollReused   = errors.New("the payroll's name was used before")
 	ErrUnfinished      = errors.New("another payroll is unfinished")
 	ErrStopping        = errors.New("a cancel of the payroll's rows is under way")
+	// ErrRowsClash means that two rows have the same short hash, as happens in about one of 100,000 payrolls of 100,000 rows.
+	ErrRowsClash = errors.New("the ledger would take two different rows for one order, and pay only one of them")
 	// ErrPayrollStopped means that rows were added to a cancelled payroll. Skipping what is cancelled would skip them too.
 	ErrPayrollStopped = errors.New("the payroll has new rows, which its cancel covers too")
 	// ErrHeldPruned is settled by an archive, or by a HeldSince that the nodes' history reaches.
@@ -42,6 +44,8 @@ type Preview struct {
 	Converts bool
 	// Duplicates need new orders, and are equal to another of the orders, if only by having no reference. UnpaidDuplicates adds those of earlier runs that have not paid.
 	Duplicates, UnpaidDuplicates []int
+	// Clashing have the same short hash as another row, of this run or an earlier one.
+	Clashing []int
 	// Repeated are unpaid, but the book has their payee and amount elsewhere, with the same reference or with none on
 	// one side. RepeatedIn counts those orders by payroll, and single ones under "". RepeatedUnder has the payrolls' names
 	// and the single orders' keys, oldest first.
@@ -87,6 +91,8 @@ func (p *Preview) Err() error {
 	payroll, rows := p.payroll, len(p.entries)
 	open := slices.IndexFunc(p.Missing, func(e Entry) bool { return !e.paid() })
 	switch {
+	case len(p.Clashing) > 0:
+		return fmt.Errorf("%w: see the orders %v", ErrRowsClash, p.Clashing)
 	case len(p.Duplicates) > 0 && !payroll.PayDuplicates:
 		return fmt.Errorf("%w: %d of its %d orders, such as order %d", ErrDuplicates, len(p.Duplicates), rows, p.Duplicates[0])
 	case p.stopping:

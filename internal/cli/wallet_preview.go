@@ -60,6 +60,11 @@ var (
 				c.Besides = append(c.Besides, p.ByHand...)
 			},
 		},
+		{
+			err: client.ErrRowsClash,
+			advice: "Take out one of those rows, and pay it as a single order. It must be one that no earlier run has sent.\n" +
+				"If an earlier release has run this very sheet, it paid only one of them; 'kestrel wallet history' shows which",
+		},
 		{err: client.ErrPayrollStopped, advice: "Take the rows that are to stay cancelled out of the sheet, and add --cancelled pay"},
 		{err: client.ErrStopping, advice: "Run that 'kestrel wallet cancel' again until it ends"},
 		{err: client.ErrNeedsArchive, advice: adviseArchive},
@@ -152,6 +157,8 @@ func (c *walletPayCommand) refusal(file *payrollFile, preview *client.Preview) e
 	switch {
 	case len(file.unclear) > 0 && !c.AsRead && preview.Due > 0:
 		return fmt.Errorf("%w, such as %s", errUnclear, file.unclear[0])
+	case len(preview.Clashing) > 0:
+		return fmt.Errorf("%w: %s", client.ErrRowsClash, file.describe(preview.Clashing))
 	case len(preview.Duplicates) > 0 && c.Duplicates == nil:
 		return fmt.Errorf("%w: %s", client.ErrDuplicates, file.describe(preview.Duplicates))
 	}
