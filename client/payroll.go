@@ -103,7 +103,7 @@ func (w *Wallet) PayMany(ctx context.Context, payroll Payroll, want Firmness) ([
 	if payroll.Progress != nil {
 		run.finished = func(row int) { payroll.Progress(row, PayrollOutcome{run.outcome(row)}) }
 	}
-	err = run.run(ctx)
+	err = cmp.Or(run.run(ctx), run.checkKeys())
 	all := outcomes()
 	if err == nil && payroll.Source != "" && !slices.ContainsFunc(all, PayrollOutcome.owed) {
 		err = w.shelf.lastUse(ctx, func(b *book) { b.noteSource(&payroll, finishedSource) })

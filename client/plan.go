@@ -48,7 +48,7 @@ func (b *book) plan(payroll *Payroll, s sight, balance uint64, fees tariff, now 
 	p.findMissing(b)
 	p.findReuse(b, now)
 	p.reopen(b)
-	p.findClashing(b.payer)
+	p.Clashing = clashing(b.payer, p.entries, p.Missing)
 	p.findDuplicates()
 	p.findRepeated(b)
 	p.findHeld(b)

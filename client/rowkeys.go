@@ -1,31 +1,48 @@
 package client
 
 import (
+	"fmt"
 	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
 )
 
-// findClashing lists the rows that share their key in the ledger. A record names no terms, so one row's would close the other too.
-func (p *Preview) findClashing(payer chain.Key) {
-	keys := make([]chain.OrderKey, len(p.entries))
+// clashing lists the rows that share their key in the ledger, and the new ones that have a missing row's.
+// A record names no terms, so one row's would close the other too.
+func clashing(payer chain.Key, entries []*Entry, missing []Entry) (rows []int) {
+	keys := make([]chain.OrderKey, len(entries))
 	cores.Split(len(keys), func(from, to int) {
 		for i := from; i < to; i++ {
-			keys[i] = p.entries[i].order(payer).Key()
+			keys[i] = entries[i].order(payer).Key()
 		}
 	})
 	rowWith := make(map[chain.OrderKey]int, len(keys))
 	for i, key := range keys {
 		if other, taken := rowWith[key]; taken {
-			p.Clashing = append(p.Clashing, other, i)
+			rows = append(rows, other, i)
 		}
 		rowWith[key] = i
 	}
-	for i := range p.Missing {
-		if row, taken := rowWith[p.Missing[i].order(payer).Key()]; taken && p.entries[row].Number == 0 {
-			p.Clashing = append(p.Clashing, row)
+	for i := range missing {
+		if row, taken := rowWith[missing[i].order(payer).Key()]; taken && entries[row].Number == 0 {
+			rows = append(rows, row)
 		}
 	}
-	slices.Sort(p.Clashing)
+	slices.Sort(rows)
+	return rows
+}
+
+// checkKeys looks again once a row has been followed to a later attempt, which has another key than was planned.
+func (r *payrun) checkKeys() error {
+	entries, followed := make([]*Entry, len(r.rows)), false
+	for i, row := range r.rows {
+		entries[i], followed = row.entry, followed || row.entry.Try > 0 || row.entry.Round > 0
+	}
+	if !followed {
+		return nil
+	} else if rows := clashing(r.payer, entries, nil); rows != nil {
+		return fmt.Errorf("%w: see the orders %v", ErrRowsClash, rows)
+	}
+	return nil
 }
