@@ -8,8 +8,10 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 )
 
@@ -154,6 +156,7 @@ func TestALatecomerAnswersOnlyThePresentRollCallAndNotFromAnotherStart(t *testin
 			backup, late := dir.Clone(), all[0]
 			must.Get(r.register([]chain.Registration{r.Registration(5, 1, 0)}))
 			r.poll(late)
+			lost := late.log.Len() - 1
 			if r.end(); c.otherStart {
 				late.log = signOn(r.Chain, dir, 0)
 			}
@@ -166,7 +169,7 @@ func TestALatecomerAnswersOnlyThePresentRollCallAndNotFromAnotherStart(t *testin
 				roll = r.roll()
 			}
 			h := remote.Holding{Len: late.log.Len(), Hash: late.log.Hash(), Roll: roll}.SignedBy(r.ID, r.Key(late.number))
-			page := remote.HandBack{Entries: late.log.Entries(r.length()-1, 1), Lineage: late.log.Lineage()}
+			page := remote.HandBack{Entries: late.log.Entries(lost, 1), Lineage: late.log.Lineage()}
 			r.send(t.Context(), http.MethodPost, h.Path(), remote.CBORType, codec.Encode(page))
 			r.keepPolling(30*time.Second, all[1:3]...)
 			r.signsAfter(0, c.signs)
@@ -306,5 +309,68 @@ func TestAPendingNoticeHoldsUpNoWaiver(t *testing.T) {
 		r.keepPolling(2*time.Minute, all[:3]...)
 		r.signsAfter(0, true)
 		r.wantCheckpoint(block)
+	})
+}
+
+// restoredBehind returns an anchor in the roll call of a restore, which lacks an epoch's entry that the first few of four validators hold.
+func restoredBehind(t *testing.T, holders int, notice bool) (*restart, *disk.Memory, []*validator) {
+	c, dir := anchortest.New(4, 8, time.Minute), disk.NewMemory()
+	r, all := startOn(t, c, dir, nil), validatorsOf(c, 4)
+	r.keepPolling(2*time.Second, all...)
+	backup := dir.Clone()
+	if r.keepPolling(time.Minute, all[:holders]...); notice {
+		r.offer(all[0].log, 0)
+		r.keepPolling(2*time.Second, all[0])
+	}
+	r.end()
+	return startOn(t, c, backup, nil), backup, all
+}
+
+// No block has become final since the restore.
+func TestLatecomersWithOverAThirdStopNoAnchorThatAQuorumRestored(t *testing.T) {
+	for name, c := range map[string]struct{ liar, notice, restoredAgain bool }{
+		"its stake has grown since":     {},
+		"a liar shows the same entries": {liar: true},
+		"it holds a lost notice too":    {notice: true},
+		"the disk is lost again":        {restoredAgain: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r, dir, all := restoredBehind(t, 1, c.notice)
+				late := all[0]
+				if r.keepPolling(5*time.Second, all[1:]...); !c.liar {
+					must.Get(r.register([]chain.Registration{r.Registration(0, 2*late.log.SetAt(0).At(0).Stake, 0)}))
+				}
+				r.keepPolling(2*time.Second, all[1:]...)
+				if r.end(); c.restoredAgain {
+					dir = disk.NewMemory()
+				}
+
+				if r = startOn(t, r.Chain, dir, nil); c.restoredAgain {
+					r.poll(all[1:]...)
+				}
+				if c.liar {
+					r.poll(&validator{number: 3, log: late.log})
+				}
+				r.poll(late)
+				must.Pass(t, r.stopped)
+				r.keepPolling(5*time.Second, all[:3]...)
+				r.signsAfter(0, true)
+				r.wantLevel(late, 0)
+			})
+		})
+	}
+}
+
+func TestLatecomersStopAnAnchorThatLeftThemOnTheOperatorsWord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir, all := restoredBehind(t, 4, false)
+		r.goAlone()
+		r.signsAfter(time.Second, true)
+		r.end()
+
+		r = startOn(t, r.Chain, dir, nil)
+		r.poll(all[:2]...)
+		r.wantCondemned(dir)
 	})
 }

@@ -160,9 +160,10 @@ func (h *handing) refuse(err error) (*command, step) {
 func (h *handing) diverged(cause error, next *anchor.Entry) (*command, step) {
 	call, log, reader := h.turn.call, h.authority.Log(), h.from.Reader
 	h.counts.OtherHistories++
-	late := h.isLatecomer(next)
+	outvoted := h.missedRollCall(next)
+	late := h.isLatecomer(next, outvoted)
 	// A later final block shows that the chain has gone on from this log.
-	harmless := (late && log.Checkpoint().Height > h.checkpoint().Height) || h.noteWentOn()
+	harmless := outvoted || (late && log.Checkpoint().Height > h.checkpoint().Height) || h.noteWentOn()
 	if (call.IsValidator(reader) && call.Differs(reader, harmless)) || (h.state.Stage == Alone && call.Lacks()) {
 		h.done(remote.HandedBack{}, authority.ErrSecondHistory)
 		return &command{Change: h.authority.Draft(h.now()), Condemns: true}, nil

@@ -37,10 +37,25 @@ func (h *handing) footing() chain.Hash {
 	return h.authority.Log().Footing(h.Footing.Fork, h.Footing.Cursor).Hash
 }
 
+// endsBefore reports that the reader has a replacement, and has seen no start that this log lacks.
+func (h *handing) endsBefore(next *anchor.Entry) bool {
+	return next != nil && len(h.Lineage.Within(next.Index)) == len(h.Lineage)
+}
+
+// missedRollCall reports that a quorum went on without the end of the reader's log, in the roll call that ended with next.
+// That stays so whatever stake comes to hold those entries.
+func (h *handing) missedRollCall(next *anchor.Entry) bool {
+	if !h.endsBefore(next) {
+		return false
+	}
+	after, err := h.View().entries(next.Index+1, 1)
+	return err == nil && len(after) > 0 && after[0].SaysAnswered()
+}
+
 // isLatecomer reports that a reader's page answers the roll call, which its waiver must wait for. next is its replacement.
-// One that has seen a start or a notice that this log lacks may hold the true history.
-func (h *handing) isLatecomer(next *anchor.Entry) bool {
-	return next != nil && !h.state.Stage.Signs() && len(h.Lineage.Within(next.Index)) == len(h.Lineage) && h.from.Noted <= h.turn.call.Noted()
+// Unless it is outvoted, one that has seen a notice that this log lacks may hold the true history.
+func (h *handing) isLatecomer(next *anchor.Entry, outvoted bool) bool {
+	return h.endsBefore(next) && !h.state.Stage.Signs() && (outvoted || h.from.Noted <= h.turn.call.Noted())
 }
 
 // checkpoint is the reader's.

@@ -132,6 +132,9 @@ func (s *Service) goOnCalling() *command {
 		}
 	}
 	start := &command{Change: a.DraftStart(s.now(), s.token(), s.state.Roll), Stage: next}
+	if next == Signing && a.Log().Len() > 0 { // no waiver reaches back to a chain's first start
+		start.Change.Entries = append(start.Change.Entries, anchor.Answered())
+	}
 	if s.token().RevokedBy(a.Log()) {
 		start.Faults = new(remote.Faults) // those were set before the log was back
 	}
