@@ -43,7 +43,7 @@ func (r *Replica) lookAtTree() {
 		Member: r.net.Member() || r.stillNeeded(), Guards: r.net.Guards(), NextInLine: r.isNextInLine(), Serving: state.Ready && !state.CutOff,
 		Fork: r.fork, Head: r.chain.Head(), Published: published, CarryEnd: r.carryEnd().Seq,
 		Set: r.height.set, SameSet: nextSet == r.height.setCursor && published.Height+1 >= forkBlock.Height,
-		Reach: r.precommitted(), Vouches: r.freeToSign(),
+		Reach: r.precommitted(), Vouches: r.freeToSign(), WantsWords: r.start.WantsWords(),
 		Replays: published.Height > 0 && !r.catchUp.Downloading(), Stored: r.chain.StoredSoFar(),
 		Entries: r.anchor.Len(), Summary: r.anchorLog.Newest(), EpochEnds: r.anchor.Epoch().Ends,
 	})

@@ -66,8 +66,9 @@ func (r *Replica) startUpView() *startup.View {
 		Last: r.signing.Record().Last, Lock: r.signing.Record().Lock, Marks: r.signing.Record().Marks,
 	}
 	if r.tree.Role().Follows() {
-		v.Follows, v.Current, v.Touched = true, r.tree.Current(), r.tree.Renewed()
+		v.Follows, v.Current = true, r.tree.Current()
 	}
+	v.Touched = r.tree.Renewed()
 	v.PublishedAt, v.CheckpointFork = r.PublishedAt(), r.anchor.Checkpoint().Fork
 	keys, _ := r.freshness.Keys()
 	v.Handovers, v.Echoes = len(keys.Handovers), r.anchor.Allows(release.Echoes)

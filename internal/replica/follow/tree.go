@@ -116,6 +116,8 @@ type View struct {
 	// Reach is as in wire.Word, and Vouches says that the node can stand by it.
 	Reach   chain.Height
 	Vouches bool
+	// WantsWords has a member gather words though it has no follower.
+	WantsWords bool
 	// Replays says that the node must have every batch after Published, and not a snapshot.
 	Replays bool
 	// Stored changes whenever one more batch has come.
@@ -222,7 +224,7 @@ func (t *Tree) Step() {
 	t.pushNews()
 	t.checkPosts()
 	t.cfg.Pool.HearOfLag(t.lagAbove())
-	if t.role == Member && len(t.downstreams) == 0 {
+	if t.role == Member && !t.gathers() {
 		return
 	}
 	t.weighAssurances()

@@ -28,9 +28,14 @@ type answers struct {
 	signedAt   chain.Time
 }
 
+// gathers reports that the node asks the validators for their words itself.
+func (t *Tree) gathers() bool {
+	return t.role == Member && (len(t.downstreams) > 0 || t.view.WantsWords)
+}
+
 // Challenge returns what a member asks the others to sign for its followers, or zero.
 func (t *Tree) Challenge() chain.Hash {
-	if t.role != Member || len(t.downstreams) == 0 {
+	if !t.gathers() {
 		return chain.Hash{}
 	}
 	return t.lease.newest()

@@ -37,8 +37,12 @@ func (m *Machine) stepRequests(v *View) {
 		r.head, r.headAt = v.Head, v.Now
 	}
 	m.countUnsupplied(v)
+	unvouched := m.lacksWords(v)
+	if unvouched && r.considered < r.headAt {
+		r.considered = 0 // each block that is anchored ends the requests from before it
+	}
 	// Nodes with no seat ask too, since the anchor goes by the set that it requires, which may have left or be yet to come.
-	missed := m.missesSitters(v)
+	missed := m.missesSitters(v) || unvouched
 	if (!missed && !m.halted(v) && !m.stranded(v)) || !m.reached(v, r.considered.Add(requestEvery)) {
 		return
 	}

@@ -71,7 +71,7 @@ type View struct {
 	CheckpointFork               chain.Fork
 	// Follows says that the node goes by the tree of followers, and not by its links. Current is then the tree's verdict.
 	Follows, Current bool
-	// Touched is when a follower last heard from a quorum.
+	// Touched is when a quorum's words last came.
 	Touched chain.Time
 	// LedgerLevel says that balances are those of the published block.
 	LedgerLevel bool
@@ -145,6 +145,7 @@ type Machine struct {
 	contact   contact
 	requests  requests
 	missed    missed
+	unvouched unvouched
 	held      map[chain.Key]chain.Vote
 
 	state State
