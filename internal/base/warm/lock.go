@@ -17,8 +17,11 @@ const (
 // A Mutex is a sync.Mutex that can be waited for on the core. A goroutine that sleeps for one mostly wakes on another core,
 // whose cache has nothing that it warmed. And once several have slept, each must be woken before the next can have it.
 type Mutex struct {
+	// The padding keeps those that wait off the cache lines that the holder writes.
+	_ [2 * cacheLine]byte
 	sync.Mutex
 	urgent atomic.Int32
+	_      [2 * cacheLine]byte
 }
 
 // LockFirst takes the lock for so many warmed values, ahead of those that wait in LockSecond.
