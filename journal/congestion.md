@@ -73,3 +73,7 @@ The first cause is plain in the logs. The other two were inferred from the clien
 - A node that is short of CPU takes in and refuses posts on the same cores that execute. Seven validators offered 150,000 a second through five of them had a p99 of 25 s when other work starved the machine, and 1.33 s a minute later.
 - At 1,000 seats two runs' worth is 2,856 payments, so a surge that is spread evenly is still forwarded, and batches only double.
 - Priorities act within one link. Nothing stops catching up on many links from sharing a node's line with runs on the others.
+
+## Claims that lapsed in a slow height
+
+On 150 machines that were offered 250,000 payments a second, rounds began to fail, and the payments in runs then grew from 1 to 2 million. Credit should have held them to two batches, or 1.05 million. An owner's claim on the second batch lasted 3 s from its last run, and an owner with no credit left sends none. So in a slow height each took the others' parts for unclaimed. A claim now stands for as long as the owner's runs take up its own part. In `TestASlowHeightGivesNoOwnerMoreCredit` one of 20 owners could spread three-quarters of a batch more, and now none.

@@ -26,3 +26,17 @@ All ran on four cores of a shared machine.
 | A rich payer's longest wait | 19.5 s | 32.1 s and 27.7 s |
 
 The waits are longer because the chain now keeps to its ration. Before, the proposers' quarter came on top of the owners' whole.
+
+`kestrel wallet pay --file` paid 250,000 new payees on a devnet of four validators. Every few seconds the same key paid an existing account too.
+
+| Ration | | Before | After |
+|---|---|--:|--:|
+| 1,000 | The whole command | 178 s | 198 s |
+| | New accounts a second, after the burst | about 1,070 | about 1,020 |
+| | The other order's longest wait to `committed` | 2.75 s | 0.88 s |
+| 20,000 | The whole command | 36 s | 32 s |
+| | The other order's longest wait | 0.85 s | 0.89 s |
+
+The command's end was looked for only every 11 s at 1,000, and every 4 s at 20,000. At 20,000 the burst covers most of such a payroll, so the steady rate there is shown only by `TestALoneSenderGetsTwentyThousandNewAccountsASecond`. Four validators also held 1,000 new accounts among 20,000 payments a second, just after a burst, with a worst final wait of 1.38 s before and 1.39 s after.
+
+A wallet keeps two windows of 32,768 rows open. So within one payroll, rows to existing accounts can still wait behind that many rationed ones. The payroll as a whole ends no later.
