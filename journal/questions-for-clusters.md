@@ -17,3 +17,7 @@ Four such validators and their judges need over 100 GB and all 32 cores, with no
 ## 4. Do 50 validators of 8 cores hold 600,000 a second for 120 s, through a reset?
 
 Twelve hold 450,000, but each of those takes four times as many posts as one of fifty would, and its pool is what gives way. Only the real set shows whether the rest keeps up.
+
+## 5. Do fewer rounds of packets take the reference cluster to 250,000?
+
+It committed about 185,000. Its logs show machines that were full, with 0.8 of their 2 cores gone to the kernel and the tunnels, mostly by packets. Loopback has no such cost, so only those machines can show the gain.
