@@ -1,23 +1,65 @@
 # Questions that only more machines can answer
 
-Each question was written here before its machines were started.
+Each question was written here before its machines were started. Each figure is one run through `bench/machine`, with `--orders 50` and lags of 0 to 4 s. The machines were AMD EPYC with IFMA, and a core is a hardware thread. Some builds were branches that landed later under other hashes, so they are named by what they held.
 
 ## 1. What stops a validator of 8 cores short of 600,000 a second?
 
 One machine of 32 cores can't hold even four such validators beside the clients that sign that load. Every validator checks and executes every payment, so twelve show the limit as well as fifty do. The run has 12 validators and a standby of 8 cores, in two sites 70 ms apart, three members of the anchor, and six clients of 8 cores.
 
+**Answer.** The pool and its garbage, and then collapse. The load was `--phases 100000:8s:warmup,300000:20s,450000:20s,600000:30s`.
+
+| Build | Committed of 300,000 | Of 450,000 | Of 600,000 |
+|---|---|---|---|
+| `93a6540`, before any work on the rate | 269,000, at 15.2 µs each | 237,000 | 162,000 |
+| With the door's stretches and the faster Ledger lane | All, at 7.7 µs | All, with a p99 of 1.55 s | 420,000 |
+
+A third of the cores were idle in the first run. In the second, sweeping the pool held up the Ledger lane for longer as the pool grew, so a backlog fed itself. Both runs were ended with payments still waiting.
+
 ## 2. Do the 2 s and the 5 s hold among 150?
 
 They were measured among 12. A set of 150 votes through collectors, relays notices over a thinner graph, and has 150 polls at the anchor for each step. On one machine 150 validators share 32 cores, so their waits say little. The run is the reference cluster: a calm day, a reset at 100,000 a second, the loss of a site with the anchor's leader, and the highest rate.
+
+**Answer.** They do. Sites held 30, 29, 29 and 13% of the stake, and all three clients were in the smallest. The build was `8ebc5a8` with the first work on the Ledger lane.
+
+| Case | Flags | Worst final wait |
+|---|---|---|
+| A calm day | `--rate 3000 --for 45s --lagged` | 1.49 s |
+| The leader's site is cut off for 30 s, at a moment that was not aimed at a proposer's turn | `--rate 3000 --for 70s --lagged` | 3.53 s |
+| A reset | `--phases 30000:5s:warmup,100000 --drill 25 --hold-at 35s` | 3.05 s |
+
+In that reset the longest wait sat at 13.5 s for good. I took it for a sender that posts out of order. It was overdrafts, whose line at each owner moved barely faster than they came.
+
+The rate missed its 250,000:
+
+| Build | Offered | Result |
+|---|---|---|
+| `ca6d001` | 150,000, 200,000 and 250,000, for 20 to 30 s each | 144,000, 150,000 and 81,000 committed |
+| `5cf4663` | 250,000 | About 185,000; stopped after a minute |
+| `5cf4663` | 175,000 for 130 s, with `--drill 10 --hold-at 50s --after 70s` | All committed, with a worst final wait of 7.00 s after the reset |
 
 ## 3. Do 200 million accounts hold 100,000 a second through a reset and the loss of the anchor's leader?
 
 Four such validators and their judges need over 100 GB and all 32 cores, with nothing left for the faults to be timed against. The run has four validators of 8 cores and 32 GiB, and three machines that each hold a member of the anchor and send a third of the load. The same machines then run 50 million accounts for an hour.
 
+**Answer.** They do, at `4e75bb4`: 2.35 s, and a peak of 14.1 GiB. The flags were `--phases 100000:180s:new=1.043 --drill 25 --hold-at 40s`, and the leader was frozen at 100 s. The reset changed stakes and no members, since there was no standby. Making the chain took about a minute, and its first start 55 to 90 s.
+
 ## 4. Do 50 validators of 8 cores hold 600,000 a second for 120 s, through a reset?
 
 Twelve hold 450,000, but each of those takes four times as many posts as one of fifty would, and its pool is what gives way. Only the real set shows whether the rest keeps up.
 
+**Answer.** They do, once the pool's sweep has left the Ledger lane. The flags were `--phases 200000:8s:warmup,600000 --drill 8 --hold-at 50s --after 70s`, from six clients.
+
+| Run | Rolled back | Worst final wait | The check |
+|---|---|---|---|
+| 1 | 9.0 million | 2.51 s | It could not replay the ledger. |
+| 2 | 8.8 million | 2.83 s | It replayed 79.3 million payments, and compared 13,600 balances and 3,600 receipts. 588 questions had no answer, as many as the sampled blocks that were not compared; nodes keep about 20 s of blocks at this rate. |
+
+In the first run every eleventh batch could not be rebuilt from the load's seed. That is about a gibibyte apart, so I suspected the nodes' files. The cause was the load: it read the clock twice, so its parts began some nanoseconds apart, and dated an order that was due at a whole second differently.
+
+In steps of 15 s, the same machines committed all of 700,000 and of 850,000, and 663,000 of a million.
+
 ## 5. Do fewer rounds of packets take the reference cluster to 250,000?
 
 It committed about 185,000. Its logs show machines that were full, with 0.8 of their 2 cores gone to the kernel and the tunnels, mostly by packets. Loopback has no such cost, so only those machines can show the gain.
+
+**Answer.** Not at the first try. Offered 250,000, they committed about 215,000, and the run was stopped after a minute.
