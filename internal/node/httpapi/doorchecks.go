@@ -30,6 +30,10 @@ func checkForm(p *chain.Payment) error {
 
 var errKeyConverted = api.Refuse(api.CodeKeyConverted, "%v. This payment may have entered before that", history.ErrConverted)
 
+// A converted account no longer says which nonces it used.
+var errConvertedAfterNonces = api.Refuse(api.CodeNonceUsed,
+	"the nonce may have been used before this node's history begins, perhaps by this very payment. Since then, %v", history.ErrConverted)
+
 func (s *server) headStanding(p *chain.Payment) ledger.Standing {
 	return s.Store.HeadStandings(1, func(int) *chain.Payment { return p })[0]
 }
@@ -51,10 +55,11 @@ func (s *server) checkPayment(p *chain.Payment, head chain.Account, final ledger
 	if !exists {
 		head = chain.Account{}
 	}
-	next := func() uint64 {
-		anchored, _, _ := s.Store.Final(p.From)
-		return max(head.Nonce, anchored.Nonce)
+	anchored := func() chain.Account {
+		account, _, _ := s.Store.Final(p.From)
+		return account
 	}
+	next := func() uint64 { return max(head.Nonce, anchored().Nonce) }
 	window := uint64(max(nonceWindow, s.Pool.Rules().MaxBatch))
 	switch {
 	case !exists && final == ledger.NoSender:
@@ -65,11 +70,13 @@ func (s *server) checkPayment(p *chain.Payment, head chain.Account, final ledger
 		return api.Refuse(api.CodeBadPayee, "payee %s only names a deposit, so nobody could spend what it is paid", p.To)
 	case p.Kind().NamesOrder():
 		return checkOrder(p, head, final, now)
-	case head.Converted() || final == ledger.Converted:
-		return errKeyConverted
-	case final == ledger.Taken:
+	case final == ledger.Taken && !head.Converted():
 		return api.Refuse(api.CodeNonceUsed, "nonce %d is used in anchored state, and the sender's next is %d. "+
 			"It was used before this node's history begins, perhaps by this very payment", p.Nonce, next())
+	case final == ledger.Taken, final == ledger.Converted && anchored().UsedNonces():
+		return errConvertedAfterNonces
+	case head.Converted() || final == ledger.Converted:
+		return errKeyConverted
 	case p.ExpiredAt(now):
 		return api.Refuse(api.CodeExpired, "the payment expired at %s, and it is now %d (Unix seconds)", describeExpiry(p), now.Seconds())
 	case p.Expiry() > now.Add(chain.MaxExpiry+expirySlack).Seconds():

@@ -323,6 +323,23 @@ func TestAConvertedKeyRefusesNoncesByName(t *testing.T) {
 	n.wantProof(n.Pay(4, 1, 5, 0), chain.StatusDropped, chain.ReasonConverted)
 }
 
+func TestAPaidNonceIsStillUsedOnceItsKeyHasConverted(t *testing.T) {
+	n := newOrderNode(t, 0)
+	paid := n.Pay(0, 1, 5, 0)
+	n.settle(paid, n.PayOrder(n.Order(4, "", "first"), 5))
+	n.Prune(n.Final)
+	n.tick(time.Second)
+	n.Commit(n.Signed(chain.Conversion(paid.From, 1, n.Now.Seconds())))
+	wantRefusal(t, n.post(paid), http.StatusConflict, api.CodeNonceUsed, "perhaps by this very payment")
+
+	n.Finalize(n.Head().Height)
+	n.Prune(n.Final)
+	wantRefusal(t, n.post(paid), http.StatusConflict, api.CodeNonceUsed, "perhaps by this very payment")
+	if got := n.post(n.Pay(4, 1, 5, 0)); strings.Contains(string(got.body), string(api.CodeNonceUsed)) {
+		t.Errorf("a key that never used a nonce got %s", got.body)
+	}
+}
+
 func TestAnAccountsOrdersAreListedWhole(t *testing.T) {
 	n := newOrderNode(t, 0)
 	row := n.Order(0, "payroll", "")
