@@ -126,12 +126,17 @@ func (r *run) posts(s sighting, key *keys.Private) {
 	})
 }
 
-func (r *run) kestrel(args ...string) {
+func (r *run) kestrel(args ...string) []byte {
 	cmd := exec.CommandContext(r.ctx, *binary, args...)
 	cmd.Env = append(cmd.Environ(), "KESTREL_DEVNET="+r.path("net"), "KESTREL_KEY="+r.path("payer.toml"), "KESTREL_TOKEN="+r.manifest.Anchor.Token)
-	if out, err := cmd.CombinedOutput(); err != nil {
-		log.Panicf("kestrel %v: %v\n%s", args, err, out)
+	var complaints bytes.Buffer
+	cmd.Stderr = &complaints
+	out, err := cmd.Output()
+	if err != nil {
+		log.Panicf("kestrel %v: %v\n%s%s", args, err, out, &complaints)
 	}
+	r.cpu += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+	return out
 }
 
 func (r *run) commands(s sighting) {
