@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+
+	"harbor.example/kestrel/internal/base/cores"
 )
 
 // Payrolls' paid rows and their records are most of a large book, and a single order needs none of them.
@@ -133,6 +135,16 @@ func (b *book) unpack() {
 			b.insert(r) // the tallies have counted it
 		}
 	}
+}
+
+// readRows calls read for so many rows, on all cores. Once the annex is unpacked, reading changes nothing in the book.
+func (b *book) readRows(rows int, read func(row int)) {
+	b.unpack()
+	cores.Split(rows, func(from, to int) {
+		for row := from; row < to; row++ {
+			read(row)
+		}
+	})
 }
 
 func part[T any](all []T, test func(T) bool) (passed, others []T) {

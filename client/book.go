@@ -124,6 +124,11 @@ func (b *book) apply(p *page) {
 		b.remove(key)
 	}
 	for _, e := range p.Orders {
+		if known := b.orders[e.Key]; known != nil && known.isFiledAs(e) {
+			b.orders[e.Key] = e
+			b.outdated++
+			continue
+		}
 		b.remove(e.Key)
 		b.orders[e.Key] = e
 		if !e.State.Closed() {
@@ -149,6 +154,12 @@ func (b *book) apply(p *page) {
 		b.meet(s)
 	}
 	b.notes = p.notes
+}
+
+// isFiledAs reports whether two entries with one key are the same open order, so that one can replace the other with no hashing.
+func (e *Entry) isFiledAs(other *Entry) bool {
+	return !e.State.Closed() && !other.State.Closed() && e.Former == other.Former &&
+		e.Payroll == other.Payroll && e.Placed == other.Placed && e.attempt == other.attempt && e.terms() == other.terms()
 }
 
 func (b *book) remove(key string) {

@@ -181,11 +181,19 @@ func (r *payrun) look(ctx context.Context, node string, rows []*row) error {
 
 // settle leaves a row alone once another run has moved it on to a later attempt, which this one has not seen clear.
 func (r *payrun) settle(b *book, rows []*row) {
-	for _, row := range rows {
-		if e := b.latest(row.entry); !row.over && (e.attempt == row.entry.attempt || e.State == Paid) {
-			row.entry = b.put(b.settled(e, *r.seen))
-		} else if !row.over {
-			row.entry = b.settled(row.entry, *r.seen)
+	ours := make([]bool, len(rows))
+	b.readRows(len(rows), func(i int) {
+		row := rows[i]
+		if row.over {
+			return
+		} else if e := b.latest(row.entry); e.attempt == row.entry.attempt || e.State == Paid {
+			row.entry, ours[i] = e, true
+		}
+		row.entry = b.settled(row.entry, *r.seen)
+	})
+	for i, row := range rows {
+		if ours[i] {
+			row.entry = b.put(row.entry)
 		}
 	}
 }
