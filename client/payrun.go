@@ -92,7 +92,7 @@ func (r *payrun) run(ctx context.Context) error {
 	return r.client.persist(ctx, func(node string) error { return r.step(ctx, node) })
 }
 
-// step takes every open row through one node. A window is posted while the one before it commits, and no further ahead.
+// step takes every open row through one node. Once the windows have grown, each is posted while the one before it commits, and no further ahead.
 func (r *payrun) step(ctx context.Context, node string) error {
 	if err := r.resting.check(node); err != nil {
 		return err
@@ -111,7 +111,7 @@ func (r *payrun) step(ctx context.Context, node string) error {
 		if last, refusal = cmp.Or(taken, last), err; errors.As(err, new(halted)) {
 			return err
 		}
-		if before != nil && len(waiting) > 0 {
+		if before != nil && len(waiting) > 0 && r.window == largestWindow {
 			refusal = cmp.Or(refusal, r.await(ctx, node, before, Committed), r.look(ctx, node, posted))
 		}
 	}
