@@ -291,6 +291,30 @@ paths:
           description: The payment and its receipt.
           content: {application/json: {schema: {$ref: "#/components/schemas/AccountPayment"}}}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/unopened:
+    post:
+      operationId: findUnopened
+      summary: Which of up to 10,000 addresses have no committed account
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                addresses: {type: array, maxItems: 10000, items: {type: string}}
+      responses:
+        "200":
+          description: How many addresses were posted, and the index of each that has no account.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [addresses, places]
+                properties:
+                  addresses: {type: integer}
+                  places: {type: array, items: {type: integer}}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/watchlists:
     post:
       operationId: makeWatchlist

@@ -1,22 +1,16 @@
 package httpapi
 
 import (
-	"bytes"
-	"cmp"
 	"crypto/rand"
-	"encoding/json"
-	"errors"
 	"hash/maphash"
 	"maps"
 	"math"
-	"net/http"
 	"sync"
 	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/intake"
-	"harbor.example/kestrel/keys"
 )
 
 const (
@@ -125,33 +119,8 @@ func (all *watchlists) sweep(coming int) {
 	})
 }
 
-var errManyAddresses = api.Refuse(api.CodeTooLarge, "one call adds at most %d addresses, in %d bytes", api.MaxWatchedAtOnce, maxBody)
-
 func (s *server) postWatchlist(c *call) error {
-	upload := s.uploads.Meter(c.client, http.MaxBytesReader(c.w, c.r.Body, maxBody))
-	defer upload.Release()
-	body, err := readBody(upload, c.r.ContentLength)
-	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeTooLarge {
-		return errManyAddresses
-	} else if err != nil {
-		return err
-	}
-	return c.answer(func() (any, error) {
-		var posted struct{ Addresses []string }
-		decoder := json.NewDecoder(bytes.NewReader(intake.TrimJSON(body)))
-		decoder.DisallowUnknownFields()
-		if err := decoder.Decode(&posted); err != nil || decoder.More() {
-			return nil, api.Refuse(api.CodeBadRequest, `the body must be one object, {"addresses": [...]}: %.120v`, cmp.Or(err, errors.New("more follows it")))
-		} else if len(posted.Addresses) > api.MaxWatchedAtOnce {
-			return nil, errManyAddresses
-		}
-		addresses := make([]chain.Key, len(posted.Addresses))
-		for i, text := range posted.Addresses {
-			addresses[i], err = keys.ReadAddress(text)
-			if err != nil {
-				return nil, api.Refuse(api.CodeBadRequest, "addresses[%d]: %v", i, err)
-			}
-		}
+	return s.answerAddresses(c, func(addresses []chain.Key) (any, error) {
 		made, err := s.watchlists.add(c.client, c.r.PathValue("id"), addresses)
 		final, _ := s.History.LastBefore(math.MaxInt64, true)
 		made.Cursor = api.EndOf(final).String()
