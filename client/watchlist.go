@@ -103,6 +103,8 @@ func (c *Client) sendWatchlist(ctx context.Context, node string, w *Watchlist, f
 		path, some := "/v1/watchlists", all[theirs.sent:min(theirs.sent+api.MaxWatchedAtOnce, len(all))]
 		if theirs.id != "" {
 			path += "/" + url.PathEscape(theirs.id)
+		} else if len(some) < len(all) {
+			path += fmt.Sprint("?size=", len(all))
 		}
 		var made api.Watchlist
 		if err := c.call(ctx, node+path, c.uploadTime(some), api.Addresses{Addresses: some}, &made); err != nil {

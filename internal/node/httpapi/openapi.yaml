@@ -319,6 +319,8 @@ paths:
     post:
       operationId: makeWatchlist
       summary: Begin a list of up to 1,048,576 addresses whose incoming payments are wanted
+      parameters:
+        - {name: size, in: query, description: "How many addresses the list will have. The node takes room for them now, or answers 429.", schema: {type: integer, minimum: 1, maximum: 1048576}}
       requestBody:
         required: true
         content:

@@ -15,6 +15,7 @@ var parameters = map[string][]string{
 	"/v1/payments":                        {"wait", "timeout"},
 	"/v1/payments/{id}":                   {"wait", "timeout"},
 	"/v1/accounts/{address}/payments":     {"status", "order", "limit", "cursor", "since", "until", "version", "reference", "sent", "failed"},
+	"/v1/watchlists":                      {"size"},
 	"/v1/watchlists/{id}/payments":        {"cursor", "limit", "timeout"},
 	"/v1/orders":                          {"since", "wait", "timeout", "headers"},
 	"/v1/accounts/{address}/orders/{key}": {"since", "wait", "timeout", "headers"},

@@ -37,6 +37,8 @@ type watchlist struct {
 	// These belong to the lock of watchlists.
 	hold *intake.Hold
 	used time.Time
+	// room is the fewest addresses that it counts as.
+	room int
 }
 
 // matches returns the places of up to so many watched tags, from an index on.
@@ -77,11 +79,12 @@ func (all *watchlists) findLocked(id string) (*watchlist, error) {
 }
 
 // add puts addresses in a list, or in a new one if id is empty. A list that can't take them all is forgotten, so none is ever short.
-func (all *watchlists) add(client intake.Client, id string, addresses []chain.Key) (made api.Watchlist, err error) {
+// It takes room for size addresses at once, or lists that grow side by side would each be refused only after most of their upload.
+func (all *watchlists) add(client intake.Client, id string, addresses []chain.Key, size int) (made api.Watchlist, err error) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	all.sweep(len(addresses))
-	w := &watchlist{tags: map[tag]struct{}{}, used: time.Now()}
+	all.sweep(max(len(addresses), size))
+	w := &watchlist{tags: map[tag]struct{}{}, used: time.Now(), room: leastWatched}
 	if id == "" {
 		id = rand.Text()
 	} else if w, err = all.findLocked(id); err != nil {
@@ -98,8 +101,9 @@ func (all *watchlists) add(client intake.Client, id string, addresses []chain.Ke
 	if len(w.tags) > api.MaxWatched {
 		return made, api.Refuse(api.CodeTooLarge, "a watchlist holds at most %d addresses", api.MaxWatched)
 	}
+	w.room = max(w.room, size, len(w.tags))
 	// The list outlives the call, so its eviction must not end whatever the connection then carries.
-	if w.hold, err = all.quota.Take(intake.Client{Source: client.Source, Weight: client.Weight}, max(len(w.tags), leastWatched)); err == nil {
+	if w.hold, err = all.quota.Take(intake.Client{Source: client.Source, Weight: client.Weight}, w.room); err == nil {
 		all.byID[id] = w
 	}
 	return api.Watchlist{ID: id, Size: len(w.tags)}, err
@@ -120,8 +124,12 @@ func (all *watchlists) sweep(coming int) {
 }
 
 func (s *server) postWatchlist(c *call) error {
+	size, err := c.count("size", 0, api.MaxWatched)
+	if err != nil {
+		return err
+	}
 	return s.answerAddresses(c, func(addresses []chain.Key) (any, error) {
-		made, err := s.watchlists.add(c.client, c.r.PathValue("id"), addresses)
+		made, err := s.watchlists.add(c.client, c.r.PathValue("id"), addresses, size)
 		final, _ := s.History.LastBefore(math.MaxInt64, true)
 		made.Cursor = api.EndOf(final).String()
 		return made, err
