@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/sharedlog"
@@ -44,6 +45,20 @@ func TestABookKnowsAllThatIsInItsAnnex(t *testing.T) {
 		s.runs(s.wallet(), payroll, nil)
 		s.runs(s.wallet(), payrollOf("b", 7), ErrPayrollRepeated)
 		s.hasPaid(append(upTo(spareEntries), 5000, 5001)...)
+	})
+	tell(t, "an undated order passes over it by the count, unless another device has paid since", func(s story) {
+		s.runs(s.wallet(), payrollOf("a", upTo(spareEntries)...), nil)
+		s.passes(5 * time.Second)
+		w := s.wallet()
+		if s.pays(w, invoice(5000)); !s.isPacked(w) {
+			s.Error("the order has read the annex")
+		}
+		rows := upTo(2 * spareEntries)
+		s.runs(s.wallet(), payrollOf("b", rows[spareEntries:]...), nil)
+		s.pays(s.bookless(), invoice(5001))
+		s.passes(5 * time.Second)
+		s.pays(s.wallet(), invoice(5001))
+		s.hasPaid(append(rows, 5000, 5001)...)
 	})
 	tell(t, "it is the same book however often it is packed", func(s story) {
 		state := func(w *Wallet) (orders string, records []record, beyond map[moment]uint64) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -67,8 +68,8 @@ func (k *keeper) readTable(ctx context.Context, node string, keys chain.OrderRan
 
 // catchUp gives the register all of the key's records: from the ledger's table if that reaches back to its horizon, or else by their count.
 func (k *keeper) catchUp(ctx context.Context, node string) (sight, error) {
-	var from horizon
-	if err := k.save(ctx, func(b *book) { from = b.horizon }); err != nil {
+	from, err := k.passPayrolls(ctx, node)
+	if err != nil {
 		return sight{}, err
 	}
 	s, err := k.readTable(ctx, node, chain.AllOrders, from.Through)
@@ -95,6 +96,28 @@ func (k *keeper) catchUp(ctx context.Context, node string) (sight, error) {
 		err = errors.New("the wallet's book was replaced while it was being filled")
 	}
 	return s, err
+}
+
+// passPayrolls returns the book's horizon. If a large payroll lies beyond that, it first tries to move it on by
+// the count alone, as recount does, which spares reading all of the payroll's records again.
+func (k *keeper) passPayrolls(ctx context.Context, node string) (h horizon, err error) {
+	var beyond uint64
+	err = k.save(ctx, func(b *book) { h, beyond = b.horizon, b.reaching(math.MaxUint64).Counted-b.Counted })
+	if err != nil || beyond < spareEntries {
+		return h, err
+	}
+	s, err := k.client.accountSight(ctx, node, k.payer)
+	if err != nil {
+		return h, err
+	}
+	err = k.save(ctx, func(b *book) {
+		knowsConversion := !s.account.UsedNonces() || (b.nonces != nil && b.of(chain.ConversionKey) != nil)
+		if knowsConversion && b.Waived == 0 && s.second > b.Through && b.uncounted(s.account)+b.count(s) == s.account.Sent() {
+			b.write(page{horizon: b.reaching(s.second)})
+		}
+		h = b.horizon
+	})
+	return h, err
 }
 
 // endWaiver reads the key's whole history, if an order that the book has sent hangs on what was waived, and the node has it all.
