@@ -208,11 +208,11 @@ func (k *keeper) readHistory(ctx context.Context, node string, since uint64, onl
 		if err != nil {
 			return err
 		}
-		var unknown []*chain.Payment
+		var unknown []api.AccountPayment
 		if err := k.save(ctx, func(b *book) { unknown = b.unknownAmong(&page, onlyNonces) }); err != nil {
 			return err
 		}
-		proofs, err := c.proveEntered(ctx, node, unknown, Final)
+		proofs, err := c.proveListed(ctx, node, unknown)
 		if err := errors.Join(err, k.learn(ctx, proofs...)); err != nil || !page.More {
 			return err
 		}
@@ -224,7 +224,7 @@ func (k *keeper) readHistory(ctx context.Context, node string, since uint64, onl
 }
 
 // unknownAmong returns the listed payments that are worth a proof. It ends a list that has passed the nonce payments, if only those are wanted.
-func (b *book) unknownAmong(page *api.AccountHistory, onlyNonces bool) (unknown []*chain.Payment) {
+func (b *book) unknownAmong(page *api.AccountHistory, onlyNonces bool) (unknown []api.AccountPayment) {
 	for i := range page.Payments {
 		p, second := &page.Payments[i].Payment, page.Payments[i].Receipt.Time.Seconds()
 		_, converts := p.Converts()
@@ -233,14 +233,25 @@ func (b *book) unknownAmong(page *api.AccountHistory, onlyNonces bool) (unknown 
 		case p.Kind() == chain.KindNonce && !onlyNonces:
 		case p.Kind() == chain.KindNonce && b.knows(p.Nonce) && b.byFormer[p.Nonce] == nil:
 		case p.Kind() == chain.KindNonce, converts && b.nonces == nil:
-			unknown = append(unknown, p)
+			unknown = append(unknown, page.Payments[i])
 		case onlyNonces:
 			page.More = false
 		case !b.has(p.OrderKey(), second):
-			unknown = append(unknown, p)
+			unknown = append(unknown, page.Payments[i])
 		}
 	}
 	return unknown
+}
+
+// proveListed is proveEntered for the rows of a page of anchored payments, of which those in one batch share a proof.
+func (c *Client) proveListed(ctx context.Context, node string, rows []api.AccountPayment) (proofs []*Outcome, err error) {
+	outcomes, err := c.proveRows(ctx, node, Final, func(*chain.Payment) bool { return true }, rows, new(provedRows), callsAtOnce)
+	for i := range outcomes {
+		if o := &outcomes[i]; o.Receipt.Status.Settled() && !o.Receipt.Batch.IsZero() {
+			proofs = append(proofs, o)
+		}
+	}
+	return proofs, plain(err)
 }
 
 // proveEntered holds a node to its word that some payments have entered. It has proofs even with an error.

@@ -17,6 +17,8 @@ const (
 	firstWindow = 256
 	// largestWindow is about what a wallet signs and saves while one block is made. A block takes at most two windows.
 	largestWindow = 8 * api.MaxBulkPayments
+	// worthAnchoring is about how many rows can be proven one by one in the second that a block needs to become final.
+	worthAnchoring = 10_000
 	// lifeToSpare is how long a row's payment must still have, or it is signed anew.
 	lifeToSpare = 60
 )
@@ -120,6 +122,10 @@ func (r *payrun) step(ctx context.Context, node string) error {
 	}
 	err := cmp.Or(r.await(ctx, node, last, r.want), refusal)
 	if r.want == Committed {
+		// Many rows are sooner anchored, and closed by one proof, than proven one by one.
+		if rows := len(r.open(posted)); rows >= worthAnchoring && r.client.hearFirm(ctx, node, last.ID(r.client.ChainID()), Final, r.client.patience) == nil {
+			err = cmp.Or(r.look(ctx, node, posted), err)
+		}
 		err = cmp.Or(err, r.proveCommitted(ctx, node, r.open(posted)))
 	}
 	if len(r.open(r.rows)) > 0 {

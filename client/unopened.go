@@ -57,7 +57,9 @@ var errLoneWord = errors.New("too few others bear out its word on whether a paye
 func (c *Client) unopenedAt(ctx context.Context, node string, addresses []chain.Key, known floor) ([]bool, error) {
 	var said api.Unopened
 	covers, err := c.askOnce(ctx, node+"/v1/unopened", c.uploadTime(addresses), api.Addresses{Addresses: addresses}, &said)
-	if err != nil { // a node of an earlier release lacks the call, and a gateway may refuse its path or its size
+	if overload(err) != nil {
+		return nil, err
+	} else if err != nil { // a node of an earlier release lacks the call, and a gateway may refuse its path or its size
 		return c.unopenedOneByOne(ctx, node, addresses, known)
 	}
 	if said.Addresses != len(addresses) || slices.ContainsFunc(said.Places, func(i int) bool { return i < 0 || i >= len(addresses) }) {

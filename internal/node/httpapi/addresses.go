@@ -25,7 +25,7 @@ func (s *server) answerAddresses(c *call, answer func([]chain.Key) (any, error))
 	} else if err != nil {
 		return err
 	}
-	return c.answer(func() (any, error) {
+	parseAndAnswer := func() (any, error) {
 		var posted struct{ Addresses []string }
 		decoder := json.NewDecoder(bytes.NewReader(intake.TrimJSON(body)))
 		decoder.DisallowUnknownFields()
@@ -42,7 +42,8 @@ func (s *server) answerAddresses(c *call, answer func([]chain.Key) (any, error))
 			}
 		}
 		return answer(addresses)
-	})
+	}
+	return s.whenSteady(c, func() error { return c.answer(parseAndAnswer) })
 }
 
 func (s *server) postUnopened(c *call) error {

@@ -116,6 +116,14 @@ func TestAListThatWillNotFitIsRefusedAtItsFirstPost(t *testing.T) {
 	n.watch("?size=400")
 }
 
+func TestAddressesWithNoAccountAreFoundInBulk(t *testing.T) {
+	n := newTestNode(t)
+	body := must.Get(json.Marshal(api.Addresses{Addresses: []chain.Key{{1}, n.Wallets[0].Public(), {2}}}))
+	if got := decode[api.Unopened](t, n.do(http.MethodPost, "/v1/unopened", body)); got.Addresses != 3 || !slices.Equal(got.Places, []int{0, 2}) {
+		t.Errorf("got %+v", got)
+	}
+}
+
 func TestPaymentsAreFoundByTheirReference(t *testing.T) {
 	n := newTestNode(t)
 	for nonce := range uint64(12) {
