@@ -53,12 +53,14 @@ func TestABookKnowsAllThatIsInItsAnnex(t *testing.T) {
 		if s.pays(w, invoice(5000)); !s.isPacked(w) {
 			s.Error("the order has read the annex")
 		}
-		rows := upTo(2 * spareEntries)
-		s.runs(s.wallet(), payrollOf("b", rows[spareEntries:]...), nil)
+		ones := slices.Repeat([]uint64{1}, spareEntries)
+		next := payrollOf("b", ones...)
+		next.Repeats = true
+		s.runs(s.wallet(), next, nil)
 		s.pays(s.bookless(), invoice(5001))
 		s.passes(5 * time.Second)
 		s.pays(s.wallet(), invoice(5001))
-		s.hasPaid(append(rows, 5000, 5001)...)
+		s.hasPaid(slices.Concat(ones, upTo(spareEntries), []uint64{5000, 5001})...)
 	})
 	tell(t, "it is the same book however often it is packed", func(s story) {
 		state := func(w *Wallet) (orders string, records []record, beyond map[moment]uint64) {

@@ -233,6 +233,7 @@ paths:
         - {name: series, in: query, description: "One series, in place of `first` and `last`.", schema: {type: integer}}
         - {name: first, in: query, schema: {$ref: "#/components/schemas/OrderKeyText"}}
         - {name: last, in: query, schema: {$ref: "#/components/schemas/OrderKeyText"}}
+        - {name: records, in: query, description: "With false, `records` is empty. The proof has them too, in about a quarter of the bytes.", schema: {type: boolean, default: true}}
       responses:
         "200":
           description: The records, and their proof. That also covers the key's conversion, and the stop of the first key's series.
