@@ -16,10 +16,12 @@ import (
 	"strings"
 	"time"
 
+	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/process"
 	"harbor.example/kestrel/internal/lab/testnet"
+	"harbor.example/kestrel/internal/node/home"
 )
 
 var (
@@ -27,6 +29,7 @@ var (
 	sizes  = flag.String("wallets", "1000,4000000", "the numbers of wallets, with commas between")
 	warmup = flag.Duration("warmup", time.Minute, "how long the load runs first, to make history")
 	rows   = flag.String("payroll", "", "time only payrolls, of these numbers of rows, with commas between")
+	ways   = flag.String("by", "command,go,typescript", "the ways to pay a payroll; the last needs the client to be built")
 )
 
 // A run is one size's cluster, and where its timings go.
@@ -83,18 +86,27 @@ func (r *run) onDevnet(work func()) {
 }
 
 func (r *run) underLoad() {
-	// The last wallet is kept from the load, for the timed payments.
-	load := r.start("load", "--cluster", r.path("net"), "--wallets", strconv.Itoa(r.manifest.Wallets-1),
+	// The last two wallets are kept from the load, for the timed orders and nonce payments.
+	load := r.start("load", "--cluster", r.path("net"), "--wallets", strconv.Itoa(r.manifest.Wallets-2),
 		"--rate", "3000", "--for", "20m", "--whale", "--seed", "1", "--drain", "1s", "--out", r.path("load.rec"))
 	began := time.Now()
 	r.until(load, func() bool { return time.Since(began) > *warmup })
 	seen := r.sample()
 	r.calls(seen)
+	r.watchlists(seen)
 	r.commands(seen)
+	r.group()
 	must.Do(load.Failure())
 }
 
 func (r *run) path(name string) string { return filepath.Join(r.dir, name) }
+
+func (r *run) genesis() string { return filepath.Join(r.manifest.Nodes[0].Home, home.GenesisFile) }
+func (r *run) nodes() []string { return []string{r.manifest.Nodes[0].API, r.manifest.Nodes[1].API} }
+
+func (r *run) client(nodes ...string) *client.Client {
+	return must.Get(client.New(client.Config{Genesis: must.Get(client.ReadGenesis(r.genesis())), Anchor: r.manifest.Anchor.API, Nodes: nodes}))
+}
 
 func (r *run) start(args ...string) *process.Process {
 	p := must.Get(process.Start(r.path(args[0]+".log"), nil, *binary, args...))
