@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -93,6 +94,21 @@ func TestABookKnowsAllThatIsInItsAnnex(t *testing.T) {
 		must.Pass(s, os.WriteFile(path, []byte(strings.Replace(string(must.Get(os.ReadFile(path))), `"amount":"2"`, `"amount":"3"`, 1)), 0o600))
 		s.fails(s.wallet(), s.dated(5), sharedlog.ErrDamaged)
 	})
+}
+
+func TestAPageInPiecesIsTheSamePage(t *testing.T) {
+	var rows []*Entry
+	for _, amount := range upTo(2*sheetSize + 1) {
+		rows = append(rows, newRow("a", 0, terms{payee, amount, 0}, 0))
+	}
+	records := []record{{Seq: 1}, {Seq: 2}}
+	for i, p := range []page{{}, {Orders: rows}, {Records: records}, {Compared: 1}, {Orders: rows[:1], Records: records, Withdrawn: []string{"k"}}} {
+		var read page
+		must.Pass(t, json.Unmarshal(slices.Concat(must.Get(p.Pieces())...), &read))
+		if !reflect.DeepEqual(read, p) {
+			t.Errorf("page %d is read back as another", i)
+		}
+	}
 }
 
 func TestARowKeepsItsKey(t *testing.T) {

@@ -1,4 +1,4 @@
-// One call's work on a payroll. It keeps no book: a row is signed only from an anchored proof that it is open, and closed only by another.
+// One call's work on a payroll. A row is signed only from an anchored proof that it is open, and closed only by another.
 
 import * as v from "valibot";
 import { sightAccount } from "./accounts.js";
@@ -13,6 +13,7 @@ import type { Node } from "./node.js";
 import { checkDue, type Payroll, type PayrollResult, rowsOf } from "./payroll.js";
 import { holdOf, Wait } from "./receipts.js";
 import { Search } from "./search.js";
+import type { SentRows } from "./sentrows.js";
 import { type Attempt, checkUnbarred, Series, type Sight } from "./series.js";
 import { Failure, type Hex, max, type Payment, toJSON } from "./shapes.js";
 
@@ -33,6 +34,7 @@ const Answers = v.array(v.partial(Failure));
 
 export class Payrun {
   readonly #series: Series;
+  readonly #sent: SentRows;
   readonly #rows: Row[];
   readonly #began = performance.now();
   /** It shrinks if the link, or a gateway, won't carry so many. */
@@ -48,6 +50,7 @@ export class Payrun {
   ) {
     const rows = rowsOf(payroll);
     this.#series = new Series(desk.address, payroll.name, secondOf(payroll.placed));
+    this.#sent = desk.sentRowsOf(payroll.name, this.#series.placed);
     this.#rows = rows.map((terms) => ({ terms, attempt: this.#series.attempt(terms) }));
   }
 
@@ -71,6 +74,7 @@ export class Payrun {
       await retry(this.signal, tryOnce).catch((error: unknown) => {
         throw this.#firstSent ? new Unsettled(this.#firstSent, error, this.payroll.name) : error;
       });
+    await this.#sent.note([], 0n, sight, this.signal).catch(() => {}); // This only frees room in the store.
     return this.#rows.flatMap(({ result }) => result ?? []);
   }
 
@@ -81,11 +85,11 @@ export class Payrun {
   async #plan(): Promise<Sight> {
     const [{ chain, address }, { signal }] = [this.desk, this];
     const sight = await retry(signal, () => this.#look(true));
-    const paid = [...sight.records.values()].filter(({ verdict }) => verdict === "paid").length;
-    const missing = paid - this.#rows.filter(({ result }) => result?.state === "paid").length;
-    if (missing && !this.payroll.corrected)
+    const changed = new Set(await this.#sent.open(sight, signal));
+    for (const { attempt } of changed.size ? this.#rows : []) changed.delete(attempt.order.key);
+    if (changed.size)
       throw new Lasting(
-        `the payroll has lost or changed ${missing} rows that have paid; put them back, or say that it is corrected`,
+        `the payroll has lost or changed ${changed.size} rows that may yet pay; put them back, or wait 20 minutes`,
       );
     const due = this.#open().map(({ terms }) => terms);
     if (!due.length) return sight;
@@ -113,7 +117,17 @@ export class Payrun {
       row.attempt = attempt;
     }
     this.#checkKeys();
+    this.#checkWhole(sight);
     return sight;
+  }
+
+  #checkWhole(sight: Sight): void {
+    const paid = [...sight.records.values()].filter(({ verdict }) => verdict === "paid").length;
+    const missing = paid - this.#rows.filter(({ result }) => result?.state === "paid").length;
+    if (missing && !this.payroll.corrected)
+      throw new Lasting(
+        `the payroll has lost or changed ${missing} rows that have paid; put them back, or say that it is corrected`,
+      );
   }
 
   /** A record names no terms, so that of one row would close another with the same short hash. */
@@ -131,6 +145,12 @@ export class Payrun {
   /** Posts the open rows, and signs the next ones meanwhile. It returns why it stopped early, if it did. */
   async #send(node: Node, sight: Sight): Promise<string | undefined> {
     const [open, since] = [this.#open(), max(sight.at.second, this.#series.placed)];
+    await this.#sent.note(
+      open.map(({ attempt }) => attempt.order.key),
+      since,
+      sight,
+      this.signal,
+    );
     let posting = Promise.resolve<string | undefined>(undefined);
     for (let from = 0; from < open.length; ) {
       const rows = open.slice(from, from + this.#postSize);

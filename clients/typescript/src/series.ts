@@ -26,7 +26,7 @@ export interface Sight {
 const smallestPart = numbers / 64n;
 
 const barred =
-  "this key has paid by nonce, and was not converted before the payroll's date, so some rows may have paid; the Go wallet can compare them";
+  "this key has paid by nonce, and was not converted before the payroll's date, so some rows may have paid; the Go wallet can compare them, and a later date would pay them again";
 
 export class Series {
   /** The hash of each round's series. */
@@ -58,7 +58,7 @@ export class Series {
     if (sight) return sight;
     search.conclude();
     throw new Lasting(
-      "the ledger no longer remembers the orders of the payroll's date; the Go wallet can read them from history",
+      "the ledger no longer remembers the orders of the payroll's date; go on with the Go wallet, since a later date would pay all rows again",
     );
   }
 

@@ -180,8 +180,15 @@ func (e employer) isCutShort() {
 	giveUp := `(() => { const [real, stop] = [fetch, new AbortController()];
 		globalThis.fetch = (url, how) => real(url, how).finally(() => url.endsWith("/v1/payments") && stop.abort());
 		return stop.signal })()`
-	e.want(strings.Replace(e.call("", toBob("10, 20")), "}).then", "}, {signal: "+giveUp+"}).then", 1)+".catch((error) => error.name)", "Unsettled")
+	until := func(signal, amounts string) string {
+		return strings.Replace(e.call("", toBob(amounts)), "}).then", "}, {signal: "+signal+"}).then", 1)
+	}
+	e.want(until(giveUp, "10, 20")+".catch((error) => error.name)", "Unsettled")
 	e.want(e.call("", toBob("10, 20"))+`.then((said) => String(said).replaceAll("*", ""))`, "paid,paid")
+	unheard := `(() => { const [real, stop] = [fetch, new AbortController()];
+		globalThis.fetch = (url, how) => url.endsWith("/v1/payments") ? Promise.reject(stop.abort()) : real(url, how);
+		return stop.signal })()`
+	e.want(until(unheard, "10, 20, 30")+".catch(() => "+e.call("corrected: true", toBob("10, 20, 31"))+")", "1 rows that may yet pay")
 	e.hasSpent(32)
 }
 
