@@ -194,16 +194,12 @@ func checkPayrollName(name, source string) error {
 	return nil
 }
 
-func payeesOf(orders []Order) []chain.Key {
+func checkRows(orders []Order) error {
 	payees := make([]chain.Key, len(orders))
 	for i := range orders {
 		payees[i] = orders[i].To
 	}
-	return payees
-}
-
-func checkRows(orders []Order) error {
-	for i, badPayee := range keys.CheckPayees(payeesOf(orders)) {
+	for i, badPayee := range keys.CheckPayees(payees) {
 		if o := &orders[i]; o.Key != "" || !o.Placed.IsZero() {
 			return fmt.Errorf("order %d has a key or a date, but a payroll gives its own", i)
 		} else if err := o.checkGiven(badPayee); err != nil {

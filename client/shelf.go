@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -137,5 +136,5 @@ func (s *shelf) turnPage(wantsSummary bool) (p page, isSummary bool) {
 	case wantsSummary:
 		return b.summary(), true
 	}
-	return *cmp.Or(unsaved, &p), false
+	return joined(unsaved), false
 }

@@ -81,7 +81,7 @@ type toyBlock struct {
 	batch    chain.BatchHeader
 	payments []chain.Payment
 	paid     []bool
-	receipts chain.MerkleTree
+	receipts interface{ Path(int) []chain.Hash }
 	entry    *anchor.Entry
 }
 

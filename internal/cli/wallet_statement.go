@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"encoding/csv"
@@ -62,6 +61,7 @@ func (f *statementFlags) export(ctx context.Context, nodes *client.Client, addre
 	if err != nil {
 		return err
 	}
+	decimal := func(n uint64) string { return strconv.FormatUint(n, 10) }
 	rows := [][]string{
 		{"time", "status", "from", "to", "reference", "received", "sent", "fee", "balance", "id"},
 		{"", "opening balance", "", "", "", "0", "0", "0", decimal(statement.Opening), ""},
@@ -73,7 +73,5 @@ func (f *statementFlags) export(ctx context.Context, nodes *client.Client, addre
 			decimal(line.Received), decimal(line.Sent), decimal(line.Fee), decimal(line.Balance), line.Receipt.ID.String(),
 		})
 	}
-	return csv.NewWriter(bufio.NewWriterSize(os.Stdout, csvBufferBytes)).WriteAll(rows)
+	return csv.NewWriter(os.Stdout).WriteAll(rows)
 }
-
-func decimal(n uint64) string { return strconv.FormatUint(n, 10) }

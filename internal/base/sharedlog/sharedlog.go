@@ -14,9 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -43,13 +41,7 @@ var headingOfVersion1 = regexp.MustCompile("^kestrel records v1 [A-Z2-7]+\n$")
 var ErrDamaged = errors.New("damaged")
 
 // An Annexed record has text beside its JSON, which a Log checks but does not parse. It must hold no newline.
-type Annexed interface {
-	Pieced
-	Annex() *[]byte
-}
-
-// A Pieced record gives its own text, with any annex, so that a large one can be encoded on all cores and is never copied.
-type Pieced interface{ Pieces() ([][]byte, error) }
+type Annexed interface{ Annex() *[]byte }
 
 // A Log is one process's view of the file, for one goroutine at a time. Read, Append and Replace need the lock.
 type Log[T any] struct {
@@ -142,7 +134,7 @@ func decode(line []byte, seed uint32, into any) bool {
 		return false
 	}
 	record := line[sumWidth : len(line)-1]
-	if !bytes.Equal(line[:sumWidth], sum(seed, record)) {
+	if !bytes.Equal(line[:sumWidth], appendSum(nil, seed, record)) {
 		return false
 	}
 	if annexed, ok := into.(Annexed); ok {
@@ -151,33 +143,23 @@ func decode(line []byte, seed uint32, into any) bool {
 	return json.Unmarshal(record, into) == nil
 }
 
-func sum(seed uint32, pieces ...[]byte) []byte {
-	for _, piece := range pieces {
-		seed = crc32.Update(seed, crc32.IEEETable, piece)
-	}
-	return fmt.Appendf(nil, "%08x ", seed)
+func appendSum(to []byte, seed uint32, record []byte) []byte {
+	return fmt.Appendf(to, "%08x ", crc32.Update(seed, crc32.IEEETable, record))
 }
 
-// encode returns the lines that go at an offset, and where they end.
-func encode[T any](heading []byte, offset int64, records []T) (text net.Buffers, end int64, err error) {
+// encode returns the lines that go at an offset.
+func encode[T any](heading []byte, offset int64, records []T) (to []byte, err error) {
 	for i := range records {
-		pieces, err := piecesOf(&records[i])
+		record, err := json.Marshal(&records[i])
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
-		for _, piece := range slices.Concat([][]byte{sum(seed(heading, offset), pieces...)}, pieces, [][]byte{{'\n'}}) {
-			text, offset = append(text, piece), offset+int64(len(piece))
+		if annexed, ok := any(&records[i]).(Annexed); ok && len(*annexed.Annex()) > 0 {
+			record = append(append(record, '\t'), *annexed.Annex()...)
 		}
+		to = append(append(appendSum(to, seed(heading, offset+int64(len(to))), record), record...), '\n')
 	}
-	return text, offset, nil
-}
-
-func piecesOf(record any) ([][]byte, error) {
-	if pieced, ok := record.(Pieced); ok {
-		return pieced.Pieces()
-	}
-	text, err := json.Marshal(record)
-	return [][]byte{text}, err
+	return to, nil
 }
 
 // Append makes records durable. Read must have been called since the lock was taken.
@@ -192,12 +174,12 @@ func (l *Log[T]) Append(records ...T) error {
 		}
 		return l.Replace(append(all, records...))
 	}
-	text, end, err := encode(l.heading, l.end, records)
+	text, err := encode(l.heading, l.end, records)
 	if err == nil {
 		err = writeAt(l.path, text, l.end)
 	}
 	if err == nil {
-		l.end, l.records = end, l.records+len(records)
+		l.end, l.records = l.end+int64(len(text)), l.records+len(records)
 	}
 	return err
 }
@@ -205,27 +187,27 @@ func (l *Log[T]) Append(records ...T) error {
 // Replace makes these the only records, all at once.
 func (l *Log[T]) Replace(records []T) error {
 	heading := []byte(l.title(format) + rand.Text() + "\n")
-	text, end, err := encode(heading, int64(len(heading)), records)
+	text, err := encode(heading, int64(len(heading)), records)
 	if err != nil {
 		return err
 	}
-	text = slices.Insert(text, 0, heading)
-	if err := wholefile.Write(l.path, 0o600, func(w io.Writer) error { _, err := text.WriteTo(w); return err }); err != nil {
+	text = slices.Concat(heading, text)
+	if err := wholefile.WriteBytes(l.path, 0o600, text); err != nil {
 		return err
 	}
-	l.heading, l.end, l.records = heading, end, len(records)
+	l.heading, l.end, l.records = heading, int64(len(text)), len(records)
 	// The folder may be new too.
 	return wholefile.SyncFolder(filepath.Dir(filepath.Dir(l.path)))
 }
 
 // writeAt makes text the end of a file.
-func writeAt(path string, text net.Buffers, offset int64) error {
+func writeAt(path string, text []byte, offset int64) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	if err = file.Truncate(offset); err == nil {
-		_, err = text.WriteTo(io.NewOffsetWriter(file, offset))
+		_, err = file.WriteAt(text, offset)
 	}
 	return errors.Join(err, file.Sync(), file.Close())
 }
