@@ -30,11 +30,12 @@ const (
 // A Way is where a node first sends its clients' payments.
 type Way uint8
 
-// The first two are those of a quiet chain and a busy one, and the last is a follower's.
+// The first two are those of a quiet chain and a busy one, and the others lead to a follower's two upstreams.
 const (
 	ToProposers Way = iota
 	ToOwners
-	ToUpstreams
+	ToFeed
+	ToReserve
 )
 
 // WayOf returns the way of a node that is no follower.
@@ -151,7 +152,7 @@ func (p *Pool) Offers(after uint64, way Way, most int) (payments []chain.Payment
 	first, _ := slices.BinarySearchFunc(offered, after+1, func(e offer, mark uint64) int { return cmp.Compare(e.mark, mark) })
 	var chosen []*entry
 	for _, o := range offered[first:] {
-		if !o.isStale() && (o.stop == stranded || isCancel(&o.Payment) || (o.run == 0 && !p.goesToOwner(o.entry, way))) {
+		if !o.isStale() && p.isOffered(o.entry, way) {
 			chosen = append(chosen, o.entry)
 		}
 	}
@@ -159,6 +160,16 @@ func (p *Pool) Offers(after uint64, way Way, most int) (payments []chain.Payment
 		payments = append(payments, e.Payment)
 	}
 	return payments, p.counts.NewestOffer
+}
+
+func (p *Pool) isOffered(e *entry, way Way) bool {
+	switch {
+	case e.stop == stranded || isCancel(&e.Payment):
+		return true
+	case way == ToReserve:
+		return e.beneath != nil || e.IsVoid() // the reserve may have been given the rival that it ousts
+	}
+	return e.run == 0 && !p.goesToOwner(e, way)
 }
 
 // Unstrand has the payments that no owner took start again. Their owners may be back, and the only ones to know of a cancel.

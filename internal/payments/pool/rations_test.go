@@ -89,7 +89,7 @@ func TestScarceNewAccountsGoToTheirOwnersOnAQuietChain(t *testing.T) {
 	r.submit(1000, opening, other)
 	offered, _ := r.Offers(0, ToProposers, roomy)
 	expect(t, offered, other)
-	passedUp, _ := r.Offers(0, ToUpstreams, roomy)
+	passedUp, _ := r.Offers(0, ToFeed, roomy)
 	expect(t, passedUp, opening, other)
 	expect(t, r.handOver(1000, false)[0], opening)
 }

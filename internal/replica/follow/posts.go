@@ -118,7 +118,7 @@ func (t *Tree) passPostsUp() {
 	p.sending, p.sentTo, p.sentAt, p.swept = true, t.upstreams.list[0], now, t.beat
 	t.cfg.Jobs.Beside(func() func() {
 		if sweeps {
-			t.cfg.Pool.HandOver(now, pool.ToUpstreams, math.MaxInt, up)
+			t.cfg.Pool.HandOver(now, pool.ToFeed, math.MaxInt, up)
 			t.cfg.Pool.Tell(now, postsAtOnce, math.MaxInt, up)
 		}
 		newest := up.offer(t.cfg.Pool, mark)
@@ -150,7 +150,7 @@ type uplinks struct {
 	failed []chain.Payment
 }
 
-// offer gives the feed all after a mark, and the other upstream only the cancels among those.
+// offer gives the feed all after a mark, and the other upstream only the cancels and newer rivals among those.
 func (up *uplinks) offer(from *pool.Pool, after uint64) (mark uint64) {
 	failed := map[chain.Signature]bool{}
 	for i := range up.failed {
@@ -158,9 +158,9 @@ func (up *uplinks) offer(from *pool.Pool, after uint64) (mark uint64) {
 	}
 	for i, key := range up.keys {
 		var payments []chain.Payment
-		way := pool.ToUpstreams
+		way := pool.ToFeed
 		if i < len(up.keys)-1 {
-			way = pool.ToOwners
+			way = pool.ToReserve
 		}
 		payments, mark = from.Offers(after, way, math.MaxInt)
 		for at := range payments {
