@@ -8,7 +8,7 @@ const (
 	MaxWatchedAtOnce = 10_000
 )
 
-// Addresses is the body of POST /v1/watchlists and POST /v1/watchlists/{id}.
+// Addresses is the body of POST /v1/watchlists, /v1/watchlists/{id} and /v1/unopened.
 type Addresses struct {
 	Addresses []chain.Key `json:"addresses"`
 }
@@ -19,4 +19,11 @@ type Watchlist struct {
 	Size int    `json:"size"`
 	// Cursor is the end of what was final at the node.
 	Cursor string `json:"cursor"`
+}
+
+// Unopened answers POST /v1/unopened.
+type Unopened struct {
+	// Addresses counts those that were posted, and Places has the index of each that has no committed account.
+	Addresses int   `json:"addresses"`
+	Places    []int `json:"places"`
 }

@@ -29,6 +29,10 @@ func (p Payment) MarshalJSON() ([]byte, error) { return p.AppendJSON(make([]byte
 
 // UnmarshalJSON takes numbers as numbers or decimal strings, and ignores unknown fields. Each error names its field.
 func (p *Payment) UnmarshalJSON(data []byte) error {
+	if parsed, isOwn := parseOwnJSON(data); isOwn {
+		*p = parsed
+		return nil
+	}
 	if !bytes.HasPrefix(bytes.TrimSpace(data), []byte("{")) {
 		return errors.New("a payment must be a JSON object")
 	}
@@ -51,6 +55,21 @@ func (p *Payment) UnmarshalJSON(data []byte) error {
 	}
 	*p = parsed
 	return nil
+}
+
+// parseOwnJSON reads only what AppendJSON writes, which is all that pages and books hold. It guesses
+// where the values are, and is right if writing them again gives the same text.
+func parseOwnJSON(data []byte) (p Payment, ok bool) {
+	rest := data
+	for _, name := range [...]string{"from", "to", "amount", "nonce", "expires", "reference", "signature"} {
+		var member []byte
+		member, rest, _ = bytes.Cut(rest, []byte{','})
+		_, value, _ := bytes.Cut(member, []byte{':'})
+		if p.setField(name, bytes.Trim(value, `"}`)) != nil {
+			return p, false
+		}
+	}
+	return p, bytes.Equal(p.AppendJSON(make([]byte, 0, 448)), data)
 }
 
 // A jsonField is a value without its quotes, and how often its name was given with one.

@@ -3,12 +3,15 @@ package client
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+
+	"harbor.example/kestrel/internal/base/cores"
 )
 
 // Payrolls' paid rows and their records are most of a large book, and a single order needs none of them.
@@ -21,6 +24,8 @@ const sheetSize = 2048
 type annex struct {
 	// sheets are pages in JSON, each followed by a tab.
 	sheets []byte
+	// fresh are more sheets, which are on their way to the file.
+	fresh [][]byte
 	// Tallies count the sheets' records from the horizon on.
 	Tallies []headcount `json:"annexed,omitempty"`
 }
@@ -61,14 +66,52 @@ func (p page) packed() (page, error) {
 	for some := range slices.Chunk(records, sheetSize) {
 		sheets = append(sheets, page{Records: some})
 	}
-	texts := make([][]byte, len(sheets))
+	p.fresh = make([][]byte, len(sheets))
 	err := onAllCores(len(sheets), func(i int) error {
 		text, err := json.Marshal(&sheets[i])
-		texts[i] = append(text, '\t')
+		p.fresh[i] = append(text, '\t')
 		return err
 	})
-	p.sheets = slices.Concat(append(texts, p.sheets)...)
 	return p, err
+}
+
+// Pieces makes a page a sharedlog.Pieced.
+func (p page) Pieces() ([][]byte, error) {
+	orders, badOrder := listPieces("orders", p.Orders)
+	records, badRecord := listPieces("records", p.Records)
+	p.Orders, p.Records = nil, nil
+	rest, err := json.Marshal(&p)
+	if err := errors.Join(err, badOrder, badRecord); err != nil {
+		return nil, err
+	}
+	pieces := slices.Concat([][]byte{rest[:len(rest)-1]}, orders, records, [][]byte{{'}'}})
+	if string(rest) == "{}" {
+		pieces[1] = bytes.TrimPrefix(pieces[1], []byte{','})
+	}
+	if len(p.fresh) > 0 || len(p.sheets) > 0 {
+		pieces = slices.Concat(pieces, [][]byte{{'\t'}}, p.fresh, [][]byte{p.sheets})
+	}
+	return pieces, nil
+}
+
+// listPieces returns a comma and a member of a JSON object, or nothing if the list is empty.
+func listPieces[T any](name string, list []T) ([][]byte, error) {
+	if len(list) == 0 {
+		return nil, nil
+	}
+	chunks := slices.Collect(slices.Chunk(list, sheetSize))
+	texts := make([][]byte, len(chunks))
+	err := onAllCores(len(chunks), func(i int) error {
+		text, err := json.Marshal(chunks[i])
+		if err != nil {
+			return err
+		} else if i > 0 {
+			text[0] = ','
+		}
+		texts[i] = text[:len(text)-1]
+		return nil
+	})
+	return slices.Concat([][]byte{fmt.Appendf(nil, ",%q:", name)}, texts, [][]byte{{']'}}), err
 }
 
 // unpack moves the annex into the book. What the book already has is newer.
@@ -92,6 +135,16 @@ func (b *book) unpack() {
 			b.insert(r) // the tallies have counted it
 		}
 	}
+}
+
+// readRows calls read for so many rows, on all cores. Once the annex is unpacked, reading changes nothing in the book.
+func (b *book) readRows(rows int, read func(row int)) {
+	b.unpack()
+	cores.Split(rows, func(from, to int) {
+		for row := from; row < to; row++ {
+			read(row)
+		}
+	})
 }
 
 func part[T any](all []T, test func(T) bool) (passed, others []T) {

@@ -7,9 +7,11 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/sharedlog"
@@ -45,6 +47,22 @@ func TestABookKnowsAllThatIsInItsAnnex(t *testing.T) {
 		s.runs(s.wallet(), payrollOf("b", 7), ErrPayrollRepeated)
 		s.hasPaid(append(upTo(spareEntries), 5000, 5001)...)
 	})
+	tell(t, "an undated order passes over it by the count, unless another device has paid since", func(s story) {
+		s.runs(s.wallet(), payrollOf("a", upTo(spareEntries)...), nil)
+		s.passes(5 * time.Second)
+		w := s.wallet()
+		if s.pays(w, invoice(5000)); !s.isPacked(w) {
+			s.Error("the order has read the annex")
+		}
+		ones := slices.Repeat([]uint64{1}, spareEntries)
+		next := payrollOf("b", ones...)
+		next.Repeats = true
+		s.runs(s.wallet(), next, nil)
+		s.pays(s.bookless(), invoice(5001))
+		s.passes(5 * time.Second)
+		s.pays(s.wallet(), invoice(5001))
+		s.hasPaid(slices.Concat(ones, upTo(spareEntries), []uint64{5000, 5001})...)
+	})
 	tell(t, "it is the same book however often it is packed", func(s story) {
 		state := func(w *Wallet) (orders string, records []record, beyond map[moment]uint64) {
 			must.Pass(s, w.shelf.use(s.soon(), func(b *book) {
@@ -76,6 +94,21 @@ func TestABookKnowsAllThatIsInItsAnnex(t *testing.T) {
 		must.Pass(s, os.WriteFile(path, []byte(strings.Replace(string(must.Get(os.ReadFile(path))), `"amount":"2"`, `"amount":"3"`, 1)), 0o600))
 		s.fails(s.wallet(), s.dated(5), sharedlog.ErrDamaged)
 	})
+}
+
+func TestAPageInPiecesIsTheSamePage(t *testing.T) {
+	var rows []*Entry
+	for _, amount := range upTo(2*sheetSize + 1) {
+		rows = append(rows, newRow("a", 0, terms{payee, amount, 0}, 0))
+	}
+	records := []record{{Seq: 1}, {Seq: 2}}
+	for i, p := range []page{{}, {Orders: rows}, {Records: records}, {Compared: 1}, {Orders: rows[:1], Records: records, Withdrawn: []string{"k"}}} {
+		var read page
+		must.Pass(t, json.Unmarshal(slices.Concat(must.Get(p.Pieces())...), &read))
+		if !reflect.DeepEqual(read, p) {
+			t.Errorf("page %d is read back as another", i)
+		}
+	}
 }
 
 func TestARowKeepsItsKey(t *testing.T) {

@@ -29,8 +29,9 @@ type book struct {
 	// damage says why the annex could not be read. Nothing that was worked out without it counts.
 	damage error
 
-	// unsaved is what has changed since the last save, and outdated counts the entries that saves have replaced.
-	unsaved  []page
+	// unsaved is what has changed since the last save, or nil. It is saved as one line, and so wholly or not at all.
+	unsaved *page
+	// outdated counts the entries that saves have replaced.
 	outdated int
 	// loose counts the rows that belong in the annex, and were saved outside it.
 	loose int
@@ -92,7 +93,10 @@ func newBook(payer chain.Key, chainID chain.Hash) *book {
 func (b *book) write(p page) {
 	p.notes = b.notes
 	b.apply(&p)
-	b.unsaved = append(b.unsaved, p)
+	if b.unsaved == nil {
+		b.unsaved = &page{Payrolls: map[string]payrollNote{}}
+	}
+	b.unsaved.join(&p)
 }
 
 // put saves an entry, unless it is the book's own. One with no Number gets the next.
@@ -120,6 +124,11 @@ func (b *book) apply(p *page) {
 		b.remove(key)
 	}
 	for _, e := range p.Orders {
+		if known := b.orders[e.Key]; known != nil && known.isFiledAs(e) {
+			b.orders[e.Key] = e
+			b.outdated++
+			continue
+		}
 		b.remove(e.Key)
 		b.orders[e.Key] = e
 		if !e.State.Closed() {
@@ -145,6 +154,12 @@ func (b *book) apply(p *page) {
 		b.meet(s)
 	}
 	b.notes = p.notes
+}
+
+// isFiledAs reports whether two entries with one key are the same open order, so that one can replace the other with no hashing.
+func (e *Entry) isFiledAs(other *Entry) bool {
+	return !e.State.Closed() && !other.State.Closed() && e.Former == other.Former &&
+		e.Payroll == other.Payroll && e.Placed == other.Placed && e.attempt == other.attempt && e.terms() == other.terms()
 }
 
 func (b *book) remove(key string) {
@@ -218,16 +233,11 @@ func (b *book) order(key string) *Entry {
 // latest returns the book's copy of an entry, or else the entry itself.
 func (b *book) latest(e *Entry) *Entry { return cmp.Or(b.order(e.Key), e) }
 
-// joined returns changes as one page, which is saved as one line, and so wholly or not at all.
-func joined(changes []page) (all page) {
-	all.Payrolls = map[string]payrollNote{}
-	for i := range changes {
-		p := &changes[i]
-		all.Orders, all.Withdrawn = append(all.Orders, p.Orders...), append(all.Withdrawn, p.Withdrawn...)
-		all.Records, all.Strangers = append(all.Records, p.Records...), append(all.Strangers, p.Strangers...)
-		all.Accounted, all.Compared = append(all.Accounted, p.Accounted...), max(all.Compared, p.Compared)
-		all.horizon, all.Nonces, all.notes = cmp.Or(p.horizon, all.horizon), cmp.Or(all.Nonces, p.Nonces), p.notes
-		maps.Copy(all.Payrolls, p.Payrolls)
-	}
-	return all
+// join adds a later change to a page.
+func (p *page) join(later *page) {
+	p.Orders, p.Withdrawn = append(p.Orders, later.Orders...), append(p.Withdrawn, later.Withdrawn...)
+	p.Records, p.Strangers = append(p.Records, later.Records...), append(p.Strangers, later.Strangers...)
+	p.Accounted, p.Compared = append(p.Accounted, later.Accounted...), max(p.Compared, later.Compared)
+	p.horizon, p.Nonces, p.notes = cmp.Or(later.horizon, p.horizon), cmp.Or(p.Nonces, later.Nonces), later.notes
+	maps.Copy(p.Payrolls, later.Payrolls)
 }

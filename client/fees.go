@@ -5,11 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
-	"golang.org/x/sync/errgroup"
-
-	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 )
@@ -133,40 +129,10 @@ func (t tariff) meter() func(payee chain.Key) uint64 {
 func (c *Client) tariffFor(ctx context.Context, orders []Order) (tariff, error) {
 	rules, err := c.Rules(ctx)
 	expiry := chain.TimeOf(c.now()).Add(chain.OrderLife)
-	t := tariff{rules.MostFee(expiry, false), rules.MostFee(expiry, true), map[chain.Key]bool{}}
+	t := tariff{fee: rules.MostFee(expiry, false), withOpening: rules.MostFee(expiry, true)}
 	if err != nil || t.withOpening == t.fee {
 		return t, err
 	}
-	var mu sync.Mutex
-	asking, ctx := errgroup.WithContext(ctx)
-	asking.SetLimit(proofsAtOnce)
-	for _, order := range orders {
-		asking.Go(func() error {
-			exists, err := c.hasAccount(ctx, order.To)
-			mu.Lock()
-			defer mu.Unlock()
-			t.unopened[order.To] = !exists
-			return err
-		})
-	}
-	return t, asking.Wait()
-}
-
-// hasAccount returns what Config.Witnesses nodes say.
-func (c *Client) hasAccount(ctx context.Context, address chain.Key) (exists bool, err error) {
-	err = retry(ctx, func() error {
-		witnesses := map[bool]int{}
-		return c.sweep(ctx, func(node string) error {
-			var said api.Account
-			if err := c.call(ctx, node+"/v1/accounts/"+address.String(), 0, nil, &said); err != nil {
-				return err
-			}
-			exists = said.Committed.Exists
-			if witnesses[exists]++; witnesses[exists] < c.witnesses {
-				return errors.New("too few others bear out its word on whether a payee has an account")
-			}
-			return nil
-		})
-	})
-	return exists, err
+	t.unopened, err = c.Unopened(ctx, payeesOf(orders))
+	return t, err
 }

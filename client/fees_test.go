@@ -41,6 +41,20 @@ func TestWalletsFollowAChangeOfFees(t *testing.T) {
 	if preview.Fees.Uint64() != 115 {
 		t.Errorf("three rows, of which one opens an account, would pay %d in fees", preview.Fees)
 	}
+	answering := func(answer string) string {
+		return through(t, net.URLs[0], func(path string, body []byte) []byte {
+			return map[bool][]byte{true: []byte(answer), false: body}[path == "/v1/unopened"]
+		})
+	}
+	for what, nodes := range map[string][]string{
+		"a liar":                      {answering(`{"addresses": 2, "places": [0]}`), net.URLs[1], net.URLs[2]},
+		"a place that was not posted": {answering(`{"addresses": 2, "places": [2]}`), net.URLs[1], net.URLs[2]},
+		"a node without the call":     {answering("no such page")},
+	} {
+		if unopened, err := net.Client(nodes...).Unopened(ctx, []chain.Key{bob, newcomer}); len(unopened) != 1 || !unopened[newcomer] {
+			t.Errorf("with %s, the unopened are %v: %v", what, unopened, err)
+		}
+	}
 	change(2, chain.Settings{"fee": "2", "fee_account": net.Genesis.FeeAccount.String()})
 	last := pay(collector)
 

@@ -141,7 +141,7 @@ func (c *Client) historyAt(ctx context.Context, node string, q Query, known floo
 		receipt := chain.Receipt{ID: row.Payment.ID(c.ChainID()), Status: chain.StatusReverted, Time: row.Receipt.Time}
 		page.Reverted = append(page.Reverted, Outcome{Receipt: receipt, Payment: &row.Payment})
 	}
-	page.Outcomes, err = c.proveRows(ctx, node, q.firmness(), q.wants, said.Payments, proved)
+	page.Outcomes, err = c.proveRows(ctx, node, q.firmness(), q.wants, said.Payments, proved, proofsAtOnce)
 	if err != nil {
 		// Not wrapped: a row that was pruned just after it was listed is no refusal of the page.
 		return Page{}, plain(err)

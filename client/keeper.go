@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -67,8 +68,8 @@ func (k *keeper) readTable(ctx context.Context, node string, keys chain.OrderRan
 
 // catchUp gives the register all of the key's records: from the ledger's table if that reaches back to its horizon, or else by their count.
 func (k *keeper) catchUp(ctx context.Context, node string) (sight, error) {
-	var from horizon
-	if err := k.save(ctx, func(b *book) { from = b.horizon }); err != nil {
+	from, err := k.passPayrolls(ctx, node)
+	if err != nil {
 		return sight{}, err
 	}
 	s, err := k.readTable(ctx, node, chain.AllOrders, from.Through)
@@ -95,6 +96,28 @@ func (k *keeper) catchUp(ctx context.Context, node string) (sight, error) {
 		err = errors.New("the wallet's book was replaced while it was being filled")
 	}
 	return s, err
+}
+
+// passPayrolls returns the book's horizon. If a large payroll lies beyond that, it first tries to move it on by
+// the count alone, as recount does, which spares reading all of the payroll's records again.
+func (k *keeper) passPayrolls(ctx context.Context, node string) (h horizon, err error) {
+	var beyond uint64
+	err = k.save(ctx, func(b *book) { h, beyond = b.horizon, b.reaching(math.MaxUint64).Counted-b.Counted })
+	if err != nil || beyond < spareEntries {
+		return h, err
+	}
+	s, err := k.client.accountSight(ctx, node, k.payer)
+	if err != nil {
+		return h, err
+	}
+	err = k.save(ctx, func(b *book) {
+		knowsConversion := !s.account.UsedNonces() || (b.nonces != nil && b.of(chain.ConversionKey) != nil)
+		if knowsConversion && b.Waived == 0 && s.second > b.Through && b.uncounted(s.account)+b.count(s) == s.account.Sent() {
+			b.write(page{horizon: b.reaching(s.second)})
+		}
+		h = b.horizon
+	})
+	return h, err
 }
 
 // endWaiver reads the key's whole history, if an order that the book has sent hangs on what was waived, and the node has it all.
@@ -185,11 +208,11 @@ func (k *keeper) readHistory(ctx context.Context, node string, since uint64, onl
 		if err != nil {
 			return err
 		}
-		var unknown []*chain.Payment
+		var unknown []api.AccountPayment
 		if err := k.save(ctx, func(b *book) { unknown = b.unknownAmong(&page, onlyNonces) }); err != nil {
 			return err
 		}
-		proofs, err := c.proveEntered(ctx, node, unknown, Final)
+		proofs, err := c.proveListed(ctx, node, unknown)
 		if err := errors.Join(err, k.learn(ctx, proofs...)); err != nil || !page.More {
 			return err
 		}
@@ -201,7 +224,7 @@ func (k *keeper) readHistory(ctx context.Context, node string, since uint64, onl
 }
 
 // unknownAmong returns the listed payments that are worth a proof. It ends a list that has passed the nonce payments, if only those are wanted.
-func (b *book) unknownAmong(page *api.AccountHistory, onlyNonces bool) (unknown []*chain.Payment) {
+func (b *book) unknownAmong(page *api.AccountHistory, onlyNonces bool) (unknown []api.AccountPayment) {
 	for i := range page.Payments {
 		p, second := &page.Payments[i].Payment, page.Payments[i].Receipt.Time.Seconds()
 		_, converts := p.Converts()
@@ -210,14 +233,25 @@ func (b *book) unknownAmong(page *api.AccountHistory, onlyNonces bool) (unknown 
 		case p.Kind() == chain.KindNonce && !onlyNonces:
 		case p.Kind() == chain.KindNonce && b.knows(p.Nonce) && b.byFormer[p.Nonce] == nil:
 		case p.Kind() == chain.KindNonce, converts && b.nonces == nil:
-			unknown = append(unknown, p)
+			unknown = append(unknown, page.Payments[i])
 		case onlyNonces:
 			page.More = false
 		case !b.has(p.OrderKey(), second):
-			unknown = append(unknown, p)
+			unknown = append(unknown, page.Payments[i])
 		}
 	}
 	return unknown
+}
+
+// proveListed is proveEntered for the rows of a page of anchored payments, of which those in one batch share a proof.
+func (c *Client) proveListed(ctx context.Context, node string, rows []api.AccountPayment) (proofs []*Outcome, err error) {
+	outcomes, err := c.proveRows(ctx, node, Final, func(*chain.Payment) bool { return true }, rows, new(provedRows), callsAtOnce)
+	for i := range outcomes {
+		if o := &outcomes[i]; o.Receipt.Status.Settled() && !o.Receipt.Batch.IsZero() {
+			proofs = append(proofs, o)
+		}
+	}
+	return proofs, plain(err)
 }
 
 // proveEntered holds a node to its word that some payments have entered. It has proofs even with an error.

@@ -124,7 +124,11 @@ func (t *tableReading) readPart(ctx context.Context, keys chain.OrderRange) (sig
 	t.parts++
 	var list struct{ Table *receiptproof.Orders }
 	url := fmt.Sprintf("%s/v1/accounts/%s/orders?since=%d&first=%s&last=%s", t.node, t.payer, t.since, keyText(keys.First), keyText(keys.Last))
-	switch _, err := t.askOnce(ctx, url, 0, nil, &list); {
+	_, err := t.askOnce(ctx, url+"&records=false", 0, nil, &list)
+	if hasCode(err, api.CodeBadRequest) { // a node of an earlier release always lists them
+		_, err = t.askOnce(ctx, url, 0, nil, &list)
+	}
+	switch {
 	case hasCode(err, api.CodeGone):
 		return sight{}, errForgotten
 	case hasCode(err, api.CodeTooLarge) || errors.Is(err, errLongAnswer):
@@ -136,7 +140,7 @@ func (t *tableReading) readPart(ctx context.Context, keys chain.OrderRange) (sig
 	}
 	var view *chain.OrderView
 	var block chain.Header
-	err := t.checkAnchored(ctx, list.Table.Anchored, func(checker receiptproof.Checker) (err error) {
+	err = t.checkAnchored(ctx, list.Table.Anchored, func(checker receiptproof.Checker) (err error) {
 		view, block, err = checker.VerifyOrders(list.Table, t.payer)
 		return err
 	})

@@ -194,12 +194,16 @@ func checkPayrollName(name, source string) error {
 	return nil
 }
 
-func checkRows(orders []Order) error {
+func payeesOf(orders []Order) []chain.Key {
 	payees := make([]chain.Key, len(orders))
 	for i := range orders {
 		payees[i] = orders[i].To
 	}
-	for i, badPayee := range keys.CheckPayees(payees) {
+	return payees
+}
+
+func checkRows(orders []Order) error {
+	for i, badPayee := range keys.CheckPayees(payeesOf(orders)) {
 		if o := &orders[i]; o.Key != "" || !o.Placed.IsZero() {
 			return fmt.Errorf("order %d has a key or a date, but a payroll gives its own", i)
 		} else if err := o.checkGiven(badPayee); err != nil {

@@ -17,6 +17,8 @@ const (
 	firstWindow = 256
 	// largestWindow is about what a wallet signs and saves while one block is made. A block takes at most two windows.
 	largestWindow = 8 * api.MaxBulkPayments
+	// worthAnchoring is about how many rows can be proven one by one in the second that a block needs to become final.
+	worthAnchoring = 10_000
 	// lifeToSpare is how long a row's payment must still have, or it is signed anew.
 	lifeToSpare = 60
 )
@@ -92,7 +94,7 @@ func (r *payrun) run(ctx context.Context) error {
 	return r.client.persist(ctx, func(node string) error { return r.step(ctx, node) })
 }
 
-// step takes every open row through one node. A window is posted while the one before it commits, and no further ahead.
+// step takes every open row through one node. Once the windows have grown, each is posted while the one before it commits, and no further ahead.
 func (r *payrun) step(ctx context.Context, node string) error {
 	if err := r.resting.check(node); err != nil {
 		return err
@@ -111,7 +113,7 @@ func (r *payrun) step(ctx context.Context, node string) error {
 		if last, refusal = cmp.Or(taken, last), err; errors.As(err, new(halted)) {
 			return err
 		}
-		if before != nil && len(waiting) > 0 {
+		if before != nil && len(waiting) > 0 && r.window == largestWindow {
 			refusal = cmp.Or(refusal, r.await(ctx, node, before, Committed), r.look(ctx, node, posted))
 		}
 	}
@@ -120,6 +122,10 @@ func (r *payrun) step(ctx context.Context, node string) error {
 	}
 	err := cmp.Or(r.await(ctx, node, last, r.want), refusal)
 	if r.want == Committed {
+		// Many rows are sooner anchored, and closed by one proof, than proven one by one.
+		if rows := len(r.open(posted)); rows >= worthAnchoring && r.client.hearFirm(ctx, node, last.ID(r.client.ChainID()), Final, r.client.patience) == nil {
+			err = cmp.Or(r.look(ctx, node, posted), err)
+		}
 		err = cmp.Or(err, r.proveCommitted(ctx, node, r.open(posted)))
 	}
 	if len(r.open(r.rows)) > 0 {
@@ -181,11 +187,19 @@ func (r *payrun) look(ctx context.Context, node string, rows []*row) error {
 
 // settle leaves a row alone once another run has moved it on to a later attempt, which this one has not seen clear.
 func (r *payrun) settle(b *book, rows []*row) {
-	for _, row := range rows {
-		if e := b.latest(row.entry); !row.over && (e.attempt == row.entry.attempt || e.State == Paid) {
-			row.entry = b.put(b.settled(e, *r.seen))
-		} else if !row.over {
-			row.entry = b.settled(row.entry, *r.seen)
+	ours := make([]bool, len(rows))
+	b.readRows(len(rows), func(i int) {
+		row := rows[i]
+		if row.over {
+			return
+		} else if e := b.latest(row.entry); e.attempt == row.entry.attempt || e.State == Paid {
+			row.entry, ours[i] = e, true
+		}
+		row.entry = b.settled(row.entry, *r.seen)
+	})
+	for i, row := range rows {
+		if ours[i] {
+			row.entry = b.put(row.entry)
 		}
 	}
 }

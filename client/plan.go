@@ -59,29 +59,37 @@ func (b *book) plan(payroll *Payroll, s sight, balance uint64, fees tariff, now 
 
 // findRows gives each row its entry, as the sight leaves it. Equal rows can't be told apart, so those that have come furthest go first.
 func (p *Preview) findRows(b *book) {
-	twins := map[terms][]*Entry{}
-	for i := range p.payroll.Orders {
-		t := p.payroll.Orders[i].terms()
-		twins[t] = append(twins[t], nil)
+	orders := p.payroll.Orders
+	// equals has, at the first row with some terms, all the rows with them.
+	firstWith, equals := make(map[terms]int, len(orders)), make([][]int, len(orders))
+	for i := range orders {
+		first, known := firstWith[orders[i].terms()]
+		if !known {
+			first, firstWith[orders[i].terms()] = i, i
+		}
+		equals[first] = append(equals[first], i)
 	}
-	for t, found := range twins {
-		for twin := 0; ; twin++ {
-			e := b.settled(b.latest(newRow(p.payroll.Name, seconds(p.payroll.Placed), t, twin)), p.seen)
-			if twin < len(found) {
-				found[twin] = e
-			} else if e.Number == 0 && e.Payment == nil {
-				break
-			} else {
-				found = append(found, e)
+	p.entries = make([]*Entry, len(orders))
+	b.readRows(len(orders), func(first int) {
+		if rows := equals[first]; rows != nil {
+			for i, e := range p.twins(b, orders[first].terms(), len(rows)) {
+				p.entries[rows[i]] = e
 			}
 		}
-		slices.SortStableFunc(found, func(a, b *Entry) int { return cmp.Compare(standing(a.State), standing(b.State)) })
-		twins[t] = found
+	})
+}
+
+// twins returns the entries of so many equal rows.
+func (p *Preview) twins(b *book, t terms, rows int) (found []*Entry) {
+	for twin := 0; ; twin++ {
+		e := b.settled(b.latest(newRow(p.payroll.Name, seconds(p.payroll.Placed), t, twin)), p.seen)
+		if twin >= rows && e.Number == 0 && e.Payment == nil {
+			break
+		}
+		found = append(found, e)
 	}
-	for i := range p.payroll.Orders {
-		t := p.payroll.Orders[i].terms()
-		p.entries, twins[t] = append(p.entries, twins[t][0]), twins[t][1:]
-	}
+	slices.SortStableFunc(found, func(a, b *Entry) int { return cmp.Compare(standing(a.State), standing(b.State)) })
+	return found[:rows]
 }
 
 func standing(s State) int {
@@ -91,7 +99,7 @@ func standing(s State) int {
 // findMissing lists what the payroll has paid, or may yet, for rows that it no longer has.
 func (p *Preview) findMissing(b *book) {
 	name, placed := p.payroll.Name, seconds(p.payroll.Placed)
-	rows, paid := map[string]bool{}, map[chain.OrderKey]bool{}
+	rows, paid := make(map[string]bool, len(p.entries)), map[chain.OrderKey]bool{}
 	note := func(e *Entry) {
 		if rows[e.Key] = true; e.State == Paid {
 			paid[e.Payment.OrderKey()] = true
@@ -159,7 +167,14 @@ func (e *Entry) owed() bool { return !e.State.Closed() && e.State != Cancelling 
 func (p *Preview) findDuplicates() {
 	sent := func(e *Entry) bool { return e.paid() || e.State.live() }
 	isNew := func(i int) bool { _, found := slices.BinarySearch(p.anew, i); return found }
-	// These are by bare terms.
+	// These are by bare terms. A row that shares those with no other is no duplicate.
+	sharing := make(map[terms]int32, len(p.entries))
+	for i := range p.payroll.Orders {
+		sharing[p.payroll.Orders[i].terms().bare()]++
+	}
+	if len(sharing) == len(p.entries) {
+		return
+	}
 	referenced, newlyReferenced, sentBare := map[terms]bool{}, map[terms]bool{}, map[terms]bool{}
 	for i, e := range p.entries {
 		if t := e.terms(); t == t.bare() {
@@ -191,12 +206,21 @@ func (p *Preview) findDuplicates() {
 
 // findRepeated lists the unpaid rows that are like other orders in the book. A row that a run has recorded is doubted only for later ones.
 func (p *Preview) findRepeated(b *book) {
-	others, unfinished := map[terms][]*Entry{}, map[string]bool{}
+	rows, others, unfinished := make(map[terms]bool, len(p.entries)), map[terms][]*Entry{}, map[string]bool{}
+	for i := range p.payroll.Orders {
+		rows[p.payroll.Orders[i].terms().bare()] = true
+	}
 	for _, e := range b.entries(func(e *Entry) bool {
-		return !e.In(p.payroll.Name) && !e.givenUp() && !slices.Contains(p.payroll.Besides, e.Key)
+		counts := !e.In(p.payroll.Name) && !e.givenUp() && !slices.Contains(p.payroll.Besides, e.Key)
+		if counts && e.owed() {
+			unfinished[e.Payroll] = true
+		}
+		return counts && rows[e.terms().bare()]
 	}) {
 		others[e.terms().bare()] = append(others[e.terms().bare()], e)
-		unfinished[e.Payroll] = unfinished[e.Payroll] || e.owed()
+	}
+	if len(others) == 0 {
+		return
 	}
 	type doubt struct {
 		terms
@@ -267,7 +291,7 @@ func (p *Preview) findHeld(b *book) {
 // count adds up what is left to pay.
 func (p *Preview) count(b *book, feeFor func(payee chain.Key) uint64) {
 	add := func(sum *big.Int, n uint64) { sum.Add(sum, new(big.Int).SetUint64(n)) }
-	unanchored, own := new(big.Int), map[string]bool{}
+	unanchored, own := new(big.Int), make(map[string]bool, len(p.entries))
 	takes := func(e *Entry) {
 		// One that overdraws by itself takes nothing.
 		if sum := map[bool]*big.Int{true: unanchored, false: p.Owed}[e.paid()]; e.Amount < max(p.Balance, p.seen.account.Balance) {

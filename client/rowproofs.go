@@ -25,7 +25,7 @@ type claim struct {
 }
 
 // proveRows proves a page's rows, with one proof for those that share a batch. Their receipts only say what to ask for.
-func (c *Client) proveRows(ctx context.Context, node string, want Firmness, belongs func(*chain.Payment) bool, rows []api.AccountPayment, proved *provedRows) ([]Outcome, error) {
+func (c *Client) proveRows(ctx context.Context, node string, want Firmness, belongs func(*chain.Payment) bool, rows []api.AccountPayment, proved *provedRows, atOnce int) ([]Outcome, error) {
 	outcomes := make([]Outcome, len(rows))
 	listed, byBatch := make(map[chain.Hash]bool, len(rows)), map[chain.Hash][]claim{}
 	for i := range rows {
@@ -41,7 +41,7 @@ func (c *Client) proveRows(ctx context.Context, node string, want Firmness, belo
 		}
 	}
 	proofs, ctx := errgroup.WithContext(ctx)
-	proofs.SetLimit(proofsAtOnce)
+	proofs.SetLimit(atOnce)
 	for _, all := range byBatch {
 		slices.SortFunc(all, func(a, b claim) int { return cmp.Compare(a.Index, b.Index) })
 		for claims := range slices.Chunk(all, api.MaxProofRows) {

@@ -75,7 +75,7 @@ func (c *Client) outcomesIn(ctx context.Context, node string, header *chain.Batc
 	if err != nil {
 		return nil, err
 	}
-	return c.proveRows(ctx, node, Final, wanted, rows, &c.rows)
+	return c.proveRows(ctx, node, Final, wanted, rows, &c.rows, proofsAtOnce)
 }
 
 // A rawBody is an answer that is no JSON, and whose length is known.

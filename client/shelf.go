@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -136,5 +137,5 @@ func (s *shelf) turnPage(wantsSummary bool) (p page, isSummary bool) {
 	case wantsSummary:
 		return b.summary(), true
 	}
-	return joined(unsaved), false
+	return *cmp.Or(unsaved, &p), false
 }

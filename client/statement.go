@@ -122,7 +122,7 @@ type rewind struct {
 }
 
 func (r *rewind) statement(newestFirst []Outcome, until chain.Time) (Statement, error) {
-	s := Statement{Closing: r.Balance}
+	s := Statement{Closing: r.Balance, Lines: slices.Grow([]Line(nil), len(newestFirst))}
 	for _, outcome := range newestFirst {
 		line, err := r.undo(outcome)
 		if err != nil {

@@ -44,7 +44,7 @@ type list struct {
 // A list that only one node can give is checked against the batches, unless the rows are whole.
 func (g *gathering) gather(ctx context.Context, whole func([]Outcome) bool) (rows []Outcome, err error) {
 	var short error
-	alone := false
+	alone, nothingOlder := false, false
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	read := g.readAhead(ctx)
@@ -53,8 +53,12 @@ func (g *gathering) gather(ctx context.Context, whole func([]Outcome) bool) (row
 			if err := read(node); err != nil {
 				return plain(err)
 			}
-			rows = slices.SortedFunc(maps.Values(g.rows), func(a, b Outcome) int { return b.place.Compare(a.place) })
-			nothingOlder, ended, reaching := whole(rows), 0, 0
+			if rows == nil || len(rows) < len(g.rows) { // a second witness mostly adds none
+				rows = slices.AppendSeq(make([]Outcome, 0, len(g.rows)), maps.Values(g.rows))
+				slices.SortFunc(rows, func(a, b Outcome) int { return b.place.Compare(a.place) })
+				nothingOlder = whole(rows)
+			}
+			ended, reaching := 0, 0
 			for _, l := range g.lists {
 				if l.ended {
 					ended++

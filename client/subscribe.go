@@ -72,7 +72,7 @@ func (c *Client) depositsAt(ctx context.Context, node string, list *Watchlist, q
 		return Page{}, err
 	}
 	page := Page{Next: said.Next, More: said.More, FromHeight: said.FromHeight}
-	if page.Outcomes, err = c.proveRows(ctx, node, Final, list.isPaidBy, said.Payments, &c.rows); err != nil {
+	if page.Outcomes, err = c.proveRows(ctx, node, Final, list.isPaidBy, said.Payments, &c.rows, proofsAtOnce); err != nil {
 		return Page{}, plain(err)
 	} else if i := slices.IndexFunc(page.Outcomes, isUnpaid); i >= 0 {
 		return Page{}, fmt.Errorf("it lists payment %s as a deposit, though that did not pay", page.Outcomes[i].Receipt.ID)

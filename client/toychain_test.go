@@ -81,7 +81,7 @@ type toyBlock struct {
 	batch    chain.BatchHeader
 	payments []chain.Payment
 	paid     []bool
-	receipts interface{ Path(int) []chain.Hash }
+	receipts chain.MerkleTree
 	entry    *anchor.Entry
 }
 

@@ -53,7 +53,7 @@ func (n toyNode) receipt(at toyPlace) chain.Receipt {
 	if at.height <= n.final {
 		statuses = map[bool]chain.Status{true: chain.StatusFinal, false: chain.StatusDropped}
 	}
-	return chain.Receipt{ID: b.payments[at.index].ID(n.id), Status: statuses[b.paid[at.index]], Time: b.batch.Time}
+	return chain.Receipt{ID: b.payments[at.index].ID(n.id), Status: statuses[b.paid[at.index]], Time: b.batch.Time, Batch: b.batch.ID(), Index: uint32(at.index)}
 }
 
 func (n toyNode) proof(at toyPlace) *receiptproof.Proof {
@@ -62,6 +62,9 @@ func (n toyNode) proof(at toyPlace) *receiptproof.Proof {
 		Payment: b.payments[at.index], Batches: []chain.BatchHeader{b.batch},
 		Inclusion: &receiptproof.Inclusion{Paid: b.paid[at.index], Index: uint32(at.index), Path: b.receipts.Path(at.index)},
 	}
+	if n.query.Has("rows") {
+		p.Rows = n.rows(b)
+	}
 	if at.height <= n.final {
 		p.Anchored = n.anchored(b)
 	} else {
@@ -69,6 +72,20 @@ func (n toyNode) proof(at toyPlace) *receiptproof.Proof {
 		p.Certificate.Signatures = []chain.Signature{n.validator.Sign(p.Certificate.Ballot().Digest(n.id))}
 	}
 	return p
+}
+
+func (n toyNode) rows(b *toyBlock) *receiptproof.Rows {
+	rows, leaves := new(receiptproof.Rows), []chain.MerkleNode(nil)
+	for text := range strings.SplitSeq(n.query.Get("rows"), ",") {
+		index := must.Get(strconv.Atoi(text))
+		rows.Results += strconv.Itoa(int(chain.ResultOf(b.paid[index])))
+		leaves = append(leaves, chain.MerkleNode{Index: uint32(index)})
+	}
+	chain.MerkleJoin(leaves, chain.MerkleHeight(b.batch.Count), func(depth int, index uint32) chain.Hash {
+		rows.Siblings = append(rows.Siblings, b.receipts.Node(depth, index))
+		return chain.Hash{}
+	})
+	return rows
 }
 
 func (n toyNode) post(p chain.Payment) (o api.Outcome) {

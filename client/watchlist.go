@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/url"
 	"sync"
-	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -104,10 +103,11 @@ func (c *Client) sendWatchlist(ctx context.Context, node string, w *Watchlist, f
 		path, some := "/v1/watchlists", all[theirs.sent:min(theirs.sent+api.MaxWatchedAtOnce, len(all))]
 		if theirs.id != "" {
 			path += "/" + url.PathEscape(theirs.id)
+		} else if len(some) < len(all) {
+			path += fmt.Sprint("?size=", len(all))
 		}
-		uploadTime := c.patience * time.Duration(len(some)*2*len(chain.Key{})/uploadPerPatience)
 		var made api.Watchlist
-		if err := c.call(ctx, node+path, uploadTime, api.Addresses{Addresses: some}, &made); err != nil {
+		if err := c.call(ctx, node+path, c.uploadTime(some), api.Addresses{Addresses: some}, &made); err != nil {
 			return theirs.id, err
 		} else if made.ID == "" {
 			return "", errors.New("it gave the watchlist no ID")

@@ -12,9 +12,8 @@ import (
 func FormatAddress(address chain.Key) string {
 	text, sum := []byte(address.String()), chain.Digest("kestrel/address/v1", []chain.Hash{chain.Hash(address)})
 	for i, digit := range text {
-		if digit >= 'a' && sum[i/8]&(0x80>>(i%8)) != 0 {
-			text[i] -= 'a' - 'A'
-		}
+		isLetter, isSet := digit>>6, sum[i/8]>>(7-i%8)&1 // both are random, so a branch would cost more than the hash
+		text[i] -= (isLetter & isSet) * ('a' - 'A')
 	}
 	return string(text)
 }

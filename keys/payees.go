@@ -1,8 +1,11 @@
 package keys
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 
@@ -16,6 +19,25 @@ func CheckPayee(address chain.Key) error { return CheckPayees([]chain.Key{addres
 
 // CheckPayees is CheckPayee for each address, and several times as fast for thousands.
 func CheckPayees(addresses []chain.Key) []error {
+	hash := sha256.New()
+	for i := range addresses {
+		hash.Write(addresses[i][:])
+	}
+	list := chain.Hash(hash.Sum(nil))
+	if passed := lastPassed.Load(); passed != nil && *passed == list {
+		return make([]error, len(addresses))
+	}
+	failures := checkPayees(addresses)
+	if cmp.Or(failures...) == nil {
+		lastPassed.Store(&list)
+	}
+	return failures
+}
+
+// lastPassed is the hash of the last list with no bad address. A payroll's is checked when it is read, previewed and paid.
+var lastPassed atomic.Pointer[chain.Hash]
+
+func checkPayees(addresses []chain.Key) []error {
 	failures := make([]error, len(addresses))
 	cores.Split(len(addresses), func(from, to int) {
 		points := make([]curve.EdwardsPoint, to-from)

@@ -8,7 +8,6 @@ import (
 	"log"
 	"net/http"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -81,6 +80,9 @@ func (r *run) calls(s sighting) {
 		"/v1/accounts/{address}/payments", "/v1/accounts/{busiest}/payments", "/v1/accounts/{busiest}/payments?limit=1000&order=newest",
 		"/v1/blocks/{height}", "/v1/batches/{batch}", "/v1/batches/{batch}/ids", "/v1/overview", "/v1/resets", "/v1/evidence",
 		"/v1/payments/{id}/details", "/v1/blocks/latest", "/v1/blocks/{unknown}", "/v1/validators", "/v1/genesis",
+		"/v1/accounts/{address}/proof", "/v1/accounts/{busiest}/nonces/0", "/v1/accounts/{busiest}/unanchored", "/v1/accounts/{busiest}/payments?reference=7",
+		"/v1/batches/{batch}/listing", "/v1/batches/{batch}/body", "/v1/batches/{batch}/headers", "/v1/blocks/{height}/headers", "/v1/outlines/{height}",
+		"/v1/rules", "/v1/rules/proof", "/v1/handovers", "/v1/anchor",
 		"/healthz", "/readyz", "/metrics", "/openapi.yaml", "/",
 	} {
 		r.time("`GET "+call+"`", samples, func(i int) {
@@ -96,7 +98,10 @@ func (r *run) calls(s sighting) {
 		must.Do(err)
 		response.Body.Close()
 	})
-	for _, call := range []string{"/v1/status", "/v1/log", "/v1/head?challenge={hash}", "/v1/keys/{hash}"} {
+	for _, call := range []string{
+		"/v1/status", "/v1/log", "/v1/head?challenge={hash}", "/v1/terms?challenge={hash}", "/v1/keys/{hash}", "/v1/first-proof?height=2",
+		"/v1/rules", "/v1/escrow", "/v1/movements", "/metrics",
+	} {
 		r.time("anchor: `GET "+call+"`", samples, func(int) {
 			request(r.manifest.Anchor.API+strings.ReplaceAll(call, "{hash}", s.busiest.String()), nil)
 		})
@@ -126,27 +131,37 @@ func (r *run) posts(s sighting, key *keys.Private) {
 	})
 }
 
-func (r *run) kestrel(args ...string) {
-	cmd := exec.CommandContext(r.ctx, *binary, args...)
-	cmd.Env = append(cmd.Environ(), "KESTREL_DEVNET="+r.path("net"), "KESTREL_KEY="+r.path("payer.toml"), "KESTREL_TOKEN="+r.manifest.Anchor.Token)
-	if out, err := cmd.CombinedOutput(); err != nil {
-		log.Panicf("kestrel %v: %v\n%s", args, err, out)
+func (r *run) kestrel(args ...string) []byte { return r.output(*binary, args...) }
+
+func (r *run) output(program string, args ...string) []byte {
+	cmd := exec.CommandContext(r.ctx, program, args...)
+	cmd.Env = append(cmd.Environ(), "KESTREL_DEVNET="+r.path("net"), "KESTREL_KEY="+r.path("payer.toml"),
+		"KESTREL_ANCHOR="+r.manifest.Anchor.API, "KESTREL_TOKEN="+r.manifest.Anchor.Token)
+	var complaints bytes.Buffer
+	cmd.Stderr = &complaints
+	out, err := cmd.Output()
+	if err != nil {
+		log.Panicf("%s %v: %v\n%s%s", program, args, err, out, &complaints)
 	}
+	r.cpu += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+	return out
 }
 
 func (r *run) commands(s sighting) {
 	payer := keys.TestWallet(r.manifest.Family, r.manifest.Wallets-1)
 	must.Do(home.WriteKey(r.path("payer.toml"), payer))
+	r.posts(s, keys.TestWallet(r.manifest.Family, r.manifest.Wallets-2))
 	for _, line := range []string{
 		"version", "status", "wallet new --key {new}", "wallet balance", "wallet receipt {id}", "wallet history {busiest}",
 		"wallet history {busiest} --final --limit 1000", "wallet history {busiest} --csv", "wallet pay {busiest} 1", "wallet pay {busiest} 1 --wait final",
+		"wallet address", "wallet pending", "wallet pay {busiest} 1 --id {id}", "wallet cancel unpaid-{id} --placed {now}",
 	} {
 		r.time("`"+line+"`", 5, func(i int) {
 			r.kestrel(strings.Fields(strings.NewReplacer("{new}", r.path(fmt.Sprint("key", i)), "{id}", s.payments[i].ID.String(),
-				"{busiest}", s.busiest.String()).Replace(line))...)
+				"{busiest}", s.busiest.String(), "{now}", time.Now().Format(time.RFC3339)).Replace(line))...)
 		})
 	}
-	r.posts(s, payer)
+	r.escrow(payer.Public())
 
 	r.time("`testnet`, 4 nodes", 1, func(int) {
 		r.kestrel("testnet", "--dir", r.path("testnet"), "--hosts", "127.0.0.1", "--per-host", "4", "--wallets", r.wallets)
@@ -155,17 +170,17 @@ func (r *run) commands(s sighting) {
 	must.Do(err)
 	joiner := r.path("joiner")
 	r.time("`init`", 1, func(int) {
-		r.kestrel("init", "--home", joiner, "--genesis", filepath.Join(r.manifest.Nodes[0].Home, home.GenesisFile),
+		r.kestrel("init", "--home", joiner, "--genesis", r.genesis(),
 			"--anchor", r.manifest.Anchor.API, "--listen", places[0].Peers.Listen, "--api", places[0].API.Listen)
 	})
 	follow := func(int) {
-		r.until(r.start("node", "--home", joiner), func() bool {
-			response, err := http.Get("http://" + places[0].API.Listen + "/readyz")
-			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
-		})
+		r.until(r.start("node", "--home", joiner), func() bool { return answers("http://" + places[0].API.Listen + "/readyz") })
 	}
 	r.time("`node`, empty disk until ready", 1, follow)
 	r.time("`node`, SIGTERM until exit", 1, func(int) { must.Do(r.started[len(r.started)-1].Stop()) })
 	r.time("`node`, restart until ready", 1, follow)
+	r.command("`apikey add`", 5, "apikey add shop-{i} --home "+r.path("testnet/node0"))
+	r.command("`apikey remove`", 4, "apikey remove shop-{i} --home "+r.path("testnet/node0"))
+	r.command("`admit`", 5, "admit --max-stake 5 "+payer.Public().String())
 	r.time("`register`", 5, func(i int) { r.kestrel("register", "--home", joiner, "--stake", fmt.Sprint(i+1)) })
 }

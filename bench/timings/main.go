@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -15,16 +16,20 @@ import (
 	"strings"
 	"time"
 
+	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/process"
 	"harbor.example/kestrel/internal/lab/testnet"
+	"harbor.example/kestrel/internal/node/home"
 )
 
 var (
 	binary = flag.String("kestrel", "bin/kestrel", "the binary to time")
 	sizes  = flag.String("wallets", "1000,4000000", "the numbers of wallets, with commas between")
 	warmup = flag.Duration("warmup", time.Minute, "how long the load runs first, to make history")
+	rows   = flag.String("payroll", "", "time only payrolls, of these numbers of rows, with commas between")
+	ways   = flag.String("by", "command,go,typescript", "the ways to pay a payroll; the last needs the client to be built")
 )
 
 // A run is one size's cluster, and where its timings go.
@@ -35,6 +40,8 @@ type run struct {
 	manifest *testnet.Manifest
 	table    *table
 	started  []*process.Process
+	// cpu is what the commands of the present timing have used.
+	cpu time.Duration
 }
 
 type table struct {
@@ -46,17 +53,24 @@ func main() {
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
-	t, heads := &table{cells: map[string][]string{}}, strings.Split(*sizes, ",")
-	for _, wallets := range heads {
-		(&run{ctx: ctx, wallets: wallets, table: t}).all()
+	t, heads := &table{cells: map[string][]string{}}, strings.Split(cmp.Or(*rows, *sizes), ",")
+	for i, head := range heads {
+		r, size := &run{ctx: ctx, wallets: head, table: t}, must.Get(strconv.Atoi(head))
+		if *rows == "" {
+			heads[i] += " wallets"
+			r.onDevnet(r.underLoad)
+		} else {
+			heads[i], r.wallets = head+" rows", strconv.Itoa(size+payers)
+			r.onDevnet(func() { r.payrolls(size) })
+		}
 	}
-	fmt.Printf("| ms: median (worst) | %s wallets |\n|---%s|\n", strings.Join(heads, " wallets | "), strings.Repeat("|--:", len(heads)))
+	fmt.Printf("| ms: median (worst) | %s |\n|---%s|\n", strings.Join(heads, " | "), strings.Repeat("|--:", len(heads)))
 	for _, name := range t.names {
 		fmt.Printf("| %s | %s |\n", name, strings.Join(t.cells[name], " | "))
 	}
 }
 
-func (r *run) all() {
+func (r *run) onDevnet(work func()) {
 	r.dir = must.Get(os.MkdirTemp("", "kestrel-timings"))
 	defer os.RemoveAll(r.dir)
 	defer func() {
@@ -68,18 +82,31 @@ func (r *run) all() {
 		p := r.start("devnet", "--dir", r.path("net"), "--validators", "2", "--standby", "0", "--wallets", r.wallets)
 		r.until(p, func() bool { r.manifest, _ = devnet.Read(r.path("net")); return r.manifest != nil })
 	})
-	// The last wallet is kept from the load, for the timed payments.
-	load := r.start("load", "--cluster", r.path("net"), "--wallets", strconv.Itoa(r.manifest.Wallets-1),
+	work()
+}
+
+func (r *run) underLoad() {
+	// The last two wallets are kept from the load, for the timed orders and nonce payments.
+	load := r.start("load", "--cluster", r.path("net"), "--wallets", strconv.Itoa(r.manifest.Wallets-2),
 		"--rate", "3000", "--for", "20m", "--whale", "--seed", "1", "--drain", "1s", "--out", r.path("load.rec"))
 	began := time.Now()
 	r.until(load, func() bool { return time.Since(began) > *warmup })
 	seen := r.sample()
 	r.calls(seen)
+	r.watchlists(seen)
 	r.commands(seen)
+	r.group()
 	must.Do(load.Failure())
 }
 
 func (r *run) path(name string) string { return filepath.Join(r.dir, name) }
+
+func (r *run) genesis() string { return filepath.Join(r.manifest.Nodes[0].Home, home.GenesisFile) }
+func (r *run) nodes() []string { return []string{r.manifest.Nodes[0].API, r.manifest.Nodes[1].API} }
+
+func (r *run) client(nodes ...string) *client.Client {
+	return must.Get(client.New(client.Config{Genesis: must.Get(client.ReadGenesis(r.genesis())), Anchor: r.manifest.Anchor.API, Nodes: nodes}))
+}
 
 func (r *run) start(args ...string) *process.Process {
 	p := must.Get(process.Start(r.path(args[0]+".log"), nil, *binary, args...))
@@ -97,6 +124,7 @@ func (r *run) until(p *process.Process, done func() bool) {
 // time runs f so many times, one after the other, and notes the median and the worst.
 func (r *run) time(name string, times int, f func(i int)) {
 	took := make([]time.Duration, times)
+	r.cpu = 0
 	for i := range took {
 		began := time.Now()
 		f(i)
@@ -111,7 +139,7 @@ func (r *run) time(name string, times int, f func(i int)) {
 		r.table.names = append(r.table.names, name)
 	}
 	r.table.cells[name] = append(r.table.cells[name], cell)
-	log.Println(r.wallets, name, cell)
+	log.Printf("%s wallets: %s: %s ms, and %s ms of the command's CPU", r.wallets, name, cell, milliseconds(r.cpu/time.Duration(times)))
 }
 
 func milliseconds(d time.Duration) string {

@@ -9,6 +9,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/base/sheet"
 	"harbor.example/kestrel/keys"
 )
@@ -43,23 +44,16 @@ func readPayroll(path string, expiry time.Duration) (*payrollFile, error) {
 		fmt.Fprintf(os.Stderr, "Ignoring the columns %.40q.\n", table.Ignored)
 	}
 	f := &payrollFile{unchecked: map[chain.Key]int{}}
-	var payees []chain.Key
+	var rows []sheet.Row
 	var failures []error
 	for row, err := range table.Rows() {
-		order := client.Order{Expiry: expiry}
-		if err == nil {
-			if err = parseOrder(row.Cells, &order); err != nil {
-				err = fmt.Errorf("line %d: %w", row.Line, err)
-			} else if !keys.HasChecksum(row.Cells[0], order.To) && f.unchecked[order.To] == 0 {
-				f.unchecked[order.To] = row.Line
-			}
-		}
-		f.orders, f.lines = append(f.orders, order), append(f.lines, row.Line)
-		payees, failures = append(payees, order.To), append(failures, err)
-		if len(f.orders) > client.MaxPayroll {
+		rows, f.lines, failures = append(rows, row), append(f.lines, row.Line), append(failures, err)
+		if len(rows) > client.MaxPayroll {
 			return nil, fmt.Errorf("%s has over %s rows; split it", path, number(client.MaxPayroll))
 		}
 	}
+	f.orders = slices.Repeat([]client.Order{{Expiry: expiry}}, len(rows))
+	payees := f.parse(rows, failures)
 	var problems sheet.Problems
 	for i, err := range keys.CheckPayees(payees) {
 		if err != nil && failures[i] == nil {
@@ -74,6 +68,28 @@ func readPayroll(path string, expiry time.Duration) (*payrollFile, error) {
 	}
 	f.skipped, f.unclear = table.Skipped, slices.Concat(table.Doubts(), f.lostReferences(table), otherPayees(table))
 	return f, nil
+}
+
+// parse fills in the order or the failure of each row that has not failed yet, and returns the payees.
+func (f *payrollFile) parse(rows []sheet.Row, failures []error) []chain.Key {
+	payees, unchecked := make([]chain.Key, len(rows)), make([]bool, len(rows))
+	cores.Split(len(rows), func(from, to int) {
+		for i := from; i < to; i++ {
+			if failures[i] != nil {
+				continue
+			} else if err := parseOrder(rows[i].Cells, &f.orders[i]); err != nil {
+				failures[i] = fmt.Errorf("line %d: %w", rows[i].Line, err)
+			}
+			payees[i] = f.orders[i].To
+			unchecked[i] = !keys.HasChecksum(rows[i].Cells[0], payees[i])
+		}
+	})
+	for i, payee := range slices.Backward(payees) {
+		if unchecked[i] {
+			f.unchecked[payee] = rows[i].Line
+		}
+	}
+	return payees
 }
 
 // lostReferences doubts a file whose references seem to be under another name. An exchange credits nobody without them.

@@ -6,18 +6,13 @@ import (
 	"maps"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/sheet"
 	"harbor.example/kestrel/keys"
 )
 
-const (
-	lookupsAtOnce = 32
-	uncheckable   = "the address has no checksum in its capital letters and no account, so a slip in it would go unnoticed"
-)
+const uncheckable = "the address has no checksum in its capital letters and no account, so a slip in it would go unnoticed"
 
 // A payee is an address that is checked for slips, since money sent to a mistyped one is gone.
 type payee struct {
@@ -52,24 +47,12 @@ func (p payee) check(ctx context.Context, nodes *client.Client, wallet *client.W
 
 // doubtUncheckablePayees marks each row whose payee has no checksum in the file, and no account.
 func (f *payrollFile) doubtUncheckablePayees(ctx context.Context, nodes *client.Client) error {
-	addresses := slices.Collect(maps.Keys(f.unchecked))
-	unknown := make([]bool, len(addresses))
-	lookups, ctx := errgroup.WithContext(ctx)
-	lookups.SetLimit(lookupsAtOnce)
-	for i, address := range addresses {
-		lookups.Go(func() error {
-			account, err := nodes.Account(ctx, address)
-			unknown[i] = account == client.Account{}
-			return err
-		})
-	}
-	if err := lookups.Wait(); err != nil {
+	unopened, err := nodes.Unopened(ctx, slices.Collect(maps.Keys(f.unchecked)))
+	if err != nil {
 		return fmt.Errorf("nothing was sent, since the payees could not be looked up: %w", err)
 	}
-	for i, address := range addresses {
-		if unknown[i] {
-			f.unclear = append(f.unclear, sheet.Note{Line: f.unchecked[address], Text: uncheckable})
-		}
+	for address := range unopened {
+		f.unclear = append(f.unclear, sheet.Note{Line: f.unchecked[address], Text: uncheckable})
 	}
 	slices.SortStableFunc(f.unclear, func(a, b sheet.Note) int { return a.Line - b.Line })
 	return nil

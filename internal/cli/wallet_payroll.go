@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"encoding/csv"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -21,6 +23,8 @@ const (
 	progressEvery = time.Second
 	// timePerRow is added to the default timeout, so that a long file isn't cut short.
 	timePerRow = 10 * time.Millisecond
+	// csvBufferBytes spares a long sheet thousands of writes.
+	csvBufferBytes = 256 << 10
 )
 
 // payrollFlags go with --file.
@@ -171,7 +175,7 @@ func (c *walletPayCommand) printTally(t payrollTally) error {
 
 // writeOutcomes calls every unpaid row open while the payroll is running, so that the file stays true if the run is killed.
 func writeOutcomes(w io.Writer, name string, file *payrollFile, outcomes []client.PayrollOutcome, running bool) error {
-	out := csv.NewWriter(w)
+	out := csv.NewWriter(bufio.NewWriterSize(w, csvBufferBytes))
 	// The writer keeps its first error for Error.
 	_ = out.Write([]string{"line", "to", "amount", "reference", "status", "reason", "nonce", "id", "payroll", "paid", "order"})
 	for i, o := range outcomes {
@@ -179,7 +183,7 @@ func writeOutcomes(w io.Writer, name string, file *payrollFile, outcomes []clien
 		order := file.orders[i]
 		if o.Payment != nil {
 			order.Reference = o.Payment.Reference // a skipped row may have been paid with another
-			status, nonce, id = cmp.Or(string(o.Receipt.Status), "open"), fmt.Sprint(o.Payment.Nonce), o.Receipt.ID.String()
+			status, nonce, id = cmp.Or(string(o.Receipt.Status), "open"), decimal(o.Payment.Nonce), o.Receipt.ID.String()
 		}
 		switch {
 		case o.Receipt.Status.Paid() && o.Earlier:
@@ -194,7 +198,7 @@ func writeOutcomes(w io.Writer, name string, file *payrollFile, outcomes []clien
 			status, reason = "not_sent", ""
 		}
 		_ = out.Write([]string{
-			fmt.Sprint(file.lines[i]), keys.FormatAddress(order.To), fmt.Sprint(order.Amount), fmt.Sprint(order.Reference),
+			strconv.Itoa(file.lines[i]), keys.FormatAddress(order.To), decimal(order.Amount), decimal(order.Reference),
 			status, reason, nonce, id, name, paid, o.Key,
 		})
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"encoding/csv"
@@ -61,7 +62,6 @@ func (f *statementFlags) export(ctx context.Context, nodes *client.Client, addre
 	if err != nil {
 		return err
 	}
-	decimal := func(n uint64) string { return strconv.FormatUint(n, 10) }
 	rows := [][]string{
 		{"time", "status", "from", "to", "reference", "received", "sent", "fee", "balance", "id"},
 		{"", "opening balance", "", "", "", "0", "0", "0", decimal(statement.Opening), ""},
@@ -73,5 +73,7 @@ func (f *statementFlags) export(ctx context.Context, nodes *client.Client, addre
 			decimal(line.Received), decimal(line.Sent), decimal(line.Fee), decimal(line.Balance), line.Receipt.ID.String(),
 		})
 	}
-	return csv.NewWriter(os.Stdout).WriteAll(rows)
+	return csv.NewWriter(bufio.NewWriterSize(os.Stdout, csvBufferBytes)).WriteAll(rows)
 }
+
+func decimal(n uint64) string { return strconv.FormatUint(n, 10) }

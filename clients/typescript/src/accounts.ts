@@ -1,10 +1,11 @@
+import * as v from "valibot";
 import { type Chain, compare, floorNow, type Position } from "./chain.js";
 import { ensure, hasCode, Refusal, Unknown } from "./errors.js";
 import { retry } from "./failover.js";
 import { Watchdog, within } from "./http.js";
 import { cutOff, type Node } from "./node.js";
 import { verifyBalance } from "./proof.js";
-import { BalanceProof, type Hex, type Holding, States, toJSON } from "./shapes.js";
+import { BalanceProof, type Hex, type Holding, States, toJSON, Uint } from "./shapes.js";
 
 /** An account's balance and nonce. Only the final half can't be rolled back. */
 export interface Account {
@@ -117,6 +118,26 @@ export async function sightAccount(chain: Chain, address: Hex, signal: AbortSign
     const holding = ({ balance, nonce }: Holding) => ({ balance, nonce });
     return { committed: holding(committed), final: holding(final) };
   });
+}
+
+const Unopened = v.object({ places: v.array(Uint) });
+const addressesAtOnce = 4096;
+
+/** Returns all of some addresses but those that enough nodes say have an account. So a node that does not answer costs only caution. */
+export async function unopenedAmong({ nodes }: Chain, addresses: Hex[], signal: AbortSignal): Promise<Hex[]> {
+  const votes = addresses.map((address) => ({ address, has: 0, lacks: 0 }));
+  for (const node of nodes.all.filter(({ reachable }) => reachable)) {
+    const undecided = votes.filter(({ has, lacks }) => Math.max(has, lacks) < nodes.witnesses);
+    for (let from = 0; from < undecided.length; from += addressesAtOnce) {
+      const some = undecided.slice(from, from + addressesAtOnce);
+      const body = JSON.stringify({ addresses: some.map(({ address }) => address) });
+      const answer = await node.ask("/v1/unopened", Unopened, signal, { body, heldMs: 0 }).catch(() => {});
+      if (!answer) break;
+      const lacking = new Set(answer.said.places.map(Number));
+      for (const [i, vote] of some.entries()) vote[lacking.has(i) ? "lacks" : "has"]++;
+    }
+  }
+  return votes.filter(({ has }) => has < nodes.witnesses).map(({ address }) => address);
 }
 
 type Sighting = Holding & Position & { node: Node };

@@ -1,23 +1,40 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { digest } from "./hashes.js";
+import { digest } from "./digest.js";
 import { Hash, type Hex, shaped } from "./shapes.js";
 
 /** Writes an address for people to pass on, with a checksum in the case of its letters. */
 export function formatAddress(address: Hex): string {
-  const digits = shaped(Hash, address);
-  const sum = BigInt(`0x${digest("kestrel/address/v1", [digits])}`);
-  return digits.replace(/[a-f]/g, (letter, i) => ((sum >> BigInt(255 - i)) & 1n ? letter.toUpperCase() : letter));
+  return withChecksum(shaped(Hash, address));
 }
+
+function withChecksum(digits: Hex): string {
+  const [sum, codes] = [digest("kestrel/address/v1", [digits]), [] as number[]];
+  for (let i = 0, bits = 0; i < 64; i++, bits <<= 1) {
+    if (i % 32 === 0) bits = Number.parseInt(sum.slice(i / 4, i / 4 + 8), 16) | 0;
+    const code = digits.charCodeAt(i);
+    codes.push(code >= smallA && bits < 0 ? code - smallA + capitalA : code);
+  }
+  return String.fromCharCode(...codes);
+}
+
+const [smallA, capitalA] = ["a".charCodeAt(0), "A".charCodeAt(0)];
 
 /** Reads a payee as a person gave it. It throws if the checksum fails, or if no seed gives such an address. */
 export function parseAddress(text: string): Hex {
+  const address = readAddress(text);
+  if (!inMainSubgroup(address)) throw new TypeError(`${address} is no wallet's address, so it is mistyped`);
+  return address;
+}
+
+/** Is parseAddress without the slow check that some seed gives the address. */
+export function readAddress(text: string): Hex {
   const address = digitsOf(text);
-  if (![address, address.toUpperCase(), formatAddress(address)].includes(text.trim().slice(-64))) {
+  const typed = text.trim().slice(-64);
+  if (typed !== address && typed !== address.toUpperCase() && typed !== withChecksum(address)) {
     throw new TypeError("the address fails the checksum in its capital letters, so it is mistyped");
   }
   if (isExit(address) || isKeyless(sourceMark, address))
     throw new TypeError(`${address} is an exit or a deposit's source, and no wallet's address`);
-  if (!inMainSubgroup(address)) throw new TypeError(`${address} is no wallet's address, so it is mistyped`);
   return address;
 }
 
@@ -29,7 +46,8 @@ function keyless(mark: Hex, name: Hex): Hex {
   return marked + digest("", [marked]).slice(0, 8);
 }
 
-const isKeyless = (mark: Hex, address: Hex) => /^[0-9a-f]{64}$/.test(address) && address === keyless(mark, address.slice(8));
+const isKeyless = (mark: Hex, address: Hex) =>
+  /^[0-9a-f]{64}$/.test(address) && address.startsWith(mark) && address === keyless(mark, address.slice(8));
 
 /** Returns the account that a withdrawal to an address pays. */
 export const exitOf = (address: Hex): Hex => keyless(exitMark, digest("kestrel/exit/v1", [shaped(Hash, address, "the address")]));
@@ -46,11 +64,35 @@ function digitsOf(text: string): Hex {
   return digits.toLowerCase();
 }
 
-function inMainSubgroup(address: Hex): boolean {
+/** Returns nothing unless the address is a point of large order. */
+function pointOf(address: Hex) {
   try {
     const point = ed25519.Point.fromHex(address, true);
-    return !point.isSmallOrder() && point.isTorsionFree();
+    return point.isSmallOrder() ? undefined : point;
   } catch {
-    return false;
+    return undefined;
   }
+}
+
+const inMainSubgroup = (address: Hex): boolean => pointOf(address)?.isTorsionFree() ?? false;
+
+const [heaps, shuffles] = [64, 8];
+
+/**
+ * Returns an address that no seed gives, if there is one. Many points are added up in random heaps, and only the sums are checked.
+ * A lone bad point always shows. Several cancel in one shuffle at most once in 64 times, and so in all at most once in 2⁴⁸.
+ */
+export function mistypedAmong(addresses: Hex[]): Hex | undefined {
+  if (addresses.length <= heaps * shuffles) return addresses.find((address) => !inMainSubgroup(address));
+  const all = Array.from({ length: heaps * shuffles }, () => ({ sum: ed25519.Point.ZERO, members: [] as Hex[] }));
+  for (const address of addresses) {
+    const point = pointOf(address);
+    if (!point) return address;
+    for (let shuffle = 0; shuffle < shuffles; shuffle++) {
+      const heap = all[shuffle * heaps + Math.floor(Math.random() * heaps)] as (typeof all)[number];
+      heap.sum = heap.sum.add(point);
+      heap.members.push(address);
+    }
+  }
+  return all.find(({ sum }) => !sum.isTorsionFree())?.members.find((address) => !inMainSubgroup(address));
 }

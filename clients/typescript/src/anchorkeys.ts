@@ -1,7 +1,7 @@
 import * as v from "valibot";
+import { digest } from "./digest.js";
 import { ensure } from "./errors.js";
 import type { Genesis } from "./genesis.js";
-import { digest } from "./hashes.js";
 import { signed } from "./key.js";
 import { type Handover, Hash, type Hex } from "./shapes.js";
 import type { Store } from "./store.js";

@@ -1,8 +1,8 @@
 // A wallet's orders: one text for each, and a list. The ledger keeps an order from paying twice, and this only saves asking it.
 
 import * as v from "valibot";
+import { digest } from "./digest.js";
 import { Entry, isClosed } from "./entry.js";
-import { digest } from "./hashes.js";
 import type { Released } from "./released.js";
 import { type Header, Uint } from "./shapes.js";
 import type { Store } from "./store.js";

@@ -1,9 +1,9 @@
 // The one comparison: whether a key that has converted had paid an order by nonce. Those payments don't name their orders.
 
 import * as v from "valibot";
+import { digest } from "./digest.js";
 import { type Entry, isClosed } from "./entry.js";
 import { ensure, Held } from "./errors.js";
-import { digest } from "./hashes.js";
 import { samePayment, sameTerms, type Terms } from "./identity.js";
 import { saltOf } from "./kinds.js";
 import { Proven } from "./proof.js";

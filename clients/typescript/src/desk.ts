@@ -1,19 +1,25 @@
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { Book } from "./book.js";
 import type { Chain } from "./chain.js";
 import { Comparison } from "./compare.js";
+import { digest } from "./digest.js";
 import type { Entry } from "./entry.js";
 import { Lasting, messageOf } from "./errors.js";
 import { paymentID } from "./hashes.js";
 import { orGiveUp } from "./http.js";
-import { type Signer, signed } from "./key.js";
+import { type Signer, signAll, signed } from "./key.js";
 import { kindOf, namesOrder, type Unsigned } from "./kinds.js";
 import type { Proven } from "./proof.js";
 import { isSettled } from "./receipts.js";
 import { Registrar } from "./register.js";
 import { Released } from "./released.js";
+import { SentRows } from "./sentrows.js";
 import type { Hex, Payment } from "./shapes.js";
 import type { Store } from "./store.js";
+
+export interface Signed {
+  id: Hex;
+  payment: Payment;
+}
 
 /** A Desk is what the calls of one wallet share. */
 export class Desk {
@@ -22,6 +28,7 @@ export class Desk {
   /** Decides the orders that were sent before a waiver, whose payments may be among those that it gave up. */
   readonly unwaived: Registrar;
   readonly comparison: Comparison;
+  readonly sentRowsOf: (payroll: string, placed: bigint) => SentRows;
 
   constructor(
     readonly chain: Chain,
@@ -35,17 +42,26 @@ export class Desk {
     this.registrar = new Registrar(store, `${name}-register`);
     this.unwaived = new Registrar(store, `${name}-unwaived`);
     this.comparison = new Comparison(store, `${name}-nonces`, released);
+    this.sentRowsOf = (payroll, placed) => new SentRows(store, `${name}-payroll.${digest(payroll, [], [placed])}`);
   }
 
   async sign(unsigned: Unsigned, signal: AbortSignal): Promise<Payment> {
-    const id = paymentID(this.chain.genesis.chainID, unsigned);
+    const [only] = await this.signMany([unsigned], signal);
+    return (only as Signed).payment;
+  }
+
+  /** Checks only the first signature, which shows a wrong key. A check costs far more than a signature, and nodes refuse a bad one. */
+  async signMany(unsigned: Unsigned[], signal: AbortSignal): Promise<Signed[]> {
+    const ids = unsigned.map((payment) => paymentID(this.chain.genesis.chainID, payment));
     // A person who declines on a device must not be asked again and again.
     const declined = (cause: unknown) => Promise.reject(new Lasting(`the signer: ${messageOf(cause)}`, { cause }));
-    const signing = (async () => bytesToHex(await this.signer.sign(hexToBytes(id))))().catch(declined);
-    const signature = await orGiveUp(signing, signal, "the signer");
-    if (signature.length !== 128 || !signed(this.address, id, signature))
-      throw new Lasting("the signer's signature is not its address's");
-    return { ...unsigned, signature };
+    const signatures = await orGiveUp(signAll(this.signer, ids, signal).catch(declined), signal, "the signer");
+    return unsigned.map(({ from, to, amount, reference, nonce, expires }, i) => {
+      const [id = "", signature = ""] = [ids[i], signatures[i]];
+      if (signature.length !== 128 || (i === 0 && !signed(this.address, id, signature)))
+        throw new Lasting("the signer's signature is not its address's");
+      return { id, payment: { from, to, amount, reference, nonce, expires, signature } };
+    });
   }
 
   /** Saves what is proven of the payment or void that decided an order, and closes the order if that is anchored. */

@@ -2,7 +2,7 @@
 
 import * as v from "valibot";
 import { Proven } from "./proof.js";
-import { Hash, Payment, Uint } from "./shapes.js";
+import { Hash, maxUint64, Payment, Uint } from "./shapes.js";
 
 const open = ["recorded", "held", "lapsed", "signed", "sent", "cancelling", "unverified"] as const;
 const closed = ["paid", "dropped", "cancelled"] as const;
@@ -49,9 +49,20 @@ export const isReleasedKey = (key: string): boolean => /^auto-([a-z2-7]{16}|[0-9
 /** Returns an order's date in Unix seconds, or 0 if it has none. */
 export const secondOf = (placed: Date | undefined): bigint => BigInt(Math.floor(Number(placed ?? 0) / 1000));
 
-export function checkKey(key: string): void {
+export function checkKey(key: string, what = "an order's key"): void {
   const bytes = typeof key === "string" ? new TextEncoder().encode(key).length : 0;
   if (bytes < 1 || bytes > 200 || /[\p{Cc}\p{Cs}]/u.test(key)) {
-    throw new RangeError("an order's key must be a string of 1 to 200 bytes, with no control characters");
+    throw new RangeError(`${what} must be a string of 1 to 200 bytes, with no control characters`);
+  }
+}
+
+export function checkDate(placed: Date): void {
+  if (!(placed instanceof Date && Number(placed) >= 1000)) throw new RangeError(`placed is ${placed}; want a Date`);
+}
+
+export function checkNumbers(numbers: Record<string, bigint>): void {
+  for (const [name, n] of Object.entries(numbers)) {
+    if (typeof n !== "bigint" || n < 0n || n > maxUint64)
+      throw new RangeError(`the ${name} is ${n}; want a bigint from 0 to 2⁶⁴ − 1`);
   }
 }

@@ -90,6 +90,11 @@ export class KeyReused extends Error {
 export const hasCode = (error: unknown, ...codes: string[]): error is Refusal =>
   error instanceof Refusal && codes.includes(error.code);
 
+/** An answer that is longer than a client reads. */
+export class LongAnswer extends Error {}
+
+export const isTooLarge = (error: unknown): boolean => error instanceof LongAnswer || hasCode(error, "too_large");
+
 export const messageOf = (error: unknown): string => (error instanceof Error ? error.message : String(error));
 
 export function ensure(holds: unknown, otherwise: string): asserts holds {

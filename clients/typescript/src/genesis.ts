@@ -1,6 +1,7 @@
 import { parse, TomlDate } from "smol-toml";
 import * as v from "valibot";
-import { batchID, digest, ranked, setHash, zero } from "./hashes.js";
+import { digest } from "./digest.js";
+import { batchID, ranked, setHash, zero } from "./hashes.js";
 import { Hash, type Header, type Hex, type LedgerRules, shaped } from "./shapes.js";
 
 /** What a wallet needs of the genesis file, which is the one thing that it must trust. */

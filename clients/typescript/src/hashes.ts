@@ -1,18 +1,9 @@
 // The hashes of docs/wire.md.
 
-import { numberToBytesBE } from "@noble/curves/utils.js";
-import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { digest } from "./digest.js";
 import type { Batch, Certificate, Entry, Header, Hex, Payment, Terms, Validator } from "./shapes.js";
 
 export const zero: Hex = "0".repeat(64);
-
-export function digest(tag: string, values: Hex[] = [], numbers: (bigint | boolean)[] = []): Hex {
-  const hash = sha256.create().update(utf8ToBytes(tag));
-  for (const value of values) hash.update(hexToBytes(value));
-  for (const n of numbers) hash.update(numberToBytesBE(BigInt(n), 8));
-  return bytesToHex(hash.digest());
-}
 
 export const paymentID = (chainID: Hex, p: Omit<Payment, "signature">): Hex =>
   digest("kestrel/payment/v1", [chainID, p.from, p.to], [p.amount, p.nonce, p.expires, p.reference]);

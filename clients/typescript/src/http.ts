@@ -1,6 +1,6 @@
 // Requests that a browser sends without a preflight unless they have an API key, and that no server can hold up or flood.
 
-import { ensure, GaveUp } from "./errors.js";
+import { ensure, GaveUp, LongAnswer } from "./errors.js";
 
 /** No honest answer comes near it. */
 const maxAnswer = 8 << 20;
@@ -105,7 +105,7 @@ export async function textOf(response: Response, onChunk?: () => void): Promise<
   for await (const chunk of chunksOf(response)) {
     text += chunk;
     onChunk?.();
-    ensure(text.length <= maxAnswer, "its answer is over 8 MiB");
+    if (text.length > maxAnswer) throw new LongAnswer("its answer is over 8 MiB");
   }
   return text;
 }

@@ -1,6 +1,6 @@
 // The payments that can be signed for an order.
 
-import { digest } from "./hashes.js";
+import { digest } from "./digest.js";
 import { conversionKey, naming, numbers, type OrderKey, seriesFlag, type Unsigned } from "./kinds.js";
 import { type Hex, max, type Payment } from "./shapes.js";
 
@@ -12,6 +12,9 @@ export const samePayment = (a: Unsigned, b: Unsigned): boolean =>
   a.from === b.from && a.nonce === b.nonce && a.expires === b.expires && sameTerms(a, b);
 
 const bytesAt = (hash: Hex, from: number, count: number) => BigInt(`0x${hash.slice(2 * from, 2 * (from + count))}`);
+
+export const seriesHashOf = (payer: Hex, series: string, placed: bigint): Hex =>
+  digest("kestrel/series/v1", [payer, digest(series)], [placed]);
 
 /** An Identity names a debt that the ledger pays at most once. */
 export class Identity {
@@ -25,8 +28,8 @@ export class Identity {
     readonly placed: bigint,
     /** Empty for a single order. One stop ends all the orders of a series. */
     series = "",
+    seriesHash = seriesHashOf(payer, series, placed),
   ) {
-    const seriesHash = digest("kestrel/series/v1", [payer, digest(series)], [placed]);
     this.#hash = digest("kestrel/order/v1", [seriesHash, digest(id)]);
     const salt = bytesAt(series ? seriesHash : this.#hash, 0, 4) % seriesFlag;
     this.key = (series ? salt + seriesFlag : salt) * numbers + max(bytesAt(this.#hash, 8, 8) % numbers, 1n);

@@ -12,6 +12,7 @@ export { type Genesis, parseGenesis } from "./genesis.js";
 export type { HistoryPage, HistoryQuery } from "./history.js";
 export { newSeed, type Signer, signerOf } from "./key.js";
 export { expiryOf, isConversion, kindOf, needsConversion, sentBy } from "./kinds.js";
+export type { Payroll, PayrollResult } from "./payroll.js";
 export type { Outcome, Proven } from "./proof.js";
 export type { Firmness } from "./receipts.js";
 export { type Change, mostFee, type Rules } from "./rules.js";

@@ -11,7 +11,7 @@ export type Kind = "nonce" | (typeof orderKinds)[number] | (typeof anchorKinds)[
 
 const [anchorNonces, orderNonces, unknownNonces] = [1n << 50n, 1n << 51n, 1n << 52n];
 const saltMask = (1n << 53n) - (1n << 32n);
-const orderLifeSeconds = 1200n;
+export const orderLifeSeconds = 1200n;
 
 /** The short hash by which the ledger knows one of a payer's orders: 21 bits of series, and then 49 of number. */
 export type OrderKey = bigint;

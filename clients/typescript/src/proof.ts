@@ -2,12 +2,12 @@
 
 import * as v from "valibot";
 import { type BatchRef, notAncestor } from "./ancestry.js";
+import { digest } from "./digest.js";
 import { ensure } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import {
   batchID,
   blockHash,
-  digest,
   entryHash,
   merkleJoin,
   merkleRoot,
@@ -155,8 +155,15 @@ function verifyBatches(first: Batch, later: Batch[], { tip }: Header): BatchRef 
 
 export const unsigned = "the entry is not signed by this chain's anchor";
 
-export const signedBy = ({ chainID, anchor }: Genesis, entry: Entry): boolean =>
-  signed(anchor, entryHash(chainID, entry), entry.signature);
+/** The key, hash and signature that last passed. The proofs of a statement share a few entries. */
+let lastSigned = "";
+
+export function signedBy({ chainID, anchor }: Genesis, entry: Entry): boolean {
+  const claim = [anchor, entryHash(chainID, entry), entry.signature] as const;
+  if (claim.join() !== lastSigned && !signed(...claim)) return false;
+  lastSigned = claim.join();
+  return true;
+}
 
 export function verifyEntry(genesis: Genesis, entry: Entry): void {
   ensure(signedBy(genesis, entry), unsigned);

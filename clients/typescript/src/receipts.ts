@@ -24,7 +24,7 @@ export function checkFirmness(want: Firmness): void {
 }
 
 /** A node may hold a new sender's payment for three blocks. */
-const holdOf = (chain: Chain) => Math.min(Math.max(3 * chain.genesis.blockIntervalMs, 1000), 20_000);
+export const holdOf = (chain: Chain) => Math.min(Math.max(3 * chain.genesis.blockIntervalMs, 1000), 20_000);
 
 /** Gets a proof from one node and checks it. It is outdated if the anchor has passed its batch, so a firmer one exists. */
 export async function prove(chain: Chain, node: Node, id: Hex, signal: AbortSignal) {

@@ -1,8 +1,8 @@
 // The book of a release that paid by nonces. It is read, and never changed.
 
 import * as v from "valibot";
+import { digest } from "./digest.js";
 import { Entry } from "./entry.js";
-import { digest } from "./hashes.js";
 import { orGiveUp } from "./http.js";
 import { Proven } from "./proof.js";
 import { isSettled } from "./receipts.js";

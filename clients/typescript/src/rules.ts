@@ -1,10 +1,11 @@
 // The ledger's rules, which say what a payment costs. Their hashes are in docs/wire.md.
 import * as v from "valibot";
 import { type Chain, floorNow } from "./chain.js";
+import { digest } from "./digest.js";
 import { ensure } from "./errors.js";
 import { retry } from "./failover.js";
 import type { Genesis } from "./genesis.js";
-import { digest, zero } from "./hashes.js";
+import { zero } from "./hashes.js";
 import { isByAnchor } from "./kinds.js";
 import type { Node } from "./node.js";
 import { type Proven, verifyTip } from "./proof.js";

@@ -3,7 +3,7 @@
 import * as v from "valibot";
 import { headersInProof } from "./ancestry.js";
 import { type Chain, floorNow } from "./chain.js";
-import { hasCode, messageOf, NeedsArchive } from "./errors.js";
+import { hasCode, isTooLarge, messageOf, NeedsArchive } from "./errors.js";
 import { userAt } from "./history.js";
 import { formatKey, keyOf, namesOrder, type OrderKey } from "./kinds.js";
 import type { Node } from "./node.js";
@@ -57,7 +57,7 @@ export class Search {
     const silent = new Set(this.chain.nodes.all);
     const ask = async (node: Node) => {
       const found = await attempt(node).catch((error) =>
-        hasCode(error, "gone", "too_large") ? undefined : Promise.reject(error),
+        hasCode(error, "gone") || isTooLarge(error) ? undefined : Promise.reject(error),
       );
       if (found !== undefined) return found;
       silent.delete(node);
@@ -101,15 +101,24 @@ export class Search {
 
   /** Reads the payer's records from a second on, for one key or for all. A proof that does not cover the reading counts for nothing. */
   table<T>(since: bigint, key: OrderKey | "all", read: (view: View) => T): Promise<{ moment: Moment; found: T } | undefined> {
-    const range = key === "all" ? "" : `&first=${formatKey(key)}&last=${formatKey(key)}`;
     return this.seek(async (node) => {
-      const { said } = await node.ask(`/v1/accounts/${this.payer}/orders?since=${since}${range}`, List, this.signal);
-      const { view, block } = await this.chain.anchor.check(said.table, this.signal, (genesis, proof) =>
-        verifyOrders(genesis, proof, this.payer),
-      );
-      this.floor.checkFinal(block.height);
-      return { moment: { account: view.account, block, second: view.second }, found: read(view) };
+      const { moment, view } = await this.tableAt(node, since, key === "all" ? undefined : [key, key]);
+      return { moment, found: read(view) };
     });
+  }
+
+  async tableAt(node: Node, since: bigint, keys: [OrderKey, OrderKey] | undefined): Promise<{ moment: Moment; view: View }> {
+    const range = keys ? `&first=${formatKey(keys[0])}&last=${formatKey(keys[1])}` : "";
+    const ask = (more: string) => node.ask(`/v1/accounts/${this.payer}/orders?since=${since}${range}${more}`, List, this.signal);
+    // A node of an earlier release always lists the records beside their proof.
+    const { said } = await ask("&records=false").catch((error) =>
+      hasCode(error, "bad_request") ? ask("") : Promise.reject(error),
+    );
+    const { view, block } = await this.chain.anchor.check(said.table, this.signal, (genesis, proof) =>
+      verifyOrders(genesis, proof, this.payer),
+    );
+    this.floor.checkFinal(block.height);
+    return { moment: { account: view.account, block, second: view.second }, view };
   }
 
   /** Returns an anchored payment or void that has an order's key, and that the caller accepts. */

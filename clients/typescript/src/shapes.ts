@@ -194,7 +194,10 @@ export function shaped<T>(shape: Shape<T>, value: unknown, name = "the value"): 
 /** Reads JSON. Numbers are quoted first, since JSON.parse would round those past 2⁵³. */
 export function fromJSON<T>(shape: Shape<T>, text: string): T {
   // A string need not be closed to match, or a hostile text could be scanned once for each of its quotes.
-  const quoted = text.replace(/"[^"\\]*(?:\\.[^"\\]*)*"?|(-?\d[\d.eE+-]*)/gs, (token, number) => (number ? `"${token}"` : token));
+  // Strings that follow each other are passed in one match, which is faster.
+  const quoted = text.replace(/(?:"[^"\\]*(?:\\.[^"\\]*)*"?[:,]?){1,64}|(-?\d[\d.eE+-]*)/gs, (token, number) =>
+    number ? `"${token}"` : token,
+  );
   return shaped(shape, JSON.parse(quoted));
 }
 

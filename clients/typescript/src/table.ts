@@ -1,7 +1,8 @@
 // Proofs of an account, and of its records in the ledger's table of orders. They call nobody, and throw unless everything holds.
 
+import { digest } from "./digest.js";
 import { ensure } from "./errors.js";
-import { digest, merkleRoot, zero } from "./hashes.js";
+import { merkleRoot, zero } from "./hashes.js";
 import { conversionKey, inSeries, isConverted, type OrderKey, stopKeyOf } from "./kinds.js";
 import { type AccountProof, type Batch, type Hex, type Holding, min, type OrderProof, type Span } from "./shapes.js";
 

@@ -3,17 +3,19 @@ import { exitOf, isExit, parseAddress } from "./address.js";
 import { type CallOptions, type Client, signalOf, type WaitOptions } from "./client.js";
 import type { Ruling } from "./compare.js";
 import { Desk } from "./desk.js";
-import { checkKey, dateInKey, type Entry, isClosed, isReleasedKey, makeKey, secondOf } from "./entry.js";
+import { checkDate, checkKey, checkNumbers, dateInKey, type Entry, isClosed, isReleasedKey, makeKey, secondOf } from "./entry.js";
 import { Errand, type Task } from "./errand.js";
 import { Cancelled, Held, KeyReused, Lasting, Refusal, Unsettled } from "./errors.js";
 import { retry } from "./failover.js";
 import { samePayment, sameTerms } from "./identity.js";
 import { type Signer, signed } from "./key.js";
 import { isConverted, usedNonces } from "./kinds.js";
+import type { Payroll, PayrollResult } from "./payroll.js";
+import { Payrun } from "./payrun.js";
 import type { Proven } from "./proof.js";
 import { checkFirmness, type Firmness } from "./receipts.js";
 import { Search } from "./search.js";
-import { Hash, type Hex, maxUint64, type Payment, parsePayment, shaped, toJSON } from "./shapes.js";
+import { Hash, type Hex, type Payment, parsePayment, shaped, toJSON } from "./shapes.js";
 import { browserStore, memoryStore, type Store } from "./store.js";
 
 /** An Order is a debt to be paid. */
@@ -66,6 +68,18 @@ export class Wallet {
   async pay(order: Order, want: Firmness, options: PayOptions = {}): Promise<Result> {
     checkFirmness(want);
     return resultOf(await this.#ask(order, { ...options, goal: "pay", want, signal: signalOf(options) }));
+  }
+
+  /**
+   * Pays each row of a payroll once, and waits until all are final. Check each result's state. After any error, it is safe
+   * to run the same payroll again. The book does not list its rows. By default it tries for a minute, and 10 ms more for each row.
+   */
+  async payMany(payroll: Payroll, options: CallOptions = {}): Promise<PayrollResult[]> {
+    const signal = options.signal ?? AbortSignal.timeout(60_000 + 10 * (payroll.rows?.length ?? 0));
+    const run = new Payrun(this.#desk, payroll, signal);
+    await this.#glance(signal);
+    await this.#checkPast(payroll.placed, signal);
+    return run.run();
   }
 
   /**
@@ -185,16 +199,19 @@ export class Wallet {
 
   /** Returns the book's entry for an order, which it records if there is none. */
   async #enter(order: Order & { key: string }, signal: AbortSignal): Promise<Entry> {
-    const [{ key }, { book, chain }] = [order, this.#desk];
+    const [{ key }, { book }] = [order, this.#desk];
     const recorded: Entry = { key, ...termsOf(order), ...dateOf(order), state: "recorded" };
     let entry = await (isReleasedKey(key) ? this.#existing(key, signal) : book.find(key, signal));
-    const isAhead = () => secondOf(recorded.placed) > chain.nodes.now() + clockSlackSeconds;
-    if (!entry && isAhead()) await this.#glance(signal); // which sets the clock right
-    if (!entry && isAhead())
-      throw new RangeError(`the order is placed at ${recorded.placed?.toISOString()}, which is still to come`);
+    if (!entry) await this.#checkPast(recorded.placed, signal);
     entry ??= await book.change(recorded, signal, () => undefined);
     if (!sameTerms(entry, recorded) || secondOf(entry.placed) !== secondOf(recorded.placed)) throw new KeyReused(key, entry);
     return entry;
+  }
+
+  async #checkPast(placed: Date | undefined, signal: AbortSignal): Promise<void> {
+    const isAhead = () => secondOf(placed) > this.client.chain.nodes.now() + clockSlackSeconds;
+    if (isAhead()) await this.#glance(signal); // which sets the clock right
+    if (isAhead()) throw new RangeError(`the order is placed at ${placed?.toISOString()}, which is still to come`);
   }
 
   async #run(entry: Entry, task: Task): Promise<Entry> {
@@ -225,10 +242,7 @@ function resultOf({ key, state, outcome }: Entry): Result {
 }
 
 function termsOf({ to, amount, reference = 0n, expirySeconds = 1200 }: Order) {
-  for (const [name, n] of Object.entries({ amount, reference })) {
-    if (typeof n !== "bigint" || n < 0n || n > maxUint64)
-      throw new RangeError(`the ${name} is ${n}; want a bigint from 0 to 2⁶⁴ − 1`);
-  }
+  checkNumbers({ amount, reference });
   if (!(expirySeconds >= 1200))
     throw new RangeError("a payment lasts 20 minutes; leave expirySeconds out, and cancel the order to end it sooner");
   return { to: isExit(to) ? to : parseAddress(to), amount, reference };
@@ -236,8 +250,7 @@ function termsOf({ to, amount, reference = 0n, expirySeconds = 1200 }: Order) {
 
 function dateOf({ key, placed }: Order & { key: string }): { placed?: Date } {
   checkKey(key);
-  if (placed !== undefined && !(placed instanceof Date && Number(placed) >= 1000))
-    throw new RangeError(`placed is ${placed}; want a Date`);
+  if (placed !== undefined) checkDate(placed);
   const own = dateInKey(key);
   if (own && placed && secondOf(own) !== secondOf(placed))
     throw new RangeError("placed needs a key of the caller's own, since one that a wallet makes has its date");

@@ -2,10 +2,11 @@
 
 import { Ancestry } from "../src/ancestry.js";
 import type { Chain } from "../src/chain.js";
+import { digest } from "../src/digest.js";
 import { ensure } from "../src/errors.js";
 import { events } from "../src/events.js";
 import { retry } from "../src/failover.js";
-import { batchID, digest, zero } from "../src/hashes.js";
+import { batchID, zero } from "../src/hashes.js";
 import { sleep } from "../src/http.js";
 import { Node } from "../src/node.js";
 import { Patience } from "../src/patience.js";

@@ -14,7 +14,9 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -41,7 +43,13 @@ var headingOfVersion1 = regexp.MustCompile("^kestrel records v1 [A-Z2-7]+\n$")
 var ErrDamaged = errors.New("damaged")
 
 // An Annexed record has text beside its JSON, which a Log checks but does not parse. It must hold no newline.
-type Annexed interface{ Annex() *[]byte }
+type Annexed interface {
+	Pieced
+	Annex() *[]byte
+}
+
+// A Pieced record gives its own text, with any annex, so that a large one can be encoded on all cores and is never copied.
+type Pieced interface{ Pieces() ([][]byte, error) }
 
 // A Log is one process's view of the file, for one goroutine at a time. Read, Append and Replace need the lock.
 type Log[T any] struct {
@@ -134,7 +142,7 @@ func decode(line []byte, seed uint32, into any) bool {
 		return false
 	}
 	record := line[sumWidth : len(line)-1]
-	if !bytes.Equal(line[:sumWidth], appendSum(nil, seed, record)) {
+	if !bytes.Equal(line[:sumWidth], sum(seed, record)) {
 		return false
 	}
 	if annexed, ok := into.(Annexed); ok {
@@ -143,23 +151,33 @@ func decode(line []byte, seed uint32, into any) bool {
 	return json.Unmarshal(record, into) == nil
 }
 
-func appendSum(to []byte, seed uint32, record []byte) []byte {
-	return fmt.Appendf(to, "%08x ", crc32.Update(seed, crc32.IEEETable, record))
+func sum(seed uint32, pieces ...[]byte) []byte {
+	for _, piece := range pieces {
+		seed = crc32.Update(seed, crc32.IEEETable, piece)
+	}
+	return fmt.Appendf(nil, "%08x ", seed)
 }
 
-// encode returns the lines that go at an offset.
-func encode[T any](heading []byte, offset int64, records []T) (to []byte, err error) {
+// encode returns the lines that go at an offset, and where they end.
+func encode[T any](heading []byte, offset int64, records []T) (text net.Buffers, end int64, err error) {
 	for i := range records {
-		record, err := json.Marshal(&records[i])
+		pieces, err := piecesOf(&records[i])
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
-		if annexed, ok := any(&records[i]).(Annexed); ok && len(*annexed.Annex()) > 0 {
-			record = append(append(record, '\t'), *annexed.Annex()...)
+		for _, piece := range slices.Concat([][]byte{sum(seed(heading, offset), pieces...)}, pieces, [][]byte{{'\n'}}) {
+			text, offset = append(text, piece), offset+int64(len(piece))
 		}
-		to = append(append(appendSum(to, seed(heading, offset+int64(len(to))), record), record...), '\n')
 	}
-	return to, nil
+	return text, offset, nil
+}
+
+func piecesOf(record any) ([][]byte, error) {
+	if pieced, ok := record.(Pieced); ok {
+		return pieced.Pieces()
+	}
+	text, err := json.Marshal(record)
+	return [][]byte{text}, err
 }
 
 // Append makes records durable. Read must have been called since the lock was taken.
@@ -174,12 +192,12 @@ func (l *Log[T]) Append(records ...T) error {
 		}
 		return l.Replace(append(all, records...))
 	}
-	text, err := encode(l.heading, l.end, records)
+	text, end, err := encode(l.heading, l.end, records)
 	if err == nil {
 		err = writeAt(l.path, text, l.end)
 	}
 	if err == nil {
-		l.end, l.records = l.end+int64(len(text)), l.records+len(records)
+		l.end, l.records = end, l.records+len(records)
 	}
 	return err
 }
@@ -187,27 +205,27 @@ func (l *Log[T]) Append(records ...T) error {
 // Replace makes these the only records, all at once.
 func (l *Log[T]) Replace(records []T) error {
 	heading := []byte(l.title(format) + rand.Text() + "\n")
-	text, err := encode(heading, int64(len(heading)), records)
+	text, end, err := encode(heading, int64(len(heading)), records)
 	if err != nil {
 		return err
 	}
-	text = slices.Concat(heading, text)
-	if err := wholefile.WriteBytes(l.path, 0o600, text); err != nil {
+	text = slices.Insert(text, 0, heading)
+	if err := wholefile.Write(l.path, 0o600, func(w io.Writer) error { _, err := text.WriteTo(w); return err }); err != nil {
 		return err
 	}
-	l.heading, l.end, l.records = heading, int64(len(text)), len(records)
+	l.heading, l.end, l.records = heading, end, len(records)
 	// The folder may be new too.
 	return wholefile.SyncFolder(filepath.Dir(filepath.Dir(l.path)))
 }
 
 // writeAt makes text the end of a file.
-func writeAt(path string, text []byte, offset int64) error {
+func writeAt(path string, text net.Buffers, offset int64) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	if err = file.Truncate(offset); err == nil {
-		_, err = file.WriteAt(text, offset)
+		_, err = text.WriteTo(io.NewOffsetWriter(file, offset))
 	}
 	return errors.Join(err, file.Sync(), file.Close())
 }

@@ -129,6 +129,7 @@ func (s *server) routes() []route {
 		{get, "/v1/accounts/{address}/orders/{key}", s.reports, false, s.getOrder},
 		{get, "/v1/accounts/{address}/nonces/{nonce}", s.reports, false, s.getNonce},
 		{get, "/v1/accounts/{address}/unanchored", s.reports, false, s.getUnanchored},
+		{post, "/v1/unopened", s.reports, false, s.postUnopened},
 		{post, "/v1/watchlists", s.reports, false, s.postWatchlist},
 		{post, "/v1/watchlists/{id}", s.reports, false, s.postWatchlist},
 		{get, "/v1/watchlists/{id}/payments", s.blocks, false, s.getDeposits},

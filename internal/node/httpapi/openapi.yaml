@@ -233,6 +233,7 @@ paths:
         - {name: series, in: query, description: "One series, in place of `first` and `last`.", schema: {type: integer}}
         - {name: first, in: query, schema: {$ref: "#/components/schemas/OrderKeyText"}}
         - {name: last, in: query, schema: {$ref: "#/components/schemas/OrderKeyText"}}
+        - {name: records, in: query, description: "With false, `records` is empty. The proof has them too, in about a quarter of the bytes.", schema: {type: boolean, default: true}}
       responses:
         "200":
           description: The records, and their proof. That also covers the key's conversion, and the stop of the first key's series.
@@ -291,10 +292,36 @@ paths:
           description: The payment and its receipt.
           content: {application/json: {schema: {$ref: "#/components/schemas/AccountPayment"}}}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/unopened:
+    post:
+      operationId: findUnopened
+      summary: Which of up to 10,000 addresses have no committed account
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                addresses: {type: array, maxItems: 10000, items: {type: string}}
+      responses:
+        "200":
+          description: How many addresses were posted, and the index of each that has no account.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [addresses, places]
+                properties:
+                  addresses: {type: integer}
+                  places: {type: array, items: {type: integer}}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/watchlists:
     post:
       operationId: makeWatchlist
       summary: Begin a list of up to 1,048,576 addresses whose incoming payments are wanted
+      parameters:
+        - {name: size, in: query, description: "How many addresses the list will have. The node takes room for them now, or answers 429.", schema: {type: integer, minimum: 1, maximum: 1048576}}
       requestBody:
         required: true
         content:

@@ -77,12 +77,16 @@ func (s *server) getOrders(c *call) error {
 	if err != nil {
 		return err
 	}
+	listed, err := c.choice("records", "true", "false")
+	if err != nil {
+		return err
+	}
 	return s.whenSteady(c, func() error {
 		var final *store.FinalOrders
 		var list receiptproof.OrderList
 		err := c.work(func() (err error) {
 			var view *chain.OrderView
-			if final, view, err = s.readTable(payer, since, append(keys.First.Ranges(), keys)...); err == nil {
+			if final, view, err = s.readTable(payer, since, append(keys.First.Ranges(), keys)...); err == nil && listed != "false" {
 				list.Records, err = view.Records(keys, since)
 			}
 			return err

@@ -349,7 +349,7 @@ func TestAnAccountsOrdersAreListedWhole(t *testing.T) {
 	}
 	n.settle(append(payments, n.Signed(row.Stop(0)))...)
 	account := fmt.Sprint("/v1/accounts/", row.Payer)
-	for query, want := range map[string]int{"": 42, fmt.Sprint("series=", row.Key().Series): 41, "first=0-0&last=0-5": 0} {
+	for query, want := range map[string]int{"": 42, fmt.Sprint("series=", row.Key().Series): 41, "first=0-0&last=0-5": 0, "records=false": 0} {
 		list := get[receiptproof.OrderList](n, account+"/orders?"+query)
 		view, _, err := receiptproof.NewChecker(n.Genesis, keys.Verifier{}).VerifyOrders(list.Table, row.Payer)
 		if must.Pass(t, err); len(list.Records) != want || view.Account.Sent() != 42 {

@@ -85,7 +85,7 @@ func TestAListIsWholeOrForgotten(t *testing.T) {
 		for ; from < to; from++ {
 			addresses = append(addresses, chain.Key(chain.Digest("address", nil, from)))
 		}
-		return all.add(intake.Client{Source: source, Weight: 1}, id, addresses)
+		return all.add(intake.Client{Source: source, Weight: 1}, id, addresses, 0)
 	}
 	greedy, modest := must.Get(add("a", "", 0, 900)), must.Get(add("b", "", 0, 300))
 	growing := must.Get(add("a", "", 0, 600))
@@ -100,6 +100,27 @@ func TestAListIsWholeOrForgotten(t *testing.T) {
 	must.Get(all.find(modest.ID)).used = time.Now().Add(-crowdedIdle)
 	if _, err := add("b", "", 0, 900); err != nil {
 		t.Errorf("an abandoned list kept its room: %v", err)
+	}
+}
+
+func TestAListThatWillNotFitIsRefusedAtItsFirstPost(t *testing.T) {
+	n := newTestNode(t, func(c *Config) { c.Limits.Watched = 2000 })
+	lists := []api.Watchlist{n.watch("?size=800", 0), n.watch("?size=800", 0)}
+	for _, list := range lists {
+		if grown := n.watch("/"+list.ID, 1, 2); grown.Size != 3 {
+			t.Errorf("a list with room has grown to %+v", grown)
+		}
+	}
+	wantRefusal(t, n.do(http.MethodPost, "/v1/watchlists?size=800", []byte(`{}`)), http.StatusTooManyRequests, api.CodeOverloaded, "watched addresses")
+	wantRefusal(t, n.do(http.MethodPost, "/v1/watchlists?size=2000000", []byte(`{}`)), http.StatusBadRequest, api.CodeBadRequest, "size")
+	n.watch("?size=400")
+}
+
+func TestAddressesWithNoAccountAreFoundInBulk(t *testing.T) {
+	n := newTestNode(t)
+	body := must.Get(json.Marshal(api.Addresses{Addresses: []chain.Key{{1}, n.Wallets[0].Public(), {2}}}))
+	if got := decode[api.Unopened](t, n.do(http.MethodPost, "/v1/unopened", body)); got.Addresses != 3 || !slices.Equal(got.Places, []int{0, 2}) {
+		t.Errorf("got %+v", got)
 	}
 }
 

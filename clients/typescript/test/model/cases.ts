@@ -1,6 +1,6 @@
 // Stories of one book, and of the nodes and the anchor that it asks.
 
-import { digest } from "../../src/hashes.js";
+import { digest } from "../../src/digest.js";
 import * as kestrel from "../../src/index.js";
 import { payer } from "./ledger.js";
 import { briefly, fails, minute, order, type Stories, same, to } from "./scene.js";

@@ -1,6 +1,6 @@
 // Three nodes and an anchor, which answer in place of fetch.
 
-import { digest } from "../../src/hashes.js";
+import { digest } from "../../src/digest.js";
 import { kindOf } from "../../src/kinds.js";
 import { type Payment, parsePayment, toJSON } from "../../src/shapes.js";
 import { type Block, idOf, Ledger } from "./ledger.js";

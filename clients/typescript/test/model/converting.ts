@@ -1,6 +1,6 @@
 // Stories of a key that has paid by nonces.
 
-import { digest } from "../../src/hashes.js";
+import { digest } from "../../src/digest.js";
 import * as kestrel from "../../src/index.js";
 import version4 from "../testdata/10d83d2.json" with { type: "json" };
 import version3 from "../testdata/bc27dc4.json" with { type: "json" };

@@ -1,8 +1,9 @@
 // A chain with one validator and one paying account, which keeps the rule for orders and makes true proofs.
 
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { digest } from "../../src/digest.js";
 import type { Genesis } from "../../src/genesis.js";
-import { batchID, digest, entryHash, paymentID, setHash, termsHash, voteHash, zero } from "../../src/hashes.js";
+import { batchID, entryHash, paymentID, setHash, termsHash, voteHash, zero } from "../../src/hashes.js";
 import { signerOf } from "../../src/key.js";
 import { expiryOf, isConversion, keyOf, kindOf, sinceOf } from "../../src/kinds.js";
 import type { Batch, Header, Hex, Holding, Payment } from "../../src/shapes.js";

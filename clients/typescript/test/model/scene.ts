@@ -1,8 +1,8 @@
 // What the stories are played on.
 
 import { releasedSalt } from "../../src/compare.js";
+import { digest } from "../../src/digest.js";
 import { ensure } from "../../src/errors.js";
-import { digest } from "../../src/hashes.js";
 import * as kestrel from "../../src/index.js";
 import { Cluster } from "./cluster.js";
 import { idOf, payer, sign } from "./ledger.js";

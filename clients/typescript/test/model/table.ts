@@ -1,6 +1,7 @@
 // The model's table of orders. Each span is one leaf, and a proof shows it whole.
 
-import { digest, zero } from "../../src/hashes.js";
+import { digest } from "../../src/digest.js";
+import { zero } from "../../src/hashes.js";
 import { keyOf, kindOf, sinceOf } from "../../src/kinds.js";
 import type { Hex, Payment } from "../../src/shapes.js";
 

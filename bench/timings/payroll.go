@@ -1,0 +1,125 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"log"
+	"math"
+	"math/rand/v2"
+	"os"
+	"strings"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/internal/base/cores"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/keys"
+)
+
+// payrolls times what an employer does, on an idle chain. Each kind of sheet has a payer of its own.
+func (r *run) payrolls(rows int) {
+	payees := make([]chain.Key, rows)
+	cores.Split(rows, func(from, to int) {
+		for i := from; i < to; i++ {
+			payees[i] = keys.TestWallet(r.manifest.Family, i).Public()
+		}
+	})
+	for way := range strings.SplitSeq(*ways, ",") {
+		switch way {
+		case "command":
+			r.byCommand(payees)
+		case "go":
+			r.inGo(keys.TestWallet(r.manifest.Family, rows+3), payees)
+		case "typescript":
+			r.inTypeScript(keys.TestWallet(r.manifest.Family, rows+4), payees)
+		default:
+			log.Panicf("there is no way to pay called %q", way)
+		}
+	}
+}
+
+func (r *run) byCommand(payees []chain.Key) {
+	rows := len(payees)
+	r.payroll("", r.payer(rows), payees, keys.FormatAddress)
+	key := "--key=" + r.payer(rows)
+	r.time("`wallet history --csv`", 1, func(int) {
+		if lines := bytes.Count(r.kestrel("wallet", "history", "--csv", key), []byte("\n")); lines <= rows {
+			log.Panicf("the statement has %d lines, for %d rows", lines, rows)
+		}
+	})
+	payee := keys.FormatAddress(payees[0])
+	r.time("One more `wallet pay`", 1, func(int) { r.kestrel("wallet", "pay", payee, "1", key) })
+	r.time("The first `wallet pay --id` with no date", 1, func(int) { r.kestrel("wallet", "pay", payee, "2", "--id=invoice", key) })
+	r.payroll(", the next month's", r.payer(rows), payees, keys.FormatAddress)
+	r.payroll(", with no checksums", r.payer(rows+1), payees, chain.Key.String)
+	r.payroll(", until committed", r.payer(rows+2), payees, keys.FormatAddress, "--wait=committed")
+}
+
+func (r *run) inGo(key *keys.Private, payees []chain.Key) {
+	c := r.client(r.nodes()...)
+	payroll := client.Payroll{Name: "wages"}
+	for _, payee := range payees {
+		payroll.Orders = append(payroll.Orders, client.Order{To: payee, Amount: 10 + rand.Uint64N(90), Reference: rand.Uint64()})
+	}
+	r.time("Go: `PayMany`, with a book", 1, func(int) {
+		for _, outcome := range must.Get(must.Get(c.OpenWallet(key, r.path("book"))).PayMany(r.ctx, payroll, client.Final)) {
+			if outcome.State != client.Paid {
+				log.Panicf("a row is %s", outcome.State)
+			}
+		}
+	})
+	r.time("Go: `Statement`", 1, func(int) {
+		if lines := must.Get(c.Statement(r.ctx, key.Public(), 0, math.MaxInt64)).Lines; len(lines) != len(payees) {
+			log.Panicf("the statement has %d lines", len(lines))
+		}
+	})
+}
+
+func (r *run) inTypeScript(key *keys.Private, payees []chain.Key) {
+	args := []string{"bench/timings/payroll.mjs", r.genesis(), r.manifest.Anchor.API, strings.Join(r.nodes(), ","), fmt.Sprintf("%x", key.Seed())}
+	node := func(name string, args ...string) {
+		r.time("TypeScript: "+name, 1, func(int) {
+			if paid := string(r.output("node", args...)); paid != fmt.Sprintln(len(payees)) {
+				log.Panicf("%s has %s rows", name, paid)
+			}
+		})
+	}
+	node("`payMany`", append(args, r.sheet(payees, keys.FormatAddress))...)
+	node("all pages of `history`", args...)
+}
+
+// payers is how many wallets a run of payrolls needs beside its payees.
+const payers = 8
+
+// payer returns the key file of a test wallet.
+func (r *run) payer(wallet int) string {
+	path := r.path(fmt.Sprint("payer", wallet, ".toml"))
+	if _, err := os.Stat(path); err != nil {
+		must.Do(home.WriteKey(path, keys.TestWallet(r.manifest.Family, wallet)))
+	}
+	return path
+}
+
+func (r *run) sheet(payees []chain.Key, spell func(chain.Key) string) string {
+	sheet, path := []byte("to,amount,reference\n"), r.path(fmt.Sprint("payroll", rand.Uint32(), ".csv"))
+	for _, i := range rand.Perm(len(payees)) {
+		sheet = fmt.Appendf(sheet, "%s,%d,%d\n", spell(payees[i]), 10+rand.N(90), 1+rand.Uint32())
+	}
+	must.Do(os.WriteFile(path, sheet, 0o600))
+	return path
+}
+
+func (r *run) payroll(kind, key string, payees []chain.Key, spell func(chain.Key) string, flags ...string) {
+	path := r.sheet(payees, spell)
+	r.time("`wallet pay --file`"+kind, 1, func(int) {
+		var tally struct {
+			PaidNow int `json:"paid_now"`
+		}
+		must.Do(json.Unmarshal(r.kestrel(append([]string{"wallet", "pay", "--json", "--file", path, "--key", key}, flags...)...), &tally))
+		if tally.PaidNow != len(payees) {
+			log.Panicf("the payroll paid %d of %d rows", tally.PaidNow, len(payees))
+		}
+	})
+}

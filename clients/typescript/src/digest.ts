@@ -1,0 +1,40 @@
+// The one hash under all others. A payroll or a statement takes half a million, so it allocates nothing but its result.
+
+import { sha256 } from "@noble/hashes/sha2.js";
+import type { Hex } from "./shapes.js";
+
+const [fresh, hash, encoder] = [sha256.create(), sha256.create(), new TextEncoder()];
+const [sum, letters] = [new Uint8Array(32), new Array<number>(64).fill(0)];
+let input = new Uint8Array(1024);
+let numbersIn = new DataView(input.buffer);
+
+const digits = encoder.encode("0123456789abcdef");
+/** By character code. Any other character makes a byte too large. */
+const nibbles = Uint16Array.from({ length: 128 }, (_, code) => {
+  const nibble = Number.parseInt(String.fromCharCode(code), 16);
+  return Number.isNaN(nibble) ? 256 : nibble;
+});
+
+export function digest(tag: string, values: Hex[] = [], numbers: (bigint | boolean)[] = []): Hex {
+  const most = values.reduce((bytes, { length }) => bytes + length, 3 * tag.length + 8 * numbers.length);
+  if (most > input.length) {
+    input = new Uint8Array(most);
+    numbersIn = new DataView(input.buffer);
+  }
+  let end = encoder.encodeInto(tag, input).written;
+  for (const value of values) {
+    for (let i = 0; i < value.length; i += 2) {
+      const byte = 16 * (nibbles[value.charCodeAt(i)] ?? 256) + (nibbles[value.charCodeAt(i + 1)] ?? 256);
+      if (byte > 255) throw new RangeError("a value to be hashed is not in hex");
+      input[end++] = byte;
+    }
+  }
+  for (const n of numbers) {
+    if (BigInt.asUintN(64, BigInt(n)) !== BigInt(n)) throw new RangeError(`${n} does not fit in 64 bits`);
+    numbersIn.setBigUint64(end, BigInt(n));
+    end += 8;
+  }
+  fresh._cloneInto(hash).update(input.subarray(0, end)).digestInto(sum);
+  for (let i = 0; i < 64; i++) letters[i] = digits[((sum[i >> 1] ?? 0) >> (i % 2 ? 0 : 4)) & 15] ?? 0;
+  return String.fromCharCode(...letters);
+}

@@ -1,0 +1,204 @@
+package test
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/keys"
+)
+
+// An employer runs one payroll from either wallet. Its rows differ in their amounts.
+type employer struct {
+	worker
+	net    *devnettest.Net
+	key    *keys.Private
+	placed time.Time
+}
+
+// call returns a script that gives each row's state, with a star if that is from an earlier run.
+func (e employer) call(more, rows string) string {
+	return fmt.Sprintf(`wallet.payMany({name: "a", placed: new Date(%d), rows: %s, %s}).then((all) => all.map((r) => r.state + (r.earlier ? "*" : "")))`,
+		e.placed.UnixMilli(), rows, more)
+}
+
+func toBob(amounts string) string {
+	return "[" + amounts + "].map((n) => ({to: bob, amount: BigInt(n)}))"
+}
+
+func (e employer) want(script, want string) {
+	e.Helper()
+	if got := e.get(script); got != want && (!strings.Contains(got, "Error: ") || !strings.Contains(got, want)) {
+		e.Errorf("%.200s\ngave %.600s, want %s", script, got, want)
+	}
+}
+
+func (e employer) inGo(ifCancelled client.Choice, amounts ...uint64) []client.PayrollOutcome {
+	payroll := client.Payroll{Name: "a", Placed: e.placed, IfCancelled: ifCancelled}
+	for _, amount := range amounts {
+		payroll.Orders = append(payroll.Orders, client.Order{To: devnettest.Wallet(9).Public(), Amount: amount})
+	}
+	outcomes, err := e.net.Client().Wallet(e.key).PayMany(e.net.Context, payroll, client.Final)
+	must.Pass(e, err)
+	return outcomes
+}
+
+// hasSpent includes the fees, of 1 each.
+func (e employer) hasSpent(want uint64) {
+	e.Helper()
+	if got := e.net.Manifest.Balance - must.Get(e.net.Client().Account(e.net.Context, e.key.Public())).Committed.Balance; got != want {
+		e.Errorf("the employer has spent %d, want %d", got, want)
+	}
+}
+
+// behind puts a gate before the first node.
+func (e *employer) behind(f fault) {
+	g := newGate(e.T, e.net.URLs[0])
+	g.set(f)
+	e.setup = strings.Replace(e.setup, text(e.net.URLs[0]), text(g.url), 1)
+}
+
+func (e employer) asNode(w http.ResponseWriter) {
+	header, _ := fetch(e.net.Context, e.net.URLs[0]+"/v1/status")
+	header.Del("Content-Length")
+	maps.Copy(w.Header(), header)
+}
+
+func TestPayrolls(t *testing.T) {
+	t.Parallel()
+	net := devnettest.Start(t, time.Minute)
+	var stories together
+	for wallet, story := range []func(employer){
+		employer.takesTurnsWithGo, employer.followsAStop, employer.passesANodeThatLosesPosts,
+		employer.triesADroppedRowAgain, employer.refusesMistakes, employer.isCutShort, employer.refusesRowsWithOneKey,
+	} {
+		stories.Go(func() {
+			t.Run(fmt.Sprint(wallet), func(t *testing.T) {
+				story(employer{newWorker(t, net, wallet), net, devnettest.Wallet(wallet), time.Now()})
+			})
+		})
+	}
+	stories.Wait()
+}
+
+func (e employer) takesTurnsWithGo() {
+	both := e.call("", toBob("10, 20"))
+	e.want(`Promise.all([`+both+`, `+both+`]).then((said) => String(said).replaceAll("*", ""))`, "paid,paid,paid,paid")
+	outcomes := e.inGo("", 30, 20, 10)
+	if outcomes[0].Earlier || !outcomes[1].Earlier || !outcomes[2].Earlier {
+		e.Errorf("Go then has %+v", outcomes)
+	}
+	e.want(e.call("", toBob("40, 30, 20, 10")), "paid,paid*,paid*,paid*")
+	e.want(e.call("", toBob("50, 30")), "lost or changed 3 rows")
+	e.want(strings.Replace(e.call("corrected: true", toBob("30")), "r.state", "r.id", 1), outcomes[0].Receipt.ID.String()+"*")
+	e.hasSpent(104)
+}
+
+func (e employer) followsAStop() {
+	e.inGo("", 10)
+	must.Get(e.net.Client().Wallet(e.key).CancelPayroll(e.net.Context, "a", e.placed))
+	e.want(e.call("", toBob("10, 20")), "paid*,cancelled*")
+	e.inGo(client.PayAnyway, 10, 20)
+	e.want(e.call("", toBob("10, 20")), "paid*,paid*")
+	e.hasSpent(33)
+}
+
+// That node also gives its proofs only in parts.
+func (e employer) passesANodeThatLosesPosts() {
+	var lost, split atomic.Bool
+	e.behind(func(w http.ResponseWriter, r *http.Request) bool {
+		switch query := r.URL.Query(); {
+		case r.URL.Path == "/v1/payments":
+			lost.Store(true)
+			e.asNode(w)
+			say(w, "[]")
+		case strings.HasSuffix(query.Get("first"), "-0") && strings.HasSuffix(query.Get("last"), fmt.Sprint(chain.AllOrders.Last.Number)):
+			split.Store(true)
+			e.asNode(w)
+			api.Refuse(api.CodeTooLarge, "split it").Send(w, http.StatusRequestEntityTooLarge)
+		default:
+			return false
+		}
+		return true
+	})
+	e.setup = strings.Replace(e.setup, "anchor:", "patienceMs: 60000, anchor:", 1) // so that it is not passed over as slow
+	e.want(e.call("", "Array.from({length: 1200}, (_, i) => ({to: bob, amount: 2n, reference: BigInt(i + 1)}))")+".then((all) => [all.length, ...new Set(all)])", "1200,paid")
+	if e.hasSpent(3600); !lost.Load() || !split.Load() {
+		e.Error("the first node was not asked")
+	}
+}
+
+func (e employer) triesADroppedRowAgain() {
+	pay := func(from, to *keys.Private, amount uint64) {
+		if _, err := e.net.Client().Wallet(from).Pay(e.net.Context, client.Order{Key: "k", Placed: e.placed, To: to.Public(), Amount: amount}, client.Final); err != nil {
+			e.Error(err)
+		}
+	}
+	direct, bank := e, devnettest.Wallet(8)
+	e.behind(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/v1/payments" {
+			pay(e.key, bank, e.net.Manifest.Balance-1)
+		}
+		return false
+	})
+	e.setup = strings.Replace(e.setup, "anchor:", "patienceMs: 60000, anchor:", 1)
+	e.want(e.call("", toBob("10")), "dropped")
+	direct.want(e.call("", toBob("10")), "need 11 with their fees, but the wallet has 0")
+	pay(bank, e.key, 100)
+	direct.want(e.call("", toBob("10")), "paid")
+	e.inGo("", 10)
+	e.hasSpent(e.net.Manifest.Balance - 89)
+}
+
+func (e employer) refusesMistakes() {
+	const offGroup = "0300000000000000000000000000000000000000000000000000000000000000" // a point of the curve, outside its main subgroup
+	strangers := `Array.from({length: 520}, () => ({to: kestrel.signerOf(kestrel.newSeed()).address, amount: 1n << 60n}))`
+	e.want(e.call("", strangers), "with their fees")
+	e.want(e.call("", strangers+`.concat({to: "`+offGroup+`", amount: 1n})`), offGroup+" is no wallet's address")
+	e.want(e.call("", `[{to: bob, amount: 1n, reference: 7n}, {to: bob, amount: 1n}]`), "rows[1] may be the same debt")
+	e.want(e.call("", `[{to: bob, amount: 1}]`), "rows[0]: the amount is 1")
+	e.want(e.call("placed: undefined", toBob("1")), "want a Date")
+	e.want(e.call("placed: new Date(Date.now() + 3e6)", toBob("1")), "still to come")
+	byNonce := chain.Payment{To: devnettest.Wallet(9).Public(), Amount: 1, Expires: uint64(time.Now().Unix()) + 600}
+	byNonce.Sign(e.net.Genesis.ChainID(), e.key)
+	must.Get(e.net.Client().Settle(e.net.Context, &byNonce, client.Final))
+	e.want(e.call("", toBob("1")), "has paid by nonce")
+	e.want(`wallet.pay({to: bob, amount: 5n}, "final").then(() => `+e.call(fmt.Sprintf("placed: new Date(%d)", e.placed.Add(-time.Hour).UnixMilli()), toBob("1"))+`)`, "has paid by nonce")
+	e.hasSpent(9)
+}
+
+func (e employer) isCutShort() {
+	giveUp := `(() => { const [real, stop] = [fetch, new AbortController()];
+		globalThis.fetch = (url, how) => real(url, how).finally(() => url.endsWith("/v1/payments") && stop.abort());
+		return stop.signal })()`
+	until := func(signal, amounts string) string {
+		return strings.Replace(e.call("", toBob(amounts)), "}).then", "}, {signal: "+signal+"}).then", 1)
+	}
+	e.want(until(giveUp, "10, 20")+".catch((error) => error.name)", "Unsettled")
+	e.want(e.call("", toBob("10, 20"))+`.then((said) => String(said).replaceAll("*", ""))`, "paid,paid")
+	unheard := `(() => { const [real, stop] = [fetch, new AbortController()];
+		globalThis.fetch = (url, how) => url.endsWith("/v1/payments") ? Promise.reject(stop.abort()) : real(url, how);
+		return stop.signal })()`
+	e.want(until(unheard, "10, 20, 30")+".catch(() => "+e.call("corrected: true", toBob("10, 20, 31"))+")", "1 rows that may yet pay")
+	e.hasSpent(32)
+}
+
+// A search found these two rows for the test wallet 6.
+func (e employer) refusesRowsWithOneKey() {
+	const one, other = `{to: bob, amount: 790n, reference: 12672789n}`, `{to: bob, amount: 490n, reference: 18887489n}`
+	e.placed = time.Unix(1, 0)
+	both := e.call("", "["+one+", "+other+"]")
+	e.want(both, "takes rows[0] and rows[1] for one order")
+	e.want(e.call("", "["+one+"]"), "paid")
+	e.want(both, "takes rows[0] and rows[1] for one order")
+	e.hasSpent(791)
+}
