@@ -41,7 +41,9 @@ func (c *call) answer(compute func() (any, error)) error {
 	var body []byte
 	err := c.work(func() error {
 		value, err := compute()
-		if err == nil {
+		if page, isPage := value.(api.AccountHistory); err == nil && isPage {
+			body, err = page.JSON()
+		} else if err == nil {
 			body, err = json.Marshal(value)
 		}
 		return err
