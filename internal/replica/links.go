@@ -83,7 +83,7 @@ func (r *Replica) keepLinks() {
 		told.Custody != r.custody() && r.custody() != nil, told.InTree == r.inMesh(), told.Slow != r.table.SaysSlow(r.self), !told.Cancelling && r.spread.Owner.Cancelling(),
 		told.VoidsMayWait && !told.Spreads && r.spread.Owner.Spreads():
 		period = r.paced(newsHeartbeat, heartbeatGap/4)
-	case r.voting() && stalled:
+	case r.voting() && stalled && !r.draftsBacklog():
 		period = r.paced(stalledHeartbeat, heartbeatGap)
 	case !r.tree.Challenge().IsZero():
 		period = r.paced(follow.AskEvery, follow.AskGap)
@@ -91,6 +91,12 @@ func (r *Replica) keepLinks() {
 	if r.every(&r.links.toldAt, min(period, quietHeartbeat)) {
 		r.broadcast(r.heartbeat())
 	}
+}
+
+// draftsBacklog reports that the block is late only because it is large. No vote of this node's can have been lost yet.
+func (r *Replica) draftsBacklog() bool {
+	h := r.height
+	return r.spread.Runs.Lagging() && len(h.mine) == 0 && r.spread.Receiver.Streaming(r.proposerOf(h.round()))
 }
 
 // showProposer goes round a large set's collectors. If hostile ones have lost its last few votes, voters would take it for gone.

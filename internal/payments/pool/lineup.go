@@ -28,6 +28,9 @@ type Lineup struct {
 	decided map[slot]bool
 	// conversions has the since of each that has been picked.
 	conversions map[chain.Key]uint64
+	// deferred are the stops and voids that have been kept back.
+	deferred      []ledger.Lot
+	deferredSlots map[slot]bool
 }
 
 type linedSender struct {
@@ -46,7 +49,7 @@ func (p *Pool) NewLineup(at chain.Time, limit int, ration ledger.Ration) *Lineup
 		pool: p, ration: &ration, at: at, limit: limit,
 		accounts: hashtable.New(func(s *linedSender) chain.Key { return s.key }),
 		early:    map[slot]earlyPayment{}, decided: map[slot]bool{},
-		conversions: map[chain.Key]uint64{},
+		conversions: map[chain.Key]uint64{}, deferredSlots: map[slot]bool{},
 	}
 }
 

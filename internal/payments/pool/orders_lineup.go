@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"slices"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
@@ -45,4 +47,58 @@ func (l *Lineup) addCancels(lots []ledger.Lot) {
 			}
 		}
 	}
+}
+
+// AddDeferring is Add for a batch that goes on with some runs. It keeps back the stops and voids that
+// end nothing in those or in the lots, until a later call finds that they do, or until AddDeferred.
+func (l *Lineup) AddDeferring(lots, runs []ledger.Lot) {
+	var others []ledger.Lot
+	for _, lot := range lots {
+		mayWait := func(i int) bool {
+			_, converts := lot.Payments[i].Converts()
+			return isCancel(&lot.Payments[i]) && !converts
+		}
+		cancels := lot.Only(mayWait)
+		for i := range cancels.Payments {
+			l.deferredSlots[slotOf(&cancels.Payments[i])] = true
+		}
+		l.deferred = append(l.deferred, cancels)
+		if cancels.Len() < lot.Len() {
+			others = append(others, lot.Only(func(i int) bool { return !mayWait(i) }))
+		}
+	}
+	if met := l.meetDeferred(slices.Concat(others, runs)); len(met) > 0 {
+		urgent := make([]ledger.Lot, len(l.deferred))
+		for at, lot := range l.deferred {
+			urgent[at] = lot.Only(func(i int) bool { return met[slotOf(&lot.Payments[i])] })
+		}
+		l.addCancels(urgent)
+	}
+	l.Add(others...)
+}
+
+// meetDeferred returns the slots of the deferred stops and voids that end a payment of some lots.
+func (l *Lineup) meetDeferred(lots []ledger.Lot) map[slot]bool {
+	if len(l.deferredSlots) == 0 {
+		return nil
+	}
+	met := map[slot]bool{}
+	for _, lot := range lots {
+		for i := range lot.Payments {
+			if at := slotOf(&lot.Payments[i]); l.deferredSlots[at] {
+				met[at] = true
+			}
+			if stop, isRow := stopSlotOf(&lot.Payments[i]); isRow && l.deferredSlots[stop] {
+				met[stop] = true
+			}
+		}
+	}
+	return met
+}
+
+// AddDeferred picks the stops and voids that were kept back.
+func (l *Lineup) AddDeferred() {
+	l.addCancels(l.deferred)
+	l.deferred = nil
+	clear(l.deferredSlots)
 }

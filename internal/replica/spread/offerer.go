@@ -39,7 +39,7 @@ func (o *Offerer) Next(round Round) SendJob {
 	if o.sending || newest == 0 {
 		return nil
 	}
-	gap := o.Peers.Paced(o.Turns.Set(), offerGap, messageGap)
+	gap := o.traffic.proposerGap(round)
 	if o.Turns.Interval() < offerLead {
 		gap /= 4 // while blocks follow each other at once, a missed turn costs more than messages do
 	}

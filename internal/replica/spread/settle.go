@@ -181,6 +181,7 @@ func (r *Runs) passTo(tip chain.BatchRef) {
 	reached := r.reachedBy(header)
 	r.Pool.Reached(reached, !r.isFull(int(header.Count)) && !r.leftOut(header))
 	r.traffic.noteBatch(int(header.Count), r.credit.held)
+	r.traffic.lagging = r.traffic.busy && min(header.Time, r.Clock.Now()).Sub(reached) >= confirmTime
 	r.endWhere(func(held *run) bool { return reached.Sub(r.waitingSince(held)) >= runLife })
 	stats := r.Pool.Stats()
 	r.Log.Debug("runs settled", "seq", tip.Seq, "runs", len(r.live), "unchecked", len(r.unchecked), "held", r.credit.held, "wasted", r.wasted,

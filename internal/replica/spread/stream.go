@@ -37,8 +37,9 @@ type Streamer struct {
 type streamTurn struct {
 	naming
 	// offers lines up what is spelled out.
-	offers *pool.Lineup
-	sentAt chain.Time
+	offers   *pool.Lineup
+	spelling spelling
+	sentAt   chain.Time
 	// dryAt is the runs' news when the turn last found none to name.
 	dryAt uint64
 	// closed says that the last part has been begun.
@@ -74,7 +75,13 @@ func (s *Streamer) leastPart() int { return min(leastPart, (s.maxBatch()+maxPart
 // NextPart returns a job that cuts a part, if enough is new. The ledger's head must be at the parent.
 func (s *Streamer) NextPart(batch Batch, planner func() Planner) SendJob {
 	t := s.present()
-	if s.busy || t.closed || !s.hasRoom() || !s.Streams() || s.outrunsLedger() {
+	if s.busy || t.closed || !s.hasRoom() || !s.Streams() {
+		return nil
+	}
+	if t.cancelsDue(false) {
+		return s.cut(batch, planner, false)
+	}
+	if s.outrunsLedger() {
 		return nil
 	}
 	// A part just before the last would only hold that up.
@@ -135,24 +142,37 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 		ration := s.OfferedRation(batch)
 		t.offers = s.Pool.NewLineup(batch.Time, min(batch.Limit, s.mostSpelled(batch.FailedRounds)), ration)
 		t.grant(ration)
+		if s.runs.Lagging() && s.Backlogged() {
+			t.spelling = spellInOnePart
+		}
 	}
+	cancelsDue := t.cancelsDue(last)
+	defers := t.spelling != spellAtOnce && !cancelsDue
 	var named []namedRun
-	if s.reach.isBriefed() {
-		named = t.name(s.runs, step, batch)
+	if last || !cancelsDue {
+		named = s.nameRuns(step, batch)
 	}
-	if len(named) == 0 {
-		t.dryAt = s.runs.news
-	}
-	if !last && len(named) == 0 && s.tray.unread(t.at) == 0 {
+	if cancelsDue {
+		t.spelling = leaveToNextTurn
+	} else if !last && len(named) == 0 && s.tray.unread(t.at) == 0 {
 		return nil
 	}
 	s.busy, t.sentAt = true, s.Clock.Now()
 	step.Grants = slices.Clone(t.grants[t.granted:])
 	announced := s.nextAnnouncement()
-	lineup, read, known, plans := t.offers, s.tray.read(t.at, s.lastCheck()), s.known.count(), planner()
+	toCheck := s.lastCheck()
+	if cancelsDue && !last {
+		toCheck = s.tray.waiting
+	}
+	lineup, read, known, plans := t.offers, s.tray.read(t.at, toCheck), s.known.count(), planner()
 	return func() func() Outgoing {
 		lots, done := read()
-		lineup.Add(lots...)
+		if defers {
+			lineup.AddDeferring(lots, lotsOf(named))
+		} else {
+			lineup.AddDeferred()
+			lineup.Add(lots...)
+		}
 		voids := 0
 		for _, held := range named {
 			voids += lineup.AddVoidsFor(held.lot, s.maxBatch())
@@ -174,6 +194,24 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 			return plan.shardsUnder(wire.Message{Part: announced})
 		}
 	}
+}
+
+func (s *Streamer) nameRuns(step *pack.Step, batch Batch) (named []namedRun) {
+	t := s.present()
+	if s.reach.isBriefed() {
+		named = t.name(s.runs, step, batch)
+	}
+	if len(named) == 0 {
+		t.dryAt = s.runs.news
+	}
+	return named
+}
+
+func lotsOf(named []namedRun) (lots []ledger.Lot) {
+	for _, held := range named {
+		lots = append(lots, held.lot)
+	}
+	return lots
 }
 
 func (s *Streamer) nextAnnouncement() *wire.Part {

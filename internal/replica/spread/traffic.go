@@ -14,6 +14,8 @@ type traffic struct {
 	Config
 	busy   bool
 	busyAt chain.Time
+	// lagging says that the last batch left runs waiting which were old enough to be confirmed.
+	lagging bool
 	// A peer's word that it is cancelling holds until heardUntil, and a guest's is passed on until echoUntil.
 	heardUntil, echoUntil chain.Time
 }

@@ -39,7 +39,7 @@ func (w *Witness) Next(round Round) (sends []Send) {
 	if now := w.Clock.Now(); now >= w.next {
 		w.next = nextBeat(now, w.Turns.Interval(), 0)
 		if round.NextDue <= now { // the batch that ends a carry waits for no beat
-			w.next = min(w.next, now.Add(w.Peers.Paced(w.Turns.Set(), offerGap, messageGap)))
+			w.next = min(w.next, now.Add(w.runs.traffic.proposerGap(round)))
 		}
 	}
 	return sends
