@@ -21,6 +21,8 @@ const (
 	// the batch. But it aims to propose by proposeBy, which leaves slower voters half a second.
 	streamPatience = 700 * time.Millisecond
 	proposeBy      = time.Second
+	// mostOverrun is how far past that its last part may take it, if its pace has fallen.
+	mostOverrun = 200 * time.Millisecond
 	// forwardPatience lets payments reach a proposer that stands in after a failed round.
 	forwardPatience = 120 * time.Millisecond
 )
@@ -110,6 +112,14 @@ func (r *Replica) freshDue() chain.Time {
 	return max(r.height.due, r.height.roundBegan)
 }
 
+// turnBegan is the time from which voters count their wait for the present round's fresh batch.
+func (r *Replica) turnBegan() chain.Time {
+	if r.paymentsOverdue() {
+		return r.height.roundBegan
+	}
+	return r.freshDue()
+}
+
 func (r *Replica) proposeFresh(owedOnly bool) {
 	h, streams := r.height, r.streams()
 	if (streams || r.ledgerChanges.begun > 0 || r.mayLackMovements(r.escrow.confirmed)) && !r.ledgerIsReady() {
@@ -135,7 +145,9 @@ func (r *Replica) proposeFresh(owedOnly bool) {
 	h.proposed = uint64(h.round()) + 1
 	r.cfg.Log.Debug("batch due", "seq", r.chain.Head().Tip.Seq+1, "late", r.now.Sub(h.due), "streamed", streams)
 	if streams {
-		r.runAndSend(r.spread.Streamer.LastPart(r.comingBatch(r.now), r.planner))
+		batch := r.comingBatch(r.now)
+		batch.ReadyBy = r.turnBegan().Add(proposeBy + mostOverrun)
+		r.runAndSend(r.spread.Streamer.LastPart(batch, r.planner))
 	} else {
 		r.buildFresh(owedOnly)
 	}
@@ -153,10 +165,8 @@ func (r *Replica) gathered() bool {
 		return false
 	}
 	if r.streams() && r.spread.Streamer.Backlogged() {
-		if r.paymentsOverdue() {
-			began = h.roundBegan // voters don't count from the due time then
-		}
-		return r.reached(began.Add(min(streamPatience, proposeBy-r.spread.Streamer.TimeToEnd())))
+		// Voters wait only so long after the last part, so that does not go ahead of the ledger either.
+		return r.reached(r.turnBegan().Add(min(streamPatience, proposeBy-r.spread.Streamer.TimeToEnd()))) && !r.spread.Streamer.OutrunsLedger()
 	}
 	unready := r.spread.Offerer.Owes() || (!r.carrying() && r.spread.Streamer.Unready(began))
 	return !unready || r.reached(began.Add(checkPatience))

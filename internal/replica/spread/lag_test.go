@@ -101,3 +101,25 @@ func TestInABacklogOnePartHasTheCancelsAndNoneFallsBehindWhatItEnds(t *testing.T
 	r.show(3, packed(late.Pay(self, 1, 1, since)))
 	expect("the last", r.Streamer.LastPart, true, late.Void(since))
 }
+
+func TestALastPartAddsToABacklogsBatchOnlyIfThereIsTime(t *testing.T) {
+	const batch, each = 1 << 19, 8192
+	for firstPartTook, adds := range map[time.Duration]bool{100 * time.Millisecond: true, 400 * time.Millisecond: false} {
+		r := newRigOf(proposer, batch, equalStakes...)
+		for owner := range 17 {
+			r.show(2+owner, runOf(owner*each, each, 0))
+		}
+		r.confirm()
+		r.checkRuns()
+		due := Batch{Parent: r.state.Head().Tip, Time: r.Clock.Now(), Limit: batch, ReadyBy: r.Clock.Now().Add(time.Second)}
+		r.Streamer.NextPart(due, r.planner)()()
+		first := r.follow(nil)
+		r.execute(first)
+		r.Wait(firstPartTook)
+		first.Done(nil, nil, nil)
+		r.Streamer.LastPart(due, r.planner)()()
+		if last := r.follow(nil); !last.Last || (len(last.Servings) > 1) != adds {
+			t.Errorf("after a first part of %s, the last names %d runs", firstPartTook, len(last.Servings)-1)
+		}
+	}
+}

@@ -55,6 +55,8 @@ type Batch struct {
 	Limit int
 	// FailedRounds counts those of its height that failed although their proposer was there.
 	FailedRounds int
+	// ReadyBy, if set, is when it must be ready. A last part adds none of a backlog if that would make it later.
+	ReadyBy chain.Time
 }
 
 func (s *Streamer) present() *streamTurn {
@@ -81,7 +83,7 @@ func (s *Streamer) NextPart(batch Batch, planner func() Planner) SendJob {
 	if t.cancelsDue(false) {
 		return s.cut(batch, planner, false)
 	}
-	if s.outrunsLedger() {
+	if s.OutrunsLedger() {
 		return nil
 	}
 	// A part just before the last would only hold that up.
@@ -99,8 +101,8 @@ func (s *Streamer) hasRoom() bool {
 	return !t.full && len(t.layouts) < maxParts-1
 }
 
-// outrunsLedger reports that this node has yet to execute two of its own parts.
-func (s *Streamer) outrunsLedger() bool {
+// OutrunsLedger reports that this node has yet to execute two of its own parts.
+func (s *Streamer) OutrunsLedger() bool {
 	t := s.present()
 	own := s.receiver.streamAt(t.at)
 	return own != nil && len(t.layouts)-own.next >= 2
@@ -129,6 +131,10 @@ func (s *Streamer) TimeToEnd() time.Duration {
 	return own.took * time.Duration(left) / time.Duration(max(own.read, mostPart))
 }
 
+func (s *Streamer) isOutOfTime(batch Batch) bool {
+	return batch.ReadyBy != 0 && s.present().fromRuns > 0 && s.Backlogged() && s.Clock.Now().Add(s.TimeToEnd()) > batch.ReadyBy
+}
+
 // LastPart returns the job that ends the batch, which is dated batch.Time.
 func (s *Streamer) LastPart(batch Batch, planner func() Planner) SendJob {
 	s.present().closed = true
@@ -149,7 +155,7 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 	cancelsDue := t.cancelsDue(last)
 	defers := t.spelling != spellAtOnce && !cancelsDue
 	var named []namedRun
-	if last || !cancelsDue {
+	if (last && !s.isOutOfTime(batch)) || (!last && !cancelsDue) {
 		named = s.nameRuns(step, batch)
 	}
 	if cancelsDue {
