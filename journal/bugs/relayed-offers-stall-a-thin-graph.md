@@ -19,3 +19,20 @@ It is the bug of [seed 91000086](three-reshuffled-load-seeds.md). In the tree of
 **One fix was tried.** [A proposer that is reached through others is offered a quarter as many after each failed round](../alternatives/relayed-offers-shrink-by-round.patch). In 16 draws of the tree, the longest wait for a block went from 4.3 to 10.7 s (two over 10) to 4.1 to 9.3 s, and its median from 6.5 to 5.7 s. That hides the stall in most draws and does not cure it, so it is not in the product. Both figures were taken with [proposers' heartbeats](../passing-over.md).
 
 For a while the seed was a case of that test. Other changes then moved it again, so that it passes by chance, and it is back in `regressions`.
+
+## A second cause
+
+With relayed offers cut to one payment a turn, two of eight draws still waited over 7 s. In the one that we traced, the first large batch took 1.8 s over four hops, since each checks it before passing it on. The last voter gave up first: a node measures the round trip only once a block is 3 s late, and idle blocks had been on time. The others then waited 3.3 s more in that round, which could no longer succeed.
+
+These are the longest waits for a block in the test's tree, in seconds.
+
+| Change | Draws | Least | Median | Most |
+|---|---|---|---|---|
+| None | 12 | 4.9 | 5.8 | 9.4 |
+| A. A turn is offered 285 payments through others, in place of 500 | 8 | 4.0 | 5.4 | 9.5 |
+| B. A round ends once all who are not gone have prevoted, with no quorum for a block | 8 | 5.1 | 6.7 | 8.3 |
+| C. A node that reaches a third only through others always measures the round trip | 12 | 5.1 | 8.1 | 10.5 |
+| B, and 140 payments | 8 | 3.2 | 5.2 | 7.4 |
+| [C, and 140 payments](../alternatives/thin-graph-pings-and-fewer-offers.patch) | 40 | 3.1 | 4.7 | 8.1 |
+
+The last keeps all of the test's draws under 10 s, but is not in the product. A fixed limit would slow a thin graph whose clients all use one node, and C lengthens every hostile turn there. We measured neither cost. The limit should follow how many of the node's own offers the last batches took.
