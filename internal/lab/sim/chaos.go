@@ -4,13 +4,16 @@ import "time"
 
 // sufferChaos injects the plan's faults for its time, and until there has been a reset.
 func (w *world) sufferChaos() {
-	raging := true
-	var inject func()
-	inject = func() {
-		if raging {
-			w.inject(pick(w.dice, w.plan.faults...))
-			w.after(w.dice.span(0, 2*w.plan.faultGap), inject)
-		}
+	raging, s := true, &w.scheduler
+	var strikeWithin func(time.Duration)
+	strikeWithin = func(gap time.Duration) {
+		c, strikes := s.next(s.saved.Faults, s.made.Faults)
+		w.at(dawn.Add(choose(c, "at", w.now.Sub(dawn)+w.dice.span(0, gap))), func() {
+			if raging && strikes {
+				w.strike(c, &s.made.Faults)
+				strikeWithin(2 * w.plan.faultGap)
+			}
+		})
 	}
 	var release func()
 	release = func() {
@@ -22,28 +25,49 @@ func (w *world) sufferChaos() {
 	if w.plan.leaversGo {
 		release()
 	}
-	if len(w.plan.faults) > 0 {
-		w.after(w.dice.span(0, 5*time.Second), inject)
+	if len(w.plan.faults) > 0 || len(s.saved.Faults) > 0 {
+		strikeWithin(5 * time.Second)
 	}
 	if s := w.adversary.stage; s != nil {
 		w.untilHealed(s.Besiege(s))
 	}
-	w.runFor(w.dice.span(0, w.plan.chaos/2))
+	w.runFor(choose(s.reset, "chaos_before", w.dice.span(0, w.plan.chaos/2)))
 	if w.model.fork() == 0 {
 		w.forceReset()
 	}
 	// The switch is over in moments, so faults are aimed at it.
-	for i := w.dice.IntN(4); i > 0 && len(w.plan.faults) > 0; i-- {
-		w.runFor(w.dice.span(0, w.plan.maxLag/2+4*w.plan.latency))
-		w.inject(pick(w.dice, w.plan.faults...))
+	aimed := w.dice.IntN(4)
+	if s.replays || len(w.plan.faults) == 0 {
+		aimed = len(s.saved.Aimed)
 	}
-	w.runFor(w.dice.span(0, w.plan.chaos/2))
+	for range aimed {
+		c, _ := s.next(s.saved.Aimed, s.made.Aimed)
+		w.runFor(choose(c, "after", w.dice.span(0, w.plan.maxLag/2+4*w.plan.latency)))
+		w.strike(c, &s.made.Aimed)
+	}
+	w.runFor(choose(s.reset, "chaos_after", w.dice.span(0, w.plan.chaos/2)))
 	raging = false
 }
 
+// strike injects one fault, and adds it to a list of the schedule.
+func (w *world) strike(c chooser, list *[]choices) {
+	*list = append(*list, c.made)
+	var name string
+	if len(w.plan.faults) > 0 {
+		name = pick(w.dice, w.plan.faults...)
+	}
+	if name = choose(c, "fault", name); faultNamed(name) == nil {
+		w.fail(checkSavedPlan, "there is no fault %q", name)
+	}
+	if faults[name] == nil && w.group == nil {
+		w.fail(checkSavedPlan, "the fault %q needs the option group", name)
+	}
+	w.during(c, func() { w.inject(name) })
+}
+
 func (w *world) inject(name string) {
-	w.withAny((*node).running, func(n *node) {
-		if n.backup == nil || w.dice.chance(0.3) {
+	w.withChosen("with_backup_of", (*node).running, func(n *node) {
+		if n.backup == nil || choose(w.chooser, "with_backup_renewed", w.dice.chance(0.3)) {
 			n.takeBackup()
 		}
 	})
@@ -53,7 +77,8 @@ func (w *world) inject(name string) {
 	w.tracef("inject %s", name)
 	if undo := faultNamed(name)(w); undo != nil {
 		w.counts["fault: "+name]++
-		w.after(w.dice.span(0, pick(w.dice, time.Second, 5*time.Second, 15*time.Second)), w.untilHealed(func() {
+		lasts := w.dice.span(0, pick(w.dice, time.Second, 5*time.Second, 15*time.Second))
+		w.after(choose(w.chooser, "for", lasts), w.untilHealed(func() {
 			w.tracef("end %s", name)
 			undo()
 		}))
@@ -92,7 +117,7 @@ func (w *world) forceReset() {
 		if attempts > 100 {
 			w.fail(checkOverdue, "no held proof leads to a reset")
 		}
-		w.provokeReset()
+		w.during(w.scheduler.reset, w.provokeReset)
 		w.runUntil(3*w.plan.epoch, func() bool { return w.model.fork() > fork })
 	}
 }
@@ -105,12 +130,12 @@ func (w *world) provokeReset() {
 		s.recruit()
 	}
 	var wait func()
-	giveUp := w.now.Add(3 * w.plan.epoch)
+	c, giveUp := w.chooser, w.now.Add(3*w.plan.epoch)
 	wait = func() {
 		if w.model.fork() == fork && w.now < giveUp {
 			w.after(100*time.Millisecond, wait)
 		} else {
-			w.after(pick(w.dice, 0, 0, w.dice.span(0, w.plan.epoch)), release)
+			w.after(choose(c, "proofs_held_after", pick(w.dice, 0, 0, w.dice.span(0, w.plan.epoch))), release)
 		}
 	}
 	wait()

@@ -95,7 +95,7 @@ func (m *model) readRuleStep(e *anchor.Entry) {
 	var step anchor.RuleStep
 	w, r := m.w, &m.rules
 	w.must(json.Unmarshal(e.Fact.Body, &step))
-	w.note(string(e.Fact.Kind), step.ID, step.Change)
+	w.note(string(e.Fact.Kind), string(e.Fact.Body))
 	at := slices.IndexFunc(r.enacted, func(c *modelChange) bool { return c.id == step.ID })
 	switch e.Fact.Kind {
 	case anchor.RulesProposed:

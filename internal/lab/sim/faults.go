@@ -31,24 +31,28 @@ var faults = map[string]fault{
 	"damaged file":            onNode(mayLoseDisk, damageFile),
 	"wild clock":              onNode(func(n *node) bool { return mayHarm(n, &n.wildClock) }, wildClock),
 
-	"partition":         func(w *world) func() { return w.cut(w.someNodes(), false, w.dice.chance(0.7)) },
-	"one-way partition": func(w *world) func() { return w.cut(w.someNodes(), true, w.dice.chance(0.3)) },
-	"loss":              func(w *world) func() { return set(&w.loss, pick(w.dice, 0.02, 0.2, 0.6)) },
-	"repeats":           func(w *world) func() { return set(&w.repeats, 0.3) },
-	"delay":             func(w *world) func() { return set(&w.jitter, pick(w.dice, time.Second/2, 3*time.Second)) },
-	"selective loss":    selectiveLoss,
+	"partition": func(w *world) func() {
+		return w.cut(w.victims(), false, choose(w.chooser, "noticed", w.dice.chance(0.7)))
+	},
+	"one-way partition": func(w *world) func() {
+		return w.cut(w.victims(), true, choose(w.chooser, "noticed", w.dice.chance(0.3)))
+	},
+	"loss":           func(w *world) func() { return set(&w.loss, chooseFrom(w, "share", 0.02, 0.2, 0.6)) },
+	"repeats":        func(w *world) func() { return set(&w.repeats, 0.3) },
+	"delay":          func(w *world) func() { return set(&w.jitter, chooseFrom(w, "up_to", time.Second/2, 3*time.Second)) },
+	"selective loss": selectiveLoss,
 
 	"anchor lag":                  onNode((*node).running, anchorLag),
 	"anchor unreachable":          onNode((*node).running, cutFromAnchor),
 	"anchor outage":               func(w *world) func() { w.stopAnchor(); return w.startAnchor },
-	"anchor crash between writes": func(w *world) func() { return set(&w.anchor.fuse, &fuse{changes: w.dice.IntN(3), err: errPowerCut}) },
+	"anchor crash between writes": lightAnchorFuse,
 	"held proofs":                 (*world).holdProofs,
 
 	"join":          onNode(func(n *node) bool { return n.w.members.stakeOf(n.id) == 0 && !n.retired }, join),
 	"leave":         onNode(isMember, func(n *node) func() { return posted(n.w.register(n.key, 0)) }),
-	"stake change":  onNode(isMember, func(n *node) func() { return posted(n.w.register(n.key, n.w.drawStake())) }),
-	"payment burst": func(w *world) func() { w.payInBulk(w.dice.between(5, 40)); return func() {} },
-	"flood":         func(w *world) func() { w.flood(w.dice.between(10, 60)); return func() {} },
+	"stake change":  onNode(isMember, func(n *node) func() { return posted(n.w.register(n.key, n.w.chooseStake())) }),
+	"payment burst": func(w *world) func() { w.payInBulk(w.chooseSize(5, 40)); return func() {} },
+	"flood":         func(w *world) func() { w.flood(w.chooseSize(10, 60)); return func() {} },
 	"new set":       func(w *world) func() { return posted(w.mayReplaceSet() && len(w.replaceSet()) > 0) },
 	"dead old set":  killOldSet,
 	"another reset": func(w *world) func() { w.provokeReset(); return func() {} },
@@ -58,7 +62,7 @@ var faultNames = slices.Sorted(maps.Keys(faults))
 
 func onNode(eligible func(*node) bool, harm func(*node) func()) fault {
 	return func(w *world) (undo func()) {
-		w.withAny(eligible, func(n *node) {
+		w.withChosen("on", eligible, func(n *node) {
 			w.tracef("  on %s", n)
 			undo = harm(n)
 		})
@@ -80,10 +84,10 @@ func posted(ok bool) (undo func()) {
 }
 
 func (w *world) someNodes() []*node {
-	some := shuffled(w.dice, w.nodes)[:w.dice.between(1, max(1, len(w.nodes)-1))]
-	w.tracef("  on %v", some)
-	return some
+	return shuffled(w.dice, w.nodes)[:w.dice.between(1, max(1, len(w.nodes)-1))]
 }
+
+func (w *world) victims() []*node { return w.chooseNodes("on", w.someNodes()) }
 
 func isMember(n *node) bool    { return n.w.members.stakeOf(n.id) > 0 }
 func mayLoseDisk(n *node) bool { return mayHarm(n, &n.lostData) }
@@ -93,7 +97,7 @@ func mayHarm(n *node, mark *bool) bool { return n.running() && n.honest() && n.w
 
 // selectiveLoss keeps one step of consensus, and the news of its outcome, from some nodes.
 func selectiveLoss(w *world) func() {
-	victims, step := w.someNodes(), pick(w.dice, chain.Propose, chain.Prevote, chain.Precommit)
+	victims, step := w.victims(), chooseFrom(w, "step", chain.Propose, chain.Prevote, chain.Precommit)
 	return w.drop(func(_, to *node, m *wire.Message) bool { return carries(m, step) && slices.Contains(victims, to) })
 }
 
@@ -103,10 +107,15 @@ func carries(m *wire.Message, step chain.Step) bool {
 		slices.ContainsFunc(m.Votes, func(v chain.Vote) bool { return v.Step == step && !v.Value.IsZero() })
 }
 
+func lightAnchorFuse(w *world) func() {
+	return set(&w.anchor.fuse, &fuse{changes: choose(w.chooser, "writes", w.dice.IntN(3)), err: errPowerCut})
+}
+
 func anchorLag(n *node) func() {
-	n.lag = n.w.dice.span(0, 10*time.Second)
+	c := n.w.chooser
+	n.lag = choose(c, "lag", n.w.dice.span(0, 10*time.Second))
 	return func() {
-		n.lag = n.w.dice.span(0, n.w.plan.maxLag)
+		n.lag = choose(c, "lag_after", n.w.dice.span(0, n.w.plan.maxLag))
 		n.askAnchorAgain()
 	}
 }
@@ -126,8 +135,14 @@ func (n *node) askAnchorAgain() {
 	}
 }
 
+func (w *world) chooseStake() chain.Stake { return choose(w.chooser, "stake", w.drawStake()) }
+
+func (w *world) chooseSize(low, high int) int {
+	return choose(w.chooser, "size", w.dice.between(low, high))
+}
+
 func join(n *node) func() {
-	if !n.w.register(n.key, n.w.drawStake()) {
+	if !n.w.register(n.key, n.w.chooseStake()) {
 		return nil
 	}
 	return n.start

@@ -21,11 +21,11 @@ var memberFaults = map[string]fault{
 	"member rebooted":             onMember(func(m *anchorMember) func() { m.cutPower(); return m.start }),
 	"member frozen":               onMember(func(m *anchorMember) func() { return set(&m.frozen, true) }),
 	"member cut off":              onMember(func(m *anchorMember) func() { return set(&m.severed, true) }),
-	"member slow":                 onMember(func(m *anchorMember) func() { return set(&m.slowness, m.g.w.dice.span(0, 2*time.Second)) }),
+	"member slow":                 onMember(slowMember),
 	"member wiped":                onMember(func(m *anchorMember) func() { m.putBack(emptyDisks()); return m.start }),
 	"member put back":             onMember(func(m *anchorMember) func() { m.putBack(m.oldDisks()); return m.start }),
 	"member crash between writes": onMember(lightMemberFuse),
-	"members lose messages":       func(w *world) func() { return set(&w.group.loss, pick(w.dice, 0.02, 0.2)) },
+	"members lose messages":       func(w *world) func() { return set(&w.group.loss, chooseFrom(w, "share", 0.02, 0.2)) },
 	"all members killed":          onGroup(func(g *anchorGroup) { g.each((*anchorMember).kill) }),
 	"member replaced":             replaceMember,
 	"registrations in flight":     registerInFlight,
@@ -118,11 +118,16 @@ func (m *anchorMember) oldDisks() memberDisks {
 	return *m.backup
 }
 
+func (g *anchorGroup) chooseMember() *anchorMember {
+	// The group has one more while a member is being replaced.
+	return g.members[choose(g.w.chooser, "on", g.w.dice.IntN(len(g.members)))%len(g.members)]
+}
+
 // onMember aims at the leader half the time.
 func onMember(harm func(*anchorMember) (undo func())) fault {
 	return func(w *world) func() {
-		g, m := w.group, pick(w.dice, w.group.members...)
-		if leader := g.leader(); leader != nil && w.dice.chance(0.5) {
+		g, m := w.group, w.group.chooseMember()
+		if leader := g.leader(); leader != nil && choose(w.chooser, "on_leader", w.dice.chance(0.5)) {
 			m = leader
 		}
 		if g.isWhole(); g.spared || m.harmed || !m.votes() || 2*(g.unsound()+1) >= w.plan.anchors {
@@ -135,8 +140,12 @@ func onMember(harm func(*anchorMember) (undo func())) fault {
 	}
 }
 
+func slowMember(m *anchorMember) func() {
+	return set(&m.slowness, choose(m.g.w.chooser, "slowness", m.g.w.dice.span(0, 2*time.Second)))
+}
+
 func lightMemberFuse(m *anchorMember) func() {
-	m.fuse = &fuse{changes: m.g.w.dice.IntN(8), err: errPowerCut}
+	m.fuse = &fuse{changes: choose(m.g.w.chooser, "writes", m.g.w.dice.IntN(8)), err: errPowerCut}
 	return func() { m.fuse = nil; m.start() }
 }
 
@@ -179,7 +188,7 @@ func replaceMember(w *world) func() {
 	if !g.isWhole() || g.spared {
 		return nil
 	}
-	old, url := pick(w.dice, g.members...), memberURL(g.made)
+	old, url := g.chooseMember(), memberURL(g.made)
 	fresh := g.addMember(group.Roster{})
 	fresh.start()
 	g.replacing = true
@@ -211,7 +220,7 @@ func replaceMember(w *world) func() {
 // cutPowerWithAnOldDisk spares a single anchor's, since that would be a restore.
 func (g *anchorGroup) cutPowerWithAnOldDisk() {
 	if g.cutPower(); len(g.members) > 1 {
-		m := pick(g.w.dice, g.members...)
+		m := g.chooseMember()
 		m.putBack(m.oldDisks())
 	}
 }
@@ -222,7 +231,8 @@ func loseEveryDisk(w *world) func() {
 	if !g.isWhole() || g.spared {
 		return nil
 	}
-	patience, awaitsHolder := w.now.Add(pick(w.dice, 0, 3*time.Second, 3*time.Second)), w.dice.chance(0.6)
+	patience := w.now.Add(chooseFrom(w, "patience", 0, 3*time.Second, 3*time.Second))
+	awaitsHolder := choose(w.chooser, "waits_for_a_holder", w.dice.chance(0.6))
 	var strike func()
 	strike = func() {
 		safe, mayLose := w.copiedEntries()

@@ -11,12 +11,16 @@ import (
 )
 
 func crash(n *node) func() {
-	pick(n.w.dice, n.kill, n.cutPower)()
+	if chooseFrom(n.w, "power_cut", false, true) {
+		n.cutPower()
+	} else {
+		n.kill()
+	}
 	return n.start
 }
 
 func crashMany(w *world) func() {
-	victims := slices.DeleteFunc(slices.Clone(pick(w.dice, w.nodes, w.someNodes())), func(n *node) bool { return !n.running() })
+	victims := slices.DeleteFunc(w.chooseNodes("on", pick(w.dice, w.nodes, w.someNodes())), func(n *node) bool { return !n.running() })
 	for _, n := range victims {
 		n.cutPower()
 	}
@@ -28,7 +32,7 @@ func crashMany(w *world) func() {
 }
 
 func lightFuse(n *node, err error) func() {
-	f := &fuse{changes: n.w.dice.IntN(12), err: err}
+	f := &fuse{changes: choose(n.w.chooser, "writes", n.w.dice.IntN(12)), err: err}
 	n.fuse = f
 	return func() {
 		if n.fuse == f {
@@ -44,7 +48,7 @@ func crashLoop(n *node) func() {
 }
 
 func slowDisk(n *node) func() {
-	return set(&n.process.slowness, pick(n.w.dice, time.Second/5, time.Second))
+	return set(&n.process.slowness, chooseFrom(n.w, "up_to", time.Second/5, time.Second))
 }
 
 func pause(n *node) func() {
@@ -75,13 +79,17 @@ func wipeSigner(n *node) func() {
 // voted at. It then sees no proposal, and may not reach the peers that have its votes.
 func wipeInMidHeight(n *node) func() {
 	w, wiped, over := n.w, false, false
-	hidden := pick(w.dice, nil, w.someNodes())
+	c, hidden := w.chooser, w.chooseNodes("hidden", pick(w.dice, nil, w.someNodes()))
 	heal := w.drop(func(from, to *node, m *wire.Message) bool {
 		return carries(m, chain.Precommit) || (wiped && to == n && (m.Proposal != nil || slices.Contains(hidden, from)))
 	})
-	w.after(w.dice.span(0, 2*time.Second), func() {
+	w.after(choose(c, "wipe_after", w.dice.span(0, 2*time.Second)), func() {
 		if wiped = !over && mayLoseDisk(n); wiped {
-			pick(w.dice, wipe, wipeSigner)(n)()
+			harm := wipe
+			if choose(c, "signer_only", pick(w.dice, false, true)) {
+				harm = wipeSigner
+			}
+			harm(n)()
 		}
 	})
 	return func() {
@@ -133,6 +141,6 @@ func wildClock(n *node) func() {
 		n.skew, n.wildClock = skew, wild
 		n.start()
 	}
-	restartWith(n.w.dice.span(-time.Minute, time.Minute), true)
+	restartWith(choose(n.w.chooser, "skew", n.w.dice.span(-time.Minute, time.Minute)), true)
 	return func() { restartWith(0, false) }
 }

@@ -21,7 +21,7 @@ const (
 func (w *world) healQuorum() demand {
 	w.endFaults()
 	w.demandRecovery()
-	up := map[chain.Key]bool{}
+	c, up := w.scheduler.heal, map[chain.Key]bool{}
 	for _, n := range w.nodes {
 		up[n.id] = !n.faulty() && !n.retired
 	}
@@ -31,7 +31,7 @@ func (w *world) healQuorum() demand {
 		})
 	}
 	owed, sets := payments, slices.Compact(slices.Clone(w.members.sets[w.model.ledgerHolders():]))
-	if !quorumOfAll(sets) || w.dice.chance(0.3) {
+	if !quorumOfAll(sets) || choose(c, "blocks_only", w.dice.chance(0.3)) {
 		owed, sets = blocks, slices.Compact(slices.Clone(w.members.sets[w.model.checkpoint().SetCursor:]))
 	}
 	oldSetDead := !quorumOfAll(sets)
@@ -45,7 +45,8 @@ func (w *world) healQuorum() demand {
 	spare := pick(w.dice, 0, 0.5, 1, 1)
 	for _, n := range shuffled(w.dice, w.nodesWhere((*node).honest)) {
 		was := up[n.id]
-		if up[n.id] = false; quorumOfAll(sets) && w.dice.chance(spare) {
+		up[n.id] = false
+		if needless := quorumOfAll(sets); c.includes("absent", n, needless && w.dice.chance(spare)) && needless {
 			absent = append(absent, n)
 		} else {
 			up[n.id] = was
@@ -55,7 +56,7 @@ func (w *world) healQuorum() demand {
 	w.connect(func(n *node) bool { return up[n.id] })
 	w.note("quorum healed", "without", absent)
 	for _, n := range absent {
-		if w.dice.chance(0.5) {
+		if c.includes("crashed", n, w.dice.chance(0.5)) {
 			w.untilHealed(crash(n))
 		} else {
 			w.untilHealed(w.cut([]*node{n}, false, true))

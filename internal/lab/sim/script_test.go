@@ -138,3 +138,12 @@ func (w *world) linkAsGuest(guest *node, hosts ...*node) {
 	each(hosts, func(n *node) { guest.process.wanted[n.id] = true })
 	w.relink(guest)
 }
+
+// simulate plays a script in a new world.
+func simulate(p plan, trace io.Writer, script func(*world)) Result {
+	w := newWorld(p, trace)
+	return w.judge(func() {
+		w.populate()
+		script(w)
+	})
+}

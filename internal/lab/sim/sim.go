@@ -16,29 +16,29 @@ import (
 
 // Options choose one run.
 type Options struct {
-	Seed uint64
+	Seed uint64 `toml:"seed"`
 	// Validators is the size of the first set. At 0 the seed picks 1 to 10.
-	Validators int
+	Validators int `toml:"validators,omitempty"`
 	// Coalition has the Byzantine validators act as one, and adapt to what they see.
-	Coalition bool
+	Coalition bool `toml:"coalition,omitempty"`
 	// Load has large batches, a crowd that may overload the machines, and heavier hostile clients.
-	Load bool
+	Load bool `toml:"load,omitempty"`
 	// Orders adds workers that pay, repeat, cancel and stop orders.
-	Orders bool
+	Orders bool `toml:"orders,omitempty"`
 	// Group has the anchor run as its members do, with faults of their own.
-	Group bool
+	Group bool `toml:"group,omitempty"`
 	// Rules adds operators who change the rules. It implies Group.
-	Rules bool
+	Rules bool `toml:"rules,omitempty"`
 	// Money adds deposits, withdrawals and claims. It implies Group.
-	Money bool
+	Money bool `toml:"money,omitempty"`
 	// Tree adds up to 30 followers, and has nodes lie to them.
-	Tree bool
+	Tree bool `toml:"tree,omitempty"`
 	// Lasting has the witnesses outlast power cuts.
-	Lasting bool
+	Lasting bool `toml:"lasting,omitempty"`
 	// OutcomesOnly lets a vote that breaks a rule pass, to show what harm it goes on to do.
-	OutcomesOnly bool
+	OutcomesOnly bool `toml:"outcomes,omitempty"`
 	// Trace, if set, gets a line for each message, fault, commit and log record.
-	Trace io.Writer
+	Trace io.Writer `toml:"-"`
 }
 
 // A Result is what one run did.
@@ -52,6 +52,8 @@ type Result struct {
 	// SlowestFresh is the longest wait of a payment once all faults had stopped.
 	SlowestFresh time.Duration
 	Simulated    time.Duration
+	// Plan replays the run.
+	Plan SavedPlan
 }
 
 // A Violation is a check that failed. It ends the run.
@@ -64,9 +66,13 @@ type Violation struct {
 func (v *Violation) Error() string { return fmt.Sprintf("%s at %s: %s", v.Check, v.At, v.Detail) }
 
 // Run simulates one seed. The same options always give the same result.
-func Run(o Options) Result {
+func Run(o Options) Result { return SavedPlan{Options: o}.Replay(0) }
+
+func (o Options) hasGroup() bool { return o.Group || o.Rules || o.Money }
+
+func (o Options) drawPlan() plan {
 	p := drawPlan(o.Seed, o.Validators)
-	o.Group, p.lastingWitness = o.Group || o.Rules || o.Money, o.Lasting
+	p.lastingWitness = o.Lasting
 	if o.Money {
 		p.withdrawals, p.protocol = true, max(p.protocol, release.Escrow)
 	}
@@ -79,65 +85,92 @@ func Run(o Options) Result {
 	if o.Orders {
 		p = withOrders(p)
 	}
-	if o.Group {
+	if o.hasGroup() {
 		p = withGroup(p)
 	}
 	if o.Tree {
 		p = withTree(p)
 	}
-	return simulate(p, o.Trace, func(w *world) {
-		w.model.outcomesOnly = o.OutcomesOnly
-		if share := pick(newDice(o.Seed, 4), 0, 0, 0, 0, 0, 0.2, 0.5, 1); share > 0 {
-			w.thinLinks(share)
-		}
-		var crowd *crowd
-		if o.Load {
-			crowd = w.gatherLoad()
-		}
-		stopPests := w.pester()
-		if o.Tree {
-			w.corruptTree()
-		}
-		if o.Group {
-			w.demandWholeGroup()
-		}
-		if o.Money {
-			w.switchEscrowOn(pick[uint64](w.dice, openingBalance, 1<<40))
-			w.untilHealed(w.keepMovingMoney())
-		}
-		if o.Rules {
-			w.untilHealed(w.keepChangingRules())
-		}
-		w.sufferChaos()
-		if o.Group {
-			w.demandWholeGroup()
-		}
-		owed := w.healQuorum()
-		if p.signatureTime > 0 {
-			owed = min(owed, blocks) // payments are promised only while the machines keep up
-		}
-		w.demandProgress(owed)
-		stopPests()
-		if crowd != nil {
-			w.healAll()
-			w.stopLiars()
-			crowd.demandRecovery()
-		}
-		w.demandSettlement()
-		w.stopLiars()
-		w.demandNormalWaits()
-		w.awaitLedgerRules()
-		w.checkNodesRules()
-		if o.Money {
-			w.demandBalancedBooks()
-		}
-	})
+	return p
 }
 
-// simulate plays a script in a new world. Checks fail by panicking, since they
+// Replay runs a saved plan. Variation 0 draws the rest, such as each message's delay, as the seed does. Any other draws it anew.
+func (s SavedPlan) Replay(variation uint64) Result {
+	o, settings := s.Options, following(s.Plan)
+	w := newWorld(o.drawPlan(), o.Trace)
+	w.scheduler = newScheduler(s.Schedule)
+	result := w.judge(func() {
+		w.plan.follow(settings)
+		w.populate()
+		w.playStages(o, variation)
+	})
+	o.Trace = nil
+	made := w.scheduler.made // a copy, so that the result does not keep the world alive
+	result.Plan = SavedPlan{Options: o, Plan: settings.made, Schedule: &made}
+	if result.Violation != nil {
+		result.Plan.Failure = fmt.Sprintf("%s at %s", result.Violation.Check, result.Violation.At)
+	}
+	return result
+}
+
+func (w *world) playStages(o Options, variation uint64) {
+	w.model.outcomesOnly = o.OutcomesOnly
+	if share := pick(newDice(o.Seed, 4), 0, 0, 0, 0, 0, 0.2, 0.5, 1); share > 0 {
+		w.thinLinks(share)
+	}
+	var crowd *crowd
+	if o.Load {
+		crowd = w.gatherLoad()
+	}
+	stopPests := w.pester()
+	if o.Tree {
+		w.corruptTree()
+	}
+	if variation > 0 { // no node has run yet, so all variations have the same keys, stakes and links
+		*w.dice.Rand = *newDice(o.Seed, variation<<8).Rand
+	}
+	if o.hasGroup() {
+		w.demandWholeGroup()
+	}
+	if o.Money {
+		w.switchEscrowOn(pick[uint64](w.dice, openingBalance, 1<<40))
+		w.untilHealed(w.keepMovingMoney())
+	}
+	if o.Rules {
+		w.untilHealed(w.keepChangingRules())
+	}
+	w.sufferChaos()
+	if o.hasGroup() {
+		w.demandWholeGroup()
+	}
+	owed := w.healQuorum()
+	if w.plan.signatureTime > 0 {
+		owed = min(owed, blocks) // payments are promised only while the machines keep up
+	}
+	w.demandProgress(owed)
+	stopPests()
+	if crowd != nil {
+		w.healAll()
+		w.stopLiars()
+		crowd.demandRecovery()
+	}
+	w.demandSettlement()
+	w.stopLiars()
+	w.demandNormalWaits()
+	w.awaitLedgerRules()
+	w.checkNodesRules()
+	if o.Money {
+		w.demandBalancedBooks()
+	}
+}
+
+func newWorld(p plan, trace io.Writer) *world {
+	return &world{plan: p, dice: newDice(p.seed, 1), clock: clock{now: dawn}, trace: trace, counts: map[string]int{}}
+}
+
+// judge plays a run to its end. Checks fail by panicking, since they
 // run deep inside callbacks, and a panic in a node is a failure too.
-func simulate(p plan, trace io.Writer, script func(*world)) (result Result) {
-	w := &world{plan: p, dice: newDice(p.seed, 1), clock: clock{now: dawn}, trace: trace, counts: map[string]int{}}
+func (w *world) judge(play func()) (result Result) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
@@ -149,8 +182,7 @@ func simulate(p plan, trace io.Writer, script func(*world)) (result Result) {
 		result = w.result
 		result.Counts, result.Simulated = w.counts, w.now.Sub(dawn)
 	}()
-	w.populate()
-	script(w)
+	play()
 	return
 }
 

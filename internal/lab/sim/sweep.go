@@ -8,8 +8,21 @@ import (
 
 // Sweep runs count seeds from first.Seed on, several at once, and yields each result as it comes.
 func Sweep(first Options, count, workers int) iter.Seq2[uint64, Result] {
+	return playAll(first.Seed, count, workers, func(seed uint64) Result {
+		o := first
+		o.Seed = seed
+		return Run(o)
+	})
+}
+
+// Sweep replays count variations from first on, several at once, and yields each result as it comes.
+func (s SavedPlan) Sweep(first uint64, count, workers int) iter.Seq2[uint64, Result] {
+	return playAll(first, count, workers, s.Replay)
+}
+
+func playAll(first uint64, count, workers int, play func(uint64) Result) iter.Seq2[uint64, Result] {
 	type played struct {
-		seed   uint64
+		number uint64
 		result Result
 	}
 	return func(yield func(uint64, Result) bool) {
@@ -19,9 +32,8 @@ func Sweep(first Options, count, workers int) iter.Seq2[uint64, Result] {
 		for range workers {
 			running.Go(func() {
 				for n := taken.Add(1); n <= int64(count); n = taken.Add(1) {
-					o := first
-					o.Seed += uint64(n - 1)
-					outcomes <- played{o.Seed, Run(o)}
+					number := first + uint64(n-1)
+					outcomes <- played{number, play(number)}
 				}
 			})
 		}
@@ -31,7 +43,7 @@ func Sweep(first Options, count, workers int) iter.Seq2[uint64, Result] {
 		}()
 		wanted := true
 		for o := range outcomes {
-			if wanted = wanted && yield(o.seed, o.result); !wanted {
+			if wanted = wanted && yield(o.number, o.result); !wanted {
 				taken.Store(int64(count))
 			}
 		}

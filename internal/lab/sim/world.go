@@ -38,6 +38,9 @@ type world struct {
 	adversary *adversary
 	model     *model
 
+	scheduler scheduler
+	// chooser is that of the fault that is striking now.
+	chooser chooser
 	// undos end the faults that are in force.
 	undos []func()
 }

@@ -1,4 +1,4 @@
-// Command simulate runs a range of simulator seeds on all cores, or prints one seed's trace.
+// Command simulate runs a range of simulator seeds on all cores, replays a saved plan, or prints one run's trace.
 package main
 
 import (
@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -32,10 +33,22 @@ func main() {
 	tree := flag.Bool("tree", false, "add up to 30 followers, and have nodes lie to them")
 	lasting := flag.Bool("lasting", false, "have the witnesses outlast power cuts")
 	outcomes := flag.Bool("outcomes", false, "let a vote that breaks a rule pass, to show what harm it goes on to do")
+	planFile := flag.String("plan", "", "replay the saved plan in this `file`; -count is then the number of its variations")
+	variation := numberflag.Define[uint64](flag.CommandLine, "variation", 0, "the first variation of -plan; all but 0 draw new delays and payments")
+	saveIn := flag.String("save-in", filepath.Join(os.TempDir(), "kestrel-plans"), "the `folder` for the plans of the seeds that fail")
+	saveAll := flag.Bool("save-all", false, "also save the plans of the seeds that pass")
 	flag.Parse()
+	flag.Visit(func(f *flag.Flag) {
+		forBoth, forPlans := slices.Contains([]string{"count", "workers", "trace"}, f.Name), f.Name == "plan" || f.Name == "variation"
+		switch {
+		case forPlans && *planFile == "":
+			refuse("-" + f.Name + " needs the file of a saved plan")
+		case !forBoth && !forPlans && *planFile != "":
+			refuse("-" + f.Name + " is for seeds, and can't go with -plan")
+		}
+	})
 	if flag.NArg() > 0 || *count < 1 || *workers < 1 || *validators < 0 || *validators > 1000 {
-		fmt.Fprintln(os.Stderr, "simulate takes only flags; -count and -workers start at 1, and -validators is at most 1,000")
-		os.Exit(2)
+		refuse("simulate takes only flags; -count and -workers start at 1, and -validators is at most 1,000")
 	}
 	debug.SetGCPercent(800) // runs keep little and allocate much
 
@@ -44,22 +57,45 @@ func main() {
 	if *trace {
 		options.Trace, *count = out, 1
 	}
+	kind, runs := "seed", sim.Sweep(options, *count, *workers)
+	if *planFile != "" {
+		saved, err := sim.ReadPlan(*planFile)
+		if err != nil {
+			refuse(err.Error())
+		}
+		saved.Options.Trace = options.Trace
+		kind, runs = "variation", saved.Sweep(*variation, *count, *workers)
+	}
+	unsaved := false
 	totals := totals{started: time.Now(), events: map[string]int{}, seeds: map[string]int{}}
-	for seed, result := range sim.Sweep(options, *count, *workers) {
+	for number, result := range runs {
 		totals.add(result)
 		if v := result.Violation; v != nil {
 			message := v.Error()
 			if *count > 1 {
 				message, _, _ = strings.Cut(message, "\n")
 			}
-			fmt.Fprintf(out, "FAIL seed %d: %s\n", seed, message)
-			_ = out.Flush() // the last flush reports any error
+			fmt.Fprintf(out, "FAIL %s %d: %s\n", kind, number, message)
 		}
+		if *planFile == "" && (result.Violation != nil || *saveAll) {
+			if path, err := result.Plan.WriteIn(*saveIn); err != nil {
+				unsaved = true
+				fmt.Fprintf(out, "could not save the plan of seed %d: %v\n", number, err)
+			} else {
+				fmt.Fprintln(out, "saved", path)
+			}
+		}
+		_ = out.Flush() // the last flush reports any error
 	}
 	totals.print(out)
-	if out.Flush() != nil || totals.failed > 0 {
+	if out.Flush() != nil || totals.failed > 0 || unsaved {
 		os.Exit(1)
 	}
+}
+
+func refuse(why string) {
+	fmt.Fprintln(os.Stderr, why)
+	os.Exit(2)
 }
 
 type totals struct {
