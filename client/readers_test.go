@@ -22,6 +22,7 @@ import (
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/keys"
 )
 
@@ -176,6 +177,7 @@ func TestACallTimesOutOnSilence(t *testing.T) {
 }
 
 func TestANodeThatDripsDoesNotUseUpAShortCall(t *testing.T) {
+	slow.Test(t)
 	const patience = 500 * time.Millisecond
 	dripping := mock(t, map[string]any{"": func(w http.ResponseWriter, r *http.Request) {
 		for ; r.Context().Err() == nil; time.Sleep(patience / 10) {

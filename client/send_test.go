@@ -15,10 +15,12 @@ import (
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 // A refusal tells the payer that it is safe to sign another payment.
 func TestAPaymentIsNotRefusedIfANodeMayHoldIt(t *testing.T) {
+	slow.Test(t)
 	refusing := map[string]any{"": api.CodeUnknownSender}
 	settle := func(first string) error {
 		c := mockedClient(t, first, mock(t, refusing), mock(t, refusing))

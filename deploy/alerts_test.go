@@ -8,10 +8,12 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/node/httpapi"
 )
 
 func TestTheAlertRules(t *testing.T) {
+	slow.Test(t)
 	if _, err := exec.LookPath("promtool"); err != nil {
 		t.Skip("promtool is not on PATH")
 	}

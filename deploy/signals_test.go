@@ -12,6 +12,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
 )
@@ -42,6 +43,7 @@ func TestTheAnchorOutlivesItsTerminalAndItsLogsReader(t *testing.T) {
 }
 
 func TestAStalledLogReaderStopsNeitherANodeNorTheAnchor(t *testing.T) {
+	slow.Test(t)
 	dir := t.TempDir()
 	place, nodes, err := testnet.OnFreePorts(1)
 	must.Pass(t, err)

@@ -19,6 +19,7 @@ import (
 	"harbor.example/kestrel/internal/base/disk/disktest"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/reclog"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 var tiny = anchor.Period{Batches: 6}
@@ -128,6 +129,7 @@ func wantWhole(t *testing.T, life *anchortest.Life, dir disk.Dir, entries []anch
 }
 
 func TestAnOldHomeIsSummarizedThoughPowerFailsAtAnyStep(t *testing.T) {
+	slow.Test(t)
 	life, entries, old := oldHome(150 * time.Minute)
 	for writes := 0; ; writes++ {
 		dir := old.Clone()

@@ -15,6 +15,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/keys"
 )
@@ -67,6 +68,7 @@ func TestRegisterTakesNoGarbledAnswerForARestore(t *testing.T) {
 }
 
 func TestARegistrationWhoseAnswerIsLostIsPostedOnceAndFound(t *testing.T) {
+	slow.Test(t)
 	h, token := joiner(t)
 	direct := h.Config.Anchor.URL
 	anchor := remote.NewClient(direct, chain.Key{})

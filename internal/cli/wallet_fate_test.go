@@ -18,6 +18,7 @@ import (
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/keys"
 )
 
@@ -200,6 +201,7 @@ func TestAPayrollPaysNobodyTwiceThroughACrashAndAReset(t *testing.T) {
 }
 
 func TestAKeyWithAPassphrase(t *testing.T) {
+	slow.Test(t)
 	s, key := shell{t: t, dir: t.TempDir()}, devnettest.Wallet(0)
 	s.write("typed", "caf\u00e9 noir\n")
 	s.write("saved", "\ufeffcafe\u0301 noir\r\n")

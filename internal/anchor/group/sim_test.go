@@ -7,6 +7,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 var seeds = flag.Uint64("seeds", 24, "how many random runs to make")
@@ -82,6 +84,7 @@ func storm(t *testing.T, seed uint64) *world {
 }
 
 func TestRandomFaultsLoseNothing(t *testing.T) {
+	slow.Test(t)
 	var mu sync.Mutex
 	seen := map[string]int{}
 	ran := 0

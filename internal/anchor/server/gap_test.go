@@ -18,6 +18,7 @@ import (
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/keys"
 )
 
@@ -84,6 +85,7 @@ func (r *restart) wantWhole() {
 }
 
 func TestAnOutsidersSummaryLeavesNoGapThatValidatorsCanFill(t *testing.T) {
+	slow.Test(t)
 	for _, away := range []time.Duration{authority.RollCallTime, time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			r, _ := offered(t)

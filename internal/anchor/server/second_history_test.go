@@ -17,6 +17,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/service"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/keys"
 )
 
@@ -122,6 +123,7 @@ func TestASecondHistoryThatWasGivenUpStopsNoAnchorThatWaitsForAQuorum(t *testing
 }
 
 func TestAHolderOfASecondHistoryCannotSpoilARestore(t *testing.T) {
+	slow.Test(t)
 	for _, test := range []struct {
 		holder                  int
 		trueNewest, trueLineage bool

@@ -22,6 +22,7 @@ import (
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/reclog"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/keys"
 )
 
@@ -166,6 +167,7 @@ func TestAnAnchorThatLostEntriesGetsThemBackBeforeItSigns(t *testing.T) {
 }
 
 func TestTheRollCallWaitsForAQuorum(t *testing.T) {
+	slow.Test(t)
 	for present, wait := range map[int]time.Duration{3: 3 * time.Second, 2: time.Hour, 1: time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
 			c := anchortest.New(4, 8, testEpoch)

@@ -17,6 +17,7 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/tomlfile"
 	"harbor.example/kestrel/internal/base/wholefile"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 // A doorway is a server with TLS and keys, which answers each call with its client's source.
@@ -111,6 +112,7 @@ func TestEachNeedLetsInWhomItShould(t *testing.T) {
 }
 
 func TestKeysAndCertificatesChangeWithNoRestart(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	d := openDoorway(t, NeedAll)
 	d.list.Remove("shop")

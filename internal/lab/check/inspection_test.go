@@ -14,6 +14,7 @@ import (
 	"harbor.example/kestrel/internal/lab/load"
 	"harbor.example/kestrel/internal/lab/load/loadtest"
 	"harbor.example/kestrel/internal/lab/rules"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/keys"
 )
 
@@ -54,6 +55,7 @@ func loadInParts(t *testing.T, cluster *loadtest.Cluster) (parts [2]Part) {
 }
 
 func TestAPrunedChainIsReplayedFromTheTranscript(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for name, change := range map[string]func(*api.Line){
 		"":          func(*api.Line) {},
@@ -95,6 +97,7 @@ func TestAPrunedChainIsReplayedFromTheTranscript(t *testing.T) {
 }
 
 func TestAMissingReceiptIsExcusedOnlyIfEveryNodePrunedItsBlock(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	keeping, pruning := loadtest.Start(t, 2), loadtest.Start(t, 2)
 	loadInParts(t, keeping)
@@ -118,6 +121,7 @@ func TestAMissingReceiptIsExcusedOnlyIfEveryNodePrunedItsBlock(t *testing.T) {
 }
 
 func TestInspectionCatchesLyingNodes(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	cluster := loadtest.Start(t, 3)
 	parts := loadInParts(t, cluster)

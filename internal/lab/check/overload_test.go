@@ -7,6 +7,7 @@ import (
 
 	"harbor.example/kestrel/internal/lab/load"
 	"harbor.example/kestrel/internal/lab/load/loadtest"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 func TestRecoveryCountsFromTheBurstsEndAndMustLast(t *testing.T) {
@@ -54,6 +55,7 @@ func TestOpeningsThatWaitForTheRichAreOvertaken(t *testing.T) {
 }
 
 func TestTheModelOpensNewAccountsEmpty(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for _, honest := range []bool{true, false} {
 		cluster := loadtest.Start(t, 1)

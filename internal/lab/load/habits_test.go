@@ -8,6 +8,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/lab/load/loadtest"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 // refusedRun has sent ten payments of one sender, and node 7 has refused the last with advice.
@@ -54,6 +55,7 @@ func TestRetriesInAnyOrderAreShuffledAndWhole(t *testing.T) {
 }
 
 func TestClientsThatGiveUpLeaveTheirPaymentsUnsettled(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	cluster := loadtest.Start(t, 1)
 	cluster.Lie(func(_ int, answer any) {
@@ -73,6 +75,7 @@ func TestClientsThatGiveUpLeaveTheirPaymentsUnsettled(t *testing.T) {
 }
 
 func TestWalletsWaitAloneBesideAbandonedPayments(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	cluster := loadtest.Start(t, 2)
 	config := smallLoad(cluster)

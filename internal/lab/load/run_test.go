@@ -15,6 +15,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/lab/load/loadtest"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 func smallLoad(cluster *loadtest.Cluster) Config {
@@ -52,6 +53,7 @@ func mustSettle(t *testing.T, config Config) *Record {
 }
 
 func TestASecondLoadGoesOnFromTheFirstOnesNonces(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	config := smallLoad(loadtest.Start(t, 2))
 	config.Storm = 200
@@ -62,6 +64,7 @@ func TestASecondLoadGoesOnFromTheFirstOnesNonces(t *testing.T) {
 }
 
 func TestClientsGetRoundBadNodes(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	cluster := loadtest.Start(t, 5)
 	cluster.Lie(func(node int, answer any) {
@@ -85,6 +88,7 @@ func TestClientsGetRoundBadNodes(t *testing.T) {
 }
 
 func TestACutOffNodeIsShunnedOnItsStreamsWordUntilItsStatusClears(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	var asked atomic.Int32
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -122,6 +126,7 @@ func TestACutOffNodeIsShunnedOnItsStreamsWordUntilItsStatusClears(t *testing.T) 
 }
 
 func TestCarriedReceiptsAreAskedForByID(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for _, stale := range []int{0, 4 * trailers} {
 		cluster := loadtest.Start(t, 2)
@@ -158,6 +163,7 @@ func TestCarriedReceiptsAreAskedForByID(t *testing.T) {
 }
 
 func TestLostPaymentsAreNamed(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	cluster := loadtest.Start(t, 1)
 	cluster.Lie(func(_ int, answer any) {
@@ -173,6 +179,7 @@ func TestLostPaymentsAreNamed(t *testing.T) {
 }
 
 func TestRunSaysWhyItEnded(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	cluster := loadtest.Start(t, 1)
 	config := smallLoad(cluster)

@@ -6,10 +6,12 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/payments/history"
 )
 
 func TestPaymentsThatThePoolLetGoDoNotCloseTheNode(t *testing.T) {
+	slow.Test(t)
 	n := newTestNode(t)
 	held, evicted := n.Pay(1, 0, 5, 7), n.Pay(2, 0, 5, 7)
 	decode[chain.Receipt](t, n.post(held))

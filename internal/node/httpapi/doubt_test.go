@@ -8,9 +8,11 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 func TestOnlyAnswersThatAResetWouldChangeWaitForItToLast(t *testing.T) {
+	slow.Test(t)
 	n := newTestNode(t)
 	order := n.Order(4, "", "doubted")
 	final, doubted := n.Pay(0, 1, 5, 0), n.Pay(2, 3, 5, 0)

@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 	"harbor.example/kestrel/keys"
 )
@@ -78,6 +79,7 @@ func TestAReceiptNamesTheNonceThatItWaitsFor(t *testing.T) {
 }
 
 func TestASenderIsUnknownOnlyToANodeThatIsUpToDate(t *testing.T) {
+	slow.Test(t)
 	n := newTestNode(t)
 	n.Wallets = append(n.Wallets, keys.Generate(), keys.Generate())
 	justPaid, stranger := len(n.Wallets)-1, len(n.Wallets)-2

@@ -7,10 +7,12 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/payments/archive"
 )
 
 func TestBlocksAndOutlinesNeedNotGrowWithACarry(t *testing.T) {
+	slow.Test(t)
 	const depth = archive.OutlineBatches + maxPage + 5
 	n := newTestNode(t)
 	for range depth {

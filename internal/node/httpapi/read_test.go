@@ -13,6 +13,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/release"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/history/historytest"
 )
@@ -122,6 +123,7 @@ func TestBlocksBatchesAndAccountsThroughAReset(t *testing.T) {
 }
 
 func TestAnAccountIsNeverReadFromAStateThatIsNotAnnounced(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	n := newTestNode(t)
 	n.Commit(n.Pay(0, 1, 5, 0))

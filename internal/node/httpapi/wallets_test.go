@@ -18,6 +18,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/keys"
 )
 
@@ -71,6 +72,7 @@ func (n *testNode) seatMany(count int, p chain.Payment) (committed func() int64)
 }
 
 func TestFiftyThousandWalletsWait(t *testing.T) {
+	slow.Test(t)
 	n := newTestNode(t, func(cfg *Config) { cfg.Limits.LookupsPerSecond = 1 << 30 })
 	soon, late := n.Pay(0, 1, 5, 0), n.Pay(1, 2, 5, 0)
 	lingering, quick := n.seatMany(49_990, late), n.seatMany(10, soon)

@@ -16,6 +16,7 @@ import (
 	"harbor.example/kestrel/internal/base/disk/disktest"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/reclog"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/payments/archive/places"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/keys"
@@ -159,6 +160,7 @@ func TestFillsGapsInAnyOrderAndPassesThemOn(t *testing.T) {
 }
 
 func TestSurvivesAPowerCutAtAnyStep(t *testing.T) {
+	slow.Test(t)
 	m, dir, random := variedChain(20), disk.NewMemory(), rand.New(rand.NewPCG(1, 1))
 	type cut struct {
 		left *disk.Memory

@@ -13,6 +13,7 @@ import (
 	"harbor.example/kestrel/internal/base/disk/disktest"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/reclog"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/payments/history"
 )
 
@@ -55,6 +56,7 @@ func askAll(t *testing.T, harmed, sound *Archive, m *madeChain) (failedPayments,
 }
 
 func TestARowThatNoSourceHasCostsTheIndexOnlyThatRow(t *testing.T) {
+	slow.Test(t)
 	m, whole, payments := mendable(t)
 	sound := m.open(whole)
 	for table, mostFailed := range map[string]int{"payments": 1, "batches": 257, "blocks": 0} {

@@ -15,6 +15,7 @@ import (
 	"harbor.example/kestrel/internal/base/disk/disktest"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/reclog"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/payments/archive/places"
 )
 
@@ -47,6 +48,7 @@ func mendable(t *testing.T) (*madeChain, *disk.Memory, uint64) {
 }
 
 func TestFindsAndMendsDamageToAnyFileUnasked(t *testing.T) {
+	slow.Test(t)
 	m, whole, payments := mendable(t)
 	for _, name := range filesOfRows(whole) {
 		for _, deleted := range []bool{false, true} {

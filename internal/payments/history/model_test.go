@@ -12,6 +12,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/history/historytest"
 )
@@ -53,6 +54,7 @@ type placement struct {
 }
 
 func TestReceiptsFollowTheModel(t *testing.T) {
+	slow.Test(t)
 	seen := map[string]int{}
 	for seed := range uint64(120) {
 		m := &model{Chain: historytest.New(4, start), t: t, rng: rand.New(rand.NewPCG(seed, 1)), byID: map[chain.Hash]*modelPayment{}, seen: seen}

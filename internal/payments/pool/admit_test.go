@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 func TestAFillingQueueRefusesTheFarthestFirstAndNamesTheNonceThatItLacks(t *testing.T) {
@@ -58,6 +59,7 @@ func TestANewerRivalGoesFirstAndTheOlderComesBackIfThatExpires(t *testing.T) {
 }
 
 func TestABlockVisitsOnlySoManySendersInVainAndInTimeAll(t *testing.T) {
+	slow.Test(t)
 	const senders = 3 * mostSwept
 	r := newRig(t, roomy)
 	for sender := range senders {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 // selfOwned plays one block at a node that owns all its senders, and returns how many of some honest posts it took.
@@ -61,6 +62,7 @@ func TestEmptyAccountsCannotCloseTheDoor(t *testing.T) {
 
 // A guest hands an owner the same two chains, behind a gap, after each block. In the control a client posts them.
 func TestAGuestsHandOversCannotCloseTheDoor(t *testing.T) {
+	slow.Test(t)
 	const honest, seconds = 1000, 10
 	for _, name := range []string{"control", "attack"} {
 		t.Run(name, func(t *testing.T) {

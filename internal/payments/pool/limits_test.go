@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -72,6 +73,7 @@ func TestDrainingAnAccountBuysNoRoomForThePaymentsBehind(t *testing.T) {
 }
 
 func TestOpeningsKeepToTheirRateOverTime(t *testing.T) {
+	slow.Test(t)
 	const seconds, mostEach = 3000, 500
 	r, payee := newRig(t, roomy), key(-2)
 	r.closed[payee] = true

@@ -16,6 +16,7 @@ import (
 	"harbor.example/kestrel/internal/base/disk/disktest"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/reclog"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 func nameOf(m *made) string { return snapshotName{m.block().Height, m.Header.Seq}.String() }
@@ -75,6 +76,7 @@ func neverWrong(t must.Test, w *world, dir disk.Dir, line []*made, name string) 
 }
 
 func TestFlippedBytesAreNoticed(t *testing.T) {
+	slow.Test(t)
 	w, whole, line := sample(t)
 	names, _ := whole.List()
 	for _, name := range names {
@@ -91,6 +93,7 @@ func TestFlippedBytesAreNoticed(t *testing.T) {
 }
 
 func TestLastSegmentCutAtEveryByte(t *testing.T) {
+	slow.Test(t)
 	w, whole, line := sample(t)
 	_, last := w.open(t, whole).batches.log.Segments()
 	name := reclog.FileName(batchLog, last)

@@ -11,6 +11,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 // A machine drives a store as a node would, and tracks what it must hold.
@@ -233,6 +234,7 @@ func TestTheStoreFollowsTheModel(t *testing.T) {
 }
 
 func TestFullDiskThenPowerLossAtEveryWrite(t *testing.T) {
+	slow.Test(t)
 	for writes, done := 0, false; !done; writes++ {
 		m := newMachine(t, newWorld(t, 30, 7))
 		grow := slices.Repeat([]func(must.Test) error{m.add, m.add, m.add, m.add, m.finalize, m.takeSnapshot, m.prune}, 4)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/keys"
 )
 
@@ -26,6 +27,7 @@ func deadPeers(t *testing.T, count int) (peers []chain.Validator, dials *atomic.
 }
 
 func TestDialsDoNotGrowWithThePeersThatAreDown(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	dead, dials := deadPeers(t, 600)
 	n := startNode(t, keys.Generate())

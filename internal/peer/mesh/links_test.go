@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/keys"
 )
 
@@ -40,6 +41,7 @@ func TestSimultaneousDialsOpenEachLinkOnce(t *testing.T) {
 }
 
 func TestRestartedPeerReplacesItsDeadLink(t *testing.T) {
+	slow.Test(t)
 	eitherOrder(t, func(t *testing.T, keyA, keyB *keys.Private) {
 		a, old := startNode(t, keyA), startNode(t, keyB)
 		c := newCable(t, a.address())
@@ -63,6 +65,7 @@ func TestRestartedPeerReplacesItsDeadLink(t *testing.T) {
 }
 
 func TestSilentLinkIsDroppedAndRedialed(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	a, b := startNode(t, keys.Generate()), startNode(t, keys.Generate())
 	c := newCable(t, a.address())
@@ -81,6 +84,7 @@ func TestSilentLinkIsDroppedAndRedialed(t *testing.T) {
 }
 
 func TestIdleLinkStaysUp(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	a, b := linkedPair(t)
 	time.Sleep((silentTicks + 3) * tick)

@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/keys"
 )
 
 func TestASecondProcessWithAKeyGetsNoLinkUntilTheFirstStops(t *testing.T) {
+	slow.Test(t)
 	eitherOrder(t, func(t *testing.T, keyA, keyB *keys.Private) {
 		a, first, second := startNode(t, keyA), startNode(t, keyB), startNode(t, keyB)
 		a.want()
@@ -31,6 +33,7 @@ func TestASecondProcessWithAKeyGetsNoLinkUntilTheFirstStops(t *testing.T) {
 }
 
 func TestASecondProcessGetsNoLinkWhileAHiddenOneIsHeard(t *testing.T) {
+	slow.Test(t)
 	eitherOrder(t, func(t *testing.T, keyA, keyB *keys.Private) {
 		a, hidden, second := startNode(t, keyA), startNode(t, keyB), startNode(t, keyB)
 		a.Connect([]chain.Validator{{Key: hidden.self}})

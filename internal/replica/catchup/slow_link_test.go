@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/chainstate/chainstatetest"
@@ -118,6 +119,7 @@ func fetchOrphans(j joiner) error {
 }
 
 func TestCopiesFromManySourcesDoNotChokeASlowLink(t *testing.T) {
+	slow.Test(t)
 	for _, megabits := range []int{6, 12, 20, 40} {
 		for _, sources := range []int{3, 10, 99} {
 			if err := fetchOrphans(joiner{megabits: megabits, sources: sources}); err != nil {
@@ -129,6 +131,7 @@ func TestCopiesFromManySourcesDoNotChokeASlowLink(t *testing.T) {
 
 // The liars fall silent once late answers have made the joiner patient. In the last case they hide the only holder.
 func TestLiarsCannotUseUpTheWaitOfAJoinerOnASlowLink(t *testing.T) {
+	slow.Test(t)
 	for _, j := range []joiner{{sources: 3, liars: 1}, {sources: 21, liars: 7}, {sources: 11, liars: 10, others: 21}} {
 		for _, j.megabits = range []int{8, 15} {
 			for _, j.honestly = range []time.Duration{0, 3 * time.Second} {
@@ -142,6 +145,7 @@ func TestLiarsCannotUseUpTheWaitOfAJoinerOnASlowLink(t *testing.T) {
 
 // The pace takes 4 Mbit/s, or 52 for the large batches.
 func TestCopiesOfTheNextOrphansDoNotChokeAVerySlowLink(t *testing.T) {
+	slow.Test(t)
 	for _, others := range []int{0, 21} { // with 21, the holders are no quorum
 		for _, j := range []joiner{{megabits: 4}, {megabits: 6}, {megabits: 54, count: 40_000}, {megabits: 54, count: 130_000}, {megabits: 80, count: 130_000}} {
 			j.sources, j.others = 10, others

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/keys"
 )
@@ -199,6 +200,7 @@ func TestCopyThatClaimsAllAreServedSuppressesNothing(t *testing.T) {
 }
 
 func TestOneSenderCannotUseUpAnothersShare(t *testing.T) {
+	slow.Test(t)
 	g := newGraph(t, 4, 0)
 	g.link(1, 0, 2, 3)
 	g.beat(false)
@@ -230,6 +232,7 @@ func TestOnlyStakeBuysAnAllowanceForVotes(t *testing.T) {
 
 // A large set that is starting lacks many links, and is stalled for lack of them.
 func TestAStallWithManyLinksMissingDoesNotFloodALargeSet(t *testing.T) {
+	slow.Test(t)
 	const size = 60
 	g := newGraph(t, size, 0)
 	dice := rand.New(rand.NewPCG(1, 1))
@@ -278,6 +281,7 @@ func TestAStallWithMostValidatorsDownCostsFewProbes(t *testing.T) {
 
 // A small request draws a large answer, and node 2 keeps asking node 0.
 func TestAnswersToOneAskerCrowdOutNothingElse(t *testing.T) {
+	slow.Test(t)
 	g := newGraph(t, 4, 0)
 	g.link(1, 0, 2, 3)
 	g.beat(false)

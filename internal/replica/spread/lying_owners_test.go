@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/peer/shard"
 	"harbor.example/kestrel/internal/peer/wire"
@@ -47,6 +48,7 @@ func rivalsOf(first, senders, count int, nonce uint64, serial *uint64) []byte {
 
 // A fifth of the stake sends junk behind nonce gaps, rivals for one nonce, or copies of the honest runs, as fast as it is taken.
 func TestFloodsCostBoundedChecksAndLeaveHonestOwnersTheirRoom(t *testing.T) {
+	slow.Test(t)
 	const batch, blocks, honestEach = 8192, 16, 200
 	for _, junk := range []string{"gaps", "rivals", "copies"} {
 		r := newRigOf(self, batch, equalStakes...)

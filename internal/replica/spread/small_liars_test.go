@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/peer/wire"
@@ -117,6 +118,7 @@ func TestALostRunEndsSoonAtAnOwnerWithTraffic(t *testing.T) {
 
 // Four cheap seats each grind a key that wins a chosen sender. The control takes the first four keys.
 func TestCheapSeatsCannotChooseToBeEveryOwnerOfASender(t *testing.T) {
+	slow.Test(t)
 	for name, tries := range map[string]int{"control": 1, "attack": 20_000} {
 		t.Run(name, func(t *testing.T) {
 			victim, members, tried := pay(7, 0).From, peerstest.New(equalStakes...).Set.Members(), 0

@@ -8,12 +8,14 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/node/httpapi"
 	"harbor.example/kestrel/internal/node/httpapi/ui"
 	"harbor.example/kestrel/internal/replica"
 )
 
 func TestAFollowersPageDoesNotCountAHiddenValidatorAsDown(t *testing.T) {
+	slow.Test(t)
 	chromium := findChromium(t)
 	follower := http.NewServeMux()
 	follower.Handle("/", ui.Handler())

@@ -9,6 +9,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/node/httpapi/ui"
 )
 
@@ -35,6 +36,7 @@ func openAfterMissedResets(t *testing.T, answers map[string]any) tab {
 
 // A real carry ends too soon after the reset is announced for the page to be sure of seeing this.
 func TestARevertedPaymentIsShownAsOneThatMayStillPay(t *testing.T) {
+	slow.Test(t)
 	row := api.AccountPayment{Payment: chain.Payment{To: chain.Key{1}, Amount: 700}, Receipt: chain.Receipt{ID: chain.Hash{2}, Status: chain.StatusReverted}}
 	payment, account := "/v1/payments/"+row.Receipt.ID.String(), "/v1/accounts/"+row.Payment.To.String()
 	page := openAfterMissedResets(t, map[string]any{
@@ -49,6 +51,7 @@ func TestARevertedPaymentIsShownAsOneThatMayStillPay(t *testing.T) {
 }
 
 func TestAMissedResetStaysInItsCard(t *testing.T) {
+	slow.Test(t)
 	page := openAfterMissedResets(t, map[string]any{})
 	page.see("#resets tr", "before .*at least 12at least 123")
 	page.see("#resets", "the last 6 of the 7")
