@@ -25,6 +25,9 @@ type SavedPlan struct {
 	Schedule *schedule `toml:"schedule"`
 }
 
+// FailedPlansDir is where the plans of failed seeds go by default.
+func FailedPlansDir() string { return filepath.Join(os.TempDir(), "kestrel-plans") }
+
 // ReadPlan reads a file that WriteIn wrote.
 func ReadPlan(path string) (s SavedPlan, err error) {
 	text, err := os.ReadFile(path)

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"flag"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -26,22 +27,6 @@ func needsFaultsTag(t *testing.T) {
 	if !slowCases {
 		t.Skip("it is slow; pass -tags faults")
 	}
-}
-
-// regressions are the seeds that have ever failed, but for those that show an open bug.
-// journal/simulator-findings.md and journal/coalition.md say why.
-var regressions = []Options{
-	{Seed: 618}, {Seed: 654}, {Seed: 1144}, {Seed: 1156}, {Seed: 1263}, {Seed: 1363}, {Seed: 1928}, {Seed: 2140}, {Seed: 5200}, {Seed: 9304}, {Seed: 9447}, {Seed: 11248},
-	{Seed: 15128}, {Seed: 16879}, {Seed: 16939}, {Seed: 32004}, {Seed: 36187}, {Seed: 36601}, {Seed: 44065}, {Seed: 200243},
-	{Seed: 302858}, {Seed: 771517},
-	{Seed: 88100458}, {Seed: 88800647}, {Seed: 89000972}, {Seed: 89002520}, {Seed: 101000557}, {Seed: 114000013},
-	{Seed: 173, Coalition: true}, {Seed: 944, Coalition: true}, {Seed: 979, Coalition: true}, {Seed: 1001, Coalition: true}, {Seed: 2845, Coalition: true},
-	{Seed: 112, Coalition: true}, {Seed: 600126, Coalition: true}, {Seed: 125000720, Coalition: true}, {Seed: 125000801, Coalition: true},
-	{Seed: 710284, Coalition: true},
-	{Seed: 91000056, Load: true}, {Seed: 91000130, Load: true}, {Seed: 91000256, Load: true}, {Seed: 91000276, Load: true},
-	{Seed: 91000086, Load: true}, {Seed: 91000098, Load: true}, {Seed: 127000025, Load: true, Coalition: true},
-	{Seed: 303000198, Load: true}, {Seed: 303000218, Load: true}, {Seed: 303000230, Load: true}, {Seed: 303000267, Load: true}, {Seed: 303000276, Load: true},
-	{Seed: 38, Validators: 150}, {Seed: 80, Validators: 150},
 }
 
 func TestSeeds(t *testing.T) {
@@ -133,8 +118,12 @@ func sweep(t *testing.T, first Options, count int, expected []string) {
 	}
 	for seed, result := range Sweep(first, count, workers) {
 		if result.Violation != nil {
-			t.Fatalf("seed %d: %v\nreplay it: go run ./internal/lab/sim/simulate -seed %[1]d -coalition=%[3]t -load=%[4]t -orders=%[5]t -group=%[6]t -rules=%[7]t -tree=%[8]t -lasting=%[9]t -money=%[10]t -trace",
-				seed, result.Violation, first.Coalition, first.Load, first.Orders, first.Group, first.Rules, first.Tree, first.Lasting, first.Money)
+			t.Errorf("seed %d: %v\nwith %+v", seed, result.Violation, result.Plan.Options)
+			path, err := result.Plan.WriteIn(FailedPlansDir())
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Fatalf("replay it: go run ./internal/lab/sim/simulate -trace -plan %s", path)
 		}
 		if result.Counts["reset"] == 0 {
 			t.Errorf("seed %d had no reset", seed)
@@ -153,16 +142,25 @@ func sweep(t *testing.T, first Options, count int, expected []string) {
 	}
 }
 
+// journal/simulator-findings.md and journal/coalition.md say why these seeds failed.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()
-	for _, o := range regressions {
-		t.Run(strconv.FormatUint(o.Seed, 10), func(t *testing.T) {
-			if (o.Validators > 20 || o.Load) && !slowCases || testing.Short() {
+	paths, _ := filepath.Glob("testdata/regressions/*.toml") // the pattern is well formed
+	if len(paths) == 0 {
+		t.Fatal("there are no saved plans")
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			saved, err := ReadPlan(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if o := saved.Options; (o.Validators > 20 || o.Load) && !slowCases || testing.Short() {
 				t.Skip("it is slow; pass -tags faults, and no -short")
 			}
 			t.Parallel()
-			if v := Run(o).Violation; v != nil {
-				t.Fatal(v)
+			if v := saved.Replay(0).Violation; v != nil {
+				t.Fatalf("%v\nreplay it: go run ./internal/lab/sim/simulate -trace -plan internal/lab/sim/%s", v, path)
 			}
 		})
 	}

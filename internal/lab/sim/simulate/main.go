@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -35,7 +34,7 @@ func main() {
 	outcomes := flag.Bool("outcomes", false, "let a vote that breaks a rule pass, to show what harm it goes on to do")
 	planFile := flag.String("plan", "", "replay the saved plan in this `file`; -count is then the number of its variations")
 	variation := numberflag.Define[uint64](flag.CommandLine, "variation", 0, "the first variation of -plan; all but 0 draw new delays and payments")
-	saveIn := flag.String("save-in", filepath.Join(os.TempDir(), "kestrel-plans"), "the `folder` for the plans of the seeds that fail")
+	saveIn := flag.String("save-in", sim.FailedPlansDir(), "the `folder` for the plans of the seeds that fail")
 	saveAll := flag.Bool("save-all", false, "also save the plans of the seeds that pass")
 	flag.Parse()
 	flag.Visit(func(f *flag.Flag) {
