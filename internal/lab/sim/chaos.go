@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
 
 // sufferChaos injects the plan's faults for its time, and until there has been a reset.
 func (w *world) sufferChaos() {
@@ -8,7 +12,7 @@ func (w *world) sufferChaos() {
 	var strikeWithin func(time.Duration)
 	strikeWithin = func(gap time.Duration) {
 		c, strikes := s.next(s.saved.Faults, s.made.Faults)
-		w.at(dawn.Add(choose(c, "at", w.now.Sub(dawn)+w.dice.span(0, gap))), func() {
+		w.after(w.chooseWait(c, "at", gap), func() {
 			if raging && strikes {
 				w.strike(c, &s.made.Faults)
 				strikeWithin(2 * w.plan.faultGap)
@@ -31,7 +35,7 @@ func (w *world) sufferChaos() {
 	if s := w.adversary.stage; s != nil {
 		w.untilHealed(s.Besiege(s))
 	}
-	w.runFor(choose(s.reset, "chaos_before", w.dice.span(0, w.plan.chaos/2)))
+	w.runFor(w.chooseWait(s.reset, "provoked_at", w.plan.chaos/2))
 	if w.model.fork() == 0 {
 		w.forceReset()
 	}
@@ -45,8 +49,14 @@ func (w *world) sufferChaos() {
 		w.runFor(choose(c, "after", w.dice.span(0, w.plan.maxLag/2+4*w.plan.latency)))
 		w.strike(c, &s.made.Aimed)
 	}
-	w.runFor(choose(s.reset, "chaos_after", w.dice.span(0, w.plan.chaos/2)))
+	w.runFor(w.chooseWait(s.heal, "at", w.plan.chaos/2))
 	raging = false
+}
+
+// chooseWait draws a wait, but saves the time at which it ends, so that an early or late stage moves no other.
+func (w *world) chooseWait(c chooser, name string, longest time.Duration) time.Duration {
+	age := w.now.Sub(dawn)
+	return max(choose(c, name, age+w.dice.span(0, longest))-age, 0)
 }
 
 // strike injects one fault, and adds it to a list of the schedule.
@@ -75,7 +85,26 @@ func (w *world) inject(name string) {
 		w.group.backUpSome()
 	}
 	w.tracef("inject %s", name)
-	if undo := faultNamed(name)(w); undo != nil {
+	w.harm(name, w.now.Add(savedFaultPatience))
+}
+
+// savedFaultPatience is how long a saved fault waits for its chance, such as for the anchor's group to be whole.
+const savedFaultPatience = 5 * time.Second
+
+func (w *world) harm(name string, giveUp chain.Time) {
+	c, undo := w.chooser, faultNamed(name)(w)
+	switch {
+	case undo == nil && c.struck() && w.now < giveUp:
+		healed := false
+		w.untilHealed(func() { healed = true })
+		w.after(100*time.Millisecond, func() {
+			if !healed {
+				w.during(following(c.saved), func() { w.harm(name, giveUp) })
+			}
+		})
+	case undo == nil:
+		choose(c, "missed", true)
+	default:
 		w.counts["fault: "+name]++
 		lasts := w.dice.span(0, pick(w.dice, time.Second, 5*time.Second, 15*time.Second))
 		w.after(choose(w.chooser, "for", lasts), w.untilHealed(func() {

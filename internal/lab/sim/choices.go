@@ -44,6 +44,10 @@ func (c chooser) includes(name string, n *node, drawn bool) bool {
 	return drawn
 }
 
+// struck and missed say what a fault did in the saved run. One that missed must not take the chance of one that struck.
+func (c chooser) struck() bool { return c.saved["for"] != nil }
+func (c chooser) missed() bool { return c.saved["missed"] == true }
+
 func shown(value any) any {
 	if d, ok := value.(time.Duration); ok {
 		if d.Abs() > 10*time.Millisecond {

@@ -62,6 +62,9 @@ var faultNames = slices.Sorted(maps.Keys(faults))
 
 func onNode(eligible func(*node) bool, harm func(*node) func()) fault {
 	return func(w *world) (undo func()) {
+		if c := w.chooser; c.missed() && c.saved["on"] == nil { // no node was eligible
+			return nil
+		}
 		w.withChosen("on", eligible, func(n *node) {
 			w.tracef("  on %s", n)
 			undo = harm(n)

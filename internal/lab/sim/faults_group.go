@@ -103,6 +103,8 @@ func (g *anchorGroup) isWhole() bool {
 	return whole
 }
 
+func (g *anchorGroup) isSpared() bool { return g.spared || g.w.chooser.missed() }
+
 func (g *anchorGroup) backUpSome() {
 	g.each(func(m *anchorMember) {
 		if m.backup == nil || g.w.dice.chance(0.2) {
@@ -153,7 +155,7 @@ func lightMemberFuse(m *anchorMember) func() {
 func onGroup(stop func(*anchorGroup)) fault {
 	return func(w *world) func() {
 		g := w.group
-		if !g.isWhole() || g.spared {
+		if !g.isWhole() || g.isSpared() {
 			return nil
 		}
 		stop(g)
@@ -169,7 +171,7 @@ func (g *anchorGroup) cutPower() {
 // cutPowerWithALatecomer has a bare majority go on without the leader, which alone may have signed the last change.
 func cutPowerWithALatecomer(w *world) func() {
 	g := w.group
-	if !g.isWhole() || g.spared || len(g.members) == 1 {
+	if !g.isWhole() || g.isSpared() || len(g.members) == 1 {
 		return nil
 	}
 	late := g.leader()
@@ -185,7 +187,7 @@ func cutPowerWithALatecomer(w *world) func() {
 // replaceMember goes on by itself, under whatever other faults come.
 func replaceMember(w *world) func() {
 	g := w.group
-	if !g.isWhole() || g.spared {
+	if !g.isWhole() || g.isSpared() {
 		return nil
 	}
 	old, url := g.chooseMember(), memberURL(g.made)
@@ -228,11 +230,12 @@ func (g *anchorGroup) cutPowerWithAnOldDisk() {
 // loseEveryDisk strikes soon, if it can while some entry has yet to reach a quorum. Nodes that hold that entry may miss the roll call.
 func loseEveryDisk(w *world) func() {
 	g, ended, restart := w.group, false, func() {}
-	if !g.isWhole() || g.spared {
+	if !g.isWhole() || g.isSpared() {
 		return nil
 	}
 	patience := w.now.Add(chooseFrom(w, "patience", 0, 3*time.Second, 3*time.Second))
 	awaitsHolder := choose(w.chooser, "waits_for_a_holder", w.dice.chance(0.6))
+	c := w.chooser
 	var strike func()
 	strike = func() {
 		safe, mayLose := w.copiedEntries()
@@ -240,13 +243,13 @@ func loseEveryDisk(w *world) func() {
 		switch isEarly := safe == w.model.entries || (awaitsHolder && len(holders) == 0); {
 		case ended || !g.isWhole():
 		case !mayLose || (isEarly && w.now < patience):
-			w.after(w.dice.span(time.Millisecond, 20*time.Millisecond), strike)
+			w.after(w.dice.span(time.Millisecond, 20*time.Millisecond), func() { w.during(c, strike) })
 		default:
 			w.note("restore", safe, "of", w.model.entries, "entries are copied")
 			g.checks.mayLoseFrom = safe
-			if restart = onGroup((*anchorGroup).restoreAll)(w); w.dice.chance(0.7) {
+			if restart = onGroup((*anchorGroup).restoreAll)(w); choose(c, "holders_crash", w.dice.chance(0.7)) {
 				for _, n := range holders {
-					w.after(w.dice.span(15*time.Second, 25*time.Second), w.untilHealed(crash(n)))
+					w.after(choose(c, "holders_down_for", w.dice.span(15*time.Second, 25*time.Second)), w.untilHealed(crash(n)))
 				}
 			}
 		}
@@ -279,7 +282,14 @@ func (g *anchorGroup) restoreAll() {
 	g.checks.mayCall = true
 	g.each(func(m *anchorMember) {
 		old := m.oldDisks()
-		m.putBack(pick(g.w.dice, old, old, memberDisks{old.log, disk.NewMemory()}, emptyDisks()))
+		switch chooseFrom(g.w, "disks_of_"+m.String(), "old", "old", "old log", "empty") {
+		case "old":
+			m.putBack(old)
+		case "old log":
+			m.putBack(memberDisks{old.log, disk.NewMemory()})
+		default:
+			m.putBack(emptyDisks())
+		}
 	})
 }
 

@@ -73,8 +73,10 @@ faults = [
   {at = '2s', fault = 'partition', on = [3, 0], for = '1.5s'},
   {at = '3s', fault = 'crash', on = 2, for = '1s'},
   {at = '5s', fault = 'wipe signer', on = 3, for = '100ms'},
+  {at = '19s', fault = 'pause', missed = true},
 ]
-reset = {chaos_before = '6s'}
+reset = {provoked_at = '0s'}
+heal = {at = '20s'}
 `
 
 func replayText(t *testing.T, text string, variation uint64) (trace string, err error) {
@@ -108,16 +110,29 @@ func TestSavedFaultsStrikeAlikeInEveryVariationButKeepToTheBudget(t *testing.T) 
 			t.Fatal(err)
 		}
 		got := regexp.MustCompile(`[0-9.]+ (inject|  on|end) .*`).FindAllString(trace, -1)
-		if !slices.Equal(got[:min(len(got), len(want))], want) || strings.Count(trace, " inject ") != 4 {
+		if !slices.Equal(got[:min(len(got), len(want))], want) || strings.Count(trace, " inject ") != 5 {
 			t.Errorf("variation %d had %q", variation, got)
 		}
 		if slices.Contains(got, "5.000   on n3") {
 			t.Errorf("variation %d took the disks of two validators of four", variation)
 		}
+		if strings.Contains(trace, "19.000   on") {
+			t.Errorf("in variation %d a fault struck that had missed", variation)
+		}
 		if trace == last {
 			t.Errorf("variation %d did the same as the one before", variation)
 		}
 		last = trace
+	}
+}
+
+func TestASavedFaultWaitsForItsChance(t *testing.T) {
+	t.Parallel()
+	trace, err := replayText(t, `options = {seed = 1, validators = 1}
+plan = {spares = 0, late_spares = 0, byzantine = 0}
+schedule.faults = [{at = '1s', fault = 'crash', on = 0, for = '1.05s'}, {at = '1.5s', fault = 'pause', on = 0, for = '1s'}]`, 0)
+	if err != nil || !strings.Contains(trace, "3.100 end pause") {
+		t.Fatalf("the pause did not follow the restart; the run's error is %v", err)
 	}
 }
 
