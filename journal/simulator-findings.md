@@ -1,6 +1,6 @@
 # What the simulator found
 
-A seed means something only on the commit where it failed, since any change reshuffles the run. All are still in `regressions`, but for [one that shows an open bug](bugs/relayed-offers-stall-a-thin-graph.md).
+A seed means something only on the commit where it failed, since any change reshuffles the run. All are still among the regressions, as [saved plans](saved-plans.md), but for [one that shows an open bug](bugs/relayed-offers-stall-a-thin-graph.md).
 
 ## Bugs
 

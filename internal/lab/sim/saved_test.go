@@ -32,9 +32,9 @@ func traceOf(s SavedPlan, variation uint64) (string, Result) {
 
 func TestASavedPlanDoesExactlyWhatItsSeedDid(t *testing.T) {
 	t.Parallel()
-	cases := []Options{{Seed: 3, Validators: 4}, {Seed: 4, Validators: 4, Coalition: true}, {Seed: 5, Validators: 4, Rules: true, Money: true}}
-	if testing.Short() {
-		cases = cases[:1]
+	cases := []Options{{Seed: 3, Validators: 4}}
+	if slowCases {
+		cases = append(cases, Options{Seed: 4, Coalition: true}, Options{Seed: 63, Rules: true}, Options{Seed: 5, Validators: 4, Money: true})
 	}
 	for _, o := range cases {
 		drawn, result := traceOf(SavedPlan{Options: o}, 0)

@@ -86,7 +86,7 @@ func main() {
 		}
 		_ = out.Flush() // the last flush reports any error
 	}
-	totals.print(out)
+	totals.print(out, kind)
 	if out.Flush() != nil || totals.failed > 0 || unsaved {
 		os.Exit(1)
 	}
@@ -120,11 +120,11 @@ func (t *totals) add(r sim.Result) {
 	}
 }
 
-func (t *totals) print(out *bufio.Writer) {
+func (t *totals) print(out *bufio.Writer, kind string) {
 	fmt.Fprintf(out, "%10s %12s  %s\n", "seeds", "times", "event")
 	for _, name := range slices.Sorted(maps.Keys(t.events)) {
 		fmt.Fprintf(out, "%10d %12d  %s\n", t.seeds[name], t.events[name], name)
 	}
-	fmt.Fprintf(out, "%d seeds, %d failed; %s simulated in %s; a healed quorum waited at most %s for a commit and %s for anchoring, and a fresh payment %s\n",
-		t.runs, t.failed, t.simulated.Round(time.Second), time.Since(t.started).Round(time.Millisecond), t.slowestCommit, t.slowestAnchoring, t.slowestFresh)
+	fmt.Fprintf(out, "%d %ss, %d failed; %s simulated in %s; a healed quorum waited at most %s for a commit and %s for anchoring, and a fresh payment %s\n",
+		t.runs, kind, t.failed, t.simulated.Round(time.Second), time.Since(t.started).Round(time.Millisecond), t.slowestCommit, t.slowestAnchoring, t.slowestFresh)
 }
