@@ -6,7 +6,7 @@
 
 - **A stream of its own for the faults,** on paper. It would change what every seed and directed test does today, and a new kind of fault would still reshuffle all seeds.
 - **Saving every message's delay,** on paper. The file would be megabytes, and would not fit a build that sends other messages.
-- **Named choices,** which we built. The dice are rolled as before, and a saved value then takes the drawn one's place. On unchanged code the two are equal, so the replay is exact. The traces of 24 seeds in six modes were the same before and after the first version, and a test compares a seed's trace with its plan's.
+- **Named choices,** which we built. The dice are rolled as before, and a saved value then takes the drawn one's place. On unchanged code the two are equal, so the replay is exact. The traces of 24 seeds in six modes were the same before the change, after it, and from their files.
 
 ## How often a plan still shows its bug
 
@@ -23,10 +23,10 @@ Six of the seven plans in the first row failed in at least one of eight variatio
 
 **Across real changes the plans did no better than their seeds.**
 
-- The eight plans of the first two rows were replayed once, a few commits later. Four still failed, and so did the same four seeds.
+- The eight plans of the first two rows were replayed once, a few commits later. Four had not been reshuffled: their seeds failed at the same millisecond as before. The other four passed, as plans and as seeds.
 - Two real bugs were saved at `6ea81917`: [seed 406](bugs/liars-that-vote-cut-followers-off.md), and [seed 63 with `-rules`](bugs/latecomer-stops-a-sound-anchor.md). They were replayed 44 commits later, before their fixes. Neither plan failed in 16 variations, and the seeds alone failed in 1 of 32. In the replay of seed 63 that we read, the faults came on time, but another validator held the anchor's last entry, and the bug needs one particular holder.
 
-So a plan raises the odds for a bug that follows from the faults, and not for one that needs a race. Directed tests remain the guard.
+So a plan seems to raise the odds for a bug that follows from the faults, and not for one that needs a race. Directed tests remain the guard.
 
 ## Wrong guesses
 
