@@ -65,7 +65,7 @@ func TestSeeds(t *testing.T) {
 		})
 	})
 	t.Run("group", func(t *testing.T) {
-		expected := []string{"new leader", "hand-back", "restore lost entries", "registration acknowledged", "member crashed between two writes", "dead old set removed"}
+		expected := []string{"new leader", "hand-back", "restore lost entries", "registration acknowledged", "member crashed between two writes"}
 		for _, name := range slices.Concat(memberFaultNames, disasterNames) {
 			expected = append(expected, "fault: "+name)
 		}
