@@ -40,6 +40,8 @@ This is not quite as safe. If liars and disks restored from copies newer than th
 
 ## Left
 
+[The lasting witness](lasting-witness.md) takes these up.
+
 - With a validator absent after a power cut, nonce payments still wait 5 s for notices, since it may hold a void. Orders don't.
 - A proposer takes at most 32,768 offered payments. The backlog now mostly fits, and its order doesn't change a wait that is timed from the return, so we left both.
 - Every step through the anchor costs the least lag of any node that is up. If the lost site held the promptest nodes, each block takes that lag twice to become final. In the run of 6.96 s that was 1.8 s a block.
