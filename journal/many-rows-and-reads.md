@@ -54,6 +54,8 @@ The wrong guess was that the payroll waited for the wallet's CPU. Taking 5 s of 
 
 ## What is still slow
 
+[A later entry](a-payroll-in-seconds.md) takes up the payroll, and all but the last of these.
+
 - The first undated order after a payroll reads that payroll's records from the ledger again.
 - A payroll that waits only for `committed` proves each row alone, as does a wallet that rebuilds its book from history.
 - A payroll looks up each payee that has no checksum, and every payee if the chain has an opening fee. The runs above had `--as-read` and no such fee.
