@@ -15,6 +15,7 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 const (
@@ -115,6 +116,7 @@ func TestEntriesAreSavedBeforeTheyAreSeen(t *testing.T) {
 
 // A torn write leaves the header of the last sync, which here is that of the first entry.
 func TestLogTornAtEveryByte(t *testing.T) {
+	slow.Test(t)
 	whole, synced := storiedWorld(t), newWorld(t, 3, 4).saved()
 	data, kept := whole.saved(), 0
 	copy(data, synced[:headerBytes])

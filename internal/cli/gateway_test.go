@@ -59,6 +59,7 @@ func registerAt(t *testing.T, h *home.Node, anchors, token string) error {
 }
 
 func TestRegisterTakesNoGarbledAnswerForARestore(t *testing.T) {
+	slow.Test(t)
 	h, token := joiner(t)
 	for _, g := range garblings {
 		if err := registerAt(t, h, g.before(t, h.Config.Anchor.URL, "GET /v1/registrations/"), token); err != nil {
@@ -84,6 +85,7 @@ func TestARegistrationWhoseAnswerIsLostIsPostedOnceAndFound(t *testing.T) {
 }
 
 func TestTheOperatorsCommandsTakeNoGarbledAnswerForTheAnchors(t *testing.T) {
+	slow.Test(t)
 	h, token := joiner(t)
 	direct := h.Config.Anchor.URL
 	must.Pass(t, registerAt(t, h, direct, token))

@@ -18,6 +18,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/server"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/node/httpapi"
@@ -81,6 +82,7 @@ func TestRegisterRefusesWhatWouldHurtTheChain(t *testing.T) {
 }
 
 func TestRegisterKeepsAQuorumThatNoOneValidatorCanBreak(t *testing.T) {
+	slow.Test(t)
 	dir, listener := filepath.Join(t.TempDir(), "net"), must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	if Main([]string{"testnet", "--dir", dir, "--hosts", "a.example", "--per-host", "7", "--wallets", "2"}) != 0 {
 		t.Fatal("could not make the homes")

@@ -10,6 +10,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 // Each letter is a validator: v votes, c votes but is cut off from the anchor, and d is down. The first is removed.
@@ -30,6 +31,7 @@ func TestOnlyADeadKeyIsRemovedFromASetThatKeepsNoQuorum(t *testing.T) {
 
 // Two of four validators don't reach the anchor, and their last votes outlast the command's patience.
 func TestARemovalWaitsOutTheLastVotesOfDeadKeys(t *testing.T) {
+	slow.Test(t)
 	defer func(was time.Duration) { removalPatience = was }(removalPatience)
 	removalPatience = 0
 	for _, dead := range []bool{true, false} {

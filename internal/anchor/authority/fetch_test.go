@@ -14,6 +14,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/keys"
 )
 
@@ -94,6 +95,7 @@ func TestAMemberCrossesTheSuppliersGap(t *testing.T) {
 }
 
 func TestPowerMayFailWhileALostEndIsDropped(t *testing.T) {
+	slow.Test(t)
 	_, entries, load := histories()
 	whole, parted := load(disk.NewMemory(), 620, 0), disk.NewMemory()
 	load(parted, 600, 3)

@@ -8,6 +8,7 @@ import (
 
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 // mostPause is half of what finality may pause, since validators must find the new leader too.
@@ -42,6 +43,7 @@ func (w *world) others(than *host, count int) (others []*host) {
 }
 
 func TestAMinorityWithTheLeaderFailsAndComesBack(t *testing.T) {
+	slow.Test(t)
 	for i, f := range faults {
 		for _, size := range []int{3, 5} {
 			t.Run(fmt.Sprintf("%s of %d", f.name, size), func(t *testing.T) {

@@ -115,6 +115,7 @@ func TestRandomFaultsLoseNothing(t *testing.T) {
 }
 
 func TestASeedRepeats(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	first, second := storm(t, 1), storm(t, 1)
 	if !maps.Equal(first.seen, second.seen) || !maps.Equal(first.history, second.history) {

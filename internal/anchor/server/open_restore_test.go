@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/openbug"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 // The founders are cut off before a joiner registers for nearly all the stake, and the backup is as old. After the restore only they are in reach.
@@ -47,6 +48,7 @@ func TestOpenASecondHistorysQuorumThatIsHeardFirstSpoilsARestore(t *testing.T) {
 // A joiner with nearly all the stake never starts, and leaves an epoch later. An anchor that runs on gives the founders
 // the chain back with a second reset. This one is down for 2 s at the first deadline, and keeps its disk.
 func TestOpenARestartedAnchorWaitsForAnAbsentSet(t *testing.T) {
+	slow.Test(t)
 	foundersResume := func(restarts bool) (resumed bool) {
 		synctest.Test(t, func(t *testing.T) {
 			r, dir, all := running(t, 10_000)

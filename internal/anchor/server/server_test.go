@@ -19,6 +19,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/keys"
 )
 
@@ -167,6 +168,7 @@ func TestReadersAreServedWhileTheDiskHangs(t *testing.T) {
 }
 
 func TestFlood(t *testing.T) {
+	slow.Test(t)
 	dir := disk.NewMemory()
 	s := serve(t, anchortest.New(4, 8, time.Hour), dir)
 	var syncs atomic.Int64

@@ -14,10 +14,12 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/keys"
 )
 
 func TestAnAgedAnchorAnswersForItsWholeLog(t *testing.T) {
+	slow.Test(t)
 	c, dir := anchortest.New(4, 4, time.Minute), disk.NewMemory()
 	entries := anchortest.NewLife(c, chain.TimeOf(time.Now())).Run(4 * time.Hour)
 	must.Get(must.Get(authority.Load(c.Genesis, c.Anchor, keys.Verifier{}, dir)).TakeBack(entries))

@@ -12,6 +12,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/release"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 const nextProtocol = release.FirstProtocol + 1
@@ -47,6 +48,7 @@ func (r *restart) wantSwitch(waiting string) {
 }
 
 func TestASwitchOfVersionIsHeld(t *testing.T) {
+	slow.Test(t)
 	t.Run("for the coming set", func(t *testing.T) { synctest.Test(t, holdForTheComingSet) })
 	t.Run("for a carry", func(t *testing.T) { synctest.Test(t, holdForACarry) })
 }

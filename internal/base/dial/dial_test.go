@@ -15,11 +15,13 @@ import (
 
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/wait"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 func loopback(last byte) net.IPAddr { return net.IPAddr{IP: net.IPv4(127, 0, 0, last)} }
 
 func TestALookUpMayTakeLongerThanADial(t *testing.T) {
+	slow.Test(t)
 	server := httptest.NewServer(http.NotFoundHandler())
 	defer server.Close()
 	_, port, _ := net.SplitHostPort(server.Listener.Addr().String())

@@ -18,6 +18,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 // nowhere is reached with no proxy, whatever the environment says.
@@ -47,6 +48,7 @@ func piped(t *testing.T, handle http.HandlerFunc) *http.Client {
 }
 
 func TestManyCallersFindAGatewaysRate(t *testing.T) {
+	slow.Test(t)
 	for _, perSecond := range []int{10, 300} {
 		for _, retryAfter := range []string{"", "1"} {
 			synctest.Test(t, func(t *testing.T) {

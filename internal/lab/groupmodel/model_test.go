@@ -3,6 +3,8 @@ package groupmodel
 import (
 	"flag"
 	"testing"
+
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 var large = flag.Bool("large", false, "search the large worlds too, which takes ten minutes and about 4 GB")
@@ -46,6 +48,7 @@ func fail(t *testing.T, worlds map[flaw]world) {
 }
 
 func TestTheRuleHoldsInSmallWorlds(t *testing.T) {
+	slow.Test(t)
 	hold(t, map[string]world{
 		"foundings cut short": cutShort, "an old disk": oldDisk, "rejoining": rejoining,
 		"shrinking": shrinking, "growing": growing, "a stale majority": staleMajority,

@@ -13,10 +13,12 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 // The only node was taken for gone, and is merely slow. Were all posted at once, they would time out together, again and again.
 func TestStrandedPaymentsGoOldestFirstAsFastAsNodesAnswer(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const stranded = 3 * strandedPerNode
 	posted, answer := make(chan uint64, stranded), make(chan struct{})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/peer/shard"
 	"harbor.example/kestrel/internal/peer/wire"
 )
@@ -15,6 +16,7 @@ const largeSet = 60
 // playLarge runs a script once and stops there, since settling a large set takes long.
 func playLarge(t *testing.T, maxBatch int, script func(*world)) {
 	t.Helper()
+	slow.Test(t)
 	p := quietPlan(1)
 	noWallets(&p)
 	p.validators, p.maxValidators, p.maxBatch, p.rich = largeSet, largeSet, maxBatch, true

@@ -12,6 +12,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/lab/openbug"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -40,6 +41,7 @@ func TestOpenDrippedOrphansPutOffFinality(t *testing.T) {
 // heldTooLong plays an old set's attack, and returns how it broke the stated bound. Anything else that goes wrong fails the test.
 func heldTooLong(t *testing.T, shape func(*plan), attack func(*oldSet), late bool) error {
 	t.Helper()
+	slow.Test(t)
 	p := quietPlan(0)
 	newSetOf(4)(&p)
 	shape(&p)

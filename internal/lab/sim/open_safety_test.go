@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"harbor.example/kestrel/internal/lab/openbug"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 // firstMiss plays seeds until the script returns what went wrong, or the named check does. Any other check fails the test.
 func firstMiss(t *testing.T, seeds uint64, check string, shape func(*plan), script func(*world) error) (wrong error) {
 	t.Helper()
+	slow.Test(t)
 	for seed := range seeds {
 		p := quietPlan(seed)
 		shape(&p)

@@ -3,11 +3,14 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 // Wallets with five batches of payments between them post to one node, half as fast again as blocks take them.
 // Batches must stay full, and no payment may be refused, let go, or overtaken for long.
 func TestOverloadLeavesNoAcceptedPaymentBehind(t *testing.T) {
+	slow.Test(t)
 	needsFaultsTag(t)
 	t.Parallel()
 	const validators, maxBatch, tick, overload, longest = 60, 1 << 16 / 60 / 2, 50 * time.Millisecond, 30 * time.Second, 6 * time.Second

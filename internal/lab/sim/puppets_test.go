@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
 // once plays one script under all the model's checks, and skips the settlement at the end.
 func once(t *testing.T, seed uint64, shape func(*plan), script func(*world)) {
 	t.Helper()
+	slow.Test(t)
 	p := quietPlan(seed)
 	if shape != nil {
 		shape(&p)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -18,9 +19,7 @@ var traceScripts = flag.Bool("trace-scripts", false, "print the trace of a direc
 // play runs a script under every check, for a few seeds. shape may change the quiet plan.
 func play(t *testing.T, seeds int, shape func(*plan), script func(*world)) {
 	t.Helper()
-	if testing.Short() {
-		seeds = 1
-	}
+	slow.Test(t)
 	for seed := range uint64(seeds) {
 		p := quietPlan(seed)
 		if shape != nil {

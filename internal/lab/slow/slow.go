@@ -3,7 +3,7 @@ package slow
 
 import "testing"
 
-// Test marks a test that takes over about a second. The race detector's pass uses -short to leave out
+// Test marks a test that takes about a second or more. The race detector's pass uses -short to leave out
 // the real clusters, and still runs these.
 func Test(t *testing.T) {
 	t.Helper()

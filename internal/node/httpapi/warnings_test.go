@@ -13,6 +13,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/replica"
 )
@@ -123,6 +124,7 @@ func TestANodeSaysThatItWaitsForTheGenesisTime(t *testing.T) {
 }
 
 func TestAnAcknowledgementEndsTheWarningUntilTheNextCase(t *testing.T) {
+	slow.Test(t)
 	n := newTestNode(t, func(cfg *Config) {
 		cfg.DataDir = t.TempDir()
 		must.Pass(t, Acknowledgement{Cases: 1}.Write(cfg.DataDir)) // of a record that has since been moved away

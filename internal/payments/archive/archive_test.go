@@ -129,6 +129,7 @@ func wantWhole(t *testing.T, a *Archive, m *madeChain) {
 }
 
 func TestProvesBatchesOfEverySize(t *testing.T) {
+	slow.Test(t)
 	m := variedChain(6, []int{1}, []int{256}, []int{257}, []int{512}, []int{770}, []int{2})
 	a := m.open(disk.NewMemory())
 	must.Pass(t, takeAll(a, m))
@@ -142,6 +143,7 @@ func TestProvesBatchesOfEverySize(t *testing.T) {
 }
 
 func TestFillsGapsInAnyOrderAndPassesThemOn(t *testing.T) {
+	slow.Test(t)
 	m := variedChain(40)
 	for seed := range uint64(10) {
 		random, dir := rand.New(rand.NewPCG(seed, 0)), disk.NewMemory()

@@ -14,6 +14,7 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/base/wait"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 type silent struct{ *madeChain }
@@ -127,6 +128,7 @@ func (s *stalling) Body(ctx context.Context, header *chain.BatchHeader) ([]byte,
 }
 
 func TestASourceThatStallsInALongStretchHoldsUpNoNewBlock(t *testing.T) {
+	slow.Test(t)
 	m, dir := variedChain(6, []int{paymentsAtOnce}, []int{2}, []int{1}, []int{1}, []int{1}, []int{1}), disk.NewMemory()
 	a, source := m.open(dir), &stalling{m, 2, make(chan struct{}), make(chan struct{})}
 	must.Pass(t, takeAll(a, m.between(2, 4)))

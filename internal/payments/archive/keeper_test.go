@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 // A miser gives two true blocks at a time, after skipping some.
@@ -41,6 +42,7 @@ func TestASlowSourceGivesWayToAFastOne(t *testing.T) {
 }
 
 func TestASourceCannotSplitAGapWithoutEnd(t *testing.T) {
+	slow.Test(t)
 	m := variedChain(400, []int{1})
 	k := &Keeper{Archive: m.open(disk.NewMemory()), Node: m.between(398, 400), Others: []Source{&miser{madeChain: m, skip: 2}}, Log: quiet}
 	must.Get(k.take(t.Context()))

@@ -19,6 +19,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/history/historytest"
 )
@@ -244,6 +245,7 @@ func TestIncidentsAreBoundedAndNeverSilentlyLost(t *testing.T) {
 }
 
 func TestAFullRecordOfEvidenceMakesRoomForANewCase(t *testing.T) {
+	slow.Test(t)
 	c := historytest.New(2, start)
 	accuse := func(validator int, height chain.Height) chain.Equivocation {
 		e := chain.Equivocation{Validator: chain.Key{byte(validator), byte(validator >> 8)}}

@@ -112,6 +112,7 @@ func TestAPausedPoolTakesNothing(t *testing.T) {
 
 // The node is its own senders' owner. Whatever is lost, replaced or undone, it must end with all paid and nothing held.
 func TestRandomTrafficAllCommitsAndLeavesNothingBehind(t *testing.T) {
+	slow.Test(t)
 	const senders, each = 6, 40
 	for seed := range uint64(100) {
 		dice, r, now := rand.New(rand.NewPCG(seed, 0)), newRig(t, 150), chain.Time(0)

@@ -195,6 +195,7 @@ func TestAHandedRivalOfAClientsPaymentIsHandedOn(t *testing.T) {
 
 // A thousand funded accounts post chains behind gaps until the node refuses more. A wallet then posts 10,000 in reverse.
 func TestChainsBehindGapsSoonKeepOutNoOtherThatIsOutOfOrder(t *testing.T) {
+	slow.Test(t)
 	const accounts = 1000
 	r, honest := newRig(t, DefaultLimit(1<<16)), run(-2, 0, 10_000)
 	for i := 0; r.post(0, pay(i%accounts, uint64(1+i/accounts))) == nil; i++ {

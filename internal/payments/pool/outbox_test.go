@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 const smallBatch = 2000
@@ -35,6 +36,7 @@ func TestABacklogIsHandedOverAsFastAsItPays(t *testing.T) {
 
 // Each second brings more junk than may be handed over, from as many senders.
 func TestJunkKeepsNoPayrollFromItsOwner(t *testing.T) {
+	slow.Test(t)
 	const rows, junkEach, blocks = 3000, 3000, 12
 	for name, junk := range map[string]func(sender int) chain.Payment{
 		"behind gaps": func(sender int) chain.Payment { return pay(sender, 1) },

@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/disk/disktest"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 func snapshotFiles(dir disk.Dir) []string {
@@ -56,6 +57,7 @@ func (w *world) wantSoundStart(t must.Test, dir *disk.Memory, at *made) *Store {
 }
 
 func TestEverySnapshotOfChangesStartsAndIsServed(t *testing.T) {
+	slow.Test(t)
 	for seed, wallets := range []int{3, 40, 200, 700} {
 		w := worlds[2-seed%3](t, wallets, uint64(seed))
 		b, dir, line := w.aged(t, 1)
@@ -87,6 +89,7 @@ func TestASnapshotWritesInStepWithWhatChanged(t *testing.T) {
 }
 
 func TestPowerLossAtEveryWriteOfChanges(t *testing.T) {
+	slow.Test(t)
 	w := orderWorld(t, 40, 1)
 	_, start, line := w.aged(t, 2)
 	line = w.line(line[2], 14)
@@ -204,6 +207,7 @@ func TestDamageThatIsFoundWhileRunningIsMended(t *testing.T) {
 }
 
 func TestANodeSurvivesAnyOneDamagedSnapshotFileAlone(t *testing.T) {
+	slow.Test(t)
 	w := orderWorld(t, 300, 3)
 	b, whole, line := w.aged(t, 8)
 	tip := line[8]

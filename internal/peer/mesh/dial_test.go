@@ -41,6 +41,7 @@ func TestDialsDoNotGrowWithThePeersThatAreDown(t *testing.T) {
 }
 
 func TestDeadPeersHoldUpNoFirstDial(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	a, b := startNode(t, keys.Generate()), startNode(t, keys.Generate())
 	// An hour of redials is queued.

@@ -158,6 +158,7 @@ func TestCopiesOfTheNextOrphansDoNotChokeAVerySlowLink(t *testing.T) {
 
 // Junk looks like an answer on a slow link, until it has had its overtime.
 func TestDrippingLiarsCannotUseUpTheWaitOfAJoiner(t *testing.T) {
+	slow.Test(t)
 	for _, j := range []joiner{{sources: 3, liars: 1}, {sources: 21, liars: 7}, {sources: 50, liars: 49, others: 100}} {
 		for _, j.count = range []int{3000, 130_000} {
 			for _, j.drip = range []int{1, 8} {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/wire"
 )
@@ -68,6 +69,7 @@ func getsSnapshot(j joiner, limit time.Duration) bool {
 }
 
 func TestASlowLinkGetsASnapshotInTwiceTheTimeThatItNeeds(t *testing.T) {
+	slow.Test(t)
 	for _, j := range []joiner{{sources: 1, others: 5}, {sources: 4}, {sources: 30}, {sources: 12, liars: 4}} {
 		for _, j.megabits = range []int{1, 2, 4, 8, 20} {
 			if limit := 2 * snapshotPieces * pieceBytes * 8 * time.Microsecond / time.Duration(j.megabits); !getsSnapshot(j, limit) {

@@ -118,6 +118,7 @@ func TestValidatorsBehindSentriesReachEachOther(t *testing.T) {
 }
 
 func TestStallFindsTheOneHonestBridge(t *testing.T) {
+	slow.Test(t)
 	const size = 24
 	g := newGraph(t, size, 0)
 	for i := 2; i < size; i++ {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/peers/peerstest"
@@ -49,6 +50,7 @@ func TestACheapSeatCannotKeepASenderByDripping(t *testing.T) {
 // A guest hands an owner unsigned payments of other owners' senders, which cost it no check and earn no bar.
 // Meanwhile an honest node hands it 200 payments in a second.
 func TestAGuestsJunkBringsFewBeats(t *testing.T) {
+	slow.Test(t)
 	for name, isFlooded := range map[string]bool{"control": false, "attack": true} {
 		t.Run(name, func(t *testing.T) {
 			r, runs := newRigOf(self, 1<<19, equalStakes...), 0

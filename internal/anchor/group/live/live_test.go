@@ -21,6 +21,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/keyring"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/keys"
 )
 
@@ -115,6 +116,7 @@ func (m *member) holds(text string) (holds bool) {
 }
 
 func TestOneGrowsToThreeWhichOutliveAHungDisk(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	key := keys.Generate()
 	first := start(t, group.DefaultName, group.Alone(), key)
