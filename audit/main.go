@@ -98,14 +98,14 @@ func (p plan) trouble(ctx, clients context.Context, r *recorder.Recorder, cluste
 	resets, endResets := context.WithCancel(ctx)
 	nearDeadline := make(chan time.Duration)
 	var group sync.WaitGroup
-	var payErr, haltErr, faultErr error
+	var payErr, haltErr, faultErr, memberErr, rulesErr error
 	// The load withdraws about this much in four minutes.
 	escrowErr := r.OpenEscrow(ctx, uint64(p.rate*12_000))
 	r.Bank(load)
 	group.Go(func() { payErr = r.Pay(load, clients, p.rate) })
 	if cluster != nil {
 		cluster.StrandOrphans(ctx, r)
-		haltErr = errors.Join(cluster.JoinCold(ctx, r), cluster.LoseKey(ctx, r), cluster.LoseRecords(ctx, r))
+		haltErr = errors.Join(cluster.JoinCold(ctx, r), cluster.LoseKey(ctx, r), cluster.LoseRecords(ctx, r), cluster.FailSingly(ctx, r))
 	}
 	tokenErr := drill.TryTokens(ctx, r)
 	r.Surge(ctx)
@@ -113,7 +113,11 @@ func (p plan) trouble(ctx, clients context.Context, r *recorder.Recorder, cluste
 	defer endFaults()
 	group.Go(func() { drill.Resets(resets, r, nearDeadline) })
 	if cluster != nil {
+		var beside sync.WaitGroup
+		beside.Go(func() { memberErr = cluster.HarassMembers(faults, r) })
+		beside.Go(func() { rulesErr = cluster.Amend(ctx, r, p.duration) })
 		faultErr = cluster.Sabotage(faults, r, nearDeadline)
+		beside.Wait()
 	}
 	<-faults.Done()
 	if cluster != nil && faultErr == nil {
@@ -133,7 +137,7 @@ func (p plan) trouble(ctx, clients context.Context, r *recorder.Recorder, cluste
 	recorder.Sleep(ctx, 20*time.Second) // with the settling, the promised 30 s
 	endLoad()
 	group.Wait()
-	return errors.Join(escrowErr, payErr, haltErr, tokenErr, faultErr)
+	return errors.Join(escrowErr, payErr, haltErr, tokenErr, faultErr, memberErr, rulesErr)
 }
 
 func local(ctx context.Context, flags *flag.FlagSet) error {

@@ -2,6 +2,7 @@ package check
 
 import (
 	"sort"
+	"time"
 
 	"harbor.example/audit/record"
 	"harbor.example/audit/spec"
@@ -11,6 +12,9 @@ import (
 type moment struct {
 	spec.Terms
 	Absent, Seen record.Time
+	interval     record.Time
+	// epochs are the present one's length and the rule's value, which differ just after a change.
+	epochs [2]record.Time
 }
 
 type anchorView struct {
@@ -36,6 +40,7 @@ func (a *audit) checkAnchor() {
 		if entry.Index != uint64(i) || entry.Prev != link || !spec.Verify(key, entry.Digest(a.chain), entry.Signature) {
 			a.violate(Interface, "entry %d of the anchor's log is not signed and chained", i)
 		}
+		a.checkRuleStep(i, entry)
 		link = entry.Link(a.chain)
 		before := a.log.Terms
 		if entry.Started != nil && !a.log.Unstarted[*entry.Started] && !a.replacesRecord(entry) {
@@ -46,7 +51,7 @@ func (a *audit) checkAnchor() {
 		}
 		stillUnstarted := entry.Registration != nil && a.log.Unstarted[entry.Registration.Key]
 		a.log.Add(entry.Entry)
-		now := moment{a.log.Terms, entry.Absent, entry.Seen}
+		now := moment{a.log.Terms, entry.Absent, entry.Seen, millis(a.log.IntervalInForce()), [2]record.Time{millis(a.log.EpochLength()), millis(a.log.EpochInForce())}}
 		a.moments = append(a.moments, now)
 		switch {
 		case entry.Registration != nil:
@@ -105,6 +110,16 @@ func (a *audit) anchoredBy(height uint64, t record.Time) bool {
 // openedBy says whether the anchor can have required this fork by time t.
 func (a *audit) openedBy(fork uint64, t record.Time) bool {
 	return fork == 0 || fork <= uint64(len(a.resets)) && a.resets[fork-1].Absent <= t
+}
+
+func millis(d time.Duration) record.Time { return record.Time(d.Milliseconds()) }
+
+// momentsIn lists the states that the anchor was seen in between two times, or else its first.
+func (a *audit) momentsIn(from, to record.Time) []moment {
+	seenBy := func(t record.Time) int {
+		return max(1, sort.Search(len(a.moments), func(i int) bool { return a.moments[i].Seen > t }))
+	}
+	return a.moments[seenBy(from)-1 : seenBy(to)]
 }
 
 // termsAt is the anchor's state as the recorder knew it at time t.

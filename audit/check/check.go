@@ -36,6 +36,11 @@ const (
 	Overload      Promise = "overload"
 	Waiting       Promise = "waiting"
 	CutOff        Promise = "cut off"
+	Group         Promise = "group"
+	Speed         Promise = "speed"
+	Rules         Promise = "rules"
+	Followers     Promise = "followers"
+	Snapshots     Promise = "snapshots"
 	Interface     Promise = "interface"
 	// Coverage means that the record is too thin to show anything, which is no pass.
 	Coverage Promise = "coverage"
@@ -116,6 +121,14 @@ func Run(r *record.Record, options Options) *Report {
 		a.checkOverload(h)
 		a.checkVigils(h)
 		a.checkCancels()
+	}
+	if r.Version > 6 {
+		a.checkGroup(h)
+		a.checkSpeed()
+		a.checkAmendments()
+		a.checkPace(h)
+		a.checkFollowers()
+		a.checkDamage(h)
 	}
 	a.checkRecovery(options.Gone)
 	a.checkSurvey(options.Gone)

@@ -46,6 +46,17 @@ func (a *audit) checkCoverage(options Options) {
 	if a.Version > 5 {
 		wanted = append(wanted, "deposits", "deposits refused for a used ID", "claims paid", "claims that came again", "books")
 	}
+	if a.Version > 6 {
+		wanted = append(wanted, "readings of the log", "payments to a watchlist")
+	}
+	if a.Version > 6 && options.EveryFault {
+		wanted = append(wanted, "payments timed while all was calm", "polls of a current follower of followers",
+			"starts that outlived damaged snapshots", "changes of fee", "changes of block_interval", "changes of epoch", "hand-overs",
+			"proposals withdrawn", "batches that change the rules", "opening fees", "runs of batches held to the interval")
+		for _, kind := range []string{record.Killed, record.Paused, record.Wiped, record.Restored} {
+			wanted = append(wanted, memberFaultName(kind, true), memberFaultName(kind, false))
+		}
+	}
 	if a.Counts["faults: "+record.Surge] > 0 && a.Version > 2 {
 		wanted = append(wanted, "refusals with advice", "pending receipts with the reason given_up", "surges that had to be worked off")
 	}

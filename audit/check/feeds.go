@@ -25,33 +25,41 @@ func (a *audit) checkEvents() {
 	}
 }
 
-// checkPages wants the pages to add up to the account's final payments, each once and in order, less those to it that failed.
+// checkPages wants an account's pages to list its payments, less those to it that failed, and a watchlist's those that paid it.
 func (a *audit) checkPages() {
-	if len(a.Pages) == 0 {
+	a.checkListing("account", a.Pages, "payments paged", func(r spec.Result) bool {
+		return r.From == a.Pages[0].Address || r.To == a.Pages[0].Address && (r.Paid || a.Version < 5) // older nodes listed those too
+	})
+	a.checkListing("watchlist", a.WatchedPages, "payments to a watchlist", func(r spec.Result) bool { return r.Paid && slices.Contains(a.Watched, r.To) })
+}
+
+// checkListing wants pages to add up to the final payments that belong in them, each once and in order.
+func (a *audit) checkListing(owner string, pages []record.Page, counted string, belongs func(spec.Result) bool) {
+	if len(pages) == 0 {
 		return
 	}
 	var due []spec.Hash
 	for height := uint64(1); a.final[height].Height == height; height++ {
 		for _, id := range a.final[height].Batches {
 			for _, result := range a.batches[id].Payments {
-				if result.From == a.Pages[0].Address || (result.To == a.Pages[0].Address && (result.Paid || a.Version < 5)) { // older nodes listed those too
+				if belongs(result) {
 					due = append(due, result.ID)
 				}
 			}
 		}
 	}
-	for _, page := range a.Pages {
+	for _, page := range pages {
 		for _, row := range page.Payments {
 			r := record.Receipt{Call: page.Call, Receipt: row.Receipt}
 			if len(due) == 0 || due[0] != r.ID || !spec.Settled(r.Status) {
-				a.violate(Receipts, "%s in a page, and that is not the account's next final payment", a.describe(r))
+				a.violate(Receipts, "%s in a page, and that is not the %s's next final payment", a.describe(r), owner)
 				return
 			}
 			if promise, untruth := a.untruth(r); untruth != "" {
 				a.violate(promise, "%s in a page, but %s", a.describe(r), untruth)
 			}
 			due = due[1:]
-			a.count("payments paged")
+			a.count(counted)
 		}
 	}
 	if len(due) > 0 && a.outcomes[due[0]].height <= a.Survey.Height {

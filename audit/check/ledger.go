@@ -164,17 +164,21 @@ func (a *audit) stateAfter(id spec.Hash) *spec.Ledger {
 	return state
 }
 
-// amend returns nil if the batch's header, which the ledger's root then depends on, was not seen.
+// amend returns nil if the batch's time, which the ledger's root then depends on, was not seen.
 func (a *audit) amend(state *spec.Ledger, batch spec.Batch) *spec.Ledger {
-	header, seen := a.batchHeaders[batch.ID]
-	if _, anchored := a.anchoredHeights[batch.ID]; !seen && anchored {
-		a.violate(Coverage, "the header of anchored batch %v was not seen, so its change of rules can't be replayed", batch.ID)
+	time, dated := a.batchTimes[batch.ID]
+	if _, anchored := a.anchoredHeights[batch.ID]; !dated && anchored {
+		a.violate(Coverage, "the time of anchored batch %v was not seen, so its change of rules can't be replayed", batch.ID)
 	}
-	if !seen {
+	if !dated {
 		return nil
 	}
-	if err := state.Amend(batch, header.Seq, header.Time); err != nil {
-		a.violate(Ledger, "batch %v of time %d changes the rules, but %v", batch.ID, header.Time, err)
+	var seq uint64
+	for id := batch.ID; id != a.firstTip; id = a.batches[id].Parent {
+		seq++
+	}
+	if err := state.Amend(batch, seq, time); err != nil {
+		a.violate(Ledger, "batch %v of time %d changes the rules, but %v", batch.ID, time, err)
 	}
 	return state
 }

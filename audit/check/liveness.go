@@ -84,8 +84,8 @@ func (a *audit) checkWholeNodes(h health) {
 
 // event is a commit or an anchoring.
 type event struct {
-	at   record.Time
-	fork uint64
+	at record.Time
+	place
 }
 
 func nextEvent(events []event, after record.Time, fork uint64) record.Time {
@@ -105,7 +105,7 @@ func (a *audit) commitTimes() (events []event) {
 	for _, block := range sightings {
 		if block.Fork > top.fork || block.Fork == top.fork && block.Height > top.height {
 			top = place{block.Fork, block.Height}
-			events = append(events, event{block.Answered, block.Fork})
+			events = append(events, event{block.Answered, top})
 		}
 	}
 	return events
@@ -113,7 +113,7 @@ func (a *audit) commitTimes() (events []event) {
 
 func (a *audit) anchorTimes() (events []event) {
 	for _, proof := range a.proofs {
-		events = append(events, event{proof.Seen, proof.Checkpoint.Fork})
+		events = append(events, event{proof.Seen, place{proof.Checkpoint.Fork, proof.Checkpoint.Height}})
 	}
 	return events
 }

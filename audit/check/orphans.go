@@ -115,7 +115,7 @@ func (a *audit) checkFallback(run stranded, kept map[spec.Hash]bool) {
 		for _, id := range block.Batches {
 			payments := a.batches[id].Payments
 			begun = begun || slices.ContainsFunc(payments, func(p spec.Result) bool { return debts[p.ID].sealed })
-			if !begun || a.batches[id].Moves() {
+			if !begun || a.batches[id].Moves() || a.batches[id].ChangesRules() {
 				continue
 			}
 			if a.during(record.Lying, a.Start, block.Answered) && !honest[place{block.Fork, height}] {
@@ -159,7 +159,7 @@ func (a *audit) debts(run stranded, kept map[spec.Hash]bool) (debts map[spec.Has
 	}
 	debts, excused = map[spec.Hash]owed{}, map[spec.Hash]bool{}
 	for _, id := range line {
-		if a.batches[id].Moves() { // The log brings those back, ahead of the fallback.
+		if a.batches[id].Moves() || a.batches[id].ChangesRules() { // The log brings those back, ahead of the fallback.
 			continue
 		}
 		block, listed := run.batches[id]

@@ -18,17 +18,21 @@ const (
 	toLink = 2 * record.Second
 )
 
-func (a *audit) epoch() record.Time { return record.Time(a.Genesis.Epoch.Milliseconds()) }
-
-// renewalWait is how long a chain must stand before a renewal, if nobody is seen to sit out.
-func (a *audit) renewalWait() record.Time { return min(a.epoch(), 15*record.Second) }
+// epochs lists the lengths that a node may have gone by between two times, if it read the log a little late.
+func (a *audit) epochs(from, to record.Time) (lengths []record.Time) {
+	for _, m := range a.momentsIn(from-commitBound, to) {
+		lengths = append(lengths, m.epochs[:]...)
+	}
+	return lengths
+}
 
 // leastHalt is the time without a block after which a validator may ask for a renewal of either kind.
 func (a *audit) leastHalt(renewal record.Entry) record.Time {
+	epoch := slices.Min(a.epochs(renewal.Seen, renewal.Seen))
 	if renewal.Renewal {
-		return max(a.renewalWait(), 3*record.Second)
+		return max(min(epoch, 15*record.Second), 3*record.Second)
 	}
-	return max(a.epoch()/4, 3*record.Second)
+	return max(epoch/4, 3*record.Second)
 }
 
 // isRenewal also knows the kind in older records: a registration of the zero key, which had to fall overdue.
@@ -61,15 +65,15 @@ func (a *audit) checkRenewals() {
 		return
 	}
 	a.countReboots()
-	bound := min(3*a.epoch(), 60*record.Second)
-	for t := a.Start; t+bound <= a.End; t += step {
+	for t := a.Start; t <= a.End; t += step {
 		terms := a.termsAt(t)
 		set := a.log.Set(max(terms.Checkpoint.Cursor, terms.Cutoff))
 		if !overAThird(set, a.recoveringThroughout(t, t)) {
 			continue
 		}
 		a.count("moments with a third of the stake recovering")
-		if a.termsAt(t+bound).Fork == terms.Fork && !a.during(record.AnchorDown, t, t+bound) && overAThird(set, a.recoveringThroughout(t, t+bound)) {
+		bound := min(3*slices.Max(a.epochs(t, t+commitBound)), 60*record.Second)
+		if t+bound <= a.End && a.termsAt(t+bound).Fork == terms.Fork && !a.during(record.AnchorDown, t, t+bound) && overAThird(set, a.recoveringThroughout(t, t+bound)) {
 			a.violate(Renewals, "over a third of the stake was up without its records from %s, and no fork opened in three epochs or a minute", a.at(t))
 			return
 		}

@@ -48,8 +48,9 @@ func (a *audit) mayOverdraw(p spec.Payment) bool {
 		if state == nil {
 			return true
 		}
-		from := state.Accounts[p.From]
-		if from.Nonce <= p.Nonce && (from.Balance < a.Genesis.Fee || from.Balance-a.Genesis.Fee < p.Amount) {
+		_, known := state.Accounts[p.To]
+		from, fee := state.Accounts[p.From], state.Rules(&a.Genesis).Charge(spec.Result{Paid: true, Opened: !known})
+		if from.Nonce <= p.Nonce && (from.Balance < fee || from.Balance-fee < p.Amount) {
 			return true
 		}
 	}

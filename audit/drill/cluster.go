@@ -17,24 +17,29 @@ import (
 const (
 	validators = 5
 	standby    = 3
+	members    = 3
 	// archivist keeps an archive, and next to no other history.
 	archivist = validators + 1
-	// latecomer first starts at the deadline of its registration.
+	// latecomer first starts at the deadline of its registration. As a follower, it asks the other two for a place first.
 	latecomer = validators + 2
 
 	// Each host uses the same ports, all below the range that Linux hands out.
 	anchorPort, apiPort, peerPort = "27100", "27101", "27102"
-	hiddenPeerPort, anchorGate    = "27103", "27104"
+	hiddenPeerPort                = "27103"
+	// A node reaches the members through this port and the next ones.
+	firstAnchorGate = 27104
 )
 
-// Cluster is an anchor and some nodes on this machine, each on a loopback address of its own.
+// Cluster is an anchor's group and some nodes on this machine, each on a loopback address of its own.
 type Cluster struct {
 	Net             *testnet.Net
 	binary, hostile string
 	dir             string
 	wires           *switchboard
 	nodes           []*process
-	anchor          *process
+
+	groupMu sync.Mutex // held by whoever acts on the members
+	members []*process
 
 	mu      sync.Mutex
 	crashes []string
@@ -50,6 +55,10 @@ func Launch(binary, hostile, dir string, seed uint64, rate float64) (*Cluster, e
 	for i := range validators + standby {
 		hosts = append(hosts, fmt.Sprint(subnet, i+1))
 	}
+	var memberHosts []string
+	for i := range members {
+		memberHosts = append(memberHosts, fmt.Sprint(subnet, 250+i))
+	}
 	small := fmt.Sprint(int(5 * rate))
 	settings := []string{
 		"--epoch", "6s", "--block-interval", []string{"1s", "500ms", "250ms"}[random.IntN(3)],
@@ -59,7 +68,7 @@ func Launch(binary, hostile, dir string, seed uint64, rate float64) (*Cluster, e
 	}
 	fmt.Println("settings:", strings.Join(settings, " "))
 	args := append([]string{
-		"testnet", "--dir", dir, "--hosts", strings.Join(hosts, ","), "--anchor-host", subnet + "250", "--wallets", "300",
+		"testnet", "--dir", dir, "--hosts", strings.Join(hosts, ","), "--anchor-host", strings.Join(memberHosts, ","), "--wallets", "300",
 		"--anchor-port", anchorPort, "--api-port", apiPort, "--peer-port", peerPort, "--seed", fmt.Sprint(seed),
 	}, settings...)
 	if output, err := exec.Command(binary, args...).CombinedOutput(); err != nil {
@@ -70,8 +79,10 @@ func Launch(binary, hostile, dir string, seed uint64, rate float64) (*Cluster, e
 		return nil, err
 	}
 	c := &Cluster{Net: net, binary: binary, hostile: hostile, dir: dir, wires: newSwitchboard(hosts)}
-	c.anchor = &process{cluster: c, role: "anchor", home: filepath.Join(dir, "anchor")}
-	err = c.anchor.start()
+	for _, member := range net.Anchors {
+		c.members = append(c.members, &process{cluster: c, role: "anchor", home: member.Home})
+	}
+	err = c.startMembers()
 	for i, host := range hosts {
 		node := &process{cluster: c, role: "node", home: testnet.Home(dir, i)}
 		c.nodes = append(c.nodes, node)
@@ -100,7 +111,14 @@ func (c *Cluster) configure(node int, host string) error {
 	text := string(config)
 	changes := map[string]string{
 		"listen = '" + host + ":" + peerPort: "listen = '" + host + ":" + hiddenPeerPort,
-		c.Net.Anchor.API:                     "http://" + host + ":" + anchorGate,
+	}
+	for i, member := range c.Net.Anchors {
+		gate := fmt.Sprint(host, ":", firstAnchorGate+i)
+		changes[member.API] = "http://" + gate
+		err = errors.Join(err, c.wires.serve(gate, hostPort(member.API), node, true))
+	}
+	if node == latecomer {
+		changes["hidden = false"] = fmt.Sprintf("seeds = ['%s', '%s']", c.Net.Nodes[validators].Address, c.Net.Nodes[archivist].Address)
 	}
 	if node == archivist {
 		var sources []string
@@ -116,14 +134,14 @@ func (c *Cluster) configure(node int, host string) error {
 		}
 		text = strings.Replace(text, old, updated, 1)
 	}
-	return errors.Join(os.WriteFile(path, []byte(text), 0o600),
-		c.wires.serve(host+":"+peerPort, host+":"+hiddenPeerPort, node, false),
-		c.wires.serve(host+":"+anchorGate, strings.TrimPrefix(c.Net.Anchor.API, "http://"), node, true))
+	return errors.Join(err, os.WriteFile(path, []byte(text), 0o600), c.wires.serve(host+":"+peerPort, host+":"+hiddenPeerPort, node, false))
 }
+
+func hostPort(url string) string { return strings.TrimPrefix(url, "http://") }
 
 // Close kills every process, and names those that had ended by themselves.
 func (c *Cluster) Close() (crashes []string) {
-	for _, p := range append(c.nodes, c.anchor) {
+	for _, p := range append(c.nodes, c.members...) {
 		p.kill()
 	}
 	c.wires.close()
@@ -136,7 +154,7 @@ func (c *Cluster) crashed(format string, args ...any) {
 	c.crashes = append(c.crashes, fmt.Sprintf(format, args...))
 }
 
-// process is a node or the anchor. One goroutine at a time may act on it.
+// process is a node or a member of the anchor. One goroutine at a time may act on it.
 type process struct {
 	cluster    *Cluster
 	role, home string

@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
@@ -31,7 +28,7 @@ func (c *Cluster) Sabotage(ctx context.Context, r *recorder.Recorder, nearDeadli
 	s := &saboteur{Cluster: c, r: r, random: r.Random(4)}
 	kinds := []func(context.Context) error{
 		s.killSome, s.killAll, s.rebootSome, s.rebootAll, s.crashLoop, s.pause, s.cutOffSome, s.cutOffOne,
-		s.wipe, s.wipe, s.restore, s.restore, s.killAnchor, s.wipeAnchor, s.wipeArchive,
+		s.wipe, s.wipe, s.restore, s.restore, s.killAnchor, s.wipeAnchor, s.wipeArchive, s.damageSome,
 	}
 	err := s.backUp()
 	for err == nil && ctx.Err() == nil {
@@ -134,44 +131,6 @@ func (s *saboteur) cutOff(ctx context.Context, nodes []int, least time.Duration)
 	return nil
 }
 
-// killAnchor records nothing, since the recorder sees the outage itself.
-func (s *saboteur) killAnchor(ctx context.Context) error {
-	s.r.Say("the anchor is killed")
-	defer s.r.Say("the anchor is back")
-	s.anchor.kill()
-	recorder.Sleep(ctx, between(s.random, 0, 8*time.Second))
-	return s.anchor.start()
-}
-
-// wipeAnchor empties the anchor's disk, but only if a validator holds all that the audit has read, as the promises assume.
-func (s *saboteur) wipeAnchor(ctx context.Context) error {
-	for try := 0; try < 8 && ctx.Err() == nil; try++ {
-		from := record.Now()
-		s.anchor.kill()
-		recorder.Sleep(ctx, time.Second)
-		if s.logIsHeld() {
-			s.r.Say("the anchor is wiped")
-			s.r.Fault(record.AnchorWiped, -1, from)
-			return errors.Join(os.RemoveAll(filepath.Join(s.anchor.home, "data")), s.anchor.start())
-		}
-		if err := s.anchor.start(); err != nil {
-			return err
-		}
-		recorder.Sleep(ctx, time.Second)
-	}
-	return nil
-}
-
-func (s *saboteur) logIsHeld() bool {
-	stakes := s.r.Stakes()
-	for i, node := range s.Net.Nodes {
-		if stakes[node.Key] > 0 && s.r.LastPoll(i).Ready && s.r.HoldsLog(node.Key) {
-			return true
-		}
-	}
-	return false
-}
-
 // Corrupt hands one validator's home to the hostile program for good. It first waits for every node
 // to recover, since a restored disk beside a liar could put the faults over a third of the stake.
 func (c *Cluster) Corrupt(ctx context.Context, r *recorder.Recorder) error {
@@ -212,34 +171,14 @@ func (s *saboteur) replaceDisk(ctx context.Context, kind string, victim int, fol
 	node := s.nodes[victim]
 	defer s.outage(kind, fmt.Sprint(": ", folders), s.amnesiac)()
 	node.kill()
-	for _, folder := range folders {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(node.home, folder)))
-		if kind == record.Restored {
-			err = errors.Join(err, copyFolder(filepath.Join(node.home, folder), filepath.Join(node.home+".backup", folder)))
-		}
-	}
+	err = node.replace(kind, folders...)
 	recorder.Sleep(ctx, between(s.random, 0, time.Second))
 	return errors.Join(err, node.start())
 }
 
-// backUp copies each node's disk, with the node frozen meanwhile.
 func (s *saboteur) backUp() (err error) {
 	for _, node := range s.nodes {
-		err = errors.Join(err, os.RemoveAll(node.home+".backup"))
-		node.signal(syscall.SIGSTOP)
-		time.Sleep(10 * time.Millisecond) // for writes that are under way
-		for _, folder := range []string{"data", "signer"} {
-			err = errors.Join(err, copyFolder(filepath.Join(node.home+".backup", folder), filepath.Join(node.home, folder)))
-		}
-		node.signal(syscall.SIGCONT)
+		err = errors.Join(err, node.backUp())
 	}
 	return err
-}
-
-// copyFolder copies nothing if a node has not made the folder yet.
-func copyFolder(to, from string) error {
-	if _, err := os.Stat(from); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return os.CopyFS(to, os.DirFS(from))
 }

@@ -28,17 +28,16 @@ func (l *madeLog) fact(kind string, binding bool, body any) {
 
 // handOver has the founders approve nextKey in the chain's first change of rules, and signs by that from then on.
 func (l *madeLog) handOver() {
-	type object = map[string]any
-	key, before := nextKey.Key(), l.entries[len(l.entries)-1].Link(l.chain)
-	set := spec.H("kestrel/rule/v1", []spec.Hash{{}, sha256.Sum256([]byte("anchor_key")), sha256.Sum256([]byte(key.String()))})
-	id := spec.H("kestrel/rule-change/v1", []spec.Hash{l.chain, l.chain, before, set}, 1, 0)
-	var approvals []object
+	key := nextKey.Key()
+	change := spec.RuleProposal{Number: 1, Prev: l.chain, Log: l.entries[len(l.entries)-1].Link(l.chain), Set: map[string]string{"anchor_key": key.String()}}
+	id := change.Digest(l.chain)
+	var approvals []spec.Approval
 	for _, founder := range l.net.Nodes[:validators] {
-		approvals = append(approvals, object{"key": founder.Key, "signature": founder.Secret.Sign(spec.H("kestrel/rule-approval/v1", []spec.Hash{id}))})
+		approvals = append(approvals, spec.Approval{Key: founder.Key, Signature: founder.Secret.Sign(spec.ApprovalDigest(id))})
 	}
-	l.fact("rules-proposed", false, object{"id": id, "change": object{"number": 1, "prev": l.chain, "log": before, "set": object{"anchor_key": key}}})
-	l.fact("rules-enacted", true, object{"id": id, "approvals": approvals})
-	l.fact("rules-begun", true, object{"id": id})
+	l.fact(string(spec.Proposed), false, spec.RuleStep{ID: id, Change: change})
+	l.fact(string(spec.Enacted), true, spec.RuleStep{ID: id, Approvals: approvals})
+	l.fact(string(spec.Begun), true, spec.RuleStep{ID: id})
 	digest := l.HandoverDigest(key)
 	handover := spec.Handover{Key: key, Given: l.anchor.Sign(digest), Taken: nextKey.Sign(digest)}
 	l.anchor = nextKey

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"time"
 
 	"harbor.example/audit/guest"
@@ -25,7 +23,7 @@ type madeLog struct {
 }
 
 func (c *Cluster) newLog(from time.Time) (*madeLog, error) {
-	secret, err := testnet.ReadKey(c.anchor.home)
+	secret, err := testnet.ReadKey(c.members[0].home)
 	return &madeLog{Log: spec.NewLog(&c.Net.Genesis), net: c.Net, chain: c.Net.Genesis.ChainID(), anchor: secret, at: from}, err
 }
 
@@ -65,8 +63,8 @@ func (c *Cluster) anchorWith(ctx context.Context, name string, entries []spec.En
 	if err != nil {
 		return nil, err
 	}
-	anchor := &process{cluster: c, role: "anchor", home: c.anchor.home + "-" + name}
-	if err := errors.Join(copyFolder(anchor.home, c.anchor.home), os.RemoveAll(filepath.Join(anchor.home, "data")), writeNextKey(anchor.home), makePrivate(anchor.home)); err != nil {
+	anchor, err := c.loneAnchor(name)
+	if err := errors.Join(err, writeNextKey(anchor.home)); err != nil {
 		return nil, err
 	}
 	r := &recorder.Recorder{Net: c.Net}
@@ -96,14 +94,6 @@ func (p *process) insist(ctx context.Context, call func() error) error {
 	err := p.start()
 	if err == nil {
 		recorder.Await(ctx, 20*time.Second, func() bool { err = call(); return err == nil })
-	}
-	return err
-}
-
-// makePrivate gives back the modes that a copy loses.
-func makePrivate(home string) (err error) {
-	for _, name := range []string{"key.toml", "token"} {
-		err = errors.Join(err, os.Chmod(filepath.Join(home, name), 0o600))
 	}
 	return err
 }

@@ -74,9 +74,9 @@ func (d *resetter) missDeadline(ctx context.Context, flood bool) {
 	d.changeMembers(ctx)
 	due := d.Terms().Epoch + 1
 	d.awaitEpoch(ctx, due)
-	deadline := time.Now().Add(d.Net.Genesis.Epoch)
+	deadline := time.Now().Add(d.EpochLength())
 	select {
-	case d.nearDeadline <- d.Net.Genesis.Epoch:
+	case d.nearDeadline <- d.EpochLength():
 	default:
 	}
 	switch d.random.IntN(8) {

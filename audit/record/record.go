@@ -14,8 +14,8 @@ import (
 
 // Version is that of the file format. Version 1 lacks what answers cover, who was posted to, and liars.
 // Version 2 lacks attempts, vigils and a refusal's advice. Version 3 lacks words of custody, and how much ballast was refused.
-// Version 4 lacks orders, and version 5 the escrow.
-const Version = 6
+// Version 4 lacks orders, version 5 the escrow, and version 6 the anchor's group, timings and the followers' tree.
+const Version = 7
 
 // Time is Unix milliseconds on the recorder's clock. No other machine's clock orders anything.
 type Time int64
@@ -56,12 +56,26 @@ type Record struct {
 	FaultsKnown bool
 	Faults      []Fault
 
+	MemberFaults []MemberFault
+	Readings     []Reading
+	Absences     []Absence
+
+	// SingleFaults had one fault at a time, and no reset was forced. Calm is its first part, which had none.
+	SingleFaults, Calm Span
+	Timings            []Timing
+	// Hiccups are when the machine held the audit itself up.
+	Hiccups []Span
+
 	Log   []Entry
 	Sent  []spec.Payment
 	Posts []Posting
 	// Orders are the payments that name an order. They are not in Sent.
 	Orders       []spec.Payment
 	OrderReports []OrderReport
+
+	// Watched are the addresses of a watchlist.
+	Watched      []spec.Hash
+	WatchedPages []Page
 
 	Deposits []Deposit
 	Claims   []Claim
@@ -105,6 +119,7 @@ const (
 	CutOff      = "cut off"
 	Wiped       = "wiped"
 	Restored    = "restored"
+	Damaged     = "damaged"
 	Lying       = "lying"
 	Surge       = "surge"
 	AnchorWiped = "anchor wiped"
@@ -227,9 +242,19 @@ type Poll struct {
 		Paused bool `json:"paused"`
 	} `json:"disk"`
 	Archive  *Archive `json:"archive,omitempty"`
+	Tree     Tree     `json:"tree,omitzero"`
 	Counters struct {
 		CutOffs uint64 `json:"cut_offs"`
 	} `json:"counters"`
+}
+
+// Tree is a node's place among the followers.
+type Tree struct {
+	Role      string `json:"role"`
+	Level     int    `json:"level"`
+	Upstreams []struct {
+		Key spec.Hash `json:"key"`
+	} `json:"upstreams,omitempty"`
 }
 
 // Archive is the state of a node's archive, if it keeps one.
@@ -283,7 +308,7 @@ type Stream struct {
 	CutOffs []Time // when the comment came
 }
 
-// Page is a page of an account's final payments. Each was asked for with the cursor of the one before.
+// Page is a page of an account's or a watchlist's final payments. Each was asked for with the cursor of the one before.
 type Page struct {
 	Call
 	Address  spec.Hash

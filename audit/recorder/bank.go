@@ -3,6 +3,7 @@ package recorder
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -20,21 +21,11 @@ func claimant(random *rand.Rand) spec.Hash {
 
 // OpenEscrow has the validators switch it on, and waits until it takes deposits.
 func (r *Recorder) OpenEscrow(ctx context.Context, maxOutflow uint64) error {
-	type object = map[string]any
-	var rules struct{ Proposal struct{ ID spec.Hash } }
-	set := object{"escrow": "true", "max_outflow": fmt.Sprint(maxOutflow)}
-	if err := r.CallAnchor(ctx, http.MethodPost, "/v1/rules/proposals", object{"set": set, "notice_ms": 0}, &rules); err != nil {
-		return fmt.Errorf("the anchor took no proposal of an escrow: %w", err)
-	}
-	id := rules.Proposal.ID
-	for _, node := range r.Net.Nodes { // The anchor refuses those with no stake.
-		signature := node.Secret.Sign(spec.H("kestrel/rule-approval/v1", []spec.Hash{id}))
-		if _, err := r.Offer(ctx, "/v1/rules/approvals", "", object{"id": id, "key": node.Key, "signature": signature}); err != nil {
-			return err
-		}
+	if err := r.ChangeRules(ctx, map[string]string{"escrow": "true", "max_outflow": fmt.Sprint(maxOutflow)}, 0); err != nil {
+		return err
 	}
 	if !Await(ctx, time.Minute+2*r.Net.Genesis.Epoch, func() bool { return r.readBooks(ctx).Settled > 0 }) {
-		return fmt.Errorf("the escrow has not opened since change %v was approved", id)
+		return errors.New("the escrow has not opened, though its change of rules has begun")
 	}
 	r.Say("the escrow is open")
 	return nil
@@ -59,7 +50,7 @@ func (r *Recorder) Bank(ctx context.Context) {
 func (r *Recorder) depositor(ctx context.Context, random *rand.Rand) func() {
 	var made []spec.Movement
 	return func() {
-		to := r.wallets[random.IntN(len(r.wallets)-1-ballastWallets-patientWallets-clerkWallets)]
+		to := r.wallets[random.IntN(r.plainWallets())]
 		deposit := spec.Movement{ID: fmt.Sprint("audit-", len(made)), To: to.Key(), Amount: 1 + random.Uint64N(10_000), Reference: random.Uint64()}
 		made = append(made, deposit)
 		switch old := random.IntN(len(made)); random.IntN(8) {

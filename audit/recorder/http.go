@@ -54,23 +54,6 @@ func codeOf(err error) string {
 	return ""
 }
 
-// CallAnchor makes one call of the anchor's API, as its operator.
-func (r *Recorder) CallAnchor(ctx context.Context, method, path string, body, answer any) error {
-	_, err := r.call(ctx, method, r.Net.Anchor.API+path, r.Net.Anchor.Token, body, answer)
-	return err
-}
-
-// Offer posts to the anchor with a token until it is taken or refused for good, and gives the refusal's code.
-func (r *Recorder) Offer(ctx context.Context, path, token string, body any) (code string, err error) {
-	if Await(ctx, 30*time.Second, func() bool {
-		_, err = r.call(ctx, http.MethodPost, r.Net.Anchor.API+path, token, body, nil)
-		return answered(err)
-	}) {
-		return codeOf(err), nil
-	}
-	return "", fmt.Errorf("the anchor does not answer %s: %w", path, err)
-}
-
 // ask makes one call of a node's API: a POST if there is a body.
 func (r *Recorder) ask(ctx context.Context, node int, path string, body, answer any) (record.Call, error) {
 	method := http.MethodGet

@@ -8,47 +8,58 @@ import (
 	"time"
 
 	"harbor.example/audit/record"
+	"harbor.example/audit/spec"
 )
 
-// pager reads the busiest wallet's final payments as an exchange would, with one cursor for all nodes.
+// pager reads final payments as an exchange would, with one cursor for all nodes.
 type pager struct {
 	sync.Mutex
-	cursor string
+	cursor  string
+	address spec.Hash // if the pages are an account's
+	pages   *[]record.Page
+	fetch   func(ctx context.Context, node int, query url.Values, page any) (record.Call, error)
+}
+
+// accountPager reads those of the busiest wallet.
+func (r *Recorder) accountPager() *pager {
+	address := r.wallets[0].Key()
+	return &pager{address: address, pages: &r.record.Pages, fetch: func(ctx context.Context, node int, query url.Values, page any) (record.Call, error) {
+		return r.ask(ctx, node, fmt.Sprintf("/v1/accounts/%v/payments?status=final&version=2&%s", address, query.Encode()), nil, page)
+	}}
 }
 
 // turnPage says whether it reached the end of what this node has.
-func (r *Recorder) turnPage(ctx context.Context, node int) (last bool) {
+func (r *Recorder) turnPage(ctx context.Context, p *pager, node int) (last bool) {
 	if !r.LastPoll(node).Ready {
 		return false
 	}
-	r.pager.Lock()
-	defer r.pager.Unlock()
+	p.Lock()
+	defer p.Unlock()
 	var answer struct {
 		record.Page
 		Next       string
 		More       bool
 		FromHeight uint64 `json:"from_height"`
 	}
-	query := url.Values{"status": {"final"}, "limit": {"200"}, "version": {"2"}}
-	if r.pager.cursor != "" {
-		query.Set("cursor", r.pager.cursor)
+	query := url.Values{"limit": {"200"}}
+	if p.cursor != "" {
+		query.Set("cursor", p.cursor)
 	}
-	address := r.wallets[0].Key()
-	call, err := r.ask(ctx, node, fmt.Sprintf("/v1/accounts/%v/payments?%s", address, query.Encode()), nil, &answer)
+	call, err := p.fetch(ctx, node, query, &answer)
 	if codeOf(err) == "bad_request" {
-		r.Surprise("node %d refused the cursor %q: %v", node, r.pager.cursor, err)
+		r.Surprise("node %d refused the cursor %q: %v", node, p.cursor, err)
 	}
-	if err != nil || r.pager.cursor == "" && answer.FromHeight > 1 {
+	if err != nil || p.cursor == "" && answer.FromHeight > 1 {
 		return false
 	}
-	answer.Call, answer.Address, r.pager.cursor = call, address, answer.Next
-	add(r, &r.record.Pages, answer.Page)
+	answer.Call, answer.Address, p.cursor = call, p.address, answer.Next
+	add(r, p.pages, answer.Page)
 	return !answer.More
 }
 
-func (r *Recorder) finishPages(ctx context.Context, nodes []int, height uint64) {
+func (r *Recorder) finishPages(ctx context.Context, p *pager, nodes []int, height uint64) {
 	for try := 0; len(nodes) > 0 && Sleep(ctx, 20*time.Millisecond); try++ {
-		if node := nodes[try%len(nodes)]; r.LastPoll(node).FinalHeight >= height && r.turnPage(ctx, node) {
+		if node := nodes[try%len(nodes)]; r.LastPoll(node).FinalHeight >= height && r.turnPage(ctx, p, node) {
 			return
 		}
 	}

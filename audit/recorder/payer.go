@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"harbor.example/audit/record"
 	"harbor.example/audit/spec"
 )
 
@@ -20,7 +21,7 @@ const (
 )
 
 // payer makes up the payments. It never uses the last wallet's nonce 0, so
-// whatever that wallet sends can only expire. Before that one come the wallets of the ballast, the patient ones and the clerks'.
+// whatever that wallet sends can only expire. Before that one come the wallets of the ballast, the patient ones, the clerks' and the timed ones.
 type payer struct {
 	*Recorder
 	random  *rand.Rand
@@ -29,6 +30,11 @@ type payer struct {
 	recent  []spec.Payment
 	// fundWhale has others pay the whale. Unpaid it is soon broke, and then only the ration of overdrafts enters each block.
 	fundWhale bool
+}
+
+// plainWallets is how many of the first wallets have no special part.
+func (r *Recorder) plainWallets() int {
+	return len(r.wallets) - 1 - ballastWallets - patientWallets - clerkWallets - timedWallets
 }
 
 func (r *Recorder) newPayer(ctx context.Context) (*payer, error) {
@@ -56,7 +62,7 @@ func (p *payer) sign(payment spec.Payment) spec.Payment {
 // invent makes one payment that takes a sender's next nonce, and sometimes an awkward one beside it.
 func (p *payer) invent() []spec.Payment {
 	stuck := len(p.wallets) - 1
-	from := p.wallets[p.random.IntN(stuck-ballastWallets-patientWallets-clerkWallets)].Key()
+	from := p.wallets[p.random.IntN(p.plainWallets())].Key()
 	if p.random.IntN(whaleShare) == 0 {
 		from = p.wallets[0].Key() // the whale
 	}
@@ -80,7 +86,8 @@ func (p *payer) invent() []spec.Payment {
 	case 8, 9:
 		plain.To = from
 	case 10:
-		plain.To = spec.Wallet("audit-payee", p.random.IntN(200)).Key()
+		payees := 200 + int((record.Now()-p.record.Start)/record.Second)/2 // so that some are new when there is an opening fee
+		plain.To = spec.Wallet("audit-payee", p.random.IntN(payees)).Key()
 	case 11, 12: // a rival for the nonce
 		beside = append(beside, p.sign(odd))
 	case 13:

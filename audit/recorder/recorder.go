@@ -27,24 +27,28 @@ type Recorder struct {
 	surges chan func() // each says that its surge is over
 
 	busyWorkers atomic.Int64
+	lastHeard   atomic.Int64 // the member of the anchor that served the log last
 
-	mu      sync.Mutex
-	record  record.Record
-	log     *spec.Log
-	polls   []record.Poll     // each node's latest
-	entries map[spec.Hash]int // how many of the log's each key last said that it holds
-	heard   map[any]bool      // votes, headers and certificates that the record has
-	batches map[spec.Hash]bool
-	liars   map[int]record.Time // since when
-	till    till
-	pager   pager
+	mu       sync.Mutex
+	record   record.Record
+	log      *spec.Log
+	logEnded record.Time // when the anchor last had no more entries
+	members  []memberView
+	polls    []record.Poll     // each node's latest
+	entries  map[spec.Hash]int // how many of the log's each key last said that it holds
+	heard    map[any]bool      // votes, headers and certificates that the record has
+	batches  map[spec.Hash]bool
+	liars    map[int]record.Time // since when
+	till     till
+	pagers   []*pager
 }
 
 // Start checks that the anchor runs the expected chain, and begins to watch.
 func Start(ctx context.Context, net *testnet.Net, seed uint64, liars []int) (*Recorder, error) {
 	r := &Recorder{
 		Net: net, Chain: net.Genesis.ChainID(), log: spec.NewLog(&net.Genesis), surges: make(chan func(), 1),
-		polls: make([]record.Poll, len(net.Nodes)), entries: map[spec.Hash]int{}, heard: map[any]bool{}, batches: map[spec.Hash]bool{}, liars: map[int]record.Time{},
+		members: make([]memberView, len(net.Anchors)),
+		polls:   make([]record.Poll, len(net.Nodes)), entries: map[spec.Hash]int{}, heard: map[any]bool{}, batches: map[spec.Hash]bool{}, liars: map[int]record.Time{},
 		record: record.Record{
 			Version: record.Version, Seed: seed, Genesis: net.Genesis, Start: record.Now(),
 			Wallets: net.Wallets, Opening: &spec.Ledger{Accounts: map[spec.Hash]spec.Account{}},
@@ -73,15 +77,21 @@ func Start(ctx context.Context, net *testnet.Net, seed uint64, liars []int) (*Re
 		return nil, err
 	}
 	ctx, r.stop = context.WithCancel(ctx)
-	r.every(ctx, 25*time.Millisecond, r.anchorFollower(ctx))
+	for member := range net.Anchors {
+		r.every(ctx, 25*time.Millisecond, func() { r.readLog(ctx, member) })
+		r.every(ctx, 250*time.Millisecond, func() { r.probeMember(ctx, member) })
+	}
 	for i, node := range net.Nodes {
 		r.record.Nodes = append(r.record.Nodes, node.Key)
 		r.every(ctx, 250*time.Millisecond, func() { r.poll(ctx, i) })
 		r.every(ctx, 200*time.Millisecond, r.eventFollower(ctx, i))
 		r.every(ctx, 50*time.Millisecond, r.meshListener(ctx, listener, i))
 	}
-	paging := r.Random(5)
-	r.every(ctx, 100*time.Millisecond, func() { r.turnPage(ctx, r.anyNode(paging)) })
+	r.pagers = []*pager{r.accountPager(), r.watchlistPager()}
+	for i, p := range r.pagers {
+		paging := r.Random(5 + 3000*uint64(i))
+		r.every(ctx, 100*time.Millisecond, func() { r.turnPage(ctx, p, r.anyNode(paging)) })
+	}
 	return r, nil
 }
 
@@ -108,7 +118,10 @@ func (r *Recorder) Stop() *record.Record {
 	r.stop()
 	r.tasks.Wait()
 	// Read the log last, so that it covers everything that a node has said.
-	r.anchorFollower(context.Background())()
+	for member := range r.members {
+		r.readLog(context.Background(), member)
+		r.endAbsence(member)
+	}
 	r.record.End = end
 	for node, from := range r.liars {
 		r.Fault(record.Lying, node, from)
@@ -159,6 +172,13 @@ func (r *Recorder) Say(format string, args ...any) {
 // Fault records an outage that has just ended.
 func (r *Recorder) Fault(kind string, node int, from record.Time) {
 	add(r, &r.record.Faults, record.Fault{Kind: kind, Node: node, From: from, To: record.Now()})
+}
+
+// Note lets a drill write down what only it knows.
+func (r *Recorder) Note(write func(*record.Record)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	write(&r.record)
 }
 
 // Attempted records what the anchor made of a call.

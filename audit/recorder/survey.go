@@ -57,7 +57,9 @@ func (r *Recorder) Survey(ctx context.Context) error {
 			r.surveyArchive(ctx, &group, node, sent)
 		}
 	}
-	group.Go(func() { r.finishPages(ctx, nodes, survey.Height) })
+	for _, p := range r.pagers {
+		group.Go(func() { r.finishPages(ctx, p, nodes, survey.Height) })
+	}
 	group.Wait()
 
 	survey.Finished = ctx.Err() == nil

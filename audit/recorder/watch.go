@@ -15,48 +15,6 @@ import (
 	"harbor.example/audit/spec"
 )
 
-const logPage = 2048
-
-// anchorFollower polls rather than waits, so that each entry's moment is
-// bracketed on the recorder's own clock.
-func (r *Recorder) anchorFollower(ctx context.Context) func() {
-	var absent, downSince record.Time
-	return func() {
-		for more := true; more; {
-			asked := record.Now()
-			var page struct{ Entries []spec.Entry }
-			err := r.CallAnchor(ctx, "GET", fmt.Sprintf("/v1/log?from=%d&limit=%d", len(r.record.Log), logPage), nil, &page)
-			if codeOf(err) == "ahead_of_log" && downSince == 0 {
-				r.Surprise("the anchor lost entries that it had served: %v", err)
-			}
-			if err != nil {
-				if downSince == 0 {
-					downSince = asked
-				}
-				return
-			}
-			if downSince != 0 {
-				r.Fault(record.AnchorDown, -1, downSince)
-				downSince = 0
-			}
-			r.addEntries(page.Entries, absent)
-			if more = len(page.Entries) > 0; !more {
-				absent = asked
-			}
-		}
-	}
-}
-
-func (r *Recorder) addEntries(entries []spec.Entry, absent record.Time) {
-	seen := record.Now()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, entry := range entries {
-		r.record.Log = append(r.record.Log, record.Entry{Entry: entry, Absent: absent, Seen: seen})
-		r.log.Add(entry)
-	}
-}
-
 // overview doesn't parse without the fields whose absence would read as "all is well".
 type overview record.Poll
 

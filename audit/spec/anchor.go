@@ -119,14 +119,15 @@ type Log struct {
 	// Tokens holds the marks of the operator's tokens, oldest first.
 	Tokens []Hash
 	// Keys are the anchor's, oldest first.
-	Keys          []Hash
+	Keys []Hash
+	// Changes are all the proposals, oldest first.
+	Changes       []RuleChange
 	genesis       *Genesis
 	chain         Hash
 	registrations []Registration
 	cursorHashes  []Hash
 	dueThisEpoch  uint64
 	sets          map[uint64]Set
-	changes       []ruleChange
 	// seats is by cursor, and epochLengths by number, up to the next epoch.
 	seats        []uint64
 	epochLengths []time.Duration
@@ -143,7 +144,7 @@ func (l *Log) Add(e Entry) {
 	case e.Handover() != nil:
 		l.Keys = append(l.Keys, e.Handover().Key)
 	case e.Fact != nil:
-		l.addRuleStep(e.Fact)
+		l.addRuleStep(e.RuleStep(), e.Time)
 	case e.Registration != nil:
 		digest, seats := e.Registration.Digest(l.chain), l.seatsInForce()
 		if seats != l.seats[l.Posted] {
@@ -175,7 +176,7 @@ func (l *Log) Add(e Entry) {
 		l.Fork++
 		l.Cutoff = max(l.Overdue, l.Checkpoint.Cursor)
 	case e.Epoch != nil:
-		l.epochLengths = append(l.epochLengths, l.epochInForce())
+		l.epochLengths = append(l.epochLengths, l.EpochInForce())
 		for founder := range l.genesis.Stakes {
 			if e.New {
 				l.Unstarted[founder] = true

@@ -33,13 +33,16 @@ const firstChangeNonce, changeNumbers = 1 << 50, 1 << 48
 
 // ChangesRules says whether the batch's one entry is a change of rules, and no payment.
 func (b Batch) ChangesRules() bool {
-	return len(b.Payments) == 1 && b.Payments[0].Nonce-firstChangeNonce < changeNumbers
+	return len(b.Payments) == 1 && b.ChangeNumber() < changeNumbers
 }
+
+// ChangeNumber is that of the change in a batch that ChangesRules.
+func (b Batch) ChangeNumber() uint64 { return b.Payments[0].Nonce - firstChangeNonce }
 
 // Amend executes a batch that ChangesRules.
 func (l *Ledger) Amend(b Batch, seq, millis uint64) error {
 	entry, be := b.Payments[0], binary.BigEndian
-	number, packed := entry.Nonce-firstChangeNonce, entry.Signature[:]
+	number, packed := b.ChangeNumber(), entry.Signature[:]
 	if number <= l.amended.number || millis < entry.Reference {
 		return fmt.Errorf("change %d is dated %d, and follows change %d", number, entry.Reference, l.amended.number)
 	}

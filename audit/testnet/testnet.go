@@ -16,7 +16,8 @@ import (
 
 // Net is a chain under audit, and how to reach it.
 type Net struct {
-	Anchor  struct{ API, Token string }
+	Anchor  struct{ Token string }
+	Anchors []struct{ API, Home string }
 	Nodes   []Node
 	Wallets int
 	Family  string
