@@ -56,7 +56,7 @@ func (a *audit) checkOrders() {
 func (a *audit) falseReport(r record.OrderReport) string {
 	said, by := a.decision(r.Payment)
 	switch {
-	case r.Code == "gone" || r.Code == "needs_conversion" && r.Payment.Key().IsConversion():
+	case r.Code == "gone" || r.Code == "needs_conversion" && (r.Payment.Key().IsConversion() || a.lacksConversion(r)):
 	case r.Code != "":
 		return "that is no answer to a valid order"
 	case r.Final && (said != r.Outcome || !a.anchoredBy(by.height, r.Answered)):
@@ -74,6 +74,12 @@ func (a *audit) falseReport(r record.OrderReport) string {
 		}
 	}
 	return ""
+}
+
+// lacksConversion says whether an answer covers only blocks below the one that converted the payer's key.
+func (a *audit) lacksConversion(r record.OrderReport) bool {
+	entries := a.entered[r.Payment.From]
+	return r.Covers != nil && len(entries) > 0 && entries[0].Key().IsConversion() && r.Covers.Height < entries[0].height
 }
 
 // lapsedBy says whether the expiry or the floor had passed a payment on the chain that was anchored by some time.

@@ -80,3 +80,16 @@ func TestDoctoredOrdersFail(t *testing.T) {
 		}},
 	})
 }
+
+func TestOnlyANodeThatLacksTheConversionMayAskForIt(t *testing.T) {
+	for height, want := range map[uint64]int{1: 0, 9000: 1} {
+		r := withOrders(t)
+		payer := find(r.Orders, func(p spec.Payment) bool { return p.Key().IsConversion() }).From
+		order := find(r.Orders, func(p spec.Payment) bool { return p.From == payer && !p.Key().IsConversion() })
+		call := record.Call{Covers: &record.Covers{Height: height}}
+		r.OrderReports = append(r.OrderReports, record.OrderReport{Call: call, Payment: *order, Code: "needs_conversion"})
+		if found := Run(r, Options{}).Violations[Orders]; len(found) != want {
+			t.Errorf("at height %d: %.200q", height, found)
+		}
+	}
+}

@@ -52,7 +52,11 @@ func (r *Recorder) Survey(ctx context.Context) error {
 			r.insist(ctx, w.node, r.proofOf(w.id))
 		}
 	})
+	converts := paidBeforeConverting(sent, orders)
 	for _, node := range nodes {
+		if len(converts) > 0 {
+			group.Go(func() { r.post(ctx, node, converts, false) })
+		}
 		if r.LastPoll(node).Archive != nil {
 			r.surveyArchive(ctx, &group, node, sent)
 		}
@@ -69,6 +73,15 @@ func (r *Recorder) Survey(ctx context.Context) error {
 		return fmt.Errorf("the survey was cut short: %w", ctx.Err())
 	}
 	return nil
+}
+
+// paidBeforeConverting lists the nonce payments of keys that now pay by orders. A node without their blocks must not deny them.
+func paidBeforeConverting(sent, orders []spec.Payment) []spec.Payment {
+	converted := map[spec.Hash]bool{}
+	for _, order := range orders {
+		converted[order.From] = true
+	}
+	return slices.DeleteFunc(slices.Clone(sent), func(p spec.Payment) bool { return !converted[p.From] })
 }
 
 // surveyArchive asks for receipts from all through the run, and for the proofs of some.
