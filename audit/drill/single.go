@@ -58,7 +58,8 @@ func (s *saboteur) failEachMember(ctx context.Context) (err error) {
 			err = errors.Join(err, failed)
 			return done
 		})
-		recorder.Sleep(ctx, time.Second) // A member that thaws may not know at once what it has missed.
+		// A member that thaws may not know at once what it has missed. A fixed rest would keep the faults in step with the blocks.
+		recorder.Sleep(ctx, between(s.random, time.Second, 2*time.Second))
 	}
 	recorder.Await(ctx, time.Minute, func() bool { _, whole := s.r.WholeGroup(ctx); return whole })
 	return err
