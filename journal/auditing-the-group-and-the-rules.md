@@ -25,3 +25,20 @@ Both were caught on `5bcbb0c6` by rules that the audit already had.
 
 - A nonce payment was final, and its key then converted to orders. Nodes with no history of it answered a repost with `key_converted`, where the manual promises `nonce_used`.
 - At a follower, the older of two rivals paid, with no node failing. In a directed trial that happened in 29 of 365 tries, against none of 148 at a validator. A void won all of 287.
+
+`bda2a310` mended the first, and `f69c4529` the second.
+
+## The runs
+
+Two or three runs shared four cores of a busy machine, and each took between 8 and 9 minutes. The waits are the longest, in seconds. Two shortened runs, which showed the bugs first, are not listed.
+
+| Nodes of commit | Seed | Final, calm | Final, one fault | Pause for a member | Verdict |
+|---|---|---|---|---|---|
+| `5bcbb0c6`, the old audit | 339225858 | | | | **Failed**: the anchor was never wiped |
+| `5bcbb0c6` | 444055167 | 0.4 | 1.3 | 1.0 | Passed |
+| `5bcbb0c6` | 339225858 | 0.4 | 2.8 | 0.8 | Passed |
+| `5bcbb0c6` | 650942654 | 0.4 | 1.4 | 0.9 | **Failed**: a follower's rivals |
+| `6b7c87df` | 822300452 | 0.9 | 1.0 | 1.0 | **Failed**: the same |
+| `bda2a310` | 569927626 | 0.3 | 1.3 | 0.8 | **Failed**: the same |
+| `d1a859d6`, with both mended | 822300452 | 1.0 | 1.4 | 0.6 | Passed |
+| `d1a859d6` | 340270796 | 0.7 | 1.3 | 0.7 | Passed |
