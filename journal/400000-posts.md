@@ -49,5 +49,6 @@ All but the last row are single runs on the shared machine, where equal builds d
 ## What lost, and wrong guesses
 
 - **Overlapping the misses was expected to be enough.** `BenchmarkABusyDoor` puts all four stages at 1.9 to 2.4 µs on one core, with a ledger that costs nothing. In a node about 2.3 µs are still spent under the lock, and that is the limit now.
+- **A room that grew for clients, but no more for owners,** broke `overload-any-order`, which fell from 19,600 to 16,600 a second and did not recover in time. A sweep of a backlog can find several blocks' payments at once, so the room grew on a chain of small batches. A block now counts for at most `max_batch`, and an owner's room is again twice the clients'.
 - **Huge pages for Go's heap** gave 209,000 against 172,000 in one run each, with the same profile. They were left out, since they would change every node's memory for a gain within the noise.
 - **Sharding the pool by sender** was not built. The room, the rations and the order of age are the whole pool's, and each would need a second form. It is the next step. Before it, a cut could read the standings of its orders outside the lock, which would save about 0.3 µs.

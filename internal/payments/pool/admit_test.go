@@ -83,12 +83,13 @@ func TestABlockVisitsOnlySoManySendersInVainAndInTimeAll(t *testing.T) {
 func TestTheRoomFollowsWhatBlocksPay(t *testing.T) {
 	const least = 100
 	r := newRig(t, least)
+	r.headRules.MaxBatch = 3 * least
 	for block := range 3 {
 		var taken []chain.Payment
 		for r.post(0, pay(len(taken), r.nonces[key(len(taken))])) == nil {
 			taken = append(taken, pay(len(taken), r.nonces[key(len(taken))]))
 		}
-		if want := []int{least, least * blocksHeld, least * blocksHeld * blocksHeld}[block]; len(taken) != want {
+		if want := []int{least, least * blocksHeld, r.headRules.MaxBatch * blocksHeld}[block]; len(taken) != want {
 			t.Fatalf("it took %d, want %d", len(taken), want)
 		}
 		r.block(0, taken...)

@@ -81,7 +81,7 @@ func (p *Pool) adopt(now chain.Time, lot ledger.Lot, d Delivery, checked bool) (
 }
 
 // ownerLimit is larger than the clients', so that even a busy owner keeps what other nodes have accepted.
-func (p *Pool) ownerLimit() int { return p.limit + p.leastLimit }
+func (p *Pool) ownerLimit() int { return 2 * p.limit }
 
 func (p *Pool) own(e *entry) {
 	e.guards = false

@@ -33,9 +33,9 @@ const (
 	mostRoom   = 3 << 19
 )
 
-// fitRoom takes how many of its clients' payments a block has paid.
+// fitRoom takes how many of its clients' payments a sweep has found paid. In a backlog those may be of several blocks.
 func (p *Pool) fitRoom(paid int) {
-	p.limit = max(p.leastLimit, min(blocksHeld*paid, mostRoom), p.limit-p.limit/16)
+	p.limit = max(p.leastLimit, min(blocksHeld*min(paid, p.Rules().MaxBatch), mostRoom), p.limit-p.limit/16)
 }
 
 // Head reads the ledger's head, which a reset can move back.
