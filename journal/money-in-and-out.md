@@ -34,3 +34,7 @@ Summaries have to stay small, so the anchor keeps 24 bytes for each of the last 
 Any honest proposer makes the waiting movements, which is enough on most days. It is not enough after a failed carry: a payment that had spent a deposit would fail if it came back first. So voters refuse a batch of payments while a movement from before the fork is missing, and the same rule bounds a deposit's wait at two epochs. A movement that the ledger can't make holds up no payment.
 
 The fallback's batches follow each other with no pause, and at first movements went between them. In the simulator, a deposit every 0.7 s then made a fallback of 4.1 s take 5.1 s, as the mean of three seeds. Movements that are not due now wait for its end, and it takes 4.4 s.
+
+## Movements in a large fallback
+
+With customers at the escrow and epochs of 5 s, a fallback of 2.7 million took 96 s, against 25 s without them. A hurrying proposer left movements until they were due, so each epoch's start had voters refuse the batch in flight. Proposing them an epoch sooner took it to 37 s. Each figure is one run of `bench/scenarios/reset-fallback-escrow.toml` on 12 busy cores, and the rest of the gap is not explained.

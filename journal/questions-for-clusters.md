@@ -63,3 +63,7 @@ In steps of 15 s, the same machines committed all of 700,000 and of 850,000, and
 It committed about 185,000. Its logs show machines that were full, with 0.8 of their 2 cores gone to the kernel and the tunnels, mostly by packets. Loopback has no such cost, so only those machines can show the gain.
 
 **Answer.** Not at the first try. Offered 250,000, they committed about 215,000, and the run was stopped after a minute.
+
+## 6. What do the fewer packets do through a reset, on both setups?
+
+They also act in a backlog among 50 large machines, where they have not run, and the reference setup has not been through a reset with them.
