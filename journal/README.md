@@ -34,11 +34,17 @@ These twelve decisions shaped Kestrel most.
 - [changing-the-rules](changing-the-rules.md): how a change is proposed, approved and enacted.
 - [rules-by-batch](rules-by-batch.md): why the ledger's rules change by a batch of their own.
 - [replacing-the-anchors-key](replacing-the-anchors-key.md): who signs a hand-over, and how old receipts stay provable.
+- [money-in-and-out](money-in-and-out.md): one sequence of movements, and why a claim proves a balance and not a receipt.
+- [first-protocol](first-protocol.md): the version that a new chain starts on.
+- [restore-and-rules-leads](restore-and-rules-leads.md): three leads, of which two were bugs.
 
 ## The reset
 
 - [rollback-state](rollback-state.md): keeping the tip's state, against executing again.
 - [bad-resets](bad-resets.md): lost turns, power cuts and the fallback.
+- [lasting-witness](lasting-witness.md): why no rule gets a reboot under 5 s, and the setting that does.
+- [named-orphans](named-orphans.md): the fallback names its orphans.
+- [joins-that-scale](joins-that-scale.md): joining with no accounts file, resuming, and a cold third.
 
 ## Consensus and peers
 
@@ -66,6 +72,12 @@ These twelve decisions shaped Kestrel most.
 - [first-node-or-owner](first-node-or-owner.md): spreading from the node that takes a payment, measured against owners, and what the quiet route gains.
 - [runs-on-150-machines](runs-on-150-machines.md): what 48 machines hid, and the audit that passed on 32.
 - [node-loop](node-loop.md): the collector, and the loop around the replica.
+- [the-ledger-lane](the-ledger-lane.md): only the entering of payments is serial.
+- [400000-posts](400000-posts.md): posts in stretches, and where the door stops.
+- [packets-in-a-backlog](packets-in-a-backlog.md): what holds back 150 small machines.
+- [new-accounts-at-the-ration](new-accounts-at-the-ration.md): why new accounts overtook each other.
+- [snapshots-of-changes](snapshots-of-changes.md): writes that follow what changed, and one ledger in memory.
+- [questions-for-clusters](questions-for-clusters.md): each run on many machines, and what it answered.
 
 ## Answers and wallets
 
@@ -83,6 +95,7 @@ These twelve decisions shaped Kestrel most.
 - [sharing-limits](sharing-limits.md): keeping one client from shutting out the rest.
 - [typescript-client](typescript-client.md): a client for browsers.
 - [sheets](sheets.md): reading a spreadsheet so that no row is lost and no amount guessed.
+- [a-payroll-in-seconds](a-payroll-in-seconds.md): a payroll on all cores, and one in TypeScript.
 
 ## Operating
 
@@ -114,6 +127,10 @@ These twelve decisions shaped Kestrel most.
 - [auditing-the-carry-and-overload](auditing-the-carry-and-overload.md): checking the carry, overload and summaries from outside.
 - [auditing-halts-and-owners](auditing-halts-and-owners.md): the same for the three halts, custody and owners.
 - [auditing-the-final-code](auditing-the-final-code.md): the last rules, two that were wrong, and every run since.
+- [parts-of-the-reset](parts-of-the-reset.md): the reset machine as five packages.
+- [making-a-large-chain](making-a-large-chain.md): a test chain of 200 million accounts with no large file.
+- [saved-plans](saved-plans.md): what a saved plan of faults pins, and how seldom it still shows a rare bug.
+- [auditing-the-group-and-the-rules](auditing-the-group-and-the-rules.md): speed is judged in a stretch of single faults.
 
 ## Reviews
 
@@ -154,6 +171,7 @@ These tell of designs that are gone, in whole or in part. Their measurements and
 - [book-of-orders](book-of-orders.md): a wallet that guessed from nonces whether an order had paid. Replaced by orders in the ledger.
 - [typescript-book](typescript-book.md): the same in a browser.
 - [fate](fate.md): finding a payment by its nonce, which stands, and the wallet's record, which the book of orders replaced.
+- [figures-of-bc27dc4](figures-of-bc27dc4.md): the manual's figures from before quick finality.
 - [earlier-figures](earlier-figures.md): the manual's figures from before owners.
 - [cost-of-the-group-and-orders](cost-of-the-group-and-orders.md): `bench-reset` before and after both, in turn.
 - [cost-of-the-fixes](cost-of-the-fixes.md): the last release against the code since, in turn.

@@ -43,6 +43,8 @@ Four such validators and their judges need over 100 GB and all 32 cores, with no
 
 **Answer.** They do, at `4e75bb4`: 2.35 s, and a peak of 14.1 GiB. The flags were `--phases 100000:180s:new=1.043 --drill 25 --hold-at 40s`, and the leader was frozen at 100 s. The reset changed stakes and no members, since there was no standby. Making the chain took about a minute, and its first start 55 to 90 s.
 
+The hour, at `58e610b`, took 368 million payments with a worst final wait of 2.01 s. A node's memory went from 4,900 to 5,070 MiB, which is about what its 3.6 million new accounts need, and its disk peaked near 9 GB throughout. The check verified 4,076 receipts by their proofs, but could not rebuild some pruned batches, so the ledger was not replayed. That build had the load's fault that question 4 found, and we did not confirm that as the cause here.
+
 ## 4. Do 50 validators of 8 cores hold 600,000 a second for 120 s, through a reset?
 
 Twelve hold 450,000, but each of those takes four times as many posts as one of fifty would, and its pool is what gives way. Only the real set shows whether the rest keeps up.
@@ -67,3 +69,5 @@ It committed about 185,000. Its logs show machines that were full, with 0.8 of t
 ## 6. What do the fewer packets do through a reset, on both setups?
 
 They also act in a backlog among 50 large machines, where they have not run, and the reference setup has not been through a reset with them.
+
+**Answer.** At `fe48782`, the 50 machines held 600,000 with a worst final wait of 2.53 s, and the whole check passed. One payment took 13 s to commit; we did not look into it.
