@@ -71,3 +71,5 @@ It committed about 185,000. Its logs show machines that were full, with 0.8 of t
 They also act in a backlog among 50 large machines, where they have not run, and the reference setup has not been through a reset with them.
 
 **Answer.** At `fe48782`, the 50 machines held 600,000 with a worst final wait of 2.53 s, and the whole check passed. One payment took 13 s to commit; we did not look into it.
+
+The reference run did not answer it. Its machines had only AVX2, at least the 19 that were asked. Offered 175,000 at `c6663df`, they committed 80,000 at 16 µs each, and the run ended with 10.9 million payments still waiting. No promise broke.
