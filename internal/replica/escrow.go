@@ -100,8 +100,7 @@ func (r *Replica) movesNext() bool {
 	if !r.mayLackMovements(logged.Confirmed) || !r.ledgerIsReady() {
 		return false
 	}
-	// Those that fall due with the next epoch go now, or its start would have voters refuse the batch in flight.
-	return r.lacksMovements(max(logged.Overdue(), logged.DueNext)) || (!r.orphans.Fallback.Demands().Hurry && r.lacksMovements(r.height.movementsAtStart) && !r.tipMoved())
+	return r.lacksMovements(logged.Overdue()) || (!r.orphans.Fallback.Demands().Hurry && r.lacksMovements(r.height.movementsAtStart) && !r.tipMoved())
 }
 
 func (r *Replica) tipMoved() bool {
