@@ -73,3 +73,7 @@ They also act in a backlog among 50 large machines, where they have not run, and
 **Answer.** At `fe48782`, the 50 machines held 600,000 with a worst final wait of 2.53 s, and the whole check passed. One payment took 13 s to commit; we did not look into it.
 
 The reference run did not answer it. Its machines had only AVX2, at least the 19 that were asked. Offered 175,000 at `c6663df`, they committed 80,000 at 16 µs each, and the run ended with 10.9 million payments still waiting. No promise broke.
+
+## 7. Is every answer right over an hour at 50 million accounts?
+
+The hour of question 3 could not be replayed on the model, so its balances were never checked, and the cause was only guessed. Four such validators and their clients need about 100 GB for over an hour, with cores that nothing else uses. The run has the same seven machines and flags.
