@@ -89,6 +89,13 @@ func newBook(payer chain.Key, chainID chain.Hash) *book {
 	return b
 }
 
+// blank returns a book that has only what no page holds.
+func (b *book) blank() *book {
+	blank := newBook(b.payer, b.chainID)
+	blank.paidOn = b.paidOn
+	return blank
+}
+
 // write makes a change, which is saved when the book is put back.
 func (b *book) write(p page) {
 	p.notes = b.notes

@@ -21,7 +21,7 @@ const (
 	Lapsed     State = "lapsed"     // it is unpaid, and its payment can enter no more; it is signed again when asked
 	Unverified State = "unverified" // the ledger has paid its ID, and no node shows on what terms
 	Paid       State = "paid"
-	Dropped    State = "dropped" // the balance did not cover it
+	Dropped    State = "dropped" // the balance did not cover it, or another row has taken its key
 	Cancelled  State = "cancelled"
 )
 
@@ -99,7 +99,7 @@ func series(payer chain.Key, payroll string, placed uint64, round int) chain.Ord
 	return chain.Order{Payer: payer, Series: payroll, Placed: placed}
 }
 
-// order returns what the ledger knows the entry by. A row's terms are in its ID, so the table's record is its whole outcome.
+// order returns what the ledger knows the entry by. A row's terms are in its ID.
 func (e *Entry) order(payer chain.Key) chain.Order {
 	if e.Payroll == "" {
 		return chain.Order{Payer: payer, ID: e.Key, Placed: e.Placed}
@@ -176,6 +176,11 @@ func (e *Entry) In(payroll string) bool { return payroll != "" && e.Payroll == p
 
 // givenUp reports whether the order is closed, and paid nothing.
 func (e *Entry) givenUp() bool { return e.State == Cancelled || e.State == Dropped }
+
+// displaced reports whether the ledger has paid another row with this one's key.
+func (e *Entry) displaced() bool {
+	return e.State == Dropped && e.Receipt != nil && e.Receipt.Reason == chain.ReasonAlreadyPaid
+}
 
 // paid reports whether the order is proven to have paid, if only in a block that is not anchored.
 func (e *Entry) paid() bool { return e.Receipt != nil && e.Receipt.Status.Paid() }

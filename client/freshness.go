@@ -68,15 +68,19 @@ func (p *proven) note(block *chain.Header, anchored bool) {
 	p.floor.raise(position{block.Fork, block.Height}, final)
 }
 
+func (p *proven) now() floor {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.floor
+}
+
 // grace is how long a second opinion is waited for. It is far over a round trip, and keeps one that hangs cheap.
 func (c *Client) grace() time.Duration { return c.patience / 6 }
 
 // floorNow adds the anchor's checkpoint to what proofs have shown. The anchor's word needs no signature
 // here, since it can only make the client ask for more. Reads must go on while the anchor is down.
 func (c *Client) floorNow(ctx context.Context) floor {
-	c.proven.mu.Lock()
-	known := c.proven.floor
-	c.proven.mu.Unlock()
+	known := c.proven.now()
 	ctx, cancel := context.WithTimeout(ctx, c.grace())
 	defer cancel()
 	if status, err := c.anchor.Status(ctx); err == nil && status.ChainID == c.ChainID() {

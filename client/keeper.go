@@ -24,6 +24,8 @@ type keeper struct {
 // errUnseen is ErrHeld for nonce payments that no node shows.
 var errUnseen = fmt.Errorf("%w: the book lacks some of the payments of that time, and the nodes have pruned them", ErrHeld)
 
+var errEndless = errors.New("its list of the key's payments does not end")
+
 // save is for a step, which can't go on without its book.
 func (k *keeper) save(ctx context.Context, f func(*book)) error {
 	return halt(k.shelf.lastUse(ctx, f))
@@ -56,7 +58,7 @@ func (k *keeper) seePayroll(ctx context.Context, node, name string, placed, sinc
 			return s, err
 		}
 	}
-	return oldest, nil
+	return oldest, k.learnTerms(ctx, name, placed)
 }
 
 func (k *keeper) readTable(ctx context.Context, node string, keys chain.OrderRange, since uint64) (sight, error) {
@@ -128,7 +130,7 @@ func (k *keeper) endWaiver(ctx context.Context, node string, s sight) error {
 	}); err != nil || !hangs {
 		return err
 	}
-	if page, err := k.client.sentPage(ctx, node, k.payer, 0, ""); err != nil || page.FromHeight > 1 {
+	if page, err := k.client.sentPage(ctx, node, sentQuery{payer: k.payer}, ""); err != nil || page.FromHeight > 1 {
 		return err
 	} else if err := k.readHistory(ctx, node, 0, false); err != nil {
 		return err
@@ -204,7 +206,7 @@ func (k *keeper) compare(ctx context.Context, node string, s sight) error {
 func (k *keeper) readHistory(ctx context.Context, node string, since uint64, onlyNonces bool) error {
 	c := k.client
 	for cursor, end := "", time.Now().Add(c.longestStay(ctx)); time.Now().Before(end); {
-		page, err := c.sentPage(ctx, node, k.payer, since, cursor)
+		page, err := c.sentPage(ctx, node, sentQuery{payer: k.payer, since: since}, cursor)
 		if err != nil {
 			return err
 		}
@@ -220,7 +222,7 @@ func (k *keeper) readHistory(ctx context.Context, node string, since uint64, onl
 			end = time.Now().Add(c.longestStay(ctx))
 		}
 	}
-	return errors.New("its list of the key's payments does not end")
+	return errEndless
 }
 
 // unknownAmong returns the listed payments that are worth a proof. It ends a list that has passed the nonce payments, if only those are wanted.

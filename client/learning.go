@@ -42,6 +42,8 @@ func (b *book) closedBy(e *Entry, o *Outcome) *Entry {
 		return e // only a sight shows that nothing paid it earlier
 	} else if p.Kind() != chain.KindOrder {
 		return b.cancelled(e, outcome)
+	} else if e.Payroll != "" && termsOf(p) != e.terms() {
+		return e // another row has its key, which a sight deals with
 	}
 	closed := e.with(closedBy[outcome], p, new(o.Receipt))
 	closed.To, closed.Amount, closed.Reference = p.To, p.Amount, p.Reference
@@ -156,6 +158,8 @@ func (b *book) settled(e *Entry, s sight) *Entry {
 	receipt := &chain.Receipt{ID: p.ID(b.chainID), Status: chain.StatusFinal, Time: chain.Time(1000 * r.Second)}
 	if r.Outcome == chain.OrderFailed {
 		receipt.Status, receipt.Reason = chain.StatusDropped, chain.ReasonInsufficientFunds
+	} else if shown := b.paidOn[r.OrderRecord]; e.displaced() || (shown != terms{} && shown != e.terms()) {
+		closed.State, receipt.Status, receipt.Reason = Dropped, chain.StatusDropped, chain.ReasonAlreadyPaid
 	}
 	return closed.with(closed.State, p, receipt)
 }

@@ -174,16 +174,29 @@ func (c *Client) accountSight(ctx context.Context, node string, payer chain.Key)
 	return sight{second: p.Batch.Time.Seconds(), seq: block.Tip.Seq, account: account}, nil
 }
 
-// sentPage returns a node's word of a payer's anchored payments from a second on, oldest first.
-func (c *Client) sentPage(ctx context.Context, node string, payer chain.Key, since uint64, cursor string) (page api.AccountHistory, err error) {
+// A sentQuery asks for a payer's anchored payments from one second until just before another. Either may be 0.
+type sentQuery struct {
+	payer        chain.Key
+	since, until uint64
+	// final is a block that the node must have anchored.
+	final chain.Height
+}
+
+// sentPage returns a node's word of those payments, oldest first.
+func (c *Client) sentPage(ctx context.Context, node string, q sentQuery, cursor string) (page api.AccountHistory, err error) {
 	values := url.Values{"sent": {"true"}, "status": {"final"}, "limit": {fmt.Sprint(api.MaxPayments)}, "cursor": {cursor}}
 	values.Set("version", fmt.Sprint(api.HistoryVersion))
-	if since != 0 {
-		values.Set("since", dated(chain.Time(1000*since)))
+	for name, second := range map[string]uint64{"since": q.since, "until": q.until} {
+		if second != 0 {
+			values.Set(name, dated(chain.Time(1000*second)))
+		}
 	}
 	c.deepest(node, func() (covers api.Coverage, oldest bool) {
 		page = api.AccountHistory{}
-		covers, err = c.ask(ctx, node+"/v1/accounts/"+payer.String()+"/payments?"+values.Encode(), 0, nil, &page)
+		covers, err = c.ask(ctx, node+"/v1/accounts/"+q.payer.String()+"/payments?"+values.Encode(), 0, nil, &page)
+		if err == nil && covers.FinalHeight < q.final {
+			err = floor{final: q.final}.check(covers)
+		}
 		return covers, err == nil && cursor == ""
 	})
 	return page, plain(err)

@@ -146,7 +146,7 @@ func (p *Preview) reopen(b *book) {
 			}
 			p.stopping = p.stopping || e.State == Cancelling
 		}
-		if e.State == Dropped || (e.State == Cancelled && p.payroll.IfCancelled != Skip) {
+		if (e.State == Dropped && !e.displaced()) || (e.State == Cancelled && p.payroll.IfCancelled != Skip) {
 			next := e.attempt
 			if r, at, ended := b.lastRecord(e, p.seen); ended {
 				next = at.after(r.Outcome)

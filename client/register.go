@@ -38,12 +38,14 @@ type register struct {
 	// beyond counts those from Through on. Neither it nor Counted has the conversion, which proofs
 	// go by its since for, and so leave out if it was signed before Through and entered after.
 	beyond map[moment]uint64
+	// paidOn has the terms behind the records of rows that paid, or zero if no node showed them. It is not saved.
+	paidOn map[chain.OrderRecord]terms
 	// fetch brings in the records of series, if they are still in a book's annex.
 	fetch func()
 }
 
 func newRegister(fetch func()) register {
-	return register{records: map[uint32]map[uint64][]record{}, beyond: map[moment]uint64{}, fetch: fetch}
+	return register{records: map[uint32]map[uint64][]record{}, beyond: map[moment]uint64{}, paidOn: map[chain.OrderRecord]terms{}, fetch: fetch}
 }
 
 // A sight says that a register has every record for some keys, up to an anchored batch.
@@ -132,10 +134,14 @@ func (r *register) first(key chain.OrderKey, date uint64) (record, bool) {
 }
 
 // deciding returns an order's own first record, or else its stop. A stop beyond the sight does not count, since the order may have entered before it.
+// Nor does a row's payment, unless its terms have been looked up.
 func (r *register) deciding(o chain.Order, s sight) (record, bool) {
 	key := o.Key()
-	if own, found := r.first(key, o.Placed); found || !key.InSeries() {
+	if own, found := r.first(key, o.Placed); !key.InSeries() {
 		return own, found
+	} else if found {
+		_, lookedUp := r.paidOn[own.OrderRecord]
+		return own, lookedUp || own.Outcome != chain.OrderPaid || s.includes(own.moment())
 	}
 	stop, found := r.first(key.Stop(), o.Placed)
 	return stop, found && s.includes(stop.moment())

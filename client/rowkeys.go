@@ -21,6 +21,8 @@ func clashing(payer chain.Key, entries []*Entry, missing []Entry) (rows []int) {
 	for i, key := range keys {
 		if other, taken := rowWith[key]; taken {
 			rows = append(rows, other, i)
+		} else if entries[i].displaced() {
+			rows = append(rows, i)
 		}
 		rowWith[key] = i
 	}
@@ -30,14 +32,14 @@ func clashing(payer chain.Key, entries []*Entry, missing []Entry) (rows []int) {
 		}
 	}
 	slices.Sort(rows)
-	return rows
+	return slices.Compact(rows)
 }
 
-// checkKeys looks again once a row has been followed to a later attempt, which has another key than was planned.
+// checkKeys looks again once a row has been displaced, or followed to a later attempt, which has another key than was planned.
 func (r *payrun) checkKeys() error {
 	entries, followed := make([]*Entry, len(r.rows)), false
 	for i, row := range r.rows {
-		entries[i], followed = row.entry, followed || row.entry.Try > 0 || row.entry.Round > 0
+		entries[i], followed = row.entry, followed || row.entry.displaced() || row.entry.Try > 0 || row.entry.Round > 0
 	}
 	if !followed {
 		return nil

@@ -1,15 +1,25 @@
 package client
 
 import (
+	"context"
+	"errors"
+	"slices"
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/openbug"
 )
 
+// A search of 2^26 rows found these two, whose keys are equal in the toy payer's sheet.
+func rowsWithOneKey() (one, other Order) {
+	return Order{To: payee, Amount: 728, Reference: 61282727}, Order{To: payee, Amount: 521, Reference: 62915520}
+}
+
+func sheet(rows ...Order) Payroll { return Payroll{Name: "a", Orders: rows, Corrected: true} }
+
 func TestRowsThatTheLedgerCannotTellApart(t *testing.T) {
-	// A search of 2^26 rows found these two, whose keys are equal in this payer's payroll "a".
-	one, other := Order{To: payee, Amount: 728, Reference: 61282727}, Order{To: payee, Amount: 521, Reference: 62915520}
-	sheet := func(rows ...Order) Payroll { return Payroll{Name: "a", Orders: rows, Corrected: true} }
+	one, other := rowsWithOneKey()
 	mended := other
 	mended.Reference++
 	tell(t, "a sheet with both is refused", func(s story) {
@@ -26,5 +36,65 @@ func TestRowsThatTheLedgerCannotTellApart(t *testing.T) {
 			s.Errorf("the rows %v clash", p.Clashing)
 		}
 		s.hasPaid(one.Amount)
+	})
+	tell(t, "nor does it to a book that lacks the other", func(s story) {
+		s.runs(s.bookless(), sheet(one), nil)
+		s.with(func() { s.liar = "a" })
+		s.runs(s.wallet(), sheet(other), ErrRowsClash)
+		s.with(func() { s.liar = "" })
+		s.passes(week)
+		s.prune()
+		s.runs(s.open("", "a", "b", "archive"), sheet(other), ErrRowsClash)
+		s.runs(s.archived(), sheet(one, mended), nil)
+		s.hasPaid(min(one.Amount, other.Amount), max(one.Amount, other.Amount))
+	})
+	tell(t, "nor when two books sign them from the same second", func(s story) {
+		s.with(func() { s.unanchored = true })
+		s.unheard(func() { s.runs(s.bookless(), sheet(one), context.DeadlineExceeded) })
+		time.AfterFunc(5*time.Second, func() {
+			s.lets(one.Amount)
+			s.with(func() { s.unanchored = false })
+		})
+		s.unheard(func() {
+			if o := s.runs(s.wallet(), sheet(other), ErrRowsClash); o[0].State != Dropped {
+				s.Errorf("the row that lost is %s", o[0].State)
+			}
+		})
+		s.prune()
+		s.runs(s.wallet(), sheet(other), ErrRowsClash)
+		s.hasPaid(one.Amount)
+	})
+	for name, end := range map[string]func(story, *Wallet){
+		"a refresh": func(s story, w *Wallet) { must.Pass(s, w.Refresh(s.soon())) },
+		"a stop":    func(s story, w *Wallet) { s.cancels(w, "a") },
+		"a void": func(s story, w *Wallet) {
+			_, err := w.Cancel(s.soon(), must.Get(w.Pending(s.soon()))[0].Key)
+			must.Pass(s, err)
+		},
+	} {
+		tell(t, "nor does "+name+" take a sent one for paid", func(s story) {
+			s.loses(sheet(other))
+			s.runs(s.bookless(), sheet(one), nil)
+			end(s, s.wallet())
+			lost := func(e Entry) bool { return e.State == Dropped && e.Amount == other.Amount }
+			if rows := must.Get(s.wallet().Rows(s.soon(), "a")); !slices.ContainsFunc(rows, lost) {
+				s.Errorf("the book has %+v", rows)
+			}
+			s.hasPaid(one.Amount)
+		})
+	}
+}
+
+func TestOpenARowPassesForAPrunedOneWithItsKey(t *testing.T) {
+	tell(t, "with no book and no archive", func(s story) {
+		one, other := rowsWithOneKey()
+		s.runs(s.bookless(), sheet(one), nil)
+		s.prune()
+		var wrong error
+		if outcomes, err := s.bookless().PayMany(s.soon(), sheet(other), Final); err == nil && outcomes[0].State == Paid {
+			wrong = errors.New("a row that was never paid is reported as paid")
+		}
+		s.hasPaid(one.Amount)
+		openbug.Expect(s, wrong)
 	})
 }

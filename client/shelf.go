@@ -91,7 +91,7 @@ func (s *shelf) read(first bool) error {
 	}
 	known := s.book
 	if first || anew {
-		s.book = newBook(s.book.payer, s.book.chainID)
+		s.book = known.blank()
 	}
 	for i := range pages {
 		s.book.apply(&pages[i])
@@ -131,7 +131,7 @@ func (s *shelf) turnPage(wantsSummary bool) (p page, isSummary bool) {
 	b.unsaved = nil
 	switch {
 	case b.outdated > 2*(len(b.orders)+len(b.sheets)/rowBytes)+spareEntries:
-		s.book, p = newBook(b.payer, b.chainID), b.summary()
+		s.book, p = b.blank(), b.summary()
 		s.book.apply(&p)
 		return p, true
 	case wantsSummary:

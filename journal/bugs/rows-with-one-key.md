@@ -10,6 +10,12 @@
 
 **Cost.** One more hash of each row, on all cores.
 
-**What remains.** A wallet whose book lacks the row that left can't see the second case. That has one chance in 2⁴⁹ for each pair of a removed and a new row.
+**What that fix missed.** A wallet whose book lacked the row that left, as TypeScript's always does, still called the new row paid. So did a refresh or a stop. That has one chance in 2⁴⁹ for each pair of a removed and a new row. It was first written down as a limit, which was wrong: the payment in its batch has the terms.
 
-**Test.** `TestRowsThatTheLedgerCannotTellApart`.
+**Second fix.** Both wallets read the payer's history for the seconds of a payroll's new records, and prove the payment behind each. A row whose key another has taken is refused by name. It was tempting to skip the rows whose record has the since of the wallet's own payment, which would have cost a first run nothing. But two devices that start from one anchored block sign from the same second, and the tests do just that.
+
+**Its cost.** A payroll now also reads and proves its rows once, from one node. [A payroll in seconds](../a-payroll-in-seconds.md) has the times.
+
+**What remains.** If the book lacks the row and every node has pruned its payment, only the record is left, and it is the same for both rows. Refusing would stop every rerun of a pruned payroll from a new book, so the wallets go by the record.
+
+**Tests.** `TestRowsThatTheLedgerCannotTellApart`, TypeScript's `TestPayrolls`, and `TestOpenARowPassesForAPrunedOneWithItsKey`.

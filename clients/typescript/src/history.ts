@@ -47,12 +47,22 @@ export function placeOfCursor(cursor: string): { seq: bigint; index: bigint } {
   return { seq: BigInt(seq), index: BigInt(index) };
 }
 
-/** Returns one node's page. The rows whose IDs the caller already knows are left out. */
-export async function pageAt(chain: Chain, node: Node, address: Hex, query: HistoryQuery, signal: AbortSignal, known?: Set<Hex>) {
-  const { cursor, limit = 100, newestFirst = false, sentOnly = false } = query;
+const timeOf = (second: bigint) => new Date(1000 * Number(second)).toISOString();
+
+/** Returns one node's page, which may be kept to one second. The rows whose IDs the caller already knows are left out. */
+export async function pageAt(
+  chain: Chain,
+  node: Node,
+  address: Hex,
+  query: HistoryQuery & { second?: bigint },
+  signal: AbortSignal,
+  known?: Set<Hex>,
+) {
+  const { cursor, limit = 100, newestFirst = false, sentOnly = false, second } = query;
+  const span = second ? `&since=${timeOf(second)}&until=${timeOf(second + 1n)}` : "";
   const wanted = `version=2&status=final&order=${newestFirst ? "newest" : "oldest"}&limit=${limit}&sent=${sentOnly}`;
   const { said, covers } = await node.ask(
-    `/v1/accounts/${address}/payments?${wanted}${cursor ? `&cursor=${cursor}` : ""}`,
+    `/v1/accounts/${address}/payments?${wanted}${span}${cursor ? `&cursor=${cursor}` : ""}`,
     Page,
     signal,
   );

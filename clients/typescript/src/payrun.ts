@@ -12,6 +12,7 @@ import { orderLifeSeconds, sinceOf } from "./kinds.js";
 import type { Node } from "./node.js";
 import { checkDue, type Payroll, type PayrollResult, rowsOf } from "./payroll.js";
 import { holdOf, Wait } from "./receipts.js";
+import { type Claim, displacedAmong } from "./rowterms.js";
 import { Search } from "./search.js";
 import type { SentRows } from "./sentrows.js";
 import { type Attempt, checkUnbarred, Series, type Sight } from "./series.js";
@@ -102,21 +103,30 @@ export class Payrun {
   /** Takes a new sight, and closes rows by it. Only the first look of a call gives a dropped row a new order. */
   async #look(isFirst: boolean): Promise<Sight> {
     const { chain, address } = this.desk;
-    const sight = await this.#series.see(await Search.begin(chain, address, this.signal, this.#began));
+    const search = await Search.begin(chain, address, this.signal, this.#began);
+    const sight = await this.#series.see(search);
     checkUnbarred(sight);
+    const paid: (Claim & { row: Row })[] = [];
     for (const row of this.#open()) {
       const { terms, signed } = row;
       const { attempt, last } = this.#series.follow(terms, row.attempt, sight);
       if (last?.verdict === "paid") {
         const isOwn = signed && attempt === row.attempt && sinceOf(signed.payment) === last.since;
         const id = isOwn ? signed.id : paymentID(chain.genesis.chainID, attempt.order.payment(terms, last.since));
-        row.result = { state: "paid", id, earlier: isFirst, ...terms };
+        paid.push({ id, key: last.key, second: last.second, row });
       } else if (last && !(isFirst && last.verdict === "failed")) {
         row.result = { state: last.verdict === "failed" ? "dropped" : "cancelled", earlier: isFirst, ...terms };
       }
-      row.attempt = attempt;
+      if (attempt !== row.attempt) [row.attempt, row.signed] = [attempt, undefined];
     }
     this.#checkKeys();
+    search.floor.raise(sight.at.block, true);
+    const displaced = await displacedAmong(search, paid);
+    if (displaced)
+      throw new Lasting(
+        `the ledger has paid another row in the place of rows[${this.#rows.indexOf(displaced.row)}], since it takes them for one order; take that row out, and pay it alone`,
+      );
+    for (const { row, id } of paid) row.result = { state: "paid", id, earlier: isFirst, ...row.terms };
     this.#checkWhole(sight);
     return sight;
   }

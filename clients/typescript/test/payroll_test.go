@@ -198,7 +198,18 @@ func (e employer) refusesRowsWithOneKey() {
 	e.placed = time.Unix(1, 0)
 	both := e.call("", "["+one+", "+other+"]")
 	e.want(both, "takes rows[0] and rows[1] for one order")
-	e.want(e.call("", "["+one+"]"), "paid")
+	// Another device pays the first row just before this one's post of the second arrives.
+	overtaken := `(() => { const real = fetch;
+		globalThis.fetch = async (url, how) => {
+			if (!url.endsWith("/v1/payments")) return real(url, how);
+			globalThis.fetch = real;
+			const wallet = new kestrel.Wallet(client, kestrel.signerOf("` + seedOf(6) + `"));
+			await ` + e.call("", "["+one+"]") + `;
+			return real(url, how);
+		} })()`
+	e.want("("+overtaken+", "+e.call("", "["+other+"]")+").catch((unsettled) => unsettled.cause)", "has paid another row in the place of rows[0]")
 	e.want(both, "takes rows[0] and rows[1] for one order")
+	e.want(e.call("", "["+other+"]"), "has paid another row in the place of rows[0]")
+	e.want(e.call("", "["+one+"]"), "paid*")
 	e.hasSpent(791)
 }
