@@ -8,7 +8,8 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// keylessKept is for how many more orders a closed one with a made-up key is remembered.
+// keylessKept is for how many more orders one with a made-up key is remembered, if it paid nothing.
+// One that paid is kept for good, since a payroll may list the same debt.
 const keylessKept = 10_000
 
 // A book is a wallet's open orders, and a cache of anchored facts. It knows no clock and no network.
@@ -190,7 +191,7 @@ func (b *book) remove(key string) {
 func (b *book) summary() page {
 	p := page{Payrolls: b.payrolls, horizon: b.horizon, Nonces: b.nonces, Compared: b.compared, notes: b.notes, annex: b.annex}
 	p.Orders = b.entriesAtHand(func(e *Entry) bool {
-		return !e.State.Closed() || e.Number+keylessKept > b.Count || madeDate(e.Key) == 0
+		return !e.givenUp() || e.Number+keylessKept > b.Count || madeDate(e.Key) == 0
 	})
 	p.Records = b.atHand()
 	p.Accounted = slices.Collect(maps.Keys(b.accounted))

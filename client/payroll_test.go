@@ -309,6 +309,16 @@ func TestADoubtfulPayrollIsRefused(t *testing.T) {
 		s.runs(s.wallet(), monthly("march"), nil)
 		s.hasPaid(1, 1, 1, 2, 2, 2, 2)
 	})
+	tell(t, "a row that was paid by hand with no ID, however many orders ago", func(s story) {
+		for i, w := range []*Wallet{s.wallet(), s.bookless()} {
+			amount := uint64(i + 1)
+			s.pays(w, Order{To: payee, Amount: amount})
+			must.Pass(s, w.shelf.use(s.soon(), func(b *book) { b.Count += keylessKept }))
+			s.packs(w)
+			s.runs(w, payrollOf("a", amount), ErrPayrollRepeated)
+		}
+		s.hasPaid(1, 2)
+	})
 	tell(t, "a cancelled copy does not hide the paid payroll", func(s story) {
 		s.runs(s.wallet(), payrollOf("a", 1), nil)
 		s.loses(payrollOf("copy", 1).but(repeating))

@@ -66,6 +66,8 @@ type toyFaults struct {
 	ahead time.Duration
 	// deaf nodes keep a payment to themselves, until replay.
 	down, stalled, unanchored, deaf bool
+	// unopened nodes have no account for the payer, as after a reset that has undone its funding.
+	unopened bool
 	// lossy is the chance that a call, or its answer, is lost.
 	lossy float64
 	// away is a node that does not answer, and liar one that hides, repeats and makes up what it can.

@@ -195,6 +195,14 @@ func (n toyNode) account(path []string) any {
 
 // answer returns the body for a call, or a *api.Error.
 func (n toyNode) answer(path []string, payments []chain.Payment, bulk bool) any {
+	switch {
+	case n.unopened && payments != nil:
+		return api.Refuse(api.CodeUnknownSender, "who?")
+	case n.unopened && path[0] == "accounts" && len(path) == 2:
+		return api.Account{Committed: api.AccountState{Height: n.head().header.Height}, Final: api.AccountState{Height: chain.Height(n.final)}}
+	case n.unopened && path[0] == "accounts":
+		return api.Refuse(api.CodeNoProof, "no account")
+	}
 	var outcomes []api.Outcome
 	for _, p := range payments {
 		outcomes = append(outcomes, n.post(p))

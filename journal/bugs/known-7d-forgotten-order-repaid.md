@@ -10,4 +10,6 @@
 
 **Cost.** The book grows with orders that have no key, as it does with the others.
 
-**Test.** `TestAnySignedPaymentHoldsAnOrder`.
+**It came back.** The wallet that was rewritten on orders dropped them by count again, and the old test went with the old wallet. A later run of the tester's script showed it: a large payroll now always makes the book write its summary. Now every book keeps every paid order, with a folder or without.
+
+**Test.** `TestADoubtfulPayrollIsRefused`, "a row that was paid by hand with no ID, however many orders ago".
