@@ -29,7 +29,7 @@ func TestRulesThatNoChainCanRunOnAreRefusedByName(t *testing.T) {
 	}
 }
 
-// The audit's own reading of docs/fees.md gives the same hash.
+// The audit's own reading of docs/ledger-bytes.md gives the same hash.
 func TestAChangeKeepsItsBytes(t *testing.T) {
 	change := LedgerChange{3, 1000, LedgerRules{Fee: 5, FeeAccount: Key{7}, OpeningFee: 100, NewAccounts: 8, MaxBatch: 9, OrderTable: 10}}
 	batch := Batch{Body: change.Body()}

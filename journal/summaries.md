@@ -59,7 +59,7 @@ The maps of the node, the anchor and the client were listed and searched for wha
 
 ## Costs by age
 
-`go run ./bench/age` writes the anchor's log of 150 validators, with a proof every 2 s, one validator replaced every 10 minutes and a reset every hour. The anchor's code and a node's copy of the log take it in, on real files, and the node keeps 70 minutes. There is no ledger, so the figures are the log's share of each cost. Each age is measured an hour after a [summary](../docs/anchor.md#summaries), since what is held rises and falls between two.
+`go run ./bench/age` writes the anchor's log of 150 validators, with a proof every 2 s, one validator replaced every 10 minutes and a reset every hour. The anchor's code and a node's copy of the log take it in, on real files, and the node keeps 70 minutes. There is no ledger, so the figures are the log's share of each cost. Each age is measured an hour after a [summary](../docs/anchor-protocol.md#summaries), since what is held rises and falls between two.
 
 | | A day | A month | A year |
 |---|---|---|---|

@@ -1,4 +1,4 @@
-// What a payment's nonce and expiry say of it, and what an account's nonce says of its key: see docs/orders.md.
+// What a payment's nonce and expiry say of it, and what an account's nonce says of its key: see docs/ledger-bytes.md.
 
 import type { Holding, Payment } from "./shapes.js";
 

@@ -1,4 +1,4 @@
-// The checks of "A light wallet" in docs/api.md. They call nobody, and throw unless everything holds.
+// The checks of "A light wallet" in docs/proofs.md. They call nobody, and throw unless everything holds.
 
 import * as v from "valibot";
 import { type BatchRef, notAncestor } from "./ancestry.js";

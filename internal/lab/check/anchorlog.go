@@ -7,7 +7,7 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 )
 
-// An anchorLog is the anchor's log, read afresh by the rules in docs/anchor.md.
+// An anchorLog is the anchor's log, read afresh by the rules in docs/anchor-protocol.md.
 type anchorLog struct {
 	entries []anchor.Entry
 	proofs  []proof
