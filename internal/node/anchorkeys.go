@@ -23,7 +23,7 @@ func (n *node) confirmAnchored(ctx context.Context, e *anchor.Entry) error {
 		if err := n.loop.call(ctx, func(r *replica.Replica) {
 			own := r.Anchor().Entries(e.Index, 1)
 			isHeld = len(own) > 0 && own[0].Proof != nil && *own[0].Proof == *e.Proof
-			known, isNewest = r.AnchorKeys()
+			known, isNewest = r.Poll.Freshness.Keys()
 		}); err != nil {
 			return fmt.Errorf("wait for the anchor to name its key: %w", err)
 		}

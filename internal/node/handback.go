@@ -50,8 +50,8 @@ func (r *reader) handBack(ctx context.Context, held remote.Holding, roll *chain.
 	if err := r.loop.call(ctx, func(rep *replica.Replica) {
 		log := rep.Anchor()
 		page = remote.PageToHandBack(log, min(status.Entries, held.Len-1), r.body.entries())
-		page.Notice, page.Footing = rep.SavedNotice(), rep.AnchorFooting()
-		withSummary = remote.HandBack{Summary: rep.AnchorBase(), Lineage: log.Lineage()}
+		page.Notice, page.Footing = rep.Poll.Feed.SavedNotice(), rep.Poll.Footing()
+		withSummary = remote.HandBack{Summary: rep.Poll.Copy.Base(), Lineage: log.Lineage()}
 	}); err != nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func (r *reader) handBack(ctx context.Context, held remote.Holding, roll *chain.
 	}
 	if err == nil && back.Waiver != nil {
 		var fault error
-		err = r.loop.call(ctx, func(rep *replica.Replica) { fault = rep.AnchorWaiver(back.Waiver) })
+		err = r.loop.call(ctx, func(rep *replica.Replica) { fault = rep.Poll.Waiver(back.Waiver) })
 		return cmp.Or(err, fault, refusal)
 	}
 	if err == nil && back.WantsSummary {

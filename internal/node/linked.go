@@ -58,7 +58,7 @@ func (l *linked) run(ctx context.Context, e *peers.Errand, check func(*wire.Mess
 	var source chain.Key
 	answered := make(chan *wire.Message, 1)
 	e.Done = func(from chain.Key, m *wire.Message) { source = from; answered <- m }
-	l.loop.post(func() { l.loop.replica.Peers().Run(e) })
+	l.loop.post(func() { l.loop.replica.Peers.Run(e) })
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()
@@ -69,7 +69,7 @@ func (l *linked) run(ctx context.Context, e *peers.Errand, check func(*wire.Mess
 			return nil, errNoAnswer
 		}
 		if !check(m) {
-			l.loop.post(func() { l.loop.replica.Peers().Blame(source) })
+			l.loop.post(func() { l.loop.replica.Peers.Blame(source) })
 			return nil, errWrongAnswer
 		}
 		return m, nil
@@ -85,7 +85,7 @@ func (l *linked) ask(ctx context.Context, p *peers.Peer, want wire.Want, answers
 // tryEach returns nil once try does for one of the peers. try returns errNoPeerKeeps for a peer that is of no use.
 func (l *linked) tryEach(ctx context.Context, try func(*peers.Peer) error) error {
 	var order []peers.Peer
-	if err := l.loop.call(ctx, func(r *replica.Replica) { order = r.Peers().InTurn() }); err != nil {
+	if err := l.loop.call(ctx, func(r *replica.Replica) { order = r.Peers.InTurn() }); err != nil {
 		return err
 	}
 	failure := errNoPeerKeeps

@@ -72,23 +72,23 @@ func (l *loop) run(ctx context.Context) error {
 		}
 		timer.Reset(min(wake, now.Add(lease*3/4)).Sub(now))
 
-		tipTime := l.replica.PublishedAt()
+		tipTime := l.replica.Ready.PublishedAt()
 		l.clock.committed(tipTime)
 		l.pool.SetTipTime(tipTime)
 		l.mesh.AllowBatches(l.store.LargestBatch())
-		state := history.State(l.replica.State())
+		state := history.State(l.replica.Ready.State())
 		isRetired := l.key.step(l.replica.Anchor().Keys(), state.Ready, began)
 		state.Ready = state.Ready && !isRetired
-		l.sparesAnchor.Store(!l.replica.ReadsAnchor() && !isRetired)
+		l.sparesAnchor.Store(!l.replica.Poll.Needed() && !isRetired)
 		l.history.SetState(state)
 		l.contact.SetKeyRetired(isRetired)
-		anchorKeys, _ := l.replica.AnchorKeys()
+		anchorKeys, _ := l.replica.Poll.Freshness.Keys()
 		l.contact.SetHandovers(anchorKeys.Handovers)
 		l.contact.SetKeyInUse(l.mesh.KeyInUse())
 		l.contact.SetOtherRelease(l.mesh.OtherRelease())
 		l.contact.SetAnchorLead(time.Duration(l.clock.anchorLead.Load()))
 		// Should the loop now stall, a follower must not go on saying that it is current.
-		l.stepped.Store(began.Add(l.replica.Tree().HoldsFor(lease) - lease).UnixNano())
+		l.stepped.Store(began.Add(l.replica.Tree.HoldsFor(lease) - lease).UnixNano())
 		for _, done := range l.afterStep {
 			close(done)
 		}
@@ -106,7 +106,7 @@ func (l *loop) receive(e mesh.Event) {
 	case mesh.Down:
 		l.replica.PeerDown(e.Peer)
 	case mesh.Arriving:
-		l.replica.Arriving(e.Peer, e.Bytes)
+		l.replica.Peers.Arriving(e.Peer, e.Bytes)
 	case mesh.Received:
 		l.host.Heard(e.Peer, e.Message)
 		l.replica.Receive(e.Peer, e.Message)

@@ -163,7 +163,7 @@ func (n *node) start(ctx context.Context) error {
 		Sentries: n.home.Config.Peers.Sentries(), Keeper: n.keeper, Contact: n.loop.contact, Log: n.log,
 		AnchorURL: n.home.Config.Anchor.URL, AnchorGroup: anchor.anchor.Group,
 		OnLoop: func(ctx context.Context, f func(httpapi.Replica)) error {
-			return n.loop.call(ctx, func(r *replica.Replica) { f(r) })
+			return n.loop.call(ctx, func(r *replica.Replica) { f(&r.Report) })
 		},
 	})
 	n.keepArchive(ctx, api.Recent)

@@ -88,7 +88,7 @@ func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
 	var summarized, first uint64
 	var held remote.Holding
 	if err := r.loop.call(ctx, func(rep *replica.Replica) {
-		held, summarized, first = rep.AnchorHolding(), rep.Summarized(), rep.Anchor().First()
+		held, summarized, first = rep.Poll.Holding(), rep.Poll.Feed.Summarized(), rep.Anchor().First()
 	}); err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
 	page, err := r.anchor.Follow(ctx, held, unwanted)
 	if refusal, ok := errors.AsType[*api.Error](err); ok && held.Len > 0 && (refusal.Code == api.CodeAheadOfLog || refusal.Code == api.CodeOtherHistory) {
 		if refusal.Code == api.CodeOtherHistory {
-			_ = r.loop.call(ctx, (*replica.Replica).AnchorRefusedLog) // only a stop fails it
+			_ = r.loop.call(ctx, func(rep *replica.Replica) { rep.Poll.Freshness.Refused(anchor.ErrDiverged) }) // only a stop fails it
 		}
 		return r.handBack(ctx, held, roll, err)
 	}
@@ -125,7 +125,7 @@ func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
 func (r *reader) awaitPromises(ctx context.Context, roll chain.Hash) error {
 	saved := make(chan struct{})
 	r.loop.retry(func(rep *replica.Replica) bool {
-		if rep.AnswersRollCall(roll); rep.PollMustWait() {
+		if rep.Poll.Feed.Answering(roll); rep.Poll.Feed.PollMustWait() {
 			return false
 		}
 		close(saved)
@@ -152,13 +152,13 @@ func (r *reader) deliver(ctx context.Context, page remote.Page) (refusal error) 
 			return
 		}
 		if page.Summary != nil && page.Gap {
-			refusal = rep.AnchorGap(page.Summary, page.Bridge)
+			refusal = rep.Poll.Gap(page.Summary, page.Bridge)
 		} else if page.Summary != nil {
-			refusal = rep.AnchorSummary(page.Summary, page.Bridge)
+			refusal = rep.Poll.Summary(page.Summary, page.Bridge)
 		}
-		refusal = errors.Join(refusal, rep.AnchorEntries(page.Entries))
+		refusal = errors.Join(refusal, rep.Poll.Entries(page.Entries))
 		if page.Notice != nil {
-			refusal = errors.Join(refusal, rep.AnchorNotice(page.Notice))
+			refusal = errors.Join(refusal, rep.Poll.Feed.Notice(page.Notice))
 		}
 	}); err != nil {
 		return err
@@ -174,7 +174,7 @@ func (r *reader) awaitSaved(ctx context.Context, length uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, savePatience)
 	defer cancel()
 	saved := make(chan uint64, 1)
-	for r.loop.call(ctx, func(rep *replica.Replica) { saved <- rep.AnchorSaved() }) == nil {
+	for r.loop.call(ctx, func(rep *replica.Replica) { saved <- rep.Poll.Copy.Saved() }) == nil {
 		if <-saved >= length {
 			return true
 		}
@@ -209,7 +209,7 @@ func (r *reader) challenge(ctx context.Context, challenge chain.Hash) {
 	for ctx.Err() == nil {
 		r.deliverHead(ctx, challenge)
 		awaitsHead := make(chan bool, 1)
-		if wait.For(ctx, lastRetry) != nil || r.loop.call(ctx, func(rep *replica.Replica) { awaitsHead <- rep.AwaitsHead() }) != nil {
+		if wait.For(ctx, lastRetry) != nil || r.loop.call(ctx, func(rep *replica.Replica) { awaitsHead <- !rep.Poll.Freshness.Fresh() }) != nil {
 			return
 		}
 		if !<-awaitsHead && wait.For(ctx, challengeEvery-lastRetry) != nil {
@@ -217,7 +217,7 @@ func (r *reader) challenge(ctx context.Context, challenge chain.Hash) {
 		}
 		r.awaitNeed(ctx)
 		challenge = newChallenge()
-		_ = r.loop.call(ctx, func(rep *replica.Replica) { rep.ChallengeAnchor(challenge) })
+		_ = r.loop.call(ctx, func(rep *replica.Replica) { rep.Poll.Freshness.Challenge(challenge) })
 	}
 }
 
@@ -242,7 +242,7 @@ func (r *reader) deliverHead(ctx context.Context, challenge chain.Hash) {
 		if err := r.checkSigner(head.Handovers); err != nil {
 			return err
 		}
-		err = r.loop.call(ctx, func(rep *replica.Replica) { refusal = rep.AnchorHead(head) })
+		err = r.loop.call(ctx, func(rep *replica.Replica) { refusal = rep.Poll.Freshness.Head(head) })
 		if refusal != nil {
 			_, cause := r.status(ctx)
 			refusal = errors.Join(refusal, cause)

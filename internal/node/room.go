@@ -90,7 +90,7 @@ func (n *node) watchDisk(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		n.loop.post(func() { n.loop.replica.SetDisk(disk) })
+		n.loop.post(func() { n.loop.replica.Upkeep.SetDisk(disk) })
 		_ = wait.For(ctx, measureDiskEvery)
 	}
 	return nil

@@ -30,7 +30,7 @@ func (n *node) findSeed(ctx context.Context, address string) {
 	for warned := false; ctx.Err() == nil; warned = true {
 		key, err := n.env.Identify(ctx, address)
 		if err == nil {
-			n.loop.post(func() { n.loop.replica.Tree().Seed(key, address) })
+			n.loop.post(func() { n.loop.replica.Tree.Seed(key, address) })
 			return
 		}
 		if !warned {

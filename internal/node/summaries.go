@@ -47,7 +47,7 @@ func (r *reader) keepSummaries(ctx context.Context) {
 
 func (r *reader) keepSummary(ctx context.Context, length uint64) (refusal error) {
 	var kept uint64
-	if err := r.loop.call(ctx, func(rep *replica.Replica) { kept = rep.Summarized() }); err != nil || kept >= length {
+	if err := r.loop.call(ctx, func(rep *replica.Replica) { kept = rep.Poll.Feed.Summarized() }); err != nil || kept >= length {
 		return err
 	}
 	page, err := r.anchor.Summary(ctx, remote.Holding{})
@@ -56,7 +56,7 @@ func (r *reader) keepSummary(ctx context.Context, length uint64) (refusal error)
 	}
 	err = r.loop.call(ctx, func(rep *replica.Replica) {
 		if page.Summary.Len() <= rep.Anchor().Len() {
-			refusal = rep.AnchorSummary(page.Summary, nil)
+			refusal = rep.Poll.Summary(page.Summary, nil)
 		}
 	})
 	return errors.Join(err, refusal)

@@ -2,10 +2,7 @@
 // so the simulator runs the same code as a real node. One goroutine hands a Replica its inputs,
 // and then calls Step.
 //
-// Each folder below is a machine that owns its state. This package proposes, votes, and wires the
-// machines together, mostly in a file of the machine's name. Only it holds the Env, and it gives
-// each machine just the part that it needs.
-//
-// A reset starts in anchorlog.go, when the anchor's log raises the fork, and reset.go makes the
-// switch. The machine in reset/ then carries the orphans, and orphans.go and carry.go wire it in.
+// This package only builds the rest, steps it in order, and routes what comes in. Each folder in duty/ is one thing that a
+// node does, such as proposing, voting or switching forks. The other folders are the machines that the duties drive.
+// docs/architecture.md follows a payment and a reset through both.
 package replica

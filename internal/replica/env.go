@@ -12,8 +12,13 @@ import (
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/basis"
+	"harbor.example/kestrel/internal/replica/duty/publish"
+	"harbor.example/kestrel/internal/replica/duty/status"
 	"harbor.example/kestrel/internal/replica/follow"
 	"harbor.example/kestrel/internal/replica/jobs"
+	"harbor.example/kestrel/internal/replica/prover"
+	"harbor.example/kestrel/internal/replica/upkeep"
 )
 
 // A Lane is a queue of jobs beside the deciding loop.
@@ -50,31 +55,21 @@ type Env interface {
 	Acknowledge(remote.Holding)
 }
 
-// An Observer follows the chain for clients. Its methods run on the loop and must not block.
-type Observer interface {
-	// Kept announces at the start, in order, each anchored block that a snapshot has parted from the later ones.
-	Kept(block chain.Header, added []chain.BatchHeader)
-	// Rebased says that unbroken history now starts just after this anchored block. It is
-	// called next, and again after a snapshot is fetched.
-	Rebased(base chain.Header)
-	// Stored announces a batch that was checked and saved, and may never commit.
-	// It is not repeated after a restart.
-	Stored(batch *chain.Batch)
-	// Committed announces each block in order, once the batches that it adds are
-	// stored. After a restart it is repeated for every block still kept.
-	Committed(block chain.Header, added []chain.BatchHeader)
-	// Finalized says that the anchored state has reached this announced block.
-	Finalized(block chain.Header)
-	// Doubted says that the node has read a reset which a restore of the anchor may yet lose. It holds until the next Reset.
-	Doubted(checkpoint chain.Header)
-	// Reset discards the announced blocks above checkpoint, if any. No restore can undo it.
-	Reset(oldFork, fork chain.Fork, checkpoint chain.Header)
-	// Orphaned lists stored batches that an abandoned fork had committed, after a restart and once the new fork has parted from some.
-	Orphaned(batches []chain.BatchHeader)
-	// Pruned says that blocks up to this anchored one, and their batches, are about to go.
-	Pruned(through chain.Header)
-	Equivocated(chain.Equivocation)
-}
+// ProofTimeout is how long one proof may take to be sent and answered.
+const ProofTimeout = prover.Timeout
+
+// These are what a node gives a replica and reads of it. The packages that own them describe them.
+type (
+	Observer       = publish.Observer
+	Disk           = upkeep.Disk
+	DiskStatus     = upkeep.DiskStatus
+	Status         = status.Status
+	PaymentsStatus = status.PaymentsStatus
+	CarryStatus    = status.CarryStatus
+	Counters       = status.Counters
+	Voter          = status.Voter
+	Candidate      = status.Candidate
+)
 
 // Config is what a replica is built from.
 type Config struct {
@@ -122,4 +117,8 @@ type Config struct {
 	Env             Env
 	Observer        Observer
 	Log             *slog.Logger
+}
+
+func (c *Config) archive() basis.Archive {
+	return basis.Archive{Taken: c.MayPrune, Read: c.ReadArchive}
 }

@@ -3,15 +3,26 @@ package replica
 import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
-	"harbor.example/kestrel/internal/replica/chainstate"
-	"harbor.example/kestrel/internal/replica/peers"
+	"harbor.example/kestrel/internal/replica/network"
 	"harbor.example/kestrel/internal/replica/spread"
 )
+
+// PeerUp notes a new link.
+func (r *Replica) PeerUp(key chain.Key) {
+	r.net.Up(key)
+	r.Tree.Up(key)
+}
+
+// PeerDown notes a lost link.
+func (r *Replica) PeerDown(key chain.Key) {
+	r.net.Down(key)
+	r.Tree.Down(key)
+}
 
 // Receive takes a peer's message. The news that rides along comes first, since it may be what makes sense of the rest.
 func (r *Replica) Receive(from chain.Key, m *wire.Message) {
 	p := r.net.Hear(from, m.Status)
-	if p == nil || r.jobs.Err() != nil {
+	if p == nil || r.basis.Jobs.Err() != nil {
 		return
 	}
 	r.hearNews(p, m)
@@ -20,45 +31,41 @@ func (r *Replica) Receive(from chain.Key, m *wire.Message) {
 			r.onSubject(p, subject)
 		}
 	}
-	r.table.Deliver(p.Peer, m)
+	r.Peers.Deliver(p.Peer, m)
 }
 
-func (r *Replica) hearNews(p *peer, m *wire.Message) {
-	if r.cfg.Relay && !r.forgedLog.Has(r.now, p.Key) && !r.freshness.AwaitsHandover() {
-		r.net.Shun(p, &r.forgedLog, r.hearOfAnchor(p, m))
-	}
+func (r *Replica) hearNews(p *network.Peer, m *wire.Message) {
+	r.News.Hear(p, m)
 	if m.Status != nil {
-		r.height.evidence.OnStatus(p.Key, &p.Status)
-		r.tree.OnChallenge(p.Peer, m.Status.Challenge)
+		r.Height.Evidence.OnStatus(p.Key, &p.Status)
+		r.Tree.OnChallenge(p.Peer, m.Status.Challenge)
 		if m.Status.Cancelling {
 			r.spread.Owner.OnCancelling(p.Key)
 		}
 	}
-	r.start.Hear(r.now, p.Key, m)
-	if r.chainIsOpen() {
-		for _, vote := range m.Votes[:min(len(m.Votes), earlyVotesKept)] {
-			r.onVote(p, vote)
-		}
+	r.start.Hear(r.basis.Now(), p.Key, m)
+	if r.blockLog.IsOpen() {
+		r.Vote.OnVotes(p, m.Votes)
 	}
 }
 
 // heeds reports whether to look at a subject at all.
-func (r *Replica) heeds(p *peer, subject wire.Subject) bool {
+func (r *Replica) heeds(p *network.Peer, subject wire.Subject) bool {
 	switch subject.(type) {
 	case *wire.Envelope, wire.Collection, wire.Echo:
 		return true
 	case wire.PartShare, wire.BundleShare, wire.Run, wire.Checked, wire.Handed,
 		wire.Offered, wire.Pulled, wire.Lacks, wire.WantRuns, wire.Withdrawn:
-		return r.chainIsOpen() && r.inMesh() && !r.forgedBulk.Has(r.now, p.Key)
+		return r.blockLog.IsOpen() && r.Tree.InMesh() && !r.forgedBulk.Has(r.basis.Now(), p.Key)
 	}
-	return r.chainIsOpen()
+	return r.blockLog.IsOpen()
 }
 
-func (r *Replica) onSubject(p *peer, subject wire.Subject) {
+func (r *Replica) onSubject(p *network.Peer, subject wire.Subject) {
 	passOn := func(toAll *wire.Message, job spread.Job, err error) {
 		r.net.Shun(p, &r.forgedBulk, err)
-		r.sendToAll(toAll)
-		r.runBeside(job)
+		r.Courier.SendToAll(toAll)
+		r.Courier.RunBeside(job)
 	}
 	switch m := subject.(type) {
 	case *wire.Envelope:
@@ -66,13 +73,13 @@ func (r *Replica) onSubject(p *peer, subject wire.Subject) {
 	case wire.Collection:
 		r.net.OnBulletins(p, m)
 	case wire.Echo:
-		r.onPing(p, m)
+		r.Heart.OnEcho(p, m)
 	case wire.Tree:
-		r.net.Complain(p, r.tree.Receive(p.Peer, m))
+		r.net.Complain(p, r.Tree.Receive(p.Peer, m))
 	case *wire.Report:
-		r.onReport(p, *m)
+		r.Orphans.OnReport(p, *m)
 	case wire.Commits:
-		r.catchUp.OnCommits(p.Peer, m, r.tree.IsUpstream(p.Key))
+		r.catchUp.OnCommits(p.Peer, m, r.Tree.IsUpstream(p.Key))
 	case wire.Round:
 		r.onRound(p, m)
 	case wire.PartShare:
@@ -90,78 +97,50 @@ func (r *Replica) onSubject(p *peer, subject wire.Subject) {
 	case wire.Offered:
 		r.net.Complain(p, r.spread.Tray.OnOffer(p.Key, m))
 	case wire.Pulled:
-		r.counters.RunsPulled += uint64(r.spread.Runs.OnPulled(p.Key, m))
+		r.runsPulled += uint64(r.spread.Runs.OnPulled(p.Key, m))
 	case wire.Lacks:
 		r.spread.Runs.OnLacks(p.Key, m)
 	case wire.WantRuns:
 		r.spread.Runs.Serve(p.Key, m, func(answer *wire.Message) bool { return r.server.Offer(p.Peer, answer) })
 	case wire.Batch:
-		r.onBatch(p, m.Whole, nil)
+		r.Fetch.OnBatch(p, m.Whole, nil)
 	case wire.Headers:
-		r.onHeaders(m)
+		r.Fetch.OnHeaders(m)
 	case wire.BatchHeaders:
-		r.onBatchHeaders(p, m)
+		r.Fetch.OnBatchHeaders(p, m)
 	case wire.Piece:
-		r.onPiece(p, m.SnapshotPiece)
+		r.Fetch.OnPiece(p, m.SnapshotPiece)
 	case *wire.Survey:
-		r.onSurvey(p, m)
+		r.Ready.OnSurvey(p, m)
 	case *wire.Outline: // only errands ask for it
 	case *wire.Refused:
-		r.table.Refused(p.Peer, wire.Want(*m))
+		r.Peers.Refused(p.Peer, wire.Want(*m))
 	case *wire.Want:
-		r.serve(p, *m)
+		r.Serve.Answer(p, *m)
 	}
 }
 
-func (r *Replica) onRound(p *peer, m wire.Round) {
+func (r *Replica) onRound(p *network.Peer, m wire.Round) {
 	if m.Valid != nil {
-		r.height.evidence.OnValid(p.Peer, m.Valid)
+		r.Height.Evidence.OnValid(p.Peer, m.Valid)
 	}
 	if m.Proposal == nil {
 		return
 	}
-	if !r.forgedBulk.Has(r.now, p.Key) {
+	if !r.forgedBulk.Has(r.basis.Now(), p.Key) {
 		r.onProposal(p, m)
 	}
 	if m.Batch != nil {
-		r.onBatch(p, m.Batch, m.Proposal)
+		r.Fetch.OnBatch(p, m.Batch, m.Proposal)
 	}
 }
 
-// onBatch offers a whole batch to the chain and to the fallback, since either may have asked for it.
-func (r *Replica) onBatch(p *peer, whole *chain.Batch, cover *wire.Proposal) {
-	ref := whole.Header.Ref()
-	if r.takesBody(p, whole, cover) {
-		r.checkWhole(ref, whole.Body)
+func (r *Replica) onProposal(p *network.Peer, m wire.Round) {
+	kept, err := r.proposals.Hear(p.Key, m.Proposal)
+	var toAll *wire.Message
+	if kept != nil && m.Shard != nil {
+		toAll, err = r.spread.Receiver.OnShard(p.Key, kept.Vote.Position, m.Share)
 	}
-	if len(whole.Body) <= int(whole.Header.Count)*chain.EntrySize && r.orphans.Fallback.Fetcher.OnBatch(p.Key, ref.ID) {
-		r.checker.CheckOrphan(whole, func(err error) {
-			r.net.Complain(p, err)
-			r.orphans.Fallback.Fetcher.BatchChecked(p.Key, whole, err)
-		})
-	}
-}
-
-// takesBody lets the chain have a body from a peer that was asked for it, or once from its proposer.
-func (r *Replica) takesBody(p *peer, whole *chain.Batch, cover *wire.Proposal) bool {
-	ref := whole.Header.Ref()
-	b := r.chain.Batch(ref.ID)
-	mayWait := b.Stage == chainstate.Checking && len(whole.Body) <= int(b.Header.Count)*chain.EntrySize
-	if (b.Stage != chainstate.Missing && !mayWait) || b.Header.Count == 0 {
-		return false
-	}
-	if p.Answered(peers.Question{Kind: wire.WantBatch, Batch: ref.ID}) {
-		r.counters.BatchesPulled++
-		r.tree.FeedFailed()
-		return true
-	}
-	return cover != nil && r.spread.Receiver.TakeWhole(p.Key, cover.Vote().Position, ref)
-}
-
-func (r *Replica) onBatchHeaders(p *peer, headers []chain.BatchHeader) {
-	for _, header := range r.catchUp.OnBatchHeaders(headers, r.carryLacks()...) {
-		r.chain.Note(header)
-		r.carryChanged()
-	}
-	r.orphans.Fallback.Fetcher.OnHeaders(p.Key, headers)
+	r.net.Shun(p, &r.forgedBulk, err)
+	r.Courier.SendToAll(toAll)
 }

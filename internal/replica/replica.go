@@ -6,132 +6,142 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/replica/anchorcopy"
+	"harbor.example/kestrel/internal/base/release"
+	"harbor.example/kestrel/internal/replica/alarm"
 	"harbor.example/kestrel/internal/replica/bars"
-	"harbor.example/kestrel/internal/replica/blocklog"
+	"harbor.example/kestrel/internal/replica/basis"
 	"harbor.example/kestrel/internal/replica/chainstate"
-	"harbor.example/kestrel/internal/replica/headstate"
-	"harbor.example/kestrel/internal/replica/jobs"
-	"harbor.example/kestrel/internal/replica/proposals"
-	"harbor.example/kestrel/internal/replica/registrations"
-	"harbor.example/kestrel/internal/replica/signer"
-	"harbor.example/kestrel/internal/replica/spread"
-	"harbor.example/kestrel/internal/replica/startup"
 	"harbor.example/kestrel/internal/replica/upkeep"
 )
 
-// A Replica is one node's deciding state.
+// pauseNoticed is well past the longest that a running replica sleeps.
+const pauseNoticed = 3 * time.Second
+
+// A Replica is one node's deciding state. Callers put their questions to its duties.
 type Replica struct {
-	cfg     Config
-	chainID chain.Hash
-	self    chain.Key
-	// began is when the node started.
-	now, began chain.Time
-	jobs       *jobs.Runner
-	disk       *jobs.Gauge
-	arrears    jobs.Arrears
+	cfg   Config
+	basis *basis.Basis
+	machines
+	duties
 
-	// Only jobs on the Durable lane write to these three.
-	signer    *signer.Signer
-	anchorLog *anchorcopy.Copy
-	blockLog  *blocklog.Log
+	// forgedBulk have sent a bad announcement or shard.
+	forgedBulk bars.List
+	runsPulled uint64
+}
 
-	signing *signer.Queue
-
-	anchor *anchor.Log
-	fork   chain.Fork
-	feed   *anchorcopy.Feed
-	news   anchorNews
-
-	chain  *chainstate.State
-	untold []untoldReset
-
-	height    *height
-	span      span
-	proposals *proposals.Table
-
-	// forgedLog have sent a bad piece of the anchor's log, and forgedBulk a bad announcement or shard.
-	forgedLog, forgedBulk bars.List
-	transfers
-	spread spread.Machines
-
-	start      *startup.Machine
-	freshness  *startup.Freshness
-	links      links
-	ledger     *headstate.Machine
-	upkeep     *upkeep.Machine
-	orphans    orphans
-	gate       *registrations.Gate
-	prover     prover
-	candidates candidates
-	counters   Counters
-
-	ledgerChanges ledgerChanges
-	escrow        escrow
+// Open rebuilds a replica from its disk. There is no rollback to finish: what
+// the anchor's log says is abandoned is simply not replayed.
+func Open(cfg Config, now chain.Time) (*Replica, error) {
+	b := &basis.Basis{
+		ChainID: cfg.Genesis.ChainID(), Self: cfg.Key.Public(), Key: cfg.Key, Verifier: cfg.Verifier, Log: cfg.Log,
+		Clock: new(alarm.Alarm), Chain: chainstate.New(),
+	}
+	b.Clock.Set(now)
+	if cfg.Store.Bare() {
+		b.Chain.LackOpening()
+	}
+	r := &Replica{cfg: cfg, basis: b}
+	if err := r.openMachines(); err != nil {
+		return nil, err
+	}
+	r.joinDuties()
+	r.News.Begin()
+	r.Prove.EnterFork()
+	if err := r.Forks.OpenChain(); err != nil {
+		return nil, err
+	}
+	if !r.blockLog.IsOpen() {
+		r.Forks.StandAtGenesis()
+	}
+	if !r.blockLog.IsOpen() || r.basis.Chain.Head().Height > 0 {
+		r.spread.Owner.NoteRestart(!r.signer.Record().NoVoids)
+	}
+	return r, r.basis.Jobs.Err()
 }
 
 // SetTime gives the time for the inputs that follow. It must never go back.
 func (r *Replica) SetTime(now chain.Time) {
-	if now.Sub(r.now) > pauseNoticed {
+	if now.Sub(r.basis.Now()) > pauseNoticed {
 		r.start.Paused()
-		r.tree.Paused()
+		r.Tree.Paused()
 	}
-	r.now = now
-	r.clock.Set(now)
+	r.basis.Clock.Set(now)
 }
 
 // Step acts on everything handed over so far, and returns when to call it again.
 // After an error the node must stop.
 func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 	r.SetTime(now)
-	r.passOnAnchorNews()
-	if r.jobs.Err() == nil && r.startUp() {
-		r.followLedgerChanges()
-		r.cfg.Pool.SetBlockInterval(r.blockInterval())
-		r.ledger.CountLoan(r.catchUp.LoanCounts(r.height.set, r.orphans.Carry.Progress().Path))
-		r.stepOrphans()
-		r.noteOwnPace()
-		r.checkRebuiltBodies()
-		if r.upkeep.HasRoomForBlocks() && r.inMesh() {
-			r.runHeight()
+	r.News.Step()
+	if r.basis.Jobs.Err() == nil && r.startUp() {
+		r.Orphans.Fallback.SetMaxBatch(r.cfg.Pool.Rules().MaxBatch)
+		r.Mandates.Step()
+		r.cfg.Pool.SetBlockInterval(r.basis.BlockInterval())
+		r.ledger.CountLoan(r.catchUp.LoanCounts(r.Height.Set, r.Orphans.Carry.Progress().Path))
+		r.Orphans.Step()
+		r.Progress.NoteOwnPace()
+		r.Courier.CheckRebuiltBodies()
+		if r.Upkeep.HasRoomForBlocks() && r.Tree.InMesh() {
+			r.Vote.Step()
 		}
-		r.runCatchUp()
-		r.expectJoiners()
+		r.Fetch.Step()
+		r.Serve.ExpectJoiners()
 		r.checker.Step()
-		r.publish()
-		r.moveLedger()
-		r.upkeep.Step(upkeep.Input{
-			Fork: r.fork, Carrying: r.carrying(), Installing: r.catchUp.Installing(), Downloading: r.catchUp.Downloading(),
-			Executing: r.checker.CatchingUp() || r.ledger.Adding(), AtTip: r.ledgerIsReady(),
+		r.Publish.Step()
+		r.Fetch.MoveLedger()
+		r.Upkeep.Step(upkeep.Input{
+			Fork: r.basis.Fork(), Carrying: r.basis.Carrying(), Installing: r.catchUp.Installing(), Downloading: r.catchUp.Downloading(),
+			Executing: r.checker.CatchingUp() || r.ledger.Adding(), AtTip: r.ledger.RestsAtHead(),
 		})
-		r.spreadPayments()
-		if r.mayProve() {
-			r.prove()
-		}
-		r.tellSupply()
-		r.keepLinks()
+		r.Courier.Step()
+		r.Prove.Step()
+		r.Mandates.TellSupply()
+		r.Links.Step()
+		stalled := r.Heart.Stalled()
+		r.net.Step(stalled || r.Height.Round() > 0)
+		r.Heart.Step(stalled)
 		r.net.FollowSets()
-		r.judgeState()
+		r.Ready.Conclude()
 	}
 	r.net.SendAsks()
-	return r.clock.Take(), r.jobs.Err()
+	return r.basis.Clock.Take(), r.basis.Jobs.Err()
+}
+
+// startUp comes first in a Step, so that the Durable lane saves its marks ahead of any signature that they allow.
+// It reports whether the rest of the replica can run.
+func (r *Replica) startUp() bool {
+	r.freshness.Step()
+	r.freshness.ReadStart(r.basis.Now())
+	if r.freshness.Fresh() {
+		if err := release.Newest().CheckReaches(r.basis.Anchor.Protocol()); err != nil {
+			r.basis.Jobs.Fail(err)
+			return false
+		}
+	}
+	if !r.blockLog.IsOpen() {
+		if err := r.Forks.OpenChain(); err != nil {
+			r.basis.Jobs.Fail(err)
+		}
+		if r.basis.Jobs.Err() != nil || !r.blockLog.IsOpen() {
+			r.basis.Clock.Reached(r.basis.Now().Add(pauseNoticed / 2))
+			return false
+		}
+	}
+	r.Ready.Step()
+	return true
 }
 
 // Anchor returns this node's copy of the anchor's log.
-func (r *Replica) Anchor() *anchor.Log { return r.anchor }
+func (r *Replica) Anchor() *anchor.Log { return r.basis.Anchor }
+
+// Status takes time in proportion to the number of validators.
+func (r *Replica) Status() Status { return r.Report.Status() }
 
 // Close releases the files. No job may be running.
 func (r *Replica) Close() error {
 	err := errors.Join(r.signer.Close(), r.anchorLog.Close())
-	if r.chainIsOpen() {
+	if r.blockLog.IsOpen() {
 		err = errors.Join(err, r.blockLog.Close())
 	}
 	return err
-}
-
-// reached reports whether the time has come, and if not asks to be woken then.
-func (r *Replica) reached(t chain.Time) bool { return r.clock.Reached(t) }
-
-func (r *Replica) every(last *chain.Time, period time.Duration) bool {
-	return r.clock.Every(last, period)
 }

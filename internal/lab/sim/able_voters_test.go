@@ -21,7 +21,7 @@ func TestARegistrationWaitsForValidatorsThatAreLinkedButCannotVote(t *testing.T)
 			w.remove(w.nodes[0].id)
 		},
 		"one that can't store batches": func(w *world, fourth, _ *node) {
-			fourth.process.replica.SetDisk(replica.Disk{Size: 1 << 30})
+			fourth.process.replica.Upkeep.SetDisk(replica.Disk{Size: 1 << 30})
 			w.commitBlocks(12)
 			w.remove(w.nodes[0].id)
 		},
@@ -42,7 +42,7 @@ func TestARegistrationWaitsForValidatorsThatAreLinkedButCannotVote(t *testing.T)
 					n.cutFromAnchor = false
 					n.askAnchorAgain()
 					if n.running() {
-						n.process.replica.SetDisk(replica.Disk{Free: 1 << 30, Size: 1 << 30})
+						n.process.replica.Upkeep.SetDisk(replica.Disk{Free: 1 << 30, Size: 1 << 30})
 					}
 				})
 			})

@@ -161,7 +161,7 @@ func (w *world) readAnchorEverywhere() {
 // followNeedOfAnchor has a process read the anchor only while its replica needs that.
 func (p *process) followNeedOfAnchor() {
 	spared := p.sparesAnchor
-	p.sparesAnchor = !p.replica.ReadsAnchor()
+	p.sparesAnchor = !p.replica.Poll.Needed()
 	if spared && !p.sparesAnchor {
 		p.w.readAnchor(p)
 	}
@@ -188,14 +188,14 @@ func (w *world) readAnchor(p *process) {
 				p.polling = false
 			}
 			if answersPoll && length <= p.replica.Anchor().Len() {
-				w.must(p.replica.AnchorEntries(w.model.log[length-1 : length]))
+				w.must(p.replica.Poll.Entries(w.model.log[length-1 : length]))
 			}
 			w.showLog(p, authority, length, summary)
 			if pending != nil {
 				w.saveNotice(p, &pending.Notice)
 			}
 			if head != nil {
-				w.must(p.replica.AnchorHead(*head))
+				w.must(p.replica.Poll.Freshness.Head(*head))
 				// A node asks again every few seconds, which matters if this head is older than its summary.
 				p.hasHead = head.Len >= p.replica.Anchor().First()
 			}
@@ -212,9 +212,9 @@ func (w *world) showLog(p *process, from *authority.Authority, length uint64, su
 	p.empty = false
 	for log := p.replica.Anchor(); ; {
 		until, known := length, log.Len()
-		if summary != nil && summary.Len() > p.replica.Summarized() {
+		if summary != nil && summary.Len() > p.replica.Poll.Feed.Summarized() {
 			bridge := summary.BridgeFrom(anchor.Prefix{Len: known, Hash: log.Hash()}, w.chainID, w.anchor.key)
-			w.must(p.replica.AnchorSummary(summary, bridge))
+			w.must(p.replica.Poll.Summary(summary, bridge))
 			if log.Len() > known {
 				w.note("skipped to a summary", p)
 				p.skippedTo = log.FirstFork()
@@ -226,9 +226,9 @@ func (w *world) showLog(p *process, from *authority.Authority, length uint64, su
 		case known >= length:
 			return
 		case known >= from.Log().First():
-			w.must(p.replica.AnchorEntries(from.Log().Entries(known, int(until-known))))
+			w.must(p.replica.Poll.Entries(from.Log().Entries(known, int(until-known))))
 		default:
-			w.must(p.replica.AnchorEntries(w.model.log[known:until]))
+			w.must(p.replica.Poll.Entries(w.model.log[known:until]))
 		}
 	}
 }

@@ -45,11 +45,11 @@ func (r *anchorReader) poll() {
 		r.retry(nil)
 		return
 	}
-	if r.replica.AnswersRollCall(r.answering); r.replica.PollMustWait() {
+	if r.replica.Poll.Feed.Answering(r.answering); r.replica.Poll.Feed.PollMustWait() {
 		r.onLoop(savePoll, r.poll)
 		return
 	}
-	read := &service.Read{Holding: r.replica.AnchorHolding(), ByNode: true, Limit: pick(r.w.dice, 4, remote.MaxPage), Summarized: r.replica.Summarized()}
+	read := &service.Read{Holding: r.replica.Poll.Holding(), ByNode: true, Limit: pick(r.w.dice, 4, remote.MaxPage), Summarized: r.replica.Poll.Feed.Summarized()}
 	if read.Reader, read.Build = r.id, release.Running(); r.w.adversary.deniesNotice(r.process) {
 		read.Noted = 0
 	}
@@ -146,15 +146,15 @@ func (r *anchorReader) take(read *service.Read, page remote.Page, err error) {
 	log := r.replica.Anchor()
 	known := log.Len()
 	if page.Summary != nil && page.Gap {
-		r.mustFit(r.replica.AnchorGap(page.Summary, page.Bridge))
+		r.mustFit(r.replica.Poll.Gap(page.Summary, page.Bridge))
 	} else if page.Summary != nil {
-		r.mustFit(r.replica.AnchorSummary(page.Summary, page.Bridge))
+		r.mustFit(r.replica.Poll.Summary(page.Summary, page.Bridge))
 	}
 	if log.Len() > known {
 		r.w.note("skipped to a summary", r.process)
 		r.skippedTo = log.FirstFork()
 	}
-	r.mustFit(r.replica.AnchorEntries(page.Entries))
+	r.mustFit(r.replica.Poll.Entries(page.Entries))
 	if log.First() < page.LostBefore && page.LostBefore <= log.Len() {
 		count := min(page.LostBefore-log.First(), handBackPage)
 		r.send(read.Holding, remote.HandBack{Refill: true, Handovers: log.Keys().Handovers, Entries: log.Entries(page.LostBefore-count, int(count))}, func(remote.HandedBack, error) {})
@@ -177,7 +177,7 @@ func (r *anchorReader) mustFit(refusal error) {
 }
 
 func (r *anchorReader) keepNotice(n *anchor.Notice) {
-	r.mustFit(r.replica.AnchorNotice(n))
+	r.mustFit(r.replica.Poll.Feed.Notice(n))
 	if r.w.adversary.deniesNotice(r.process) {
 		r.retry(nil)
 	} else {
@@ -203,16 +203,16 @@ func (r *anchorReader) handBack(held remote.Holding) {
 		has = leader.life.Length()
 	}
 	page := remote.PageToHandBack(r.replica.Anchor(), min(has, held.Len-1), handBackPage)
-	page.Notice, page.Footing = r.replica.SavedNotice(), r.replica.AnchorFooting()
+	page.Notice, page.Footing = r.replica.Poll.Feed.SavedNotice(), r.replica.Poll.Footing()
 	if held.Noted == 0 { // a liar's
 		page.Notice = nil
 	}
-	summary := remote.HandBack{Summary: r.replica.AnchorBase(), Lineage: page.Lineage}
+	summary := remote.HandBack{Summary: r.replica.Poll.Copy.Base(), Lineage: page.Lineage}
 	r.w.note("hand-back", r.process)
 	r.send(held, page, func(back remote.HandedBack, err error) {
 		switch {
 		case err == nil && back.Waiver != nil:
-			r.onLoop(0, func() { r.retry(r.replica.AnchorWaiver(back.Waiver)) })
+			r.onLoop(0, func() { r.retry(r.replica.Poll.Waiver(back.Waiver)) })
 		case err == nil && back.Roll != nil:
 			r.answering = *back.Roll
 			r.retry(nil)
@@ -251,9 +251,9 @@ func (r *anchorReader) askHead() {
 	}
 	r.head(r.challenge, func(head anchor.Head) {
 		r.onLoop(r.lag, func() {
-			r.mustFit(r.replica.AnchorHead(head))
+			r.mustFit(r.replica.Poll.Freshness.Head(head))
 			r.onLoop(time.Second, func() {
-				if r.replica.AwaitsHead() {
+				if !r.replica.Poll.Freshness.Fresh() {
 					r.askHead()
 				}
 			})

@@ -244,7 +244,7 @@ func TestCarryThatFewHoldIsNotAnchored(t *testing.T) {
 
 		var run []chain.Certificate
 		for height := base.Height + 1; height < w.model.head().Height; height++ {
-			read, _ := c.warm[0].process.replica.Certificate(height)
+			read, _ := c.warm[0].process.replica.Report.Certificate(height)
 			cert, err := read()
 			w.must(err)
 			run = append(run, *cert)

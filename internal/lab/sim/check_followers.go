@@ -17,8 +17,8 @@ const (
 
 // checkCurrent judges a follower that answers as if nothing were wrong.
 func (p *process) checkCurrent() {
-	w, state := p.w, p.replica.State()
-	if !p.replica.Tree().Role().Follows() || !state.Ready || state.CutOff || p.replica.Anchor().Fork() > w.model.fork() {
+	w, state := p.w, p.replica.Ready.State()
+	if !p.replica.Tree.Role().Follows() || !state.Ready || state.CutOff || p.replica.Anchor().Fork() > w.model.fork() {
 		return
 	}
 	own, head, long := p.replica.Anchor().Fork(), p.watch.head, w.now.Add(-staleAfter)
@@ -50,8 +50,8 @@ func (w *world) hasTrustedQuorum(set *chain.Set) bool {
 // demandTree wants every honest follower of a healed cluster to be current, by upstreams that lead to members and never back to it.
 func (w *world) demandTree() {
 	w.await(checkTree, func() string {
-		for _, n := range w.nodesWhere(func(n *node) bool { return n.honest() && n.running() && n.process.replica.Tree().Role().Follows() }) {
-			if state := n.process.replica.State(); !state.Ready || state.CutOff {
+		for _, n := range w.nodesWhere(func(n *node) bool { return n.honest() && n.running() && n.process.replica.Tree.Role().Follows() }) {
+			if state := n.process.replica.Ready.State(); !state.Ready || state.CutOff {
 				return fmt.Sprintf("%s is not current", n)
 			}
 		}
@@ -76,7 +76,7 @@ func (w *world) depths() (depths map[*node]int, cycle *node) {
 		}
 		depths[n] = visiting
 		for _, u := range n.upstreams() {
-			if u.running() && u.process.replica.Tree().IsDownstream(n.id) {
+			if u.running() && u.process.replica.Tree.IsDownstream(n.id) {
 				depth = max(depth, visit(u)+1)
 			}
 		}
@@ -90,7 +90,7 @@ func (w *world) depths() (depths map[*node]int, cycle *node) {
 }
 
 func (n *node) upstreams() (list []*node) {
-	for _, u := range n.process.replica.Tree().Status().Upstreams {
+	for _, u := range n.process.replica.Tree.Status().Upstreams {
 		list = append(list, n.w.byKey[u.Key]...)
 	}
 	return list

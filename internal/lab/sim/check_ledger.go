@@ -150,7 +150,7 @@ func (p *process) checkBalances() {
 	address := pick(p.w.dice, p.w.wallets.keys...).Public()
 	var reads []func(chain.Key) (chain.Account, bool, chain.BatchRef)
 	// A node that answers nobody may have no balances yet, or a state that a hostile third has made up.
-	ready := p.replica.State().Ready
+	ready := p.replica.Ready.State().Ready
 	if loan, borrowed := p.store.Loan(); ready || (p.store.HeadSize() > 0 && (!borrowed || m.bodies[loan.ID()] != nil)) {
 		reads = append(reads, p.store.Head)
 	}

@@ -30,7 +30,7 @@ func TestColdProposersLoseNoRound(t *testing.T) {
 			})
 			each(c.joiners, (*node).start)
 			w.within(commitLimit, "all vote", func() bool {
-				return w.model.head().Height > w.model.current().base.Height+1 && !slices.ContainsFunc(c.joiners, func(n *node) bool { return !n.process.replica.State().Voting })
+				return w.model.head().Height > w.model.current().base.Height+1 && !slices.ContainsFunc(c.joiners, func(n *node) bool { return !n.process.replica.Ready.State().Voting })
 			})
 			w.commitBlocks(1)
 			w.awaitLevel(c.warm[0], time.Second)

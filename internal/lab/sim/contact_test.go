@@ -10,7 +10,7 @@ import (
 	"harbor.example/kestrel/internal/replica"
 )
 
-func isCutOff(n *node) bool { return n.process.replica.State().CutOff }
+func isCutOff(n *node) bool { return n.process.replica.Ready.State().CutOff }
 
 func (w *world) expectNeverCutOff(nodes []*node) {
 	for _, n := range nodes {
@@ -113,7 +113,7 @@ func TestAValidatorThatMissedABlockHasOneHeightToShowItsVote(t *testing.T) {
 	play(t, 2, func(p *plan) { p.blockInterval = 5 * time.Second }, func(w *world) {
 		late := w.nodes[3]
 		seen := func() replica.Voter {
-			voters := w.nodes[0].process.replica.Validators()
+			voters := w.nodes[0].process.replica.Report.Validators()
 			return voters[slices.IndexFunc(voters, func(v replica.Voter) bool { return v.Key == late.id })]
 		}
 		w.commitBlocks(3)
@@ -142,7 +142,7 @@ func TestANodeThatMissesAResetStopsAnswering(t *testing.T) {
 		s := statusOf(late)
 		w.expect(s.Fork == 0 && s.HeadHeight > w.model.head().Height, "it is not above the new fork's head")
 		w.expect(!s.Ready && strings.Contains(s.Waiting, "another fork"), "it answers as if it were current")
-		w.expect(late.process.replica.EntriesBehind() > 0, "it does not see that its peers have read more")
+		w.expect(late.process.replica.Report.EntriesBehind() > 0, "it does not see that its peers have read more")
 		heal()
 		w.awaitLevel(late, commitLimit)
 	})

@@ -22,7 +22,7 @@ func bytesIn(dir disk.Dir) (bytes int64) {
 func (n *node) measureDisk(size int64) {
 	free := size - bytesIn(n.data)
 	n.w.expect(free > 0, "the disk of n%d is full", n.index)
-	n.process.replica.SetDisk(replica.Disk{Free: free, Size: size})
+	n.process.replica.Upkeep.SetDisk(replica.Disk{Free: free, Size: size})
 	n.process.wakeAt(n.w.now + 1)
 }
 

@@ -30,8 +30,8 @@ func TestDrippedEntriesDoNotKeepAJoinerFromTheSummary(t *testing.T) {
 			asGuest(joiner, 0, &wire.Message{Entries: w.model.log[held.Len : held.Len+1]})
 			p.later(50*time.Millisecond, func() {
 				p.input(func() {
-					w.must(p.replica.AnchorSummary(summary, summary.BridgeFrom(held, w.chainID, w.anchor.key)))
-					w.must(p.replica.AnchorEntries(w.model.log[held.Len : held.Len+4]))
+					w.must(p.replica.Poll.Summary(summary, summary.BridgeFrom(held, w.chainID, w.anchor.key)))
+					w.must(p.replica.Poll.Entries(w.model.log[held.Len : held.Len+4]))
 				})
 			})
 			w.runFor(100 * time.Millisecond)

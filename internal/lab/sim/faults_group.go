@@ -239,7 +239,7 @@ func loseEveryDisk(w *world) func() {
 	var strike func()
 	strike = func() {
 		safe, mayLose := w.copiedEntries()
-		holders := w.nodesWhere(func(n *node) bool { return n.running() && n.process.replica.AnchorSaved() > safe })
+		holders := w.nodesWhere(func(n *node) bool { return n.running() && n.process.replica.Poll.Copy.Saved() > safe })
 		switch isEarly := safe == w.model.entries || (awaitsHolder && len(holders) == 0); {
 		case ended || !g.isWhole():
 		case !mayLose || (isEarly && w.now < patience):
@@ -268,7 +268,7 @@ func (w *world) copiedEntries() (safe uint64, mayLoseRest bool) {
 	}
 	for safe = log.Len(); !set.IsQuorum(set.StakeOf(func(key chain.Key) bool {
 		return slices.ContainsFunc(w.byKey[key], func(n *node) bool {
-			return n.running() && !n.faulty() && n.process.replica.AnchorSaved() >= safe && !w.group.checks.lost[n.process.replica.Anchor().Hash()]
+			return n.running() && !n.faulty() && n.process.replica.Poll.Copy.Saved() >= safe && !w.group.checks.lost[n.process.replica.Anchor().Hash()]
 		})
 	})); safe-- {
 		if e := w.model.log[safe-1]; safe == 1 || e.ForkBlock != nil || (e.Proof == nil && e.Epoch == nil && !e.IsRuleStep() && !isEscrowStep(&e) && e.Handover() == nil) {

@@ -107,7 +107,7 @@ func TestAHolderWithNoRoomToCatchUpOffersItsOrphans(t *testing.T) {
 		w.runFor(30 * time.Second)
 		w.expect(!w.hasCommitted(revoked), "it was carried")
 		holder.start()
-		holder.process.replica.SetDisk(replica.Disk{Size: smallDisk})
+		holder.process.replica.Upkeep.SetDisk(replica.Disk{Size: smallDisk})
 		w.within(commitLimit, "it is re-included", func() bool { return w.hasCommitted(revoked) })
 		holder.measureDisk(32 * smallDisk)
 	})

@@ -155,7 +155,7 @@ func TestNewForkFreesARecoveringNodeThatReadsTheWholeLogAtOnce(t *testing.T) {
 			wipe(n)()
 			p, head := n.process, w.anchor.authority.Head(n.process.challenge)
 			p.hasHead = true
-			p.input(func() { w.must(p.replica.AnchorHead(head)) })
+			p.input(func() { w.must(p.replica.Poll.Freshness.Head(head)) })
 		}
 		w.awaitReset()
 		release()
@@ -204,8 +204,8 @@ func TestNodeSignsNothingOnTheWordOfAnAnchorWithAnotherHistory(t *testing.T) {
 				n.start()
 				p, head, signed := n.process, second.Head(n.process.challenge), n.signatures.count
 				p.input(func() {
-					_ = p.replica.AnchorHead(head)
-					_ = p.replica.AnchorEntries(second.Log().Entries(p.replica.Anchor().Len(), 100))
+					_ = p.replica.Poll.Freshness.Head(head)
+					_ = p.replica.Poll.Entries(second.Log().Entries(p.replica.Anchor().Len(), 100))
 				})
 				w.runFor(10 * time.Second)
 				s := statusOf(n)

@@ -44,7 +44,7 @@ func TestTheAnchorsKeyIsReplacedThroughFaults(t *testing.T) {
 			for _, n := range w.nodes {
 				w.expect(len(n.process.replica.Anchor().Keys().Handovers) == 3, "%s lacks a hand-over", n)
 			}
-			w.expect(joiner.process.replica.AnchorBase() != nil, "the joiner read no summary")
+			w.expect(joiner.process.replica.Poll.Copy.Base() != nil, "the joiner read no summary")
 		})
 	}
 	if lost == 0 {

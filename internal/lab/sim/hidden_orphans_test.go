@@ -70,7 +70,7 @@ func TestHiddenBlocksRevokeNoReceiptWithARivalOrASecondReset(t *testing.T) {
 				w.awaitReset()
 				var certs []chain.Certificate
 				for back := range c.hidden {
-					read, _ := liar.process.replica.Certificate(statusOf(liar).HeadHeight - back)
+					read, _ := liar.process.replica.Report.Certificate(statusOf(liar).HeadHeight - back)
 					cert, err := read()
 					w.must(err)
 					certs = append(certs, *cert)

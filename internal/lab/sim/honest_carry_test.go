@@ -65,7 +65,7 @@ func TestHiddenLastBlocksRevokeNoEarlierReceipt(t *testing.T) {
 				w.awaitReset()
 				var certs []chain.Certificate
 				for back := range c.hidden {
-					read, _ := liar.process.replica.Certificate(statusOf(liar).HeadHeight - back)
+					read, _ := liar.process.replica.Report.Certificate(statusOf(liar).HeadHeight - back)
 					cert, err := read()
 					w.must(err)
 					certs = append(certs, *cert)

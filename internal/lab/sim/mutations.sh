@@ -61,10 +61,10 @@ mutate internal/replica/signer/signer.go 'if b.Fork < last.Fork {' 'if false {'
 directed TestSignerRefusesALowerForkThatAStaleAnchorAsksFor 'no signature for a lower fork'
 
 echo "without the wait for a quorum to save a reset"
-mutate internal/replica/lasting.go 'r.quorumHasSavedReset() {' 'r.anchorIsFresh() {'
+mutate internal/replica/duty/publish/resets.go 'p.Permit.QuorumHasSavedReset() {' 'p.Permit.Freshness.Fresh() {'
 directed TestClientsHearOfNoResetThatNoQuorumHasSaved 'no client hears of a reset that a restore can lose'
 
-mutate internal/replica/forkblock.go 'r.quorumHasSavedReset() {' 'r.anchorIsFresh() {'
+mutate internal/replica/duty/vote/cast.go 'v.Permit.QuorumHasSavedReset() {' 'v.Freshness.Fresh() {'
 directed TestNobodySignsForAResetThatNoQuorumHasSaved 'no signature for a reset that a restore can lose'
 
 echo "without a follower's wait for the blocks that words reach"
@@ -96,7 +96,7 @@ mutate internal/anchor/reset.go '(e.Epoch != nil && l.RequiredNext' '(false && l
 random 'proofs include overdue registrations'
 
 echo "without the voters' defence of the carry"
-mutate internal/replica/judge.go 'verdict := r.judgeOrphans(block, round)' 'verdict := consensus.Accept'
+mutate internal/replica/duty/judge/welcome.go 'verdict := j.judgeOrphans(block, round)' 'verdict := consensus.Accept'
 random 'no receipt is revoked'
 
 echo "without sitting out after a lost signing record"

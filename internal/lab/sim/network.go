@@ -147,7 +147,7 @@ func (w *world) transmit(from *process, to *node, m *wire.Message) {
 	frame := func(bytes int) {
 		w.after(w.plan.latency, func() {
 			if receiver.alive() && receiver.links[from.index] == from {
-				receiver.input(func() { receiver.replica.Arriving(from.id, bytes) })
+				receiver.input(func() { receiver.replica.Peers.Arriving(from.id, bytes) })
 			}
 		})
 	}

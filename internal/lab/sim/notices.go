@@ -14,13 +14,13 @@ const savePoll = 5 * time.Millisecond
 
 // saveNotice does what a node's reader does: it hands a notice over, and polls again once that is saved.
 func (w *world) saveNotice(p *process, n *anchor.Notice) {
-	w.must(p.replica.AnchorNotice(n))
+	w.must(p.replica.Poll.Feed.Notice(n))
 	var poll func()
 	poll = func() {
-		if p.replica.PollMustWait() {
+		if p.replica.Poll.Feed.PollMustWait() {
 			p.later(savePoll, poll)
 		} else {
-			p.Acknowledge(p.replica.AnchorHolding())
+			p.Acknowledge(p.replica.Poll.Holding())
 		}
 	}
 	poll()

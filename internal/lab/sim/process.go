@@ -83,7 +83,7 @@ func (p *process) open() {
 	if p.survives(p.assemble()) {
 		p.empty = p.replica.Anchor().Len() == 0
 		for _, seed := range p.seeds {
-			p.replica.Tree().Seed(seed.id, peerAddress)
+			p.replica.Tree.Seed(seed.id, peerAddress)
 		}
 		if p.w.group != nil {
 			p.startReading()

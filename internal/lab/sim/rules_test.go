@@ -17,7 +17,7 @@ func TestBlocksKeepToANewInterval(t *testing.T) {
 			from := w.model.current().head.Height
 			w.runUntil(10*interval, func() bool {
 				for _, n := range w.nodes {
-					w.expect(!n.process.replica.State().CutOff, "%s takes itself to be cut off", n)
+					w.expect(!n.process.replica.Ready.State().CutOff, "%s takes itself to be cut off", n)
 				}
 				return false
 			})

@@ -101,7 +101,7 @@ func (w *world) proveThrough(n *node, height chain.Height) error {
 
 func (w *world) certificates(n *node, through chain.Height) (run []chain.Certificate) {
 	for h := w.model.checkpoint().Height + 1; h <= through; h++ {
-		read, _ := n.process.replica.Certificate(h)
+		read, _ := n.process.replica.Report.Certificate(h)
 		cert, err := read()
 		w.must(err)
 		run = append(run, *cert)

@@ -77,7 +77,7 @@ func rewriteWords(m *wire.Message, change func([]wire.Word) []wire.Word) bool {
 
 // lieTo returns a message as a node's lies leave it. They are for followers only, and so cost nothing of the fault budget.
 func (p *process) lieTo(to *process, m *wire.Message) *wire.Message {
-	if len(p.lies) == 0 || !to.replica.Tree().Role().Follows() {
+	if len(p.lies) == 0 || !to.replica.Tree.Role().Follows() {
 		return m
 	}
 	forged := *m

@@ -17,11 +17,11 @@ func withFollowers(count int) func(*plan) {
 }
 
 func (w *world) followers() []*node {
-	return w.nodesWhere(func(n *node) bool { return n.running() && n.process.replica.Tree().Role().Follows() })
+	return w.nodesWhere(func(n *node) bool { return n.running() && n.process.replica.Tree.Role().Follows() })
 }
 
 func serves(n *node) bool {
-	state := n.process.replica.State()
+	state := n.process.replica.Ready.State()
 	return state.Ready && !state.CutOff
 }
 
@@ -78,7 +78,7 @@ func (w *world) lagPerLevel(reached func(*watch) chain.Height) (worst time.Durat
 		}
 	}
 	for _, n := range w.followers() {
-		worst = max(worst, at[n].Sub(last)/time.Duration(n.process.replica.Tree().Status().Level))
+		worst = max(worst, at[n].Sub(last)/time.Duration(n.process.replica.Tree.Status().Level))
 	}
 	return worst
 }
@@ -103,7 +103,7 @@ func playTree(t *testing.T, followers int) {
 		depths, _ := w.depths()
 		single := len(w.nodesWhere(func(n *node) bool { return len(n.upstreams()) == 1 }))
 		w.resetNow()
-		inner := shuffled(w.dice, slices.DeleteFunc(w.followers(), func(n *node) bool { return n.process.replica.Tree().Status().Downstreams == 0 }))
+		inner := shuffled(w.dice, slices.DeleteFunc(w.followers(), func(n *node) bool { return n.process.replica.Tree.Status().Downstreams == 0 }))
 		each(inner[:len(inner)/3], (*node).cutPower)
 		level := func(n *node) bool {
 			return serves(n) && n.process.watch.head.Fork == 1 && !n.process.watch.head.Carrying
@@ -206,7 +206,7 @@ func TestAFollowerLeavesASetThatHidesItsReset(t *testing.T) {
 		old, joiners, follower := w.nodes[:4], w.nodes[4:8], w.nodes[8]
 		w.cut(joiners, false, true)
 		w.runFor(commitLimit)
-		w.expect(serves(follower) && !follower.process.replica.ReadsAnchor(), "it does not go by the tree alone")
+		w.expect(serves(follower) && !follower.process.replica.Poll.Needed(), "it does not go by the tree alone")
 		each(old, func(n *node) { cutFromAnchor(n) })
 		w.drop(func(_, to *node, m *wire.Message) bool { return len(m.Entries) > 0 && slices.Contains(old, to) })
 		w.replaceSet()

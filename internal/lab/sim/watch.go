@@ -126,7 +126,7 @@ func (o *watch) Equivocated(e chain.Equivocation) {
 func (o *watch) afterStep() error {
 	p, w := o.p, o.p.w
 	p.noteSavedFork()
-	state := p.replica.State()
+	state := p.replica.Ready.State()
 	p.history.SetState(history.State(state))
 	if p.honest() {
 		p.checkCurrent()
@@ -157,7 +157,7 @@ func (o *watch) afterStep() error {
 }
 
 func (p *process) noteSavedFork() {
-	if log := p.replica.Anchor(); p.replica.AnchorSaved() > log.Opening(log.Fork()).Index {
+	if log := p.replica.Anchor(); p.replica.Poll.Copy.Saved() > log.Opening(log.Fork()).Index {
 		p.savedFork = max(p.savedFork, log.Fork())
 	}
 }

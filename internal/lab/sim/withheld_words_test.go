@@ -64,7 +64,7 @@ func TestLiarsWhoseWordsTheQuorumCanSpareForceNoRenewal(t *testing.T) {
 				w.withholdWords(liars[1:])
 				w.askForForks(liars, 30*time.Second)
 				w.expect(w.model.fork() == 0, "%d renewals", w.model.fork())
-				w.expect(!w.nodes[9].process.replica.Tree().Challenge().IsZero(), "nobody asked for words")
+				w.expect(!w.nodes[9].process.replica.Tree.Challenge().IsZero(), "nobody asked for words")
 			})
 		})
 	}

@@ -25,7 +25,7 @@ func (s *server) firstAnchored(c *call, reaches func(block *chain.Header) bool) 
 	}
 	var entries []anchor.Entry
 	if err := s.OnLoop(c.r.Context(), func(r Replica) {
-		entries = r.Anchor().Entries(0, int(r.Anchor().Len()))
+		entries = r.AnchorLog().Entries(0, int(r.AnchorLog().Len()))
 		s.logView.Store(&logView{c.seen.Fork, c.seen.FinalHeight, entries})
 	}); err != nil {
 		return nil, errStopping

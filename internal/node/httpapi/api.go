@@ -36,7 +36,7 @@ type Replica interface {
 	Validators() []replica.Voter
 	Candidates() []replica.Candidate
 	EntriesBehind() uint64
-	Anchor() *anchor.Log
+	AnchorLog() *anchor.Log
 	FinalHeaders(from chain.Height, limit int) []chain.Header
 	Certificate(chain.Height) (read func() (*chain.Certificate, error), ok bool)
 }

@@ -74,7 +74,7 @@ func (s recent) Outline(ctx context.Context, after chain.Height) (*archive.Outli
 	var blocks []chain.Header
 	var entries []anchor.Entry
 	if err := s.OnLoop(ctx, func(r Replica) {
-		entries = r.Anchor().Entries(0, int(r.Anchor().Len()))
+		entries = r.AnchorLog().Entries(0, int(r.AnchorLog().Len()))
 		if oldest := r.FinalHeaders(after, 1); len(oldest) > 0 {
 			after = oldest[0].Height
 		}

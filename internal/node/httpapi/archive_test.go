@@ -195,7 +195,7 @@ type summarized struct {
 	log *anchor.Log
 }
 
-func (r summarized) Anchor() *anchor.Log { return r.log }
+func (r summarized) AnchorLog() *anchor.Log { return r.log }
 
 func TestAnOutlinePassesOverBlocksFromBeforeTheSummary(t *testing.T) {
 	n := newTestNode(t)

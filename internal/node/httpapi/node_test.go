@@ -41,7 +41,7 @@ type testNode struct {
 
 type testReplica struct{ *historytest.Chain }
 
-func (r testReplica) Anchor() *anchor.Log { return r.Chain.Anchor.Log() }
+func (r testReplica) AnchorLog() *anchor.Log { return r.Anchor.Log() }
 
 func (r testReplica) Status() replica.Status {
 	return replica.Status{Ready: true, Height: r.Head().Height, StakeByFork: map[chain.Fork]chain.Stake{r.Head().Fork: 1}, Waiting: "x", Carry: &replica.CarryStatus{}}

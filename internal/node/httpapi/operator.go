@@ -137,11 +137,11 @@ func (s *server) look(ctx context.Context) (look, error) {
 	var candidates []replica.Candidate
 	var rules api.Rules
 	err := s.OnLoop(ctx, func(r Replica) {
-		rules = remote.DescribeRules(r.Anchor())
-		o.BlockInterval, o.EpochLength = r.Anchor().Rules().BlockInterval.Milliseconds(), r.Anchor().EpochLength().Milliseconds()
+		rules = remote.DescribeRules(r.AnchorLog())
+		o.BlockInterval, o.EpochLength = r.AnchorLog().Rules().BlockInterval.Milliseconds(), r.AnchorLog().EpochLength().Milliseconds()
 		o.Status, voters, candidates, o.EntriesBehind = r.Status(), r.Validators(), r.Candidates(), r.EntriesBehind()
-		o.CheckpointTime, o.FinalDue = proofTimes(r.Anchor(), summary.FinalHeight)
-		o.UnlistedMembers = unlistedMembers(r.Anchor(), s.AnchorURL)
+		o.CheckpointTime, o.FinalDue = proofTimes(r.AnchorLog(), summary.FinalHeight)
+		o.UnlistedMembers = unlistedMembers(r.AnchorLog(), s.AnchorURL)
 	})
 	if err != nil {
 		return look{}, errStopping

@@ -39,10 +39,15 @@ type Log struct {
 	cursor uint64
 }
 
+// New returns a Log that is not open yet.
+func New(cfg Config) *Log { return &Log{cfg: cfg} }
+
+// IsOpen reports that Open has succeeded. Until then the node has no chain but the genesis block.
+func (l *Log) IsOpen() bool { return l.files != nil }
+
 // Open passes each saved record to visit, oldest first.
-func Open(cfg Config, visit func(reclog.Ref, *Record)) (l *Log, err error) {
-	l = &Log{cfg: cfg}
-	l.files, err = reclog.Open(cfg.Dir, reclog.Name{Chain: cfg.ChainID, Log: "blocks"}, cfg.SegmentBytes, func(ref reclog.Ref, data []byte) error {
+func (l *Log) Open(visit func(reclog.Ref, *Record)) error {
+	files, err := reclog.Open(l.cfg.Dir, reclog.Name{Chain: l.cfg.ChainID, Log: "blocks"}, l.cfg.SegmentBytes, func(ref reclog.Ref, data []byte) error {
 		if len(data) == readingSize {
 			l.latest = max(l.latest, chain.Time(binary.BigEndian.Uint64(data)))
 			return nil
@@ -55,10 +60,10 @@ func Open(cfg Config, visit func(reclog.Ref, *Record)) (l *Log, err error) {
 		visit(ref, &record)
 		return nil
 	})
-	if err != nil {
-		return nil, err
+	if err == nil {
+		l.files = files
 	}
-	return l, nil
+	return err
 }
 
 func (l *Log) note(record *Record) {

@@ -18,7 +18,8 @@ func TestOnlySavedCommitsAreServedAndAllRecordsOutliveAPowerCut(t *testing.T) {
 	dir, queue := disk.NewMemory(), jobstest.New()
 	now := chain.Time(50_000)
 	cfg := Config{Dir: dir, SegmentBytes: 1 << 20, Jobs: queue.Runner, Chain: known, Now: func() chain.Time { return now }}
-	log := must.Get(Open(cfg, nil))
+	log := New(cfg)
+	must.Do(log.Open(nil))
 	commit := func(height int) Record { return Record{Header: made.Blocks[height], Step: chain.Precommit} }
 	log.Keep(commit(1), commit(2), Record{Header: made.Blocks[3]})
 	now = 5_000
@@ -36,7 +37,8 @@ func TestOnlySavedCommitsAreServedAndAllRecordsOutliveAPowerCut(t *testing.T) {
 	}
 	var found []chain.Header
 	cfg.Dir = dir.Crash(rand.New(rand.NewPCG(1, 1)))
-	log = must.Get(Open(cfg, func(_ reclog.Ref, record *Record) { found = append(found, record.Header) }))
+	log = New(cfg)
+	must.Do(log.Open(func(_ reclog.Ref, record *Record) { found = append(found, record.Header) }))
 	if !slices.Equal(found, made.Blocks[1:]) || log.Latest() != 50_000 {
 		t.Errorf("a restart finds %d records, saved by %d", len(found), log.Latest())
 	}

@@ -32,3 +32,6 @@ func (t *Tree) Status() Status {
 	}
 	return s
 }
+
+// InMesh reports that the node links to all validators, and so hears their votes.
+func (t *Tree) InMesh() bool { return t.role != Follower }

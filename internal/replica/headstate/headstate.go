@@ -66,6 +66,9 @@ func (m *Machine) Moving() bool { return m.moving }
 // RestsAt reports that the state, and so the pool, have followed a batch.
 func (m *Machine) RestsAt(tip chain.BatchRef) bool { return !m.moving && m.at == tip }
 
+// RestsAtHead reports that they have followed the head's batch.
+func (m *Machine) RestsAtHead() bool { return m.RestsAt(m.cfg.Chain.Head().Tip) }
+
 // Near reports that the last move ended within a few batches of a tip.
 func (m *Machine) Near(tip chain.BatchRef) bool { return m.arrived+peers.Slack >= tip.Seq }
 

@@ -1,5 +1,5 @@
 // Package reset joins the parts that deal with the batches which a reset orphans. It does not start
-// the reset: ../reset.go does.
+// the reset: ../duty/forks does.
 //
 // Each part is a folder, and imports only those before it: view, orphan, reports, and then carry and fallback, which
 // know nothing of each other. They read the anchor's log and the batches' headers, and write neither. They have no

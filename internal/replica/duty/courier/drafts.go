@@ -1,0 +1,66 @@
+package courier
+
+import (
+	"errors"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/replica/jobs"
+	"harbor.example/kestrel/internal/replica/spread"
+)
+
+// draftBatches executes proposers' parts as they become ready. A voter thus makes the batch itself, and has
+// only to find its header in the proposal. Whatever the parts say, what comes of them is a valid batch.
+func (c *Courier) draftBatches() {
+	if c.Upkeep.Disk().Full {
+		return
+	}
+	todo := c.Spread.Receiver.Draft(c.Ledger.At())
+	c.SendEach(todo.Pulls)
+	for _, job := range todo.Checks {
+		c.RunBeside(job)
+	}
+	for _, work := range todo.Works {
+		c.executePart(work)
+	}
+}
+
+func (c *Courier) executePart(work spread.Work) {
+	own := c.Height.Present() == work.At && c.Height.ProposerOf(work.At.Round) == c.Self
+	draft := work.Draft
+	var built *chain.Batch
+	var refusal error
+	c.Log.Debug("part checked", "at", work.At, "runs", len(work.Servings)-1, "last", work.Last)
+	if draft == nil && work.Parent != c.Chain.Head().Tip && work.Parent == c.Chain.Published().Tip {
+		// A node that trails never holds the head's batch, and yet its runs and clients need the room that blocks free.
+		c.Ledger.FollowTo(work.Parent)
+	}
+	c.Ledger.NoteWorkOn(work.Parent)
+	c.Jobs.Run(jobs.Ledger, "execute a part of a batch", func() error {
+		err := c.Store.MoveTo(work.Parent)
+		if err == nil && draft == nil {
+			draft, err = c.Store.Begin(work.Parent, work.Time)
+		}
+		if err == nil {
+			work.PlaceVoids()
+			err = draft.Append(work.Servings...)
+		}
+		if err == nil && work.Last {
+			c.Log.Debug("batch executed", "seq", work.Parent.Seq+1, "payments", draft.Len())
+			built, err = draft.Finish(work.Time)
+		}
+		if errors.Is(err, store.ErrSettled) || errors.Is(err, store.ErrStale) || errors.Is(err, store.ErrNotFound) {
+			refusal, err = err, nil
+		}
+		return err
+	}, func() {
+		work.Done(draft, built, refusal)
+		if built == nil {
+			return
+		}
+		c.Stored(built)
+		if own && c.Height.Present() == work.At {
+			c.Built(work.At, built, c.Spread.Streamer.Close())
+		}
+	})
+}

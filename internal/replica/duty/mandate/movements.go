@@ -1,0 +1,98 @@
+package mandate
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/internal/replica/consensus"
+)
+
+// escrow is what a node keeps beside the anchor's log, in order to make the escrow's movements in the ledger.
+type escrow struct {
+	// confirmed is how many the store knows to be confirmed, and atStart how many it knew of when the height began.
+	confirmed, atStart uint64
+	// opening is the sum of all balances before the first movement, or nil until it is known.
+	opening *chain.Supply
+	summing bool
+	told    chain.Time
+	warned  chain.Time
+	// tipMoved says whether the batch tip is one of movements.
+	tip      chain.BatchRef
+	tipMoved bool
+}
+
+// followEscrow follows new entries of the anchor's log, and reports whether they make more batches valid.
+func (m *Mandates) followEscrow() bool {
+	logged, before := m.Anchor.Escrow(), m.escrow.confirmed
+	m.Store.FollowEscrow(logged)
+	m.escrow.confirmed = logged.Confirmed
+	return logged.Confirmed != before
+}
+
+// EnterHeight notes the movements that are confirmed as a height begins.
+func (m *Mandates) EnterHeight() { m.escrow.atStart = m.escrow.confirmed }
+
+// mayLackMovements reports that only the ledger at the head can tell whether it has made so many.
+func (m *Mandates) mayLackMovements(count uint64) bool {
+	return count > m.Store.FinalBook().Supply.Movements
+}
+
+// lacksMovements reports that the head's ledger has made fewer than some number, and could make the next.
+// One that it can't make holds up those behind it, but no payment.
+func (m *Mandates) lacksMovements(count uint64) bool {
+	made := m.Store.HeadBook().Supply.Movements
+	waiting := m.Anchor.Escrow().Between(made, count)
+	if len(waiting) == 0 {
+		return false
+	}
+	err := m.Store.MayMove(new(waiting[0].Entry(made)))
+	if made == 0 {
+		if m.openingSupply() == nil {
+			return false
+		}
+		err = ledger.MayOpen(waiting[0].Amount, m.escrow.opening.Total)
+	}
+	if err != nil && m.Clock.Every(&m.escrow.warned, time.Minute) {
+		m.Log.Error("the ledger can't make the escrow's next movement", "number", made, "cause", err)
+	}
+	return err == nil
+}
+
+// MovesNext reports that this node's next batch should be one of movements. Unless they are due, it follows one of
+// payments at once, and so delays none. Any that are confirmed later in the pause wait for the next. A fallback that hurries has no pauses.
+func (m *Mandates) MovesNext() bool {
+	logged := m.Anchor.Escrow()
+	if !m.mayLackMovements(logged.Confirmed) || !m.Ledger.RestsAtHead() {
+		return false
+	}
+	return m.lacksMovements(logged.Overdue()) || (!m.Hurries() && m.lacksMovements(m.escrow.atStart) && !m.tipMoved())
+}
+
+func (m *Mandates) tipMoved() bool {
+	if e, tip := &m.escrow, m.Chain.Head().Tip; e.tip != tip {
+		header := m.Chain.Batch(tip.ID).Header
+		e.tip, e.tipMoved = tip, m.holdsMovements(&header, m.Store.HeadBook().Supply.Movements-uint64(header.Count))
+	}
+	return m.escrow.tipMoved
+}
+
+// holdsMovements reports that a batch's entries are the log's movements from a number on.
+func (m *Mandates) holdsMovements(batch *chain.BatchHeader, from uint64) bool {
+	body := m.Anchor.Escrow().Body(from, from+uint64(batch.Count))
+	return len(body) > 0 && sha256.Sum256(body) == batch.BodyHash
+}
+
+// JudgeMovements refuses a fresh batch of payments that passes a due movement. So no proposer can leave a deposit
+// out for long, or after a reset fail the payments that had spent one.
+func (m *Mandates) JudgeMovements(batch *chain.BatchHeader) consensus.Verdict {
+	switch due := m.Anchor.Escrow().Overdue(); {
+	case !m.mayLackMovements(due) || !m.Chain.Holds(batch.Ref()): // the question is put again once it is checked
+	case !m.Ledger.RestsAtHead():
+		return consensus.Arriving
+	case m.lacksMovements(due) && !m.holdsMovements(batch, m.Store.HeadBook().Supply.Movements) && !m.makesChange(batch):
+		return consensus.Refuse
+	}
+	return consensus.Accept
+}

@@ -1,0 +1,21 @@
+package permit
+
+import "harbor.example/kestrel/chain"
+
+// SavedReset is as in wire.Status. A log that is not fresh may have taken a lost reset from a peer,
+// after this node told a restored anchor that it held none.
+func (p *Permit) SavedReset() chain.Hash {
+	if p.Anchor.Checkpoint().Fork == p.Fork() || !p.Freshness.Fresh() || p.Copy.Saved() <= p.Anchor.Opening(p.Fork()).Index {
+		return chain.Hash{}
+	}
+	return p.Anchor.OpeningHash(p.Fork())
+}
+
+// QuorumHasSavedReset reports that no restore of the anchor can lose this fork: any roll call of its set meets an honest holder.
+func (p *Permit) QuorumHasSavedReset() bool {
+	own, set := p.SavedReset(), p.Height.Set
+	return !own.IsZero() && set.IsQuorum(set.StakeOf(func(key chain.Key) bool {
+		peer := p.Net.Find(key)
+		return key == p.Self || (peer != nil && peer.Status.SavedReset == own)
+	}))
+}

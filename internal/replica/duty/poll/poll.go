@@ -1,0 +1,95 @@
+// Package poll is the deciding half of a node's calls to the anchor: what the node says that it holds, and what it does with each answer.
+package poll
+
+import (
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/replica/anchorcopy"
+	"harbor.example/kestrel/internal/replica/basis"
+	"harbor.example/kestrel/internal/replica/blocklog"
+	"harbor.example/kestrel/internal/replica/duty/permit"
+	"harbor.example/kestrel/internal/replica/duty/ready"
+	"harbor.example/kestrel/internal/replica/follow"
+	"harbor.example/kestrel/internal/replica/startup"
+)
+
+// Config is all that the package may touch.
+type Config struct {
+	*basis.Basis
+	Copy      *anchorcopy.Copy
+	Feed      *anchorcopy.Feed
+	Sources   *anchorcopy.Sources
+	BlockLog  *blocklog.Log
+	Freshness *startup.Freshness
+	Tree      *follow.Tree
+
+	Permit *permit.Permit
+	Ready  *ready.Watch
+
+	// Relays says that the anchor's log passes between peers.
+	Relays bool
+}
+
+// A Poller leaves the calls themselves to the node, or to the simulator.
+type Poller struct{ Config }
+
+// Needed reports that the node must call the anchor itself. A follower need not while all is well,
+// unless it has stake: the anchor lets the set grow only by keys that it knows to be ready.
+func (p *Poller) Needed() bool {
+	return !p.Relays || p.Anchor.HasStake(p.Self) || !p.Freshness.Fresh() || p.Freshness.Fault() != nil || p.Freshness.AwaitsHandover() || !p.Tree.BringsLog()
+}
+
+// Holding returns what the node can tell the anchor that it holds.
+func (p *Poller) Holding() remote.Holding {
+	h := remote.Holding{Len: p.Anchor.Len(), Hash: p.Anchor.Hash(), Saved: p.Copy.Saved(), Able: p.able(), Roll: p.Feed.SavedRoll()}
+	if n := p.Feed.SavedNotice(); n != nil {
+		h.Noted = n.Block.Height
+	}
+	return h
+}
+
+// able reports that the node would vote and be heard, were it in the set.
+func (p *Poller) able() bool {
+	if !p.BlockLog.IsOpen() || p.Ready.State().CutOff {
+		return false
+	}
+	// A follower holds its survey only once it has links to the set.
+	return p.Permit.FreeToSign() || (!p.Tree.InMesh() && p.Ready.State().Ready)
+}
+
+// Entries takes a run of the anchor's log from the anchor itself.
+func (p *Poller) Entries(entries []anchor.Entry) error {
+	if len(entries) > 0 {
+		p.Sources.AnchorBrought()
+	}
+	err := p.Feed.Entries(entries)
+	p.Freshness.Refused(err)
+	return err
+}
+
+// Summary takes a summary from the anchor itself, with its bridge from this node's log if there is one.
+func (p *Poller) Summary(s *anchor.Summary, bridge *anchor.Bridge) error {
+	err := p.Feed.Summary(s, bridge)
+	p.Freshness.Refused(err)
+	return err
+}
+
+// Gap is Summary when the anchor has lost the entries that lead there.
+func (p *Poller) Gap(s *anchor.Summary, bridge *anchor.Bridge) error {
+	err := p.Feed.Gap(s, bridge)
+	p.Freshness.Refused(err)
+	return err
+}
+
+// Waiver drops the entries that the anchor has gone on without. The replica then stops with anchorcopy.ErrWaived, and must be opened again.
+func (p *Poller) Waiver(w *anchor.Waiver) error {
+	return p.Feed.Waive(w, p.Footing().Needs(w.Footing))
+}
+
+// Footing returns what this node's certificates rest on.
+func (p *Poller) Footing() anchor.Footing {
+	if !p.BlockLog.IsOpen() {
+		return anchor.Footing{Entries: p.Anchor.Len()}
+	}
+	return p.Anchor.Footing(p.BlockLog.Reach())
+}

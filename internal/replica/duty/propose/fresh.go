@@ -1,0 +1,91 @@
+package propose
+
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/spread"
+)
+
+func (p *Proposer) proposeFresh(owedOnly bool) {
+	h, streams := p.Height.State, p.streams()
+	if (streams || p.Mandates.MayBeDue()) && !p.Ledger.RestsAtHead() {
+		return
+	}
+	if change, due := p.Mandates.DueChange(); due && !p.Spread.Streamer.Busy() {
+		p.proposeChange(change)
+		return
+	}
+	if p.Mandates.MovesNext() {
+		if !p.Spread.Streamer.Busy() {
+			p.proposeMovements()
+		}
+		return
+	}
+	if p.nameOrphans() {
+		return
+	}
+	if p.Spread.Streamer.Busy() || (!owedOnly && !p.gathered()) {
+		p.streamAhead()
+		return
+	}
+	p.takeTurn()
+	p.Log.Debug("batch due", "seq", p.Chain.Head().Tip.Seq+1, "late", p.Now().Sub(h.Due), "streamed", streams)
+	if streams {
+		batch := p.comingBatch(p.Now())
+		batch.ReadyBy = p.turnBegan().Add(proposeBy + mostOverrun)
+		p.Courier.RunAndSend(p.Spread.Streamer.LastPart(batch, p.Courier.Planner))
+	} else {
+		p.buildFresh(owedOnly)
+	}
+}
+
+// streams reports that this node's batch goes in parts of runs and offers, which have no place for the fallback's payments.
+func (p *Proposer) streams() bool {
+	return !p.plain && !p.Orphans.Fallback.Demands().Only && p.Pool.Owed() == 0 && p.Orphans.CarryEnd() == p.Chain.Head().Tip && p.Spread.Streamer.Streams()
+}
+
+func (p *Proposer) comingBatch(at chain.Time) spread.Batch {
+	// Earlier batches may have been too much to build, spread or check in time.
+	limit := max(p.Pool.Rules().MaxBatch>>min(p.slowRounds, 4), 1)
+	return spread.Batch{Parent: p.Chain.Head().Tip, Time: at, Limit: min(limit, p.fallbackLimit()), FailedRounds: p.slowRounds}
+}
+
+func (p *Proposer) streamAhead() {
+	if p.Ledger.RestsAtHead() && p.streams() {
+		p.Courier.RunAndSend(p.Spread.Streamer.NextPart(p.comingBatch(max(p.freshDue(), p.Now())), p.Courier.Planner))
+	}
+}
+
+// gathered reports whether to stop waiting for payments.
+func (p *Proposer) gathered() bool {
+	h := p.Height.State
+	if h.Round() > 0 && !p.Carrying() && !p.Clock.Reached(h.RoundBegan.Add(forwardPatience)) {
+		return false
+	}
+	began := p.freshDue()
+	// Witnesses can't know a new fork's turns ahead, so their word may trail the reports.
+	if p.Carrying() && p.Spread.Runs.Unwitnessed() && !p.Clock.Reached(began.Add(forwardPatience)) {
+		return false
+	}
+	if p.streams() && p.Spread.Streamer.Backlogged() {
+		// Voters wait only so long after the last part, so that does not go ahead of the ledger either.
+		return p.Clock.Reached(p.turnBegan().Add(min(streamPatience, proposeBy-p.Spread.Streamer.TimeToEnd()))) && !p.Spread.Streamer.OutrunsLedger()
+	}
+	unready := p.Spread.Offerer.Owes() || (!p.Carrying() && p.Spread.Streamer.Unready(began))
+	return !unready || p.Clock.Reached(began.Add(checkPatience))
+}
+
+// freshDue is when the present round's fresh batch is due. The one that ends a carry is due at once.
+func (p *Proposer) freshDue() chain.Time {
+	if p.Carrying() {
+		return p.Height.RoundBegan
+	}
+	return max(p.Height.Due, p.Height.RoundBegan)
+}
+
+// turnBegan is the time from which voters count their wait for the present round's fresh batch.
+func (p *Proposer) turnBegan() chain.Time {
+	if p.PaymentsOverdue() {
+		return p.Height.RoundBegan
+	}
+	return p.freshDue()
+}

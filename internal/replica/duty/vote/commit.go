@@ -1,0 +1,40 @@
+package vote
+
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/blocklog"
+)
+
+// Commit extends the head by verified commit certificates, as far as they follow it.
+func (v *Voter) Commit(certs ...chain.Certificate) {
+	var adopted []blocklog.Record
+	for _, cert := range certs {
+		if v.CheckNext(cert.Header) != nil {
+			continue
+		}
+		v.Permit.NoteOwnSignature(&cert)
+		v.countCommit(&cert)
+		if cert.Header.Height == v.Height.Number {
+			v.Propose.RoundEnded(v.Height.Round(), cert.Round == v.Height.Round())
+			if cert.Header.Tip != v.Chain.Head().Tip {
+				v.Start.TurnEnded(v.Height.ProposerOf(cert.Round), true)
+			}
+		}
+		v.Orphans.Committed(cert.Header, v.Now())
+		v.Chain.Commit(&cert)
+		adopted = append(adopted, cert)
+	}
+	if len(adopted) > 0 {
+		v.BlockLog.Keep(adopted...)
+		v.Tree.Committed(adopted)
+		v.EnterHeight()
+	}
+}
+
+func (v *Voter) countCommit(cert *chain.Certificate) {
+	v.ExtraRounds += uint64(cert.Round)
+	if v.Permit.Voting() && v.Signing.Record().Lock.Value != cert.Header.Hash() && !v.cast.precommit {
+		v.MissedBlocks++
+	}
+	v.Log.Debug("committed", "fork", cert.Header.Fork, "height", cert.Header.Height, "round", cert.Round, "tip", cert.Header.Tip.Seq)
+}

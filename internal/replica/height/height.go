@@ -1,0 +1,95 @@
+// Package height owns the height being agreed on: its set, its times, its votes, and whose turn each round is.
+// Only duty/vote moves it on. The other duties read it.
+package height
+
+import (
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/basis"
+	"harbor.example/kestrel/internal/replica/consensus"
+	"harbor.example/kestrel/internal/replica/evidence"
+	"harbor.example/kestrel/internal/replica/peers"
+	"harbor.example/kestrel/internal/replica/proposals"
+	"harbor.example/kestrel/internal/replica/spread"
+)
+
+// Config is all that the package may touch.
+type Config struct {
+	*basis.Basis
+	Peers     *peers.Table
+	Proposals *proposals.Table
+}
+
+// Current is the height after the head.
+type Current struct {
+	Config
+	*State
+	span span
+}
+
+// A State is what a node keeps for one height. Work that ends later can hold on to it, and so tell whether the height has passed.
+type State struct {
+	Number    chain.Height
+	SetCursor uint64
+	Set       *chain.Set
+	// Began is when this node entered the height, and RoundBegan the present round.
+	Began, RoundBegan chain.Time
+	Due               chain.Time
+	Tally             *consensus.Tally
+	Evidence          *evidence.Book
+	// Rounds is nil at a fork block, which is then the OnlyBlock that is valid.
+	Rounds    *consensus.Machine
+	OnlyBlock chain.Header
+	// Mine are this node's latest votes. The slice is replaced, never changed.
+	Mine []chain.Vote
+
+	parent chain.Header
+	// rotas are for this height and the next ones, as far as this set can tell.
+	rotas [spread.HeightsStreamed]chain.Rota
+}
+
+// Round returns the present one.
+func (s *State) Round() chain.Round {
+	if s.Rounds == nil {
+		return 0
+	}
+	return s.Rounds.Round()
+}
+
+// Wish returns the round that this node wants to be in.
+func (s *State) Wish() chain.Round {
+	if s.Rounds == nil {
+		return 0
+	}
+	return s.Rounds.Wish()
+}
+
+// CountOwn takes a vote that this node has signed.
+func (s *State) CountOwn(self chain.Key, vote chain.Vote) {
+	if i, member := s.Set.Index(self); member {
+		s.Tally.Add(i, vote)
+	}
+	s.Mine = append(slices.Clone(s.Mine[max(len(s.Mine)-1, 0):]), vote)
+}
+
+// Next returns the state in which the height after the head begins. The caller adds its Rounds and its Evidence.
+func (c *Current) Next(due chain.Time) *State {
+	head := c.Chain.Head()
+	h := &State{Number: head.Height + 1, parent: head, SetCursor: head.Cursor, Due: due, Began: c.Now(), RoundBegan: c.Now()}
+	if head.Fork < c.Fork() {
+		h.OnlyBlock = c.ForkBlock()
+		h.SetCursor, h.Due = h.OnlyBlock.SetCursor, c.Now()
+	}
+	h.Set = c.Anchor.SetAt(h.SetCursor)
+	h.Tally = consensus.NewTally(h.Set)
+	return h
+}
+
+// Position names a step of a round at this height.
+func (c *Current) Position(round chain.Round, step chain.Step) chain.Position {
+	return chain.Position{Fork: c.Fork(), Height: c.Number, Round: round, Step: step}
+}
+
+// Present returns the position of the present round's proposal.
+func (c *Current) Present() chain.Position { return c.Position(c.Round(), chain.Propose) }

@@ -1,0 +1,208 @@
+package replica
+
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/replica/anchorcopy"
+	"harbor.example/kestrel/internal/replica/blocklog"
+	"harbor.example/kestrel/internal/replica/catchup"
+	"harbor.example/kestrel/internal/replica/checker"
+	"harbor.example/kestrel/internal/replica/duty/courier"
+	"harbor.example/kestrel/internal/replica/follow"
+	"harbor.example/kestrel/internal/replica/headstate"
+	"harbor.example/kestrel/internal/replica/jobs"
+	"harbor.example/kestrel/internal/replica/network"
+	"harbor.example/kestrel/internal/replica/peers"
+	"harbor.example/kestrel/internal/replica/proposals"
+	"harbor.example/kestrel/internal/replica/signer"
+	"harbor.example/kestrel/internal/replica/spread"
+	"harbor.example/kestrel/internal/replica/startup"
+	"harbor.example/kestrel/internal/replica/upkeep"
+)
+
+// machines own the node's state. The node reaches the exported ones itself.
+type machines struct {
+	// Only jobs on the Durable lane write to these three.
+	signer    *signer.Signer
+	anchorLog *anchorcopy.Copy
+	blockLog  *blocklog.Log
+
+	signing   *signer.Queue
+	feed      *anchorcopy.Feed
+	sources   *anchorcopy.Sources
+	start     *startup.Machine
+	freshness *startup.Freshness
+	proposals *proposals.Table
+
+	Peers   *peers.Table
+	Tree    *follow.Tree
+	net     *network.Network
+	spread  spread.Machines
+	catchUp *catchup.Machine
+	server  *catchup.Server
+	lender  *catchup.Lender
+
+	checker *checker.Checker
+	ledger  *headstate.Machine
+	Upkeep  *upkeep.Machine
+	disk    *jobs.Gauge
+}
+
+// openMachines hands some machines the methods of duties, which must not be called before joinDuties.
+func (r *Replica) openMachines() (err error) {
+	r.disk, r.basis.Jobs = jobs.NewGauge(r.basis.Clock, r.cfg.Env.Run)
+	r.anchorLog, err = anchorcopy.Open(r.cfg.Genesis, r.basis.Verifier, r.cfg.Data, r.cfg.SegmentBytes)
+	if err != nil {
+		return err
+	}
+	r.basis.Anchor = r.anchorLog.Log()
+	r.blockLog = blocklog.New(blocklog.Config{
+		ChainID: r.basis.ChainID, Dir: r.cfg.Data, SegmentBytes: r.cfg.SegmentBytes, Jobs: r.basis.Jobs, Chain: r.basis.Chain, Now: r.borneOutTime,
+	})
+	r.openFeed()
+	r.openTransfers()
+	r.sources = anchorcopy.NewSources(r.basis.Clock, r.Peers, r.cfg.Seed)
+	r.openProposals()
+	r.openLedger()
+	r.openUpkeep()
+	r.signer, err = signer.Open(r.cfg.SignerDir, r.cfg.Memory, r.basis.ChainID, r.basis.Key)
+	if err != nil {
+		return err
+	}
+	r.signing = signer.NewQueue(r.signer, r.basis.Jobs, r.basis.Log, r.basis.Fork)
+	r.openStartUp()
+	return nil
+}
+
+func (r *Replica) borneOutTime() chain.Time {
+	if !r.freshness.Fresh() {
+		return 0
+	}
+	return r.basis.Now()
+}
+
+func (r *Replica) openFeed() {
+	r.feed = anchorcopy.NewFeed(anchorcopy.FeedConfig{
+		Copy: r.anchorLog, Clock: r.basis.Clock, Jobs: r.basis.Jobs, Log: r.basis.Log, RetainBytes: r.cfg.RetainBytes,
+		RetainFor: r.cfg.RetainFor, Archive: r.cfg.archive().Kept(),
+		AllAnchored: func() bool { return !r.blockLog.IsOpen() || r.basis.Chain.Head() == r.basis.Anchor.Checkpoint() },
+		Newest:      func() uint64 { return max(r.basis.Chain.Published().Tip.Seq, r.cfg.Store.Base().Tip.Seq) },
+		Extended:    r.Forks.FollowAnchor, Skipped: r.Forks.SkipToAnchor, Switched: r.cfg.RequireProtocol,
+		Acknowledge: func() { r.cfg.Env.Acknowledge(r.Poll.Holding()) },
+	})
+}
+
+func (r *Replica) openTransfers() {
+	r.Peers = peers.New(r.basis.Self, r.basis.Clock, r.cfg.Seed)
+	r.catchUp = catchup.New(catchup.Config{
+		Clock: r.basis.Clock, Peers: r.Peers, Chain: r.basis.Chain, Anchor: r.basis.Anchor,
+		Relay: r.cfg.Relay, SnapshotEvery: r.cfg.SnapshotEvery, Log: r.basis.Log,
+		NewSnapshot: func(block chain.Header) catchup.Snapshot {
+			return r.cfg.Store.NewDownload(block, r.basis.Anchor.Anchored()...).WithRoom(r.Upkeep.UntilFull())
+		},
+	})
+	r.lender = catchup.NewLender(r.basis.Clock)
+	r.openSpreading()
+	r.openChecker()
+	r.openNetwork()
+	r.openTree()
+	r.server = catchup.NewServer(catchup.ServerConfig{
+		Clock: r.basis.Clock, Jobs: r.basis.Jobs, Peers: r.Peers, Chain: r.basis.Chain, Store: r.cfg.Store, Log: r.basis.Log, Send: r.net.Send,
+	})
+}
+
+func (r *Replica) openSpreading() {
+	r.spread = spread.New(spread.Config{
+		Genesis: r.cfg.Genesis, ChainID: r.basis.ChainID, Self: r.basis.Self, Key: r.basis.Key, Verifier: r.basis.Verifier,
+		Clock: r.basis.Clock, Peers: r.Peers, Chain: r.basis.Chain, Turns: courier.Turns{Current: &r.Height, Progress: &r.Progress}, Pool: r.cfg.Pool, Packer: r.cfg.Store,
+		DirectBytes: r.cfg.DirectBytes, AlwaysBusy: r.cfg.AlwaysBusy, Log: r.basis.Log,
+	}, r.catchUp.Needs)
+}
+
+func (r *Replica) openChecker() {
+	r.checker = checker.New(checker.Config{
+		ChainID: r.basis.ChainID, Lot: spread.Lot, Verifier: r.basis.Verifier,
+		Jobs: r.basis.Jobs, Chain: r.basis.Chain, Log: r.basis.Log, Checked: r.cfg.Pool.Checked,
+		Old: r.catchUp.Backlog, Expected: r.spread.Receiver.Expects, Refetch: r.catchUp.WrongBody, Invalid: r.markInvalid,
+		Wanted: r.Fetch.Wants,
+	})
+}
+
+func (r *Replica) openNetwork() {
+	r.net = network.New(network.Config{
+		ChainID: r.basis.ChainID, Key: r.basis.Key, Verifier: r.basis.Verifier, GatherFrom: r.cfg.GatherFrom, Boot: r.cfg.Boot,
+		Links: r.cfg.Env, Clock: r.basis.Clock, Table: r.Peers, Jobs: r.basis.Jobs, Log: r.basis.Log, SetAt: r.basis.Anchor.SetAt, LeaversSince: r.basis.Anchor.LeaversSince, Deliver: r.Receive,
+		Round: func() network.Round {
+			return network.Round{Set: r.Height.Set, Height: r.Height.Number, Began: max(r.Height.Due, r.Height.RoundBegan)}
+		},
+		Seed: func() chain.Hash { return r.basis.Anchor.Seed(r.basis.Fork(), r.Height.SetCursor) },
+		Greet: func(p *network.Peer) {
+			r.net.Send(p.Key, r.Heart.Beat())
+			r.Ready.Greet(p)
+		},
+		Resend: func() { r.Heart.Broadcast(r.Heart.Beat()) },
+	})
+}
+
+func (r *Replica) openTree() {
+	r.Tree = follow.New(follow.Config{
+		Settings: r.cfg.Tree, ChainID: r.basis.ChainID, MaxBatch: r.cfg.Store.LargestBatch, Key: r.basis.Key, Verifier: r.basis.Verifier,
+		Clock: r.basis.Clock, Jobs: r.basis.Jobs, Peers: r.Peers, Pool: r.cfg.Pool, Packer: r.cfg.Store, Node: branch{r}, Log: r.basis.Log,
+	})
+}
+
+func (r *Replica) openProposals() {
+	r.proposals = proposals.New(proposals.Config{
+		ChainID: r.basis.ChainID, Self: r.basis.Self, Verifier: r.basis.Verifier, Log: r.basis.Log,
+		CheckNext: r.basis.CheckNext, Orphan: r.Orphans.LearnProposed, Verify: r.Checks.Certificate, Proposer: r.Height.ProposerAfter, Expect: r.expectBatch,
+		WantsOrphan: func(cert *chain.Certificate) bool { return r.Orphans.Carry.Demands.WantsProposed(cert) },
+		Complain:    func(proposer chain.Key, err error) { r.net.Complain(r.net.Peer(proposer), err) },
+		View: func() proposals.View {
+			return proposals.View{Fork: r.basis.Fork(), Head: r.basis.Chain.Head(), Round: r.Height.Round(), Evidence: r.Height.Evidence}
+		},
+	})
+}
+
+func (r *Replica) openLedger() {
+	r.ledger = headstate.New(headstate.Config{
+		Jobs: r.basis.Jobs, Chain: r.basis.Chain, Store: r.cfg.Store, Log: r.basis.Log, Stored: r.markStored, Invalid: r.markInvalid,
+		Settle: r.Courier.Settle,
+		LoanChanged: func() {
+			r.catchUp.Retrace()
+			r.Orphans.CarryChanged()
+		},
+	})
+}
+
+func (r *Replica) openUpkeep() {
+	r.Upkeep = upkeep.New(upkeep.Config{
+		SnapshotEvery: r.cfg.SnapshotEvery, RetainBytes: r.cfg.RetainBytes, RetainFor: r.cfg.RetainFor, MayPrune: r.cfg.MayPrune,
+		Clock: r.basis.Clock, Jobs: r.basis.Jobs, Chain: r.basis.Chain, Anchor: r.basis.Anchor, Store: r.cfg.Store, Log: r.basis.Log,
+		Spared:       func() map[chain.Hash]bool { return r.Orphans.Fallback.Keeper.Spared() },
+		SettledAfter: func(height chain.Height) map[chain.Hash]bool { return r.Orphans.Fallback.Keeper.SettledAfter(height) },
+		OnlyBlocked:  func() bool { return r.Orphans.Fallback.Keeper.OnlyBlocked() },
+		Freeze:       r.ledger.Freeze, Pause: r.cfg.Pool.Pause, Finalized: r.cfg.Observer.Finalized,
+		Pruned: func(through chain.Header) {
+			r.cfg.Observer.Pruned(through)
+			r.catchUp.Retrace()
+			if !r.Orphans.Fallback.Keeper.KeepsOrphans() {
+				r.feed.Forget(min(through.Height, anchor.SpanAbove(r.Height.Number))) // the turns need the span's registrations
+			}
+		},
+		DropBlocks: func(firstKept uint32) { r.blockLog.DropBefore(firstKept, r.Orphans.Fallback.Keeper.Unsettled()) },
+	})
+}
+
+func (r *Replica) openStartUp() {
+	r.freshness = startup.NewFreshness(r.basis.Anchor, r.basis.Verifier, r.cfg.Challenge)
+	r.start = startup.New(startup.Config{
+		ChainID: r.basis.ChainID, Self: r.basis.Self, Verifier: r.basis.Verifier, Challenge: r.cfg.Challenge,
+		BlockInterval: r.basis.BlockInterval, Epoch: r.basis.Anchor.EpochLength, Log: r.basis.Log, Rebooted: r.signer.Rebooted(),
+		SetAt: r.basis.Anchor.SetAt, SettledAt: r.basis.SettledAt, Linked: r.Ready.Surveyed, Unstarted: r.basis.Unstarted,
+		Listed:      func() chain.Hash { return r.basis.Anchor.ListedRecord(r.basis.Self) },
+		AwaitsStart: func(record chain.Hash) bool { return r.basis.Anchor.AwaitsStart(r.basis.Self, record) },
+	}, r.signing.Record())
+	if foreign := r.signer.Foreign(); foreign != nil {
+		r.basis.Log.Error("found a foreign signing record", "cause", foreign)
+	}
+}
