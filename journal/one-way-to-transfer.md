@@ -6,7 +6,7 @@ The catch-up, the table of peers, the fallback, the pull of runs and the archive
 
 ## What was chosen
 
-A peer refuses what it will not send, and a link reports frames as they arrive. `peers.Table.Pull` holds the one window and the one rule for patience. [The manual](../docs/protocol.md#one-way-to-transfer) states both.
+A peer refuses what it will not send, and a link reports frames as they arrive. `peers.Table.Pull` holds the one window and the one rule for patience. [The manual](../docs/starting.md#one-way-to-transfer) states both.
 
 A liar can send bytes as well as an honest source can, so no rule about one source's bytes tells them apart. Two things bound it. The link's own best rate shows when the link can't be at fault. And where a deadline runs, all the sources of one request share a fixed overtime, after which the skipped tries are made up at once.
 

@@ -2,7 +2,7 @@
 // sign, whether it is ready to answer clients, and whether it is cut off.
 //
 // It takes the anchor's head, peers' answers and a View of the node's own chain.
-// It returns messages to send and marks to save. docs/protocol.md argues its rules.
+// It returns messages to send and marks to save. docs/starting.md argues its rules.
 package startup
 
 import (
