@@ -268,6 +268,10 @@ type doctoring struct {
 	doctor  func(*record.Record)
 }
 
+func says(violations []string, words string) bool {
+	return slices.ContainsFunc(violations, func(v string) bool { return strings.Contains(v, words) })
+}
+
 func failEach(t *testing.T, original func(*testing.T) *record.Record, cases []doctoring) {
 	for _, c := range cases {
 		t.Run(c.name, func(t *testing.T) {
@@ -275,7 +279,7 @@ func failEach(t *testing.T, original func(*testing.T) *record.Record, cases []do
 			r := original(t)
 			c.doctor(r)
 			found := Run(r, Options{}).Violations
-			if !slices.ContainsFunc(found[c.promise], func(v string) bool { return strings.Contains(v, c.says) }) {
+			if !says(found[c.promise], c.says) {
 				t.Errorf("no violation of %q says %q; found %.200q", c.promise, c.says, found)
 			}
 		})

@@ -128,3 +128,39 @@ func addWord(r *record.Record, fork, height uint64) *record.Word {
 func tried(r *record.Record, i int) *record.Attempt {
 	return &r.Attempts[slices.IndexFunc(r.Attempts, func(a record.Attempt) bool { return a.Grant != nil })+i]
 }
+
+func TestARecordWithNoVotesFailsForThatAndCallsNoBalanceWrong(t *testing.T) {
+	r := load(t, "testdata/record-v2.json.gz") // only its votes show one block, which a reset discarded
+	r.Votes, r.Headers, r.Certificates, r.BatchHeaders, r.Words = nil, nil, nil, nil, nil
+	found := Run(r, Options{}).Violations
+	if len(found[Ledger]) > 0 || !says(found[Coverage], "can't be judged") {
+		t.Errorf("%d wrong balances, and of coverage %.200q", len(found[Ledger]), found[Coverage])
+	}
+	find(r.Accounts, func(a record.Account) bool { return a.Asked >= r.Survey.From }).Committed.Balance++
+	if found := Run(r, Options{}).Violations; len(found[Ledger]) != 1 {
+		t.Errorf("a wrong balance at a known block gives %.200q", found[Ledger])
+	}
+}
+
+// Liars that vote and sign no word bring a renewal with no pause in the blocks.
+func TestBlocksNeedNotPauseForARenewalIfTheQuorumNeedsLiars(t *testing.T) {
+	for _, c := range []struct{ liar, sitter bool }{{true, true}, {true, false}, {false, true}} {
+		r := eventful(t)
+		renewal := find(r.Log, isRenewal)
+		renewal.Seen = find(r.Faults, func(f record.Fault) bool { return f.Kind == record.Surge }).To
+		from, nodes := renewal.Seen-20*record.Second, []int{}
+		for _, p := range r.Polls {
+			if p.Voting && p.Asked > from && p.Asked < renewal.Seen && !slices.Contains(nodes, p.Node) {
+				nodes = append(nodes, p.Node)
+			}
+		}
+		slices.Sort(nodes)
+		if c.liar {
+			r.Faults = append(r.Faults, record.Fault{Kind: record.Lying, Node: nodes[0], From: from, To: renewal.Seen})
+		}
+		eachPoll(r, func(p *record.Poll) { p.Recovering = c.sitter && p.Node == nodes[1] && p.Asked > from })
+		if flagged := says(Run(r, Options{}).Violations[Renewals], "without a pause"); flagged == (c.liar && c.sitter) {
+			t.Errorf("%+v among %v: flagged is %t", c, nodes, flagged)
+		}
+	}
+}

@@ -247,24 +247,36 @@ func (a *audit) checkAccounts() {
 		if !a.anchoredBy(answer.Final.Height, answer.Answered) {
 			a.violate(Finality, "%s gave a final balance as of block %d, which was not anchored", a.who(answer.Call), answer.Final.Height)
 		} else if block, ok := a.final[answer.Final.Height]; answer.Final.Height == 0 {
-			a.checkBalance(answer, answer.Final, nil)
+			a.checkBalance(answer, answer.Final, nil, nil)
 		} else if !ok {
 			a.count("unchecked: balances as of a block that was not seen")
 		} else {
-			a.checkBalance(answer, answer.Final, []spec.Hash{block.Hash})
+			a.checkBalance(answer, answer.Final, []spec.Hash{block.Hash}, nil)
 		}
 		// The answer names no fork, so any block at that height will do.
 		var candidates []spec.Hash
+		var unseen []place
 		for fork := uint64(0); a.openedBy(fork, answer.Answered); fork++ {
 			if c, ok := a.commits[place{fork, answer.Committed.Height}]; ok {
 				candidates = append(candidates, c.hash)
+			} else if answer.Covers == nil || fork >= answer.Covers.Fork {
+				unseen = append(unseen, place{fork, answer.Committed.Height})
 			}
 		}
-		a.checkBalance(answer, answer.Committed, candidates)
+		a.checkBalance(answer, answer.Committed, candidates, unseen)
 	}
 }
 
-func (a *audit) checkBalance(answer record.Account, said record.AccountState, candidates []spec.Hash) {
+// mayHaveMissed says whether a block could have been committed at a place, and left no trace in the record.
+// The survey does not see discarded blocks or pruned ones, so only a fork's votes show where it ended.
+func (a *audit) mayHaveMissed(at place) bool {
+	onFork := at.fork == 0 || at.height > a.resets[at.fork-1].Checkpoint.Height
+	_, anchored := a.final[at.height]
+	discarded := at.fork < uint64(len(a.resets)) && at.height > a.resets[at.fork].Checkpoint.Height
+	return at.height > 0 && onFork && (discarded || !anchored) && !slices.ContainsFunc(a.Votes, func(v record.Vote) bool { return v.Fork == at.fork })
+}
+
+func (a *audit) checkBalance(answer record.Account, said record.AccountState, candidates []spec.Hash, unseen []place) {
 	var possible []spec.Account
 	if said.Height == 0 {
 		possible = append(possible, a.Opening.Accounts[answer.Address])
@@ -277,7 +289,11 @@ func (a *audit) checkBalance(answer record.Account, said record.AccountState, ca
 		}
 		possible = append(possible, state.Accounts[answer.Address])
 	}
-	if !slices.Contains(possible, said.Account) {
+	switch {
+	case slices.Contains(possible, said.Account):
+	case slices.ContainsFunc(unseen, a.mayHaveMissed):
+		a.violate(Coverage, "%s gave a balance as of block %d, which can't be judged: no vote was heard on a fork that may have had one", a.who(answer.Call), said.Height)
+	default:
 		a.violate(Ledger, "%s gave %+v for %v, and the audit's ledger has %+v", a.who(answer.Call), said, answer.Address, possible)
 	}
 }
