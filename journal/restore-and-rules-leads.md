@@ -21,5 +21,13 @@ These are seeds at `582cd635`.
 | Seed | What happened | Verdict |
 |---|---|---|
 | 623 | The set shrank to two validators that had no link, and blocks stopped. | No promise covers that graph. The simulator now connects the sets of every proposed size. |
-| 1217 | The leader signed a reset, and 9 ms later a power cut left it with an old disk. The new group did not sign that reset again, and the check for one history failed. | By the trace and the code, nodes had handed back a notice, whose block comes first. No quorum had saved the reset, so nobody could sign for it. The check allows such a loss only after a restore of every disk, and is unchanged. |
-| 1681 | A restore lost the proof that had let a leaver go. The simulator kept that leaver cut off, and finality stopped. | The leaver still said that it was needed. The check is unchanged. |
+| 1217 | The leader signed a reset, and 9 ms later a power cut left it with an old disk. The new group did not sign that reset again, and the check for one history failed. | By the trace and the code, nodes had handed back a notice, whose block comes first. No quorum had saved the reset, so nobody could sign for it. |
+| 1681 | A restore lost the proof that had let a leaver go. The simulator kept that leaver cut off, and finality stopped. | The leaver still said that it was needed. |
+
+## A second judgement of seeds 1217 and 1681
+
+Another engineer, also a model, traced both at `582cd635`. Both checks were wrong. With the checks mended at that commit, each seed runs to its end under all the others.
+
+**1217.** The new group held the reset as a command that it did not know to be committed. It can't tell that from a run in which the reset was never committed and the noticed block became final, so [the block comes first](anchor-on-raft.md#a-new-group). Its proof had come before the deadline. Validators sign for a reset, and tell clients of it, only once a quorum has saved it. No acknowledged registration can be lost behind it either: a leader has one command in flight, so any disk that holds the next also shows the reset as committed. The check now allows the loss of just that entry, if it is the last, no quorum saved it, and a notice came back. The manual had left the case out, and now has it.
+
+**1681.** Block 34 was final, and a restore lost its entry and kept its notice. The set of the fork block then had to save that notice again, and the simulator had left 3,000 of its 5,001 up. Promise 5 asks for over two-thirds of that very set. The simulator chose whom to take away by the final block, and now goes by the anchor's log too.

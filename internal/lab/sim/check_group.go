@@ -74,7 +74,10 @@ func (c *groupChecks) watch(m *anchorMember) {
 		for differs(shared) {
 			shared--
 		}
-		if c.mayLoseFrom == 0 || shared < c.mayLoseFrom {
+		if c.yieldsReset(m, shared) {
+			w.note("a reset yielded to a notice")
+			w.model.forks = w.model.forks[:w.model.fork()]
+		} else if c.mayLoseFrom == 0 || shared < c.mayLoseFrom {
 			w.fail(checkOneHistory, "entry %d of %s is not the one that was signed before", shared, m)
 		}
 		c.loseFrom(w, shared)
@@ -106,6 +109,13 @@ func (c *groupChecks) watch(m *anchorMember) {
 	if view.Leads {
 		c.checkNotices(m)
 	}
+}
+
+// yieldsReset reports that a new group has dropped the one entry that it may: a reset that ended the log, that no
+// quorum had saved, and that would roll back a block whose notice came back in the roll call.
+func (c *groupChecks) yieldsReset(m *anchorMember, index uint64) bool {
+	model, notice := m.g.w.model, m.life.Authority().Agreed().Announced
+	return c.mayCall && index == model.entries-1 && model.log[index].ForkBlock != nil && !model.quorumHasSaved(model.fork()) && notice != nil && notice.Inherited
 }
 
 // loseFrom takes the model's log back. Its final blocks stay, so the anchor must log them again.

@@ -30,9 +30,14 @@ func (w *world) healQuorum() demand {
 			return !set.IsQuorum(set.StakeOf(func(key chain.Key) bool { return up[key] }))
 		})
 	}
-	owed, sets := payments, slices.Compact(slices.Clone(w.members.sets[w.model.ledgerHolders():]))
+	// A restore may have lost the proof of a final block. The set before that block must then save its notice again.
+	required := w.model.checkpoint().Cursor
+	if w.group != nil {
+		required = w.anchor.authority.Log().Required()
+	}
+	owed, sets := payments, slices.Compact(slices.Clone(w.members.sets[min(w.model.ledgerHolders(), required):]))
 	if !quorumOfAll(sets) || choose(c, "blocks_only", w.dice.chance(0.3)) {
-		owed, sets = blocks, slices.Compact(slices.Clone(w.members.sets[w.model.checkpoint().SetCursor:]))
+		owed, sets = blocks, slices.Compact(slices.Clone(w.members.sets[min(w.model.checkpoint().SetCursor, required):]))
 	}
 	oldSetDead := !quorumOfAll(sets)
 	if oldSetDead {
