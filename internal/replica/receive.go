@@ -46,6 +46,9 @@ func (r *Replica) hearNews(p *network.Peer, m *wire.Message) {
 	r.start.Hear(r.basis.Now(), p.Key, m)
 	if r.blockLog.IsOpen() {
 		r.Vote.OnVotes(p, m.Votes)
+		if m.Notice {
+			r.net.Complain(p, r.Tree.OnNotice(p.Peer, m.Handed))
+		}
 	}
 }
 

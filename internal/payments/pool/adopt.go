@@ -45,7 +45,7 @@ func (p *Pool) adopt(now chain.Time, lot ledger.Lot, d Delivery, checked bool) (
 		switch top := e; {
 		case top != nil && top.id == lot.IDs[i]:
 			e.noteHolder(peer)
-		case top.find(lot.IDs[i]) != nil || p.outranks(now, top, payment, d.At):
+		case top.find(lot.IDs[i]) != nil || p.outranks(now, top, payment, d.At) || p.wonBelow(now, top, payment, d.From):
 			if !top.IsVoid() || !payment.IsVoid() {
 				p.noteMisled(top, d.From)
 			}
@@ -57,8 +57,8 @@ func (p *Pool) adopt(now chain.Time, lot ledger.Lot, d Delivery, checked bool) (
 		default:
 			e = p.insert(now, payment, lot.IDs[i], account)
 			e.arrived = d.At
-			// Only voids have an order that all nodes share, so only they are passed on from a notice.
-			if top != nil && (e.IsVoid() || !d.Notice) {
+			// Only voids have an order that all nodes share, so another notice is passed on only for a client's payment, which it ousts once.
+			if top != nil && (e.IsVoid() || !d.Notice || top.accepted) {
 				p.succeed(e, top)
 			}
 			e.noteHolder(peer)

@@ -9,13 +9,15 @@ import (
 
 // WantedFromBelow takes payments that a follower has passed up, and returns those that are worth a check and a Submit.
 // Anyone can follow, so they get no more than a client's would, and they leave the last quarter of the room to this node's clients.
-func (p *Pool) WantedFromBelow(now chain.Time, sent ledger.Lot) ledger.Lot {
-	sent = sent.Only(func(i int) bool { return sent.Payments[i].CheckForm() == nil })
+func (p *Pool) WantedFromBelow(now chain.Time, sent ledger.Lot, d Delivery) ledger.Lot {
+	sent = sent.Only(func(i int) bool {
+		return sent.Payments[i].CheckForm() == nil && (!d.Notice || HasNoRank(&sent.Payments[i]))
+	})
 	wanted := make([]bool, sent.Len())
 	p.visit(sent, func(i int, its prospect) {
 		payment, taken := &sent.Payments[i], p.counts.Posted+p.limit/4
 		switch held := p.holding(payment, sent.IDs[i]); {
-		case (held != nil && held.posted) || its.Nonce == ledger.NoAccount:
+		case (held != nil && held.posted && (!d.Notice || held.hasWonBelow())) || its.Nonce == ledger.NoAccount:
 		case isOrder(payment):
 			wanted[i] = p.worthHolding(now, payment, its) && p.hasRoomForOrder(payment, taken, p.limit)
 		case payment.Nonce >= its.Nonce && p.timely(payment, now):
@@ -23,6 +25,48 @@ func (p *Pool) WantedFromBelow(now chain.Time, sent ledger.Lot) ledger.Lot {
 		}
 	})
 	return sent.Only(func(i int) bool { return wanted[i] })
+}
+
+// SubmitFromBelow is SubmitLot for the payments that a follower has passed up. It sends again what is refused.
+func (p *Pool) SubmitFromBelow(now chain.Time, lot ledger.Lot, d Delivery) {
+	p.visit(lot, func(i int, its prospect) {
+		payment, id, account := &lot.Payments[i], lot.IDs[i], orEmpty(its.Account)
+		if isOrder(payment) {
+			_ = p.submitOrder(now, payment, id, its)
+			return
+		}
+		top := p.senders.Get(payment.From).at(payment.Nonce)
+		if p.wonBelow(now, top, payment, d.From) {
+			return
+		}
+		if d.Notice && top != nil && p.refuse(now, payment, account.Nonce) == nil {
+			p.dropBeneath(top, func(e *entry) bool { return e.id == id }) // so that it goes on top again
+		}
+		_ = p.submitByNonce(now, payment, id, account)
+		if !d.Notice {
+			return
+		}
+		if e := p.senders.Get(payment.From).at(payment.Nonce); e != nil && e.id == id && !e.hasWonBelow() {
+			p.announce(e)
+			p.count(e, -1)
+			e.notice.follower = d.From
+			p.count(e, 1)
+		}
+	})
+}
+
+// HasNoRank reports that only a notice can tell an upstream that a payment beats its rivals. Voids and orders show that themselves.
+func HasNoRank(payment *chain.Payment) bool { return !isOrder(payment) && !payment.IsVoid() }
+
+// hasWonBelow reports that a follower has sent a payment as a notice, so it has ousted a rival there or further down.
+func (e *entry) hasWonBelow() bool {
+	return e != nil && e.notice != nil && e.notice.follower != chain.Key{}
+}
+
+// wonBelow reports that a follower's winner stays on top, although a rival has come from some node. Copies of the loser
+// climb other branches of the tree at any pace, so their time of arrival says nothing.
+func (p *Pool) wonBelow(now chain.Time, top *entry, rival *chain.Payment, from chain.Key) bool {
+	return top.hasWonBelow() && top.notice.follower != from && !rival.IsVoid() && !p.expired(&top.Payment, now)
 }
 
 // Lag is about how long payments queue for a batch, or 0 if the last batch left none waiting.

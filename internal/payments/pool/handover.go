@@ -167,7 +167,7 @@ func (p *Pool) isOffered(e *entry, way Way) bool {
 	case e.stop == stranded || isCancel(&e.Payment):
 		return true
 	case way == ToReserve:
-		return e.beneath != nil || e.IsVoid() // the reserve may have been given the rival that it ousts
+		return e.beneath != nil || e.IsVoid() || e.hasWonBelow() // the reserve may have been given the rival that it ousts
 	}
 	return e.run == 0 && !p.goesToOwner(e, way)
 }

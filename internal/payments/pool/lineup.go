@@ -63,7 +63,7 @@ func (l *Lineup) Add(lots ...ledger.Lot) {
 		if l.Full() {
 			return
 		}
-		payments := l.pool.withVoids(l.at, lot.Payments)
+		payments := l.pool.withWinners(l.at, lot.Payments)
 		for i, its := range l.pool.prospects(lot) {
 			l.add(payments[i], its)
 		}
@@ -124,7 +124,7 @@ func (l *Lineup) AddVoidsFor(run ledger.Lot, most int) (added int) {
 	if l.pool.Stats().Voids == 0 {
 		return 0
 	}
-	for i, chosen := range l.pool.withVoids(l.at, run.Payments) {
+	for i, chosen := range l.pool.withWinners(l.at, run.Payments) {
 		at := slotOf(chosen)
 		if chosen.IsVoid() && !run.Payments[i].IsVoid() && !l.decided[at] && len(l.picked) < most {
 			l.picked, l.decided[at], added = append(l.picked, chosen), true, added+1

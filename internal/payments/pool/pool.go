@@ -112,6 +112,8 @@ type Stats struct {
 	Room int
 	// Aside are stuck, and count as neither. Orders, and the Voids of nonces, may be any of these.
 	Aside, Orders, Voids int
+	// WonBelow counts those that a follower has sent as notices.
+	WonBelow int
 	// VoidsSum is the same in two pools that hold the same Voids.
 	VoidsSum uint64
 	// Ready and Rationed count the senders whose next payment waits for credit, and for a ration.

@@ -274,6 +274,8 @@ func (p *Pool) count(e *entry, sign int) {
 	} else if e.IsVoid() {
 		p.counts.Voids += sign
 		p.counts.VoidsSum += uint64(sign) * binary.BigEndian.Uint64(e.Signature[:])
+	} else if e.hasWonBelow() {
+		p.counts.WonBelow += sign
 	}
 	if e.aside {
 		p.counts.Aside += sign

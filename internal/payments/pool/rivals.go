@@ -9,6 +9,7 @@ import (
 // Of the payments for one nonce, one is on top, and only that is handed on, offered or cut:
 //
 //   - a void, over any that is no void, and over voids that expire sooner. What it ousts is gone for good;
+//   - a follower's winner, over what peers and other followers send, which may be a late copy of its loser;
 //   - otherwise the one that came last. Clients' older ones wait beneath it.
 //
 // Copies of an ousted payment are at other nodes, so those are told of the one that ousted it, until its nonce is used.
@@ -49,6 +50,8 @@ type notice struct {
 	sentAt chain.Time
 	// fresh says that it goes at the next beat, and repeats that it has been sent before.
 	fresh, repeats bool
+	// follower is the one whose notice put the payment on top, if any did.
+	follower chain.Key
 }
 
 // notices has the entries with one. Those that repeat are in the order in which they were last repeated.
@@ -117,17 +120,21 @@ func (p *Pool) oust(now chain.Time, rival, e *entry) {
 		p.counts.GivenUp++
 	}
 	p.forget(rival)
-	for link := &e.beneath; *link != nil; {
-		if older := *link; p.expired(&older.Payment, now) {
+	p.dropBeneath(e, func(older *entry) bool { return p.expired(&older.Payment, now) })
+	if rival.owned {
+		p.own(e)
+		e.guards = rival.guards
+	}
+}
+
+func (p *Pool) dropBeneath(top *entry, unwanted func(*entry) bool) {
+	for link := &top.beneath; *link != nil; {
+		if older := *link; unwanted(older) {
 			p.forget(older)
 			*link = older.beneath
 		} else {
 			link = &older.beneath
 		}
-	}
-	if rival.owned {
-		p.own(e)
-		e.guards = rival.guards
 	}
 }
 
@@ -247,19 +254,19 @@ func (n *notices) send(e *entry, owners Owners) (sent int) {
 	return owners.Tell(&e.Payment, e.notice.misled, audience)
 }
 
-// withVoids returns some payments, with each that a void here has cancelled replaced by that.
-func (p *Pool) withVoids(at chain.Time, payments []chain.Payment) []*chain.Payment {
+// withWinners returns some payments, with each that a void or a follower's winner has beaten here replaced by that.
+func (p *Pool) withWinners(at chain.Time, payments []chain.Payment) []*chain.Payment {
 	chosen := make([]*chain.Payment, len(payments))
 	for i := range payments {
 		chosen[i] = &payments[i]
 	}
-	if p.Stats().Voids == 0 {
+	if stats := p.Stats(); stats.Voids+stats.WonBelow == 0 {
 		return chosen
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i, payment := range chosen {
-		if top := p.senders.Get(payment.From).at(payment.Nonce); top != nil && top.IsVoid() && p.timely(&top.Payment, at) {
+		if top := p.senders.Get(payment.From).at(payment.Nonce); top != nil && (top.IsVoid() || (top.hasWonBelow() && HasNoRank(payment))) && p.timely(&top.Payment, at) {
 			chosen[i] = &top.Payment
 		}
 	}

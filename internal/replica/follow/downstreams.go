@@ -32,7 +32,7 @@ type downstream struct {
 	serving    bool
 	summarized uint64
 	// posts are its payments that wait for a check.
-	posts []byte
+	posts inbox
 }
 
 func (t *Tree) downstreamOf(key chain.Key) *downstream {

@@ -11,6 +11,7 @@ import (
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/peers"
 )
 
 const (
@@ -30,15 +31,26 @@ type posts struct {
 	sentAt chain.Time
 	// swept is the beat at which the pool last looked for overdue payments.
 	swept int
+	// strays are from peers that may have had a place here, and have none. They share one downstream's room and turn.
+	strays inbox
 }
 
-func (t *Tree) onPosts(from chain.Key, payments []byte) error {
-	if len(payments)%chain.PaymentSize != 0 {
-		return fmt.Errorf("%d bytes are no whole number of payments", len(payments))
+// OnNotice takes the payments that have ousted rivals at a peer, if that follows this node or may have.
+func (t *Tree) OnNotice(p *peers.Peer, payments []byte) error {
+	if p.Indirect || t.liars.Has(t.now(), p.Key) || (!p.Status.InTree && !t.IsDownstream(p.Key)) {
+		return nil
 	}
-	// The sender still holds what finds no room, and sends it again.
-	if d := t.downstreamOf(from); d != nil {
-		d.posts = append(d.posts, payments[:min(len(payments), postsHeld*chain.PaymentSize-len(d.posts))]...)
+	return t.onPosts(parcel{pool.Delivery{From: p.Key, Notice: true}, payments})
+}
+
+func (t *Tree) onPosts(p parcel) error {
+	if len(p.payments)%chain.PaymentSize != 0 {
+		return fmt.Errorf("%d bytes are no whole number of payments", len(p.payments))
+	}
+	if d := t.downstreamOf(p.From); d != nil {
+		d.posts.add(p)
+	} else {
+		t.posts.strays.add(p)
 	}
 	return nil
 }
@@ -48,12 +60,9 @@ func (t *Tree) checkPosts() {
 	if t.posts.checking {
 		return
 	}
-	var senders []chain.Key
-	var parcels [][]byte
+	parcels := t.posts.strays.take()
 	for _, d := range t.downstreams {
-		if size := min(len(d.posts), postsAtOnce*chain.PaymentSize); size > 0 {
-			senders, parcels, d.posts = append(senders, d.key), append(parcels, d.posts[:size]), d.posts[size:]
-		}
+		parcels = append(parcels, d.posts.take()...)
 	}
 	t.posts.checking = len(parcels) > 0
 	if !t.posts.checking {
@@ -63,20 +72,20 @@ func (t *Tree) checkPosts() {
 	t.cfg.Jobs.Beside(func() func() {
 		lots := make([]ledger.Lot, len(parcels))
 		for i, parcel := range parcels {
-			payments := make([]chain.Payment, len(parcel)/chain.PaymentSize)
+			payments := make([]chain.Payment, len(parcel.payments)/chain.PaymentSize)
 			for at := range payments {
-				payments[at].Decode(parcel[at*chain.PaymentSize:])
+				payments[at].Decode(parcel.payments[at*chain.PaymentSize:])
 			}
-			lots[i] = t.cfg.Pool.WantedFromBelow(now, ledger.NewLot(t.cfg.ChainID, payments, nil))
+			lots[i] = t.cfg.Pool.WantedFromBelow(now, ledger.NewLot(t.cfg.ChainID, payments, nil), parcel.Delivery)
 		}
 		forgers := ledger.DropForged(t.cfg.Verifier, lots)
-		for _, lot := range lots {
-			t.cfg.Pool.SubmitLot(now, lot, make([]error, lot.Len())) // a refusal is as with no room above
+		for i, lot := range lots {
+			t.cfg.Pool.SubmitFromBelow(now, lot, parcels[i].Delivery)
 		}
 		return func() {
 			t.posts.checking = false
 			for _, i := range forgers {
-				t.Lied(senders[i], ledger.ErrForged)
+				t.bar(parcels[i].From, ledger.ErrForged)
 			}
 		}
 	})
@@ -126,9 +135,8 @@ func (t *Tree) passPostsUp() {
 		return func() {
 			p.sending, p.mark = false, newest
 			for _, key := range up.keys {
-				for some := range slices.Chunk(up.posts[key], postsAtOnce*chain.PaymentSize) {
-					t.cfg.Node.Send(key, &wire.Message{Posts: some})
-				}
+				t.sendWinners(key, up.winners)
+				t.sendPosts(key, up.posts[key])
 			}
 			if up.overdue > 0 {
 				t.FeedFailed()
@@ -140,10 +148,25 @@ func (t *Tree) passPostsUp() {
 	})
 }
 
+// sendWinners must come before the same payments' posts, or a late loser could get between them and pass for the newer.
+func (t *Tree) sendWinners(to chain.Key, payments []byte) {
+	for some := range slices.Chunk(payments, postsAtOnce*chain.PaymentSize) {
+		t.cfg.Node.Send(to, &wire.Message{Handed: some, Notice: true})
+	}
+}
+
+func (t *Tree) sendPosts(to chain.Key, payments []byte) {
+	for some := range slices.Chunk(payments, postsAtOnce*chain.PaymentSize) {
+		t.cfg.Node.Send(to, &wire.Message{Posts: some})
+	}
+}
+
 // uplinks collects posts for the upstreams, off the loop. The feed comes last, since it has had an overdue payment already.
 type uplinks struct {
-	keys     []chain.Key
-	posts    map[chain.Key][]byte
+	keys  []chain.Key
+	posts map[chain.Key][]byte
+	// winners are the posts that go to every upstream as notices too.
+	winners  []byte
 	maxBatch int
 	overdue  int
 	// failed are those that every upstream has had. The pool offers them anew, and then waits twice as long.
@@ -156,13 +179,18 @@ func (up *uplinks) offer(from *pool.Pool, after uint64) (mark uint64) {
 	for i := range up.failed {
 		failed[up.failed[i].Signature] = true
 	}
-	for i, key := range up.keys {
-		var payments []chain.Payment
-		way := pool.ToFeed
-		if i < len(up.keys)-1 {
-			way = pool.ToReserve
+	all, mark := from.Offers(after, pool.ToFeed, math.MaxInt)
+	urgent, _ := from.Offers(after, pool.ToReserve, math.MaxInt)
+	for i := range urgent {
+		if !failed[urgent[i].Signature] && from.HasWon(&urgent[i]) {
+			up.winners = urgent[i].Append(up.winners)
 		}
-		payments, mark = from.Offers(after, way, math.MaxInt)
+	}
+	for i, key := range up.keys {
+		payments := all
+		if i < len(up.keys)-1 {
+			payments = urgent
+		}
 		for at := range payments {
 			if !failed[payments[at].Signature] {
 				up.posts[key] = payments[at].Append(up.posts[key])
@@ -192,6 +220,9 @@ func (up *uplinks) Share(key chain.Key) (payments int, health pool.Health) {
 func (up *uplinks) Batch() int { return up.maxBatch }
 
 func (up *uplinks) Tell(payment *chain.Payment, _ []chain.Key, _ pool.Audience) (sent int) {
+	if pool.HasNoRank(payment) {
+		up.winners = payment.Append(up.winners)
+	}
 	for _, key := range up.keys {
 		up.posts[key] = payment.Append(up.posts[key])
 	}

@@ -77,6 +77,7 @@ func (t *Tree) Seed(key chain.Key, address string) {
 
 // Links returns the nodes to dial.
 func (t *Tree) Links() (links []chain.Validator) {
+	links = append(links, t.former.misled...)
 	for _, u := range t.upstreams.list {
 		links = append(links, chain.Validator{Key: u.Key, Address: u.Address})
 	}

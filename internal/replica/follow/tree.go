@@ -160,6 +160,7 @@ type Tree struct {
 	answers     answers
 	pushes      pushes
 	posts       posts
+	former      former
 	log         logWatch
 	// liars have lately sent a forgery.
 	liars bars.List
@@ -200,6 +201,9 @@ func (t *Tree) Look(v View) {
 	}
 	t.role, t.level = role, max(t.level, 1)
 	if role == Member {
+		for _, u := range t.upstreams.list {
+			t.former.add(u)
+		}
 		t.level, t.upstreams, t.search = 0, upstreams{}, search{oldest: map[chain.Key]uint64{}}
 	}
 }
@@ -223,6 +227,7 @@ func (t *Tree) Step() {
 	t.signWords()
 	t.pushNews()
 	t.checkPosts()
+	t.correctFormer()
 	t.cfg.Pool.HearOfLag(t.lagAbove())
 	if t.role == Member && !t.gathers() {
 		return
@@ -266,13 +271,14 @@ func (t *Tree) Receive(p *peers.Peer, m wire.Tree) error {
 	case m.Pushed != nil:
 		t.onPushed(p.Key, m.Pushed)
 	default:
-		return t.onPosts(p.Key, m.Posts)
+		return t.onPosts(parcel{pool.Delivery{From: p.Key}, m.Posts})
 	}
 	return nil
 }
 
 // Up notes a new link.
 func (t *Tree) Up(key chain.Key) {
+	t.former.linked(key)
 	if t.search.probeOf(key) != nil {
 		t.askForPlace(key)
 	}
@@ -287,8 +293,12 @@ func (t *Tree) Down(key chain.Key) {
 // Lied parts from a neighbour that has sent a forgery, which no honest node passes on.
 func (t *Tree) Lied(key chain.Key, forgery error) {
 	if t.IsUpstream(key) || t.IsDownstream(key) {
-		t.liars.Add(t.now(), key, time.Minute)
-		t.dropUpstream(key, forgery.Error())
-		t.dropDownstream(key)
+		t.bar(key, forgery)
 	}
+}
+
+func (t *Tree) bar(key chain.Key, forgery error) {
+	t.liars.Add(t.now(), key, time.Minute)
+	t.dropUpstream(key, forgery.Error())
+	t.dropDownstream(key)
 }

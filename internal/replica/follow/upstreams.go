@@ -232,6 +232,7 @@ func (t *Tree) dropUpstream(key chain.Key, cause string) {
 	}
 	us.list = slices.DeleteFunc(us.list, func(other *upstream) bool { return other == u })
 	us.dropped++
+	t.former.add(u)
 	t.search.failures = 0
 	t.cfg.Log.Info("no longer following a node", "peer", key, "cause", cause)
 }
