@@ -44,7 +44,7 @@ var treeLies = map[string]func(*node, *wire.Message) bool{
 		})
 	},
 	"repeat one word": func(_ *node, m *wire.Message) bool {
-		return rewriteWords(m, func(words []wire.Word) []wire.Word { return slices.Repeat(words[:1], len(words)) })
+		return rewriteWords(m, func(words []wire.Word) []wire.Word { return slices.Repeat(words[:min(1, len(words))], len(words)) })
 	},
 	"replay old words": func(n *node, m *wire.Message) bool {
 		if m.Assurance == nil {
