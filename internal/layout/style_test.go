@@ -44,3 +44,12 @@ func setsOnlyVariables(statement ast.Stmt) bool {
 		return !plain
 	})
 }
+
+// The rigs are left out, since a liar must be able to mix any fields.
+func TestSendersUseTheTypesOfSubjects(t *testing.T) {
+	for name, text := range filesEndingIn(".go") {
+		if !strings.HasSuffix(name, "_test.go") && !under(name, "internal/lab") && strings.Contains(text, "wire.Message{") {
+			t.Errorf("%s fills in a wire.Message; use wire.About or wire.News", name)
+		}
+	}
+}

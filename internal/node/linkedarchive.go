@@ -14,24 +14,29 @@ import (
 )
 
 // readArchive answers a peer from this node's archive.
-func (n *node) readArchive(want wire.Want, m *wire.Message) (err error) {
-	switch past := n.keeper.Archive; want.Kind {
-	case wire.WantBatchHeaders:
-		m.BatchHeaders, err = past.Headers(want.ID, int(min(want.Count, archive.OutlineBatches)))
-	case wire.WantHeaders:
-		m.Headers, err = past.Blocks(context.Background(), chain.Header{Height: chain.Height(want.From)})
-		slices.Reverse(m.Headers)
-		m.Headers = m.Headers[:min(uint64(len(m.Headers)), want.Count)]
-	case wire.WantBatch:
-		m.Batch, err = past.Batch(want.ID)
-	default:
-		m.Outline = &wire.Outline{After: chain.Height(want.From)}
-		m.Outline.Blocks, m.Outline.Anchored, err = past.BlocksAfter(m.Outline.After, linkedStretch)
-	}
+func (n *node) readArchive(want wire.Want) (wire.Subject, error) {
+	answer, err := lookUp(n.keeper.Archive, want)
 	if errors.Is(err, history.ErrUnknown) {
-		return store.ErrNotFound
+		err = store.ErrNotFound
 	}
-	return err
+	return answer, err
+}
+
+func lookUp(past *archive.Archive, want wire.Want) (wire.Subject, error) {
+	switch want.Kind {
+	case wire.WantBatchHeaders:
+		headers, err := past.Headers(want.ID, int(min(want.Count, archive.OutlineBatches)))
+		return wire.BatchHeaders(headers), err
+	case wire.WantHeaders:
+		blocks, err := past.Blocks(context.Background(), chain.Header{Height: chain.Height(want.From)})
+		slices.Reverse(blocks)
+		return wire.Headers(blocks[:min(uint64(len(blocks)), want.Count)]), err
+	case wire.WantBatch:
+		whole, err := past.Batch(want.ID)
+		return wire.Batch{Whole: whole}, err
+	}
+	blocks, anchored, err := past.BlocksAfter(chain.Height(want.From), linkedStretch)
+	return &wire.Outline{After: chain.Height(want.From), Blocks: blocks, Anchored: anchored}, err
 }
 
 // archivedAt is outlineAt for a peer's archive, which brings the anchor's entries itself.

@@ -41,7 +41,7 @@ func (w *keyWatch) receive(e mesh.Event) {
 	switch {
 	case e.Kind == mesh.Up && len(w.own.Handovers) > 0,
 		e.Kind == mesh.Received && len(e.Message.Handovers) > 0 && len(e.Message.Handovers) < len(w.own.Handovers):
-		w.mesh.Send(e.Peer, &wire.Message{Handovers: w.own.Handovers})
+		w.mesh.Send(e.Peer, wire.News{Handovers: w.own.Handovers}.Alone())
 	case e.Kind == mesh.Received && w.hearsPeers && len(e.Message.Handovers) > len(w.own.Handovers):
 		// One is enough to end the log's key, and bounds the work.
 		_, _ = w.anchor.Retired.Hear(w.own, e.Message.Handovers[:len(w.own.Handovers)+1])
@@ -51,7 +51,7 @@ func (w *keyWatch) receive(e mesh.Event) {
 // step reports that the node must not answer from its log.
 func (w *keyWatch) step(own anchor.Keys, isReady bool, now time.Time) (isRetired bool) {
 	if len(own.Handovers) > len(w.own.Handovers) {
-		w.mesh.Broadcast(&wire.Message{Handovers: own.Handovers})
+		w.mesh.Broadcast(wire.News{Handovers: own.Handovers}.Alone())
 	}
 	w.own = own
 	if w.anchor.Knows(own); w.anchor.Retired.Outdate(own) {

@@ -95,8 +95,8 @@ type Config struct {
 	RetainFor time.Duration
 	// MayPrune, unless it is nil, returns the newest batch that an archive has taken. Nothing from there on is deleted.
 	MayPrune func() uint64
-	// ReadArchive, unless it is nil, fills in an answer from the node's archive. It runs off the loop.
-	ReadArchive func(wire.Want, *wire.Message) error
+	// ReadArchive, unless it is nil, reads an answer from the node's archive. It runs off the loop.
+	ReadArchive func(wire.Want) (wire.Subject, error)
 	// RequireProtocol, unless it is nil, ends the links of peers that lack a version which is on.
 	RequireProtocol func(release.Protocol)
 	// SegmentBytes is the size at which the block log starts a new file.

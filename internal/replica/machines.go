@@ -137,10 +137,10 @@ func (r *Replica) openNetwork() {
 		},
 		Seed: func() chain.Hash { return r.basis.Anchor.Seed(r.basis.Fork(), r.Height.SetCursor) },
 		Greet: func(p *network.Peer) {
-			r.net.Send(p.Key, r.Heart.Beat())
+			r.net.Send(p.Key, r.Heart.News().Alone())
 			r.Ready.Greet(p)
 		},
-		Resend: func() { r.Heart.Broadcast(r.Heart.Beat()) },
+		Resend: r.Heart.Beat,
 	})
 }
 

@@ -34,7 +34,7 @@ func (l *link) send(m *wire.Message, whole *parcel) {
 	if l.protocol >= l.mesh.required {
 		l.enqueue(whole)
 	} else if m.Status != nil || m.Summary != nil || len(m.Entries) > 0 {
-		l.enqueue(newParcel(&wire.Message{Status: m.Status, Summary: m.Summary, Entries: m.Entries}))
+		l.enqueue(newParcel(wire.News{Status: m.Status, Summary: m.Summary, Entries: m.Entries}.Alone()))
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 	"harbor.example/kestrel/internal/peer/shard"
 )
 
-// A Message is the encoded form of a Subject, of news that rides along, or of both.
+// A Message is the encoded form of a Subject, of News, or of both. Senders make one with About, or from News.
 type Message struct {
 	Status   *Status      `json:"status,omitempty"`
 	Votes    []chain.Vote `json:"votes,omitempty"`

@@ -6,12 +6,17 @@ import (
 	"harbor.example/kestrel/internal/peer/shard"
 )
 
-// A Subject is what a message is about, apart from the news that may ride along with any: Status, Votes, Unheard,
-// and the anchor's Summary, Entries, AnchorNotice and Handovers. Each has its own type, so that a handler sees
-// only its own fields. Message says what those mean.
-type Subject interface{ subject() }
+// A Subject is what a message is about, apart from the News that may ride along with any. Each has its own type,
+// so that a sender fills in only its own fields, and a handler sees only those. Message says what they mean.
+type Subject interface{ fill(*Message) }
 
-// The subjects, besides *Envelope, *Report, *Survey, *Outline and *Want.
+// Tree is a subject for the tree of followers: *Plea, *Place, *Assurance, Pushed or Posts.
+type Tree interface {
+	Subject
+	forTree()
+}
+
+// The subjects, besides *Envelope, *Report, *Survey, *Outline, *Want, *Plea, *Place and *Assurance.
 type (
 	// A Collection is bulletins to pass on, or to collect.
 	Collection struct {
@@ -20,14 +25,10 @@ type (
 	}
 	// An Echo measures a round trip.
 	Echo struct{ Ping, Pong chain.Time }
-	// Tree is for the tree of followers.
-	Tree struct {
-		Plea      *Plea
-		Place     *Place
-		Assurance *Assurance
-		Pushed    *chain.Batch
-		Posts     []byte
-	}
+	// Pushed is a new batch for a follower.
+	Pushed struct{ Whole *chain.Batch }
+	// Posts are clients' payments on their way up the tree.
+	Posts []byte
 	// Commits are certificates of blocks in a row.
 	Commits []chain.Certificate
 	// A Round is a prevote quorum or a proposal, with a shard or all of the proposal's batch.
@@ -88,40 +89,14 @@ type Share struct {
 	Relay bool
 }
 
-func (*Envelope) subject()    {}
-func (Collection) subject()   {}
-func (Echo) subject()         {}
-func (Tree) subject()         {}
-func (*Report) subject()      {}
-func (Commits) subject()      {}
-func (Round) subject()        {}
-func (PartShare) subject()    {}
-func (BundleShare) subject()  {}
-func (Run) subject()          {}
-func (Checked) subject()      {}
-func (Handed) subject()       {}
-func (Offered) subject()      {}
-func (Pulled) subject()       {}
-func (Lacks) subject()        {}
-func (Withdrawn) subject()    {}
-func (WantRuns) subject()     {}
-func (Batch) subject()        {}
-func (Headers) subject()      {}
-func (BatchHeaders) subject() {}
-func (Piece) subject()        {}
-func (*Survey) subject()      {}
-func (*Outline) subject()     {}
-func (*Refused) subject()     {}
-func (*Want) subject()        {}
-
 // Subjects returns what a message is about. An honest node's has one subject at most.
 // Several count as so many messages, which their sender could have put in any order.
 func (m *Message) Subjects() (all []Subject) {
 	all = addIf(all, m.Envelope != nil, m.Envelope)
 	all = addIf(all, len(m.Bulletins) > 0, m.AsCollection())
 	all = addIf(all, m.Ping != 0 || m.Pong != 0, Echo{m.Ping, m.Pong})
-	all = addIf(all, m.Plea != nil || m.Place != nil || m.Assurance != nil || m.Pushed != nil || len(m.Posts) > 0,
-		Tree{m.Plea, m.Place, m.Assurance, m.Pushed, m.Posts})
+	tree := m.asTree()
+	all = addIf(all, tree != nil, tree)
 	all = addIf(all, m.Report != nil, m.Report)
 	all = addIf(all, len(m.Commits) > 0, Commits(m.Commits))
 	all = addIf(all, m.Valid != nil || m.Proposal != nil, Round{m.Valid, m.Proposal, m.Batch, m.AsShare()})
@@ -150,6 +125,23 @@ func addIf[S Subject](all []Subject, has bool, subject S) []Subject {
 		return append(all, subject)
 	}
 	return all
+}
+
+// asTree returns only one, or nil.
+func (m *Message) asTree() Tree {
+	switch {
+	case m.Assurance != nil:
+		return m.Assurance
+	case m.Plea != nil:
+		return m.Plea
+	case m.Place != nil:
+		return m.Place
+	case m.Pushed != nil:
+		return Pushed{m.Pushed}
+	case len(m.Posts) > 0:
+		return Posts(m.Posts)
+	}
+	return nil
 }
 
 // AsCollection returns the fields of that subject.

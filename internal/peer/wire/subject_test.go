@@ -12,11 +12,10 @@ import (
 
 // A field that is added to Message with no subject would never reach a handler.
 func TestEachFieldIsOneSubjectOrRidesAlong(t *testing.T) {
-	news := []string{"Status", "Votes", "Unheard", "Summary", "Entries", "AnchorNotice", "Handovers"}
 	details := []string{"Shard", "Relay", "Notice", "After", "CutAt", "Audiences"}
 	seen := map[reflect.Type]bool{}
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[Message]()) {
-		if slices.Contains(news, field.Name) || slices.Contains(details, field.Name) {
+		if _, isNews := reflect.TypeFor[News]().FieldByName(field.Name); isNews || slices.Contains(details, field.Name) {
 			continue
 		}
 		var m Message
@@ -35,7 +34,7 @@ func TestEachFieldIsOneSubjectOrRidesAlong(t *testing.T) {
 		}
 		seen[reflect.TypeOf(about[0])] = true
 	}
-	if subjects := bytes.Count(must.Get(os.ReadFile("subject.go")), []byte(") subject()")); len(seen) != subjects {
+	if subjects := bytes.Count(must.Get(os.ReadFile("send.go")), []byte(") fill(")); len(seen) != subjects {
 		t.Errorf("fields make %d of the %d subjects", len(seen), subjects)
 	}
 }

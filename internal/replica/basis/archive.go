@@ -10,8 +10,8 @@ import (
 type Archive struct {
 	// Taken returns the newest batch that the archive has taken, or the largest number if the node keeps none.
 	Taken func() uint64
-	// Read, unless it is nil, fills in an answer to a peer. It runs off the loop.
-	Read func(wire.Want, *wire.Message) error
+	// Read, unless it is nil, reads an answer to a peer. It runs off the loop.
+	Read func(wire.Want) (wire.Subject, error)
 }
 
 // Kept reports that the node keeps one.

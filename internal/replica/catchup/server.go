@@ -61,7 +61,9 @@ func (s *Server) Offer(p *peers.Peer, m *wire.Message) bool {
 }
 
 // Refuse tells a peer that no answer will come, so that it need not wait to ask another.
-func (s *Server) Refuse(p *peers.Peer, want wire.Want) { s.Answer(p, &wire.Message{Refused: &want}) }
+func (s *Server) Refuse(p *peers.Peer, want wire.Want) {
+	s.Answer(p, wire.About((*wire.Refused)(&want)))
+}
 
 // Batch answers a WantBatch, now or when the batch is stored.
 func (s *Server) Batch(p *peers.Peer, want wire.Want) {
@@ -73,12 +75,12 @@ func (s *Server) Batch(p *peers.Peer, want wire.Want) {
 		}
 		return
 	}
-	s.FromDisk(p, want, func(m *wire.Message) (err error) {
-		m.Batch, err = s.cfg.Store.Batch(want.ID)
+	s.FromDisk(p, want, func() (wire.Subject, error) {
+		whole, err := s.cfg.Store.Batch(want.ID)
 		if err == nil && want.Count > 0 {
-			m.Batch = &chain.Batch{Header: m.Batch.Header, Body: s.cfg.Store.ShortestBody(m.Batch, int(min(want.Count, math.MaxInt32)))}
+			whole = &chain.Batch{Header: whole.Header, Body: s.cfg.Store.ShortestBody(whole, int(min(want.Count, math.MaxInt32)))}
 		}
-		return err
+		return wire.Batch{Whole: whole}, err
 	})
 }
 
@@ -86,35 +88,35 @@ func (s *Server) Batch(p *peers.Peer, want wire.Want) {
 func (s *Server) Stored(whole *chain.Batch) {
 	for _, key := range s.waiting.Take(s.cfg.Clock.Now(), whole.Header.ID()) {
 		if p := s.cfg.Peers.Get(key); p != nil {
-			s.Offer(p, &wire.Message{Batch: whole})
+			s.Offer(p, wire.About(wire.Batch{Whole: whole}))
 		}
 	}
 }
 
 // Orphan answers a WantOrphan from disk, unless the fallback has the batch in memory.
 func (s *Server) Orphan(p *peers.Peer, want wire.Want, inMemory *chain.Batch) {
-	s.FromDisk(p, want, func(m *wire.Message) (err error) {
-		m.Batch = inMemory
-		if inMemory == nil {
-			m.Batch, err = s.cfg.Store.Batch(want.ID)
+	s.FromDisk(p, want, func() (wire.Subject, error) {
+		if inMemory != nil {
+			return wire.Batch{Whole: inMemory}, nil
 		}
-		return err
+		whole, err := s.cfg.Store.Batch(want.ID)
+		return wire.Batch{Whole: whole}, err
 	})
 }
 
 // Piece answers a WantPiece for a snapshot. lent is the state that the peer has borrowed, or nil.
 func (s *Server) Piece(p *peers.Peer, want wire.Want, lent *store.View) {
-	s.FromDisk(p, want, func(m *wire.Message) (err error) {
-		m.Piece, err = s.cfg.Store.Piece(want.From, want.Count)
+	s.FromDisk(p, want, func() (wire.Subject, error) {
+		piece, err := s.cfg.Store.Piece(want.From, want.Count)
 		if err == nil && lent != nil {
-			m.Piece.EditFrom(lent)
+			piece.EditFrom(lent)
 		}
-		return err
+		return wire.Piece{SnapshotPiece: piece}, err
 	})
 }
 
-// FromDisk has a job fill in an answer, once the budget has room for a read.
-func (s *Server) FromDisk(p *peers.Peer, want wire.Want, read func(*wire.Message) error) {
+// FromDisk has a job read an answer, once the budget has room for a read.
+func (s *Server) FromDisk(p *peers.Peer, want wire.Want, read func() (wire.Subject, error)) {
 	end := s.budget.BeginRead(p)
 	if end == nil {
 		if !s.budget.Queue(p, func() { s.FromDisk(p, want, read) }) {
@@ -123,12 +125,11 @@ func (s *Server) FromDisk(p *peers.Peer, want wire.Want, read func(*wire.Message
 		return
 	}
 	s.cfg.Jobs.Beside(func() func() {
-		m := &wire.Message{}
-		err := read(m)
+		answer, err := read()
 		return func() {
 			end()
 			if err == nil {
-				s.Answer(p, m)
+				s.Answer(p, wire.About(answer))
 				return
 			}
 			s.Refuse(p, want)

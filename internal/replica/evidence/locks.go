@@ -61,7 +61,7 @@ func (b *Book) ShowLock(proposerOf func(chain.Round) chain.Key) {
 		b.shownFor, b.shownAt = wish, 0
 	}
 	if b.cfg.Clock.Every(&b.shownAt, showLockEvery) {
-		b.cfg.Node.Send(proposer, &wire.Message{Valid: b.valid})
+		b.cfg.Node.Send(proposer, wire.About(wire.Round{Valid: b.valid}))
 	}
 }
 

@@ -124,12 +124,12 @@ func (t *Tree) answer(d *downstream, room wire.Room) {
 	if room != wire.NoRoom && d.plea.Feed && t.beat-d.shown >= 2 {
 		place.Seen, d.shown = t.Sightings(), t.beat
 	}
-	t.cfg.Node.Send(d.key, &wire.Message{Place: place, Status: t.cfg.Node.Status()})
+	t.cfg.Node.Send(d.key, wire.News{Status: t.cfg.Node.Status()}.With(place))
 	// With no summaries a follower could never drop the start of its log.
 	length := v.summarized()
 	if p := t.cfg.Peers.Get(d.key); room != wire.NoRoom && length > max(d.summarized, d.plea.Summarized) && p != nil && p.Status.Entries >= length {
 		d.summarized = length
-		t.cfg.Node.Send(d.key, &wire.Message{Summary: v.Summary})
+		t.cfg.Node.Send(d.key, wire.News{Summary: v.Summary}.Alone())
 	}
 }
 

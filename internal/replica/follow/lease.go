@@ -228,7 +228,7 @@ func (t *Tree) extend(r *round, a *assurance, words []wire.Word) {
 	for i, asker := range r.askers {
 		if t.IsDownstream(asker) {
 			theirs := &wire.Assurance{Challenge: r.bundle[0][i+1], Path: append(r.path(i+1), a.path...), Words: words}
-			t.cfg.Node.Send(asker, &wire.Message{Assurance: theirs})
+			t.cfg.Node.Send(asker, wire.About(theirs))
 		}
 	}
 }

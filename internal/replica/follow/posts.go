@@ -151,13 +151,13 @@ func (t *Tree) passPostsUp() {
 // sendWinners must come before the same payments' posts, or a late loser could get between them and pass for the newer.
 func (t *Tree) sendWinners(to chain.Key, payments []byte) {
 	for some := range slices.Chunk(payments, postsAtOnce*chain.PaymentSize) {
-		t.cfg.Node.Send(to, &wire.Message{Handed: some, Notice: true})
+		t.cfg.Node.Send(to, wire.About(wire.Handed{Payments: some, Notice: true}))
 	}
 }
 
 func (t *Tree) sendPosts(to chain.Key, payments []byte) {
 	for some := range slices.Chunk(payments, postsAtOnce*chain.PaymentSize) {
-		t.cfg.Node.Send(to, &wire.Message{Posts: some})
+		t.cfg.Node.Send(to, wire.About(wire.Posts(some)))
 	}
 }
 

@@ -51,14 +51,14 @@ func (t *Tree) pushNews() {
 	if len(t.downstreams) == 0 || (from == p.entries && len(commits) == 0) {
 		return
 	}
-	m := &wire.Message{Status: t.cfg.Node.Status()}
+	news := wire.News{Status: t.cfg.Node.Status()}
 	if p.entries-from <= pushedEntries {
-		m.Entries = t.cfg.Node.Entries(from, pushedEntries)
+		news.Entries = t.cfg.Node.Entries(from, pushedEntries)
 	}
-	if len(commits) <= pushedCommits {
-		m.Commits = commits
+	if len(commits) > pushedCommits {
+		commits = nil
 	}
-	t.cfg.Node.SendAll(t.downstreamKeys(func(*downstream) bool { return true }), m)
+	t.cfg.Node.SendAll(t.downstreamKeys(func(*downstream) bool { return true }), news.With(wire.Commits(commits)))
 }
 
 // Push sends a new batch to the followers that this node feeds. A validator has it two votes before it commits.
@@ -71,7 +71,7 @@ func (t *Tree) Push(whole *chain.Batch) {
 	}
 	p.sent = append(p.sent[max(len(p.sent)-takenInAll, 0):], ref)
 	send := func(to []chain.Key, body []byte) {
-		t.cfg.Node.SendAll(to, &wire.Message{Pushed: &chain.Batch{Header: whole.Header, Body: body}})
+		t.cfg.Node.SendAll(to, wire.About(wire.Pushed{Whole: &chain.Batch{Header: whole.Header, Body: body}}))
 	}
 	known := t.cfg.Node.KnownAccounts()
 	unpacks := func(d *downstream) bool { return whole.Len() > 0 && int(d.plea.Accounts) >= max(known, 1) }

@@ -177,7 +177,7 @@ func (t *Tree) askForPlace(key chain.Key) {
 	if t.unplaced() {
 		plea.Level, plea.Stranded = 0, t.search.failures > 0 && t.beat-t.search.servedAt > strandedBeats
 	}
-	t.cfg.Node.Send(key, &wire.Message{Plea: plea, Status: t.cfg.Node.Status()})
+	t.cfg.Node.Send(key, wire.News{Status: t.cfg.Node.Status()}.With(plea))
 }
 
 func (t *Tree) onProbed(p *peers.Peer, place *wire.Place, beat int) {

@@ -259,19 +259,24 @@ func (t *Tree) Step() {
 
 // Receive takes a message about the tree, and returns what is wrong with it.
 func (t *Tree) Receive(p *peers.Peer, m wire.Tree) error {
-	switch {
-	case t.role == "":
-	case m.Assurance != nil:
-		return t.onAssurance(p, m.Assurance)
-	case p.Indirect || t.liars.Has(t.now(), p.Key):
-	case m.Plea != nil:
-		t.onPlea(p.Key, m.Plea)
-	case m.Place != nil:
-		t.onPlace(p, m.Place)
-	case m.Pushed != nil:
-		t.onPushed(p.Key, m.Pushed)
-	default:
-		return t.onPosts(parcel{pool.Delivery{From: p.Key}, m.Posts})
+	if t.role == "" {
+		return nil
+	}
+	if words, ok := m.(*wire.Assurance); ok {
+		return t.onAssurance(p, words)
+	}
+	if p.Indirect || t.liars.Has(t.now(), p.Key) {
+		return nil
+	}
+	switch m := m.(type) {
+	case *wire.Plea:
+		t.onPlea(p.Key, m)
+	case *wire.Place:
+		t.onPlace(p, m)
+	case wire.Pushed:
+		t.onPushed(p.Key, m.Whole)
+	case wire.Posts:
+		return t.onPosts(parcel{pool.Delivery{From: p.Key}, m})
 	}
 	return nil
 }

@@ -124,7 +124,7 @@ func (t *Tree) pleadWithAll() {
 	for i, u := range t.upstreams.list {
 		plea := t.plea()
 		plea.Feed = i == 0 && t.role != Reserve // a reserve is sent runs, and would receive and check each payment twice
-		t.cfg.Node.Send(u.Key, &wire.Message{Plea: plea, Status: t.cfg.Node.Status()})
+		t.cfg.Node.Send(u.Key, wire.News{Status: t.cfg.Node.Status()}.With(plea))
 	}
 	for _, p := range t.search.probes {
 		t.askForPlace(p.Key)

@@ -67,7 +67,7 @@ func (t *Tree) signWords() {
 	word := t.sign(all.root())
 	for i, asker := range a.askers {
 		word.Path = all.path(i)
-		t.cfg.Node.Send(asker, &wire.Message{Assurance: &wire.Assurance{Challenge: a.challenges[i], Words: []wire.Word{word}}})
+		t.cfg.Node.Send(asker, wire.About(&wire.Assurance{Challenge: a.challenges[i], Words: []wire.Word{word}}))
 	}
 	a.askers, a.challenges, a.signedAt = nil, nil, t.now()
 	maps.DeleteFunc(a.askedAt, func(_ chain.Key, at chain.Time) bool { return t.now().Sub(at) >= answerGap })

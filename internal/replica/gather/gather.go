@@ -114,7 +114,7 @@ func (g *Gatherer) Post(now chain.Time, m *wire.Message, set *chain.Set, seed ch
 		if key == g.self {
 			g.collect(now, b, serve[i])
 		} else {
-			sends = append(sends, Send{[]chain.Key{key}, &wire.Message{Bulletins: []wire.Bulletin{b}, Audiences: serve[i]}})
+			sends = append(sends, Send{[]chain.Key{key}, wire.About(wire.Collection{Bulletins: []wire.Bulletin{b}, Audiences: serve[i]})})
 		}
 	}
 	return sends
@@ -170,7 +170,7 @@ func (g *Gatherer) Bundles() (sends []Send) {
 			for ; count < len(rest) && size < maxBundle; count++ {
 				size += rest[count].Weight()
 			}
-			sends = append(sends, Send{g.members[audience], &wire.Message{Bulletins: rest[:count]}})
+			sends = append(sends, Send{g.members[audience], wire.About(wire.Collection{Bulletins: rest[:count]})})
 			rest = rest[count:]
 		}
 	}

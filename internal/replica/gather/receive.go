@@ -112,7 +112,7 @@ func (c *Check) Run() {
 	}
 	for i := range c.arrivals {
 		if a, m := &c.arrivals[i], new(wire.Message); !a.forged && codec.Decode(a.bulletin.Content, m) == nil {
-			a.message = &wire.Message{Status: m.Status, Votes: m.Votes, Report: m.Report, Entries: m.Entries}
+			a.message = wire.News{Status: m.Status, Votes: m.Votes, Entries: m.Entries}.With(m.Report)
 		}
 	}
 }

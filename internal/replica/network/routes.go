@@ -43,7 +43,7 @@ func (n *Network) Broadcast(m *wire.Message) {
 // SendAsks sends the requests that the table has made.
 func (n *Network) SendAsks() {
 	for _, ask := range n.cfg.Table.TakeAsks() {
-		n.Send(ask.To, &wire.Message{Want: &ask.Want})
+		n.Send(ask.To, wire.About(&ask.Want))
 	}
 }
 
@@ -52,7 +52,7 @@ func (n *Network) sendHops(hops []overlay.Hop) {
 	var links []chain.Key
 	for i, hop := range hops {
 		if links = append(links, hop.Link); i+1 == len(hops) || hops[i+1].Envelope != hop.Envelope {
-			n.cfg.Links.SendAll(links, &wire.Message{Envelope: hop.Envelope})
+			n.cfg.Links.SendAll(links, wire.About(hop.Envelope))
 			links = nil
 		}
 	}

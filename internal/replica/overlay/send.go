@@ -43,7 +43,7 @@ func (o *Overlay) Broadcast(now chain.Time, m *wire.Message) []Hop {
 		if m.Status == nil || now.Sub(o.probed) < probeEvery>>min(o.alarm, 2) {
 			return nil
 		}
-		o.probed, m = now, &wire.Message{Status: m.Status, Votes: m.Votes}
+		o.probed, m = now, wire.News{Status: m.Status, Votes: m.Votes}.Alone()
 	}
 	if m.Weight() > maxContent {
 		bare := *m

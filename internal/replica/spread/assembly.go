@@ -11,7 +11,7 @@ type assembly struct {
 	layout shard.Layout
 	source chain.Key
 	// cover is the signed announcement that a relayed shard travels under.
-	cover  wire.Message
+	cover  wire.Cover
 	shards []*shard.Shard
 	have   [shard.MaxCount]bool
 	heard  chain.Time
@@ -34,7 +34,7 @@ func (c *Config) collect(from chain.Key, a *assembly, m wire.Share) (toAll *wire
 	}
 	if relay {
 		a.relayed++
-		toAll = &wire.Message{Proposal: a.cover.Proposal, Part: a.cover.Part, Bundle: a.cover.Bundle, Shard: m.Shard}
+		toAll = wire.About(a.cover.Over(wire.Share{Shard: m.Shard}))
 	}
 	if a.done || a.have[m.Shard.Index] {
 		return toAll, false, nil

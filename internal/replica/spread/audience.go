@@ -49,9 +49,9 @@ func (o *Owner) repeatRuns(present audience) (sends []Send) {
 }
 
 func (held *run) message() *wire.Message {
-	m := &wire.Message{Run: held.body, CutAt: held.cutAt}
+	m := wire.Run{Body: held.body, CutAt: held.cutAt}
 	if held.after != (wire.RunName{}) {
 		m.After = new(held.after)
 	}
-	return m
+	return wire.About(m)
 }

@@ -23,8 +23,9 @@ type bundleName = wire.Bundle
 // A bundle is runs on their way through relays. It takes their credit until they have come, and then only a little.
 type bundle struct {
 	assembly
-	cost int
-	came chain.Time
+	announced *wire.Bundle
+	cost      int
+	came      chain.Time
 }
 
 // OnBundle takes a shard of a bundle. It may return a message to pass to all, and a job that opens the bundle.
@@ -41,7 +42,7 @@ func (r *Runs) OnBundle(from chain.Key, m wire.BundleShare) (toAll *wire.Message
 		if !r.Verifier.Verify(announced.Claim(r.ChainID)) {
 			return nil, nil, errors.New("a bundle is not signed by its origin")
 		}
-		b = &bundle{assembly: assembly{layout: name.Shards, source: name.Origin, cover: wire.Message{Bundle: announced}}, came: r.Clock.Now()}
+		b = &bundle{assembly: assembly{layout: name.Shards, source: name.Origin, cover: announced}, announced: announced, came: r.Clock.Now()}
 		r.bundles[name] = b
 		r.charge(b, cost)
 	}
@@ -68,7 +69,7 @@ func (r *Runs) hasRoomFor(announced *wire.Bundle, cost int) bool {
 
 // charge changes what a bundle costs its origin.
 func (r *Runs) charge(b *bundle, cost int) {
-	if b.cover.Bundle.Resent {
+	if b.announced.Resent {
 		r.credit.of(b.source).pulled += cost - b.cost
 	} else if cost > b.cost {
 		r.credit.take(b.source, cost-b.cost)
@@ -94,10 +95,10 @@ func (r *Runs) openBundle(b *bundle) Job {
 		return func() {
 			r.charge(b, min(b.cost, r.credit.costOf(0)))
 			for i, body := range bodies {
-				if b.cover.Bundle.Resent {
+				if b.announced.Resent {
 					r.takeResent(b.source, names[i], body)
 				} else {
-					r.take(b.source, names[i], b.cover.Bundle.After, b.cover.Bundle.Height, body)
+					r.take(b.source, names[i], b.announced.After, b.announced.Height, body)
 				}
 			}
 		}
@@ -119,5 +120,5 @@ func (c *Config) bundled(planner Planner, announced wire.Bundle, runs ...[]byte)
 	plan := planner.forRelays(codec.Encode(runs), partBytesPerRelay(len(planner.Relays)))
 	announced.Origin, announced.Shards = c.Self, plan.layout
 	announced.Signature = c.Key.Sign(announced.Claim(c.ChainID).Digest)
-	return plan.shardsUnder(wire.Message{Bundle: &announced})
+	return plan.shardsUnder(&announced)
 }

@@ -114,12 +114,12 @@ func (h *hands) tellWhere(payment *chain.Payment, peers []chain.Key, also pool.A
 func (h *hands) messages() (sends []Send) {
 	for _, peer := range h.told {
 		for some := range slices.Chunk(h.notices[peer], MaxRun*chain.PaymentSize) {
-			sends = append(sends, Send{peer, &wire.Message{Handed: some, Notice: true}})
+			sends = append(sends, Send{peer, wire.About(wire.Handed{Payments: some, Notice: true})})
 		}
 	}
 	for i, handed := range h.handed {
 		for some := range slices.Chunk(handed, MaxRun*chain.PaymentSize) {
-			sends = append(sends, Send{h.owners.members[i].Key, &wire.Message{Handed: some}})
+			sends = append(sends, Send{h.owners.members[i].Key, wire.About(wire.Handed{Payments: some})})
 		}
 	}
 	return sends

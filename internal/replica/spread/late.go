@@ -44,14 +44,15 @@ func (o *Owner) withdrawals(voided []uint32) (sends []Send) {
 	if len(voided) == 0 || !o.runs.traffic.inLargeCancel() {
 		return nil
 	}
-	m := &wire.Message{}
+	var names wire.Withdrawn
 	for _, own := range o.runs.live {
 		if slices.Contains(voided, own.number) {
-			m.Withdrawn = append(m.Withdrawn, own.name)
+			names = append(names, own.name)
 		}
 	}
+	m := wire.About(names)
 	for _, v := range o.Turns.Set().Members() {
-		if v.Key != o.Self && len(m.Withdrawn) > 0 {
+		if v.Key != o.Self && len(names) > 0 {
 			sends = append(sends, Send{v.Key, m})
 		}
 	}

@@ -67,7 +67,7 @@ func (o *Offerer) Next(round Round) SendJob {
 				own = append(own, ledger.NewLot(o.ChainID, payments, nil))
 			default:
 				for some := range slices.Chunk(payments, offeredAtOnce) {
-					out.ToEach = append(out.ToEach, Send{t.proposer, &wire.Message{Payments: appendPayments(nil, some)}})
+					out.ToEach = append(out.ToEach, Send{t.proposer, wire.About(wire.Offered(appendPayments(nil, some)))})
 				}
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/pack"
-	"harbor.example/kestrel/internal/peer/wire"
 )
 
 // Unbegun reports that the present turn has made no part.
@@ -30,7 +29,7 @@ func (s *Streamer) NameOrphans(batch Batch, orphans []pool.Orphan, plans Planner
 			t.layouts = append(t.layouts, plan.layout)
 			s.Log.Debug("part sent", "at", t.at, "orphans", len(orphans))
 			s.receiver.addOwnPart(announced, step, ledger.Lot{}, nil)
-			return plan.shardsUnder(wire.Message{Part: announced})
+			return plan.shardsUnder(announced)
 		}
 	}
 }

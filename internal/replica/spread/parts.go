@@ -116,7 +116,7 @@ func (r *Receiver) addPart(announced *wire.Part) *stream {
 		r.streams = append(r.streams, s)
 	}
 	s.bytes, s.heard = s.bytes+int(announced.Shards.Size), r.Clock.Now()
-	s.parts[announced.Index] = &part{assembly: assembly{layout: announced.Shards, source: announced.Streamer, cover: wire.Message{Part: announced}}}
+	s.parts[announced.Index] = &part{assembly: assembly{layout: announced.Shards, source: announced.Streamer, cover: announced}}
 	return s
 }
 

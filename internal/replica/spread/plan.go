@@ -77,18 +77,24 @@ func (p Planner) forRelays(payload []byte, perRelay int) (plan Plan) {
 // Describe writes the plan into a proposal, before that is signed.
 func (p Plan) Describe(proposal *wire.Proposal) { proposal.Shards, proposal.Parts = p.layout, p.parts }
 
-// Messages puts each shard under a signed cover. It returns what to send to the relays, and to everyone.
-func (p Plan) Messages(cover wire.Message) (toRelays []Send, toAll *wire.Message) {
+// Messages puts each shard under a signed proposal. It returns what to send to the relays, and to everyone.
+func (p Plan) Messages(proposal *wire.Proposal) (toRelays []Send, toAll wire.Round) {
+	return p.deal(proposal), wire.Round{Proposal: proposal, Batch: p.inline, Share: p.onlyShare()}
+}
+
+func (p Plan) deal(cover wire.Cover) (toRelays []Send) {
 	for i, relay := range p.relays {
-		m := cover
-		m.Shard, m.Relay = &p.shards[i], true
-		toRelays = append(toRelays, Send{relay, &m})
+		toRelays = append(toRelays, Send{relay, wire.About(cover.Over(wire.Share{Shard: &p.shards[i], Relay: true}))})
 	}
-	cover.Batch = p.inline
+	return toRelays
+}
+
+// onlyShare returns the one shard that goes straight to all, or zero.
+func (p Plan) onlyShare() wire.Share {
 	if len(p.relays) == 0 && len(p.shards) == 1 {
-		cover.Shard = &p.shards[0]
+		return wire.Share{Shard: &p.shards[0]}
 	}
-	return toRelays, &cover
+	return wire.Share{}
 }
 
 // Outgoing is what to send to single peers, and to everyone.
@@ -98,12 +104,12 @@ type Outgoing struct {
 }
 
 // shardsUnder is Messages for a cover that says nothing by itself.
-func (p Plan) shardsUnder(cover wire.Message) Outgoing {
-	toRelays, toAll := p.Messages(cover)
-	if toAll.Shard == nil {
-		toAll = nil
+func (p Plan) shardsUnder(cover wire.Cover) Outgoing {
+	out := Outgoing{ToEach: p.deal(cover)}
+	if share := p.onlyShare(); share.Shard != nil {
+		out.ToAll = wire.About(cover.Over(share))
 	}
-	return Outgoing{toRelays, toAll}
+	return out
 }
 
 func partBytesPerRelay(relays int) int { return max(bytesPerRelay, partBurst/max(relays, 1)) }

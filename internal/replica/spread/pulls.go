@@ -81,10 +81,10 @@ func (r *Runs) pull(proposer chain.Key, names []wire.RunName, tries int) (sends 
 	}
 	for i, p := range sources {
 		r.pulls.asked[p.Key] = asked{r.pulls.asked[p.Key].runs + len(shares[i]), until}
-		sends = append(sends, Send{p.Key, &wire.Message{WantRuns: shares[i]}})
+		sends = append(sends, Send{p.Key, wire.About(wire.WantRuns(shares[i]))})
 	}
 	if tries == 0 && proposer != r.Self {
-		sends = append(sends, Send{proposer, &wire.Message{Lacks: names}})
+		sends = append(sends, Send{proposer, wire.About(wire.Lacks(names))})
 	}
 	return sends
 }
@@ -154,14 +154,14 @@ func (r *Runs) Serve(to chain.Key, names []wire.RunName, send func(*wire.Message
 		}
 		bodies, size = append(bodies, held.body), size+len(held.body)
 		if size >= answerBytes {
-			if !send(&wire.Message{Pulled: bodies}) {
+			if !send(wire.About(wire.Pulled(bodies))) {
 				return
 			}
 			bodies, size = nil, 0
 		}
 	}
 	if len(bodies) > 0 {
-		send(&wire.Message{Pulled: bodies})
+		send(wire.About(wire.Pulled(bodies)))
 	}
 }
 

@@ -57,7 +57,7 @@ func (r *Receiver) Expect(p *wire.Proposal, proposer chain.Key, parent chain.Bat
 		return false
 	}
 	r.deliveries = append(r.deliveries, &delivery{
-		assembly: assembly{layout: p.Shards, source: proposer, cover: wire.Message{Proposal: p}},
+		assembly: assembly{layout: p.Shards, source: proposer, cover: p},
 		proposal: p, at: p.Vote().Position, came: r.Clock.Now(),
 	})
 	return true

@@ -32,7 +32,7 @@ func (r *rig) propose(t *testing.T, built *chain.Batch, plan Plan) (*wire.Propos
 		t.Fatal("a sound proposal was refused")
 	}
 	r.state.Note(built.Header)
-	shards, _ := plan.Messages(wire.Message{Proposal: p})
+	shards, _ := plan.Messages(p)
 	return p, shards
 }
 

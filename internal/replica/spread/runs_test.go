@@ -43,7 +43,7 @@ func TestAForgeryIsNeverExecutedHoweverItCame(t *testing.T) {
 			step.Picks, step.Spelled = nil, body
 		}
 		plan := Planner{}.part(step.Encode())
-		voter.takePart(t, plan.shardsUnder(wire.Message{Part: &wire.Part{Streamer: proposer, Height: 1, Shards: plan.layout}}).ToAll)
+		voter.takePart(t, plan.shardsUnder(&wire.Part{Streamer: proposer, Height: 1, Shards: plan.layout}).ToAll)
 		w := voter.follow(func(s Send) { voter.Runs.OnPulled(s.To, [][]byte{body}) })
 		if len(voter.execute(w)) > 0 || voter.verified == 0 {
 			t.Errorf("%s: it is executed, after %d checks", way, voter.verified)

@@ -56,7 +56,7 @@ func (r *rig) hostileTurn(t *testing.T, bodies ...[]byte) {
 		step.Picks = append(step.Picks, pack.Pick{Run: pack.Name(body)})
 	}
 	plan := Planner{}.part(step.Encode())
-	r.takePart(t, plan.shardsUnder(wire.Message{Part: &wire.Part{Streamer: proposer, Height: 1, Shards: plan.layout}}).ToAll)
+	r.takePart(t, plan.shardsUnder(&wire.Part{Streamer: proposer, Height: 1, Shards: plan.layout}).ToAll)
 	w := r.follow(nil)
 	batch := r.nextBatch(len(r.execute(w)))
 	w.Done(nil, &chain.Batch{Header: batch}, nil)

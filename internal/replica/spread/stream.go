@@ -197,7 +197,7 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 			t.spelled, t.granted, t.layouts = t.spelled+spelled.Len()-voids, len(t.grants), append(t.layouts, plan.layout)
 			s.Log.Debug("part sent", "at", t.at, "payments", t.spelled+t.fromRuns, "runs", len(named), "bytes", plan.layout.Size, "last", last)
 			s.receiver.addOwnPart(announced, step, spelled, named)
-			return plan.shardsUnder(wire.Message{Part: announced})
+			return plan.shardsUnder(announced)
 		}
 	}
 }

@@ -33,7 +33,7 @@ func (w *Witness) Next(round Round) (sends []Send) {
 		}
 		t.mark = w.runs.checked
 		if len(names) > 0 {
-			sends = append(sends, Send{t.proposer, &wire.Message{Checked: names}})
+			sends = append(sends, Send{t.proposer, wire.About(wire.Checked(names))})
 		}
 	}
 	if now := w.Clock.Now(); now >= w.next {

@@ -68,10 +68,10 @@ func (r *Relay) Step() {
 	if length == r.entries && (notice == nil || notice.Signature == r.notice) {
 		return
 	}
-	m, from := new(wire.Message), length
+	news, from := wire.News{}, length
 	r.entries = length
 	if notice != nil {
-		m.AnchorNotice, r.notice = new(*notice), notice.Signature
+		news.AnchorNotice, r.notice = new(*notice), notice.Signature
 	}
 	var askers []chain.Key
 	for _, p := range r.Net.Connected() {
@@ -81,7 +81,7 @@ func (r *Relay) Step() {
 		}
 	}
 	if len(askers) > 0 {
-		m.Entries = r.Anchor.Entries(max(from, length-min(length, pushedTail)), pushedTail)
-		r.Sockets.SendAll(askers, m)
+		news.Entries = r.Anchor.Entries(max(from, length-min(length, pushedTail)), pushedTail)
+		r.Sockets.SendAll(askers, news.Alone())
 	}
 }

@@ -69,12 +69,12 @@ func (s *Switch) keepPublishedOrphan() {
 
 // announceReset sends the first report, behind the entries that make a peer switch too.
 func (s *Switch) announceReset() {
-	m := &wire.Message{Report: s.Orphans.Own.Report(s.Start.LostData(), false)}
+	news, report := wire.News{}, s.Orphans.Own.Report(s.Start.LostData(), false)
 	// In a large set only the first to switch send the entries, since each copy reaches everyone.
 	told := s.Net.InLargeSet() && slices.ContainsFunc(s.Net.Connected(), func(p *network.Peer) bool { return p.Status.Fork == s.Fork() })
 	if s.Relays && !told {
-		m.Entries = s.Anchor.Entries(max(s.Anchor.Len(), relayedTail)-relayedTail, relayedTail)
+		news.Entries = s.Anchor.Entries(max(s.Anchor.Len(), relayedTail)-relayedTail, relayedTail)
 	}
-	s.Heart.Broadcast(m)
+	s.Heart.Broadcast(news, report)
 	s.Orphans.SendWholeReports()
 }

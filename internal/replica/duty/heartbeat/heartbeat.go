@@ -72,7 +72,7 @@ func (b *Heart) Step(stalled bool) {
 	b.ping()
 	b.showProposer()
 	if b.Clock.Every(&b.toldAt, min(b.period(stalled), quietHeartbeat)) {
-		b.Broadcast(b.Beat())
+		b.Beat()
 	}
 }
 
@@ -112,20 +112,19 @@ func (b *Heart) showProposer() {
 	}
 	if b.Height.ProposerOf(0) == b.Self || b.Height.RotaAt(b.Height.Number+1).Proposer(0) == b.Self {
 		b.proposes = b.Height.Number
-		b.Sockets.Broadcast(b.Beat())
+		b.Sockets.Broadcast(b.News().Alone())
 	}
 }
 
-// Beat re-sends this height's latest votes, since a link may have lost them.
-func (b *Heart) Beat() *wire.Message {
-	return &wire.Message{Status: b.Status(), Votes: b.Height.Mine}
-}
+// News repeats this height's latest votes, since a link may have lost them.
+func (b *Heart) News() wire.News { return wire.News{Status: b.Status(), Votes: b.Height.Mine} }
 
-// Broadcast sends a message to all with the status, and so stands in for a heartbeat.
-func (b *Heart) Broadcast(m *wire.Message) {
-	if m.Status == nil {
-		m.Status = b.Status()
-	}
-	b.told, b.toldAt = *m.Status, b.Now()
-	b.Net.Broadcast(m)
+// Beat sends a heartbeat now.
+func (b *Heart) Beat() { b.Broadcast(wire.News{Votes: b.Height.Mine}, nil) }
+
+// Broadcast adds the status to a message for all, which then stands in for a heartbeat. The subject may be nil.
+func (b *Heart) Broadcast(news wire.News, subject wire.Subject) {
+	news.Status = b.Status()
+	b.told, b.toldAt = *news.Status, b.Now()
+	b.Net.Broadcast(news.With(subject))
 }

@@ -22,10 +22,8 @@ func (b *Heart) ping() {
 	// After a reset there is no time to find out from failed rounds that the way through others is long.
 	wanted := b.pings.Wanted(b.Now(), b.Height.Due) || (b.Carrying() && b.Peers.Remote(b.Height.Set))
 	if wanted && b.Permit.Voting() && b.Clock.Every(&b.pings.sent, b.Peers.Paced(b.Height.Set, consensus.PingEvery, pingGap)) {
-		m := b.Beat()
-		m.Ping = b.Now()
 		b.pings.Pinged(b.Now())
-		b.Broadcast(m)
+		b.Broadcast(wire.News{Votes: b.Height.Mine}, wire.Echo{Ping: b.Now()})
 	}
 }
 
@@ -35,7 +33,7 @@ func (b *Heart) OnEcho(p *network.Peer, m wire.Echo) {
 		return
 	}
 	if m.Ping != 0 {
-		b.Net.Send(p.Key, &wire.Message{Pong: m.Ping})
+		b.Net.Send(p.Key, wire.About(wire.Echo{Pong: m.Ping}))
 	}
 	b.pings.Answered(b.Height.Set, b.Self, p.Key, m.Pong, b.Now())
 }

@@ -105,10 +105,10 @@ func (o *Orphans) Step() {
 	})
 	o.Clock.Reached(out.Wake)
 	if out.Report != nil {
-		o.Net.Broadcast(&wire.Message{Report: out.Report}) // it must not put off the heartbeat, which re-sends votes
+		o.Net.Broadcast(wire.About(out.Report)) // it must not put off the heartbeat, which re-sends votes
 	}
 	for _, ask := range out.Asks {
-		o.Net.Send(ask.To, &wire.Message{Want: &ask.Want})
+		o.Net.Send(ask.To, wire.About(&ask.Want))
 	}
 	for _, check := range out.Checks {
 		o.check(check)

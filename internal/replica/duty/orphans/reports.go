@@ -19,7 +19,7 @@ func (o *Orphans) Report() *wire.Report { return o.Own.Report(o.Start.LostData()
 
 // SendWholeReports follows the first report of a fork.
 func (o *Orphans) SendWholeReports() {
-	whole, sent := &wire.Message{Report: o.Report()}, []*peers.Peer{}
+	whole, sent := wire.About(o.Report()), []*peers.Peer{}
 	for range wholeReports {
 		if p := o.Peers.Pick(func(p *peers.Peer) bool { return !slices.Contains(sent, p) }); p != nil {
 			sent = append(sent, p)

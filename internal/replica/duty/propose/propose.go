@@ -113,9 +113,9 @@ func (p *Proposer) sign(proposal *wire.Proposal, plan spread.Plan) {
 		if p.Height.State == h {
 			proposal.Signature = vote.Signature
 			p.Proposals.Keep(proposal, p.Self)
-			toRelays, toAll := plan.Messages(wire.Message{Proposal: proposal})
+			toRelays, toAll := plan.Messages(proposal)
 			p.Courier.SendEach(toRelays)
-			p.Heart.Broadcast(toAll)
+			p.Heart.Broadcast(wire.News{}, toAll)
 		}
 	})
 }

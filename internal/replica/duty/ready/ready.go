@@ -64,7 +64,7 @@ func (w *Watch) Step() {
 		w.Peers.Ask(w.Net.Find(key).Peer, out.Question)
 	}
 	for _, key := range out.Unheard {
-		w.Net.Send(key, &wire.Message{Unheard: true})
+		w.Net.Send(key, wire.News{Unheard: true}.Alone())
 	}
 	for _, need := range out.Needs {
 		w.request(need)

@@ -26,9 +26,9 @@ func (s *Server) lend(p *network.Peer, want wire.Want) {
 			s.Answers.Refuse(p.Peer, want)
 			return
 		}
-		s.Answers.FromDisk(p.Peer, want, func(m *wire.Message) (err error) {
-			m.Piece, err = s.Store.Lend(view, want.Count)
-			return err
+		s.Answers.FromDisk(p.Peer, want, func() (wire.Subject, error) {
+			piece, err := s.Store.Lend(view, want.Count)
+			return wire.Piece{SnapshotPiece: piece}, err
 		})
 	}
 	if tip := s.Progress.Lendable(); p.Guest() {

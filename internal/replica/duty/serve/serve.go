@@ -55,44 +55,38 @@ func (s *Server) Answer(p *network.Peer, want wire.Want) {
 		s.Answers.Refuse(p.Peer, want)
 		return
 	}
-	answer := func(m wire.Message) {
-		m.Status = s.Heart.Status()
-		if !m.Answers() {
-			m.Refused = &want
-		}
-		s.Answers.Answer(p.Peer, &m)
-	}
+	answer := func(subject wire.Subject) { s.reply(p, want, wire.News{}, subject) }
 	if s.onlyArchiveMayHave(want) {
-		s.Answers.FromDisk(p.Peer, want, func(m *wire.Message) error { return s.Archive.Read(want, m) })
+		s.Answers.FromDisk(p.Peer, want, func() (wire.Subject, error) { return s.Archive.Read(want) })
 		return
 	}
 	switch want.Kind {
 	case wire.WantEntries:
-		var m wire.Message
+		var news wire.News
 		if s.Relays {
-			m.Summary, m.Entries = s.Feed.Relay(want.From, catchup.MaxEntries)
+			news.Summary, news.Entries = s.Feed.Relay(want.From, catchup.MaxEntries)
 		}
-		answer(m)
+		s.reply(p, want, news, nil)
 	case wire.WantRound:
 		if chain.Height(want.From) <= s.Chain.Head().Height {
 			s.serveCommits(p, want)
 			return
 		}
-		m := wire.Message{Valid: s.Height.Evidence.Valid()}
+		m := wire.Round{Valid: s.Height.Evidence.Valid()}
 		if prop := s.Height.ProposalAt(chain.Round(want.Count)); prop != nil {
 			m.Proposal = prop.Signed
 		}
 		answer(m)
 	case wire.WantHeaders:
-		answer(wire.Message{Headers: catchup.Headers(s.Height.HeaderAt, want)})
+		answer(wire.Headers(catchup.Headers(s.Height.HeaderAt, want)))
 	case wire.WantBatchHeaders:
-		answer(wire.Message{BatchHeaders: catchup.BatchHeaders(s.Chain, want)})
+		answer(wire.BatchHeaders(catchup.BatchHeaders(s.Chain, want)))
 	case wire.WantReport:
-		answer(wire.Message{Report: s.Orphans.Report()})
+		answer(s.Orphans.Report())
 	case wire.WantSurvey:
-		answer(wire.Message{Survey: s.Ready.SurveyFor(p, want.ID)})
+		answer(s.Ready.SurveyFor(p, want.ID))
 	case wire.WantOrphanHeaders:
-		answer(wire.Message{BatchHeaders: s.Orphans.Fallback.Offer.Headers(want.ID)})
+		answer(wire.BatchHeaders(s.Orphans.Fallback.Offer.Headers(want.ID)))
 	case wire.WantOrphan:
 		s.Answers.Orphan(p.Peer, want, s.Orphans.Fallback.Offer.Body(want.ID))
 	case wire.WantCommits:
@@ -113,6 +107,16 @@ func (s *Server) Answer(p *network.Peer, want wire.Want) {
 	}
 }
 
+// reply adds the status, and refuses if there is nothing else to send.
+func (s *Server) reply(p *network.Peer, want wire.Want, news wire.News, subject wire.Subject) {
+	news.Status = s.Heart.Status()
+	m := news.With(subject)
+	if !m.Answers() {
+		m = news.With((*wire.Refused)(&want))
+	}
+	s.Answers.Answer(p.Peer, m)
+}
+
 func (s *Server) onlyArchiveMayHave(want wire.Want) bool {
 	switch b := s.Chain.Batch(want.ID); {
 	case want.Kind == wire.WantBatch && !b.OnDisk(), want.Kind == wire.WantBatchHeaders && !b.Known():
@@ -125,9 +129,9 @@ func (s *Server) onlyArchiveMayHave(want wire.Want) bool {
 
 func (s *Server) serveCommits(p *network.Peer, want wire.Want) {
 	if read, count := s.BlockLog.Commits(chain.Height(want.From), catchup.CommitsPerAnswer(want, s.Anchor.MostSeats())); count > 0 {
-		s.Answers.FromDisk(p.Peer, want, func(m *wire.Message) (err error) {
-			m.Commits, err = read()
-			return err
+		s.Answers.FromDisk(p.Peer, want, func() (wire.Subject, error) {
+			certs, err := read()
+			return wire.Commits(certs), err
 		})
 	} else {
 		s.Answers.Refuse(p.Peer, want)

@@ -23,7 +23,7 @@ func (v *Voter) casting(h *height.State) func(chain.Vote) {
 	return func(vote chain.Vote) {
 		h.CountOwn(v.Self, vote)
 		v.Log.Debug("voted", "at", vote.Position, "nil", vote.Value.IsZero())
-		v.Heart.Broadcast(&wire.Message{Votes: []chain.Vote{vote}})
+		v.Heart.Broadcast(wire.News{Votes: []chain.Vote{vote}}, nil)
 	}
 }
 

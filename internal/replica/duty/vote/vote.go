@@ -128,7 +128,7 @@ func (v *Voter) tellWish(ballots []chain.Ballot) {
 	h.Tally.Hear(i, h.Rounds.Wish(), 0)
 	v.Clock.WakeAt(v.Now())
 	if len(ballots) == 0 {
-		v.Heart.Broadcast(v.Heart.Beat())
+		v.Heart.Beat()
 	}
 }
 

@@ -1,0 +1,122 @@
+package wire
+
+import (
+	"encoding/hex"
+	"hash/crc32"
+	"maps"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/peer/shard"
+)
+
+var samples = map[string]*Message{
+	"envelope":      About(full[*Envelope]()),
+	"plea":          About(full[*Plea]()),
+	"place":         About(full[*Place]()),
+	"assurance":     About(full[*Assurance]()),
+	"report":        About(full[*Report]()),
+	"survey":        About(full[*Survey]()),
+	"outline":       About(full[*Outline]()),
+	"want":          About(full[*Want]()),
+	"posts":         About(Posts(full[[]byte]())),
+	"checked":       About(Checked(full[[]byte]())),
+	"offered":       About(Offered(full[[]byte]())),
+	"pulled":        About(Pulled(full[[][]byte]())),
+	"lacks":         About(Lacks(full[[]RunName]())),
+	"withdrawn":     About(Withdrawn(full[[]RunName]())),
+	"wantruns":      About(WantRuns(full[[]RunName]())),
+	"commits":       About(Commits(full[[]chain.Certificate]())),
+	"headers":       About(Headers(full[[]chain.Header]())),
+	"batchheaders":  About(BatchHeaders(full[[]chain.BatchHeader]())),
+	"refused":       About((*Refused)(full[*Want]())),
+	"collection":    About(Collection{full[[]Bulletin](), 3}),
+	"echo":          About(Echo{Ping: 4, Pong: 5}),
+	"pushed":        About(Pushed{full[*chain.Batch]()}),
+	"batch":         About(Batch{full[*chain.Batch]()}),
+	"piece":         About(Piece{full[*store.SnapshotPiece]()}),
+	"run":           About(Run{full[[]byte](), full[*RunName](), 6}),
+	"handed":        About(Handed{full[[]byte](), true}),
+	"round":         About(Round{Valid: full[*chain.Certificate](), Proposal: full[*Proposal](), Batch: full[*chain.Batch]()}),
+	"proposalshare": About(full[*Proposal]().Over(Share{full[*shard.Shard](), true})),
+	"partshare":     About(full[*Part]().Over(Share{full[*shard.Shard](), true})),
+	"bundleshare":   About(full[*Bundle]().Over(Share{full[*shard.Shard](), true})),
+	"news":          full[News]().Alone(),
+	"both":          News{Status: &Status{}}.With(&Want{}),
+}
+
+// The file was written by 7757f6f0, whose senders filled in Message themselves. A change to it is a change of the protocol.
+func TestMessagesKeepTheirRecordedBytes(t *testing.T) {
+	recorded := map[string]string{}
+	for line := range strings.Lines(string(must.Get(os.ReadFile("testdata/messages.hex")))) {
+		name, text, _ := strings.Cut(strings.TrimSpace(line), " ")
+		recorded[name] = text
+	}
+	for name, m := range samples {
+		if got := hex.EncodeToString(codec.Encode(m)); got != recorded[name] {
+			t.Errorf("%s is sent as\n%s, and was\n%s", name, got, recorded[name])
+		}
+		var read Message
+		if err := codec.Decode(must.Get(hex.DecodeString(recorded[name])), &read); err != nil || !reflect.DeepEqual(&read, m) {
+			t.Errorf("%s is read as %+v: %v", name, read, err)
+		}
+	}
+}
+
+func TestEveryFieldIsRecorded(t *testing.T) {
+	for field := range reflect.TypeFor[Message]().Fields() {
+		has := func(m *Message) bool { return !reflect.ValueOf(*m).FieldByIndex(field.Index).IsZero() }
+		if !slices.ContainsFunc(slices.Collect(maps.Values(samples)), has) {
+			t.Errorf("no sample has %s", field.Name)
+		}
+	}
+}
+
+func TestAHandlerGetsTheSubjectThatWasSent(t *testing.T) {
+	for name, m := range samples {
+		if about := m.Subjects(); m.Status == nil && (len(about) != 1 || !reflect.DeepEqual(About(about[0]), m)) {
+			t.Errorf("%s arrives as %+v", name, about)
+		}
+	}
+}
+
+// full returns a value with every field set, each by its own name.
+func full[T any]() (value T) {
+	set(reflect.ValueOf(&value).Elem(), "")
+	return value
+}
+
+func set(v reflect.Value, path string) {
+	number := uint64(crc32.ChecksumIEEE([]byte(path)))%100 + 1
+	switch kind := v.Kind(); {
+	case kind == reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		set(v.Elem(), path)
+	case kind == reflect.Slice:
+		v.Set(reflect.MakeSlice(v.Type(), 1, 1))
+		set(v.Index(0), path)
+	case kind == reflect.Array:
+		set(v.Index(0), path)
+	case kind == reflect.Struct:
+		for field, value := range v.Fields() {
+			if field.IsExported() {
+				set(value, path+"."+field.Name)
+			}
+		}
+	case kind == reflect.Bool:
+		v.SetBool(true)
+	case kind == reflect.String:
+		v.SetString(path)
+	case v.CanInt():
+		v.SetInt(int64(number))
+	default:
+		v.SetUint(number)
+	}
+}
