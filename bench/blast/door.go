@@ -25,15 +25,19 @@ const (
 	retryAfter      = 100 * time.Millisecond
 	giveUpAfter     = 3 * time.Minute
 	accountsChecked = 2000
+	// A run in which no post commits for stallLimit has failed.
+	stallLimit  = 15 * time.Second
+	reportEvery = 3 * time.Second
 )
 
 var errBusy = errors.New("the node is busy")
 
 // A door is one node's API.
 type door struct {
-	url     string
-	client  http.Client
-	refused atomic.Int64
+	url    string
+	client http.Client
+	// refused counts payments, and the others count posts.
+	refused, taken, committed atomic.Int64
 }
 
 func newDoor(url string) *door {
@@ -47,6 +51,7 @@ func (d *door) blast(t *traffic) error {
 	all, ctx := errgroup.WithContext(limited)
 	began, turns := time.Now(), make(chan struct{}, postsAtOnce)
 	taken, waits := make([]time.Duration, len(t.bodies)), make([]time.Duration, len(t.bodies))
+	all.Go(func() error { return d.watch(ctx, len(t.bodies)) })
 	for i := 0; i < len(t.bodies) && ctx.Err() == nil; i++ {
 		due := began.Add(t.due(i))
 		time.Sleep(time.Until(due))
@@ -56,10 +61,12 @@ func (d *door) blast(t *traffic) error {
 			taken[i] = time.Since(began)
 			<-turns
 			if err == nil {
+				d.taken.Add(1)
 				last := chain.DecodePayment(t.bodies[i][(t.perPost-1)*chain.PaymentSize:])
 				err = d.awaitCommit(ctx, last.ID(t.chainID))
 			}
 			waits[i] = time.Since(due)
+			d.committed.Add(1)
 			return err
 		})
 	}
@@ -71,6 +78,25 @@ func (d *door) blast(t *traffic) error {
 	count := len(waits) * t.perPost
 	fmt.Printf("Taken: %d payments at %.0f a second, after %d refusals. To committed: p50 %.2f s, p99 %.2f s.\n",
 		count, float64(count)/(slices.Max(taken)-ramp).Seconds(), d.refused.Load(), waits[len(waits)/2].Seconds(), waits[len(waits)*99/100].Seconds())
+	return nil
+}
+
+// watch prints the progress of so many posts, so that a slow run can be told from one that has stalled.
+func (d *door) watch(ctx context.Context, posts int) error {
+	began := time.Now()
+	movedAt, reportedAt := began, began
+	for seen := int64(0); seen < int64(posts) && ctx.Err() == nil; time.Sleep(retryAfter) {
+		if committed := d.committed.Load(); committed > seen {
+			seen, movedAt = committed, time.Now()
+		}
+		if time.Since(reportedAt) >= reportEvery {
+			reportedAt = time.Now()
+			fmt.Printf("At %.0f s: %d posts taken, %d committed.\n", time.Since(began).Seconds(), d.taken.Load(), seen)
+		}
+		if time.Since(movedAt) > stallLimit {
+			return fmt.Errorf("no post has committed for %s", stallLimit)
+		}
+	}
 	return nil
 }
 
