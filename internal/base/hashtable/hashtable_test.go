@@ -24,7 +24,7 @@ func TestItAgreesWithAMapAsItGrowsAndShrinks(t *testing.T) {
 				delete(model, key)
 			}
 		}
-		table.Warm(keys, func(i int) int { return i })
+		table.Warm(keys, func(i int) Hash { return table.Hash(i) })
 		if all := slices.Collect(table.All()); len(all) != len(model) || slices.ContainsFunc(all, func(v *int) bool { return model[*v] != v }) {
 			t.Fatalf("it lists %d values, which are not the model's %d", len(all), len(model))
 		}
@@ -43,7 +43,7 @@ func TestWarmingNeedsNoLock(t *testing.T) {
 	var warmer sync.WaitGroup
 	warmer.Go(func() {
 		for range 20 {
-			table.Warm(keys, func(i int) int { return i })
+			table.Warm(keys, func(i int) Hash { return table.Hash(i) })
 		}
 	})
 	for key := range keys {

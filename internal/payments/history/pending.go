@@ -74,7 +74,7 @@ func (t *pending) get(id chain.Hash) (chain.Payment, bool) {
 func (t *pending) visit(ids []chain.Hash, each func(i int)) {
 	for from := 0; from < len(ids); from += pendingAtOnce {
 		some := ids[from:min(from+pendingAtOnce, len(ids))]
-		t.byID.Warm(len(some), func(i int) chain.Hash { return some[i] })
+		t.byID.Warm(len(some), func(i int) hashtable.Hash { return t.byID.Hash(some[i]) })
 		t.mu.LockFirst(len(some))
 		for i := range some {
 			each(from + i)

@@ -49,6 +49,6 @@ func (p *Pool) HasWon(payment *chain.Payment) bool {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	e := p.senders.Get(payment.From).at(payment.Nonce)
+	e := p.senderOf(payment.From).at(payment.Nonce)
 	return e != nil && e.Payment == *payment && (e.beneath != nil || e.hasWonBelow())
 }

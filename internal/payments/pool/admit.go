@@ -58,48 +58,43 @@ func (p *Pool) Screen(now chain.Time, lot ledger.Lot, refusals []error) (checked
 	if stats := p.Stats(); stats.Waiting < stats.Room/2 && !p.Paused() {
 		return checked
 	}
-	p.visit(lot, func(i int, its prospect) {
-		switch payment := &lot.Payments[i]; {
+	p.visit(lot, func(i int, a *arrival) {
+		switch {
 		case refusals[i] != nil:
-		case isOrder(payment):
-			checked[i], refusals[i] = p.screenOrder(payment, lot.IDs[i], its)
+		case isOrder(a.Payment):
+			checked[i], refusals[i] = p.screenOrder(a)
 		default:
-			checked[i], refusals[i] = p.screenByNonce(now, payment, lot.IDs[i], orEmpty(its.Account))
+			checked[i], refusals[i] = p.screenByNonce(now, a)
 		}
 	})
 	return checked
 }
 
-func (p *Pool) screenByNonce(now chain.Time, payment *chain.Payment, id chain.Hash, account chain.Account) (checked bool, err error) {
-	if e := p.holding(payment, id); e != nil {
-		return e.Signature == payment.Signature, nil // a payment's ID leaves its signature out
+func (p *Pool) screenByNonce(now chain.Time, a *arrival) (checked bool, err error) {
+	if e := a.held(); e != nil {
+		return e.Signature == a.Signature, nil // a payment's ID leaves its signature out
 	}
-	if payment.Nonce < account.Nonce {
+	if a.Nonce < a.nextNonce() {
 		return false, nil
 	}
-	return false, p.refuse(now, payment, account.Nonce)
+	return false, p.refuse(now, a)
 }
 
-func (p *Pool) refuse(now chain.Time, payment *chain.Payment, next uint64) error {
-	top := p.senders.Get(payment.From).at(payment.Nonce)
+func (a *arrival) nextNonce() uint64 { return orEmpty(a.its.Account).Nonce }
+
+func (p *Pool) refuse(now chain.Time, a *arrival) error {
+	top, payment, next := a.top, a.Payment, a.nextNonce()
 	hasRoom := (top.isCancelledBy(payment) && top.posted) || withinHorizon(payment.Nonce-next, p.counts.Posted, p.limit)
 	if hasRoom && p.takesRival(now, top, payment) && !p.Paused() {
 		return nil
 	}
-	if s := p.senders.Get(payment.From); s != nil {
-		next = max(next, s.gap)
+	if a.sender != nil {
+		next = max(next, a.sender.gap)
 	}
 	return &Refusal{SendFirst: min(next, payment.Nonce), RetryAfter: p.retryAfter()}
 }
 
 func (p *Pool) retryAfter() time.Duration { return min(max(p.handovers.wait/2, Patience/4), Patience) }
-
-func (p *Pool) holding(payment *chain.Payment, id chain.Hash) *entry {
-	if isOrder(payment) {
-		return p.orders.bySlot.Get(slotOf(payment)).find(id)
-	}
-	return p.senders.Get(payment.From).at(payment.Nonce).find(id)
-}
 
 // find looks at an entry and those beneath it.
 func (e *entry) find(id chain.Hash) *entry {
@@ -112,13 +107,13 @@ func (e *entry) find(id chain.Hash) *entry {
 // SubmitLot keeps each of some clients' payments until its nonce is used, it expires, a void cancels it, or the node gives it up.
 // It skips those that have a refusal already, and gives a *Refusal to those that it has no room for.
 func (p *Pool) SubmitLot(now chain.Time, lot ledger.Lot, refusals []error) {
-	p.visit(lot, func(i int, its prospect) {
-		switch payment := &lot.Payments[i]; {
+	p.visit(lot, func(i int, a *arrival) {
+		switch {
 		case refusals[i] != nil:
-		case isOrder(payment):
-			refusals[i] = p.submitOrder(now, payment, lot.IDs[i], its)
+		case isOrder(a.Payment):
+			refusals[i] = p.submitOrder(now, a)
 		default:
-			refusals[i] = p.submitByNonce(now, payment, lot.IDs[i], orEmpty(its.Account))
+			refusals[i] = p.submitByNonce(now, a)
 		}
 	})
 }
@@ -130,27 +125,26 @@ func (p *Pool) Submit(now chain.Time, payment *chain.Payment, id chain.Hash) err
 	return refusal[0]
 }
 
-func (p *Pool) submitByNonce(now chain.Time, payment *chain.Payment, id chain.Hash, account chain.Account) error {
-	if payment.Nonce < account.Nonce || p.expired(payment, now) {
+func (p *Pool) submitByNonce(now chain.Time, a *arrival) error {
+	if a.Nonce < a.nextNonce() || p.expired(a.Payment, now) {
 		return nil
 	}
-	e := p.holding(payment, id)
+	e := a.held()
 	if e == nil {
-		if err := p.refuse(now, payment, account.Nonce); err != nil {
+		if err := p.refuse(now, a); err != nil {
 			return err
 		}
-		top := p.senders.Get(payment.From).at(payment.Nonce)
-		if p.outranks(now, top, payment, math.MaxInt64) {
+		if p.outranks(now, a.top, a.Payment, math.MaxInt64) {
 			p.replaced++
 			return nil
 		}
-		e = p.insert(now, payment, id, account)
-		if top != nil {
-			p.succeed(e, top)
+		e = p.insert(now, a)
+		if a.top != nil {
+			p.succeed(e, a.top)
 		}
 		p.settleGain(e.sender)
-	} else if !e.posted && !e.aside && payment.Nonce-account.Nonce >= horizon(p.counts.Posted, p.limit) {
-		return p.refuse(now, payment, account.Nonce) // what it holds as an owner would take the clients' room too
+	} else if !e.posted && !e.aside && a.Nonce-a.nextNonce() >= horizon(p.counts.Posted, p.limit) {
+		return p.refuse(now, a) // what it holds as an owner would take the clients' room too
 	}
 	if !e.posted {
 		p.notePosted(e)
@@ -170,9 +164,11 @@ func (p *Pool) answerFor(now chain.Time, e *entry) {
 
 // Holds reports whether a client's payment is still waiting here.
 func (p *Pool) Holds(payment *chain.Payment, id chain.Hash) bool {
+	a := p.newArrival(payment, &id)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	e := p.holding(payment, id)
+	p.lookUp(&a)
+	e := a.held()
 	return e != nil && e.posted
 }
 
@@ -183,7 +179,7 @@ func (p *Pool) Why(now chain.Time, payment *chain.Payment, id chain.Hash) chain.
 	}
 	p.mu.Lock()
 	account, _, _ := p.head.Head(payment.From)
-	top := p.senders.Get(payment.From).at(payment.Nonce)
+	top := p.senderOf(payment.From).at(payment.Nonce)
 	held := top.find(id) != nil
 	cancelled := !held && top != nil && top.IsVoid()
 	p.mu.Unlock()

@@ -29,10 +29,10 @@ func (p *Pool) Own(now chain.Time, checked ledger.Lot, d Delivery) (freed int) {
 func (p *Pool) adopt(now chain.Time, lot ledger.Lot, d Delivery, checked bool) (wanted []bool, freed int) {
 	wanted = make([]bool, lot.Len())
 	peer := &holders{key: d.From}
-	p.visit(lot, func(i int, its prospect) {
-		payment, account := &lot.Payments[i], its.Account
+	p.visit(lot, func(i int, a *arrival) {
+		payment, account := a.Payment, a.its.Account
 		if isOrder(payment) {
-			wanted[i] = !d.Notice && p.adoptOrder(now, payment, lot.IDs[i], its, checked)
+			wanted[i] = !d.Notice && p.adoptOrder(now, a, checked)
 			if wanted[i] && checked {
 				freed++
 			}
@@ -41,7 +41,7 @@ func (p *Pool) adopt(now chain.Time, lot ledger.Lot, d Delivery, checked bool) (
 		if account.Nonce == ledger.NoAccount || payment.Nonce < account.Nonce || !p.timely(payment, now) {
 			return
 		}
-		e := p.senders.Get(payment.From).at(payment.Nonce)
+		e := a.top
 		switch top := e; {
 		case top != nil && top.id == lot.IDs[i]:
 			e.noteHolder(peer)
@@ -55,7 +55,7 @@ func (p *Pool) adopt(now chain.Time, lot ledger.Lot, d Delivery, checked bool) (
 			wanted[i] = true
 			return
 		default:
-			e = p.insert(now, payment, lot.IDs[i], account)
+			e = p.insert(now, a)
 			e.arrived = d.At
 			// Only voids have an order that all nodes share, so another notice is passed on only for a client's payment, which it ousts once.
 			if top != nil && (e.IsVoid() || !d.Notice || top.accepted) {

@@ -14,14 +14,14 @@ func (p *Pool) WantedFromBelow(now chain.Time, sent ledger.Lot, d Delivery) ledg
 		return sent.Payments[i].CheckForm() == nil && (!d.Notice || HasNoRank(&sent.Payments[i]))
 	})
 	wanted := make([]bool, sent.Len())
-	p.visit(sent, func(i int, its prospect) {
-		payment, taken := &sent.Payments[i], p.counts.Posted+p.limit/4
-		switch held := p.holding(payment, sent.IDs[i]); {
+	p.visit(sent, func(i int, a *arrival) {
+		payment, its, taken := a.Payment, a.its, p.counts.Posted+p.limit/4
+		switch held := a.held(); {
 		case (held != nil && held.posted && (!d.Notice || held.hasWonBelow())) || its.Nonce == ledger.NoAccount:
 		case isOrder(payment):
-			wanted[i] = p.worthHolding(now, payment, its) && p.hasRoomForOrder(payment, taken, p.limit)
+			wanted[i] = p.worthHolding(now, payment, its) && a.hasRoomAsOrder(taken, p.limit)
 		case payment.Nonce >= its.Nonce && p.timely(payment, now):
-			wanted[i] = payment.Nonce-its.Nonce < min(horizon(taken, p.limit), uint64(4*p.limit)) || p.senders.Get(payment.From).at(payment.Nonce).isCancelledBy(payment)
+			wanted[i] = payment.Nonce-its.Nonce < min(horizon(taken, p.limit), uint64(4*p.limit)) || a.top.isCancelledBy(payment)
 		}
 	})
 	return sent.Only(func(i int) bool { return wanted[i] })
@@ -29,24 +29,23 @@ func (p *Pool) WantedFromBelow(now chain.Time, sent ledger.Lot, d Delivery) ledg
 
 // SubmitFromBelow is SubmitLot for the payments that a follower has passed up. It sends again what is refused.
 func (p *Pool) SubmitFromBelow(now chain.Time, lot ledger.Lot, d Delivery) {
-	p.visit(lot, func(i int, its prospect) {
-		payment, id, account := &lot.Payments[i], lot.IDs[i], orEmpty(its.Account)
+	p.visit(lot, func(_ int, a *arrival) {
+		payment, id, top := a.Payment, *a.id, a.top
 		if isOrder(payment) {
-			_ = p.submitOrder(now, payment, id, its)
+			_ = p.submitOrder(now, a)
 			return
 		}
-		top := p.senders.Get(payment.From).at(payment.Nonce)
 		if p.wonBelow(now, top, payment, d.From) {
 			return
 		}
-		if d.Notice && top != nil && p.refuse(now, payment, account.Nonce) == nil {
+		if d.Notice && top != nil && p.refuse(now, a) == nil {
 			p.dropBeneath(top, func(e *entry) bool { return e.id == id }) // so that it goes on top again
 		}
-		_ = p.submitByNonce(now, payment, id, account)
+		_ = p.submitByNonce(now, a)
 		if !d.Notice {
 			return
 		}
-		if e := p.senders.Get(payment.From).at(payment.Nonce); e != nil && e.id == id && !e.hasWonBelow() {
+		if e := p.senderOf(payment.From).at(payment.Nonce); e != nil && e.id == id && !e.hasWonBelow() {
 			p.announce(e)
 			p.count(e, -1)
 			e.notice.follower = d.From

@@ -18,7 +18,7 @@ func TestNoOrderOfNoncesMakesALongChunk(t *testing.T) {
 	for name, payments := range map[string][]chain.Payment{"rising": rising, "falling": falling, "shuffled": shuffled} {
 		r := newRig(t, roomy)
 		r.hand(0, payments...)
-		for _, chunk := range r.senders.Get(key(1)).waiting {
+		for _, chunk := range r.senderOf(key(1)).waiting {
 			if len(chunk) > chunkSize || len(chunk) < chunkSize/2 {
 				t.Fatalf("%s: a chunk has %d", name, len(chunk))
 			}

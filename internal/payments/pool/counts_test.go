@@ -2,6 +2,7 @@ package pool
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"harbor.example/kestrel/chain"
@@ -12,7 +13,7 @@ func (r *rig) checkBooks() {
 	r.t.Helper()
 	listed := map[*entry]int{}
 	for _, route := range r.handovers.routes.all {
-		for _, e := range route.entries {
+		for _, e := range slices.Concat(route.entries.pieces...) {
 			listed[e]++
 		}
 	}

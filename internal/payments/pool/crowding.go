@@ -114,7 +114,7 @@ func (p *Pool) giveUpFarthest(now chain.Time) {
 // trim keeps so many of the nearest in one room, and any that could pay or have not been passed.
 func (p *Pool) trim(now chain.Time, owned bool, keep int) {
 	aside := slices.DeleteFunc(slices.Clone(p.aside), func(e *entry) bool { return e.gone || e.owned != owned })
-	unpayable := map[*sender]uint64{}
+	unpayable, unwanted := map[*sender]uint64{}, map[*entry]bool{}
 	var senders []*sender
 	for _, e := range byDistance(aside)[max(0, keep):] {
 		if isOrder(&e.Payment) {
@@ -124,10 +124,10 @@ func (p *Pool) trim(now chain.Time, owned bool, keep int) {
 		if _, seen := unpayable[e.sender]; !seen {
 			unpayable[e.sender], senders = p.firstUnpayable(e.sender), append(senders, e.sender)
 		}
-		e.unwanted = e.Nonce >= unpayable[e.sender] && p.isStuck(e)
+		unwanted[e] = e.Nonce >= unpayable[e.sender] && p.isStuck(e)
 	}
 	for _, s := range senders {
-		p.dropWhere(now, s, func(e *entry) bool { return e.unwanted })
+		p.dropWhere(now, s, func(e *entry) bool { return unwanted[e] })
 		p.settle(s)
 	}
 }

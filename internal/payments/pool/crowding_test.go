@@ -17,7 +17,7 @@ func TestACrowdedQueueSetsAsideOnlyWhatWasPassedAndCannotPay(t *testing.T) {
 	}
 	r.block(4000)
 	for p, want := range map[chain.Payment]bool{pay(1, 0): false, pay(1, 1): false, pay(1, 3): true, overdraft: true, pay(10, 1): false} {
-		if got := r.senders.Get(p.From).at(p.Nonce).aside; got != want || !r.holds(p) {
+		if got := r.senderOf(p.From).at(p.Nonce).aside; got != want || !r.holds(p) {
 			t.Errorf("%x/%d: aside is %t", p.From[:8], p.Nonce, got)
 		}
 	}

@@ -42,7 +42,8 @@ type cut struct {
 	spare   int
 	entries []*entry
 	// due is room for dueOrders.
-	due []dueOrder
+	due      []dueOrder
+	foreseen foresight
 	// called is the sender whose turn it is to open an account.
 	called *sender
 }
@@ -62,15 +63,16 @@ func (p *Pool) Cut(now chain.Time, number uint32, most, spare int, shares Shares
 }
 
 func (p *Pool) cut(now chain.Time, number uint32, most, spare int, shares Shares) []*entry {
-	p.mu.Lock()
+	c := &cut{Pool: p, now: now, number: number, most: most, spare: spare, entries: make([]*entry, 0, min(most, p.Stats().Ready))}
+	p.mu.LockFirst(cap(c.entries))
 	defer p.unlock()
-	c, saved := &cut{Pool: p, now: now, number: number, most: most, spare: spare}, &p.cuts.saved
+	saved := &p.cuts.saved
 	saved.refill(now, shares.Overdrafts*OverdraftsPerSecond, p.openingRate(shares))
 	p.orders.waste.spare = spare
 	c.serveOverdrawn()
 	c.serveOpeners()
 	for p.ready.len() > 0 && len(c.entries) < most {
-		c.warmNext()
+		c.readAhead()
 		c.takeFromEach(p.ready.take(min(stretch, most-len(c.entries))))
 		c.serveOverdrawn() // with what those have earned, which is more than a small owner may save
 	}
@@ -78,25 +80,6 @@ func (p *Pool) cut(now chain.Time, number uint32, most, spare int, shares Shares
 		p.cuts.byNumber[number] = c.entries
 	}
 	return c.entries
-}
-
-// warmNext lets others have the lock while it warms the next stretch of a long line.
-func (c *cut) warmNext() {
-	if c.ready.len() < stretch {
-		return
-	}
-	if len(c.entries) > 0 {
-		c.cuts.byNumber[c.number] = c.entries
-	}
-	places := c.ready.peek(stretch)
-	c.unlock()
-	senders := make([]*sender, len(places))
-	for i, at := range places {
-		senders[i] = at.sender
-	}
-	warmSenders(senders)
-	c.accountsOf(senders)
-	c.mu.LockFirst(stretch)
 }
 
 func (c *cut) serveOverdrawn() {
@@ -115,13 +98,8 @@ func (c *cut) serveOpeners() {
 }
 
 func (c *cut) takeFromEach(places []*place, by chain.Time) {
-	senders := make([]*sender, 0, len(places))
-	for _, at := range places {
-		if at.orders == nil {
-			senders = append(senders, at.sender)
-		}
-	}
-	c.refresh(c.now, senders) // another owner may have had them too
+	senders := nonceSenders(places)
+	c.refresh(c.now, senders, c.presentAccounts(senders)) // another owner may have had them too
 	due := c.dueOrders(places, by)
 	for _, at := range places {
 		if at.orders == nil {
@@ -181,7 +159,7 @@ func (c *cut) afford(e *entry) (lacks chain.Reason) {
 	}
 	saved.overdrafts += 1.0 / ledger.PaidPerOverdraft
 	e.cost = c.CostOf(&e.Payment)
-	s.paid++
+	s.paid = min(s.paid+1, ledger.PaidPerOverdraft)
 	return ""
 }
 
@@ -206,8 +184,7 @@ func (p *Pool) Voided() []uint32 {
 // Recall ends the run with a number, from which proposers take no more. Whatever is left of it will be cut again.
 func (p *Pool) Recall(now chain.Time, number uint32) {
 	for some := range slices.Chunk(p.endRun(number), stretch) {
-		warmEntries(some)
-		p.warmTables(len(some), func(i int) *chain.Payment { return &some[i].Payment })
+		p.warmToDrop(some)
 		p.recall(now, number, some)
 	}
 }
@@ -248,7 +225,7 @@ func (p *Pool) recall(now chain.Time, number uint32, entries []*entry) {
 	for i, standing := range p.standingsOf(orders) {
 		p.recallOrder(now, orders[i], standing)
 	}
-	p.refresh(now, senders)
+	p.refresh(now, senders, p.accountsOf(senders))
 	for _, e := range left {
 		if !e.gone {
 			e.sender.rewind(e.Nonce)

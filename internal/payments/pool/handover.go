@@ -60,11 +60,6 @@ type handing struct {
 	// queued says that it is in the outbox, for the first able owner from nextStop on.
 	queued   bool
 	nextStop int8
-	// since is when it came to its stop, and nonceThen where its sender was.
-	since     chain.Time
-	nonceThen uint64
-	// mark is that of its newest offer.
-	mark uint64
 }
 
 // An offer is a payment that coming proposers are sent.
@@ -217,11 +212,7 @@ func (h *handovers) hasMoreUnhanded(than int) bool {
 // moveOffersOn moves on the offered payments that are due at an owner, and ends the offers that have had their time.
 func (p *Pool) moveOffersOn(way Way, tooMany bool) {
 	h := &p.handovers
-	entries := make([]*entry, len(h.offered))
-	for i, o := range h.offered {
-		entries[i] = o.entry
-	}
-	for i := range p.inStretches(entries) {
+	for i := range inStretches(p, h.offered, warmOffers) {
 		o := &h.offered[i]
 		if o.isStale() {
 			o.ended = true
@@ -253,7 +244,7 @@ func (p *Pool) moveOn(e *entry) {
 
 // waitsAtOwner reports that some of a sender's overdue payments have yet to commit. The rest must then follow them to the
 // owner at once. Otherwise it and the proposers each have gaps that only the other can close, and every payment falls overdue.
-func (s *sender) waitsAtOwner() bool { return s.account.Nonce < s.overdueBelow }
+func (s *sender) waitsAtOwner() bool { return s.payer == nil && s.account.Nonce < s.overdueBelow }
 
 // isBehindRation reports that a payment's owner is not to blame for its wait. If all four had it, each would spread it.
 func (p *Pool) isBehindRation(e *entry) bool {

@@ -6,7 +6,7 @@ import "harbor.example/kestrel/chain"
 func (p *Pool) Waiting(sender chain.Key, from uint64, nonces int) (payments []chain.Payment) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s := p.senders.Get(sender)
+	s := p.senderOf(sender)
 	if s == nil {
 		return nil
 	}

@@ -28,8 +28,8 @@ func newOrders() orders {
 // A payer is a sender of orders.
 type payer struct {
 	sender sender
-	// came counts the orders that it has ever had here, and left those of them that have gone.
-	came, left uint64
+	// came counts the orders that it has ever had here, and left those of them that have gone. Both may wrap round.
+	came, left uint32
 	cancels    uint64
 	// queues are made as they are needed. Most payers need only one, which is in lone.
 	queues [inRun]*orderQueue
@@ -54,17 +54,18 @@ func (e *entry) ahead() uint64 {
 	case isCancel(&e.Payment):
 		return 0
 	}
-	return e.number - min(e.number, e.sender.payer.left)
+	return uint64(max(0, int32(e.number-e.sender.payer.left)))
 }
 
-// hasRoomForOrder is horizon's rule, with a payer's count in place of a nonce's distance.
+// hasRoomAsOrder is horizon's rule, with a payer's count in place of a nonce's distance.
 // Voids and stops are counted apart and have a further quarter of the room, so a backlog keeps none out.
-func (p *Pool) hasRoomForOrder(payment *chain.Payment, waiting, limit int) bool {
+func (a *arrival) hasRoomAsOrder(waiting, limit int) bool {
 	var waits, cancels uint64
-	if of := p.orders.payers.Get(payment.From); of != nil {
-		waits, cancels = of.came-of.left, of.cancels
+	if a.sender != nil {
+		of := a.sender.payer
+		waits, cancels = uint64(of.came-of.left), of.cancels
 	}
-	if isCancel(payment) {
+	if isCancel(a.Payment) {
 		return withinHorizon(cancels, waiting, limit+limit/4)
 	}
 	return withinHorizon(waits, waiting, limit)
@@ -83,25 +84,27 @@ func (p *Pool) yields(now chain.Time, held *entry, rival *chain.Payment) bool {
 }
 
 // standIn returns the entry that is on its way in a payment's place, or nil if the payment must go itself.
-func (p *Pool) standIn(now chain.Time, payment *chain.Payment, id chain.Hash) *entry {
-	held := p.orders.bySlot.Get(slotOf(payment))
-	if held == nil || (held.id != id && p.yields(now, held, payment)) {
+func (p *Pool) standIn(now chain.Time, a *arrival) *entry {
+	if a.top == nil || (a.top.id != *a.id && p.yields(now, a.top, a.Payment)) {
 		return nil
 	}
-	return held
+	return a.top
 }
 
 // insertOrder adds a payment that has no stand-in. It takes over the duties of the one that yields to it.
-func (p *Pool) insertOrder(now chain.Time, payment *chain.Payment, id chain.Hash, account chain.Account) *entry {
-	s := &p.payerFor(payment.From, account).sender
-	e := p.newEntry(now, payment, id, s)
-	e.number, e.stage = s.payer.came, notOwned
+func (p *Pool) insertOrder(now chain.Time, a *arrival) *entry {
+	if a.sender == nil {
+		a.sender = p.addPayer(a)
+	}
+	s, e := a.sender, p.newEntry(now, a)
+	e.number, e.stage, e.slotHash = s.payer.came, notOwned, a.slotHash
+	p.noteStanding(e, a.its.standing)
 	s.payer.came++
-	if isCancel(payment) {
+	if isCancel(a.Payment) {
 		s.payer.cancels++
 	}
 	p.count(e, 1)
-	if rival := p.orders.bySlot.Get(slotOf(payment)); rival != nil {
+	if rival := a.top; rival != nil {
 		if rival.posted {
 			e.outlivedBy = rival.outlivedBy
 			e.standInFor(&rival.Payment)
@@ -113,8 +116,8 @@ func (p *Pool) insertOrder(now chain.Time, payment *chain.Payment, id chain.Hash
 		}
 		p.dropOrder(rival)
 	}
-	p.orders.bySlot.Put(e)
-	p.orders.sweep.coming = append(p.orders.sweep.coming, e)
+	p.orders.bySlot.Add(e.slotHash, e)
+	p.orders.sweep.coming.push(e)
 	return e
 }
 
@@ -128,7 +131,7 @@ func (p *Pool) dropOrder(e *entry) {
 	s := e.sender
 	e.moveTo(notOwned)
 	p.forget(e)
-	p.orders.bySlot.Delete(slotOf(&e.Payment))
+	p.orders.bySlot.Remove(e.slotHash, e)
 	s.payer.left++
 	if isCancel(&e.Payment) {
 		s.payer.cancels--
@@ -136,38 +139,37 @@ func (p *Pool) dropOrder(e *entry) {
 	p.settle(s)
 }
 
-func (p *Pool) refuseOrder(payment *chain.Payment) error {
-	held := p.orders.bySlot.Get(slotOf(payment))
-	if p.Paused() || ((held == nil || !held.posted) && !p.hasRoomForOrder(payment, p.counts.Posted, p.limit)) {
+func (p *Pool) refuseOrder(a *arrival) error {
+	if p.Paused() || ((a.top == nil || !a.top.posted) && !a.hasRoomAsOrder(p.counts.Posted, p.limit)) {
 		return &Refusal{RetryAfter: p.retryAfter()}
 	}
 	return nil
 }
 
-func (p *Pool) screenOrder(payment *chain.Payment, id chain.Hash, its prospect) (checked bool, err error) {
-	if held := p.orders.bySlot.Get(slotOf(payment)); held != nil && held.id == id {
-		return held.Signature == payment.Signature, nil
+func (p *Pool) screenOrder(a *arrival) (checked bool, err error) {
+	if held := a.held(); held != nil {
+		return held.Signature == a.Signature, nil
 	}
-	if its.closed {
+	if a.its.closed {
 		return false, nil
 	}
-	return false, p.refuseOrder(payment)
+	return false, p.refuseOrder(a)
 }
 
-func (p *Pool) submitOrder(now chain.Time, payment *chain.Payment, id chain.Hash, its prospect) error {
-	if p.expired(payment, now) || its.closed {
+func (p *Pool) submitOrder(now chain.Time, a *arrival) error {
+	if p.expired(a.Payment, now) || a.its.closed {
 		return nil
 	}
-	e := p.standIn(now, payment, id)
+	e := p.standIn(now, a)
 	if e == nil || !e.posted {
-		if err := p.refuseOrder(payment); err != nil {
+		if err := p.refuseOrder(a); err != nil {
 			return err
 		}
 	}
 	if e == nil {
-		e = p.insertOrder(now, payment, id, orEmpty(its.Account))
+		e = p.insertOrder(now, a)
 	}
-	e.standInFor(payment)
+	e.standInFor(a.Payment)
 	if !e.posted {
 		p.notePosted(e)
 	}
@@ -181,14 +183,14 @@ func (p *Pool) worthHolding(now chain.Time, payment *chain.Payment, its prospect
 }
 
 // adoptOrder is adopt for one order, which it keeps if it is checked or has a stand-in. It reports whether it is new, and has room.
-func (p *Pool) adoptOrder(now chain.Time, payment *chain.Payment, id chain.Hash, its prospect, checked bool) (fresh bool) {
-	if !p.worthHolding(now, payment, its) {
+func (p *Pool) adoptOrder(now chain.Time, a *arrival, checked bool) (fresh bool) {
+	if !p.worthHolding(now, a.Payment, a.its) {
 		return false
 	}
-	e := p.standIn(now, payment, id)
-	fresh = e == nil && p.hasRoomForOrder(payment, p.counts.Owned, p.ownerLimit())
+	e := p.standIn(now, a)
+	fresh = e == nil && a.hasRoomAsOrder(p.counts.Owned, p.ownerLimit())
 	if fresh && checked {
-		e = p.insertOrder(now, payment, id, its.Account)
+		e = p.insertOrder(now, a)
 	}
 	if e != nil {
 		p.own(e)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/hashtable"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -23,13 +24,23 @@ const (
 
 // orderState is the part of an entry that only an order has.
 type orderState struct {
-	// number counts its payer's orders that came before it.
-	number uint64
 	// before and after are its neighbours in its stage's queue.
 	before, after *entry
+	// number counts its payer's orders that came before it.
+	number   uint32
+	slotHash hashtable.Hash
 	// outlivedBy counts the clients' signings that it stands in for, and that have a later since. They are lost when it goes.
 	outlivedBy uint32
-	stage      stage
+	// readyAt is the head at which it was last seen to be ledger.Ready, so that a cut need not ask again.
+	readyAt headNumber
+	stage   stage
+}
+
+// noteStanding takes an order's standing at the head that was last noted.
+func (p *Pool) noteStanding(e *entry, standing ledger.Standing) {
+	if e.readyAt = 0; standing == ledger.Ready {
+		e.readyAt = p.headNumber
+	}
 }
 
 type orderQueue struct {
@@ -61,16 +72,12 @@ func (q *orderQueue) connect(before, after *entry) {
 	}
 }
 
-// payerFor returns a key's payer, which it starts with an account if there is none.
-func (p *Pool) payerFor(key chain.Key, account chain.Account) *payer {
-	of := p.orders.payers.Get(key)
-	if of == nil {
-		of = p.stock.payers.take()
-		of.sender.start(key, account)
-		of.sender.payer = of
-		p.orders.payers.Put(of)
-	}
-	return of
+func (p *Pool) addPayer(first *arrival) *sender {
+	of := p.stock.payers.take()
+	of.sender.start(first)
+	of.sender.payer = of
+	p.orders.payers.Add(first.senderHash, of)
+	return &of.sender
 }
 
 func (s *sender) queueFor(its stage) *orderQueue {
@@ -139,8 +146,8 @@ func (p *Pool) settlePayer(s *sender) {
 			p.opening.lineFor(s).join(&q.place, q.first.needySince())
 		}
 	}
-	if s.payer.came == s.payer.left && p.orders.payers.Get(s.key) == s.payer {
-		p.orders.payers.Delete(s.key)
+	if s.payer.came == s.payer.left {
+		p.orders.payers.Remove(s.hash, s.payer)
 	}
 }
 
@@ -166,13 +173,6 @@ type dueOrder struct {
 
 // dueOrders returns the first order of each queue among some places, and those after it that came by some time, as far as the run has room.
 func (c *cut) dueOrders(places []*place, by chain.Time) []dueOrder {
-	firsts := make([]*entry, 0, len(places))
-	for _, at := range places {
-		if at.orders != nil && at.orders.first != nil {
-			firsts = append(firsts, at.orders.first)
-		}
-	}
-	warmEntries(firsts)
 	due := c.due[:0]
 	for _, at := range places {
 		if at.orders == nil {
@@ -186,15 +186,25 @@ func (c *cut) dueOrders(places []*place, by chain.Time) []dueOrder {
 			due = append(due, dueOrder{entry: e, queue: at.orders})
 		}
 	}
-	if len(due) > 0 {
-		payment := func(i int) *chain.Payment { return &due[i].Payment }
-		c.warmPayees(len(due), payment)
-		for i, standing := range c.head.HeadStandings(len(due), payment) {
-			due[i].standing = standing
+	if c.due = due; len(due) > 0 {
+		c.warmPayees(len(due), func(i int) *chain.Payment { return &due[i].Payment })
+		c.readStandings(due)
+	}
+	return due
+}
+
+// readStandings asks the ledger about the orders that are not known to be ready.
+func (p *Pool) readStandings(due []dueOrder) {
+	p.noteHead()
+	var unknown []*dueOrder
+	for i := range due {
+		if due[i].standing = ledger.Ready; due[i].readyAt != p.headNumber {
+			unknown = append(unknown, &due[i])
 		}
 	}
-	c.due = due
-	return due
+	for i, standing := range p.head.HeadStandings(len(unknown), func(i int) *chain.Payment { return &unknown[i].Payment }) {
+		unknown[i].standing = standing
+	}
 }
 
 // takeOrders takes a queue's orders from the front of those that are due, and returns the rest. One that must wait steps aside.

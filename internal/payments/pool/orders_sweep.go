@@ -11,7 +11,7 @@ import (
 // An orderSweep goes round the orders.
 type orderSweep struct {
 	// coming has them all, and some that have gone. One that stays goes to the back.
-	coming []*entry
+	coming fifo
 	// block counts the sweeps.
 	block uint64
 }
@@ -47,7 +47,7 @@ func (p *Pool) pruneOrders(now chain.Time, crowd crowding) {
 	p.mu.Lock()
 	sweep := &p.orders.sweep
 	sweep.block++
-	left := len(sweep.coming)
+	left := sweep.coming.len
 	p.mu.Unlock()
 	for inVain := 0; left > 0 && inVain < mostSwept; {
 		entries := p.nextSweptOrders(min(left, sweptAtOnce))
@@ -57,13 +57,14 @@ func (p *Pool) pruneOrders(now chain.Time, crowd crowding) {
 }
 
 func (p *Pool) nextSweptOrders(most int) []*entry {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	sweep := &p.orders.sweep
-	entries := slices.Clone(sweep.coming[:min(most, len(sweep.coming))])
-	clear(sweep.coming[:len(entries)])
-	sweep.coming = sweep.coming[len(entries):]
-	return entries
+	var pieces [][]*entry
+	p.mu.LockFirst(most)
+	for coming := &p.orders.sweep.coming; most > 0 && coming.len > 0; {
+		piece := coming.take(most)
+		pieces, most = append(pieces, piece), most-len(piece)
+	}
+	p.mu.Unlock()
+	return slices.Concat(pieces...)
 }
 
 func (p *Pool) sweepOrders(now chain.Time, entries []*entry, crowd crowding) (stayed int) {
@@ -79,17 +80,16 @@ func (p *Pool) sweepOrders(now chain.Time, entries []*entry, crowd crowding) (st
 		}
 	})
 	for some := range slices.Chunk(entries, stretch) {
-		payment := func(i int) *chain.Payment { return &some[i].Payment }
-		warmEntries(some)
-		p.warmTables(len(some), payment)
-		p.warmPayees(len(some), payment)
+		p.warmToDrop(some)
+		p.warmPayees(len(some), func(i int) *chain.Payment { return &some[i].Payment })
 		p.mu.LockFirst(len(some))
-		if p.headAt() != readAt {
+		if p.noteHead() != readAt {
 			read(some, 0)
 		}
 		for i, e := range some {
 			if !e.gone && p.sweepOrder(now, e, standings[i], accounts[i], crowd) {
-				p.orders.sweep.coming, stayed = append(p.orders.sweep.coming, e), stayed+1
+				p.orders.sweep.coming.push(e)
+				stayed++
 			}
 		}
 		p.unlock()
@@ -104,6 +104,7 @@ func (p *Pool) sweepOrder(now chain.Time, e *entry, standing ledger.Standing, ac
 		p.closeOrder(now, e, standing)
 		return false
 	}
+	p.noteStanding(e, standing)
 	p.reviewOrder(now, e, standing, crowd)
 	return true
 }

@@ -41,7 +41,7 @@ func (p *Pool) sendOutbox(now chain.Time, owners Owners) {
 	until := (o.sent + growth + o.paid + 1) / 2
 	if len(o.entries) <= until-o.sent {
 		p.send(now, o.entries, until, owners)
-		o.entries = nil
+		o.entries = slices.Delete(o.entries, 0, len(o.entries))
 		return
 	}
 	o.entries = slices.DeleteFunc(o.entries, func(e *entry) bool { return e.gone })
@@ -56,11 +56,11 @@ func (p *Pool) sendOutbox(now chain.Time, owners Owners) {
 
 // send hands on payments of the outbox, until so many have gone to peers since the last block.
 func (p *Pool) send(now chain.Time, due []*entry, until int, owners Owners) {
-	for _, e := range p.inStretches(due) {
+	for i := range inStretches(p, due, warmEntries) {
 		if p.handovers.outbox.sent >= until {
 			return
 		}
-		if !e.gone {
+		if e := due[i]; !e.gone {
 			e.queued = false
 			p.handOn(now, e, owners)
 		}

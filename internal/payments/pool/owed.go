@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/hashtable"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -238,7 +239,7 @@ func (l *owedLine) extend(lot ledger.Lot, prospects []prospect) (added extension
 	for i := 0; i < lot.Len() && !l.Full(); i++ {
 		if i%sendersWarmed == 0 {
 			coming := lot.Payments[i:min(i+sendersWarmed, lot.Len())]
-			l.accounts.Warm(len(coming), func(k int) chain.Key { return coming[k].From })
+			l.accounts.Warm(len(coming), func(k int) hashtable.Hash { return l.accounts.Hash(coming[k].From) })
 		}
 		payment, its, before := &lot.Payments[i], prospects[i], len(l.picked)
 		if its.Nonce == ledger.NoAccount && l.pays(payment.From) {

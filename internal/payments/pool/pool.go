@@ -73,7 +73,9 @@ type Pool struct {
 	reservedEarly        atomic.Pointer[reservations]
 
 	// What is read of the ledger without mu must still be its head when mu is taken.
-	mu warm.Mutex
+	mu         warm.Mutex
+	notedHead  chain.BatchRef
+	headNumber headNumber
 	queue
 	// limit is the room for clients' payments, which is never below leastLimit.
 	limit, leastLimit int

@@ -60,6 +60,8 @@ type prospect struct {
 	chain.Account
 	// closed says that it can enter no batch after the head.
 	closed bool
+	// standing is read only for orders.
+	standing ledger.Standing
 }
 
 func (p *Pool) prospects(lot ledger.Lot) []prospect {
@@ -71,7 +73,7 @@ func (p *Pool) prospects(lot ledger.Lot) []prospect {
 	for i, account := range p.head.HeadSenders(lot.Len(), lot.Sender) {
 		all[i].Account = account
 		if standings != nil {
-			all[i].closed = standings[i].Closed()
+			all[i].closed, all[i].standing = standings[i].Closed(), standings[i]
 		} else {
 			all[i].closed = account.Nonce != ledger.NoAccount && lot.Payments[i].Nonce < account.Nonce
 		}

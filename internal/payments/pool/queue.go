@@ -18,7 +18,7 @@ const noNonce = math.MaxUint64
 
 // A queue has one payment on its way for each nonce of each sender.
 type queue struct {
-	senders *hashtable.Table[chain.Key, sender]
+	senders *hashtable.Table[chain.Key, sequence]
 	// all has the senders in no order, and swept is how far FollowHead has got through them.
 	all   []*sender
 	swept int
@@ -34,36 +34,53 @@ type queue struct {
 }
 
 func newQueue() queue {
-	return queue{senders: hashtable.New(func(s *sender) chain.Key { return s.key })}
+	return queue{senders: hashtable.New(func(s *sequence) chain.Key { return s.of.key })}
 }
 
+// senderOf returns a sender of nonce payments, or nil if it has none here.
+func (q *queue) senderOf(key chain.Key) *sender {
+	if its := q.senders.Get(key); its != nil {
+		return &its.of
+	}
+	return nil
+}
+
+// A sender is what the pool keeps of a key. It is the first part of either a sequence or a payer.
 type sender struct {
 	key     chain.Key
 	account chain.Account
 	// movedAt is when its nonce was last seen to change, and moved by how much it rose.
 	movedAt chain.Time
 	moved   uint64
-	// pastFleeting is the nonce after the last that was spread although it may expire on its way.
-	pastFleeting uint64
-	waiting      byNonce
-	// gap is the first nonce that is neither used nor here.
-	gap     uint64
-	tickets tickets
-	// unsent is the first nonce that is in none of this node's runs, and spent what those before it will cost.
-	unsent, spent uint64
-	// rationedAt is when it last had a ration, and paid counts its payments in runs since.
-	rationedAt chain.Time
-	paid       int
-	// leastBalance is its lowest since then, or since it came.
+	// spent is what its payments in this node's runs will cost.
+	spent uint64
+	// rationedAt is when it last had a ration, and leastBalance its lowest since then, or since it came.
+	rationedAt   chain.Time
 	leastBalance uint64
+	// One of these is nil.
+	*sequence
+	payer *payer
+	// hash is that of its key, in the table that has it.
+	hash hashtable.Hash
+	// paid counts its payments in runs since rationedAt, until they have earned an overdraft.
+	paid uint16
 	// parked says that some of its payments are handed on only when its nonce moves.
 	parked bool
+}
+
+// A sequence is a sender of nonce payments.
+type sequence struct {
+	of      sender
+	waiting byNonce
+	// gap is the first nonce that is neither used nor here, and unsent the first that is in none of this node's runs.
+	gap, unsent uint64
+	tickets     tickets
+	// pastFleeting is the nonce after the last that was spread although it may expire on its way.
+	pastFleeting uint64
 	// overdueBelow is the nonce after its last that proposers did not take in time.
 	overdueBelow uint64
 	index        int
 	place
-	// payer is nil for a sender of nonce payments. Any other uses only the fields about its account and rations.
-	payer *payer
 	// lone is the room in which waiting and tickets begin, since most senders have one payment here.
 	lone struct {
 		chunks  [1][]numbered
@@ -72,34 +89,40 @@ type sender struct {
 	}
 }
 
+// An entry is a waiting payment. Its pointers come first, since the collector reads it only as far as the last.
 type entry struct {
-	chain.Payment
-	id      chain.Hash
 	sender  *sender
+	holders *holders
+	notice  *notice
+	// beneath is a client's older rival, which comes back if this one leaves with the nonce unused.
+	beneath *entry
+	orderState
+
 	arrived chain.Time
 	// ticket is its place in line, while its sender does not hold that.
 	ticket chain.Time
-	// aside says that it takes no room as posted or owned, and unwanted that it is being given up.
-	aside, unwanted bool
+	// since is when it came to its stop, and nonceThen where its sender was.
+	since     chain.Time
+	nonceThen uint64
+	// mark is that of its newest offer.
+	mark uint64
+	// run is the number of the run that it is in, and cost its part of the sender's spent.
+	cost uint64
+	run  uint32
+	handing
+	// aside says that it takes no room as posted or owned.
+	aside bool
 	// gone says that it has left the queue. Lists that still point to it skip it.
 	posted, owned, gone bool
 	// accepted says that a client posted it here, even if it takes the clients' room no more.
 	accepted bool
 	// guards says that it takes an owner's room only to keep rivals out, and is another's to spread.
 	guards bool
-	// published says that it is a void which this node tells others of, whether or not they are known to have a rival.
-	published bool
-	holders   *holders
-	notice    *notice
-	handing
-	// run is the number of the run that it is in, and cost its part of the sender's spent.
-	run  uint32
-	cost uint64
 	// awaited says that its sender's later ones are not spread until it has committed.
 	awaited bool
-	// beneath is a client's older rival, which comes back if this one leaves with the nonce unused.
-	beneath *entry
-	orderState
+
+	chain.Payment
+	id chain.Hash
 }
 
 // at returns nil if the nonce is not here, or if s is nil.
@@ -111,15 +134,14 @@ func (s *sender) at(nonce uint64) *entry {
 }
 
 // insert adds a payment whose nonce is unused. It takes the place of a rival.
-func (p *Pool) insert(now chain.Time, payment *chain.Payment, id chain.Hash, account chain.Account) *entry {
-	s := p.senders.Get(payment.From)
-	e := p.newEntry(now, payment, id, s)
+func (p *Pool) insert(now chain.Time, a *arrival) *entry {
+	s, e := a.sender, p.newEntry(now, a)
 	p.count(e, 1)
 	if s == nil {
-		p.addSender(e, account)
+		p.addSender(e, a)
 		return e
 	}
-	p.follow(now, s, account)
+	p.follow(now, s, a.its.Account)
 	if rival := s.at(e.Nonce); rival != nil {
 		p.oust(now, rival, e)
 		s.leaveLine()
@@ -131,25 +153,29 @@ func (p *Pool) insert(now chain.Time, payment *chain.Payment, id chain.Hash, acc
 	return e
 }
 
-func (p *Pool) newEntry(now chain.Time, payment *chain.Payment, id chain.Hash, of *sender) *entry {
+func (p *Pool) newEntry(now chain.Time, a *arrival) *entry {
 	e := p.stock.entries.take()
-	e.Payment, e.id, e.sender, e.arrived, e.ticket = *payment, id, of, now, now
+	e.Payment = *a.Payment
+	e.id, e.sender, e.arrived, e.ticket = *a.id, a.sender, now, now
 	return e
 }
 
-func (s *sender) start(key chain.Key, account chain.Account) {
-	s.key, s.account, s.leastBalance, s.movedAt = key, account, account.Balance, never
+func (s *sender) start(first *arrival) {
+	s.key, s.hash, s.account = first.From, first.senderHash, orEmpty(first.its.Account)
+	s.leastBalance, s.movedAt = s.account.Balance, never
 }
 
 // addSender starts a sender with its first payment.
-func (p *Pool) addSender(first *entry, account chain.Account) {
-	s := p.stock.senders.take()
-	s.start(first.From, account)
-	s.unsent, s.gap, s.index, s.sender, first.sender = account.Nonce, account.Nonce, len(p.all), s, s
+func (p *Pool) addSender(first *entry, a *arrival) {
+	its := p.stock.sequences.take()
+	s := &its.of
+	s.sequence = its
+	s.start(a)
+	s.unsent, s.gap, s.index, s.sender, first.sender = s.account.Nonce, s.account.Nonce, len(p.all), s, s
 	s.lone.entries[0], s.lone.chunks[0] = numbered{first.Nonce, first}, s.lone.entries[:]
 	s.waiting, s.tickets = s.lone.chunks[:], s.lone.tickets[:0]
 	s.closeGaps()
-	p.senders.Put(s)
+	p.senders.Add(s.hash, its)
 	p.all = append(p.all, s)
 }
 
@@ -191,11 +217,10 @@ func (p *Pool) follow(now chain.Time, s *sender, account chain.Account) {
 }
 
 // refresh is follow for many senders, whose cache misses then overlap.
-func (p *Pool) refresh(now chain.Time, senders []*sender) {
-	warmSenders(senders)
+func (p *Pool) refresh(now chain.Time, senders []*sender, accounts []chain.Account) {
 	warmFirstPayments(senders)
-	for i, account := range p.accountsOf(senders) {
-		p.follow(now, senders[i], account)
+	for i, s := range senders {
+		p.follow(now, s, accounts[i])
 	}
 }
 
@@ -220,13 +245,13 @@ func (p *Pool) settle(s *sender) {
 		last := p.all[len(p.all)-1]
 		p.all[s.index], last.index = last, s.index
 		p.all = slices.Delete(p.all, len(p.all)-1, len(p.all))
-		p.senders.Delete(s.key)
+		p.senders.Remove(s.hash, s.sequence)
 	}
 }
 
 // settleGain is settle for a sender that has only gained a payment, which takes none out of its line.
 func (p *Pool) settleGain(s *sender) {
-	if s.line == nil {
+	if s.payer != nil || s.line == nil {
 		p.settle(s)
 	}
 }

@@ -52,6 +52,8 @@ type notice struct {
 	fresh, repeats bool
 	// follower is the one whose notice put the payment on top, if any did.
 	follower chain.Key
+	// published says that it is of a void, which this node tells others of whether or not they are known to have a rival.
+	published bool
 }
 
 // notices has the entries with one. Those that repeat are in the order in which they were last repeated.
@@ -168,9 +170,9 @@ func (p *Pool) announce(e *entry) {
 
 // publishVoid has a void sent to its audience, unless it has been.
 func (p *Pool) publishVoid(e *entry) {
-	if e.IsVoid() && !e.published {
-		e.published = true
+	if e.IsVoid() && (e.notice == nil || !e.notice.published) {
 		p.announce(e)
+		e.notice.published = true
 	}
 }
 
@@ -248,7 +250,7 @@ func (n *notices) audience() Audience {
 
 func (n *notices) send(e *entry, owners Owners) (sent int) {
 	audience := NobodyElse
-	if e.published {
+	if e.notice.published {
 		audience = n.audience()
 	}
 	return owners.Tell(&e.Payment, e.notice.misled, audience)
@@ -266,7 +268,7 @@ func (p *Pool) withWinners(at chain.Time, payments []chain.Payment) []*chain.Pay
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i, payment := range chosen {
-		if top := p.senders.Get(payment.From).at(payment.Nonce); top != nil && (top.IsVoid() || (top.hasWonBelow() && HasNoRank(payment))) && p.timely(&top.Payment, at) {
+		if top := p.senderOf(payment.From).at(payment.Nonce); top != nil && (top.IsVoid() || (top.hasWonBelow() && HasNoRank(payment))) && p.timely(&top.Payment, at) {
 			chosen[i] = &top.Payment
 		}
 	}

@@ -49,7 +49,7 @@ type Owner struct {
 // A route has the clients' payments that are with one owner on the same lap, so they fall overdue in order.
 type route struct {
 	routeName
-	entries []*entry
+	entries fifo
 	// holder is the owner alone.
 	holder *holders
 	// ableAt is when the owner was last able to take payments.
@@ -78,16 +78,16 @@ func (rs *routes) to(now chain.Time, owner chain.Key, laps int8) *route {
 
 func (rs *routes) dropEmpty() {
 	rs.all = slices.DeleteFunc(rs.all, func(r *route) bool {
-		if len(r.entries) == 0 {
+		if r.entries.len == 0 {
 			delete(rs.byName, r.routeName)
 		}
-		return len(r.entries) == 0
+		return r.entries.len == 0
 	})
 }
 
 func (r *route) add(now chain.Time, e *entry) {
 	e.since, e.nonceThen = now, e.sender.account.Nonce
-	r.entries = append(r.entries, e)
+	r.entries.push(e)
 }
 
 // takeOverdue returns the payments that are for a further owner. Two owners at the head of one chain waste each
@@ -101,12 +101,12 @@ func (p *Pool) takeOverdue(now chain.Time, r *route, owners Owners) (due []*entr
 	}
 	// The usual wait is no reason to stay with an owner that has gone.
 	lost := health == Lost || r.ableAt.Add(Patience) <= chain.Time(p.reached.Load())
-	for left := len(r.entries); left > 0; left-- {
-		e := r.entries[0]
+	for left := r.entries.len; left > 0; left-- {
+		e := r.entries.first()
 		if !e.gone && !lost && !p.isOverdue(e.since, e.laps) {
 			break
 		}
-		r.entries[0], r.entries = nil, r.entries[1:]
+		r.entries.pop()
 		switch s := e.sender; {
 		case e.gone:
 		case lost:

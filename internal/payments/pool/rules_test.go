@@ -11,10 +11,10 @@ func TestPaymentsInRunsReserveTheNewFee(t *testing.T) {
 	r := newRig(t, roomy)
 	r.hand(0, run(1, 0, 3)...)
 	r.cut(0, roomy)
-	spent := r.senders.Get(key(1)).spent
+	spent := r.senderOf(key(1)).spent
 	r.headRules.Fee += 10
 	r.Prune(1000, 1000)
-	if got := r.senders.Get(key(1)).spent; got != spent+30 {
+	if got := r.senderOf(key(1)).spent; got != spent+30 {
 		t.Errorf("three payments reserve %d, and reserved %d before their fee rose by 10", got, spent)
 	}
 }

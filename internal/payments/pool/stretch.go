@@ -2,9 +2,9 @@ package pool
 
 import (
 	"iter"
-	"sync"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/hashtable"
 	"harbor.example/kestrel/internal/base/warm"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
@@ -15,41 +15,16 @@ import (
 // stretch is how many payments or senders are taken together. They fit in a core's own cache.
 const stretch = 256
 
-// visit calls each for a lot's payments in turn, under the lock.
-func (p *Pool) visit(lot ledger.Lot, each func(i int, its prospect)) {
-	spare := stocks.Get().(*stock)
-	defer stocks.Put(spare)
-	for from := 0; from < lot.Len(); from += stretch {
-		some := lot.Payments[from:min(from+stretch, lot.Len())]
-		payment := func(i int) *chain.Payment { return &some[i] }
-		spare.fill(len(some))
-		readAt := p.headAt()
-		prospects := p.prospects(ledger.Lot{Payments: some})
-		p.warmTables(len(some), payment)
-		p.mu.LockSecond(len(some)) // a pool that took more than it sent on would only grow, and get slower
-		if p.headAt() != readAt {  // or a sender could go back to an older account
-			prospects = p.prospects(ledger.Lot{Payments: some})
-		}
-		p.warmChains(some)
-		p.stock = spare
-		for i, its := range prospects {
-			each(from+i, its)
-		}
-		p.stock = nil
-		p.unlock()
-	}
-}
-
-// inStretches yields entries under the lock, which the caller holds. It lets go of that while it warms each stretch of a long list.
-func (p *Pool) inStretches(entries []*entry) iter.Seq2[int, *entry] {
-	return func(yield func(int, *entry) bool) {
-		for i, e := range entries {
-			if i%stretch == 0 && i+stretch <= len(entries) {
+// inStretches yields a list's indexes under the lock, which the caller holds. It lets go of that while it warms each stretch of a long list.
+func inStretches[T any](p *Pool, list []T, warmSome func([]T)) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i := range list {
+			if i%stretch == 0 && i+stretch <= len(list) {
 				p.unlock()
-				warmEntries(entries[i : i+stretch])
+				warmSome(list[i : i+stretch])
 				p.mu.LockFirst(stretch)
 			}
-			if !yield(i, e) {
+			if !yield(i) {
 				return
 			}
 		}
@@ -61,45 +36,45 @@ func (p *Pool) headAt() chain.BatchRef {
 	return at
 }
 
-// A stock is what a stretch of new payments may need. It is allocated before the lock is taken.
-type stock struct {
-	entries spares[entry]
-	senders spares[sender]
-	payers  spares[payer]
-}
+// A headNumber stands for one of the ledger's heads, in less room. None has 0.
+// One that comes round again could only waste a place in a run.
+type headNumber uint16
 
-var stocks = sync.Pool{New: func() any { return new(stock) }}
-
-func (s *stock) fill(count int) {
-	s.entries.fill(count)
-	s.senders.fill(count)
-	s.payers.fill(count)
-}
-
-type spares[T any] []*T
-
-func (s *spares[T]) fill(count int) {
-	for len(*s) < count {
-		*s = append(*s, warm.New[T]())
+// noteHead returns the ledger's head, which p.headNumber then stands for. It needs the lock.
+func (p *Pool) noteHead() chain.BatchRef {
+	if at := p.headAt(); at != p.notedHead || p.headNumber == 0 {
+		p.notedHead, p.headNumber = at, max(p.headNumber+1, 1)
 	}
+	return p.notedHead
 }
 
-// take returns a zero value.
-func (s *spares[T]) take() *T {
-	last := len(*s) - 1
-	taken := (*s)[last]
-	(*s)[last], *s = nil, (*s)[:last]
-	return taken
+// warmTables warms the tables of the kinds that are among n payments.
+func (p *Pool) warmTables(n int, hashed func(i int) (payment *chain.Payment, ofSender, ofSlot hashtable.Hash)) {
+	if n < 2 {
+		return
+	}
+	senders, payers, slots := make([]hashtable.Hash, 0, stretch), make([]hashtable.Hash, 0, stretch), make([]hashtable.Hash, 0, stretch)
+	for i := range n {
+		if payment, ofSender, ofSlot := hashed(i); isOrder(payment) {
+			payers, slots = append(payers, ofSender), append(slots, ofSlot)
+		} else {
+			senders = append(senders, ofSender)
+		}
+	}
+	p.senders.Warm(len(senders), func(i int) hashtable.Hash { return senders[i] })
+	p.orders.payers.Warm(len(payers), func(i int) hashtable.Hash { return payers[i] })
+	p.orders.bySlot.Warm(len(slots), func(i int) hashtable.Hash { return slots[i] })
 }
 
-func (p *Pool) warmTables(n int, payment func(i int) *chain.Payment) {
-	sender := func(i int) chain.Key { return payment(i).From }
-	p.senders.Warm(n, sender)
-	p.orders.payers.Warm(n, sender)
-	p.orders.bySlot.Warm(n, func(i int) slot { return slotOf(payment(i)) })
+// warmToDrop warms all that up to a stretch of entries need to leave the pool. It needs no lock.
+func (p *Pool) warmToDrop(entries []*entry) {
+	warmEntries(entries)
+	p.warmTables(len(entries), func(i int) (*chain.Payment, hashtable.Hash, hashtable.Hash) {
+		return &entries[i].Payment, entries[i].sender.hash, entries[i].slotHash
+	})
 }
 
-// warmEntries warms some entries, and then their senders. It needs no lock, since neither link ever changes.
+// warmEntries warms some entries, and then their senders. It needs no lock, since no link that it follows ever changes.
 func warmEntries(entries []*entry) {
 	for _, e := range entries {
 		warm.Value(e)
@@ -108,35 +83,53 @@ func warmEntries(entries []*entry) {
 		warm.Value(e.sender)
 	}
 	for _, e := range entries {
-		warm.Value(e.sender.payer)
+		e.sender.warmRest()
 	}
 }
 
+func warmOffers(offers []offer) {
+	for i := range offers {
+		warm.Value(offers[i].entry)
+	}
+}
+
+func (s *sender) warmRest() {
+	warm.Value(s.payer)
+	warm.Value(s.sequence)
+}
+
+// warmSenders warms some senders of nonce payments, and the payment that each began with.
+// It needs no lock, since what it reads decides only what else it reads.
+//
+//go:norace
 func warmSenders(senders []*sender) {
 	for _, s := range senders {
 		warm.Value(s)
 	}
 	for _, s := range senders {
-		warm.Value(s.payer)
+		warm.Value(s.sequence)
+	}
+	for _, s := range senders {
+		warm.Value(s.lone.entries[0].entry)
 	}
 }
 
 // warmChains warms the ends of the chains that some payments will join. It needs the lock.
-func (p *Pool) warmChains(payments []chain.Payment) {
-	if len(payments) < 2 || p.senders.Len() == 0 {
+func (p *Pool) warmChains(arrivals []arrival) {
+	if len(arrivals) < 2 || p.senders.Len() == 0 {
 		return
 	}
-	senders := make([]*sender, 0, stretch)
-	for i := range payments {
-		if s := p.senders.Get(payments[i].From); s != nil && len(s.waiting) > 0 {
-			senders = append(senders, s)
+	joined := make([]*sequence, 0, stretch)
+	for i := range arrivals {
+		if s := p.senders.GetHashed(arrivals[i].senderHash, arrivals[i].From); s != nil && len(s.waiting) > 0 {
+			joined = append(joined, s)
 		}
 	}
-	for _, s := range senders {
+	for _, s := range joined {
 		warm.Value(&s.waiting[len(s.waiting)-1])
 		warm.Value(&s.tickets[:1][0])
 	}
-	for _, s := range senders {
+	for _, s := range joined {
 		chunk := s.waiting[len(s.waiting)-1]
 		warm.Value(&chunk[len(chunk)/2])
 		warm.Value(&chunk[len(chunk)-1])
@@ -145,6 +138,7 @@ func (p *Pool) warmChains(payments []chain.Payment) {
 
 // warmFirstPayments needs the lock.
 func warmFirstPayments(senders []*sender) {
+	const usualChain = 4
 	for _, s := range senders {
 		if len(s.waiting) > 0 {
 			warm.Value(&s.waiting[0][0])
@@ -153,7 +147,9 @@ func warmFirstPayments(senders []*sender) {
 	}
 	for _, s := range senders {
 		if len(s.waiting) > 0 {
-			warm.Value(s.waiting.first())
+			for _, e := range s.waiting[0][:min(len(s.waiting[0]), usualChain)] {
+				warm.Value(e.entry)
+			}
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
+	"harbor.example/kestrel/internal/base/hashtable"
 )
 
 // mostSwept bounds the senders and payments that one block visits in vain, however many wait, unless the room has grown.
@@ -67,7 +68,7 @@ func (p *Pool) sweepSenders(now chain.Time, senders []*sender, crowd crowding) (
 	cores.Split(len(senders), func(from, to int) { copy(accounts[from:], p.accountsOf(senders[from:to])) })
 	for some := range slices.Chunk(senders, stretch) {
 		warmSenders(some)
-		p.senders.Warm(len(some), func(i int) chain.Key { return some[i].key })
+		p.senders.Warm(len(some), func(i int) hashtable.Hash { return some[i].hash })
 		p.mu.LockFirst(len(some))
 		if p.headAt() != readAt {
 			copy(accounts, p.accountsOf(some))

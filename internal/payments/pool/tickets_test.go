@@ -9,7 +9,7 @@ import (
 
 func (r *rig) expectTickets(want ...chain.Time) {
 	r.t.Helper()
-	s := r.senders.Get(key(1))
+	s := r.senderOf(key(1))
 	if got := slices.Sorted(slices.Values(s.tickets)); !slices.Equal(got, want) || (s.line != nil && s.since != want[0]) {
 		r.t.Fatalf("the tickets are %v, want %v; its place is %d", got, want, s.since)
 	}

@@ -15,9 +15,9 @@ type hands struct {
 	// batch is the unit of credit, which is more than a small maxBatch.
 	batch    float64
 	maxBatch int
-	// health says which owners can take payments, and handed has those of each.
+	// health says which owners can take payments, and handed has those of each. They are encoded later, since Hand runs under the pool's lock.
 	health []pool.Health
-	handed [][]byte
+	handed [][]*chain.Payment
 	// notices are for the peers in told.
 	notices map[chain.Key][]byte
 	told    []chain.Key
@@ -25,7 +25,7 @@ type hands struct {
 
 func (o *Owner) newHands(spreads bool) *hands {
 	owners := o.runs.owners.present()
-	h := &hands{owners: owners, self: o.Self, batch: o.runs.credit.batch(), health: make([]pool.Health, len(owners.members)), handed: make([][]byte, len(owners.members))}
+	h := &hands{owners: owners, self: o.Self, batch: o.runs.credit.batch(), health: make([]pool.Health, len(owners.members)), handed: make([][]*chain.Payment, len(owners.members))}
 	h.notices, h.maxBatch = map[chain.Key][]byte{}, o.maxBatch()
 	if o.reach.ownersStart {
 		return h // they become able one by one, so a sender's backlog would be split among several, and none could spread it
@@ -58,7 +58,7 @@ func (h *hands) Hand(payment *chain.Payment, by chain.Key, from int) (to pool.Ow
 	i := ranked[rank]
 	key := h.owners.members[i].Key
 	if key != h.self {
-		h.handed[i] = payment.Append(h.handed[i])
+		h.handed[i] = append(h.handed[i], payment)
 	}
 	return pool.Owner{Key: key, Rank: rank, IsSelf: key == h.self}, true
 }
@@ -118,8 +118,12 @@ func (h *hands) messages() (sends []Send) {
 		}
 	}
 	for i, handed := range h.handed {
-		for some := range slices.Chunk(handed, MaxRun*chain.PaymentSize) {
-			sends = append(sends, Send{h.owners.members[i].Key, wire.About(wire.Handed{Payments: some})})
+		for some := range slices.Chunk(handed, MaxRun) {
+			encoded := make([]byte, 0, len(some)*chain.PaymentSize)
+			for _, payment := range some {
+				encoded = payment.Append(encoded)
+			}
+			sends = append(sends, Send{h.owners.members[i].Key, wire.About(wire.Handed{Payments: encoded})})
 		}
 	}
 	return sends
