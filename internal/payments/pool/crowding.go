@@ -134,8 +134,8 @@ func (p *Pool) trim(now chain.Time, owned bool, keep int) {
 
 // byDistance returns entries with the stops and voids of orders first, then those with fewest ahead of them, and otherwise in their order.
 func byDistance(entries []*entry) []*entry {
-	return sortedBy(entries, func(e *entry) uint64 {
-		switch e.Kind() {
+	return sortedBy(entries, func(i int) uint64 {
+		switch e := entries[i]; e.Kind() {
 		case chain.KindStop:
 			return 0
 		case chain.KindVoid:
@@ -146,14 +146,14 @@ func byDistance(entries []*entry) []*entry {
 	})
 }
 
-func sortedBy(entries []*entry, distance func(*entry) uint64) []*entry {
+func sortedBy(entries []*entry, distance func(i int) uint64) []*entry {
 	type rank struct {
 		distance uint64
 		index    int
 	}
 	ranks := make([]rank, len(entries))
-	for i, e := range entries {
-		ranks[i] = rank{distance(e), i}
+	for i := range entries {
+		ranks[i] = rank{distance(i), i}
 	}
 	slices.SortFunc(ranks, func(a, b rank) int { return cmp.Or(cmp.Compare(a.distance, b.distance), a.index-b.index) })
 	sorted := make([]*entry, len(entries))

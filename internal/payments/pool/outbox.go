@@ -17,7 +17,7 @@ const (
 // An outbox has the payments that are due at an owner. Every node may hold the same backlog, and if all
 // handed it over at once, its owner would have no time to vote. So blocks set the pace.
 type outbox struct {
-	// entries are in order of age.
+	// entries are in order of age. They and their marks of being queued need only the hand-overs' turn.
 	entries []*entry
 	// sent counts those that have gone to peers since the last block, and paid the clients' payments that it took.
 	sent, paid int
@@ -44,14 +44,20 @@ func (p *Pool) sendOutbox(now chain.Time, owners Owners) {
 		o.entries = slices.Delete(o.entries, 0, len(o.entries))
 		return
 	}
-	o.entries = slices.DeleteFunc(o.entries, func(e *entry) bool { return e.gone })
+	kept := o.entries[:0]
+	for i := range inStretches(p, o.entries, warmGone) {
+		if e := o.entries[i]; !e.gone {
+			kept = append(kept, e)
+		}
+	}
+	o.entries = slices.Delete(o.entries, len(kept), len(o.entries))
 	due := o.entries
 	if room := until - o.sent; room > 0 && len(due) > room {
 		// The oldest may be junk, so they get only half of the growth.
 		due = p.soonestFirst(now, due, room*growth/2/(growth+o.paid))
 	}
 	p.send(now, due, until, owners)
-	o.entries = slices.DeleteFunc(o.entries, func(e *entry) bool { return !e.queued })
+	p.unlocked(func() { o.entries = slices.DeleteFunc(o.entries, func(e *entry) bool { return !e.queued }) })
 }
 
 // send hands on payments of the outbox, until so many have gone to peers since the last block.
@@ -68,14 +74,16 @@ func (p *Pool) send(now chain.Time, due []*entry, until int, owners Owners) {
 }
 
 // soonestFirst takes some of the oldest with no gap before them to be able to pay at once, or younger ones would pass them for ever.
-func (p *Pool) soonestFirst(now chain.Time, due []*entry, oldest int) []*entry {
-	return sortedBy(due, func(e *entry) uint64 {
-		away := p.blocksAway(now, e)
-		if away > 0 && oldest > 0 && (isOrder(&e.Payment) || e.Nonce < e.sender.gap) {
-			away, oldest = 0, oldest-1
+func (p *Pool) soonestFirst(now chain.Time, due []*entry, oldest int) (sorted []*entry) {
+	away := make([]uint64, len(due))
+	for i := range inStretches(p, due, warmEntries) {
+		e := due[i]
+		if away[i] = p.blocksAway(now, e); away[i] > 0 && oldest > 0 && (isOrder(&e.Payment) || e.Nonce < e.sender.gap) {
+			away[i], oldest = 0, oldest-1
 		}
-		return away
-	})
+	}
+	p.unlocked(func() { sorted = sortedBy(due, func(i int) uint64 { return away[i] }) })
+	return sorted
 }
 
 // blocksAway guesses how soon a payment can pay. Only fees bring one to 0, so junk holds up no sender that is paying.

@@ -20,15 +20,20 @@ func inStretches[T any](p *Pool, list []T, warmSome func([]T)) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		for i := range list {
 			if i%stretch == 0 && i+stretch <= len(list) {
-				p.unlock()
-				warmSome(list[i : i+stretch])
-				p.mu.LockFirst(stretch)
+				p.unlocked(func() { warmSome(list[i : i+stretch]) })
 			}
 			if !yield(i) {
 				return
 			}
 		}
 	}
+}
+
+// unlocked lets others have the lock, which the caller holds, during some work.
+func (p *Pool) unlocked(work func()) {
+	p.unlock()
+	defer p.mu.LockFirst(stretch)
+	work()
 }
 
 func (p *Pool) headAt() chain.BatchRef {
@@ -84,6 +89,12 @@ func warmEntries(entries []*entry) {
 	}
 	for _, e := range entries {
 		e.sender.warmRest()
+	}
+}
+
+func warmGone(entries []*entry) {
+	for _, e := range entries {
+		warm.Value(&e.gone)
 	}
 }
 
