@@ -6,7 +6,6 @@ import (
 	"hash/maphash"
 	"iter"
 	"math/rand/v2"
-	"runtime"
 	"sync/atomic"
 
 	"harbor.example/kestrel/internal/base/hugepages"
@@ -144,14 +143,12 @@ func (t *Table[K, V]) Warm(n int, hashOf func(i int) Hash) {
 	var room [warmedAtOnce]Hash
 	var found [warmedAtOnce]*V
 	for from := 0; from < n; from += warmedAtOnce {
-		hashes, values, sum := room[:min(warmedAtOnce, n-from)], found[:0], Hash(0)
+		hashes, values := room[:min(warmedAtOnce, n-from)], found[:0]
 		for i := range hashes {
 			hashes[i] = hashOf(from + i)
+			warm.Value(&slots[hashes[i]&mask])
+			warm.Value(&slots[(hashes[i]+2)&mask]) // a probe may reach the next cache line
 		}
-		for _, hash := range hashes {
-			sum += slots[hash&mask].hash + slots[(hash+2)&mask].hash // a probe may reach the next cache line
-		}
-		runtime.KeepAlive(sum)
 		for _, hash := range hashes {
 			for at := hash; at != hash+usualProbes && slots[at&mask].value != nil; at++ {
 				if slots[at&mask].hash == hash {

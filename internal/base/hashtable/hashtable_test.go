@@ -16,10 +16,15 @@ func TestItAgreesWithAMapAsItGrowsAndShrinks(t *testing.T) {
 			if table.Get(key) != model[key] || table.Len() != len(model) {
 				t.Fatalf("key %d has %v among %d, want %v among %d", key, table.Get(key), table.Len(), model[key], len(model))
 			}
-			if dice.IntN(100) < putPercent {
+			table.Remove(table.Hash(key), &key) // which is another value than the key's
+			switch {
+			case dice.IntN(100) < putPercent:
 				table.Put(&key)
 				model[key] = &key
-			} else {
+			case key%2 == 0:
+				table.Remove(table.Hash(key), model[key])
+				delete(model, key)
+			default:
 				table.Delete(key)
 				delete(model, key)
 			}

@@ -2,17 +2,14 @@
 // misses overlap, and each costs a twentieth of one that is waited for (journal/400000-posts.md).
 package warm
 
-import (
-	"runtime"
-	"unsafe"
-)
+import "unsafe"
 
 const cacheLine = 64
 
-// Value reads a byte in each of a value's cache lines, unless it is nil. It needs no lock, since it uses nothing that it reads.
+// Value fetches a value's cache lines, unless it is nil. It needs no lock, since it uses nothing in them.
 func Value[T any](value *T) {
 	if value != nil {
-		read(bytesOf(value))
+		fetch(unsafe.Pointer(value), unsafe.Sizeof(*value))
 	}
 }
 
@@ -30,13 +27,4 @@ func zero(bytes []byte) { clear(bytes) }
 
 func bytesOf[T any](value *T) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
-}
-
-//go:norace
-func read(bytes []byte) {
-	sum := bytes[len(bytes)-1]
-	for at := 0; at < len(bytes); at += cacheLine {
-		sum += bytes[at]
-	}
-	runtime.KeepAlive(sum)
 }
