@@ -81,7 +81,10 @@ func (p *Pool) adopt(now chain.Time, lot ledger.Lot, d Delivery, checked bool) (
 }
 
 // ownerLimit is larger than the clients', so that even a busy owner keeps what other nodes have accepted.
-func (p *Pool) ownerLimit() int { return 2 * p.limit }
+// When the clients' room grows, this one grows only by their own payments in it, which take no more memory.
+func (p *Pool) ownerLimit() int {
+	return 2*p.leastLimit + min(p.limit-p.leastLimit, p.postedAndOwned)
+}
 
 func (p *Pool) own(e *entry) {
 	e.guards = false

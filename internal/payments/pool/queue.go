@@ -30,7 +30,9 @@ type queue struct {
 	// aside has the entries that are set aside, and some that have gone. ownedAside counts those in the owner's room.
 	aside      []*entry
 	ownedAside int
-	counts     Stats
+	// postedAndOwned counts those that are in both rooms.
+	postedAndOwned int
+	counts         Stats
 }
 
 func newQueue() queue {
@@ -314,6 +316,9 @@ func (p *Pool) count(e *entry, sign int) {
 	}
 	if e.owned {
 		p.counts.Owned += sign
+	}
+	if e.posted && e.owned {
+		p.postedAndOwned += sign
 	}
 }
 

@@ -52,3 +52,20 @@ func TestEachPaymentIsCutOnceWhilePostsSweepsAndBlocksOverlap(t *testing.T) {
 	}
 	r.wantEmpty()
 }
+
+// A cut remembers that an order was ready, but only for one head.
+func TestACutLeavesOutTheOrdersThatHavePaidSinceTheyCame(t *testing.T) {
+	for _, count := range []int{8, 4 * stretch} {
+		c := historytest.New(count, 1_800_000_000_000)
+		r := &orderRig{Chain: c, pool: New(c.ChainID, c.Store, roomy, time.Second), t: t}
+		payments := make([]chain.Payment, count)
+		for i := range payments {
+			payments[i] = c.Order(i, "", "1").Pay(c.Wallets[0].Public(), 1, 0, c.Now.Seconds())
+		}
+		r.hand(payments...)
+		c.Commit(payments[:count/2]...)
+		if run := r.cut(count, 1); len(run) != count/2 || c.Commit(run...).Len() != count/2 {
+			t.Errorf("a run of %d is not the unpaid half of %d", len(run), count)
+		}
+	}
+}
