@@ -36,7 +36,8 @@ func (f *fifo) take(most int) []*entry {
 }
 
 func (f *fifo) drop(count int) {
-	if f.pieces[0], f.len = f.pieces[0][count:], f.len-count; len(f.pieces[0]) == 0 {
+	f.pieces[0], f.len = f.pieces[0][count:], f.len-count
+	if len(f.pieces[0]) == 0 {
 		f.pieces[0], f.pieces = nil, f.pieces[1:]
 	}
 }

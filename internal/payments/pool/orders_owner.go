@@ -38,7 +38,8 @@ type orderState struct {
 
 // noteStanding takes an order's standing at the head that was last noted.
 func (p *Pool) noteStanding(e *entry, standing ledger.Standing) {
-	if e.readyAt = 0; standing == ledger.Ready {
+	e.readyAt = 0
+	if standing == ledger.Ready {
 		e.readyAt = p.headNumber
 	}
 }
@@ -186,7 +187,8 @@ func (c *cut) dueOrders(places []*place, by chain.Time) []dueOrder {
 			due = append(due, dueOrder{entry: e, queue: at.orders})
 		}
 	}
-	if c.due = due; len(due) > 0 {
+	c.due = due
+	if len(due) > 0 {
 		c.warmPayees(len(due), func(i int) *chain.Payment { return &due[i].Payment })
 		c.readStandings(due)
 	}
@@ -198,7 +200,8 @@ func (p *Pool) readStandings(due []dueOrder) {
 	p.noteHead()
 	var unknown []*dueOrder
 	for i := range due {
-		if due[i].standing = ledger.Ready; due[i].readyAt != p.headNumber {
+		due[i].standing = ledger.Ready
+		if due[i].readyAt != p.headNumber {
 			unknown = append(unknown, &due[i])
 		}
 	}

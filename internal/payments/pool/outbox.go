@@ -78,7 +78,8 @@ func (p *Pool) soonestFirst(now chain.Time, due []*entry, oldest int) (sorted []
 	away := make([]uint64, len(due))
 	for i := range inStretches(p, due, warmEntries) {
 		e := due[i]
-		if away[i] = p.blocksAway(now, e); away[i] > 0 && oldest > 0 && (isOrder(&e.Payment) || e.Nonce < e.sender.gap) {
+		away[i] = p.blocksAway(now, e)
+		if away[i] > 0 && oldest > 0 && (isOrder(&e.Payment) || e.Nonce < e.sender.gap) {
 			away[i], oldest = 0, oldest-1
 		}
 	}
