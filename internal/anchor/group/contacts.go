@@ -70,6 +70,14 @@ func (m *Member) helloOf(name string) *hello {
 	return nil
 }
 
+// helloUnder returns the recent hello of another member that holds a ticket of the lineup, or nil.
+func (m *Member) helloUnder(t ticket) *hello {
+	if h := m.helloOf(m.lineup.nameOf(t)); h != nil && h.Ticket == t {
+		return h
+	}
+	return nil
+}
+
 // hellos yields the recent hellos of members that can act, which leaves out those whose disks hang.
 func (m *Member) hellos(yield func(string, *hello) bool) {
 	for _, name := range m.contacts.names() {

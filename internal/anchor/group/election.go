@@ -1,104 +1,150 @@
 package group
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// Only a leader's Raft is ticked. A follower's would draw its timeout from a source that no simulation can repeat,
-// and two followers would often stand at once.
+// Only a leader's Raft is ticked, since a follower's would draw its timeout from a source that no simulation can repeat.
+// A member with no leader asks for pre-votes, which bind nobody, at once and again and again. Rivals settle there which
+// of them goes on to the vote, so it does not split whenever each of them began. All this only drops messages and
+// chooses when to stand, which Raft's safety does not depend on.
+
 const (
-	// silence is how long a leader may go unheard.
-	silence = 500 * time.Millisecond
-	// farBehind is well over what the spacing of hellos and a long round trip explain.
-	farBehind = 500 * time.Millisecond
-	// firstCampaign lets the other followers miss the leader too, since until then they refuse.
-	firstCampaign = 2 * TickEvery
-	// campaignGap is the time between one member's turn to stand and the next's. It is over a long round trip.
-	campaignGap = 250 * time.Millisecond
+	// headStart lets a faster member's request come first. It is over a long round trip.
+	headStart = 250 * time.Millisecond
+	// voteSlack is what a vote may take beyond the round trips and writes that have been measured.
+	voteSlack = 2 * headStart
 )
 
-func (m *Member) isLeader() bool {
-	return m.node != nil && m.node.BasicStatus().RaftState == raft.StateLeader
+// A stance is a member's part in an election.
+type stance uint8
+
+const (
+	// following has a leader, or has only just started.
+	following stance = iota
+	// waiting could not win, or gives a faster member its head start.
+	waiting
+	// canvassing asks for pre-votes.
+	canvassing
+	// backing has given another its pre-vote, or anyone its vote, and leaves that one the time to win.
+	backing
+)
+
+type election struct {
+	stance stance
+	// since is when the stance was taken, and asked when pre-votes were last asked for.
+	since, asked time.Time
+	// backed is the member that it backs.
+	backed string
+	// ballot is the last that the stance has taken into account.
+	ballot ballot
 }
 
-// leader returns the name of the leader that this member hears, or "".
-func (m *Member) leader() string {
-	switch {
-	case m.isLeader():
-		return m.cfg.Name
-	case m.node == nil || m.node.BasicStatus().Lead == raft.None || m.now.Sub(m.node.led) >= silence || m.isFar(m.node.lastLeader):
-		return ""
+type ballot struct {
+	term uint64
+	vote ticket
+}
+
+func (m *Member) ballot() ballot {
+	status := m.node.BasicStatus()
+	return ballot{status.GetTerm(), status.GetVote()}
+}
+
+func (m *Member) take(s stance) { m.node.election.stance, m.node.election.since = s, m.now }
+
+func (m *Member) back(name string) {
+	m.take(backing)
+	m.node.election.backed = name
+}
+
+// seekElection runs while the member hears no leader.
+func (m *Member) seekElection() {
+	e := &m.node.election
+	if cast := m.ballot(); cast != e.ballot && cast.vote != raft.None {
+		e.ballot = cast
+		m.back(m.lineup.nameOf(cast.vote))
 	}
-	return m.node.lastLeader
+	if e.stance == backing && m.now.Sub(e.since) < m.voteTime() && !m.isFar(e.backed) {
+		return
+	}
+	couldWin := m.couldWin()
+	if e.stance == following || e.stance == backing || !couldWin {
+		m.take(waiting)
+	}
+	if e.stance == waiting && couldWin && (!m.isOutrun() || m.now.Sub(e.since) >= headStart) {
+		m.take(canvassing)
+	}
+	if e.stance == canvassing && m.now.Sub(e.asked) >= helloEvery {
+		e.asked = m.now
+		_ = m.node.Campaign() // Raft ignores this for a member that may not stand
+	}
 }
 
-// isFar reports that a quorum has answered this member much more lately than another has, whose link is slow or
-// works only one way. Such a leader's heartbeats would still come, and hold the others back, so they are ignored.
-func (m *Member) isFar(name string) bool {
-	p := m.contacts.peers[name]
-	return p != nil && p.hello != nil && m.lineup.isQuorum(func(t ticket) bool {
-		h := m.helloOf(m.lineup.nameOf(t))
-		return t == m.ticket || (h != nil && h.Echo.Age > p.hello.Echo.Age+farBehind)
+// voteTime goes by how fast disks and links are now. A wait that was fixed while they were slow would outlast its cause.
+func (m *Member) voteTime() time.Duration {
+	return voteSlack + 2*(m.majorityPace(health.write)+m.health().Reach)
+}
+
+// couldWin reports that a quorum is in touch whose logs are no longer than this member's. So nobody backs one in vain.
+func (m *Member) couldWin() bool {
+	return m.lineup.isQuorum(func(t ticket) bool {
+		h := m.helloUnder(t)
+		return t == m.ticket || (h != nil && !m.isFar(m.lineup.nameOf(t)) && (h.Phase != seated || m.compareLog(h.Rank.Term, h.Rank.Index) >= 0))
 	})
 }
 
-// noteHeard follows a message that Raft has taken.
-func (m *Member) noteHeard(from string, msg *pb.Message) {
-	n, status := m.node, m.node.BasicStatus()
-	switch {
-	case msg.GetTerm() != status.GetTerm():
-	case status.Lead == msg.GetFrom() && (msg.GetType() == pb.MsgApp || msg.GetType() == pb.MsgHeartbeat):
-		m.noteLeader(from)
-	case msg.GetType() == pb.MsgVote || msg.GetType() == pb.MsgTimeoutNow || status.RaftState == raft.StateCandidate:
-		n.campaignAt = m.nextCampaign() // an election is under way
-	}
-}
-
-func (m *Member) noteLeader(name string) {
-	n := m.node
-	if name != n.lastLeader && len(m.lineup.Holders) > 1 {
-		m.cfg.Log.Info("the group has a new leader", "leader", name, "term", n.BasicStatus().GetTerm())
-	}
-	n.led, n.lastLeader, n.campaignAt, m.founder = m.now, name, time.Time{}, 0
-}
-
-func (m *Member) watchLeader() {
-	n := m.node
-	if m.isLeader() {
-		m.noteLeader(m.cfg.Name)
-	}
-	if m.leader() != "" {
-		return
-	}
-	if n.BasicStatus().Lead != raft.None {
-		_ = n.ForgetLeader() // fails only for a kind of read that is not used
-	}
-	if n.campaignAt.IsZero() {
-		n.campaignAt = m.now.Add(firstCampaign + time.Duration(m.placeInLine())*campaignGap)
-	}
-	if !m.now.Before(n.campaignAt) {
-		_ = n.Campaign() // Raft ignores this for a member that may not stand
-		n.campaignAt = m.nextCampaign()
-	}
-}
-
-// placeInLine counts the voters that should stand first: the healthy before the sick, and then by name.
-func (m *Member) placeInLine() (place int) {
-	sick := m.health().isSick()
+// isOutrun reports that this member is sick, and that a much faster one could have its vote.
+func (m *Member) isOutrun() bool {
+	own := m.health()
 	for name, h := range m.hellos {
-		stands := h.Phase == seated && h.Votes && !m.isFar(name) && name != m.node.lastLeader
-		if stands && ((sick && !h.Health.isSick()) || (sick == h.Health.isSick() && name < m.cfg.Name)) {
-			place++
+		stands := h.Phase == seated && h.Votes && !m.isFar(name) && name != m.node.lastLeader && m.compareLog(h.Rank.Term, h.Rank.Index) <= 0
+		if stands && own.isSick() && h.Health.outruns(own) {
+			return true
 		}
 	}
-	return place
+	return false
 }
 
-// nextCampaign leaves an election the time for its two round trips and two writes.
-func (m *Member) nextCampaign() time.Time {
-	wait := 2*campaignGap + 2*(m.slowestDisk()+m.health().Reach)
-	return m.now.Add(wait + time.Duration(m.cfg.Rand.Int64N(int64(wait))))
+// compareLog compares Raft's log with one that ends at a term and index, as a voter does.
+func (m *Member) compareLog(term, index uint64) int {
+	l := m.node.storage.log
+	return cmp.Or(cmp.Compare(l.termAt(l.last()), term), cmp.Compare(l.last(), index))
+}
+
+// heeds reports whether Raft may see a message.
+func (m *Member) heeds(from string, msg *pb.Message) bool {
+	switch stance := m.node.election.stance; msg.GetType() {
+	case pb.MsgHeartbeat, pb.MsgApp: // these may outlive the process that sent them
+		h := m.helloOf(from)
+		return !m.isFar(from) && (h == nil || h.Ticket == msg.GetFrom())
+	case pb.MsgPreVote:
+		return !m.isFar(from) && m.weighRival(from, msg)
+	case pb.MsgPreVoteResp:
+		if msg.GetReject() { // Raft counts only a voter's first answer, which may be to an earlier request
+			return msg.GetTerm() > m.ballot().term
+		}
+		return stance == canvassing
+	case pb.MsgTimeoutNow: // a slow leader's hand-over may come in the middle of the election that replaces it
+		return stance != backing
+	default:
+		return true
+	}
+}
+
+// weighRival backs a member whose pre-vote Raft will grant. Of two that canvass with equal logs, Raft would grant both,
+// so the first by name turns the other away.
+func (m *Member) weighRival(from string, request *pb.Message) (heeded bool) {
+	status, own := m.node.BasicStatus(), m.compareLog(request.GetLogTerm(), request.GetIndex())
+	switch {
+	case own > 0 || request.GetTerm() <= status.GetTerm() || m.leader() != "":
+	case own == 0 && m.node.election.stance == canvassing && status.RaftState == raft.StatePreCandidate && m.cfg.Name < from:
+		return false
+	default:
+		m.back(from)
+	}
+	return true
 }

@@ -11,7 +11,7 @@ const (
 	// grudge is how long a slow write counts against a member, so that the lead does not bounce among the sick.
 	grudge = 30 * time.Second
 	// stuckFrom is the age of a leader's unfinished write at which it holds no grudge against others.
-	stuckFrom = 1500 * time.Millisecond
+	stuckFrom = 800 * time.Millisecond
 )
 
 // health is how slow a member would be as a leader.
@@ -27,12 +27,17 @@ type health struct {
 
 func (h health) delay() time.Duration { return h.Disk + h.Reach }
 
+// write is how long its disk takes now.
+func (h health) write() time.Duration { return max(h.Waiting, h.LastWrite) }
+
+// present is delay with no grudge.
+func (h health) present() time.Duration { return h.write() + h.Reach }
+
 func (h health) isSick() bool { return h.delay() >= sickFrom }
 
 // outruns reports that a member has lately been twice as fast as its leader, or is now four times as fast as a stuck one.
 func (h health) outruns(leader health) bool {
-	present := max(h.Waiting, h.LastWrite) + h.Reach
-	return h.delay() < leader.delay()/2 || (leader.Waiting >= stuckFrom && present < leader.Waiting/4)
+	return h.delay() < leader.delay()/2 || (leader.Waiting >= stuckFrom && h.present() < leader.Waiting/4)
 }
 
 // isHung members count as absent, or one could hold up a new group for ever.
@@ -63,11 +68,13 @@ func (m *Member) health() (h health) {
 	return h
 }
 
-// slowestDisk is the pace of the fastest majority that is in touch, which is the pace of an election.
-func (m *Member) slowestDisk() time.Duration {
-	disks := []time.Duration{m.health().Disk}
-	for _, h := range m.hellos {
-		disks = append(disks, h.Health.Disk)
+// majorityPace is that of the fastest majority that is in touch, by some measure of a disk.
+func (m *Member) majorityPace(of func(health) time.Duration) time.Duration {
+	disks := []time.Duration{of(m.health())}
+	for name, h := range m.hellos {
+		if !m.isFar(name) {
+			disks = append(disks, of(h.Health))
+		}
 	}
 	slices.Sort(disks)
 	return min(disks[min(m.known.voters()/2, len(disks)-1)], patience)

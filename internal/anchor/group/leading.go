@@ -2,6 +2,7 @@ package group
 
 import (
 	"encoding/binary"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -107,8 +108,7 @@ func (m *Member) noteConfirmed(states []raft.ReadState) {
 
 // isCaughtUp reports that a ticket's holder is in touch and has nearly all of this leader's log.
 func (m *Member) isCaughtUp(t ticket) (caughtUp bool) {
-	name := m.lineup.nameOf(t)
-	if h := m.helloOf(name); !m.isInTouch(name) || (t != m.ticket && (h == nil || h.Ticket != t)) {
+	if !m.isInTouch(m.lineup.nameOf(t)) || (t != m.ticket && m.helloUnder(t) == nil) {
 		return false
 	}
 	m.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
@@ -117,28 +117,36 @@ func (m *Member) isCaughtUp(t ticket) (caughtUp bool) {
 	return caughtUp
 }
 
-// yieldIfSick passes the lead on if much faster members can do without this one.
+// yieldIfSick passes the lead on if this member is slow now, and much faster members can do without it.
 func (m *Member) yieldIfSick() bool {
 	own := m.health()
-	isFit := func(t ticket) bool { return t != m.ticket && m.isCaughtUp(t) && m.healthOf(t).outruns(own) }
-	return own.isSick() && m.lineup.isQuorum(isFit) && m.handOver()
+	isFit := func(t ticket) bool { return m.mayInherit(t) && m.healthOf(t).outruns(own) }
+	return own.present() >= sickFrom && m.lineup.isQuorum(isFit) && m.handTo(m.heirAmong(isFit))
 }
 
 func (m *Member) healthOf(t ticket) health { return m.helloOf(m.lineup.nameOf(t)).Health }
 
-// heir returns the fastest other voter that is caught up, or 0.
-func (m *Member) heir() (heir ticket) {
+func (m *Member) mayInherit(t ticket) bool {
+	return t != m.ticket && m.isCaughtUp(t) && !m.isFar(m.lineup.nameOf(t))
+}
+
+// heirAmong returns the fastest of some voters, or 0. The age of a voter's last answer counts too, since it may have just failed.
+func (m *Member) heirAmong(isFit func(ticket) bool) (heir ticket) {
+	lag := func(t ticket) time.Duration { return m.healthOf(t).present() - m.helloUnder(t).Echo.Age }
 	for _, t := range m.lineup.voters() {
-		if t != m.ticket && m.isCaughtUp(t) && (heir == 0 || m.healthOf(t).delay() < m.healthOf(heir).delay()) {
+		if isFit(t) && (heir == 0 || lag(t) < lag(heir)) {
 			heir = t
 		}
 	}
 	return heir
 }
 
+func (m *Member) heir() ticket { return m.heirAmong(m.mayInherit) }
+
 // handOver passes the lead to the heir, and reports whether there is one.
-func (m *Member) handOver() bool {
-	heir := m.heir()
+func (m *Member) handOver() bool { return m.handTo(m.heir()) }
+
+func (m *Member) handTo(heir ticket) bool {
 	if heir == 0 {
 		return false
 	}

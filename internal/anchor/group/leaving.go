@@ -1,8 +1,9 @@
 package group
 
-import "cmp"
-
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // leave gives up the ticket. That is always safe, since it is what a reboot does.
 func (m *Member) leave(why string) {
@@ -79,10 +80,11 @@ func (m *Member) isAbandoned() bool {
 	return (m.founder != 0 && !m.mayBeHeld(m.founder)) || !m.lineup.isQuorum(m.seatMayVote)
 }
 
-// seatMayVote also counts a member that votes under a later ticket, since this one's lineup may be behind.
+// seatMayVote also counts a member that may vote under a later ticket, since this one's lineup may be behind.
 func (m *Member) seatMayVote(t ticket) bool {
-	h := m.helloOf(cmp.Or(m.lineup.nameOf(t), m.lineup.incoming()))
-	return m.mayBeHeld(t) || (h != nil && h.Group == m.group && h.Votes)
+	name := cmp.Or(m.lineup.nameOf(t), m.lineup.incoming())
+	h := m.helloOf(name)
+	return m.mayBeHeld(t) || (name != m.cfg.Name && (h == nil || (h.Group == m.group && h.Votes)))
 }
 
 // mayBeHeld is false once the member at a ticket's seat has shown another, or has bound it to another group.
@@ -120,4 +122,6 @@ func (m *Member) isStuck() bool {
 }
 
 // patience grows with slow disks, since founding a group takes a few writes in a row.
-func (m *Member) patience() time.Duration { return patience + 4*m.slowestDisk() }
+func (m *Member) patience() time.Duration {
+	return patience + 4*m.majorityPace(func(h health) time.Duration { return h.Disk })
+}

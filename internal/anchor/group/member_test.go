@@ -390,3 +390,20 @@ func TestAMemberThatMissedTheEndOfASwapDoesNotGiveTheGroupUp(t *testing.T) {
 	w.demandProgress()
 	w.demandNoPauseOver(3 * time.Second)
 }
+
+// It got its ticket when it was alone and had no URL, and must still vote on the end of its own removal.
+func TestTheMemberThatAGroupGrewFromIsRemoved(t *testing.T) {
+	t.Parallel()
+	w := steadyWorld(t, 1, 1)
+	w.add(0)
+	w.add(1)
+	first, second := w.hosts[0], w.hosts[1]
+	first.process.member.handOver()
+	w.run(patience)
+	w.copiesNothing = true
+	must.Pass(t, second.process.member.Remove(first.name))
+	w.run(time.Second)
+	w.copiesNothing = false
+	w.demandProgress()
+	w.demandNoPauseOver(mostPause)
+}

@@ -39,8 +39,9 @@ type node struct {
 	// led is when a leader was last heard, or this member last led, and lastLeader is who that was.
 	led        time.Time
 	lastLeader string
-	// campaignAt is zero while there is a leader.
-	campaignAt time.Time
+	election   election
+	// answered is when each ticket last answered this member as its candidate or leader.
+	answered map[ticket]time.Time
 
 	leading leading
 	// basesRetried is when the members that still need a base were last sent another.
@@ -50,13 +51,14 @@ type node struct {
 
 func (m *Member) startRaft(l *raftLog) {
 	s := &storage{log: l, applied: l.Base}
-	m.node = &node{storage: s, names: map[ticket]string{}, handed: l.Base.Index, mark: l.Base}
+	m.node = &node{storage: s, names: map[ticket]string{}, answered: map[ticket]time.Time{}, handed: l.Base.Index, mark: l.Base}
 	m.node.RawNode = must.Get(raft.NewRawNode(&raft.Config{
 		ID: m.ticket, Storage: s, Applied: l.Base.Index, Logger: quiet,
 		HeartbeatTick: heartbeatTicks, ElectionTick: quorumTicks, MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: maxInFlight,
 		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, ReadOnlyOption: raft.ReadOnlySafe,
 		DisableProposalForwarding: true, StepDownOnRemoval: true,
 	}))
+	m.node.election.ballot = m.ballot()
 	if m.enter(joining); !l.isEmpty() {
 		m.phase = seated
 	}
@@ -72,10 +74,7 @@ func (m *Member) restore() {
 
 func (m *Member) receiveRaft(from string, data []byte) {
 	msg := &pb.Message{}
-	if proto.Unmarshal(data, msg) != nil || msg.GetTo() != m.ticket {
-		return
-	}
-	if (msg.GetType() == pb.MsgHeartbeat || msg.GetType() == pb.MsgApp) && m.isFar(from) {
+	if proto.Unmarshal(data, msg) != nil || msg.GetTo() != m.ticket || !m.heeds(from, msg) {
 		return
 	}
 	n := m.node

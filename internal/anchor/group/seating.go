@@ -1,8 +1,10 @@
 package group
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"harbor.example/kestrel/internal/base/must"
 )
@@ -58,7 +60,10 @@ func (m *Member) changeRoster(roster Roster) error {
 		return err
 	}
 	next := m.lineup
-	next.Roster = roster
+	next.Roster, next.Holders = roster, slices.Clone(next.Holders)
+	for i, h := range next.Holders { // one that loses its seat must be reached at its last URL until it has lost its vote too
+		next.Holders[i].URL = cmp.Or(m.lineup.Roster.Seat(h.Name).URL, h.URL)
+	}
 	m.change(next)
 	return nil
 }

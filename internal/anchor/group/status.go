@@ -65,6 +65,9 @@ type MemberStatus struct {
 // Status describes the group.
 func (m *Member) Status() Status {
 	own := m.hello()
+	if m.isDeserted() { // its callers should look for the next leader
+		own.Leader = ""
+	}
 	s := Status{Name: m.cfg.Name, Role: m.roleOf(m.cfg.Name, &own), Group: m.group, Roster: m.known}
 	if m.node != nil {
 		s.Term = m.node.BasicStatus().GetTerm()
@@ -84,7 +87,9 @@ func (m *Member) Status() Status {
 		}
 		s.Members = append(s.Members, row)
 	}
-	s.Waiting = s.waiting()
+	if s.Waiting = s.waiting(); s.Waiting == "" && m.node.fetch != nil {
+		s.Waiting = "the entries that it has missed"
+	}
 	return s
 }
 

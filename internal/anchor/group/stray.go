@@ -167,5 +167,4 @@ func (m *Member) found(first base) {
 	}
 	m.write(Write{Whole: new(*m.log)})
 	m.startRaft(m.log)
-	m.node.campaignAt = m.now
 }

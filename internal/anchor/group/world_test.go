@@ -29,6 +29,8 @@ type world struct {
 	// oneWay is the delay of every link, and loss the share of messages that vanish or come twice.
 	oneWay time.Duration
 	loss   float64
+	// streams, unless it is nil, makes each link a connection, which holds messages back in order and loses none.
+	streams map[[2]*host][]inFlight
 	// seen counts what has happened, so that a test can demand it.
 	seen map[string]int
 
@@ -258,6 +260,10 @@ func (w *world) hostOf(name string) *host {
 
 func (w *world) send(from *host, msg Message) {
 	to := w.hostOf(msg.To)
+	if w.streams != nil {
+		w.stream(from, to, msg)
+		return
+	}
 	if from.mute || to.deaf || msg.URL != seatOf(slices.Index(w.hosts, to)).URL || w.rng.Float64() < w.loss {
 		return
 	}
