@@ -33,11 +33,10 @@ func settles(err error) bool {
 
 // A report is news of one member's part in a call: it has begun an attempt, ended one, or been overtaken at a probe.
 type report struct {
-	member    *member
-	ended     bool
-	answer    any
-	err       error
-	overtaker *member
+	member           *member
+	ended, overtaken bool
+	answer           any
+	err              error
 }
 
 // A sweep takes one call to more members as those before fail or fall silent, and the first answer wins.
@@ -65,8 +64,8 @@ func (g *members) sweep(ctx context.Context, try attempt) (any, error) {
 			return nil, s.giveUp(ctx, first, last)
 		}
 		switch {
-		case r.overtaker != nil:
-			s.widen(ctx, r.overtaker)
+		case r.overtaken:
+			s.askAll(ctx)
 		case !r.ended:
 			s.failures[r.member] = nil
 		case settles(r.err):
@@ -109,6 +108,16 @@ func (s *sweep) widen(ctx context.Context, m *member) {
 	}
 }
 
+// askAll follows a member's silence. Any of the others may be the next leader, even one that has failed this call.
+func (s *sweep) askAll(ctx context.Context) {
+	for _, m := range s.all {
+		if err, asked := s.failures[m]; !asked || (err != nil && !s.awaitsLeader(err)) {
+			s.failures[m] = nil
+			go s.ask(ctx, m)
+		}
+	}
+}
+
 func (s *sweep) isHopeless() bool {
 	failures := slices.Collect(maps.Values(s.failures))
 	return !slices.Contains(failures, nil) && (time.Since(s.began) >= electionPatience || !slices.ContainsFunc(failures, s.awaitsLeader))
@@ -138,8 +147,8 @@ func (s *sweep) watch(ctx context.Context, m *member) (any, error) {
 	defer end()
 	if len(s.all) > 1 {
 		go func() {
-			if other := s.awaitSilence(open, m); other != nil {
-				s.tell(ctx, report{member: m, overtaker: other})
+			if s.awaitSilence(open, m) {
+				s.tell(ctx, report{member: m, overtaken: true})
 			}
 		}()
 	}

@@ -226,3 +226,35 @@ func TestAPartOfAHandBackGoesToOneMember(t *testing.T) {
 		}
 	})
 }
+
+func TestAllOpenCallsLeaveASilentMemberTogether(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		_, c := newToyGroup(frozen, sound, sound)
+		go func() { _, _ = c.Entries(t.Context(), 0) }()
+		time.Sleep(quietFor)
+		if took := timePoll(t, c); took > probeLead {
+			t.Errorf("the second call took %s", took)
+		}
+	})
+}
+
+// The next leader is one of the others, and the way to it through a follower takes four more round trips.
+func TestACallGoesFromASilentMemberToAllTheOthers(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		g, c := newToyGroup(frozen, sound, sound)
+		g.roundTrip = 100 * time.Millisecond
+		if timePoll(t, c); g.callsTo("b") != 1 || g.callsTo("c") != 1 {
+			t.Errorf("the others got %d and %d calls", g.callsTo("b"), g.callsTo("c"))
+		}
+	})
+}
+
+func TestMembersThatFailedACallGetItAgainOnceTheLastFallsSilent(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		g, c := newToyGroup(killed, garbled, frozen)
+		g.setAfter(quietFor/2, sound, "a", "b")
+		if took := timePoll(t, c); took > time.Second {
+			t.Errorf("it took %s", took)
+		}
+	})
+}

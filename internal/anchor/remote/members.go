@@ -36,6 +36,8 @@ type member struct {
 	url   string
 	heard atomic.Pointer[time.Time]
 	shown atomic.Pointer[showing]
+	// overtaken is closed and replaced when it loses a race of probes.
+	overtaken atomic.Pointer[chan struct{}]
 }
 
 func (m *member) hear() { m.heard.Store(new(time.Now())) }
@@ -54,6 +56,7 @@ func newMembers(list string) *members {
 	for _, url := range api.SplitURLs(list) {
 		m := &member{url: strings.TrimRight(url, "/")}
 		m.hear()
+		m.overtaken.Store(new(make(chan struct{})))
 		g.all = append(g.all, m)
 	}
 	g.current.Store(g.all[0])
@@ -64,23 +67,35 @@ func (g *members) after(m *member) *member { return g.all[(slices.Index(g.all, m
 
 func (g *members) passOver(m *member) { g.current.CompareAndSwap(m, g.after(m)) }
 
-// awaitSilence returns a member that answers while m does not, or nil when ctx ends. Calls that wait together share their probes.
-func (g *members) awaitSilence(ctx context.Context, m *member) *member {
-	for pause := quietFor; wait.For(ctx, pause) == nil; {
-		if pause = quietFor - time.Since(*m.heard.Load()); pause > 0 {
-			continue
-		}
+// awaitSilence reports that another member answers while m does not, unless ctx ends first. Calls that wait together
+// share their probes, and all learn of one that m has lost.
+func (g *members) awaitSilence(ctx context.Context, m *member) bool {
+	overtaken := *m.overtaken.Load()
+	var probed <-chan singleflight.Result
+	for due := time.After(quietFor); ; {
 		select {
 		case <-ctx.Done():
-		case probed := <-g.probing.DoChan(m.url, func() (any, error) { return g.firstToAnswer(m), nil }):
-			if first := probed.Val.(*member); first != nil && first != m {
-				g.current.CompareAndSwap(m, first)
-				return first
-			}
+			return false
+		case <-overtaken:
+			return true
+		case pause := <-probed:
+			due = time.After(pause.Val.(time.Duration))
+		case <-due:
+			probed = g.probing.DoChan(m.url, func() (any, error) { return g.probeIfQuiet(m), nil })
 		}
-		pause = quietFor
 	}
-	return nil
+}
+
+// probeIfQuiet returns when to call it again.
+func (g *members) probeIfQuiet(m *member) time.Duration {
+	if left := quietFor - time.Since(*m.heard.Load()); left > 0 {
+		return left
+	}
+	if first := g.firstToAnswer(m); first != nil && first != m {
+		g.current.CompareAndSwap(m, first)
+		close(*m.overtaken.Swap(new(make(chan struct{}))))
+	}
+	return quietFor
 }
 
 // firstToAnswer returns nil if no member answers.

@@ -239,7 +239,7 @@ func (s *server) routes(from origin) http.Handler {
 		handle       handler
 	}{
 		{http.MethodGet, statusPath, s.getStatus},
-		{http.MethodGet, "/v1/log", s.getLog},
+		{http.MethodGet, "/v1/log", s.onceInTurn(s.getLog)},
 		{http.MethodGet, "/v1/head", s.onceSigning(s.getHead)},
 		{http.MethodGet, termsPath, s.onceSigning(s.getTerms)},
 		{http.MethodGet, firstProofPath, s.getFirstProof},
@@ -250,7 +250,7 @@ func (s *server) routes(from origin) http.Handler {
 		{http.MethodGet, "/v1/candidates", s.forOperator(s.onceSigning(s.getCandidates))},
 		{http.MethodPost, "/v1/removals", s.forOperator(s.onceSigning(s.postRemoval))},
 		{http.MethodPost, "/v1/requests", s.onceSigning(s.postRequest)},
-		{http.MethodPost, remote.AcknowledgementsPath, s.postAcknowledgement},
+		{http.MethodPost, remote.AcknowledgementsPath, s.onceInTurn(s.postAcknowledgement)},
 		{http.MethodPost, "/v1/proofs", s.onceSigning(s.postProof)},
 		{http.MethodPost, "/v1/members", s.forOperator(s.onceSigning(s.postMember))},
 		{http.MethodPost, "/v1/members/removals", s.forOperator(s.onceSigning(s.postMemberRemoval))},
@@ -337,9 +337,18 @@ func (s *server) reply(w http.ResponseWriter, r *http.Request, value any, err er
 
 // onceSigning spares a caller the refusal during an ordinary roll call.
 func (s *server) onceSigning(handle handler) handler {
+	return s.once(func(v *view) bool { return v.MustSign() == nil }, handle)
+}
+
+// onceInTurn spares a caller the refusal between this member's election and its first commit.
+func (s *server) onceInTurn(handle handler) handler {
+	return s.once(func(v *view) bool { return v.Leads }, handle)
+}
+
+func (s *server) once(isReady func(*view) bool, handle handler) handler {
 	return func(r *http.Request) (any, error) {
 		began := time.Now()
-		for v := s.latest.Load(); v.MustSign() != nil && time.Since(began) < service.CallPatience && r.Context().Err() == nil; v = s.latest.Load() {
+		for v := s.latest.Load(); !isReady(v) && time.Since(began) < service.CallPatience && r.Context().Err() == nil; v = s.latest.Load() {
 			_ = wait.ForOr(r.Context(), service.CallPatience-time.Since(began), v.stale)
 		}
 		return handle(r)
