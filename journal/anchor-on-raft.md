@@ -82,3 +82,23 @@ With `-group`, 1,500 seeds passed, over 27 simulated hours. They held 146 restor
 
 - **A waiver and a notice waited for each other.** The waiver waited for the anchor to pass the lost fork, and that waited for the notice, which needed the waived validator. Since validators sign for a reset only once a quorum has saved it, a lost fork has no honest signature. So the passing went, and with it the copy of the last reset beside the signing record.
 - **A backup that ended in a lost entry stopped the anchor,** as a second history. Now validators that show a start which the log lacks don't count against it, and a quorum of them has it drop that end. It still stops if the end holds a final block that their chain may lack.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+### What a roll call takes back
+
+**The anchor is careful about what it takes back,** since a node may hold a second history that the anchor once signed.
+
+- It takes entries only once it has heard a quorum. If the quorum is of a set that its log does not know, it first gives the known sets 15 s to speak.
+- It refuses a history that over a third of the stake has left.
+- It waits for as long as over a third of the stake is handing entries back. It waits only briefly for less stake, which may be a liar that drips entries.
+
+### A backup that ends in lost entries
+
+A backup may itself end in entries that a restore lost, if an older backup was restored after it was made. The anchor drops them once a quorum shows that the chain went on without them, unless they hold a final block which that chain may lack.
+
+### Knowing a second history
+
+The anchor [exits](../docs/anchor.md#when-the-anchor-exits) when over a third of the stake shows other entries that its key signed. Nodes that are due a waiver don't count if a quorum answered the roll call that they missed, or once a block has become final without them. While the anchor signs alone, anyone's proof of a higher block is enough.

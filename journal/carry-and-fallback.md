@@ -55,3 +55,29 @@ A lone holder can't send 386 MB to each of 150 nodes, so nodes serve what they h
 | And each signature checked once, and no live payments streamed meanwhile | 59,000 | 48 s | 75 s |
 
 The guess that the block interval was the limit was wrong: a newcomer checked each signature in the orphan and again in the new batch, and a block took 1.9 s. With one check, a profile showed a newcomer using 1.9 of its 2 cores, and 65% of that on signatures. At 15 µs each, they alone take 19 s on two cores. So the target of 20 s needed a faster verifier, and [then more](bad-resets.md#the-fallback).
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+### The hold
+
+While orphans are still to be read, no other payment enters, since nobody yet knows which nonces the orphans need. This *hold* is bounded:
+
+- It lasts only while orphans keep coming, so a peer that merely claims to have them costs each node 4 s, once.
+- Validators report their holds, and all of their holds together end after 12 s.
+- Each owed payment that is read buys back 50 µs, if it can enter and its sender's own balance covers it. Any other payment costs a hostile old set no fee, so it buys time only out of the carry's allowance. Once the hold is over, a node rests between large readings of such payments, which leaves room in batches for others.
+
+A large batch of owed payments is not sent over the links. Once a quorum has reported that it has read the next orphans, the proposer names them by their hashes, and every node executes its own copy. A voter that lacks an orphan pulls the batch whole, and after a failed round the proposer sends it whole.
+
+### Reserving beyond a hole
+
+A node reserves a bounded number of payments, since a hostile old set can make any number. A reserved payment buys its 50 µs in advance, and not again later. So if more payments lie beyond a hole than can be reserved, the reserved payments have bought a hold for the hole's whole wait. Once 16 s of that advance are used, they pass the hole even if it is slowly being filled.
+
+### When a voter gives way
+
+A voter may know of orphans that the proposers can't get, so it can't refuse for ever:
+
+- It gives way after refusing 20 batches with no owed payment included between them, or six batches if that third of the stake is not with it.
+- All voters also count, from the prevotes, the batches that fail because less than a third refused them. After six such batches, a voter refuses only while over a third of the stake is at work on the fallback and has not prevoted for the batch. So an old set can't use up one voter's refusals after another's. Payments that only drip in clear this count only out of the carry's allowance.
+- While no owed payment is ready, each committed batch takes two off the count, so liars can't wear a voter down over many turns.

@@ -45,3 +45,11 @@ The file is ended by the next write, so that a batch which is written but not ye
 
 - A node whose disk is full and holds only one snapshot and the batches after it has nothing that it may delete. It waits for space.
 - Empty blocks go on while payments are paused. Their certificates [no longer use up the last of the margin](bugs/certificates-use-up-the-margin.md).
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+### Writes that do not fit
+
+A snapshot, saved head or index file that does not fit is left unwritten. But a node that is behind deletes batches to make room for a fetched snapshot, if the snapshot shows them settled and its archive has passed them.

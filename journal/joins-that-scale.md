@@ -50,3 +50,11 @@ Eight warm and four cold validators ran on a quiet machine of 32 cores, with the
 ## The two schedulers that stay
 
 `spread/pulls.go` asks for many runs in one message within a part of a round, and `archive/take.go` times whole stretches from sources that include HTTP. [The one way to transfer](one-way-to-transfer.md) asks for one thing in each request, from a peer. Moving either would add a mode to it and delete almost nothing, so neither was moved.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+### When a follower skips without waiting
+
+A node learns no receipts from the blocks that it skips. So a follower that has history skips only when no peer serves the batches, [after waiting as an archive does](../docs/storage.md#the-archive). It does not wait if every validator says that it lacks them, if its disk is full, if it has just skipped and is still behind, or if it is a leaver that is still needed.

@@ -71,3 +71,15 @@ The machine was busy with other tests, and the watching script itself stalled at
 - `spread/pulls.go` was not moved. It asks for many runs in one message, within a fraction of a round, and can afford no patience.
 - `archive/take.go` was not moved. Its limits are for a whole stretch from any source, HTTP included. Its source among the peers, `node/linked.go`, now asks through the table.
 - It was meant to delete more than it added, and did not: outside tests, 870 lines of Go were added and 542 deleted. Refusals, counts of bytes and errands are new, and the choice of sources, which is most of the old code, was still needed.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+### The wait for a sending peer
+
+**A liar can send bytes too, so the wait for a sending peer is bounded.** It ends once the link, at the best rate that it has lately shown, would have carried all that is on its way three times over. On a link that has shown no rate, the wait starts at a few seconds, and doubles for each peer that runs out of time, up to half a minute. A carry allows much less extra time. A batch that a vote waits for gets none, and nor does an orphan for which the fallback holds payments back.
+
+### Later pieces
+
+The next piece that a download needs is always asked for, so that later pieces which nobody serves can't keep it out. Later pieces are asked for again only when other answers show that the link is not at fault.

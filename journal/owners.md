@@ -105,3 +105,17 @@ The windows, the sizer and the guesses about gaps are gone. Credit, trust, failo
 - **One very busy sender among many nodes.** With half of 2,400 a second on 24 simulated nodes, it got 300 to 550. Its owner's credit binds, and once it is 2 s behind, the other owners spread copies. Keeping it at its owner while its nonce moves cut the waste from 10–19% to under 2%, but gave only 580, and would let a hostile owner drip.
 - **A fifth of owners withholding** gives a simulated p99 of 7.2 s, since some senders have two such owners in a row.
 - **A rival that drains the account** after its chain was spread burns an honest owner's credit, for one fee.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+### Wasted credit
+
+A payer can waste an owner's credit by emptying its account, or by stopping its orders. For a minute after such a loss, the owner lets each sender have only a few payments in runs, plus twice what the sender last paid in a block.
+
+### Between quiet and busy
+
+Each proposer is offered all that still waits, so a slow link drops old offers rather than let them pile up. If no proposer has taken a payment in 2 s, it goes to its owner too, and so do its sender's other payments until it has committed.
+
+The chain turns busy when batches grow large or nearly full. It also turns busy when a reset must wait long for reports, so that all nodes check the backlog meanwhile. It turns quiet again after a few seconds of small batches.

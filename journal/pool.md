@@ -68,3 +68,11 @@ virtual machine. Signature checks, about 450 ms, come on top.
 
 The guess for `Select` was 3 ms. A profile shows cache misses in its map of senders and
 the copy of 4.8 MB into fresh memory. It stays, as it is 2% of the signatures' cost.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+### Too many voids
+
+A node with too many voids to send to every validator sends them only to their owners, and says so in its status. The limit is 4,096 copies, which is 27 voids among 150 validators. The whole chain then counts as busy, so that every payment passes its owner. A run that was long on its way then waits before it is proposed, so that its owner can withdraw it.

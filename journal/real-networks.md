@@ -49,3 +49,11 @@ A payroll of 600 rows behind a limit of 200 calls a second, one run each on a sh
 A 503 may also mean that the server is down, and a gap that grew during an outage would slow the return from it. So a 503 widens the gap only if some call has got through since the last one did. Kestrel's own 429s are left alone, because each is about one payment or one kind of call.
 
 `Expect: 100-continue` would let a gateway refuse a large body before it is sent, but costs every large post a round trip. Posts halve after a 413 instead.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+### Kept connections
+
+A caller whose kept connection stays silent drops all its idle connections. Calls use HTTP/1.1, because over HTTP/2 they would all share the dead connection.

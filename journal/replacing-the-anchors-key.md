@@ -37,3 +37,11 @@ Asking the anchor first was meant to be enough. A review on paper showed that an
 The same review found that a notice signed by the old key could make a block final after the hand-over, when no roll call would take it back. A hand-over now has the notice signed and saved again, as a start does.
 
 A run with an old home at one of the listed URLs then misled a wallet while the true anchor was up. So wallets also ask their nodes at their first call. An empty node has no such second source, since it learns who its peers are from the anchor.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+### How long a node waits for the members
+
+An empty node, or a command, waits up to a second for all the members to answer. Any other node waits only for half of them.

@@ -54,3 +54,11 @@ A wrong guess: the old grinding script was expected to fail cleanly. It looped f
 | **Signed envelopes, narrow until a stall** | Chosen. With one dead validator it costs each node one message a second. |
 
 The list of addressees is signed, or a liar could replay an honest envelope to everyone at its sender's expense. The list of those already served is not, so a node remembers whom it has sent each envelope to, and a copy that claims all are served hides nothing.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+### The headers behind the draw
+
+A proposer must not be able to redraw the turns at will, so heights are grouped in stretches of 16. Once a block has included registrations, later registrations don't change a height's first four turns until the next stretch, except that a leaver's turn goes to another validator. So a node keeps the stretch's headers in memory whatever it prunes, and fetches any that it has skipped. Until those headers come it guesses those four turns, and still agrees on the rest.

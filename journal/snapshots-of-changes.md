@@ -57,3 +57,15 @@ At 200 million only a third of the accounts had ever changed. Once all have, a f
 - A snapshot that differs in over a quarter of the accounts takes 18 bytes for every account until it is installed. At 200 million that is 3.6 GB, and past 16 GiB. A loan that differs so widely takes twice that.
 - A joiner that has only a loan builds a second index for its first snapshot, and a whole second ledger if it reads the accounts file.
 - A start from a cold disk was not timed.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+### Damage to shared files
+
+Snapshots share their files, so one damaged file could spoil them all. A node therefore reads back each snapshot that it offers, or a part of a large snapshot, and mends any damage from memory. While the disk has room, it also keeps a second copy of the files of the newest snapshot that it offers, and a start restores damaged files from those copies. With no room for copies, such a start must fetch a snapshot from peers.
+
+### A new base
+
+A node writes a new base only if it has room, and the ledger or its changes have far outgrown the old base.

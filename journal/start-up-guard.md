@@ -76,3 +76,15 @@ We set each kind of file back by itself: missing, cut short, or from a backup. B
 In ten simulated one-way cuts, the last of three nodes noticed after 1.1 to 1.8 s. Before, they waited for their links to be dropped. A new commit excuses silence but not these messages, once over a third of the stake sends them. A node that was itself stalled ignores them, since they are then about its own past.
 
 A cut used to end once a quorum was heard and no third of the stake claimed a higher block. A shard or a ping counts as being heard but brings no status, so a returning node could judge by statuses from before the cut, and take payments while far behind. Only statuses of the last 1.5 s count now.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+### A shortcut for the challenge
+
+A peer may hold a key that the anchor has retired, so the entry counts only if all of this holds:
+
+- A quorum has answered the survey, and knows of no later anchor's key or fork.
+- The node's disk already held that set and fork.
+- The entry's time bears out the node's clock.

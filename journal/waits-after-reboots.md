@@ -46,3 +46,21 @@ This is not quite as safe. If liars and disks restored from copies newer than th
 - A proposer takes at most 32,768 offered payments. The backlog now mostly fits, and its order doesn't change a wait that is timed from the return, so we left both.
 - Every step through the anchor costs the least lag of any node that is up. If the lost site held the promptest nodes, each block takes that lag twice to become final. In the run of 6.96 s that was 1.8 s a block.
 - Liars that vote nil can still put off a renewal.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+### When a validator asks for a renewal
+
+When a quorum is present and some of it sits out, a validator asks for a renewal in these cases:
+
+| Case | It asks after |
+|---|---|
+| The rest are no quorum, even before the fork block. | A second, for validators that start a little later. It asks at once if the validators that vote or sit out are already a quorum, and either over a third sits out or a block is late. |
+| A round has outlasted its last timeout by a second, as when liars seem sound and never vote. | A second |
+| The last turns of over a third of the stake have failed, before the turns of over a third have worked, as when liars vote nil. | A second |
+| No block comes. | 15 s if it sits out itself, and otherwise 53 s |
+| The chain goes on, but no quorum signs [words](../docs/followers.md#when-a-follower-is-current). Liars that vote and answer nothing else would keep a node recovering, and every follower cut off. So while a validator sits out unusually long, the others gather words as if they had followers. | 15 s of keeping up with the chain |
+
+In a fork's first 4.5 s, validators wait for peers that have yet to read of the fork, if those peers would make up the quorum.

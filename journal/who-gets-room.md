@@ -82,3 +82,15 @@ On 150 machines at 100,000 a second, the longest wait climbed to 13.5 s and stay
 An owner served its line of overdrafts first, and only then cut the payments that earn room for them. It could carry over two seconds of its share of the floor, which is 3 among 150 owners. So once a line had formed it moved by 13 or 14 a second, and one overdraft in 50 brought 13. Later nonces of those senders waited too. An owner now serves the line after each stretch of paying payments as well. In `TestASmallOwnersLineOfOverdraftsMovesByWhatPaymentsEarn` a line of 100 had grown to 103 after 5 s, and is now gone by then.
 
 A rich payer's overdrawn orders still all go to one owner, though its paying ones earn room at every owner. Scattering them too was not built: if the payer were then partly funded, every owner would spend the same money.
+
+## The finer rules
+
+The manual leaves these out, since only a reader of the code needs them.
+
+### Spending a ration
+
+Owners spend a ration on the oldest payments first, with senders taking turns, and proposers hold each owner to its share. Every second new account goes instead to the largest product of wait and balance, so splitting money among many keys gains none of that half. Once the burst is nearly spent, a payment to a new account goes to its owner even on a quiet chain, so that it passes no older payment.
+
+### Setting aside
+
+- **Setting aside** keeps stuck payments from blocking the rest. A half-full node sets aside payments that wait behind a gap or a ration, once much younger payments have committed. They go on as before, but no longer count toward refusing others.
