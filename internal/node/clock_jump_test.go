@@ -18,6 +18,7 @@ import (
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/openbug"
+	"harbor.example/kestrel/internal/replica/wallclock"
 	"harbor.example/kestrel/keys"
 )
 
@@ -43,16 +44,16 @@ func jumpTogether(t *testing.T, before, during func(*cluster)) *cluster {
 	proxy := httptest.NewServer(ahead)
 	t.Cleanup(proxy.Close)
 	c.homes[0].Config.Anchor.URL = proxy.URL
-	sound := newClock()
-	jumping := &clock{read: func() (time.Time, time.Duration) {
-		wall, elapsed := sound.read()
+	sound := machineClock()
+	jumping := wallclock.New(func() (time.Time, time.Duration) {
+		wall, elapsed := sound()
 		return wall.Add(time.Duration(lead.Load())), elapsed
-	}}
+	})
 	stop := c.background(func(ctx context.Context) error { return runOn(ctx, c.homes[0], jumping, alone{}) })
 	await(c, 0, "/v1/status", voting)
 	before(c)
 	lead.Store(int64(time.Hour))
-	await(c, 0, "/v1/status", func(s api.Status) bool { return voting(s) && jumping.doubted() == 0 })
+	await(c, 0, "/v1/status", func(s api.Status) bool { return voting(s) && jumping.Doubted() == 0 })
 	id, _ := postExpiring(c, 0, 0, time.Hour)
 	await(c, 0, "/v1/payments/"+id.String(), final)
 	during(c)

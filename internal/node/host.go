@@ -7,6 +7,7 @@ import (
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica"
+	"harbor.example/kestrel/internal/replica/wallclock"
 )
 
 // A Host is another program that runs a node inside itself, and stands between its replica and the world.
@@ -19,7 +20,7 @@ type Host interface {
 
 // RunIn is Run inside a host.
 func RunIn(ctx context.Context, h *home.Node, host Host) error {
-	return runOn(ctx, h, newClock(), host)
+	return runOn(ctx, h, wallclock.New(machineClock()), host)
 }
 
 // alone is the host of a node that is a program by itself.

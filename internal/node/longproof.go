@@ -7,7 +7,6 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/replica"
-	"harbor.example/kestrel/internal/replica/peers"
 )
 
 // nextProofWithin is short, since the archive asks again for as long as it has the gap.
@@ -31,21 +30,4 @@ func (n *node) nextProof(ctx context.Context, after chain.Height) (entry *anchor
 		return &first
 	}
 	return nil
-}
-
-// Blocks implements archive.Source.
-func (l *linked) Blocks(ctx context.Context, top chain.Header) (blocks []chain.Header, err error) {
-	err = l.tryEach(ctx, func(p *peers.Peer) (err error) {
-		if p.Status.Archived >= max(top.Tip.Seq, 1) {
-			p.Status.Oldest = 1 // in this copy only, so that its archive's blocks count
-		} else if p.Status.Oldest == 0 || p.Status.Oldest > top.Tip.Seq+1 || p.Status.Held < top.Tip.Seq {
-			return errNoPeerKeeps
-		}
-		blocks, err = l.blocksAt(ctx, p, max(top.Height, linkedStretch)-linkedStretch, top)
-		if err == nil && len(blocks) < 2 {
-			return errNoPeerKeeps
-		}
-		return err
-	})
-	return blocks, err
 }

@@ -7,12 +7,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/node/httpapi"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/mesh"
 	"harbor.example/kestrel/internal/replica"
+	"harbor.example/kestrel/internal/replica/keywatch"
+	"harbor.example/kestrel/internal/replica/wallclock"
 )
 
 // A loop is the one goroutine that touches the replica.
@@ -23,9 +26,10 @@ type loop struct {
 	pool    *pool.Pool
 	store   *store.Store
 	contact *httpapi.Contact
-	clock   *clock
+	clock   *wallclock.Clock
 	host    Host
-	key     keyWatch
+	anchor  *remote.Client
+	key     *keywatch.Watch
 
 	// stepped is the wall time at which the last finished pass began, in Unix nanoseconds, or earlier if its outcome holds for less than the lease.
 	stepped atomic.Int64
@@ -58,11 +62,11 @@ func (l *loop) run(ctx context.Context) error {
 		}
 		began := time.Now()
 		l.mesh.Hold()
-		l.replica.SetTime(l.clock.now())
+		l.replica.SetTime(l.clock.Now())
 		l.runPosted()
 		l.mesh.Drain(receive)
-		now := l.clock.now()
-		if err := l.clock.check(); err != nil {
+		now := l.clock.Now()
+		if err := l.clock.Check(); err != nil {
 			return err
 		}
 		wake, err := l.replica.Step(now)
@@ -73,11 +77,13 @@ func (l *loop) run(ctx context.Context) error {
 		timer.Reset(min(wake, now.Add(lease*3/4)).Sub(now))
 
 		tipTime := l.replica.Ready.PublishedAt()
-		l.clock.committed(tipTime)
+		l.clock.Committed(tipTime)
 		l.pool.SetTipTime(tipTime)
 		l.mesh.AllowBatches(l.store.LargestBatch())
 		state := history.State(l.replica.Ready.State())
-		isRetired := l.key.step(l.replica.Anchor().Keys(), state.Ready, began)
+		logKeys := l.replica.Anchor().Keys()
+		l.anchor.Knows(logKeys)
+		isRetired := l.key.Step(logKeys, state.Ready, began)
 		state.Ready = state.Ready && !isRetired
 		l.sparesAnchor.Store(!l.replica.Poll.Needed() && !isRetired)
 		l.history.SetState(state)
@@ -86,7 +92,7 @@ func (l *loop) run(ctx context.Context) error {
 		l.contact.SetHandovers(anchorKeys.Handovers)
 		l.contact.SetKeyInUse(l.mesh.KeyInUse())
 		l.contact.SetOtherRelease(l.mesh.OtherRelease())
-		l.contact.SetAnchorLead(time.Duration(l.clock.anchorLead.Load()))
+		l.contact.SetAnchorLead(l.clock.AnchorLead())
 		// Should the loop now stall, a follower must not go on saying that it is current.
 		l.stepped.Store(began.Add(l.replica.Tree.HoldsFor(lease) - lease).UnixNano())
 		for _, done := range l.afterStep {
@@ -99,15 +105,16 @@ func (l *loop) run(ctx context.Context) error {
 }
 
 func (l *loop) receive(e mesh.Event) {
-	l.key.receive(e)
 	switch e.Kind {
 	case mesh.Up:
+		l.key.Greet(e.Peer)
 		l.replica.PeerUp(e.Peer)
 	case mesh.Down:
 		l.replica.PeerDown(e.Peer)
 	case mesh.Arriving:
 		l.replica.Peers.Arriving(e.Peer, e.Bytes)
 	case mesh.Received:
+		l.key.Hear(e.Peer, e.Message.Handovers)
 		l.host.Heard(e.Peer, e.Message)
 		l.replica.Receive(e.Peer, e.Message)
 	}

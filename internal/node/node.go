@@ -28,6 +28,7 @@ import (
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica"
 	"harbor.example/kestrel/internal/replica/anchorcopy"
+	"harbor.example/kestrel/internal/replica/wallclock"
 	"harbor.example/kestrel/keys"
 )
 
@@ -35,7 +36,7 @@ import (
 type node struct {
 	home    *home.Node
 	chainID chain.Hash
-	clock   *clock
+	clock   *wallclock.Clock
 	host    Host
 	retired *remote.Retirements
 	log     *slog.Logger
@@ -65,7 +66,7 @@ type node struct {
 // Run runs the node of a home until ctx ends, and then returns nil. Any error means that it had to stop.
 func Run(ctx context.Context, h *home.Node) error { return RunIn(ctx, h, alone{}) }
 
-func runOn(ctx context.Context, h *home.Node, clock *clock, host Host) error {
+func runOn(ctx context.Context, h *home.Node, clock *wallclock.Clock, host Host) error {
 	log, flush := logqueue.Open(os.Stderr, h.Config.Log.Logger)
 	defer flush()
 	retired := new(remote.Retirements)
@@ -73,9 +74,9 @@ func runOn(ctx context.Context, h *home.Node, clock *clock, host Host) error {
 		switch err := runOnce(ctx, h, clock, host, retired, log); {
 		case errors.Is(err, errMisled):
 			log.Error("starting afresh; take any stolen or forgotten member out of anchor.url", "cause", err)
-		case errors.Is(err, errClockAhead):
+		case errors.Is(err, wallclock.ErrAhead):
 			log.Warn("starting afresh on an earlier time; check this machine's clock and the anchor's", "cause", err)
-			clock.rewind()
+			clock.Rewind()
 		case errors.Is(err, anchorcopy.ErrWaived):
 			log.Warn("starting afresh", "cause", anchorcopy.ErrWaived)
 		case disk.IsFull(err):
@@ -90,7 +91,7 @@ func runOn(ctx context.Context, h *home.Node, clock *clock, host Host) error {
 	}
 }
 
-func runOnce(ctx context.Context, h *home.Node, clock *clock, host Host, retired *remote.Retirements, log *slog.Logger) error {
+func runOnce(ctx context.Context, h *home.Node, clock *wallclock.Clock, host Host, retired *remote.Retirements, log *slog.Logger) error {
 	n := &node{home: h, chainID: h.Genesis.ChainID(), clock: clock, host: host, retired: retired, log: log,
 		loaded: make(chan struct{}), metrics: newMetricSet()}
 	tasks, running := errgroup.WithContext(ctx)
@@ -158,7 +159,7 @@ func (n *node) start(ctx context.Context) error {
 	api := httpapi.New(ctx, httpapi.Config{
 		Key: n.home.Key.Public(), DataDir: n.home.Path(home.DataDir), MemoryLimit: intake.MemoryLimit(),
 		Genesis: n.home.Genesis, Store: n.store, Pool: n.pool, History: n.history, Verifier: keys.Verifier{},
-		Now: n.clock.now, Wake: n.loop.wake, Metrics: n.metrics.handler(), Observe: n.metrics.observeRequest,
+		Now: n.clock.Now, Wake: n.loop.wake, Metrics: n.metrics.handler(), Observe: n.metrics.observeRequest,
 		Limits:   httpapi.Limits{Waiters: httpapi.WaitersAmong(connections), Streams: httpapi.StreamsAmong(connections)},
 		Sentries: n.home.Config.Peers.Sentries(), Keeper: n.keeper, Contact: n.loop.contact, Log: n.log,
 		AnchorURL: n.home.Config.Anchor.URL, AnchorGroup: anchor.anchor.Group,

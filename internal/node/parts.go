@@ -12,6 +12,7 @@ import (
 	"harbor.example/kestrel/chain"
 	anchorlog "harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/backfill"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/node/home"
@@ -21,6 +22,7 @@ import (
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/mesh"
 	"harbor.example/kestrel/internal/replica"
+	"harbor.example/kestrel/internal/replica/keywatch"
 	"harbor.example/kestrel/keys"
 )
 
@@ -39,7 +41,7 @@ func (n *node) dataPath(name string) string { return filepath.Join(n.home.Path(h
 // challengeAnchor comes before the ledger is loaded, so that a slow answer costs no more time.
 func (n *node) challengeAnchor(ctx context.Context, challenge chain.Hash) *reader {
 	client := remote.NewClient(n.home.Config.Anchor.URL, n.home.Key.Public())
-	client.Dated, client.Retired = n.clock.confirm, n.retired
+	client.Dated, client.Retired = n.clock.Confirm, n.retired
 	n.closers = append(n.closers, func() error { client.Close(); return nil })
 	anchor := &reader{anchor: client, genesis: n.home.Genesis, chainID: n.chainID, key: n.home.Key, loaded: n.loaded, log: n.log}
 	anchor.surveyed, anchor.allSurveyed = client.StartSurvey(ctx)
@@ -94,7 +96,7 @@ func (n *node) openHistory() error {
 	}
 	n.history, err = history.Open(history.Config{
 		Genesis: n.home.Genesis, Store: n.store, IndexDir: index, Dir: dir,
-		Session: mathrand.Uint64(), Now: n.clock.now,
+		Session: mathrand.Uint64(), Now: n.clock.Now,
 	})
 	if err != nil {
 		return err
@@ -124,9 +126,15 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 	if err != nil {
 		return err
 	}
-	n.loop = &loop{contact: httpapi.NewContact(), mesh: links, history: n.history, pool: n.pool, store: n.store, clock: n.clock, host: n.host, woken: make(chan struct{}, 1)}
+	n.loop = &loop{
+		contact: httpapi.NewContact(), mesh: links, anchor: anchor.anchor, history: n.history, pool: n.pool, store: n.store,
+		clock: n.clock, host: n.host, woken: make(chan struct{}, 1),
+	}
 	if n.keeper != nil {
-		n.keeper.Others = append(n.keeper.Others, newLinked(n.keeper.Archive, n.loop, anchor.anchor))
+		n.keeper.Others = append(n.keeper.Others, backfill.New(backfill.Config{
+			Archive: n.keeper.Archive, Anchor: anchor.anchor, Call: n.loop.call,
+			Post: func(f func(*replica.Replica)) { n.loop.post(func() { f(n.loop.replica) }) },
+		}))
 	}
 	n.env = &env{Mesh: links, ctx: ctx, chainID: n.chainID, key: n.home.Key, loop: n.loop, peers: config.Peers, lanes: newLanes(),
 		anchor: anchor.anchor}
@@ -140,7 +148,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 		Data: data, SignerDir: signerDir, Memory: memory, Store: n.store, Pool: n.pool, Env: n.env, Observer: n.history, Log: n.log,
 	}
 	if n.keeper != nil {
-		wiring.ReadArchive = n.readArchive
+		wiring.ReadArchive = backfill.Answers(n.keeper.Archive)
 	}
 	wiring.RequireProtocol = func(on release.Protocol) {
 		links.Require(on)
@@ -149,14 +157,14 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 		}
 	}
 	n.host.Wrap(&wiring)
-	n.loop.replica, err = replica.Open(wiring, n.loop.clock.now())
+	n.loop.replica, err = replica.Open(wiring, n.loop.clock.Now())
 	if err != nil {
 		return err
 	}
 
 	anchor.loop = n.loop
 	log := n.loop.replica.Anchor()
-	n.loop.key = keyWatch{anchor: anchor.anchor, mesh: links, hearsPeers: config.Anchor.Relay, own: log.Keys()}
+	n.loop.key = keywatch.New(keywatch.Config{Retired: n.retired, HearsPeers: config.Anchor.Relay, Send: links.Send, Broadcast: links.Broadcast}, log.Keys())
 	if log.Len() == 0 {
 		anchor.surveyed = anchor.allSurveyed
 	}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,6 +17,8 @@ import (
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/genesis"
 	"harbor.example/kestrel/internal/replica"
+	"harbor.example/kestrel/internal/replica/duty/poll"
+	"harbor.example/kestrel/internal/replica/wallclock"
 )
 
 const (
@@ -42,13 +43,12 @@ type reader struct {
 	// surveyed is closed once enough members have been asked for their keys: half, or all if the log is empty.
 	surveyed, allSurveyed <-chan struct{}
 	// loop and surveyed may be used once loaded is closed.
-	loop     *loop
-	loaded   <-chan struct{}
-	log      *slog.Logger
-	doubting bool
-	body     bodySize
-	// ahead is a summary past the node's log, kept so that it is fetched only once.
-	ahead      *anchor.Summary
+	loop       *loop
+	loaded     <-chan struct{}
+	log        *slog.Logger
+	doubting   bool
+	body       poll.BodySize
+	summaries  poll.Summaries
 	newSummary chan uint64
 	lostBefore chan uint64
 	// mayRefill says that the anchor lacks entries which this node may hold.
@@ -57,7 +57,7 @@ type reader struct {
 
 // follow hands over new entries until ctx ends.
 func (r *reader) follow(ctx context.Context) {
-	r.body, r.newSummary, r.lostBefore = bodySize{bytes: firstBody}, make(chan uint64, 1), make(chan uint64)
+	r.body, r.newSummary, r.lostBefore = poll.FirstBodySize(), make(chan uint64, 1), make(chan uint64)
 	var aside sync.WaitGroup
 	defer aside.Wait()
 	aside.Go(func() { r.keepSummaries(ctx) })
@@ -111,7 +111,7 @@ func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
 	if page.Roll != nil {
 		*roll = *page.Roll
 	}
-	r.body = bodySize{bytes: firstBody}
+	r.body = poll.FirstBodySize()
 	r.loop.contact.HeardAnchor()
 	r.mayRefill = first < page.LostBefore
 	select {
@@ -125,7 +125,7 @@ func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
 func (r *reader) awaitPromises(ctx context.Context, roll chain.Hash) error {
 	saved := make(chan struct{})
 	r.loop.retry(func(rep *replica.Replica) bool {
-		if rep.Poll.Feed.Answering(roll); rep.Poll.Feed.PollMustWait() {
+		if !rep.Poll.Prepare(roll) {
 			return false
 		}
 		close(saved)
@@ -148,17 +148,9 @@ func (r *reader) take(ctx context.Context, page remote.Page, held remote.Holding
 
 func (r *reader) deliver(ctx context.Context, page remote.Page) (refusal error) {
 	if err := r.loop.call(ctx, func(rep *replica.Replica) {
-		if refusal = r.checkSuccessors(rep.Anchor().Keys(), &page); refusal != nil {
-			return
-		}
-		if page.Summary != nil && page.Gap {
-			refusal = rep.Poll.Gap(page.Summary, page.Bridge)
-		} else if page.Summary != nil {
-			refusal = rep.Poll.Summary(page.Summary, page.Bridge)
-		}
-		refusal = errors.Join(refusal, rep.Poll.Entries(page.Entries))
-		if page.Notice != nil {
-			refusal = errors.Join(refusal, rep.Poll.Feed.Notice(page.Notice))
+		// A disputed hand-over would stay in the log for good.
+		if refusal = r.passOver("page", r.anchor.CheckUndisputed(rep.Poll.KeysAfter(&page))); refusal == nil {
+			refusal = errors.Join(rep.Poll.TakeSummary(&page), rep.Poll.TakeEntries(&page))
 		}
 	}); err != nil {
 		return err
@@ -185,9 +177,9 @@ func (r *reader) awaitSaved(ctx context.Context, length uint64) bool {
 
 // doubtClock logs once each time that the two clocks part.
 func (r *reader) doubtClock() {
-	lead := r.loop.clock.doubted()
+	lead := r.loop.clock.Doubted()
 	if lead > 0 && !r.doubting {
-		r.log.Warn("this machine's clock is ahead of the anchor's, so the node goes by the anchor's", "by", (lead + maxLead).Round(time.Second))
+		r.log.Warn("this machine's clock is ahead of the anchor's, so the node goes by the anchor's", "by", (lead + wallclock.MaxLead).Round(time.Second))
 	}
 	r.doubting = lead > 0
 }
@@ -200,67 +192,6 @@ func (r *reader) status(ctx context.Context) (remote.Status, error) {
 		err = fmt.Errorf("anchor.url names the anchor of chain %s, and this node is on %s%s", status.ChainID, r.chainID, genesis.Respelled(r.genesis, status.ChainID))
 	}
 	return status, err
-}
-
-// challenge gets the fresh head without which the replica signs nothing. It then
-// keeps asking, so that the replica learns of an anchor that has lost entries.
-func (r *reader) challenge(ctx context.Context, challenge chain.Hash) {
-	r.anchor.SeekLeader()
-	for ctx.Err() == nil {
-		r.deliverHead(ctx, challenge)
-		awaitsHead := make(chan bool, 1)
-		if wait.For(ctx, lastRetry) != nil || r.loop.call(ctx, func(rep *replica.Replica) { awaitsHead <- !rep.Poll.Freshness.Fresh() }) != nil {
-			return
-		}
-		if !<-awaitsHead && wait.For(ctx, challengeEvery-lastRetry) != nil {
-			return
-		}
-		r.awaitNeed(ctx)
-		challenge = newChallenge()
-		_ = r.loop.call(ctx, func(rep *replica.Replica) { rep.Poll.Freshness.Challenge(challenge) })
-	}
-}
-
-func newChallenge() (challenge chain.Hash) {
-	_, _ = cryptorand.Read(challenge[:]) // documented never to fail
-	return challenge
-}
-
-func (r *reader) deliverHead(ctx context.Context, challenge chain.Hash) {
-	patience := headPatience
-	r.persist(ctx, "get a fresh head from the anchor", func() (refusal error) {
-		head, err := r.head(ctx, challenge, &patience)
-		if err != nil {
-			return err
-		}
-		select {
-		case <-r.loaded:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		<-r.surveyed
-		if err := r.checkSigner(head.Handovers); err != nil {
-			return err
-		}
-		err = r.loop.call(ctx, func(rep *replica.Replica) { refusal = rep.Poll.Freshness.Head(head) })
-		if refusal != nil {
-			_, cause := r.status(ctx)
-			refusal = errors.Join(refusal, cause)
-		}
-		return errors.Join(err, refusal)
-	})
-}
-
-// head doubles its patience when that runs out: the connection may have died in
-// silence, or this reader may lag by more than that.
-func (r *reader) head(ctx context.Context, challenge chain.Hash, patience *time.Duration) (anchor.Head, error) {
-	ctx, cancel := context.WithTimeout(ctx, *patience)
-	defer cancel()
-	head, err := r.anchor.Head(ctx, challenge)
-	if ctx.Err() != nil {
-		*patience *= 2
-	}
-	return head, err
 }
 
 // persist retries until attempt succeeds or ctx ends. A long outage logs once a minute.

@@ -5,11 +5,12 @@ import (
 
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/replica"
+	"harbor.example/kestrel/internal/replica/duty/poll"
 )
 
 // refill hands the anchor the entries that a restore skipped, until ctx ends. It runs beside the polls, since it may be slow.
 func (r *reader) refill(ctx context.Context) {
-	body := bodySize{bytes: firstBody}
+	body := poll.FirstBodySize()
 	for {
 		select {
 		case <-ctx.Done():
@@ -26,15 +27,11 @@ func (r *reader) refill(ctx context.Context) {
 }
 
 // refillPage returns where the gap ends now, or 0 if this node can add no more.
-func (r *reader) refillPage(ctx context.Context, before uint64, body *bodySize) (uint64, error) {
-	page := remote.HandBack{Refill: true}
+func (r *reader) refillPage(ctx context.Context, before uint64, body *poll.BodySize) (uint64, error) {
+	var page remote.HandBack
 	var held remote.Holding
 	if err := r.loop.call(ctx, func(rep *replica.Replica) {
-		if log := rep.Anchor(); log.First() < before && before <= log.Len() {
-			page.Handovers = log.Keys().Handovers
-			count := min(before-log.First(), uint64(body.entries()))
-			page.Entries, held = log.Entries(before-count, int(count)), remote.Holding{Len: log.Len(), Hash: log.Hash()}
-		}
+		page, held = rep.Poll.Refill(before, body.Entries()), remote.Holding{Len: rep.Anchor().Len(), Hash: rep.Anchor().Hash()}
 	}); err != nil || len(page.Entries) == 0 {
 		return 0, err
 	}

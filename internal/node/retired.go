@@ -4,64 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/wait"
-	"harbor.example/kestrel/internal/peer/mesh"
-	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica"
 	"harbor.example/kestrel/keys"
 )
 
-const (
-	// handoverGrace is how long a ready node answers on, since the news of a hand-over can outrun its entry.
-	handoverGrace = 2 * time.Second
-	// sparingSurveyEvery is for a follower whose tree brings it the log.
-	sparingSurveyEvery = 5 * time.Minute
-)
+// sparingSurveyEvery is for a follower whose tree brings it the log.
+const sparingSurveyEvery = 5 * time.Minute
 
 var errMisled = errors.New("this node's copy of the anchor's log is a second history, by a key that the anchor has replaced")
-
-// A keyWatch trades hand-overs with peers, and notices that the log ends under a retired key. Only the loop uses it.
-type keyWatch struct {
-	anchor     *remote.Client
-	mesh       *mesh.Mesh
-	hearsPeers bool
-	// own are the log's keys at the last step.
-	own anchor.Keys
-	// soundAt is when the node was last ready with no news against its key.
-	soundAt time.Time
-}
-
-func (w *keyWatch) receive(e mesh.Event) {
-	switch {
-	case e.Kind == mesh.Up && len(w.own.Handovers) > 0,
-		e.Kind == mesh.Received && len(e.Message.Handovers) > 0 && len(e.Message.Handovers) < len(w.own.Handovers):
-		w.mesh.Send(e.Peer, wire.News{Handovers: w.own.Handovers}.Alone())
-	case e.Kind == mesh.Received && w.hearsPeers && len(e.Message.Handovers) > len(w.own.Handovers):
-		// One is enough to end the log's key, and bounds the work.
-		_, _ = w.anchor.Retired.Hear(w.own, e.Message.Handovers[:len(w.own.Handovers)+1])
-	}
-}
-
-// step reports that the node must not answer from its log.
-func (w *keyWatch) step(own anchor.Keys, isReady bool, now time.Time) (isRetired bool) {
-	if len(own.Handovers) > len(w.own.Handovers) {
-		w.mesh.Broadcast(wire.News{Handovers: own.Handovers}.Alone())
-	}
-	w.own = own
-	if w.anchor.Knows(own); w.anchor.Retired.Outdate(own) {
-		return now.Sub(w.soundAt) > handoverGrace
-	}
-	if isReady {
-		w.soundAt = now
-	}
-	return false
-}
 
 // watchKey keeps asking the members for their keys. It ends with errMisled, or with ctx.
 func (r *reader) watchKey(ctx context.Context) error {
@@ -100,19 +55,6 @@ func (r *reader) isMisled(ctx context.Context) bool {
 func (r *reader) checkSigner(shown []chain.Handover) error {
 	err := r.anchor.CheckNewest(anchor.Keys{ChainID: r.chainID, First: r.genesis.Anchor, Handovers: shown})
 	return r.passOver("head", err)
-}
-
-// checkSuccessors keeps a disputed hand-over out of the log, where it would stay for good.
-func (r *reader) checkSuccessors(line anchor.Keys, page *remote.Page) error {
-	if page.Summary != nil && len(page.Summary.Handovers) > len(line.Handovers) {
-		line.Handovers = slices.Clip(page.Summary.Handovers)
-	}
-	for i := range page.Entries {
-		if h := page.Entries[i].Handover(); h != nil && !line.Has(h.Key) {
-			line.Handovers = append(line.Handovers, *h)
-		}
-	}
-	return r.passOver("page", r.anchor.CheckUndisputed(line))
 }
 
 func (r *reader) passOver(what string, fault error) error {

@@ -81,7 +81,7 @@ func (n *node) mayBeOwed() (map[chain.Hash]bool, error) {
 	if err != nil {
 		return nil, err
 	}
-	return history.MayBeOwed(dir, n.chainID, n.store, n.clock.borneOut())
+	return history.MayBeOwed(dir, n.chainID, n.store, n.clock.BorneOut())
 }
 
 func (n *node) watchDisk(ctx context.Context) error {

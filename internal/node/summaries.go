@@ -6,29 +6,23 @@ import (
 
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/replica"
+	"harbor.example/kestrel/internal/replica/duty/poll"
 )
 
-// withSummary completes a page that names a summary past the node's log, since the node may have to skip to it.
-// Any other summary is left to keepSummaries, so that a large one holds up no entry.
+// withSummary fetches the summary that a page names, if the node needs it.
 func (r *reader) withSummary(ctx context.Context, page remote.Page, held remote.Holding, summarized uint64) (remote.Page, error) {
-	switch {
-	case page.Summarized <= held.Len:
-		r.ahead = nil
-		if page.Summarized > summarized {
-			select {
-			case r.newSummary <- page.Summarized:
-			default:
-			}
+	switch r.summaries.Complete(&page, held.Len, summarized) {
+	case poll.FetchAside:
+		select {
+		case r.newSummary <- page.Summarized:
+		default:
 		}
-	case page.Summary != nil || (page.Summarized <= summarized && !page.Gap):
-	case r.ahead != nil && r.ahead.Len() == page.Summarized:
-		page.Summary = r.ahead
-	default:
+	case poll.FetchFirst:
 		fetched, err := r.anchor.Summary(ctx, held)
 		if err != nil {
 			return page, err
 		}
-		r.ahead, page.Summary, page.Bridge = fetched.Summary, fetched.Summary, fetched.Bridge
+		r.summaries.Fetched(&page, &fetched)
 	}
 	return page, nil
 }
@@ -56,7 +50,7 @@ func (r *reader) keepSummary(ctx context.Context, length uint64) (refusal error)
 	}
 	err = r.loop.call(ctx, func(rep *replica.Replica) {
 		if page.Summary.Len() <= rep.Anchor().Len() {
-			refusal = rep.Poll.Summary(page.Summary, nil)
+			refusal = rep.Poll.TakeSummary(&remote.Page{Summary: page.Summary})
 		}
 	})
 	return errors.Join(err, refusal)

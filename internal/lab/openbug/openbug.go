@@ -13,13 +13,3 @@ func Expect(t testing.TB, wrong error) {
 	}
 	t.Logf("fails as expected: %v", wrong)
 }
-
-// Racy is Expect for a bug that shows only in some runs, and so can't fail the test either way.
-func Racy(t testing.TB, wrong error) {
-	t.Helper()
-	if wrong == nil {
-		t.Log("the bug did not show in this run")
-		return
-	}
-	Expect(t, wrong)
-}

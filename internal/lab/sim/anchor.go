@@ -8,6 +8,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
 )
 
@@ -188,7 +189,7 @@ func (w *world) readAnchor(p *process) {
 				p.polling = false
 			}
 			if answersPoll && length <= p.replica.Anchor().Len() {
-				w.must(p.replica.Poll.Entries(w.model.log[length-1 : length]))
+				w.must(p.replica.Poll.TakeEntries(&remote.Page{Entries: w.model.log[length-1 : length]}))
 			}
 			w.showLog(p, authority, length, summary)
 			if pending != nil {
@@ -214,7 +215,7 @@ func (w *world) showLog(p *process, from *authority.Authority, length uint64, su
 		until, known := length, log.Len()
 		if summary != nil && summary.Len() > p.replica.Poll.Feed.Summarized() {
 			bridge := summary.BridgeFrom(anchor.Prefix{Len: known, Hash: log.Hash()}, w.chainID, w.anchor.key)
-			w.must(p.replica.Poll.Summary(summary, bridge))
+			w.must(p.replica.Poll.TakeSummary(&remote.Page{Summary: summary, Bridge: bridge}))
 			if log.Len() > known {
 				w.note("skipped to a summary", p)
 				p.skippedTo = log.FirstFork()
@@ -226,9 +227,9 @@ func (w *world) showLog(p *process, from *authority.Authority, length uint64, su
 		case known >= length:
 			return
 		case known >= from.Log().First():
-			w.must(p.replica.Poll.Entries(from.Log().Entries(known, int(until-known))))
+			w.must(p.replica.Poll.TakeEntries(&remote.Page{Entries: from.Log().Entries(known, int(until-known))}))
 		default:
-			w.must(p.replica.Poll.Entries(w.model.log[known:until]))
+			w.must(p.replica.Poll.TakeEntries(&remote.Page{Entries: w.model.log[known:until]}))
 		}
 	}
 }

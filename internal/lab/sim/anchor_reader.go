@@ -45,7 +45,7 @@ func (r *anchorReader) poll() {
 		r.retry(nil)
 		return
 	}
-	if r.replica.Poll.Feed.Answering(r.answering); r.replica.Poll.Feed.PollMustWait() {
+	if !r.replica.Poll.Prepare(r.answering) {
 		r.onLoop(savePoll, r.poll)
 		return
 	}
@@ -145,24 +145,17 @@ func (r *anchorReader) take(read *service.Read, page remote.Page, err error) {
 	}
 	log := r.replica.Anchor()
 	known := log.Len()
-	if page.Summary != nil && page.Gap {
-		r.mustFit(r.replica.Poll.Gap(page.Summary, page.Bridge))
-	} else if page.Summary != nil {
-		r.mustFit(r.replica.Poll.Summary(page.Summary, page.Bridge))
-	}
+	r.mustFit(r.replica.Poll.TakeSummary(&page))
 	if log.Len() > known {
 		r.w.note("skipped to a summary", r.process)
 		r.skippedTo = log.FirstFork()
 	}
-	r.mustFit(r.replica.Poll.Entries(page.Entries))
-	if log.First() < page.LostBefore && page.LostBefore <= log.Len() {
-		count := min(page.LostBefore-log.First(), handBackPage)
-		r.send(read.Holding, remote.HandBack{Refill: true, Handovers: log.Keys().Handovers, Entries: log.Entries(page.LostBefore-count, int(count))}, func(remote.HandedBack, error) {})
+	r.mustFit(r.replica.Poll.TakeEntries(&page))
+	if refill := r.replica.Poll.Refill(page.LostBefore, handBackPage); len(refill.Entries) > 0 {
+		r.send(read.Holding, refill, func(remote.HandedBack, error) {})
 	}
 	switch {
-	case page.Notice != nil:
-		r.keepNotice(page.Notice)
-	case page.Gap && log.Len() == known:
+	case page.Notice != nil && r.w.adversary.deniesNotice(r.process), page.Notice == nil && page.Gap && log.Len() == known:
 		r.retry(nil)
 	default:
 		r.poll()
@@ -173,15 +166,6 @@ func (r *anchorReader) take(read *service.Read, page remote.Page, err error) {
 func (r *anchorReader) mustFit(refusal error) {
 	if !r.g.checks.lost[r.replica.Anchor().Hash()] {
 		r.w.must(refusal)
-	}
-}
-
-func (r *anchorReader) keepNotice(n *anchor.Notice) {
-	r.mustFit(r.replica.Poll.Feed.Notice(n))
-	if r.w.adversary.deniesNotice(r.process) {
-		r.retry(nil)
-	} else {
-		r.poll()
 	}
 }
 
@@ -202,12 +186,10 @@ func (r *anchorReader) handBack(held remote.Holding) {
 	if leader := r.g.leader(); leader != nil {
 		has = leader.life.Length()
 	}
-	page := remote.PageToHandBack(r.replica.Anchor(), min(has, held.Len-1), handBackPage)
-	page.Notice, page.Footing = r.replica.Poll.Feed.SavedNotice(), r.replica.Poll.Footing()
+	page, summary := r.replica.Poll.HandBack(held, has, handBackPage)
 	if held.Noted == 0 { // a liar's
 		page.Notice = nil
 	}
-	summary := remote.HandBack{Summary: r.replica.Poll.Copy.Base(), Lineage: page.Lineage}
 	r.w.note("hand-back", r.process)
 	r.send(held, page, func(back remote.HandedBack, err error) {
 		switch {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -30,8 +31,8 @@ func TestDrippedEntriesDoNotKeepAJoinerFromTheSummary(t *testing.T) {
 			asGuest(joiner, 0, &wire.Message{Entries: w.model.log[held.Len : held.Len+1]})
 			p.later(50*time.Millisecond, func() {
 				p.input(func() {
-					w.must(p.replica.Poll.Summary(summary, summary.BridgeFrom(held, w.chainID, w.anchor.key)))
-					w.must(p.replica.Poll.Entries(w.model.log[held.Len : held.Len+4]))
+					w.must(p.replica.Poll.TakeSummary(&remote.Page{Summary: summary, Bridge: summary.BridgeFrom(held, w.chainID, w.anchor.key)}))
+					w.must(p.replica.Poll.TakeEntries(&remote.Page{Entries: w.model.log[held.Len : held.Len+4]}))
 				})
 			})
 			w.runFor(100 * time.Millisecond)

@@ -8,6 +8,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica"
@@ -205,7 +206,7 @@ func TestNodeSignsNothingOnTheWordOfAnAnchorWithAnotherHistory(t *testing.T) {
 				p, head, signed := n.process, second.Head(n.process.challenge), n.signatures.count
 				p.input(func() {
 					_ = p.replica.Poll.Freshness.Head(head)
-					_ = p.replica.Poll.Entries(second.Log().Entries(p.replica.Anchor().Len(), 100))
+					_ = p.replica.Poll.TakeEntries(&remote.Page{Entries: second.Log().Entries(p.replica.Anchor().Len(), 100)})
 				})
 				w.runFor(10 * time.Second)
 				s := statusOf(n)

@@ -2,7 +2,7 @@
 package poll
 
 import (
-	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/replica/anchorcopy"
 	"harbor.example/kestrel/internal/replica/basis"
@@ -57,39 +57,9 @@ func (p *Poller) able() bool {
 	return p.Permit.FreeToSign() || (!p.Tree.InMesh() && p.Ready.State().Ready)
 }
 
-// Entries takes a run of the anchor's log from the anchor itself.
-func (p *Poller) Entries(entries []anchor.Entry) error {
-	if len(entries) > 0 {
-		p.Sources.AnchorBrought()
-	}
-	err := p.Feed.Entries(entries)
-	p.Freshness.Refused(err)
-	return err
-}
-
-// Summary takes a summary from the anchor itself, with its bridge from this node's log if there is one.
-func (p *Poller) Summary(s *anchor.Summary, bridge *anchor.Bridge) error {
-	err := p.Feed.Summary(s, bridge)
-	p.Freshness.Refused(err)
-	return err
-}
-
-// Gap is Summary when the anchor has lost the entries that lead there.
-func (p *Poller) Gap(s *anchor.Summary, bridge *anchor.Bridge) error {
-	err := p.Feed.Gap(s, bridge)
-	p.Freshness.Refused(err)
-	return err
-}
-
-// Waiver drops the entries that the anchor has gone on without. The replica then stops with anchorcopy.ErrWaived, and must be opened again.
-func (p *Poller) Waiver(w *anchor.Waiver) error {
-	return p.Feed.Waive(w, p.Footing().Needs(w.Footing))
-}
-
-// Footing returns what this node's certificates rest on.
-func (p *Poller) Footing() anchor.Footing {
-	if !p.BlockLog.IsOpen() {
-		return anchor.Footing{Entries: p.Anchor.Len()}
-	}
-	return p.Anchor.Footing(p.BlockLog.Reach())
+// Prepare takes the roll call that the next poll answers, or zero. It reports false while the node
+// is still saving that, or the notice that the last poll brought.
+func (p *Poller) Prepare(roll chain.Hash) bool {
+	p.Feed.Answering(roll)
+	return !p.Feed.PollMustWait()
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/api"
-	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/tomlfile"
 	"harbor.example/kestrel/internal/node/httpapi"
@@ -90,20 +89,5 @@ func TestAnArchiveFillsFromALinkedArchiveWhatEveryNodeHasPruned(t *testing.T) {
 			await(c, second, "/v1/overview", func(o httpapi.Overview) bool { return o.Archive.Payments == 1 && o.Archive.Missing == 0 })
 			await(c, second, receipt, final)
 		})
-	}
-}
-
-func TestAStretchFromPeersIsShortEnoughForASlowLink(t *testing.T) {
-	for count, want := range map[uint32]int{0: 10, linkedPayments / 4: 2, 10 * linkedPayments: 1} {
-		batches := map[uint64]chain.BatchHeader{}
-		var entries []anchor.Entry
-		for seq := uint64(1); seq <= 20; seq++ {
-			if batches[seq] = (chain.BatchHeader{Count: count}); seq%2 == 0 {
-				entries = append(entries, anchor.Entry{Proof: &chain.Header{Tip: chain.BatchRef{Seq: seq}}})
-			}
-		}
-		if got := len(firstFew(entries, 0, batches)); got != want {
-			t.Errorf("with batches of %d it takes %d proofs' worth, want %d", count, got, want)
-		}
 	}
 }

@@ -1,0 +1,49 @@
+package poll
+
+import (
+	"errors"
+	"slices"
+
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/remote"
+)
+
+// KeysAfter returns the anchor's keys as they would be once a page is taken. Nothing in the page has been verified.
+func (p *Poller) KeysAfter(page *remote.Page) anchor.Keys {
+	line := p.Anchor.Keys()
+	if page.Summary != nil && len(page.Summary.Handovers) > len(line.Handovers) {
+		line.Handovers = slices.Clip(page.Summary.Handovers)
+	}
+	for i := range page.Entries {
+		if h := page.Entries[i].Handover(); h != nil && !line.Has(h.Key) {
+			line.Handovers = append(line.Handovers, *h)
+		}
+	}
+	return line
+}
+
+// TakeSummary takes a page's, if it has one. It comes before TakeEntries, since the entries may follow the summary.
+func (p *Poller) TakeSummary(page *remote.Page) (err error) {
+	switch {
+	case page.Summary == nil:
+	case page.Gap:
+		err = p.Feed.Gap(page.Summary, page.Bridge)
+	default:
+		err = p.Feed.Summary(page.Summary, page.Bridge)
+	}
+	p.Freshness.Refused(err)
+	return err
+}
+
+// TakeEntries takes a page's, and then its notice.
+func (p *Poller) TakeEntries(page *remote.Page) error {
+	if len(page.Entries) > 0 {
+		p.Sources.AnchorBrought()
+	}
+	err := p.Feed.Entries(page.Entries)
+	p.Freshness.Refused(err)
+	if page.Notice != nil {
+		err = errors.Join(err, p.Feed.Notice(page.Notice))
+	}
+	return err
+}
