@@ -190,27 +190,23 @@ type term struct {
 	amount chain.Account
 }
 
-// add takes terms whose indexes are below len. Calls for different pages may run at once.
+// add takes terms of one page, whose indexes are below len, and spoils their amounts. Calls for different pages may run at once.
 func (b *balances) add(terms []term) {
 	if b.own != nil {
 		b.hold()
 		defer b.release()
-		for _, t := range terms {
-			b.own.add(t.index, t.amount)
-		}
+		b.own.addAll(terms)
 		return
 	}
 	a := b.array
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, t := range terms {
+	for i, t := range terms {
 		account := a.accounts.at(t.index)
-		*account = plus(*account, t.amount)
+		*account, terms[i].amount = plus(*account, t.amount), negated(t.amount)
 	}
 	for _, other := range a.readable() {
-		for _, t := range terms {
-			other.add(t.index, negated(t.amount))
-		}
+		other.addAll(terms)
 	}
 }
 

@@ -64,6 +64,12 @@ func (w *twin) agrees(rng *rand.Rand) bool {
 }
 
 func TestBalancesThatShareAnArrayBehaveAsCopies(t *testing.T) {
+	packed := 0
+	defer func() {
+		if packed == 0 {
+			t.Error("no differences were ever packed")
+		}
+	}()
 	for seed := range uint64(12) {
 		rng, most := rand.New(rand.NewPCG(seed, 3)), []int{40, 700, 3000}[seed%3]
 		if seed == 0 {
@@ -93,6 +99,9 @@ func TestBalancesThatShareAnArrayBehaveAsCopies(t *testing.T) {
 				w.moveEitherWay(rng, last)
 			default:
 				last = w.stir(rng)
+			}
+			if w.own != nil && w.own.pages[0].packed != nil {
+				packed++
 			}
 			if slices.ContainsFunc(twins, func(w *twin) bool { return !w.agrees(rng) }) {
 				t.Fatalf("seed %d, step %d: balances differ from their model", seed, step)
@@ -152,4 +161,37 @@ func TestDifferencesTakeMemoryOnlyWhileTheyAreNeeded(t *testing.T) {
 		}
 	}
 	runtime.KeepAlive(trunk)
+}
+
+func TestAnyAmountCanBePacked(t *testing.T) {
+	for shift := range 64 {
+		for _, n := range []uint64{1 << shift, 1<<shift - 1, 1<<shift + 1} {
+			for _, want := range []chain.Account{{Balance: n, Nonce: -n}, {Balance: -n, Nonce: n}} {
+				if got, rest := readAmount(appendAmount(nil, want)); got != want || len(rest) > 0 {
+					t.Fatalf("%v came back as %v", want, got)
+				}
+			}
+		}
+	}
+}
+
+func TestWideDifferencesAreSmallAndGoOnceTheyCancel(t *testing.T) {
+	head, far := newTwin(pageLen), newTwin(pageLen)
+	all := make([]delta, pageLen)
+	for i := range all {
+		all[i] = delta{index: uint32(i), balance: -uint64(50 * i), nonce: 3 | chain.UsedNoncesFlag>>flagShift}
+	}
+	far.move(all, forward)
+	fetched := head.clone()
+	fetched.copyFrom(far.balances, func(int) {})
+	page := &fetched.own.pages[0]
+	if len(page.keys) > 0 || len(page.packed.amounts) > 4*pageLen || fetched.clone().own.pages[0].packed != page.packed {
+		t.Fatal("the differences are not packed, or not shared with a copy")
+	}
+	for some := range slices.Chunk(all, 100) {
+		fetched.move(some, backward)
+	}
+	if page.packed != nil || fetched.differing() > 0 {
+		t.Errorf("%d differences are left", fetched.differing())
+	}
 }

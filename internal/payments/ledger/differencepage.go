@@ -10,8 +10,11 @@ import (
 const leastDifferences = 8
 
 // A differencePage is an open-addressed table of the differences in one page that are not zero.
-// At its largest it takes an eighth more than a copy of the page.
+// At its largest it takes an eighth more than a copy of the page, so many that come at once are packed instead.
 type differencePage struct {
+	// packed, if it is set, counts as well as the table.
+	packed *packedPage
+
 	keys    []uint16 // zero in a free slot
 	amounts []chain.Account
 	// seed keeps a payer from choosing accounts that crowd a few slots. It is odd, so a
@@ -47,11 +50,56 @@ func (p *differencePage) add(key uint16, amount chain.Account) {
 		p.keys[at], p.amounts[at] = key, amount
 		p.count++
 		p.most = max(p.most, p.count)
+		if p.packed != nil && 2*p.count >= p.packed.count {
+			p.repack(nil) // the two often cancel out
+		}
 		return
 	}
 	p.amounts[at] = plus(p.amounts[at], amount)
 	if p.amounts[at] == (chain.Account{}) {
 		p.free(at)
+	}
+}
+
+// addAll takes terms that lie in the page.
+func (p *differencePage) addAll(terms []term) {
+	if len(terms) >= leastPacked {
+		p.repack(terms)
+		return
+	}
+	for _, t := range terms {
+		p.add(keyInPage(t.index), t.amount)
+	}
+}
+
+// all yields the differences and their places in the page, in no order. A place may come twice.
+func (p *differencePage) all(yield func(int, chain.Account) bool) {
+	for at, key := range p.keys {
+		if key != 0 && !yield(int(key)-1, p.amounts[at]) {
+			return
+		}
+	}
+	p.packed.within(0, pageLen)(yield)
+}
+
+// repack adds terms, and leaves all differences in one form.
+func (p *differencePage) repack(terms []term) {
+	sum := pageSums.Get().(*pageSum)
+	defer pageSums.Put(sum)
+	for place, amount := range p.all {
+		sum.add(place, amount)
+	}
+	for _, t := range terms {
+		sum.add(t.index%pageLen, t.amount)
+	}
+	packed := sum.take()
+	if packed.count >= leastPacked {
+		*p = differencePage{packed: packed}
+		return
+	}
+	*p = differencePage{}
+	for place, amount := range packed.within(0, pageLen) {
+		p.add(keyInPage(place), amount)
 	}
 }
 

@@ -46,6 +46,7 @@ func (d *differences) clone() *differences {
 			p.keys, p.amounts = slices.Clone(p.keys), slices.Clone(p.amounts)
 			pages[i] = p
 		}
+		pages[i].packed = p.packed
 	}
 	return &differences{pages: pages, recent: d.recent}
 }
@@ -58,6 +59,13 @@ func (d *differences) cover(accounts int) {
 
 func (d *differences) add(index int, amount chain.Account) {
 	d.pages[index>>pageBits].add(keyInPage(index), amount)
+}
+
+// addAll takes terms that lie in one page.
+func (d *differences) addAll(terms []term) {
+	if len(terms) > 0 {
+		d.pages[terms[0].index>>pageBits].addAll(terms)
+	}
 }
 
 func (d *differences) move(deltas []delta, way direction) {
@@ -105,7 +113,7 @@ func (d *differences) offset(deltas []delta, way direction) {
 
 func (d *differences) count() (count int) {
 	for i := range d.pages {
-		count += d.pages[i].count
+		count += d.pages[i].count + d.pages[i].packed.len()
 	}
 	for _, deltas := range d.recent {
 		count += len(deltas)
@@ -120,8 +128,8 @@ func (d *differences) inPage(page int) iter.Seq2[int, chain.Account] {
 			return
 		}
 		p, first := &d.pages[page], page*pageLen
-		for at, key := range p.keys {
-			if key != 0 && !yield(first+int(key)-1, p.amounts[at]) {
+		for place, amount := range p.all {
+			if !yield(first+place, amount) {
 				return
 			}
 		}
@@ -143,7 +151,11 @@ func (d *differences) addTo(run []chain.Account, from int) {
 		}
 		return
 	}
-	if p := &d.pages[from>>pageBits]; p.count > 0 {
+	p, first := &d.pages[from>>pageBits], from%pageLen
+	for place, amount := range p.packed.within(first, first+len(run)) {
+		run[place-first] = plus(run[place-first], amount)
+	}
+	if p.count > 0 {
 		for i := range run {
 			if at := p.slot(keyInPage(from + i)); p.keys[at] != 0 {
 				run[i] = plus(run[i], p.amounts[at])
