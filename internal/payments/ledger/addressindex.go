@@ -52,14 +52,19 @@ func newTable(count, total int) table {
 
 // newAddressIndex indexes addresses, and is half full once it holds capacity of them.
 func newAddressIndex(addresses *column[chain.Key], capacity int) (addressIndex, error) {
+	if addresses.len >= splitFrom {
+		return newIndexBuilder(addresses, capacity).finish()
+	}
+	x := emptyIndex(capacity)
+	return x, x.insert(addresses, 0)
+}
+
+func emptyIndex(capacity int) addressIndex {
 	x := addressIndex{seed: maphash.MakeSeed(), tables: make([]table, tablesFor(capacity))}
 	for i := range x.tables {
 		x.tables[i] = newTable(capacity/len(x.tables), capacity)
 	}
-	if addresses.len >= splitFrom {
-		return x, x.build(addresses)
-	}
-	return x, x.insert(addresses, 0)
+	return x
 }
 
 func listedTwice(address *chain.Key) error { return fmt.Errorf("address %s is listed twice", *address) }
@@ -67,6 +72,9 @@ func listedTwice(address *chain.Key) error { return fmt.Errorf("address %s is li
 // enter gives the address at an index its slot, and leaves the counting to the caller.
 func (x *addressIndex) enter(addresses *column[chain.Key], index int, hash uint64) error {
 	known, free := x.probe(addresses, addresses.at(index), hash)
+	if known == index { // the index was inherited
+		return nil
+	}
 	if known != absent {
 		return listedTwice(addresses.at(index))
 	}
@@ -109,7 +117,7 @@ func (x *addressIndex) probe(addresses *column[chain.Key], address *chain.Key, h
 		if slot == 0 {
 			return absent, &t.slots[at]
 		}
-		if index := t.candidate(slot, hash); index != absent && same(addresses.at(index), address) {
+		if index := t.candidate(slot, hash); index != absent && index < addresses.len && same(addresses.at(index), address) {
 			return index, nil
 		}
 	}
@@ -203,8 +211,7 @@ func (x *addressIndex) regrown(addresses *column[chain.Key], i, more, total int)
 	for slots := range slices.Chunk(old.slots, window) {
 		indexes := room[:0]
 		for _, slot := range slots {
-			if slot != 0 {
-				index := int(slot&old.indexMask) - 1
+			if index := int(slot&old.indexMask) - 1; slot != 0 && index < addresses.len {
 				indexes = append(indexes, index)
 				fetch(unsafe.Pointer(addresses.at(index)), 1)
 			}

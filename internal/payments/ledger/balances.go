@@ -232,11 +232,14 @@ func (b *balances) resize(n int) {
 }
 
 func (b *balances) zeroFrom(index int) {
-	var room [window]chain.Account
-	var terms []term
-	for ; index < b.len; index += len(terms) {
+	if index >= b.len {
+		return
+	}
+	room := pageRooms.Get().(*pageRoom)
+	defer pageRooms.Put(room)
+	for terms := room.terms[:]; index < b.len; index += len(terms) {
 		terms = terms[:0]
-		for i, account := range b.run(room[:], index) {
+		for i, account := range b.run(room.accounts[:], index) {
 			terms = append(terms, term{index + i, negated(account)})
 		}
 		b.add(terms)

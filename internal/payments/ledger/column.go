@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"iter"
 	"slices"
 
 	"harbor.example/kestrel/internal/base/cores"
@@ -32,6 +33,34 @@ func (c *column[T]) span(i, end int) []T {
 	}
 	page := c.pages[i>>pageBits][i&(pageLen-1):]
 	return page[:min(len(page), end-i)]
+}
+
+// spans yields the elements from i up to end, a page at a time.
+func (c *column[T]) spans(i, end int) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
+		for run := c.span(i, end); len(run) > 0 && yield(run); run = c.span(i, end) {
+			i += len(run)
+		}
+	}
+}
+
+// adopt appends elements that never change. If they make a whole page, it keeps them in place of a copy.
+func (c *column[T]) adopt(run []T) {
+	if len(run) == pageLen && c.len%pageLen == 0 {
+		c.pages, c.len = append(c.pages, run), c.len+pageLen
+		return
+	}
+	for _, value := range run {
+		c.push(value)
+	}
+}
+
+// set copies elements in from i on, and grows the column to hold them.
+func (c *column[T]) set(i int, values []T) {
+	c.resize(max(c.len, i+len(values)))
+	for run := range c.spans(i, i+len(values)) {
+		values = values[copy(run, values):]
+	}
 }
 
 func (c *column[T]) push(value T) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"sync"
 
 	"harbor.example/kestrel/chain"
@@ -11,9 +12,30 @@ const absent = -1
 
 // A directory gives each address its index, and only grows. It has one writer.
 type directory struct {
-	mu        sync.RWMutex
+	// mu is shared with an heir, as the index is.
+	mu        *sync.RWMutex
 	addresses column[chain.Key]
 	index     addressIndex
+	hasHeir   bool
+}
+
+func newDirectory() *directory { return &directory{mu: new(sync.RWMutex)} }
+
+// heir returns a directory of the first n addresses, which goes on in the same index. d must never grow again, but can
+// still be read, since each passes over the slots that don't lead to its own addresses. Two heirs could overfill
+// the index, so a second call returns nil.
+func (d *directory) heir(n int) *directory {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.hasHeir {
+		return nil
+	}
+	d.hasHeir = true
+	heir := &directory{mu: d.mu, index: addressIndex{d.index.seed, slices.Clone(d.index.tables)}}
+	for run := range d.addresses.spans(0, n) {
+		heir.addresses.adopt(run)
+	}
+	return heir
 }
 
 func (d *directory) len() int {
@@ -24,19 +46,22 @@ func (d *directory) len() int {
 
 // add appends addresses that the directory lacks.
 func (d *directory) add(addresses []chain.Key) {
+	if err := d.extend(addresses); err != nil {
+		panic("ledger: a change was applied to the wrong state: " + err.Error())
+	}
+}
+
+// extend is add, but fails at an address that the directory has. It may keep the slice, which must then never change.
+func (d *directory) extend(addresses []chain.Key) error {
 	if len(addresses) == 0 {
-		return
+		return nil
 	}
 	d.makeRoom(addresses)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	from := d.addresses.len
-	for _, address := range addresses {
-		d.addresses.push(address)
-	}
-	if err := d.index.insert(&d.addresses, from); err != nil {
-		panic("ledger: a change was applied to the wrong state: " + err.Error())
-	}
+	d.addresses.adopt(addresses)
+	return d.index.insert(&d.addresses, from)
 }
 
 // makeRoom builds larger tables aside, while readers go on using the old ones.
@@ -92,7 +117,7 @@ func (d *directory) findAll(addresses []chain.Key, indexes []int, offset, limit 
 	d.index.prefetch(hashes[:n])
 	var guesses [window]int
 	for j, hash := range hashes[:n] {
-		guesses[j] = d.index.guess(hash)
+		guesses[j] = min(d.index.guess(hash), d.addresses.len-1)
 	}
 	d.prefetch(guesses[:n])
 	for j, i := range wanted[:n] {

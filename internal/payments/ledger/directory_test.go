@@ -13,7 +13,7 @@ import (
 
 func TestALargeIndexGrowsAFewTablesAtATime(t *testing.T) {
 	const total, step = 5 * splitFrom, 256
-	d, regrown := &directory{}, 0
+	d, regrown := newDirectory(), 0
 	var sizes [manyTables]int
 	for d.len() < total {
 		var addresses []chain.Key
@@ -85,7 +85,8 @@ func TestAnIndexOfSeveralRegionsFindsEveryAddress(t *testing.T) {
 	for n := range 4 * splitFrom {
 		addresses.push(ledgertest.Address(n))
 	}
-	d := &directory{addresses: addresses, index: must.Get(newAddressIndex(&addresses, manyTables*regionSlots))}
+	d := newDirectory()
+	d.addresses, d.index = addresses, must.Get(newAddressIndex(&addresses, manyTables*regionSlots))
 	for n := range addresses.len {
 		if got := d.find(addresses.at(n)); got != n {
 			t.Fatalf("address %d has index %d", n, got)

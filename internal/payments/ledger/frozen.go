@@ -48,14 +48,15 @@ func (s *State) Graft(trunk *State) {
 	if s.RestsOn(trunk) {
 		return
 	}
-	moved := s.accounts.clone()
-	moved.resize(trunk.Len())
-	moved.copyFrom(trunk.accounts, func(int) {})
-	trunk.mu.Lock()
-	trunk.accounts = moved
-	trunk.mu.Unlock()
-
-	own := &directory{}
+	if trunk.accounts.array != s.accounts.array {
+		moved := s.accounts.clone()
+		moved.resize(trunk.Len())
+		moved.copyFrom(trunk.accounts, func(int) {})
+		trunk.mu.Lock()
+		trunk.accounts = moved
+		trunk.mu.Unlock()
+	}
+	own := newDirectory()
 	own.add(s.addresses(nil, trunk.Len(), s.Len()))
 	s.mu.Lock()
 	defer s.mu.Unlock()

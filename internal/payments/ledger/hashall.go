@@ -6,22 +6,23 @@ import (
 )
 
 // hashAll makes the tree of a state that was just loaded. It reads the arrays in order, and the addresses with no lock, since nobody else has them yet.
-func (s *State) hashAll() {
+// It takes over the hashes that are known of the first names and leaves.
+func (s *State) hashAll(names, leaves column[chain.Hash]) {
 	full := s.Len() / chain.LeafAccounts
-	s.names = filledColumn(full, full, func(first int, names []chain.Hash) {
+	s.names = filledColumn(names, full, full, func(first int, names []chain.Hash) {
 		chain.HashFullAddresses(names, func(i int) *[chain.LeafAccounts]chain.Key {
 			return (*[chain.LeafAccounts]chain.Key)(s.own.addresses.span((first+i)*chain.LeafAccounts, s.Len()))
 		})
 	})
 	s.names.fix()
-	level := filledColumn(leafCount(s.Len()), full, s.hashInOrder)
+	level := filledColumn(leaves, leafCount(s.Len()), full, s.hashInOrder)
 	if level.len == 0 {
 		return
 	}
 	s.tree.markDirty(level.len - 1) // it may not be full
 	for s.tree.levels = append(s.tree.levels, level); level.len > 1; s.tree.levels = append(s.tree.levels, level) {
 		below, width := len(s.tree.levels)-1, (level.len+1)/2
-		level = filledColumn(width, width, func(first int, parents []chain.Hash) {
+		level = filledColumn(column[chain.Hash]{}, width, width, func(first int, parents []chain.Hash) {
 			chain.MerkleParents(parents, func(i int, left, right *chain.Hash) {
 				*left, *right = s.tree.node(below, 2*(first+i)), s.tree.node(below, 2*(first+i)+1)
 			})
@@ -44,13 +45,13 @@ func (s *State) hashInOrder(first int, leaves []chain.Hash) {
 	})
 }
 
-// filledColumn returns one of n hashes, and has all cores fill in the first of them, a run at a time.
-func filledColumn(n, filled int, fill func(first int, run []chain.Hash)) (c column[chain.Hash]) {
+// filledColumn grows one to n hashes, and has all cores fill in the new ones below end, a run at a time.
+func filledColumn(c column[chain.Hash], n, end int, fill func(first int, run []chain.Hash)) column[chain.Hash] {
+	had := min(c.len, end)
 	c.resize(n)
-	cores.Split(filled, func(from, to int) {
-		for from < to {
-			run := c.span(from, to)
-			fill(from, run)
+	cores.Split(end-had, func(from, to int) {
+		for run := range c.spans(had+from, had+to) {
+			fill(had+from, run)
 			from += len(run)
 		}
 	})

@@ -24,22 +24,44 @@ const (
 type filed struct{ slot, home uint32 }
 
 type indexBuilder struct {
-	*addressIndex
+	addressIndex
 	addresses *column[chain.Key]
 	// All tables have one size, and so regionsEach regions. taken counts the addresses that belong in each.
 	regionsEach int
 	taken       []atomic.Uint32
+	// The addresses below next went through early, while the rest were still to come.
+	early *filer
+	next  int
 
 	mu sync.Mutex
 	// misfits are the indexes of the few for which their region had no room.
 	misfits []int
 }
 
-// build fills an index that is empty, and fails if an address is listed twice.
-func (x *addressIndex) build(addresses *column[chain.Key]) error {
+// newIndexBuilder starts on an index that is half full with capacity addresses. The column may grow until finish.
+func newIndexBuilder(addresses *column[chain.Key], capacity int) *indexBuilder {
+	x := emptyIndex(capacity)
 	b := &indexBuilder{addressIndex: x, addresses: addresses, regionsEach: (len(x.tables[0].slots) + regionSlots - 1) / regionSlots}
 	b.taken = make([]atomic.Uint32, len(x.tables)*b.regionsEach)
-	cores.Split(addresses.len, b.file)
+	b.early = b.newFiler()
+	return b
+}
+
+// fileUpTo does the first pass for the addresses below end, which must all have come.
+func (b *indexBuilder) fileUpTo(end int) {
+	b.early.file(b.next, end)
+	b.next = end
+}
+
+// finish returns the index, and fails if an address is listed twice.
+func (b *indexBuilder) finish() (addressIndex, error) {
+	x, addresses := b.addressIndex, b.addresses
+	b.early.flush()
+	cores.Split(addresses.len-b.next, func(from, to int) {
+		f := b.newFiler()
+		f.file(b.next+from, b.next+to)
+		f.flush()
+	})
 	errs := make([]error, len(b.taken))
 	cores.Split(len(b.taken)*regionSlots, func(from, to int) {
 		files, homes := make([]uint32, regionSlots), make([]uint32, regionSlots)
@@ -48,17 +70,17 @@ func (x *addressIndex) build(addresses *column[chain.Key]) error {
 		}
 	})
 	if err := cmp.Or(errs...); err != nil {
-		return err
+		return x, err
 	}
 	for region := range b.taken {
 		x.tables[region/b.regionsEach].count += b.taken[region].Load()
 	}
 	for _, index := range b.misfits {
 		if err := x.enter(addresses, index, x.hash(addresses.at(index))); err != nil {
-			return err
+			return x, err
 		}
 	}
-	return nil
+	return x, nil
 }
 
 func (b *indexBuilder) slots(region int) []uint32 {
@@ -74,8 +96,19 @@ func (b *indexBuilder) misfit(slot uint32) {
 	b.misfits = append(b.misfits, b.indexIn(slot))
 }
 
-func (b *indexBuilder) file(from, to int) {
-	gathered, counts := make([][filedTogether]filed, len(b.taken)), make([]uint8, len(b.taken))
+// A filer is one core's share of the first pass. It has counts[region] addresses gathered for each region.
+type filer struct {
+	builder  *indexBuilder
+	gathered [][filedTogether]filed
+	counts   []uint8
+}
+
+func (b *indexBuilder) newFiler() *filer {
+	return &filer{b, make([][filedTogether]filed, len(b.taken)), make([]uint8, len(b.taken))}
+}
+
+func (f *filer) file(from, to int) {
+	b, gathered, counts := f.builder, f.gathered, f.counts
 	t := &b.tables[0]
 	var hashes [window]uint64
 	for from < to {
@@ -95,8 +128,11 @@ func (b *indexBuilder) file(from, to int) {
 			}
 		}
 	}
-	for region, count := range counts {
-		b.put(region, gathered[region][:count])
+}
+
+func (f *filer) flush() {
+	for region, count := range f.counts {
+		f.builder.put(region, f.gathered[region][:count])
 	}
 }
 

@@ -16,6 +16,8 @@ type likeness struct {
 	// addressPages are full, and so never written.
 	addressPages [][]chain.Key
 	orders       *OrderTable
+	// elder is the state, if its index may be taken over.
+	elder *State
 }
 
 // LoaderLike returns a loader that takes memory only where its runs differ from s. It is safe for anyone.
@@ -29,6 +31,27 @@ func (s *State) LoaderLike() *Loader {
 	return &Loader{like: like}
 }
 
+// Heir is LoaderLike for the Still from a Split. What it loads goes on in the same index, if most addresses are the same.
+func (s *State) Heir() *Loader {
+	l := s.LoaderLike()
+	l.like.elder = s
+	return l
+}
+
+// inherit returns a directory of the first of the addresses, and the hashes of most of those, or else nil. k may be nil.
+func (k *likeness) inherit(addresses *column[chain.Key]) (d *directory, names column[chain.Hash]) {
+	if k == nil || k.elder == nil {
+		return nil, names
+	}
+	common := k.elder.own.common(addresses, k.elder.Len())
+	if 2*common < max(addresses.len, k.elder.Len()) {
+		return nil, names
+	}
+	names = k.elder.names.fixedPart()
+	names.resize(min(names.len, common/chain.LeafAccounts))
+	return k.elder.own.heir(common), names
+}
+
 // fullPages returns those that lie within the first n addresses.
 func (d *directory) fullPages(n int) [][]chain.Key {
 	d.mu.RLock()
@@ -38,9 +61,8 @@ func (d *directory) fullPages(n int) [][]chain.Key {
 
 // grow makes room for n of total accounts. Pages of addresses start as those of the likeness.
 func (k *likeness) grow(addresses *column[chain.Key], n, total int) {
-	if addresses.len == 0 {
-		addresses.pages = slices.Clone(k.addressPages[:min(len(k.addressPages), total/pageLen)])
-		addresses.len = len(addresses.pages) * pageLen
+	for len(addresses.pages) < min(len(k.addressPages), total/pageLen, pagesFor(n)) {
+		addresses.adopt(k.addressPages[len(addresses.pages)])
 	}
 	addresses.resize(max(n, addresses.len))
 	k.accounts.resize(min(max(n, k.accounts.len), total))
@@ -49,16 +71,8 @@ func (k *likeness) grow(addresses *column[chain.Key], n, total int) {
 // set takes the part of a run that starts at an index and lies in one page.
 func (k *likeness) set(addresses *column[chain.Key], from int, run []byte) {
 	count, page := len(run)/AccountBytes, from>>pageBits
-	differs := func() bool {
-		for i := range count {
-			if !same(addresses.at(from+i), (*chain.Key)(run[i*AccountBytes:])) {
-				return true
-			}
-		}
-		return false
-	}
 	shared := page < len(k.addressPages) && &addresses.pages[page][0] == &k.addressPages[page][0]
-	if shared && differs() {
+	if shared && !hasAddresses(run, addresses.span(from, from+count)) {
 		addresses.pages[page], shared = slices.Clone(addresses.pages[page]), false
 	}
 	if !shared {
@@ -111,11 +125,17 @@ func (l *Loader) LoadAfter(trunk *State, at chain.BatchRef) (*State, error) {
 	trunk.mu.RLock()
 	anchored, related := trunk.Len(), l.like != nil && l.like.accounts.array == trunk.accounts.array
 	trunk.mu.RUnlock()
-	if !related || !trunk.own.beginsAs(&l.addresses, anchored) {
+	if !related || trunk.own.common(&l.addresses, anchored) < anchored {
 		return nil, ErrUnrelated
 	}
-	s := l.state(trunk.Book().First, at, &directory{})
+	s := l.state(trunk.Book().First, at, newDirectory())
 	s.shared, s.sharedLen = trunk.own, anchored
+	if l.addresses.len-anchored > pageLen {
+		s.sharedLen -= anchored % pageLen // so that whole pages of new addresses pass on with no copy
+	}
+	for run := range l.addresses.spans(s.sharedLen, l.addresses.len) {
+		s.own.addresses.adopt(run)
+	}
 	for from := anchored; from < l.addresses.len; {
 		run := l.addresses.span(from, from+window)
 		known := slices.Repeat([]int{absent}, len(run))
@@ -124,7 +144,6 @@ func (l *Loader) LoadAfter(trunk *State, at chain.BatchRef) (*State, error) {
 			if known[i] != absent {
 				return nil, listedTwice(&run[i])
 			}
-			s.own.addresses.push(run[i])
 		}
 		from += len(run)
 	}
@@ -139,17 +158,22 @@ func (l *Loader) LoadAfter(trunk *State, at chain.BatchRef) (*State, error) {
 	return s, nil
 }
 
-// beginsAs reports whether the first n addresses are those of a column.
-func (d *directory) beginsAs(addresses *column[chain.Key], n int) bool {
+// common counts the addresses with which both the first n and a column begin.
+func (d *directory) common(addresses *column[chain.Key], n int) (count int) {
 	pages := d.fullPages(n)
-	pages = append(pages, d.read(nil, len(pages)*pageLen, n))
-	for i, ours := range pages {
-		theirs := addresses.span(i*pageLen, n)
-		if len(ours) != len(theirs) || (len(ours) > 0 && &ours[0] != &theirs[0] && !slices.Equal(ours, theirs)) {
-			return false
+	for _, ours := range append(pages, d.read(nil, len(pages)*pageLen, n)) {
+		theirs, equal := addresses.span(count, count+len(ours)), 0
+		if len(theirs) > 0 && &ours[0] == &theirs[0] {
+			equal = len(theirs)
+		}
+		for equal < len(theirs) && same(&ours[equal], &theirs[equal]) {
+			equal++
+		}
+		if count += equal; equal < pageLen {
+			break
 		}
 	}
-	return true
+	return count
 }
 
 // RestsOn reports that a state uses a trunk's index and array, as its branches do and what LoadAfter returns.
@@ -162,7 +186,9 @@ func (s *State) RestsOn(trunk *State) bool {
 // Become takes a trunk to an anchored state that LoadAfter returned, and uses that up. It hashes nothing.
 func (s *State) Become(later *State) {
 	had := s.Len()
-	s.own.add(later.addresses(nil, had, later.Len()))
+	for run := range later.own.addresses.spans(had-later.sharedLen, later.Len()-later.sharedLen) {
+		s.own.add(run)
+	}
 	differing := s.DiffersFrom(later)
 	for page := range differing.pages {
 		for index := range differing.within(page*pageLen, min((page+1)*pageLen, later.Len())) {
@@ -207,7 +233,7 @@ func (s *State) Fork() *State {
 
 // clone returns a directory of the first n addresses.
 func (d *directory) clone(n int) *directory {
-	clone := &directory{}
+	clone := newDirectory()
 	clone.add(d.read(nil, 0, n))
 	return clone
 }

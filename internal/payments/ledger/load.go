@@ -10,7 +10,7 @@ import (
 
 // Blank returns a state with no accounts, which can only be read.
 func Blank(first chain.LedgerRules, at chain.BatchRef) *State {
-	s := &State{at: at, accounts: newBalances(column[chain.Account]{}), shared: &directory{}, own: &directory{}}
+	s := &State{at: at, accounts: newBalances(column[chain.Account]{}), shared: newDirectory(), own: newDirectory()}
 	s.book.Store(&chain.RuleBook{First: first})
 	return s
 }
@@ -26,6 +26,8 @@ type Loader struct {
 	records [][]chain.PackedRecord
 	// like, if it is set, has the accounts.
 	like *likeness
+	// ahead is the part of Load's work that Keep has done.
+	ahead headStart
 }
 
 // SetRun takes run i in the form that State.Run gives. The caller checks the runs against a root.
@@ -130,22 +132,39 @@ func (l *Loader) Run(buf []byte, r Runs, i uint64) []byte {
 // Load returns the accounts as a trunk named at, which takes over their memory. first are the rules of genesis. The fee
 // account is opened last if it is not among them.
 func (l *Loader) Load(first chain.LedgerRules, at chain.BatchRef) (*State, error) {
-	own := &directory{addresses: l.addresses.sharingPages()}
-	s := l.state(first, at, own)
-	var err error
-	own.index, err = newAddressIndex(&own.addresses, own.addresses.len)
+	own, names, err := l.directory()
 	if err != nil {
 		return nil, err
 	}
-	s.hashAll()
+	s := l.state(first, at, own)
+	s.hashAll(names, l.ahead.leaves)
 	s.TakeChanged()
 	s.Apply(at, s.openFeeAccount(s.Book().Rules().FeeAccount), nil)
 	return s, nil
 }
 
+// directory returns the addresses with their index, and the hashes of as many of their first leaves as are known.
+func (l *Loader) directory() (d *directory, names column[chain.Hash], err error) {
+	if d, names = l.like.inherit(&l.addresses); d != nil {
+		for run := range l.addresses.spans(d.addresses.len, l.addresses.len) {
+			if err := d.extend(run); err != nil {
+				return nil, names, err
+			}
+		}
+		return d, names, nil
+	}
+	d = newDirectory()
+	if d.addresses = l.addresses.sharingPages(); l.ahead.index != nil {
+		d.index, err = l.ahead.index.finish()
+	} else {
+		d.index, err = newAddressIndex(&d.addresses, d.addresses.len)
+	}
+	return d, l.ahead.names, err
+}
+
 // state returns one that has no index or tree yet.
 func (l *Loader) state(first chain.LedgerRules, at chain.BatchRef, own *directory) *State {
-	s := &State{at: at, accounts: newBalances(l.accounts.sharingPages()), shared: &directory{}, own: own}
+	s := &State{at: at, accounts: newBalances(l.accounts.sharingPages()), shared: newDirectory(), own: own}
 	if l.like != nil {
 		s.accounts = l.like.accounts
 	}

@@ -87,15 +87,29 @@ func withinLimits(opening Opening) Opening {
 
 // Open returns a trunk with the opening's accounts, named at.
 func Open(opening Opening, first chain.LedgerRules, at chain.BatchRef) (*State, error) {
-	var loader Loader
+	return new(Loader).Open(opening, first, at)
+}
+
+// Open is the package's Open, with a loader that has no runs yet.
+func (l *Loader) Open(opening Opening, first chain.LedgerRules, at chain.BatchRef) (*State, error) {
+	cut := Runs{Total: MaxAccounts, Size: pageLen} // until the end shows how many there are
+	var run []byte
+	var runs uint64
 	for wallet, err := range withinLimits(opening) {
 		if err != nil {
 			return nil, err
 		}
-		loader.addresses.push(wallet.Address)
-		loader.accounts.push(chain.Account{Balance: wallet.Balance})
+		if len(run) == pageLen*AccountBytes {
+			l.SetRun(cut, runs, run)
+			run, runs = run[:0], runs+1
+		}
+		run = chain.AppendAccount(append(run, wallet.Address[:]...), chain.Account{Balance: wallet.Balance})
 	}
-	return loader.Load(first, at)
+	if cut.Total = runs*pageLen + uint64(len(run)/AccountBytes); cut.Total == 0 {
+		return new(Loader).Load(first, at)
+	}
+	l.SetRun(cut, runs, run)
+	return l.Load(first, at)
 }
 
 // Root returns the LedgerRoot for a genesis with this opening and fee account.
@@ -104,7 +118,9 @@ func Root(opening Opening, feeAccount chain.Key) (chain.Hash, error) {
 	cut := Runs{Size: 1 << 10}
 	var run []byte
 	var hashes []chain.Hash
-	endRun := func() { hashes, run = append(hashes, chain.MerkleTop(hashRun(run), cut.level())), run[:0] }
+	endRun := func() {
+		hashes, run = append(hashes, chain.MerkleTop(hashRun(run, nameRun(run)), cut.level())), run[:0]
+	}
 	add := func(wallet Wallet) {
 		if uint64(len(run)) == cut.Size*AccountBytes {
 			endRun()

@@ -187,12 +187,13 @@ func TestRunsCarryTheTableAndCannotHideIt(t *testing.T) {
 		for _, at := range rand.New(rand.NewPCG(size, 7)).Perm(int(runs.Count())) {
 			i := uint64(at)
 			data, hash := frozen.Run(nil, runs, i)
-			if got, err := runs.Verify(root, i, data, path(i)); err != nil || got != hash {
+			sound, err := runs.Verify(root, i, data, path(i), nil)
+			if err != nil || sound.Hash != hash {
 				t.Fatalf("run %d of %d accounts: %v", i, size, err)
 			}
-			loader.SetRun(runs, i, data)
+			loader.Keep(runs, sound)
 			data[len(data)-1]++
-			if _, err := runs.Verify(root, i, data, path(i)); err == nil {
+			if _, err := runs.Verify(root, i, data, path(i), nil); err == nil {
 				t.Fatalf("a changed run %d passed", i)
 			}
 		}
@@ -208,7 +209,7 @@ func TestRunsCarryTheTableAndCannotHideIt(t *testing.T) {
 		data, _ := frozen.Run(nil, runs, 0)
 		shorter := &Outline{Before: s.orders.trail(s.orders.forgotten + 1), Spans: runs.Orders.Spans[1:]}
 		for orders, path := range map[*Outline][]chain.Hash{nil: append(path(0), chain.Annex{Orders: runs.Orders.root()}.Hash()), shorter: path(0)} {
-			if _, err := (Runs{Total: runs.Total, Size: size, Orders: orders}).Verify(root, 0, data, path); err == nil {
+			if _, err := (Runs{Total: runs.Total, Size: size, Orders: orders}).Verify(root, 0, data, path, nil); err == nil {
 				t.Errorf("a piece passed with only %d of the records", orders.Records())
 			}
 		}

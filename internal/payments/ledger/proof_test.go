@@ -52,10 +52,10 @@ func TestRunsOfEverySize(t *testing.T) {
 			}
 			for i := range runs.Count() {
 				path := chain.NewMerkleTree(hashes).Path(int(i))
-				if _, err := runs.Verify(root, i, data[i], path); err != nil {
+				if _, err := runs.Verify(root, i, data[i], path, nil); err != nil {
 					t.Fatalf("%+v: %v", runs, err)
 				}
-				if _, err := runs.Verify(root, i^1, data[i], path); err == nil {
+				if _, err := runs.Verify(root, i^1, data[i], path, nil); err == nil {
 					t.Fatalf("%+v: run %d passed as its neighbour", runs, i)
 				}
 			}

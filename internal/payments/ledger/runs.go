@@ -110,21 +110,6 @@ func (r Runs) Paths(hashes []chain.Hash) func(i uint64) []chain.Hash {
 	}
 }
 
-// Verify checks that data is run i of the ledger with the given root, and returns the run's hash.
-func (r Runs) Verify(root chain.Hash, i uint64, data []byte, path []chain.Hash) (chain.Hash, error) {
-	if err := r.Check(); err != nil {
-		return chain.Hash{}, err
-	}
-	if i >= r.Count() || len(data) != r.Bytes(i) {
-		return chain.Hash{}, fmt.Errorf("a ledger of %d accounts has no piece %d of %d bytes", r.Total, i, len(data))
-	}
-	hash, accounts, ok := r.climb(i, data, path)
-	if !ok || r.rootAbove(accounts) != root {
-		return chain.Hash{}, fmt.Errorf("piece %d does not lead to the ledger root", i)
-	}
-	return hash, nil
-}
-
 // Root returns the ledger root that the hashes of all runs lead to.
 func (r Runs) Root(hashes []chain.Hash) chain.Hash {
 	return r.rootAbove(chain.NewMerkleTree(hashes[:r.AccountRuns()]).Root())
@@ -134,54 +119,11 @@ func (r Runs) rootAbove(accounts chain.Hash) chain.Hash {
 	return chain.LedgerRoot(chain.Annex{Orders: r.Orders.root(), Rules: r.Amendments.Hash(), Deposits: r.Supply.Root()}.Above(accounts), r.Total)
 }
 
-// climb returns a run's hash, and the top of the accounts that its path gives.
-func (r Runs) climb(i uint64, data []byte, path []chain.Hash) (hash, accounts chain.Hash, ok bool) {
-	at, holdsRecords := r.recordRun(i)
-	if !holdsRecords {
-		hash = chain.MerkleTop(hashRun(data), r.level())
-		accounts, ok = chain.MerkleRoot(hash, i, path)
-		// A longer path could step over the annex, and so pass for that of a ledger with no orders.
-		return hash, accounts, ok && len(path) == bits.Len64(r.AccountRuns()-1)
-	}
-	if len(path) == 0 {
-		return hash, accounts, false
-	}
-	records := make([]chain.PackedRecord, at.end-at.from)
-	chain.DecodeRecords(records, data)
-	hash = chain.MerkleTop(chain.HashRecords(records), at.level)
-	top, ok := chain.MerkleRoot(hash, at.index, path[:len(path)-1])
-	return hash, path[len(path)-1], ok && top == r.Orders.Spans[at.span].Top
-}
-
-// hashRun returns the hashes of a run's leaves.
-func hashRun(data []byte) []chain.Hash {
-	const leafBytes = chain.LeafAccounts * AccountBytes
-	var addresses [chain.LeafAccounts]chain.Key
-	var accounts [chain.LeafAccounts]chain.Account
-	full := len(data) / leafBytes
-	names, leaves := make([]chain.Hash, full), make([]chain.Hash, full, full+1)
-	chain.HashFullAddresses(names, func(leaf int) *[chain.LeafAccounts]chain.Key {
-		decodeAddresses(addresses[:], data[leaf*leafBytes:])
-		return &addresses
-	})
-	chain.HashFullLeaves(leaves, func(leaf int) (*chain.Hash, *[chain.LeafAccounts]chain.Account) {
-		decodeAccounts(accounts[:], data[leaf*leafBytes:])
-		return &names[leaf], &accounts
-	})
-	if rest := data[full*leafBytes:]; len(rest) > 0 {
-		n := len(rest) / AccountBytes
-		decodeAddresses(addresses[:n], rest)
-		decodeAccounts(accounts[:n], rest)
-		leaves = append(leaves, chain.HashLeaf(chain.HashAddresses(addresses[:n]), accounts[:n]))
-	}
-	return leaves
-}
-
 // Run appends run i of the state to buf, and returns its hash. It needs no tree, and so serves for a Still.
 func (s *State) Run(buf []byte, r Runs, i uint64) ([]byte, chain.Hash) {
 	start := len(buf)
 	if buf = s.AppendRun(buf, r, i); i < r.AccountRuns() {
-		return buf, chain.MerkleTop(hashRun(buf[start:]), r.level())
+		return buf, chain.MerkleTop(hashRun(buf[start:], nameRun(buf[start:])), r.level())
 	}
 	return buf, s.runHash(r, i)
 }

@@ -159,7 +159,7 @@ func (s *State) shareAddresses() {
 			return // the trunk took another way, so this branch is about to be reset
 		}
 	}
-	rest := &directory{}
+	rest := newDirectory()
 	rest.add(s.own.read(nil, common, own.len))
 	s.mu.Lock()
 	s.own, s.sharedLen = rest, s.sharedLen+common
@@ -170,10 +170,22 @@ func (s *State) shareAddresses() {
 func (s *State) Branch() *State {
 	branch := &State{
 		at: s.at, accounts: s.accounts.handOver(), orders: s.orders, tree: s.tree.clone(), names: s.names.clone(),
-		shared: s.own, own: &directory{}, sharedLen: s.Len(),
+		shared: s.own, own: newDirectory(), sharedLen: s.Len(),
 	}
 	branch.book.Store(s.Book())
 	return branch
+}
+
+// Split uses up a trunk that will never move. It returns a Still of it, and a branch that takes its tree and its array.
+func (s *State) Split() (still, branch *State) {
+	whole := s.tree
+	s.tree = tree{}
+	branch = s.Branch()
+	branch.tree = whole
+	branch.TakeArray()
+	still = s.Still()
+	s.Release()
+	return still, branch
 }
 
 // ResetTo makes a branch equal to its trunk, or to a state that rests on the trunk, which must not change meanwhile.
@@ -181,7 +193,7 @@ func (s *State) ResetTo(trunk *State) {
 	s.setStandIn(trunk)
 	defer s.setStandIn(nil)
 
-	own, sharedLen := &directory{}, trunk.Len()
+	own, sharedLen := newDirectory(), trunk.Len()
 	if trunk.shared == s.shared {
 		own, sharedLen = trunk.own.clone(trunk.Len()-trunk.sharedLen), trunk.sharedLen
 	}

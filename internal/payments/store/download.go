@@ -29,12 +29,12 @@ type SnapshotPiece struct {
 	Anchored *FinalAccount `json:"anchored,omitempty"`
 }
 
-// verify returns the hash of the piece's subtree.
-func (p *SnapshotPiece) verify(block chain.Header, pieceAccounts uint64) (chain.Hash, error) {
+// verify is faster with a Still that has the same addresses. like may be nil.
+func (p *SnapshotPiece) verify(block chain.Header, pieceAccounts uint64, like *ledger.State) (*ledger.SoundRun, error) {
 	if p.Height != block.Height || p.Batch.Ref() != block.Tip {
-		return chain.Hash{}, fmt.Errorf("piece %d is not of block %d", p.Index, block.Height)
+		return nil, fmt.Errorf("piece %d is not of block %d", p.Index, block.Height)
 	}
-	return ledger.Runs{Total: p.Total, Size: pieceAccounts, Orders: p.Orders, Amendments: p.Amendments, Supply: p.Supply}.Verify(p.Batch.LedgerRoot, p.Index, p.Accounts, p.Path)
+	return ledger.Runs{Total: p.Total, Size: pieceAccounts, Orders: p.Orders, Amendments: p.Amendments, Supply: p.Supply}.Verify(p.Batch.LedgerRoot, p.Index, p.Accounts, p.Path, like)
 }
 
 // A Download collects a snapshot from peers that it need not trust. It is safe for concurrent use.
@@ -47,6 +47,7 @@ type Download struct {
 	enacted       []chain.LedgerChange
 	newLoader     func(total uint64) *ledger.Loader
 	admitSupply   func(chain.Supply) error
+	readsOpening  func() bool
 	// lent is the borrowed state, if this is a snapshot behind a loan.
 	lent    *ledger.State
 	partial *partial
@@ -79,7 +80,7 @@ func (b *Store) NewDownload(block chain.Header, anchored ...chain.Header) *Downl
 	d := &Download{
 		block: block, pieceAccounts: uint64(b.options.PieceAccounts), anchored: anchored,
 		loanAllowance: b.loanAllowance, mostRecords: uint64(table + b.LargestBatch()), enacted: enacted, newLoader: b.newLoader,
-		admitSupply: b.rules.admitSupply, partial: &b.partial,
+		admitSupply: b.rules.admitSupply, readsOpening: b.opening.reading.Load, partial: &b.partial,
 	}
 	if l := b.loan.Load(); l != nil && block.Height > 0 {
 		d.lent = l.trunk
@@ -96,22 +97,28 @@ func (d *Download) WithRoom(bytes int64) *Download {
 // Block returns the block whose snapshot this is.
 func (d *Download) Block() chain.Header { return d.block }
 
-// Accept keeps a piece, or returns ErrInvalid. A repeat changes nothing.
+// Accept keeps a piece, or returns ErrInvalid. A repeat changes nothing. While the opening balances
+// are being read, a sound piece stays missing, since there is no ledger yet to share memory with.
 func (d *Download) Accept(piece *SnapshotPiece) error {
-	var hash chain.Hash
-	piece, err := d.inFull(piece)
+	room := runRooms.Get().(*[]byte)
+	defer runRooms.Put(room)
+	var run *ledger.SoundRun
+	piece, err := d.inFull(piece, room)
 	if err == nil {
-		hash, err = piece.verify(d.block, d.pieceAccounts)
+		run, err = piece.verify(d.block, d.pieceAccounts, d.lent)
 	}
 	if err != nil {
 		return fmt.Errorf("snapshot piece is %w: %w", ErrInvalid, err)
+	}
+	if d.readsOpening() {
+		return nil
 	}
 	if err := d.begin(piece); err != nil {
 		return err
 	}
 	d.openFile.Do(d.resume)
 	d.onDisk.write(piece) // first, so that a download that is Done has filled its file
-	d.keep(piece, hash)
+	d.keep(run)
 	d.readOn(*piece)
 	return nil
 }
@@ -131,12 +138,12 @@ func (d *Download) begin(piece *SnapshotPiece) error {
 	return nil
 }
 
-func (d *Download) keep(piece *SnapshotPiece, hash chain.Hash) {
+func (d *Download) keep(run *ledger.SoundRun) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.hashes[piece.Index].IsZero() {
-		d.loader.SetRun(d.runs, piece.Index, piece.Accounts)
-		d.hashes[piece.Index] = hash
+	if d.hashes[run.Index].IsZero() {
+		d.loader.Keep(d.runs, run)
+		d.hashes[run.Index] = run.Hash
 	}
 }
 
@@ -169,8 +176,8 @@ func (d *Download) readOn(piece SnapshotPiece) {
 			return
 		}
 		piece.Accounts = d.onDisk.read(piece.Index)
-		if hash, err := piece.verify(d.block, d.pieceAccounts); err == nil {
-			d.keep(&piece, hash)
+		if run, err := piece.verify(d.block, d.pieceAccounts, d.lent); err == nil {
+			d.keep(run)
 		}
 	}
 }

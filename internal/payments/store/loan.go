@@ -37,9 +37,7 @@ func (b *Store) takeLoan(loader *ledger.Loader, batch chain.BatchHeader) error {
 			return err
 		}
 	} else {
-		l.head = state.Branch()
-		l.head.TakeArray()
-		l.trunk = state.Still() // which needs no tree
+		l.trunk, l.head = state.Split()
 	}
 	b.loan.Store(l)
 	b.useHead(l.head)

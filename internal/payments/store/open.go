@@ -215,7 +215,7 @@ func (b *Store) loadGenesis(g *chain.Genesis, borrowed bool) error {
 		b.deferOpening()
 		return nil
 	}
-	state, err := b.opening.read(b.rules.first)
+	state, err := b.opening.read(&ledger.Loader{}, b.rules.first)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
@@ -22,16 +23,18 @@ type opening struct {
 	progress func(accounts int) error
 	// file stays open while the reading is put off.
 	file io.ReadCloser
+	// reading says that a ledger is being made from the file.
+	reading atomic.Bool
 	// blank, which has no accounts, stands in for both states while the reading is put off.
 	blank *ledger.State
 }
 
-func (o *opening) read(rules chain.LedgerRules) (*ledger.State, error) {
+func (o *opening) read(loader *ledger.Loader, rules chain.LedgerRules) (*ledger.State, error) {
 	if o.file == nil {
 		return nil, ErrNoOpening
 	}
 	defer o.close()
-	state, err := ledger.Open(ledger.WithProgress(ledger.ReadOpening(o.file), o.progress), rules, o.genesis.Header().Tip)
+	state, err := loader.Open(ledger.WithProgress(ledger.ReadOpening(o.file), o.progress), rules, o.genesis.Header().Tip)
 	if err != nil {
 		return nil, fmt.Errorf("opening balances: %w", err)
 	}
@@ -74,7 +77,9 @@ func (b *Store) LoadOpening() error {
 	if b.finalIsLoaded() {
 		return nil
 	}
-	state, err := b.opening.read(b.rules.first)
+	b.opening.reading.Store(true)
+	defer b.opening.reading.Store(false)
+	state, err := b.opening.read(b.newLoader(0), b.rules.first)
 	if err != nil {
 		return err
 	}

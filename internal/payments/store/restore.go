@@ -10,26 +10,27 @@ import (
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
-// newLoader returns one for another state of the ledger. A small one is quicker to load by itself, and one that has doubled has little to share.
+// newLoader returns one for another state of the ledger. A small one is quicker to load by itself, and one that is many times the size has little to share.
 func (b *Store) newLoader(total uint64) *ledger.Loader {
-	like := b.final.Load()
+	like, loader := b.final.Load(), (*ledger.State).LoaderLike
 	if l := b.loan.Load(); l != nil && !b.finalIsLoaded() {
-		like = l.trunk
+		like, loader = l.trunk, (*ledger.State).Heir
 	}
-	if like.Size() < b.options.ShareFrom || total > 2*uint64(like.Size()) {
+	if like.Size() < b.options.ShareFrom || total > 8*uint64(like.Size()) {
 		return &ledger.Loader{}
 	}
-	return like.LoaderLike()
+	return loader(like)
 }
 
 // build returns the state after a batch. If that rests on the final state, it has no tree, and its root is the caller's to check.
 func (b *Store) build(loader *ledger.Loader, batch chain.BatchHeader) (*ledger.State, error) {
-	if b.finalIsLoaded() {
+	final := b.final.Load()
+	if final != b.opening.blank {
 		if _, err := b.ownHead(); err != nil { // so that it is a state of this lane that holds the array
 			return nil, err
 		}
 	}
-	state, err := loader.LoadAfter(b.final.Load(), batch.Ref())
+	state, err := loader.LoadAfter(final, batch.Ref())
 	if !errors.Is(err, ledger.ErrUnrelated) {
 		return state, err
 	}

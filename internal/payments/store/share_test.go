@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bytes"
+	"io"
 	"runtime"
 	"testing"
 
@@ -103,21 +105,13 @@ func TestABorrowedStateTakesLittleMemoryAndCannotChangeAnAddress(t *testing.T) {
 	wantMessage(t, b.takeLoan(forged, tip.Header), "but the batch says")
 	w.wantState(t, b.Head, w.root)
 
-	live := func() int {
-		var memory runtime.MemStats
-		for range 3 { // pools are emptied in two
-			runtime.GC()
-		}
-		runtime.ReadMemStats(&memory)
-		return int(memory.HeapAlloc)
-	}
-	before := live()
+	before := liveBytes()
 	d := b.NewDownload(chain.Header{Tip: tip.ref()})
 	for i := range runs.Count() {
 		must.Pass(t, d.Accept(must.Get(view.Piece(i))))
 	}
 	must.Pass(t, b.Borrow(d))
-	if took := live() - before; took > wallets*accountBytes/2 {
+	if took := liveBytes() - before; took > wallets*accountBytes/2 {
 		t.Errorf("a loan of %d accounts took %d bytes", wallets, took)
 	}
 	w.wantState(t, b.Head, tip)
@@ -142,4 +136,67 @@ func TestASharedLoanUnpacksPaymentsToItsNewAccounts(t *testing.T) {
 	packed, _ = peer.Pack(nil, payments[1:], len(addresses))
 	_, _, err := b.Unpack(packed, 1)
 	wantError(t, err, ledger.ErrUnknownAccount)
+}
+
+func liveBytes() int {
+	var memory runtime.MemStats
+	for range 3 { // pools are emptied in two
+		runtime.GC()
+	}
+	runtime.ReadMemStats(&memory)
+	return int(memory.HeapAlloc)
+}
+
+func TestABorrowersOwnStateTakesLittleMoreThanItsTrees(t *testing.T) {
+	const wallets, treesBytes = 32*defaultPieceAccounts - 500, 8
+	w := newWorld(t, wallets, 1)
+	line := w.line(w.root, 2)
+	lender := w.openSharing(t, disk.NewMemory(), Options{})
+	addAll(t, lender, line)
+	must.Pass(t, lender.Finalize(line[1].block()), lender.Snapshot())
+	view := must.Get(lender.Freeze(line[2].ref()))
+	for from, load := range []func(*Store) error{
+		(*Store).LoadOpening,
+		func(b *Store) error { return b.Restore(fetch(t, b, lender, line[1].block()), Shortfall{}) },
+	} {
+		b := w.openSharing(t, must.Get(disk.OS(t.TempDir())), Options{DeferOpening: true})
+		d := b.NewDownload(chain.Header{Tip: line[2].ref()})
+		for i := range view.frozen.Runs().Count() {
+			must.Pass(t, d.Accept(must.Get(view.Piece(i))))
+		}
+		must.Pass(t, b.Borrow(d))
+		before := liveBytes()
+		must.Pass(t, load(b))
+		must.Get(b.Backfill(bodies(line[from+1:])))
+		if took := liveBytes() - before; took > 2*treesBytes*wallets {
+			t.Errorf("the state after batch %d took %d bytes for each account", from, took/wallets)
+		}
+		must.Pass(t, b.MoveTo(line[2].ref()), b.Finalize(line[2].block()), b.Snapshot(), b.Close())
+	}
+	runtime.KeepAlive(view)
+}
+
+func TestNoDownloadBeginsASecondLedgerWhileTheOpeningIsRead(t *testing.T) {
+	w := newWorld(t, 150, 1)
+	final := w.child(w.root)
+	source := w.snapshotted(t, disk.NewMemory(), final)
+	options := small
+	options.DeferOpening, options.ShareFrom = true, 1
+	file, writer := io.Pipe()
+	b := must.Get(Open(disk.NewMemory(), w.genesis, func() (io.ReadCloser, error) { return file, nil }, options))
+	loaded := make(chan error)
+	go func() { loaded <- b.LoadOpening() }()
+	must.Get(io.Copy(writer, bytes.NewReader(w.accounts)))
+	d := b.NewDownload(final.block())
+	accept := func() { must.Pass(t, d.Accept(must.Get(source.Piece(uint64(final.block().Height), d.Missing(1)[0])))) }
+	accept()
+	must.Pass(t, writer.Close(), <-loaded)
+	before := b.final.Load()
+	for !d.Done() {
+		accept()
+	}
+	must.Pass(t, b.Restore(d, Shortfall{}))
+	if w.wantState(t, b.Final, final); b.final.Load() != before {
+		t.Error("the snapshot was loaded apart")
+	}
 }

@@ -127,7 +127,7 @@ func (s *snapshot) piece(index uint64) (*SnapshotPiece, error) {
 	piece := &SnapshotPiece{
 		Height: s.Block.Height, Index: index, Batch: s.Batch, Total: s.Total, Orders: s.Orders, Amendments: s.Amendments, Supply: s.Supply, Accounts: run, Path: s.path(index),
 	}
-	if _, err := piece.verify(s.Block, s.Size); err != nil {
+	if _, err := piece.verify(s.Block, s.Size, nil); err != nil {
 		return nil, s.unsound(err)
 	}
 	return piece, nil
