@@ -28,6 +28,8 @@ const (
 	backfillPayments = 12_000
 	// backfillWindow keeps two cores busy through a round trip, and leaves little to finish when the live batches need them.
 	backfillWindow = 300_000
+	// backfillChecked more may wait once they are checked, in about 400 MB. So the orphans' signatures are checked while the snapshot under them arrives.
+	backfillChecked = 2_400_000
 )
 
 // timeAPayment is what a link of 13 Mbit/s takes.
@@ -284,13 +286,18 @@ func (m *Machine) accountsFor(f *batchFetch, goal Goal) uint64 {
 }
 
 func (m *Machine) slideWindow(f *batchFetch) []chain.BatchRef {
-	size := 0
+	size, checked := 0, 0
 	for payments := 0; size < min(len(f.path), fetchWindow) && (payments < f.windowPayments || (size < leastWindow && f == &m.batches)); size++ {
 		ref := f.path[size]
 		if f.window[ref] == nil {
 			f.window[ref] = &transfer{}
 		}
-		payments += int(m.Chain.Batch(ref.ID).Header.Count)
+		b := m.Chain.Batch(ref.ID)
+		if f == &m.backfill && checked < backfillChecked && (b.Stage == chainstate.Checked || b.Stage == chainstate.Adding) {
+			checked += int(b.Header.Count)
+		} else {
+			payments += int(b.Header.Count)
+		}
 	}
 	if len(f.window) > size {
 		maps.DeleteFunc(f.window, func(ref chain.BatchRef, _ *transfer) bool {
