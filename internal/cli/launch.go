@@ -95,7 +95,7 @@ func (c *launchAssemble) Run() error {
 	if err != nil {
 		return fmt.Errorf("--fee-account: %w", err)
 	}
-	wallets, err := readBalances(c.Balances)
+	wallets, err := readBalances(launch.ReadBalances, c.Balances)
 	if err != nil {
 		return err
 	}
@@ -114,10 +114,10 @@ func (c *launchAssemble) Run() error {
 	return nil
 }
 
-func readBalances(path string) (ledger.Opening, error) {
+func readBalances(read func(string, launch.Progress) (ledger.Opening, []string, error), path string) (ledger.Opening, error) {
 	// Nearly all the heap is then balances, which cost nothing to scan, and the default would let it double.
 	debug.SetGCPercent(20)
-	wallets, ignored, err := launch.ReadBalances(path, showAccounts)
+	wallets, ignored, err := read(path, showAccounts)
 	if len(ignored) > 0 {
 		fmt.Fprintf(os.Stderr, "Ignoring the columns %.40q.\n", ignored)
 	}
@@ -139,11 +139,11 @@ func (c *launchVerify) Run() error {
 		return err
 	}
 	if c.Balances != "" {
-		wallets, err := readBalances(c.Balances)
+		wallets, err := readBalances(launch.ReadBalancesToCompare, c.Balances)
 		if err != nil {
 			return err
 		}
-		if same, err := bundle.Opens(wallets); !same {
+		if same, err := bundle.Opens(wallets, showAccounts); !same {
 			return errors.Join(fmt.Errorf("the chain does not open with the balances of %s", c.Balances), err)
 		}
 	}
@@ -165,6 +165,9 @@ func (c *launchJoin) Run() error {
 	}
 	if id := bundle.Genesis.ChainID(); id != c.ChainID {
 		return fmt.Errorf("%s holds the chain %s, not %s", c.Bundle, id, c.ChainID)
+	}
+	if bundle.Accounts >= ledger.ProgressEvery {
+		fmt.Fprintf(os.Stderr, "Writing the chain's files to %s.\n", c.Home)
 	}
 	role, err := bundle.Join(c.Home)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/base/sheet"
 	"harbor.example/kestrel/internal/payments/ledger"
@@ -37,13 +38,23 @@ type balanceRow struct {
 // ReadBalances reads a file of opening balances. The result is in the order of
 // the addresses, so that the order of the rows makes no difference to the chain.
 func ReadBalances(path string, progress Progress) (_ ledger.Opening, ignored []string, err error) {
+	return readBalances(path, keys.CheckPayees, progress)
+}
+
+// ReadBalancesToCompare is ReadBalances for Opens. It does not check that an export's addresses
+// are points of the curve, which is most of the work, and which Assemble's reading has done.
+func ReadBalancesToCompare(path string, progress Progress) (_ ledger.Opening, ignored []string, err error) {
+	return readBalances(path, func([]chain.Key) []error { return nil }, progress)
+}
+
+func readBalances(path string, check addressCheck, progress Progress) (_ ledger.Opening, ignored []string, err error) {
 	if info, err := os.Stat(path); err == nil && info.Size() >= leastExportBytes {
 		file, err := os.Open(path)
 		if err != nil {
 			return nil, nil, err
 		}
 		defer file.Close()
-		if opening, err := readExport(file, progress); err == nil {
+		if opening, err := readExport(file, check, progress); err == nil {
 			return opening, nil, nil
 		} else if !errors.Is(err, ledger.ErrNotPlain) || info.Size() > maxSheetBytes {
 			return nil, nil, fmt.Errorf("%s: %w", path, err)

@@ -126,8 +126,8 @@ func Verify(dir string, progress Progress) (b *Bundle, err error) {
 }
 
 // Opens reports whether the chain starts with exactly these balances, as ReadBalances returns them.
-func (b *Bundle) Opens(wallets ledger.Opening) (bool, error) {
-	root, err := ledger.Root(wallets, b.Genesis.FeeAccount)
+func (b *Bundle) Opens(wallets ledger.Opening, progress Progress) (bool, error) {
+	root, err := ledger.Root(progress.of("Compared", wallets), b.Genesis.FeeAccount)
 	return root == b.Genesis.LedgerRoot, err
 }
 

@@ -6,22 +6,25 @@ import (
 	"io"
 	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
-	"harbor.example/kestrel/keys"
 )
 
+// An addressCheck returns what is wrong with any of some addresses.
+type addressCheck func([]chain.Key) []error
+
 // readExport reads balances as a database writes them. It takes 40 bytes for each account, where a sheet takes over ten times that.
-func readExport(r io.Reader, progress Progress) (ledger.Opening, error) {
+func readExport(r io.Reader, check addressCheck, progress Progress) (ledger.Opening, error) {
 	// Addresses are even in their first byte, so each list is short enough to grow, and is sorted on a core of its own.
 	var byFirstByte [256][]ledger.Wallet
 	unchecked := make([]chain.Key, 0, 1<<18)
 	for wallet, err := range progress.of("Read", ledger.ReadPlain(r)) {
 		if err == nil && len(unchecked) == cap(unchecked) {
-			err, unchecked = cmp.Or(keys.CheckPayees(unchecked)...), unchecked[:0]
+			err, unchecked = cmp.Or(check(unchecked)...), unchecked[:0]
 		}
 		if err != nil {
 			return nil, err
@@ -29,13 +32,23 @@ func readExport(r io.Reader, progress Progress) (ledger.Opening, error) {
 		unchecked = append(unchecked, wallet.Address)
 		byFirstByte[wallet.Address[0]] = append(byFirstByte[wallet.Address[0]], wallet)
 	}
-	if err := cmp.Or(keys.CheckPayees(unchecked)...); err != nil {
+	if err := cmp.Or(check(unchecked)...); err != nil {
 		return nil, err
 	}
 	var sorting errgroup.Group
 	sorting.SetLimit(runtime.GOMAXPROCS(0))
+	var mu sync.Mutex
+	sorted := 0
 	for _, wallets := range byFirstByte {
-		sorting.Go(func() error { return sortDistinct(wallets) })
+		sorting.Go(func() error {
+			err := sortDistinct(wallets)
+			mu.Lock()
+			defer mu.Unlock()
+			if sorted += len(wallets); progress != nil && sorted%ledger.ProgressEvery < len(wallets) {
+				progress("Sorted", sorted-sorted%ledger.ProgressEvery)
+			}
+			return err
+		})
 	}
 	return ledger.Wallets(byFirstByte[:]...), sorting.Wait()
 }

@@ -20,7 +20,7 @@ func TestAnExportOpensTheChainThatTheSameSheetDoes(t *testing.T) {
 	text := strings.Join(lines, "\r\n")
 	sheet, _, err := readSheet(write(t, text))
 	must.Pass(t, err)
-	export := must.Get(readExport(strings.NewReader(text), nil))
+	export := must.Get(readExport(strings.NewReader(text), keys.CheckPayees, nil))
 	if must.Get(ledger.Root(export, key(0))) != must.Get(ledger.Root(ledger.Wallets(sheet), key(0))) {
 		t.Error("the roots differ")
 	}
@@ -31,7 +31,7 @@ func TestAnExportOpensTheChainThatTheSameSheetDoes(t *testing.T) {
 		"#" + key(600).String() + ",1":      "line 602",
 		keys.FormatAddress(key(600)) + ",1": "line 602",
 	} {
-		_, err := readExport(strings.NewReader(text+"\n"+last), nil)
+		_, err := readExport(strings.NewReader(text+"\n"+last), keys.CheckPayees, nil)
 		expectError(t, err, want)
 	}
 }
