@@ -154,7 +154,8 @@ func (l *Loader) directory() (d *directory, names column[chain.Hash], err error)
 		return d, names, nil
 	}
 	d = newDirectory()
-	if d.addresses = l.addresses.sharingPages(); l.ahead.index != nil {
+	d.addresses = l.addresses.sharingPages()
+	if l.ahead.index != nil {
 		d.index, err = l.ahead.index.finish()
 	} else {
 		d.index, err = newAddressIndex(&d.addresses, d.addresses.len)

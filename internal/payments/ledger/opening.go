@@ -105,7 +105,8 @@ func (l *Loader) Open(opening Opening, first chain.LedgerRules, at chain.BatchRe
 		}
 		run = chain.AppendAccount(append(run, wallet.Address[:]...), chain.Account{Balance: wallet.Balance})
 	}
-	if cut.Total = runs*pageLen + uint64(len(run)/AccountBytes); cut.Total == 0 {
+	cut.Total = runs*pageLen + uint64(len(run)/AccountBytes)
+	if cut.Total == 0 {
 		return new(Loader).Load(first, at)
 	}
 	l.SetRun(cut, runs, run)

@@ -37,7 +37,8 @@ func (r Runs) Verify(root chain.Hash, i uint64, data []byte, path []chain.Hash, 
 func (r Runs) climb(run *SoundRun, path []chain.Hash, like *State) (accounts chain.Hash, ok bool) {
 	at, holdsRecords := r.recordRun(run.Index)
 	if !holdsRecords {
-		if run.names = like.namesOf(int(run.Index*r.Size), run.data); run.names == nil {
+		run.names = like.namesOf(int(run.Index*r.Size), run.data)
+		if run.names == nil {
 			run.names = nameRun(run.data)
 		}
 		run.leaves = hashRun(run.data, run.names)
