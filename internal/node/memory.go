@@ -7,6 +7,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/base/wait"
 )
 
@@ -19,6 +20,8 @@ const (
 	mostGCPercent    = 400
 	// largestGarbageRoom overrides leastGCPercent, which would give a ledger of 200 million accounts 2 GB.
 	largestGarbageRoom = 640 << 20
+	// One part in systemShare of the memory is left to the kernel and the program's code.
+	systemShare = 32
 )
 
 // paceCollector gives garbage a room that follows the load. Go's default would let the heap
@@ -27,6 +30,10 @@ const (
 func paceCollector(ctx context.Context, loaded <-chan struct{}) {
 	if os.Getenv("GOGC") != "" {
 		return
+	}
+	// Near the end of the memory, garbage gives up its room and free pages go back at once.
+	if memory := int64(intake.MemoryLimit()); memory > 0 && os.Getenv("GOMEMLIMIT") == "" {
+		defer debug.SetMemoryLimit(debug.SetMemoryLimit(memory - memory/systemShare))
 	}
 	percent := leastGCPercent
 	defer debug.SetGCPercent(debug.SetGCPercent(percent))
