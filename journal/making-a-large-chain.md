@@ -24,7 +24,20 @@ These are single runs on four cores of a shared machine, with IFMA.
 | `launch assemble`, from a plain export | 50 million | 130 s | 3.1 GB |
 | `launch verify` | 50 million | 9 s | 37 MB |
 
-A launch was not run at 200 million, for want of disk. The root is now hashed as the accounts pass, so it can't notice an address that is listed twice. A bundle's addresses were always sorted, and `verify` now demands that, which rules it out.
+The root is now hashed as the accounts pass, so it can't notice an address that is listed twice. A bundle's addresses were always sorted, and `verify` now demands that, which rules it out.
+
+## A launch of 200 million
+
+[The manual's steps](../docs/launching.md) ran once, with one validator and a plain export of 13.8 GB. They had four cores of a busy machine, and `assemble` gave way to other work on them.
+
+| Step | Time | Peak memory | Longest silence |
+|---|---|---|---|
+| `assemble` | 648 s | 11.4 GB | 30 s |
+| `verify --balances` | 119 s | 11.5 GB | 4 s |
+| A validator's `join` | 49 s | 0.06 GB | 12 s |
+| The first start, until ready | 71 s | 13.6 GB | not measured |
+
+Reading the export took 575 s of `assemble`, nearly all of it to check that each address is a point of the curve. `verify --balances` used to repeat that check. It now only compares, and so read the same file in 46 s. Sorting, comparing and copying used to print nothing. The check could use the vector lanes that signatures do, but a chain is launched once, so that was not built.
 
 ## The load and the check
 
