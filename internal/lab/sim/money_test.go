@@ -8,6 +8,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/release"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 // playWithEscrow starts a script once the escrow's opening is final, and ends it by balancing the books.
@@ -43,6 +44,32 @@ func (w *world) commitWithdrawal(wallet int, amount, nonce uint64) *payment {
 
 func TestADepositThatAResetDiscardsComesBackBeforeThePaymentThatSpentIt(t *testing.T) {
 	t.Parallel()
+	playDiscardedDeposits(t, func(*world) {})
+}
+
+// Honest proposers put the deposits first anyway, so their turns are lost until the liar has had its own.
+func TestNoProposerPassesTheDepositsThatAResetDiscarded(t *testing.T) {
+	t.Parallel()
+	playDiscardedDeposits(t, func(w *world) {
+		liar := w.nodes[4]
+		var lie *wire.Proposal
+		liars := w.takeOver([]*node{liar}, func() bool { return false })
+		defer w.drop(func(from, to *node, m *wire.Message) bool {
+			if m.Proposal == nil || m.Proposal.Header.Carrying || m.Proposal == lie {
+				return false
+			}
+			if forged := *m; from == liar && rival(forger.censor)(liars.as(liar), &forged) {
+				lie = forged.Proposal
+				liars.send(liar, to, &forged)
+			}
+			return true
+		})()
+		w.within(anchoringLimit, "the liar proposes a batch with no deposits", func() bool { return lie != nil && lie.Batch != nil })
+		w.runFor(commitLimit)
+	})
+}
+
+func playDiscardedDeposits(t *testing.T, afterReset func(*world)) {
 	playWithEscrow(t, 3, func(p *plan) { p.spares, p.maxBatch = 4, 2; noWallets(p) }, func(w *world, _ *anchorGroup) {
 		w.wallets.stopped = true
 		release := w.holdProofs()
@@ -56,6 +83,7 @@ func TestADepositThatAResetDiscardsComesBackBeforeThePaymentThatSpentIt(t *testi
 		w.expect(w.exitProof(pay.From) == nil, "a node proves a withdrawal that is only committed")
 		old := w.resetWithoutHolders(func() {})
 		release()
+		afterReset(w)
 		w.within(anchoringLimit, "a fresh batch anchors", w.freshBatchIsAnchored)
 		w.expect(!w.hasCommitted(pay), "the withdrawal was carried")
 		each(old, (*node).start)

@@ -177,6 +177,6 @@ random "the supply is the escrow's" -money
 
 echo "without the movements that are due after a reset"
 mutate internal/anchor/escrow.go 'return min(e.Due, e.Confirmed)' 'return 0'
-directed TestADepositThatAResetDiscardsComesBackBeforeThePaymentThatSpentIt 'movements go before the payments of a new fork'
+directed TestNoProposerPassesTheDepositsThatAResetDiscarded 'movements go before the payments of a new fork'
 
 exit "$missed"

@@ -67,7 +67,8 @@ func (m *Mandates) MovesNext() bool {
 	if !m.mayLackMovements(logged.Confirmed) || !m.Ledger.RestsAtHead() {
 		return false
 	}
-	return m.lacksMovements(logged.Overdue()) || (!m.Hurries() && m.lacksMovements(m.escrow.atStart) && !m.tipMoved())
+	// Those that fall due with the next epoch go now, or its start would have voters refuse the batch in flight.
+	return m.lacksMovements(max(logged.Overdue(), logged.DueNext)) || (!m.Hurries() && m.lacksMovements(m.escrow.atStart) && !m.tipMoved())
 }
 
 func (m *Mandates) tipMoved() bool {
