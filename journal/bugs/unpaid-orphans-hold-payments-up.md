@@ -16,8 +16,18 @@
 | A filter of fixed size | A hostile old set could fill it, and every payment would then look like a rival. |
 | Shelve senders with no account first | One real account with a gap in its nonces makes as many. |
 
-**Still open.** The hashes have no limit. A key with no account can be given one at any time, so each of its payments needs a guard, and no bounded memory can tell the rivals of any number from all others.
+**At first** the hashes had no limit. A key with no account can be given one at any time, so each of its payments needs a guard, and no bounded memory can tell the rivals of any number from all others.
 
 **Cost.** If an honest fallback is mostly blocked or failing payments, other payments wait for it only as long as the old fork took to make them, plus 4 s. On a chain with no fee, valid payments still buy time for nothing.
 
-**Tests.** `TestPaymentsThatCanNeverEnterBuyNoTimeAndFillNoMemory` replaces the open test. `TestPaymentsThatFailLeaveBatchesToOthers`, `TestShelvedOrphansAreReadAgain`. `TestShelvedPaymentsComeBackAheadOfTheirRivals` has 580,000 blocked payments. `TestOpenHashesOfBlockedPaymentsGrowWithoutLimit` is expected to fail.
+**Tests.** `TestPaymentsThatCanNeverEnterBuyNoTimeAndFillNoMemory` replaces the open test. `TestPaymentsThatFailLeaveBatchesToOthers`, `TestShelvedOrphansAreReadAgain`. `TestShelvedPaymentsComeBackAheadOfTheirRivals` has 580,000 blocked payments.
+
+## A limit on the hashes
+
+That argument shows only that some guard must go. A tester, a model, measured 23 to 37 bytes an entry. At the rate above that is 10 to 17 GB in 70 minutes, so all validators would run out of memory together, and then forget every hash.
+
+A node now keeps 16,777,216 hashes for each abandoned fork, which is seven times the rollback of the benchmarks. Later payments are shelved with no guard, and read again as before. The limit is by fork, or a hostile set would use up the guards of an honest one that a later reset discards.
+
+**Cost.** This narrows a promise. If an honest fork leaves more blocked payments than that, as 28 s at 600,000 a second behind a lost orphan could, a payer's own rival can take the nonce of one of the rest. Sorted files on disk would move the limit further, but would put disk reads into every vote, and were not built.
+
+**Tests.** `TestOneForksBlockedPaymentsTakeBoundedRoomAndNoneOfAnothers`. `TestOpenABlockedPaymentPastTheLimitHasNoGuard` is expected to fail.

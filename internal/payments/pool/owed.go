@@ -23,6 +23,8 @@ const sendersWarmed = 64
 // An Orphan is the checked payments of a batch that a reset has discarded, or those of them that are not settled.
 type Orphan struct {
 	ID chain.Hash
+	// Fork is the abandoned one that certified it.
+	Fork chain.Fork
 	ledger.Lot
 }
 

@@ -8,14 +8,19 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// shelved has a short hash of each blocked payment that the pool had no room for.
+// mostGuarded hashes of one fork take about 500 MB. A hostile old set can certify any number of blocked payments,
+// and each fork has its own room so that it takes none from an honest one.
+const mostGuarded = 1 << 24
+
+// shelved has a short hash of each blocked payment that the pool had no room for, up to mostGuarded.
 type shelved struct {
 	// until is their latest expiry, or 0 if there are none. It spares such a chain the lock.
 	until atomic.Uint64
 	mu    sync.RWMutex
 	// The seed is secret, so nobody can aim a payment at another's hash.
-	seed   maphash.Seed
-	bySlot map[uint64]shelvedPayment
+	seed    maphash.Seed
+	bySlot  map[uint64]shelvedPayment
+	guarded map[chain.Fork]int
 	// orphans have yet to be read again. They need owedMu.
 	orphans map[chain.Hash]bool
 }
@@ -43,16 +48,19 @@ func (s *shelved) add(orphan Orphan, now chain.Time) {
 	defer s.mu.Unlock()
 	if s.bySlot == nil {
 		s.seed, s.bySlot, s.orphans = maphash.MakeSeed(), map[uint64]shelvedPayment{}, map[chain.Hash]bool{}
+		s.guarded = map[chain.Fork]int{}
 	}
 	s.orphans[orphan.ID] = true
 	latest := now.Add(chain.MaxExpiry).Seconds()
-	for i := range orphan.Payments {
+	others := len(s.bySlot) - s.guarded[orphan.Fork]
+	for i := 0; i < orphan.Len() && len(s.bySlot)-others < mostGuarded; i++ {
 		payment := &orphan.Payments[i]
 		if at, expiry := maphash.Comparable(s.seed, slotOf(payment)), min(payment.Expiry(), latest); uint64(s.bySlot[at].expiry) < expiry {
 			s.bySlot[at] = shelvedPayment{s.hashOf(*payment), uint32(expiry)}
 			s.until.Store(max(s.until.Load(), expiry))
 		}
 	}
+	s.guarded[orphan.Fork] = len(s.bySlot) - others
 }
 
 func (s *shelved) hashOf(payment chain.Payment) uint32 {
@@ -79,6 +87,6 @@ func (s *shelved) forget(now chain.Time, anyOwed bool) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.until.Store(0)
-		s.bySlot, s.orphans = nil, nil
+		s.bySlot, s.guarded, s.orphans = nil, nil, nil
 	}
 }

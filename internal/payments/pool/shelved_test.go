@@ -30,17 +30,41 @@ func TestTheNewestOrphansAreShelvedAndKeepTheirNonces(t *testing.T) {
 }
 
 // Anyone can sign payments from keys with no account, and a hostile old set can certify any number of those.
-func TestOpenHashesOfBlockedPaymentsGrowWithoutLimit(t *testing.T) {
-	const keys = 2000
+func TestOneForksBlockedPaymentsTakeBoundedRoomAndNoneOfAnothers(t *testing.T) {
+	const room, keys = 10, 100
 	r := newRig(t, roomy)
-	for sender := 1; sender <= keys; sender++ {
-		r.closed[key(sender)] = true
-		r.Reinclude(0, run(sender, 0, 1))
+	shelve := func(fork chain.Fork, sender int) {
+		orphan := orphanOf(pay(sender, 1))
+		orphan.Fork = fork
+		r.Pool.Reinclude(0, orphan)
+		if gone, _ := r.Shelve(0, 0); len(gone) != 1 {
+			t.Fatalf("the orphan of sender %d would not be read again", sender)
+		}
+	}
+	shelve(0, 1)
+	r.owed.shelved.guarded[0] += mostGuarded - room
+	for sender := range keys {
+		shelve(0, 1+sender) // the first is read again, which takes no room
+	}
+	if kept := len(r.owed.shelved.bySlot); kept != room || !r.isWronging(rival(pay(room, 1))) {
+		t.Errorf("it keeps %d hashes, with room for the first %d", kept, room)
+	}
+	shelve(1, keys+1)
+	if !r.isWronging(rival(pay(keys+1, 1))) {
+		t.Error("the next fork's payment has no guard")
+	}
+}
+
+func TestOpenABlockedPaymentPastTheLimitHasNoGuard(t *testing.T) {
+	r := newRig(t, roomy)
+	for _, sender := range []int{1, 2} {
+		r.Reinclude(0, run(sender, 1, 1))
 		r.Shelve(0, 0)
+		r.owed.shelved.guarded[0] = mostGuarded
 	}
 	var wrong error
-	if len(r.owed.shelved.bySlot) == keys {
-		wrong = errors.New("it keeps a hash of every payment that it was told to let go")
+	if !r.isWronging(rival(pay(2, 1))) {
+		wrong = errors.New("a voter would let its rival in")
 	}
 	openbug.Expect(t, wrong)
 }

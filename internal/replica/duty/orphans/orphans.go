@@ -64,7 +64,8 @@ func (o *Orphans) StartAfresh() {
 		Anchor: o.Anchor, Batches: knownBatches{o.Chain}, Peers: o.Peers, Latest: o.latestTime,
 	}, o.Fork(), o.Now())
 	o.worker = fallback.NewWorker(fallback.WorkerConfig{
-		ChainID: o.ChainID, Jobs: o.Jobs, Pool: o.Pool, Read: o.Store.Batch, Fed: o.Fallback.Fed, Shelved: o.Fallback.Shelved,
+		ChainID: o.ChainID, Jobs: o.Jobs, Pool: o.Pool, Read: o.Store.Batch,
+		ForkOf: o.Fallback.ForkOf, Fed: o.Fallback.Fed, Shelved: o.Fallback.Shelved,
 	}, o.Fork())
 }
 

@@ -212,6 +212,9 @@ func (m *Machine) readParted() {
 	}
 }
 
+// ForkOf returns the abandoned fork of a batch that the last Step has given to be fed.
+func (m *Machine) ForkOf(orphan chain.Hash) chain.Fork { return m.known[orphan].fork }
+
 // Fed ends a Feed or a Reserve, of whose payments so many were not settled. paying counts those that a Feed has made ready, and that will pay a fee.
 func (m *Machine) Fed(open, paying int) {
 	m.sure = m.sure || open > 0

@@ -27,7 +27,8 @@ type WorkerConfig struct {
 	Pool    Pool
 	// Read returns a stored batch, off the loop.
 	Read func(id chain.Hash) (*chain.Batch, error)
-	// Fed and Shelved are the Machine's.
+	// ForkOf, Fed and Shelved are the Machine's.
+	ForkOf  func(orphan chain.Hash) chain.Fork
 	Fed     func(open, paying int)
 	Shelved func(orphans []chain.Hash, kept int)
 }
@@ -61,10 +62,13 @@ func (w *Worker) Open(fork chain.Fork, now chain.Time) {
 // Feed gives the pool the payments of some orphans. Those with no body are read from the store, unless they were reserved.
 func (w *Worker) Feed(now chain.Time, batches []chain.Batch) {
 	cfg := w.cfg
+	orphans := make([]pool.Orphan, len(batches))
+	for i := range batches {
+		id := batches[i].Header.ID()
+		orphans[i] = pool.Orphan{ID: id, Fork: cfg.ForkOf(id)}
+	}
 	w.read(func() (open, paying int, err error) {
-		orphans := make([]pool.Orphan, len(batches))
 		for i := range batches {
-			orphans[i].ID = batches[i].Header.ID()
 			if kept := cfg.Pool.Release(orphans[i].ID); kept != nil {
 				orphans[i].Lot = ledger.NewLot(cfg.ChainID, kept, nil)
 				continue

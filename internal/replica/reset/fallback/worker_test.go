@@ -49,7 +49,8 @@ func (r *workerRig) ForgetEarly(chain.Time)                    { clear(r.early) 
 func newWorkerRig() *workerRig {
 	r := &workerRig{queue: jobstest.New(), early: map[chain.Hash][]chain.Payment{}}
 	r.Worker = NewWorker(WorkerConfig{
-		Jobs: r.queue.Runner, Pool: r, Fed: func(owed, _ int) { r.fed = append(r.fed, owed) },
+		ForkOf: func(chain.Hash) chain.Fork { return 0 },
+		Jobs:   r.queue.Runner, Pool: r, Fed: func(owed, _ int) { r.fed = append(r.fed, owed) },
 		Read: func(id chain.Hash) (*chain.Batch, error) {
 			if id != stored.Header.ID() {
 				return nil, store.ErrNotFound
