@@ -20,6 +20,12 @@ These were weighed, and not built:
 | Ask after a few rounds whose prevotes lacked only the sitters' | It would pass both tests, and fix nothing: a hostile proposer gets such a round by showing its block to just enough voters. |
 | Count no validator as sound that answers no survey | The liars then answer. The rebooted validator still sits out the present height, at which they vote nil. |
 | After two failed rounds, all vote for the idle block with no proposer, and peers survey on the sitter's behalf | Liars must then free the sitter or give themselves away. But it adds a rule on which safety rests, and two doubtful heights of three rounds each still take over 10 s. |
+| Count a validator that sits out as a nil vote, so that rounds end sooner | The liars then vote at the last moment, and each round takes its whole timeout again. |
+| End a round as soon as its prevotes and the sitters make a quorum | An honest voter may take the whole timeout too, as with a slow disk. A false sitter could then fail honest turns, and so force resets. |
+| Act on three failed turns, but only once a day for the whole chain | The liars spend that one first. |
+| Free the sitter on fewer answers | Of the 20 that answer, ten may lie, and the ten silent ones may be honest and hold its lost votes. |
+
+While a round has one proposer, these leave a floor. A turn can't be judged sooner than an honest voter may take, and fewer turns than luck gives prove nothing. Only a round in which many propose at once would lower it, and that needs new messages.
 
 A validator with [a lasting witness](../lasting-witness.md) does not sit out after a reboot, so for it this is left only after a lost disk. `TestLiarsThatVoteNilStopNoValidatorWithALastingWitness` holds that.
 
