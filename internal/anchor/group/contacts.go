@@ -24,7 +24,7 @@ type peer struct {
 	stamp stamp
 	url   string
 	heard time.Time
-	// hello is the last that echoed this process, and roundTrip a running mean over those.
+	// hello is the last that echoed this process, and roundTrip a running mean over those, which falls at once when a link heals.
 	hello     *hello
 	roundTrip time.Duration
 }
@@ -41,7 +41,8 @@ func (c *contacts) hear(now time.Time, from string, h *hello) {
 		return
 	}
 	if c.isRecent(now, h) {
-		p.hello, p.roundTrip = h, (3*p.roundTrip+now.Sub(c.born)-h.Echo.Age-h.Held)/4
+		trip := now.Sub(c.born) - h.Echo.Age - h.Held
+		p.hello, p.roundTrip = h, min(trip, (p.roundTrip+trip)/2)
 	} else if h.Stamp.Life != p.stamp.Life && c.isRecent(now, p.hello) {
 		return // a copy of the member's home that runs elsewhere must not take its echoes
 	}

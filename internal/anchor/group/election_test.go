@@ -72,6 +72,31 @@ func TestALeaderIsCutOffJustAfterASlowLinkHasHealed(t *testing.T) {
 	}
 }
 
+// A hand-over takes three trips over the slow link, and Raft may give it up before they end.
+func TestALeaderWhoseLinksBecomeSlowIsReplacedInOneElection(t *testing.T) {
+	for delay := 200 * time.Millisecond; delay < 500*time.Millisecond; delay += 20 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			w := steadyWorld(t, uint64(delay), 3)
+			w.streams = map[[2]*host][]inFlight{}
+			slowed, term := w.leader(), w.term()
+			slowed.linkDelay = delay
+			w.await("other leader", 1600*time.Millisecond, func() bool { return w.leader() != nil && w.leader() != slowed })
+			if w.run(3 * time.Second); w.term() != term+1 {
+				t.Errorf("it took %d elections", w.term()-term)
+			}
+		})
+	}
+}
+
+func TestALeaderThatNoQuorumAnswersSendsItsCallersOn(t *testing.T) {
+	t.Parallel()
+	w := steadyWorld(t, 1, 3)
+	h := w.leader()
+	h.mute = true
+	w.await("refusal", silence+2*w.oneWay+TickEvery, func() bool { return h.process.member.Status().Role != Leader })
+}
+
 func TestOneMinorityFailsHardUponAnother(t *testing.T) {
 	slow.Test(t)
 	for seed := range *seeds {

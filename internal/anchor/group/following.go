@@ -30,24 +30,29 @@ func (m *Member) leader() string {
 	return m.node.lastLeader
 }
 
-// isFar reports that a quorum has answered this member much more lately than another has, whose link is slow or
-// works only one way. Such a leader's heartbeats would still come, and hold the others back, so they are ignored.
+// isFar reports that another member's links are slow or work only one way, and that a quorum can do without it.
+// Such a leader's heartbeats would still come, and hold the others back, so they are ignored.
 func (m *Member) isFar(name string) bool {
 	p := m.contacts.peers[name]
 	if p == nil {
 		return false
 	}
-	answered := cmp.Or(p.hello, new(hello)).Echo.Age
-	return m.lineup.isQuorum(func(t ticket) bool {
+	its := cmp.Or(p.hello, new(hello))
+	answersSooner := func(t ticket) bool {
 		h := m.helloUnder(t)
-		return t == m.ticket || (h != nil && h.Echo.Age > answered+farBehind)
-	})
+		return t == m.ticket || (h != nil && h.Echo.Age > its.Echo.Age+farBehind)
+	}
+	isNearer := func(t ticket) bool {
+		return (t == m.ticket || m.helloUnder(t) != nil) && m.healthOf(t).present() < its.Health.Reach/2
+	}
+	return m.lineup.isQuorum(answersSooner) || (its.Health.Reach >= sickFrom && m.lineup.isQuorum(isNearer))
 }
 
-// isDeserted reports that no quorum answers this leader. The others are electing the next by then, and Raft would
-// take up to three times as long to notice.
-func (m *Member) isDeserted() bool {
-	return m.isLeader() && !m.lineup.isQuorum(func(t ticket) bool { return t == m.ticket || m.now.Sub(m.node.answered[t]) < silence })
+// isOnItsWayOut reports that this leader is handing over, or that no quorum answers it. The others are electing
+// the next by then, and Raft would take up to three times as long to notice.
+func (m *Member) isOnItsWayOut() bool {
+	answers := func(t ticket) bool { return t == m.ticket || m.now.Sub(m.node.answered[t]) < silence }
+	return m.isLeader() && (m.node.BasicStatus().LeadTransferee != raft.None || !m.lineup.isQuorum(answers))
 }
 
 // noteHeard follows a message that Raft has taken.

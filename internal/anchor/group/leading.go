@@ -124,7 +124,12 @@ func (m *Member) yieldIfSick() bool {
 	return own.present() >= sickFrom && m.lineup.isQuorum(isFit) && m.handTo(m.heirAmong(isFit))
 }
 
-func (m *Member) healthOf(t ticket) health { return m.helloOf(m.lineup.nameOf(t)).Health }
+func (m *Member) healthOf(t ticket) health {
+	if t == m.ticket {
+		return m.health()
+	}
+	return m.helloUnder(t).Health
+}
 
 func (m *Member) mayInherit(t ticket) bool {
 	return t != m.ticket && m.isCaughtUp(t) && !m.isFar(m.lineup.nameOf(t))

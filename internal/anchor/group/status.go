@@ -65,7 +65,7 @@ type MemberStatus struct {
 // Status describes the group.
 func (m *Member) Status() Status {
 	own := m.hello()
-	if m.isDeserted() { // its callers should look for the next leader
+	if m.isOnItsWayOut() { // its callers should look for the next leader
 		own.Leader = ""
 	}
 	s := Status{Name: m.cfg.Name, Role: m.roleOf(m.cfg.Name, &own), Group: m.group, Roster: m.known}

@@ -69,11 +69,14 @@ func (g *members) sweep(ctx context.Context, try attempt) (any, error) {
 		case !r.ended:
 			s.failures[r.member] = nil
 		case settles(r.err):
-			if r.member != first {
+			if r.member != first || last[first] != nil {
 				g.current.Store(r.member)
 			}
 			return r.answer, r.member.explain(r.err)
 		case ctx.Err() == nil:
+			if last[r.member] == nil {
+				g.passOver(r.member)
+			}
 			s.failures[r.member], last[r.member] = r.err, r.err
 			s.widen(ctx, r.member)
 			if s.isHopeless() {

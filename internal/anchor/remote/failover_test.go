@@ -258,3 +258,15 @@ func TestMembersThatFailedACallGetItAgainOnceTheLastFallsSilent(t *testing.T) {
 		}
 	})
 }
+
+// The next leader holds the poll until it gets a proof, which must not go by way of the slow one that stepped down.
+func TestAMemberThatFailsOneCallIsSparedTheNext(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		g, c := newToyGroup(leaderless, sound, sound)
+		g.hold = PollWait
+		go func() { _, _ = c.Entries(t.Context(), 0) }()
+		if synctest.Wait(); c.members.current.Load() != c.members.all[1] {
+			t.Error("calls still begin at the first member")
+		}
+	})
+}
