@@ -20,12 +20,7 @@ import (
 
 // payrolls times what an employer does, on an idle chain. Each kind of sheet has a payer of its own.
 func (r *run) payrolls(rows int) {
-	payees := make([]chain.Key, rows)
-	cores.Split(rows, func(from, to int) {
-		for i := from; i < to; i++ {
-			payees[i] = keys.TestWallet(r.manifest.Family, i).Public()
-		}
-	})
+	payees := family(r.manifest.Family, rows)
 	for way := range strings.SplitSeq(*ways, ",") {
 		switch way {
 		case "command":
@@ -34,11 +29,28 @@ func (r *run) payrolls(rows int) {
 			r.inGo(keys.TestWallet(r.manifest.Family, rows+3), payees)
 		case "typescript":
 			r.inTypeScript(keys.TestWallet(r.manifest.Family, rows+4), payees)
+		case "new-command":
+			r.payroll(", to new accounts", r.payer(rows+5), strangers(rows), keys.FormatAddress)
+		case "new-typescript":
+			r.inNode("`payMany`, to new accounts", keys.TestWallet(r.manifest.Family, rows+6), rows, r.sheet(strangers(rows), keys.FormatAddress))
 		default:
 			log.Panicf("there is no way to pay called %q", way)
 		}
 	}
 }
+
+func family(name string, size int) []chain.Key {
+	addresses := make([]chain.Key, size)
+	cores.Split(size, func(from, to int) {
+		for i := from; i < to; i++ {
+			addresses[i] = keys.TestWallet(name, i).Public()
+		}
+	})
+	return addresses
+}
+
+// strangers have no accounts.
+func strangers(count int) []chain.Key { return family(fmt.Sprint("strangers", rand.Uint64()), count) }
 
 func (r *run) byCommand(payees []chain.Key) {
 	rows := len(payees)
@@ -78,16 +90,19 @@ func (r *run) inGo(key *keys.Private, payees []chain.Key) {
 }
 
 func (r *run) inTypeScript(key *keys.Private, payees []chain.Key) {
+	sheet := r.sheet(payees, keys.FormatAddress)
+	r.inNode("`payMany`", key, len(payees), sheet)
+	r.inNode("`payMany` again, once it has paid", key, len(payees), sheet)
+	r.inNode("all pages of `history`", key, len(payees))
+}
+
+func (r *run) inNode(name string, key *keys.Private, rows int, sheet ...string) {
 	args := []string{"bench/timings/payroll.mjs", r.genesis(), r.manifest.Anchor.API, strings.Join(r.nodes(), ","), fmt.Sprintf("%x", key.Seed())}
-	node := func(name string, args ...string) {
-		r.time("TypeScript: "+name, 1, func(int) {
-			if paid := string(r.output("node", args...)); paid != fmt.Sprintln(len(payees)) {
-				log.Panicf("%s has %s rows", name, paid)
-			}
-		})
-	}
-	node("`payMany`", append(args, r.sheet(payees, keys.FormatAddress))...)
-	node("all pages of `history`", args...)
+	r.time("TypeScript: "+name, 1, func(int) {
+		if paid := string(r.output("node", append(args, sheet...)...)); paid != fmt.Sprintln(rows) {
+			log.Panicf("%s has %s rows", name, paid)
+		}
+	})
 }
 
 // payers is how many wallets a run of payrolls needs beside its payees.

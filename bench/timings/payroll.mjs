@@ -1,6 +1,6 @@
 // Pays a sheet, or reads the statement, through the TypeScript client. It prints how many rows were paid.
 
-import { readFileSync } from "node:fs";
+import { readFileSync, statSync } from "node:fs";
 import { Client, parseGenesis, signerOf, Wallet } from "../../clients/typescript/dist/index.js";
 
 const [genesis, anchor, nodes, seed, sheet] = process.argv.slice(2);
@@ -10,7 +10,7 @@ let paid = 0;
 if (sheet) {
   const lines = readFileSync(sheet, "utf8").trim().split("\n").slice(1);
   const rows = lines.map((line) => line.split(",")).map(([to, amount, reference]) => ({ to, amount: BigInt(amount), reference: BigInt(reference) }));
-  const results = await wallet.payMany({ name: "wages", placed: new Date(), rows });
+  const results = await wallet.payMany({ name: "wages", placed: statSync(sheet).mtime, rows });
   paid = results.filter(({ state }) => state === "paid").length;
 } else {
   for (let page = { more: true }; page.more; paid += page.rows.filter(({ status }) => status === "final").length)
