@@ -9,18 +9,26 @@ export const maxUint64 = 2n ** 64n - 1n;
 export const max = (a: bigint, b: bigint): bigint => (a > b ? a : b);
 export const min = (a: bigint, b: bigint): bigint => (a < b ? a : b);
 
+const isHex = (text: string, bytes: number) => text.length === 2 * bytes && !/[^0-9a-f]/.test(text);
+
 const hex = (bytes: number) =>
   v.pipe(
     v.string(),
-    v.transform((text) => text.trim().toLowerCase().replace(/^0x/, "")),
-    v.regex(new RegExp(`^[0-9a-f]{${2 * bytes}}$`), `want ${2 * bytes} hex digits`),
+    v.rawTransform(({ dataset: { value }, addIssue }) => {
+      if (isHex(value, bytes)) return value;
+      const digits = value.trim().toLowerCase().replace(/^0x/, "");
+      if (!isHex(digits, bytes)) addIssue({ message: `want ${2 * bytes} hex digits` });
+      return digits;
+    }),
   );
+
+const isWhole = (n: unknown) =>
+  typeof n === "number" ? Number.isSafeInteger(n) && n >= 0 : typeof n === "string" && /^\d{1,20}$/.test(n);
 
 export const Hash = hex(32);
 const Signature = hex(64);
 export const Uint = v.pipe(
-  v.string(),
-  v.regex(/^\d{1,20}$/, "want a whole number"),
+  v.custom<string | number>(isWhole, "want a whole number"),
   v.transform((digits) => BigInt(digits)),
   v.maxValue(maxUint64),
 );
@@ -191,8 +199,12 @@ export function shaped<T>(shape: Shape<T>, value: unknown, name = "the value"): 
   return result.output;
 }
 
-/** Reads JSON. Numbers are quoted first, since JSON.parse would round those past 2⁵³. */
+/** Matches wherever JSON.parse might round a number, or hide that it was not written as a whole one. */
+const oddNumber = /[:,[]\s*(?:-|\d+[.eE]|\d{17}|9\d{15})/;
+
+/** Reads JSON. If it has an odd number, all its numbers are quoted first. */
 export function fromJSON<T>(shape: Shape<T>, text: string): T {
+  if (!oddNumber.test(text)) return shaped(shape, JSON.parse(text));
   // A string need not be closed to match, or a hostile text could be scanned once for each of its quotes.
   // Strings that follow each other are passed in one match, which is faster.
   const quoted = text.replace(/(?:"[^"\\]*(?:\\.[^"\\]*)*"?[:,]?){1,64}|(-?\d[\d.eE+-]*)/gs, (token, number) =>
