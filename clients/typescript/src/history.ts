@@ -1,14 +1,14 @@
 // An account's anchored payments. Every row is proven, but that none is missing is one node's word.
 
 import * as v from "valibot";
-import { headersInProof } from "./ancestry.js";
 import type { Chain } from "./chain.js";
 import { ensure } from "./errors.js";
 import { paymentID } from "./hashes.js";
 import type { Node } from "./node.js";
-import { type Proven, type Row, verifyRows } from "./proof.js";
-import { checkProof, isSettled, prove } from "./receipts.js";
-import { Hash, type Hex, list, Payment, Proof, Uint } from "./shapes.js";
+import { beside, type Proven } from "./proof.js";
+import { isSettled, prove } from "./receipts.js";
+import { proveRuns } from "./runs.js";
+import { Hash, type Hex, list, Payment, Uint } from "./shapes.js";
 
 export interface HistoryQuery {
   /** The last page's next. It holds on every node, through resets and restarts. */
@@ -35,10 +35,6 @@ const Listed = v.object({ payment: Payment });
 const Placed = v.object({ payment: Payment, receipt: v.optional(v.object({ batch: Hash, index: Uint })) });
 const Page = v.object({ payments: list(Placed), next: v.string(), more: v.boolean(), from_height: Uint });
 
-/** A browser has six connections to a node, and other calls need some. */
-const atOnce = 4;
-const rowsInProof = 500;
-
 const position = (seq: bigint, index: bigint) => (seq << 32n) + index;
 
 export function placeOfCursor(cursor: string): { seq: bigint; index: bigint } {
@@ -47,22 +43,12 @@ export function placeOfCursor(cursor: string): { seq: bigint; index: bigint } {
   return { seq: BigInt(seq), index: BigInt(index) };
 }
 
-const timeOf = (second: bigint) => new Date(1000 * Number(second)).toISOString();
-
-/** Returns one node's page, which may be kept to one second. The rows whose IDs the caller already knows are left out. */
-export async function pageAt(
-  chain: Chain,
-  node: Node,
-  address: Hex,
-  query: HistoryQuery & { second?: bigint },
-  signal: AbortSignal,
-  known?: Set<Hex>,
-) {
-  const { cursor, limit = 100, newestFirst = false, sentOnly = false, second } = query;
-  const span = second ? `&since=${timeOf(second)}&until=${timeOf(second + 1n)}` : "";
+/** Returns one node's page. The rows whose IDs the caller already knows are left out. */
+export async function pageAt(chain: Chain, node: Node, address: Hex, query: HistoryQuery, signal: AbortSignal, known?: Set<Hex>) {
+  const { cursor, limit = 100, newestFirst = false, sentOnly = false } = query;
   const wanted = `version=2&status=final&order=${newestFirst ? "newest" : "oldest"}&limit=${limit}&sent=${sentOnly}`;
   const { said, covers } = await node.ask(
-    `/v1/accounts/${address}/payments?${wanted}${span}${cursor ? `&cursor=${cursor}` : ""}`,
+    `/v1/accounts/${address}/payments?${wanted}${cursor ? `&cursor=${cursor}` : ""}`,
     Page,
     signal,
   );
@@ -74,9 +60,8 @@ export async function pageAt(
     ...receipt,
   }));
   const unknown = listed.filter(({ id }) => !known?.has(id));
-  const [runs, rows] = [runsOf(unknown), [] as Proven[]];
-  for (let from = 0; from < runs.length; from += atOnce)
-    rows.push(...(await Promise.all(runs.slice(from, from + atOnce).map((run) => proveRun(chain, node, run, signal)))).flat());
+  const runs = await proveRuns(chain, node, unknown, signal);
+  const rows = runs.flatMap(({ first, others }) => [first, ...others.map(({ row, result }) => beside(first, row, result))]);
   ensure(
     rows.every(({ payment, status }) => isSettled(status) && (payment.from === address || (payment.to === address && !sentOnly))),
     "it lists a payment that is not anchored, or is another account's",
@@ -92,43 +77,10 @@ export async function pageAt(
   return { covers, page: { rows, next: said.next, more: said.more, fromHeight: said.from_height } satisfies HistoryPage };
 }
 
-/** Neighbouring rows of a page that share a batch, and so a proof. */
-interface Run {
-  first: Row & { batch?: Hex };
-  others: Row[];
-}
-
-function runsOf(rows: Run["first"][]): Run[] {
-  const runs: Run[] = [];
-  for (const row of rows) {
-    const run = runs.at(-1);
-    if (row.batch && run?.first.batch === row.batch && run.others.length < rowsInProof) run.others.push(row);
-    else runs.push({ first: row, others: [] });
-  }
-  return runs;
-}
-
-/** Checks the first row as any other payment, and the rest against the batch that this proves. It keeps their order. */
-async function proveRun(chain: Chain, node: Node, { first, others }: Run, signal: AbortSignal): Promise<Proven[]> {
-  if (!others.length) return [await proveEntered(chain, node, first.payment, signal)];
-  const rising = others.toSorted((a, b) => Number(a.index - b.index));
-  ensure(new Set(others.map(({ index }) => index)).size === others.length, "its page is out of order");
-  const wanted = `headers=${headersInProof}&rows=${rising.map(({ index }) => index).join()}`;
-  const { said } = await node.ask(`/v1/payments/${first.id}/proof?${wanted}`, Proof, signal);
-  const { proven } = await checkProof(chain, node, said, signal, first.id);
-  ensure(proven.place, "it gave a payment that is in no block");
-  const byIndex = new Map(verifyRows(said, proven.block, rising).map((row) => [row.place?.index, row]));
-  return [proven, ...others.flatMap(({ index }) => byIndex.get(index) ?? [])];
-}
-
 /** Asks one node for the payment that used a sender's nonce. */
 export async function userAt(chain: Chain, node: Node, sender: Hex, nonce: bigint, signal: AbortSignal): Promise<Proven> {
   const { payment } = (await node.ask(`/v1/accounts/${sender}/nonces/${nonce}`, Listed, signal)).said;
   ensure(payment.from === sender && payment.nonce === nonce, "it gave another payment");
-  return proveEntered(chain, node, payment, signal);
-}
-
-async function proveEntered(chain: Chain, node: Node, payment: Payment, signal: AbortSignal): Promise<Proven> {
   const { proven } = await prove(chain, node, paymentID(chain.genesis.chainID, payment), signal);
   ensure(proven.place, "it gave a payment that is in no block");
   return proven;

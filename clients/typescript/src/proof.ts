@@ -118,12 +118,11 @@ function entered(place: NonNullable<Proven["place"]>, paid: boolean, opened?: bo
 /** A node's word that a payment has a place in some batch. The ID is the caller's own hash of the payment. */
 export interface Row {
   id: Hex;
-  payment: Payment;
   index: bigint;
 }
 
-/** Returns what an anchored proof shows of more rows of its batch. They count only if verifyProof has given that block for it. */
-export function verifyRows(proof: Proof, block: Header, rows: Row[]): Proven[] {
+/** Returns the results that an anchored proof shows for more rows of its batch, a digit each. They count only if it has passed verifyProof. */
+export function verifyRows(proof: Proof, rows: Row[]): string {
   const [batch] = proof.batches;
   ensure(proof.anchored, "it lists a payment that is not anchored");
   ensure(batch && proof.rows?.results.length === rows.length, "the proof does not cover the rows that were asked for");
@@ -134,13 +133,19 @@ export function verifyRows(proof: Proof, block: Header, rows: Row[]): Proven[] {
   );
   const leaves = rows.map(({ id, index }, i) => ({ index, hash: digest("kestrel/receipt", [id], [BigInt(results.charAt(i))]) }));
   ensure(merkleJoin(leaves, batch.count, siblings) === batch.receipts_root, "the rows do not lead to the batch's receipts root");
-  const place = { batch: batchID(batch), seq: batch.seq, time: batch.time };
-  return rows.map(({ id, payment, index }, i) => ({
-    id,
-    payment,
-    block,
-    ...entered({ ...place, index }, results[i] !== "0", results[i] === "2"),
-  }));
+  return results;
+}
+
+/** The outcome of a payment that entered a batch. */
+export type Entered = Proven & Required<Pick<Proven, "place">>;
+
+/** Returns the outcome of a row that verifyRows has given a result, from that of the payment whose proof it shares. */
+export function beside(
+  { block, place: { batch, seq, time } }: Entered,
+  { id, index, payment }: Row & { payment: Payment },
+  result: string,
+): Proven {
+  return { id, payment, block, ...entered({ batch, seq, time, index }, result !== "0", result === "2") };
 }
 
 function verifyBatches(first: Batch, later: Batch[], { tip }: Header): BatchRef {
