@@ -26,6 +26,7 @@ interface Row {
 }
 
 const [smallestPost, largestPost] = [16, 1000];
+const signedInTwoBlocks = 40_000;
 /** How long a row's payment must still have, or it is signed anew. */
 const secondsToSpare = 60n;
 /** The next proof explains these. */
@@ -64,8 +65,7 @@ export class Payrun {
       const node = nodes[turn++ % nodes.length] as Node;
       const trouble = await this.#send(node, sight);
       if (this.#lastTaken) this.desk.chain.nodes.startAt(node);
-      if (this.#lastTaken)
-        await new Wait(this.desk.chain, { id: this.#lastTaken, want: "final" }, this.signal).round().catch(() => {});
+      if (this.#lastTaken) await this.#awaitFinal(this.#lastTaken);
       this.#lastTaken = undefined;
       sight = await this.#look(false);
       const open = this.#open().length;
@@ -77,6 +77,12 @@ export class Payrun {
       });
     await this.#sent.note([], 0n, sight, this.signal).catch(() => {}); // This only frees room in the store.
     return this.#rows.flatMap(({ result }) => result ?? []);
+  }
+
+  /** Meanwhile it closes a large payroll's first rows, which are final by now. The next look meets any trouble again. */
+  async #awaitFinal(id: Hex): Promise<void> {
+    const wait = new Wait(this.desk.chain, { id, want: "final" }, this.signal);
+    await Promise.allSettled([wait.round(), this.#open().length > signedInTwoBlocks && this.#look(false)]);
   }
 
   #open(): Row[] {
