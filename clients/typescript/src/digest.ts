@@ -1,10 +1,10 @@
 // The one hash under all others. A payroll or a statement takes half a million, so it allocates nothing but its result.
 
 import { sha256 } from "@noble/hashes/sha2.js";
-import type { Hex } from "./shapes.js";
+import { type Hex, maxUint64 } from "./shapes.js";
 
 const [fresh, hash, encoder] = [sha256.create(), sha256.create(), new TextEncoder()];
-const [sum, letters] = [new Uint8Array(32), new Array<number>(64).fill(0)];
+const [sum, letters] = [new Uint8Array(32), Array.from({ length: 64 }, () => 0)];
 let input = new Uint8Array(1024);
 let numbersIn = new DataView(input.buffer);
 
@@ -30,11 +30,16 @@ export function digest(tag: string, values: Hex[] = [], numbers: (bigint | boole
     }
   }
   for (const n of numbers) {
-    if (BigInt.asUintN(64, BigInt(n)) !== BigInt(n)) throw new RangeError(`${n} does not fit in 64 bits`);
-    numbersIn.setBigUint64(end, BigInt(n));
+    const whole = typeof n === "bigint" ? n : BigInt(n);
+    if (whole < 0n || whole > maxUint64) throw new RangeError(`${n} does not fit in 64 bits`);
+    numbersIn.setBigUint64(end, whole);
     end += 8;
   }
   fresh._cloneInto(hash).update(input.subarray(0, end)).digestInto(sum);
-  for (let i = 0; i < 64; i++) letters[i] = digits[((sum[i >> 1] ?? 0) >> (i % 2 ? 0 : 4)) & 15] ?? 0;
+  for (let i = 0; i < 32; i++) {
+    const byte = sum[i] ?? 0;
+    letters[2 * i] = digits[byte >> 4] ?? 0;
+    letters[2 * i + 1] = digits[byte & 15] ?? 0;
+  }
   return String.fromCharCode(...letters);
 }

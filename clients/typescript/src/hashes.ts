@@ -48,11 +48,16 @@ export function merkleRoot(leaf: Hex, index: bigint, path: Hex[]): Hex {
 
 /** Returns the root above leaves whose indexes rise. The siblings that they don't give come level by level, from left to right. */
 export function merkleJoin(leaves: { index: bigint; hash: Hex }[], count: bigint, siblings: Hex[]): Hex | undefined {
-  let [level, used] = [new Map(leaves.map(({ index, hash }) => [index, hash])), 0];
+  let [level, used] = [leaves.map(({ index, hash }) => ({ index: Number(index), hash })), 0];
   for (let width = count; width > 1n; width = (width + 1n) / 2n) {
-    const [children, parents] = [level, new Set([...level.keys()].map((index) => index / 2n))];
-    const child = (index: bigint) => children.get(index) ?? siblings[used++] ?? zero;
-    level = new Map([...parents].map((index) => [index, digest("\x01", [child(2n * index), child(2n * index + 1n)])]));
+    const parents: typeof level = [];
+    for (const [i, { index, hash }] of level.entries()) {
+      const [parent, next] = [Math.floor(index / 2), level[i + 1]];
+      if (parents.at(-1)?.index === parent) continue;
+      const other = next?.index === 2 * parent + 1 ? next.hash : (siblings[used++] ?? zero);
+      parents.push({ index: parent, hash: digest("\x01", index % 2 ? [other, hash] : [hash, other]) });
+    }
+    level = parents;
   }
-  return used === siblings.length ? level.get(0n) : undefined;
+  return used === siblings.length && level.length === 1 && level[0]?.index === 0 ? level[0].hash : undefined;
 }

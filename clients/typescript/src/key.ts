@@ -17,9 +17,11 @@ export const newSeed = (): Hex => bytesToHex(randomBytes(32));
 export function signerOf(seed: Hex): Signer {
   const secret = hexToBytes(shaped(Hash, seed, "the seed"));
   const sign = (id: Uint8Array) => ed25519.sign(id, secret);
+  let imported: Promise<CryptoKey | undefined> | undefined;
   const signMany = async (ids: Uint8Array<ArrayBuffer>[]) => {
     // WebCrypto is ten times as fast, but insecure pages have none, and older browsers lack the curve.
-    const key = await crypto.subtle?.importKey("pkcs8", concatBytes(pkcs8, secret), "Ed25519", false, ["sign"]).catch(() => {});
+    imported ??= crypto.subtle?.importKey("pkcs8", concatBytes(pkcs8, secret), "Ed25519", false, ["sign"]).catch(() => undefined);
+    const key = await imported;
     return key ? Promise.all(ids.map(async (id) => new Uint8Array(await crypto.subtle.sign("Ed25519", key, id)))) : ids.map(sign);
   };
   return { address: bytesToHex(ed25519.getPublicKey(secret)), sign, signMany };

@@ -16,7 +16,7 @@ import { type Claim, displacedAmong } from "./rowterms.js";
 import { Search } from "./search.js";
 import type { SentRows } from "./sentrows.js";
 import { type Attempt, checkUnbarred, Series, type Sight } from "./series.js";
-import { Failure, type Hex, max, type Payment, toJSON } from "./shapes.js";
+import { Failure, type Hex, max, type Payment } from "./shapes.js";
 
 interface Row {
   terms: Terms;
@@ -33,6 +33,10 @@ const secondsToSpare = 60n;
 const harmless = ["order_closed", "expired"];
 
 const Answers = v.array(v.partial(Failure));
+
+/** Is toJSON, several times as fast. */
+const textOf = (p: Payment) =>
+  `{"from":"${p.from}","to":"${p.to}","amount":"${p.amount}","nonce":${p.nonce},"expires":${p.expires},"reference":"${p.reference}","signature":"${p.signature}"}`;
 
 export class Payrun {
   readonly #series: Series;
@@ -191,7 +195,7 @@ export class Payrun {
     this.#firstSent ??= payments[0];
     try {
       const { said } = await node.ask("/v1/payments", Answers, this.signal, {
-        body: toJSON(payments),
+        body: `[${payments.map(textOf).join()}]`,
         heldMs: holdOf(this.desk.chain),
       });
       this.#lastTaken = signed[said.findLastIndex(({ error }) => !error)]?.id ?? this.#lastTaken;

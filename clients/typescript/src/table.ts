@@ -2,7 +2,7 @@
 
 import { digest } from "./digest.js";
 import { ensure } from "./errors.js";
-import { merkleRoot, zero } from "./hashes.js";
+import { merkleJoin, merkleRoot, zero } from "./hashes.js";
 import { conversionKey, inSeries, isConverted, type OrderKey, stopKeyOf } from "./kinds.js";
 import { type AccountProof, type Batch, type Hex, type Holding, min, type OrderProof, type Span } from "./shapes.js";
 
@@ -115,22 +115,14 @@ function annexOf({ before, spans, floor, kept_spans, rules = zero, deposits = ze
   return digest("kestrel/annex/v1", [orders, rules, deposits]);
 }
 
-/** Folds the leaves that are shown. The other nodes come level by level, and from left to right. */
+/** Folds the leaves that are shown. */
 function topOf(span: Span): Hex {
-  let level = new Map<bigint, Hex>();
-  for (const [i, { index, records }] of span.leaves.entries()) {
+  const leaves = span.leaves.map(({ index, records }, i) => {
     const fits = index > (span.leaves[i - 1]?.index ?? -1n) && index < widthOf(span);
     ensure(fits && BigInt(records.length) === min(leafRecords, span.count - index * leafRecords), "a leaf does not fit its span");
-    level.set(index, digest("kestrel/records/v1", records));
-  }
-  let asked = 0;
-  for (let width = 1n; width < widthOf(span); width *= 2n) {
-    const below = level;
-    const nodeAt = (index: bigint) => below.get(index) ?? span.siblings[asked++] ?? zero;
-    const parents = new Set([...below.keys()].map((index) => index / 2n));
-    level = new Map([...parents].map((index) => [index, digest("\x01", [nodeAt(2n * index), nodeAt(2n * index + 1n)])]));
-  }
-  const top = level.get(0n);
-  ensure(top && asked === span.siblings.length, "a span of the order proof lacks a leaf, or has the wrong number of siblings");
+    return { index, hash: digest("kestrel/records/v1", records) };
+  });
+  const top = merkleJoin(leaves, widthOf(span), span.siblings);
+  ensure(top, "a span of the order proof lacks a leaf, or has the wrong number of siblings");
   return top;
 }
