@@ -1,6 +1,6 @@
-import { ed25519 } from "@noble/curves/ed25519.js";
 import { digest } from "./digest.js";
 import { Hash, type Hex, shaped } from "./shapes.js";
+import { inMainSubgroup } from "./subgroup.js";
 
 /** Writes an address for people to pass on, with a checksum in the case of its letters. */
 export function formatAddress(address: Hex): string {
@@ -62,37 +62,4 @@ function digitsOf(text: string): Hex {
   if (stray) throw new TypeError(`an address has only the digits 0 to 9 and a to f, and this one has "${stray}"`);
   if (digits.length !== 64) throw new TypeError(`an address has 64 hex digits, and this one has ${digits.length}`);
   return digits.toLowerCase();
-}
-
-/** Returns nothing unless the address is a point of large order. */
-function pointOf(address: Hex) {
-  try {
-    const point = ed25519.Point.fromHex(address, true);
-    return point.isSmallOrder() ? undefined : point;
-  } catch {
-    return undefined;
-  }
-}
-
-const inMainSubgroup = (address: Hex): boolean => pointOf(address)?.isTorsionFree() ?? false;
-
-const [heaps, shuffles] = [64, 8];
-
-/**
- * Returns an address that no seed gives, if there is one. Many points are added up in random heaps, and only the sums are checked.
- * A lone bad point always shows. Several cancel in one shuffle at most once in 64 times, and so in all at most once in 2⁴⁸.
- */
-export function mistypedAmong(addresses: Hex[]): Hex | undefined {
-  if (addresses.length <= heaps * shuffles) return addresses.find((address) => !inMainSubgroup(address));
-  const all = Array.from({ length: heaps * shuffles }, () => ({ sum: ed25519.Point.ZERO, members: [] as Hex[] }));
-  for (const address of addresses) {
-    const point = pointOf(address);
-    if (!point) return address;
-    for (let shuffle = 0; shuffle < shuffles; shuffle++) {
-      const heap = all[shuffle * heaps + Math.floor(Math.random() * heaps)] as (typeof all)[number];
-      heap.sum = heap.sum.add(point);
-      heap.members.push(address);
-    }
-  }
-  return all.find(({ sum }) => !sum.isTorsionFree())?.members.find((address) => !inMainSubgroup(address));
 }

@@ -1,7 +1,7 @@
 // A payroll, and the checks that it must pass before anything is signed.
 
 import { unopenedAmong } from "./accounts.js";
-import { mistypedAmong, readAddress } from "./address.js";
+import { readAddress } from "./address.js";
 import type { Chain } from "./chain.js";
 import { checkDate, checkKey, checkNumbers } from "./entry.js";
 import { Lasting, messageOf } from "./errors.js";
@@ -9,6 +9,7 @@ import type { Terms } from "./identity.js";
 import { orderLifeSeconds } from "./kinds.js";
 import { mostFee, presentRules } from "./rules.js";
 import type { Hex } from "./shapes.js";
+import { mistypedAmong } from "./subgroup.js";
 
 /** A Payroll is a list of debts, each to be paid once however often it is run, and from wherever. */
 export interface Payroll {
@@ -70,7 +71,7 @@ export async function checkDue(chain: Chain, due: Terms[], balance: bigint, sign
   const rules = await presentRules(chain, signal);
   // A slip does not lead to an address that has an account, so only the others need the curve's arithmetic.
   const unopened = await unopenedAmong(chain, [...new Set(due.map(({ to }) => to))], signal);
-  const mistyped = mistypedAmong(unopened);
+  const mistyped = await mistypedAmong(unopened);
   if (mistyped) throw new RangeError(`${mistyped} is no wallet's address, so it is mistyped`);
   const expiry = new Date(1000 * Number(chain.nodes.now() + orderLifeSeconds));
   const fees =
