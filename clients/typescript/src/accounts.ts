@@ -126,7 +126,7 @@ const addressesAtOnce = 4096;
 /** Returns all of some addresses but those that enough nodes say have an account. So a node that does not answer costs only caution. */
 export async function unopenedAmong({ nodes }: Chain, addresses: Hex[], signal: AbortSignal): Promise<Hex[]> {
   const votes = addresses.map((address) => ({ address, has: 0, lacks: 0 }));
-  for (const node of nodes.all.filter(({ reachable }) => reachable)) {
+  const hear = async (node: Node) => {
     const undecided = votes.filter(({ has, lacks }) => Math.max(has, lacks) < nodes.witnesses);
     for (let from = 0; from < undecided.length; from += addressesAtOnce) {
       const some = undecided.slice(from, from + addressesAtOnce);
@@ -136,7 +136,10 @@ export async function unopenedAmong({ nodes }: Chain, addresses: Hex[], signal: 
       const lacking = new Set(answer.said.places.map(Number));
       for (const [i, vote] of some.entries()) vote[lacking.has(i) ? "lacks" : "has"]++;
     }
-  }
+  };
+  const reachable = nodes.all.filter(({ reachable }) => reachable);
+  await Promise.all(reachable.slice(0, nodes.witnesses).map(hear));
+  for (const node of reachable.slice(nodes.witnesses)) await hear(node);
   return votes.filter(({ has }) => has < nodes.witnesses).map(({ address }) => address);
 }
 

@@ -29,6 +29,7 @@ export class Desk {
   readonly unwaived: Registrar;
   readonly comparison: Comparison;
   readonly sentRowsOf: (payroll: string, placed: bigint) => SentRows;
+  #signsLots = false;
 
   constructor(
     readonly chain: Chain,
@@ -50,18 +51,21 @@ export class Desk {
     return (only as Signed).payment;
   }
 
-  /** Checks only the first signature, which shows a wrong key. A check costs far more than a signature, and nodes refuse a bad one. */
+  /** Checks a lone signature, and the first of the first lot, which shows a wrong key. A check costs far more than a signature, and nodes refuse a bad one. */
   async signMany(unsigned: Unsigned[], signal: AbortSignal): Promise<Signed[]> {
     const ids = unsigned.map((payment) => paymentID(this.chain.genesis.chainID, payment));
     // A person who declines on a device must not be asked again and again.
     const declined = (cause: unknown) => Promise.reject(new Lasting(`the signer: ${messageOf(cause)}`, { cause }));
     const signatures = await orGiveUp(signAll(this.signer, ids, signal).catch(declined), signal, "the signer");
-    return unsigned.map(({ from, to, amount, reference, nonce, expires }, i) => {
+    const isTrusted = ids.length > 1 && this.#signsLots;
+    const all = unsigned.map(({ from, to, amount, reference, nonce, expires }, i) => {
       const [id = "", signature = ""] = [ids[i], signatures[i]];
-      if (signature.length !== 128 || (i === 0 && !signed(this.address, id, signature)))
+      if (signature.length !== 128 || (i === 0 && !isTrusted && !signed(this.address, id, signature)))
         throw new Lasting("the signer's signature is not its address's");
       return { id, payment: { from, to, amount, reference, nonce, expires, signature } };
     });
+    this.#signsLots ||= ids.length > 1;
+    return all;
   }
 
   /** Saves what is proven of the payment or void that decided an order, and closes the order if that is anchored. */

@@ -62,18 +62,17 @@ class Second<C extends Claim> {
   /** Strikes off the claims that a node proves, and returns one that it disproves. */
   async readAt(node: Node): Promise<C | undefined> {
     const othersByNonce = new Map<bigint, string>();
-    for (let cursor = "", more = true, progressed = performance.now(); more && this.unproven.size; ) {
+    let page = this.unproven.size ? await this.#page(node, "") : undefined;
+    for (let progressed = performance.now(); page && this.unproven.size; ) {
       ensure(performance.now() - progressed < staysInPatiences * node.patienceMs, "its list of the key's payments does not end");
-      const page = await this.#page(node, cursor);
       const own: Listed = [];
       for (const row of page.payments) {
         const { payment, receipt } = row;
         if (this.unproven.has(receipt.id)) own.push(row);
         else othersByNonce.set(payment.nonce, receipt.id);
       }
-      await this.#strikeOff(node, own);
+      [page] = await Promise.all([page.more ? this.#page(node, page.next) : undefined, this.#strikeOff(node, own)]);
       if (own.length) progressed = performance.now();
-      [cursor, more] = [page.next, page.more];
     }
     for (const claim of this.unproven.values()) {
       const other = othersByNonce.get(naming("order", claim.key, 0n).nonce);

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
+
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
@@ -159,11 +161,25 @@ func (e employer) triesADroppedRowAgain() {
 	e.hasSpent(e.net.Manifest.Balance - 89)
 }
 
+// badAddresses are off the curve, of small order, and sound but for a part of order 2 or 4.
+func badAddresses() []string {
+	bad := []string{chain.Key{2}.String(), chain.Key{1}.String(), chain.Key{}.String()}
+	for _, torsion := range []int{2, 4} {
+		var text curve.CompressedEdwardsY
+		text.SetEdwardsPoint(curve.NewEdwardsPoint().Add(curve.ED25519_BASEPOINT_POINT, curve.EIGHT_TORSION[torsion]))
+		bad = append(bad, chain.Key(text).String())
+	}
+	return bad
+}
+
 func (e employer) refusesMistakes() {
 	const offGroup = "0300000000000000000000000000000000000000000000000000000000000000" // a point of the curve, outside its main subgroup
 	strangers := `Array.from({length: 520}, () => ({to: kestrel.signerOf(kestrel.newSeed()).address, amount: 1n << 60n}))`
 	e.want(e.call("", strangers), "with their fees")
 	e.want(e.call("", strangers+`.concat({to: "`+offGroup+`", amount: 1n})`), offGroup+" is no wallet's address")
+	for _, bad := range badAddresses() {
+		e.want(e.call("", `[{to: "`+bad+`", amount: 1n}]`), bad+" is no wallet's address")
+	}
 	e.want(e.call("", `[{to: bob, amount: 1n, reference: 7n}, {to: bob, amount: 1n}]`), "rows[1] may be the same debt")
 	e.want(e.call("", `[{to: bob, amount: 1}]`), "rows[0]: the amount is 1")
 	e.want(e.call("placed: undefined", toBob("1")), "want a Date")

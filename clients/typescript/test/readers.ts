@@ -10,8 +10,8 @@ import { batchID, zero } from "../src/hashes.js";
 import { sleep } from "../src/http.js";
 import { Node } from "../src/node.js";
 import { Patience } from "../src/patience.js";
-import { type Row, verifyRows } from "../src/proof.js";
-import { Anything, type Batch, type Header, type Proof, toJSON } from "../src/shapes.js";
+import { beside, type Entered, type Row, verifyRows } from "../src/proof.js";
+import { Anything, type Batch, type Payment, type Proof, toJSON } from "../src/shapes.js";
 
 const hash = (n: number) => n.toString(16).padStart(64, "0");
 const patienceMs = 1000;
@@ -56,9 +56,12 @@ export const cases: Record<string, (signal: AbortSignal) => Promise<void>> = {
     const batches = [{ parent: zero, seq: 1n, time: 1n, count, body_hash: zero, receipts_root, ledger_root: zero }];
     const row = (id: number, index = id) => ({ id: hash(id), index: BigInt(index) }) as Row;
     const show = async (rows: Row[], results = "02", siblings = [leaf(1), zero], signed: object = { anchored: {} }) =>
-      verifyRows({ batches, rows: { results, siblings }, ...signed } as Proof, {} as Header, rows);
+      verifyRows({ batches, rows: { results, siblings }, ...signed } as Proof, rows);
     const honest = [row(0), row(2)];
-    const shown = (await show(honest)).map(({ status, opened = false }) => `${status} ${opened}`).join();
+    const shown = [...(await show(honest))]
+      .map((result) => beside({ place: {} } as Entered, { ...row(0), payment: {} as Payment }, result))
+      .map(({ status, opened = false }) => `${status} ${opened}`)
+      .join();
     ensure(shown === "dropped false,final true", shown);
     const lies = {
       forged: () => show([row(0), row(7, 2)]),
