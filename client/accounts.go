@@ -3,12 +3,12 @@ package client
 import (
 	"context"
 	"fmt"
-	"iter"
 	"slices"
 	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/nodes"
 )
 
 // An Account is a wallet's balance and next nonce. Only Final can't be rolled back.
@@ -25,42 +25,42 @@ func (c *Client) Account(ctx context.Context, address chain.Key) (Account, error
 }
 
 func (c *Client) account(ctx context.Context, address chain.Key) (committed, final sighting, err error) {
-	known := c.floorNow(ctx)
+	known := c.trust.FloorNow(ctx)
 	// Answers count across tries: a node that lags gives a busy account's figures late, but gives the same ones.
-	heads, finals := tally{needed: c.witnesses}, tally{needed: c.witnesses}
+	heads, finals := tally{needed: c.nodes.Witnesses}, tally{needed: c.nodes.Witnesses}
 	agreed := func() bool { return heads.agreed() != nil && finals.agreed() != nil }
 	began := time.Now()
-	err = retry(ctx, func() error {
-		var failed failures
+	err = nodes.Retry(ctx, func() error {
+		var failed nodes.Failures
 		var refusals []error
-		for a := range askAll(c, c.grace(), agreed, func(node string) accountAnswer {
+		for a := range nodes.AskAll(c.nodes, c.nodes.Grace(), agreed, func(node string) accountAnswer {
 			a := accountAnswer{node: node}
-			a.covers, a.err = c.ask(ctx, node+"/v1/accounts/"+address.String(), 0, nil, &a.Account)
+			a.covers, a.err = c.nodes.Ask(ctx, node+"/v1/accounts/"+address.String(), 0, nil, &a.Account)
 			return a
 		}) {
 			if a.err == nil {
-				a.err = known.check(a.covers)
+				a.err = known.Check(a.covers)
 			}
 			if a.err == nil {
-				heads.add(sighting{a.node, a.Committed.Account, position{a.covers.Fork, a.Committed.Height}, a.Committed.Exists})
-				finals.add(sighting{a.node, a.Final.Account, position{height: a.Final.Height}, a.Final.Exists})
+				heads.add(sighting{a.node, a.Committed.Account, nodes.Position{Fork: a.covers.Fork, Height: a.Committed.Height}, a.Committed.Exists})
+				finals.add(sighting{a.node, a.Final.Account, nodes.Position{Height: a.Final.Height}, a.Final.Exists})
 				a.err = fmt.Errorf("it says %+v", Account{a.Committed.Account, a.Final.Account})
 			} else {
 				heads.forget(a.node)
 				finals.forget(a.node)
 			}
-			failed.add(a.node, a.err)
-			if refused(a.err) {
+			failed.Add(a.node, a.err)
+			if nodes.Refused(a.err) {
 				refusals = append(refusals, a.err)
 			}
 		}
 		switch {
-		case len(refusals) == len(c.nodes):
-			return fmt.Errorf("%w: %w", errRefused, commonest(refusals))
+		case len(refusals) == len(c.nodes.URLs):
+			return fmt.Errorf("%w: %w", nodes.ErrRefused, nodes.Commonest(refusals))
 		case !agreed():
-			return fmt.Errorf("fewer than %d nodes that are up to date gave the same balance:\n%w", c.witnesses, failed)
+			return fmt.Errorf("fewer than %d nodes that are up to date gave the same balance:\n%w", c.nodes.Witnesses, failed)
 		// If a lone node is truly ahead, the others catch up or find themselves cut off within this time. If not, it lies.
-		case (heads.outdated() || finals.outdated()) && time.Since(began) < c.patience:
+		case (heads.outdated() || finals.outdated()) && time.Since(began) < c.nodes.Patience:
 			return fmt.Errorf("one node has a newer balance than the others:\n%w", failed)
 		}
 		return nil
@@ -78,35 +78,11 @@ type accountAnswer struct {
 	err    error
 }
 
-// askAll asks every node at once. Once it has enough, it waits only so long for the rest.
-func askAll[T any](c *Client, linger time.Duration, enough func() bool, ask func(node string) T) iter.Seq[T] {
-	answers := make(chan T, len(c.nodes))
-	for _, node := range c.nodes {
-		go func() { answers <- ask(node) }()
-	}
-	return func(yield func(T) bool) {
-		var tooLate <-chan time.Time
-		for range c.nodes {
-			select {
-			case <-tooLate:
-				return
-			case a := <-answers:
-				if !yield(a) {
-					return
-				}
-			}
-			if tooLate == nil && enough() {
-				tooLate = time.After(linger)
-			}
-		}
-	}
-}
-
 // A sighting is the figure that a node gave for one block.
 type sighting struct {
 	node   string
 	figure chain.Account
-	at     position
+	at     nodes.Position
 	exists bool
 }
 
@@ -130,7 +106,7 @@ func (t *tally) forget(node string) {
 // agreed returns nil if there is no such figure. Its position is the latest that enough of
 // its givers have reached, so that no one of them can pass an old figure off as new.
 func (t *tally) agreed() *sighting {
-	newestFirst := slices.SortedStableFunc(slices.Values(t.seen), func(a, b sighting) int { return b.at.compare(a.at) })
+	newestFirst := slices.SortedStableFunc(slices.Values(t.seen), func(a, b sighting) int { return b.at.Compare(a.at) })
 	givers := map[chain.Account][]string{}
 	for _, s := range newestFirst {
 		if !slices.Contains(givers[s.figure], s.node) {
@@ -150,6 +126,6 @@ func (t *tally) outdated() bool {
 	return slices.ContainsFunc(t.seen, func(s sighting) bool {
 		first := !heard[s.node]
 		heard[s.node] = true
-		return first && s.figure != agreed.figure && s.at.compare(agreed.at) > 0
+		return first && s.figure != agreed.figure && s.at.Compare(agreed.at) > 0
 	})
 }

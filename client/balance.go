@@ -6,6 +6,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/nodes"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 )
 
@@ -22,8 +23,8 @@ type ProvenAccount struct {
 // so it is a Refusal, once Config.Witnesses nodes that are up to date say so.
 func (c *Client) ProvenAccount(ctx context.Context, address chain.Key) (proven ProvenAccount, err error) {
 	var checkpoint chain.Height
-	if err := retry(ctx, func() error {
-		terms, err := c.freshTerms(ctx, 0)
+	if err := nodes.Retry(ctx, func() error {
+		terms, err := c.trust.FreshTerms(ctx, 0)
 		if err == nil {
 			checkpoint = terms.Checkpoint.Height
 		}
@@ -31,7 +32,7 @@ func (c *Client) ProvenAccount(ctx context.Context, address chain.Key) (proven P
 	}); err != nil {
 		return proven, err
 	}
-	err = retry(ctx, func() (err error) {
+	err = nodes.Retry(ctx, func() (err error) {
 		proven, err = c.proveAccount(ctx, address, checkpoint)
 		return err
 	})
@@ -41,35 +42,27 @@ func (c *Client) ProvenAccount(ctx context.Context, address chain.Key) (proven P
 // proveAccount asks each node once, until one proves the account at the checkpoint or later.
 func (c *Client) proveAccount(ctx context.Context, address chain.Key, checkpoint chain.Height) (proven ProvenAccount, err error) {
 	var absent []error
-	err = c.sweep(ctx, func(node string) error {
+	err = c.nodes.Sweep(ctx, func(node string) error {
 		var p receiptproof.Balance
-		if covers, err := c.ask(ctx, node+"/v1/accounts/"+address.String()+"/proof", 0, nil, &p); err != nil {
-			if hasCode(err, api.CodeNoProof) && (floor{final: checkpoint}).check(covers) == nil {
+		if covers, err := c.nodes.Ask(ctx, node+"/v1/accounts/"+address.String()+"/proof", 0, nil, &p); err != nil {
+			if nodes.HasCode(err, api.CodeNoProof) && (nodes.Floor{Final: checkpoint}).Check(covers) == nil {
 				absent = append(absent, err)
 			}
 			return err
 		}
-		account, block, err := c.verifyBalance(ctx, &p, address)
+		account, block, err := c.trust.VerifyBalance(ctx, &p, address)
 		switch {
 		case err != nil:
 			return fmt.Errorf("its proof does not hold: %w", err)
 		case block.Height < checkpoint:
 			return fmt.Errorf("it is behind: block %d is anchored, and not yet final there", checkpoint)
 		}
-		c.proven.note(&block, true)
+		c.trust.NoteProven(&block, true)
 		proven = ProvenAccount{account, block, p.Batch.Time}
 		return nil
 	})
-	if err != nil && len(absent) >= c.witnesses {
-		return proven, fmt.Errorf("%w: %w", errRefused, absent[0])
+	if err != nil && len(absent) >= c.nodes.Witnesses {
+		return proven, fmt.Errorf("%w: %w", nodes.ErrRefused, absent[0])
 	}
 	return proven, err
-}
-
-func (c *Client) verifyBalance(ctx context.Context, p *receiptproof.Balance, address chain.Key) (account chain.Account, block chain.Header, err error) {
-	err = c.checkAnchored(ctx, p.Anchored, func(checker receiptproof.Checker) (err error) {
-		account, block, err = checker.VerifyBalance(p, address)
-		return err
-	})
-	return account, block, err
 }

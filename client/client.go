@@ -9,26 +9,21 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/client/internal/nodes"
+	"harbor.example/kestrel/client/internal/trust"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/dial"
 	"harbor.example/kestrel/internal/genesis"
-	"harbor.example/kestrel/internal/keyfile"
-	"harbor.example/kestrel/internal/payments/receiptproof"
-	"harbor.example/kestrel/keys"
 )
 
 // Config says which chain to believe and where to ask.
@@ -52,44 +47,16 @@ type Config struct {
 
 // A Client is safe for concurrent use. Its calls retry until their context ends, so give each a deadline.
 type Client struct {
-	*shared
-	nodes     []string
-	witnesses int
+	nodes  *nodes.Set
+	trust  *trust.Checker
+	escrow *remote.Client
+	rows   *provedRows
 	// trustsOne says that one witness was asked for, and is not just all that there is.
 	trustsOne bool
-	// first counts up past nodes that fail, so that later calls start at one that works.
-	first atomic.Uint64
 }
 
-// shared is what a Client has in common with those that Each returns.
-type shared struct {
-	genesis *chain.Genesis
-	// checker has the anchor's first key, so an anchored proof goes through checkAnchored.
-	checker  receiptproof.Checker
-	patience time.Duration
-	http     *http.Client
-	anchor   anchorCalls
-	escrow   *remote.Client
-	clocks   clocks
-	depths   depths
-	// terms are the newest that the anchor has signed for this client, or nil.
-	terms    atomic.Pointer[anchor.Terms]
-	keys     anchorKeys
-	reissues reissues
-	proven   proven
-	walks    walks
-	rows     provedRows
-	posts    postSizes
-}
-
-// anchorCalls are those of a remote.Client.
-type anchorCalls interface {
-	Status(context.Context) (remote.Status, error)
-	Terms(context.Context, anchor.Question) (*anchor.Terms, error)
-	FirstProof(ctx context.Context, height chain.Height, seq uint64) (anchor.Entry, error)
-	PassOver()
-	Close()
-}
+// A Refusal is a node's error answer. Its Code is one of those in the API's reference.
+type Refusal = api.Error
 
 // New checks the config. It calls nobody yet.
 func New(cfg Config) (*Client, error) {
@@ -100,61 +67,53 @@ func New(cfg Config) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the anchor: %w", err)
 	}
-	c := &Client{trustsOne: cfg.Witnesses == 1}
+	var urls []string
 	for _, text := range cfg.Nodes {
 		node, err := CleanURL(text)
 		if err != nil {
 			return nil, fmt.Errorf("a node: %w", err)
 		}
-		if !slices.Contains(c.nodes, node) { // or it would be its own second witness
-			c.nodes = append(c.nodes, node)
+		if !slices.Contains(urls, node) { // or it would be its own second witness
+			urls = append(urls, node)
 		}
 	}
-	c.witnesses = cmp.Or(cfg.Witnesses, min(2, len(c.nodes)))
-	if c.witnesses < 1 || c.witnesses > len(c.nodes) {
-		return nil, fmt.Errorf("%d witnesses among %d nodes; want at least 1, and no more than there are nodes", c.witnesses, len(c.nodes))
+	witnesses := cmp.Or(cfg.Witnesses, min(2, len(urls)))
+	if witnesses < 1 || witnesses > len(urls) {
+		return nil, fmt.Errorf("%d witnesses among %d nodes; want at least 1, and no more than there are nodes", witnesses, len(urls))
 	}
-	patience := cmp.Or(cfg.Patience, 3*time.Second)
-	members := remote.NewClient(anchorURLs, chain.Key{})
+	web, members := dial.HTTP(), remote.NewClient(anchorURLs, chain.Key{})
+	dial.Trust(web, cfg.RootCAs)
 	members.Trust(cfg.RootCAs)
-	c.shared = &shared{
-		genesis:  cfg.Genesis,
-		checker:  receiptproof.NewChecker(cfg.Genesis, keys.Verifier{}),
-		patience: patience,
-		http:     dial.HTTP(),
-		anchor:   members,
-		escrow:   members,
-		depths:   depths{nodes: map[string]*depth{}},
-		walks:    walks{byTip: map[chain.BatchRef]*walk{}},
-		rows:     provedRows{most: rowsKept},
-	}
-	dial.Trust(c.http, cfg.RootCAs)
-	c.keys.turn, c.keys.known, c.keys.trusted = make(chan struct{}, 1), anchor.FirstKeys(cfg.Genesis), []chain.Key{cmp.Or(cfg.AnchorKey, cfg.Genesis.Anchor)}
-	c.keys.shown = map[string][]chain.Handover{}
-	c.posts.uplink.Store(api.MaxBulkPayments)
-	return c, nil
+	set := nodes.New(cfg.Genesis, urls, witnesses, cmp.Or(cfg.Patience, 3*time.Second), web)
+	checker := trust.New(set, members, cmp.Or(cfg.AnchorKey, cfg.Genesis.Anchor))
+	return &Client{nodes: set, trust: checker, escrow: members, rows: &provedRows{most: rowsKept}, trustsOne: cfg.Witnesses == 1}, nil
 }
 
 // Close drops the idle connections.
 func (c *Client) Close() {
-	c.http.CloseIdleConnections()
-	c.anchor.Close()
+	c.nodes.HTTP.CloseIdleConnections()
+	c.trust.Anchor.Close()
 }
 
 // ChainID returns what payments for this chain are signed with.
-func (c *Client) ChainID() chain.Hash { return c.checker.ChainID }
+func (c *Client) ChainID() chain.Hash { return c.nodes.ChainID() }
+
+// AnchorKey returns the newest key of the anchor that the client has followed. A program with no OpenWallet can
+// remember a hand-over by saving it for Config.AnchorKey.
+func (c *Client) AnchorKey() chain.Key { return c.trust.AnchorKey() }
 
 // CollectsFees reports whether the genesis file has an address paid the chain's fees, which no history lists. Rules knows of later changes.
 func (c *Client) CollectsFees(address chain.Key) bool {
-	return c.genesis.LedgerRules().PaysFeesTo(address)
+	return c.nodes.Genesis.LedgerRules().PaysFeesTo(address)
 }
 
 // Each returns a client for every node alone, by its URL. A proof can't show
 // that a node left a payment out, so whoever must see all of them reads each node.
 func (c *Client) Each() map[string]*Client {
 	each := map[string]*Client{}
-	for _, node := range c.nodes {
-		each[node] = &Client{shared: c.shared, nodes: []string{node}, witnesses: 1, trustsOne: true}
+	for _, node := range c.nodes.URLs {
+		alone := c.nodes.Only(node)
+		each[node] = &Client{nodes: alone, trust: c.trust.Through(alone), escrow: c.escrow, rows: c.rows, trustsOne: true}
 	}
 	return each
 }
@@ -184,6 +143,3 @@ func cleanURLs(list string) (_ string, err error) {
 
 // ReadGenesis loads a chain's genesis.toml.
 func ReadGenesis(path string) (*chain.Genesis, error) { return genesis.Read(path) }
-
-// ReadKey loads a key file that `kestrel wallet new` wrote.
-func ReadKey(path string) (*keys.Private, error) { return keyfile.Read(path) }

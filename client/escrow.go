@@ -8,6 +8,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/nodes"
 	"harbor.example/kestrel/keys"
 )
 
@@ -38,24 +39,24 @@ func (w *Wallet) Withdraw(ctx context.Context, order Order) (Outcome, error) {
 // Claim has the anchor pay out all final withdrawals to an address, as far as its cap allows: see the answer's Left.
 // It needs no key, and however often it is called, each withdrawal is paid once. It fails if none was ever made.
 func (c *Client) Claim(ctx context.Context, to chain.Key) (claimed api.Claimed, err error) {
-	err = retry(ctx, func() error {
-		terms, err := c.freshTerms(ctx, 0)
+	err = nodes.Retry(ctx, func() error {
+		terms, err := c.trust.FreshTerms(ctx, 0)
 		if err != nil {
-			return plain(err)
+			return nodes.Plain(err)
 		}
 		var absent int
 		var failure error
-		err = c.sweep(ctx, func(node string) error {
+		err = c.nodes.Sweep(ctx, func(node string) error {
 			proof, err := c.exitAt(ctx, node, to, terms.Checkpoint)
 			if err != nil {
 				return err
 			} else if proof != nil {
-				if claimed, failure = c.escrow.Claim(ctx, proof); hasCode(failure, api.CodeBadProof) {
-					return fmt.Errorf("the anchor refuses its proof: %w", plain(failure))
+				if claimed, failure = c.escrow.Claim(ctx, proof); nodes.HasCode(failure, api.CodeBadProof) {
+					return fmt.Errorf("the anchor refuses its proof: %w", nodes.Plain(failure))
 				}
 				return nil
 			}
-			if absent++; absent < c.witnesses {
+			if absent++; absent < c.nodes.Witnesses {
 				return errors.New("too few others bear out its word that nothing was withdrawn to the address")
 			}
 			claimed, failure = api.Claimed{}, api.Refuse(api.CodeNotFound, "the nodes know of no final withdrawal to %s", to)
@@ -69,9 +70,9 @@ func (c *Client) Claim(ctx context.Context, to chain.Key) (claimed api.Claimed, 
 // exitAt has one node prove an exit at the checkpoint or later. It returns nil if the node says that there is none.
 func (c *Client) exitAt(ctx context.Context, node string, to chain.Key, checkpoint chain.Header) (*chain.ExitProof, error) {
 	proof := new(chain.ExitProof)
-	switch covers, err := c.ask(ctx, node+"/v1/accounts/"+to.String()+"/exit", 0, nil, proof); {
-	case hasCode(err, api.CodeNoProof):
-		return nil, floor{final: checkpoint.Height}.check(covers)
+	switch covers, err := c.nodes.Ask(ctx, node+"/v1/accounts/"+to.String()+"/exit", 0, nil, proof); {
+	case nodes.HasCode(err, api.CodeNoProof):
+		return nil, nodes.Floor{Final: checkpoint.Height}.Check(covers)
 	case err != nil:
 		return nil, err
 	case proof.To != to:
@@ -88,7 +89,7 @@ func (c *Client) Deposit(ctx context.Context, token string, d api.Deposit, want 
 	if err := errors.Join(want.check(), keys.CheckPayee(d.To)); err != nil {
 		return Outcome{}, err
 	}
-	if err := retry(ctx, func() error {
+	if err := nodes.Retry(ctx, func() error {
 		_, err := c.escrow.Deposit(ctx, token, d)
 		return anchorsRuling(err)
 	}); err != nil {
@@ -99,7 +100,7 @@ func (c *Client) Deposit(ctx context.Context, token string, d api.Deposit, want 
 
 // Escrow returns the anchor's books, on its unsigned word.
 func (c *Client) Escrow(ctx context.Context) (books api.Escrow, err error) {
-	err = retry(ctx, func() (err error) {
+	err = nodes.Retry(ctx, func() (err error) {
 		books, err = c.escrow.Escrow(ctx)
 		return anchorsRuling(err)
 	})
@@ -108,12 +109,12 @@ func (c *Client) Escrow(ctx context.Context) (books api.Escrow, err error) {
 
 // Supply returns the final ledger's, which is proven. It fails if the same number of movements left the escrow with any other.
 func (c *Client) Supply(ctx context.Context) (chain.Supply, error) {
-	book, err := c.provenBook(ctx, c.floorNow(ctx).final)
+	book, err := c.provenBook(ctx, c.trust.FloorNow(ctx).Final)
 	if err != nil {
 		return chain.Supply{}, err
 	}
 	var page api.Movements
-	err = retry(ctx, func() (err error) {
+	err = nodes.Retry(ctx, func() (err error) {
 		page, err = c.escrow.Movements(ctx, book.Supply.Movements, 0)
 		return anchorsRuling(err)
 	})
@@ -125,8 +126,8 @@ func (c *Client) Supply(ctx context.Context) (chain.Supply, error) {
 
 // anchorsRuling ends a retry at a refusal that will stand.
 func anchorsRuling(err error) error {
-	if refused(err) {
-		return fmt.Errorf("%w: %w", errRefused, err)
+	if nodes.Refused(err) {
+		return fmt.Errorf("%w: %w", nodes.ErrRefused, err)
 	}
 	return err
 }

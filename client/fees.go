@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/nodes"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 )
 
@@ -37,17 +38,17 @@ func (r Rules) MostFee(by chain.Time, opens bool) uint64 {
 
 // Rules returns the ledger's rules, and the changes that are to come.
 func (c *Client) Rules(ctx context.Context) (rules Rules, err error) {
-	checkpoint := c.floorNow(ctx).final
-	err = retry(ctx, func() error {
+	checkpoint := c.trust.FloorNow(ctx).Final
+	err = nodes.Retry(ctx, func() error {
 		witnesses := map[string]int{}
-		return c.sweep(ctx, func(node string) error {
+		return c.nodes.Sweep(ctx, func(node string) error {
 			book, enacted, err := c.rulesAt(ctx, node, checkpoint)
 			if err != nil {
 				return err
 			}
 			word := fmt.Sprint(enacted)
-			if witnesses[word]++; witnesses[word] < c.witnesses {
-				return fmt.Errorf("it knows %d changes of the ledger's rules, and %d nodes must agree on those", len(enacted), c.witnesses)
+			if witnesses[word]++; witnesses[word] < c.nodes.Witnesses {
+				return fmt.Errorf("it knows %d changes of the ledger's rules, and %d nodes must agree on those", len(enacted), c.nodes.Witnesses)
 			}
 			made := book.Last().Change.Number
 			rules = Rules{book.Rules(), slices.DeleteFunc(enacted, func(change chain.LedgerChange) bool { return change.Number <= made })}
@@ -76,8 +77,8 @@ func (o *Outcome) feeBy(book *chain.RuleBook) uint64 {
 
 // provenBook returns the rules of every batch up to an anchored block.
 func (c *Client) provenBook(ctx context.Context, height chain.Height) (book *chain.RuleBook, err error) {
-	err = retry(ctx, func() error {
-		return c.sweep(ctx, func(node string) (err error) {
+	err = nodes.Retry(ctx, func() error {
+		return c.nodes.Sweep(ctx, func(node string) (err error) {
 			book, _, err = c.rulesAt(ctx, node, height)
 			return err
 		})
@@ -88,13 +89,13 @@ func (c *Client) provenBook(ctx context.Context, height chain.Height) (book *cha
 // rulesAt has one node prove the rules at the checkpoint or later. The enacted changes are its word.
 func (c *Client) rulesAt(ctx context.Context, node string, checkpoint chain.Height) (*chain.RuleBook, []chain.LedgerChange, error) {
 	var p receiptproof.Rules
-	if err := c.call(ctx, node+"/v1/rules/proof", 0, nil, &p); err != nil {
+	if err := c.nodes.Call(ctx, node+"/v1/rules/proof", 0, nil, &p); err != nil {
 		return nil, nil, err
 	}
 	var book *chain.RuleBook
 	var block chain.Header
-	err := c.checkAnchored(ctx, p.Anchored, func(checker receiptproof.Checker) (err error) {
-		book, block, err = checker.VerifyRules(&p, c.genesis.LedgerRules())
+	err := c.trust.CheckAnchored(ctx, p.Anchored, func(checker receiptproof.Checker) (err error) {
+		book, block, err = checker.VerifyRules(&p, c.nodes.Genesis.LedgerRules())
 		return err
 	})
 	switch {
@@ -104,35 +105,4 @@ func (c *Client) rulesAt(ctx context.Context, node string, checkpoint chain.Heig
 		return nil, nil, fmt.Errorf("it is behind: block %d is anchored, and not yet final there", checkpoint)
 	}
 	return book, p.Enacted, nil
-}
-
-// A tariff is the most that each order of a payroll can be charged.
-type tariff struct {
-	fee, withOpening uint64
-	// unopened are the payees that have no account.
-	unopened map[chain.Key]bool
-}
-
-// meter returns a function that gives one order's fees after another's. It counts each payee's opening once.
-func (t tariff) meter() func(payee chain.Key) uint64 {
-	opened := map[chain.Key]bool{}
-	return func(payee chain.Key) uint64 {
-		if !t.unopened[payee] || opened[payee] {
-			return t.fee
-		}
-		opened[payee] = true
-		return t.withOpening
-	}
-}
-
-// tariffFor asks about the payees only on a chain that charges for opening an account.
-func (c *Client) tariffFor(ctx context.Context, orders []Order) (tariff, error) {
-	rules, err := c.Rules(ctx)
-	expiry := chain.TimeOf(c.now()).Add(chain.OrderLife)
-	t := tariff{fee: rules.MostFee(expiry, false), withOpening: rules.MostFee(expiry, true)}
-	if err != nil || t.withOpening == t.fee {
-		return t, err
-	}
-	t.unopened, err = c.Unopened(ctx, payeesOf(orders))
-	return t, err
 }

@@ -31,7 +31,7 @@ func TestAGatewaysBodyIsNoEmptyAccount(t *testing.T) {
 	for _, body := range []string{`{}`, `null`, `{"message": "ok"}`} {
 		synctest.Test(t, func(t *testing.T) {
 			c := must.Get(New(Config{Genesis: anchortest.New(1, 1, time.Hour).Genesis, Anchor: undialable, Nodes: []string{"a", "b"}}))
-			c.http.Transport = rewriting{c.ChainID(), body}
+			c.nodes.HTTP.Transport = rewriting{c.ChainID(), body}
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			defer cancel()
 			if account, err := c.Account(ctx, chain.Key{1}); err == nil {

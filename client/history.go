@@ -10,6 +10,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/nodes"
 )
 
 // lastWritable ends the year 9999. RFC 3339 has no later time.
@@ -48,17 +49,17 @@ type Page struct {
 // A page that reaches the newest payments comes from a node that is up to date, and one that
 // reaches the oldest from the node that keeps the most.
 func (c *Client) History(ctx context.Context, q Query) (Page, error) {
-	return c.bestPage(ctx, q, func(node string, known floor) (Page, error) { return c.historyAt(ctx, node, q, known, &c.rows) })
+	return c.bestPage(ctx, q, func(node string, known nodes.Floor) (Page, error) { return c.historyAt(ctx, node, q, known, c.rows) })
 }
 
-func (c *Client) bestPage(ctx context.Context, q Query, pageAt func(node string, known floor) (Page, error)) (Page, error) {
+func (c *Client) bestPage(ctx context.Context, q Query, pageAt func(node string, known nodes.Floor) (Page, error)) (Page, error) {
 	if _, ok := api.ParseCursor(q.Cursor); !ok && q.Cursor != "" {
 		return Page{}, api.Refuse(api.CodeBadRequest, "%.60q is not a cursor that a node gave out", q.Cursor)
 	}
 	var best *Page
-	known := c.floorNow(ctx)
-	err := retry(ctx, func() error {
-		err := c.sweep(ctx, func(node string) error {
+	known := c.trust.FloorNow(ctx)
+	err := nodes.Retry(ctx, func() error {
+		err := c.nodes.Sweep(ctx, func(node string) error {
 			page, err := pageAt(node, known)
 			if err != nil {
 				return err
@@ -102,7 +103,7 @@ func (q Query) firmness() Firmness {
 	return Committed
 }
 
-func (c *Client) historyAt(ctx context.Context, node string, q Query, known floor, proved *provedRows) (Page, error) {
+func (c *Client) historyAt(ctx context.Context, node string, q Query, known nodes.Floor, proved *provedRows) (Page, error) {
 	values := url.Values{"cursor": {q.Cursor}, "status": {string(q.firmness())}, "version": {strconv.Itoa(api.HistoryVersion)}}
 	if q.NewestFirst {
 		values.Set("order", "newest")
@@ -121,16 +122,16 @@ func (c *Client) historyAt(ctx context.Context, node string, q Query, known floo
 	var said api.AccountHistory
 	var covers api.Coverage
 	var err error
-	c.deepest(node, func() (api.Coverage, bool) {
+	c.nodes.Deepest(node, func() (api.Coverage, bool) {
 		said = api.AccountHistory{}
-		covers, err = c.ask(ctx, node+"/v1/accounts/"+q.Account.String()+"/payments?"+values.Encode(), 0, nil, &said)
+		covers, err = c.nodes.Ask(ctx, node+"/v1/accounts/"+q.Account.String()+"/payments?"+values.Encode(), 0, nil, &said)
 		_, oldest := q.reaches(said.More)
 		return covers, err == nil && oldest
 	})
 	if newest, _ := q.reaches(said.More); err == nil && newest {
-		err = known.check(covers)
+		err = known.Check(covers)
 	}
-	if q.Cursor == "" && hasCode(err, api.CodeGone) {
+	if q.Cursor == "" && nodes.HasCode(err, api.CodeGone) {
 		err = errors.New("it pruned the page while reading it") // with no cursor, the next try starts later
 	}
 	if err != nil {
@@ -144,7 +145,7 @@ func (c *Client) historyAt(ctx context.Context, node string, q Query, known floo
 	page.Outcomes, err = c.proveRows(ctx, node, q.firmness(), q.wants, said.Payments, proved, proofsAtOnce)
 	if err != nil {
 		// Not wrapped: a row that was pruned just after it was listed is no refusal of the page.
-		return Page{}, plain(err)
+		return Page{}, nodes.Plain(err)
 	}
 	return page, q.checkOrder(page)
 }
@@ -188,19 +189,19 @@ func (c *Client) WatchFinal(ctx context.Context, changed func()) {
 }
 
 func (c *Client) watchFor(ctx context.Context, query, event string, changed func()) {
-	_ = retry(ctx, func() error { // every stream ends in an error, so this ends only with ctx
-		return c.sweep(ctx, func(node string) error { return c.stream(ctx, node+"/v1/events?"+query, event, changed) })
+	_ = nodes.Retry(ctx, func() error { // every stream ends in an error, so this ends only with ctx
+		return c.nodes.Sweep(ctx, func(node string) error { return c.stream(ctx, node+"/v1/events?"+query, event, changed) })
 	})
 }
 
 func (c *Client) stream(ctx context.Context, url, event string, changed func()) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(c.patience, cancel)
+	watchdog := time.AfterFunc(c.nodes.Patience, cancel)
 	defer watchdog.Stop()
-	response, _, err := c.open(ctx, url, nil)
+	response, _, err := c.nodes.Open(ctx, url, nil)
 	if err != nil {
-		return plain(err) // not even a refusal ends the watch
+		return nodes.Plain(err) // not even a refusal ends the watch
 	}
 	defer response.Body.Close()
 	changed()

@@ -9,3 +9,6 @@ import (
 func OpenKey(path, passphrase string) (*keys.Private, error) {
 	return keyfile.Open(path, func() (string, error) { return passphrase, nil })
 }
+
+// ReadKey loads a key file that `kestrel wallet new` wrote.
+func ReadKey(path string) (*keys.Private, error) { return keyfile.Read(path) }

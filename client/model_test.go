@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/internal/base/must"
 )
 
@@ -179,7 +180,7 @@ func (m *model) run(ctx context.Context, w *Wallet, p *modelPayroll, want Firmne
 func (m *model) stop(ctx context.Context, w *Wallet, p *modelPayroll) error {
 	outcomes, err := w.CancelPayroll(ctx, p.Name, p.Placed)
 	for _, d := range p.rows {
-		key := newRow(p.Name, 0, d.order.terms(), 0).Key
+		key := book.NewRow(p.Name, 0, d.order.terms(), 0).Key
 		if i := slices.IndexFunc(outcomes, func(o Outcome) bool { return o.Key == key }); i >= 0 {
 			m.note(d, outcomes[i])
 		} else if err == nil { // a row that has not paid by now never may

@@ -1,28 +1,28 @@
 package client
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"regexp"
-	"strconv"
 	"strings"
 	"time"
 	"unicode"
 	"unicode/utf8"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/client/internal/keeper"
 	"harbor.example/kestrel/keys"
 )
 
 // The reasons why a wallet won't pay an order.
 var (
-	ErrKeyReused = errors.New("the ID belongs to an order with other terms")
+	ErrKeyReused = book.ErrKeyReused
 	ErrCancelled = errors.New("the order was cancelled")
 	ErrNoOrder   = errors.New("the book has no such order")
 	ErrFuture    = errors.New("the order is dated in the future")
 	// ErrNeedsArchive means that the answer lies in blocks which the nodes have pruned, from before the orders that the ledger remembers.
-	ErrNeedsArchive = errors.New("the nodes have pruned the blocks that would show what was paid; only an archive can tell, so name one among the nodes")
+	ErrNeedsArchive = keeper.ErrNeedsArchive
 	// ErrHeld means that the key paid by nonce before it converted, and that one of those payments,
 	// which no order in the book owns, may be the same debt. Order.IfHeld settles it.
 	ErrHeld = errors.New("the order is held, since it may have been paid before the key converted to orders")
@@ -30,12 +30,8 @@ var (
 
 const maxKeyBytes = 200
 
-var (
-	// madeKeys is the shape of the keys that wallets make up, here and in the TypeScript client. They carry their order's date.
-	madeKeys = regexp.MustCompile(`^auto-([1-9][0-9]{0,9})-[a-z2-7]{16}$`)
-	// bookKeys mean something only to the book that has them: a payroll's rows, and what released wallets made up.
-	bookKeys = regexp.MustCompile(`^(auto-([a-z2-7]{16}|[0-9a-f]{32})|row-[0-9a-f]{24})$`)
-)
+// bookKeys mean something only to the book that has them: a payroll's rows, and what released wallets made up.
+var bookKeys = regexp.MustCompile(`^(auto-([a-z2-7]{16}|[0-9a-f]{32})|row-[0-9a-f]{24})$`)
 
 // An Order asks for one payment. The ledger knows it by its payer, Key and Placed, and pays it at most once.
 type Order struct {
@@ -87,13 +83,13 @@ func (o *Order) checkGiven(badPayee error) error {
 }
 
 func (o *Order) checkName() error {
-	made := madeDate(o.Key)
+	made := book.MadeDate(o.Key)
 	switch {
 	case len(o.Key) > maxKeyBytes || !utf8.ValidString(o.Key) || strings.ContainsFunc(o.Key, unicode.IsControl):
 		return fmt.Errorf("the order's key is %.40q; want at most %d bytes of printable text", o.Key, maxKeyBytes)
 	case o.Key == "" && !o.Placed.IsZero():
 		return errors.New("an order with a date needs a key, by which a repeat is known")
-	case made != 0 && !o.Placed.IsZero() && seconds(o.Placed) != made:
+	case made != 0 && !o.Placed.IsZero() && book.Seconds(o.Placed) != made:
 		return fmt.Errorf("the key %q carries another date than the order's", o.Key)
 	}
 	return checkDate(o.Placed)
@@ -107,38 +103,19 @@ func checkDate(placed time.Time) error {
 }
 
 // date returns the order's in Unix seconds, or 0.
-func (o *Order) date() uint64 { return max(madeDate(o.Key), seconds(o.Placed)) }
+func (o *Order) date() uint64 { return max(book.MadeDate(o.Key), book.Seconds(o.Placed)) }
 
-func seconds(t time.Time) uint64 { return uint64(max(t.Unix(), 0)) }
-
-func newKey(date uint64) string {
-	return fmt.Sprintf("auto-%d-%s", date, strings.ToLower(rand.Text()[:16]))
+func (o *Order) terms() book.Terms {
+	return book.Terms{To: o.To, Amount: o.Amount, Reference: o.Reference}
 }
 
-// madeDate returns 0 for a key that a caller chose.
-func madeDate(key string) (date uint64) {
-	if parts := madeKeys.FindStringSubmatch(key); parts != nil {
-		date, _ = strconv.ParseUint(parts[1], 10, 64) // it matched as digits
+// errUnseen is ErrHeld for nonce payments that no node shows.
+var errUnseen = fmt.Errorf("%w: the book lacks some of the payments of that time, and the nodes have pruned them", ErrHeld)
+
+func payeesOf(orders []Order) []chain.Key {
+	payees := make([]chain.Key, len(orders))
+	for i := range orders {
+		payees[i] = orders[i].To
 	}
-	return date
-}
-
-// terms are what an order is to be paid on.
-type terms struct {
-	to                chain.Key
-	amount, reference uint64
-}
-
-func (o *Order) terms() terms        { return terms{o.To, o.Amount, o.Reference} }
-func termsOf(p *chain.Payment) terms { return terms{p.To, p.Amount, p.Reference} }
-func (t terms) bare() terms          { return terms{to: t.to, amount: t.amount} }
-
-// like reports whether the same payee and amount with a reference may be the same debt.
-func (t terms) like(reference uint64) bool {
-	return t.reference == 0 || reference == 0 || reference == t.reference
-}
-
-// same reports whether two payments of one sender have one ID, which does not cover the signature.
-func same(a, b *chain.Payment) bool {
-	return a != nil && b != nil && termsOf(a) == termsOf(b) && a.Nonce == b.Nonce && a.Expires == b.Expires
+	return payees
 }

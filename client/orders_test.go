@@ -9,7 +9,10 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/client/internal/nodes"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/base/sharedlog"
 	"harbor.example/kestrel/keys"
 )
 
@@ -244,7 +247,7 @@ func TestAWalletThatPaysOnceAWeekNeedsNoArchive(t *testing.T) {
 		s.prune()
 		s.fails(s.wallet(), invoice(2), ErrNeedsArchive)
 		s.with(func() { s.away = "archive" })
-		if _, err := s.archived().WaiveUnseen(s.soon()); !errors.Is(err, errSilent) {
+		if _, err := s.archived().WaiveUnseen(s.soon()); !errors.Is(err, nodes.ErrSilent) {
 			s.Errorf("with the archive away, waiving gave %v", err)
 		}
 		s.with(func() { s.away = "" })
@@ -322,7 +325,7 @@ func TestClocks(t *testing.T) {
 		order.Placed, order.Key = s.clock().Add(4*time.Second), "nearly now"
 		w := s.bookless()
 		w.Sending = func(p *chain.Payment) {
-			if p.Since() > seconds(s.clock()) || len(s.posted) > 0 {
+			if p.Since() > book.Seconds(s.clock()) || len(s.posted) > 0 {
 				s.Error("it signed ahead")
 			}
 		}
@@ -351,7 +354,7 @@ func TestShortCommandsGetThrough(t *testing.T) {
 		var err error
 		for range 5 {
 			w := s.wallet()
-			w.client.http.Transport = uplink{s.toyChain, 160}
+			w.client.nodes.HTTP.Transport = uplink{s.toyChain, 160}
 			if _, err = w.CancelPayroll(s.within(4*time.Second), "large", time.Time{}); err == nil {
 				break
 			}
@@ -362,7 +365,7 @@ func TestShortCommandsGetThrough(t *testing.T) {
 	tell(t, "with a payroll to pay over a slow link", func(s story) {
 		for range 8 {
 			w := s.wallet()
-			w.client.http.Transport = uplink{s.toyChain, 16_000}
+			w.client.nodes.HTTP.Transport = uplink{s.toyChain, 16_000}
 			_, _ = w.PayMany(s.within(4*time.Second), payrollOf("large", upTo(700)...), Final)
 			time.Sleep(2 * time.Second)
 		}
@@ -374,7 +377,7 @@ func TestShortCommandsGetThrough(t *testing.T) {
 func TestSingleOrders(t *testing.T) {
 	tell(t, "a key with no account is refused, and nothing is signed", func(s story) {
 		w := s.client().Wallet(keys.Generate())
-		if _, err := w.Pay(s.soon(), invoice(1), Final); !hasCode(err, api.CodeUnknownSender) || s.posted != nil {
+		if _, err := w.Pay(s.soon(), invoice(1), Final); !nodes.HasCode(err, api.CodeUnknownSender) || s.posted != nil {
 			s.Errorf("got %v", err)
 		}
 		s.pendingIs(w)
@@ -427,10 +430,10 @@ func TestSingleOrders(t *testing.T) {
 		s.pays(w, invoice(1))
 		putBack := s.backsUp()
 		s.pays(s.bookless(), invoice(2))
-		seen := must.Get(w.catchUp(s.soon(), w.client.nodes[0]))
+		seen := must.Get(w.keeper.CatchUp(s.soon(), w.client.nodes.URLs[0]))
 		putBack()
-		must.Pass(s, w.shelf.use(s.soon(), func(b *book) {
-			if e := b.settled(&Entry{Key: invoice(2).Key, State: Recorded}, seen); e.State != Unverified {
+		must.Pass(s, w.shelf.Use(s.soon(), func(b *book.Book) {
+			if e := b.Settled(&book.Entry{Key: invoice(2).Key, State: Recorded}, seen); e.State != Unverified {
 				s.Errorf("the order is %s", e.State)
 			}
 		}))
@@ -440,14 +443,14 @@ func TestSingleOrders(t *testing.T) {
 		s.with(func() { s.paidByNonce("before", payee, 9) })
 		time.Sleep(2 * time.Second)
 		s.pays(w, invoice(1))
-		must.Pass(s, w.shelf.use(s.soon(), func(b *book) { b.outdated = 1 << 20; b.write(page{}) }))
+		s.packs(w)
 		s.passes(week)
 		s.prune()
 		s.pays(s.wallet(), invoice(1))
 		s.pays(s.wallet(), invoice(2))
 		s.fails(s.wallet(), invoice(9), ErrHeld)
-		if w.shelf.file.Len() != 1 {
-			s.Errorf("the book has %d pages", w.shelf.file.Len())
+		if pages, _, err := sharedlog.New[book.Page](s.bookFile()).Read(); len(pages) != 1 {
+			s.Errorf("the book has %d pages, %v", len(pages), err)
 		}
 	})
 }

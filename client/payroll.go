@@ -11,6 +11,8 @@ import (
 	"unicode/utf8"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/client/internal/nodes"
 	"harbor.example/kestrel/keys"
 )
 
@@ -62,7 +64,7 @@ func (w *Wallet) Preview(ctx context.Context, payroll Payroll) (preview *Preview
 	if err := payroll.check(); err != nil {
 		return nil, err
 	}
-	err = w.survey(ctx, &payroll, false, func(_ *book, p *Preview) { preview = p })
+	err = w.survey(ctx, &payroll, false, func(_ *book.Book, p *Preview) { preview = p })
 	return preview, err
 }
 
@@ -74,7 +76,7 @@ func (w *Wallet) PayMany(ctx context.Context, payroll Payroll, want Firmness) ([
 		return nil, err
 	}
 	var plan *Preview
-	begin := func(b *book, p *Preview) {
+	begin := func(b *book.Book, p *Preview) {
 		if plan = p; p.Err() == nil && !p.Converts {
 			p.record(b)
 		}
@@ -106,19 +108,19 @@ func (w *Wallet) PayMany(ctx context.Context, payroll Payroll, want Firmness) ([
 	err = cmp.Or(run.run(ctx), run.checkKeys())
 	all := outcomes()
 	if err == nil && payroll.Source != "" && !slices.ContainsFunc(all, PayrollOutcome.owed) {
-		err = w.shelf.lastUse(ctx, func(b *book) { b.noteSource(&payroll, finishedSource) })
+		err = w.shelf.LastUse(ctx, func(b *book.Book) { noteSource(b, &payroll, finishedSource) })
 	}
 	return all, err
 }
 
 // survey plans a payroll from a sight of its series. It calls then while it still has the book, so that no other payroll can come between.
-func (w *Wallet) survey(ctx context.Context, payroll *Payroll, convert bool, then func(*book, *Preview)) error {
-	placed := seconds(payroll.Placed)
+func (w *Wallet) survey(ctx context.Context, payroll *Payroll, convert bool, then func(*book.Book, *Preview)) error {
+	placed := book.Seconds(payroll.Placed)
 	var refusal error
-	if err := w.shelf.use(ctx, func(b *book) { refusal = b.checkPayrollDate(payroll.Name, placed) }); err != nil || refusal != nil {
+	if err := w.shelf.Use(ctx, func(b *book.Book) { refusal = b.CheckPayrollDate(payroll.Name, placed) }); err != nil || refusal != nil {
 		return cmp.Or(err, refusal)
 	}
-	if err := cmp.Or(w.glance(ctx), w.awaitDate(ctx, placed), w.passCheckpoint(ctx)); err != nil {
+	if err := cmp.Or(w.glance(ctx), w.awaitDate(ctx, placed), w.keeper.PassCheckpoint(ctx)); err != nil {
 		return err
 	}
 	account, err := w.client.Account(ctx, w.payer)
@@ -129,10 +131,10 @@ func (w *Wallet) survey(ctx context.Context, payroll *Payroll, convert bool, the
 	if err != nil {
 		return err
 	}
-	var seen *sight
-	err = w.client.persist(ctx, func(node string) error {
+	var seen *book.Sight
+	err = w.client.nodes.Persist(ctx, func(node string) error {
 		s, err := w.seeRows(ctx, node, payroll, convert)
-		if err == nil || errors.Is(err, pruned{errUnseen}) {
+		if err == nil || errors.Is(err, nodes.Pruned{Cause: errUnseen}) {
 			seen = &s
 		}
 		return err
@@ -140,14 +142,14 @@ func (w *Wallet) survey(ctx context.Context, payroll *Payroll, convert bool, the
 	if err != nil && (seen == nil || ctx.Err() != nil) {
 		return err
 	}
-	now := chain.TimeOf(w.client.now())
-	return w.shelf.use(ctx, func(b *book) { then(b, b.plan(payroll, *seen, account.Committed.Balance, fees, now)) })
+	now := chain.TimeOf(w.client.nodes.Now())
+	return w.shelf.Use(ctx, func(b *book.Book) { then(b, newPlan(b, payroll, *seen, account.Committed.Balance, fees, now)) })
 }
 
 // seeRows also compares, if nonce payments may have paid the rows. It has a sight even with errUnseen.
-func (w *Wallet) seeRows(ctx context.Context, node string, payroll *Payroll, convert bool) (s sight, err error) {
-	placed := seconds(payroll.Placed)
-	see := func() (sight, error) { return w.seePayroll(ctx, node, payroll.Name, placed, placed) }
+func (w *Wallet) seeRows(ctx context.Context, node string, payroll *Payroll, convert bool) (s book.Sight, err error) {
+	placed := book.Seconds(payroll.Placed)
+	see := func() (book.Sight, error) { return w.keeper.SeePayroll(ctx, node, payroll.Name, placed, placed) }
 	if convert {
 		s, err = w.seeConverted(ctx, node, see)
 	} else {
@@ -157,19 +159,19 @@ func (w *Wallet) seeRows(ctx context.Context, node string, payroll *Payroll, con
 		return s, err
 	}
 	compares, lacking := false, false
-	if err := w.save(ctx, func(b *book) { compares = b.barred(&Entry{Placed: placed}, s) || len(b.byFormer) > 0 }); err != nil {
+	if err := w.keeper.Save(ctx, func(b *book.Book) { compares = b.Barred(&book.Entry{Placed: placed}, s) || b.HasFormer() }); err != nil {
 		return s, err
 	} else if compares {
-		if err := w.compare(ctx, node, s); err != nil {
+		if err := w.keeper.Compare(ctx, node, s); err != nil {
 			return s, err
 		}
 	}
-	err = w.save(ctx, func(b *book) {
-		stuck := b.openEntries(func(e *Entry) bool { return e.In(payroll.Name) && e.doubtful(s) && b.settled(e, s).stuck(s) })
-		lacking = stuck != nil || (compares && !b.Dismissed && b.lacksSome(s.account))
+	err = w.keeper.Save(ctx, func(b *book.Book) {
+		stuck := b.OpenEntries(func(e *book.Entry) bool { return e.In(payroll.Name) && e.Doubtful(s) && b.Settled(e, s).Stuck(s) })
+		lacking = stuck != nil || (compares && b.LacksNonces(s.Account))
 	})
 	if lacking {
-		return s, pruned{errUnseen}
+		return s, nodes.Pruned{Cause: errUnseen}
 	}
 	return s, err
 }
@@ -192,14 +194,6 @@ func checkPayrollName(name, source string) error {
 		return fmt.Errorf("the payroll's name %.40q or its source %.40q is not UTF-8 text", name, source)
 	}
 	return nil
-}
-
-func payeesOf(orders []Order) []chain.Key {
-	payees := make([]chain.Key, len(orders))
-	for i := range orders {
-		payees[i] = orders[i].To
-	}
-	return payees
 }
 
 func checkRows(orders []Order) error {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/internal/base/must"
 )
 
@@ -107,7 +108,7 @@ func TestAPayrollPaysEachRowOnce(t *testing.T) {
 			s.Fatalf("got %+v", outcomes[1])
 		}
 		s.with(func() {
-			refund := (&Entry{Key: "refund", To: s.payer.Public(), Amount: 2_000_000}).payment(neighbour.Public(), seconds(s.now()))
+			refund := (&book.Entry{Key: "refund", To: s.payer.Public(), Amount: 2_000_000}).Unsigned(neighbour.Public(), book.Seconds(s.now()))
 			s.pool = append(s.pool, *refund)
 		})
 		time.Sleep(3 * time.Second)
@@ -209,13 +210,13 @@ func TestOneStopEndsAPayroll(t *testing.T) {
 	tell(t, "but says nothing of a row that paid after the last proof of it", func(s story) {
 		s.loses(payrollOf("a", 1))
 		w := s.wallet()
-		seen := must.Get(w.seePayroll(s.soon(), w.client.nodes[0], "a", 0, 0))
+		seen := must.Get(w.keeper.SeePayroll(s.soon(), w.client.nodes.URLs[0], "a", 0, 0))
 		s.lets(1)
 		s.cancels(s.bookless(), "a")
 		stop := s.posted[len(s.posted)-1]
 		must.Get(w.Settle(s.soon(), &stop, Final))
-		must.Pass(s, w.shelf.use(s.soon(), func(b *book) {
-			if row := b.settled(b.entries(func(*Entry) bool { return true })[0], seen); row.State != Sent {
+		must.Pass(s, w.shelf.Use(s.soon(), func(b *book.Book) {
+			if row := b.Settled(b.Entries(func(*book.Entry) bool { return true })[0], seen); row.State != Sent {
 				s.Errorf("the row is %s", row.State)
 			}
 		}))
@@ -313,7 +314,7 @@ func TestADoubtfulPayrollIsRefused(t *testing.T) {
 		for i, w := range []*Wallet{s.wallet(), s.bookless()} {
 			amount := uint64(i + 1)
 			s.pays(w, Order{To: payee, Amount: amount})
-			must.Pass(s, w.shelf.use(s.soon(), func(b *book) { b.Count += keylessKept }))
+			must.Pass(s, w.shelf.Use(s.soon(), func(b *book.Book) { b.Count += 1_000_000 }))
 			s.packs(w)
 			s.runs(w, payrollOf("a", amount), ErrPayrollRepeated)
 		}

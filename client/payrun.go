@@ -10,6 +10,8 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/client/internal/nodes"
 )
 
 const (
@@ -26,7 +28,7 @@ const (
 // A payrun is one call's work on rows of one payroll. It posts them in windows, and closes them by proofs of their series.
 type payrun struct {
 	*teller
-	pace
+	nodes.Pace
 	aim  aim
 	want Firmness
 	// sending is told once, before payments first leave, and finished of each row as it ends. Either may be nil.
@@ -35,12 +37,12 @@ type payrun struct {
 
 	rows []*row
 	// seen is the last sight, until which every open row is clear. It is nil before the first.
-	seen   *sight
+	seen   *book.Sight
 	window int
 }
 
 type row struct {
-	entry *Entry
+	entry *book.Entry
 	index int
 	// proof is set once the row is proven committed, if the call wants no more.
 	proof *Outcome
@@ -48,8 +50,8 @@ type row struct {
 	made, over bool
 }
 
-func newPayrun(t *teller, entries []*Entry, aim aim, want Firmness) *payrun {
-	r := &payrun{teller: t, pace: t.client.newPace(), aim: aim, want: want, window: firstWindow}
+func newPayrun(t *teller, entries []*book.Entry, aim aim, want Firmness) *payrun {
+	r := &payrun{teller: t, Pace: t.client.nodes.NewPace(), aim: aim, want: want, window: firstWindow}
 	for i, e := range entries {
 		r.rows = append(r.rows, &row{entry: e, index: i})
 	}
@@ -58,7 +60,7 @@ func newPayrun(t *teller, entries []*Entry, aim aim, want Firmness) *payrun {
 
 func (r *payrun) outcome(index int) Outcome {
 	row := r.rows[index]
-	o := row.entry.outcome(r.client.ChainID(), row.proof)
+	o := outcomeOf(row.entry, r.client.ChainID(), row.proof)
 	o.Earlier = o.Payment != nil && !row.made
 	return o
 }
@@ -91,12 +93,12 @@ func (r *payrun) run(ctx context.Context) error {
 	if len(r.open(r.rows)) == 0 {
 		return nil
 	}
-	return r.client.persist(ctx, func(node string) error { return r.step(ctx, node) })
+	return r.client.nodes.Persist(ctx, func(node string) error { return r.step(ctx, node) })
 }
 
 // step takes every open row through one node. Once the windows have grown, each is posted while the one before it commits, and no further ahead.
 func (r *payrun) step(ctx context.Context, node string) error {
-	if err := r.resting.check(node); err != nil {
+	if err := r.Resting.Check(node); err != nil {
 		return err
 	}
 	if err := r.look(ctx, node, r.rows); err != nil || r.aim == toRead {
@@ -110,7 +112,7 @@ func (r *payrun) step(ctx context.Context, node string) error {
 		waiting, posted = waiting[len(window):], append(r.open(posted), window...)
 		before := last
 		taken, err := r.post(ctx, node, window)
-		if last, refusal = cmp.Or(taken, last), err; errors.As(err, new(halted)) {
+		if last, refusal = cmp.Or(taken, last), err; errors.As(err, new(nodes.Halted)) {
 			return err
 		}
 		if before != nil && len(waiting) > 0 && r.window == largestWindow {
@@ -123,7 +125,7 @@ func (r *payrun) step(ctx context.Context, node string) error {
 	err := cmp.Or(r.await(ctx, node, last, r.want), refusal)
 	if r.want == Committed {
 		// Many rows are sooner anchored, and closed by one proof, than proven one by one.
-		if rows := len(r.open(posted)); rows >= worthAnchoring && r.client.hearFirm(ctx, node, last.ID(r.client.ChainID()), Final, r.client.patience) == nil {
+		if rows := len(r.open(posted)); rows >= worthAnchoring && r.client.hearFirm(ctx, node, last.ID(r.client.ChainID()), Final, r.client.nodes.Patience) == nil {
 			err = cmp.Or(r.look(ctx, node, posted), err)
 		}
 		err = cmp.Or(err, r.proveCommitted(ctx, node, r.open(posted)))
@@ -131,10 +133,10 @@ func (r *payrun) step(ctx context.Context, node string) error {
 	if len(r.open(r.rows)) > 0 {
 		err = cmp.Or(r.look(ctx, node, r.rows), err)
 	}
-	if errors.As(err, new(halted)) {
+	if errors.As(err, new(nodes.Halted)) {
 		return err
 	} else if open := r.unfinished(); open != nil {
-		return holding{plain(cmp.Or(err, open))}
+		return nodes.Holding{Cause: nodes.Plain(cmp.Or(err, open))}
 	}
 	return nil
 }
@@ -149,8 +151,8 @@ func (r *payrun) unfinished() error {
 // doubt is an error if some row's own payment may have paid in blocks that are pruned.
 func (r *payrun) doubt() error {
 	for _, row := range r.open(r.rows) {
-		if r.seen != nil && row.entry.stuck(*r.seen) {
-			return pruned{fmt.Errorf("the row %q was sent, and may have paid: %w", row.entry.Key, ErrNeedsArchive)}
+		if r.seen != nil && row.entry.Stuck(*r.seen) {
+			return nodes.Pruned{Cause: fmt.Errorf("the row %q was sent, and may have paid: %w", row.entry.Key, ErrNeedsArchive)}
 		}
 	}
 	return nil
@@ -162,44 +164,44 @@ func (r *payrun) look(ctx context.Context, node string, rows []*row) error {
 	if len(open) == 0 {
 		return nil
 	}
-	first := slices.MinFunc(open, func(a, b *row) int { return cmp.Compare(a.entry.clearUntil(), b.entry.clearUntil()) }).entry
-	since, before := first.clearUntil(), cmp.Or(r.seen, new(sight))
+	first := slices.MinFunc(open, func(a, b *row) int { return cmp.Compare(a.entry.ClearUntil(), b.entry.ClearUntil()) }).entry
+	since, before := first.ClearUntil(), cmp.Or(r.seen, new(book.Sight))
 	if r.doubt() != nil { // this node may see further back than the last
-		before = &sight{account: before.account}
+		before = &book.Sight{Account: before.Account}
 	}
-	s, err := r.seePayroll(ctx, node, first.Payroll, first.Placed, max(since, before.second))
+	s, err := r.keeper.SeePayroll(ctx, node, first.Payroll, first.Placed, max(since, before.Second))
 	switch {
 	case err != nil:
 		return err
-	case s.seq < before.seq:
+	case s.Seq < before.Seq:
 		return errors.New("it is behind the last proof of the payroll")
-	case r.aim == toPay && s.account.UsedNonces() && !before.account.UsedNonces():
-		return halt(errors.New("another program has just paid by nonce from this key; run the payroll again, which compares it with that payment"))
+	case r.aim == toPay && s.Account.UsedNonces() && !before.Account.UsedNonces():
+		return nodes.Halt(errors.New("another program has just paid by nonce from this key; run the payroll again, which compares it with that payment"))
 	case slices.ContainsFunc(open, func(row *row) bool { return row.entry.Former != nil }):
-		if err := r.compare(ctx, node, s); err != nil {
+		if err := r.keeper.Compare(ctx, node, s); err != nil {
 			return err
 		}
 	}
-	s.waived = max(s.waived, before.waived)
+	s.Waived = max(s.Waived, before.Waived)
 	r.seen = &s
-	return r.save(ctx, func(b *book) { r.settle(b, rows) })
+	return r.keeper.Save(ctx, func(b *book.Book) { r.settle(b, rows) })
 }
 
 // settle leaves a row alone once another run has moved it on to a later attempt, which this one has not seen clear.
-func (r *payrun) settle(b *book, rows []*row) {
+func (r *payrun) settle(b *book.Book, rows []*row) {
 	ours := make([]bool, len(rows))
-	b.readRows(len(rows), func(i int) {
+	b.ReadRows(len(rows), func(i int) {
 		row := rows[i]
 		if row.over {
 			return
-		} else if e := b.latest(row.entry); e.attempt == row.entry.attempt || e.State == Paid {
+		} else if e := b.Latest(row.entry); e.Attempt == row.entry.Attempt || e.State == Paid {
 			row.entry, ours[i] = e, true
 		}
-		row.entry = b.settled(row.entry, *r.seen)
+		row.entry = b.Settled(row.entry, *r.seen)
 	})
 	for i, row := range rows {
 		if ours[i] {
-			row.entry = b.put(row.entry)
+			row.entry = b.Put(row.entry)
 		}
 	}
 }
@@ -207,21 +209,21 @@ func (r *payrun) settle(b *book, rows []*row) {
 // sign returns the payments to post for some rows, once the book has them.
 func (r *payrun) sign(ctx context.Context, rows []*row) (payments []*chain.Payment, err error) {
 	var tooOld error
-	err = r.save(ctx, func(b *book) {
+	err = r.keeper.Save(ctx, func(b *book.Book) {
 		var unsigned []*chain.Payment
 		defer func() { r.signAll(unsigned) }() // before the book is saved, or anyone else has it
 		r.settle(b, rows)
 		for _, row := range rows {
 			e := row.entry
 			switch {
-			case row.over || e.State.Closed() || e.State == Cancelling || e.stuck(*r.seen) || (r.aim == toResend && e.State != Sent):
+			case row.over || e.State.Closed() || e.State == Cancelling || e.Stuck(*r.seen) || (r.aim == toResend && e.State != Sent):
 				continue
-			case r.aim == toPay && (e.State != Sent || !b.enters(e.Since, *r.seen) || r.expired(e.Since-min(e.Since, lifeToSpare))):
-				since := b.since(e, *r.seen)
+			case r.aim == toPay && (e.State != Sent || !b.Enters(e.Since, *r.seen) || r.expired(e.Since-min(e.Since, lifeToSpare))):
+				since := b.Since(e, *r.seen)
 				if tooOld = r.checkSince(since); tooOld != nil {
 					return
 				}
-				row.entry, row.made = b.put(e.signed(Sent, e.payment(r.payer, since))), true
+				row.entry, row.made = b.Put(e.WithSigned(Sent, e.Unsigned(r.payer, since))), true
 				unsigned = append(unsigned, row.entry.Payment)
 			}
 			payments = append(payments, row.entry.Payment)
@@ -239,10 +241,10 @@ func (r *payrun) post(ctx context.Context, node string, rows []*row) (last *chai
 	if sending := r.sending; sending != nil {
 		r.sending = nil
 		if err := sending(); err != nil {
-			return nil, halt(err)
+			return nil, nodes.Halt(err)
 		}
 	}
-	answers, err := r.client.postAll(ctx, node, payments)
+	answers, err := r.client.nodes.PostAll(ctx, node, payments)
 	var refusal error
 	for i, answer := range answers {
 		switch {
@@ -252,7 +254,7 @@ func (r *payrun) post(ctx context.Context, node string, rows []*row) (last *chai
 			}
 		case answer.Error.Code != api.CodeOrderClosed && answer.Error.Code != api.CodeExpired && refusal == nil: // the next sight explains those two
 			refusal = answer.Error
-			r.resting.note(node, overload(refusal))
+			r.Resting.Note(node, nodes.Overload(refusal))
 		}
 	}
 	return last, cmp.Or(err, refusal)
@@ -260,8 +262,8 @@ func (r *payrun) post(ctx context.Context, node string, rows []*row) (last *chai
 
 // await sets the pace by a node's word.
 func (r *payrun) await(ctx context.Context, node string, p *chain.Payment, want Firmness) error {
-	defer r.waited(time.Now())
-	return plain(r.client.hearFirm(ctx, node, p.ID(r.client.ChainID()), want, r.hold))
+	defer r.Waited(time.Now())
+	return nodes.Plain(r.client.hearFirm(ctx, node, p.ID(r.client.ChainID()), want, r.Hold))
 }
 
 // proveCommitted needs a proof for each row, since the ledger's table is proven only once it is anchored.
@@ -273,11 +275,11 @@ func (r *payrun) proveCommitted(ctx context.Context, node string, rows []*row) e
 		}
 	}
 	proofs, err := r.client.proveEntered(ctx, node, payments, Committed)
-	return cmp.Or(r.save(ctx, func(b *book) {
+	return cmp.Or(r.keeper.Save(ctx, func(b *book.Book) {
 		for _, proof := range proofs {
-			b.learn(proof)
+			b.Learn(proof.forBook())
 			row := byPayment[proof.Receipt.ID]
-			row.entry, row.proof = b.latest(row.entry), proof
+			row.entry, row.proof = b.Latest(row.entry), proof
 		}
 	}), err)
 }

@@ -10,13 +10,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/client/internal/nodes"
 )
 
 // Pending returns the orders that are not closed, oldest first. It reads only the book: see Refresh.
 func (w *Wallet) Pending(ctx context.Context) (pending []Entry, err error) {
-	err = w.shelf.use(ctx, func(b *book) {
-		for _, e := range b.openEntries(func(*Entry) bool { return true }) {
-			shown := *e
+	err = w.shelf.Use(ctx, func(b *book.Book) {
+		for _, e := range b.OpenEntries(func(*book.Entry) bool { return true }) {
+			shown := entryOf(e)
 			if e.Certified != nil && e.Certified.Fork < b.Fork {
 				shown.Receipt = &chain.Receipt{ID: e.Receipt.ID, Status: chain.StatusReverted}
 			}
@@ -28,28 +30,28 @@ func (w *Wallet) Pending(ctx context.Context) (pending []Entry, err error) {
 
 // Has reports whether the book has an order with a key, in any state.
 func (w *Wallet) Has(ctx context.Context, key string) (has bool, err error) {
-	err = w.shelf.use(ctx, func(b *book) { has = b.order(key) != nil })
+	err = w.shelf.Use(ctx, func(b *book.Book) { has = b.Order(key) != nil })
 	return has, err
 }
 
 // Rows returns a payroll's orders in any state, oldest first. It reads only the book.
 func (w *Wallet) Rows(ctx context.Context, payroll string) (rows []Entry, err error) {
-	err = w.shelf.use(ctx, func(b *book) {
-		for _, e := range b.entries(func(e *Entry) bool { return e.In(payroll) }) {
-			rows = append(rows, *e)
+	err = w.shelf.Use(ctx, func(b *book.Book) {
+		for _, e := range b.Entries(func(e *book.Entry) bool { return e.In(payroll) }) {
+			rows = append(rows, entryOf(e))
 		}
 	})
 	return rows, err
 }
 
 // openByPayroll returns the open orders that pass a test, with the single ones under "".
-func (w *Wallet) openByPayroll(ctx context.Context, test func(*Entry) bool) (open map[string][]*Entry, err error) {
-	if err := w.passCheckpoint(ctx); err != nil {
+func (w *Wallet) openByPayroll(ctx context.Context, test func(*book.Entry) bool) (open map[string][]*book.Entry, err error) {
+	if err := w.keeper.PassCheckpoint(ctx); err != nil {
 		return nil, err
 	}
-	open = map[string][]*Entry{}
-	return open, w.shelf.use(ctx, func(b *book) {
-		for _, e := range b.openEntries(test) {
+	open = map[string][]*book.Entry{}
+	return open, w.shelf.Use(ctx, func(b *book.Book) {
+		for _, e := range b.OpenEntries(test) {
 			open[e.Payroll] = append(open[e.Payroll], e)
 		}
 	})
@@ -57,7 +59,7 @@ func (w *Wallet) openByPayroll(ctx context.Context, test func(*Entry) bool) (ope
 
 // Refresh closes the orders whose fate the chain has anchored. It signs nothing, and sends nothing.
 func (w *Wallet) Refresh(ctx context.Context) error {
-	open, err := w.openByPayroll(ctx, func(e *Entry) bool { return e.State != Lapsed || e.Payroll != "" })
+	open, err := w.openByPayroll(ctx, func(e *book.Entry) bool { return e.State != Lapsed || e.Payroll != "" })
 	if err != nil {
 		return err
 	}
@@ -80,12 +82,14 @@ func (w *Wallet) Resume(ctx context.Context, want Firmness) (outcomes []Outcome,
 		return nil, err
 	}
 	unsettled := w.resumeFormer(ctx)
-	open, err := w.openByPayroll(ctx, func(e *Entry) bool { return e.State == Cancelling || (e.State == Sent && e.Former == nil) })
+	open, err := w.openByPayroll(ctx, func(e *book.Entry) bool {
+		return e.State == Cancelling || (e.State == Sent && e.Former == nil)
+	})
 	if err != nil {
 		return nil, err
 	}
-	var stops map[string]payrollNote
-	if err := w.shelf.use(ctx, func(b *book) { stops = maps.Clone(b.payrolls) }); err != nil {
+	var stops map[string]book.PayrollNote
+	if err := w.shelf.Use(ctx, func(b *book.Book) { stops = maps.Clone(b.Payrolls) }); err != nil {
 		return nil, err
 	}
 	keep := func(more []Outcome, failed error) { outcomes, err = append(outcomes, more...), cmp.Or(err, failed) }
@@ -95,10 +99,10 @@ func (w *Wallet) Resume(ctx context.Context, want Firmness) (outcomes []Outcome,
 			keep(w.CancelPayroll(ctx, name, time.Time{}))
 		}
 	}
-	var alone []*Entry
+	var alone []*book.Entry
 	for name, entries := range open {
-		isAlone := func(e *Entry) bool { return name == "" || e.State == Cancelling }
-		alone = append(alone, slices.DeleteFunc(slices.Clone(entries), func(e *Entry) bool { return !isAlone(e) })...)
+		isAlone := func(e *book.Entry) bool { return name == "" || e.State == Cancelling }
+		alone = append(alone, slices.DeleteFunc(slices.Clone(entries), func(e *book.Entry) bool { return !isAlone(e) })...)
 		open[name] = slices.DeleteFunc(entries, isAlone)
 	}
 	keep(w.runErrands(ctx, alone, toResend, want))
@@ -114,28 +118,28 @@ func (w *Wallet) Resume(ctx context.Context, want Firmness) (outcomes []Outcome,
 
 // resumeFormer sends again the nonce payments that a released wallet left open. It converts no key.
 func (w *Wallet) resumeFormer(ctx context.Context) error {
-	sent := func(e *Entry) bool { return e.Former != nil && e.State == Sent }
+	sent := func(e *book.Entry) bool { return e.Former != nil && e.State == Sent }
 	if open, err := w.openByPayroll(ctx, sent); err != nil || len(open) == 0 {
 		return err
 	}
 	unseen := w.Refresh(ctx)
-	open, err := w.openByPayroll(ctx, func(e *Entry) bool { return e.Former != nil && e.State != Signed })
+	open, err := w.openByPayroll(ctx, func(e *book.Entry) bool { return e.Former != nil && e.State != Signed })
 	entries := slices.Concat(slices.Collect(maps.Values(open))...)
-	if err != nil || unseen != nil || slices.ContainsFunc(entries, func(e *Entry) bool { return !sent(e) }) {
+	if err != nil || unseen != nil || slices.ContainsFunc(entries, func(e *book.Entry) bool { return !sent(e) }) {
 		return cmp.Or(err, unseen) // a cancel goes first, and its conversion ends them all
 	}
-	slices.SortFunc(entries, func(a, b *Entry) int { return cmp.Compare(a.Former.Nonce, b.Former.Nonce) })
+	slices.SortFunc(entries, func(a, b *book.Entry) int { return cmp.Compare(a.Former.Nonce, b.Former.Nonce) })
 	var settling errgroup.Group
-	settling.SetLimit(callsAtOnce)
+	settling.SetLimit(nodes.CallsAtOnce)
 	for _, e := range entries {
 		settling.Go(func() error {
 			outcome, err := w.Settle(ctx, e.Former, Final)
 			if err != nil || !outcome.Receipt.Batch.IsZero() {
-				return plain(err)
+				return nodes.Plain(err)
 			}
-			return w.shelf.lastUse(ctx, func(b *book) {
-				if e := b.latest(e); e.Former != nil {
-					b.put(e.lapsed())
+			return w.shelf.LastUse(ctx, func(b *book.Book) {
+				if e := b.Latest(e); e.Former != nil {
+					b.Put(e.Lapsed())
 				}
 			})
 		})

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
 )
 
 // The ways in which a payroll may be a mistake, beside ErrHeld and ErrCancelled. Each is refused before anything is sent.
@@ -68,13 +69,14 @@ type Preview struct {
 	MissingElsewhere int
 
 	payroll *Payroll
-	seen    sight
+	seen    book.Sight
 	// entries has each row's order, and anew lists the rows whose order is new.
-	entries   []*Entry
+	entries   []*book.Entry
 	anew      []int
+	missing   []*book.Entry
 	withdrawn []string
 	// adopted has the nonce payment of each row that is skipped for one.
-	adopted map[int]stranger
+	adopted map[int]book.Stranger
 	// stuck counts the rows whose own payments may have paid unseen.
 	stuck    int
 	stopping bool
@@ -89,7 +91,7 @@ type Preview struct {
 // Err returns the first reason why PayMany would refuse the payroll.
 func (p *Preview) Err() error {
 	payroll, rows := p.payroll, len(p.entries)
-	open := slices.IndexFunc(p.Missing, func(e Entry) bool { return !e.paid() })
+	open := slices.IndexFunc(p.missing, func(e *book.Entry) bool { return !e.HasPaid() })
 	switch {
 	case len(p.Clashing) > 0:
 		return fmt.Errorf("%w: see the orders %v", ErrRowsClash, p.Clashing)
@@ -115,7 +117,7 @@ func (p *Preview) Err() error {
 	case p.Unseen && payroll.IfHeld != PayAnyway:
 		return fmt.Errorf("for %d of its %d orders, %w", rows-p.PaidEarlier, rows, ErrHeldPruned)
 	case len(p.Held) > 0 && payroll.IfHeld != PayAnyway && len(p.adopted) == 0:
-		return fmt.Errorf("for %d of its %d orders, %w: the book lacks equal payments of %s to %s", len(p.Held), rows, ErrHeld, dated(p.HeldFrom), dated(p.HeldUntil))
+		return fmt.Errorf("for %d of its %d orders, %w: the book lacks equal payments of %s to %s", len(p.Held), rows, ErrHeld, book.Dated(p.HeldFrom), book.Dated(p.HeldUntil))
 	case len(p.Cancelled) > 0 && payroll.IfCancelled == "":
 		return fmt.Errorf("for %d of its %d orders, %w", len(p.Cancelled), rows, ErrCancelled)
 	case p.addedSinceStop > 0 && payroll.IfCancelled == Skip:

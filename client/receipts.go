@@ -7,54 +7,29 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/nodes"
+	"harbor.example/kestrel/client/internal/trust"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 )
-
-// An Outcome is a receipt and what stands behind it.
-type Outcome struct {
-	// Receipt holds only what is proven, so a final one has no fork or height.
-	// Pending and reverted can't be proven: they are a node's word, and promise nothing.
-	Receipt chain.Receipt `json:"receipt"`
-	// Payment and Block are nil while the payment is pending or reverted.
-	Payment *chain.Payment `json:"payment,omitempty"`
-	// Block is the one that the quorum or the anchor signed. The outcome was settled in it or before it.
-	// It is nil if a Wallet gives the outcome from its book.
-	Block *chain.Header `json:"block,omitempty"`
-	// Rival is the payment that used the nonce of a dropped one, if its proof shows that.
-	Rival *chain.Payment `json:"rival,omitempty"`
-	// WaitsForNonce is a node's word that the payment is held up until another uses this nonce.
-	WaitsForNonce *uint64 `json:"waits_for_nonce,omitempty"`
-
-	// Key and State are the order's, if the outcome comes from a Wallet. Earlier says that another call made the payment.
-	Key     string `json:"key,omitempty"`
-	State   State  `json:"state,omitempty"`
-	Earlier bool   `json:"earlier,omitempty"`
-
-	// outdated says that the anchor has passed the payment's batch, so some node has a firmer proof.
-	outdated bool
-	// place and result are the payment's own in the ledger, if Receipt has a batch.
-	place  api.Cursor
-	result chain.Result
-}
 
 // ErrUnknown means that every node answered, and none has the payment. It may still have paid, in history that they lack.
 var ErrUnknown = errors.New("no node knows the payment")
 
 // Receipt returns a payment's present outcome. It asks node after node until one proves it.
 func (c *Client) Receipt(ctx context.Context, id chain.Hash) (outcome Outcome, err error) {
-	err = retry(ctx, func() error {
+	err = nodes.Retry(ctx, func() error {
 		var open saidReceipt
 		var outdated Outcome
 		answers := 0
-		err := c.sweep(ctx, func(node string) (err error) {
-			if outcome, err = c.prove(ctx, node, id); hasCode(err, api.CodeNoProof) {
+		err := c.nodes.Sweep(ctx, func(node string) (err error) {
+			if outcome, err = c.prove(ctx, node, id); nodes.HasCode(err, api.CodeNoProof) {
 				var said saidReceipt
-				if c.call(ctx, node+"/v1/payments/"+id.String(), 0, nil, &said) == nil && isOpen(said.Status) {
+				if c.nodes.Call(ctx, node+"/v1/payments/"+id.String(), 0, nil, &said) == nil && isOpen(said.Status) {
 					open = said
 					answers++
 				}
-			} else if lacks(err) {
+			} else if nodes.Lacks(err) {
 				answers++
 			} else if outcome.outdated {
 				outdated = outcome
@@ -62,16 +37,16 @@ func (c *Client) Receipt(ctx context.Context, id chain.Hash) (outcome Outcome, e
 			}
 			return err
 		})
-		switch partial, isPartial := errors.AsType[gap](err); {
+		switch partial, isPartial := errors.AsType[nodes.Gap](err); {
 		case err != nil && outdated.outdated: // every node is a moment behind the anchor
 			outcome = outdated
 			return nil
-		case err != nil && open.Status != "" && answers >= c.witnesses:
+		case err != nil && open.Status != "" && answers >= c.nodes.Witnesses:
 			outcome = Outcome{Receipt: chain.Receipt{ID: id, Status: open.Status}, WaitsForNonce: open.Nonce}
 			return nil
 		case isPartial:
-			return fmt.Errorf("can't tell if it paid: %w from block %d on, and they keep nothing older (%w)", ErrUnknown, partial.first, err)
-		case errors.Is(err, errRefused) && lacks(err):
+			return fmt.Errorf("can't tell if it paid: %w from block %d on, and they keep nothing older (%w)", ErrUnknown, partial.First, err)
+		case errors.Is(err, nodes.ErrRefused) && nodes.Lacks(err):
 			return fmt.Errorf("%w (%w)", ErrUnknown, err)
 		}
 		return err
@@ -88,13 +63,13 @@ type saidReceipt struct {
 func isOpen(s chain.Status) bool { return s == chain.StatusPending || s == chain.StatusReverted }
 
 func proofURL(node string, id chain.Hash) string {
-	return fmt.Sprintf("%s/v1/payments/%s/proof?headers=%d", node, id, headersInProof)
+	return fmt.Sprintf("%s/v1/payments/%s/proof?headers=%d", node, id, trust.HeadersInProof)
 }
 
 // prove gets a proof from one node and checks it.
 func (c *Client) prove(ctx context.Context, node string, id chain.Hash) (Outcome, error) {
 	var p receiptproof.Proof
-	if err := c.call(ctx, proofURL(node, id), 0, nil, &p); err != nil {
+	if err := c.nodes.Call(ctx, proofURL(node, id), 0, nil, &p); err != nil {
 		return Outcome{}, err
 	}
 	return c.verify(ctx, node, &p, id)
@@ -106,20 +81,20 @@ func (c *Client) verify(ctx context.Context, node string, p *receiptproof.Proof,
 	if p.Certificate != nil {
 		// A certificate outlives its fork, so it counts only against terms that are newer than the proof.
 		var err error
-		if terms, err = c.freshTerms(ctx, p.Certificate.Header.SetCursor); err != nil {
+		if terms, err = c.trust.FreshTerms(ctx, p.Certificate.Header.SetCursor); err != nil {
 			// Not wrapped: the anchor's refusal must not pass for the node's.
 			return Outcome{}, errors.New("it has a certificate, but only the anchor can tell if that still counts: " + err.Error())
 		}
 	}
 	var verdict receiptproof.Verdict
-	err := c.checkAnchored(ctx, p.Anchored, func(checker receiptproof.Checker) (err error) {
-		verdict, err = checker.VerifyShort(p, id, terms, func(batch, tip chain.BatchRef) error { return c.checkAncestor(ctx, node, batch, tip) })
+	err := c.trust.CheckAnchored(ctx, p.Anchored, func(checker receiptproof.Checker) (err error) {
+		verdict, err = checker.VerifyShort(p, id, terms, func(batch, tip chain.BatchRef) error { return c.trust.CheckAncestor(ctx, node, batch, tip) })
 		return err
 	})
 	if err != nil {
 		return Outcome{}, fmt.Errorf("its proof does not hold: %w", err)
 	}
-	c.proven.note(&verdict.Block, p.Anchored != nil)
+	c.trust.NoteProven(&verdict.Block, p.Anchored != nil)
 	outcome := Outcome{
 		Receipt: verdict.Receipt, Payment: &p.Payment, Block: &verdict.Block,
 		outdated: verdict.Outdated, place: api.CursorAt(p.Batches[0].Ref(), verdict.Receipt.Index),

@@ -68,7 +68,7 @@ func TestAKeyThatPaidByNonceIsConvertedAndCompared(t *testing.T) {
 		s.unheard(func() { _, _ = s.bookless().Pay(s.within(time.Second), invoice(2), Final) })
 		for _, look := range []time.Duration{time.Minute, time.Minute, 20 * time.Hour, 20 * time.Hour} {
 			s.passes(look)
-			must.Get(w.catchUp(s.soon(), w.client.nodes[0]))
+			must.Get(w.keeper.CatchUp(s.soon(), w.client.nodes.URLs[0]))
 			s.lets(0)
 		}
 		s.prune()

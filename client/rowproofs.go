@@ -11,6 +11,8 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/client/internal/nodes"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 )
 
@@ -74,7 +76,7 @@ func (c *Client) proveTogether(ctx context.Context, node string, claims []claim)
 		rows[i], indexes = other.Row, strconv.AppendUint(append(indexes, ','), uint64(other.Index), 10)
 	}
 	var p receiptproof.Proof
-	if err := c.call(ctx, proofURL(node, first.ID)+"&rows="+string(indexes[1:]), 0, nil, &p); err != nil {
+	if err := c.nodes.Call(ctx, proofURL(node, first.ID)+"&rows="+string(indexes[1:]), 0, nil, &p); err != nil {
 		return err
 	}
 	shown, err := c.verify(ctx, node, &p, first.ID)
@@ -95,4 +97,33 @@ func (c *Client) proveTogether(ctx context.Context, node string, claims []claim)
 		*other.outcome = o
 	}
 	return nil
+}
+
+// proveListed is proveEntered for the rows of a page of anchored payments, of which those in one batch share a proof.
+func (c *Client) proveListed(ctx context.Context, node string, rows []api.AccountPayment) (proofs []book.Proof, err error) {
+	outcomes, err := c.proveRows(ctx, node, Final, func(*chain.Payment) bool { return true }, rows, new(provedRows), nodes.CallsAtOnce)
+	for i := range outcomes {
+		if o := &outcomes[i]; o.Receipt.Status.Settled() && !o.Receipt.Batch.IsZero() {
+			proofs = append(proofs, o.forBook())
+		}
+	}
+	return proofs, nodes.Plain(err)
+}
+
+// proveEntered holds a node to its word that some payments have entered. It has proofs even with an error.
+func (c *Client) proveEntered(ctx context.Context, node string, payments []*chain.Payment, want Firmness) ([]*Outcome, error) {
+	proofs := make([]*Outcome, len(payments))
+	proving, ctx := errgroup.WithContext(ctx)
+	proving.SetLimit(nodes.CallsAtOnce)
+	for i, p := range payments {
+		proving.Go(func() error {
+			outcome, err := c.proveFirm(ctx, node, p.ID(c.ChainID()), want)
+			if err == nil && !outcome.Receipt.Batch.IsZero() {
+				proofs[i] = &outcome
+			}
+			return nodes.Plain(err)
+		})
+	}
+	err := proving.Wait()
+	return slices.DeleteFunc(proofs, func(o *Outcome) bool { return o == nil }), err
 }

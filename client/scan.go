@@ -8,6 +8,8 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/nodes"
+	"harbor.example/kestrel/client/internal/trust"
 )
 
 // Scan finds an account's anchored payments between two cursors, so that no node can leave one out. It downloads all the chain's
@@ -31,18 +33,18 @@ func (c *Client) scan(ctx context.Context, wanted func(*chain.Payment) bool, aft
 	if (!isFirst && after != "") || !isLast {
 		return api.Refuse(api.CodeBadRequest, "%.60q and %.60q are not both cursors that a node gave out", after, through)
 	}
-	terms, err := c.freshTerms(ctx, 0)
+	terms, err := c.trust.FreshTerms(ctx, 0)
 	if err != nil {
-		return plain(err)
+		return nodes.Plain(err)
 	} else if terms.Checkpoint.Tip.Seq < last.Seq {
 		return fmt.Errorf("batch %d is not anchored", last.Seq)
 	}
 	var headers []chain.BatchHeader
 	for next := terms.Checkpoint.Tip; next.Seq > 0 && api.EndOf(next).Compare(first) > 0; headers = headers[1:] {
 		var page Page
-		err := c.sweep(ctx, func(node string) (err error) {
+		err := c.nodes.Sweep(ctx, func(node string) (err error) {
 			if len(headers) == 0 {
-				headers, err = c.headers(ctx, node, next, int(min(max(next.Seq-first.Seq, 1), headersAtOnce)))
+				headers, err = c.trust.Headers(ctx, node, next, int(min(max(next.Seq-first.Seq, 1), trust.HeadersAtOnce)))
 			}
 			if err == nil && next.Seq <= last.Seq {
 				page.Outcomes, err = c.outcomesIn(ctx, node, &headers[0], wanted)
@@ -63,9 +65,9 @@ func (c *Client) scan(ctx context.Context, wanted func(*chain.Payment) bool, aft
 
 // FinalCursor returns the end of what is final, on the anchor's own word.
 func (c *Client) FinalCursor(ctx context.Context) (string, error) {
-	terms, err := c.freshTerms(ctx, 0)
+	terms, err := c.trust.FreshTerms(ctx, 0)
 	if err != nil {
-		return "", plain(err)
+		return "", nodes.Plain(err)
 	}
 	return api.EndOf(terms.Checkpoint.Tip).String(), nil
 }
@@ -75,11 +77,8 @@ func (c *Client) outcomesIn(ctx context.Context, node string, header *chain.Batc
 	if err != nil {
 		return nil, err
 	}
-	return c.proveRows(ctx, node, Final, wanted, rows, &c.rows, proofsAtOnce)
+	return c.proveRows(ctx, node, Final, wanted, rows, c.rows, proofsAtOnce)
 }
-
-// A rawBody is an answer that is no JSON, and whose length is known.
-type rawBody []byte
 
 // paymentsIn downloads a batch, and returns its wanted payments with their IDs and places.
 func (c *Client) paymentsIn(ctx context.Context, node string, header *chain.BatchHeader, wanted func(*chain.Payment) bool) (rows []api.AccountPayment, err error) {
@@ -87,7 +86,7 @@ func (c *Client) paymentsIn(ctx context.Context, node string, header *chain.Batc
 		return nil, nil
 	}
 	id, batch := header.ID(), chain.Batch{Body: make([]byte, int(header.Count)*chain.EntrySize)}
-	if err := c.call(ctx, fmt.Sprintf("%s/v1/batches/%s/body", node, id), 0, nil, rawBody(batch.Body)); err != nil {
+	if err := c.nodes.Call(ctx, fmt.Sprintf("%s/v1/batches/%s/body", node, id), 0, nil, nodes.RawBody(batch.Body)); err != nil {
 		return nil, err
 	} else if sha256.Sum256(batch.Body) != header.BodyHash {
 		return nil, chain.ErrWrongBody

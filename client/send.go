@@ -9,36 +9,15 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/nodes"
 )
-
-// Firmness is how sure an outcome must be before a wait ends.
-type Firmness string
-
-const (
-	// Committed ends a wait at committed or failed, which a reset can still undo, or at anything firmer.
-	Committed Firmness = "committed"
-	// Final ends a wait at final or dropped, which never change.
-	Final Firmness = "final"
-)
-
-func (f Firmness) metBy(s chain.Status) bool { return s.Settled() || (f == Committed && s.Decided()) }
-
-func (f Firmness) check() error {
-	if f != Committed && f != Final {
-		return fmt.Errorf("can't wait for %q; want committed or final", f)
-	}
-	return nil
-}
-
-// longestHold bounds one long poll, and so how long a node that stalls can delay a wait.
-const longestHold = 30 * time.Second
 
 // Send hands a signed payment to a node, and promises nothing more. Sending it again is always safe.
 // If enough nodes refuse it, the error wraps a *Refusal.
 func (c *Client) Send(ctx context.Context, p *chain.Payment) error {
-	resting := rests{}
-	return retry(ctx, func() error {
-		return c.sweep(ctx, func(node string) error {
+	resting := nodes.Rests{}
+	return nodes.Retry(ctx, func() error {
+		return c.nodes.Sweep(ctx, func(node string) error {
 			_, err := c.post(ctx, node, p, resting)
 			return err
 		})
@@ -46,14 +25,14 @@ func (c *Client) Send(ctx context.Context, p *chain.Payment) error {
 }
 
 // post also reports whether the node may hold the payment: it was reached, and did not say no.
-func (c *Client) post(ctx context.Context, node string, p *chain.Payment, resting rests) (mayHold bool, err error) {
-	if err := resting.check(node); err != nil {
+func (c *Client) post(ctx context.Context, node string, p *chain.Payment, resting nodes.Rests) (mayHold bool, err error) {
+	if err := resting.Check(node); err != nil {
 		return false, err
 	}
 	reached := false
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { reached = true }})
-	err = c.call(ctx, node+"/v1/payments", api.NewSenderHold(c.genesis), p, new(chain.Receipt))
-	resting.note(node, overload(err))
+	err = c.nodes.Call(ctx, node+"/v1/payments", api.NewSenderHold(c.nodes.Genesis), p, new(chain.Receipt))
+	resting.Note(node, nodes.Overload(err))
 	_, saidNo := errors.AsType[*Refusal](err)
 	return reached && !saidNo, err
 }
@@ -79,10 +58,10 @@ func (c *Client) await(ctx context.Context, id chain.Hash, want Firmness, p *cha
 		return Outcome{}, err
 	}
 	// Each node that a payment is sent to forwards it, so resends slow down when the cluster does.
-	hold := c.patience
-	taken, resting := p == nil, rests{}
-	err = retry(ctx, func() error {
-		err := c.sweep(ctx, func(node string) (err error) {
+	hold := c.nodes.Patience
+	taken, resting := p == nil, nodes.Rests{}
+	err = nodes.Retry(ctx, func() error {
+		err := c.nodes.Sweep(ctx, func(node string) (err error) {
 			if p != nil {
 				mayHold, err := c.post(ctx, node, p, resting)
 				taken = taken || mayHold
@@ -93,14 +72,14 @@ func (c *Client) await(ctx context.Context, id chain.Hash, want Firmness, p *cha
 			started := time.Now()
 			outcome, err = c.awaitAt(ctx, node, id, want, hold)
 			if time.Since(started) >= hold {
-				hold = max(c.patience, min(hold*3/2, longestHold))
+				hold = max(c.nodes.Patience, min(hold*3/2, nodes.LongestHold))
 			}
 			return err
 		})
 		// A payment that one node may hold can pay whatever the others say, so only a proof ends the wait.
 		// One that has expired may have been sent before, and has a proof as soon as a later batch is anchored.
-		if errors.Is(err, errRefused) && (taken || hasCode(err, api.CodeExpired)) {
-			return plain(err)
+		if errors.Is(err, nodes.ErrRefused) && (taken || nodes.HasCode(err, api.CodeExpired)) {
+			return nodes.Plain(err)
 		}
 		return err
 	})
@@ -121,7 +100,7 @@ func (c *Client) awaitAt(ctx context.Context, node string, id chain.Hash, want F
 func (c *Client) hearFirm(ctx context.Context, node string, id chain.Hash, want Firmness, hold time.Duration) error {
 	var said saidReceipt
 	url := fmt.Sprintf("%s/v1/payments/%s?wait=%s&timeout=%dms", node, id, want, hold.Milliseconds())
-	if err := c.call(ctx, url, hold, nil, &said); err != nil {
+	if err := c.nodes.Call(ctx, url, hold, nil, &said); err != nil {
 		return err
 	}
 	if !want.metBy(said.Status) {

@@ -8,6 +8,8 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/client/internal/nodes"
 )
 
 // A Statement is an account's final payments in a span of time. Opening, plus
@@ -32,26 +34,26 @@ var errUnbalanced = errors.New("the nodes' list of payments does not add up to t
 // and fails rather than leave out a part of the span that no node keeps. It waits until the anchored
 // ledger's time has reached the span's start, and its end if that has passed, since until then a block can still add to it.
 func (c *Client) Statement(ctx context.Context, address chain.Key, from, until chain.Time) (Statement, error) {
-	c.hearClocks(ctx)
+	c.nodes.HearClocks(ctx)
 	var final anchoredAccount
-	err := retry(ctx, func() (err error) {
+	err := nodes.Retry(ctx, func() (err error) {
 		if final, err = c.anchoredAccount(ctx, address); err != nil {
 			return err
 		}
-		now, needed := chain.TimeOf(c.now()), from
+		now, needed := chain.TimeOf(c.nodes.Now()), from
 		if until <= now {
 			needed = until
 		}
 		if final.time < needed && from <= now {
 			return fmt.Errorf("the ledger is anchored only up to %s, so payments before %s may be in blocks that are not anchored yet; ask again once they are",
-				dated(final.time), dated(needed))
+				book.Dated(final.time), book.Dated(needed))
 		}
 		return nil
 	})
 	if err != nil {
 		return Statement{}, err
 	} else if final.time < from {
-		return Statement{}, fmt.Errorf("the statement would open at %s, which has not come yet", dated(from))
+		return Statement{}, fmt.Errorf("the statement would open at %s, which has not come yet", book.Dated(from))
 	}
 	book, err := c.provenBook(ctx, final.block.Height)
 	if err != nil {
@@ -89,23 +91,23 @@ type anchoredAccount struct {
 
 // anchoredAccount asks each node once. It needs the anchor only for an address with no account, which has no proof to carry the time.
 func (c *Client) anchoredAccount(ctx context.Context, address chain.Key) (anchoredAccount, error) {
-	proven, err := c.proveAccount(ctx, address, c.floorNow(ctx).final)
-	if !hasCode(err, api.CodeNoProof) {
+	proven, err := c.proveAccount(ctx, address, c.trust.FloorNow(ctx).Final)
+	if !nodes.HasCode(err, api.CodeNoProof) {
 		return anchoredAccount{proven.Account, proven.Block, proven.Time}, err
 	}
-	terms, err := c.freshTerms(ctx, 0)
+	terms, err := c.trust.FreshTerms(ctx, 0)
 	if err != nil {
-		return anchoredAccount{}, plain(err)
+		return anchoredAccount{}, nodes.Plain(err)
 	}
-	if proven, err = c.proveAccount(ctx, address, terms.Checkpoint.Height); !hasCode(err, api.CodeNoProof) {
+	if proven, err = c.proveAccount(ctx, address, terms.Checkpoint.Height); !nodes.HasCode(err, api.CodeNoProof) {
 		return anchoredAccount{proven.Account, proven.Block, proven.Time}, err
 	}
 	absent := anchoredAccount{block: terms.Checkpoint}
 	if terms.Checkpoint.Height == 0 {
 		return absent, nil
 	}
-	err = c.sweep(ctx, func(node string) error {
-		tip, err := c.headers(ctx, node, terms.Checkpoint.Tip, 1)
+	err = c.nodes.Sweep(ctx, func(node string) error {
+		tip, err := c.trust.Headers(ctx, node, terms.Checkpoint.Tip, 1)
 		if err == nil {
 			absent.time = tip[0].Time
 		}

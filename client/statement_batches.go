@@ -8,6 +8,8 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/nodes"
+	"harbor.example/kestrel/client/internal/trust"
 )
 
 // checkBatches holds the rows against every batch from the anchored tip back to their time. Nothing
@@ -16,7 +18,7 @@ func (g *gathering) checkBatches(ctx context.Context) error {
 	for next := g.block.Tip; next.Seq > 0; {
 		var headers []chain.BatchHeader
 		if err := g.fromAny(ctx, func(node string) (err error) {
-			headers, err = g.headers(ctx, node, next, int(min(next.Seq, headersAtOnce)))
+			headers, err = g.trust.Headers(ctx, node, next, int(min(next.Seq, trust.HeadersAtOnce)))
 			return err
 		}); err != nil {
 			return err
@@ -54,5 +56,5 @@ func (g *gathering) checkBatch(ctx context.Context, header *chain.BatchHeader) e
 }
 
 func (g *gathering) fromAny(ctx context.Context, try func(node string) error) error {
-	return retry(ctx, func() error { return g.sweep(ctx, try) })
+	return nodes.Retry(ctx, func() error { return g.nodes.Sweep(ctx, try) })
 }

@@ -10,6 +10,8 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/client/internal/nodes"
 )
 
 const firstPage, largestPage = 100, 1000
@@ -48,10 +50,10 @@ func (g *gathering) gather(ctx context.Context, whole func([]Outcome) bool) (row
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	read := g.readAhead(ctx)
-	err = retry(ctx, func() error {
-		err := g.sweep(ctx, func(node string) error {
+	err = nodes.Retry(ctx, func() error {
+		err := g.nodes.Sweep(ctx, func(node string) error {
 			if err := read(node); err != nil {
-				return plain(err)
+				return nodes.Plain(err)
 			}
 			if rows == nil || len(rows) < len(g.rows) { // a second witness mostly adds none
 				rows = slices.AppendSeq(make([]Outcome, 0, len(g.rows)), maps.Values(g.rows))
@@ -67,7 +69,7 @@ func (g *gathering) gather(ctx context.Context, whole func([]Outcome) bool) (row
 					reaching++
 				}
 			}
-			if reaching < g.witnesses && ended < len(g.nodes) {
+			if reaching < g.nodes.Witnesses && ended < len(g.nodes.URLs) {
 				return errors.New("it has given its list")
 			}
 			if alone = reaching == 1 && !nothingOlder && !g.trustsOne; reaching == 0 {
@@ -85,7 +87,7 @@ func (g *gathering) gather(ctx context.Context, whole func([]Outcome) bool) (row
 	}
 	if err = g.checkBatches(ctx); err != nil && !errors.Is(err, errLeftOut) {
 		err = fmt.Errorf("only one node keeps the span, so its list is checked against every batch since; "+
-			"allow more time, name a second node that keeps it, or believe that one by setting the witnesses to 1: %w", plain(err))
+			"allow more time, name a second node that keeps it, or believe that one by setting the witnesses to 1: %w", nodes.Plain(err))
 	}
 	return rows, err
 }
@@ -96,9 +98,9 @@ func (g *gathering) readAhead(ctx context.Context) func(node string) error {
 		gathering
 		ended chan error
 	}
-	stays, first := map[string]*stay{}, g.first.Load()
-	for i := range uint64(g.witnesses) {
-		node, s := g.nodes[(first+i)%uint64(len(g.nodes))], &stay{*g, make(chan error, 1)}
+	stays := map[string]*stay{}
+	for _, node := range g.nodes.InTurn()[:g.nodes.Witnesses] {
+		s := &stay{*g, make(chan error, 1)}
 		stays[node], s.rows, s.lists = s, map[chain.Hash]Outcome{}, map[string]*list{}
 		go func() { s.ended <- s.read(ctx, node) }()
 	}
@@ -120,14 +122,14 @@ func (g *gathering) read(ctx context.Context, node string) error {
 	if g.lists[node] == nil {
 		g.lists[node] = new(list)
 	}
-	for l, end := g.lists[node], time.Now().Add(g.longestStay(ctx)); !l.ended; {
+	for l, end := g.lists[node], time.Now().Add(g.nodes.LongestStay(ctx)); !l.ended; {
 		if time.Now().After(end) {
 			return errors.New("its list is still being read")
 		}
 		q := Query{Account: g.address, FinalOnly: true, NewestFirst: true, Cursor: l.cursor, Limit: max(l.limit, firstPage)}
 		l.limit = 0
-		page, err := g.historyAt(ctx, node, q, floor{final: g.block.Height}, g.proved)
-		if hasCode(err, api.CodeGone) {
+		page, err := g.historyAt(ctx, node, q, nodes.Floor{Final: g.block.Height}, g.proved)
+		if nodes.HasCode(err, api.CodeGone) {
 			l.cursor = "" // it pruned the rest meanwhile, and will say where it starts now
 		}
 		if err != nil {
@@ -159,11 +161,11 @@ func (g *gathering) shortfall(ctx context.Context, node string, first chain.Heig
 	}
 	block := api.Block{Time: g.since} // a node with no block yet has nothing earlier
 	if first <= g.block.Height {
-		err = g.call(ctx, fmt.Sprintf("%s/v1/blocks/%d?batches=1", node, first), 0, nil, &block)
+		err = g.nodes.Call(ctx, fmt.Sprintf("%s/v1/blocks/%d?batches=1", node, first), 0, nil, &block)
 	}
 	if block.Time >= g.since {
 		short = fmt.Errorf("the nodes that answered keep no payments from before block %d, of %s; start after that, or name a node that keeps more",
-			first, dated(block.Time))
+			first, book.Dated(block.Time))
 	}
 	return short, err
 }

@@ -11,6 +11,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/nodes"
 )
 
 // Subscribe gives take each page of the final payments to a list's addresses, from a cursor on, until ctx ends or take fails.
@@ -20,7 +21,7 @@ import (
 // Every payment is proven. That none is left out is one node's word: see Each and ScanDeposits.
 func (c *Client) Subscribe(ctx context.Context, list *Watchlist, cursor string, take func(Page) error) error {
 	for {
-		page, err := c.deposits(ctx, list, Query{Cursor: cursor}, c.patience)
+		page, err := c.deposits(ctx, list, Query{Cursor: cursor}, c.nodes.Patience)
 		if err == nil && page.Next != cursor {
 			cursor, err = page.Next, take(page)
 		}
@@ -37,7 +38,7 @@ func (c *Client) Deposits(ctx context.Context, list *Watchlist, cursor string, l
 
 func (c *Client) deposits(ctx context.Context, list *Watchlist, q Query, wait time.Duration) (Page, error) {
 	q.FinalOnly = true
-	return c.bestPage(ctx, q, func(node string, known floor) (Page, error) {
+	return c.bestPage(ctx, q, func(node string, known nodes.Floor) (Page, error) {
 		size := len(list.all())
 		first, err := c.depositsAt(ctx, node, list, q, known, wait)
 		if err != nil || size == len(list.all()) {
@@ -55,16 +56,16 @@ func (c *Client) deposits(ctx context.Context, list *Watchlist, q Query, wait ti
 	})
 }
 
-func (c *Client) depositsAt(ctx context.Context, node string, list *Watchlist, q Query, known floor, wait time.Duration) (Page, error) {
+func (c *Client) depositsAt(ctx context.Context, node string, list *Watchlist, q Query, known nodes.Floor, wait time.Duration) (Page, error) {
 	values := url.Values{"cursor": {q.Cursor}, "timeout": {wait.String()}}
 	if q.Limit != 0 {
 		values.Set("limit", strconv.Itoa(q.Limit))
 	}
 	var said api.AccountHistory
 	err := c.withWatchlist(ctx, node, list, func(url string) error {
-		covers, err := c.askOnce(ctx, url+"/payments?"+values.Encode(), wait, nil, &said)
+		covers, err := c.nodes.AskOnce(ctx, url+"/payments?"+values.Encode(), wait, nil, &said)
 		if err == nil && !said.More {
-			err = known.check(covers)
+			err = known.Check(covers)
 		}
 		return err
 	})
@@ -72,8 +73,8 @@ func (c *Client) depositsAt(ctx context.Context, node string, list *Watchlist, q
 		return Page{}, err
 	}
 	page := Page{Next: said.Next, More: said.More, FromHeight: said.FromHeight}
-	if page.Outcomes, err = c.proveRows(ctx, node, Final, list.isPaidBy, said.Payments, &c.rows, proofsAtOnce); err != nil {
-		return Page{}, plain(err)
+	if page.Outcomes, err = c.proveRows(ctx, node, Final, list.isPaidBy, said.Payments, c.rows, proofsAtOnce); err != nil {
+		return Page{}, nodes.Plain(err)
 	} else if i := slices.IndexFunc(page.Outcomes, isUnpaid); i >= 0 {
 		return Page{}, fmt.Errorf("it lists payment %s as a deposit, though that did not pay", page.Outcomes[i].Receipt.ID)
 	} else if page.More && page.Next == q.Cursor {

@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/client/internal/keeper"
+	"harbor.example/kestrel/client/internal/nodes"
 	"harbor.example/kestrel/internal/base/cores"
 )
 
@@ -17,8 +21,11 @@ type teller struct {
 	// Converting, if set, is called before the wallet converts a key that has paid by nonce. Programs that know no orders can't pay from it afterwards.
 	Converting func()
 
-	keeper
-	key chain.Signer
+	client *Client
+	payer  chain.Key
+	shelf  *book.Shelf
+	keeper *keeper.Keeper
+	key    chain.Signer
 	// glanced is nil until some node has said that the account exists. It is only a hint.
 	glanced       atomic.Pointer[chain.Account]
 	toldOfConvert atomic.Bool
@@ -48,12 +55,11 @@ func (t *teller) glance(ctx context.Context) error {
 		err error
 	}
 	c, heard := t.client, map[string]bool{}
-	first := c.first.Load()
-	nodeAt := func(i uint64) string { return c.nodes[i%uint64(len(c.nodes))] }
+	inTurn := c.nodes.InTurn()
 	var account *chain.Account
-	for a := range askAll(c, c.grace(), func() bool { return account != nil }, func(node string) answer {
+	for a := range nodes.AskAll(c.nodes, c.nodes.Grace(), func() bool { return account != nil }, func(node string) answer {
 		a := answer{node: node}
-		a.err = c.call(ctx, node+"/v1/accounts/"+t.payer.String(), 0, nil, &a.Account)
+		a.err = c.nodes.Call(ctx, node+"/v1/accounts/"+t.payer.String(), 0, nil, &a.Account)
 		return a
 	}) {
 		if a.err == nil && a.Committed.Exists {
@@ -61,7 +67,7 @@ func (t *teller) glance(ctx context.Context) error {
 				account = &a.Committed.Account
 			}
 		}
-		if heard[nodeAt(first)] && len(heard) >= c.witnesses {
+		if heard[inTurn[0]] && len(heard) >= c.nodes.Witnesses {
 			break
 		}
 	}
@@ -74,30 +80,26 @@ func (t *teller) glance(ctx context.Context) error {
 		}
 		account, heard[agreed.node] = &agreed.figure, true
 	}
-	next := first
-	for !heard[nodeAt(next)] {
-		next++
-	}
-	c.first.CompareAndSwap(first, next)
+	c.nodes.PassOver(inTurn[:slices.IndexFunc(inTurn, func(node string) bool { return heard[node] })])
 	t.glanced.Store(account)
 	return nil
 }
 
 // recently is a second that no node takes for the future.
-func (t *teller) recently() uint64 { return seconds(t.client.now().Add(-clockSlack)) }
+func (t *teller) recently() uint64 { return book.Seconds(t.client.nodes.Now().Add(-nodes.ClockSlack)) }
 
 // expired reports whether the nodes' clocks have passed the last second of a payment that is signed from since.
 func (t *teller) expired(since uint64) bool {
-	return seconds(t.client.now().Add(-chain.OrderLife)) > since
+	return book.Seconds(t.client.nodes.Now().Add(-chain.OrderLife)) > since
 }
 
 // awaitDate lets no future date be signed. It waits out what may be the difference between two clocks.
 func (t *teller) awaitDate(ctx context.Context, date uint64) error {
-	now := t.client.now()
-	if date > seconds(now.Add(clockSlack)) {
-		return fmt.Errorf("%w: it is dated %s, and by the nodes' clocks it is %s", ErrFuture, dated(chain.Time(1000*date)), dated(chain.TimeOf(now)))
-	} else if date > seconds(now) {
-		pause(ctx, time.Unix(int64(date), 0).Sub(now))
+	now := t.client.nodes.Now()
+	if date > book.Seconds(now.Add(nodes.ClockSlack)) {
+		return fmt.Errorf("%w: it is dated %s, and by the nodes' clocks it is %s", ErrFuture, book.Dated(chain.Time(1000*date)), book.Dated(chain.TimeOf(now)))
+	} else if date > book.Seconds(now) {
+		nodes.Pause(ctx, time.Unix(int64(date), 0).Sub(now))
 	}
 	return context.Cause(ctx)
 }
@@ -108,36 +110,36 @@ func (t *teller) checkSince(since uint64) error {
 	case since == 0:
 		return errors.New("it has no anchored block from after the key's conversion yet")
 	case t.expired(since):
-		return fmt.Errorf("its last anchored block is of %s, which is too long ago to sign from; a new order with a date needs none", dated(chain.Time(1000*since)))
+		return fmt.Errorf("its last anchored block is of %s, which is too long ago to sign from; a new order with a date needs none", book.Dated(chain.Time(1000*since)))
 	}
 	return nil
 }
 
 // seeConverted is see, once the key takes orders. A conversion enters only at the nonce that was proven, so it
 // overtakes no payment. It must be final before any order is signed, or a last nonce payment could pay the same debt.
-func (t *teller) seeConverted(ctx context.Context, node string, see func() (sight, error)) (sight, error) {
+func (t *teller) seeConverted(ctx context.Context, node string, see func() (book.Sight, error)) (book.Sight, error) {
 	s, err := see()
-	if err == nil && s.account.Converted() {
-		t.glanced.Store(&s.account)
+	if err == nil && s.Account.Converted() {
+		t.glanced.Store(&s.Account)
 	}
-	if err != nil || s.account.TakesOrders() {
+	if err != nil || s.Account.TakesOrders() {
 		return s, err
 	}
-	if err := t.checkSince(s.second); err != nil {
+	if err := t.checkSince(s.Second); err != nil {
 		return s, err
 	}
 	if t.Converting != nil && !t.toldOfConvert.Swap(true) {
 		t.Converting()
 	}
-	r, err := t.client.postOrder(ctx, node, t.signed(chain.Conversion(t.payer, s.account.Nonce, s.second)), Final, t.client.patience)
+	r, err := t.client.postOrder(ctx, node, t.signed(chain.Conversion(t.payer, s.Account.Nonce, s.Second)), Final, t.client.nodes.Patience)
 	if err != nil {
-		return s, plain(err)
+		return s, nodes.Plain(err)
 	} else if r.entered != nil {
-		if err := t.learn(ctx, r.entered); err != nil {
+		if err := t.keeper.Learn(ctx, r.entered.forBook()); err != nil {
 			return s, err
 		}
 	}
-	if s, err = see(); err == nil && !s.account.TakesOrders() {
+	if s, err = see(); err == nil && !s.Account.TakesOrders() {
 		return s, errors.New("the key's conversion is not final yet; it can't enter while another program goes on paying by nonce")
 	}
 	return s, err

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/client/internal/nodes"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/anchor/remote"
@@ -102,7 +104,7 @@ func newToyChain(t *testing.T, seed uint64, world toyWorld) *toyChain {
 	c.anchorAll()
 	go func() {
 		for t.Context().Err() == nil {
-			pause(t.Context(), time.Second)
+			nodes.Pause(t.Context(), time.Second)
 			c.with(c.tick)
 		}
 	}()
@@ -202,9 +204,9 @@ func (c *toyChain) replay() { c.pool = slices.Clone(c.posted) }
 
 // crowd fills the table with another payer's orders.
 func (c *toyChain) crowd(orders int) {
-	now := seconds(c.now())
+	now := book.Seconds(c.now())
 	for range orders {
-		o := chain.Order{Payer: neighbour.Public(), ID: newKey(now), Placed: now}
+		o := chain.Order{Payer: neighbour.Public(), ID: book.NewKey(now), Placed: now}
 		c.pool = append(c.pool, o.Pay(neighbour.Public(), 1, 0, now))
 	}
 }
@@ -212,8 +214,8 @@ func (c *toyChain) crowd(orders int) {
 // paidByNonce is a released wallet's payment for an order's key.
 func (c *toyChain) paidByNonce(key string, to chain.Key, amount uint64) {
 	account, _, _ := c.headState.Account(c.payer.Public())
-	p := chain.Payment{From: c.payer.Public(), To: to, Amount: amount, Nonce: account.Nonce, Expires: seconds(c.now()) + 600}
-	p.Expires = releasedSalt(&p, key)
+	p := chain.Payment{From: c.payer.Public(), To: to, Amount: amount, Nonce: account.Nonce, Expires: book.Seconds(c.now()) + 600}
+	p.Expires = book.ReleasedSalt(&p, key)
 	p.Sign(c.id, c.payer)
 	c.see(p)
 	c.commit(max(chain.TimeOf(c.now()), c.head().batch.Time), []chain.Payment{p})
@@ -285,7 +287,7 @@ func (c *toyChain) client(nodes ...string) *Client {
 		nodes = []string{"a", "b", "c"}
 	}
 	client := must.Get(New(Config{Genesis: c.genesis, Anchor: undialable, Nodes: nodes}))
-	client.http.Transport, client.anchor = c, c
+	client.nodes.HTTP.Transport, client.trust.Anchor = c, c
 	return client
 }
 

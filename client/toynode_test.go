@@ -14,6 +14,8 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/client/internal/nodes"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 )
@@ -144,7 +146,7 @@ func (n toyNode) report(key chain.OrderKey, since uint64) any {
 		return refusal
 	}
 	r.Final = r.Outcome != chain.OrderOpen
-	r.Lapsed = !r.Final && sight{second: n.blocks[n.final].batch.Time.Seconds(), floor: n.finalState.Orders().Floor()}.outlasts(since)
+	r.Lapsed = !r.Final && book.Sight{Second: n.blocks[n.final].batch.Time.Seconds(), Floor: n.finalState.Orders().Floor()}.Outlasts(since)
 	return r
 }
 
@@ -156,7 +158,7 @@ func (n toyNode) sent() (page api.AccountHistory) {
 			break
 		}
 		for i, p := range n.blocks[height].payments {
-			if p.From == n.payer.Public() && n.blocks[height].batch.Time.Seconds() >= seconds(since) {
+			if p.From == n.payer.Public() && n.blocks[height].batch.Time.Seconds() >= book.Seconds(since) {
 				page.Payments = append(page.Payments, api.AccountPayment{Payment: p, Receipt: n.receipt(toyPlace{height, i})})
 			}
 		}
@@ -301,8 +303,8 @@ func (c *toyChain) RoundTrip(r *http.Request) (*http.Response, error) {
 	hold, _ := time.ParseDuration(n.query.Get("timeout"))
 	delay, away := 10*time.Millisecond, false
 	c.with(func() { delay, away = delay+c.slow[n.name], c.away == n.name; c.calls++ })
-	pause(r.Context(), delay)
-	for end := time.Now().Add(hold); r.Context().Err() == nil && !away && !c.lost(); pause(r.Context(), 500*time.Millisecond) {
+	nodes.Pause(r.Context(), delay)
+	for end := time.Now().Add(hold); r.Context().Err() == nil && !away && !c.lost(); nodes.Pause(r.Context(), 500*time.Millisecond) {
 		w, answer := httptest.NewRecorder(), any(nil)
 		c.with(func() {
 			date := c.now()

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/nodes"
 )
 
 // addressesAtOnce is about 270 KB.
@@ -21,11 +21,11 @@ func (c *Client) Unopened(ctx context.Context, addresses []chain.Key) (map[chain
 	if len(addresses) == 0 {
 		return unopened, nil
 	}
-	known := c.floorNow(ctx)
+	known := c.trust.FloorNow(ctx)
 	for some := range slices.Chunk(addresses, addressesAtOnce) {
-		err := retry(ctx, func() error {
+		err := nodes.Retry(ctx, func() error {
 			heard, denials := 0, make([]int, len(some))
-			return c.sweep(ctx, func(node string) error {
+			return c.nodes.Sweep(ctx, func(node string) error {
 				lacking, err := c.unopenedAt(ctx, node, some, known)
 				if err != nil {
 					return err
@@ -35,9 +35,9 @@ func (c *Client) Unopened(ctx context.Context, addresses []chain.Key) (map[chain
 					if lacking[i] {
 						denials[i]++
 					}
-					if denials[i] >= c.witnesses {
+					if denials[i] >= c.nodes.Witnesses {
 						unopened[address] = true
-					} else if heard-denials[i] < c.witnesses {
+					} else if heard-denials[i] < c.nodes.Witnesses {
 						err = errLoneWord
 					}
 				}
@@ -54,10 +54,10 @@ func (c *Client) Unopened(ctx context.Context, addresses []chain.Key) (map[chain
 var errLoneWord = errors.New("too few others bear out its word on whether a payee has an account")
 
 // unopenedAt returns one node's word on each address.
-func (c *Client) unopenedAt(ctx context.Context, node string, addresses []chain.Key, known floor) ([]bool, error) {
+func (c *Client) unopenedAt(ctx context.Context, node string, addresses []chain.Key, known nodes.Floor) ([]bool, error) {
 	var said api.Unopened
-	covers, err := c.askOnce(ctx, node+"/v1/unopened", c.uploadTime(addresses), api.Addresses{Addresses: addresses}, &said)
-	if overload(err) != nil {
+	covers, err := c.nodes.AskOnce(ctx, node+"/v1/unopened", c.nodes.UploadTime(addresses), api.Addresses{Addresses: addresses}, &said)
+	if nodes.Overload(err) != nil {
 		return nil, err
 	} else if err != nil { // a node of an earlier release lacks the call, and a gateway may refuse its path or its size
 		return c.unopenedOneByOne(ctx, node, addresses, known)
@@ -69,28 +69,23 @@ func (c *Client) unopenedAt(ctx context.Context, node string, addresses []chain.
 	for _, i := range said.Places {
 		lacking[i] = true
 	}
-	return lacking, known.check(covers)
+	return lacking, known.Check(covers)
 }
 
-func (c *Client) unopenedOneByOne(ctx context.Context, node string, addresses []chain.Key, known floor) ([]bool, error) {
+func (c *Client) unopenedOneByOne(ctx context.Context, node string, addresses []chain.Key, known nodes.Floor) ([]bool, error) {
 	lacking := make([]bool, len(addresses))
 	asking, ctx := errgroup.WithContext(ctx)
-	asking.SetLimit(callsAtOnce)
+	asking.SetLimit(nodes.CallsAtOnce)
 	for i, address := range addresses {
 		asking.Go(func() error {
 			var said api.Account
-			covers, err := c.ask(ctx, node+"/v1/accounts/"+address.String(), 0, nil, &said)
+			covers, err := c.nodes.Ask(ctx, node+"/v1/accounts/"+address.String(), 0, nil, &said)
 			if err != nil {
 				return err
 			}
 			lacking[i] = !said.Committed.Exists
-			return known.check(covers)
+			return known.Check(covers)
 		})
 	}
 	return lacking, asking.Wait()
-}
-
-// uploadTime is how long a slow link may take to send some addresses.
-func (c *Client) uploadTime(addresses []chain.Key) time.Duration {
-	return c.patience * time.Duration(len(addresses)*2*len(chain.Key{})/uploadPerPatience)
 }

@@ -8,6 +8,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/nodes"
 	"harbor.example/kestrel/internal/base/must"
 )
 
@@ -20,7 +21,7 @@ type uplink struct {
 func (u uplink) RoundTrip(r *http.Request) (*http.Response, error) {
 	const allowed = 15 * time.Second
 	takes := time.Duration(r.ContentLength) * time.Second / time.Duration(u.bytesPerSecond)
-	if pause(r.Context(), min(takes, allowed)); takes <= allowed || r.Context().Err() != nil {
+	if nodes.Pause(r.Context(), min(takes, allowed)); takes <= allowed || r.Context().Err() != nil {
 		return u.toyChain.RoundTrip(r)
 	}
 	w := httptest.NewRecorder()
@@ -37,9 +38,9 @@ func TestPostsShrinkToWhatTheUplinkCarries(t *testing.T) {
 			for nonce := range uint64(4200) {
 				rows = append(rows, &chain.Payment{Nonce: nonce})
 			}
-			post := func(node string) error { _, err := c.postAll(ctx, node, rows); return err }
-			c.http.Transport = uplink{s.toyChain, rate}
-			must.Pass(s, retry(ctx, func() error { return c.sweep(ctx, post) }))
+			post := func(node string) error { _, err := c.nodes.PostAll(ctx, node, rows); return err }
+			c.nodes.HTTP.Transport = uplink{s.toyChain, rate}
+			must.Pass(s, nodes.Retry(ctx, func() error { return c.nodes.Sweep(ctx, post) }))
 			if len(s.posted) != len(rows) {
 				s.Errorf("the nodes saw %d", len(s.posted))
 			}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/internal/base/must"
 )
 
@@ -20,32 +21,23 @@ func TestSharedVectors(t *testing.T) {
 			Key          chain.OrderKey
 		}
 		Rows []struct {
-			Entry
+			book.Entry
 			Want chain.OrderKey
-		}
-		Salts []struct {
-			ID                     string
-			Nonce, Expiry, Expires uint64
 		}
 	}
 	must.Pass(t, json.Unmarshal(must.Get(os.ReadFile("testdata/wallet.json")), &vectors))
-	if len(vectors.IDs)*len(vectors.Rows)*len(vectors.Salts) == 0 {
+	if len(vectors.IDs)*len(vectors.Rows) == 0 {
 		t.Fatal("a kind of vector is missing")
 	}
 	for _, v := range vectors.IDs {
-		e := Entry{Key: v.ID, Placed: max(v.Placed, madeDate(v.ID))}
-		if valid := (&Order{Key: v.ID}).checkName() == nil; valid != v.Valid || (valid && (e.Placed != v.Date || e.order(vectors.Payer).Key() != v.Key)) {
-			t.Errorf("%q is valid: %t, with the date %d and the key %+v", v.ID, valid, e.Placed, e.order(vectors.Payer).Key())
+		e := book.Entry{Key: v.ID, Placed: max(v.Placed, book.MadeDate(v.ID))}
+		if valid := (&Order{Key: v.ID}).checkName() == nil; valid != v.Valid || (valid && (e.Placed != v.Date || e.Order(vectors.Payer).Key() != v.Key)) {
+			t.Errorf("%q is valid: %t, with the date %d and the key %+v", v.ID, valid, e.Placed, e.Order(vectors.Payer).Key())
 		}
 	}
 	for _, v := range vectors.Rows {
-		if got := v.order(vectors.Payer).Key(); got != v.Want {
-			t.Errorf("the row %+v has the key %+v", v.attempt, got)
-		}
-	}
-	for _, v := range vectors.Salts {
-		if got := releasedSalt(&chain.Payment{From: vectors.Payer, Nonce: v.Nonce, Expires: v.Expiry}, v.ID); got != v.Expires {
-			t.Errorf("%q with nonce %d expires at %d", v.ID, v.Nonce, got)
+		if got := v.Order(vectors.Payer).Key(); got != v.Want {
+			t.Errorf("the row %+v has the key %+v", v.Attempt, got)
 		}
 	}
 }

@@ -5,10 +5,10 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"path/filepath"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/sharedlog"
+	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/client/internal/keeper"
 )
 
 // A Wallet pays orders from one key. Any number of wallets may use a key at once, with one book, their own, or none.
@@ -23,9 +23,12 @@ type Wallet struct {
 
 // Wallet returns a wallet whose book lasts only as long as its process. That is all that orders with a date need.
 func (c *Client) Wallet(key chain.Signer) *Wallet {
-	w := new(Wallet)
-	w.key, w.keeper = key, keeper{c, key.Public(), &shelf{turn: make(chan struct{}, 1), book: newBook(key.Public(), c.ChainID())}}
-	return w
+	return c.walletWith(key, book.InMemory(key.Public(), c.ChainID()))
+}
+
+func (c *Client) walletWith(key chain.Signer, shelf *book.Shelf) *Wallet {
+	k := keeper.New(c.nodes, c.trust, c.proveListed, key.Public(), shelf)
+	return &Wallet{teller: teller{client: c, payer: key.Public(), shelf: shelf, keeper: k, key: key}}
 }
 
 // OpenWallet returns a wallet that keeps its book in a folder, so that it lists open orders after a crash, and can pay those with
@@ -34,13 +37,10 @@ func (c *Client) OpenWallet(key chain.Signer, dir string) (*Wallet, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("make the folder for the wallet's book: %w", err)
 	}
-	if err := c.keys.rememberIn(dir); err != nil {
+	if err := c.trust.RememberIn(dir); err != nil {
 		return nil, err
 	}
-	w, stem := c.Wallet(key), filepath.Join(dir, fmt.Sprintf("%.16s-%.16s.", key.Public().String(), c.ChainID().String()))
-	w.shelf.open = func() bookFile { return sharedlog.New[page](stem + "orders") }
-	w.shelf.opened = func(b *book) error { return readReleased(b, stem) }
-	return w, nil
+	return c.walletWith(key, book.InFolder(key.Public(), c.ChainID(), dir)), nil
 }
 
 // Pay pays an order, and waits until its outcome is proven that firm. Check the outcome's status.
@@ -74,30 +74,30 @@ func (w *Wallet) place(ctx context.Context, order Order, e *errand) (Outcome, er
 		if err := w.glance(ctx); err != nil {
 			return Outcome{}, err
 		}
-		if order.Key = newKey(w.recently()); w.Placing != nil {
+		if order.Key = book.NewKey(w.recently()); w.Placing != nil {
 			w.Placing(order.Key)
 		}
 	}
-	asked := &Entry{Key: order.Key, State: Recorded, Placed: order.date(), To: order.To, Amount: order.Amount, Reference: order.Reference}
-	if err := w.shelf.use(ctx, func(b *book) { e.entry = b.latest(asked) }); err != nil {
+	asked := &book.Entry{Key: order.Key, State: Recorded, Placed: order.date(), To: order.To, Amount: order.Amount, Reference: order.Reference}
+	if err := w.shelf.Use(ctx, func(b *book.Book) { e.entry = b.Latest(asked) }); err != nil {
 		return Outcome{Key: order.Key}, err
 	}
 	if e.entry == asked && bookKeys.MatchString(order.Key) {
 		return Outcome{}, fmt.Errorf("%w as %q, and only a wallet makes keys of that shape; choose another", ErrNoOrder, order.Key)
 	} else if e.entry.Payroll != "" {
 		return Outcome{}, fmt.Errorf("%q is a row of the payroll %q; run that again to pay it", order.Key, e.entry.Payroll)
-	} else if err := e.entry.differsFrom(asked); err != nil {
+	} else if err := e.entry.DiffersFrom(asked); err != nil {
 		return Outcome{}, err
 	}
 	var err error
 	if !e.entry.State.Closed() {
 		err = cmp.Or(w.glance(ctx), w.awaitDate(ctx, asked.Placed))
 	}
-	began := w.client.now()
+	began := w.client.nodes.Now()
 	if e.ifHeld = order.IfHeld; err == nil && !e.entry.State.Closed() {
 		err = e.run(ctx)
 	}
-	if reused := e.entry.differsFrom(asked); reused != nil {
+	if reused := e.entry.DiffersFrom(asked); reused != nil {
 		return Outcome{Key: order.Key}, reused
 	} else if err == nil && e.entry.State == Cancelled {
 		err = fmt.Errorf("%w: %q", ErrCancelled, order.Key)
@@ -110,11 +110,11 @@ func (w *Wallet) Settle(ctx context.Context, p *chain.Payment, want Firmness) (O
 	if p.From != w.payer {
 		return w.client.Settle(ctx, p, want)
 	}
-	var entry *Entry
-	err := w.shelf.use(ctx, func(b *book) {
-		if e := b.orders[b.open[p.OrderKey()]]; e != nil && same(e.Payment, p) {
+	var entry *book.Entry
+	err := w.shelf.Use(ctx, func(b *book.Book) {
+		if e := b.OpenOrder(p.OrderKey()); e != nil && book.Same(e.Payment, p) {
 			if entry = e; e.State == Signed {
-				entry = b.put(e.in(Sent))
+				entry = b.Put(e.InState(Sent))
 			}
 		}
 	})
@@ -123,10 +123,10 @@ func (w *Wallet) Settle(ctx context.Context, p *chain.Payment, want Firmness) (O
 	}
 	outcome, err := w.client.Settle(ctx, p, want)
 	if err == nil && !outcome.Receipt.Batch.IsZero() {
-		err = w.learn(ctx, &outcome)
+		err = w.keeper.Learn(ctx, outcome.forBook())
 	}
 	if entry != nil {
-		err = cmp.Or(err, w.shelf.lastUse(ctx, func(b *book) { outcome.Key, outcome.State = entry.Key, b.latest(entry).State }))
+		err = cmp.Or(err, w.shelf.LastUse(ctx, func(b *book.Book) { outcome.Key, outcome.State = entry.Key, b.Latest(entry).State }))
 	}
 	return outcome, err
 }

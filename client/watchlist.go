@@ -9,6 +9,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/nodes"
 )
 
 // A Watchlist is up to a million addresses whose deposits are wanted. The zero value is empty, and safe for concurrent use.
@@ -78,10 +79,10 @@ func (c *Client) withWatchlist(ctx context.Context, node string, w *Watchlist, a
 		if err == nil {
 			err = ask(node + "/v1/watchlists/" + url.PathEscape(id))
 		}
-		if !hasCode(err, api.CodeNotFound) {
+		if !nodes.HasCode(err, api.CodeNotFound) {
 			return err
 		} else if forgotten != "" || id == "" {
-			return plain(err)
+			return nodes.Plain(err)
 		}
 		forgotten = id
 	}
@@ -107,7 +108,7 @@ func (c *Client) sendWatchlist(ctx context.Context, node string, w *Watchlist, f
 			path += fmt.Sprint("?size=", len(all))
 		}
 		var made api.Watchlist
-		if err := c.call(ctx, node+path, c.uploadTime(some), api.Addresses{Addresses: some}, &made); err != nil {
+		if err := c.nodes.Call(ctx, node+path, c.nodes.UploadTime(some), api.Addresses{Addresses: some}, &made); err != nil {
 			return theirs.id, err
 		} else if made.ID == "" {
 			return "", errors.New("it gave the watchlist no ID")

@@ -1,0 +1,100 @@
+package book
+
+import (
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+)
+
+// PassByCount moves the horizon to a sight of the account, if the book knows as many payments as that has made.
+func (b *Book) PassByCount(s Sight) {
+	knowsConversion := !s.Account.UsedNonces() || (b.nonces != nil && b.of(chain.ConversionKey) != nil)
+	if knowsConversion && b.Waived == 0 && s.Second > b.Through && b.uncounted(s.Account)+b.count(s) == s.Account.Sent() {
+		b.Write(Page{Horizon: b.Reaching(s.Second)})
+	}
+}
+
+// EndWaiver takes a waiver back, if the book now has every record up to a sight.
+func (b *Book) EndWaiver(s Sight) {
+	whole := Book{former: b.former, register: newRegister(func() {})}
+	for _, r := range b.all() {
+		whole.add(r)
+	}
+	if whole.uncounted(s.Account)+whole.count(s) == s.Account.Sent() && s.Second >= b.Waived {
+		b.Write(Page{Horizon: whole.Reaching(b.Through)})
+	}
+}
+
+// HangsOnWaiver reports whether an order that the book has sent may be among the payments that were waived.
+func (b *Book) HangsOnWaiver() bool {
+	return b.OpenEntries(func(e *Entry) bool { return e.Former == nil && e.Doubtful(Sight{Waived: b.Waived}) }) != nil
+}
+
+// Lacking counts the key's payments up to a sight that the book has not seen. It is negative if the book is ahead of the sight.
+func (b *Book) Lacking(s Sight) int64 {
+	if s.Second < b.Through {
+		return -1
+	}
+	return int64(s.Account.Sent() - b.uncounted(s.Account) - b.count(s))
+}
+
+// LacksNonces reports whether a nonce payment that the book has not seen, and that was not waived, may have paid an order.
+func (b *Book) LacksNonces(account chain.Account) bool { return !b.Dismissed && b.LacksSome(account) }
+
+// HasFormer reports whether an order waits for the fate of a nonce payment.
+func (b *Book) HasFormer() bool { return len(b.byFormer) > 0 }
+
+// NeedsNonces reports whether the book would learn something from an account's nonce payments.
+func (b *Book) NeedsNonces(account chain.Account) bool {
+	used, _ := b.used(account)
+	for nonce := range b.byFormer {
+		if nonce < used {
+			return true
+		}
+	}
+	return b.LacksNonces(account)
+}
+
+// Waive gives up on what the book lacks from before a sight, and returns how many payments that is. A later sight has so many records since.
+func (b *Book) Waive(from, s Sight, recent uint64) (waived uint64) {
+	h, before := b.Reaching(from.Second), s.Account.Sent()-recent
+	if waived = before - b.uncounted(s.Account) - h.Counted; waived > 0 {
+		h = Horizon{from.Second, before, from.Second}
+	}
+	if nonces, _ := b.used(s.Account); !b.Dismissed {
+		waived += nonces - min(b.compared+uint64(len(b.accounted)), nonces)
+	}
+	b.Dismissed = true
+	b.Write(Page{Horizon: h})
+	return waived
+}
+
+// UnknownAmong returns the listed payments that are worth a proof. It ends a list that has passed the nonce payments, if only those are wanted.
+func (b *Book) UnknownAmong(page *api.AccountHistory, onlyNonces bool) (unknown []api.AccountPayment) {
+	for i := range page.Payments {
+		p, second := &page.Payments[i].Payment, page.Payments[i].Receipt.Time.Seconds()
+		_, converts := p.Converts()
+		switch {
+		case p.From != b.Payer:
+		case p.Kind() == chain.KindNonce && !onlyNonces:
+		case p.Kind() == chain.KindNonce && b.knows(p.Nonce) && b.byFormer[p.Nonce] == nil:
+		case p.Kind() == chain.KindNonce, converts && b.nonces == nil:
+			unknown = append(unknown, page.Payments[i])
+		case onlyNonces:
+			page.More = false
+		case !b.has(p.OrderKey(), second):
+			unknown = append(unknown, page.Payments[i])
+		}
+	}
+	return unknown
+}
+
+// uncounted returns how many of an account's payments the register's count leaves out: those by nonce, as far as they are known, and their conversion.
+func (b *Book) uncounted(account chain.Account) (nonces uint64) {
+	if b.Waived != 0 {
+		return 0
+	}
+	if nonces, _ = b.used(account); account.UsedNonces() && account.Converted() {
+		nonces++
+	}
+	return nonces
+}

@@ -1,0 +1,65 @@
+package book
+
+import (
+	"cmp"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
+)
+
+// ReadRows calls read for so many rows, on all cores. Once the annex is unpacked, reading changes nothing in the book.
+func (b *Book) ReadRows(rows int, read func(row int)) {
+	b.unpack()
+	cores.Split(rows, func(from, to int) {
+		for row := from; row < to; row++ {
+			read(row)
+		}
+	})
+}
+
+// LearnTerms takes in the terms behind some records. They are zero where no node has the payment.
+func (b *Book) LearnTerms(proven map[chain.OrderRecord]Terms) {
+	for r, t := range proven {
+		b.paidOn[r] = cmp.Or(t, b.paidOn[r])
+	}
+}
+
+// CheckPayrollDate refuses a second payroll under one name.
+func (b *Book) CheckPayrollDate(name string, placed uint64) error {
+	if note, known := b.Payrolls[name]; known {
+		return (&Entry{Key: name, Placed: note.Placed}).DiffersFrom(&Entry{Placed: placed})
+	}
+	return nil
+}
+
+// OpenRound returns a payroll's first round that is not known to be stopped.
+func (b *Book) OpenRound(name string, placed uint64) (round int) {
+	for ; ; round++ {
+		if _, stopped := b.First(Series(b.Payer, name, placed, round).Key().Stop(), placed); !stopped {
+			return round
+		}
+	}
+}
+
+// PaidOnUnknownTerms returns a payroll's records of payment that no row of the book owns, and that have not been looked up.
+func (b *Book) PaidOnUnknownTerms(name string, placed uint64) (unknown []chain.OrderRecord) {
+	for round := range b.OpenRound(name, placed) + 1 {
+		for _, records := range b.InSeries(Series(b.Payer, name, placed, round).Key().Series) {
+			for _, r := range records {
+				if _, known := b.paidOn[r.OrderRecord]; !known && r.Outcome == chain.OrderPaid && r.Meets(placed) {
+					unknown = append(unknown, r.OrderRecord)
+				}
+			}
+		}
+	}
+	if !slices.ContainsFunc(unknown, func(r chain.OrderRecord) bool { return b.open[r.Key] == "" }) {
+		return unknown
+	}
+	for _, e := range b.orders {
+		if p := e.Payment; e.State == Paid && e.HasPaid() && e.In(name) {
+			b.paidOn[chain.OrderRecord{Key: p.OrderKey(), Second: e.Receipt.Time.Seconds(), Since: p.Since(), Outcome: chain.OrderPaid}] = e.Terms()
+		}
+	}
+	return slices.DeleteFunc(unknown, func(r chain.OrderRecord) bool { _, known := b.paidOn[r]; return known })
+}

@@ -1,0 +1,47 @@
+// Package keeper fills a wallet's book with what nodes and the anchor prove. It signs nothing, and sends nothing.
+package keeper
+
+import (
+	"context"
+	"errors"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/client/internal/nodes"
+	"harbor.example/kestrel/client/internal/trust"
+)
+
+// A Keeper fills a book with what nodes and the anchor prove. It signs nothing, and sends nothing.
+type Keeper struct {
+	nodes *nodes.Set
+	trust *trust.Checker
+	prove Prover
+	payer chain.Key
+	shelf *book.Shelf
+}
+
+// A Prover holds a node to its word that some payments are anchored. It has proofs even with an error.
+type Prover func(ctx context.Context, node string, rows []api.AccountPayment) ([]book.Proof, error)
+
+// New returns the keeper of a payer's book.
+func New(set *nodes.Set, checker *trust.Checker, prove Prover, payer chain.Key, shelf *book.Shelf) *Keeper {
+	return &Keeper{set, checker, prove, payer, shelf}
+}
+
+// ErrNeedsArchive means that the nodes have pruned what a book lacks.
+var ErrNeedsArchive = errors.New("the nodes have pruned the blocks that would show what was paid; only an archive can tell, so name one among the nodes")
+
+// Save is for a step, which can't go on without its book.
+func (k *Keeper) Save(ctx context.Context, f func(*book.Book)) error {
+	return nodes.Halt(k.shelf.LastUse(ctx, f))
+}
+
+// Learn saves what some proofs show.
+func (k *Keeper) Learn(ctx context.Context, proofs ...book.Proof) error {
+	return k.Save(ctx, func(b *book.Book) {
+		for _, o := range proofs {
+			b.Learn(o)
+		}
+	})
+}

@@ -1,0 +1,105 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/client/internal/nodes"
+)
+
+// A record names no terms, and two rows can share a key. So a row counts as paid only once its payment is proven, or no node has that any more.
+
+// secondsAtOnce hides the round trips of their pages.
+const secondsAtOnce = 8
+
+var errUnshown = errors.New("it does not list some of the payroll's payments")
+
+// learnTerms gives the book the terms on which a payroll's keys were paid.
+func (k *Keeper) learnTerms(ctx context.Context, name string, placed uint64) error {
+	var records []chain.OrderRecord
+	if err := k.Save(ctx, func(b *book.Book) { records = b.PaidOnUnknownTerms(name, placed) }); err != nil || len(records) == 0 {
+		return err
+	}
+	proven, err := k.proveTerms(ctx, records)
+	return errors.Join(err, k.Save(ctx, func(b *book.Book) { b.LearnTerms(proven) }))
+}
+
+// proveTerms finds the payments behind some of a payer's records. The terms are zero for one that the nodes have pruned.
+// With an error, it returns those that it has proven.
+func (k *Keeper) proveTerms(ctx context.Context, records []chain.OrderRecord) (map[chain.OrderRecord]book.Terms, error) {
+	bySecond := map[uint64]*termsSearch{}
+	for _, r := range records {
+		if bySecond[r.Second] == nil {
+			bySecond[r.Second] = &termsSearch{k, r.Second, map[chain.OrderKey]bool{}, map[chain.OrderKey]book.Terms{}}
+		}
+		bySecond[r.Second].wanted[r.Key] = true
+	}
+	known := k.trust.ProvenFloor()
+	err := k.nodes.Persist(ctx, func(node string) error {
+		var searches errgroup.Group
+		searches.SetLimit(secondsAtOnce)
+		for _, s := range bySecond {
+			searches.Go(func() error { return s.read(ctx, node, known.Final) })
+		}
+		err := searches.Wait()
+		for _, s := range bySecond {
+			if err == nil && len(s.wanted) > 0 {
+				return nodes.Pruned{Cause: errUnshown}
+			}
+		}
+		return err
+	})
+	if errors.Is(err, errUnshown) {
+		err = nil
+	}
+	proven := make(map[chain.OrderRecord]book.Terms, len(records))
+	for _, r := range records {
+		if t, found := bySecond[r.Second].found[r.Key]; found || err == nil {
+			proven[r] = t
+		}
+	}
+	return proven, err
+}
+
+// A termsSearch looks for some keys among a payer's payments of one second.
+type termsSearch struct {
+	*Keeper
+	second uint64
+	wanted map[chain.OrderKey]bool
+	found  map[chain.OrderKey]book.Terms
+}
+
+// read proves those that a node lists.
+func (s *termsSearch) read(ctx context.Context, node string, final chain.Height) error {
+	for cursor, end := "", time.Now().Add(s.nodes.LongestStay(ctx)); len(s.wanted) > 0; {
+		if time.Now().After(end) {
+			return errEndless
+		}
+		page, err := s.sentPage(ctx, node, sentQuery{s.second, s.second + 1, final}, cursor)
+		if err != nil {
+			return err
+		}
+		isOther := func(row api.AccountPayment) bool {
+			return row.Payment.From != s.payer || row.Payment.Kind() != chain.KindOrder || !s.wanted[row.Payment.OrderKey()]
+		}
+		proofs, err := s.prove(ctx, node, slices.DeleteFunc(page.Payments, isOther))
+		for _, o := range proofs {
+			if key := o.Payment.OrderKey(); o.Receipt.Time.Seconds() == s.second {
+				delete(s.wanted, key)
+				s.found[key] = book.TermsOf(o.Payment)
+				end = time.Now().Add(s.nodes.LongestStay(ctx))
+			}
+		}
+		if cursor = page.Next; err != nil || !page.More {
+			return err
+		}
+	}
+	return nil
+}

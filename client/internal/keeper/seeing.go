@@ -1,0 +1,135 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/client/internal/nodes"
+)
+
+// See gives the book every record for some keys from a second on. From 0, or from before the ledger's memory, that takes the whole register.
+func (k *Keeper) See(ctx context.Context, node string, keys chain.OrderRange, since uint64) (book.Sight, error) {
+	if since != 0 {
+		if s, err := k.readTable(ctx, node, keys, since); !errors.Is(err, errForgotten) {
+			return s, err
+		}
+	}
+	return k.CatchUp(ctx, node)
+}
+
+// SeePayroll is see for all the rounds of a payroll.
+func (k *Keeper) SeePayroll(ctx context.Context, node, name string, placed, since uint64) (oldest book.Sight, err error) {
+	for round, stopped := 0, true; stopped && err == nil; round++ {
+		stop := book.Series(k.payer, name, placed, round).Key().Stop()
+		s, err := k.See(ctx, node, stop.SeriesRanges()[1], since)
+		if err != nil {
+			return s, err
+		}
+		byRegister, waived := s.ByRegister || oldest.ByRegister, max(s.Waived, oldest.Waived)
+		if round == 0 || s.Seq < oldest.Seq {
+			oldest = s
+		}
+		oldest.ByRegister, oldest.Waived = byRegister, waived
+		if err := k.Save(ctx, func(b *book.Book) { _, stopped = b.First(stop, placed) }); err != nil {
+			return s, err
+		}
+	}
+	return oldest, k.learnTerms(ctx, name, placed)
+}
+
+// CatchUp gives the register all of the key's records: from the ledger's table if that reaches back to its horizon, or else by their count.
+func (k *Keeper) CatchUp(ctx context.Context, node string) (book.Sight, error) {
+	from, err := k.passPayrolls(ctx, node)
+	if err != nil {
+		return book.Sight{}, err
+	}
+	s, err := k.readTable(ctx, node, chain.AllOrders, from.Through)
+	if errors.Is(err, errForgotten) {
+		s, err = k.recount(ctx, node, from.Through)
+	}
+	if err != nil {
+		return s, err
+	}
+	if from.Waived != 0 {
+		if err := k.endWaiver(ctx, node, s); err != nil {
+			return s, err
+		}
+	}
+	whole := false
+	err = k.Save(ctx, func(b *book.Book) {
+		// The book may have been swapped for an older copy meanwhile.
+		if whole = b.Through >= from.Through; whole && s.Second > b.Through {
+			b.Write(book.Page{Horizon: b.Reaching(s.Second)})
+		}
+		s.ByRegister, s.Waived = true, b.Waived
+	})
+	if err == nil && !whole {
+		err = errors.New("the wallet's book was replaced while it was being filled")
+	}
+	return s, err
+}
+
+// passPayrolls returns the book's horizon. If a large payroll lies beyond that, it first tries to move it on by
+// the count alone, as recount does, which spares reading all of the payroll's records again.
+func (k *Keeper) passPayrolls(ctx context.Context, node string) (h book.Horizon, err error) {
+	var beyond uint64
+	err = k.Save(ctx, func(b *book.Book) { h, beyond = b.Horizon, b.Reaching(math.MaxUint64).Counted-b.Counted })
+	if err != nil || beyond < book.SpareEntries {
+		return h, err
+	}
+	s, err := k.accountSight(ctx, node)
+	if err != nil {
+		return h, err
+	}
+	err = k.Save(ctx, func(b *book.Book) {
+		b.PassByCount(s)
+		h = b.Horizon
+	})
+	return h, err
+}
+
+// endWaiver reads the key's whole history, if an order that the book has sent hangs on what was waived, and the node has it all.
+func (k *Keeper) endWaiver(ctx context.Context, node string, s book.Sight) error {
+	hangs := false
+	if err := k.Save(ctx, func(b *book.Book) {
+		hangs = b.HangsOnWaiver()
+	}); err != nil || !hangs {
+		return err
+	}
+	if page, err := k.sentPage(ctx, node, sentQuery{}, ""); err != nil || page.FromHeight > 1 {
+		return err
+	} else if err := k.readHistory(ctx, node, 0, false); err != nil {
+		return err
+	}
+	return k.Save(ctx, func(b *book.Book) { b.EndWaiver(s) })
+}
+
+// recount shows that the book has seen every payment of the key, since it knows as many as the account has made.
+func (k *Keeper) recount(ctx context.Context, node string, since uint64) (book.Sight, error) {
+	s, err := k.accountSight(ctx, node)
+	if err != nil {
+		return s, err
+	}
+	var missing int64
+	for _, fill := range []func() error{
+		func() error { return k.PassCheckpoint(ctx) },
+		func() error { return k.readHistory(ctx, node, since, false) },
+		func() error { return k.PassFormerForks(ctx) },
+		func() error { return k.Compare(ctx, node, s) },
+	} {
+		if err := fill(); err != nil {
+			return s, err
+		}
+		err := k.Save(ctx, func(b *book.Book) { missing = b.Lacking(s) })
+		if err != nil || missing == 0 {
+			return s, err
+		} else if missing < 0 {
+			return s, errors.New("it is behind what the wallet's book has seen")
+		}
+	}
+	return s, nodes.Pruned{Cause: fmt.Errorf("the book lacks %d of the key's payments: %w", missing, ErrNeedsArchive)}
+}

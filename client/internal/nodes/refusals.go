@@ -1,0 +1,105 @@
+package nodes
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+)
+
+// A Gap is a refusal from a node that keeps no blocks before first, and so can't speak for them.
+type Gap struct {
+	error
+	First chain.Height
+}
+
+func (g Gap) Unwrap() error { return g.error }
+
+// isStranger reports that a node has refused the caller, and so has said nothing of the call.
+func isStranger(err error) bool {
+	return HasCode(err, api.CodeWrongChain) || HasCode(err, api.CodeUnauthorized)
+}
+
+// fullest returns the refusal of the node that keeps the most.
+func fullest(refusals []error) error {
+	first := func(err error) chain.Height {
+		if isStranger(err) {
+			return math.MaxInt64
+		}
+		g, _ := errors.AsType[Gap](err)
+		return g.First
+	}
+	return slices.MinFunc(refusals, func(a, b error) int { return cmp.Compare(first(a), first(b)) })
+}
+
+// Refused reports whether err is an answer that asking the same node again won't change.
+func Refused(err error) bool {
+	refusal, ok := errors.AsType[*api.Error](err)
+	return ok && !refusal.Temporary() && refusal.Code != api.CodeInternal && refusal.Code != api.CodeNoProof
+}
+
+// Lacks reports whether err says only that one node doesn't have what was asked for.
+func Lacks(err error) bool { return HasCode(err, api.CodeNotFound) || HasCode(err, api.CodeGone) }
+
+func HasCode(err error, code api.Code) bool {
+	refusal, ok := errors.AsType[*api.Error](err)
+	return ok && refusal.Code == code
+}
+
+// Overload returns err if it is a node's 429.
+func Overload(err error) *api.Error {
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeOverloaded {
+		return refusal
+	}
+	return nil
+}
+
+// Plain returns an error that no caller can take for a refusal.
+func Plain(err error) error {
+	if err == nil {
+		return nil
+	}
+	return errors.New(err.Error())
+}
+
+// ErrRefused marks a refusal that enough nodes share.
+var ErrRefused = errors.New("refused")
+
+// Failures is the error of several nodes, with a line for each cause.
+type Failures []failure
+
+type failure struct{ nodes, cause string }
+
+func (f *Failures) Add(node string, err error) {
+	node = api.Redact(node)
+	if i := slices.IndexFunc(*f, func(other failure) bool { return other.cause == err.Error() }); i >= 0 {
+		(*f)[i].nodes += ", " + node
+	} else {
+		*f = append(*f, failure{nodes: node, cause: err.Error()})
+	}
+}
+
+func (f Failures) Error() string {
+	lines := make([]string, len(f))
+	for i, one := range f {
+		lines[i] = "  " + one.nodes + ": " + one.cause
+	}
+	return strings.Join(lines, "\n")
+}
+
+// Commonest returns a refusal with the code that most of them have.
+func Commonest(refusals []error) (best error) {
+	counts, most := map[api.Code]int{}, 0
+	for _, err := range refusals {
+		refusal, _ := errors.AsType[*api.Error](err)
+		counts[refusal.Code]++
+		if counts[refusal.Code] > most {
+			best, most = err, counts[refusal.Code]
+		}
+	}
+	return best
+}

@@ -1,0 +1,75 @@
+// Package nodes asks a client's nodes: one at a time or all at once, with limits on silence and on what one can cost.
+// It knows which errors end a call, and checks no proof.
+package nodes
+
+import (
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+)
+
+// A Set is the nodes that a client may ask. It is safe for concurrent use.
+type Set struct {
+	*link
+	URLs []string
+	// Witnesses is how many of them must agree on what has no proof.
+	Witnesses int
+	// first counts up past nodes that fail, so that later calls start at one that works.
+	first atomic.Uint64
+}
+
+// A link is what a Set has in common with those that Only returns.
+type link struct {
+	Genesis *chain.Genesis
+	// Patience is how long a node may be silent.
+	Patience time.Duration
+	HTTP     *http.Client
+
+	chainID chain.Hash
+	clocks  clocks
+	depths  depths
+	posts   postSizes
+}
+
+// New calls nobody yet.
+func New(g *chain.Genesis, urls []string, witnesses int, patience time.Duration, web *http.Client) *Set {
+	l := &link{Genesis: g, Patience: patience, HTTP: web, chainID: g.ChainID(), depths: depths{nodes: map[string]*depth{}}}
+	l.posts.uplink.Store(api.MaxBulkPayments)
+	return &Set{link: l, URLs: urls, Witnesses: witnesses}
+}
+
+// Only returns a set of one of the nodes, which shares this one's connections and all that it has learned.
+func (s *Set) Only(node string) *Set { return &Set{link: s.link, URLs: []string{node}, Witnesses: 1} }
+
+// ChainID is that of the only chain whose nodes the set believes.
+func (s *Set) ChainID() chain.Hash { return s.chainID }
+
+// Now is this machine's time, moved as far as most of the nodes that have answered lately, and Config.Witnesses at least,
+// say that it is wrong. Nodes judge an expiry by their own clocks, so a payment dated by a slow one would be born expired.
+func (s *Set) Now() time.Time {
+	s.clocks.mu.Lock()
+	defer s.clocks.mu.Unlock()
+	now := time.Now()
+	var ahead []time.Duration
+	for i, r := range s.clocks.readings {
+		if i < s.Witnesses || s.clocks.readings[0].at.Sub(r.at) < readingLasts {
+			ahead = append(ahead, r.date.Add(now.Sub(r.at)).Sub(now))
+		}
+	}
+	needed := max(s.Witnesses, len(ahead)/2+1)
+	if len(ahead) < needed {
+		return now
+	}
+	slices.Sort(ahead)
+	switch least, most := ahead[len(ahead)-needed], ahead[needed-1]; {
+	case least > ClockSlack:
+		return now.Add(least)
+	case most < -ClockSlack:
+		return now.Add(most)
+	}
+	return now
+}

@@ -1,0 +1,64 @@
+package nodes
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
+
+// uploadPerPatience is how much of a post a slow link is expected to carry in one patience, during which nothing comes back.
+const uploadPerPatience = 128 << 10
+
+// LongestStay bounds what one node can cost by answering a little at a time. It leaves the others half of the call's time.
+func (s *Set) LongestStay(ctx context.Context) time.Duration {
+	stay := 10 * s.Patience
+	if deadline, ok := ctx.Deadline(); ok && len(s.URLs) > 1 {
+		stay = min(stay, max(s.Patience, time.Until(deadline)/2))
+	}
+	return stay
+}
+
+// silentFor is a kind of deadline, which tells the transport to distrust its other connections.
+type silentFor time.Duration
+
+func (s silentFor) Error() string      { return fmt.Sprintf("it said nothing for %s", time.Duration(s)) }
+func (silentFor) Is(target error) bool { return target == context.DeadlineExceeded }
+
+// A watchdog ends a call when its node falls silent, so that a slow link costs only time.
+type watchdog struct {
+	silence  *time.Timer
+	patience time.Duration
+}
+
+// watch returns the context of a call whose answer may take held longer to begin.
+func (s *Set) watch(ctx context.Context, held time.Duration, body any) (context.Context, watchdog, func()) {
+	if bulk, isBulk := body.(bulkBody); isBulk {
+		held += s.Patience * time.Duration(len(bulk)/uploadPerPatience)
+	}
+	ctx, end := context.WithTimeout(ctx, held+s.LongestStay(ctx))
+	ctx, cancel := context.WithCancelCause(ctx)
+	silence := time.AfterFunc(held+s.Patience, func() { cancel(silentFor(s.Patience)) })
+	return ctx, watchdog{silence, s.Patience}, func() { silence.Stop(); cancel(nil); end() }
+}
+
+// A watchedBody tells a watchdog of each piece of an answer.
+type watchedBody struct {
+	io.ReadCloser
+	watchdog
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	b.silence.Reset(b.patience)
+	return b.ReadCloser.Read(p)
+}
+
+// A bulkBody is payments in their binary form, which is posted as it is.
+type bulkBody []byte
+
+// UploadTime is how long a slow link may take to send some addresses.
+func (s *Set) UploadTime(addresses []chain.Key) time.Duration {
+	return s.Patience * time.Duration(len(addresses)*2*len(chain.Key{})/uploadPerPatience)
+}
