@@ -444,13 +444,13 @@ func TestSingleOrders(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		s.pays(w, invoice(1))
 		s.packs(w)
+		if pages, _, err := sharedlog.New[book.Page](s.bookFile()).Read(); len(pages) != 1 {
+			s.Errorf("the book has %d pages, %v", len(pages), err)
+		}
 		s.passes(week)
 		s.prune()
 		s.pays(s.wallet(), invoice(1))
 		s.pays(s.wallet(), invoice(2))
 		s.fails(s.wallet(), invoice(9), ErrHeld)
-		if pages, _, err := sharedlog.New[book.Page](s.bookFile()).Read(); len(pages) != 1 {
-			s.Errorf("the book has %d pages, %v", len(pages), err)
-		}
 	})
 }

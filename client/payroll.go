@@ -12,7 +12,6 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
-	"harbor.example/kestrel/client/internal/nodes"
 	"harbor.example/kestrel/keys"
 )
 
@@ -64,8 +63,7 @@ func (w *Wallet) Preview(ctx context.Context, payroll Payroll) (preview *Preview
 	if err := payroll.check(); err != nil {
 		return nil, err
 	}
-	err = w.survey(ctx, &payroll, false, func(_ *book.Book, p *Preview) { preview = p })
-	return preview, err
+	return w.survey(ctx, &payroll, previewing)
 }
 
 // PayMany pays each order once, and waits until every outcome is proven that firm. It pays nothing unless the payroll's Preview has no error.
@@ -75,15 +73,9 @@ func (w *Wallet) PayMany(ctx context.Context, payroll Payroll, want Firmness) ([
 	if err := errors.Join(want.check(), payroll.check()); err != nil {
 		return nil, err
 	}
-	var plan *Preview
-	begin := func(b *book.Book, p *Preview) {
-		if plan = p; p.Err() == nil && !p.Converts {
-			p.record(b)
-		}
-	}
-	err := w.survey(ctx, &payroll, false, begin)
+	plan, err := w.survey(ctx, &payroll, recording)
 	if err == nil && plan.Err() == nil && plan.Converts {
-		err = w.survey(ctx, &payroll, true, begin)
+		plan, err = w.survey(ctx, &payroll, converting)
 	}
 	if err != nil {
 		return nil, err
@@ -111,69 +103,6 @@ func (w *Wallet) PayMany(ctx context.Context, payroll Payroll, want Firmness) ([
 		err = w.shelf.LastUse(ctx, func(b *book.Book) { noteSource(b, &payroll, finishedSource) })
 	}
 	return all, err
-}
-
-// survey plans a payroll from a sight of its series. It calls then while it still has the book, so that no other payroll can come between.
-func (w *Wallet) survey(ctx context.Context, payroll *Payroll, convert bool, then func(*book.Book, *Preview)) error {
-	placed := book.Seconds(payroll.Placed)
-	var refusal error
-	if err := w.shelf.Use(ctx, func(b *book.Book) { refusal = b.CheckPayrollDate(payroll.Name, placed) }); err != nil || refusal != nil {
-		return cmp.Or(err, refusal)
-	}
-	if err := cmp.Or(w.glance(ctx), w.awaitDate(ctx, placed), w.keeper.PassCheckpoint(ctx)); err != nil {
-		return err
-	}
-	account, err := w.client.Account(ctx, w.payer)
-	if err != nil {
-		return err
-	}
-	fees, err := w.client.tariffFor(ctx, payroll.Orders)
-	if err != nil {
-		return err
-	}
-	var seen *book.Sight
-	err = w.client.nodes.Persist(ctx, func(node string) error {
-		s, err := w.seeRows(ctx, node, payroll, convert)
-		if err == nil || errors.Is(err, nodes.Pruned{Cause: errUnseen}) {
-			seen = &s
-		}
-		return err
-	})
-	if err != nil && (seen == nil || ctx.Err() != nil) {
-		return err
-	}
-	now := chain.TimeOf(w.client.nodes.Now())
-	return w.shelf.Use(ctx, func(b *book.Book) { then(b, newPlan(b, payroll, *seen, account.Committed.Balance, fees, now)) })
-}
-
-// seeRows also compares, if nonce payments may have paid the rows. It has a sight even with errUnseen.
-func (w *Wallet) seeRows(ctx context.Context, node string, payroll *Payroll, convert bool) (s book.Sight, err error) {
-	placed := book.Seconds(payroll.Placed)
-	see := func() (book.Sight, error) { return w.keeper.SeePayroll(ctx, node, payroll.Name, placed, placed) }
-	if convert {
-		s, err = w.seeConverted(ctx, node, see)
-	} else {
-		s, err = see()
-	}
-	if err != nil {
-		return s, err
-	}
-	compares, lacking := false, false
-	if err := w.keeper.Save(ctx, func(b *book.Book) { compares = b.Barred(&book.Entry{Placed: placed}, s) || b.HasFormer() }); err != nil {
-		return s, err
-	} else if compares {
-		if err := w.keeper.Compare(ctx, node, s); err != nil {
-			return s, err
-		}
-	}
-	err = w.keeper.Save(ctx, func(b *book.Book) {
-		stuck := b.OpenEntries(func(e *book.Entry) bool { return e.In(payroll.Name) && e.Doubtful(s) && b.Settled(e, s).Stuck(s) })
-		lacking = stuck != nil || (compares && b.LacksNonces(s.Account))
-	})
-	if lacking {
-		return s, nodes.Pruned{Cause: errUnseen}
-	}
-	return s, err
 }
 
 func (p *Payroll) check() error {

@@ -11,6 +11,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/client/internal/keeper"
 	"harbor.example/kestrel/client/internal/nodes"
 )
 
@@ -152,7 +153,7 @@ func (r *payrun) unfinished() error {
 func (r *payrun) doubt() error {
 	for _, row := range r.open(r.rows) {
 		if r.seen != nil && row.entry.Stuck(*r.seen) {
-			return nodes.Pruned{Cause: fmt.Errorf("the row %q was sent, and may have paid: %w", row.entry.Key, ErrNeedsArchive)}
+			return keeper.NeedsArchive("the row %q was sent, and may have paid", row.entry.Key)
 		}
 	}
 	return nil
@@ -206,35 +207,32 @@ func (r *payrun) settle(b *book.Book, rows []*row) {
 	}
 }
 
-// sign returns the payments to post for some rows, once the book has them.
-func (r *payrun) sign(ctx context.Context, rows []*row) (payments []*chain.Payment, err error) {
-	var tooOld error
-	err = r.keeper.Save(ctx, func(b *book.Book) {
-		var unsigned []*chain.Payment
-		defer func() { r.signAll(unsigned) }() // before the book is saved, or anyone else has it
-		r.settle(b, rows)
-		for _, row := range rows {
-			e := row.entry
-			switch {
-			case row.over || e.State.Closed() || e.State == Cancelling || e.Stuck(*r.seen) || (r.aim == toResend && e.State != Sent):
-				continue
-			case r.aim == toPay && (e.State != Sent || !b.Enters(e.Since, *r.seen) || r.expired(e.Since-min(e.Since, lifeToSpare))):
-				since := b.Since(e, *r.seen)
-				if tooOld = r.checkSince(since); tooOld != nil {
-					return
-				}
-				row.entry, row.made = b.Put(e.WithSigned(Sent, e.Unsigned(r.payer, since))), true
-				unsigned = append(unsigned, row.entry.Payment)
+// sign returns the payments to post for some rows.
+func (r *payrun) sign(b *book.Book, rows []*row) (payments []*chain.Payment, err error) {
+	var unsigned []*chain.Payment
+	defer func() { r.signAll(unsigned) }() // before the book is saved, or anyone else has it
+	r.settle(b, rows)
+	for _, row := range rows {
+		e := row.entry
+		switch {
+		case row.over || e.State.Closed() || e.State == Cancelling || e.Stuck(*r.seen) || (r.aim == toResend && e.State != Sent):
+			continue
+		case r.aim == toPay && (e.State != Sent || !b.Enters(e.Since, *r.seen) || r.expired(e.Since-min(e.Since, lifeToSpare))):
+			since := b.Since(e, *r.seen)
+			if err := r.checkSince(since); err != nil {
+				return nil, err
 			}
-			payments = append(payments, row.entry.Payment)
+			row.entry, row.made = b.Put(e.WithSigned(Sent, e.Unsigned(r.payer, since))), true
+			unsigned = append(unsigned, row.entry.Payment)
 		}
-	})
-	return payments, cmp.Or(err, tooOld)
+		payments = append(payments, row.entry.Payment)
+	}
+	return payments, nil
 }
 
 // post returns the last of a window's payments that the node has taken, and its first refusal.
 func (r *payrun) post(ctx context.Context, node string, rows []*row) (last *chain.Payment, err error) {
-	payments, err := r.sign(ctx, rows)
+	payments, err := keeper.Consult(ctx, r.keeper, func(b *book.Book) ([]*chain.Payment, error) { return r.sign(b, rows) })
 	if err != nil || payments == nil {
 		return nil, err
 	}

@@ -18,39 +18,43 @@ var ErrUnknown = errors.New("no node knows the payment")
 
 // Receipt returns a payment's present outcome. It asks node after node until one proves it.
 func (c *Client) Receipt(ctx context.Context, id chain.Hash) (outcome Outcome, err error) {
-	err = nodes.Retry(ctx, func() error {
-		var open saidReceipt
-		var outdated Outcome
-		answers := 0
-		err := c.nodes.Sweep(ctx, func(node string) (err error) {
-			if outcome, err = c.prove(ctx, node, id); nodes.HasCode(err, api.CodeNoProof) {
-				var said saidReceipt
-				if c.nodes.Call(ctx, node+"/v1/payments/"+id.String(), 0, nil, &said) == nil && isOpen(said.Status) {
-					open = said
-					answers++
-				}
-			} else if nodes.Lacks(err) {
+	err = nodes.Retry(ctx, func() (err error) {
+		outcome, err = c.receiptOnce(ctx, id)
+		return err
+	})
+	return outcome, err
+}
+
+// receiptOnce asks each node at most once.
+func (c *Client) receiptOnce(ctx context.Context, id chain.Hash) (outcome Outcome, err error) {
+	var open saidReceipt
+	var outdated Outcome
+	answers := 0
+	err = c.nodes.Sweep(ctx, func(node string) (err error) {
+		if outcome, err = c.prove(ctx, node, id); nodes.HasCode(err, api.CodeNoProof) {
+			var said saidReceipt
+			if c.nodes.Call(ctx, node+"/v1/payments/"+id.String(), 0, nil, &said) == nil && isOpen(said.Status) {
+				open = said
 				answers++
-			} else if outcome.outdated {
-				outdated = outcome
-				return errors.New("it proves less than the anchor has accepted")
 			}
-			return err
-		})
-		switch partial, isPartial := errors.AsType[nodes.Gap](err); {
-		case err != nil && outdated.outdated: // every node is a moment behind the anchor
-			outcome = outdated
-			return nil
-		case err != nil && open.Status != "" && answers >= c.nodes.Witnesses:
-			outcome = Outcome{Receipt: chain.Receipt{ID: id, Status: open.Status}, WaitsForNonce: open.Nonce}
-			return nil
-		case isPartial:
-			return fmt.Errorf("can't tell if it paid: %w from block %d on, and they keep nothing older (%w)", ErrUnknown, partial.First, err)
-		case errors.Is(err, nodes.ErrRefused) && nodes.Lacks(err):
-			return fmt.Errorf("%w (%w)", ErrUnknown, err)
+		} else if nodes.Lacks(err) {
+			answers++
+		} else if outcome.outdated {
+			outdated = outcome
+			return errors.New("it proves less than the anchor has accepted")
 		}
 		return err
 	})
+	switch partial, isPartial := errors.AsType[nodes.Gap](err); {
+	case err != nil && outdated.outdated: // every node is a moment behind the anchor
+		return outdated, nil
+	case err != nil && open.Status != "" && answers >= c.nodes.Witnesses:
+		return Outcome{Receipt: chain.Receipt{ID: id, Status: open.Status}, WaitsForNonce: open.Nonce}, nil
+	case isPartial:
+		return outcome, fmt.Errorf("can't tell if it paid: %w from block %d on, and they keep nothing older (%w)", ErrUnknown, partial.First, err)
+	case errors.Is(err, nodes.ErrRefused) && nodes.Lacks(err):
+		return outcome, fmt.Errorf("%w (%w)", ErrUnknown, err)
+	}
 	return outcome, err
 }
 

@@ -57,43 +57,49 @@ func (c *Client) await(ctx context.Context, id chain.Hash, want Firmness, p *cha
 	if err := want.check(); err != nil {
 		return Outcome{}, err
 	}
-	// Each node that a payment is sent to forwards it, so resends slow down when the cluster does.
-	hold := c.nodes.Patience
-	taken, resting := p == nil, nodes.Rests{}
-	err = nodes.Retry(ctx, func() error {
-		err := c.nodes.Sweep(ctx, func(node string) (err error) {
-			if p != nil {
-				mayHold, err := c.post(ctx, node, p, resting)
-				taken = taken || mayHold
-				if err != nil {
-					return err
-				}
-			}
-			started := time.Now()
-			outcome, err = c.awaitAt(ctx, node, id, want, hold)
-			if time.Since(started) >= hold {
-				hold = max(c.nodes.Patience, min(hold*3/2, nodes.LongestHold))
-			}
-			return err
-		})
-		// A payment that one node may hold can pay whatever the others say, so only a proof ends the wait.
-		// One that has expired may have been sent before, and has a proof as soon as a later batch is anchored.
-		if errors.Is(err, nodes.ErrRefused) && (taken || nodes.HasCode(err, api.CodeExpired)) {
-			return nodes.Plain(err)
-		}
-		return err
-	})
-	if err != nil {
+	w := wait{client: c, Pace: c.nodes.NewPace(), id: id, want: want, payment: p, taken: p == nil}
+	if err := nodes.Retry(ctx, func() error { return w.round(ctx) }); err != nil {
 		return Outcome{}, err
 	}
-	return outcome, nil
+	return w.outcome, nil
 }
 
-func (c *Client) awaitAt(ctx context.Context, node string, id chain.Hash, want Firmness, hold time.Duration) (Outcome, error) {
-	if err := c.hearFirm(ctx, node, id, want, hold); err != nil {
-		return Outcome{}, err
+// A wait follows one payment from node to node.
+type wait struct {
+	nodes.Pace
+	client  *Client
+	id      chain.Hash
+	want    Firmness
+	payment *chain.Payment
+	// taken says that some node may hold the payment.
+	taken   bool
+	outcome Outcome
+}
+
+func (w *wait) round(ctx context.Context) error {
+	err := w.client.nodes.Sweep(ctx, func(node string) error { return w.visit(ctx, node) })
+	// A payment that one node may hold can pay whatever the others say, so only a proof ends the wait.
+	// One that has expired may have been sent before, and has a proof as soon as a later batch is anchored.
+	if errors.Is(err, nodes.ErrRefused) && (w.taken || nodes.HasCode(err, api.CodeExpired)) {
+		return nodes.Plain(err)
 	}
-	return c.proveFirm(ctx, node, id, want)
+	return err
+}
+
+func (w *wait) visit(ctx context.Context, node string) (err error) {
+	if w.payment != nil {
+		mayHold, err := w.client.post(ctx, node, w.payment, w.Resting)
+		w.taken = w.taken || mayHold
+		if err != nil {
+			return err
+		}
+	}
+	defer w.Waited(time.Now())
+	if err := w.client.hearFirm(ctx, node, w.id, w.want, w.Hold); err != nil {
+		return err
+	}
+	w.outcome, err = w.client.proveFirm(ctx, node, w.id, w.want)
+	return err
 }
 
 // hearFirm waits a while for a node's word that an outcome is that firm.

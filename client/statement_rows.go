@@ -45,51 +45,65 @@ type list struct {
 // They must come from Config.Witnesses nodes that keep them all, or else from every node.
 // A list that only one node can give is checked against the batches, unless the rows are whole.
 func (g *gathering) gather(ctx context.Context, whole func([]Outcome) bool) (rows []Outcome, err error) {
-	var short error
-	alone, nothingOlder := false, false
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	read := g.readAhead(ctx)
+	j := joining{gathering: g, next: g.readAhead(ctx), whole: whole}
 	err = nodes.Retry(ctx, func() error {
-		err := g.nodes.Sweep(ctx, func(node string) error {
-			if err := read(node); err != nil {
-				return nodes.Plain(err)
-			}
-			if rows == nil || len(rows) < len(g.rows) { // a second witness mostly adds none
-				rows = slices.AppendSeq(make([]Outcome, 0, len(g.rows)), maps.Values(g.rows))
-				slices.SortFunc(rows, func(a, b Outcome) int { return b.place.Compare(a.place) })
-				nothingOlder = whole(rows)
-			}
-			ended, reaching := 0, 0
-			for _, l := range g.lists {
-				if l.ended {
-					ended++
-				}
-				if l.ended && (l.short == nil || nothingOlder) {
-					reaching++
-				}
-			}
-			if reaching < g.nodes.Witnesses && ended < len(g.nodes.URLs) {
-				return errors.New("it has given its list")
-			}
-			if alone = reaching == 1 && !nothingOlder && !g.trustsOne; reaching == 0 {
-				short = g.lists[node].short
-			}
-			return nil
-		})
-		if err != nil {
+		if err := g.nodes.Sweep(ctx, j.hear); err != nil {
 			return fmt.Errorf("too few nodes have listed the payments, and one alone could leave some out:\n%w", err)
 		}
 		return nil
 	})
-	if err != nil || !alone {
-		return rows, errors.Join(err, short)
+	rows = j.newestFirst
+	if err != nil || j.reaching != 1 || j.nothingOlder || g.trustsOne {
+		return rows, errors.Join(err, j.short)
 	}
 	if err = g.checkBatches(ctx); err != nil && !errors.Is(err, errLeftOut) {
 		err = fmt.Errorf("only one node keeps the span, so its list is checked against every batch since; "+
 			"allow more time, name a second node that keeps it, or believe that one by setting the witnesses to 1: %w", nodes.Plain(err))
 	}
 	return rows, err
+}
+
+// A joining is how far gather has come.
+type joining struct {
+	*gathering
+	next  func(node string) error
+	whole func([]Outcome) bool
+
+	newestFirst  []Outcome
+	nothingOlder bool
+	// reaching counts the lists that go back far enough. If none does, short says why.
+	reaching int
+	short    error
+}
+
+// hear reads a node's list, and returns nil once enough have ended.
+func (j *joining) hear(node string) error {
+	if err := j.next(node); err != nil {
+		return nodes.Plain(err)
+	}
+	if j.newestFirst == nil || len(j.newestFirst) < len(j.rows) { // a second witness mostly adds none
+		j.newestFirst = slices.AppendSeq(make([]Outcome, 0, len(j.rows)), maps.Values(j.rows))
+		slices.SortFunc(j.newestFirst, func(a, b Outcome) int { return b.place.Compare(a.place) })
+		j.nothingOlder = j.whole(j.newestFirst)
+	}
+	ended := 0
+	j.reaching = 0
+	for _, l := range j.lists {
+		if l.ended {
+			ended++
+		}
+		if l.ended && (l.short == nil || j.nothingOlder) {
+			j.reaching++
+		}
+	}
+	if j.reaching < j.nodes.Witnesses && ended < len(j.nodes.URLs) {
+		return errors.New("it has given its list")
+	} else if j.reaching == 0 {
+		j.short = j.lists[node].short
+	}
+	return nil
 }
 
 // readAhead begins the first stay at all the witnesses at once. It returns read, but for that it waits for such a stay and takes its rows.

@@ -18,14 +18,13 @@ func (w *Wallet) WaiveUnseen(ctx context.Context) (waived uint64, err error) {
 		if err == nil {
 			err = w.keeper.Compare(ctx, node, s)
 		}
-		lacking := false
-		if err == nil {
-			err = w.keeper.Save(ctx, func(b *book.Book) { lacking = b.LacksNonces(s.Account) })
+		if err != nil {
+			return err
 		}
-		if lacking {
-			return nodes.Pruned{Cause: ErrNeedsArchive}
+		if lacking, err := w.keeper.Holds(ctx, func(b *book.Book) bool { return b.LacksNonces(s.Account) }); !lacking {
+			return err
 		}
-		return err
+		return nodes.Pruned{Cause: ErrNeedsArchive}
 	})
 	if errors.Is(err, nodes.ErrSilent) {
 		return 0, fmt.Errorf("nothing was waived; ask again, or leave that node out: %w", err)

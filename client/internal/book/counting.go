@@ -1,6 +1,8 @@
 package book
 
 import (
+	"errors"
+
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 )
@@ -97,4 +99,15 @@ func (b *Book) uncounted(account chain.Account) (nonces uint64) {
 		nonces++
 	}
 	return nonces
+}
+
+// Reach moves the horizon on to a sight of all records since an earlier one. It returns the sight as it rests on the register.
+func (b *Book) Reach(from Horizon, s Sight) (Sight, error) {
+	s.ByRegister, s.Waived = true, b.Waived
+	if b.Through < from.Through {
+		return s, errors.New("the wallet's book was replaced while it was being filled")
+	} else if s.Second > b.Through {
+		b.Write(Page{Horizon: b.Reaching(s.Second)})
+	}
+	return s, nil
 }

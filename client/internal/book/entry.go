@@ -152,6 +152,23 @@ func (e Entry) WithSigned(state State, p *chain.Payment) *Entry {
 	return &e
 }
 
+// From returns an order in a state, whose latest payment or void is signed from a second.
+func (e *Entry) From(state State, since uint64) *Entry {
+	if e.State != state || e.Since != since {
+		e = e.InState(state)
+		e.Since = since
+	}
+	return e
+}
+
+// ToBeCancelled returns an order once a cancel has begun, unless it is too late for one.
+func (e *Entry) ToBeCancelled() *Entry {
+	if e.State.Closed() || e.State == Cancelling || e.State == Unverified {
+		return e
+	}
+	return e.InState(Cancelling)
+}
+
 // Reopened returns a row with nothing signed for another attempt.
 func (e Entry) Reopened(a Attempt) *Entry {
 	e.Attempt, e.Since = a, 0

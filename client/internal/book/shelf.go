@@ -90,7 +90,13 @@ func (s *Shelf) Use(ctx context.Context, f func(*Book)) error {
 	return err
 }
 
-// LastUse is use, for what is worth saving even if the call's context has ended.
+// Try is Use for a function that may refuse. What it wrote is saved all the same.
+func (s *Shelf) Try(ctx context.Context, f func(*Book) error) (refusal error) {
+	err := s.Use(ctx, func(b *Book) { refusal = f(b) })
+	return cmp.Or(err, refusal)
+}
+
+// LastUse is Use, for what is worth saving even if the call's context has ended.
 func (s *Shelf) LastUse(ctx context.Context, f func(*Book)) error {
 	late, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()

@@ -17,16 +17,13 @@ var errEndless = errors.New("its list of the key's payments does not end")
 
 // Compare gives the book the key's nonce payments, as far as a node has them. Nothing follows them but orders, so it is done once.
 func (k *Keeper) Compare(ctx context.Context, node string, s book.Sight) error {
-	lacks := func() (lacking bool, err error) {
-		err = k.Save(ctx, func(b *book.Book) { lacking = b.NeedsNonces(s.Account) })
-		return lacking, err
-	}
+	lacks := func(b *book.Book) bool { return b.NeedsNonces(s.Account) }
 	for _, fill := range []func() error{
 		func() error { return k.PassCheckpoint(ctx) },
 		func() error { return k.readHistory(ctx, node, 0, true) },
 		func() error { return k.PassFormerForks(ctx) },
 	} {
-		if lacking, err := lacks(); err != nil || !lacking {
+		if lacking, err := k.Holds(ctx, lacks); err != nil || !lacking {
 			return err
 		} else if err := fill(); err != nil {
 			return err

@@ -2,8 +2,10 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -32,6 +34,8 @@ func New(set *nodes.Set, checker *trust.Checker, prove Prover, payer chain.Key, 
 // ErrNeedsArchive means that the nodes have pruned what a book lacks.
 var ErrNeedsArchive = errors.New("the nodes have pruned the blocks that would show what was paid; only an archive can tell, so name one among the nodes")
 
+var errBehindBook = errors.New("it is behind what the wallet's book has seen")
+
 // Save is for a step, which can't go on without its book.
 func (k *Keeper) Save(ctx context.Context, f func(*book.Book)) error {
 	return nodes.Halt(k.shelf.LastUse(ctx, f))
@@ -44,4 +48,26 @@ func (k *Keeper) Learn(ctx context.Context, proofs ...book.Proof) error {
 			b.Learn(o)
 		}
 	})
+}
+
+// Consult is Save for a function that has an answer. A failure to save goes before the function's own error.
+func Consult[T any](ctx context.Context, k *Keeper, f func(*book.Book) (T, error)) (answer T, refusal error) {
+	err := k.Save(ctx, func(b *book.Book) { answer, refusal = f(b) })
+	return answer, cmp.Or(err, refusal)
+}
+
+// Try is Consult for a function that has only an error.
+func (k *Keeper) Try(ctx context.Context, f func(*book.Book) error) error {
+	_, err := Consult(ctx, k, func(b *book.Book) (any, error) { return nil, f(b) })
+	return err
+}
+
+// Holds reports whether something is true of the book.
+func (k *Keeper) Holds(ctx context.Context, test func(*book.Book) bool) (bool, error) {
+	return Consult(ctx, k, func(b *book.Book) (bool, error) { return test(b), nil })
+}
+
+// NeedsArchive is a step's error for something that its node has pruned.
+func NeedsArchive(format string, values ...any) error {
+	return nodes.Pruned{Cause: fmt.Errorf("%s: %w", fmt.Sprintf(format, values...), ErrNeedsArchive)}
 }

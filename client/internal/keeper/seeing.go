@@ -3,12 +3,10 @@ package keeper
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
-	"harbor.example/kestrel/client/internal/nodes"
 )
 
 // See gives the book every record for some keys from a second on. From 0, or from before the ledger's memory, that takes the whole register.
@@ -59,18 +57,7 @@ func (k *Keeper) CatchUp(ctx context.Context, node string) (book.Sight, error) {
 			return s, err
 		}
 	}
-	whole := false
-	err = k.Save(ctx, func(b *book.Book) {
-		// The book may have been swapped for an older copy meanwhile.
-		if whole = b.Through >= from.Through; whole && s.Second > b.Through {
-			b.Write(book.Page{Horizon: b.Reaching(s.Second)})
-		}
-		s.ByRegister, s.Waived = true, b.Waived
-	})
-	if err == nil && !whole {
-		err = errors.New("the wallet's book was replaced while it was being filled")
-	}
-	return s, err
+	return Consult(ctx, k, func(b *book.Book) (book.Sight, error) { return b.Reach(from, s) })
 }
 
 // passPayrolls returns the book's horizon. If a large payroll lies beyond that, it first tries to move it on by
@@ -94,10 +81,7 @@ func (k *Keeper) passPayrolls(ctx context.Context, node string) (h book.Horizon,
 
 // endWaiver reads the key's whole history, if an order that the book has sent hangs on what was waived, and the node has it all.
 func (k *Keeper) endWaiver(ctx context.Context, node string, s book.Sight) error {
-	hangs := false
-	if err := k.Save(ctx, func(b *book.Book) {
-		hangs = b.HangsOnWaiver()
-	}); err != nil || !hangs {
+	if hangs, err := k.Holds(ctx, (*book.Book).HangsOnWaiver); err != nil || !hangs {
 		return err
 	}
 	if page, err := k.sentPage(ctx, node, sentQuery{}, ""); err != nil || page.FromHeight > 1 {
@@ -128,8 +112,8 @@ func (k *Keeper) recount(ctx context.Context, node string, since uint64) (book.S
 		if err != nil || missing == 0 {
 			return s, err
 		} else if missing < 0 {
-			return s, errors.New("it is behind what the wallet's book has seen")
+			return s, errBehindBook
 		}
 	}
-	return s, nodes.Pruned{Cause: fmt.Errorf("the book lacks %d of the key's payments: %w", missing, ErrNeedsArchive)}
+	return s, NeedsArchive("the book lacks %d of the key's payments", missing)
 }

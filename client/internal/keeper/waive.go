@@ -30,15 +30,10 @@ func (k *Keeper) Waive(ctx context.Context, node string) (waived uint64, err err
 	} else if !s.Account.TakesOrders() {
 		return 0, nodes.Halt(errors.New("nothing was waived, since the key can still pay by nonce; it converts when it is first asked to pay an order"))
 	}
-	behind := false
-	err = k.Save(ctx, func(b *book.Book) {
-		if behind = from.Second < b.Through; behind {
-			return
+	return Consult(ctx, k, func(b *book.Book) (uint64, error) {
+		if from.Second < b.Through {
+			return 0, errBehindBook
 		}
-		waived = b.Waive(from, s, uint64(len(recent)))
+		return b.Waive(from, s, uint64(len(recent))), nil
 	})
-	if behind {
-		return 0, errors.New("it is behind what the wallet's book has seen")
-	}
-	return waived, err
 }

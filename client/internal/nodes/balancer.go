@@ -25,9 +25,18 @@ type depths struct {
 
 type depth struct {
 	lowest, last chain.Height
-	// mixed says that the first block has fallen, which pruning never makes it do.
-	mixed, probed bool
+	behind       behind
 }
+
+// behind says what a URL leads to.
+type behind int
+
+const (
+	unprobed behind = iota
+	oneNode
+	// severalNodes shows when the first block falls, which pruning never makes it do.
+	severalNodes
+)
 
 // again notes an answer, and reports whether one that pruning has cut short is worth another try.
 func (d *depths) again(address string, first chain.Height, cutShort bool, tries int) bool {
@@ -38,14 +47,18 @@ func (d *depths) again(address string, first chain.Height, cutShort bool, tries 
 		d.nodes[node] = &depth{lowest: first}
 	}
 	h := d.nodes[node]
-	h.mixed = h.mixed || first < h.last
+	if first < h.last {
+		h.behind = severalNodes
+	}
 	h.lowest, h.last = min(h.lowest, first), first
 	switch {
 	case !cutShort || first <= 1:
 		return false
-	case !h.mixed:
-		h.probed = h.probed || tries >= probes
-		return !h.probed
+	case h.behind != severalNodes:
+		if tries >= probes {
+			h.behind = oneNode
+		}
+		return h.behind == unprobed
 	case tries >= digs: // that node has gone, or has pruned too
 		h.lowest = first
 	}

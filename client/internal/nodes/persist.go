@@ -1,6 +1,7 @@
 package nodes
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,40 +43,56 @@ func (s *Set) absence() time.Duration { return 4 * s.Patience }
 
 // Persist takes a step at node after node, until one returns nil. Its error is never a Refusal, since a payment may be out.
 func (s *Set) Persist(ctx context.Context, step func(node string) error) error {
-	var verdict error
-	began, taken := time.Now(), false
-	err := Retry(ctx, func() error {
-		var lacking Pruned
-		others := slices.Clone(s.URLs)
-		err := s.Sweep(ctx, func(node string) error {
-			err := step(node)
-			if h, ends := errors.AsType[Halted](err); ends && ctx.Err() == nil {
-				verdict = h.error
-				return nil
-			}
-			if errors.As(err, &lacking) {
-				others = slices.DeleteFunc(others, func(other string) bool { return other == node })
-			}
-			taken = taken || errors.As(err, new(Holding))
-			return err
-		})
-		switch {
-		case err == nil:
-		case len(others) == 0:
-			verdict, err = lacking.Cause, nil
-		case len(s.URLs)-len(others) >= s.Witnesses && time.Since(began) > s.absence() && !taken:
-			verdict, err = fmt.Errorf("%w; %s %w", lacking.Cause, api.RedactList(strings.Join(others, ",")), ErrSilent), nil
-		case taken:
-			return Plain(err)
-		}
-		return err
-	})
+	p := persistence{Set: s, step: step, began: time.Now()}
+	err := Retry(ctx, func() error { return p.round(ctx) })
 	if errors.Is(err, ErrRefused) {
 		return fmt.Errorf("the payment is open until it expires, since a node may have kept it, but it was %w", Plain(err))
-	} else if err != nil {
+	}
+	return cmp.Or(err, p.verdict)
+}
+
+// A persistence is one call of Persist.
+type persistence struct {
+	*Set
+	step  func(node string) error
+	began time.Time
+	// taken says that some node has held the payment. verdict is the error that has ended the call.
+	taken   bool
+	verdict error
+	// lacking is the error of the nodes that have pruned the answer, and others are the rest, in this round.
+	lacking Pruned
+	others  []string
+}
+
+// round returns nil once the call is over.
+func (p *persistence) round(ctx context.Context) error {
+	p.others = slices.Clone(p.URLs)
+	err := p.Sweep(ctx, func(node string) error { return p.visit(ctx, node) })
+	switch {
+	case err == nil:
+	case len(p.others) == 0:
+		p.verdict = p.lacking.Cause
+	case p.taken:
+		return Plain(err)
+	case len(p.URLs)-len(p.others) >= p.Witnesses && time.Since(p.began) > p.absence():
+		p.verdict = fmt.Errorf("%w; %s %w", p.lacking.Cause, api.RedactList(strings.Join(p.others, ",")), ErrSilent)
+	default:
 		return err
 	}
-	return verdict
+	return nil
+}
+
+func (p *persistence) visit(ctx context.Context, node string) error {
+	err := p.step(node)
+	if h, ends := errors.AsType[Halted](err); ends && ctx.Err() == nil {
+		p.verdict = h.error
+		return nil
+	}
+	if errors.As(err, &p.lacking) {
+		p.others = slices.DeleteFunc(p.others, func(other string) bool { return other == node })
+	}
+	p.taken = p.taken || errors.As(err, new(Holding))
+	return err
 }
 
 // A Pace is how one call spares the nodes: it waits longer each time, and rests when one is busy.

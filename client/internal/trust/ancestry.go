@@ -14,35 +14,38 @@ import (
 
 // CheckAncestor returns nil if a batch leads to a later tip. A node gets one stay for it, and the next goes on from there.
 func (c *Checker) CheckAncestor(ctx context.Context, node string, batch, tip chain.BatchRef) error {
-	w, depth := c.walks.from(tip), tip.Seq-batch.Seq
-	step := func() (done bool, err error) {
-		select {
-		case w.turn <- struct{}{}:
-			defer func() { <-w.turn }()
-		case <-ctx.Done():
-			return true, ctx.Err()
-		}
-		if have := uint64(len(w.ids)) - 1; have < depth {
-			headers, err := c.Headers(ctx, node, chain.BatchRef{ID: w.ids[have], Seq: tip.Seq - have}, int(min(depth-have, HeadersAtOnce)))
-			for i := range headers {
-				w.ids = append(w.ids, headers[i].Parent)
-			}
-			w.length.Store(int64(len(w.ids)))
-			if err != nil || uint64(len(w.ids)) <= depth {
-				return err != nil, err
-			}
-		}
-		if w.ids[depth] != batch.ID {
-			return true, receiptproof.ErrNotAncestor
-		}
-		return true, nil
-	}
+	w := c.walks.from(tip)
 	for end := time.Now().Add(c.nodes.LongestStay(ctx)); time.Now().Before(end); {
-		if done, err := step(); done {
+		if done, err := c.step(ctx, node, w, batch, tip); done {
 			return err
 		}
 	}
 	return errors.New("the headers up to its block's tip are still being fetched")
+}
+
+// step extends a walk by one page of headers, if it does not reach the batch yet.
+func (c *Checker) step(ctx context.Context, node string, w *walk, batch, tip chain.BatchRef) (done bool, err error) {
+	select {
+	case w.turn <- struct{}{}:
+		defer func() { <-w.turn }()
+	case <-ctx.Done():
+		return true, ctx.Err()
+	}
+	depth := tip.Seq - batch.Seq
+	if have := uint64(len(w.ids)) - 1; have < depth {
+		headers, err := c.Headers(ctx, node, chain.BatchRef{ID: w.ids[have], Seq: tip.Seq - have}, int(min(depth-have, HeadersAtOnce)))
+		for i := range headers {
+			w.ids = append(w.ids, headers[i].Parent)
+		}
+		w.length.Store(int64(len(w.ids)))
+		if err != nil || uint64(len(w.ids)) <= depth {
+			return err != nil, err
+		}
+	}
+	if w.ids[depth] != batch.ID {
+		return true, receiptproof.ErrNotAncestor
+	}
+	return true, nil
 }
 
 // Headers returns at least one and at most so many checked headers, of a batch and its ancestors.

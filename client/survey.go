@@ -1,0 +1,87 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/client/internal/nodes"
+)
+
+// A purpose says how far a survey goes.
+type purpose int
+
+const (
+	previewing purpose = iota // change nothing
+	recording                 // record a plan that can begin
+	converting                // convert the key first, and then record
+)
+
+// survey plans a payroll from a sight of its series. It records the plan while it still has the book, so that no other payroll can come between.
+func (w *Wallet) survey(ctx context.Context, payroll *Payroll, purpose purpose) (plan *Preview, err error) {
+	placed := book.Seconds(payroll.Placed)
+	if err := w.shelf.Try(ctx, func(b *book.Book) error { return b.CheckPayrollDate(payroll.Name, placed) }); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(w.glance(ctx), w.awaitDate(ctx, placed), w.keeper.PassCheckpoint(ctx)); err != nil {
+		return nil, err
+	}
+	account, err := w.client.Account(ctx, w.payer)
+	if err != nil {
+		return nil, err
+	}
+	fees, err := w.client.tariffFor(ctx, payroll.Orders)
+	if err != nil {
+		return nil, err
+	}
+	var seen *book.Sight
+	err = w.client.nodes.Persist(ctx, func(node string) error {
+		s, err := w.seeRows(ctx, node, payroll, purpose)
+		if err == nil || errors.Is(err, nodes.Pruned{Cause: errUnseen}) {
+			seen = &s
+		}
+		return err
+	})
+	if err != nil && (seen == nil || ctx.Err() != nil) {
+		return nil, err
+	}
+	now := chain.TimeOf(w.client.nodes.Now())
+	err = w.shelf.Use(ctx, func(b *book.Book) {
+		plan = newPlan(b, payroll, *seen, account.Committed.Balance, fees, now)
+		if purpose != previewing && plan.Err() == nil && !plan.Converts {
+			plan.record(b)
+		}
+	})
+	return plan, err
+}
+
+// seeRows also compares, if nonce payments may have paid the rows. It has a sight even with errUnseen.
+func (w *Wallet) seeRows(ctx context.Context, node string, payroll *Payroll, purpose purpose) (s book.Sight, err error) {
+	placed := book.Seconds(payroll.Placed)
+	see := func() (book.Sight, error) { return w.keeper.SeePayroll(ctx, node, payroll.Name, placed, placed) }
+	if purpose == converting {
+		s, err = w.seeConverted(ctx, node, see)
+	} else {
+		s, err = see()
+	}
+	if err != nil {
+		return s, err
+	}
+	compares, err := w.keeper.Holds(ctx, func(b *book.Book) bool { return b.Barred(&book.Entry{Placed: placed}, s) || b.HasFormer() })
+	if err != nil {
+		return s, err
+	} else if compares {
+		if err := w.keeper.Compare(ctx, node, s); err != nil {
+			return s, err
+		}
+	}
+	return s, w.keeper.Try(ctx, func(b *book.Book) error {
+		stuck := b.OpenEntries(func(e *book.Entry) bool { return e.In(payroll.Name) && e.Doubtful(s) && b.Settled(e, s).Stuck(s) })
+		if stuck != nil || (compares && b.LacksNonces(s.Account)) {
+			return nodes.Pruned{Cause: errUnseen}
+		}
+		return nil
+	})
+}
