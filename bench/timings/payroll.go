@@ -29,9 +29,13 @@ func (r *run) payrolls(rows int) {
 			r.inGo(keys.TestWallet(r.manifest.Family, rows+3), payees)
 		case "typescript":
 			r.inTypeScript(keys.TestWallet(r.manifest.Family, rows+4), payees)
+		case "year":
+			r.year(r.payer(rows+7), payees)
 		case "new-command":
+			r.liftRation()
 			r.payroll(", to new accounts", r.payer(rows+5), strangers(rows), keys.FormatAddress)
 		case "new-typescript":
+			r.liftRation()
 			r.inNode("`payMany`, to new accounts", keys.TestWallet(r.manifest.Family, rows+6), rows, r.sheet(strangers(rows), keys.FormatAddress))
 		default:
 			log.Panicf("there is no way to pay called %q", way)
@@ -51,6 +55,27 @@ func family(name string, size int) []chain.Key {
 
 // strangers have no accounts.
 func strangers(count int) []chain.Key { return family(fmt.Sprint("strangers", rand.Uint64()), count) }
+
+// liftRation keeps the chain's ration of new accounts from hiding how long a wallet takes.
+func (r *run) liftRation() {
+	const ration = 50_000
+	c := r.client(r.nodes()...)
+	lifted := func() bool { return must.Get(c.Rules(r.ctx)).InForce.NewAccounts == ration }
+	if !lifted() {
+		id := hashText.Find(r.kestrel("rules", "propose", fmt.Sprint("new_accounts=", ration), "--notice", "0s"))
+		r.kestrel("rules", "approve", string(id), "--devnet", r.path("net"))
+		r.until(r.started[0], lifted)
+	}
+}
+
+// year times a book that has twelve payrolls.
+func (r *run) year(key string, payees []chain.Key) {
+	for month := range 12 {
+		r.payroll(fmt.Sprint(", month ", month+1), key, payees, keys.FormatAddress)
+	}
+	r.time("`wallet pending`, after a year", 1, func(int) { r.kestrel("wallet", "pending", "--key", key) })
+	r.time("`wallet pay`, after a year", 1, func(int) { r.kestrel("wallet", "pay", keys.FormatAddress(payees[0]), "1", "--key", key) })
+}
 
 func (r *run) byCommand(payees []chain.Key) {
 	rows := len(payees)
