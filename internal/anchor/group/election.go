@@ -2,6 +2,7 @@ package group
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -36,10 +37,12 @@ const (
 
 type election struct {
 	stance stance
-	// since is when the stance was taken, and asked when pre-votes were last asked for.
+	// since is when the stance was taken, and asked when pre-votes or votes were last asked for.
 	since, asked time.Time
 	// backed is the member that it backs.
 	backed string
+	// requests are those for votes, from when it last became a candidate.
+	requests []*pb.Message
 	// ballot is the last that the stance has taken into account.
 	ballot ballot
 }
@@ -69,6 +72,7 @@ func (m *Member) seekElection() {
 		m.back(m.lineup.nameOf(cast.vote))
 	}
 	if e.stance == backing && m.now.Sub(e.since) < m.voteTime() && !m.isFar(e.backed) {
+		m.repeatRequests()
 		return
 	}
 	couldWin := m.couldWin()
@@ -81,6 +85,19 @@ func (m *Member) seekElection() {
 	if e.stance == canvassing && m.now.Sub(e.asked) >= helloEvery {
 		e.asked = m.now
 		_ = m.node.Campaign() // Raft ignores this for a member that may not stand
+	}
+}
+
+// noteRequest keeps a request for a vote, which Raft sends only once.
+func (e *election) noteRequest(now time.Time, request *pb.Message) {
+	isOld := func(r *pb.Message) bool { return r.GetTerm() < request.GetTerm() }
+	e.requests, e.asked = append(slices.DeleteFunc(e.requests, isOld), request), now
+}
+
+func (m *Member) repeatRequests() {
+	if e := &m.node.election; m.node.BasicStatus().RaftState == raft.StateCandidate && m.now.Sub(e.asked) >= helloEvery {
+		e.asked = m.now
+		m.deliver(e.requests...)
 	}
 }
 

@@ -2,6 +2,7 @@ package group
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -95,6 +96,22 @@ func TestALeaderThatNoQuorumAnswersSendsItsCallersOn(t *testing.T) {
 	h := w.leader()
 	h.mute = true
 	w.await("refusal", silence+2*w.oneWay+TickEvery, func() bool { return h.process.member.Status().Role != Leader })
+}
+
+// With two of five gone, the vote needs four messages, so one try mostly fails.
+func TestAnElectionOutlastsLostMessages(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := steadyWorld(t, seed, 5)
+			for _, h := range append(w.others(w.leader(), 1), w.leader()) {
+				w.kill(h)
+			}
+			w.loss = 0.2
+			leads := func(h *host) bool { return h.process != nil && h.process.member.isLeader() }
+			w.await("leader", patience/2, func() bool { return slices.ContainsFunc(w.hosts, leads) })
+		})
+	}
 }
 
 func TestOneMinorityFailsHardUponAnother(t *testing.T) {

@@ -112,6 +112,9 @@ func (m *Member) runRaft() {
 			case raft.LocalApplyThread:
 				m.apply(msg)
 			default:
+				if msg.GetType() == pb.MsgVote {
+					m.node.election.noteRequest(m.now, msg)
+				}
 				m.deliver(msg)
 			}
 		}
