@@ -112,6 +112,8 @@ type Stats struct {
 	Waiting, Posted, Owned int
 	// Room is how many may be Posted.
 	Room int
+	// LatelyPaid is how many of those the last block took, or half as many as the one before, and so on.
+	LatelyPaid int
 	// Aside are stuck, and count as neither. Orders, and the Voids of nonces, may be any of these.
 	Aside, Orders, Voids int
 	// WonBelow counts those that a follower has sent as notices.

@@ -59,6 +59,7 @@ func (p *Pool) sweepOnce(now chain.Time) {
 	defer p.unlock()
 	p.giveUpFarthest(now)
 	p.orders.waste.endBlock(now)
+	p.counts.LatelyPaid = max(int(p.handovers.count), p.counts.LatelyPaid/2)
 	p.fitRoom(int(p.handovers.count))
 	p.handovers.endBlock(p.hadRoom.Load() || p.counts.Posted == 0)
 }

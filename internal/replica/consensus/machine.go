@@ -51,6 +51,8 @@ type Judge interface {
 	// Welcome applies the rules that depend on what this voter has seen.
 	Welcome(chain.Round) Verdict
 	ProposerPresence(chain.Round) Presence
+	// IsGone reports that a validator has not been heard from for a while.
+	IsGone(chain.Key) bool
 	// RoundTrip is how long a quorum has lately taken to answer this node, or 0.
 	RoundTrip() time.Duration
 }
@@ -269,7 +271,18 @@ func (m *Machine) after(d time.Duration) chain.Time {
 }
 
 func (m *Machine) stretch(d time.Duration) time.Duration {
-	return stretch(d, m.at.Round, m.judge.RoundTrip())
+	roundTrip := m.judge.RoundTrip()
+	if roundTrip > usualRoundTrip && m.isDoomed() {
+		roundTrip = usualRoundTrip // no message on its way is worth the longer wait
+	}
+	return stretch(d, m.at.Round, roundTrip)
+}
+
+// isDoomed reports that so many have voted against this round that a block would need validators who are gone.
+// A long round is the last resort, so it rests on no such opinion.
+func (m *Machine) isDoomed() bool {
+	against := m.tally.against(m.at.Round)
+	return against > 0 && rulerMark(m.at.Round) == 1 && m.tally.set.MeetsEveryQuorum(against+m.tally.unheard(m.at.Round, m.judge.IsGone))
 }
 
 func (m *Machine) passed(deadline chain.Time) bool {

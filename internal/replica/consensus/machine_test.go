@@ -24,6 +24,7 @@ type rig struct {
 	welcome   Verdict
 	presence  Presence
 	roundTrip time.Duration
+	gone      []chain.Key
 }
 
 func (r *rig) Proposed(round chain.Round) (chain.Hash, bool) {
@@ -33,6 +34,7 @@ func (r *rig) Proposed(round chain.Round) (chain.Hash, bool) {
 func (r *rig) Valid(chain.Hash) Verdict              { return r.valid }
 func (r *rig) Welcome(chain.Round) Verdict           { return r.welcome }
 func (r *rig) ProposerPresence(chain.Round) Presence { return r.presence }
+func (r *rig) IsGone(key chain.Key) bool             { return slices.Contains(r.gone, key) }
 func (r *rig) RoundTrip() time.Duration              { return r.roundTrip }
 
 func newRig(t *testing.T) *rig {
@@ -206,5 +208,29 @@ func TestOnlyABlockWhoseDataIsArrivingGetsMoreTime(t *testing.T) {
 		if wake := r.expect(); wake != want {
 			t.Errorf("verdict %d waits until %d ms, want %d", verdict, wake, want)
 		}
+	}
+}
+
+func TestASlowNetworkDoesNotLengthenTheWaitForAValidatorThatIsGone(t *testing.T) {
+	for name, c := range map[string]struct {
+		round chain.Round
+		gone  int
+		want  time.Duration
+	}{
+		"the last is gone":       {0, 3, prevotesBy},
+		"one that voted is gone": {0, 1, 4 * prevotesBy},
+		"a long round":           {7, 3, 8 * prevotesBy},
+	} {
+		r := newRig(t)
+		r.roundTrip, r.gone, r.proposals[c.round] = 4*usualRoundTrip, []chain.Key{r.tally.set.At(c.gone).Key}, blockA
+		r.wish(c.round, 0, 1, 2)
+		r.hear(ballot(c.round, chain.Prevote, blockA), 1)
+		r.hear(ballot(c.round, chain.Prevote, noBlock), 2)
+		r.expect(ballot(c.round, chain.Prevote, blockA))
+		r.now = r.expect()
+		if r.now.Sub(0) != c.want {
+			t.Errorf("%s: it waits for %s, want %s", name, r.now.Sub(0), c.want)
+		}
+		r.expect(ballot(c.round, chain.Precommit, noBlock))
 	}
 }

@@ -183,6 +183,16 @@ func (t *Tally) against(round chain.Round) chain.Stake {
 	return sum
 }
 
+// unheard sums the stake of some of the validators that have yet to prevote in a round.
+func (t *Tally) unheard(round chain.Round, counts func(chain.Key) bool) (sum chain.Stake) {
+	for i, v := range t.set.Members() {
+		if t.voters[i].stage < stageAt(round, prevoted) && counts(v.Key) {
+			sum += v.Stake
+		}
+	}
+	return sum
+}
+
 // wishedBy returns the highest round that enough stake has wished for, or current if that is higher.
 func (t *Tally) wishedBy(enough func(chain.Stake) bool, current chain.Round) chain.Round {
 	if !enough(t.reached(stageAt(current+1, wished))) {

@@ -14,6 +14,7 @@ const (
 	maxContent = 256 << 10
 	// paymentsAnEnvelope fit in maxContent.
 	paymentsAnEnvelope = 1024
+	manyPayments       = 16
 	probeEvery         = time.Second
 	// fewLinks are always all used, which costs less than finding out that one has failed.
 	fewLinks = 4
@@ -57,7 +58,9 @@ func (o *Overlay) seal(now chain.Time, to *validator, m *wire.Message) []Hop {
 	if !o.member || len(o.links) == 0 || m.Weight() > maxContent {
 		return nil
 	}
-	e := &wire.Envelope{From: o.self, Boot: o.cfg.Boot, Wide: o.alarm > 1}
+	// Payments end no stall, and the bytes of many may be its cause, so those are never widened.
+	bulky := len(m.Payments) >= manyPayments*chain.PaymentSize
+	e := &wire.Envelope{From: o.self, Boot: o.cfg.Boot, Wide: o.alarm > 1 && !bulky}
 	var toward []*validator
 	for _, v := range o.unlinked {
 		if v.indirect || now.Sub(v.unlinkedAt) >= max(linkGrace, o.linkingTime()) {
@@ -78,22 +81,36 @@ func (o *Overlay) seal(now chain.Time, to *validator, m *wire.Message) []Hop {
 	e.Signature = o.cfg.Key.Sign(e.Claim(o.cfg.ChainID).Digest)
 
 	var hops []Hop
-	for _, link := range o.relays(now, e, toward) {
+	links := o.narrowWay(now, toward, bulky)
+	if !bulky && len(o.links) > fewLinks {
+		links = o.widen(now, e, toward, links)
+	}
+	for _, link := range links {
 		hops = append(hops, Hop{link, e})
 	}
 	return hops
 }
 
-// relays returns the links that take an envelope toward some validators. One is drawn at random,
+// narrowWay returns the links that take an envelope toward some validators. One is drawn at random,
 // so that new ways are found and no liar is the only one.
-func (o *Overlay) relays(now chain.Time, e *wire.Envelope, toward []*validator) (links []chain.Key) {
+func (o *Overlay) narrowWay(now chain.Time, toward []*validator, bulky bool) (links []chain.Key) {
 	if len(o.links) <= fewLinks {
+		if bulky {
+			links = o.allWays(now, toward) // it is too large to try links that have never led there
+		}
+		if len(links) > 0 {
+			return links
+		}
 		return o.links
 	}
 	for _, v := range toward {
 		links = o.addWay(now, links, v, o.self)
 	}
-	links = including(links, o.links[o.cfg.Dice.IntN(len(o.links))])
+	return including(links, o.links[o.cfg.Dice.IntN(len(o.links))])
+}
+
+// widen adds the spare links that a stall calls for.
+func (o *Overlay) widen(now chain.Time, e *wire.Envelope, toward []*validator, links []chain.Key) []chain.Key {
 	pay := func() bool { return o.ownSpare.spend(now, spareHopCost(len(e.For))) }
 	if e.Wide {
 		ways := o.allWays(now, toward)

@@ -44,19 +44,23 @@ func (o *Offerer) Next(round Round) SendJob {
 		gap /= 4 // while blocks follow each other at once, a missed turn costs more than messages do
 	}
 	turns := slices.DeleteFunc(o.within(round, offerLead+gap), func(t *comingTurn) bool {
-		return t.mark >= newest || t.count >= o.mostOffered() || o.isFetching(t.proposer, round.After)
+		return t.mark >= newest || o.roomIn(t) <= 0 || o.isFetching(t.proposer, round.After)
 	})
 	if len(turns) == 0 || !o.Clock.Reached(o.sentAt.Add(gap)) {
 		return nil
 	}
 	o.sending, o.sentAt = true, o.Clock.Now()
+	rooms := make([]int, len(turns))
+	for i, t := range turns {
+		rooms[i] = o.roomIn(t)
+	}
 	return func() func() Outgoing {
 		var out Outgoing
 		var own []ledger.Lot
 		marks, counts := make([]uint64, len(turns)), make([]int, len(turns))
 		for i, t := range turns {
 			var payments []chain.Payment
-			payments, marks[i] = o.Pool.Offers(t.mark, pool.WayOf(busy), o.mostOffered()-t.count)
+			payments, marks[i] = o.Pool.Offers(t.mark, pool.WayOf(busy), rooms[i])
 			if onlyOrders {
 				payments = slices.DeleteFunc(payments, func(p chain.Payment) bool { return !p.Kind().NamesOrder() })
 			}
@@ -82,6 +86,16 @@ func (o *Offerer) Next(round Round) SendJob {
 			return out
 		}
 	}
+}
+
+// roomIn returns how many more payments a turn may be offered. Those that go through others cost each relay as much
+// as their sender, at every turn until they pay. So beyond a few, only payments that have paid earn them room.
+func (o *Offerer) roomIn(t *comingTurn) int {
+	most := o.mostOffered()
+	if p := o.Peers.Get(t.proposer); p != nil && p.Indirect {
+		most = min(most, o.leastRelayed()+o.Pool.Stats().LatelyPaid)
+	}
+	return most - t.count
 }
 
 // isFetching reports that a proposer is far short of the batch that a fresh one would follow. It has no

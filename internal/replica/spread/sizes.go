@@ -36,6 +36,9 @@ func (c *Config) mostSpelled(failedRounds int) int {
 // mostOffered is how many payments a node offers to one turn. It is enough to make the chain busy.
 func (c *Config) mostOffered() int { return c.busyFrom() }
 
+// leastRelayed is how many of those it may always send through others. The same from every node must not swamp a relay.
+func (c *Config) leastRelayed() int { return c.mostOffered() / 8 }
+
 // mostTold is how many notices one beat repeats, counting each copy.
 func (c *Config) mostTold() int { return c.unit() }
 

@@ -70,6 +70,9 @@ func (j *Judge) ProposerPresence(round chain.Round) consensus.Presence {
 	return presence
 }
 
+// IsGone reports that a validator has not been heard from for a while.
+func (j *Judge) IsGone(key chain.Key) bool { return j.Progress.Presence(key) == consensus.Gone }
+
 // RoundTrip is what timeouts are stretched to fit.
 func (j *Judge) RoundTrip() time.Duration { return j.Heart.RoundTrip() }
 
