@@ -48,6 +48,7 @@ type loadCommand struct {
 	Drain   time.Duration `group:"What" default:"150s" help:"How long to wait at the end for every payment to be final."`
 
 	Senders        int           `group:"Clients" help:"Only so many wallets send (default: all)."`
+	OneOpener      bool          `group:"Clients" help:"One sender of each part opens all of its new accounts."`
 	OverdraftEvery int           `group:"Clients" default:"50" help:"One payment in so many can't pay."`
 	AnyOrder       bool          `group:"Clients" help:"Retry in random order, and ignore what a 429 advises."`
 	RetryRate      int           `group:"Clients" help:"The most resends a second, over all parts (default: half the rate)."`
@@ -195,7 +196,7 @@ func nodeURLs(given []string, cluster *testnet.Manifest) (urls []string, err err
 }
 
 func (c *loadCommand) plan(cluster *testnet.Manifest) (load.Plan, error) {
-	plan := load.Plan{Seed: cmp.Or(c.Seed, 1+rand.Uint64N(1<<32)), Orders: c.Orders, Whale: c.Whale, Senders: c.Senders, OverdraftEvery: c.OverdraftEvery,
+	plan := load.Plan{Seed: cmp.Or(c.Seed, 1+rand.Uint64N(1<<32)), Orders: c.Orders, Whale: c.Whale, OneOpener: c.OneOpener, Senders: c.Senders, OverdraftEvery: c.OverdraftEvery,
 		Wallets: cmp.Or(c.Wallets, cluster.Wallets), Family: cmp.Or(c.Family, cluster.Family, keys.DevnetFamily)}
 	plan.Balance = cmp.Or(c.Balance, cluster.Balance, testnet.Balance(plan.Wallets))
 	part, parts, _ := strings.Cut(strings.ReplaceAll(c.Part, " ", ""), "/")

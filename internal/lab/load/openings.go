@@ -42,7 +42,7 @@ func (p *Plan) Opener(i int) Opener {
 	switch share := p.Phases[phase].NewAccounts; {
 	case percentile >= share:
 		return NoOpener
-	case percentile < share/10:
+	case percentile < share/10 && !p.OneOpener:
 		return OrdinaryOpener
 	}
 	return RichOpener

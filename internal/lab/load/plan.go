@@ -72,6 +72,8 @@ type Plan struct {
 	Parts int `json:"parts"`
 	// Whale makes one sender send a tenth of all payments.
 	Whale bool `json:"whale"`
+	// OneOpener makes one sender of each part open all of its new accounts.
+	OneOpener bool `json:"one_opener,omitempty"`
 	// Senders is how many of the wallets, from the first, make the payments. 0 means all.
 	Senders int `json:"senders,omitempty"`
 	// Balance is what each wallet opened with. Without it, every overdraft asks for more than all the money there is.

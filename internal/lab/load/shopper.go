@@ -44,6 +44,9 @@ func (s *shopper) next(i int) order {
 		rank = len(s.sent) / 2
 	}
 	rich := min(len(s.sent), richPayers/s.plan.parts())
+	if s.plan.OneOpener {
+		rich = 1
+	}
 	switch s.plan.Opener(i) {
 	case RichOpener:
 		rank = len(s.sent) - 1 - s.rng.IntN(rich)
