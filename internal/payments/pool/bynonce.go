@@ -9,6 +9,9 @@ import (
 // chunkSize bounds the entries that one insertion moves, in whatever order a sender's nonces come.
 const chunkSize = 512
 
+// A sender with several payments seldom has more than usualChain.
+const usualChain = 4
+
 // byNonce is one sender's entries, by rising nonce, in chunks of which none is empty.
 type byNonce [][]numbered
 
@@ -20,6 +23,16 @@ type numbered struct {
 
 // search returns where a nonce is, or belongs. The list must not be empty.
 func (l byNonce) search(nonce uint64) (chunk, at int, found bool) {
+	if first := l[0]; len(l) == 1 { // most senders have a few nonces in a row
+		switch guess := nonce - first[0].nonce; {
+		case nonce < first[0].nonce:
+			return 0, 0, false
+		case nonce > first[len(first)-1].nonce:
+			return 0, len(first), false
+		case guess < uint64(len(first)) && first[guess].nonce == nonce:
+			return 0, int(guess), true
+		}
+	}
 	chunk, _ = slices.BinarySearchFunc(l[:len(l)-1], nonce, func(c []numbered, nonce uint64) int { return cmp.Compare(c[len(c)-1].nonce, nonce) })
 	at, found = slices.BinarySearchFunc(l[chunk], nonce, func(e numbered, nonce uint64) int { return cmp.Compare(e.nonce, nonce) })
 	return chunk, at, found
@@ -47,6 +60,9 @@ func (l *byNonce) put(added *entry) {
 	if found {
 		(*l)[chunk][at] = e
 		return
+	}
+	if cap((*l)[chunk]) == 1 {
+		(*l)[chunk] = slices.Grow((*l)[chunk], usualChain-1)
 	}
 	grown := slices.Insert((*l)[chunk], at, e)
 	(*l)[chunk] = grown
@@ -77,8 +93,7 @@ func (l *byNonce) dropBelow(nonce uint64) {
 		return
 	}
 	chunk, at, _ := l.search(nonce)
-	clear((*l)[chunk][:at])
-	(*l)[chunk] = (*l)[chunk][at:]
+	(*l)[chunk] = slices.Delete((*l)[chunk], 0, at) // which keeps its room for the next
 	if len((*l)[chunk]) == 0 {
 		chunk++
 	}

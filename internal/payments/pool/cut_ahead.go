@@ -17,14 +17,14 @@ type foresight struct {
 // readAhead lets others have the lock while it warms the next stretch of a long line, and reads the ledger for it.
 func (c *cut) readAhead() {
 	if c.ready.len() < stretch {
-		warmEntries(firstOrders(c.ready.peek(stretch)))
+		warmEntries(c.firstOrders(c.ready.peek(stretch)))
 		return
 	}
 	if len(c.entries) > 0 {
 		c.cuts.byNumber[c.number] = c.entries
 	}
 	places, readAt := c.ready.peek(min(stretch, c.most-len(c.entries))), c.noteHead()
-	head, firsts := c.headNumber, firstOrders(places)
+	head, firsts := c.headNumber, c.firstOrders(places)
 	c.unlock()
 	senders, unread := nonceSenders(places), warmOrders(firsts, head)
 	warmSenders(senders)
@@ -39,7 +39,10 @@ func (c *cut) readAhead() {
 }
 
 // firstOrders needs the lock.
-func firstOrders(places []*place) []*entry {
+func (p *Pool) firstOrders(places []*place) []*entry {
+	if p.counts.Orders == 0 {
+		return nil
+	}
 	for _, at := range places {
 		warm.Value(at)
 	}

@@ -3,7 +3,6 @@ package pool
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/hashtable"
@@ -220,7 +219,7 @@ func (p *Pool) follow(now chain.Time, s *sender, account chain.Account) {
 
 // refresh is follow for many senders, whose cache misses then overlap.
 func (p *Pool) refresh(now chain.Time, senders []*sender, accounts []chain.Account) {
-	warmFirstPayments(senders)
+	warmLaterPayments(senders)
 	for i, s := range senders {
 		p.follow(now, s, accounts[i])
 	}
@@ -246,7 +245,7 @@ func (p *Pool) settle(s *sender) {
 	if len(s.waiting) == 0 && s.index < len(p.all) && p.all[s.index] == s {
 		last := p.all[len(p.all)-1]
 		p.all[s.index], last.index = last, s.index
-		p.all = slices.Delete(p.all, len(p.all)-1, len(p.all))
+		p.all[len(p.all)-1], p.all = nil, p.all[:len(p.all)-1]
 		p.senders.Remove(s.hash, s.sequence)
 	}
 }

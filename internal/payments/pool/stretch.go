@@ -2,6 +2,7 @@ package pool
 
 import (
 	"iter"
+	"unsafe"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/hashtable"
@@ -88,7 +89,11 @@ func warmEntries(entries []*entry) {
 		warm.Value(e.sender)
 	}
 	for _, e := range entries {
-		e.sender.warmRest()
+		warm.Value(e.sender.payer)
+		warm.Value(e.sender.sequence)
+	}
+	for _, e := range entries {
+		e.sender.warmLists()
 	}
 }
 
@@ -104,12 +109,17 @@ func warmOffers(offers []offer) {
 	}
 }
 
-func (s *sender) warmRest() {
-	warm.Value(s.payer)
-	warm.Value(s.sequence)
+// warmLists warms the starts of those that have outgrown lone, if s is not nil. It needs no lock.
+//
+//go:norace
+func (s *sequence) warmLists() {
+	if s != nil && cap(s.lone.chunks[0]) > 1 {
+		warm.Value(unsafe.SliceData(s.lone.chunks[0]))
+		warm.Value(unsafe.SliceData(s.tickets))
+	}
 }
 
-// warmSenders warms some senders of nonce payments, and the payment that each began with.
+// warmSenders warms some senders of nonce payments, and the first payment of each.
 // It needs no lock, since what it reads decides only what else it reads.
 //
 //go:norace
@@ -121,7 +131,12 @@ func warmSenders(senders []*sender) {
 		warm.Value(s.sequence)
 	}
 	for _, s := range senders {
-		warm.Value(s.lone.entries[0].entry)
+		s.warmLists()
+	}
+	for _, s := range senders {
+		if first := unsafe.SliceData(s.lone.chunks[0]); first != nil { // its length may be changing
+			warm.Value(first.entry)
+		}
 	}
 }
 
@@ -147,18 +162,11 @@ func (p *Pool) warmChains(arrivals []arrival) {
 	}
 }
 
-// warmFirstPayments needs the lock.
-func warmFirstPayments(senders []*sender) {
-	const usualChain = 4
+// warmLaterPayments goes on from warmSenders. It needs the lock.
+func warmLaterPayments(senders []*sender) {
 	for _, s := range senders {
 		if len(s.waiting) > 0 {
-			warm.Value(&s.waiting[0][0])
-			warm.Value(&s.tickets[:1][0])
-		}
-	}
-	for _, s := range senders {
-		if len(s.waiting) > 0 {
-			for _, e := range s.waiting[0][:min(len(s.waiting[0]), usualChain)] {
+			for _, e := range s.waiting[0][1:min(len(s.waiting[0]), usualChain)] {
 				warm.Value(e.entry)
 			}
 		}

@@ -74,7 +74,7 @@ func (p *Pool) sweepSenders(now chain.Time, senders []*sender, crowd crowding) (
 		if p.headAt() != readAt {
 			copy(accounts, p.accountsOf(some))
 		}
-		warmFirstPayments(some)
+		warmLaterPayments(some)
 		for i, s := range some {
 			p.follow(now, s, accounts[i])
 			work += min(len(s.waiting), 1) + p.shed(now, s, crowd)
