@@ -17,35 +17,16 @@ import (
 	"harbor.example/kestrel/internal/replica/duty/status"
 	"harbor.example/kestrel/internal/replica/follow"
 	"harbor.example/kestrel/internal/replica/jobs"
+	"harbor.example/kestrel/internal/replica/network"
 	"harbor.example/kestrel/internal/replica/prover"
 	"harbor.example/kestrel/internal/replica/upkeep"
 )
 
-// A Lane is a queue of jobs beside the deciding loop.
-type Lane = jobs.Lane
-
-// The lanes.
-const (
-	Durable  = jobs.Durable
-	Ledger   = jobs.Ledger
-	Final    = jobs.Final
-	Saving   = jobs.Saving
-	Parallel = jobs.Parallel
-)
-
 // Env is the world outside a replica. No method may block or call back into it.
 type Env interface {
-	// Send and Broadcast may lose a message.
-	Send(to chain.Key, m *wire.Message)
-	// SendAll is Send to several linked peers, with the message encoded once.
-	SendAll(to []chain.Key, m *wire.Message)
-	Broadcast(m *wire.Message)
-	// Connect names the peers to keep links to, in place of the last list. One with no address must dial in.
-	Connect(peers []chain.Validator)
-	// HeardThroughOthers says which process has a peer's key, so that no other gets a link.
-	HeardThroughOthers(peer chain.Key, boot uint64)
+	network.Links
 	// Run runs job on a lane, and then the function that it returns on the loop.
-	Run(lane Lane, job func() (done func()))
+	Run(lane jobs.Lane, job jobs.Job)
 	// Prove sends a run of commit certificates to the anchor, and then calls done on the loop.
 	// It gives up after ProofTimeout.
 	Prove(run []chain.Certificate, custodians []anchor.Custodian, done func(error))

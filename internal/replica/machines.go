@@ -114,8 +114,8 @@ func (r *Replica) openTransfers() {
 func (r *Replica) openSpreading() {
 	r.spread = spread.New(spread.Config{
 		Genesis: r.cfg.Genesis, ChainID: r.basis.ChainID, Self: r.basis.Self, Key: r.basis.Key, Verifier: r.basis.Verifier,
-		Clock: r.basis.Clock, Peers: r.Peers, Chain: r.basis.Chain, Turns: courier.Turns{Current: &r.Height, Progress: &r.Progress}, Pool: r.cfg.Pool, Packer: r.cfg.Store,
-		DirectBytes: r.cfg.DirectBytes, AlwaysBusy: r.cfg.AlwaysBusy, Log: r.basis.Log,
+		Clock: r.basis.Clock, Peers: r.Peers, Chain: r.basis.Chain, Turns: courier.Turns{Current: &r.Height, Progress: &r.Progress},
+		Pool: r.cfg.Pool, Packer: r.cfg.Store, DirectBytes: r.cfg.DirectBytes, AlwaysBusy: r.cfg.AlwaysBusy, Log: r.basis.Log,
 	}, r.catchUp.Needs)
 }
 
@@ -131,7 +131,8 @@ func (r *Replica) openChecker() {
 func (r *Replica) openNetwork() {
 	r.net = network.New(network.Config{
 		ChainID: r.basis.ChainID, Key: r.basis.Key, Verifier: r.basis.Verifier, GatherFrom: r.cfg.GatherFrom, Boot: r.cfg.Boot,
-		Links: r.cfg.Env, Clock: r.basis.Clock, Table: r.Peers, Jobs: r.basis.Jobs, Log: r.basis.Log, SetAt: r.basis.Anchor.SetAt, LeaversSince: r.basis.Anchor.LeaversSince, Deliver: r.Receive,
+		Links: r.cfg.Env, Clock: r.basis.Clock, Table: r.Peers, Jobs: r.basis.Jobs, Log: r.basis.Log,
+		SetAt: r.basis.Anchor.SetAt, LeaversSince: r.basis.Anchor.LeaversSince, Deliver: r.Receive,
 		Round: func() network.Round {
 			return network.Round{Set: r.Height.Set, Height: r.Height.Number, Began: max(r.Height.Due, r.Height.RoundBegan)}
 		},

@@ -5,6 +5,7 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica"
+	"harbor.example/kestrel/internal/replica/jobs"
 )
 
 // A member hosts one validator's ordinary node, and has the coalition censor all that it sends.
@@ -42,7 +43,7 @@ func (m *member) Connect(peers []chain.Validator) {
 
 // Prove wastes the member's turns as prover.
 func (m *member) Prove(_ []chain.Certificate, _ []anchor.Custodian, done func(error)) {
-	m.Run(replica.Parallel, func() func() { return func() { done(nil) } })
+	m.Run(jobs.Parallel, func() func() { return func() { done(nil) } })
 }
 
 func (m *member) Committed(block chain.Header, added []chain.BatchHeader) {

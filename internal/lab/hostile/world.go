@@ -14,7 +14,7 @@ import (
 	"harbor.example/kestrel/internal/lab/coalition"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/wire"
-	"harbor.example/kestrel/internal/replica"
+	"harbor.example/kestrel/internal/replica/jobs"
 	"harbor.example/kestrel/keys"
 )
 
@@ -144,7 +144,7 @@ func (w *world) Batch(tip chain.BatchRef) (batch *chain.Batch) {
 			continue
 		}
 		built := make(chan *chain.Batch)
-		m.Run(replica.Ledger, func() func() {
+		m.Run(jobs.Ledger, func() func() {
 			waiting, _ := m.node.Pool.Offers(0, pool.ToProposers, 1)
 			own, _ := m.node.Store.Build(tip, w.Now(), waiting, 1) // nil if the node lacks the tip
 			built <- own

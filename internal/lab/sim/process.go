@@ -16,6 +16,7 @@ import (
 	"harbor.example/kestrel/internal/replica"
 	"harbor.example/kestrel/internal/replica/anchorcopy"
 	"harbor.example/kestrel/internal/replica/follow"
+	"harbor.example/kestrel/internal/replica/jobs"
 )
 
 // maxStepsAtOnce is far more than any burst of work needs, so more means a busy loop.
@@ -47,7 +48,7 @@ type process struct {
 	// inbox holds inputs until the loop's next pass, which is at wake.
 	inbox []func()
 	wake  chain.Time
-	lanes [replica.Parallel]lane
+	lanes [jobs.Parallel]lane
 	// held has the work that came due during a pause.
 	paused bool
 	held   []func()
@@ -212,8 +213,8 @@ func (p *process) step() {
 }
 
 // Run implements replica.Env. A job takes effect at one instant, and the loop hears of it later.
-func (p *process) Run(name replica.Lane, job func() func()) {
-	if name == replica.Parallel {
+func (p *process) Run(name jobs.Lane, job func() func()) {
+	if name == jobs.Parallel {
 		p.runJob(job, func() {})
 		return
 	}
@@ -222,7 +223,7 @@ func (p *process) Run(name replica.Lane, job func() func()) {
 	if len(*queue) > 1 {
 		return
 	}
-	if wait := p.ledgerBusyUntil.Sub(p.w.now); name == replica.Ledger && wait > 0 {
+	if wait := p.ledgerBusyUntil.Sub(p.w.now); name == jobs.Ledger && wait > 0 {
 		p.later(wait, func() { p.runLane(queue) })
 	} else {
 		p.runLane(queue)

@@ -22,12 +22,16 @@ import (
 // reconnectEvery stops a flood from working out a new set for each registration.
 const reconnectEvery = 250 * time.Millisecond
 
-// Links are the sockets, as in replica.Env.
+// Links are the sockets.
 type Links interface {
+	// Send and Broadcast may lose a message.
 	Send(to chain.Key, m *wire.Message)
+	// SendAll is Send to several linked peers, with the message encoded once.
 	SendAll(to []chain.Key, m *wire.Message)
 	Broadcast(m *wire.Message)
+	// Connect names the peers to keep links to, in place of the last list. One with no address must dial in.
 	Connect(peers []chain.Validator)
+	// HeardThroughOthers says which process has a peer's key, so that no other gets a link.
 	HeardThroughOthers(peer chain.Key, boot uint64)
 }
 

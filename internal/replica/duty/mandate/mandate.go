@@ -36,6 +36,7 @@ type Mandates struct {
 	read    uint64
 	changes changes
 	escrow  escrow
+	supply  supply
 	doubts  doubts
 }
 

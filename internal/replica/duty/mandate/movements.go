@@ -13,11 +13,7 @@ import (
 type escrow struct {
 	// confirmed is how many the store knows to be confirmed, and atStart how many it knew of when the height began.
 	confirmed, atStart uint64
-	// opening is the sum of all balances before the first movement, or nil until it is known.
-	opening *chain.Supply
-	summing bool
-	told    chain.Time
-	warned  chain.Time
+	warned             chain.Time
 	// tipMoved says whether the batch tip is one of movements.
 	tip      chain.BatchRef
 	tipMoved bool
@@ -52,7 +48,7 @@ func (m *Mandates) lacksMovements(count uint64) bool {
 		if m.openingSupply() == nil {
 			return false
 		}
-		err = ledger.MayOpen(waiting[0].Amount, m.escrow.opening.Total)
+		err = ledger.MayOpen(waiting[0].Amount, m.supply.opening.Total)
 	}
 	if err != nil && m.Clock.Every(&m.escrow.warned, time.Minute) {
 		m.Log.Error("the ledger can't make the escrow's next movement", "number", made, "cause", err)

@@ -1,0 +1,58 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/shard"
+)
+
+// A Proposal puts a block forward for one round.
+type Proposal struct {
+	Header chain.Header `json:"header"`
+	Round  chain.Round  `json:"round"`
+	// Batch and Shards describe the fresh batch of a first proposal.
+	Batch  *chain.BatchHeader `json:"batch,omitempty"`
+	Shards shard.Layout       `json:"shards"`
+	// Parts, in place of Shards, are the steps that make the batch.
+	Parts []shard.Layout `json:"parts,omitempty"`
+	// Evidence is the prevote quorum of a re-proposal, or the target of a carry.
+	Evidence  *chain.Certificate `json:"evidence,omitempty"`
+	Signature chain.Signature    `json:"signature"`
+}
+
+// Vote returns the proposal as its proposer signed it.
+func (p *Proposal) Vote() chain.Vote {
+	var batch, evidence chain.Hash
+	if p.Batch != nil {
+		batch = p.Batch.ID()
+	}
+	if p.Evidence != nil {
+		evidence = evidenceHash(p.Evidence)
+	}
+	shards := layoutHash(chain.Hash{}, p.Shards)
+	for _, part := range p.Parts {
+		shards = layoutHash(shards, part)
+	}
+	return chain.Vote{Signature: p.Signature, Ballot: chain.Ballot{
+		Position: chain.Position{Fork: p.Header.Fork, Height: p.Header.Height, Round: p.Round, Step: chain.Propose},
+		Value:    chain.Digest("kestrel/proposal/v1", []chain.Hash{p.Header.Hash(), batch, evidence, shards}),
+	}}
+}
+
+// evidenceHash covers the signatures too. A node keeps the first copy of a proposal, so no relay may be able to spoil one.
+func evidenceHash(c *chain.Certificate) chain.Hash {
+	var signed []byte
+	for _, signer := range c.Signers {
+		signed = binary.BigEndian.AppendUint16(signed, signer)
+	}
+	for i := range c.Signatures {
+		signed = append(signed, c.Signatures[i][:]...)
+	}
+	return chain.Digest("kestrel/evidence/v1", []chain.Hash{c.Ballot().Digest(chain.Hash{}), sha256.Sum256(signed)}, uint64(len(c.Signers)))
+}
+
+func layoutHash(before chain.Hash, l shard.Layout) chain.Hash {
+	return chain.Digest("kestrel/layout/v1", []chain.Hash{before, l.Root}, uint64(l.Count), uint64(l.Size))
+}
