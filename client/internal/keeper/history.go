@@ -58,13 +58,17 @@ func (k *Keeper) readHistory(ctx context.Context, node string, since uint64, onl
 type sentQuery struct {
 	since, until uint64
 	// final is a block that the node must have anchored.
-	final chain.Height
+	final       chain.Height
+	newestFirst bool
 }
 
-// sentPage returns a node's word of those payments, oldest first.
+// sentPage returns a node's word of those payments.
 func (k *Keeper) sentPage(ctx context.Context, node string, q sentQuery, cursor string) (page api.AccountHistory, err error) {
 	values := url.Values{"sent": {"true"}, "status": {"final"}, "limit": {fmt.Sprint(api.MaxPayments)}, "cursor": {cursor}}
 	values.Set("version", fmt.Sprint(api.HistoryVersion))
+	if q.newestFirst {
+		values.Set("order", "newest")
+	}
 	for name, second := range map[string]uint64{"since": q.since, "until": q.until} {
 		if second != 0 {
 			values.Set(name, book.Dated(chain.Time(1000*second)))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,7 +38,7 @@ func (k *Keeper) proveTerms(ctx context.Context, records []chain.OrderRecord) (m
 	bySecond := map[uint64]*termsSearch{}
 	for _, r := range records {
 		if bySecond[r.Second] == nil {
-			bySecond[r.Second] = &termsSearch{k, r.Second, map[chain.OrderKey]bool{}, map[chain.OrderKey]book.Terms{}}
+			bySecond[r.Second] = &termsSearch{Keeper: k, second: r.Second, wanted: map[chain.OrderKey]bool{}, found: map[chain.OrderKey]book.Terms{}}
 		}
 		bySecond[r.Second].wanted[r.Key] = true
 	}
@@ -46,7 +47,12 @@ func (k *Keeper) proveTerms(ctx context.Context, records []chain.OrderRecord) (m
 		var searches errgroup.Group
 		searches.SetLimit(secondsAtOnce)
 		for _, s := range bySecond {
-			searches.Go(func() error { return s.read(ctx, node, known.Final) })
+			q := sentQuery{since: s.second, until: s.second + 1, final: known.Final}
+			if backwards := q; s.left() > 2*api.MaxPayments {
+				backwards.newestFirst = true
+				searches.Go(func() error { return s.read(ctx, node, backwards) })
+			}
+			searches.Go(func() error { return s.read(ctx, node, q) })
 		}
 		err := searches.Wait()
 		for _, s := range bySecond {
@@ -72,34 +78,57 @@ func (k *Keeper) proveTerms(ctx context.Context, records []chain.OrderRecord) (m
 type termsSearch struct {
 	*Keeper
 	second uint64
+
+	mu     sync.Mutex
 	wanted map[chain.OrderKey]bool
 	found  map[chain.OrderKey]book.Terms
 }
 
-// read proves those that a node lists.
-func (s *termsSearch) read(ctx context.Context, node string, final chain.Height) error {
-	for cursor, end := "", time.Now().Add(s.nodes.LongestStay(ctx)); len(s.wanted) > 0; {
+// read proves those that a node lists. Two may run at once, from the two ends of the list, and both stop where they meet.
+func (s *termsSearch) read(ctx context.Context, node string, q sentQuery) error {
+	for cursor, end := "", time.Now().Add(s.nodes.LongestStay(ctx)); s.left() > 0; {
 		if time.Now().After(end) {
 			return errEndless
 		}
-		page, err := s.sentPage(ctx, node, sentQuery{s.second, s.second + 1, final}, cursor)
+		page, err := s.sentPage(ctx, node, q, cursor)
 		if err != nil {
 			return err
 		}
-		isOther := func(row api.AccountPayment) bool {
-			return row.Payment.From != s.payer || row.Payment.Kind() != chain.KindOrder || !s.wanted[row.Payment.OrderKey()]
-		}
-		proofs, err := s.prove(ctx, node, slices.DeleteFunc(page.Payments, isOther))
-		for _, o := range proofs {
-			if key := o.Payment.OrderKey(); o.Receipt.Time.Seconds() == s.second {
-				delete(s.wanted, key)
-				s.found[key] = book.TermsOf(o.Payment)
-				end = time.Now().Add(s.nodes.LongestStay(ctx))
-			}
+		proofs, err := s.prove(ctx, node, s.wantedAmong(page.Payments))
+		if s.take(proofs) {
+			end = time.Now().Add(s.nodes.LongestStay(ctx))
 		}
 		if cursor = page.Next; err != nil || !page.More {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *termsSearch) left() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.wanted)
+}
+
+func (s *termsSearch) wantedAmong(rows []api.AccountPayment) []api.AccountPayment {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(rows, func(row api.AccountPayment) bool {
+		return row.Payment.From != s.payer || row.Payment.Kind() != chain.KindOrder || !s.wanted[row.Payment.OrderKey()]
+	})
+}
+
+// take reports whether any proof was of use.
+func (s *termsSearch) take(proofs []book.Proof) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before := len(s.wanted)
+	for _, o := range proofs {
+		if key := o.Payment.OrderKey(); o.Receipt.Time.Seconds() == s.second {
+			delete(s.wanted, key)
+			s.found[key] = book.TermsOf(o.Payment)
+		}
+	}
+	return len(s.wanted) < before
 }
