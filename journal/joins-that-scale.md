@@ -41,7 +41,45 @@ In the first, the borrower wrote 2.4 GB of a loan that was about to end, and the
 | Applying and checking the edits, and building that state | 6.6 s | 3.3 and 1.8 s |
 | Verifying the orphans | 9 s | 6.6 s, without their signatures |
 
-That is 34 s before any round of consensus. To go lower, the index and tree must be built while the pieces arrive, and the two states must share them. The second build also runs on the Ledger lane, where it held blocks up for 2 s. Why the link carried only about 100 MB a second was not found.
+That is 34 s before any round of consensus. To go lower, the index and tree must be built while the pieces arrive, and the two states must share them. The second build also runs on the Ledger lane, where it held blocks up for 2 s.
+
+## Building while it downloads
+
+Three changes followed. The hashes that verify a piece are kept as the tree's leaves, and its addresses go through the index's first pass at once. The checkpoint's state [inherits the loan's index](memory-at-the-peaks.md) and the hashes of its addresses. And the orphans are fetched and checked while that state arrives, where only the first 300,000 used to be.
+
+`BenchmarkColdJoiner` ran once for each build, at 50 million on two cores of a shared machine. It shows the first two changes apart.
+
+| Step | Before | After |
+|---|---|---|
+| Accepting the loan's pieces, which the link hides | 7.6 s | 7.5 s |
+| From its last piece to a usable state | 3.0 s | 0.4 s |
+| Accepting the edits | 4.3 s | 2.6 s |
+| Installing that state, on the Ledger lane | 2.0 s | 1.0 s |
+| Executing the orphans | 7.5 s | 6.7 s |
+
+**Much of the old miss was the test's own doing.** The proxy keeps at most 2 MiB on its way over one throttled link. With 40 ms each way, two lenders could send only 105 MB a second. The shipped scenario has four, and the runs below have two at 25 ms. The earlier runs also gave the joiner two cores, where the scenario gives it eight.
+
+Old and new then ran side by side, three times, on a quiet machine without IFMA. Each cluster had two warm validators and a cold one on ten cores, and a third cluster shared their disk. Views of the anchor did not lag.
+
+| 50 million accounts | Reset wait | Worst final wait |
+|---|---|---|
+| Before | 23.3, 21.4, 22.0 s | 40.7, 30.9, 30.8 s |
+| After | 23.6, 21.2, 21.2 s | **38.3**, 29.7, 29.4 s |
+
+So with eight cores the changes gain only 1.2 to 2.4 s, and one run in three misses 30 s. The loan takes 20 s, the checkpoint's state 5 or 6, and the orphans about 4. In the first run that state took 12 s in all three clusters. They were writing 2.4 GB each to one disk, which is the likely cause. With two cores a node, all on four busy cores, one run of the new build took 24.3 and 42.3 s.
+
+The next step would be to execute the orphans before the snapshot's file is on disk.
+
+With 4 million accounts, two cores a node and no IFMA, the cores are the limit: the orphans' signatures alone take about 10 s. Two guesses were tried there, twice each, and neither was kept.
+
+| | Reset wait | Worst final wait |
+|---|---|---|
+| Before | 3.2, 3.4 s | 18.3, 19.2 s |
+| After | 5.0, 3.5 s | 18.6, 17.6 s |
+| With two jobs that check orphans at once | 3.4, 3.5 s | 17.9, 17.0 s |
+| And a rest of 1 s after a late block, in place of 3 | 6.2, 3.5 s | 18.1, 17.9 s |
+
+At 50 million the two together gave 36.9, 32.1 and 30.5 s.
 
 ## A run that showed something else
 

@@ -29,3 +29,24 @@ New addresses now pass from the download to the ledger in whole pages, with no c
 The anchored state's addresses are the loan's, less the newest. Taking those out of the index would break the loan's readers, and copying each table as it changes would soon copy them all. So both use the same slots. A slot was always only a guess that is checked against the address, and each of the two now passes over those that lead beyond its own addresses. Only one state may inherit an index, since two could overfill it.
 
 The accounts file is read through the same loader. A download keeps no piece while that file is being read.
+
+## A full pool
+
+The collector's room used to come on top of whatever was live. A node now also gives the collector a limit just under the memory of its machine or container. No run came near that limit, so its effect was not measured.
+
+## What was measured
+
+These are the peaks of resident memory of real processes, in single runs on four cores of a busy machine.
+
+| Case | Accounts | Before | After |
+|---|---|---|---|
+| A follower restarts 12 million payments behind, half of them orders, and jumps. It had peaked at 1.6 GiB before it stopped. | 20 million | 2.31 GiB | 1.86 GiB |
+| A joiner borrows a state that is 2.7 million payments ahead, installs the snapshot under it and verifies the orphans | 200 million | Not run | 14.6 GiB |
+| Its lender, which was first offered 150,000 payments a second against batches of 60,000, with proofs held, and refused many as overloaded | 200 million | Not run | 14.6 GiB |
+
+## What is left
+
+- A long jump was not run at 200 million, since the two nodes' snapshots take 38 GB of disk. By arithmetic it adds 1 GB if every account has changed, and 1.8 GB at worst.
+- The largest pool needs a node whose own clients pay 400,000 a second, which four cores could not give. By arithmetic such a node has about 16.2 GB live, of the 17.2 in 16 GiB. The table of orders was far from full in the run at 200 million, and takes 0.5 GB when it is.
+- Growth of the index was not measured on a real process. It replaces one table of 64 at a time, which is under 50 MB at 200 million.
+- A new node that has begun a download, sees it stall, and then reads the accounts file to replay from the first batch, still holds both until the download ends. A node with no accounts file never does.

@@ -54,8 +54,7 @@ At 200 million only a third of the accounts had ever changed. Once all have, a f
 
 ## What is left
 
-- A snapshot that differs in over a quarter of the accounts takes 18 bytes for every account until it is installed. At 200 million that is 3.6 GB, and past 16 GiB. A loan that differs so widely takes twice that.
-- A joiner that has only a loan builds a second index for its first snapshot, and a whole second ledger if it reads the accounts file.
+- A long jump, and a joiner with a loan, still passed 16 GiB. [Memory at the peaks](memory-at-the-peaks.md) takes those up.
 - A start from a cold disk was not timed.
 
 ## The finer rules
