@@ -12,7 +12,7 @@ At the target a payment has 20 µs of processor, of which its signature takes 2 
 
 ## The result
 
-**The target is missed.** A lone validator, which also owns every sender, takes 310,000 to 350,000 a second.
+**The target was missed.** A lone validator, which also owns every sender, took 310,000 to 350,000 a second. [Later work](less-under-the-lock.md) added about a third.
 
 All runs are of `bench/blast/run` on 8 cores, with 4 million wallets and posts of 1,000. They last 11 to 16 s, with no reset, so none counts as a held rate. Each ends by comparing 2,000 accounts with a model.
 

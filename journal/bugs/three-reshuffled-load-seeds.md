@@ -6,7 +6,7 @@
 |---|---|---|---|
 | 12 | `6b79059` | Fixed | 12 of 12 pass |
 | 91000256 | `38cfa2b` | Fixed | 12 of 12 |
-| 91000086 | `a13fa50` | Rarer, and open | 12 of 12 |
+| 91000086 | `a13fa50` | Rarer, and [mended later](relayed-offers-stall-a-thin-graph.md#the-mend) | 12 of 12 |
 
 At `580561c`, seeds 1 to 25 pass, as do 30 around each of the other two.
 
@@ -14,11 +14,11 @@ At `580561c`, seeds 1 to 25 pass, as do 30 around each of the other two.
 
 **91000256** had 9,061 unpaid after 228 s, and two nodes had each handed over 70,000 on again. It is [the swamped owners](hand-overs-swamp-an-owner.md). In two draws that share the first 20 s, it failed or ended at 198 s. With pacing from then on, it ended at 141 and 136 s.
 
-## 91000086 (open)
+## 91000086
 
 Four rounds in a row fail under a flood of posts. The validators are linked as a tree, and their machines can only just check a batch a second. We infer that each hop waits for cores that are a second behind. The wait passed its limit in 3 of 100 draws at `a13fa50`, and in none of 100 at `0490b4b`, where the worst was 8.2 s. Ten validators still show it:
 
-| `TestOpenAFloodStallsAThinGraph` | Seeds of 16 with no block for 10 s |
+| `TestAFloodDoesNotStallAThinGraph` | Seeds of 16 with no block for 10 s |
 |---|---|
 | As it is | 3 |
 | Hops of 25 ms, not 150 | 3 |
