@@ -25,7 +25,7 @@ A single anchor ignores its Raft log at each start. At first it founded its new 
 
 ## Elections
 
-Only the leader's Raft is ticked. The library draws a follower's timeout from `crypto/rand`, which no seed repeats, and with round trips of 140 ms two followers would often stand at once. Followers stand in a fixed order instead, the healthy first. Writes are asynchronous, so a slow disk stops no heartbeat: the leader hands over if a quorum is twice as fast, and is not deposed when all are slow. A slow write counts against its member for 30 s, which at first kept a hung leader for 20 s when another disk had hung for 10 s shortly before. So beside a leader that is stuck, only the others' last and unfinished writes count. Counting only the unfinished ones made the lead bounce among slow disks.
+Only the leader's Raft is ticked. The library draws a follower's timeout from `crypto/rand`, which no seed repeats, and with round trips of 140 ms two followers would often stand at once. Followers at first stood in a fixed order, the healthy first. That split votes too, and [was replaced](elections.md). Writes are asynchronous, so a slow disk stops no heartbeat: the leader hands over if a quorum is twice as fast, and is not deposed when all are slow. A slow write counts against its member for 30 s, which at first kept a hung leader for 20 s when another disk had hung for 10 s shortly before. So beside a leader that is stuck, only the others' last and unfinished writes count. Counting only the unfinished ones made the lead bounce among slow disks.
 
 The longest pause of commits in the package's simulation, with round trips of 140 ms:
 

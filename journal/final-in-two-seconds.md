@@ -55,7 +55,7 @@ With four cores to itself, one run of each gave 1.37 and 0.91 s. A validator use
 
 - **The log doubles,** to 36 MB a day. After a day of `bench/age`, a node holds 4.8 MB and reloads it in 38 ms, a new node reads 3.0 MB, and a wallet's terms are 14.2 KB as before. Summaries bound those, but greater ages were not measured again. The anchor's disk and its backups grow with the log, as they always did. Notices are 100 ms apart at least, which bounds the growth at ten times this.
 - **If every validator lags 4 s,** the wait is 9.3 s in one run: the lag once for the notice, and once for the entry. The simulator's group delays each answer to a poll instead, like a round trip of 4 s. There change 4 makes the p99 from a commit worse, 16.3 s against 12.5 s, and against 14.4 s with no change at all, probably because an answer is always on its way when the next news comes.
-- **A new leader lacks the proofs that the old one took.** At first a leader answered them at once, even when it was cut off, and one CI run paused for 3.7 s. It now answers after a check that it still leads. In 21 partitions each, the median pause fell from 1.51 to 1.13 s, and the longest from 2.48 to 2.35 s. The 3.7 s did not come again on either build, so its cause is not proved.
+- **A new leader lacks the proofs that the old one took.** At first a leader answered them at once, even when it was cut off, and one CI run paused for 3.7 s. It now answers after a check that it still leads. In 21 partitions each, the median pause fell from 1.51 to 1.13 s, and the longest from 2.48 to 2.35 s. The 3.7 s did not come again on either build, so its cause was not proved. [A split vote](elections.md) later gave the same pause at the same step.
 
 ## Not built
 
