@@ -66,10 +66,37 @@ JavaScript has one thread, so each microsecond of a row is 0.1 s. WebCrypto sign
 
 ## What is still slow
 
-- In TypeScript, 100,000 payees with no accounts take 37 s.
+- In TypeScript, 100,000 payees with no accounts took 37 s. The last section has what became of that.
 - Each payroll parses and rewrites all earlier ones in the book. The second took 0.3 to 1.4 s longer than the first, and a twelfth was not timed.
 - A node reads each row of a page from its file alone, which is 0.8 s of a statement.
 - `/unanchored` and a search by `reference` take 25 to 30 ms for a very busy account.
 - `ProvenAccount` still asks the anchor on each call. That is what makes its answer no older than the call.
 
 Porting the payroll also found [a wrong answer](bugs/rows-with-one-key.md).
+
+## Once each row's payment had to be proven
+
+The second fix of that wrong answer makes a payroll read and prove all of its rows. In TypeScript that added about 3.5 s. The work below won back only part of it, so **TypeScript is slower than before, and misses the 8 s in every run.** All runs shared four cores of a machine that other work kept busy.
+
+| Seconds, in alternate runs | `7757f6f0` | Now |
+|---|---|---|
+| Go | 5.6, 5.9, 5.4 | 5.9, 6.9, 6.4 |
+| TypeScript | 8.9, 9.4, 8.4; 10.0, 9.9, 11.7 | 9.8, 10.5, 10.8; 12.4, 12.7, 13.1 |
+| TypeScript's statement | 5.0, 4.9, 5.2; 5.2, 5.9, 5.5 | 3.9, 4.6, 4.1; 4.4, 4.7, 4.6 |
+
+Go reads each second's payments from both ends at once. Without that, the same three runs took 6.8, 8.2 and 6.5 s.
+
+TypeScript's steps ran once each, and each includes those above it. The machine's noise was over a second, so **these runs do not show what any one step gains.** The last column compares two profiles, of the first row and of the fifth.
+
+| Step | Payroll | Repeat | Statement | In the profile |
+|---|--:|--:|--:|---|
+| The fix alone | 12.7 | 8.0 | 4.6 | The thread is busy for 9.5 s |
+| Numbers are quoted only if `JSON.parse` would change one | 11.5 | 5.7 | 3.5 | |
+| Only the rows' places are read from a page | 11.8 | 7.0 | 5.0 | With the step above, parsing fell from 1.4 s to 0.7 |
+| The first rows are proven while the last become final | 13.1 | 6.3 | 4.1 | Idle time fell from 2.3 s to 1.8, but the table is read twice. It may gain nothing. |
+| Cheaper posts, hashes and Merkle joins | 10.5 | 5.3 | 3.8 | Hashing fell from 1.8 s to 1.4, and the thread is busy for 7.6 s |
+| Calls overlap, and one signature of all posts is checked | 11.3 | 5.6 | 3.8 | Those checks had been 0.24 s |
+
+The bottleneck is the one thread, and no part of it dominates. One run spent 1.7 s to read and name the rows, 0.9 to check the payees and the balance, 3.6 to sign and post, and 3.6 to prove. Signing alone needs about 5 s of CPU, so the floor on four cores is about 4 s with the wait for finality. Coming near that needs workers, or a call that proves many payments by their IDs without their pages. Neither was built.
+
+**New payees.** The curve check now runs in WebCrypto. X25519 with the scalar 5L − 1, where L is the main subgroup's order, gives back exactly that subgroup's points unchanged. That takes 43 µs an address, and brought the payroll from 25.0 s to 14.8, in one run each and together with the last step above. Skipping the check for addresses with a checksum would be faster, but a program may have given a mistyped address its checksum. It was a wrong guess that the 37 s were all the wallet's: with the fast check, the default ration of new accounts still made two runs take 28 and 39 s.
