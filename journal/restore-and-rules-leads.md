@@ -31,3 +31,5 @@ Another engineer, also a model, traced both at `582cd635`. Both checks were wron
 **1217.** The new group held the reset as a command that it did not know to be committed. It can't tell that from a run in which the reset was never committed and the noticed block became final, so [the block comes first](anchor-on-raft.md#a-new-group). Its proof had come before the deadline. Validators sign for a reset, and tell clients of it, only once a quorum has saved it. No acknowledged registration can be lost behind it either: a leader has one command in flight, so any disk that holds the next also shows the reset as committed. The check now allows the loss of just that entry, if it is the last, no quorum saved it, and a notice came back. The manual had left the case out, and now has it.
 
 **1681.** Block 34 was final, and a restore lost its entry and kept its notice. The set of the fork block then had to save that notice again, and the simulator had left 3,000 of its 5,001 up. Promise 5 asks for over two-thirds of that very set. The simulator chose whom to take away by the final block, and now goes by the anchor's log too.
+
+**4307419** of `-rules` fails at `75380697` as 722 did. A group of four lost its leader while a fifth of all messages were lost, so each election needed all three that were left. After 5 s they founded a new group. Without the loss, the same plan has a leader in 0.9 s. That check is unchanged.
