@@ -40,3 +40,5 @@ The fallback's batches follow each other with no pause, and at first movements w
 With customers at the escrow and epochs of 5 s, a fallback of 2.7 million took 96 s, against 25 s without them. A hurrying proposer left movements until they were due, so each epoch's start had voters refuse the batch in flight. Proposing them an epoch sooner took it to 37 s. Each figure is one run of `bench/scenarios/reset-fallback-escrow.toml` on 12 busy cores, and the rest of the gap is not explained.
 
 That change was first taken out again. With it, honest proposers put movements first after a reset even without the rule that demands it, so the test of that rule could no longer fail. `TestNoProposerPassesTheDepositsThatAResetDiscarded` now has a hostile proposer, and fails without the rule. Only proposers changed, and voters of the earlier build accept any confirmed movement, so the two builds can run side by side.
+
+On 4 cores of a shared machine, the change showed no gain. The replay ended 68 and 89 s after the holders' return with it, and 71 and 59 s without. Seven nodes on so few cores may hide one, so the gain rests on the single runs above.

@@ -28,6 +28,6 @@ That argument shows only that some guard must go. A tester, a model, measured 23
 
 A node now keeps 16,777,216 hashes for each abandoned fork, which is seven times the rollback of the benchmarks. Later payments are shelved with no guard, and read again as before. The limit is by fork, or a hostile set would use up the guards of an honest one that a later reset discards.
 
-**Cost.** This narrows a promise. If an honest fork leaves more blocked payments than that, as 28 s at 600,000 a second behind a lost orphan could, a payer's own rival can take the nonce of one of the rest. Sorted files on disk would move the limit further, but would put disk reads into every vote, and were not built.
+**Still open.** This falls short of a promise. If an honest fork leaves more blocked payments than that, as 28 s at 600,000 a second behind a lost orphan could, a payer's own rival can take the nonce of one of the rest. Sorted files on disk would move the limit further, but would put disk reads into every vote, and were not built.
 
 **Tests.** `TestOneForksBlockedPaymentsTakeBoundedRoomAndNoneOfAnothers`. `TestOpenABlockedPaymentPastTheLimitHasNoGuard` is expected to fail.
