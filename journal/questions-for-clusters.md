@@ -77,3 +77,11 @@ The reference run did not answer it. Its machines had only AVX2, at least the 19
 ## 7. Is every answer right over an hour at 50 million accounts?
 
 The hour of question 3 could not be replayed on the model, so its balances were never checked, and the cause was only guessed. Four such validators and their clients need about 100 GB for over an hour, with cores that nothing else uses. The run has the same seven machines and flags.
+
+## 8. What is the highest rate that the reference cluster holds through a reset?
+
+Question 6 left it open, since those machines had only AVX2. The cost that limits it is in the kernel and the tunnels, which loopback lacks.
+
+## 9. How long does a cold third wait among 150?
+
+On one machine the four joiners share their cores with the nodes that serve them, and links have no limit. The target is set for 50 joiners of 2 cores each on 1 Gbit/s. The run uses the machines of question 8.
