@@ -28,6 +28,7 @@ These twelve decisions shaped Kestrel most.
 - [anchor-service](anchor-service.md): serving floods of registrations and readers.
 - [absent-joiners](absent-joiners.md): when a registration enters a block.
 - [anchor-group](anchor-group.md): Raft for the anchor, and the rule for old disks.
+- [elections](elections.md): why votes split, and the pre-vote that settles rivals.
 - [anchor-on-raft](anchor-on-raft.md): signing only what the group has committed.
 - [group-model](group-model.md): a search of that rule, with weaker rules that fail.
 - [final-in-two-seconds](final-in-two-seconds.md): a proof for each block, pushed notices, and what each change gains.
@@ -44,6 +45,7 @@ These twelve decisions shaped Kestrel most.
 - [bad-resets](bad-resets.md): lost turns, power cuts and the fallback.
 - [lasting-witness](lasting-witness.md): why no rule gets a reboot under 5 s, and the setting that does.
 - [named-orphans](named-orphans.md): the fallback names its orphans.
+- [memory-at-the-peaks](memory-at-the-peaks.md): a second state and a full pool in 16 GiB.
 - [joins-that-scale](joins-that-scale.md): joining with no accounts file, resuming, and a cold third.
 
 ## Consensus and peers
@@ -73,6 +75,7 @@ These twelve decisions shaped Kestrel most.
 - [runs-on-150-machines](runs-on-150-machines.md): what 48 machines hid, and the audit that passed on 32.
 - [node-loop](node-loop.md): the collector, and the loop around the replica.
 - [the-ledger-lane](the-ledger-lane.md): only the entering of payments is serial.
+- [less-under-the-lock](less-under-the-lock.md): a third more posts, with no sharding.
 - [400000-posts](400000-posts.md): posts in stretches, and where the door stops.
 - [packets-in-a-backlog](packets-in-a-backlog.md): what holds back 150 small machines.
 - [new-accounts-at-the-ration](new-accounts-at-the-ration.md): why new accounts overtook each other.
@@ -116,6 +119,8 @@ These twelve decisions shaped Kestrel most.
 - [formats](formats.md): entries, batches and payments that can grow.
 - [bad-days-in-turn](bad-days-in-turn.md): the calm and bad days, before and after the work on finality.
 - [worst-final-wait](worst-final-wait.md): measuring the wait for `final` on bad days.
+- [parts-of-the-client](parts-of-the-client.md): the Go client in four parts whose calls point one way.
+- [resets-old-and-new](resets-old-and-new.md): three resets, timed in turn with earlier releases.
 - [faster-ci](faster-ci.md): where CI's time went.
 - [simulator-findings](simulator-findings.md): the bugs that random faults found.
 - [coalition](coalition.md): hostile validators that act as one.

@@ -31,3 +31,7 @@ Moving that test or the mutants to a nightly run was rejected, since nothing wou
 The first whole run took 1,461 s, all of it the test of 1,000 validators, on a machine that other work kept at about twice its cores. It found a race in a test of the checker, and two mutants that were no longer caught.
 
 One run crashed inside the race detector, in a `synctest` bubble of the wallet's tests. In Go 1.26 a bubble's timers share one context of the detector, and a timer that is already due runs on whichever thread reads its channel. So two threads can use that context at once. That cause is from reading the runtime, and the crash was not reproduced. Packages with bubbles now run under the detector on one thread, which still finds races, since it goes by ordering and not by overlap.
+
+## Later
+
+The simulator's cores ran the mutations after its tests, while those of the real processes had been idle for ten minutes. The mutations and the other modules now run there. The scenarios take 11 minutes, five of them for the two that need the whole machine, so 20 minutes is still out of reach.

@@ -78,10 +78,23 @@ The reference run did not answer it. Its machines had only AVX2, at least the 19
 
 The hour of question 3 could not be replayed on the model, so its balances were never checked, and the cause was only guessed. Four such validators and their clients need about 100 GB for over an hour, with cores that nothing else uses. The run has the same seven machines and flags.
 
+**Answer.** It is, at `7757f6f`. The model replayed all 367 million payments, and 3,264 balances and 864 receipts agreed with it. Of 192 sampled blocks 174 had no answer; nodes keep about two minutes of them. The worst final wait was 2.29 s, forty minutes in and not at the reset.
+
 ## 8. What is the highest rate that the reference cluster holds through a reset?
 
 Question 6 left it open, since those machines had only AVX2. The cost that limits it is in the kernel and the tunnels, which loopback lacks.
 
+**Answer.** Between 150,000 and 200,000, at `ccbf6a3`. Both runs ended a few seconds short of the 120 s that make a held rate. The model replayed both ledgers, and no payment was lost.
+
+| Offered | Committed | Worst final wait | Nodes that the check compared |
+|---|---|---|---|
+| 150,000 | All | 3.06 s | 146 |
+| 200,000 | 190,000, and the rest afterwards | 20.1 s | 131 |
+
+We did not find out why the check left the other nodes out. All were running and ready four minutes after the run at 200,000.
+
 ## 9. How long does a cold third wait among 150?
 
 On one machine the four joiners share their cores with the nodes that serve them, and links have no limit. The target is set for 50 joiners of 2 cores each on 1 Gbit/s. The run uses the machines of question 8.
+
+**Answer.** Payments commit after 4.83 s, and are final after 17.8 s, which misses the 12. There were 100 validators and 51 standbys, with `COLD=1` and `--phases 100000:28s:warmup,3000 --drill 30 --hold-at 3s --newcomers 37`. The reset rolled back 2.6 million payments. We had expected about 10 s, since three nodes with IFMA took 9.6. We did not profile the joiners.
