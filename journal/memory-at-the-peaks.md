@@ -49,4 +49,5 @@ These are the peaks of resident memory of real processes, in single runs on four
 - A long jump was not run at 200 million, since the two nodes' snapshots take 38 GB of disk. By arithmetic it adds 1 GB if every account has changed, and 1.8 GB at worst.
 - The largest pool needs a node whose own clients pay 400,000 a second, which four cores could not give. By arithmetic such a node has about 16.2 GB live, of the 17.2 in 16 GiB. The table of orders was far from full in the run at 200 million, and takes 0.5 GB when it is.
 - Growth of the index was not measured on a real process. It replaces one table of 64 at a time, which is under 50 MB at 200 million.
-- A new node that has begun a download, sees it stall, and then reads the accounts file to replay from the first batch, still holds both until the download ends. A node with no accounts file never does.
+- A new node that has kept a piece of a download, and then reads the accounts file, still holds two ledgers until the download ends. We guessed that this takes a stalled download. But a real follower of 12 million accounts began both within about a second of each of its two starts, and why it read the file was not found. If the reading comes first, the join is now longer by that time. A node with no accounts file meets neither case.
+- In the run at 200 million, the lender once dropped its link after 5 s of the joiner's silence, and it came back at once. The machine was overloaded, but that was also about when the joiner first touched its index of 1.6 GB. The cause was not found.
