@@ -40,3 +40,15 @@ The waits are longer because the chain now keeps to its ration. Before, the prop
 The command's end was looked for only every 11 s at 1,000, and every 4 s at 20,000. At 20,000 the burst covers most of such a payroll, so the steady rate there is shown only by `TestALoneSenderGetsTwentyThousandNewAccountsASecond`. Four validators also held 1,000 new accounts among 20,000 payments a second, just after a burst, with a worst final wait of 1.38 s before and 1.39 s after.
 
 A wallet keeps two windows of 32,768 rows open. So within one payroll, rows to existing accounts can still wait behind that many rationed ones. The payroll as a whole ends no later.
+
+## A steady 20,000 a second
+
+`new-accounts-20k` and `new-accounts-20k-one-payer` spend the burst in a rush. They then open 20,000 accounts a second for a minute, among 5,000 other payments. Four validators and the load shared four cores of a busy machine. No payment was lost, and the model agreed in every run. These are the worst final waits, of one run each.
+
+| Rush | One payer | Many payers |
+|---|--:|--:|
+| 20 s, which leaves a little of the burst | 1.38 s | 1.36 s |
+| 24 s, as in the files | 1.64 s | **5.14 s, which fails** |
+| The same, with both scenarios at once on those cores | **28.5 s, which fails** | **11.9 s, which fails** |
+
+**With many payers and no burst left, the scenario misses its limits.** About 160 fewer committed each second than were sent, and rich payers waited up to 7.2 s, against 1.7 s for other openers. Payments that were sent alone had a p99 of 2.97 s, where the limit is 2. The cause was not traced. A likely one is that an owner with more than its share of the openers may use the others' spare ration only once some of the burst has built up again.
