@@ -116,6 +116,7 @@ These twelve decisions shaped Kestrel most.
 ## The code and its tests
 
 - [taking-replica-apart](taking-replica-apart.md): splitting the core into machines, with the simulator's traces as the check.
+- [duties](duties.md): `Replica` in 21 duties, and typed messages.
 - [formats](formats.md): entries, batches and payments that can grow.
 - [bad-days-in-turn](bad-days-in-turn.md): the calm and bad days, before and after the work on finality.
 - [worst-final-wait](worst-final-wait.md): measuring the wait for `final` on bad days.
