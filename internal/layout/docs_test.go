@@ -86,7 +86,7 @@ func TestCodeCitesPagesThatExist(t *testing.T) {
 	}
 }
 
-// The journal is left out, since it tells of code as it was.
+// The journal and the reports of bugs are left out, since they tell of code as it was.
 func TestTheManualCitesCodeThatExists(t *testing.T) {
 	declared := map[string]bool{}
 	for _, text := range filesEndingIn(".go") {
@@ -95,7 +95,7 @@ func TestTheManualCitesCodeThatExists(t *testing.T) {
 		}
 	}
 	for name, text := range filesEndingIn(".md") {
-		if under(name, "journal") {
+		if under(name, "journal") || under(name, "internal/lab/openbug/testdata") {
 			continue
 		}
 		for _, found := range citedCode.FindAllStringSubmatch(text, -1) {
