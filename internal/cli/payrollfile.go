@@ -40,7 +40,9 @@ func readPayroll(path string, expiry time.Duration) (*payrollFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(table.Ignored) > 0 {
+	if isReport(table) {
+		return nil, fmt.Errorf(`nothing was sent, since %s is the wallet's report of a payroll; to pay the rest, run the sheet itself again, under the name in the column "payroll"`, path)
+	} else if len(table.Ignored) > 0 {
 		fmt.Fprintf(os.Stderr, "Ignoring the columns %.40q.\n", table.Ignored)
 	}
 	f := &payrollFile{unchecked: map[chain.Key]int{}}
@@ -66,7 +68,7 @@ func readPayroll(path string, expiry time.Duration) (*payrollFile, error) {
 	} else if len(f.orders) == 0 {
 		return nil, fmt.Errorf("%s has no rows below its header", path)
 	}
-	f.skipped, f.unclear = table.Skipped, slices.Concat(table.Doubts(), f.lostReferences(table), otherPayees(table))
+	f.skipped, f.unclear = table.Skipped, slices.Concat(table.Doubts(), f.totals(rows), f.lostReferences(table), otherPayees(table))
 	return f, nil
 }
 
@@ -90,6 +92,28 @@ func (f *payrollFile) parse(rows []sheet.Row, failures []error) []chain.Key {
 		}
 	}
 	return payees
+}
+
+// isReport knows the header of writeOutcomes.
+func isReport(table *sheet.Table) bool {
+	return !slices.ContainsFunc([]string{"status", "payroll", "paid", "order"}, func(name string) bool { return !slices.Contains(table.Ignored, name) })
+}
+
+// totals doubts each row that is labelled as a total, or that equals the sum of the others.
+func (f *payrollFile) totals(rows []sheet.Row) (doubts []sheet.Note) {
+	sum, least := uint64(0), f.orders[0].Amount
+	for i := range f.orders {
+		sum, least = sum+f.orders[i].Amount, min(least, f.orders[i].Amount)
+	}
+	for i, row := range rows {
+		amount := f.orders[i].Amount
+		// Two equal wages, or 100, 200 and 300, add up by chance.
+		byChance := amount == 0 || len(rows) < 3 || (len(rows) == 3 && (amount == 2*least || amount == 3*least))
+		if row.SaysTotal || (amount == sum-amount && !byChance) {
+			doubts = append(doubts, sheet.Note{Line: row.Line, Text: "it is read as a row, but may be the total of other rows; if so, remove it"})
+		}
+	}
+	return doubts
 }
 
 // lostReferences doubts a file whose references seem to be under another name. An exchange credits nobody without them.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/keys"
 )
@@ -30,5 +31,37 @@ func TestASheetWithTwoColumnsOfAddressesMustSayWhichIsPaid(t *testing.T) {
 		if got != want {
 			t.Errorf("%s was %s, want %s", header, got, want)
 		}
+	}
+}
+
+// readSheet writes each @ as an address.
+func readSheet(t *testing.T, text string) (*payrollFile, error) {
+	path := filepath.Join(t.TempDir(), "payroll.csv")
+	must.Pass(t, os.WriteFile(path, []byte(strings.ReplaceAll(text, "@", keys.Generate().Public().String())), 0o600))
+	return readPayroll(path, 0)
+}
+
+func TestARowThatMayBeATotalIsDoubted(t *testing.T) {
+	for rows, line := range map[string]int{
+		"@,1200\n@,900\n@,2100\n":                    4,
+		"@,60\n@,10\n@,20\n@,30\n":                   2,
+		"@,1200,Ann\n@,1200,Total:\n":                3,
+		"@,10\n@,20\n@,30,Subtotal\n@,7,Total Oil\n": 4,
+		"@,1200\n@,1200\n":                           0,
+		"@,1000\n@,2000\n@,3000\n":                   0,
+		"@,0\n@,0\n@,0\n@,0\n":                       0,
+	} {
+		unclear := must.Get(readSheet(t, "to,amount,name\n"+rows)).unclear
+		if len(unclear) != min(line, 1) || (line != 0 && unclear[0].Line != line) {
+			t.Errorf("%q has the doubts %v", rows, unclear)
+		}
+	}
+}
+
+func TestAReportOfOutcomesIsNoPayroll(t *testing.T) {
+	var report strings.Builder
+	must.Pass(t, writeOutcomes(&report, "january", must.Get(readSheet(t, "to,amount\n@,5\n")), make([]client.PayrollOutcome, 1), true))
+	if _, err := readSheet(t, report.String()); err == nil || !strings.Contains(err.Error(), "report") {
+		t.Errorf("reading it gave %v", err)
 	}
 }

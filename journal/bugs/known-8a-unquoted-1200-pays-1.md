@@ -16,7 +16,7 @@
 
 Two stricter rules were built, and given 100 sound sheets of each kind, with 300 rows numbered from 1. These many were refused:
 
-| Amounts | Today | [Doubt every row that could run on](../alternatives/sheet-doubt-every-run-on.patch) | Let only rows with one reading vouch for a small amount |
+| Amounts | Today | Doubt every row that could run on | Let only rows with one reading vouch for a small amount |
 |---|---|---|---|
 | All 500 | 0 | 100 | 0 |
 | Even, from 200 to 999 | 0 | 100 | 0 |
@@ -26,3 +26,17 @@ Two stricter rules were built, and given 100 sound sheets of each kind, with 300
 The first closes the case, but a spreadsheet can't easily be told to quote a number, so scripts would always pass `--as-read`, which turns off every other doubt too. The second only moves the case: the row that pays 2 must then be among the first 99. Doubting a row whose joined reading is nearer the median was tried earlier, and flags about one row in 60 of the third kind.
 
 `TestOpenAnUnquoted1200PaysOne` shows what remains.
+
+## The last case
+
+**Found by.** A reviewer, a model, who showed that this limit had a fix.
+
+**How it showed.** `1,200` paid 1 if the references ran from 1 to 199 and another row paid 2 or less.
+
+**Cause.** Running references were taken to settle the doubt.
+
+**Fix.** They settle nothing. Every amount that can run on into the next cell is a doubt.
+
+**Cost.** A sheet with commas, unquoted amounts under 1,000 and references of three digits needs `--as-read`.
+
+**Test.** `TestSmallAmountsThatAreNumberedPastNinetyNineAreReadAndDoubted`.

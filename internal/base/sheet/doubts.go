@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"regexp"
-	"slices"
-	"strconv"
 	"strings"
 )
 
@@ -25,12 +23,6 @@ type amounts struct {
 	suspects []suspect
 	// commaGroups and decimalCommas count the amounts that can only be written in that style.
 	commaGroups, decimalCommas int
-	// following counts the numbers up to 1,000 in the next column.
-	following [1001]int
-	// small says that some amount is surely under 1,000.
-	small bool
-	// sizes counts the amounts under 1,000.
-	sizes [1000]int
 }
 
 // A suspect has the next cells only if it may have run on into them.
@@ -45,13 +37,6 @@ func (a *amounts) see(r record, delimiter rune) {
 	}
 	amount, next := r.cell(a.place), r.groupsAfter(a.place)
 	runsOn := delimiter == ',' && firstGroup.MatchString(amount) && next != "" && bytes.Contains(r.text, []byte(amount+","+r.cell(a.place+1)))
-	if n, err := strconv.Atoi(r.cell(a.place + 1)); err == nil && n >= 0 && n < len(a.following) {
-		a.following[n]++
-	}
-	a.small = a.small || (!runsOn && firstGroup.MatchString(amount))
-	if n, err := Number(amount); err == nil && n < uint64(len(a.sizes)) {
-		a.sizes[n]++
-	}
 	switch {
 	case runsOn:
 		a.suspects = append(a.suspects, suspect{r.line, amount, next})
@@ -81,10 +66,10 @@ func (r record) groupsAfter(place int) string {
 	return strings.Join(r.cells[place+1:end], ",")
 }
 
-// Doubts names a row that may be a title, and each amount by which a person could mean something else than Number reads,
+// Doubts names a row that may be a title or be shifted, and each amount by which a person could mean something else than Number reads,
 // unless the rest of the file settles it. Call it once Rows has ended.
 func (t *Table) Doubts() (doubts []Note) {
-	doubts = t.titleDoubts()
+	doubts = append(t.titleDoubts(), t.shiftDoubts()...)
 	for _, s := range t.amounts.suspects {
 		if text := t.amounts.doubt(s, t.delimiter); text != "" {
 			doubts = append(doubts, Note{s.line, text})
@@ -98,7 +83,7 @@ func (a *amounts) doubt(s suspect, delimiter rune) string {
 	decimalLocale := delimiter == ';' && a.commaGroups == 0
 	before, after, _ := strings.Cut(s.amount, ",")
 	switch {
-	case s.next != "" && (!a.isRunningNumber(s.next) || a.isOddAmount(s.amount)):
+	case s.next != "":
 		return fmt.Sprintf(`the amount is read as %[1]s, but may be %[1]s,%[2]s; put quotes around the one that is meant: "%[1]s" or "%[1]s,%[2]s"`, s.amount, s.next)
 	case len(after) == 3 && (decimalLocale || a.decimalCommas > 0):
 		return fmt.Sprintf("%q is read as %s, but in this file a comma may mark decimals; write it with digits alone", s.amount, before+after)
@@ -106,22 +91,4 @@ func (a *amounts) doubt(s suspect, delimiter rune) string {
 		return fmt.Sprintf("%q is read as %s, but may lack a digit; write it with digits alone", s.amount, before)
 	}
 	return ""
-}
-
-// isRunningNumber reports whether a cell numbers its row, in a sheet of small amounts that counts up to it from 1.
-// A few neighbours show nothing: beside a reference of 199, 1,200 is still a likely amount.
-func (a *amounts) isRunningNumber(cell string) bool {
-	n, err := strconv.Atoi(cell)
-	return err == nil && cell[0] != '0' && a.small && a.following[n] == 1 && !slices.Contains(a.following[1:n], 0)
-}
-
-// isOddAmount reports whether an amount is under half of every other. Among references that count
-// past 199, that is how 1,200 looks.
-func (a *amounts) isOddAmount(cell string) bool {
-	amount, _ := strconv.Atoi(cell) // it has been matched as digits
-	upToDouble := 0
-	for _, rows := range a.sizes[:min(2*amount+1, len(a.sizes))] {
-		upToDouble += rows
-	}
-	return upToDouble == 1
 }

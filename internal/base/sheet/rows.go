@@ -20,6 +20,7 @@ var (
 
 	// A # before a digit numbers a row.
 	comment        = regexp.MustCompile(`^#($|\D)`)
+	totalLabel     = regexp.MustCompile(`(?i)^((grand |sub-?)?totals?|sum):?$`)
 	unquotedGroups = regexp.MustCompile(`(^|\n)[1-9]\d{0,2}\n\d{3}($|\n)`)
 )
 
@@ -107,7 +108,9 @@ func (t *Table) row(r record) (Row, error) {
 	for i, place := range t.places {
 		row.Cells[i] = r.cell(place)
 	}
+	row.SaysTotal = slices.ContainsFunc(r.cells, totalLabel.MatchString)
 	t.amounts.see(r, t.delimiter)
+	t.noteShifts(r)
 	t.noteOtherAddresses(r)
 	t.lastRow = r.line
 	return row, nil

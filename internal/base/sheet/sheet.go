@@ -38,6 +38,8 @@ type Column struct {
 type Row struct {
 	Line  int
 	Cells []string
+	// SaysTotal is set if another of its cells is a word such as "Total".
+	SaysTotal bool
 }
 
 // A Note says something about a line.
@@ -65,6 +67,7 @@ type Table struct {
 	// above are the rows that sorting has put before the header.
 	above, below part
 	amounts      amounts
+	shifts       shifts
 	// lastRow is the line of the latest row since a header, or 0.
 	lastRow     int
 	laterTitles []Note

@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -30,9 +31,11 @@ func read(text string) (got string, err error) {
 		}
 		got += fmt.Sprintf("%s:%d:%s ", row.Cells[0], amount, row.Cells[2])
 	}
-	var problems Problems
-	problems.AddDoubts(table)
-	return strings.ReplaceAll(got, address, "@"), problems.Err("file")
+	var doubts []error
+	for _, doubt := range table.Doubts() {
+		doubts = append(doubts, errors.New(doubt.String()))
+	}
+	return strings.ReplaceAll(got, address, "@"), errors.Join(doubts...)
 }
 
 func expectRefusals(t *testing.T, causes map[string]string) {
@@ -197,25 +200,45 @@ func numbered(amount, rows int) string {
 	return strings.Join(lines, "")
 }
 
-func TestSmallAmountsMayBeNumberedPastNinetyNine(t *testing.T) {
-	if got, err := read(numbered(5, 1100)); err != nil || !strings.Contains(got, "@:5:99 @:5:100 @:5:101 ") {
+// Row 200 of such a sheet is byte for byte an unquoted 5,200.
+func TestSmallAmountsThatAreNumberedPastNinetyNineAreReadAndDoubted(t *testing.T) {
+	if got, err := read(numbered(5, 1100)); err == nil || !strings.Contains(got, "@:5:99 @:5:100 @:5:101 ") {
 		t.Errorf("got %.80q, %v", got, err)
+	}
+	expectRefusals(t, map[string]string{numbered(500, 99) + numbered(5000, 199)[len(numbered(5000, 99)):] + "@,1,200\n@,2,201\n": "may be 1,200"})
+	for _, text := range []string{numbered(5, 99), numbered(5000, 1100), strings.ReplaceAll(numbered(5, 1100), ",", ";")} {
+		if _, err := read(text); err != nil {
+			t.Errorf("%.40q gave %v", text, err)
+		}
 	}
 }
 
-func TestNumberedAmountsMayVary(t *testing.T) {
-	for name, amount := range map[string]func(row int) int{
-		"all 1":          func(int) int { return 1 },
-		"falling to 1":   func(row int) int { return 201 - row },
-		"rising from 1":  func(row int) int { return row },
-		"a 1 in between": func(row int) int { return 1 + max(row-150, 150-row) },
+func TestAStrayDelimiterThatShiftsTheAmountIsDoubted(t *testing.T) {
+	const header, doubt = "to,name,staff,amount,note", `"Bob,Jr." may be one cell`
+	expectRefusals(t, map[string]string{
+		header + "\n@,Ann,48210,2400,\n@,Bob, Jr.,48211,2500,\n":    "line 3: " + doubt,
+		header + "\n@,Bob,Jr.,48211,2500,\n":                        doubt,
+		header + "\n@,Bob, Jr.,48211,2500\n":                        doubt,
+		header + "\n@,Bob,Jr.,48211,2500\n@,Ann,48210,2400,rent\n":  doubt,
+		header + ",\n@,Ann,48210,2400,,\n@,Bob,Jr.,48211,2500,\n":   doubt,
+		header + "\n@,Lee,Ann,48210,2400,\n@,Bob,Jr.,48211,2500,\n": doubt,
+		"to,amount,name,staff,ref\n@,2500,Bob,Jr.,48211,\n":         doubt,
+		"to;name;staff;amount;note\n@;Bob; Jr.;48211;2500;\n":       `"Bob;Jr." may be one cell`,
+		"to,name,a,b,amount,c,d\n@,Bob,Jr.,PhD,7,8,2500,,\n":        `"Bob,Jr.,PhD" may be one cell`,
+		"to,street,amount,note\n@,Elm,2400,\n@,High St,12,2500,\n":  `"High St,12" may be one cell`,
+		"to,gross,amount,note\n@,3000,2400\n@,3,200,2500\n":         `"3,200" may be one cell`,
+	})
+	for _, text := range []string{
+		header + "\n@,Ann,48210,2400,\n@,\"Bob, Jr.\",48211,2500,\n",
+		"to,name,dept,amount,ref\n@,Ann,Sales,2400,7\n@,Bob,Sales,2500\n@,Cy,,2600,9\n",
+		"to, name, dept, amount, ref\n@, Ann, Sales, 2400, 7\n",
+		"to,name,amount,ref\n@,Ann,2400,7,\n@,Bob,2500,8,\n",
+		"to,name,staff,amount,hours\n@,Ann,E12,2400,40\n@,Bob,13,2500,38\n",
+		"to,staff,amount,ref\n@,12,500,7\n@,13,600,\n",
+		"last,first,to,amount,ref\nLee,Ann,@,2400,7,\nDay,Bob,@,2500,8\n",
 	} {
-		text := "to,amount,ref\n"
-		for row := 1; row <= 200; row++ {
-			text += fmt.Sprintf("@,%d,%d\n", amount(row), row)
-		}
 		if _, err := read(text); err != nil {
-			t.Errorf("%s: %v", name, err)
+			t.Errorf("%q gave %v", text, err)
 		}
 	}
 }
