@@ -50,8 +50,8 @@ func (t *Table) noteShifts(r record) {
 	}
 	t.shifts.shapes[shapeOf(r.cells)], t.shifts.widths[len(r.cells)] = true, true
 	for place := range slices.Max(t.places) {
-		for strays := 1; strays <= mostStrays && r.cell(place) != "" && r.cell(place+strays) != ""; strays++ {
-			if !t.readsShifted(r, place, strays) {
+		for strays := mostStrays; strays > 0 && r.cell(place) != ""; strays-- {
+			if r.cell(place+strays) == "" || !t.readsShifted(r, place, strays) {
 				continue
 			}
 			rest, delimiter := slices.Concat(r.cells[:place+1], r.cells[place+1+strays:]), string(t.delimiter)
