@@ -69,24 +69,35 @@ type rule struct {
 	set   func(text string) error
 }
 
-// list is the one place where a release adds a kind of rule.
-func (r *Rules) list() []rule {
-	const number, duration, key = "a whole number", "a length of time, such as 500ms or 2m", "64 hex digits"
+const aNumber, aDuration, aKey = "a whole number", "a length of time, such as 500ms or 2m", "64 hex digits"
+
+// These two lists are the one place where a release adds a kind of rule.
+func (r *LedgerRules) list() []rule {
 	return []rule{
-		ruleFor("fee", &r.Fee, parseUint, number),
-		ruleFor("fee_account", &r.FeeAccount, parseKey, key),
-		ruleFor("opening_fee", &r.OpeningFee, parseUint, number),
-		ruleFor("new_accounts", &r.NewAccounts, strconv.Atoi, number),
-		ruleFor("max_batch", &r.MaxBatch, strconv.Atoi, number),
-		ruleFor("order_table", &r.OrderTable, strconv.Atoi, number),
-		ruleFor("block_interval", &r.BlockInterval, time.ParseDuration, duration),
-		ruleFor("epoch", &r.Epoch, time.ParseDuration, duration),
-		ruleFor("max_validators", &r.MaxValidators, strconv.Atoi, number),
-		ruleFor("protocol", &r.Protocol, parseUint, number),
-		ruleFor("anchor_key", &r.AnchorKey, parseKey, key),
-		ruleFor("escrow", &r.Escrow, strconv.ParseBool, "true or false"),
-		ruleFor("max_outflow", &r.MaxOutflow, parseUint, number),
+		ruleFor("fee", &r.Fee, parseUint, aNumber),
+		ruleFor("fee_account", &r.FeeAccount, parseKey, aKey),
+		ruleFor("opening_fee", &r.OpeningFee, parseUint, aNumber),
+		ruleFor("new_accounts", &r.NewAccounts, strconv.Atoi, aNumber),
+		ruleFor("max_batch", &r.MaxBatch, strconv.Atoi, aNumber),
+		ruleFor("order_table", &r.OrderTable, strconv.Atoi, aNumber),
 	}
+}
+
+func (r *Rules) list() []rule {
+	return append(r.LedgerRules.list(),
+		ruleFor("block_interval", &r.BlockInterval, time.ParseDuration, aDuration),
+		ruleFor("epoch", &r.Epoch, time.ParseDuration, aDuration),
+		ruleFor("max_validators", &r.MaxValidators, strconv.Atoi, aNumber),
+		ruleFor("protocol", &r.Protocol, parseUint, aNumber),
+		ruleFor("anchor_key", &r.AnchorKey, parseKey, aKey),
+		ruleFor("escrow", &r.Escrow, strconv.ParseBool, "true or false"),
+		ruleFor("max_outflow", &r.MaxOutflow, parseUint, aNumber),
+	)
+}
+
+// IsLedgerRule reports whether a name is that of one of the LedgerRules.
+func IsLedgerRule(name string) bool {
+	return slices.ContainsFunc(new(LedgerRules).list(), func(r rule) bool { return r.name == name })
 }
 
 func ruleFor[V any](name string, field *V, parse func(string) (V, error), want string) rule {

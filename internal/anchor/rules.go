@@ -167,6 +167,24 @@ func (l *Log) RulesDue(now chain.Time) (due []*Enactment) {
 	return due
 }
 
+// RepairsOf returns the changes to come that have the last word on one of an earlier one's rules, and are due no later.
+func (l *Log) RepairsOf(mistake *Enactment) (repairs []Enactment) {
+	left := maps.Clone(mistake.Set)
+	for _, later := range slices.Backward(l.book.Enacted[mistake.Number:]) {
+		if later.Begun == 0 && later.Date > mistake.Date {
+			continue
+		}
+		before := len(left)
+		for name := range later.Set {
+			delete(left, name)
+		}
+		if len(left) < before && later.Begun == 0 {
+			repairs = append(repairs, later)
+		}
+	}
+	return repairs
+}
+
 // RulesOnceBegun returns what Rules will be if the enactment with an ID is the next to begin.
 func (l *Log) RulesOnceBegun(id chain.Hash) chain.Rules { return l.book.inForceWith(l.genesis, id) }
 

@@ -33,8 +33,12 @@ func (f drasticFlag) checkMild(inForce, set chain.Settings) error {
 	}
 	var danger string
 	switch {
-	case after.Fee/drasticFactor > max(before.Fee, 1):
+	case soars(before.Fee, after.Fee):
 		danger = fmt.Sprintf("fee would rise from %d to %d, which many could not pay", before.Fee, after.Fee)
+	case soars(before.Charge(chain.PaidOpening), after.Charge(chain.PaidOpening)):
+		danger = fmt.Sprintf("opening_fee would rise from %d to %d, which many could not pay", before.OpeningFee, after.OpeningFee)
+	case after.NewAccounts < before.NewAccounts/drasticFactor:
+		danger = fmt.Sprintf("new_accounts would fall from %d to %d, so payments to new accounts could pile up", before.NewAccounts, after.NewAccounts)
 	case after.MaxBatch < before.MaxBatch/drasticFactor:
 		danger = fmt.Sprintf("max_batch would fall from %d to %d, so payments could pile up", before.MaxBatch, after.MaxBatch)
 	case after.OrderTable < before.OrderTable/drasticFactor:
@@ -48,3 +52,5 @@ func (f drasticFlag) checkMild(inForce, set chain.Settings) error {
 	}
 	return fmt.Errorf("%s; pass --drastic if that is meant", danger)
 }
+
+func soars(before, after uint64) bool { return float64(after) > drasticFactor*float64(max(before, 1)) }

@@ -12,7 +12,8 @@ func TestADrasticChangeOfRulesNeedsItsFlag(t *testing.T) {
 	inForce := (&chain.Genesis{Fee: 1, Epoch: time.Minute, BlockInterval: time.Second, MaxValidators: 150, MaxBatch: 1 << 19}).Rules().Settings()
 	inForce["of_a_later_release"] = "on"
 	for name, values := range map[string]struct{ mild, drastic string }{
-		"fee": {"50", "5000"}, "max_batch": {"10000", "1"}, "order_table": {"1000000", "1"},
+		"fee": {"100", "101"}, "opening_fee": {"99", "9000000000000000000"}, "new_accounts": {"100", "1"},
+		"max_batch": {"10000", "1"}, "order_table": {"1000000", "1"},
 		"max_validators": {"4", "3"}, "epoch": {"4s", "1001ms"}, "block_interval": {"15s", "30s"},
 	} {
 		drastic := chain.Settings{name: values.drastic}

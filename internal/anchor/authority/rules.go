@@ -27,7 +27,11 @@ func (a *Authority) DraftProposal(now chain.Time, set chain.Settings, noticeMS i
 		return nil, fmt.Errorf("escrow and max_outflow need protocol %d; switch that on first", release.Escrow)
 	}
 	change := a.log.NextRuleChange()
-	if change.Set, change.NoticeMS = after.Since(before), noticeMS; len(change.Set) == 0 {
+	change.Set, change.NoticeMS = after.Since(before), noticeMS
+	if err := a.bringForward(&change, set, now); err != nil {
+		return nil, err
+	}
+	if len(change.Set) == 0 {
 		return nil, errors.New("that changes nothing in the rules as they are enacted")
 	}
 	if err := a.checkOvertaking(change.Set); err != nil {
@@ -37,6 +41,26 @@ func (a *Authority) DraftProposal(now chain.Time, set chain.Settings, noticeMS i
 		return nil, nil
 	}
 	return a.draftRuleStep(now, anchor.RulesProposed, anchor.RuleStep{ID: change.ID(a.log.ChainID()), Change: &change})
+}
+
+// bringForward adds the asked settings that are enacted already, but would not otherwise hold from the change's date on.
+func (a *Authority) bringForward(change *chain.RuleChange, asked chain.Settings, now chain.Time) error {
+	enacted := a.log.NewestRules()
+	for _, name := range slices.Sorted(maps.Keys(asked)) {
+		if _, isNew := change.Set[name]; isNew {
+			continue
+		}
+		for _, e := range a.log.RulesToCome() {
+			if _, sets := e.Set[name]; !sets || e.Date <= now.Add(change.Notice()) {
+				continue
+			}
+			if chain.IsLedgerRule(name) {
+				return fmt.Errorf("%s is set by change %d, and the ledger's rules can't be brought forward; leave it out", name, e.Number)
+			}
+			change.Set[name] = enacted.Settings()[name]
+		}
+	}
+	return nil
 }
 
 // checkOvertaking refuses settings that hold only after a change which they could begin ahead of.

@@ -153,3 +153,58 @@ func TestNoLargerSetComesWithoutAQuorumThatIsUp(t *testing.T) {
 		}
 	})
 }
+
+func withFeeAccount() *anchortest.Chain {
+	c := anchortest.New(4, 8, time.Hour)
+	c.Genesis.FeeAccount, c.Genesis.MaxBatch = c.Key(9).Public(), 1000
+	c.ID = c.Genesis.ChainID()
+	return c
+}
+
+// enact has a quorum approve some settings. Nobody has saved the enactment yet.
+func (r *restart) enact(set chain.Settings, notice time.Duration) {
+	r.Helper()
+	r.saveAll(0, 1, 2, 3)
+	r.ruleStep("proposals", remote.RuleProposal{Set: set, NoticeMS: notice.Milliseconds()}, `"proposal"`)
+	r.approve(r.rules().Proposal.ID, 0, 1, 2)
+}
+
+func TestAnOverruledValueNeverTakesHold(t *testing.T) {
+	for name, c := range map[string]struct{ mistake, repair chain.Settings }{
+		"alone":                    {chain.Settings{"max_validators": "1"}, chain.Settings{"max_validators": "8"}},
+		"beside the ledger's rule": {chain.Settings{"max_validators": "1", "fee": "50"}, chain.Settings{"max_validators": "8", "fee": "2"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := begun(t, withFeeAccount())
+				r.enact(c.mistake, time.Minute)
+				withMistake := r.latest.Load().Log().Frozen()
+				r.enact(c.repair, time.Second)
+				time.Sleep(2 * time.Minute)
+				for i := range 4 { // they come back from an outage, and have yet to save the repair
+					held := remote.Holding{Len: withMistake.Len(), Saved: withMistake.Len(), Hash: withMistake.Hash(), Able: true}
+					r.get(held.SignedBy(r.ID, r.Key(i)).Path())
+				}
+				r.saveAll(0, 1, 2, 3)
+				rules, log := r.rules(), r.latest.Load().Log()
+				if !rules.Changes[0].Begun || !rules.Changes[1].Begun || log.Registrations() != 0 {
+					t.Errorf("got %+v, and %d changes of the largest set", rules.Changes, log.Registrations())
+				}
+			})
+		})
+	}
+}
+
+func TestAnUrgentChangeKeepsARuleThatADistantOneSets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := begun(t, withFeeAccount())
+		r.enact(chain.Settings{"epoch": "5m", "fee": "7"}, 24*time.Hour)
+		r.ruleStep("proposals", remote.RuleProposal{Set: chain.Settings{"fee": "7", "block_interval": "2s"}}, "can't be brought forward")
+		r.enact(chain.Settings{"epoch": "5m", "block_interval": "2s"}, 0)
+		r.saveAll(0, 1, 2)
+		synctest.Wait()
+		if got := r.latest.Load().Log().Rules().Settings(); got["epoch"] != "5m0s" || got["block_interval"] != "2s" || got["fee"] == "7" {
+			t.Errorf("in force are %v", got)
+		}
+	})
+}

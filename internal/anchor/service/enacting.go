@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
@@ -12,16 +13,22 @@ import (
 	"harbor.example/kestrel/internal/base/release"
 )
 
-// draftRules returns the step of a change of rules that the leader takes by itself, or nil. Rules tells callers what it waits for.
+// draftBeginning comes before all that acts on the rules, and takes the newest due change first. So a value that was
+// overruled in time has no effect, however late the two changes begin.
+func (s *Service) draftBeginning() *authority.Change {
+	for _, due := range slices.Backward(s.authority.Log().RulesDue(s.now())) {
+		if s.checkMayBegin(due) == nil {
+			return s.authority.DraftBeginning(s.now(), due.ID)
+		}
+	}
+	return nil
+}
+
+// draftRules returns any other step of a change of rules that the leader takes by itself, or nil. Rules tells callers what it waits for.
 func (s *Service) draftRules() *authority.Change {
 	a := s.authority
 	if change := a.DraftSeats(s.now()); change != nil {
 		return change
-	}
-	for _, due := range a.Log().RulesDue(s.now()) {
-		if s.checkMayBegin(due) == nil {
-			return a.DraftBeginning(s.now(), due.ID)
-		}
 	}
 	if open := a.Log().Proposal(); open != nil {
 		if approvals, err := s.quorumFor(open); err == nil {
@@ -47,6 +54,18 @@ func (s *Service) quorumFor(open *anchor.Proposal) ([]chain.Approval, error) {
 }
 
 func (s *Service) checkMayBegin(due *anchor.Enactment) error {
+	if err := s.checkSavedAndReady(due); err != nil {
+		return err
+	}
+	for _, repair := range s.authority.Log().RepairsOf(due) {
+		if err := s.checkSavedAndReady(&repair); err != nil {
+			return fmt.Errorf("change %d overrules it, and waits: %w", repair.Number, err)
+		}
+	}
+	return nil
+}
+
+func (s *Service) checkSavedAndReady(due *anchor.Enactment) error {
 	if s.turn.readers.saved(s.signers()) <= due.Index {
 		return errors.New("no quorum of validators has saved it yet")
 	}

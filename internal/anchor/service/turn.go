@@ -182,6 +182,9 @@ func (s *Service) due() *command {
 
 func (s *Service) goOnSigning() *command {
 	a, now := s.authority, s.now()
+	if change := s.draftBeginning(); change != nil {
+		return commandFor(change)
+	}
 	if change := a.DraftHandover(now); change != nil {
 		return commandFor(change)
 	}
