@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/client/internal/keeper"
 	"harbor.example/kestrel/client/internal/nodes"
 )
 
@@ -63,9 +64,6 @@ func beginVoids(b *book.Book, entries []*book.Entry) error {
 	}
 	for i, asked := range entries {
 		e := b.Latest(asked)
-		if e.State == Dropped && e.Payroll != "" { // or the payroll's next run would pay the row
-			e = e.Reopened(e.After(chain.OrderFailed))
-		}
 		entries[i] = e.ToBeCancelled()
 		if e.HasTerms() {
 			entries[i] = b.Put(entries[i])
@@ -79,10 +77,16 @@ func (w *Wallet) runErrands(ctx context.Context, entries []*book.Entry, aim aim,
 	outcomes := make([]Outcome, len(entries))
 	var errands errgroup.Group
 	errands.SetLimit(nodes.CallsAtOnce)
+	ctx, release := context.WithCancel(ctx)
+	defer release()
+	present := sync.OnceValue(func() keeper.Present { return w.keeper.Present(ctx) })
 	for i, entry := range entries {
 		errands.Go(func() (err error) {
 			e := &errand{teller: &w.teller, aim: aim, want: want, entry: entry}
-			if !entry.State.Closed() {
+			if entry.Payroll != "" && entry.State != Paid && (aim == toCancel || (aim != toRead && entry.State == Cancelling)) {
+				e.aim = toCancel
+				err = e.voidRow(ctx, present())
+			} else if !entry.State.Closed() {
 				if err = cmp.Or(w.glance(ctx), w.awaitDate(ctx, entry.Placed)); err == nil {
 					err = e.run(ctx)
 				}

@@ -107,11 +107,7 @@ func TestAPayrollPaysEachRowOnce(t *testing.T) {
 		if outcomes := must.Get(s.wallet().PayMany(s.soon(), p, Final)); outcomes[1].State != Dropped {
 			s.Fatalf("got %+v", outcomes[1])
 		}
-		s.with(func() {
-			refund := (&book.Entry{Key: "refund", To: s.payer.Public(), Amount: 2_000_000}).Unsigned(neighbour.Public(), book.Seconds(s.now()))
-			s.pool = append(s.pool, *refund)
-		})
-		time.Sleep(3 * time.Second)
+		s.isRefunded()
 		p.Sending = nil
 		s.runs(s.bookless(), p, nil)
 		s.runs(s.wallet(), p, nil)
@@ -167,14 +163,11 @@ func TestOneStopEndsAPayroll(t *testing.T) {
 		s.cancels(s.wallet(), "a")
 		s.hasPaid()
 	})
-	tell(t, "or fails, if the next try's stop entered unseen too", func(s story) {
+	tell(t, "also if the next try's stop entered unseen too", func(s story) {
 		s.loses(payrollOf("a", 1, 2))
 		s.stopsUnseen("a")
 		s.stopsUnseen("a")
 		s.unheard(func() { s.runs(s.bookless(), payrollOf("a", 1, 2).but(uncancelled), context.DeadlineExceeded) })
-		if _, err := s.wallet().CancelPayroll(s.soon(), "a", time.Time{}); !errors.Is(err, ErrStoppedEarlier) {
-			s.Errorf("with another device's rows on their way, it gave %v", err)
-		}
 		s.cancels(s.wallet(), "a")
 		s.hasPaid()
 	})

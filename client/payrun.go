@@ -47,7 +47,7 @@ type row struct {
 	index int
 	// proof is set once the row is proven committed, if the call wants no more.
 	proof *Outcome
-	// made says that this call has signed for it, and over that the call is done with it.
+	// made says that this call has signed for it or found its payment still open, and over that the call is done with it.
 	made, over bool
 }
 
@@ -207,8 +207,8 @@ func (r *payrun) settle(b *book.Book, rows []*row) {
 	}
 }
 
-// sign returns the payments to post for some rows.
-func (r *payrun) sign(b *book.Book, rows []*row) (payments []*chain.Payment, err error) {
+// sign returns those of some rows that have a payment to post.
+func (r *payrun) sign(b *book.Book, rows []*row) (signed []*row, err error) {
 	var unsigned []*chain.Payment
 	defer func() { r.signAll(unsigned) }() // before the book is saved, or anyone else has it
 	r.settle(b, rows)
@@ -225,16 +225,20 @@ func (r *payrun) sign(b *book.Book, rows []*row) (payments []*chain.Payment, err
 			row.entry, row.made = b.Put(e.WithSigned(Sent, e.Unsigned(r.payer, since))), true
 			unsigned = append(unsigned, row.entry.Payment)
 		}
-		payments = append(payments, row.entry.Payment)
+		signed = append(signed, row)
 	}
-	return payments, nil
+	return signed, nil
 }
 
 // post returns the last of a window's payments that the node has taken, and its first refusal.
 func (r *payrun) post(ctx context.Context, node string, rows []*row) (last *chain.Payment, err error) {
-	payments, err := keeper.Consult(ctx, r.keeper, func(b *book.Book) ([]*chain.Payment, error) { return r.sign(b, rows) })
-	if err != nil || payments == nil {
+	rows, err = keeper.Consult(ctx, r.keeper, func(b *book.Book) ([]*row, error) { return r.sign(b, rows) })
+	if err != nil || rows == nil {
 		return nil, err
+	}
+	payments := make([]*chain.Payment, len(rows))
+	for i, row := range rows {
+		payments[i] = row.entry.Payment
 	}
 	if sending := r.sending; sending != nil {
 		r.sending = nil
@@ -250,6 +254,7 @@ func (r *payrun) post(ctx context.Context, node string, rows []*row) (last *chai
 			if last == nil || !answer.Status.Decided() {
 				last = payments[i]
 			}
+			rows[i].made = rows[i].made || !answer.Status.Decided()
 		case answer.Error.Code != api.CodeOrderClosed && answer.Error.Code != api.CodeExpired && refusal == nil: // the next sight explains those two
 			refusal = answer.Error
 			r.Resting.Note(node, nodes.Overload(refusal))

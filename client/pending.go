@@ -5,7 +5,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -96,7 +95,7 @@ func (w *Wallet) Resume(ctx context.Context, want Firmness) (outcomes []Outcome,
 	for name, note := range stops {
 		if note.Stop != nil {
 			delete(open, name)
-			keep(w.CancelPayroll(ctx, name, time.Time{}))
+			keep(w.stopPayroll(ctx, name, note.Placed))
 		}
 	}
 	var alone []*book.Entry

@@ -83,30 +83,19 @@ func standing(s State) int {
 // findMissing lists what the payroll has paid, or may yet, for rows that it no longer has.
 func (p *Preview) findMissing(b *book.Book) {
 	name, placed := p.payroll.Name, book.Seconds(p.payroll.Placed)
-	rows, paid := make(map[string]bool, len(p.entries)), map[chain.OrderKey]bool{}
-	note := func(e *book.Entry) {
-		if rows[e.Key] = true; e.State == Paid {
-			paid[e.Payment.OrderKey()] = true
-		}
-	}
+	rows, known := make(map[string]bool, len(p.entries)), slices.Clone(p.entries)
 	for _, e := range p.entries {
-		note(e)
+		rows[e.Key] = true
 	}
 	for _, e := range b.Entries(func(e *book.Entry) bool { return e.In(name) && !rows[e.Key] }) {
 		e = b.Settled(e, p.seen)
-		if note(e); e.State == Paid || e.State.Live() {
+		if known = append(known, e); e.State == Paid || e.State.Live() {
 			p.missing, p.Missing = append(p.missing, e), append(p.Missing, entryOf(e))
 		} else if !e.State.Closed() {
 			p.withdrawn = append(p.withdrawn, e.Key)
 		}
 	}
-	for round := range b.OpenRound(name, placed) + 1 {
-		for _, records := range b.InSeries(book.Series(b.Payer, name, placed, round).Key().Series) {
-			if r := records[len(records)-1]; r.Outcome == chain.OrderPaid && r.Meets(placed) && !paid[r.Key] {
-				p.MissingElsewhere++
-			}
-		}
-	}
+	p.MissingElsewhere = len(b.PaidBesides(name, placed, known, p.seen))
 }
 
 func (p *Preview) findReuse(b *book.Book, now chain.Time) {
@@ -131,11 +120,8 @@ func (p *Preview) reopen(b *book.Book) {
 			p.stopping = p.stopping || e.State == Cancelling
 		}
 		if (e.State == Dropped && !e.Displaced()) || (e.State == Cancelled && p.payroll.IfCancelled != Skip) {
-			next := e.Attempt
-			if r, at, ended := b.LastRecord(e, p.seen); ended {
-				next = at.After(r.Outcome)
-			}
-			p.entries[i] = e.Reopened(next)
+			p.entries[i] = e.Reopened(b.OpenAttempt(e, p.seen))
+			p.entries[i].Number = 0 // it raised no doubt while it was closed, so it is compared with all orders again
 			p.anew = append(p.anew, i)
 		} else if e.Number == 0 && e.State == Recorded {
 			p.anew = append(p.anew, i)

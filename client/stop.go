@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -14,34 +13,35 @@ import (
 	"harbor.example/kestrel/client/internal/nodes"
 )
 
-// ErrStoppedEarlier means that a payroll's stop is final, but entered before the call began, so another device may have undone it.
-var ErrStoppedEarlier = errors.New("an earlier try stopped the payroll")
-
 // CancelPayroll ends all of a payroll's rows that have not paid, with one stop, which costs the fee. The book need not know the
-// payroll, so check the name. It returns the outcomes of the rows that the book has, even with an error: see CancelOrder.
+// payroll, so check the name. placed is the payroll's own, and is zero only if that has none. It returns the outcomes
+// of the rows that the book has, even with an error, and of all others that have paid: see CancelOrder.
 //
-// Another device may have been told to pay cancelled rows since an earlier try's stop entered, so a repeat stops the next round too.
-// If that stop also enters between two tries, the book closes the rows as of its block, and the error is ErrStoppedEarlier.
+// Another device may have been told to pay cancelled rows since an earlier stop entered, so each call needs a stop that becomes final while it runs.
 func (w *Wallet) CancelPayroll(ctx context.Context, name string, placed time.Time) ([]Outcome, error) {
 	if err := errors.Join(checkPayrollName(name, ""), checkDate(placed)); err != nil {
 		return nil, err
 	}
-	s := &stopping{teller: &w.teller, Pace: w.client.nodes.NewPace(), name: name, placed: book.Seconds(placed)}
+	return w.stopPayroll(ctx, name, book.Seconds(placed))
+}
+
+func (w *Wallet) stopPayroll(ctx context.Context, name string, placed uint64) ([]Outcome, error) {
+	ctx, release := context.WithCancel(ctx)
+	defer release()
+	s := &stopping{teller: &w.teller, Pace: w.client.nodes.NewPace(), name: name, placed: placed, present: w.keeper.Present(ctx)}
 	if err := w.shelf.Try(ctx, s.begin); err != nil {
 		return nil, err
 	}
 	err := cmp.Or(w.glance(ctx), w.awaitDate(ctx, s.placed))
 	if err == nil {
-		s.began = book.Seconds(w.client.nodes.Now())
 		err = w.client.nodes.Persist(ctx, func(node string) error { return s.step(ctx, node) })
-	}
-	if err == nil && s.entered < s.began {
-		err = fmt.Errorf("%w %q, at %s; a run that was told to pay cancelled rows since then may still pay, until it is cancelled once more",
-			ErrStoppedEarlier, name, book.Dated(chain.Time(1000*s.entered)))
 	}
 	outcomes := []Outcome{}
 	unread := w.shelf.LastUse(ctx, func(b *book.Book) {
-		for _, row := range b.Entries(func(e *book.Entry) bool { return e.In(name) }) {
+		for _, row := range append(b.Entries(func(e *book.Entry) bool { return e.In(name) }), s.paidElsewhere...) {
+			if row.GivenUp() && !s.binds { // another device may have gone on with it
+				row = row.Reopened(row.Attempt).ToBeCancelled()
+			}
 			outcomes = append(outcomes, outcomeOf(row, w.client.ChainID(), nil))
 		}
 	})
@@ -52,18 +52,20 @@ func (w *Wallet) CancelPayroll(ctx context.Context, name string, placed time.Tim
 type stopping struct {
 	*teller
 	nodes.Pace
-	name   string
-	placed uint64
+	name    string
+	placed  uint64
+	present keeper.Present
 	// booked says that the book has the payroll. If not, it keeps nothing of a cancel, whose name or date may be wrong.
 	booked bool
-	// began is the call's first second, and entered that of the stop that it ends on.
-	began, entered uint64
-	stop           book.StopNote
+	stop   book.StopNote
+	// wasOpen says that the stop's round was open at the present checkpoint, and binds that such a round is proven cancelled.
+	wasOpen, binds bool
+	paidElsewhere  []*book.Entry
 }
 
 func (s *stopping) begin(b *book.Book) error {
 	note, booked := b.Payrolls[s.name]
-	s.booked, s.placed = booked, cmp.Or(s.placed, note.Placed)
+	s.booked = booked
 	if err := b.CheckPayrollDate(s.name, s.placed); err != nil {
 		return err
 	}
@@ -86,24 +88,15 @@ func (s *stopping) note(b *book.Book, stop *book.StopNote) {
 func (s *stopping) step(ctx context.Context, node string) error {
 	if s.stop.Since == 0 || s.stop.Since > book.Seconds(s.client.nodes.Now()) { // a wrong clock may have dated the saved one
 		if err := s.keeper.Save(ctx, func(b *book.Book) {
-			s.note(b, &book.StopNote{Round: s.stop.Round, Since: max(s.recently(), s.placed), Followup: s.stop.Followup})
+			s.note(b, &book.StopNote{Round: s.stop.Round, Since: max(s.recently(), s.placed)})
 		}); err != nil {
 			return err
 		}
 	}
-	stop, began := s.signed(book.Series(s.payer, s.name, s.placed, s.stop.Round).Stop(s.stop.Since)), time.Now()
-	r, err := s.client.postOrder(ctx, node, stop, Final, s.Hold)
-	s.Waited(began)
-	switch {
-	case nodes.HasCode(err, api.CodeNeedsConversion) || nodes.Lacks(err):
-	case err != nil:
+	stop := s.signed(book.Series(s.payer, s.name, s.placed, s.stop.Round).Stop(s.stop.Since))
+	proof, err := s.postFinal(ctx, node, stop, &s.Pace)
+	if err != nil {
 		return err
-	case r.entered != nil && r.entered.Receipt.Status.Settled():
-		if err := s.keeper.Learn(ctx, r.entered.forBook()); err != nil {
-			return err
-		}
-	case !r.ended():
-		return nodes.Holding{Cause: errors.New(r.String())}
 	}
 	seen, err := s.seeConverted(ctx, node, func() (book.Sight, error) { return s.keeper.SeePayroll(ctx, node, s.name, s.placed, s.placed) })
 	if err == nil && seen.Account.UsedNonces() {
@@ -112,31 +105,57 @@ func (s *stopping) step(ctx context.Context, node string) error {
 	if err != nil {
 		return err
 	}
-	return s.keeper.Try(ctx, func(b *book.Book) error { return s.settle(b, stop.OrderKey(), seen) })
+	if err := s.present.Check(seen); err != nil {
+		return err
+	}
+	return s.keeper.Try(ctx, func(b *book.Book) error { return s.settle(b, stop.OrderKey(), proof, seen) })
+}
+
+// postFinal posts a payment in its shortest form, and waits a while for it to be final. With no error, a sight of
+// its key is worth taking. There is no proof if the node says that the payment can't enter.
+func (t *teller) postFinal(ctx context.Context, node string, p *chain.Payment, pace *nodes.Pace) (*Outcome, error) {
+	answers, err := t.client.nodes.PostAll(ctx, node, []*chain.Payment{p})
+	if err == nil && answers[0].Error != nil {
+		err = answers[0].Error
+	}
+	if nodes.HasCode(err, api.CodeOrderClosed) || nodes.HasCode(err, api.CodeExpired) || nodes.HasCode(err, api.CodeNeedsConversion) || nodes.Lacks(err) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer pace.Waited(time.Now())
+	if err := t.client.hearFirm(ctx, node, p.ID(t.client.ChainID()), Final, pace.Hold); err != nil && !nodes.Lacks(err) {
+		return nil, nodes.Holding{Cause: nodes.Plain(err)}
+	}
+	if proofs, _ := t.client.proveEntered(ctx, node, []*chain.Payment{p}, Final); len(proofs) > 0 { // if not, the sight decides
+		return proofs[0], t.keeper.Learn(ctx, proofs[0].forBook())
+	}
+	return nil, nil
 }
 
 // settle closes the rows, unless another stop is needed first.
-func (s *stopping) settle(b *book.Book, key chain.OrderKey, seen book.Sight) (unfinished error) {
+func (s *stopping) settle(b *book.Book, key chain.OrderKey, proof *Outcome, seen book.Sight) (unfinished error) {
 	first, found := b.First(key, s.placed)
-	own := first.Since == s.stop.Since
+	// A round can be stopped again, so the proof must be that of its first stop.
+	s.wasOpen = s.wasOpen || !found || (enteredAfter(proof, s.present) && proof.Receipt.Time.Seconds() == first.Second)
 	switch {
 	case !found || !seen.Includes(first.Moment()):
 		if !b.Enters(s.stop.Since, seen) {
-			s.note(b, &book.StopNote{Round: s.stop.Round, Followup: s.stop.Followup})
+			s.note(b, &book.StopNote{Round: s.stop.Round})
 		}
 		return errors.New("it does not show that the stop has entered")
-	// Another device may have gone on since an earlier stop, with rows that no proof shows yet. A cancel follows up its
-	// own stop unprompted only once, or calls that are too short to see a stop become final would never end.
-	case first.Second < s.began && (!own || !s.stop.Followup || b.InSeries(book.Series(s.payer, s.name, s.placed, s.stop.Round+1).Key().Series) != nil):
-		s.note(b, &book.StopNote{Round: b.OpenRound(s.name, s.placed), Followup: own})
+	case !s.wasOpen: // another device may have gone on since that stop, with rows that no proof shows yet
+		s.wasOpen = true
+		s.note(b, &book.StopNote{Round: b.OpenRound(s.name, s.placed)})
 		return errors.New("the payroll was stopped before, and its next round is to be stopped too")
 	}
-	s.entered = first.Second
-	for _, row := range b.Entries(func(e *book.Entry) bool { return e.In(s.name) }) {
-		if row = b.Put(b.Settled(row, seen)); !row.State.Closed() {
+	rows := b.Entries(func(e *book.Entry) bool { return e.In(s.name) })
+	for i, row := range rows {
+		if rows[i] = b.Put(b.Settled(row, seen)); !rows[i].State.Closed() {
 			unfinished = keeper.NeedsArchive("the payroll is stopped, but its row %q was sent, and may have paid", row.Key)
 		}
 	}
+	s.binds, s.paidElsewhere = true, b.PaidBesides(s.name, s.placed, rows, seen)
 	if unfinished == nil {
 		s.note(b, nil)
 	}

@@ -66,6 +66,8 @@ type toyChain struct {
 type toyFaults struct {
 	// ahead is how far the chain's clock is ahead of the wallets'.
 	ahead time.Duration
+	// misdated is how far the dates of the nodes' answers are ahead of the chain's clock.
+	misdated time.Duration
 	// deaf nodes keep a payment to themselves, until replay.
 	down, stalled, unanchored, deaf bool
 	// unopened nodes have no account for the payer, as after a reset that has undone its funding.

@@ -307,7 +307,7 @@ func (c *toyChain) RoundTrip(r *http.Request) (*http.Response, error) {
 	for end := time.Now().Add(hold); r.Context().Err() == nil && !away && !c.lost(); nodes.Pause(r.Context(), 500*time.Millisecond) {
 		w, answer := httptest.NewRecorder(), any(nil)
 		c.with(func() {
-			date := c.now()
+			date := c.now().Add(c.misdated)
 			if answer = n.answer(strings.Split(r.URL.Path, "/")[2:], payments, bulk); c.liar == n.name {
 				answer, date = n.lie(answer), date.Add(time.Hour)
 			}

@@ -38,7 +38,8 @@ func (c *walletCancelCommand) Run(ctx context.Context) error {
 	}
 	c.dated = c.Placed != nil
 	return c.useWallet(ctx, true, func(ctx context.Context, _ *client.Client, wallet *client.Wallet) error {
-		if err := c.checkName(ctx, wallet); err != nil {
+		placed, err := c.payrollDate(ctx, wallet)
+		if err != nil {
 			return err
 		}
 		var singles, rows []client.Outcome
@@ -49,16 +50,16 @@ func (c *walletCancelCommand) Run(ctx context.Context) error {
 		})
 		cancels.Go(func() (err error) {
 			if c.Name != "" {
-				rows, err = wallet.CancelPayroll(ctx, c.Name, given(c.Placed).Time)
+				rows, err = wallet.CancelPayroll(ctx, c.Name, placed)
 			}
 			return err
 		})
-		err := cancels.Wait()
+		err = cancels.Wait()
+		if errors.Is(err, client.ErrKeyReused) {
+			err = fmt.Errorf("%w\nTo cancel another of that name, add --record with a new folder", err)
+		}
 		if errors.Is(err, client.ErrNoOrder) {
 			err = fmt.Errorf("%w\nIf it was given to another device, add its --placed, or else --elsewhere", err)
-		}
-		if errors.Is(err, client.ErrStoppedEarlier) {
-			return fmt.Errorf("%w\nTo stop such a run too, cancel once more, with a --timeout that lets the command finish", err)
 		}
 		if errors.Is(err, client.ErrHeld) {
 			return fmt.Errorf("%w\nIt can pay no more, but it may have paid before. 'kestrel wallet history' shows the key's payments", err)
@@ -70,16 +71,18 @@ func (c *walletCancelCommand) Run(ctx context.Context) error {
 	})
 }
 
-// checkName refuses a slip in a name, which would stop nothing and seem to have worked.
-func (c *walletCancelCommand) checkName(ctx context.Context, wallet *client.Wallet) error {
+// payrollDate takes the book's, unless a flag gives one. It refuses a slip in a name, which would stop nothing and seem to have worked.
+func (c *walletCancelCommand) payrollDate(ctx context.Context, wallet *client.Wallet) (placed time.Time, err error) {
 	if c.Name == "" || c.Placed != nil || c.Elsewhere {
-		return nil
+		return given(c.Placed).Time, nil
 	}
 	rows, err := wallet.Rows(ctx, c.Name)
 	if err == nil && rows == nil {
-		return fmt.Errorf("the book has no payroll %q; see 'kestrel wallet pending'. If it was given to another device, add its --placed, or else --elsewhere", c.Name)
+		err = fmt.Errorf("the book has no payroll %q; see 'kestrel wallet pending'. If it was given to another device, add its --placed, or else --elsewhere", c.Name)
+	} else if err == nil && rows[0].Placed != 0 {
+		placed = time.Unix(int64(rows[0].Placed), 0)
 	}
-	return err
+	return placed, err
 }
 
 func (c *walletCancelCommand) cancelOrders(ctx context.Context, wallet *client.Wallet) ([]client.Outcome, error) {

@@ -72,7 +72,7 @@ func (c *walletPayCommand) payFile(ctx context.Context) error {
 		if err != nil || c.DryRun {
 			return err
 		}
-		return c.runPayroll(ctx, wallet, file, preview.Due > 0)
+		return c.runPayroll(ctx, wallet, file, preview.Due+preview.Open > 0)
 	})
 }
 

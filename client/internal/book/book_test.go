@@ -153,3 +153,14 @@ func TestARowKeepsItsKey(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+func TestAReleasedWalletsLaterCancelOfADroppedRowIsKept(t *testing.T) {
+	b, row := newBook(payer, chain.Hash{}), NewRow("a", 0, Terms{To: payee, Amount: 1}, 0)
+	dropped := releasedEntry{Entry: *row.InState(Dropped)}
+	b.takeReleased([]releasedPage{{Orders: []*releasedEntry{&dropped}}}, true)
+	dropped.CalledOff = true
+	b.takeReleased([]releasedPage{{Orders: []*releasedEntry{&dropped}}}, true)
+	if state := b.Order(row.Key).State; state != Cancelled {
+		t.Errorf("the row is %s", state)
+	}
+}

@@ -185,6 +185,14 @@ func (b *Book) LastRecord(e *Entry, s Sight) (last Record, at Attempt, found boo
 	}
 }
 
+// OpenAttempt returns the attempt by which a row that has not paid can do so.
+func (b *Book) OpenAttempt(e *Entry, s Sight) Attempt {
+	if r, at, ended := b.LastRecord(e, s); ended {
+		return at.After(r.Outcome)
+	}
+	return e.Attempt
+}
+
 // Barred reports whether a nonce payment may have paid an order, which must then be compared with those.
 func (b *Book) Barred(e *Entry, s Sight) bool {
 	if !s.Account.UsedNonces() || MadeDate(e.Key) != 0 {

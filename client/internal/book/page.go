@@ -153,8 +153,6 @@ type PayrollNote struct {
 type StopNote struct {
 	Round int    `json:"round"`
 	Since uint64 `json:"since"`
-	// Followup says that the cancel already has a stop of its own in an earlier round.
-	Followup bool `json:"followup,omitempty"`
 }
 
 // A Page is a change to a book.

@@ -2,6 +2,7 @@ package book
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"harbor.example/kestrel/chain"
@@ -42,22 +43,34 @@ func (b *Book) OpenRound(name string, placed uint64) (round int) {
 	}
 }
 
-// PaidOnUnknownTerms returns a payroll's records of payment that no row of the book owns, and that have not been looked up.
-func (b *Book) PaidOnUnknownTerms(name string, placed uint64) (unknown []chain.OrderRecord) {
-	for round := range b.OpenRound(name, placed) + 1 {
-		for _, records := range b.InSeries(Series(b.Payer, name, placed, round).Key().Series) {
-			for _, r := range records {
-				if _, known := b.paidOn[r.OrderRecord]; !known && r.Outcome == chain.OrderPaid && r.Meets(placed) {
-					unknown = append(unknown, r.OrderRecord)
+// paidRecords yields the records of payment in the series of a payroll's rounds.
+func (b *Book) paidRecords(name string, placed uint64) iter.Seq[chain.OrderRecord] {
+	return func(yield func(chain.OrderRecord) bool) {
+		for round := range b.OpenRound(name, placed) + 1 {
+			for _, records := range b.InSeries(Series(b.Payer, name, placed, round).Key().Series) {
+				for _, r := range records {
+					if r.Outcome == chain.OrderPaid && r.Meets(placed) && !yield(r.OrderRecord) {
+						return
+					}
 				}
 			}
+		}
+	}
+}
+
+// PaidOnUnknownTerms returns a payroll's records of payment that no row of the book owns, and that have not been looked up.
+func (b *Book) PaidOnUnknownTerms(name string, placed uint64) (unknown []chain.OrderRecord) {
+	series := map[uint32]bool{}
+	for r := range b.paidRecords(name, placed) {
+		if _, known := b.paidOn[r]; !known {
+			unknown, series[r.Key.Series] = append(unknown, r), true
 		}
 	}
 	if !slices.ContainsFunc(unknown, func(r chain.OrderRecord) bool { return b.open[r.Key] == "" }) {
 		return unknown
 	}
 	for _, e := range b.orders {
-		if p := e.Payment; e.State == Paid && e.HasPaid() && e.In(name) {
+		if p := e.Payment; e.State == Paid && e.HasPaid() && series[p.OrderKey().Series] {
 			b.paidOn[chain.OrderRecord{Key: p.OrderKey(), Second: e.Receipt.Time.Seconds(), Since: p.Since(), Outcome: chain.OrderPaid}] = e.Terms()
 		}
 	}

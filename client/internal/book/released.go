@@ -104,6 +104,7 @@ func (b *Book) merged(released *Entry) *Entry {
 	case own.State == Paid || own.State == Unverified:
 		return own
 	case released.State == Paid:
+	case released.State == Cancelled && own.State == Dropped && own.Payroll != "": // the next run would try the row again
 	case own.State.Closed() || stranded:
 		return own
 	case released.Former == nil && (own.Since != 0 || own.State == Cancelling):

@@ -1,0 +1,50 @@
+package book
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"harbor.example/kestrel/chain"
+)
+
+// A payroll's series has only 20 bits, so a record in it may be another payroll's. A row's key covers the whole name.
+
+// twinsTried is shared among the terms that are looked for. It is how many equal rows may have stayed unpaid before one that paid.
+const twinsTried = 250_000
+
+// PaidBesides returns the rows that the ledger has paid under a payroll's name, but for those that are Paid among the known ones.
+// One whose terms no node shows is Unverified, and has a key that names its record.
+func (b *Book) PaidBesides(name string, placed uint64, known []*Entry, s Sight) (rows []*Entry) {
+	owned, equals := make(map[chain.OrderKey]bool, len(known)), map[Terms]int{}
+	for _, e := range known {
+		if e.State == Paid {
+			owned[e.Payment.OrderKey()] = true
+		}
+	}
+	for r := range b.paidRecords(name, placed) {
+		switch t := b.paidOn[r]; {
+		case owned[r.Key]:
+		case t == Terms{}:
+			rows = append(rows, &Entry{Key: fmt.Sprintf("%s%d-%d", rowPrefix, r.Key.Series, r.Key.Number), State: Unverified, Payroll: name, Placed: placed})
+		default:
+			equals[t]++
+		}
+	}
+	lastTwin := map[Terms]int{}
+	for _, e := range known {
+		if t := e.Terms(); equals[t] > 0 {
+			lastTwin[t] = max(lastTwin[t], e.Twin)
+		}
+	}
+	gap := max(twinsTried/max(len(equals), 1), 8)
+	for t, left := range equals {
+		for twin, end := 0, lastTwin[t]+gap; twin <= end && left > 0; twin++ {
+			if e := b.Settled(NewRow(name, placed, t, twin), s); e.State == Paid && !owned[e.Payment.OrderKey()] {
+				rows, left, end = append(rows, e), left-1, max(end, twin+gap)
+			}
+		}
+	}
+	slices.SortFunc(rows, func(a, b *Entry) int { return strings.Compare(a.Key, b.Key) })
+	return rows
+}
