@@ -64,26 +64,21 @@ func (d *DepositIDs) add(m chain.Movement) {
 	}
 }
 
-// MayHaveForgotten reports that a deposit which Find lacks may have been made all the same.
+// MayHaveForgotten reports that a deposit which Marks lacks may have been made all the same.
 func (d DepositIDs) MayHaveForgotten(m chain.Movement) bool {
 	return higher(rankOf(m), d.Floor) == d.Floor
 }
 
-// Find returns the marks that are remembered under some deposits' IDs. It reads them all, so ask about many at once.
-func (d DepositIDs) Find(deposits []chain.Movement) map[string]DepositMark {
-	wanted, found := map[[16]byte]string{}, map[string]DepositMark{}
-	for _, m := range deposits {
-		wanted[MarkOf(m).ID] = m.ID
-	}
-	if len(wanted) == 0 {
-		return found
-	}
+// HasForgotten reports that there have been more deposits than it remembers.
+func (d DepositIDs) HasForgotten() bool { return d.Floor != api.DepositRank{} }
+
+// Marks yields those that it remembers.
+func (d DepositIDs) Marks(yield func(DepositMark) bool) {
 	for _, page := range append(slices.Clip(d.Full), d.Open) {
 		for mark := range slices.Chunk(page.Marks, markSize) {
-			if id, isWanted := wanted[[16]byte(mark)]; isWanted {
-				found[id] = DepositMark{[16]byte(mark), [8]byte(mark[16:])}
+			if !yield(DepositMark{[16]byte(mark), [8]byte(mark[16:])}) {
+				return
 			}
 		}
 	}
-	return found
 }

@@ -23,7 +23,15 @@ func TestEveryDepositIsRememberedOrBelowTheFloor(t *testing.T) {
 				sample = append(sample, m)
 			}
 		}
-		found := ids.Find(sample)
+		remembered, found := map[DepositMark]bool{}, map[string]DepositMark{}
+		for mark := range ids.Marks {
+			remembered[mark] = true
+		}
+		for _, m := range sample {
+			if remembered[MarkOf(m)] {
+				found[m.ID] = MarkOf(m)
+			}
+		}
 		for _, m := range sample {
 			if found[m.ID] != MarkOf(m) && !ids.MayHaveForgotten(m) {
 				t.Fatalf("%s: %q could be used again", name, m.ID)

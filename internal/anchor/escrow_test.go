@@ -109,7 +109,7 @@ func depositOf(id string, amount uint64) authority.Instruction {
 func TestTheEscrowOpensOnAQuorumsWordThatAFinalLedgerBearsOut(t *testing.T) {
 	b := newBank(t)
 	b.tell(chain.Supply{Total: 1000}, 0, 1)
-	wantError(t, b.instruct(depositOf("a", 1))[0].Err, "the rule escrow is false")
+	wantError(t, b.instruct(depositOf("refused", 1))[0].Err, "the rule escrow is false")
 	b.setRules(chain.Settings{"escrow": "true", "max_outflow": "1"})
 	if b.tell(chain.Supply{Total: 5}, 2, 4, 5, 6); b.log.Escrow().IsOpen() {
 		t.Fatal("it opened with no quorum for one sum")

@@ -32,6 +32,7 @@ type Authority struct {
 	// summary is the newest, which the log starts from, or nil.
 	summary    *anchor.Summary
 	admissions admissions
+	deposits   *deposits
 	petition   petition
 	echoed     map[chain.Key]echo
 	supplies   supplies
@@ -53,19 +54,23 @@ func (a *Authority) SetPeriod(p anchor.Period) { a.period = p }
 func (a *Authority) StartOn(p release.Protocol) { a.firstProtocol = p }
 
 // admit follows entries that the log has just folded.
-func (a *Authority) admit(added []anchor.Entry) {
+func (a *Authority) admit(added []anchor.Entry) error {
 	for i := range added {
+		if err := a.deposits.note(&added[i]); err != nil {
+			return err
+		}
 		if e := &added[i]; e.Registration != nil {
 			a.admissions.admit(e.Registration)
 		} else if e.Epoch != nil {
 			a.timing = timing{due: e.Epoch.Ends}
 		}
 	}
+	return nil
 }
 
 // Close releases the log's files.
 func (a *Authority) Close() error {
-	return errors.Join(a.shelf.close(), a.admissions.departed.file.Close())
+	return errors.Join(a.shelf.close(), a.admissions.departed.file.Close(), a.deposits.file.Close())
 }
 
 // Log returns the live log, for reading only.

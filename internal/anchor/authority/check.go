@@ -63,5 +63,8 @@ func (s *Shelf) firstOf(segment uint32) (index uint64) {
 func (a *Authority) TableCheck() func() error {
 	index, left := a.shelf.index, a.admissions.departed.table
 	indexRows, leftRows := a.shelf.rows, uint64(a.admissions.departed.Rows)
-	return func() error { return errors.Join(index.check(indexRows), left.check(leftRows)) }
+	outcomes, outcomeRows := a.deposits.table, a.deposits.Rows
+	return func() error {
+		return errors.Join(index.check(indexRows), left.check(leftRows), outcomes.check(outcomeRows))
+	}
 }

@@ -2,6 +2,8 @@ package authority
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -50,20 +52,16 @@ func CheckClaim(proof *chain.ExitProof) (Instruction, error) {
 type Result struct {
 	Claimed api.Claimed
 	Err     error
+	// Logged says that the refusal binds later copies only while the log keeps its entry.
+	Logged bool
 }
 
-// DraftMovements judges instructions in order, and returns a nil change if none moves anything.
+// DraftMovements judges instructions in order, and returns a nil change if none adds an entry.
 func (a *Authority) DraftMovements(now chain.Time, instructions []Instruction) (*Change, []Result) {
-	var deposits []chain.Movement
-	for _, i := range instructions {
-		if i.IsDeposit() {
-			deposits = append(deposits, i.deposit)
-		}
-	}
 	escrow := a.log.Escrow()
 	t := teller{
 		log: a.log, escrow: escrow, now: now, supply: escrow.Supply(), outflow: escrow.Outflow,
-		marks: escrow.IDs.Find(deposits), claimed: map[chain.Key]uint64{},
+		deposits: a.deposits, claimed: map[chain.Key]uint64{},
 	}
 	for _, m := range escrow.Between(escrow.Settled, t.supply.Movements) {
 		if m.Kind == chain.MovementClaim {
@@ -73,7 +71,7 @@ func (a *Authority) DraftMovements(now chain.Time, instructions []Instruction) (
 	results := make([]Result, len(instructions))
 	for n, i := range instructions {
 		if i.IsDeposit() {
-			results[n].Err = t.deposit(i.deposit)
+			results[n] = t.deposit(i.deposit)
 		} else if results[n].Err = t.mustBeOpen(); results[n].Err == nil {
 			results[n].Claimed, results[n].Err = t.claim(i.exit, i.balance)
 		}
@@ -93,7 +91,9 @@ type teller struct {
 
 	supply  chain.Supply
 	outflow anchor.Outflow
-	marks   map[string]anchor.DepositMark
+	// deposits has the outcomes in the log, and drafted those in the entries.
+	deposits *deposits
+	drafted  []outcome
 	// claimed has the sum of the drafted claims on each exit.
 	claimed         map[chain.Key]uint64
 	unsettledClaims int
@@ -103,6 +103,8 @@ var errBacklog = &api.Error{Code: api.CodeOverloaded, Message: "too many movemen
 
 func (t *teller) mustBeOpen() error {
 	switch {
+	case !t.log.Rules().Escrow && slices.ContainsFunc(t.log.RulesDue(t.now), func(e *anchor.Enactment) bool { return t.log.RulesOnceBegun(e.ID).Escrow }):
+		return api.Refuse(api.CodeNotReady, "the change of rules that opens the escrow is about to begin")
 	case !t.log.Rules().Escrow:
 		return api.Refuse(api.CodeEscrowClosed, "the rule escrow is false on this chain, so the anchor takes no deposit or claim")
 	case t.escrow.Settled == 0:
@@ -112,27 +114,68 @@ func (t *teller) mustBeOpen() error {
 }
 
 // deposit looks the ID up first, so that any later refusal means that it has not been credited.
-func (t *teller) deposit(m chain.Movement) error {
+func (t *teller) deposit(m chain.Movement) Result {
 	mark := anchor.MarkOf(m)
-	switch known, found := t.marks[m.ID]; {
-	case found && known == mark:
-		return nil
-	case found:
-		return api.Refuse(api.CodeDepositConflict, "the ID %q is that of a deposit with another address, amount, reference or date", m.ID)
-	case t.escrow.IDs.MayHaveForgotten(m):
-		return api.Refuse(api.CodeDepositTooOld, "%q may have been credited, since the anchor has forgotten deposits with as late a date and as high an ID; only if its whole log, with no gap, lacks this one, send it with a later date", m.ID)
-	case t.mustBeOpen() != nil:
-		return t.mustBeOpen()
-	case m.Placed > t.now.Add(mostAhead).Seconds():
-		return api.Refuse(api.CodeBadDeposit, "it is placed in the Unix second %d, and the anchor's clock says %d", m.Placed, t.now.Seconds())
+	switch known, err := t.find(mark); {
+	case err != nil:
+		return Result{Err: api.Refuse(api.CodeNotReady, "%v", err)}
+	case known.Verdict == credited && known.Mark == mark:
+		return Result{}
+	case known.Verdict == credited:
+		return Result{Err: api.Refuse(api.CodeDepositConflict, "the ID %q is that of a deposit with another address, amount, reference or date", m.ID)}
+	case known.Verdict == refusedAsClosed:
+		return refusedForGood(api.CodeEscrowClosed, "this deposit first came when the rule escrow was false")
+	case known.Verdict == refusedAsBad:
+		return refusedForGood(api.CodeBadDeposit, cmp.Or(t.faultOf(m), "when this deposit first came, it was dated too far ahead, or the supply had no room for it"))
+	case t.deposits.mayBeUnseen(m, t.escrow.IDs):
+		return Result{Err: api.Refuse(api.CodeDepositTooOld, "%q may have been credited in a part of the log that the anchor has lost; only if your own records show that it was not, send it with a later date", m.ID)}
+	}
+	switch closed, _ := errors.AsType[*api.Error](t.mustBeOpen()); {
+	case closed != nil && closed.Temporary():
+		return Result{Err: closed}
+	case closed != nil:
+		return t.refuse(m, closed.Code, closed.Message)
+	case t.faultOf(m) != "":
+		return t.refuse(m, api.CodeBadDeposit, t.faultOf(m))
 	case t.supply.Movements-t.escrow.Settled >= mostUnsettled:
-		return errBacklog
+		return Result{Err: errBacklog}
 	}
-	if err := t.move(m); err != nil {
-		return api.Refuse(api.CodeBadDeposit, "%v", err)
+	t.drafted = append(t.drafted, outcome{Mark: mark, Verdict: credited})
+	return Result{Err: t.move(m)}
+}
+
+// find returns the deposit that was credited under a mark's ID, or else any refusal of its very terms.
+func (t *teller) find(mark anchor.DepositMark) (found outcome, err error) {
+	logged, err := t.deposits.listOf(mark)
+	for _, o := range append(logged, t.drafted...) {
+		if o.Mark.ID == mark.ID && o.Verdict == credited {
+			return o, err
+		} else if o.Mark == mark {
+			found = o
+		}
 	}
-	t.marks[m.ID] = mark
-	return nil
+	return found, err
+}
+
+// faultOf says why an open escrow can't take a deposit now, if it can't.
+func (t *teller) faultOf(m chain.Movement) string {
+	if m.Placed > t.now.Add(mostAhead).Seconds() {
+		return fmt.Sprintf("it is placed in the Unix second %d, and the anchor's clock says %d", m.Placed, t.now.Seconds())
+	}
+	if _, err := t.supply.After(new(m.Entry(t.supply.Movements))); err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
+func (t *teller) refuse(m chain.Movement, code api.Code, why string) Result {
+	t.entries = append(t.entries, anchor.DepositRefusal{Deposit: m, Code: code}.Entry())
+	t.drafted = append(t.drafted, outcome{Mark: anchor.MarkOf(m), Verdict: verdictOf(code)})
+	return refusedForGood(code, why)
+}
+
+func refusedForGood(code api.Code, why string) Result {
+	return Result{Err: api.Refuse(code, "%s; no copy of it will ever be credited, so give the transfer another ID to try again", why), Logged: true}
 }
 
 func (t *teller) claim(proof *chain.ExitProof, balance uint64) (api.Claimed, error) {

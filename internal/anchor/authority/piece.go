@@ -126,7 +126,9 @@ func (a *Authority) adopt(after uint64, p *Piece) error {
 		return err
 	}
 	a.log.Append(entries)
-	a.admit(entries)
+	if err := a.admit(entries); err != nil {
+		return err
+	}
 	return a.summarize()
 }
 

@@ -23,19 +23,31 @@ func (t table[Row]) write(at uint64, row Row) error {
 }
 
 func (t table[Row]) read(at uint64) (row Row, err error) {
-	data, err := t.file.Read(nil, at, 1)
-	if err != nil {
-		return row, fmt.Errorf("%w; restart the anchor, and it works that file out again", err)
-	}
-	must.Get(binary.Decode(data, binary.BigEndian, &row))
-	return row, nil
+	err = t.readRun(at, 1, func(_ uint64, found Row) { row = found })
+	return row, err
 }
 
-func (t table[Row]) check(rows uint64) error {
-	for at := range rows {
-		if _, err := t.read(at); err != nil {
+func (t table[Row]) readRun(from, count uint64, visit func(at uint64, row Row)) error {
+	data, err := t.file.Read(nil, from, int(count))
+	if err != nil {
+		return fmt.Errorf("%w; restart the anchor, and it works that file out again", err)
+	}
+	for at := from; at < from+count; at++ {
+		var row Row
+		data = data[must.Get(binary.Decode(data, binary.BigEndian, &row)):]
+		visit(at, row)
+	}
+	return nil
+}
+
+func (t table[Row]) scan(rows uint64, visit func(at uint64, row Row)) error {
+	const run = 4096
+	for at := uint64(0); at < rows; at += run {
+		if err := t.readRun(at, min(run, rows-at), visit); err != nil {
 			return err
 		}
 	}
 	return nil
 }
+
+func (t table[Row]) check(rows uint64) error { return t.scan(rows, func(uint64, Row) {}) }

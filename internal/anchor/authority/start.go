@@ -18,17 +18,19 @@ import (
 )
 
 const (
-	// startName holds what lets a start skip the log before the newest summary. Like the two tables it is
+	// startName holds what lets a start skip the log before the newest summary. Like the tables it is
 	// a cache: without it the anchor reads the whole log, as it does with the files of an earlier version.
 	startName    = "start"
-	startVersion = 3
+	startVersion = 4
+	// startWithoutDeposits is read too, since a start may be all that leads past a lost file.
+	startWithoutDeposits = 3
 	// loadRun is the most entries that a start holds unfolded.
 	loadRun = 2048
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// A start file is this, the summary's record, and a checksum.
+// A start file is this, a depositsEnd, the summary's record, and a checksum.
 type startHead struct {
 	Version    uint32
 	Departed   departedEnds
@@ -58,7 +60,7 @@ func LoadWith(g *chain.Genesis, ring *keyring.Ring, v chain.Verifier, dir disk.D
 		if errors.Is(failure, ErrNoSecret) || errors.Is(failure, anchor.ErrTooOld) {
 			return nil, failure
 		}
-		if failure == nil && a.TableCheck()() == nil {
+		if failure == nil && !a.deposits.unread && a.TableCheck()() == nil {
 			return a, nil
 		}
 		// The start may be all that leads past a lost file.
@@ -94,9 +96,14 @@ func load(g *chain.Genesis, ring *keyring.Ring, v chain.Verifier, dir disk.Dir, 
 	if err != nil {
 		return nil, errors.Join(err, shelf.close())
 	}
+	outcomes, err := openTable[outcome](dir, g.ChainID(), depositsName)
+	if err != nil {
+		return nil, errors.Join(err, shelf.close(), left.file.Close())
+	}
 	a = &Authority{
 		genesis: g, log: anchor.NewLog(g), key: ring.First(), ring: ring, verifier: v, period: anchor.DefaultPeriod, dir: dir, shelf: shelf,
 		admissions: admissions{keys: map[chain.Key]anchor.Standing{}, departed: left}, petition: petition{}, echoed: map[chain.Key]echo{},
+		deposits: &deposits{table: outcomes, newest: map[uint32]uint64{}},
 	}
 	var from reclog.Ref
 	if skipping {
@@ -126,8 +133,16 @@ func (a *Authority) readStart() (from reclog.Ref, err error) {
 	var head startHead
 	end := len(data) - crc32.Size
 	used, err := binary.Decode(data[:max(end, 0)], binary.BigEndian, &head)
-	if err != nil || head.Version != startVersion || binary.BigEndian.Uint32(data[end:]) != crc32.Checksum(data[:end], castagnoli) {
+	if err != nil || (head.Version != startVersion && head.Version != startWithoutDeposits) ||
+		binary.BigEndian.Uint32(data[end:]) != crc32.Checksum(data[:end], castagnoli) {
 		return from, reclog.ErrDamaged
+	}
+	var outcomes depositsEnd
+	if head.Version == startVersion {
+		more, err := binary.Decode(data[used:end], binary.BigEndian, &outcomes)
+		if used += more; err != nil {
+			return from, reclog.ErrDamaged
+		}
 	}
 	_, summary, err := anchor.DecodeRecord(data[used:end])
 	if err != nil || summary == nil {
@@ -140,7 +155,12 @@ func (a *Authority) readStart() (from reclog.Ref, err error) {
 	a.admissions.departed.departedEnds = head.Departed
 	at, err := a.shelf.index.read(summary.Last.Index / indexEvery)
 	a.shelf.rows = summary.Last.Index/indexEvery + 1
-	return at.Ref, errors.Join(err, a.startFrom(summary))
+	if err = errors.Join(err, a.startFrom(summary), a.deposits.resume(outcomes)); err == nil && head.Version == startWithoutDeposits {
+		escrow := a.log.Escrow()
+		err = a.deposits.skip(summary, escrow.IDs, escrow.Supply().Movements)
+		a.deposits.unread = a.deposits.UnseenUntil != 0
+	}
+	return at.Ref, err
 }
 
 // startFrom goes on from a summary that lies past the end of the log.
@@ -156,14 +176,15 @@ func (a *Authority) startFrom(s *anchor.Summary) error {
 // skipGap is startFrom when the entries before the summary are lost. Any key may have left in them, with a nonce that
 // nobody knows. But no nonce has ever passed the number of registrations, so none from that number on is used.
 func (a *Authority) skipGap(s *anchor.Summary) error {
-	held := a.log.Registrations()
+	held, moved := a.log.Registrations(), a.log.Escrow().Supply().Movements
 	if err := a.startFrom(s); err != nil {
 		return err
 	}
 	if a.log.FirstCursor() > held {
 		a.admissions.floor = a.log.FirstCursor()
 	}
-	return nil
+	escrow := a.log.Escrow()
+	return a.deposits.skip(s, escrow.IDs, escrow.Supply().Movements-moved)
 }
 
 // replay folds the records from a place on, a run at a time, so that a long log takes no more memory than a short one.
@@ -173,11 +194,13 @@ func (a *Authority) replay(from reclog.Ref) (err error) {
 	found := began == nil
 	fold := func() error {
 		added, err := a.log.Extend(a.verifier, run)
-		a.admit(added)
 		if run = run[:0]; errors.Is(err, anchor.ErrTooOld) {
 			return err
 		} else if err != nil {
 			return fmt.Errorf("the saved log is damaged or of another chain: %w", err)
+		}
+		if err := a.admit(added); err != nil {
+			return err
 		}
 		return a.advance()
 	}
@@ -245,11 +268,13 @@ func (a *Authority) summarize() error {
 // saveStart first syncs the rows that the start relies on.
 func (a *Authority) saveStart() error {
 	left := a.admissions.departed
-	if err := errors.Join(a.admissions.retire(), left.file.Sync(), a.shelf.index.file.Sync()); err != nil {
+	outcomes, err := a.deposits.endAt(a.summary.Len())
+	if err := errors.Join(err, a.admissions.retire(), left.file.Sync(), a.deposits.file.Sync(), a.shelf.index.file.Sync()); err != nil {
 		return a.fail(err)
 	}
 	var data bytes.Buffer
 	must.Do(binary.Write(&data, binary.BigEndian, &startHead{startVersion, left.departedEnds, a.admissions.floor}))
+	must.Do(binary.Write(&data, binary.BigEndian, outcomes))
 	data.Write(a.summary.Record())
 	whole := binary.BigEndian.AppendUint32(data.Bytes(), crc32.Checksum(data.Bytes(), castagnoli))
 	_, last := a.shelf.store.Segments()

@@ -7,6 +7,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
 )
 
@@ -30,6 +31,8 @@ type instructed struct {
 	result authority.Result
 	saw    chain.Supply
 	since  time.Time
+	// grounds is the log that a quorum must save before a logged refusal is told.
+	grounds anchor.Head
 }
 
 // instructions are a turn's calls, in each of those two waits.
@@ -92,6 +95,7 @@ func (s *Service) awaitConfirmation(calls []*instructed, results []authority.Res
 			continue
 		}
 		c.result, c.saw, c.since = results[i], saw, s.clock.Steady()
+		c.grounds = anchor.Head{Len: s.authority.Log().Len(), Hash: s.authority.Log().Hash()}
 		s.turn.instructions.unconfirmed = append(s.turn.instructions.unconfirmed, c)
 	}
 	s.tellConfirmed()
@@ -102,7 +106,7 @@ func (s *Service) tellConfirmed() {
 	calls, escrow := &s.turn.instructions, s.authority.Log().Escrow()
 	calls.unconfirmed = slices.DeleteFunc(calls.unconfirmed, func(c *instructed) bool {
 		switch logged, _ := escrow.SupplyAt(c.saw.Movements); {
-		case logged == c.saw && escrow.Confirmed >= c.saw.Movements:
+		case logged == c.saw && escrow.Confirmed >= c.saw.Movements && (!c.result.Logged || s.isSaved(c.grounds)):
 			c.done(c.result.Claimed, c.result.Err)
 		case s.clock.since(c.since) > confirmPatience:
 			c.done(api.Claimed{}, errUnconfirmed)
@@ -111,6 +115,10 @@ func (s *Service) tellConfirmed() {
 		}
 		return true
 	})
+}
+
+func (s *Service) isSaved(head anchor.Head) bool {
+	return s.turn.readers.saved(s.signers()) >= head.Len && s.authority.Log().Agrees(head) == nil
 }
 
 func (s *Service) draftConfirmation() *authority.Change {

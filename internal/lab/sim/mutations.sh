@@ -160,7 +160,7 @@ mutate internal/anchor/service/escrow.go 's.turn.readers.saved(s.signers()))' 's
 directed TestAMovementOutlivesARestoreAtEachStep 'no restore loses a confirmed movement'
 
 echo "without the memory of deposits' IDs"
-mutate internal/anchor/escrow.go 'e.IDs.add(m)' ''
+mutate internal/anchor/authority/deposits.go 'd.newest[list] = d.Rows' ''
 random 'a deposit is credited once' -money
 
 echo "without the claims that a proof's ledger had yet to make"
