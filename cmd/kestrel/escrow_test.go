@@ -35,7 +35,7 @@ func TestANewWalletTakesADepositAndWithdraws(t *testing.T) {
 			}
 		}
 	}
-	refuse(t, "the rule escrow is false", deposit("500")...)
+	refuse(t, "the rule escrow is false", append(deposit("500"), "--id=too-early")...)
 	net.ChangeRules(chain.Settings{"escrow": "true", "max_outflow": "100"})
 
 	var made api.Deposited

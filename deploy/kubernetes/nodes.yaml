@@ -45,8 +45,8 @@ spec:
       initContainers:
         - name: home
           image: kestrel
-          # The secret holds each pod's files as POD.FILE.
-          command: [sh, -ec, 'for file in /secret/"$HOSTNAME".*; do install -D -m 600 "$file" "/volume/home/${file#/secret/"$HOSTNAME".}"; done']
+          # The secret holds each pod's files as POD.FILE. One that is as it was last taken stays out, or it would undo changes in the home.
+          command: [sh, -ec, 'for file in /secret/"$HOSTNAME".*; do name=${file#/secret/"$HOSTNAME".}; [ -e "/volume/home/$name" ] && cmp -s "$file" "/volume/taken/$name" || for to in /volume/home /volume/taken; do install -D -m 600 "$file" "$to/$name"; sync "$to/$name"; done; done']
           volumeMounts: [{name: volume, mountPath: /volume}, {name: secret, mountPath: /secret}]
       containers:
         - name: node

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/launch"
@@ -53,13 +54,15 @@ func (c *groupRemove) Run(ctx context.Context) error { return c.change(ctx, nil,
 type groupChange struct {
 	*remote.Client
 	token string
+	// listed has the members' own URLs, and so gets no secret. It watches a removal, which the given member may not outlast.
+	listed *remote.Client
 	// seen is the group at the last look.
 	seen *api.AnchorGroup
 }
 
 func (f *changeFlags) change(ctx context.Context, coming []seatArgument, going string) (err error) {
 	c := &groupChange{Client: reachAnchor(ctx, f.Anchor), token: f.Token}
-	defer func() { c.Close() }()
+	defer c.Close()
 	ctx, cancel := context.WithTimeoutCause(ctx, f.Timeout, fmt.Errorf("gave up at the --timeout of %s", f.Timeout))
 	defer cancel()
 	if c.seen, err = c.Group(ctx); err != nil {
@@ -82,12 +85,16 @@ func (f *changeFlags) change(ctx context.Context, coming []seatArgument, going s
 		}
 	}
 	if going != "" {
-		c.alsoAsk(ctx, f.Anchor)
 		if err := c.remove(ctx, going); err != nil {
 			return printable(err)
 		}
 	}
-	fmt.Printf("The anchor has %s.\nGive nodes and wallets every member's URL: %s\n", describeGroup(c.seen), plainText(strings.Join(urlsOf(c.seen), ",")))
+	fmt.Printf("The anchor has %s.\n", describeGroup(c.seen))
+	if strings.Contains(f.Anchor, "https://") {
+		fmt.Println("Give nodes and wallets every member's https:// URL.")
+	} else {
+		fmt.Printf("Give nodes and wallets every member's URL: %s\n", plainText(strings.Join(urlsOf(c.seen), ",")))
+	}
 	return nil
 }
 
@@ -98,12 +105,6 @@ func urlsOf(g *api.AnchorGroup) (urls []string) {
 		}
 	}
 	return urls
-}
-
-// alsoAsk adds the members' own URLs, since the one that was given may be of the member that goes.
-func (c *groupChange) alsoAsk(ctx context.Context, given string) {
-	c.Close()
-	c.Client = reachAnchor(ctx, strings.Join(append(api.SplitURLs(given), urlsOf(c.seen)...), ","))
 }
 
 func (c *groupChange) add(ctx context.Context, seat remote.Seat) error {
@@ -134,13 +135,23 @@ func (c *groupChange) add(ctx context.Context, seat remote.Seat) error {
 }
 
 func (c *groupChange) remove(ctx context.Context, name string) error {
-	if err := c.insist(ctx, func() error { return c.RemoveMember(ctx, c.token, name) }); err != nil {
+	if urls := urlsOf(c.seen); len(urls) > 0 {
+		c.listed = remote.NewClient(strings.Join(urls, ","), chain.Key{})
+		defer c.listed.Close()
+	}
+	ask := func() error {
+		if g := c.look(ctx); g != nil && g.Member(name) == nil { // an earlier call's answer was lost
+			return nil
+		}
+		return c.RemoveMember(ctx, c.token, name)
+	}
+	if err := c.insist(ctx, ask); err != nil {
 		return err
 	}
 	if err := c.await(ctx, func(g *api.AnchorGroup) bool { return g.Member(name) == nil && !g.Changing }); err != nil {
 		return err
 	}
-	fmt.Printf("%s has left. Stop it, and erase its home, which holds the anchor's key.\n", name)
+	fmt.Printf("%s has left. Stop it, and erase its home, which holds the anchor's key and the operator's token. If you can't, replace both.\n", name)
 	return nil
 }
 
@@ -157,11 +168,22 @@ func (c *groupChange) insist(ctx context.Context, call func() error) error {
 	}
 }
 
-// await believes only a leader.
+// look returns the group as a leader sees it, or nil.
+func (c *groupChange) look(ctx context.Context) *api.AnchorGroup {
+	for _, members := range []*remote.Client{c.Client, c.listed} {
+		if members == nil {
+			continue
+		}
+		if g, err := members.Group(ctx); err == nil && g.Leader != "" {
+			return g
+		}
+	}
+	return nil
+}
+
 func (c *groupChange) await(ctx context.Context, done func(*api.AnchorGroup) bool) error {
 	for {
-		g, err := c.Group(ctx)
-		if err == nil && g.Leader != "" && done(g) {
+		if g := c.look(ctx); g != nil && done(g) {
 			c.seen = g
 			return nil
 		}

@@ -18,6 +18,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/base/ask"
 	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/base/dial"
 )
 
 // rulings are the refusals that no other member would mend. Any other may be one member's trouble, or its gateway's.
@@ -89,7 +90,9 @@ func (c *Client) attempt(ctx context.Context, m *member, call *call, into any) e
 		return api.WithoutURL(err)
 	}
 	answer, err := exchange(c.members.http, request, func() { silence.Reset(timeout); m.hear() })
-	if err != nil {
+	if errors.Is(err, dial.ErrInClear) { // no caller should try that URL again
+		return api.Refuse(api.CodeUnauthorized, "%v", api.WithoutURL(err))
+	} else if err != nil {
 		return api.WithoutURL(err)
 	}
 	if answer.header.Get(RoleHeader) == "follower" {

@@ -34,15 +34,18 @@ func Trust(client *http.Client, roots *x509.CertPool) {
 	client.Transport.(*transport).TLSClientConfig = &tls.Config{RootCAs: roots}
 }
 
-func httpOver(dial func(ctx context.Context, network, address string) (net.Conn, error)) *http.Client {
+func httpOver(dial dialFunc) *http.Client {
 	// A call that is given up closes its HTTP/1 connection. Over HTTP/2 the next call would take the same dead one.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
+	usual := &http.Transport{
+		Proxy: proxyFor, DialContext: dial, TLSHandshakeTimeout: handshakeTimeout, Protocols: &protocols,
+		MaxIdleConnsPerHost: idlePerHost, IdleConnTimeout: idleFor,
+	}
+	private := usual.Clone()
+	private.Proxy, private.DialContext = nil, privately(dial)
 	return &http.Client{
-		Transport: &transport{Transport: &http.Transport{
-			Proxy: proxyFor, DialContext: dial, TLSHandshakeTimeout: handshakeTimeout, Protocols: &protocols,
-			MaxIdleConnsPerHost: idlePerHost, IdleConnTimeout: idleFor,
-		}},
+		Transport: &transport{Transport: usual, private: private},
 		// A server must not be able to send its clients anywhere else.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
@@ -58,7 +61,25 @@ func proxyFor(request *http.Request) (*url.URL, error) {
 
 type transport struct {
 	*http.Transport
-	paces sync.Map // from a server to its *pace, once its gateway has refused a call
+	// private takes the calls that show a secret.
+	private *http.Transport
+	paces   sync.Map // from a server to its *pace, once its gateway has refused a call
+}
+
+func (t *transport) CloseIdleConnections() {
+	t.Transport.CloseIdleConnections()
+	t.private.CloseIdleConnections()
+}
+
+func (t *transport) route(request *http.Request) (*http.Response, error) {
+	if !showsSecret(request) {
+		return t.Transport.RoundTrip(request)
+	}
+	response, err := t.private.RoundTrip(request)
+	if proxy, _ := t.Proxy(request); err != nil && proxy != nil {
+		err = fmt.Errorf("%w; a call with a secret goes through the proxy only by https://", err)
+	}
+	return response, err
 }
 
 // serverOf leaves out the route. One gateway may have a path for each of many servers, and one's trouble must not slow the rest.
@@ -116,7 +137,7 @@ func rewound(request *http.Request) (again *http.Request, ok bool) {
 func (t *transport) send(request *http.Request) (*http.Response, error) {
 	var reused atomic.Bool
 	ctx := httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { reused.Store(got.Reused) }})
-	response, err := t.Transport.RoundTrip(request.WithContext(ctx))
+	response, err := t.route(request.WithContext(ctx))
 	if err != nil && reused.Load() && errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
 		t.CloseIdleConnections()
 	}

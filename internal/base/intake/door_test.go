@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -132,6 +133,55 @@ func TestKeysAndCertificatesChangeWithNoRestart(t *testing.T) {
 	time.Sleep(2 * rereadEvery)
 	if d.client.CloseIdleConnections(); d.get(d.as(added, "/v1/status")) != "the key bank" {
 		t.Error("files that don't parse took the place of good ones")
+	}
+}
+
+func TestABadFileNeverReplacesAGoodOne(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	for name, spoil := range map[string]func(*doorway){
+		"expired":   func(d *doorway) { intaketest.CertifyFrom(time.Now().Add(-3*time.Hour), d.dir) },
+		"too early": func(d *doorway) { intaketest.CertifyFrom(time.Now().Add(time.Hour), d.dir) },
+		"cut": func(d *doorway) {
+			certificate, key, _ := intaketest.Certify(d.TempDir())
+			whole := must.Get(os.ReadFile(certificate))
+			must.Pass(d, wholefile.WriteBytes(filepath.Join(d.dir, "certificate.pem"), 0o600, append(whole, whole[:100]...)))
+			must.Pass(d, os.Rename(key, filepath.Join(d.dir, "key.pem")))
+		},
+		"no keys": func(d *doorway) { must.Pass(d, os.Truncate(d.keysPath(), 0)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := openDoorway(t, NeedAll)
+			spoil(d)
+			time.Sleep(3 * rereadEvery)
+			if got := d.get(d.as(d.shop, "/v1/status")); got != "the key shop" {
+				t.Error(got)
+			}
+		})
+	}
+}
+
+func TestARevokedKeyLosesItsOpenStreams(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	d := openDoorway(t, NeedAll)
+	ended := make(chan string, 2)
+	for _, secret := range []string{d.shop, d.operator} {
+		held, err := d.client.Get(d.as(secret, "/hold"))
+		must.Pass(t, err)
+		defer held.Body.Close()
+		go func(stream io.Reader) { _, _ = io.ReadAll(stream); ended <- secret }(held.Body)
+	}
+	d.list.Remove("shop")
+	d.saveKeys()
+	select {
+	case secret := <-ended:
+		if time.Sleep(rereadEvery); secret != d.shop || len(ended) > 0 {
+			t.Error("a good key lost its stream")
+		}
+	case <-time.After(20 * time.Second):
+		t.Error("the revoked key kept its stream")
 	}
 }
 

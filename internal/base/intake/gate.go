@@ -11,6 +11,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/base/apikey"
+	"harbor.example/kestrel/internal/base/wait"
 )
 
 // A Need says which calls are refused without an API key. The probes never are.
@@ -31,9 +32,12 @@ type Gate struct {
 
 // OpenGate reads a file of keys, which need not exist yet, and rereads it until ctx ends. It knows some more beside those.
 func OpenGate(ctx context.Context, need Need, path string, log *slog.Logger, more ...apikey.Key) (Gate, error) {
-	keys, err := reread(ctx, log, func(file reading) (*apikey.Ring, error) {
+	keys, err := reread(ctx, log, func(file reading, inForce *apikey.Ring) (*apikey.Ring, error) {
 		if file.err != nil && !errors.Is(file.err, fs.ErrNotExist) {
 			return nil, file.err
+		}
+		if file.err == nil && inForce != nil && len(file.contents[0]) == 0 {
+			return nil, errors.New("the file is empty, as after a copy that failed; delete it to revoke every key")
 		}
 		list, err := apikey.Parse(path, file.contents[0])
 		list.Keys = append(list.Keys, more...)
@@ -93,12 +97,25 @@ func (s *Server) pass(w http.ResponseWriter, r *http.Request, l *link) bool {
 		refusal.Send(w, http.StatusUnauthorized)
 		return false
 	}
+	if key != nil {
+		go s.endIfRevoked(r.Context(), secretOf(r), l)
+	}
 	// Only now is it known whose connection this is. A proxy's is everyone's.
 	if l.key = key; key != nil && !l.proxy && l.hold.client != l.keyed() {
 		l.hold.Release()
 		s.seat(l, l.keyed())
 	}
 	return true
+}
+
+// endIfRevoked lasts as long as one call, which for a stream has no bound.
+func (s *Server) endIfRevoked(call context.Context, secret string, l *link) {
+	for wait.For(call, rereadEvery) == nil {
+		if s.Gate.keys().Find(secret) == nil {
+			Client{link: l}.evict(api.Refuse(api.CodeUnauthorized, "this call's API key has been revoked"))
+			return
+		}
+	}
 }
 
 // matches takes a path, or one that ends in a wildcard of http.ServeMux.

@@ -30,28 +30,30 @@ func read(paths []string) (r reading) {
 	return r
 }
 
-// reread parses some files now, and whenever they change until ctx ends. A change that does not parse leaves the last
-// value in use. The result touches no disk, so a disk that hangs holds up no call.
-func reread[T any](ctx context.Context, log *slog.Logger, parse func(reading) (*T, error), paths ...string) (current func() *T, err error) {
+// reread parses some files now, and whenever they change until ctx ends. Parse is given the value in force, or nil at
+// first, and that stays for as long as it refuses the change. The result touches no disk, so a disk that hangs holds up no call.
+func reread[T any](ctx context.Context, log *slog.Logger, parse func(files reading, inForce *T) (*T, error), paths ...string) (current func() *T, err error) {
 	var value atomic.Pointer[T]
 	last := read(paths)
-	first, err := parse(last)
+	first, err := parse(last, nil)
 	if err != nil {
 		return nil, err
 	}
 	value.Store(first)
 	go func() {
-		for wait.For(ctx, rereadEvery) == nil {
+		for refused := false; wait.For(ctx, rereadEvery) == nil; {
 			now := read(paths)
-			if slices.EqualFunc(now.contents, last.contents, bytes.Equal) {
+			changed := !slices.EqualFunc(now.contents, last.contents, bytes.Equal)
+			if !changed && !refused {
 				continue
 			}
-			last = now
-			if next, err := parse(now); err != nil {
-				log.Warn("changed files can't be used, so their last contents stay in force", "files", paths, "error", err)
-			} else {
+			next, err := parse(now, value.Load())
+			last, refused = now, err != nil
+			if !refused {
 				value.Store(next)
 				log.Info("reread changed files", "files", paths)
+			} else if changed {
+				log.Warn("changed files can't be used, so their last contents stay in force", "files", paths, "error", err)
 			}
 		}
 	}()

@@ -1,12 +1,17 @@
 package intake
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"time"
 )
 
 const notTLS = "HTTP/1.0 400 Bad Request\r\nContent-Type: application/json\r\n\r\n" +
@@ -29,12 +34,32 @@ func ListenTLS(ctx context.Context, address, certificate, key string, log *slog.
 	}}, nil
 }
 
-func parseCertificate(files reading) (*tls.Certificate, error) {
+func parseCertificate(files reading, inForce *tls.Certificate) (*tls.Certificate, error) {
 	if files.err != nil {
 		return nil, files.err
 	}
 	pair, err := tls.X509KeyPair(TrimJSON(files.contents[0]), TrimJSON(files.contents[1]))
-	return &pair, err
+	switch {
+	case err != nil || inForce == nil: // a poor certificate must not keep a validator from starting
+		return &pair, err
+	case isCutShort(files.contents[0]):
+		return nil, errors.New("the file ends within a certificate")
+	case isCurrent(inForce.Leaf) && !isCurrent(pair.Leaf):
+		return nil, fmt.Errorf("the certificate is valid only from %s until %s", pair.Leaf.NotBefore.Format(time.RFC3339), pair.Leaf.NotAfter.Format(time.RFC3339))
+	}
+	return &pair, nil
+}
+
+// isCutShort finds a block that never ends, which package tls passes over.
+func isCutShort(text []byte) bool {
+	for block := new(pem.Block); block != nil; {
+		block, text = pem.Decode(TrimJSON(text))
+	}
+	return bytes.HasPrefix(text, []byte("-")) || bytes.Contains(text, []byte("\n-"))
+}
+
+func isCurrent(c *x509.Certificate) bool {
+	return time.Now().After(c.NotBefore) && time.Now().Before(c.NotAfter)
 }
 
 type tlsListener struct {

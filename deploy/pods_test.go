@@ -1,0 +1,39 @@
+//go:build linux
+
+package deploy
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"harbor.example/kestrel/internal/base/must"
+)
+
+func TestANewPodTakesOnlyWhatChangedInItsSecret(t *testing.T) {
+	for _, manifest := range []string{"kubernetes/nodes.yaml", "kubernetes/anchor.yaml"} {
+		dir := t.TempDir()
+		script := strings.NewReplacer("/secret", dir+"/secret", "/volume", dir+"/volume").Replace(find(t, manifest, `command: \[sh, -ec, '(.*)'\]`)[0])
+		write := func(path, text string) { must.Pass(t, os.WriteFile(filepath.Join(dir, path), []byte(text), 0o600)) }
+		newPodHas := func(want string) {
+			t.Helper()
+			init := exec.CommandContext(t.Context(), "sh", "-ec", script)
+			init.Env = append(os.Environ(), "HOSTNAME=pod-0")
+			must.Pass(t, init.Run())
+			if got := string(must.Get(os.ReadFile(filepath.Join(dir, "volume/home/token")))); got != want {
+				t.Errorf("%s: a new pod has the token %q, want %q", manifest, got, want)
+			}
+		}
+		must.Pass(t, os.Mkdir(filepath.Join(dir, "secret"), 0o700))
+		write("secret/pod-0.token", "first")
+		newPodHas("first")
+		write("volume/home/token", "replaced in the home")
+		newPodHas("replaced in the home")
+		write("secret/pod-0.token", "replaced in the secret")
+		newPodHas("replaced in the secret")
+		must.Pass(t, os.RemoveAll(filepath.Join(dir, "volume/home")))
+		newPodHas("replaced in the secret")
+	}
+}

@@ -1,0 +1,59 @@
+package dial
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"strings"
+)
+
+// privateNetworksVariable lists more networks that no stranger can read, such as a VPN's with public addresses.
+const privateNetworksVariable = "KESTREL_PRIVATE_NETWORKS"
+
+// ErrInClear fails a call before anything is sent.
+var ErrInClear = errors.New("a token, key or password is never sent in clear to a public address")
+
+// sharedSpace is not routed on the internet. Overlay networks and clusters use it.
+var sharedSpace = netip.MustParsePrefix("100.64.0.0/10")
+
+type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// showsSecret sees one in the URL too, since http.Client has moved that to the header.
+func showsSecret(request *http.Request) bool {
+	return request.URL.Scheme != "https" && request.Header.Get("Authorization") != ""
+}
+
+// privately judges the address that was reached, since a name may stand for any.
+func privately(dial dialFunc) dialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		if err := checkPrivate(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()); err != nil {
+			conn.Close()
+			return nil, err
+		}
+		return conn, nil
+	}
+}
+
+func checkPrivate(ip netip.Addr) error {
+	if ip.IsLoopback() || ip.IsPrivate() || ip.IsLinkLocalUnicast() || sharedSpace.Contains(ip) {
+		return nil
+	}
+	for _, text := range strings.Fields(strings.ReplaceAll(os.Getenv(privateNetworksVariable), ",", " ")) {
+		network, err := netip.ParsePrefix(text)
+		if err != nil {
+			return fmt.Errorf("%w, and %s has %q; want networks such as 198.51.100.0/24", ErrInClear, privateNetworksVariable, text)
+		}
+		if network.Contains(ip) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w; use an https:// URL, or name the network of %s in %s if it is private", ErrInClear, ip, privateNetworksVariable)
+}
