@@ -2,6 +2,9 @@ package client
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"maps"
 	"slices"
 
 	"harbor.example/kestrel/client/internal/book"
@@ -117,7 +120,7 @@ func (p *Preview) findHeld(b *book.Book) {
 	for _, exact := range []bool{true, false} {
 		for _, i := range barred {
 			for _, s := range b.Alike(p.entries[i].Terms()) {
-				if s.Unrelated || s.Receipt.Time < p.payroll.HeldSince {
+				if s.Unrelated || s.Receipt.Time < p.payroll.HeldSince || (p.payroll.HeldUntil != 0 && s.Receipt.Time >= p.payroll.HeldUntil) {
 					continue
 				}
 				if _, paired := p.adopted[i]; skips && !paired && !taken[s.Payment.Nonce] && (!exact || book.TermsOf(&s.Payment) == p.entries[i].Terms()) {
@@ -131,4 +134,16 @@ func (p *Preview) findHeld(b *book.Book) {
 		}
 	}
 	p.Cancelled = slices.DeleteFunc(p.Cancelled, func(i int) bool { _, paid := p.adopted[i]; return paid })
+}
+
+// listSkipped shows what a skip would do. Nothing on the chain says which month a payment was for, so only the payer can tell.
+func (p *Preview) listSkipped() {
+	var pairs []string
+	for _, row := range slices.Sorted(maps.Keys(p.adopted)) {
+		s := p.adopted[row]
+		p.Skipped, pairs = append(p.Skipped, SkippedRow{row, s.Payment, s.Receipt}), append(pairs, p.entries[row].Key+s.Receipt.ID.String())
+	}
+	if slices.Sort(pairs); pairs != nil {
+		p.Token = fmt.Sprintf("%.6x", sha256.Sum256(fmt.Append(nil, pairs)))
+	}
 }

@@ -40,11 +40,14 @@ type Payroll struct {
 	// IfRepeated, IfHeld and IfCancelled answer the doubts that a Preview lists. Repeats is IfRepeated: PayAnyway.
 	IfRepeated, IfHeld, IfCancelled Choice
 	Repeats                         bool
-	// Besides has the keys of single orders that are like rows, but were for other debts. IfRepeated does not
+	// Besides has the keys or payment IDs of single orders that are like rows, but were for other debts. IfRepeated does not
 	// answer for a new one, since a program that pays the same rows each month always sets it.
 	Besides []string
 	// HeldSince says that the key's nonce payments from before it were for other debts, such as last month's. IfHeld: Skip needs it.
-	HeldSince chain.Time
+	// HeldUntil, unless it is 0, says the same of those from it on.
+	HeldSince, HeldUntil chain.Time
+	// Accept is the Token of the Preview whose Skipped the caller has checked. IfHeld: Skip needs it too.
+	Accept string
 	// Sending, if set, is told of the outcomes so far before a run sends its first payments.
 	// Any order that has not paid may pay from then on. An error from it ends the run.
 	Sending func([]PayrollOutcome) error

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
 )
@@ -23,7 +24,7 @@ func noteSource(b *book.Book, payroll *Payroll, source string) {
 }
 
 // newPlan works out what a run would do. It changes nothing.
-func newPlan(b *book.Book, payroll *Payroll, s book.Sight, balance uint64, fees tariff, now chain.Time) *Preview {
+func newPlan(b *book.Book, payroll *Payroll, s book.Sight, alike []api.AccountPayment, balance uint64, fees tariff, now chain.Time) *Preview {
 	p := &Preview{
 		Total: new(big.Int), Fees: new(big.Int), Owed: new(big.Int), Balance: balance, RepeatedIn: map[string]int{},
 		payroll: payroll, seen: s, stopping: b.Payrolls[payroll.Name].Stop != nil, adopted: map[int]book.Stranger{},
@@ -35,7 +36,9 @@ func newPlan(b *book.Book, payroll *Payroll, s book.Sight, balance uint64, fees 
 	p.Clashing = clashing(b.Payer, p.entries, p.missing)
 	p.findDuplicates()
 	p.findRepeated(b)
+	p.findPaidElsewhere(b, alike)
 	p.findHeld(b)
+	p.listSkipped()
 	p.count(b, fees.meter())
 	p.Converts = !s.Account.TakesOrders() && p.Due+p.Open > 0
 	return p

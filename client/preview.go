@@ -24,11 +24,20 @@ var (
 	ErrRowsClash = errors.New("the ledger would take two different rows for one order, and pay only one of them")
 	// ErrPayrollStopped means that rows were added to a cancelled payroll. Skipping what is cancelled would skip them too.
 	ErrPayrollStopped = errors.New("the payroll has new rows, which its cancel covers too")
+	// ErrSkipUnaccepted is settled by checking Preview.Skipped, and giving its Token as Payroll.Accept.
+	ErrSkipUnaccepted = fmt.Errorf("%w, and the list of those payments needs a check", ErrHeld)
 	// ErrHeldPruned is settled by an archive, or by a HeldSince that the nodes' history reaches.
 	ErrHeldPruned = fmt.Errorf("%w, and the nodes have pruned some payments of that time", ErrHeld)
 )
 
 const namesShown = 12
+
+// A SkippedRow is a row, by its index, and the nonce payment that would count as its own.
+type SkippedRow struct {
+	Row     int
+	Payment chain.Payment
+	Receipt chain.Receipt
+}
 
 // A Preview says what a payroll would do now. Its lists hold indexes into the payroll's orders.
 type Preview struct {
@@ -54,6 +63,7 @@ type Preview struct {
 	RepeatedIn    map[string]int
 	RepeatedUnder []string
 	// ByHand has the keys of those single orders that no like row of a payroll has followed: see Payroll.Besides.
+	// For one that the book lacks, it has the ID of its payment.
 	ByHand []string
 	// Reused says that the payroll's paid orders may be those of the one before: see Payroll.Source.
 	Reused bool
@@ -61,6 +71,9 @@ type Preview struct {
 	Held                []int
 	HeldFrom, HeldUntil chain.Time
 	Unseen              bool
+	// Skipped is what IfHeld: Skip would do, and Token stands for just that list.
+	Skipped []SkippedRow
+	Token   string
 	// Cancelled were cancelled since an earlier run.
 	Cancelled []int
 	// Missing are orders of an earlier run that have paid or may yet, and that the payroll no longer has.
@@ -118,6 +131,8 @@ func (p *Preview) Err() error {
 		return fmt.Errorf("for %d of its %d orders, %w", rows-p.PaidEarlier, rows, ErrHeldPruned)
 	case len(p.Held) > 0 && payroll.IfHeld != PayAnyway && len(p.adopted) == 0:
 		return fmt.Errorf("for %d of its %d orders, %w: the book lacks equal payments of %s to %s", len(p.Held), rows, ErrHeld, book.Dated(p.HeldFrom), book.Dated(p.HeldUntil))
+	case p.Skipped != nil && payroll.Accept != p.Token:
+		return fmt.Errorf("for %d of its %d orders, %w; its token is %s", len(p.Skipped), rows, ErrSkipUnaccepted, p.Token)
 	case len(p.Cancelled) > 0 && payroll.IfCancelled == "":
 		return fmt.Errorf("for %d of its %d orders, %w", len(p.Cancelled), rows, ErrCancelled)
 	case p.addedSinceStop > 0 && payroll.IfCancelled == Skip:

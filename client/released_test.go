@@ -147,9 +147,9 @@ func TestAKeyThatPaidByNonceIsConvertedAndCompared(t *testing.T) {
 		if cancelled := must.Get(s.bookless().Preview(s.soon(), p)).Cancelled; len(cancelled) != 1 || cancelled[0] != 1 {
 			s.Errorf("the preview calls rows %v cancelled", cancelled)
 		}
-		s.runs(s.bookless(), p, ErrCancelled)
+		s.runs(s.bookless(), s.accepted(p), ErrCancelled)
 		p.Orders = p.Orders[:1]
-		s.runs(s.bookless(), p, nil)
+		s.runs(s.bookless(), s.accepted(p), nil)
 		s.hasPaid(1)
 	})
 	tell(t, "and a half-paid payroll whose book is lost skips only this month's payments", func(s story) {
@@ -163,10 +163,35 @@ func TestAKeyThatPaidByNonceIsConvertedAndCompared(t *testing.T) {
 			s.Error("a refused payroll converted the key")
 		}
 		p.HeldSince = since
-		s.runs(s.wallet(), p, nil)
+		s.runs(s.wallet(), p, ErrHeld)
+		s.runs(s.wallet(), s.accepted(p), nil)
 		s.runs(s.wallet(), payrollOf("february", 1, 2, 3), nil)
 		s.runs(s.bookless(), payrollOf("february", 1, 2, 3), ErrHeld)
 		s.hasPaid(1, 1, 2, 2, 3, 3)
+	})
+}
+
+func (s story) accepted(p Payroll) Payroll {
+	p.Accept = must.Get(s.bookless().Preview(s.soon(), p)).Token
+	return p
+}
+
+func TestASkipTakesOnlyThePaymentsThatWereAccepted(t *testing.T) {
+	tell(t, "and not those of a later month", func(s story) {
+		january := payrollOf("january", 1, 2).but(func(p *Payroll) { p.IfHeld, p.HeldSince = Skip, chain.TimeOf(s.clock()) })
+		s.paysByNonce(1)
+		s.passes(week)
+		ended := chain.TimeOf(s.clock())
+		s.paysByNonce(1, 2)
+		s.runs(s.wallet(), january, ErrSkipUnaccepted)
+		if shown := must.Get(s.wallet().Preview(s.soon(), january)).Skipped; len(shown) != 2 || shown[1].Receipt.Time < ended {
+			s.Errorf("the preview shows %+v", shown)
+		}
+		january = s.accepted(january)
+		january.HeldUntil = ended
+		s.runs(s.wallet(), january, ErrSkipUnaccepted)
+		s.runs(s.wallet(), s.accepted(january), nil)
+		s.hasPaid(1, 1, 2, 2)
 	})
 }
 

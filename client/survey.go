@@ -36,6 +36,10 @@ func (w *Wallet) survey(ctx context.Context, payroll *Payroll, purpose purpose) 
 	if err != nil {
 		return nil, err
 	}
+	alike, err := w.paidAlike(ctx, payroll, account.Committed)
+	if err != nil {
+		return nil, err
+	}
 	var seen *book.Sight
 	err = w.client.nodes.Persist(ctx, func(node string) error {
 		s, err := w.seeRows(ctx, node, payroll, purpose)
@@ -49,7 +53,7 @@ func (w *Wallet) survey(ctx context.Context, payroll *Payroll, purpose purpose) 
 	}
 	now := chain.TimeOf(w.client.nodes.Now())
 	err = w.shelf.Use(ctx, func(b *book.Book) {
-		plan = newPlan(b, payroll, *seen, account.Committed.Balance, fees, now)
+		plan = newPlan(b, payroll, *seen, alike, account.Committed.Balance, fees, now)
 		if purpose != previewing && plan.Err() == nil && !plan.Converts {
 			plan.record(b)
 		}

@@ -153,7 +153,8 @@ func (n toyNode) report(key chain.OrderKey, since uint64) any {
 func (n toyNode) sent() (page api.AccountHistory) {
 	const limit = 5
 	since, _ := time.Parse(time.RFC3339, n.query.Get("since"))
-	for height := max(n.oldest(), int(n.number("cursor"))); height <= n.final; height++ {
+	last := map[bool]int{true: len(n.blocks) - 1, false: n.final}[n.query.Get("status") == "committed"]
+	for height := max(n.oldest(), int(n.number("cursor"))); height <= last; height++ {
 		if page.Next, page.More = fmt.Sprint(height), len(page.Payments) >= limit; page.More {
 			break
 		}

@@ -33,11 +33,13 @@ type payrollFlags struct {
 	DryRun     bool           `group:"Payroll" help:"Show what would be paid, and send nothing."`
 	Yes        bool           `group:"Payroll" short:"y" help:"Ask nothing, as without a terminal. A doubtful payroll is still refused."`
 	Repeated   *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"Pay rows that another payroll or order has too, or skip those that a file of this name has paid."`
-	Besides    []string       `group:"Payroll" sep:"none" placeholder:"ID" help:"A single order that is like a row, but was for another debt. Repeat it for each."`
+	Besides    []string       `group:"Payroll" sep:"none" placeholder:"ID" help:"A single order, or its payment, that is like a row, but was for another debt. Repeat it for each."`
 	Duplicates *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that equal another, if only by having no reference."`
 	Cancelled  *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that were cancelled."`
 	Corrected  bool           `group:"Payroll" help:"Go on, though rows that have paid are changed or gone. A changed row is paid in full."`
 	HeldSince  *span          `group:"Payroll" placeholder:"DATE" help:"Take the key's nonce payments from before this day in UTC, or time, for other debts. --held skip needs it."`
+	HeldUntil  *span          `group:"Payroll" placeholder:"DATE" help:"Take those from after this day in UTC, or time, for other debts too."`
+	Accept     string         `group:"Payroll" placeholder:"TOKEN" help:"Accept the list of payments that --held skip has shown."`
 	AsRead     bool           `group:"Payroll" help:"Accept a file that has two readings, or new payees with no checksum, as the preview reads it."`
 }
 
@@ -81,6 +83,7 @@ func (c *walletPayCommand) stem() string { return strings.TrimSuffix(c.File, fil
 func (c *walletPayCommand) payroll(file *payrollFile) client.Payroll {
 	p := client.Payroll{Name: c.Name, Orders: file.orders, IfRepeated: given(c.Repeated), IfHeld: given(c.Held), IfCancelled: given(c.Cancelled)}
 	p.Placed, p.Corrected, p.HeldSince, p.Besides = given(c.Placed).Time, c.Corrected, given(c.HeldSince).start, c.Besides
+	p.HeldUntil, p.Accept = given(c.HeldUntil).end, c.Accept
 	p.PayDuplicates = c.Duplicates != nil // those to skip have been left out
 	if c.Name == "" {
 		p.Name, p.Source = filepath.Base(c.stem()), c.stem()

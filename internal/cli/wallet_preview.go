@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"golang.org/x/term"
 
@@ -73,6 +74,12 @@ var (
 			advice: "Name the wallet's old book with --record, or an archive with --node. These nodes' history may begin in the middle of this payroll, and rows paid before that would pay again.\n" +
 				"Only if you know that none was, give --held-since the time of this payroll's own first payment, and add --held skip.\n" +
 				"Only if none of its rows has been paid at all, add --held pay. " + adviseWaive,
+		},
+		{
+			client.ErrSkipUnaccepted, "If each payment that is listed above was for its line, add --accept with that token.\n" +
+				"If some were for other debts, such as a later month's, leave them out with --held-since and --held-until",
+			"Was each listed payment for its line? If any was for another debt, stop.", []client.Choice{client.Skip},
+			func(c *walletPayCommand, p *client.Preview, _ client.Choice) { c.Accept = p.Token },
 		},
 		{err: client.ErrUnfinished, advice: "Give that one's --name to go on with it, or first stop it with 'kestrel wallet cancel --name NAME'"},
 		{
@@ -207,15 +214,23 @@ type shownPreview struct {
 	// Unseen says that no node shows some of the key's nonce payments, and Converts that the key is to be converted first.
 	Unseen   bool `json:"unseen,omitempty"`
 	Converts bool `json:"converts,omitempty"`
+	// ByHand has the IDs that --besides would need. PaidBy has the payment that --held skip takes for each line, and Token accepts that.
+	ByHand []string       `json:"by_hand,omitempty"`
+	PaidBy map[int]string `json:"paid_by,omitempty"`
+	Token  string         `json:"token,omitempty"`
 }
 
 func (c *walletPayCommand) printPreview(file *payrollFile, p *client.Preview) error {
 	name := c.payroll(file).Name
 	if c.DryRun && c.JSON {
+		paidBy := map[int]string{}
+		for _, s := range p.Skipped {
+			paidBy[file.lines[s.Row]] = s.Receipt.ID.String()
+		}
 		return printJSON(shownPreview{
 			name, len(file.orders), p.Due, p.Total.String(), p.Fees.String(), p.Owed.String(), p.Balance, p.PaidEarlier, p.Open, linesOf(file.skipped), linesOf(file.unclear),
 			file.linesAt(p.Duplicates), file.linesAt(p.Repeated), file.linesAt(p.Held), file.linesAt(p.Cancelled), p.RepeatedUnder,
-			p.Unseen, p.Converts,
+			p.Unseen, p.Converts, p.ByHand, paidBy, p.Token,
 		})
 	}
 	var out io.Writer = os.Stderr
@@ -248,6 +263,13 @@ func (c *walletPayCommand) printPreview(file *payrollFile, p *client.Preview) er
 		}
 	} else if len(p.Repeated) > 0 {
 		rows.add("those match", p.Elsewhere())
+	}
+	for _, id := range p.ByHand {
+		rows.add("like a row, and paid by hand", id)
+	}
+	for _, s := range p.Skipped {
+		rows.add("skip", fmt.Sprintf("line %d is paid by nonce %d, of %s: %s to %s, with reference %d", file.lines[s.Row], s.Payment.Nonce,
+			time.UnixMilli(int64(s.Receipt.Time)).UTC().Format(time.RFC3339), number(s.Payment.Amount), s.Payment.To, s.Payment.Reference))
 	}
 	if p.Converts {
 		rows.add("first", "the key is converted to orders, and older wallets can't pay from it afterwards")

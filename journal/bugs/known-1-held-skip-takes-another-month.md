@@ -11,3 +11,17 @@
 **Cost.** A scripted skip, or `--held pay` for a payroll, needs a token.
 
 **Test.** `TestAnAnswerCoversOnlyWhatWasShown`. The clerk of `TestAClerk` now answers each listed candidate, and has lost its second look and its excuse for months that were paid late.
+
+## It came back
+
+**Found by.** A tester, a model, on real processes.
+
+**How it showed.** At `babb51e`, January's payroll again took February's payment for a row, and exited 0.
+
+**Cause.** The wallet's rewrite on orders kept the skip, and dropped the list, the token and their test.
+
+**Fix.** A skip lists each row with the payment that it would take, and needs that list's token as `--accept`, or an answer at a terminal. `--held-until` leaves later months out. Refusing only rows with several like payments would have missed this very row, which had one.
+
+**Cost.** A scripted skip takes two runs.
+
+**Test.** `TestASkipTakesOnlyThePaymentsThatWereAccepted`.

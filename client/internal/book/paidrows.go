@@ -48,3 +48,19 @@ func (b *Book) PaidBesides(name string, placed uint64, known []*Entry, s Sight) 
 	slices.SortFunc(rows, func(a, b *Entry) int { return strings.Compare(a.Key, b.Key) })
 	return rows
 }
+
+// HasMadeAll reports whether the book has an entry for each order that an account has paid.
+func (b *Book) HasMadeAll(account chain.Account) bool {
+	known, _ := b.used(account)
+	for _, r := range b.all() {
+		if r.Outcome != chain.OrderPaid {
+			known++
+		}
+	}
+	for _, e := range b.orders {
+		if e.State == Paid && e.Payment != nil && e.Payment.Kind() == chain.KindOrder {
+			known++
+		}
+	}
+	return known == account.Sent()
+}

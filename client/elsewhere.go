@@ -1,0 +1,121 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/client/internal/nodes"
+)
+
+// Another device may have paid a row's debt under another name. Only the key's history shows that.
+
+// otherDevice stands for the name of a payroll that the book lacks.
+const otherDevice = "(paid from another device)"
+
+// paidAlike returns the key's recent payments for orders with the payee and amount of a row, oldest first. It asks the node that keeps the most.
+func (w *Wallet) paidAlike(ctx context.Context, payroll *Payroll, account chain.Account) (alike []api.AccountPayment, err error) {
+	knowsAll, err := w.keeper.Holds(ctx, func(b *book.Book) bool { return b.HasMadeAll(account) })
+	if err != nil || knowsAll {
+		return nil, err
+	}
+	rows := make(map[book.Terms]bool, len(payroll.Orders))
+	for i := range payroll.Orders {
+		rows[payroll.Orders[i].terms().Bare()] = true
+	}
+	known, answered := w.client.trust.FloorNow(ctx), false
+	err = nodes.Retry(ctx, func() error {
+		err := w.client.nodes.Sweep(ctx, func(node string) error {
+			found, whole, err := w.keeper.RecentlyPaid(ctx, node, known, account.Sent(), func(p api.AccountPayment) bool {
+				return p.Payment.Kind() == chain.KindOrder && rows[book.TermsOf(&p.Payment).Bare()]
+			})
+			if err == nil {
+				_, err = w.client.proveEntered(ctx, node, onePerSeries(found), Committed)
+			}
+			if err != nil {
+				return err
+			} else if answered = true; len(found) >= len(alike) {
+				alike = found
+			}
+			if !whole {
+				return errors.New("another node may keep more")
+			}
+			return nil
+		})
+		if answered {
+			return nil
+		}
+		return err
+	})
+	slices.SortStableFunc(alike, func(a, b api.AccountPayment) int { return cmp.Compare(a.Receipt.Time, b.Receipt.Time) })
+	return alike, err
+}
+
+// onePerSeries picks the payments to prove, so that no node can make a doubt up. Each single order is a series to itself.
+func onePerSeries(listed []api.AccountPayment) (payments []*chain.Payment) {
+	seen := map[uint32]bool{}
+	for i := range listed {
+		if key := listed[i].Payment.OrderKey(); !seen[key.Series] || !key.InSeries() {
+			payments, seen[key.Series] = append(payments, &listed[i].Payment), true
+		}
+	}
+	return payments
+}
+
+// findPaidElsewhere is findRepeated for the payments that the book has no order for. Another
+// payroll's rows count only against one that has paid nothing, and whose name nobody chose.
+func (p *Preview) findPaidElsewhere(b *book.Book, alike []api.AccountPayment) {
+	if len(alike) == 0 {
+		return
+	}
+	byTerms, owned := map[book.Terms][]api.AccountPayment{}, map[chain.OrderKey]bool{}
+	for _, paid := range alike {
+		bare := book.TermsOf(&paid.Payment).Bare()
+		byTerms[bare] = append(byTerms[bare], paid)
+	}
+	for _, e := range b.Entries(func(e *book.Entry) bool { return byTerms[e.Terms().Bare()] != nil }) {
+		owned[e.Order(b.Payer).Key()] = true
+	}
+	mayBeRenamed := p.payroll.Source != "" && !slices.ContainsFunc(p.entries, func(e *book.Entry) bool { return e.HasPaid() || e.Number != 0 })
+	repeats, copies := map[book.Terms]bool{}, 0
+	for i, e := range p.entries {
+		t := e.Terms()
+		if _, asked := repeats[t]; e.Owed() && !asked && byTerms[t.Bare()] != nil {
+			row := p.findPaidByHand(t, byTerms[t.Bare()], owned)
+			repeats[t] = mayBeRenamed && row != nil && !owned[row.OrderKey()] && row.OrderKey().Series != e.Order(b.Payer).Key().Series
+		}
+		if e.Owed() && repeats[t] {
+			p.Repeated, copies = append(p.Repeated, i), copies+1
+		}
+	}
+	if copies > 0 {
+		slices.Sort(p.Repeated)
+		p.Repeated, p.RepeatedUnder, p.RepeatedIn[otherDevice] = slices.Compact(p.Repeated), append(p.RepeatedUnder, otherDevice), copies
+	}
+}
+
+// findPaidByHand lists the single orders' payments that are like a row, back to the last like row of a payroll, which it returns.
+func (p *Preview) findPaidByHand(t book.Terms, alike []api.AccountPayment, owned map[chain.OrderKey]bool) *chain.Payment {
+	for _, paid := range slices.Backward(alike) {
+		switch key := paid.Payment.OrderKey(); {
+		case !t.Like(paid.Payment.Reference):
+		case key.InSeries():
+			return &paid.Payment
+		case !owned[key] && !slices.ContainsFunc(p.payroll.Besides, func(id string) bool { return names(id, &paid) }):
+			p.ByHand, owned[key] = append(p.ByHand, paid.Receipt.ID.String()), true
+		}
+	}
+	return nil
+}
+
+// names reports whether an ID is that of a payment, or of its order. A dated order's first payment is signed from its date.
+func names(id string, paid *api.AccountPayment) bool {
+	p := &paid.Payment
+	return id == paid.Receipt.ID.String() || slices.ContainsFunc([]uint64{book.MadeDate(id), p.Since()}, func(placed uint64) bool {
+		return chain.Order{Payer: p.From, ID: id, Placed: placed}.Key() == p.OrderKey()
+	})
+}
