@@ -18,6 +18,9 @@ type Cursor struct {
 	Batch uint64
 }
 
+// StartCursor asks a node for a list from the chain's first block. With no cursor, a list starts at the node's own first.
+const StartCursor = "start"
+
 const cursorFormat = "%d-%d-%016x"
 
 // CursorAt returns the place of a payment in a batch.

@@ -143,7 +143,8 @@ func (p *OrderProof) Verify(batch *BatchHeader, payer Key) (*OrderView, error) {
 	if err != nil {
 		return nil, err
 	}
-	view := &OrderView{Payer: payer, Account: account, Second: batch.Time.Seconds(), index: p.Account.Index(payer), table: p.Table}
+	view, index, table := &OrderView{Payer: payer, Account: account, Second: batch.Time.Seconds()}, p.Account.Index(payer), p.Table
+	view.records = func(keys OrderRange, since uint64) ([]OrderRecord, error) { return table.records(index, keys, since) }
 	if p.Table == nil {
 		if account.Converted() {
 			return nil, errors.New("the account has orders, and the proof has no table")

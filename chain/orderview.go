@@ -17,8 +17,13 @@ type OrderView struct {
 	// Floor is the table's. No payment can enter whose since is not above it.
 	Floor uint64
 
-	index uint32
-	table *TableProof
+	records func(keys OrderRange, since uint64) ([]OrderRecord, error)
+}
+
+// Over returns the view with its records read from a table that the caller holds itself, and so needs no proof of.
+func (v OrderView) Over(records func(keys OrderRange, since uint64) ([]OrderRecord, error)) *OrderView {
+	v.records = records
+	return &v
 }
 
 // Records returns all of the payer's records in a range from a second on, span by span, or ErrNotCovered.
@@ -26,16 +31,20 @@ func (v *OrderView) Records(keys OrderRange, since uint64) ([]OrderRecord, error
 	if !v.Account.Converted() {
 		return nil, nil
 	}
-	if before := v.table.Before; before.Records > 0 && before.Last >= since {
+	return v.records(keys, since)
+}
+
+func (t *TableProof) records(account uint32, keys OrderRange, since uint64) ([]OrderRecord, error) {
+	if before := t.Before; before.Records > 0 && before.Last >= since {
 		return nil, fmt.Errorf("%w: it starts after second %d", ErrNotCovered, before.Last)
 	}
 	var records []OrderRecord
-	for i := range v.table.Spans {
-		span := &v.table.Spans[i]
+	for i := range t.Spans {
+		span := &t.Spans[i]
 		if span.Last < since {
 			continue
 		}
-		packed, whole := span.between(PackKey(v.index, keys.First), PackKey(v.index, keys.Last))
+		packed, whole := span.between(PackKey(account, keys.First), PackKey(account, keys.Last))
 		if !whole {
 			return nil, fmt.Errorf("%w: it lacks a leaf", ErrNotCovered)
 		}

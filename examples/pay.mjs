@@ -68,11 +68,12 @@ async function pay() {
 
   // The order's hash takes the place of the nonce, and salts the expiry.
   const hash = sha256("kestrel/order/v1", sha256("kestrel/series/v1", bytes(from), sha256(""), uint64(date)), sha256(id));
-  const nonce = 2 ** 51 + (Number(hash.readBigUInt64BE(8) % 2n ** 49n) || 1);
+  const [series, number] = [hash.readUInt32BE(0) % 2 ** 20, Number(hash.readBigUInt64BE(8) % 2n ** 49n) || 1];
+  const nonce = 2 ** 51 + number;
   const { chain_id } = await call("/v1/status");
   console.log(`after any error, repeat this with --id ${id} --placed ${placed}`);
   for (let since = date, shown; ; ) {
-    const expires = (hash.readUInt32BE(0) % 2 ** 20) * 2 ** 32 + since + 1200;
+    const expires = series * 2 ** 32 + since + 1200;
     const digest = sha256("kestrel/payment/v1", ...[chain_id, from, to].map(bytes), ...[amount, nonce, expires, reference].map(uint64));
     const payment = { from, to, amount, nonce, expires, reference, signature: sign(null, digest, key).toString("hex") };
     const { outcome, final, lapsed, receipt, proof, table } = await call(`/v1/orders?since=${date}&wait=${shown ? "final" : "committed"}`, payment);
@@ -85,8 +86,11 @@ async function pay() {
     if (final && outcome === "barred") throw new Error("the order is older than its key's conversion, so pay it with kestrel wallet");
     if (final) throw new Error(`the order did not pay: ${outcome === "failed" ? "insufficient_funds" : outcome}`);
     if (lapsed && !table) throw new Error("the order is older than the ledger remembers, so pay it with kestrel wallet");
-    // The order was still open at that anchored batch, so it may be signed again from there.
-    if (lapsed) since = Math.floor(table.batch.time / 1000);
+    if (lapsed) {
+      // Signing from a time after the order's record would pay it again. So take the time only from a table with no such record.
+      const list = await call(`/v1/accounts/${from}/orders?since=${date}&first=${series}-${number}&last=${series}-${number}`);
+      if (list.records.length === 0) since = Math.floor(list.table.batch.time / 1000);
+    }
     if (outcome === "open") await sleep(1000);
   }
 }

@@ -2,6 +2,8 @@ package examples
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -68,6 +70,30 @@ func (p payer) paysAnOrderOnce() {
 	workers.Wait()
 	p.expect(true, "\nfinal ", order...)
 	p.expect(false, "other terms", append([]string{"9"}, order...)...)
+	if out, err := p.command(p.net.Context, p.callingItOpenOnce(), order...).CombinedOutput(); err != nil {
+		p.Errorf("at a node that calls the paid order open: %v\n%s", err, out)
+	}
+}
+
+// callingItOpenOnce stands for a node of the release before, which could send an old outcome with a newer table.
+func (p payer) callingItOpenOnce() string {
+	forward := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(p.net.URLs[0])))
+	var first atomic.Value
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			body := string(must.Get(io.ReadAll(r.Body)))
+			if first.CompareAndSwap(nil, body) {
+				fmt.Fprintf(w, `{"outcome": "open", "lapsed": true, "table": {"batch": {"time": %d}}}`, time.Now().Add(time.Second).UnixMilli())
+				return
+			} else if body != first.Load() {
+				p.Error("it signed a paid order again")
+			}
+			r.Body = io.NopCloser(strings.NewReader(body))
+		}
+		forward.ServeHTTP(w, r)
+	}))
+	p.Cleanup(server.Close)
+	return server.URL
 }
 
 // goesOnAfterItIsKilled pays 30.

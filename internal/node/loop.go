@@ -93,8 +93,9 @@ func (l *loop) run(ctx context.Context) error {
 		l.contact.SetKeyInUse(l.mesh.KeyInUse())
 		l.contact.SetOtherRelease(l.mesh.OtherRelease())
 		l.contact.SetAnchorLead(l.clock.AnchorLead())
-		// Should the loop now stall, a follower must not go on saying that it is current.
-		l.stepped.Store(began.Add(l.replica.Tree.HoldsFor(lease) - lease).UnixNano())
+		// Should the loop or the index now stall, the node must not go on saying that it is current.
+		holds := min(lease, l.history.CheckPace(l.replica.Tree.HoldsFor(lease+history.MaxLag)))
+		l.stepped.Store(began.Add(holds - lease).UnixNano())
 		for _, done := range l.afterStep {
 			close(done)
 		}

@@ -145,7 +145,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 		Tree:  n.treeSettings(links),
 		Relay: config.Anchor.Relay, SnapshotEvery: min(uint64(config.Storage.SnapshotEvery), anchorlog.DefaultPeriod.Batches),
 		RetainBytes: int64(config.Storage.Retain), RetainFor: config.Storage.RetainFor.Duration, MayPrune: n.mayPrune, SegmentBytes: min(blockSegmentBytes, n.fileBytes),
-		Data: data, SignerDir: signerDir, Memory: memory, Store: n.store, Pool: n.pool, Env: n.env, Observer: n.history, Log: n.log,
+		Data: data, SignerDir: signerDir, Memory: memory, Store: n.store, Pool: n.pool, Env: n.env, Observer: n.history, ObserverNeeds: n.history.FirstNeeded, Log: n.log,
 	}
 	if n.keeper != nil {
 		wiring.ReadArchive = backfill.Answers(n.keeper.Archive)

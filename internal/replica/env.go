@@ -2,6 +2,7 @@ package replica
 
 import (
 	"log/slog"
+	"math"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -76,6 +77,8 @@ type Config struct {
 	RetainFor time.Duration
 	// MayPrune, unless it is nil, returns the newest batch that an archive has taken. Nothing from there on is deleted.
 	MayPrune func() uint64
+	// ObserverNeeds, unless it is nil, returns the oldest batch that the Observer has yet to read. That is kept in the same way.
+	ObserverNeeds func() uint64
 	// ReadArchive, unless it is nil, reads an answer from the node's archive. It runs off the loop.
 	ReadArchive func(wire.Want) (wire.Subject, error)
 	// RequireProtocol, unless it is nil, ends the links of peers that lack a version which is on.
@@ -98,6 +101,17 @@ type Config struct {
 	Env             Env
 	Observer        Observer
 	Log             *slog.Logger
+}
+
+// firstNeeded returns the oldest batch that must not be deleted.
+func (c *Config) firstNeeded() uint64 {
+	first := uint64(math.MaxUint64)
+	for _, needs := range []func() uint64{c.MayPrune, c.ObserverNeeds} {
+		if needs != nil {
+			first = min(first, needs())
+		}
+	}
+	return first
 }
 
 func (c *Config) archive() basis.Archive {

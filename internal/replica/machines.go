@@ -177,7 +177,7 @@ func (r *Replica) openLedger() {
 
 func (r *Replica) openUpkeep() {
 	r.Upkeep = upkeep.New(upkeep.Config{
-		SnapshotEvery: r.cfg.SnapshotEvery, RetainBytes: r.cfg.RetainBytes, RetainFor: r.cfg.RetainFor, MayPrune: r.cfg.MayPrune,
+		SnapshotEvery: r.cfg.SnapshotEvery, RetainBytes: r.cfg.RetainBytes, RetainFor: r.cfg.RetainFor, MayPrune: r.cfg.firstNeeded,
 		Clock: r.basis.Clock, Jobs: r.basis.Jobs, Chain: r.basis.Chain, Anchor: r.basis.Anchor, Store: r.cfg.Store, Log: r.basis.Log,
 		Spared:       func() map[chain.Hash]bool { return r.Orphans.Fallback.Keeper.Spared() },
 		SettledAfter: func(height chain.Height) map[chain.Hash]bool { return r.Orphans.Fallback.Keeper.SettledAfter(height) },

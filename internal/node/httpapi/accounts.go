@@ -45,7 +45,7 @@ func (s *server) getNonce(c *call) error {
 }
 
 func (s *server) getAccountPayments(c *call) error {
-	q := history.Query{Cursor: c.query("cursor"), Limit: defaultPage}
+	q := history.Query{Cursor: s.cursorOf(c), Limit: defaultPage}
 	if err := c.pathValue("address", &q.Account); err != nil {
 		return err
 	}
@@ -97,6 +97,14 @@ func (s *server) getAccountPayments(c *call) error {
 			return page, err
 		})
 	})
+}
+
+// cursorOf returns a call's cursor. The chain's start is one like any other, so a node that lacks the first blocks refuses it.
+func (s *server) cursorOf(c *call) string {
+	if cursor := c.query("cursor"); !strings.EqualFold(cursor, api.StartCursor) {
+		return cursor
+	}
+	return api.EndOf(s.Genesis.Header().Tip).String()
 }
 
 // earliestMillis is in 1973. A smaller number is surely in seconds, and would silently ask about 1970.

@@ -60,7 +60,7 @@ func TestAWaitFindsWhatAnArchiveFillsInMeanwhile(t *testing.T) {
 	n.keepArchive()
 	n.Prune(n.Final)
 	filling := must.Get(archive.Open(t.Context(), archive.Config{Genesis: n.Genesis, Verifier: keys.Verifier{}, Dir: disk.NewMemory()}))
-	watch := archive.Joined{Recent: n.History, Past: filling}.Watch(paid[0].ID(n.ChainID))
+	watch := archive.Joined{Recent: n.History, Past: filling}.Watch(paid[0].ID(n.ChainID)).Record
 	if _, err := watch(); !errors.Is(err, history.ErrUnknown) {
 		t.Fatalf("before the fill: %v", err)
 	}

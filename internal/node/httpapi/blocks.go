@@ -18,7 +18,7 @@ func (s *server) getStatus(c *call) error {
 	var floor uint64
 	fee := s.Genesis.Fee
 	if now.Ready {
-		floor, fee = s.Store.HeadFloor(), s.Store.RulesAfter(now.Tip).Fee
+		floor, fee = s.Store.FloorAfter(now.Tip), s.Store.RulesAfter(now.Tip).Fee
 	}
 	return c.answer(func() (any, error) {
 		return api.Status{

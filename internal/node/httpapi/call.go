@@ -31,6 +31,8 @@ type call struct {
 	// server is nil for a call that is refused before it is routed. seen is the chain just before the call last looked.
 	server *server
 	seen   history.Chain
+	// repeats says that the call is in whenSteady.
+	repeats bool
 }
 
 // work runs f as one of the lane's few workers. It must not wait on the client.
@@ -42,12 +44,16 @@ func (c *call) answer(compute func() (any, error)) error {
 	err := c.work(func() error {
 		value, err := compute()
 		if page, isPage := value.(api.AccountHistory); err == nil && isPage {
+			c.seen.FirstHeight = max(c.seen.FirstHeight, page.FromHeight)
 			body, err = page.JSON()
 		} else if err == nil {
 			body, err = json.Marshal(value)
 		}
 		return err
 	})
+	if err == nil && c.repeats {
+		err = c.checkSteady()
+	}
 	if err != nil {
 		return err
 	}

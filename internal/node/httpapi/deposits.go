@@ -1,8 +1,8 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
-	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -23,37 +23,49 @@ func (s *server) getDeposits(c *call) error {
 	if err != nil {
 		return err
 	}
-	hold, err := s.waiters.Take(c.client, 1)
+	list, err := s.watchlists.open(c.r.PathValue("id"))
 	if err != nil {
 		return err
 	}
-	defer hold.Release()
-	list, err := s.watchlists.find(c.r.PathValue("id"))
-	if err != nil {
+	defer s.watchlists.close(list)
+	w := &depositWatch{server: s, list: list, limit: limit, waits: wait > 0, page: api.AccountHistory{Next: s.cursorOf(c)}}
+	if err := s.pursue(c, w, wait); err != nil {
 		return err
 	}
-	var page api.AccountHistory
-	for cursor, end := c.query("cursor"), time.Now().Add(wait); ; cursor = page.Next {
-		err := s.whenSteady(c, func() (err error) {
-			if page, err = s.deposits(c, list, cursor, limit); errors.Is(err, store.ErrNotFound) {
-				return history.ErrBusy // a batch has just been pruned
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		} else if len(page.Payments) > 0 || page.More || c.seen.CutOff || !time.Now().Before(end) {
-			return c.answer(func() (any, error) { return page, nil })
-		}
-		select {
-		case <-c.seen.Changed:
-		case <-time.After(time.Until(end)):
-		case <-s.stopping:
-			return errStopping
-		case <-c.r.Context().Done():
-			return c.r.Context().Err()
-		}
+	return c.answer(func() (any, error) { return w.page, nil })
+}
+
+// A depositWatch is an inquiry for the next page of a watchlist.
+type depositWatch struct {
+	*server
+	list  *watchlist
+	limit int
+	waits bool
+	// page is what all its looks have found. Each goes on where the last ended.
+	page api.AccountHistory
+}
+
+func (w *depositWatch) look(c *call) (bool, error) {
+	if len(w.page.Payments) > 0 || w.page.More {
+		return true, nil // a reset came into the last look, which changes nothing that is final
 	}
+	page, err := w.deposits(c, w.list, w.page.Next, w.limit)
+	if errors.Is(err, store.ErrNotFound) {
+		return false, history.ErrBusy // a batch has just been pruned
+	} else if err != nil {
+		return false, err
+	}
+	// An archive may have filled in older blocks since the first look, and the page has none of those.
+	page.FromHeight = cmp.Or(w.page.FromHeight, page.FromHeight)
+	w.page = page
+	return len(page.Payments) > 0 || page.More || !w.waits, nil
+}
+
+func (w *depositWatch) glance(seen, now *history.Chain) news {
+	if now.FinalHeight != seen.FinalHeight {
+		return worthALook
+	}
+	return noNews
 }
 
 // deposits returns the final payments that have paid a list's addresses since a cursor.
@@ -62,7 +74,7 @@ func (s *server) deposits(c *call, list *watchlist, cursor string, limit int) (p
 	if err := c.work(func() error { stretch, err = s.past.FinalAfter(cursor, scannedBatches); return err }); err != nil {
 		return page, err
 	}
-	page = api.AccountHistory{Payments: []api.AccountPayment{}, Next: stretch.After.String(), More: true, FromHeight: s.summary().FirstHeight}
+	page = api.AccountHistory{Payments: []api.AccountPayment{}, Next: stretch.After.String(), More: true, FromHeight: stretch.FromHeight}
 	scanned := 0
 	for _, batch := range stretch.Batches {
 		if scanned >= scannedPayments {
@@ -77,14 +89,17 @@ func (s *server) deposits(c *call, list *watchlist, cursor string, limit int) (p
 			from = int(stretch.After.Index) + 1
 		}
 		err = c.work(func() error {
-			for _, index := range list.matches(payees, from, limit-len(page.Payments)) {
+			indexes, err := list.matches(payees, from, limit-len(page.Payments))
+			for _, index := range indexes {
 				payment, err := s.past.PaymentAt(batch, index)
-				if err != nil {
+				if errors.Is(err, history.ErrGone) {
+					return history.ErrBusy // it has just been pruned
+				} else if err != nil {
 					return err
 				}
 				page.Payments, page.Next = append(page.Payments, payment), api.CursorAt(batch, index).String()
 			}
-			return nil
+			return err
 		})
 		if err != nil || len(page.Payments) == limit {
 			return page, err

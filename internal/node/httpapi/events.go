@@ -73,7 +73,10 @@ func (s *server) stream(c *call, follower *history.Follower, opening []byte, bat
 			unsent, idle = appendEvents(nil, events, batchesListed), caughtUp
 			return err
 		})
-		if now := s.summary(); now.CutOff && now.Cuts > cutsTold {
+		if now := s.summary(); now.Stalled && err == nil {
+			_ = c.flush(fmt.Appendf(unsent, ": %s\n\n", api.CodeNotReady)) // heartbeats would pass for a quiet chain
+			return
+		} else if now.CutOff && now.Cuts > cutsTold {
 			// The stream stays open, since finality still comes from the anchor, and its IDs are good only here.
 			cutsTold, unsent = now.Cuts, append(unsent, api.CutOffComment+"\n\n"...)
 		}

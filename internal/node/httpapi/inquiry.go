@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"errors"
 	"net/http"
 	"strconv"
 	"time"
@@ -47,57 +46,44 @@ func parseTimeout(text string) (time.Duration, error) {
 	return timeout, nil
 }
 
-// An inquiry is a call's search for one receipt.
-type inquiry struct {
-	wish
-	watch   func() (history.Record, error)
-	summary func() history.Chain
-	// record and err are what the last look found. seen is the chain as it was just before.
-	record history.Record
-	err    error
-	seen   history.Chain
-}
-
-func (q *inquiry) look(now *history.Chain) {
-	q.seen = *now
-	q.record, q.err = q.watch()
-	// An answer must not name a block that it does not claim to cover.
-	if r := &q.record.Receipt; r.Height > now.Height || (r.Status.Settled() && r.Height > now.FinalHeight) {
-		q.seen = q.summary()
-		q.record, q.err = q.watch()
-	}
-}
-
-// answered says that the last look will do. A payment that is unknown is waited for too, since it may have been sent to another node.
-func (q *inquiry) answered() bool {
+// isMetBy reports that a receipt is firm enough to end the wait.
+func (w wish) isMetBy(r *chain.Receipt) bool {
 	switch {
-	case q.status == "":
+	case w.status == "" || r.Reason == chain.ReasonGivenUp:
 		return true
-	case q.err != nil:
-		return !errors.Is(q.err, history.ErrUnknown) && !isBusy(q.err)
-	case q.record.Receipt.Reason == chain.ReasonGivenUp:
-		return true
-	case q.status == chain.StatusFinal:
-		return q.record.Receipt.Status.Settled()
+	case w.status == chain.StatusFinal:
+		return r.Status.Settled()
 	}
-	return q.record.Receipt.Status.Decided()
+	return r.Status.Decided()
 }
 
-// hasNews is the room's look on the call's behalf.
-func (q *inquiry) hasNews(now *history.Chain) bool {
-	if !now.Ready || now.CutOff {
-		return true
-	}
-	if q.err == nil && q.record.Receipt.Height > now.FinalHeight && now.Fork == q.seen.Fork {
-		return false // its block is neither anchored nor discarded
-	}
-	q.look(now)
-	return q.answered() || isBusy(q.err)
+// An inquiry is a call's search for something that it may wait for.
+type inquiry interface {
+	// look is the call's own, and takes the workers of its lane. It reports that what it found will do.
+	look(*call) (answered bool, err error)
+	// glance is the room's look for the call, after the chain has changed. All waits share the room, so it must cost little.
+	glance(seen, now *history.Chain) news
 }
 
-// pursue looks until the inquiry is answered or its time is up. An error means that the call can't go on.
-func (s *server) pursue(c *call, q *inquiry) error {
-	if err := s.lookSteadily(c, q); err != nil || q.answered() {
+// news is what a glance finds.
+type news uint8
+
+const (
+	noNews news = iota
+	worthALook
+	answered
+)
+
+// pursue looks until the inquiry is answered or its time is up. c.seen is then what the answer covers.
+func (s *server) pursue(c *call, q inquiry, timeout time.Duration) error {
+	var done bool
+	look := func() (err error) {
+		if done, err = q.look(c); err == nil {
+			err = c.checkSteady()
+		}
+		return err
+	}
+	if err := s.whenSteady(c, look); err != nil || done {
 		return err
 	}
 	hold, err := s.waiters.Take(c.client, 1)
@@ -105,58 +91,53 @@ func (s *server) pursue(c *call, q *inquiry) error {
 		return err
 	}
 	defer hold.Release()
-	_ = http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(q.timeout + writeTimeout))
-	timer := time.NewTimer(q.timeout)
+	_ = http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(timeout + writeTimeout))
+	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	for {
-		if q.seen.CutOff {
+		if c.seen.CutOff {
 			return errCutOff
 		}
-		inTime, err := s.sit(c, q, timer.C)
+		found, err := s.sit(c, q, timer.C)
 		switch {
 		case err != nil:
 			return err
 		case !s.summary().Ready:
 			return errNotReady
-		case q.answered():
+		case found == answered:
 			return nil
 		}
-		if err := s.lookSteadily(c, q); err != nil || q.answered() || !inTime {
+		if err := s.whenSteady(c, look); err != nil || done || found == noNews {
 			return err
 		}
 	}
 }
 
-// sit waits in the room for news, and reports whether it came in time.
-func (s *server) sit(c *call, q *inquiry, timeout <-chan time.Time) (inTime bool, err error) {
-	seen := q.seen.Changed
-	seat := s.room.enter(q.hasNews)
+// sit waits in the room for news. There is none if the time is up.
+func (s *server) sit(c *call, q inquiry, timeout <-chan time.Time) (news, error) {
+	changed, found := c.seen.Changed, noNews
+	seat := s.room.enter(func(now *history.Chain) bool {
+		switch {
+		case !now.Ready || now.CutOff || now.Fork != c.seen.Fork:
+			found = worthALook
+		case now.Height < c.seen.Height || now.FinalHeight < c.seen.FinalHeight: // the call has looked since
+		default:
+			found, c.seen = q.glance(&c.seen, now), *now
+		}
+		return found != noNews
+	})
 	defer s.room.leave(seat)
-	if now := s.summary(); now.Changed != seen {
+	if now := s.summary(); now.Changed != changed {
 		seat.look(&now)
 	}
 	select {
 	case <-seat.woken:
-		return true, nil
+		return found, nil
 	case <-timeout:
-		return false, nil
+		return noNews, nil
 	case <-s.stopping:
-		return false, errStopping
+		return noNews, errStopping
 	case <-c.r.Context().Done():
-		return false, c.r.Context().Err()
+		return noNews, c.r.Context().Err()
 	}
-}
-
-// lookSteadily is the call's own look. What it finds is in the inquiry, a failure too.
-func (s *server) lookSteadily(c *call, q *inquiry) error {
-	err := s.whenSteady(c, func() error {
-		return c.work(func() error {
-			q.look(new(s.summary()))
-			return q.err
-		})
-	})
-	if errors.Is(err, q.err) {
-		return nil
-	}
-	return err
 }

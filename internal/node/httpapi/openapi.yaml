@@ -192,7 +192,7 @@ paths:
           schema: {type: string, enum: [committed, final], default: committed}
         - {name: order, in: query, schema: {type: string, enum: [oldest, newest], default: oldest}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
-        - {name: cursor, in: query, description: "The last page's `next`, from any node.", schema: {type: string}}
+        - {name: cursor, in: query, description: "The last page's `next`, from any node, or `start` for the chain's first block.", schema: {type: string}}
         - {name: since, in: query, description: "Only batches of this time or later, in Unix milliseconds or RFC 3339.", schema: {type: string}}
         - {name: until, in: query, description: Only batches from before this time., schema: {type: string}}
         - name: version
@@ -358,7 +358,7 @@ paths:
       description: 404 if this node has forgotten the list, and 410 if the cursor is older than its history.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
-        - {name: cursor, in: query, description: "The last page's `next`, from any node. With none, the page starts at the node's oldest block.", schema: {type: string}}
+        - {name: cursor, in: query, description: "The last page's `next`, from any node, or `start` for the chain's first block. With none, the page starts at the node's oldest block.", schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: timeout, in: query, description: How long to wait for a payment., schema: {type: string, default: 10s}}
       responses:

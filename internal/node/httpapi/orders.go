@@ -32,26 +32,26 @@ func (s *server) postOrder(c *call) error {
 	if err != nil {
 		return err
 	}
-	w := &orderWatch{server: s, query: history.QueryFor(&p.payments[0])}
+	w := &orderWatch{server: s, wish: wish, query: history.QueryFor(&p.payments[0])}
 	date, _ := c.second("since", w.query.Since) // it was checked above
 	w.query.Since = min(w.query.Since, date)
 	switch outcome := p.outcomes[0]; {
 	case outcome.Error == nil:
-		w.posted = s.watchWithReason(outcome.ID)
+		w.posted = s.watchReceipt(outcome.ID, wish)
 	case outcome.Error.Code != api.CodeOrderClosed && outcome.Error.Code != api.CodeExpired:
 		return outcome.Error
 	}
 	c.lane = s.reports
-	return w.send(c, wish)
+	return w.send(c)
 }
 
 func (s *server) getOrder(c *call) error {
-	w := &orderWatch{server: s}
-	if err := c.pathValue("address", &w.query.Payer); err != nil {
-		return err
-	}
 	wish, err := c.wish()
 	if err != nil {
+		return err
+	}
+	w := &orderWatch{server: s, wish: wish}
+	if err := c.pathValue("address", &w.query.Payer); err != nil {
 		return err
 	}
 	if w.query.Key, err = parseOrderKey("key", c.r.PathValue("key")); err != nil {
@@ -60,7 +60,7 @@ func (s *server) getOrder(c *call) error {
 	if w.query.Since, err = c.second("since", 0); err != nil {
 		return err
 	}
-	return w.send(c, wish)
+	return w.send(c)
 }
 
 // getOrders proves all of a payer's final records in a range of keys, and what else decides those orders.

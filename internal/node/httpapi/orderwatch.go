@@ -14,33 +14,32 @@ import (
 	"harbor.example/kestrel/internal/payments/store"
 )
 
-// An orderWatch is a call's search for what became of one order.
+// An orderWatch is an inquiry for what became of one order.
 type orderWatch struct {
 	*server
+	wish  wish
 	query history.OrderQuery
-	// posted gives the receipt of the payment that came with the call. It is nil if there is none.
-	posted func() (history.Record, error)
-	// report and deciding are what the last look found, before any proof.
-	report   receiptproof.OrderReport
-	deciding *api.AccountPayment
+	// posted watches the payment that came with the call. It is nil if there is none.
+	posted *receiptWatch
+	// These are what the last look found, before any proof. dateLapsed leaves the posted payment out of account.
+	report     receiptproof.OrderReport
+	deciding   *api.AccountPayment
+	dateLapsed bool
 }
 
-func (w *orderWatch) send(c *call, wish wish) error {
+func (w *orderWatch) send(c *call) error {
 	headers, err := c.count("headers", math.MaxInt, maxPage)
 	if err != nil {
 		return err
 	}
-	q, deadline := &inquiry{wish: wish, watch: w.look, summary: w.summary}, time.Now().Add(wish.timeout)
+	deadline := time.Now().Add(w.wish.timeout)
 	// A reset can come between the outcome and its proof, and the wait then goes on.
 	return w.whenSteady(c, func() error {
-		q.timeout = max(0, time.Until(deadline))
-		err := w.pursue(c, q)
-		if err = cmp.Or(err, q.err); isBusy(err) {
+		if err := w.pursue(c, w, max(0, time.Until(deadline))); isBusy(err) {
 			return w.explain(err, c.r.Pattern) // the inquiry has waited for the ledger already
 		} else if err != nil {
 			return err
 		}
-		c.seen = q.seen
 		if err := w.attachEvidence(c, headers); err != nil {
 			return err
 		}
@@ -48,36 +47,62 @@ func (w *orderWatch) send(c *call, wish wish) error {
 	})
 }
 
-// look returns a receipt that is as firm as the order's outcome, so that an inquiry can wait for it.
-func (w *orderWatch) look() (firmness history.Record, err error) {
-	w.report = receiptproof.OrderReport{Outcome: chain.OrderOpen}
-	// This comes first, or the order could enter and then lapse between the two looks.
-	lapsed, err := w.History.Lapsed(w.query.Since)
-	if err != nil {
-		return firmness, err
+func (w *orderWatch) look(c *call) (bool, error) {
+	err := c.work(func() error {
+		c.seen = w.summary()
+		return w.read(&c.seen)
+	})
+	return w.wish.isMetBy(w.firmness()), err
+}
+
+// read finds the outcome last, or the order could enter unseen, and then be found to have lapsed.
+func (w *orderWatch) read(covered *history.Chain) (err error) {
+	w.report, w.deciding = receiptproof.OrderReport{Outcome: chain.OrderOpen}, nil
+	if w.dateLapsed, err = w.History.Lapsed(w.query.Since); err != nil {
+		return err
 	}
-	if err := w.findOutcome(); err != nil {
-		return firmness, err
-	}
-	var posted history.Record
-	if w.posted != nil {
-		if posted, err = w.posted(); err == nil {
-			w.addReason(&posted)
-			w.report.Posted = &posted.Receipt
-			// The order may have been signed again, and is then alive for as long as that payment is.
-			lapsed = lapsed && posted.Receipt.Status == chain.StatusDropped
-		} else if isBusy(err) {
-			return firmness, err
+	if p := w.posted; p != nil {
+		if err := p.read(p.watch.Record, covered); err != nil {
+			return err
+		} else if p.err == nil {
+			w.addReason(&p.record)
+			w.report.Posted = new(p.record.Receipt)
 		}
 	}
+	if err := w.findOutcome(); err != nil {
+		return err
+	} else if w.deciding != nil {
+		return checkCovered(&w.deciding.Receipt, covered)
+	}
+	// The order may have been signed again, and is then alive for as long as that payment is.
+	alive := w.report.Posted != nil && w.report.Posted.Status != chain.StatusDropped
+	w.report.Lapsed = w.dateLapsed && !alive && !w.report.Final
+	return nil
+}
+
+// firmness returns a receipt that is as firm as the order's outcome.
+func (w *orderWatch) firmness() *chain.Receipt {
+	posted := cmp.Or(w.report.Posted, new(chain.Receipt))
 	switch {
 	case w.deciding != nil:
-		return history.Record{Receipt: w.deciding.Receipt}, nil
-	case w.report.Final || lapsed || posted.Receipt.Status == chain.StatusDropped:
-		w.report.Lapsed = lapsed && !w.report.Final
-		return history.Record{Receipt: chain.Receipt{Status: chain.StatusDropped}}, nil
+		return &w.deciding.Receipt
+	case w.report.Final || w.report.Lapsed || posted.Status == chain.StatusDropped:
+		return &chain.Receipt{Status: chain.StatusDropped}
 	}
-	return history.Record{Receipt: chain.Receipt{Status: chain.StatusPending, Reason: posted.Receipt.Reason}}, nil
+	return &chain.Receipt{Status: chain.StatusPending, Reason: posted.Reason}
+}
+
+func (w *orderWatch) glance(seen, now *history.Chain) news {
+	if w.History.MayDecide(w.query, seen.Tip.Seq) || (w.deciding != nil && w.deciding.Receipt.Height <= now.FinalHeight) {
+		return worthALook
+	} else if w.deciding != nil {
+		return noNews
+	}
+	lapsed, err := w.History.Lapsed(w.query.Since)
+	if err != nil || lapsed != w.dateLapsed || (w.report.Posted != nil && w.posted.glance(seen, now) != noNews) {
+		return worthALook
+	}
+	return noNews
 }
 
 // findOutcome goes by history, and by the ledger's table where history does not reach back to the order's date.
@@ -93,13 +118,7 @@ func (w *orderWatch) findOutcome() error {
 	if covered || w.inclusionIsEnough() {
 		return nil
 	}
-	_, view, err := w.readTable(q.Payer, q.Since, q.Key.Ranges()...)
-	if errors.Is(err, store.ErrNotFound) {
-		return nil // an account that is not final has no anchored orders
-	} else if err != nil {
-		return err
-	}
-	record, err := view.Find(q.Key, q.Since)
+	record, err := w.History.FinalRecord(q)
 	if err != nil || record.Outcome == chain.OrderOpen {
 		return err
 	}
@@ -132,15 +151,28 @@ func (w *orderWatch) attachEvidence(c *call, headers int) (err error) {
 	if (!w.report.Final && !w.report.Lapsed) || (w.report.Proof != nil && w.inclusionIsEnough()) {
 		return nil
 	}
+	return w.attachTable(c)
+}
+
+// attachTable proves the present table, which may be newer than the outcome. A wallet renews an open order from the
+// table's time, and so past any record in it. The two must therefore agree.
+func (w *orderWatch) attachTable(c *call) error {
 	var final *store.FinalOrders
-	err = c.work(func() (err error) {
-		final, err = w.Store.ProveOrders(w.query.Payer, w.query.Since, w.query.Key.Ranges()...)
+	var record chain.OrderRecord
+	err := c.work(func() (err error) {
+		var view *chain.OrderView
+		if final, view, err = w.readTable(w.query.Payer, w.query.Since, w.query.Key.Ranges()...); err == nil {
+			record, err = view.Find(w.query.Key, w.query.Since)
+		}
 		return err
 	})
-	if errors.Is(err, ledger.ErrForgotten) || errors.Is(err, store.ErrNotFound) {
+	switch {
+	case errors.Is(err, ledger.ErrForgotten) || errors.Is(err, store.ErrNotFound):
 		return nil
-	} else if err != nil {
+	case err != nil:
 		return err
+	case record.Outcome != w.report.Outcome:
+		return history.ErrBusy
 	}
 	w.report.Table, err = w.anchorTable(c, final)
 	return err

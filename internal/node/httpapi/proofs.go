@@ -134,7 +134,9 @@ func (s *server) prove(c *call, id chain.Hash) (*receiptproof.Proof, error) {
 			return err
 		})
 	}
-	if err != nil {
+	if errors.Is(err, store.ErrNotFound) {
+		return nil, history.ErrBusy // its batch has just been pruned
+	} else if err != nil {
 		return nil, err
 	}
 	var block *chain.Header

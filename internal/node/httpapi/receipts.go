@@ -1,18 +1,13 @@
 package httpapi
 
 import (
+	"errors"
 	"fmt"
-	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/archive"
 	"harbor.example/kestrel/internal/payments/history"
-)
-
-const (
-	// maxBusy is how long a call waits for the ledger to reach an announced state, looking every busyPoll at first.
-	maxBusy  = 2 * time.Second
-	busyPoll = 2 * time.Millisecond
 )
 
 func (s *server) getReceipt(c *call) error {
@@ -28,11 +23,11 @@ func (s *server) getReceipt(c *call) error {
 }
 
 func (s *server) sendReceipt(c *call, id chain.Hash, wish wish) error {
-	q := &inquiry{wish: wish, watch: s.watchWithReason(id), summary: s.summary}
-	if err := s.pursue(c, q); err != nil {
+	q := s.watchReceipt(id, wish)
+	if err := s.pursue(c, q, wish.timeout); err != nil {
 		return err
 	}
-	if c.seen = q.seen; q.err != nil {
+	if q.err != nil {
 		return about("payment", id, q.err)
 	}
 	record := &q.record
@@ -44,19 +39,63 @@ func (s *server) sendReceipt(c *call, id chain.Hash, wish wish) error {
 	return c.send(jsonType, append(body, '\n'))
 }
 
-// watchWithReason also finds that the pool has given the payment up, which ends a wait.
-// It asks only when the pool has given up more, or a reset has ended.
-func (s *server) watchWithReason(id chain.Hash) func() (history.Record, error) {
-	watch, givenUp, wasResetting := s.past.Watch(id), uint64(0), false
-	return func() (history.Record, error) {
-		record, err := watch()
-		now, resetting := s.Pool.Stats().GivenUp, s.History.Resetting()
-		if err == nil && (now != givenUp || wasResetting != resetting) {
-			givenUp, wasResetting = now, resetting
-			s.addReason(&record)
-		}
-		return record, err
+// A receiptWatch is an inquiry for one receipt.
+type receiptWatch struct {
+	*server
+	wish  wish
+	watch *archive.Watch
+	// record and err are what it last found.
+	record history.Record
+	err    error
+	// givenUp and resetting are as of when it last asked the pool.
+	givenUp   uint64
+	resetting bool
+}
+
+func (s *server) watchReceipt(id chain.Hash, wish wish) *receiptWatch {
+	return &receiptWatch{server: s, wish: wish, watch: s.past.Watch(id)}
+}
+
+func (w *receiptWatch) look(c *call) (bool, error) {
+	err := c.work(func() error {
+		c.seen = w.summary()
+		return w.read(w.watch.Record, &c.seen)
+	})
+	return w.isAnswered(), err
+}
+
+func (w *receiptWatch) glance(_, now *history.Chain) news {
+	if w.err == nil && w.record.Receipt.Height > now.FinalHeight && !w.isAnswered() {
+		return noNews // its block is neither anchored nor discarded
 	}
+	switch err := w.read(w.watch.Glance, now); {
+	case errors.Is(err, errNotCovered): // the room is about to come round again
+	case err != nil:
+		return worthALook
+	case w.isAnswered():
+		return answered
+	}
+	return noNews
+}
+
+// read fails only if it should be tried again. It also finds that the pool has given the payment
+// up, which ends a wait. It asks that only when the pool has given up more, or a reset has ended.
+func (w *receiptWatch) read(record func() (history.Record, error), covered *history.Chain) error {
+	if w.record, w.err = record(); isBusy(w.err) {
+		return w.err
+	}
+	givenUp, resetting := w.Pool.Stats().GivenUp, w.History.Resetting()
+	if w.err == nil && (givenUp != w.givenUp || resetting != w.resetting) {
+		if w.addReason(&w.record); w.record.Receipt.Reason != chain.ReasonGivenUp { // that one must be found again
+			w.givenUp, w.resetting = givenUp, resetting
+		}
+	}
+	return checkCovered(&w.record.Receipt, covered)
+}
+
+// isAnswered has a payment that is unknown waited for too, since it may have been sent to another node.
+func (w *receiptWatch) isAnswered() bool {
+	return w.wish.isMetBy(&w.record.Receipt) || (w.err != nil && !errors.Is(w.err, history.ErrUnknown))
 }
 
 // addReason leaves out a payment that is pending only because its batch is not yet announced, which the pool may never have had.
@@ -77,31 +116,9 @@ func (s *server) getDetails(c *call) error {
 	}
 	return s.whenSteady(c, func() error {
 		return c.answer(func() (any, error) {
-			record, err := s.past.Watch(id)()
+			record, err := s.past.Watch(id).Record()
 			s.addReason(&record)
 			return api.AccountPayment{Payment: record.Payment, Receipt: record.Receipt}, about("payment", id, err)
 		})
 	})
-}
-
-// whenSteady repeats try, for a short while, as long as the ledger is between two announced states.
-func (s *server) whenSteady(c *call, try func() error) error {
-	var waited time.Duration
-	for pause := busyPoll; ; pause = min(2*pause, maxBusy/16) {
-		c.seen = s.summary()
-		err := try()
-		if !isBusy(err) || waited >= maxBusy {
-			return err
-		}
-		paused := time.Now()
-		select {
-		case <-c.seen.Changed:
-		case <-time.After(pause):
-		case <-s.stopping:
-			return errStopping
-		case <-c.r.Context().Done():
-			return c.r.Context().Err()
-		}
-		waited += time.Since(paused)
-	}
 }

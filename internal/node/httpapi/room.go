@@ -7,7 +7,7 @@ import (
 	"harbor.example/kestrel/internal/payments/history"
 )
 
-// A room holds the calls that wait for a receipt. When the chain changes, one goroutine looks for them all and wakes
+// A room holds the calls that wait for the chain. When the chain changes, one goroutine looks for them all and wakes
 // only those with news, since waking a call costs many times what looking does.
 type room struct {
 	mu    sync.Mutex

@@ -224,7 +224,8 @@ func TestAPaymentThatACarryMayBringBackIsNotYetGivenUp(t *testing.T) {
 		t.Fatal(err)
 	}
 	n.Reset()
-	watch := n.server.watchWithReason(id)
+	w := n.server.watchReceipt(id, wish{})
+	watch := func() (*history.Record, error) { return &w.record, w.read(w.watch.Record, new(n.server.summary())) }
 	if got := decode[chain.Receipt](t, n.do(http.MethodGet, n.path(p), nil)); got.Reason != "" || must.Get(watch()).Receipt.Reason != "" {
 		t.Errorf("during the carry it has the reason %q", got.Reason)
 	}

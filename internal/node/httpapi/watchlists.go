@@ -1,9 +1,9 @@
 package httpapi
 
 import (
+	"cmp"
 	"crypto/rand"
 	"hash/maphash"
-	"maps"
 	"math"
 	"sync"
 	"time"
@@ -31,26 +31,46 @@ func tagOf(address chain.Key) tag { return tag(maphash.Comparable(tagSeed, addre
 
 // A watchlist is one subscriber's addresses.
 type watchlist struct {
-	mu   sync.RWMutex
+	mu sync.RWMutex
+	// tags is nil once the list is forgotten, since a waiting page may still hold the rest.
 	tags map[tag]struct{}
 
 	// These belong to the lock of watchlists.
-	hold *intake.Hold
-	used time.Time
+	hold    *intake.Hold
+	used    time.Time
+	readers int
 	// room is the fewest addresses that it counts as.
 	room int
 }
 
 // matches returns the places of up to so many watched tags, from an index on.
-func (w *watchlist) matches(payees []tag, from, most int) (indexes []uint32) {
+func (w *watchlist) matches(payees []tag, from, most int) (indexes []uint32, err error) {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
+	if w.tags == nil {
+		return nil, errNoWatchlist
+	}
 	for i := from; i < len(payees) && len(indexes) < most; i++ {
 		if _, watched := w.tags[payees[i]]; watched {
 			indexes = append(indexes, uint32(i))
 		}
 	}
-	return indexes
+	return indexes, nil
+}
+
+func (w *watchlist) put(addresses []chain.Key) (size int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, address := range addresses {
+		w.tags[tagOf(address)] = struct{}{}
+	}
+	return len(w.tags)
+}
+
+func (w *watchlist) forget() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.tags = nil
 }
 
 // watchlists are kept only in memory, and share a quota of addresses.
@@ -63,10 +83,21 @@ type watchlists struct {
 
 var errNoWatchlist = api.Refuse(api.CodeNotFound, "this node has no such watchlist, or has forgotten it; post the addresses again, and go on from the same cursor")
 
-func (all *watchlists) find(id string) (*watchlist, error) {
+// open returns a list, which counts as in use until it is closed.
+func (all *watchlists) open(id string) (*watchlist, error) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	return all.findLocked(id)
+	w, err := all.findLocked(id)
+	if err == nil {
+		w.readers++
+	}
+	return w, err
+}
+
+func (all *watchlists) close(w *watchlist) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	w.readers, w.used = w.readers-1, time.Now()
 }
 
 func (all *watchlists) findLocked(id string) (*watchlist, error) {
@@ -93,20 +124,20 @@ func (all *watchlists) add(client intake.Client, id string, addresses []chain.Ke
 		delete(all.byID, id)
 		w.hold.Release()
 	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for _, address := range addresses {
-		w.tags[tagOf(address)] = struct{}{}
+	made = api.Watchlist{ID: id, Size: w.put(addresses)}
+	if w.room = max(w.room, size, made.Size); made.Size > api.MaxWatched {
+		err = api.Refuse(api.CodeTooLarge, "a watchlist holds at most %d addresses", api.MaxWatched)
+	} else {
+		// The list outlives the call, so its eviction must not end whatever the connection then carries.
+		w.hold, err = all.quota.Take(intake.Client{Source: client.Source, Weight: client.Weight}, w.room)
+		all.forget(func(other *watchlist) bool { return other.hold.Evicted() })
 	}
-	if len(w.tags) > api.MaxWatched {
-		return made, api.Refuse(api.CodeTooLarge, "a watchlist holds at most %d addresses", api.MaxWatched)
+	if err != nil {
+		w.forget()
+		return api.Watchlist{}, err
 	}
-	w.room = max(w.room, size, len(w.tags))
-	// The list outlives the call, so its eviction must not end whatever the connection then carries.
-	if w.hold, err = all.quota.Take(intake.Client{Source: client.Source, Weight: client.Weight}, w.room); err == nil {
-		all.byID[id] = w
-	}
-	return api.Watchlist{ID: id, Size: len(w.tags)}, err
+	all.byID[id] = w
+	return made, nil
 }
 
 func (all *watchlists) sweep(coming int) {
@@ -114,13 +145,17 @@ func (all *watchlists) sweep(coming int) {
 	if all.quota.Used()+int64(max(coming, leastWatched)) > all.most {
 		idle = crowdedIdle
 	}
-	maps.DeleteFunc(all.byID, func(_ string, w *watchlist) bool {
-		if time.Since(w.used) < idle && !w.hold.Evicted() {
-			return false
+	all.forget(func(w *watchlist) bool { return w.readers == 0 && time.Since(w.used) >= idle })
+}
+
+func (all *watchlists) forget(which func(*watchlist) bool) {
+	for id, w := range all.byID {
+		if which(w) {
+			delete(all.byID, id)
+			w.hold.Release()
+			w.forget()
 		}
-		w.hold.Release()
-		return true
-	})
+	}
 }
 
 func (s *server) postWatchlist(c *call) error {
@@ -128,10 +163,11 @@ func (s *server) postWatchlist(c *call) error {
 	if err != nil {
 		return err
 	}
+	id := c.r.PathValue("id")
 	return s.answerAddresses(c, func(addresses []chain.Key) (any, error) {
-		made, err := s.watchlists.add(c.client, c.r.PathValue("id"), addresses, size)
 		final, _ := s.History.LastBefore(math.MaxInt64, true)
-		made.Cursor = api.EndOf(final).String()
+		made, err := s.watchlists.add(c.client, id, addresses, size)
+		id, made.Cursor = cmp.Or(made.ID, id), api.EndOf(final).String() // a second try must not make a second list
 		return made, err
 	})
 }

@@ -93,11 +93,11 @@ func TestAListIsWholeOrForgotten(t *testing.T) {
 		t.Error("a list grew past the limit")
 	}
 	for id, kept := range map[string]bool{greedy.ID: false, growing.ID: false, modest.ID: true} {
-		if _, err := all.find(id); (err == nil) != kept {
+		if _, err := all.findLocked(id); (err == nil) != kept {
 			t.Errorf("a list that should be kept (%t) gave %v", kept, err)
 		}
 	}
-	must.Get(all.find(modest.ID)).used = time.Now().Add(-crowdedIdle)
+	must.Get(all.findLocked(modest.ID)).used = time.Now().Add(-crowdedIdle)
 	if _, err := add("b", "", 0, 900); err != nil {
 		t.Errorf("an abandoned list kept its room: %v", err)
 	}
@@ -162,12 +162,12 @@ func BenchmarkAFullWatchlist(b *testing.B) {
 		}
 	})
 	b.Run("scan 100,000", func(b *testing.B) {
-		list, payees := must.Get(n.server.watchlists.find(id)), make([]tag, 100_000)
+		list, payees := must.Get(n.server.watchlists.findLocked(id)), make([]tag, 100_000)
 		for i := range payees {
 			payees[i] = tagOf(chain.Key(chain.Digest("payee", nil, uint64(i))))
 		}
 		for b.Loop() {
-			list.matches(payees, 0, maxPage)
+			must.Get(list.matches(payees, 0, maxPage))
 		}
 		b.ReportMetric(float64(len(list.tags)), "watched")
 	})

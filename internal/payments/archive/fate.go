@@ -9,19 +9,19 @@ import (
 	"harbor.example/kestrel/internal/payments/receiptproof"
 )
 
-// Replaced returns the receipt of a payment that an archived one keeps out, or history.ErrUnknown.
+// Replaced returns the receipt of a payment that archived history rules out, or history.ErrUnknown.
 // The node then remembers the payment, so that its receipt and proof can be asked for by ID.
 func (j Joined) Replaced(p *chain.Payment, id chain.Hash) (chain.Receipt, error) {
-	record, err := j.Past.fate(p, id)
-	if err == nil && record.Rival != nil {
+	record, err := j.fate(p, id)
+	if err == nil && record.Receipt.Height == 0 {
 		j.Recent.RememberDropped(id, p)
 	}
 	return record.Receipt, err
 }
 
-// fate settles a payment by whichever one took its nonce or its order.
-func (a *Archive) fate(p *chain.Payment, id chain.Hash) (history.Record, error) {
-	user, err := a.userOf(p)
+// fate settles a payment by whichever one took its nonce or its order, or else by its absence from all the blocks that it could be in.
+func (j Joined) fate(p *chain.Payment, id chain.Hash) (history.Record, error) {
+	user, err := j.Past.userOf(p)
 	if err != nil {
 		return history.Record{}, err
 	}
@@ -31,7 +31,16 @@ func (a *Archive) fate(p *chain.Payment, id chain.Hash) (history.Record, error) 
 	if dropped, excluded := history.DroppedBy(user, p, id); excluded {
 		return dropped, nil
 	}
-	return history.Record{}, history.ErrUnknown
+	if !p.Kind().NamesOrder() {
+		return history.Record{}, history.ErrUnknown
+	}
+	return j.Recent.KeptOut(p, id, func(q history.OrderQuery) (*api.AccountPayment, error) {
+		deciding, covered, err := j.Deciding(q)
+		if err == nil && !covered {
+			err = history.ErrUnknown
+		}
+		return deciding, err
+	})
 }
 
 // userOf returns the first payment for an order. For a nonce it returns the one that used it, or else any conversion.
@@ -50,7 +59,7 @@ func (a *Archive) userOf(p *chain.Payment) (*api.AccountPayment, error) {
 func (j Joined) archived(id chain.Hash) (history.Record, error) {
 	found, err := j.Past.Payment(id)
 	if p, held := j.Recent.Remembered(id); held && errors.Is(err, history.ErrUnknown) {
-		return j.Past.fate(&p, id)
+		return j.fate(&p, id)
 	}
 	return history.Record{Receipt: found.Receipt, Payment: found.Payment}, err
 }

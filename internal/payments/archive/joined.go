@@ -9,9 +9,27 @@ import (
 	"harbor.example/kestrel/internal/payments/store"
 )
 
+// Recent is the part of history.History that is joined to an archive. Its chain may move between any two calls.
+type Recent interface {
+	Chain() history.Chain
+	Block(chain.Height) (api.Block, error)
+	HeightOf(chain.Hash) (chain.Height, error)
+	Watch(id chain.Hash) *history.Watch
+	ByNonce(sender chain.Key, nonce uint64) (api.AccountPayment, error)
+	Payments(history.Query) (api.AccountHistory, error)
+	LastBefore(at chain.Time, finalOnly bool) (last chain.BatchRef, found bool)
+	FinalAfter(cursor string, most uint64) (history.Stretch, error)
+	PaymentAt(batch chain.BatchRef, index uint32) (api.AccountPayment, error)
+	FirstFor(history.OrderQuery) (*api.AccountPayment, error)
+	Covers(since uint64) bool
+	KeptOut(p *chain.Payment, id chain.Hash, decide func(history.OrderQuery) (*api.AccountPayment, error)) (history.Record, error)
+	Remembered(id chain.Hash) (chain.Payment, bool)
+	RememberDropped(id chain.Hash, p *chain.Payment)
+}
+
 // Joined answers from a node's recent history, and from its archive where that has nothing.
 type Joined struct {
-	Recent *history.History
+	Recent Recent
 	// Past is nil on a node that keeps no archive.
 	Past *Archive
 }
@@ -27,24 +45,40 @@ func OrArchived[T any](past *Archive, recent T, failure error, ask func() (T, er
 	return recent, failure
 }
 
-// Watch returns a function that gives a payment's present receipt each time that it is called.
-func (j Joined) Watch(id chain.Hash) func() (history.Record, error) {
-	watch := j.Recent.Watch(id)
+// A Watch gives a payment's present receipt each time that it is asked.
+type Watch struct {
+	Joined
+	id     chain.Hash
+	recent *history.Watch
 	// The archive is searched again only once it has more blocks that recent history lacks.
-	var searched chain.Height
-	absent := false
-	return func() (history.Record, error) {
-		record, err := watch.Record()
-		return OrArchived(j.Past, record, err, func() (history.Record, error) {
-			older := j.Past.blocksBelow(j.Recent.Chain().FirstHeight)
-			if absent && older == searched && errors.Is(err, history.ErrUnknown) {
-				return record, err
-			}
-			found, failure := j.archived(id)
-			absent, searched = errors.Is(failure, history.ErrUnknown), older
-			return found, failure
-		})
-	}
+	searched chain.Height
+	absent   bool
+}
+
+// Watch starts to watch a payment. It needs no closing.
+func (j Joined) Watch(id chain.Hash) *Watch {
+	return &Watch{Joined: j, id: id, recent: j.Recent.Watch(id)}
+}
+
+// Record returns the present receipt, and what stands behind it.
+func (w *Watch) Record() (history.Record, error) { return w.record(w.archived) }
+
+// Glance is Record, but returns history.ErrBusy in place of a search of the archive.
+func (w *Watch) Glance() (history.Record, error) {
+	return w.record(func(chain.Hash) (history.Record, error) { return history.Record{}, history.ErrBusy })
+}
+
+func (w *Watch) record(search func(chain.Hash) (history.Record, error)) (history.Record, error) {
+	record, err := w.recent.Record()
+	return OrArchived(w.Past, record, err, func() (history.Record, error) {
+		older := w.Past.blocksBelow(w.Recent.Chain().FirstHeight)
+		if w.absent && older == w.searched && errors.Is(err, history.ErrUnknown) {
+			return record, err
+		}
+		found, failure := search(w.id)
+		w.absent, w.searched = errors.Is(failure, history.ErrUnknown), older
+		return found, failure
+	})
 }
 
 // ByNonce returns the payment that used a sender's nonce.

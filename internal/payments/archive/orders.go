@@ -34,6 +34,7 @@ func (j Joined) Deciding(q history.OrderQuery) (deciding *api.AccountPayment, co
 	if covered = j.Recent.Covers(q.Since); err != nil || covered || j.Past == nil {
 		return deciding, covered, err
 	}
+	covered = j.reachesBack(q.Since) // now, since the search misses what is filled in behind it
 	deciding, err = q.Deciding(func(q history.OrderQuery) (*api.AccountPayment, error) {
 		recent, err := j.Recent.FirstFor(q)
 		if err != nil {
@@ -44,6 +45,11 @@ func (j Joined) Deciding(q history.OrderQuery) (deciding *api.AccountPayment, co
 		}
 		return recent, nil
 	})
+	return deciding, covered && j.reachesBack(q.Since), err
+}
+
+// reachesBack reports that the archive leads into recent history from before a Unix second.
+func (j Joined) reachesBack(second uint64) bool {
 	span, unbroken := j.leadingTo(j.Recent.Chain().FirstHeight)
-	return deciding, unbroken && (span.After.Height == 0 || span.AfterTip.Time.Seconds() < q.Since), err
+	return unbroken && (span.After.Height == 0 || span.AfterTip.Time.Seconds() < second)
 }

@@ -20,7 +20,16 @@ type unbroken interface {
 
 // PaymentsIn is Payments for a period, less those that the account has not asked to see.
 // Batches' times never fall, so a period is a stretch of the pages.
-func (j Joined) PaymentsIn(p Period, q history.Query) (page api.AccountHistory, err error) {
+func (j Joined) PaymentsIn(p Period, q history.Query) (api.AccountHistory, error) {
+	first := j.Chain().FirstHeight
+	page, err := j.paymentsIn(p, q)
+	if p != (Period{}) && j.Chain().FirstHeight != first {
+		return page, history.ErrBusy // the period's ends were found in another history than the page's
+	}
+	return page, err
+}
+
+func (j Joined) paymentsIn(p Period, q history.Query) (page api.AccountHistory, err error) {
 	part, err := j.partFor(p, q)
 	if err != nil {
 		return page, err

@@ -10,15 +10,23 @@ import (
 
 // FinalAfter is recent history's, but begins in the archive if the cursor does.
 func (j Joined) FinalAfter(cursor string, most uint64) (history.Stretch, error) {
+	part, err := j.partFor(Period{}, history.Query{Cursor: cursor})
+	if err != nil {
+		return history.Stretch{}, err
+	} else if early, ok := part.(beforeGap); ok {
+		return j.Past.stretch(early.span, cursor, most)
+	}
 	s, err := j.Recent.FinalAfter(cursor, most)
 	if span, ok := j.leadingTo(j.Recent.Chain().FirstHeight); ok && (cursor == "" || errors.Is(err, history.ErrGone)) {
 		return j.Past.stretch(span, cursor, most)
+	} else if ok {
+		s.FromHeight = span.After.Height + 1
 	}
 	return s, err
 }
 
 func (a *Archive) stretch(span Span, cursor string, most uint64) (s history.Stretch, err error) {
-	s = history.Stretch{After: api.EndOf(span.After.Tip), More: true}
+	s = history.Stretch{After: api.EndOf(span.After.Tip), More: true, FromHeight: span.After.Height + 1}
 	if cursor != "" {
 		s.After, err = a.parseCursor(span, cursor)
 		if err != nil {

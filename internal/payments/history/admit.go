@@ -64,6 +64,12 @@ func (h *History) StartAdmission(lot ledger.Lot) *Admission {
 func (a *Admission) End(room int) []Answer {
 	fresh := make([]*held, a.lot.Len())
 	for i := range fresh {
+		if !a.answers[i].isGiven() && a.Refusals[i] != nil {
+			// This may search history, and a whole post's searches under one hold would keep the next block, and every reader, waiting.
+			a.h.mu.RLock()
+			a.answers[i] = a.h.dropOrRefuse(&a.lot.Payments[i], a.lot.IDs[i], a.Refusals[i])
+			a.h.mu.RUnlock()
+		}
 		if !a.answers[i].isGiven() {
 			fresh[i] = hold(a.lot.IDs[i], &a.lot.Payments[i], false)
 		}

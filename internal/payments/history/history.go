@@ -11,13 +11,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/payments/ledger"
-	"harbor.example/kestrel/internal/payments/store"
 )
 
 // The answers that are not receipts.
@@ -40,7 +40,8 @@ type Store interface {
 	FinalStandings(n int, payment func(i int) *chain.Payment) []ledger.Standing
 	FinalFloor() uint64
 	RulesOf(chain.BatchRef) chain.LedgerRules
-	ProveOrders(payer chain.Key, since uint64, ranges ...chain.OrderRange) (*store.FinalOrders, error)
+	FinalOrdersOf(payer chain.Key) (*chain.OrderView, error)
+	AwaitsMovement(entry *chain.Payment) bool
 }
 
 // Config is what a History is built from.
@@ -53,7 +54,7 @@ type Config struct {
 	Dir disk.Dir
 	// Session must differ at every start, so that an old event ID is told from a new one.
 	Session uint64
-	// Now dates resets. It may be nil.
+	// Now dates resets and announcements. It may be nil.
 	Now func() chain.Time
 	// Layout is DefaultLayout if it is zero.
 	Layout Layout
@@ -65,14 +66,12 @@ type History struct {
 	dir     disk.Dir
 	chainID chain.Hash
 	session uint64
-	now     func() chain.Time
 	// openedAt is the seq up to which the stored ledger was anchored at the start.
 	openedAt uint64
 
 	inbox     inbox
 	pending   pending
 	incidents *incidents
-	summary   atomic.Pointer[Chain]
 	lastReach atomic.Pointer[reach]
 
 	uncommitted, committed arrivals
@@ -95,6 +94,8 @@ type History struct {
 // Chain sums up the announced chain.
 type Chain struct {
 	State
+	// Stalled says that it is not ready because announcements have waited too long.
+	Stalled bool
 	// Cuts counts the times that the node has been cut off.
 	Cuts                uint64
 	Fork                chain.Fork
@@ -110,16 +111,18 @@ type Chain struct {
 	Orphaned uint64
 	// Changed is closed when this summary is out of date.
 	Changed chan struct{}
+
+	finalSeq uint64
 }
 
 // Open loads the index. Nothing is known of the chain until the replica announces it.
 func Open(cfg Config) (*History, error) {
-	h := &History{store: cfg.Store, dir: cfg.Dir, chainID: cfg.Genesis.ChainID(), session: cfg.Session, now: cfg.Now, firstHiddenRun: lastRun}
-	h.inbox.wake = make(chan struct{}, 1)
-	h.pending = newPending()
-	if h.now == nil {
-		h.now = func() chain.Time { return 0 }
+	h := &History{store: cfg.Store, dir: cfg.Dir, chainID: cfg.Genesis.ChainID(), session: cfg.Session, firstHiddenRun: lastRun}
+	if cfg.Now == nil {
+		cfg.Now = func() chain.Time { return 0 }
 	}
+	h.inbox.now, h.inbox.wake = cfg.Now, make(chan struct{}, 1)
+	h.pending = newPending()
 	if cfg.Layout == (Layout{}) {
 		cfg.Layout = DefaultLayout
 	}
@@ -151,29 +154,25 @@ func Open(cfg Config) (*History, error) {
 	}
 	_, _, final := cfg.Store.Final(chain.Key{})
 	h.openedAt = final.Seq
-	h.summary.Store(&Chain{Changed: make(chan struct{})})
+	h.inbox.summary.Store(&Chain{Changed: make(chan struct{})})
 	return h, nil
 }
 
 // Chain returns the present summary. It takes no lock.
-func (h *History) Chain() Chain {
-	unready := h.inbox.unready.Load() > 0 // first, since it falls only once the summary has changed
-	now := *h.summary.Load()
-	now.Ready = now.Ready && !unready
-	return now
-}
+func (h *History) Chain() Chain { return *h.inbox.summary.Load() }
 
 // Drain applies all that has been announced. Only one goroutine may call it, and an error is fatal.
 func (h *History) Drain() error { return h.drain(context.Background()) }
 
 func (h *History) drain(ctx context.Context) error {
-	for _, apply := range h.inbox.take() {
+	for _, next := range h.inbox.waiting() {
 		if ctx.Err() != nil {
 			break
 		}
-		if err := apply(); err != nil {
+		if err := next.apply(); err != nil {
 			return fmt.Errorf("history: %w", err)
 		}
+		h.inbox.done()
 	}
 	if err := h.sealIfFull(); err != nil {
 		return err
@@ -227,9 +226,19 @@ func (h *History) update(change func()) {
 	change()
 	h.firstHiddenRun = lastRun // every change that follows a hidden batch announces it
 	head, final := h.line.head(), h.line.block(h.line.final)
-	close(h.summary.Swap(&Chain{
-		State: h.state, Cuts: h.cuts, Fork: h.line.fork, Height: h.line.height(), FinalHeight: h.line.final,
-		FirstHeight: h.line.base + 1, Unanchored: head.payments - final.payments, Orphaned: h.line.orphanPayments,
-		Tip: head.tip, Time: head.time, Changed: make(chan struct{}),
-	}).Changed)
+	h.inbox.tell(func() {
+		h.inbox.applied = Chain{
+			State: h.state, Cuts: h.cuts, Fork: h.line.fork, Height: h.line.height(), FinalHeight: h.line.final,
+			FirstHeight: h.line.start() + 1, Unanchored: head.payments - final.payments, Orphaned: h.line.orphanPayments,
+			Tip: head.tip, Time: head.time, finalSeq: final.tip.Seq,
+		}
+	})
+}
+
+// FirstNeeded returns the oldest batch that a waiting announcement may need, which must not be pruned yet.
+func (h *History) FirstNeeded() uint64 {
+	if len(h.inbox.waiting()) == 0 {
+		return math.MaxUint64
+	}
+	return h.Chain().finalSeq + 1
 }

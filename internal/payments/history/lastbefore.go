@@ -10,12 +10,13 @@ import (
 func (h *History) LastBefore(at chain.Time, finalOnly bool) (last chain.BatchRef, found bool) {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	batches := h.line.batches
+	top := h.line.height()
 	if finalOnly {
-		batches = h.line.added(h.line.base, h.line.final)
+		top = h.line.final
 	}
+	batches := h.line.added(h.line.start(), top)
 	if earlier := sort.Search(len(batches), func(i int) bool { return batches[i].time >= at }); earlier > 0 {
 		return batches[earlier-1].BatchRef, true
 	}
-	return h.line.block(h.line.base).tip, false
+	return h.line.block(h.line.start()).tip, false
 }

@@ -21,7 +21,7 @@ func (h *History) ByNonce(sender chain.Key, nonce uint64) (api.AccountPayment, e
 		return api.AccountPayment{}, err
 	}
 	if nonce >= next {
-		found, _, err := h.revertedAmong(sender, nonce, nonce)
+		found, _, err := h.revertedAmong(sender, nonce, nonce, account.Committed.Height)
 		if err != nil {
 			return api.AccountPayment{}, err
 		}
@@ -39,13 +39,13 @@ func (h *History) ByNonce(sender chain.Key, nonce uint64) (api.AccountPayment, e
 	case nonce >= account.Final.Nonce:
 		return user, ErrBusy // a reset or an anchoring came between the two looks
 	default:
-		return user, fmt.Errorf("%w: the nonce was used before height %d", ErrGone, h.line.base+1)
+		return user, fmt.Errorf("%w: the nonce was used before height %d", ErrGone, h.line.start()+1)
 	}
 }
 
 // sentOnChain reports whether a place is a sender's in the unbroken chain, up to a seq.
 func (h *History) sentOnChain(at place, throughSeq uint64) bool {
-	return at.sender && at.batch.height > h.line.base && at.batch.Seq <= throughSeq
+	return at.sender && at.batch.height > h.line.start() && at.batch.Seq <= throughSeq
 }
 
 // spender finds the payment on the chain, up to a seq, that used a nonce. A

@@ -5,76 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 )
-
-// An inbox passes announcements from the replica's loop to Drain.
-type inbox struct {
-	mu    sync.Mutex
-	queue []func() error
-	state State
-	wake  chan struct{}
-	// unready counts the queued states that are not ready.
-	unready atomic.Int32
-}
-
-func (in *inbox) post(apply func() error) {
-	in.mu.Lock()
-	in.queue = append(in.queue, apply)
-	in.mu.Unlock()
-	select {
-	case in.wake <- struct{}{}:
-	default:
-	}
-}
-
-func (in *inbox) take() (queue []func() error) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	queue, in.queue = in.queue, nil
-	return queue
-}
-
-// State is what clients must know of the node itself.
-type State struct {
-	// Ready says that answers may be given: the node and this history have both caught up.
-	Ready  bool
-	Voting bool
-	// CutOff says that the chain could be going on without this node.
-	CutOff bool
-	// AllWait says that it is not ready, and that too few validators vote for any other node to do better.
-	AllWait bool
-}
-
-// SetState passes on the replica's state, from its loop. It takes effect only after all that was announced
-// before it, so no answer comes from a stale index. But a node that is not ready is so at once.
-func (h *History) SetState(state State) {
-	if h.inbox.state == state {
-		return
-	}
-	h.inbox.state = state
-	if !state.Ready {
-		h.inbox.unready.Add(1)
-	}
-	h.inbox.post(func() error {
-		if !state.Ready {
-			defer h.inbox.unready.Add(-1)
-		} else if err := h.indexDiscarded(); err != nil {
-			return err
-		}
-		h.update(func() {
-			if state.CutOff && !h.state.CutOff {
-				h.cuts++
-			}
-			h.state = state
-		})
-		return nil
-	})
-}
 
 // Rebased implements replica.Observer.
 func (h *History) Rebased(base chain.Header) {
@@ -277,7 +211,7 @@ func (h *History) Finalized(header chain.Header) {
 
 // Reset implements replica.Observer.
 func (h *History) Reset(oldFork, fork chain.Fork, checkpoint chain.Header) {
-	at := h.now()
+	at := h.inbox.now()
 	h.inbox.post(func() error {
 		if checkpoint.Height < h.line.final {
 			return fmt.Errorf("reset to block %d would discard the anchored block %d", checkpoint.Height, h.line.final)

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -50,20 +51,53 @@ func (h *History) orderFate(open Record) (Record, error) {
 		dropped.settledBy = in.batch.Seq
 		return dropped, nil
 	}
+	if !h.line.startsBefore(q.Since) {
+		return h.dropByTable(open)
+	}
+	dropped := open.dropped(whyKeptOut(p, deciding, standing, final.time), 0)
+	if deciding != nil {
+		dropped.settledBy = in.batch.Seq
+	} else if dropped.Receipt.Reason == chain.ReasonExpired {
+		dropped.settledBy = h.line.expiredBy(p)
+	}
+	return dropped, nil
+}
+
+// KeptOut is orderFate for a caller that has every block from the payment's since on, and finds in them what decides its order.
+// It returns ErrUnknown if the payment may still enter.
+func (h *History) KeptOut(p *chain.Payment, id chain.Hash, decide func(OrderQuery) (*api.AccountPayment, error)) (Record, error) {
+	h.mu.RLock()
+	standing, at, err := h.finalStanding(p), h.line.block(h.line.final).time, h.checkFinalIsAnnounced()
+	h.mu.RUnlock()
+	if err != nil || (!standing.Closed() && !p.ExpiredAt(at)) {
+		return Record{}, cmp.Or(err, ErrUnknown)
+	}
+	deciding, err := decide(QueryFor(p))
+	switch {
+	case err != nil:
+		return Record{}, err
+	case deciding != nil && deciding.Receipt.ID == id:
+		return Record{Receipt: deciding.Receipt, Payment: deciding.Payment}, nil
+	case deciding != nil && !deciding.Receipt.Status.Settled():
+		deciding = nil
+	}
+	return Record{Receipt: chain.Receipt{ID: id}, Payment: *p}.dropped(whyKeptOut(p, deciding, standing, at), 0), nil
+}
+
+// whyKeptOut is for a payment that never entered, and that the final state at some time lets enter no more.
+func whyKeptOut(p *chain.Payment, deciding *api.AccountPayment, standing ledger.Standing, at chain.Time) chain.Reason {
 	_, converts := p.Converts()
 	switch {
-	case !h.covers(q.Since):
-		return h.dropByTable(open)
-	case deciding != nil && p.Kind() == chain.KindStop && deciding.Payment.OrderKey() == q.Key:
-		return open.dropped(chain.ReasonReplaced, in.batch.Seq), nil
+	case deciding != nil && p.Kind() == chain.KindStop && deciding.Payment.OrderKey() == p.OrderKey():
+		return chain.ReasonReplaced
 	case deciding != nil:
-		return open.dropped(reasonFor[q.Outcome(deciding)], in.batch.Seq), nil
+		return reasonFor[QueryFor(p).Outcome(deciding)]
 	case converts && standing == ledger.Taken:
-		return open.dropped(chain.ReasonReplaced, 0), nil
-	case p.ExpiredAt(final.time):
-		return open.dropped(chain.ReasonExpired, h.line.expiredBy(p)), nil
+		return chain.ReasonReplaced
+	case p.ExpiredAt(at):
+		return chain.ReasonExpired
 	}
-	return open.dropped(chain.ReasonTooOld, 0), nil
+	return chain.ReasonTooOld
 }
 
 // reasonFor says why a payment is dropped, given its order's outcome by another.
@@ -85,15 +119,10 @@ func DroppedBy(rival *api.AccountPayment, p *chain.Payment, id chain.Hash) (drop
 
 func (h *History) dropByTable(open Record) (Record, error) {
 	p := &open.Payment
-	table, err := h.store.ProveOrders(p.From, p.Since(), p.OrderKey().Ranges()...)
-	switch {
-	case errors.Is(err, ledger.ErrForgotten) || errors.Is(err, store.ErrNotFound):
+	view, err := h.store.FinalOrdersOf(p.From)
+	if errors.Is(err, store.ErrNotFound) {
 		return Record{}, errMayHaveEntered
-	case err != nil:
-		return Record{}, err
-	}
-	view, err := table.Orders.Verify(&table.Batch, p.From)
-	if err != nil {
+	} else if err != nil {
 		return Record{}, err
 	}
 	reason, err := view.Drops(p)
@@ -115,7 +144,7 @@ func (h *History) nextNonce(sender chain.Key, account chain.Account) (next uint6
 		return 0, nil, err
 	}
 	if conversion == nil {
-		return 0, nil, fmt.Errorf("%w: the key converted to orders before height %d", ErrGone, h.line.base+1)
+		return 0, nil, fmt.Errorf("%w: the key converted to orders before height %d", ErrGone, h.line.start()+1)
 	}
 	next, _ = conversion.Payment.Converts()
 	return next, conversion, nil

@@ -8,6 +8,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/store"
 )
 
 // OrderName is what an index knows an order by, whichever payment or void enters for it. A reader checks what it finds.
@@ -100,11 +101,41 @@ func (h *History) firstFor(q OrderQuery) (found *api.AccountPayment, where place
 func (h *History) Covers(since uint64) bool {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	return h.covers(since)
+	return h.line.startsBefore(since)
 }
 
-func (h *History) covers(since uint64) bool {
-	return h.line.startsBefore(since) && !slices.ContainsFunc(h.line.since(since), func(b *batch) bool { return b.gone })
+// MayDecide reports whether a batch after some seq may hold a payment that decides an order. It reads no payment, so it costs little.
+func (h *History) MayDecide(q OrderQuery, after uint64) (may bool) {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	if after < h.line.block(h.line.start()).tip.Seq {
+		return true
+	}
+	first, last := runsOf(h.line.between(after, h.line.head().tip.Seq))
+	return slices.ContainsFunc(q.Key.Ranges(), func(keys chain.OrderRange) bool {
+		err := h.index.find(search{table: byID, key: OrderName(q.Payer, keys.First), first: first, last: last}, func(at place) bool {
+			may = at.batch.height != 0 && at.batch.Seq > after
+			return !may
+		})
+		return may || err != nil
+	})
+}
+
+// FinalRecord returns what the ledger's table has for an order as of the announced final block. It makes no proof.
+func (h *History) FinalRecord(q OrderQuery) (chain.OrderRecord, error) {
+	view, err := h.store.FinalOrdersOf(q.Payer)
+	if errors.Is(err, store.ErrNotFound) {
+		return chain.OrderRecord{Key: q.Key, Outcome: chain.OrderOpen}, nil // an account that is not final has no anchored orders
+	} else if err != nil {
+		return chain.OrderRecord{}, err
+	}
+	record, err := view.Find(q.Key, q.Since)
+	if err != nil || record.Outcome == chain.OrderOpen {
+		return record, err
+	}
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return record, h.checkFinalIsAnnounced()
 }
 
 // Lapsed reports that no order payment with some since can enter any more, whatever resets come.

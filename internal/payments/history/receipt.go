@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -193,7 +194,7 @@ func (h *History) fate(open Record) (Record, error) {
 		return Record{}, ErrBusy
 	}
 	if p.Kind().Moves() {
-		return open, nil // every fork makes it
+		return h.movementFate(open)
 	}
 	if p.Kind().NamesOrder() {
 		return h.orderFate(open)
@@ -230,4 +231,12 @@ func (h *History) fate(open Record) (Record, error) {
 	}
 	dropped.settledBy = h.line.expiredBy(p)
 	return dropped, nil
+}
+
+// movementFate never drops one, since every fork makes it. But the fork may have done so in history that is gone.
+func (h *History) movementFate(open Record) (Record, error) {
+	if h.store.AwaitsMovement(&open.Payment) {
+		return open, nil
+	}
+	return Record{}, cmp.Or(h.checkFinalIsAnnounced(), fmt.Errorf("%w: the ledger made it before height %d", ErrGone, h.line.start()+1))
 }

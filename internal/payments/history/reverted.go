@@ -13,7 +13,7 @@ const maxOrphanReads = 2048
 
 // reverted returns up to limit of an account's reverted payments, newest first.
 // more says that it stopped before it had looked at them all.
-func (h *History) reverted(who Party, limit int) (found []api.AccountPayment, more bool, err error) {
+func (h *History) reverted(who Party, limit int, asOf chain.Height) (found []api.AccountPayment, more bool, err error) {
 	places, more, err := h.orphanPlaces(who.Account, maxOrphanReads)
 	if err != nil {
 		return nil, false, err
@@ -25,7 +25,7 @@ func (h *History) reverted(who Party, limit int) (found []api.AccountPayment, mo
 			ours, err = h.concerns(who, &row.Payment, &row.Receipt)
 		}
 		if err == nil && ours && !listed[row.Receipt.ID] {
-			row.Receipt, err = h.Receipt(row.Receipt.ID)
+			row.Receipt, err = h.receiptAsOf(row.Receipt.ID, asOf)
 		}
 		switch {
 		case lacksHistory(err):
@@ -43,7 +43,7 @@ func (h *History) reverted(who Party, limit int) (found []api.AccountPayment, mo
 
 // revertedAmong returns a sender's reverted payments with nonces from first to last, newest first, and the next
 // nonce that a discarded batch has. A sender's nonces in one batch are consecutive, so few others are read.
-func (h *History) revertedAmong(sender chain.Key, first, last uint64) (found []api.AccountPayment, next *uint64, err error) {
+func (h *History) revertedAmong(sender chain.Key, first, last uint64, asOf chain.Height) (found []api.AccountPayment, next *uint64, err error) {
 	places, _, err := h.orphanPlaces(sender, math.MaxInt)
 	if err != nil {
 		return nil, nil, err
@@ -70,7 +70,7 @@ func (h *History) revertedAmong(sender chain.Key, first, last uint64) (found []a
 			}
 			skip = max(nonce-last, 2) - 2
 		default:
-			row.Receipt, err = h.Receipt(row.Receipt.ID)
+			row.Receipt, err = h.receiptAsOf(row.Receipt.ID, asOf)
 			if err == nil && row.Receipt.Status == chain.StatusReverted {
 				found, listed[row.Receipt.ID] = append(found, row), true
 			}
@@ -80,6 +80,15 @@ func (h *History) revertedAmong(sender chain.Key, first, last uint64) (found []a
 		}
 	}
 	return found, next, nil
+}
+
+// receiptAsOf is for a caller that has listed the blocks up to a height. A reverted payment that has entered a later one would be in neither list.
+func (h *History) receiptAsOf(id chain.Hash, height chain.Height) (chain.Receipt, error) {
+	receipt, err := h.Receipt(id)
+	if receipt.Height > height {
+		err = ErrBusy
+	}
+	return receipt, err
 }
 
 // orphanPlaces finds an account in the discarded batches that may still hold an unsettled payment.

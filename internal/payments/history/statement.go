@@ -81,7 +81,7 @@ func (h *History) Payments(q Query) (api.AccountHistory, error) {
 	if atHead := (q.NewestFirst && q.Cursor == "") || (!q.NewestFirst && !page.More); q.FinalOnly || !atHead {
 		return page, nil
 	}
-	page.Reverted, page.RevertedMore, err = h.reverted(q.Party(), q.Limit)
+	page.Reverted, page.RevertedMore, err = h.reverted(q.Party(), q.Limit, before.Height)
 	if err == nil && !h.stillAt(&before) {
 		err = ErrBusy // a payment that moved between the two lists could be in neither
 	}
@@ -102,12 +102,12 @@ func (h *History) findPage(q Query) (page api.AccountHistory, found []sighting, 
 		top = h.line.block(h.line.final)
 	}
 	// The page lies strictly between these.
-	after, before := cursorAt(h.line.block(h.line.base).tip, endOfBatch), cursorAt(top.tip, endOfBatch)
+	after, before := cursorAt(h.line.block(h.line.start()).tip, endOfBatch), cursorAt(top.tip, endOfBatch)
 	start, end := &after, &before
 	if q.NewestFirst {
 		start, end = end, start
 	}
-	page.FromHeight = h.line.base + 1
+	page.FromHeight = h.line.start() + 1
 	if q.Cursor != "" {
 		given, err := h.parseCursor(q.Cursor, after, top.tip.Seq)
 		switch {
@@ -151,7 +151,7 @@ func (h *History) parseCursor(text string, oldest cursor, through uint64) (c cur
 		return c, ErrBadCursor
 	}
 	if c.compare(oldest) < 0 {
-		return c, fmt.Errorf("%w: it keeps blocks from height %d, and the cursor is older", ErrGone, h.line.base+1)
+		return c, fmt.Errorf("%w: it keeps blocks from height %d, and the cursor is older", ErrGone, h.line.start()+1)
 	}
 	if id := h.line.idAt(c.seq); c.seq <= through && !id.IsZero() && cursorAt(chain.BatchRef{ID: id}, 0).id != c.id {
 		return c, fmt.Errorf("%w: a reset discarded the cursor's batch", ErrGone)

@@ -12,13 +12,15 @@ type Stretch struct {
 	Batches []chain.BatchRef
 	// More says that other final batches follow.
 	More bool
+	// FromHeight is the first block of the unbroken history that it is from.
+	FromHeight chain.Height
 }
 
 // FinalAfter returns up to so many batches that follow a cursor. An empty cursor is the start of what is kept.
 func (h *History) FinalAfter(text string, most uint64) (s Stretch, err error) {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	after, final := cursorAt(h.line.block(h.line.base).tip, endOfBatch), h.line.block(h.line.final).tip.Seq
+	after, final := cursorAt(h.line.block(h.line.start()).tip, endOfBatch), h.line.block(h.line.final).tip.Seq
 	if text != "" {
 		if after, err = h.parseCursor(text, after, final); err != nil {
 			return s, err
@@ -29,7 +31,7 @@ func (h *History) FinalAfter(text string, most uint64) (s Stretch, err error) {
 	for _, b := range h.line.between(passed, min(passed+most, final)) {
 		s.Batches = append(s.Batches, b.BatchRef)
 	}
-	s.More = passed+most < final
+	s.More, s.FromHeight = passed+most < final, h.line.start()+1
 	return s, nil
 }
 

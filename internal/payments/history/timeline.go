@@ -49,6 +49,8 @@ type block struct {
 type timeline struct {
 	fork        chain.Fork
 	base, final chain.Height
+	// lastUnread is the highest block with a batch that was deleted before it could be indexed, or 0.
+	lastUnread chain.Height
 	// firstDoubted is the lowest height that an unannounced reset would discard, or 0.
 	firstDoubted chain.Height
 	// blocks starts with the base, and batches just after the base's tip.
@@ -68,6 +70,9 @@ type timeline struct {
 func (t *timeline) height() chain.Height { return t.base + chain.Height(max(len(t.blocks), 1)-1) }
 func (t *timeline) head() block          { return t.block(t.height()) }
 func (t *timeline) baseSeq() uint64      { return t.block(t.base).tip.Seq }
+
+// start returns the height after which every payment can be read. No answer speaks for the blocks up to it.
+func (t *timeline) start() chain.Height { return max(t.base, t.lastUnread) }
 
 // block returns the zero block for a height that is not kept.
 func (t *timeline) block(height chain.Height) block {
@@ -101,10 +106,10 @@ func (t *timeline) idAt(seq uint64) chain.Hash {
 
 func (t *timeline) holds(ref chain.BatchRef) bool { return t.idAt(ref.Seq) == ref.ID }
 
-// startsBefore reports that no batch of a Unix second or a later one is before the base.
+// startsBefore reports that no batch of a Unix second or a later one is before the start.
 func (t *timeline) startsBefore(second uint64) bool {
-	base := t.block(t.base).time
-	return t.base == 0 || (base != 0 && base.Seconds() < second)
+	at := t.block(t.start()).time
+	return t.start() == 0 || (at != 0 && at.Seconds() < second)
 }
 
 // since returns the batches of a Unix second and later.
@@ -127,6 +132,9 @@ func (t *timeline) extend(header *chain.Header, added []*batch) {
 		t.place(b, header)
 		next.time = b.time
 		next.payments += uint64(b.count)
+		if b.gone {
+			t.lastUnread = header.Height
+		}
 	}
 	t.fork = max(t.fork, header.Fork)
 	t.blocks, t.batches = append(t.blocks, next), append(t.batches, added...)
@@ -163,6 +171,7 @@ func (t *timeline) discardAbove(height chain.Height) []*batch {
 		t.discard(b)
 	}
 	t.blocks, t.batches = t.blocks[:height-t.base+1], t.batches[:len(t.batches)-len(discarded)]
+	t.lastUnread = min(t.lastUnread, height)
 	return discarded
 }
 

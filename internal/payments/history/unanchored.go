@@ -36,7 +36,7 @@ func (h *History) Unanchored(sender chain.Key, from uint64, nonces int) (list ap
 		}
 		list.Payments = append(list.Payments, user.Payment)
 	}
-	reverted, next, err := h.revertedAmong(sender, from, from+min(uint64(nonces)-1, math.MaxUint64-from))
+	reverted, next, err := h.revertedAmong(sender, from, from+min(uint64(nonces)-1, math.MaxUint64-from), account.Committed.Height)
 	for i := range reverted {
 		list.Payments = append(list.Payments, reverted[i].Payment)
 	}

@@ -22,7 +22,7 @@ func (h *History) watchNew(payments []chain.Payment, watches []Watch) {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	r := h.lastReach.Load()
-	if r == nil || r.at != at || r.summary != h.summary.Load() {
+	if r == nil || r.at != at || r.summary != h.inbox.summary.Load() {
 		r = h.reachAfter(at)
 		h.lastReach.Store(r)
 	}
@@ -43,7 +43,7 @@ func (h *History) watchNew(payments []chain.Payment, watches []Watch) {
 
 // reachAfter needs the lock.
 func (h *History) reachAfter(at chain.BatchRef) *reach {
-	r := &reach{at: at, summary: h.summary.Load(), orphanRun: lastRun}
+	r := &reach{at: at, summary: h.inbox.summary.Load(), orphanRun: lastRun}
 	// The ledger may be a batch ahead of the announced chain, or still at the tip that a reset discarded.
 	ancestors := map[chain.Hash]bool{}
 	for !h.line.holds(at) {

@@ -43,7 +43,7 @@ func (t *OrderTable) Prove(account chain.AccountProof, book *chain.RuleBook, pay
 	}
 	index, first := account.Index(payer), len(t.spans)
 	if account.Accounts[index%chain.LeafAccounts].Converted() && len(ranges) > 0 { // otherwise the account alone is the proof
-		if t.before.Records > 0 && t.before.Last >= since {
+		if t.forgot(since) {
 			return chain.OrderProof{}, ErrForgotten
 		}
 		for first > 0 && t.spans[first-1].Last >= since {

@@ -183,10 +183,16 @@ func (s *State) readStandings(payments []*chain.Payment, into []Standing) (at ch
 
 // Orders returns the state's table. It is safe for anyone.
 func (s *State) Orders() *OrderTable {
+	table, _ := s.OrdersAt()
+	return table
+}
+
+// OrdersAt also returns the batch that the table follows.
+func (s *State) OrdersAt() (*OrderTable, chain.BatchRef) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.standIn != nil {
-		return s.standIn.Orders()
+		return s.standIn.OrdersAt()
 	}
-	return s.orders
+	return s.orders, s.at
 }

@@ -65,6 +65,21 @@ func (r *rules) confirmedBody(from, most uint64) []byte {
 	return r.escrow.Body(from, min(r.escrow.Confirmed, from+most))
 }
 
+// AwaitsMovement reports that the anchor's log has a movement which the final state has yet to make.
+func (b *Store) AwaitsMovement(entry *chain.Payment) bool {
+	made := b.FinalBook().Supply.Movements
+	b.rules.mu.RLock()
+	defer b.rules.mu.RUnlock()
+	escrow := &b.rules.escrow
+	made = max(made, escrow.Base.Movements) // the log forgets only those that are final
+	for i, m := range escrow.Between(made, escrow.Supply().Movements) {
+		if m.Amount == entry.Amount && m.Entry(made+uint64(i)) == *entry {
+			return true
+		}
+	}
+	return false
+}
+
 // SumFinal adds up the balances of the final state. It is for the Final lane.
 func (b *Store) SumFinal() (uint64, error) {
 	if err := b.LoadOpening(); err != nil {

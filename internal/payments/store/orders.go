@@ -1,6 +1,8 @@
 package store
 
 import (
+	"fmt"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
@@ -22,6 +24,14 @@ func (b *Store) FinalStandings(n int, payment func(i int) *chain.Payment) []ledg
 
 // HeadFloor returns the floor of the head state's table of orders. A reset can take it back as far as FinalFloor.
 func (b *Store) HeadFloor() uint64 { return b.head.Load().Orders().Floor() }
+
+// FloorAfter returns a floor that holds after a batch: its own if the head state is there, and otherwise the final one.
+func (b *Store) FloorAfter(tip chain.BatchRef) uint64 {
+	if table, at := b.head.Load().OrdersAt(); at == tip {
+		return table.Floor()
+	}
+	return b.FinalFloor()
+}
 
 // FinalFloor returns the floor of the final state's table of orders, which never falls.
 func (b *Store) FinalFloor() uint64 { return b.readableFinal().Orders().Floor() }
@@ -45,4 +55,18 @@ func (b *Store) ProveOrders(payer chain.Key, since uint64, ranges ...chain.Order
 		return nil, err
 	}
 	return &FinalOrders{Block: account.Block, Batch: account.Batch, Orders: proof}, nil
+}
+
+// FinalOrdersOf is ProveOrders for a caller that needs no proof.
+func (b *Store) FinalOrdersOf(payer chain.Key) (*chain.OrderView, error) {
+	view, at := b.readableFinal().OrdersOf(payer)
+	if view == nil {
+		return nil, fmt.Errorf("account %s: %w", payer, ErrNotFound)
+	}
+	batch, kept := b.BatchHeader(at.ID)
+	if !kept && at.Seq > 0 {
+		return nil, ErrBusy
+	}
+	view.Second = batch.Time.Seconds()
+	return view, nil
 }

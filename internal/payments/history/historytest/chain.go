@@ -154,6 +154,12 @@ func (c *Chain) Amend(set func(*chain.LedgerRules)) *chain.Batch {
 	return c.commitFresh(must.Get(c.Store.Amend(c.Head().Tip, change)))
 }
 
+// Move commits a batch of the movements that an escrow has confirmed. The anchor's log knows nothing of them.
+func (c *Chain) Move(escrow anchor.Escrow) *chain.Batch {
+	c.Store.FollowEscrow(escrow)
+	return c.commitFresh(must.Get(c.Store.BuildMovements(c.Head().Tip, c.Now)))
+}
+
 func (c *Chain) commitFresh(batch *chain.Batch) *chain.Batch {
 	c.announce(func(h *history.History) { h.Stored(batch) })
 	block := c.child()
