@@ -202,6 +202,7 @@ func (r *Replica) openStartUp() {
 		SetAt: r.basis.Anchor.SetAt, SettledAt: r.basis.SettledAt, Linked: r.Ready.Surveyed, Unstarted: r.basis.Unstarted,
 		Listed:      func() chain.Hash { return r.basis.Anchor.ListedRecord(r.basis.Self) },
 		AwaitsStart: func(record chain.Hash) bool { return r.basis.Anchor.AwaitsStart(r.basis.Self, record) },
+		SavedStart:  r.anchorLog.SavedStart,
 	}, r.signing.Record())
 	if foreign := r.signer.Foreign(); foreign != nil {
 		r.basis.Log.Error("found a foreign signing record", "cause", foreign)

@@ -54,6 +54,7 @@ func TestForgedAnnouncementsCostAPeerFewChecks(t *testing.T) {
 	var failed int
 	once(t, 0, func(p *plan) { noWallets(p); p.spares, p.scheme.failed = 1, &failed }, func(w *world) {
 		layout, shards := shard.Split([]byte{1}, 1)
+		w.linkAsGuest(w.nodes[4], w.nodes[0])
 		for _, liar := range w.nodes[3:] { // a validator and a guest
 			for _, kind := range []string{"proposal", "proposal on another parent", "part", "bundle"} {
 				w.runFor(time.Second)

@@ -98,8 +98,11 @@ func TestAMovementOutlivesARestoreAtEachStep(t *testing.T) {
 	playWithEscrow(t, 2, func(p *plan) { p.epoch, p.maxLag, p.relay = time.Hour, time.Second, false; noWallets(p) }, func(w *world, g *anchorGroup) {
 		money := &w.model.money
 		for i, step := range []func() int{func() int { return len(money.logged) }, func() int { return money.confirmed }} {
-			owner := w.commitWithdrawal(1, 10, uint64(i)).From
-			w.runFor(3 * time.Second)
+			withdrawal := w.commitWithdrawal(1, 10, uint64(i))
+			owner := withdrawal.From
+			each(w.nodes, func(n *node) {
+				w.within(commitLimit, "the withdrawal is final", func() bool { return statusAt(n, withdrawal).Status == chain.StatusFinal })
+			})
 			proof, deposit := w.exitProof(owner), api.Deposit{ID: fmt.Sprint("wire-", i), To: owner, Amount: 5}
 			for _, ask := range []func(){func() { w.deposit(deposit) }, func() { w.claim(proof) }} {
 				before, logged := step(), len(money.logged)

@@ -24,6 +24,7 @@ var samples = map[string]*Message{
 	"assurance":     About(full[*Assurance]()),
 	"report":        About(full[*Report]()),
 	"survey":        About(full[*Survey]()),
+	"oldsurvey":     About(withoutSavedStart(full[*Survey]())),
 	"outline":       About(full[*Outline]()),
 	"want":          About(full[*Want]()),
 	"posts":         About(Posts(full[[]byte]())),
@@ -85,6 +86,11 @@ func TestAHandlerGetsTheSubjectThatWasSent(t *testing.T) {
 			t.Errorf("%s arrives as %+v", name, about)
 		}
 	}
+}
+
+func withoutSavedStart(s *Survey) *Survey {
+	s.SavedStart = nil
+	return s
 }
 
 // full returns a value with every field set, each by its own name.

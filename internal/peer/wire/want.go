@@ -52,4 +52,7 @@ type Survey struct {
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Handovers counts the replacements of the anchor's key that the sender knows of.
 	Handovers int `json:"handovers,omitempty"`
+	// SavedStart is the signing record in the asker's newest start, once that entry is on the sender's disk and its log is fresh.
+	// It is zero until then. The release before leaves it out, and is taken to have saved any start.
+	SavedStart *chain.Hash `json:"saved_start,omitempty"`
 }

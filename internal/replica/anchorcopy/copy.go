@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -132,6 +133,15 @@ func (c *Copy) syncUpTo(length uint64) error {
 
 // Saved counts the entries that are on the disk, or that a summary there stands for.
 func (c *Copy) Saved() uint64 { return c.saved.Load() }
+
+// SavedStart returns the record that the log lets a key sign by, if that entry is on the disk, and otherwise zero.
+func (c *Copy) SavedStart(key chain.Key) chain.Hash {
+	starts := func(e anchor.Entry) bool { return e.Started != nil && *e.Started == key }
+	if c.log.Unstarted(key) || slices.ContainsFunc(c.log.Entries(c.Saved(), math.MaxInt), starts) {
+		return chain.Hash{}
+	}
+	return c.log.ListedRecord(key)
+}
 
 func (c *Copy) note(ref reclog.Ref, entry uint64) {
 	if len(c.starts) == 0 || c.starts[len(c.starts)-1].segment != ref.Segment {

@@ -8,6 +8,7 @@
 package registrations
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -32,6 +33,7 @@ type Anchor interface {
 	DueEpoch(seq uint64) uint64
 	Epochs() uint64
 	SetAt(cursor uint64) *chain.Set
+	Unstarted(chain.Key) bool
 }
 
 // A View is what one node sees at the height after Head.
@@ -42,6 +44,8 @@ type View struct {
 	Read func() uint64
 	// Live reports whether a validator could vote on the next blocks.
 	Live func(chain.Key) bool
+	// Running reports that a key's node has lately been heard.
+	Running func(chain.Key) bool
 	// HasRead reports that a validator says it has read so many registrations.
 	HasRead func(key chain.Key, cursor uint64) bool
 	// Block returns a block at or below Head, if this node has it.
@@ -55,6 +59,9 @@ type Gate struct {
 	// owed is a cursor that this node has found ripe at every height since owedSince.
 	owed      uint64
 	owedSince chain.Time
+	// The first old registrations have been known here for longSeen, and the first ageing since ageingSince.
+	old, ageing uint64
+	ageingSince chain.Time
 }
 
 // New returns a Gate for a chain with the given epoch, whose blocks are at most pace apart.
@@ -102,6 +109,9 @@ func (g *Gate) ripe(v View) uint64 {
 
 // Observe notes, at the start of a height, what this node would include.
 func (g *Gate) Observe(v View) {
+	if g.old == g.ageing || v.Now.Sub(g.ageingSince) >= longSeen {
+		g.old, g.ageing, g.ageingSince = g.ageing, g.anchor.Registrations(), v.Now
+	}
 	if cursor := g.ripe(v); g.owed <= v.Head.Cursor || cursor < g.owed {
 		g.owed, g.owedSince = cursor, v.Now
 	}
@@ -143,7 +153,16 @@ func (g *Gate) Due(v View) uint64 {
 // isRipe counts only those who have read up to the cursor, since the rest could not take the block. A voter
 // does not hold a proposer to that: in a flood it may just not have heard yet how far each has read.
 func (g *Gate) isRipe(v View, cursor uint64) bool {
-	return g.keepsQuorum(v, cursor, func(key chain.Key) bool { return v.Live(key) && v.HasRead(key, cursor) })
+	return g.keepsQuorum(v, cursor, func(key chain.Key) bool { return v.Live(key) && v.HasRead(key, cursor) }) && !g.awaitsStart(v, cursor)
+}
+
+// awaitsStart reports that a cursor would seat a key that can't vote, and whose node is running or has had no time to link.
+// Its stake would use up the margin for faults, for as long as the anchor is down.
+func (g *Gate) awaitsStart(v View, cursor uint64) bool {
+	present, old := g.anchor.SetAt(v.Head.Cursor), g.anchor.SetAt(min(max(g.old, v.Head.Cursor), cursor))
+	return slices.ContainsFunc(g.anchor.SetAt(cursor).Members(), func(joiner chain.Validator) bool {
+		return g.anchor.Unstarted(joiner.Key) && !present.Has(joiner.Key) && (!old.Has(joiner.Key) || v.Running(joiner.Key))
+	})
 }
 
 // keepsQuorum reports whether the set at cursor has a live quorum. A node that sees none in the

@@ -15,6 +15,8 @@ type rig struct {
 	View
 	stakes []chain.Stake
 	absent map[byte]bool
+	// unstarted is a key whose first start is not logged.
+	unstarted byte
 	// anchorDown keeps the log in the epoch that all were posted in.
 	anchorDown bool
 	blocks     map[chain.Height]chain.Header
@@ -36,6 +38,8 @@ func (r *rig) Registrations() uint64 { return uint64(len(r.stakes) - 4) }
 
 // Deadline is an epoch later for each registration.
 func (r *rig) Deadline(seq uint64) chain.Time { return chain.Time(0).Add(time.Duration(seq+1) * epoch) }
+
+func (r *rig) Unstarted(key chain.Key) bool { return key[0] == r.unstarted }
 
 func (r *rig) DueEpoch(uint64) uint64 { return 1 }
 
@@ -144,4 +148,19 @@ func TestAnAbsentJoinerWaitsOutAnOutageOfTheAnchor(t *testing.T) {
 	r.expect(t, false, 0, 0)
 	r.anchorDown = false
 	r.expect(t, false, 1, 0, 1)
+}
+
+func TestAnUnstartedJoinerWaitsUnlessItStaysAway(t *testing.T) {
+	r, running := newRig(10), false
+	r.unstarted, r.absent[5] = 5, true
+	r.Running = func(chain.Key) bool { return running }
+	r.Observe(r.View)
+	r.expect(t, false, 0, 0, 1) // it has had no time to link
+	r.Now = r.Now.Add(longSeen)
+	r.Observe(r.View)
+	r.expect(t, false, 1, 0, 1)
+	running = true
+	r.expect(t, false, 0, 0, 1)
+	r.Now = r.Deadline(0)
+	r.expect(t, false, 1, 1)
 }

@@ -60,7 +60,10 @@ func (m Marks) UnderFloor(fork chain.Fork, height chain.Height) bool {
 	return fork < m.FloorFork || (fork == m.FloorFork && height <= m.Floor)
 }
 
-// WithFloor returns the marks with the floor raised to a height. A floor never falls.
+// AtOpening reports that the floor stands for no signature on its fork, which opened after all that were lost.
+func (m Marks) AtOpening() bool { return m.Floor == 0 }
+
+// WithFloor returns the marks with the floor raised to a height.
 func (m Marks) WithFloor(fork chain.Fork, height chain.Height) Marks {
 	if !m.UnderFloor(fork, height) {
 		m.FloorFork, m.Floor = fork, height

@@ -132,10 +132,14 @@ func (s *Signer) vote(b chain.Ballot) chain.Vote {
 	return chain.Vote{Ballot: b, Signature: s.key.Sign(b.Digest(s.owner.ChainID))}
 }
 
-// Mark saves new marks. The floor stays if theirs is lower.
+// Mark saves new marks. The floor stays if theirs is lower, unless it rests on a reset, which
+// a restore of the anchor can lose, and they go back to recovering.
 func (s *Signer) Mark(marks Marks) error {
 	next := s.record
-	next.Marks = marks.WithFloor(next.FloorFork, next.Floor)
+	if !next.AtOpening() || !marks.Recovering {
+		marks = marks.WithFloor(next.FloorFork, next.Floor)
+	}
+	next.Marks = marks
 	return s.save(next)
 }
 

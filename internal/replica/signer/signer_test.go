@@ -116,6 +116,22 @@ func TestLostRecordSignsOnlyTheForkBlockUntilItsFloor(t *testing.T) {
 	refused(ballot(3, 9, 0, chain.Prevote, 1), false)
 }
 
+func TestOnlyAFloorAtAForksOpeningFallsAndOnlyToARecovery(t *testing.T) {
+	s := open(t, created(t))
+	for _, step := range []struct{ mark, want Marks }{
+		{Marks{FloorFork: 2}, Marks{FloorFork: 2}},
+		{Marks{FloorFork: 1}, Marks{FloorFork: 2}},
+		{Marks{FloorFork: 1, Recovering: true}, Marks{FloorFork: 1, Recovering: true}},
+		{Marks{FloorFork: 1, Floor: 7}, Marks{FloorFork: 1, Floor: 7}},
+		{Marks{Recovering: true}, Marks{FloorFork: 1, Floor: 7, Recovering: true}},
+	} {
+		must.Pass(t, s.Mark(step.mark))
+		if got := s.Record().Marks; got != step.want {
+			t.Fatalf("after %+v, got %+v", step.mark, got)
+		}
+	}
+}
+
 func TestMarksAndThePriorLockSurviveACrash(t *testing.T) {
 	dir := created(t)
 	s, old := open(t, dir), ballot(1, 5, 2, chain.Precommit, 7)

@@ -47,6 +47,7 @@ func newRig(t *testing.T, marks signer.Marks) *rig {
 		Unstarted:   func() bool { return r.unstarted },
 		Listed:      func() chain.Hash { return r.listed },
 		AwaitsStart: func(record chain.Hash) bool { return r.unstarted || (!r.listed.IsZero() && r.listed != record) },
+		SavedStart:  func(chain.Key) chain.Hash { return r.listed },
 		Linked:      func(yield func(chain.Key) bool) { slices.Values(r.linked)(yield) },
 	}, signer.Record{Marks: marks})
 	return r

@@ -47,7 +47,7 @@ func (m *Machine) AwaitsFork(fork chain.Fork, height chain.Height, last chain.Po
 
 // confirmed reports that the node stands by its record from this height on, and so may sign and vouch.
 func (m *Machine) confirmed(fork chain.Fork, height chain.Height) bool {
-	return (m.guard.trusts || m.guard.pastBound(fork, height)) && !m.marks.SitsOut(fork, height) && !m.awaitsStart()
+	return (m.guard.trusts || m.guard.pastBound(fork, height)) && !m.marks.SitsOut(fork, height) && !m.awaitsStart() && !m.awaitsSavers()
 }
 
 func (g *guard) pastBound(fork chain.Fork, height chain.Height) bool {
@@ -68,6 +68,11 @@ func (m *Machine) stepGuard(v *View) {
 		g.movedAt = v.Now
 	}
 	g.head = v.Head.Height
+	if m.marks.FloorFork > v.Fork && m.marks.AtOpening() && v.Last.Fork <= v.Fork {
+		m.cfg.Log.Warn("the anchor has lost the reset that freed this node, so its signing record is in doubt again", "fork", m.marks.FloorFork)
+		m.marks.FloorFork, m.marks.Recovering = v.Fork, true
+		return // the signer lets the floor fall only if this is saved first
+	}
 	if m.cfg.Unstarted() {
 		m.startAboveCheckpoint(v)
 	}

@@ -205,3 +205,29 @@ func TestPeersOnTheOldForkDoNotStartThatWait(t *testing.T) {
 	r.pass(2900*time.Millisecond, wire.Message{}, 1, 2, 3)
 	r.expect(ready)
 }
+
+func TestAFloorOnAResetThatWasLostGivesWayToANewRecovery(t *testing.T) {
+	r := newRig(t, signer.Marks{FloorFork: 1})
+	if r.step(); !r.onDisk.Recovering {
+		t.Fatalf("it saved %+v", r.onDisk)
+	}
+	r.answer(wire.Survey{Height: 10}, 1, 2, 3)
+	r.expect(ready)
+	r.moveTo(11)
+	r.expect(voting)
+}
+
+func TestAFloorOnAForkThatWasSignedForStays(t *testing.T) {
+	for _, record := range []signer.Record{
+		{Marks: signer.Marks{FloorFork: 1, Floor: 6}},
+		{Marks: signer.Marks{FloorFork: 1}, Last: chain.Ballot{Position: chain.Position{Fork: 1, Height: 6}}},
+	} {
+		r := newRig(t, record.Marks)
+		r.Last = record.Last
+		r.answer(wire.Survey{Height: 10}, 1, 2, 3)
+		r.moveTo(20)
+		if r.expect(ready); r.onDisk.FloorFork != 1 {
+			t.Errorf("it saved %+v", r.onDisk)
+		}
+	}
+}

@@ -12,6 +12,8 @@ type listing struct {
 	// compared says that the record has been compared with a fresh log.
 	compared             bool
 	askedAt, askedEchoAt chain.Time
+	// saved is the name whose entry a quorum has saved.
+	saved chain.Hash
 }
 
 func (m *Machine) awaitsStart() bool { return m.cfg.AwaitsStart(m.marks.Name) }

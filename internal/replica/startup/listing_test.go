@@ -43,6 +43,7 @@ func TestARunningNodeWhoseRecordIsReplacedSitsOutThePresentFork(t *testing.T) {
 		t.Fatal("it votes where the other machine may have")
 	}
 	r.Fork = 2
+	r.answer(wire.Survey{Fork: 2, Height: 20, Unconfirmed: true, SavedStart: &r.listed}, 1, 2)
 	if r.step(); !r.State().Voting {
 		t.Fatal("a later fork did not free it")
 	}

@@ -80,6 +80,7 @@ func (m *Machine) needsSitters(v *View) bool {
 	}
 	if m.awaitsSlowReaders(v, sound) {
 		m.missed.awaited = v.Now
+		clear(m.missed.failed) // those turns lacked only the slow readers
 		return false
 	}
 	if v.Head.Fork < v.Fork {

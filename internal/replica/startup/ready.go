@@ -108,6 +108,8 @@ func (m *Machine) Waiting(v *View) string {
 		return "the anchor to record this key's first start"
 	case m.awaitsStart():
 		return "the anchor to record this start, since the signing record may be old"
+	case m.awaitsSavers():
+		return "a quorum to save the anchor's record of this start"
 	case m.marks.SitsOut(v.Fork, v.Head.Height+1):
 		return fmt.Sprintf("height %d, since the signing record may be old", m.marks.Floor+1)
 	case m.confirmed(v.Fork, v.Head.Height+1):

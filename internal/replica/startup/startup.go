@@ -41,6 +41,8 @@ type Config struct {
 	Listed func() chain.Hash
 	// AwaitsStart reports that the log lacks the entry which lets the key sign by a record.
 	AwaitsStart func(record chain.Hash) bool
+	// SavedStart returns the record that the log lets a key sign by, if that entry is on disk, and otherwise zero.
+	SavedStart func(chain.Key) chain.Hash
 }
 
 // A View is the node's own chain at one moment.
@@ -65,6 +67,8 @@ type View struct {
 	// Set decides the next height, and Registrations is the cursor of the set that is coming.
 	Set           *chain.Set
 	Registrations uint64
+	// Required is the cursor of the set that the anchor goes by.
+	Required uint64
 	// Published is the newest block announced to clients, and PublishedAt the time of its batch.
 	Published, Final, Checkpoint chain.Height
 	PublishedAt                  chain.Time
@@ -228,6 +232,7 @@ func (m *Machine) NewlyFree(key chain.Key, head chain.Height) bool {
 func (m *Machine) Step(v *View) Output {
 	m.out = Output{Wake: math.MaxInt64}
 	m.followListing(v)
+	m.countSavers(v)
 	m.stepSurvey(v)
 	m.stepGuard(v)
 	m.stepReadiness(v)

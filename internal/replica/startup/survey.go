@@ -11,6 +11,8 @@ const (
 	// patience gives the peers beyond a quorum a chance to show a lost signature.
 	patience = time.Second
 	askEvery = 400 * time.Millisecond
+	// askSaversEvery is shorter, since peers save a start about when this node does, and the chain may be waiting.
+	askSaversEvery = 50 * time.Millisecond
 	// askGap spaces out the questions of a large set that starts together, where everyone asks everyone.
 	askGap = 2500 * time.Microsecond
 )
@@ -18,7 +20,9 @@ const (
 // survey asks every peer how far it has got, after a start or a pause.
 type survey struct {
 	challenge chain.Hash
-	askAt     chain.Time
+	// So many peers were asked at askedAt.
+	asked   int
+	askedAt chain.Time
 	// quorumAt is when a quorum had first answered, or 0. Patience runs from then, since links may come late.
 	quorumAt chain.Time
 	// done says that a quorum has shown nothing above height.
@@ -50,7 +54,7 @@ func (m *Machine) question() wire.Want {
 	return wire.Want{Kind: wire.WantSurvey, ID: m.survey.challenge}
 }
 
-func (m *Machine) listening() bool { return !m.survey.done || !m.guard.settled }
+func (m *Machine) listening() bool { return !m.survey.done || !m.guard.settled || m.awaitsSavers() }
 
 // Answers reports whether an answer is to the present challenge.
 func (m *Machine) Answers(answer *wire.Survey) bool { return answer.Challenge == m.survey.challenge }
@@ -70,7 +74,7 @@ func (m *Machine) Answered(from chain.Key, answer *wire.Survey, last chain.Posit
 func (m *Machine) Answer(v *View, asker chain.Key, challenge chain.Hash, seen *chain.Vote) *wire.Survey {
 	next := v.Head.Height + 1
 	answer := &wire.Survey{
-		Challenge: challenge, Fork: v.Fork, Height: v.Head.Height, Valid: v.validRank(), Yours: seen,
+		Challenge: challenge, Fork: v.Fork, Height: v.Head.Height, Valid: v.validRank(), Yours: seen, SavedStart: m.savedStartOf(v, asker),
 		Recovering: m.marks.SitsOut(v.Fork, next), Unconfirmed: !m.confirmed(v.Fork, next), Handovers: v.Handovers,
 	}
 	if held, ok := m.held[asker]; ok && (seen == nil || held.Compare(seen.Position) >= 0) {
@@ -88,15 +92,8 @@ func (m *Machine) Answer(v *View, asker chain.Key, challenge chain.Hash, seen *c
 
 func (m *Machine) stepSurvey(v *View) {
 	s := &m.survey
-	if m.listening() && m.reached(v, s.askAt) {
-		m.out.Question = m.question()
-		for key := range m.cfg.Linked {
-			if a := m.peer(key).answer; a == nil || a.Fork != v.Fork || !isFirm(a) {
-				m.out.Ask = append(m.out.Ask, key)
-			}
-		}
-		s.askAt = v.Now.Add(max(askEvery, time.Duration(len(m.out.Ask))*askGap))
-		m.reached(v, s.askAt)
+	if m.listening() {
+		m.askPeers(v)
 	}
 	if s.quorumAt == 0 && v.Set.IsQuorum(m.tallyOf(v.Set).answered) {
 		s.quorumAt = v.Now
@@ -108,6 +105,25 @@ func (m *Machine) stepSurvey(v *View) {
 	if bounded || m.heardEnoughToRead(v) {
 		s.done, s.height = true, v.Head.Height
 	}
+}
+
+func (m *Machine) askPeers(v *View) {
+	s, every, awaitsSavers := &m.survey, askEvery, v.Fresh && m.awaitsSavers()
+	if awaitsSavers {
+		every = askSaversEvery
+	}
+	due := func() bool { return m.reached(v, s.askedAt.Add(max(every, time.Duration(s.asked)*askGap))) }
+	if !due() {
+		return
+	}
+	m.out.Question = m.question()
+	for key := range m.cfg.Linked {
+		if a := m.peer(key).answer; a == nil || a.Fork != v.Fork || !isFirm(a) || (awaitsSavers && !m.hasSavedStart(a)) {
+			m.out.Ask = append(m.out.Ask, key)
+		}
+	}
+	s.asked, s.askedAt = len(m.out.Ask), v.Now
+	due()
 }
 
 // heardEnoughToRead asks less than signatures need: a peer that lost its record can still say how far the chain is.

@@ -59,7 +59,10 @@ func (g *Gate) Allows(block chain.Header, round chain.Round) bool {
 func (g *Gate) DeadlineNear(cursor uint64) bool { return g.rules.DeadlineNear(cursor, g.Now()) }
 
 func (g *Gate) view() registrations.View {
-	return registrations.View{Now: g.Now(), Head: g.Chain.Head(), Read: g.countedAsRead, Live: g.Progress.Live, HasRead: g.hasRead, Block: g.Height.HeaderAt}
+	return registrations.View{
+		Now: g.Now(), Head: g.Chain.Head(), Read: g.countedAsRead, Live: g.Progress.Live, HasRead: g.hasRead, Block: g.Height.HeaderAt,
+		Running: func(key chain.Key) bool { return g.Peers.Live(g.Peers.Get(key)) },
+	}
 }
 
 // countedAsRead stops following a flood once a round has failed. Those who say that they have read it need

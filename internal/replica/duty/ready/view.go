@@ -23,7 +23,7 @@ func (w *Watch) View() *startup.View {
 	if w.Tree.Role().Follows() {
 		v.Follows, v.Current = true, w.Tree.Current()
 	}
-	v.Touched = w.Tree.Renewed()
+	v.Touched, v.Required = w.Tree.Renewed(), w.Anchor.Required()
 	v.PublishedAt, v.CheckpointFork = w.PublishedAt(), w.Anchor.Checkpoint().Fork
 	keys, _ := w.Freshness.Keys()
 	v.Handovers, v.Echoes = len(keys.Handovers), w.Anchor.Allows(release.Echoes)
