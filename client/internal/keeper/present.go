@@ -3,7 +3,6 @@ package keeper
 import (
 	"context"
 	"fmt"
-	"sync"
 
 	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/client/internal/nodes"
@@ -14,7 +13,11 @@ type Present func() (seq uint64, err error)
 
 // Present asks the anchor in the background, until it answers or ctx ends, so that a cancel can send its stop meanwhile.
 func (k *Keeper) Present(ctx context.Context) Present {
-	ask := sync.OnceValues(func() (seq uint64, err error) {
+	var seq uint64
+	var err error
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
 		err = nodes.Retry(ctx, func() error {
 			terms, err := k.trust.FreshTerms(ctx, 0)
 			if err != nil {
@@ -23,10 +26,11 @@ func (k *Keeper) Present(ctx context.Context) Present {
 			seq = terms.Checkpoint.Tip.Seq
 			return nil
 		})
+	}()
+	return func() (uint64, error) {
+		<-answered
 		return seq, err
-	})
-	go ask() //nolint:errcheck // whoever waits for the answer gets the error
-	return ask
+	}
 }
 
 // Check is a step's error for a sight from before the checkpoint.
