@@ -70,6 +70,10 @@ type toyFaults struct {
 	misdated time.Duration
 	// deaf nodes keep a payment to themselves, until replay.
 	down, stalled, unanchored, deaf bool
+	anchorDown                      bool
+	// handovers are shown by all nodes but the thief.
+	handovers []chain.Handover
+	thief     string
 	// unopened nodes have no account for the payer, as after a reset that has undone its funding.
 	unopened bool
 	// lossy is the chance that a call, or its answer, is lost.
@@ -277,11 +281,15 @@ func (c *toyChain) Terms(_ context.Context, q anchor.Question) (t *anchor.Terms,
 		return nil, errLost
 	}
 	c.with(func() {
+		if c.anchorDown {
+			err = errLost
+			return
+		}
 		t = &anchor.Terms{Challenge: q.Challenge, Fork: c.fork, Checkpoint: c.blocks[c.final].header, Set: c.genesis.Set(), SetHash: c.genesis.Set().Hash()}
 		t.ListValidators()
 		t.Signature = c.anchorKey.Sign(t.Digest(c.id))
 	})
-	return t, nil
+	return t, err
 }
 
 func (c *toyChain) client(nodes ...string) *Client {

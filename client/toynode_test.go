@@ -225,6 +225,8 @@ func (n toyNode) answer(path []string, payments []chain.Payment, bulk bool) any 
 		return n.account(path[2:])
 	case path[0] == "rules":
 		return receiptproof.Rules{Rules: n.finalState.ProveRules(), Batch: n.blocks[n.final].batch, Anchored: n.anchored(n.blocks[n.final])}
+	case path[0] == "handovers" && n.name != n.thief:
+		return api.Handovers{Handovers: n.handovers}
 	case path[0] == "handovers":
 		return api.Handovers{Handovers: []chain.Handover{}}
 	case path[0] == "batches":

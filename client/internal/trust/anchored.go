@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/nodes"
@@ -13,22 +14,24 @@ import (
 
 // newestKeys asks before it believes the key of genesis, which a lying node may have stolen.
 func (c *Checker) newestKeys(ctx context.Context) (anchor.Keys, error) {
-	if !c.keys.isDue() {
-		return c.keys.settle(false)
+	if keys, err := c.keys.newest(); err == nil {
+		return keys, nil
 	}
-	if _, err := c.keys.settle(false); err != nil { // callers share the first answer
-		select {
-		case c.keys.turn <- struct{}{}:
-			defer func() { <-c.keys.turn }()
-		case <-ctx.Done():
-			return anchor.Keys{}, ctx.Err()
-		}
-		if keys, err := c.keys.settle(false); err == nil {
-			return keys, nil
+	select { // callers share an answer
+	case c.keys.turn <- struct{}{}:
+		defer func() { <-c.keys.turn }()
+	case <-ctx.Done():
+		return anchor.Keys{}, ctx.Err()
+	}
+	if keys, err := c.keys.newest(); err == nil {
+		return keys, nil
+	}
+	if _, err := c.FreshTerms(ctx, 0); err != nil {
+		if asked := time.Now(); c.askNodesForHandovers(ctx, len(c.everyNode.URLs)) >= c.everyNode.Witnesses {
+			c.keys.confirm(asked)
 		}
 	}
-	_, err := c.FreshTerms(ctx, 0)
-	return c.keys.settle(err == nil || c.askNodesForHandovers(ctx, len(c.nodes.URLs)) >= c.nodes.Witnesses)
+	return c.keys.newest()
 }
 
 func (c *Checker) VerifyBalance(ctx context.Context, p *receiptproof.Balance, address chain.Key) (account chain.Account, block chain.Header, err error) {
@@ -55,7 +58,7 @@ func (c *Checker) CheckAnchored(ctx context.Context, entry *anchor.Entry, check 
 		return err
 	}
 	if _, unknown := keys.SignerOf(checker.Verifier, entry); unknown != nil {
-		c.keys.surveyed.Store(false)
+		c.keys.noteSurvey(time.Time{})
 		if _, failure := c.FreshTerms(ctx, 0); failure != nil || c.AnchorKey() == keys.Current() {
 			return err
 		}

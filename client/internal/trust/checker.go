@@ -29,6 +29,8 @@ type Checker struct {
 // knowledge is what a Checker has in common with those that Through returns.
 type knowledge struct {
 	Anchor AnchorCalls
+	// everyNode is asked about the anchor's key, since a node that is read alone may be the thief's.
+	everyNode *nodes.Set
 	// checker has the anchor's first key, so an anchored proof goes through CheckAnchored.
 	checker receiptproof.Checker
 	// terms are the newest that the anchor has signed for this client, or nil.
@@ -42,8 +44,9 @@ type knowledge struct {
 // New believes no key of the anchor from before the trusted one.
 func New(set *nodes.Set, calls AnchorCalls, trusted chain.Key) *Checker {
 	return &Checker{&knowledge{
-		Anchor:  calls,
-		checker: receiptproof.NewChecker(set.Genesis, keys.Verifier{}),
+		Anchor:    calls,
+		everyNode: set,
+		checker:   receiptproof.NewChecker(set.Genesis, keys.Verifier{}),
 		keys: anchorKeys{
 			turn: make(chan struct{}, 1), known: anchor.FirstKeys(set.Genesis), trusted: []chain.Key{trusted}, shown: map[string][]chain.Handover{},
 		},

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -18,6 +17,11 @@ import (
 
 // keysLast is how long a client goes without asking whether the anchor's key has been replaced.
 const keysLast = time.Minute
+
+// isFresh goes by the wall clock too, since the monotonic one stands still while the machine sleeps.
+func isFresh(asked time.Time) bool {
+	return max(time.Since(asked), time.Since(asked.Round(0))) < keysLast
+}
 
 // anchorKeys is what a client knows of the anchor's key.
 type anchorKeys struct {
@@ -30,12 +34,12 @@ type anchorKeys struct {
 	trusted []chain.Key
 	// retired counts the hand-overs that a node has shown. That ends the old key, but a thief may have named the new one.
 	retired int
-	// shown has what each node last showed. surveyed says that they have been asked.
+	// shown has what each node last showed. surveyed is when some node was last asked and answered.
 	shown    map[string][]chain.Handover
-	surveyed atomic.Bool
-	// asked is when the anchor or enough nodes were last asked, or zero if they have never answered.
-	asked   time.Time
-	folders []string
+	surveyed time.Time
+	// confirmed is the time of the last question that the anchor or enough nodes answered.
+	confirmed time.Time
+	folders   []string
 }
 
 func (k *anchorKeys) now() anchor.Keys {
@@ -53,7 +57,7 @@ func (k *anchorKeys) fallsShort(line anchor.Keys) bool {
 var errKeyReplaced = errors.New("the anchor's key has been replaced, and only the anchor can name the new one")
 
 // follow takes the hand-overs of checked terms, and refuses them if their key is known to be retired.
-func (k *anchorKeys) follow(v chain.Verifier, shown []chain.Handover) error {
+func (k *anchorKeys) follow(v chain.Verifier, shown []chain.Handover, asked time.Time) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	before := k.known.Current()
@@ -67,7 +71,10 @@ func (k *anchorKeys) follow(v chain.Verifier, shown []chain.Handover) error {
 	if k.isDisputed(line) {
 		return fmt.Errorf("the terms are %w", anchor.ErrRivalKeys)
 	}
-	if k.known, k.asked = line, time.Now(); line.Current() != before {
+	if isFresh(k.surveyed) && k.surveyed.Before(asked) { // terms are worth no more than the nodes' word that their key still counts
+		asked = k.surveyed
+	}
+	if k.known, k.confirmed = line, asked; line.Current() != before {
 		return k.save(k.folders...)
 	}
 	return nil
@@ -109,30 +116,34 @@ func (k *anchorKeys) hear(v chain.Verifier, node string, shown []chain.Handover)
 	return nil
 }
 
-// isDue reports that the caller must ask. Once there has been an answer, one caller asks again and the rest go on.
-func (k *anchorKeys) isDue() bool {
+// confirm notes that enough nodes have answered a question.
+func (k *anchorKeys) confirm(asked time.Time) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.asked.IsZero() || k.isBehind() {
-		return true
-	} else if time.Since(k.asked) < keysLast {
-		return false
-	}
-	k.asked = time.Now()
-	return true
+	k.confirmed = asked
 }
 
-// settle returns the keys, if there are grounds to take them for the newest. answered gives such grounds.
-func (k *anchorKeys) settle(answered bool) (anchor.Keys, error) {
+// noteSurvey takes the zero time to have the nodes asked again.
+func (k *anchorKeys) noteSurvey(asked time.Time) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if answered {
-		k.asked = time.Now()
-	}
+	k.surveyed = asked
+}
+
+func (k *anchorKeys) needsSurvey() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return !isFresh(k.surveyed)
+}
+
+// newest returns the keys, and an error unless a fresh answer has shown them to be the newest.
+func (k *anchorKeys) newest() (anchor.Keys, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	switch {
 	case k.isBehind():
 		return k.known, errKeyReplaced
-	case k.asked.IsZero():
+	case !isFresh(k.confirmed):
 		return k.known, errors.New("neither the anchor nor enough nodes say whether the anchor's key has been replaced")
 	}
 	return k.known, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -15,7 +16,7 @@ import (
 func (c *Checker) FreshTerms(ctx context.Context, cursor uint64) (*anchor.Terms, error) {
 	q := anchor.Question{Cursor: cursor, Handovers: c.keys.now().Handovers}
 	_, _ = rand.Read(q.Challenge[:]) // documented never to fail
-	last := c.terms.Load()
+	last, asked := c.terms.Load(), time.Now()
 	if last != nil {
 		q.Since, q.Set = last.Log, last.Set
 	}
@@ -40,7 +41,7 @@ func (c *Checker) FreshTerms(ctx context.Context, cursor uint64) (*anchor.Terms,
 	}
 	if err == nil {
 		awaitSurvey()
-		err = c.keys.follow(c.checker.Verifier, terms.Handovers)
+		err = c.keys.follow(c.checker.Verifier, terms.Handovers, asked)
 	}
 	if err != nil {
 		c.Anchor.PassOver()
@@ -59,12 +60,15 @@ func (c *Checker) losesNothing(ctx context.Context, last, next *anchor.Terms) bo
 	} else if next.Checkpoint.Tip == final.Tip || final.Tip.Seq == 0 {
 		return true
 	}
-	proved, err := c.FirstAnchored(ctx, final.Height, final.Tip.Seq)
-	return err == nil && c.LeadsTo(ctx, final.Tip, proved.Tip)
+	proved, err := c.firstProof(ctx, final.Height, final.Tip.Seq)
+	return err == nil && c.LeadsTo(ctx, final.Tip, proved.Proof.Tip)
 }
 
 // FirstAnchored returns the first block that the anchor accepted at or past both a height and a batch's seq.
 func (c *Checker) FirstAnchored(ctx context.Context, height chain.Height, seq uint64) (*chain.Header, error) {
+	if _, err := c.newestKeys(ctx); err != nil {
+		return nil, err
+	}
 	entry, err := c.firstProof(ctx, height, seq)
 	if err != nil {
 		return nil, err
@@ -82,8 +86,8 @@ func (c *Checker) firstProof(ctx context.Context, height chain.Height, seq uint6
 	} else if entry.Proof == nil {
 		return nil, errors.New("its entry holds no proof")
 	}
-	keys, err := c.keys.settle(false)
-	if err == nil && entry.Verify(c.nodes.ChainID(), keys.Current(), c.checker.Verifier) == nil {
+	keys, err := c.keys.newest() // each caller has confirmed them, or is doing so
+	if !errors.Is(err, errKeyReplaced) && entry.Verify(c.nodes.ChainID(), keys.Current(), c.checker.Verifier) == nil {
 		return &entry, nil
 	}
 	if _, err := c.FreshTerms(ctx, 0); err != nil {

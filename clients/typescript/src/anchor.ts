@@ -12,12 +12,17 @@ import { Entry, fromJSON, Handovers, type Header, Terms } from "./shapes.js";
 const keysLastMs = 60_000;
 const reissuesKept = 1024;
 
+const never = Number.NEGATIVE_INFINITY;
+const isFresh = (askedAt: number) => Math.abs(Date.now() - askedAt) < keysLastMs;
+
 /** An Anchor asks the anchor which certificates count, and holds it to what it has said before. */
 export class Anchor {
   #last?: Terms;
-  /** When the anchor or enough nodes were last asked about its key, if they have ever answered. */
-  #askedAt?: number;
-  #surveyed?: Promise<unknown> | undefined;
+  /** The time of the last question about its key that the anchor or enough nodes answered, and of the last that some node did. */
+  #confirmedAt = never;
+  #surveyedAt = never;
+  #confirming: Promise<unknown> | undefined;
+  #surveying: Promise<unknown> | undefined;
   /** The anchor's new entries for old blocks, by key and height. */
   readonly #reissues = new Map<string, Entry>();
 
@@ -68,7 +73,7 @@ export class Anchor {
       if (!anchored || messageOf(error) !== unsigned) throw error;
     }
     if (!this.keys.all.some((old) => signedBy(this.#trust(old), anchored))) {
-      this.#surveyed = undefined;
+      this.#surveyedAt = never;
       await this.terms(signal).catch(() => {});
       ensure(this.keys.current !== key, unsigned);
       return this.check(proof, signal, verify);
@@ -84,24 +89,28 @@ export class Anchor {
   /** Asks before it believes the key of genesis, which a lying node may have stolen. */
   async #learnKeys(signal: AbortSignal): Promise<void> {
     await this.keys.recall(signal);
-    if (this.#askedAt !== undefined && !this.keys.behind) {
-      if (Math.abs(Date.now() - this.#askedAt) < keysLastMs) return;
-      this.#askedAt = Date.now(); // Other calls go on meanwhile.
-    }
-    await this.terms(signal).catch(async () => {
-      if ((await this.#askNodes(signal, this.nodes.all.length)) >= this.nodes.witnesses) this.#askedAt = Date.now();
-    });
+    if (isFresh(this.#confirmedAt) && !this.keys.behind) return;
+    this.#confirming ??= this.#confirmKeys().finally(() => (this.#confirming = undefined));
+    await orGiveUp(this.#confirming, signal, "word of the anchor's key");
     ensure(!this.keys.behind, "the anchor's key has been replaced, and only the anchor can name the new one");
-    ensure(this.#askedAt !== undefined, "neither the anchor nor enough nodes say whether the anchor's key has been replaced");
+    ensure(isFresh(this.#confirmedAt), "neither the anchor nor enough nodes say whether the anchor's key has been replaced");
+  }
+
+  /** Calls share this, so no one call's signal ends it. */
+  #confirmKeys(): Promise<unknown> {
+    return within(new AbortController().signal, keysLastMs, (signal) => this.terms(signal)).catch(async () => {
+      const askedAt = Date.now();
+      if ((await this.#askNodes(this.nodes.all.length)) >= this.nodes.witnesses) this.#confirmedAt = askedAt;
+    });
   }
 
   /** Counts the nodes that answered, and stops at enough. */
-  async #askNodes(signal: AbortSignal, enough: number): Promise<number> {
+  async #askNodes(enough: number): Promise<number> {
     const done = new AbortController();
     let answers = 0;
     const asking = this.nodes.all.map(async (node) => {
       try {
-        const { said } = await node.ask("/v1/handovers", Handovers, AbortSignal.any([signal, done.signal]));
+        const { said } = await node.ask("/v1/handovers", Handovers, done.signal);
         this.keys.hear(node.url, said.handovers);
       } catch (error) {
         if (!hasCode(error, "not_found")) return; // A release with no such call has seen none.
@@ -112,10 +121,15 @@ export class Anchor {
     return answers;
   }
 
-  /** A thief may run one of the anchor's URLs, as that of a member whose machine was taken. So the first terms wait for the nodes. */
+  /** A thief may run one of the anchor's URLs, as that of a member whose machine was taken. So terms wait for the nodes once a minute. */
   #survey(): Promise<unknown> {
-    this.#surveyed ??= this.#askNodes(new AbortController().signal, this.nodes.witnesses);
-    return this.#surveyed;
+    if (isFresh(this.#surveyedAt)) return Promise.resolve();
+    const askedAt = Date.now();
+    this.#surveying ??= this.#askNodes(this.nodes.witnesses).then((answers) => {
+      if (answers) this.#surveyedAt = askedAt;
+      this.#surveying = undefined;
+    });
+    return this.#surveying;
   }
 
   async #reissue(height: bigint, signal: AbortSignal): Promise<Entry> {
@@ -143,7 +157,7 @@ export class Anchor {
   }
 
   async #ask(get: Get, signal: AbortSignal, cursor: bigint, last?: Terms): Promise<Terms> {
-    const challenge = newSeed();
+    const [challenge, askedAt] = [newSeed(), Date.now()];
     const query = `challenge=${challenge}&cursor=${cursor}${last ? `&since=${last.log.len}&have=${last.set_hash}` : ""}`;
     let said: Terms;
     try {
@@ -157,7 +171,8 @@ export class Anchor {
     const line = this.keys.lineOf(said.handovers);
     const terms = verifyTerms(this.#trust(line.at(-1)), said, challenge, restored ? { ...last, log: said.since } : last);
     await this.keys.follow(line, signal);
-    this.#askedAt = Date.now();
+    // Terms are worth no more than the nodes' word that their key still counts.
+    this.#confirmedAt = isFresh(this.#surveyedAt) ? Math.min(askedAt, this.#surveyedAt) : askedAt;
     if (!last || restored || terms.log.len >= (this.#last?.log.len ?? 0n)) this.#last = terms;
     return terms;
   }
@@ -169,7 +184,7 @@ export class Anchor {
   async #losesNothing({ checkpoint: final }: Terms, next: Terms, signal: AbortSignal): Promise<boolean> {
     if (next.fork < final.fork || next.checkpoint.height < final.height) return false;
     if (next.checkpoint.tip.id === final.tip.id || !final.tip.seq) return true;
-    await this.checkAncestor(final.tip, (await this.firstProof(final.height, final.tip.seq, signal)).tip, signal);
+    await this.checkAncestor(final.tip, (await this.#firstEntry(final.height, final.tip.seq, signal)).proof.tip, signal);
     return true;
   }
 }

@@ -4,6 +4,7 @@ import { cases } from "./cases.js";
 import { converting } from "./converting.js";
 import { devices } from "./devices.js";
 import { Model } from "./draws.js";
+import { retired } from "./retired.js";
 import { Scene } from "./scene.js";
 import { Time } from "./time.js";
 
@@ -25,7 +26,7 @@ function saw(what: string): void {
 }
 
 const [first = 0, count = 0] = process.argv.slice(2).map(Number);
-for (const [name, story] of Object.entries({ ...cases, ...devices, ...converting }))
+for (const [name, story] of Object.entries({ ...cases, ...devices, ...converting, ...retired }))
   await play(name, 0, (time) => story(new Scene(time)));
 for (let seed = first; seed < first + count; seed++) await play(`seed ${seed}`, seed, (time) => new Model(time, saw).run());
 console.log(JSON.stringify({ endings, seen }));

@@ -2,7 +2,7 @@
 
 import { expiryOf, formatKey, isConversion, keyOf, kindOf, needsConversion, sinceOf } from "../../src/kinds.js";
 import { verifyProof } from "../../src/proof.js";
-import { fromJSON, type Hex, type Payment, Proof, toJSON } from "../../src/shapes.js";
+import { fromJSON, type Handover, type Hex, type Payment, Proof, toJSON } from "../../src/shapes.js";
 import { idOf, type Ledger, mayEnter, type Use } from "./ledger.js";
 import type { Time } from "./time.js";
 
@@ -17,6 +17,7 @@ export class ModelNode {
   busy = false;
   lying = false;
   delayMs = 0;
+  handovers: Handover[] = [];
   /** The first block that it keeps. */
   first = 1;
   /** The chain as it was when the node was left behind. It does not know that it is cut off. */
@@ -70,6 +71,7 @@ export class ModelNode {
     const found = (use: Use | undefined): Answer =>
       !use ? refusal(404, "not_found") : this.#keeps(use) ? [200, use && { payment: use.payment }] : gone;
     if (kind === "status") return [200, {}];
+    if (kind === "handovers") return [200, { handovers: this.handovers }];
     if (kind === "payments") return this.#receipt(id, part);
     if (kind === "batches") {
       const headers = blocks.slice(0, blocks.findIndex(({ header }) => header.tip.id === id) + 1).map(({ batch }) => batch);
