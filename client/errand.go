@@ -32,6 +32,8 @@ type errand struct {
 	proof *Outcome
 	// made says that this call has signed a payment.
 	made bool
+	// seenUnpaid says that this call's last sight left no doubt. The book can't say that an order is unpaid, since another device may pay it.
+	seenUnpaid bool
 }
 
 // errEnded is a node's word that the posted payment can't decide its order. Only a sight can bear that out.
@@ -217,7 +219,7 @@ func (e *errand) settle(ctx context.Context, node string, s book.Sight) error {
 		}
 	}
 	r, err := e.update(ctx, func(b *book.Book) ruling { return e.bySight(b, s) })
-	e.since = cmp.Or(r.since, e.since)
+	e.since, e.seenUnpaid = cmp.Or(r.since, e.since), r.obstacle == nil
 	if err != nil || e.done() {
 		return err
 	}

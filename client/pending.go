@@ -3,14 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
-	"harbor.example/kestrel/client/internal/nodes"
 )
 
 // Pending returns the orders that are not closed, oldest first. It reads only the book: see Refresh.
@@ -58,7 +56,11 @@ func (w *Wallet) openByPayroll(ctx context.Context, test func(*book.Entry) bool)
 
 // Refresh closes the orders whose fate the chain has anchored. It signs nothing, and sends nothing.
 func (w *Wallet) Refresh(ctx context.Context) error {
-	open, err := w.openByPayroll(ctx, func(e *book.Entry) bool { return e.State != Lapsed || e.Payroll != "" })
+	return w.refresh(ctx, func(*book.Entry) bool { return true })
+}
+
+func (w *Wallet) refresh(ctx context.Context, test func(*book.Entry) bool) error {
+	open, err := w.openByPayroll(ctx, test)
 	if err != nil {
 		return err
 	}
@@ -75,15 +77,57 @@ func (w *Wallet) Refresh(ctx context.Context) error {
 }
 
 // Resume sees through every order that may have been sent, and every cancel. It returns their outcomes, even with an error.
-// It signs no payment, so an order that lapses stays unpaid.
+// It signs no payment, so an order that lapses stays unpaid, and it converts no key. It ends with a Refresh.
 func (w *Wallet) Resume(ctx context.Context, want Firmness) (outcomes []Outcome, err error) {
 	if err := want.check(); err != nil {
 		return nil, err
 	}
-	unsettled := w.resumeFormer(ctx)
-	open, err := w.openByPayroll(ctx, func(e *book.Entry) bool {
-		return e.State == Cancelling || (e.State == Sent && e.Former == nil)
+	if idle, err := w.keeper.Holds(ctx, isIdle); err != nil || idle {
+		return nil, err
+	}
+	err = w.resumeFormer(ctx)
+	if account, unread := w.presentAccount(ctx); unread != nil {
+		return nil, cmp.Or(err, unread)
+	} else if account.TakesOrders() {
+		var unsettled error
+		outcomes, unsettled = w.resumeOrders(ctx, want)
+		return outcomes, cmp.Or(err, unsettled, w.refresh(ctx, func(e *book.Entry) bool { return !awaitsOrder(e) }))
+	}
+	if err := cmp.Or(err, w.Refresh(ctx)); err != nil {
+		return nil, err
+	}
+	return nil, w.shelf.Try(ctx, func(b *book.Book) error {
+		if b.EndFormerCancels(); b.OpenEntries(awaitsOrder) != nil {
+			return errors.New("the key still pays by nonce, so some orders can end only once it converts; repeat them or their cancels")
+		}
+		return nil
 	})
+}
+
+func isIdle(b *book.Book) bool {
+	for _, note := range b.Payrolls {
+		if note.Stop != nil {
+			return false
+		}
+	}
+	return b.OpenEntries(func(*book.Entry) bool { return true }) == nil
+}
+
+// presentAccount is a glance, unless an earlier one may have missed the key's conversion.
+func (w *Wallet) presentAccount(ctx context.Context) (*chain.Account, error) {
+	if err := w.glance(ctx); err != nil || w.glanced.Load().TakesOrders() {
+		return w.glanced.Load(), err
+	}
+	account, err := w.client.Account(ctx, w.payer)
+	return &account.Committed, err
+}
+
+func awaitsOrder(e *book.Entry) bool {
+	return e.State == Cancelling || (e.State == Sent && e.Former == nil)
+}
+
+func (w *Wallet) resumeOrders(ctx context.Context, want Firmness) (outcomes []Outcome, err error) {
+	open, err := w.openByPayroll(ctx, awaitsOrder)
 	if err != nil {
 		return nil, err
 	}
@@ -112,36 +156,5 @@ func (w *Wallet) Resume(ctx context.Context, want Firmness) (outcomes []Outcome,
 			keep(run.outcomes(), failed)
 		}
 	}
-	return outcomes, cmp.Or(err, unsettled)
-}
-
-// resumeFormer sends again the nonce payments that a released wallet left open. It converts no key.
-func (w *Wallet) resumeFormer(ctx context.Context) error {
-	sent := func(e *book.Entry) bool { return e.Former != nil && e.State == Sent }
-	if open, err := w.openByPayroll(ctx, sent); err != nil || len(open) == 0 {
-		return err
-	}
-	unseen := w.Refresh(ctx)
-	open, err := w.openByPayroll(ctx, func(e *book.Entry) bool { return e.Former != nil && e.State != Signed })
-	entries := slices.Concat(slices.Collect(maps.Values(open))...)
-	if err != nil || unseen != nil || slices.ContainsFunc(entries, func(e *book.Entry) bool { return !sent(e) }) {
-		return cmp.Or(err, unseen) // a cancel goes first, and its conversion ends them all
-	}
-	slices.SortFunc(entries, func(a, b *book.Entry) int { return cmp.Compare(a.Former.Nonce, b.Former.Nonce) })
-	var settling errgroup.Group
-	settling.SetLimit(nodes.CallsAtOnce)
-	for _, e := range entries {
-		settling.Go(func() error {
-			outcome, err := w.Settle(ctx, e.Former, Final)
-			if err != nil || !outcome.Receipt.Batch.IsZero() {
-				return nodes.Plain(err)
-			}
-			return w.shelf.LastUse(ctx, func(b *book.Book) {
-				if e := b.Latest(e); e.Former != nil {
-					b.Put(e.Lapsed())
-				}
-			})
-		})
-	}
-	return settling.Wait()
+	return outcomes, err
 }

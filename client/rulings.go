@@ -1,12 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/client/internal/keeper"
 	"harbor.example/kestrel/client/internal/nodes"
+	"harbor.example/kestrel/client/internal/verdict"
 )
 
 // An aim is how far an errand goes. Each but the first also finishes a cancel that the book has begun.
@@ -41,7 +43,7 @@ func (e *errand) toPost(*book.Book) ruling {
 		state = Signed
 	}
 	switch {
-	case e.done() || entry.State == Unverified:
+	case e.done() || entry.State == Unverified || (e.aim < toSign && !entry.State.Live()):
 		return ruling{entry: entry}
 	case entry.State == Cancelling:
 		return ruling{entry: entry.From(Cancelling, since), post: e.signed(entry.Order(e.payer).Void(since))}
@@ -63,22 +65,20 @@ func (e *errand) byProof(b *book.Book) ruling {
 
 func (e *errand) bySight(b *book.Book, s book.Sight) ruling {
 	entry := b.Settled(e.entry, s)
-	if entry.State != Paid && entry.Former == nil && b.Barred(entry, s) {
-		if salted, found := b.SaltedFor(entry); found && book.TermsOf(&salted.Payment) == entry.Terms() {
-			return ruling{entry: b.Adopt(entry, salted)}
-		}
-	}
-	switch held := e.held(b, entry, s); {
-	case entry.State == Cancelled && !e.entry.State.Closed() && held != nil: // the void has ended the order, but came too late if a nonce payment paid it
-		return ruling{entry: e.entry, obstacle: held}
+	facts, salted := e.facts(b, entry, s)
+	switch v := verdict.Of(facts); {
+	case v == verdict.Salted && entry.Former == nil:
+		return ruling{entry: b.Adopt(entry, salted)}
+	case v == verdict.Held && entry.GivenUp() && !e.entry.State.Closed():
+		return ruling{entry: e.entry, obstacle: whyHeld(b, entry, facts, salted)}
 	case entry.State == Unverified:
 		return ruling{entry: entry, obstacle: keeper.NeedsArchive("the ledger has paid the order %q, but on what terms is not known", entry.Key)}
 	case entry.Stuck(s):
 		return ruling{entry: entry, obstacle: keeper.NeedsArchive("the order %q was sent, and may have paid", entry.Key)}
-	case entry.State.Closed() || e.aim == toRead:
+	case entry.State.Closed() || (e.aim == toRead && (v != verdict.Held || entry.State != Lapsed)):
 		return ruling{entry: entry}
-	case held != nil && entry.State != Cancelling:
-		return ruling{entry: entry, obstacle: held}
+	case v != verdict.Open:
+		return ruling{entry: entry, obstacle: whyHeld(b, entry, facts, salted)}
 	}
 	since := b.Since(entry, s)
 	if err := e.checkSince(since); err != nil {
@@ -87,26 +87,35 @@ func (e *errand) bySight(b *book.Book, s book.Sight) ruling {
 	return ruling{entry: entry, since: since}
 }
 
-// held is the comparison of an order with its key's nonce payments. It returns ErrHeld if one may have paid it.
-func (e *errand) held(b *book.Book, entry *book.Entry, s book.Sight) error {
-	if e.ifHeld == PayAnyway || !b.Barred(entry, s) {
-		return nil
+var recordOf = map[State]verdict.Verdict{Paid: verdict.Paid, Unverified: verdict.Paid, Dropped: verdict.Dropped, Cancelled: verdict.Cancelled}
+
+// facts takes an order as a sight has left it. It also returns the nonce payment with the order's salt, if there is one.
+func (e *errand) facts(b *book.Book, entry *book.Entry, s book.Sight) (f verdict.Facts, salted book.Stranger) {
+	f = verdict.Facts{Record: cmp.Or(recordOf[entry.State], verdict.Open), Cancelling: e.entry.State == Cancelling, IfHeld: string(e.ifHeld)}
+	if !b.Barred(entry, s) {
+		return f, salted
 	}
-	if salted, found := b.SaltedFor(entry); found {
-		p := &salted.Payment
-		return nodes.Halt(fmt.Errorf("%w: payment %s of %s has the salt of its ID, and paid %d to %s, with reference %d",
-			ErrHeld, salted.Receipt.ID, book.Dated(salted.Receipt.Time), p.Amount, p.To, p.Reference))
-	} else if b.Dismissed {
-		return nil
+	salted, found := b.SaltedFor(entry)
+	if found && salted.Fits(entry) {
+		f.Salt = verdict.Fits
+	} else if found {
+		f.Salt = verdict.Misfits
 	}
-	if alike := b.Alike(entry.Terms()); len(alike) > 0 && e.entry.State != Cancelling {
+	f.Equals, f.Unseen = b.Equals(entry.Terms()), b.LacksNonces(s.Account)
+	f.Alike = !b.Dismissed && !f.Cancelling && b.Alike(entry.Terms()) != nil // a cancel names no terms, so it could not answer for a likeness
+	return f, salted
+}
+
+func whyHeld(b *book.Book, entry *book.Entry, f verdict.Facts, salted book.Stranger) error {
+	if p := &salted.Payment; f.Salt != "" {
+		return nodes.Halt(fmt.Errorf("%w: payment %s of %s has the salt of the ID %q, and paid %d to %s, with reference %d",
+			ErrHeld, salted.Receipt.ID, book.Dated(salted.Receipt.Time), entry.Key, p.Amount, p.To, p.Reference))
+	} else if alike := b.Alike(entry.Terms()); f.Alike {
 		last := alike[len(alike)-1]
-		return nodes.Halt(fmt.Errorf("%w: it is like payment %s of %s, which the book has no order for (%d in all, from %s on)",
-			ErrHeld, last.Receipt.ID, book.Dated(last.Receipt.Time), len(alike), book.Dated(alike[0].Receipt.Time)))
-	} else if b.LacksSome(s.Account) {
-		return nodes.Pruned{Cause: errUnseen}
+		return nodes.Halt(fmt.Errorf("%w: %q is like payment %s of %s, which the book has no order for (%d in all, from %s on)",
+			ErrHeld, entry.Key, last.Receipt.ID, book.Dated(last.Receipt.Time), len(alike), book.Dated(alike[0].Receipt.Time)))
 	}
-	return nil
+	return nodes.Pruned{Cause: errUnseen}
 }
 
 func (e *errand) done() bool {
@@ -114,7 +123,7 @@ func (e *errand) done() bool {
 	case state.Closed():
 		return true
 	case state == Lapsed || state == Recorded:
-		return e.aim < toSign
+		return e.aim < toSign && e.seenUnpaid
 	}
 	return e.entry.State == Sent && e.proof != nil && book.Same(e.proof.Payment, e.entry.Payment) && e.want.metBy(e.proof.Receipt.Status)
 }

@@ -82,7 +82,7 @@ func (w *Wallet) seeRows(ctx context.Context, node string, payroll *Payroll, pur
 		}
 	}
 	return s, w.keeper.Try(ctx, func(b *book.Book) error {
-		stuck := b.OpenEntries(func(e *book.Entry) bool { return e.In(payroll.Name) && e.Doubtful(s) && b.Settled(e, s).Stuck(s) })
+		stuck := b.Entries(func(e *book.Entry) bool { return e.In(payroll.Name) && e.Doubtful(s) && b.Settled(e, s).Stuck(s) })
 		if stuck != nil || (compares && b.LacksNonces(s.Account)) {
 			return nodes.Pruned{Cause: errUnseen}
 		}

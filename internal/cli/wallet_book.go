@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -102,18 +103,24 @@ func (c *walletPendingCommand) Run(ctx context.Context) error {
 	return c.useWallet(ctx, c.Wait, func(online context.Context, _ *client.Client, wallet *client.Wallet) (err error) {
 		if c.Wait {
 			_, err = wallet.Resume(online, client.Final)
-		} else if err := wallet.Refresh(online); err != nil {
-			fmt.Fprintf(os.Stderr, "The list may be out of date: %v\n", printable(err))
+		} else {
+			err = wallet.Refresh(online)
 		}
 		pending, unread := wallet.Pending(ctx)
 		if unread != nil {
 			return unread
 		}
-		return errors.Join(c.print(pending), err)
+		// That an order may pay stays true, but that it has not paid needs a present proof.
+		unproven := err != nil && slices.ContainsFunc(pending, func(e client.Entry) bool { return e.State == client.Lapsed })
+		if err != nil && !c.Wait && !unproven {
+			fmt.Fprintf(os.Stderr, "The list may be out of date: %v\n", printable(err))
+			err = nil
+		}
+		return errors.Join(c.print(pending, unproven), err)
 	})
 }
 
-func (c *walletPendingCommand) print(all []client.Entry) error {
+func (c *walletPendingCommand) print(all []client.Entry, unproven bool) error {
 	pending := []client.Entry{}
 	for _, e := range all {
 		if c.Name == "" || e.In(c.Name) {
@@ -134,6 +141,8 @@ func (c *walletPendingCommand) print(all []client.Entry) error {
 		g := group{e.Payroll, stateWords[e.State]}
 		if e.State == client.Sent && e.Receipt != nil {
 			g.state = statusWords[e.Receipt.Status].label
+		} else if e.State == client.Lapsed && unproven {
+			g.state = "its payment can enter no more, but another may have paid it"
 		}
 		if e.Payroll == "" || c.Name != "" {
 			rows.add(e.Key, e.To, number(e.Amount), e.Reference, g.state)

@@ -21,7 +21,7 @@ type walletPayCommand struct {
 	Wait      *client.Firmness `enum:"committed,final" placeholder:"STATUS" help:"The outcome to wait for: committed (the default) or final (the default with --file)."`
 	ID        *string          `help:"A name for the order, such as an invoice's. The same --id, with the same --placed or none, never pays twice."`
 	Placed    *moment          `placeholder:"TIME" help:"The order's or payroll's own date, such as 2027-01-31T09:00:00Z. It then needs no book, and any number of workers may repeat it. Another date makes another order."`
-	Held      *client.Choice   `enum:"pay,skip" placeholder:"pay|skip" help:"If the key made an equal payment before it converted to orders: pay anyway, or count that one as a row's."`
+	Held      *client.Choice   `enum:"pay,skip" placeholder:"pay|skip" help:"If the key made an equal payment before it converted to orders: pay anyway, or count that one as a row's, or as that of the order whose salt it has."`
 	File      string           `type:"path" placeholder:"CSV" help:"Pay each row of a file with the columns to, amount and, if wanted, reference. Run again, it pays nobody twice."`
 	Expiry    time.Duration    `hidden:""`
 	payrollFlags

@@ -125,6 +125,7 @@ func (b *Book) apply(p *Page) {
 		b.meet(s)
 	}
 	b.notes = p.notes
+	b.Dismissed = b.dismisses()
 }
 
 func (b *Book) remove(key string) {

@@ -15,22 +15,6 @@ func (b *Book) PassByCount(s Sight) {
 	}
 }
 
-// EndWaiver takes a waiver back, if the book now has every record up to a sight.
-func (b *Book) EndWaiver(s Sight) {
-	whole := Book{former: b.former, register: newRegister(func() {})}
-	for _, r := range b.all() {
-		whole.add(r)
-	}
-	if whole.uncounted(s.Account)+whole.count(s) == s.Account.Sent() && s.Second >= b.Waived {
-		b.Write(Page{Horizon: whole.Reaching(b.Through)})
-	}
-}
-
-// HangsOnWaiver reports whether an order that the book has sent may be among the payments that were waived.
-func (b *Book) HangsOnWaiver() bool {
-	return b.OpenEntries(func(e *Entry) bool { return e.Former == nil && e.Doubtful(Sight{Waived: b.Waived}) }) != nil
-}
-
 // Lacking counts the key's payments up to a sight that the book has not seen. It is negative if the book is ahead of the sight.
 func (b *Book) Lacking(s Sight) int64 {
 	if s.Second < b.Through {
@@ -54,20 +38,6 @@ func (b *Book) NeedsNonces(account chain.Account) bool {
 		}
 	}
 	return b.LacksNonces(account)
-}
-
-// Waive gives up on what the book lacks from before a sight, and returns how many payments that is. A later sight has so many records since.
-func (b *Book) Waive(from, s Sight, recent uint64) (waived uint64) {
-	h, before := b.Reaching(from.Second), s.Account.Sent()-recent
-	if waived = before - b.uncounted(s.Account) - h.Counted; waived > 0 {
-		h = Horizon{from.Second, before, from.Second}
-	}
-	if nonces, _ := b.used(s.Account); !b.Dismissed {
-		waived += nonces - min(b.compared+uint64(len(b.accounted)), nonces)
-	}
-	b.Dismissed = true
-	b.Write(Page{Horizon: h})
-	return waived
 }
 
 // UnknownAmong returns the listed payments that are worth a proof. It ends a list that has passed the nonce payments, if only those are wanted.

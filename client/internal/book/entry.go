@@ -62,6 +62,10 @@ type Entry struct {
 	Certified *Certified `json:"certified,omitempty"`
 	// Former is the nonce payment that a released wallet signed for it, until the fate of that is proven.
 	Former *chain.Payment `json:"former,omitempty"`
+	// FormerCancel says that such a wallet began its cancel, which is over once Former can't pay.
+	FormerCancel bool `json:"former_cancel,omitempty"`
+	// Spared says that the book had it at a waiver, which so does not cover it.
+	Spared bool `json:"spared,omitempty"`
 }
 
 // An Attempt names one of the orders that can pay a payroll's row.

@@ -98,19 +98,40 @@ func (f *former) Alike(t Terms) (found []Stranger) {
 }
 
 // SaltedFor returns the stranger that a released wallet signed for an order's key. A salt is short,
-// so the payment must share the order's payee or amount, if those are known. One that shares all its terms goes first.
+// so the payment must share the order's payee or amount, if those are known. One that Fits goes first.
 func (f *former) SaltedFor(e *Entry) (salted Stranger, found bool) {
 	for bare, equals := range f.strangers {
 		if e.HasTerms() && bare.To != e.To && bare.Amount != e.Amount {
 			continue
 		}
 		for _, s := range equals {
-			if s.Payment.Expires == ReleasedSalt(&s.Payment, e.Key) && (!found || TermsOf(&s.Payment) == e.Terms()) {
+			if s.Payment.Expires == ReleasedSalt(&s.Payment, e.Key) && (!found || s.Fits(e)) {
 				salted, found = s, true
 			}
 		}
 	}
 	return salted, found
+}
+
+// Fits reports whether the payment is on an order's terms, and no other order's.
+func (s *Stranger) Fits(e *Entry) bool { return !s.Taken && TermsOf(&s.Payment) == e.Terms() }
+
+// Equals counts the strangers on some very terms.
+func (f *former) Equals(t Terms) (count int) {
+	for _, s := range f.strangers[t.Bare()] {
+		if TermsOf(&s.Payment) == t {
+			count++
+		}
+	}
+	return count
+}
+
+// Overtaken reports whether another device may have paid an order since a released wallet compared it and signed its Former.
+func (f *former) Overtaken(e *Entry, account chain.Account) bool {
+	_, salted := f.SaltedFor(e)
+	return salted || f.LacksSome(account) || slices.ContainsFunc(f.Alike(e.Terms()), func(s Stranger) bool {
+		return !s.Unrelated && s.Receipt.Time.Seconds()+uint64(chain.MaxExpiry.Seconds()) >= e.Former.Expiry()
+	})
 }
 
 // ReleasedSalt returns a nonce payment's Expires with the salt that released wallets took from an order's key.

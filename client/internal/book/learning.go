@@ -73,8 +73,10 @@ func (b *Book) cancelled(e *Entry, by chain.Outcome) *Entry {
 func (b *Book) noteCertificate(o Proof) {
 	p := o.Payment
 	e := b.OpenOrder(p.OrderKey())
-	if p.Kind() != chain.KindOrder || e == nil || !e.State.Live() || e.Terms() != TermsOf(p) {
+	if p.Kind() != chain.KindOrder || e == nil || (!e.State.Live() && e.State != Lapsed) || e.Terms() != TermsOf(p) {
 		return
+	} else if e.State == Lapsed { // another device has signed it again
+		e = e.InState(Sent)
 	}
 	block := Certified{o.Block.Fork, o.Block.Height, chain.BatchRef{ID: o.Receipt.Batch, Seq: o.Seq}}
 	if e.Certified == nil || *e.Certified != block {
@@ -118,6 +120,22 @@ func (b *Book) learnFormer(user *chain.Payment, receipt *chain.Receipt) {
 	b.Write(change)
 }
 
+// DropFormer takes in that a nonce payment has expired with its nonce unused.
+func (b *Book) DropFormer(p *chain.Payment) {
+	for _, key := range slices.Collect(maps.Keys(b.byFormer[p.Nonce])) {
+		if e := b.orders[key]; Same(e.Former, p) {
+			b.Put(e.Lapsed())
+		}
+	}
+}
+
+// EndFormerCancels closes the orders that a released wallet was cancelling, and whose payments can pay no more.
+func (b *Book) EndFormerCancels() {
+	for _, e := range b.OpenEntries(func(e *Entry) bool { return e.State == Cancelling && e.FormerCancel && e.Former == nil }) {
+		b.Put(b.cancelled(e, chain.OrderVoided))
+	}
+}
+
 // Lapsed returns an order whose payment has not paid, and never can.
 func (e *Entry) Lapsed() *Entry {
 	if e.State == Cancelling || e.State == Cancelled {
@@ -148,7 +166,7 @@ func (b *Book) Settled(e *Entry, s Sight) *Entry {
 	switch {
 	case e.Doubtful(s) && (!found || r.Outcome == chain.OrderStopped):
 		return e
-	case !found && e.State != Cancelling && e.State.Live() && s.Outlasts(e.Since):
+	case !found && e.State != Cancelling && e.State.Live() && s.Outlasts(max(e.Since, e.unpaidUntil())):
 		return e.Lapsed()
 	case !found || e.State == closedBy[r.Outcome] || e.State == Unverified:
 		return e
@@ -218,9 +236,9 @@ func (b *Book) Since(e *Entry, s Sight) uint64 {
 	return since
 }
 
-// Doubtful reports whether the order's own payment may have paid unseen. No waiver covers that.
+// Doubtful reports whether the order may have paid unseen. No waiver covers that.
 func (e *Entry) Doubtful(s Sight) bool {
-	return e.Former != nil || (e.State.Live() && e.Payment != nil && e.Since != 0 && e.Since < s.Waived)
+	return e.Former != nil || e.mayHavePaidBefore(s.Waived)
 }
 
 // Stuck is doubtful, but for a nonce payment that has yet to enter. The conversion ends that, as does the first order of a new key.

@@ -46,7 +46,7 @@ func (r *releasedEntry) converted(twins map[string]int) (entries []*Entry) {
 		e.State = Cancelled
 	}
 	if e.State.Live() {
-		e.Former = e.Payment
+		e.Former, e.FormerCancel = e.Payment, e.State == Cancelling
 	}
 	if e.Payroll == "" {
 		entries = append(entries, &e)
@@ -61,7 +61,7 @@ func (r *releasedEntry) converted(twins map[string]int) (entries []*Entry) {
 		}
 		first := NewRow(name, 0, t, 0).Key
 		row := NewRow(name, 0, t, twins[first]).with(e.State, e.Payment, e.Receipt)
-		if row.Former, row.Certified = e.Former, e.Certified; name != e.Payroll && e.State != Paid {
+		if row.Former, row.FormerCancel, row.Certified = e.Former, e.FormerCancel, e.Certified; name != e.Payroll && e.State != Paid {
 			row.State, row.Certified = Cancelled, nil // it was skipped for another's order, so it must not become a second one unasked
 		}
 		entries, twins[first] = append(entries, row), twins[first]+1

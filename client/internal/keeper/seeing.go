@@ -68,7 +68,7 @@ func (k *Keeper) passPayrolls(ctx context.Context, node string) (h book.Horizon,
 	if err != nil || beyond < book.SpareEntries {
 		return h, err
 	}
-	s, err := k.accountSight(ctx, node)
+	s, err := k.SeeAccount(ctx, node)
 	if err != nil {
 		return h, err
 	}
@@ -94,7 +94,7 @@ func (k *Keeper) endWaiver(ctx context.Context, node string, s book.Sight) error
 
 // recount shows that the book has seen every payment of the key, since it knows as many as the account has made.
 func (k *Keeper) recount(ctx context.Context, node string, since uint64) (book.Sight, error) {
-	s, err := k.accountSight(ctx, node)
+	s, err := k.SeeAccount(ctx, node)
 	if err != nil {
 		return s, err
 	}

@@ -110,8 +110,8 @@ func (t *tableReading) readPart(ctx context.Context, keys chain.OrderRange) (boo
 	return book.Sight{Second: view.Second, Seq: block.Tip.Seq, Account: view.Account, Floor: view.Floor}, t.take(records)
 }
 
-// accountSight proves only the account.
-func (k *Keeper) accountSight(ctx context.Context, node string) (book.Sight, error) {
+// SeeAccount proves only the account.
+func (k *Keeper) SeeAccount(ctx context.Context, node string) (book.Sight, error) {
 	var p receiptproof.Balance
 	if err := k.nodes.Call(ctx, node+"/v1/accounts/"+k.payer.String()+"/proof", 0, nil, &p); err != nil {
 		return book.Sight{}, nodes.Plain(err)

@@ -2,38 +2,45 @@ package keeper
 
 import (
 	"context"
-	"errors"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
-	"harbor.example/kestrel/client/internal/nodes"
 )
 
-// Waive moves the register's horizon to the present. It takes the count of what came before from one proof.
-func (k *Keeper) Waive(ctx context.Context, node string) (waived uint64, err error) {
-	from, err := k.accountSight(ctx, node)
-	if err != nil {
-		return 0, err
+// Census gives the book all of the key's records that the table still has, and counts the payments up to there.
+func (k *Keeper) Census(ctx context.Context, node string) (c book.Census, err error) {
+	if c.Since, err = k.firstUnread(ctx, node); err != nil {
+		return c, err
 	}
-	recent := map[chain.OrderRecord]bool{}
-	t := tableReading{Keeper: k, node: node, since: from.Second, take: func(records []book.Record) error {
+	whole, err := k.readTable(ctx, node, chain.AllOrders, c.Since)
+	if err != nil {
+		return c, err
+	}
+	// That may have come in parts, from several blocks. A count needs the account and its latest records from one proof.
+	var recent uint64
+	t := tableReading{Keeper: k, node: node, since: whole.Second, take: func(records []book.Record) error {
 		for _, r := range records {
 			if r.Key != chain.ConversionKey {
-				recent[r.OrderRecord] = true
+				recent++
 			}
 		}
-		return k.Save(ctx, func(b *book.Book) { b.AddRecords(records) })
+		return nil
 	}}
 	s, err := t.readPart(ctx, chain.AllOrders)
+	c.Until, c.Sent, c.Account = whole.Second, s.Account.Sent()-recent, s.Account
+	return c, err
+}
+
+// firstUnread returns the first second that the table has and the book may lack.
+func (k *Keeper) firstUnread(ctx context.Context, node string) (since uint64, err error) {
+	s, err := k.SeeAccount(ctx, node)
+	if err == nil {
+		s, err = k.readTable(ctx, node, chain.OrderRange{First: chain.ConversionKey, Last: chain.ConversionKey}, s.Second)
+	}
 	if err != nil {
 		return 0, err
-	} else if !s.Account.TakesOrders() {
-		return 0, nodes.Halt(errors.New("nothing was waived, since the key can still pay by nonce; it converts when it is first asked to pay an order"))
+	} else if s.Floor != 0 {
+		since = s.Floor + 1
 	}
-	return Consult(ctx, k, func(b *book.Book) (uint64, error) {
-		if from.Second < b.Through {
-			return 0, errBehindBook
-		}
-		return b.Waive(from, s, uint64(len(recent))), nil
-	})
+	return Consult(ctx, k, func(b *book.Book) (uint64, error) { return max(since, b.Through), nil })
 }

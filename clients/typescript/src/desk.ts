@@ -42,7 +42,7 @@ export class Desk {
     this.book = new Book(store, `${name}-orders`, released);
     this.registrar = new Registrar(store, `${name}-register`);
     this.unwaived = new Registrar(store, `${name}-unwaived`);
-    this.comparison = new Comparison(store, `${name}-nonces`, released);
+    this.comparison = new Comparison(store, `${name}-nonces`, released, this.book);
     this.sentRowsOf = (payroll, placed) => new SentRows(store, `${name}-payroll.${digest(payroll, [], [placed])}`);
   }
 

@@ -31,6 +31,8 @@ export class Errand {
   #wait: Wait | undefined;
   /** Whether the next step reviews the order, because a node has said that its payment can't enter. */
   #doubted: boolean;
+  /** Whether this call has had proof that the order is unpaid. The book can't say so, since another device may pay it. */
+  #seenUnpaid = false;
   #toldOfConversion = false;
 
   constructor(
@@ -61,7 +63,11 @@ export class Errand {
     if (goal === "cancel" && !isClosed(this.entry) && this.entry.state !== "cancelling")
       await this.#change(() => ({ state: "cancelling" }));
     const { state } = this.entry;
-    if (isClosed(this.entry) || (goal === "follow" && state === "lapsed") || (goal === "sign" && state === "cancelling"))
+    if (
+      isClosed(this.entry) ||
+      (goal === "follow" && state === "lapsed" && this.#seenUnpaid) ||
+      (goal === "sign" && state === "cancelling")
+    )
       return true;
     const own =
       state === "cancelling" ? this.entry.void : state === "signed" || state === "sent" ? this.entry.payment : undefined;
@@ -131,7 +137,8 @@ export class Errand {
       case "decided":
         return this.desk.conclude(this.entry, finding.outcome, signal);
       case "unconverted":
-        return this.#convert(finding.at);
+        this.#seenUnpaid = goal === "follow" && state === "lapsed";
+        return this.#seenUnpaid || this.#convert(finding.at);
       case "voided":
         return this.#change(() => ({ state: "cancelled", outcome: undefined }));
       case "failed":
@@ -142,6 +149,8 @@ export class Errand {
         return search.lacks("the ledger has paid this order, but no node still shows on what terms");
       case "clear": {
         const { at, compared, nonces } = finding;
+        this.#seenUnpaid = true;
+        if (goal === "follow" && state === "lapsed") return;
         // What took a released payment's nonce may have been its cancel, by a later copy of the book.
         const reason =
           payment && (payment.nonce < nonces && !namesOrder(payment) ? "replaced" : at.second > expiryOf(payment) && "expired");

@@ -48,7 +48,7 @@ export class Held extends Lasting {
   override name = "Held";
   constructor(
     readonly key: string,
-    /** The newest such payment that no order owns, and that has this payee and amount or was signed for this key. */
+    /** Such a payment that no order owns: the one with this key's salt, or else the newest with this payee and amount. */
     readonly match: Payment | undefined,
     /** How many of the key's nonce payments could not be compared, at least. */
     readonly unseen: bigint,
@@ -63,7 +63,11 @@ export class Held extends Lasting {
       ? 'give ifHeld "skip" and accept the one that was this order, or "pay"'
       : `${remedy}, or give ifHeld "pay"`;
     const why = [like, hidden].filter(Boolean).join("; ");
-    super(why ? `${why}; ${advice} if none was` : "the accepted payment is not like this order, or is another order's");
+    super(
+      why
+        ? `${why}; ${advice} if none was`
+        : "the payment that was accepted or has this key's salt is not like this order, or is another order's",
+    );
   }
 }
 

@@ -8,7 +8,7 @@ import { conversionKey, isConversion, isConverted, keyOf, namesOrder, type Order
 import type { Node } from "./node.js";
 import type { Proven } from "./proof.js";
 import { verdictOf } from "./reasons.js";
-import type { Moment, Search } from "./search.js";
+import type { Moment, Records, Search } from "./search.js";
 import { Hash, Header, Holding, max, Uint } from "./shapes.js";
 import type { Store } from "./store.js";
 import type { Verdict } from "./table.js";
@@ -69,6 +69,12 @@ function advanced(register: Register, through: Moment, records: string[] = []): 
   };
 }
 
+/** No order comes before a conversion, so all else that the account counts was paid by nonce. */
+function conversionIn({ moment, found }: Records): Register["conversion"] {
+  const converting = found.find(({ key }) => key === conversionKey);
+  return converting && { nonces: sentBy(moment.account) - BigInt(found.length), since: converting.since };
+}
+
 export class Registrar {
   readonly #text: Text<Register>;
   #queue: Promise<unknown> = Promise.resolve();
@@ -87,13 +93,9 @@ export class Registrar {
   /** Brings the register up to a moment by the ledger's table, if that reaches back far enough. */
   byTable(search: Search, moment: Moment): Promise<WholeRegister | undefined> {
     return this.#inTurn(search, moment, async (from) => {
-      const table = await search.table(from.through?.second ?? 0n, "all", (view) => view.records(from.through?.second ?? 0n));
+      const table = await search.records(from.through?.second ?? 0n);
       if (!table) return;
-      const converting = table.found.find(({ key }) => key === conversionKey);
-      const conversion = converting && {
-        nonces: sentBy(table.moment.account) - BigInt(table.found.length),
-        since: converting.since,
-      };
+      const conversion = conversionIn(table);
       const records = table.found.map(({ key, verdict }) => recordOf(key, verdict));
       await this.#change(search.signal, (now) =>
         // The store may have lost the register that this set out from.
@@ -107,14 +109,19 @@ export class Registrar {
     return this.#inTurn(search, moment, (from) => search.seek((node) => this.#list(search, node, from, moment)));
   }
 
-  /** Takes the register for whole at a moment, and returns how many payments it lacks. */
-  async waive(moment: Moment, signal: AbortSignal): Promise<bigint> {
+  /** Takes the register for whole with the table's records from a second on, and returns how many older payments it lacks. */
+  async waive(table: Records, since: bigint, signal: AbortSignal): Promise<bigint> {
+    const { moment, found } = table;
+    const records = found.map(({ key, verdict }) => recordOf(key, verdict));
     let lacked = 0n;
-    await this.#change(signal, (now) => {
-      lacked = reaches(now, moment) ? 0n : missing(now, moment);
-      return lacked ? { ...advanced(now, moment), waivedBefore: moment.second + 1n } : now;
+    await this.#change(signal, (before) => {
+      if (reaches(before, moment)) return before;
+      const now = { ...before, conversion: before.conversion ?? conversionIn(table) };
+      const known = new Set(now.later.map(({ record }) => record));
+      lacked = missing(now, moment) - BigInt(records.filter((record) => !known.has(record)).length);
+      return { ...advanced(now, moment, records), waivedBefore: lacked > 0n ? since : now.waivedBefore };
     });
-    return lacked;
+    return max(lacked, 0n);
   }
 
   /** One call's work serves those that wait behind it. */

@@ -2,8 +2,9 @@
 
 import * as v from "valibot";
 import { digest } from "./digest.js";
-import { Entry } from "./entry.js";
+import { Entry, isClosed, isReleasedKey } from "./entry.js";
 import { orGiveUp } from "./http.js";
+import { samePayment } from "./identity.js";
 import { Proven } from "./proof.js";
 import { isSettled } from "./receipts.js";
 import { list, Payment, Uint } from "./shapes.js";
@@ -42,6 +43,10 @@ const OldBook = v.object({
   forgotten: v.optional(Uint, "0"),
 });
 
+/** That release filed a payment that it was only given to settle under a key of its own. The payment's order has another. */
+const isForeign = ({ key, payment }: Entry, strangers: Payment[]) =>
+  isReleasedKey(key) && strangers.some((stranger) => payment && samePayment(stranger, payment));
+
 export class Released {
   constructor(
     private readonly store: Store,
@@ -50,8 +55,8 @@ export class Released {
 
   /** Lists the open orders and the latest closed ones. */
   async orders(signal: AbortSignal): Promise<Entry[]> {
-    const { claims, orders } = await this.#book(signal);
-    return [...claims, ...orders];
+    const { claims, orders, strangers } = await this.#book(signal);
+    return [...claims, ...orders].filter((entry) => isClosed(entry) || !isForeign(entry, strangers));
   }
 
   async find(key: string, signal: AbortSignal): Promise<Entry | undefined> {
@@ -78,7 +83,7 @@ export class Released {
     return {
       knows: (nonce: bigint) => single.has(nonce) || book.known.some(([from, to]) => from <= nonce && nonce < to),
       proofs: outcomes.filter(({ place }) => place),
-      owned: entries.flatMap(({ payment }) => payment ?? []),
+      owned: entries.filter((entry) => !isForeign(entry, strangers)).flatMap(({ payment }) => payment ?? []),
       strangers,
       taken,
       forgotten,

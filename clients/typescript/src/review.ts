@@ -3,7 +3,7 @@
 import type { Ruling } from "./compare.js";
 import type { Desk } from "./desk.js";
 import { dateInKey, type Entry } from "./entry.js";
-import { ensure, Held, NeedsArchive } from "./errors.js";
+import { ensure, NeedsArchive } from "./errors.js";
 import type { Identity } from "./identity.js";
 import { conversionKey, isConverted, namesOrder, needsConversion, sinceOf, usedNonces } from "./kinds.js";
 import type { Proven } from "./proof.js";
@@ -33,13 +33,13 @@ export async function review(desk: Desk, search: Search, entry: Entry, order: Id
   let compared: boolean | undefined;
   if (register && verdict !== "paid") {
     try {
-      const outcome = await desk.comparison.decide(search, entry, register.conversion?.nonces, ruling);
-      if (outcome) return { is: "decided", outcome };
-      compared = true;
+      const record = verdict === "failed" ? "dropped" : verdict === "voided" ? "cancelled" : "open";
+      const outcome = await desk.comparison.decide(search, entry, record, register.conversion?.nonces, ruling);
+      if (typeof outcome !== "boolean") return { is: "decided", outcome };
+      compared = outcome;
     } catch (error) {
       // A doubt must not hold a void back. It comes up again before the order is called cancelled.
-      if (!(error instanceof Held || error instanceof NeedsArchive) || verdict !== "open" || entry.state !== "cancelling")
-        throw error;
+      if (!(error instanceof NeedsArchive) || verdict !== "open" || entry.state !== "cancelling") throw error;
       compared = false;
     }
   }
@@ -93,9 +93,8 @@ async function standingOf(
   }
   const { through: at, conversion, waivedBefore } = register;
   const verdict = verdictIn(register, key);
-  const signedBefore = entry.payment && namesOrder(entry.payment) && sinceOf(entry.payment) < waivedBefore;
-  if (verdict === "open" && signedBefore && entry.state !== "lapsed")
-    return standingOf(desk, search, entry, order, desk.unwaived);
+  const signedBefore = entry.payment && (namesOrder(entry.payment) ? sinceOf(entry.payment) : 0n) < waivedBefore;
+  if (verdict === "open" && signedBefore) return standingOf(desk, search, entry, order, desk.unwaived);
   const barredThrough = isConverted(at.account) && usedNonces(at.account) ? (conversion?.since ?? waivedBefore - 1n) : -1n;
   return barredThrough < placed ? { verdict, at } : { verdict, at, barredThrough, register: isDoubted ? register : undefined };
 }

@@ -3,14 +3,14 @@
 import * as v from "valibot";
 import { headersInProof } from "./ancestry.js";
 import { type Chain, floorNow } from "./chain.js";
-import { hasCode, isTooLarge, messageOf, NeedsArchive } from "./errors.js";
+import { ensure, hasCode, isTooLarge, messageOf, NeedsArchive } from "./errors.js";
 import { userAt } from "./history.js";
-import { formatKey, keyOf, namesOrder, type OrderKey } from "./kinds.js";
+import { formatKey, keyOf, namesOrder, numbers, type OrderKey, seriesFlag } from "./kinds.js";
 import type { Node } from "./node.js";
 import { type Proven, verifyBalance, verifyOrders } from "./proof.js";
 import { checkProof, isSettled } from "./receipts.js";
-import { BalanceProof, type Header, type Hex, type Holding, OrdersProof, Proof } from "./shapes.js";
-import type { View } from "./table.js";
+import { BalanceProof, type Header, type Hex, type Holding, min, OrdersProof, Proof } from "./shapes.js";
+import type { OrderRecord, View } from "./table.js";
 
 /** A payer's account after the last batch of an anchored block, and that batch's second. */
 export interface Moment {
@@ -18,6 +18,14 @@ export interface Moment {
   block: Header;
   second: bigint;
 }
+
+export interface Records {
+  moment: Moment;
+  found: OrderRecord[];
+}
+
+/** Bounds the proofs that one reading is split into. A full table of one payer's needs about half as many. */
+const mostParts = 1024;
 
 /** For how many patiences a silent node is waited for, in case it is the archive that has what the others lack. */
 const absence = 4;
@@ -99,12 +107,37 @@ export class Search {
     return this.chain.nodes.sweep(this.signal, prove).catch((error: unknown) => Promise.reject(new Error(messageOf(error))));
   }
 
-  /** Reads the payer's records from a second on, for one key or for all. A proof that does not cover the reading counts for nothing. */
-  table<T>(since: bigint, key: OrderKey | "all", read: (view: View) => T): Promise<{ moment: Moment; found: T } | undefined> {
+  /** Reads one key's records from a second on. A proof that does not cover the reading counts for nothing. */
+  table<T>(since: bigint, key: OrderKey, read: (view: View) => T): Promise<{ moment: Moment; found: T } | undefined> {
     return this.seek(async (node) => {
-      const { moment, view } = await this.tableAt(node, since, key === "all" ? undefined : [key, key]);
+      const { moment, view } = await this.tableAt(node, since, [key, key]);
       return { moment, found: read(view) };
     });
+  }
+
+  /** Returns just those of the payer's records that lie between a second and an anchored moment. */
+  records(since: bigint): Promise<Records | undefined> {
+    return this.seek((node) => this.#recordsAt(node, since));
+  }
+
+  /** Parts may be of different blocks, so the last second of the oldest is read once more. */
+  async #recordsAt(node: Node, since: bigint): Promise<Records> {
+    const parts: Records[] = [];
+    let asked = 0;
+    const read = async (first: OrderKey, last: OrderKey): Promise<unknown> => {
+      ensure(++asked <= mostParts, "it calls every part of the payer's orders too large");
+      const part = await this.tableAt(node, since, asked > 1 ? [first, last] : undefined).catch((error) =>
+        isTooLarge(error) && first < last ? undefined : Promise.reject(error),
+      );
+      if (part) return parts.push({ moment: part.moment, found: part.view.records(since, first, last) });
+      return read(first, (first + last) / 2n).then(() => read((first + last) / 2n + 1n, last));
+    };
+    await read(0n, 2n * seriesFlag * numbers - 1n);
+    if (parts[0] && !parts[1]) return parts[0];
+    const until = parts.map(({ moment }) => moment.second).reduce((a, b) => min(a, b));
+    ensure(until > since, "it has anchored no block since the payer's last orders");
+    const { moment, found } = await this.#recordsAt(node, until);
+    return { moment, found: parts.flatMap((part) => part.found.filter(({ second }) => second < until)).concat(found) };
   }
 
   async tableAt(node: Node, since: bigint, keys: [OrderKey, OrderKey] | undefined): Promise<{ moment: Moment; view: View }> {

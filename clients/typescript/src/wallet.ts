@@ -5,11 +5,11 @@ import type { Ruling } from "./compare.js";
 import { Desk } from "./desk.js";
 import { checkDate, checkKey, checkNumbers, dateInKey, type Entry, isClosed, isReleasedKey, makeKey, secondOf } from "./entry.js";
 import { Errand, type Task } from "./errand.js";
-import { Cancelled, Held, KeyReused, Lasting, Refusal, Unsettled } from "./errors.js";
+import { Cancelled, ensure, Held, KeyReused, Lasting, Refusal, Unsettled } from "./errors.js";
 import { retry } from "./failover.js";
 import { samePayment, sameTerms } from "./identity.js";
 import { type Signer, signed } from "./key.js";
-import { isConverted, usedNonces } from "./kinds.js";
+import { conversionKey, isConverted, namesOrder, usedNonces } from "./kinds.js";
 import type { Payroll, PayrollResult } from "./payroll.js";
 import { Payrun } from "./payrun.js";
 import type { Proven } from "./proof.js";
@@ -119,11 +119,14 @@ export class Wallet {
     return { ...(await this.client.settle(payment, want, { ...options, signal }).catch(unsettled(key))), key };
   }
 
-  /** Sees through every order that may have been sent, and returns them as they then stand. A page calls it when it loads. */
+  /** Sees through every order that may have been sent, looks the lapsed ones up, and returns them all. A page calls it when it loads. */
   async resume(want: Firmness, options: PayOptions = {}): Promise<Entry[]> {
     checkFirmness(want);
     const signal = signalOf(options);
-    const open = (await this.pending({ signal })).filter(({ state }) => state === "sent" || state === "cancelling");
+    const open = (await this.pending({ signal })).filter(
+      ({ state, payment }) =>
+        state === "sent" || state === "cancelling" || (state === "lapsed" && payment && namesOrder(payment)),
+    );
     // Node warns of a signal that many calls listen to.
     const following = open.map((entry) =>
       this.#run(entry, { ...options, goal: "follow", want, signal: AbortSignal.any([signal]) }).catch(async (error: unknown) =>
@@ -153,7 +156,11 @@ export class Wallet {
     const [{ chain, registrar, comparison }, signal] = [this.#desk, signalOf(options)];
     return retry(signal, async () => {
       const search = await Search.begin(chain, this.address, signal);
-      const moment = await search.moment();
+      // The table is read first, so that nothing which is paid during the search can count as missing.
+      const edge = await search.table((await search.moment()).second, conversionKey, ({ floor }) => floor && floor + 1n);
+      const table = edge && (await search.records(edge.found));
+      ensure(edge && table, "no node shows the ledger's table of orders");
+      const { moment } = table;
       const register = (await registrar.byTable(search, moment)) ?? (await registrar.byCount(search, moment));
       const heardAll = () => {
         const [silent] = search.silent;
@@ -162,7 +169,7 @@ export class Wallet {
       const nonces = isConverted(moment.account) ? register?.conversion?.nonces : moment.account.nonce;
       const unseen = usedNonces(moment.account) ? await comparison.waive(search, nonces, heardAll) : 0n;
       heardAll();
-      return register ? unseen : registrar.waive(moment, signal);
+      return register ? unseen : registrar.waive(table, edge.found, signal);
     });
   }
 

@@ -1,7 +1,9 @@
 // Stories of a key that has paid by nonces.
 
+import verdicts from "../../../../client/testdata/verdicts.json" with { type: "json" };
 import { digest } from "../../src/digest.js";
 import * as kestrel from "../../src/index.js";
+import { type Facts, verdictOn } from "../../src/verdict.js";
 import version4 from "../testdata/10d83d2.json" with { type: "json" };
 import version3 from "../testdata/bc27dc4.json" with { type: "json" };
 import { payer } from "./ledger.js";
@@ -37,6 +39,11 @@ async function opensWhole(s: Scene, released: typeof version3): Promise<void> {
 }
 
 export const converting: Stories = {
+  async "the verdicts are the Go wallet's"() {
+    for (const [name, { want, ...facts }] of Object.entries(verdicts))
+      same(`${name}: ${verdictOn(facts as Facts)}`, `${name}: ${want}`);
+  },
+
   async "a key converts once, and says so first"(s) {
     await s.enter(byNonce(0, order(1)));
     let told = 0;
@@ -134,6 +141,41 @@ export const converting: Stories = {
     await fails(s.wallet.pay(order(1), "final", briefly(10 * minute)), /^Held: 30 of this key's/);
     same(await s.wallet.waiveUnseen(), "30");
     await s.wallet.pay(order(1), "final");
+  },
+
+  async "a waiver covers no nonce payment that comes after it, nor does one of the last release"(s) {
+    await s.enter(byNonce(0, order(1)));
+    same(await s.wallet.waiveUnseen(), "0");
+    await s.enter(byNonce(1, order(2)));
+    for (const wallet of [s.wallet, s.open(new Map([[`${nameIn(s)}-nonces`, '{"waived":true}']]))])
+      same((await wallet.pay(order(2), "final")).payment.nonce, "1");
+  },
+
+  async "one nonce payment closes one order, even of two that accept it at once"(s) {
+    const accept = byNonce(0, { amount: 1n });
+    await s.enter(accept);
+    const skips = ["a", "b"].map((key) => s.open(s.texts).pay(order(1, { key, ifHeld: "skip", accept }), "final"));
+    same((await Promise.allSettled(skips)).map(({ status }) => status).sort(), "fulfilled,rejected");
+    await s.wallet.pay(order(1), "final");
+    await s.paid("1,0,1");
+  },
+
+  async "a salt among many equal payments may be chance, so its order is held"(s) {
+    await s.enter(...Array.from({ length: 30 }, (_, nonce) => byNonce(nonce, { key: `week ${nonce}`, amount: 1n })));
+    await fails(s.wallet.pay(order(1, { key: "week 3" }), "final"), /^Held.*nonce 3\)/);
+    same((await s.wallet.pay(order(1, { key: "week 3", ifHeld: "skip" }), "final")).payment.nonce, "3");
+    same(kestrel.kindOf((await s.wallet.pay(order(1, { key: "week 4", ifHeld: "pay" }), "final")).payment), "order");
+  },
+
+  async "a payment that a released book only settled is still its own order's"(s) {
+    const [paid, stranded] = [byNonce(0, order(1)), byNonce(1, order(2))];
+    const outcome = await s.client().settle(paid, "final");
+    const filed = (letter: string) => ({ key: `auto-${letter.repeat(16)}` });
+    const orders = [entry(1, "paid", paid, { ...filed("a"), outcome }), entry(2, "sent", stranded, filed("b"))];
+    release(s, { orders, strangers: [paid, stranded], known: [[0n, 1n]] });
+    await s.wallet.resume("final");
+    for (const n of [1, 2]) await s.wallet.pay(order(n), "final");
+    await s.paid("1,0,2");
   },
 
   "a book of version 3 opens whole, and is not changed": (s) => opensWhole(s, version3),

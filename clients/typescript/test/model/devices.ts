@@ -192,6 +192,48 @@ export const devices: Stories = {
     same((await cancelling).state, "cancelled");
   },
 
+  async "an undated order reads a large table in parts"(s) {
+    await Promise.all([1, 2, 3, 4, 5].map((n) => s.open().pay(order(n), "final")));
+    await s.time.pass(2000);
+    s.cluster.prune();
+    for (const node of s.cluster.nodes) node.mostRecords = 2;
+    await s.wallet.pay(order(6), "final");
+    for (const n of [1, 2, 3, 4, 5]) await fails(s.wallet.pay(order(n), "final"), /^NeedsArchive: the ledger has paid/);
+  },
+
+  async "a waiver gives up nothing that the table still has"(s) {
+    await s.open().pay(order(1), "final");
+    await s.later(2 * day);
+    await s.open().pay(order(2), "final");
+    await s.time.pass(2000);
+    s.cluster.prune();
+    same(await s.wallet.waiveUnseen(), "1");
+    await fails(s.wallet.pay(order(2), "final"), /^NeedsArchive: the ledger has paid/);
+    await s.wallet.pay(order(3), "final");
+    await s.paid("1,2,3");
+  },
+
+  async "nor a lapsed order of this book"(s) {
+    await s.lose(order(1));
+    await s.later(21 * minute);
+    await s.wallet.resume("final");
+    await s.open().pay(order(1), "final");
+    await s.forget();
+    same(await s.wallet.waiveUnseen(), "1");
+    await fails(s.wallet.pay(order(1), "final"), /^NeedsArchive/);
+    await s.paid("1");
+  },
+
+  async "a resume finds that another device has paid a lapsed order"(s) {
+    await s.lose(s.dated(1));
+    await s.later(21 * minute);
+    for (let looks = 0; looks < 2; looks++) await s.wallet.resume("final");
+    await s.states("lapsed");
+    await s.open().pay(s.dated(1), "final");
+    await s.wallet.resume("final");
+    await s.states("paid");
+  },
+
   async "a waiver lets new orders through, but not one that this book had sent"(s) {
     await s.lose(order(3));
     await s.enter(await s.lose(order(1)));

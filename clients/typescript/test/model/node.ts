@@ -1,6 +1,6 @@
 // A node's API over the model's ledger.
 
-import { expiryOf, formatKey, isConversion, keyOf, kindOf, needsConversion, sinceOf } from "../../src/kinds.js";
+import { expiryOf, formatKey, isConversion, keyOf, kindOf, needsConversion, saltOf, sinceOf } from "../../src/kinds.js";
 import { verifyProof } from "../../src/proof.js";
 import { fromJSON, type Handover, type Hex, type Payment, Proof, toJSON } from "../../src/shapes.js";
 import { idOf, type Ledger, mayEnter, type Use } from "./ledger.js";
@@ -17,6 +17,8 @@ export class ModelNode {
   busy = false;
   lying = false;
   delayMs = 0;
+  /** The most that one proof of the table may be asked for. */
+  mostRecords = Infinity;
   handovers: Handover[] = [];
   /** The first block that it keeps. */
   first = 1;
@@ -86,7 +88,13 @@ export class ModelNode {
       const use = ledger.uses.find(({ payment }) => kindOf(payment) !== "nonce" && formatKey(keyOf(payment)) === item);
       return [200, { proof: use && this.#keeps(use) ? ledger.inclusion(use) : undefined }];
     }
-    const table = final.table.prove(BigInt(query.get("since") ?? 0));
+    const since = BigInt(query.get("since") ?? 0);
+    const [first = 0, last = Infinity] = ["first", "last"].map((name) => Number.parseInt(query.get(name) ?? "", 10) || undefined);
+    const asked = ledger.uses.filter(
+      ({ payment, block }) => block.batch.time >= 1000n * since && first <= saltOf(payment) && saltOf(payment) <= last,
+    );
+    if (asked.length > this.mostRecords) return refusal(413, "too_large");
+    const table = final.table.prove(since);
     return table ? [200, { table: { orders: { account: ledger.accountProof(), ...table }, ...tip } }] : gone;
   }
 
