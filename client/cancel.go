@@ -20,7 +20,11 @@ func (w *Wallet) Cancel(ctx context.Context, keys ...string) ([]Outcome, error) 
 	entries := make([]*book.Entry, len(keys))
 	err := w.shelf.Try(ctx, func(b *book.Book) error {
 		for i, key := range keys {
-			if b.Order(key) == nil && book.MadeDate(key) == 0 {
+			if booked := bookedOrder(b, key); booked != nil {
+				key = booked.Key
+			} else if key = plain(key); book.IsMistyped(key) {
+				return fmt.Errorf("nothing was cancelled: %w", mistyped(key))
+			} else if book.MadeDate(key) == 0 {
 				return fmt.Errorf("%w as %q, so nothing was cancelled", ErrNoOrder, key)
 			}
 			entries[i] = b.Latest(&book.Entry{Key: key, Placed: book.MadeDate(key)})
@@ -38,12 +42,21 @@ func (w *Wallet) Cancel(ctx context.Context, keys ...string) ([]Outcome, error) 
 func (w *Wallet) CancelOrder(ctx context.Context, order Order) (Outcome, error) {
 	if err := order.checkName(); err != nil {
 		return Outcome{}, err
-	} else if order.Key == "" || bookKeys.MatchString(order.Key) {
+	} else if order.Key == "" || bookKeys.MatchString(plain(order.Key)) {
 		return Outcome{}, fmt.Errorf("%w as %q", ErrNoOrder, order.Key)
 	}
-	outcomes, err := w.void(ctx, []*book.Entry{{Key: order.Key, Placed: order.date()}})
-	if outcomes == nil {
+	key, err := w.spell(ctx, Order{Key: order.Key, Placed: order.Placed, IfHeld: PayAnyway})
+	if err != nil {
 		return Outcome{}, err
+	}
+	// A payment may be on its way under the plain spelling, or from an earlier release under the given one.
+	var outcomes []Outcome
+	for _, key := range distinct(key, plain(key), order.Key) {
+		if outcomes, err = w.void(ctx, []*book.Entry{{Key: key, Placed: order.date()}}); outcomes == nil {
+			return Outcome{}, err
+		} else if err != nil || outcomes[0].State != Cancelled {
+			break
+		}
 	}
 	return outcomes[0], err
 }

@@ -53,7 +53,7 @@ type Entry struct {
 }
 
 // In reports whether the order is a row of a payroll.
-func (e *Entry) In(payroll string) bool { return payroll != "" && e.Payroll == payroll }
+func (e *Entry) In(payroll string) bool { return payroll != "" && plain(e.Payroll) == plain(payroll) }
 
 func entryOf(e *book.Entry) Entry {
 	return Entry{

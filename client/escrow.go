@@ -22,18 +22,29 @@ func (w *Wallet) Withdraw(ctx context.Context, order Order) (Outcome, error) {
 	if err := keys.CheckPayee(order.To); err != nil {
 		return Outcome{}, err
 	}
-	switch repeated, err := w.Has(ctx, order.Key); {
-	case err != nil:
+	order.To = chain.ExitOf(order.To)
+	if err := order.check(); err != nil {
 		return Outcome{}, err
-	case !repeated:
-		if books, err := w.client.Escrow(ctx); err != nil {
-			return Outcome{}, err
-		} else if !books.On || books.MaxOutflow == 0 {
-			return Outcome{}, fmt.Errorf("this call has sent nothing: %w", ErrEscrowClosed)
+	} else if err := w.checkEscrow(ctx, order); err != nil {
+		return Outcome{}, err
+	}
+	return w.Pay(ctx, order, Final)
+}
+
+// checkEscrow lets a withdrawal through if it can be claimed, or is a repeat.
+func (w *Wallet) checkEscrow(ctx context.Context, order Order) error {
+	if repeated, err := w.Has(ctx, order.Key); err != nil || repeated {
+		return err
+	} else if books, err := w.client.Escrow(ctx); err != nil || (books.On && books.MaxOutflow != 0) {
+		return err
+	} else if order.Key != "" {
+		for _, order.Key = range spellings(order.Key) {
+			if state, err := w.lookUp(ctx, order); err != nil || state != Recorded {
+				return err
+			}
 		}
 	}
-	order.To = chain.ExitOf(order.To)
-	return w.Pay(ctx, order, Final)
+	return fmt.Errorf("this call has sent nothing: %w", ErrEscrowClosed)
 }
 
 // Claim has the anchor pay out all final withdrawals to an address, as far as its cap allows: see the answer's Left.

@@ -36,6 +36,7 @@ var bookKeys = regexp.MustCompile(`^(auto-([a-z2-7]{16}|[0-9a-f]{32})|row-[0-9a-
 // An Order asks for one payment. The ledger knows it by its payer, Key and Placed, and pays it at most once.
 type Order struct {
 	// Key names the order, such as "invoice 7". Without one, every call is a new order.
+	// White space at its ends, and the form of its accents, make no difference.
 	Key string
 	// Placed is the order's own date, to the second. It must be the same in every call, since another date makes another order.
 	// Without it, the wallet first proves that none of the key's past orders had this Key.
@@ -83,9 +84,10 @@ func (o *Order) checkGiven(badPayee error) error {
 }
 
 func (o *Order) checkName() error {
-	made := book.MadeDate(o.Key)
+	key := plain(o.Key)
+	made := book.MadeDate(key)
 	switch {
-	case len(o.Key) > maxKeyBytes || !utf8.ValidString(o.Key) || strings.ContainsFunc(o.Key, unicode.IsControl):
+	case min(len(o.Key), len(key)) > maxKeyBytes || !utf8.ValidString(key) || strings.ContainsFunc(key, unicode.IsControl) || (key == "" && o.Key != ""):
 		return fmt.Errorf("the order's key is %.40q; want at most %d bytes of printable text", o.Key, maxKeyBytes)
 	case o.Key == "" && !o.Placed.IsZero():
 		return errors.New("an order with a date needs a key, by which a repeat is known")
@@ -103,7 +105,11 @@ func checkDate(placed time.Time) error {
 }
 
 // date returns the order's in Unix seconds, or 0.
-func (o *Order) date() uint64 { return max(book.MadeDate(o.Key), book.Seconds(o.Placed)) }
+func (o *Order) date() uint64 { return max(book.MadeDate(plain(o.Key)), book.Seconds(o.Placed)) }
+
+func (o *Order) entry() *book.Entry {
+	return &book.Entry{Key: o.Key, State: Recorded, Placed: o.date(), To: o.To, Amount: o.Amount, Reference: o.Reference}
+}
 
 func (o *Order) terms() book.Terms {
 	return book.Terms{To: o.To, Amount: o.Amount, Reference: o.Reference}

@@ -65,6 +65,8 @@ func (o PayrollOutcome) owed() bool { return !o.Receipt.Status.Paid() && o.State
 func (w *Wallet) Preview(ctx context.Context, payroll Payroll) (preview *Preview, err error) {
 	if err := payroll.check(); err != nil {
 		return nil, err
+	} else if err := w.respell(ctx, &payroll); err != nil {
+		return nil, err
 	}
 	return w.survey(ctx, &payroll, previewing)
 }
@@ -74,6 +76,8 @@ func (w *Wallet) Preview(ctx context.Context, payroll Payroll) (preview *Preview
 // Run it again after any error or crash. Once it has begun it returns the orders' outcomes, even with an error; check each status.
 func (w *Wallet) PayMany(ctx context.Context, payroll Payroll, want Firmness) ([]PayrollOutcome, error) {
 	if err := errors.Join(want.check(), payroll.check()); err != nil {
+		return nil, err
+	} else if err := w.respell(ctx, &payroll); err != nil {
 		return nil, err
 	}
 	plan, err := w.survey(ctx, &payroll, recording)
@@ -120,7 +124,7 @@ func (p *Payroll) check() error {
 
 func checkPayrollName(name, source string) error {
 	switch {
-	case name == "":
+	case plain(name) == "":
 		return errors.New("a payroll needs a name, by which a later run is known")
 	case !utf8.ValidString(name) || !utf8.ValidString(source) || strings.Contains(name, "\x00"): // the book would save another name, and find no rows under this one
 		return fmt.Errorf("the payroll's name %.40q or its source %.40q is not UTF-8 text", name, source)

@@ -27,13 +27,14 @@ func (w *Wallet) Pending(ctx context.Context) (pending []Entry, err error) {
 
 // Has reports whether the book has an order with a key, in any state.
 func (w *Wallet) Has(ctx context.Context, key string) (has bool, err error) {
-	err = w.shelf.Use(ctx, func(b *book.Book) { has = b.Order(key) != nil })
+	err = w.shelf.Use(ctx, func(b *book.Book) { has = bookedOrder(b, key) != nil })
 	return has, err
 }
 
 // Rows returns a payroll's orders in any state, oldest first. It reads only the book.
 func (w *Wallet) Rows(ctx context.Context, payroll string) (rows []Entry, err error) {
 	err = w.shelf.Use(ctx, func(b *book.Book) {
+		payroll, _ = bookedPayroll(b, payroll)
 		for _, e := range b.Entries(func(e *book.Entry) bool { return e.In(payroll) }) {
 			rows = append(rows, entryOf(e))
 		}

@@ -22,6 +22,10 @@ func (w *Wallet) CancelPayroll(ctx context.Context, name string, placed time.Tim
 	if err := errors.Join(checkPayrollName(name, ""), checkDate(placed)); err != nil {
 		return nil, err
 	}
+	name, err := w.spellToCancel(ctx, name, book.Seconds(placed))
+	if err != nil {
+		return nil, err
+	}
 	return w.stopPayroll(ctx, name, book.Seconds(placed))
 }
 

@@ -95,6 +95,9 @@ func (t *teller) expired(since uint64) bool {
 
 // awaitDate lets no future date be signed. It waits out what may be the difference between two clocks.
 func (t *teller) awaitDate(ctx context.Context, date uint64) error {
+	if date > book.Seconds(t.client.nodes.Now().Add(nodes.ClockSlack)) {
+		t.client.nodes.HearClocks(ctx) // their last readings have not aged while this machine slept
+	}
 	now := t.client.nodes.Now()
 	if date > book.Seconds(now.Add(nodes.ClockSlack)) {
 		return fmt.Errorf("%w: it is dated %s, and by the nodes' clocks it is %s", ErrFuture, book.Dated(chain.Time(1000*date)), book.Dated(chain.TimeOf(now)))

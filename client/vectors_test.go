@@ -20,19 +20,25 @@ func TestSharedVectors(t *testing.T) {
 			Placed, Date uint64
 			Key          chain.OrderKey
 		}
-		Rows []struct {
+		Mistyped map[string]bool
+		Rows     []struct {
 			book.Entry
 			Want chain.OrderKey
 		}
 	}
 	must.Pass(t, json.Unmarshal(must.Get(os.ReadFile("testdata/wallet.json")), &vectors))
-	if len(vectors.IDs)*len(vectors.Rows) == 0 {
+	if len(vectors.IDs)*len(vectors.Mistyped)*len(vectors.Rows) == 0 {
 		t.Fatal("a kind of vector is missing")
 	}
 	for _, v := range vectors.IDs {
 		e := book.Entry{Key: v.ID, Placed: max(v.Placed, book.MadeDate(v.ID))}
 		if valid := (&Order{Key: v.ID}).checkName() == nil; valid != v.Valid || (valid && (e.Placed != v.Date || e.Order(vectors.Payer).Key() != v.Key)) {
 			t.Errorf("%q is valid: %t, with the date %d and the key %+v", v.ID, valid, e.Placed, e.Order(vectors.Payer).Key())
+		}
+	}
+	for key, want := range vectors.Mistyped {
+		if book.IsMistyped(key) != want {
+			t.Errorf("%q is mistyped: %t", key, !want)
 		}
 	}
 	for _, v := range vectors.Rows {

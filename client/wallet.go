@@ -62,6 +62,8 @@ func (w *Wallet) Sign(ctx context.Context, order Order) (*chain.Payment, error) 
 		return nil, err
 	} else if outcome.State == Cancelling {
 		return nil, fmt.Errorf("the order %q is being cancelled", outcome.Key)
+	} else if !w.client.trust.Signed(outcome.Payment) { // the book has rebuilt it from the ledger's record, which it can't enter beside
+		return w.signed(*outcome.Payment), nil
 	}
 	return outcome.Payment, nil
 }
@@ -78,8 +80,10 @@ func (w *Wallet) place(ctx context.Context, order Order, e *errand) (Outcome, er
 			w.Placing(order.Key)
 		}
 	}
-	asked := &book.Entry{Key: order.Key, State: Recorded, Placed: order.date(), To: order.To, Amount: order.Amount, Reference: order.Reference}
-	if err := w.shelf.Use(ctx, func(b *book.Book) { e.entry = b.Latest(asked) }); err != nil {
+	var err error
+	order.Key, err = w.spell(ctx, order)
+	asked := order.entry()
+	if err := w.shelf.LastUse(ctx, func(b *book.Book) { e.entry = b.Latest(asked) }); err != nil {
 		return Outcome{Key: order.Key}, err
 	}
 	if e.entry == asked && bookKeys.MatchString(order.Key) {
@@ -89,8 +93,7 @@ func (w *Wallet) place(ctx context.Context, order Order, e *errand) (Outcome, er
 	} else if err := e.entry.DiffersFrom(asked); err != nil {
 		return Outcome{}, err
 	}
-	var err error
-	if !e.entry.State.Closed() {
+	if err == nil && !e.entry.State.Closed() {
 		err = cmp.Or(w.glance(ctx), w.awaitDate(ctx, asked.Placed))
 	}
 	began := w.client.nodes.Now()

@@ -55,6 +55,8 @@ async function pay() {
   const { id = randomUUID(), placed = new Date().toISOString() } = flags;
   // Node reads each byte that is not UTF-8 as U+FFFD, so two such IDs would pass for one.
   if (id.includes("\ufffd")) throw new Error("the ID is not UTF-8");
+  // The ledger hashes the bytes. The wallets pay any other spelling as this one, once they have looked both up.
+  if (id !== id.trim().normalize("NFC")) throw new Error("the ID has a space at an end or is not in Unicode's form NFC, so pay it with kestrel wallet");
   // With no zone, two machines would read one time as two, and so as two orders.
   const date = /^\d{4}-\d\d-\d\dT.+(Z|[+-]\d\d:\d\d)$/.test(placed) && Math.floor(Date.parse(placed) / 1000);
   if (!(date > 0)) throw new Error(`${placed} is not a time such as 2030-01-31T12:00:00Z`);

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,9 +31,6 @@ type cancelTally struct {
 func (c *walletCancelCommand) Run(ctx context.Context) error {
 	if len(c.Orders) == 0 && c.Name == "" {
 		return errors.New("give orders' IDs, a payroll's --name, or both; 'kestrel wallet pending' lists them")
-	}
-	for i := range c.Orders {
-		c.Orders[i] = strings.TrimSpace(c.Orders[i])
 	}
 	c.dated = c.Placed != nil
 	return c.useWallet(ctx, true, func(ctx context.Context, _ *client.Client, wallet *client.Wallet) error {

@@ -89,11 +89,11 @@ func (c *walletPayCommand) place(ctx context.Context, nodes *client.Client, wall
 	}
 	unsigned := time.AfterFunc(patience, func() { cancel(gaveUp) })
 	defer unsigned.Stop()
-	if err := c.To.check(ctx, nodes, wallet, strings.TrimSpace(given(c.ID))); err != nil {
+	if err := c.To.check(ctx, nodes, wallet, given(c.ID)); err != nil {
 		return client.Outcome{}, err
 	}
 	order := client.Order{
-		Key: strings.TrimSpace(given(c.ID)), Placed: given(c.Placed).Time, To: c.To.address, Amount: uint64(*c.Amount),
+		Key: given(c.ID), Placed: given(c.Placed).Time, To: c.To.address, Amount: uint64(*c.Amount),
 		Reference: uint64(given(c.Reference)), Expiry: c.Expiry, IfHeld: given(c.Held),
 	}
 	if repeated, err := wallet.Has(ctx, order.Key); err != nil {

@@ -2,7 +2,7 @@
 
 import * as v from "valibot";
 import { digest } from "./digest.js";
-import { Entry, isClosed } from "./entry.js";
+import { Entry, isClosed, sameDate } from "./entry.js";
 import type { Released } from "./released.js";
 import { type Header, Uint } from "./shapes.js";
 import type { Store } from "./store.js";
@@ -30,12 +30,24 @@ export class Book {
     return (await this.#text(key).read(signal)) ?? this.released.find(key, signal);
   }
 
+  /** Records an order, unless the book has one with its key that is not to be replaced. It returns the book's. */
+  async enter(entry: Entry, signal: AbortSignal, replaces: (other: Entry) => boolean): Promise<Entry> {
+    await this.#list.change(signal, (lines = []) =>
+      withLine(
+        lines.filter(({ key, closed }) => key !== entry.key || !closed),
+        entry.key,
+      ),
+    );
+    const entered = await this.#text(entry.key).change(signal, (now = entry) => (replaces(now) ? entry : now));
+    return isClosed(entered) ? this.change(entered, signal, () => undefined) : entered;
+  }
+
   /** Changes an order in one step, unless it is closed. If the book lacks it, it starts as given. */
   async change(entry: Entry, signal: AbortSignal, change: (entry: Entry) => Partial<Entry> | undefined): Promise<Entry> {
     // An order must be listed before its payment can leave, or no later page would see it through.
     await this.#list.change(signal, (lines = []) => withLine(lines, entry.key));
     const changed = await this.#text(entry.key).change(signal, (now = entry) =>
-      isClosed(now) ? now : { ...now, ...change(now) },
+      isClosed(now) || !sameDate(now, entry) ? now : { ...now, ...change(now) },
     );
     const { key, outcome } = changed;
     const line = { key, closed: isClosed(changed), height: isClosed(changed) ? undefined : outcome?.block.height };

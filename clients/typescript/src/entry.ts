@@ -1,6 +1,8 @@
 // An order as the book holds it, and its states.
 
+import { hexToBytes } from "@noble/hashes/utils.js";
 import * as v from "valibot";
+import { digest } from "./digest.js";
 import { Proven } from "./proof.js";
 import { Hash, maxUint64, Payment, Uint } from "./shapes.js";
 
@@ -25,6 +27,8 @@ export const Entry = v.object({
   match: v.optional(Payment),
   /** Whether the key's nonce payments are known not to have paid it, or its caller has said so. False if a void left in doubt. */
   compared: v.optional(v.boolean()),
+  /** The book knows it only from a cancel, whose date nothing has borne out. */
+  onlyCancelled: v.optional(v.boolean()),
 });
 export type Entry = v.InferOutput<typeof Entry>;
 
@@ -34,9 +38,25 @@ const base32 = "abcdefghijklmnopqrstuvwxyz234567";
 
 /** A key that a wallet makes holds its order's date, so that any wallet can repeat the order from the key alone. */
 export function makeKey(second: bigint): string {
-  const letters = Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => base32[byte % 32]);
-  return `auto-${second}-${letters.join("")}`;
+  return withChecksum(`auto-${second}-${lettersOf(crypto.getRandomValues(new Uint8Array(12)))}`);
 }
+
+const lettersOf = (bytes: Uint8Array) => Array.from(bytes, (byte) => base32[byte % 32]).join("");
+const withChecksum = (stem: string) => stem + lettersOf(hexToBytes(digest(stem)).subarray(0, 4));
+const hasChecksum = (key: string) => key === withChecksum(key.slice(0, -4));
+
+/** What a slip after its first word leaves of a key that a wallet made, and what a slip in that word does. */
+const nearlyMade = /^\W*auto.?-?(?:[0-9]{5}[0-9a-z]{4,6}|[0-9a-z]{4,6}[0-9]{5})[^0-9a-z]{0,2}[0-9a-z]{15,17}\W*$/i;
+const madeTails = /^.{0,6}([0-9]{10}-[a-z2-7]{16})$/;
+
+/** Reports whether a key is nearly one that makeKey gives. Those of earlier releases have no checksum, and so are too. */
+export function isMistyped(key: string): boolean {
+  const [, tail] = madeTails.exec(key) ?? [];
+  return (nearlyMade.test(key) || (!!tail && hasChecksum(`auto-${tail}`))) && !hasChecksum(key);
+}
+
+/** Returns the spelling of a key or a name that wallets sign. */
+export const plain = (name: string): string => name.replace(/^\p{White_Space}+|\p{White_Space}+$/gu, "").normalize("NFC");
 
 export function dateInKey(key: string): Date | undefined {
   const [, second] = /^auto-([1-9]\d{0,9})-[a-z2-7]{16}$/.exec(key) ?? [];
@@ -49,9 +69,11 @@ export const isReleasedKey = (key: string): boolean => /^auto-([a-z2-7]{16}|[0-9
 /** Returns an order's date in Unix seconds, or 0 if it has none. */
 export const secondOf = (placed: Date | undefined): bigint => BigInt(Math.floor(Number(placed ?? 0) / 1000));
 
+export const sameDate = (a: Entry, b: Entry): boolean => secondOf(a.placed) === secondOf(b.placed);
+
 export function checkKey(key: string, what = "an order's key"): void {
-  const bytes = typeof key === "string" ? new TextEncoder().encode(key).length : 0;
-  if (bytes < 1 || bytes > 200 || /[\p{Cc}\p{Cs}]/u.test(key)) {
+  const bytes = typeof key === "string" ? Math.min(...[key, plain(key)].map((text) => new TextEncoder().encode(text).length)) : 0;
+  if (bytes < 1 || bytes > 200 || /[\p{Cc}\p{Cs}]/u.test(plain(key))) {
     throw new RangeError(`${what} must be a string of 1 to 200 bytes, with no control characters`);
   }
 }

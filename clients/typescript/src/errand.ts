@@ -3,7 +3,7 @@
 import type { Ruling } from "./compare.js";
 import type { Desk } from "./desk.js";
 import { type Entry, isClosed, secondOf } from "./entry.js";
-import { Held } from "./errors.js";
+import { Held, Lasting } from "./errors.js";
 import { retry } from "./failover.js";
 import { paymentID } from "./hashes.js";
 import { conversionOf, Identity } from "./identity.js";
@@ -59,6 +59,8 @@ export class Errand {
   async #step(): Promise<boolean> {
     const { goal, signal } = this.task;
     this.entry = (await this.desk.book.find(this.entry.key, signal)) ?? this.entry;
+    if (secondOf(this.entry.placed) !== this.#order.placed)
+      throw new Lasting("a cancel with another date has taken its place in the book");
     // Each step sees to this, since the store may have gone back to an older copy.
     if (goal === "cancel" && !isClosed(this.entry) && this.entry.state !== "cancelling")
       await this.#change(() => ({ state: "cancelling" }));

@@ -3,7 +3,20 @@ import { exitOf, isExit, parseAddress } from "./address.js";
 import { type CallOptions, type Client, signalOf, type WaitOptions } from "./client.js";
 import type { Ruling } from "./compare.js";
 import { Desk } from "./desk.js";
-import { checkDate, checkKey, checkNumbers, dateInKey, type Entry, isClosed, isReleasedKey, makeKey, secondOf } from "./entry.js";
+import {
+  checkDate,
+  checkKey,
+  checkNumbers,
+  dateInKey,
+  type Entry,
+  isClosed,
+  isMistyped,
+  isReleasedKey,
+  makeKey,
+  plain,
+  sameDate,
+  secondOf,
+} from "./entry.js";
 import { Errand, type Task } from "./errand.js";
 import { Cancelled, ensure, Held, KeyReused, Lasting, Refusal, Unsettled } from "./errors.js";
 import { retry } from "./failover.js";
@@ -16,6 +29,7 @@ import type { Proven } from "./proof.js";
 import { checkFirmness, type Firmness } from "./receipts.js";
 import { Search } from "./search.js";
 import { Hash, type Hex, type Payment, parsePayment, shaped, toJSON } from "./shapes.js";
+import { findBooked, findEnded, mistyped, spellings, spellPayroll } from "./spelling.js";
 import { browserStore, memoryStore, type Store } from "./store.js";
 
 /** An Order is a debt to be paid. */
@@ -79,7 +93,8 @@ export class Wallet {
     const run = new Payrun(this.#desk, payroll, signal);
     await this.#glance(signal);
     await this.#checkPast(payroll.placed, signal);
-    return run.run();
+    const name = await spellPayroll(this.#desk, payroll.name, payroll.placed, signal);
+    return (name === payroll.name ? run : new Payrun(this.#desk, { ...payroll, name }, signal)).run();
   }
 
   /**
@@ -90,7 +105,10 @@ export class Wallet {
     const [to, signal] = [exitOf(parseAddress(order.to ?? this.address)), signalOf(options)];
     if (order.key === undefined || !(await this.order(order.key, { signal }))) {
       const { on, max_outflow } = await this.client.escrow({ signal });
-      if (!on || !max_outflow) throw new Refusal("escrow_closed", "the anchor pays no claims, so this call has sent nothing");
+      const isRepeat = async ({ key }: { key?: string }) =>
+        key !== undefined && this.#findEnded(recordOf({ ...order, key, to }), signal);
+      if ((!on || !max_outflow) && !(await isRepeat(order)))
+        throw new Refusal("escrow_closed", "the anchor pays no claims, so this call has sent nothing");
     }
     return this.pay({ ...order, to }, "final", { ...options, signal });
   }
@@ -143,9 +161,20 @@ export class Wallet {
    */
   async cancel(order: string | (Order & { key: string }), options: PayOptions = {}): Promise<Entry> {
     const signal = signalOf(options);
-    const ruling = typeof order === "string" ? {} : rulingOf(order);
-    const entry = await (typeof order === "string" ? this.#existing(order, signal) : this.#enter(order, signal));
-    return this.#run(entry, { ...options, ...ruling, goal: "cancel", want: "final", signal });
+    const task: Task = {
+      ...options,
+      ...(typeof order === "string" ? {} : rulingOf(order)),
+      goal: "cancel",
+      want: "final",
+      signal,
+    };
+    if (typeof order === "string") return this.#cancel(await this.#existing(order, signal), task);
+    const asked = await this.#spell(order, signal);
+    let entry = await this.#cancel(asked, task);
+    // A payment may be on its way under the plain spelling, or from an earlier release under the given one.
+    for (const key of new Set([plain(order.key), order.key]))
+      if (key !== asked.key && entry.state === "cancelled") entry = await this.#cancel({ ...asked, key }, task);
+    return entry;
   }
 
   /**
@@ -175,7 +204,7 @@ export class Wallet {
 
   /** Returns the order with a key, however old, or nothing. Like the lists, it asks no node. */
   order(key: string, options: CallOptions = {}): Promise<Entry | undefined> {
-    return this.#desk.book.find(key, signalOf(options));
+    return findBooked(this.#desk, key, signalOf(options));
   }
 
   /** Lists the open orders and at least the last 50 closed ones, oldest first. */
@@ -197,41 +226,68 @@ export class Wallet {
     const ruling = rulingOf(order);
     termsOf(order);
     if (order.key === undefined) await this.#glance(task.signal);
-    const asked = await this.#enter({ ...order, key: order.key ?? this.newKey() }, task.signal);
+    const asked = await this.#enter(await this.#spell({ ...order, key: order.key ?? this.newKey() }, task.signal), task.signal);
     if (asked.state === "recorded") await this.#glance(task.signal);
     const entry = await this.#run(asked, { ...task, ...ruling });
     if (!sameTerms(entry, asked)) throw new KeyReused(entry.key, entry);
     return entry;
   }
 
+  async #cancel(asked: Entry, task: Task): Promise<Entry> {
+    const entry = await this.#enter({ ...asked, onlyCancelled: true }, task.signal);
+    // A void from no account would wait, and cost a fee once there is one.
+    if (entry.state === "recorded") await this.#glance(task.signal);
+    return this.#run(entry, task);
+  }
+
+  /** Returns an order under the key by which it has ended or is in the book, or else under the plain one. */
+  async #spell(order: Order & { key: string }, signal: AbortSignal): Promise<Entry> {
+    const recorded = recordOf(order);
+    const booked = await findBooked(this.#desk, order.key, signal);
+    const key = booked?.key ?? plain(order.key);
+    const isDoubted = !booked && !order.placed && isMistyped(key);
+    if ((booked && isClosed(booked)) || (spellings(order.key).length === 1 && !isDoubted)) return { ...recorded, key };
+    const ended = await this.#findEnded(recorded, signal).catch((error: unknown) =>
+      Promise.reject(booked ? failureOf(booked, error) : error),
+    );
+    if (isDoubted && !ended) throw mistyped(key);
+    return { ...recorded, key: ended && (ended.paid || booked?.state !== "sent") ? ended.key : key };
+  }
+
+  async #findEnded(recorded: Entry, signal: AbortSignal) {
+    await this.#glance(signal);
+    await this.#checkPast(recorded.placed, signal);
+    return findEnded(this.#desk, recorded, signal);
+  }
+
   /** Returns the book's entry for an order, which it records if there is none. */
-  async #enter(order: Order & { key: string }, signal: AbortSignal): Promise<Entry> {
-    const [{ key }, { book }] = [order, this.#desk];
-    const recorded: Entry = { key, ...termsOf(order), ...dateOf(order), state: "recorded" };
+  async #enter(recorded: Entry, signal: AbortSignal): Promise<Entry> {
+    const [{ key }, { book }] = [recorded, this.#desk];
     let entry = await (isReleasedKey(key) ? this.#existing(key, signal) : book.find(key, signal));
-    if (!entry) await this.#checkPast(recorded.placed, signal);
-    entry ??= await book.change(recorded, signal, () => undefined);
-    if (!sameTerms(entry, recorded) || secondOf(entry.placed) !== secondOf(recorded.placed)) throw new KeyReused(key, entry);
+    // A cancel with a wrong date has ended another order than this one, so it must not bar this one's cancel.
+    const isBeside = (other: Entry) =>
+      !!recorded.onlyCancelled && !!other.onlyCancelled && !other.payment && !sameDate(other, recorded);
+    if (!entry || isBeside(entry)) {
+      await this.#checkPast(recorded.placed, signal);
+      entry = await book.enter(recorded, signal, isBeside);
+    }
+    if (!sameTerms(entry, recorded) || !sameDate(entry, recorded)) throw new KeyReused(key, entry);
     return entry;
   }
 
   async #checkPast(placed: Date | undefined, signal: AbortSignal): Promise<void> {
     const isAhead = () => secondOf(placed) > this.client.chain.nodes.now() + clockSlackSeconds;
-    if (isAhead()) await this.#glance(signal); // which sets the clock right
+    if (isAhead()) await glance(this.client.chain, this.address, signal); // which sets the clock right
     if (isAhead()) throw new RangeError(`the order is placed at ${placed?.toISOString()}, which is still to come`);
   }
 
   async #run(entry: Entry, task: Task): Promise<Entry> {
     const errand = new Errand(this.#desk, entry, task);
-    return errand.run().catch((error: unknown) => {
-      const { key, state, payment } = errand.entry;
-      const mayPay = payment && state !== "signed" && state !== "held" && state !== "lapsed";
-      throw mayPay ? new Unsettled(payment, error, key) : error;
-    });
+    return errand.run().catch((error: unknown) => Promise.reject(failureOf(errand.entry, error)));
   }
 
   async #existing(key: string, signal: AbortSignal): Promise<Entry> {
-    const entry = await this.#desk.book.find(key, signal);
+    const entry = await findBooked(this.#desk, key, signal);
     const rule = isReleasedKey(key) ? ", and only a wallet makes keys of that shape" : "";
     if (!entry) throw new RangeError(`the book has no order with the key ${JSON.stringify(key)}${rule}`);
     return entry;
@@ -242,6 +298,18 @@ export class Wallet {
     this.#hasAccount = true;
   }
 }
+
+function failureOf({ key, state, payment }: Entry, error: unknown): unknown {
+  const mayPay = payment && state !== "signed" && state !== "held" && state !== "lapsed";
+  return mayPay ? new Unsettled(payment, error, key) : error;
+}
+
+const recordOf = (order: Order & { key: string }): Entry => ({
+  key: order.key,
+  ...termsOf(order),
+  ...dateOf(order),
+  state: "recorded",
+});
 
 function resultOf({ key, state, outcome }: Entry): Result {
   if (state === "cancelled" || !outcome) throw new Cancelled(key);
@@ -258,7 +326,7 @@ function termsOf({ to, amount, reference = 0n, expirySeconds = 1200 }: Order) {
 function dateOf({ key, placed }: Order & { key: string }): { placed?: Date } {
   checkKey(key);
   if (placed !== undefined) checkDate(placed);
-  const own = dateInKey(key);
+  const own = dateInKey(plain(key));
   if (own && placed && secondOf(own) !== secondOf(placed))
     throw new RangeError("placed needs a key of the caller's own, since one that a wallet makes has its date");
   const date = own ?? placed;

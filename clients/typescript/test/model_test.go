@@ -14,7 +14,7 @@ import (
 
 var (
 	firstSeed = flag.Int("first-seed", 0, "the model's first seed")
-	seeds     = flag.Int("seeds", 25, "how many of the model's seeds to play")
+	seeds     = flag.Int("seeds", 60, "how many of the model's seeds to play")
 )
 
 type played struct {
@@ -48,7 +48,7 @@ func TestTheBookOfOrders(t *testing.T) {
 		"paid", "crash", "Unsettled", "cancel: cancelled", "cancel: paid", "dropped insufficient_funds", "held for a match",
 		"paid by nonce", "KeyReused", "NeedsArchive",
 	} {
-		if *seeds >= 25 && played.Seen[what] == 0 {
+		if *seeds >= 60 && played.Seen[what] == 0 {
 			t.Errorf("no seed reached %q", what)
 		}
 	}

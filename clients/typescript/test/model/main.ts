@@ -6,6 +6,7 @@ import { devices } from "./devices.js";
 import { Model } from "./draws.js";
 import { retired } from "./retired.js";
 import { Scene } from "./scene.js";
+import { spelling } from "./spelling.js";
 import { Time } from "./time.js";
 
 declare const process: { argv: string[] };
@@ -26,7 +27,7 @@ function saw(what: string): void {
 }
 
 const [first = 0, count = 0] = process.argv.slice(2).map(Number);
-for (const [name, story] of Object.entries({ ...cases, ...devices, ...converting, ...retired }))
+for (const [name, story] of Object.entries({ ...cases, ...devices, ...converting, ...retired, ...spelling }))
   await play(name, 0, (time) => story(new Scene(time)));
 for (let seed = first; seed < first + count; seed++) await play(`seed ${seed}`, seed, (time) => new Model(time, saw).run());
 console.log(JSON.stringify({ endings, seen }));

@@ -1,0 +1,90 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+const composed, decomposed = "f\u00e9vrier", "fe\u0301vrier"
+
+func (o Order) as(key string) Order {
+	o.Key = key
+	return o
+}
+
+// signsAsGiven signs an order as the last release did, with no look at its spelling. No node has the payment yet.
+func (s story) signsAsGiven(e *book.Entry) {
+	p := e.Unsigned(s.payer.Public(), book.Seconds(s.clock()))
+	p.Sign(s.id, s.payer)
+	s.with(func() { s.see(*p) })
+}
+
+func TestEverySpellingOfAnIDIsOneOrder(t *testing.T) {
+	for _, pair := range [][2]string{{composed, decomposed}, {decomposed, composed}, {"a ", "a"}, {"a", "\ta\r"}} {
+		bothKinds(t, "when it is paid", func(s story, order func(uint64) Order) {
+			for _, key := range pair {
+				s.pays(s.bookless(), order(1).as(key))
+				s.runs(s.bookless(), payrollOf(key, 2).but(func(p *Payroll) { p.Placed = order(1).Placed }), nil)
+			}
+			s.hasPaid(1, 2)
+		})
+		bothKinds(t, "and a cancel binds them all", func(s story, order func(uint64) Order) {
+			must.Get(s.bookless().CancelOrder(s.soon(), order(1).as(pair[0])))
+			s.fails(s.bookless(), order(1).as(pair[1]), ErrCancelled)
+			s.cancels(s.bookless(), pair[0])
+			s.runs(s.bookless(), payrollOf(pair[1], 2), ErrCancelled)
+		})
+	}
+	for _, pair := range [][2]string{{decomposed, composed}, {decomposed, decomposed}, {"a ", "a "}} {
+		bothKinds(t, "and what the last release paid is found", func(s story, order func(uint64) Order) {
+			old := order(1).as(pair[0])
+			s.signsAsGiven(old.entry())
+			s.signsAsGiven(book.NewRow(pair[0], old.date(), book.Terms{To: payee, Amount: 2}, 0))
+			s.lets(1, 2)
+			s.pays(s.bookless(), order(1).as(pair[1]))
+			s.runs(s.bookless(), payrollOf(pair[1], 2).but(func(p *Payroll) { p.Placed = old.Placed }), nil)
+			if o := must.Get(s.bookless().CancelOrder(s.soon(), order(1).as(pair[1]))); o.State != Paid {
+				s.Errorf("a cancel says %s", o.State)
+			}
+			s.hasPaid(1, 2)
+		})
+	}
+	bothKinds(t, "and what it has signed is cancelled", func(s story, order func(uint64) Order) {
+		old := order(1).as("a ")
+		s.signsAsGiven(old.entry())
+		must.Get(s.bookless().CancelOrder(s.soon(), old))
+		s.hasPaid()
+	})
+}
+
+func TestAMistypedMadeUpIDIsRefused(t *testing.T) {
+	tell(t, "by a repeat and by a cancel", func(s story) {
+		order := Order{To: payee, Amount: 1}
+		s.with(func() { s.ahead = 20 * 365 * 24 * time.Hour }) // for a date of ten digits
+		time.Sleep(3 * time.Second)
+		s.unheard(func() { order.Key = s.fails(s.wallet(), order, context.DeadlineExceeded).Key })
+		key, other := order.Key, map[bool]string{true: "b", false: "a"}[order.Key[20] == 'a']
+		for _, slip := range []string{key[:20] + other + key[21:], key[:20] + "0" + key[21:], key[:len(key)-1], key[1:], strings.ToUpper(key), key + `".`} {
+			s.fails(s.wallet(), order.as(slip), ErrMistyped)
+			_, byKey := s.wallet().Cancel(s.soon(), slip)
+			if _, elsewhere := s.wallet().CancelOrder(s.soon(), order.as(slip)); !errors.Is(byKey, ErrMistyped) || !errors.Is(elsewhere, ErrMistyped) {
+				s.Errorf("cancels of %q gave %v and %v", slip, byKey, elsewhere)
+			}
+		}
+		s.pays(s.bookless(), order)
+		s.hasPaid(1)
+
+		// The last release made keys with no checksum.
+		old := Order{Key: key[:20] + other + key[21:], Placed: time.Unix(int64(book.MadeDate(key)), 0), To: payee, Amount: 2}
+		s.pays(s.bookless(), old)
+		old.Placed = time.Time{}
+		s.pays(s.bookless(), old)
+		s.hasPaid(1, 2)
+	})
+}

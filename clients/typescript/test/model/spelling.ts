@@ -1,0 +1,51 @@
+// Stories of keys that are spelled in more than one way, or mistyped.
+
+import shared from "../../../../client/testdata/wallet.json" with { type: "json" };
+import { isMistyped, secondOf } from "../../src/entry.js";
+import { Identity } from "../../src/identity.js";
+import { idOf, payer, sign } from "./ledger.js";
+import { fails, order, type Scene, type Stories, same, to } from "./scene.js";
+
+const [composed, decomposed] = ["f\u00e9vrier", "fe\u0301vrier"];
+
+/** Signs an order as the last release did, with no look at its spelling. */
+function asGiven(s: Scene, key: string, amount: bigint) {
+  const unsigned = new Identity(payer, key, secondOf(s.placed)).payment({ to, amount, reference: 0n }, secondOf(s.placed));
+  return { ...unsigned, signature: sign(payer, idOf(unsigned)) };
+}
+
+export const spelling: Stories = {
+  async "every spelling of a key is one order"(s) {
+    for (const key of [decomposed, composed, `${composed} `, `\t${decomposed}\r`])
+      await s.open().pay(s.dated(1, { key }), "final");
+    await s.open().cancel(s.dated(2, { key: "k2 " }));
+    await fails(s.open().pay(s.dated(2), "final"), /^Cancelled/);
+    await s.enter(asGiven(s, "k2 ", 2n));
+    await s.paid("1,0,0");
+  },
+
+  async "what the last release paid under another spelling is found"(s) {
+    await s.enter(asGiven(s, decomposed, 1n), asGiven(s, "k1 ", 1n));
+    for (const key of [composed, decomposed, "k1 "]) {
+      await s.open().pay(s.dated(1, { key }), "final");
+      same((await s.open().cancel(s.dated(1, { key }))).state, "paid");
+    }
+    await s.paid("1,1");
+  },
+
+  async "a mistyped key of the wallet's own is refused"(s) {
+    for (const [key, want] of Object.entries(shared.mistyped)) same(`${key} ${isMistyped(key)}`, `${key} ${want}`);
+    const { key } = await s.wallet.pay({ to, amount: 1n }, "final");
+    await s.open().pay(order(1, { key }), "final");
+    const slip = order(1, { key: key.slice(0, -1) + (key.endsWith("a") ? "b" : "a") });
+    await fails(s.wallet.pay(slip, "final"), /^RangeError.*checksum/);
+    await fails(s.wallet.cancel(slip), /^RangeError.*checksum/);
+    await s.paid("1");
+  },
+
+  async "a cancel with a wrong date does not bar the right one"(s) {
+    await s.wallet.cancel(order(1, { placed: new Date(s.time.now - 60_000) }));
+    same((await s.wallet.cancel(s.dated(1))).state, "cancelled");
+    await fails(s.open().pay(s.dated(1), "final"), /^Cancelled/);
+  },
+};
