@@ -39,7 +39,7 @@ func (w *Wallet) checkEscrow(ctx context.Context, order Order) error {
 		return err
 	} else if order.Key != "" {
 		for _, order.Key = range spellings(order.Key) {
-			if state, err := w.lookUp(ctx, order); err != nil || state != Recorded {
+			if state, err := w.lookUp(ctx, order); !nodes.HasCode(err, api.CodeUnknownSender) && (err != nil || state != Recorded) {
 				return err
 			}
 		}

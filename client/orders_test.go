@@ -400,6 +400,12 @@ func TestSingleOrders(t *testing.T) {
 			s.Errorf("got %+v", o)
 		}
 	})
+	tell(t, "one that was dropped elsewhere is signed as it entered", func(s story) {
+		dropped := s.fails(s.bookless(), invoice(1<<40), nil)
+		if p := must.Get(s.wallet().Sign(s.soon(), invoice(1<<40))); *p != *dropped.Payment {
+			s.Errorf("got %+v", p)
+		}
+	})
 	tell(t, "a look sends nothing", func(s story) {
 		s.losesOrder(invoice(1))
 		s.loses(payrollOf("a", 2))

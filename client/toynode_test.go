@@ -223,6 +223,8 @@ func (n toyNode) answer(path []string, payments []chain.Payment, bulk bool) any 
 		return api.Account{Committed: api.AccountState{Height: n.head().header.Height}}
 	case path[0] == "accounts":
 		return n.account(path[2:])
+	case path[0] == "status":
+		return struct{}{}
 	case path[0] == "rules":
 		return receiptproof.Rules{Rules: n.finalState.ProveRules(), Batch: n.blocks[n.final].batch, Anchored: n.anchored(n.blocks[n.final])}
 	case path[0] == "handovers" && n.name != n.thief:

@@ -1,13 +1,13 @@
-# One changed digit from one node left a TypeScript order open for good
+# TypeScript kept a lying node's spoilt signature
 
-**Found by.** A tester, a model that had not written the code, on real processes.
+**Found by** a tester, a model, on real processes.
 
-**How it showed.** A skip adopted a rival whose signature a node had spoilt, and no node would take it.
+**How it showed.** One node changed a digit in the signature of another device's payment. `sign` then returned it, and `settle` threw.
 
-**Cause.** A proof does not cover signatures, and its rival was saved unchecked.
+**Cause.** No proof covers a signature, and the rewrite for orders had dropped the check.
 
-**Fix.** A rival counts only with a good signature. Otherwise its nonce is looked up.
+**Fix.** The wallet checks the signature, and asks the next node. `sign` signs again a payment that an older book has kept spoilt.
 
-**Cost.** None.
+**Cost.** One check of a signature.
 
-**Test.** The story "a rival with a spoilt signature is not kept" in `TestTheBookOfOrders`.
+**Test.** "a node's copy of a payment is not kept with a spoilt signature" in `TestTheBookOfOrders`.

@@ -5,6 +5,7 @@ import { headersInProof } from "./ancestry.js";
 import { type Chain, floorNow } from "./chain.js";
 import { ensure, hasCode, isTooLarge, messageOf, NeedsArchive } from "./errors.js";
 import { userAt } from "./history.js";
+import { signed } from "./key.js";
 import { formatKey, keyOf, namesOrder, numbers, type OrderKey, seriesFlag } from "./kinds.js";
 import type { Node } from "./node.js";
 import { type Proven, verifyBalance, verifyOrders } from "./proof.js";
@@ -164,6 +165,8 @@ export class Search {
       const { proven } = await checkProof(this.chain, node, said.proof, this.signal);
       const { payment, place } = proven;
       const isOwn = place && payment.from === this.payer && namesOrder(payment) && keyOf(payment) === key;
+      // No proof covers it, and the book is about to keep it.
+      ensure(!isOwn || signed(this.payer, proven.id, payment.signature), "it has spoilt the payment's signature");
       return isOwn && accepts(proven) ? proven : undefined;
     });
   }

@@ -18,7 +18,7 @@ import {
   secondOf,
 } from "./entry.js";
 import { Errand, type Task } from "./errand.js";
-import { Cancelled, ensure, Held, KeyReused, Lasting, Refusal, Unsettled } from "./errors.js";
+import { Cancelled, ensure, Held, hasCode, KeyReused, Lasting, Refusal, Unsettled } from "./errors.js";
 import { retry } from "./failover.js";
 import { samePayment, sameTerms } from "./identity.js";
 import { type Signer, signed } from "./key.js";
@@ -106,7 +106,10 @@ export class Wallet {
     if (order.key === undefined || !(await this.order(order.key, { signal }))) {
       const { on, max_outflow } = await this.client.escrow({ signal });
       const isRepeat = async ({ key }: { key?: string }) =>
-        key !== undefined && this.#findEnded(recordOf({ ...order, key, to }), signal);
+        key !== undefined &&
+        this.#findEnded(recordOf({ ...order, key, to }), signal).catch(
+          (error: unknown) => !hasCode(error, "unknown_sender") && Promise.reject(error),
+        );
       if ((!on || !max_outflow) && !(await isRepeat(order)))
         throw new Refusal("escrow_closed", "the anchor pays no claims, so this call has sent nothing");
     }
@@ -115,10 +118,15 @@ export class Wallet {
 
   /** Signs, but does not send. The same order gives the same payment until that expires. */
   async sign(order: Order, options: PayOptions = {}): Promise<Payment> {
-    const entry = await this.#ask(order, { ...options, goal: "sign", want: "final", signal: signalOf(options) });
+    const signal = signalOf(options);
+    const entry = await this.#ask(order, { ...options, goal: "sign", want: "final", signal });
     if (entry.state === "cancelling" && entry.payment) throw new Unsettled(entry.payment, "its cancel has not ended", entry.key);
     if (entry.state === "cancelling") throw new Lasting("the order's cancel has not ended");
-    return entry.state === "cancelled" || !entry.payment ? resultOf(entry).payment : entry.payment;
+    const payment = entry.state === "cancelled" || !entry.payment ? resultOf(entry).payment : entry.payment;
+    // That of a closed order may be rebuilt from the ledger's record, or be a node's copy.
+    if (signed(this.address, this.client.idOf(payment), payment.signature)) return payment;
+    if (!entry.outcome?.place) throw new Lasting("the order was dropped, and no node still has its payment");
+    return this.#desk.sign(payment, signal);
   }
 
   /** Sends a payment of this wallet, and sees its order through. The result's key is empty if the book does not list that. */

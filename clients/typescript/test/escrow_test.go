@@ -33,4 +33,9 @@ func TestMoneyComesInAndGoesOut(t *testing.T) {
 	p.want(`client.escrow().then((e) => [e.deposited, e.claimed, e.supply.total - e.opening])`, "500,100,400")
 	p.want(`client.history(wallet.address).then(({rows}) => client.feesOf(rows))`, "0,1,1")
 	p.want(`client.balance(wallet.address).then((b) => b.balance)`, "378")
+
+	net.ChangeRules(chain.Settings{"max_outflow": "0"})
+	other := site.fresh().connect(t, net, unfunded, net.URLs...)
+	other.want(withdraw+status, "final")
+	other.wantError(`wallet.withdraw({key: "more", amount: 70n})`, "Refusal", "escrow_closed")
 }

@@ -14,7 +14,7 @@ import (
 
 var (
 	firstSeed = flag.Int("first-seed", 0, "the model's first seed")
-	seeds     = flag.Int("seeds", 60, "how many of the model's seeds to play")
+	seeds     = flag.Int("seeds", 25, "how many of the model's seeds to play")
 )
 
 type played struct {
@@ -22,10 +22,18 @@ type played struct {
 	Seen    map[string]int
 }
 
-// play runs the stories and some seeds. They and the checks are in model/.
+var toReach = []string{
+	"paid", "crash", "Unsettled", "cancel: cancelled", "cancel: paid", "dropped insufficient_funds", "held for a match",
+	"paid by nonce", "KeyReused", "NeedsArchive",
+}
+
+// play runs the stories and some seeds, and from 25 on also as many more as it takes to reach every case. They and the checks are in model/.
 func play(t *testing.T, seeds int) *played {
 	dir := esbuild(t, "model/main.ts", "--alias:@noble/curves/ed25519.js=./model/curves.ts", "--out-extension:.js=.mjs")
 	node := exec.CommandContext(t.Context(), "node", filepath.Join(dir, "main.mjs"), fmt.Sprint(*firstSeed), fmt.Sprint(seeds))
+	if seeds >= 25 {
+		node.Args = append(node.Args, toReach...)
+	}
 	node.Stderr = t.Output()
 	out, err := node.Output()
 	must.Pass(t, err)
@@ -44,11 +52,8 @@ func TestTheBookOfOrders(t *testing.T) {
 		}
 	}
 	t.Log(played.Seen)
-	for _, what := range []string{
-		"paid", "crash", "Unsettled", "cancel: cancelled", "cancel: paid", "dropped insufficient_funds", "held for a match",
-		"paid by nonce", "KeyReused", "NeedsArchive",
-	} {
-		if *seeds >= 60 && played.Seen[what] == 0 {
+	for _, what := range toReach {
+		if *seeds >= 25 && played.Seen[what] == 0 {
 			t.Errorf("no seed reached %q", what)
 		}
 	}

@@ -181,6 +181,27 @@ export const cases: Stories = {
     await s.paid("1,1");
   },
 
+  async "a device that has slept takes no past date for the future"(s) {
+    await s.wallet.pay(order(1), "final");
+    s.time.sleep(40_000);
+    await s.wallet.pay(order(2, { placed: new Date(s.time.now - 2000) }), "final");
+  },
+
+  async "a node's copy of a payment is not kept with a spoilt signature"(s) {
+    const { payment } = await s.open().pay(order(1), "final");
+    s.cluster.nodes[0].lying = true;
+    s.cluster.lie = (_, [status, said]) => [status, JSON.parse(kestrel.toJSON(said).replace(payment.signature, "1".repeat(128)))];
+    same((await s.wallet.pay(order(1), "final")).payment.signature, payment.signature);
+    same((await s.wallet.settle(await s.wallet.sign(order(1)), "final")).status, "final");
+  },
+
+  async "sign gives no unsigned payment for an order that was dropped"(s) {
+    await s.open().pay(order(500_000), "final");
+    await s.time.pass(2000);
+    s.cluster.prune();
+    await fails(s.wallet.sign(order(500_000)), /the order was dropped/);
+  },
+
   async "a fast proxy's clock makes no cancel send its payment"(s) {
     await s.lose(order(1));
     s.cluster.dateAheadMs = 45 * minute;

@@ -13,13 +13,14 @@ export class Time {
   /** How wrong the wallets' clock is. */
   skewMs = 0;
   #limit = this.now + 7_200_000;
+  #sleptMs = 0;
   #timers: Timer[] = [];
   #state: number;
 
   constructor(seed: number) {
     this.#state = seed;
     Date.now = () => this.now + this.skewMs;
-    performance.now = () => this.now;
+    performance.now = () => this.now - this.#sleptMs;
     Math.random = () => this.random();
     AbortSignal.timeout = (ms) => {
       const controller = new AbortController();
@@ -51,6 +52,12 @@ export class Time {
   jump(ms: number): void {
     this.now += ms;
     this.#limit += ms;
+  }
+
+  /** Is jump for a device that is suspended, whose monotonic clock stands still. */
+  sleep(ms: number): void {
+    this.jump(ms);
+    this.#sleptMs += ms;
   }
 
   after(ms: number, wake: () => void): Timer {
