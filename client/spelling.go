@@ -73,7 +73,7 @@ func (w *Wallet) spell(ctx context.Context, order Order) (key string, err error)
 		return key, err
 	} else if booked != nil {
 		if key = booked.Key; len(all) == 1 || booked.State.Closed() || booked.DiffersFrom(order.entry()) != nil {
-			return key, nil
+			return key, nil //nolint:nilerr // the caller refuses other terms, as for any key
 		}
 	}
 	ended := ""
