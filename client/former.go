@@ -23,7 +23,7 @@ func isUnderWay(e *book.Entry) bool { return e.Former != nil && e.State != Signe
 // resumeFormer ends, by nonce, the payments and cancels that a released wallet left open. It converts no key.
 func (w *Wallet) resumeFormer(ctx context.Context) error {
 	for {
-		if open, err := w.openByPayroll(ctx, isUnderWay); err != nil || len(open) == 0 {
+		if open, err := w.keeper.Holds(ctx, func(b *book.Book) bool { return b.OpenEntries(isUnderWay) != nil }); err != nil || !open {
 			return err
 		}
 		s, err := w.seeNonces(ctx)

@@ -9,6 +9,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/text/unicode/norm"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/client/internal/keeper"
@@ -125,3 +127,6 @@ func payeesOf(orders []Order) []chain.Key {
 	}
 	return payees
 }
+
+// plain returns the spelling of an ID or a name that wallets sign.
+func plain(name string) string { return norm.NFC.String(strings.TrimSpace(name)) }

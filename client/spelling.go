@@ -19,8 +19,6 @@ import (
 // ErrMistyped refuses an ID that is nearly one that a wallet made up, and that neither the book nor the ledger has.
 var ErrMistyped = errors.New("the ID looks made up by a wallet, but fails the checksum in its last letters")
 
-func plain(name string) string { return norm.NFC.String(strings.TrimSpace(name)) }
-
 // spellings returns those that a name may have been signed under, with the given one first.
 func spellings(given string) []string {
 	return distinct(given, strings.TrimSpace(given), plain(given), norm.NFD.String(plain(given)))

@@ -224,3 +224,6 @@ func (b *Book) unpack() {
 		}
 	}
 }
+
+// dismisses reports whether a waiver ends the holds. One from before the key converted names no nonce payment, so it ends none.
+func (b *Book) dismisses() bool { return b.Dismissed && (b.nonces != nil || b.Waived != 0) }

@@ -237,3 +237,11 @@ func (e *Entry) DiffersFrom(asked *Entry) error {
 
 // Owed reports whether a run could make the row pay.
 func (e *Entry) Owed() bool { return !e.State.Closed() && e.State != Cancelling && !e.HasPaid() }
+
+// mayHavePaidBefore reports whether a waived payment from before a second may have been that of an order which the book had by then.
+func (e *Entry) mayHavePaidBefore(waived uint64) bool {
+	return e.ClearUntil() < waived && e.mayYetPay() && (e.Spared || (e.Payment != nil && e.Since != 0))
+}
+
+// mayYetPay counts a row that was dropped or cancelled, since any device can try it again.
+func (e *Entry) mayYetPay() bool { return !e.State.Closed() || (e.Payroll != "" && e.State != Paid) }

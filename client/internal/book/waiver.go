@@ -45,17 +45,6 @@ func (b *Book) spareFromWaiver() {
 	}
 }
 
-// dismisses reports whether a waiver ends the holds. One from before the key converted names no nonce payment, so it ends none.
-func (b *Book) dismisses() bool { return b.Dismissed && (b.nonces != nil || b.Waived != 0) }
-
-// mayHavePaidBefore reports whether a waived payment from before a second may have been that of an order which the book had by then.
-func (e *Entry) mayHavePaidBefore(waived uint64) bool {
-	return e.ClearUntil() < waived && e.mayYetPay() && (e.Spared || (e.Payment != nil && e.Since != 0))
-}
-
-// mayYetPay counts a row that was dropped or cancelled, since any device can try it again.
-func (e *Entry) mayYetPay() bool { return !e.State.Closed() || (e.Payroll != "" && e.State != Paid) }
-
 // EndWaiver takes a waiver back, if the book now has every record up to a sight.
 func (b *Book) EndWaiver(s Sight) {
 	whole := Book{former: b.former, register: newRegister(func() {})}

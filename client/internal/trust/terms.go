@@ -64,18 +64,6 @@ func (c *Checker) losesNothing(ctx context.Context, last, next *anchor.Terms) bo
 	return err == nil && c.LeadsTo(ctx, final.Tip, proved.Proof.Tip)
 }
 
-// FirstAnchored returns the first block that the anchor accepted at or past both a height and a batch's seq.
-func (c *Checker) FirstAnchored(ctx context.Context, height chain.Height, seq uint64) (*chain.Header, error) {
-	if _, err := c.newestKeys(ctx); err != nil {
-		return nil, err
-	}
-	entry, err := c.firstProof(ctx, height, seq)
-	if err != nil {
-		return nil, err
-	}
-	return entry.Proof, nil
-}
-
 // firstProof returns the anchor's entry for the first block that it accepted at or past both a height and a batch's seq.
 func (c *Checker) firstProof(ctx context.Context, height chain.Height, seq uint64) (*anchor.Entry, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.nodes.Patience)
