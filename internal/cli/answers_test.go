@@ -16,6 +16,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/keys"
@@ -57,6 +58,7 @@ func TestTwoChainsAreNeverMixed(t *testing.T) {
 	signerA, signerB := filepath.Join(a.Manifest.Nodes[0].Home, home.SignerDir), filepath.Join(b.Manifest.Nodes[0].Home, home.SignerDir)
 	must.Pass(t, os.RemoveAll(signerB))
 	must.Pass(t, os.Rename(signerA, signerB))
+	b.Process(devnet.Anchor).Kill() // or a renewal could end the fault before anyone has asked
 	must.Pass(t, b.Start(0))
 	s.eventually("status --check --devnet "+b.Dir, "The signing record is at fault")
 
