@@ -54,7 +54,7 @@ groups:
           summary: The anchor is down, or this node can't reach it.
           runbook: docs/runbook.md#the-anchor-is-down
       - alert: KestrelAnchorDown
-        expr: max without (instance) (up{job="kestrel-anchor"}) == 0 or max without (instance) (kestrel_anchor_ready) == 0
+        expr: max without (instance, pod, node) (up{job="kestrel-anchor"}) == 0 or max without (instance, pod, node) (kestrel_anchor_ready) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -69,13 +69,13 @@ groups:
           runbook: docs/runbook.md#a-member-of-the-anchor-is-down
       - alert: KestrelAnchorLeaderUnsteady
         # One change of leader moves two members' gauges.
-        expr: sum without (instance) (changes(kestrel_anchor_leader[15m])) >= 10
+        expr: sum without (instance, pod, node) (changes(kestrel_anchor_leader[15m])) >= 10
         labels: {severity: warning}
         annotations:
           summary: The anchor's leader keeps changing, and finality pauses each time.
           runbook: docs/runbook.md#a-member-of-the-anchor-is-down
       - alert: KestrelAnchorTokensDiffer
-        expr: max without (instance) (kestrel_anchor_tokens_differ) == 1
+        expr: max without (instance, pod, node) (kestrel_anchor_tokens_differ) == 1
         for: 10m
         labels: {severity: warning}
         annotations:

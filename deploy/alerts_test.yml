@@ -109,6 +109,21 @@ tests:
         eval_time: 4m
         exp_samples: [{labels: '{alertname="KestrelAnchorMemberDown"}', value: 1}]
       - {expr: *firing, eval_time: 6m, exp_samples: *down}
+  - name: the same, with a label for each pod
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kestrel-anchor",instance="a",namespace="n",pod="a"}', values: 1 1 1 1 1 0 0}
+      - {series: 'up{job="kestrel-anchor",instance="b",namespace="n",pod="b"}', values: 1 0 0 0 0 0 0}
+      - {series: 'kestrel_anchor_ready{job="kestrel-anchor",instance="a",namespace="n",pod="a"}', values: 1 1 1 1 1 stale}
+      - {series: 'kestrel_anchor_leader{job="kestrel-anchor",instance="a",namespace="n",pod="a"}', values: 1 1 1 1 1 stale}
+      - {series: 'kestrel_anchor_members{job="kestrel-anchor",instance="a",namespace="n",pod="a"}', values: 3 3 3 3 3 stale}
+      - {series: 'kestrel_anchor_members_voting{job="kestrel-anchor",instance="a",namespace="n",pod="a"}', values: 3 2 2 2 2 stale}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 2m, exp_samples: []}
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: [{labels: '{alertname="KestrelAnchorMemberDown"}', value: 1}]
+      - {expr: *firing, eval_time: 6m, exp_samples: *down}
   - name: a lead that moves once raises nothing, and one that keeps moving does
     interval: 1m
     input_series:

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -21,7 +20,7 @@ import (
 
 type checkCommand struct {
 	Records []string `arg:"" help:"The record of each part of one load."`
-	Nodes   []string `placeholder:"URL" help:"The nodes to inspect (default: those that the load used)."`
+	Nodes   []string `placeholder:"URL" help:"The nodes to inspect (default: those that the load used, but with no API key)."`
 	Balance uint64   `help:"Each test wallet's opening balance (default: a testnet's)."`
 	Offline bool     `help:"Ask no node. Use the inspection that an earlier check saved beside each record, if any."`
 	Report  string   `placeholder:"FILE" help:"Write the report as JSON."`
@@ -128,10 +127,22 @@ func (c *checkCommand) punctuality(report *check.Report) error {
 	return nil
 }
 
-// thoroughness fails a check that could not look at the ledger, since its passing would show nothing.
+// thoroughness fails a check that could not look at the whole ledger and every node, since its passing would show too little.
 func thoroughness(evidence check.Evidence) error {
-	if slices.ContainsFunc(evidence.Parts, func(p check.Part) bool { return p.Inspection == nil && !p.Record.Plain }) {
-		return errors.New("the ledger was not checked: run the check without --offline while the cluster is up")
+	for _, part := range evidence.Parts {
+		var final int
+		for _, f := range part.Record.Finals {
+			final = max(final, int(f.Height))
+		}
+		switch seen := part.Inspection; {
+		case part.Record.Plain:
+		case seen == nil:
+			return errors.New("the ledger was not checked: run the check without --offline while the cluster is up")
+		case len(seen.Chain) < final:
+			return fmt.Errorf("the load saw block %d become final, but the inspected nodes have blocks only up to %d", final, len(seen.Chain))
+		case len(seen.LeftOut) > 0:
+			return fmt.Errorf("%s went unchecked, being down or not ready; check again, or name the others with --nodes", strings.Join(seen.LeftOut, ", "))
+		}
 	}
 	return nil
 }

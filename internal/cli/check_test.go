@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/lab/check"
 	"harbor.example/kestrel/internal/lab/load"
 )
@@ -18,6 +20,20 @@ func TestACheckPassesOnlyIfNothingIsLostOrUnchecked(t *testing.T) {
 	}
 	if thoroughness(check.Evidence{Parts: []check.Part{inspected, uninspected}}) == nil {
 		t.Error("an unchecked ledger passed")
+	}
+}
+
+func TestACheckFailsIfItLeftOutNodesOrFinalBlocks(t *testing.T) {
+	record := &load.Record{Finals: []load.Final{{Final: api.Final{Height: 2}}}}
+	for want, inspection := range map[string]*check.Inspection{
+		"":               {Chain: make([]check.Link, 2)},
+		"only up to 1":   {Chain: make([]check.Link, 1)},
+		"http://c.test ": {Chain: make([]check.Link, 2), LeftOut: []string{"http://c.test"}},
+	} {
+		err := thoroughness(check.Evidence{Parts: []check.Part{{Record: record, Inspection: inspection}}})
+		if (err == nil) != (want == "") || (err != nil && !strings.Contains(err.Error(), want)) {
+			t.Errorf("got %v, want %q", err, want)
+		}
 	}
 }
 

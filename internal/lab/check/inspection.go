@@ -26,8 +26,9 @@ type Inspection struct {
 	// Start and Part name the record.
 	Start time.Time `json:"start"`
 	Part  int       `json:"part"`
-	// Nodes are those that were questioned.
-	Nodes []string `json:"nodes"`
+	// Nodes are those that were questioned, and LeftOut those that were down or not ready.
+	Nodes   []string `json:"nodes"`
+	LeftOut []string `json:"left_out,omitempty"`
 	// Chain is the blocks that the nodes served, from height 1.
 	Chain      []Link      `json:"chain"`
 	Fates      []Fate      `json:"fates"`
@@ -99,10 +100,11 @@ func Inspect(ctx context.Context, record *load.Record, cluster Cluster) (*Inspec
 		return nil, err
 	}
 	if statuses[0].ChainID != record.ChainID {
-		return nil, fmt.Errorf("%s is on another chain than the record", nodes[0])
+		return nil, fmt.Errorf("%s is on another chain than the record", load.WithoutKey(nodes[0]))
 	}
-	s := &inspector{Inspection: &Inspection{Start: record.Start, Part: record.Plan.Part, Nodes: nodes}, record: record,
+	s := &inspector{Inspection: &Inspection{Start: record.Start, Part: record.Plan.Part, Nodes: load.WithoutKeys(nodes)}, record: record,
 		told: map[chain.Hash]*load.Batch{}, places: map[chain.Hash]*chain.Receipt{}}
+	s.LeftOut = load.WithoutKeys(slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node string) bool { return slices.Contains(nodes, node) }))
 	first, err := client.FirstRules(ctx, nodes)
 	if err != nil {
 		return nil, err
@@ -148,7 +150,7 @@ func (s *inspector) finishBlocks() {
 		for _, answer := range s.balances[chain.Height(s.block+1)] {
 			s.Coverage.Balances++
 			if want, _ := s.model.account(answer.address, true); want != answer.account {
-				s.add(Ledger, "%s has %s at %+v as of block %d; the model has %+v", answer.node, answer.address, answer.account, s.block+1, want)
+				s.add(Ledger, "%s has %s at %+v as of block %d; the model has %+v", load.WithoutKey(answer.node), answer.address, answer.account, s.block+1, want)
 			}
 		}
 	}
@@ -195,9 +197,9 @@ func (s *inspector) compareBlocks() {
 		s.Coverage.Blocks++
 		want := s.blocks[got.Height-1]
 		if got.Fork != want.Fork {
-			s.add(Finality, "%s has the final block %d on fork %d; others have it on fork %d", answer.node, got.Height, got.Fork, want.Fork)
+			s.add(Finality, "%s has the final block %d on fork %d; others have it on fork %d", load.WithoutKey(answer.node), got.Height, got.Fork, want.Fork)
 		} else if got.Hash != want.Hash || !slices.Equal(got.Batches, want.Batches) {
-			s.add(Agreement, "%s has another block %d on fork %d than others", answer.node, got.Height, got.Fork)
+			s.add(Agreement, "%s has another block %d on fork %d than others", load.WithoutKey(answer.node), got.Height, got.Fork)
 		}
 	}
 }
@@ -211,7 +213,7 @@ func (s *inspector) compareReceipts() {
 		}
 		s.Coverage.Receipts++
 		if want := s.places[got.ID]; !answer.fits(want) {
-			s.add(Receipts, "%s calls payment %s %s; the chain has it %s", answer.node, got.ID, describe(got),
+			s.add(Receipts, "%s calls payment %s %s; the chain has it %s", load.WithoutKey(answer.node), got.ID, describe(got),
 				describe(*cmp.Or(want, &chain.Receipt{Status: "in no block"})))
 		}
 	}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -117,6 +118,21 @@ func TestAMissingReceiptIsExcusedOnlyIfEveryNodePrunedItsBlock(t *testing.T) {
 		if excused := len(s.violations) == 0; excused != c.excused {
 			t.Errorf("%+v gave %v", c, s.violations)
 		}
+	}
+}
+
+func TestRecordsKeepNoAPIKey(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	cluster := loadtest.Start(t, 2)
+	for i, url := range cluster.URLs {
+		cluster.URLs[i] = strings.Replace(url, "//", "//ops:hush@", 1)
+	}
+	record := loadInParts(t, cluster)[0].Record
+	cluster.Lie(lie(1, func(a *api.Account) { a.Final.Balance++ }))
+	found := must.Get(Inspect(t.Context(), record, Cluster{Nodes: append(cluster.URLs, cluster.URLs[0]+"/absent"), Opening: loadtest.Balance}))
+	if kept := fmt.Sprint(record.Nodes, *found); len(found.Violations) == 0 || len(found.LeftOut) != 1 || strings.Contains(kept, "hush") {
+		t.Errorf("kept %.300s", kept)
 	}
 }
 

@@ -146,7 +146,7 @@ func (c *Client) Ready(ctx context.Context, nodes []string) (ready []string, sta
 			continue
 		}
 		if len(ready) > 0 && status.ChainID != statuses[0].ChainID {
-			return nil, nil, fmt.Errorf("%s and %s are on different chains", ready[0], nodes[i])
+			return nil, nil, fmt.Errorf("%s and %s are on different chains", WithoutKey(ready[0]), WithoutKey(nodes[i]))
 		}
 		ready, statuses = append(ready, nodes[i]), append(statuses, status)
 	}

@@ -148,7 +148,7 @@ func (c *Config) validate() error {
 
 // meet learns the chain and the wallets' nonces, and starts the record. It returns the nodes that are ready.
 func (r *run) meet(ctx context.Context) ([]string, error) {
-	record := &Record{Plan: r.Plan, Nodes: r.Nodes, Plain: r.Plain,
+	record := &Record{Plan: r.Plan, Nodes: WithoutKeys(r.Nodes), Plain: r.Plain,
 		Traffic: Traffic{Refusals: map[string]int{}, Queries: map[string]int{}}}
 	ready, statuses, err := r.client.Ready(ctx, r.Nodes)
 	if err != nil {
