@@ -37,14 +37,18 @@ type launchApply struct {
 
 	Member  []string `group:"Anchor" placeholder:"URL" help:"Where the anchor's members reach one another, each on its own machine. The first is this home's."`
 	Members uint8    `group:"Anchor" placeholder:"N" help:"Without --member: how many members share this host, on every tenth port (default 3). 1 makes a single anchor."`
+
+	TLSCertificate string `group:"Anchor" and:"tls" placeholder:"FILE" help:"Where each member's machine has its certificate, in full or from its home. The anchor then publishes https:// URLs."`
+	TLSKey         string `group:"Anchor" and:"tls" placeholder:"FILE" help:"Where it has the certificate's key."`
+	TLSPort        uint16 `group:"Anchor" default:"7443" help:"The first member's port for TLS."`
 }
 
 func (c *launchApply) Run() (err error) {
 	a := &launch.Application{Chain: c.Chain}
 	if c.Anchor {
 		err = c.applyAsAnchor(a)
-	} else if len(c.Member) > 0 || c.Members > 0 {
-		return errors.New("--member and --members are for --anchor")
+	} else if len(c.Member) > 0 || c.Members > 0 || c.TLSKey != "" {
+		return errors.New("--member, --members and the flags for TLS are for --anchor")
 	} else {
 		config := home.DefaultConfig()
 		config.Peers.Listen, config.API.Listen = cmp.Or(c.Listen, config.Peers.Listen), cmp.Or(c.API, config.API.Listen)
@@ -61,7 +65,10 @@ func (c *launchApply) Run() (err error) {
 }
 
 func (c *launchApply) applyAsAnchor(a *launch.Application) error {
-	config, address, err := launch.AnchorPlan{Listen: c.Listen, Advertise: c.Advertise, URLs: words(c.Member), Count: int(c.Members)}.Settle()
+	config, address, err := launch.AnchorPlan{
+		Listen: c.Listen, Advertise: c.Advertise, URLs: words(c.Member), Count: int(c.Members),
+		Certificate: c.TLSCertificate, CertificateKey: c.TLSKey, TLSPort: c.TLSPort,
+	}.Settle()
 	if err != nil {
 		return err
 	}

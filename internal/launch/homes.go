@@ -97,7 +97,7 @@ func (b *Bundle) pointAtAnchor(dir string) error {
 
 // checkNoOtherChain lets a home join a corrected bundle only while it has never run.
 func checkNoOtherChain(dir string, g *chain.Genesis) error {
-	if _, err := os.Lstat(filepath.Join(dir, home.DataDir)); errors.Is(err, os.ErrNotExist) {
+	if !mayHaveRun(dir) {
 		return nil
 	}
 	joined, err := genesis.Read(filepath.Join(dir, home.GenesisFile))
@@ -105,4 +105,13 @@ func checkNoOtherChain(dir string, g *chain.Genesis) error {
 		return fmt.Errorf("%s has already run on the chain %s; apply again with a new home", dir, joined.ChainID())
 	}
 	return err
+}
+
+// mayHaveRun is false for a data folder that is only a new disk.
+func mayHaveRun(dir string) bool {
+	files, err := os.ReadDir(filepath.Join(dir, home.DataDir))
+	if err != nil {
+		return !errors.Is(err, os.ErrNotExist)
+	}
+	return slices.ContainsFunc(files, func(f os.DirEntry) bool { return f.Name() != "lost+found" })
 }

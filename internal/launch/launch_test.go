@@ -212,6 +212,7 @@ func TestJoiningAgainTakesTheAnchorsNewURLButKeepsTheOperatorsOwn(t *testing.T) 
 	dir, config := filepath.Join(t.TempDir(), "home"), home.DefaultConfig()
 	own := &Application{Chain: name, Role: Validator, Stake: 1, Address: "c.example:7201"}
 	must.Pass(t, Apply(dir, own, &config, func(key *keys.Private) error { return home.CreateNode(dir, key, config, nil) }))
+	must.Pass(t, os.MkdirAll(filepath.Join(dir, home.DataDir, "lost+found"), 0o700)) // as on a disk of its own
 	join := func(published, want string) {
 		anchor := apply(t, 0, Application{Chain: name, Role: Anchor, Address: published})
 		must.Get(must.Get(assemble(t, name, clean, anchor, filepath.Join(dir, ApplicationFile))).Join(dir))

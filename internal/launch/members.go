@@ -2,7 +2,6 @@ package launch
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"net"
 	"net/url"
@@ -30,6 +29,9 @@ type AnchorPlan struct {
 	// URLs are where the members reach one another. Without them, Count members share the first one's host.
 	URLs  []string
 	Count int
+	// Certificate and CertificateKey are where each member's machine has its PEM files. The first member serves them on TLSPort.
+	Certificate, CertificateKey string
+	TLSPort                     uint16
 }
 
 // Settle returns the first member's settings, and the address to publish.
@@ -48,8 +50,12 @@ func (p AnchorPlan) Settle() (config home.AnchorConfig, address string, err erro
 			return config, "", err
 		}
 	}
+	if p.Certificate != "" {
+		host, _, _ := net.SplitHostPort(config.Listen) // the check of the settings names a mistake
+		config.TLS = &home.TLSConfig{Listen: net.JoinHostPort(host, fmt.Sprint(p.TLSPort)), Certificate: p.Certificate, Key: p.CertificateKey}
+	}
 	if address = p.Advertise; address == "" || address == urls[0] {
-		address = strings.Join(urls, ",")
+		address = strings.Join(publicURLs(&config, urls), ",")
 	}
 	if len(urls) == 1 {
 		return config, address, nil
@@ -61,6 +67,18 @@ func (p AnchorPlan) Settle() (config home.AnchorConfig, address string, err erro
 	}
 	config.Group = home.GroupOf(group.DefaultName, roster)
 	return config, address, roster.Check()
+}
+
+// publicURLs says where nodes and wallets reach the members.
+func publicURLs(first *home.AnchorConfig, members []string) (urls []string) {
+	if first.TLS == nil {
+		return members
+	}
+	for _, member := range members {
+		_, port, _ := net.SplitHostPort(first.TLSBeside(ListenFor(member, first.Listen)).Listen)
+		urls = append(urls, "https://"+net.JoinHostPort(hostOfURL(member), port))
+	}
+	return urls
 }
 
 func (p AnchorPlan) onOneHost(listen string) (urls []string, err error) {
@@ -115,8 +133,8 @@ func MakeMembers(dir string) (homes []MemberHome, err error) {
 			return nil, err
 		}
 		// One that has never run is made afresh, since the application or the chain may have been corrected.
-		if _, err := os.Lstat(filepath.Join(other.Dir, home.DataDir)); errors.Is(err, os.ErrNotExist) {
-			if err := os.RemoveAll(other.Dir); err != nil {
+		if !mayHaveRun(other.Dir) {
+			if err := os.RemoveAll(filepath.Join(other.Dir, home.KeyFile)); err != nil {
 				return nil, err
 			}
 			if err := first.CreateMember(other.Dir, ListenFor(seat.URL, first.Config.Listen), home.GroupOf(seat.Name, roster)); err != nil {

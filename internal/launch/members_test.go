@@ -2,6 +2,7 @@ package launch
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -60,6 +61,31 @@ func TestJoiningMakesTheOtherMembersHomes(t *testing.T) {
 		if own, roster := second.Config.Seat(); len(others) != 1 || own != "anchor-2" || len(roster.Seats) != 2 ||
 			second.Config.Listen != "0.0.0.0:2" || second.Genesis.ChainID() != bundle.Genesis.ChainID() {
 			t.Errorf("the second member's home is %+v", second)
+		}
+	}
+}
+
+func TestALaunchWithACertificateServesTLSAtEveryMember(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "anchor")
+	plan := AnchorPlan{URLs: []string{"http://a.example:7100", "http://b.example:7110"}, Certificate: "tls/chain.pem", CertificateKey: "/etc/key.pem", TLSPort: 7443}
+	config, url, err := plan.Settle()
+	if must.Pass(t, err); url != "https://a.example:7443,https://b.example:7453" {
+		t.Errorf("it publishes %s", url)
+	}
+	must.Pass(t, Apply(dir, &Application{Chain: name, Role: Anchor, Address: url}, &config, func(key *keys.Private) error {
+		return home.CreateAnchor(dir, key, config, nil, "a token that is long enough")
+	}))
+	must.Pass(t, os.Mkdir(filepath.Join(dir, "tls"), 0o700), os.WriteFile(filepath.Join(dir, plan.Certificate), []byte("a's"), 0o600))
+	must.Get(must.Get(assemble(t, name, clean, append(applications(t)[1:], filepath.Join(dir, ApplicationFile))...)).Join(dir))
+	restored := filepath.Join(t.TempDir(), "restored")
+	must.Pass(t, must.Get(home.LoadAnchor(dir)).CreateMember(restored, config.Listen, &home.GroupConfig{Name: "anchor-1"}))
+	for made, want := range map[string]string{must.Get(MakeMembers(dir))[0].Dir: "b.example:7453 ", restored: "a.example:7443 a's"} {
+		h := must.Get(home.LoadAnchor(made))
+		if h.Config.TLS == nil {
+			t.Fatalf("%s serves no TLS", made)
+		}
+		if certificate, _ := os.ReadFile(h.Path(h.Config.TLS.Certificate)); h.Config.TLS.Listen+" "+string(certificate) != want {
+			t.Errorf("got %+v with the certificate %q, want %q", h.Config.TLS, certificate, want)
 		}
 	}
 }

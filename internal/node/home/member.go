@@ -75,9 +75,14 @@ func (a *Anchor) Member() (cfg group.Config, err error) {
 // CreateMember makes the home of another member, with this one's keys, token and chain, and none of its data.
 func (a *Anchor) CreateMember(dir, listen string, settings *GroupConfig) error {
 	config := a.Config
-	config.Listen, config.Group, config.TLS, config.Witness = listen, settings, nil, "" // a certificate or a volume is one machine's
+	config.Listen, config.Group, config.TLS, config.Witness = listen, settings, a.Config.TLSBeside(listen), "" // a volume is one machine's
 	if err := CreateAnchor(dir, a.Key, config, a.Genesis, a.Token); err != nil {
 		return err
+	}
+	if own, _ := a.Config.Seat(); config.TLS != nil && own == settings.Name { // a certificate is one machine's
+		if err := a.copyCertificate(dir); err != nil {
+			return err
+		}
 	}
 	return a.copyKeys(dir)
 }
