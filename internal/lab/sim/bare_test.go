@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 func TestANodeWithNoOpeningBalancesJoinsAYoungChain(t *testing.T) {
@@ -38,5 +40,21 @@ func TestAColdThirdNeedsNoOpeningBalances(t *testing.T) {
 		c.awaitFreshBatch(coldThirdWait)
 		each(c.joiners, func(n *node) { w.awaitLevel(n, 15*time.Second) })
 		w.expectNoneRevoked()
+	})
+}
+
+func TestTheEscrowOpensWhileAValidatorHasNoLedger(t *testing.T) {
+	t.Parallel()
+	play(t, 2, func(p *plan) {
+		p.anchors, p.validators, p.spares, p.lateSpares, p.bareLast, p.snapshotEvery = 1, 4, 0, 0, 1, 1024
+	}, func(w *world) {
+		bare := w.nodes[len(w.nodes)-1]
+		heal := w.drop(func(_, to *node, m *wire.Message) bool { return to == bare && m.Piece != nil })
+		w.demandWholeGroup()
+		w.switchEscrowOn(1 << 40)
+		w.runFor(10 * time.Second)
+		w.expect(bare.process.store.Bare() && bare.process.replica.Anchor().Rules().Escrow, "it had a ledger before it read of the escrow")
+		heal()
+		w.awaitLevel(bare, 30*time.Second)
 	})
 }

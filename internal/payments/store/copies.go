@@ -23,7 +23,19 @@ func (d copyDir) Remove(name string) error            { return d.Dir.Remove(copy
 func (d copyDir) Rename(from, to string) error        { return d.Dir.Rename(copyPrefix+from, copyPrefix+to) }
 
 // keepCopy follows each snapshot that is served, and comes before history is pruned for it. A whole one needs none, since it shares nothing with the one before.
-func (b *Store) keepCopy(s *Still, purpose Purpose) (flaw, err error) {
+// The copies are spares, so any failure is only a flaw.
+func (b *Store) keepCopy(s *Still, purpose Purpose) error {
+	flaw, err := b.makeCopy(s, purpose)
+	if err != nil {
+		flaw = errors.Join(flaw, fmt.Errorf("%w, since its copy could not be kept: %w", ErrFlawed, err))
+	}
+	return flaw
+}
+
+func (b *Store) makeCopy(s *Still, purpose Purpose) (flaw, err error) {
+	if err := b.forgetDeletedCopies(); err != nil {
+		return nil, err
+	}
 	newest := b.snapshots.newest()
 	if newest.Changes == nil || (purpose != ForBase && !b.copies.has(newest.files[0])) {
 		return nil, b.copies.clear()
@@ -43,6 +55,15 @@ func (b *Store) keepCopy(s *Still, purpose Purpose) (flaw, err error) {
 		return fmt.Errorf("%w, so it has no copy: %w", ErrFlawed, err), nil
 	}
 	return flaw, err
+}
+
+// forgetDeletedCopies has all made again if one has lost its name. It can still be read, but no start would find it.
+func (b *Store) forgetDeletedCopies() error {
+	names, err := b.snapshots.dir.List()
+	if err == nil && slices.ContainsFunc(b.copies.files, func(f *snapshotFile) bool { return !slices.Contains(names, copyPrefix+f.name.String()) }) {
+		err = b.copies.clear()
+	}
+	return err
 }
 
 // has reports that one of the files has the name and the manifest of another store's.

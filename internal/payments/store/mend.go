@@ -10,7 +10,7 @@ import (
 const readBackBytes = 512 << 20
 
 // ErrFlawed comes from a SaveSnapshot that succeeded, with a flaw that it found in the files, for the operator's log.
-var ErrFlawed = errors.New("a snapshot did not read back as it should")
+var ErrFlawed = errors.New("a snapshot is not as it should be")
 
 // checkAndMend reads back the snapshot of changes that was just written. Snapshots share their
 // files, so a flaw must be mended while the state is in memory. A start would have to fetch it.

@@ -129,7 +129,7 @@ func (b *Store) loadFinal(names []string, borrowed bool, g *chain.Genesis) error
 		if err := b.loadGenesis(g, borrowed || lost); err != nil {
 			return errors.Join(append(b.repairs, err)...)
 		}
-		if lost {
+		if lost || (b.Bare() && newest > 0) {
 			b.repairs = append(b.repairs, errStateLost)
 			if err := disk.Replace(b.snapshots.dir, borrowedMark, disk.Bytes(nil)); err != nil {
 				return err
@@ -206,12 +206,12 @@ func (b *Store) loadGenesis(g *chain.Genesis, borrowed bool) error {
 			"put the original back. Otherwise a snapshot is missing or the data is another chain's; empty the data folder to sync from peers")
 	}
 	file, err := b.opening.open()
-	deferred := b.options.DeferOpening && !b.batches.leadsOn(genesis.Ref(), 1)
-	if err != nil && (!deferred || !errors.Is(err, ErrNoOpening)) {
+	bare := b.options.DeferOpening && errors.Is(err, ErrNoOpening)
+	if err != nil && !bare {
 		return fmt.Errorf("open the accounts file: %w", err)
 	}
 	b.opening.file = file
-	if deferred {
+	if bare || (b.options.DeferOpening && !b.batches.leadsOn(genesis.Ref(), 1)) {
 		b.deferOpening()
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"syscall"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/codec"
@@ -195,6 +196,8 @@ func (s *snapshotFile) readInto(buf []byte, offset int64, length int) ([]byte, e
 	buf = slices.Grow(buf[:0], length)[:length]
 	if _, err := s.file.ReadAt(buf, offset); errors.Is(err, io.EOF) {
 		return nil, s.damaged("it is too short")
+	} else if errors.Is(err, syscall.EIO) {
+		return nil, s.damaged(err)
 	} else if err != nil {
 		return nil, fmt.Errorf("read %s: %w", s.name, err)
 	}

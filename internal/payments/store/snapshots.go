@@ -207,7 +207,7 @@ func (s *snapshotStore) sweep() error {
 	for _, f := range needless {
 		errs = append(errs, f.file.Close(), s.dir.Remove(f.name.String()))
 	}
-	return errors.Join(errs...)
+	return errors.Join(slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, fs.ErrNotExist) })...)
 }
 
 // heights returns those of the snapshots that are served, rising.

@@ -82,11 +82,7 @@ func (b *Store) SaveSnapshot(s *Still, purpose Purpose) error {
 			return err
 		}
 	}
-	flawInCopy, err := b.keepCopy(s, purpose)
-	if err != nil {
-		return err
-	}
-	flaw = errors.Join(flaw, flawInCopy)
+	flaw = errors.Join(flaw, b.keepCopy(s, purpose))
 	return cmp.Or(errors.Join(b.retire(), b.dropSavedHead()), flaw)
 }
 

@@ -42,12 +42,12 @@ func (m *Mandates) TellSupply() {
 	}
 }
 
-// openingSupply returns nil until the balances are summed.
+// openingSupply returns nil until the node has a ledger, and has summed its balances.
 func (m *Mandates) openingSupply() *chain.Supply {
 	if m.supply.sum == summed {
 		return &m.supply.opening
 	}
-	if m.supply.sum == unsummed {
+	if m.supply.sum == unsummed && !m.Chain.Bare() {
 		m.supply.sum = summing
 		var opening chain.Supply
 		m.Jobs.Run(jobs.Final, "add up the balances", func() (err error) {

@@ -1,0 +1,123 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"strings"
+	"syscall"
+	"testing"
+
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/disk/disktest"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+// A badSector fails the reads of one byte of one file.
+type badSector struct {
+	disk.Dir
+	name string
+	at   int64
+}
+
+type badSectorFile struct {
+	disk.File
+	at int64
+}
+
+func (d *badSector) Open(name string) (disk.File, error) {
+	file, err := d.Dir.Open(name)
+	if name == d.name {
+		file = badSectorFile{file, d.at}
+	}
+	return file, err
+}
+
+func (d *badSector) Remove(name string) error {
+	if name == d.name {
+		d.name = ""
+	}
+	return d.Dir.Remove(name)
+}
+
+func (f badSectorFile) ReadAt(buf []byte, from int64) (int, error) {
+	if from <= f.at && f.at < from+int64(len(buf)) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(buf, from)
+}
+
+// snapshotChild takes a snapshot that has room for its copy, and prunes.
+func (w *world) snapshotChild(t *testing.T, b *Store, parent *made) *made {
+	t.Helper()
+	tip := w.child(parent)
+	must.Pass(t, b.Add(tip.Batch), b.Finalize(tip.block()))
+	if err := b.Snapshot(); !errors.Is(err, ErrFlawed) {
+		must.Pass(t, err)
+	}
+	must.Pass(t, b.Prune(tip.Header.Seq, nil))
+	return tip
+}
+
+func TestASnapshotsFileThatCannotBeReadCountsAsDamaged(t *testing.T) {
+	w := orderWorld(t, 100, 3)
+	b, whole, line := w.aged(t, 4)
+	tip := w.snapshotChild(t, b, line[4])
+	for _, name := range must.Get(whole.List()) {
+		if !strings.Contains(name, "snapshot-") {
+			continue
+		}
+		for _, at := range []int{0, len(must.Get(disk.ReadAll(whole, name))) - 1} {
+			b := w.open(t, &badSector{whole.Clone(), name, int64(at)})
+			must.Pass(t, b.Finalize(tip.block()))
+			w.wantState(t, b.Final, tip)
+		}
+	}
+}
+
+func TestNoFailureOfASpareCopyStopsTheStore(t *testing.T) {
+	for name, harm := range map[string]func(*disk.Memory){
+		"deleted": func(dir *disk.Memory) {
+			for _, name := range must.Get(dir.List()) {
+				if strings.HasPrefix(name, copyPrefix) {
+					must.Do(dir.Remove(name))
+				}
+			}
+		},
+		"not written": func(dir *disk.Memory) {
+			dir.SetHook(func(_ disk.Op, name string) error {
+				if strings.HasPrefix(name, copyPrefix) {
+					return syscall.EIO
+				}
+				return nil
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := orderWorld(t, 300, 3)
+			b, dir, line := w.aged(t, 4)
+			tip := w.snapshotChild(t, b, line[4])
+			harm(dir)
+			tip = w.snapshotChild(t, b, tip)
+			dir.SetHook(nil)
+			tip = w.snapshotChild(t, b, tip)
+			must.Pass(t, dir.Remove(snapshotFiles(dir)[0]))
+			w.wantState(t, w.open(t, dir).Final, tip)
+		})
+	}
+}
+
+func TestADamagedFirstSnapshotNeedsNoAccountsFile(t *testing.T) {
+	w, dir := newWorld(t, 40, 1), disk.NewMemory()
+	tip := w.line(w.root, 3)[3]
+	peer := w.snapshotted(t, disk.NewMemory(), tip)
+	w.snapshotted(t, dir, tip)
+	disktest.Rewrite(t, dir, snapshotFiles(dir)[0], flip(0))
+	options := small
+	options.DeferOpening = true
+	b, err := Open(dir, w.genesis, func() (io.ReadCloser, error) { return nil, ErrNoOpening }, options)
+	if must.Pass(t, err); !b.Bare() {
+		t.Fatal("it claims to have a ledger")
+	}
+	must.Pass(t, b.Restore(fetch(t, b, peer, tip.block()), Shortfall{}))
+	w.wantState(t, b.Final, tip)
+}
