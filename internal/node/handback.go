@@ -3,8 +3,10 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/replica"
@@ -31,12 +33,19 @@ func (r *reader) handBack(ctx context.Context, held remote.Holding, roll *chain.
 	if err == nil && back.Waiver != nil {
 		var fault error
 		err = r.loop.call(ctx, func(rep *replica.Replica) { fault = rep.Poll.Waiver(back.Waiver) })
+		if err == nil && fault != nil {
+			r.unwaived.Store(&held.Hash)
+		}
 		return cmp.Or(err, fault, refusal)
 	}
 	if err == nil && back.WantsSummary {
 		back, err = r.send(ctx, held, withSummary, &r.body)
 	}
-	if err == nil && back.Entries <= status.Entries {
+	unwanted := err == nil && back.Entries <= status.Entries
+	if answer, _ := errors.AsType[*api.Error](err); (unwanted && back.Roll == nil) || (answer != nil && answer.Code == api.CodeOtherHistory) {
+		r.unwaived.Store(&held.Hash)
+	}
+	if unwanted {
 		return refusal
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -16,12 +17,14 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/keyring"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/replica"
 	"harbor.example/kestrel/internal/replica/signer"
+	"harbor.example/kestrel/keys"
 )
 
 // A latecomer is a cluster whose node 0 alone has read a registration, and any resets that followed. Everything is stopped.
@@ -125,6 +128,25 @@ func TestANodeThatHoldsLostEntriesComesBackByItself(t *testing.T) {
 				t.Errorf("the fork is %d", fork)
 			}
 		})
+	}
+}
+
+func TestANewKeyDoesNotMakeALostEntryAFalseHistory(t *testing.T) {
+	c, next := newLatecomer(t, 0, time.Minute), keys.Generate()
+	c.laterKeys = keyring.New(c.plan.AnchorKey, next)
+	second, _, _ := c.goOnWithoutIt()
+	change := must.Get(c.operator.ProposeRules(t.Context(), c.plan.Token, chain.Settings{"anchor_key": next.Public().String()}, 0)).Proposal.ID
+	for _, h := range c.homes[1:] {
+		must.Get(c.operator.ApproveRules(t.Context(), change, h.Key))
+	}
+	await(c.cluster, 1, "/v1/handovers", func(h api.Handovers) bool { return len(h.Handovers) == 1 })
+	c.refusesHandBack.Store(true)
+	c.start(0)
+	time.Sleep(challengeEvery + 5*lastRetry) // so that it has learnt of the new key before its waiver comes
+	c.refusesHandBack.Store(false)
+	c.awaitFinal(c.first, second)
+	if aside := must.Get(filepath.Glob(filepath.Join(c.homes[0].Dir, "*", "retired-*"))); len(aside) > 0 {
+		t.Errorf("it set true history aside, in %v", aside)
 	}
 }
 

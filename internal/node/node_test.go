@@ -20,6 +20,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/keyring"
 	"harbor.example/kestrel/internal/anchor/server"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
@@ -34,6 +35,8 @@ type cluster struct {
 	*testing.T
 	plan  *testnet.Plan
 	homes []*home.Node
+	// laterKeys, if set, are those of the anchors that are started empty.
+	laterKeys *keyring.Ring
 }
 
 func newCluster(t *testing.T, validators, followers int) *cluster {

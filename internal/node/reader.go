@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -53,6 +54,8 @@ type reader struct {
 	lostBefore chan uint64
 	// mayRefill says that the anchor lacks entries which this node may hold.
 	mayRefill bool
+	// unwaived is the hash of the last log for which the anchor gave no waiver that the node could take.
+	unwaived atomic.Pointer[chain.Hash]
 }
 
 // follow hands over new entries until ctx ends.

@@ -38,7 +38,7 @@ func (c *cluster) startEmptyAnchor(period anchor.Period) (stop func()) {
 	listener := must.Get(net.Listen("tcp", c.plan.Anchor.Listen))
 	return c.background(func(ctx context.Context) error {
 		return server.Serve(ctx, listener, server.Config{
-			Genesis: c.plan.Genesis, Key: c.plan.AnchorKey, Token: c.plan.Token, Dir: disk.NewMemory(), Period: period, Log: slog.New(slog.DiscardHandler),
+			Genesis: c.plan.Genesis, Key: c.plan.AnchorKey, Keys: c.laterKeys, Token: c.plan.Token, Dir: disk.NewMemory(), Period: period, Log: slog.New(slog.DiscardHandler),
 		})
 	})
 }

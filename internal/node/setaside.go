@@ -16,6 +16,8 @@ const (
 	// misledFile, in data/, names the folders into which a false history is on its way.
 	misledFile  = "misled"
 	asidePrefix = "retired-"
+	// dataOnly ends that name if the archive stays.
+	dataOnly = "-data"
 )
 
 // markIfMisled has the next start set the node's history aside.
@@ -24,6 +26,9 @@ func (n *node) markIfMisled(cause error) error {
 		return cause
 	}
 	name := asidePrefix + time.Now().UTC().Format("20060102-150405")
+	if errors.Is(cause, errMisledLately) {
+		name += dataOnly
+	}
 	if err := wholefile.WriteBytes(n.dataPath(misledFile), 0o600, []byte(name)); err != nil {
 		return err
 	}
@@ -38,7 +43,7 @@ func (n *node) setAside() error {
 	} else if err != nil {
 		return err
 	}
-	if n.home.Config.Archive.Keep {
+	if n.home.Config.Archive.Keep && !strings.HasSuffix(string(name), dataOnly) {
 		lock, err := n.home.LockArchive()
 		if err != nil {
 			return err
@@ -50,7 +55,7 @@ func (n *node) setAside() error {
 	if err := moveInto(n.home.Path(home.DataDir), string(name)); err != nil {
 		return err
 	}
-	n.log.Warn("set a false history aside; delete it, and its like in the archive's folder, once the node has caught up", "folder", n.dataPath(string(name)))
+	n.log.Warn("set a false history aside; its start may be true, so delete it, and its like in the archive's folder, only once other archives have those blocks", "folder", n.dataPath(string(name)))
 	return errors.Join(os.Remove(n.dataPath(misledFile)), wholefile.SyncFolder(n.home.Path(home.DataDir)))
 }
 
