@@ -84,7 +84,7 @@ func (c *rulesPropose) Run(ctx context.Context) error {
 	defer client.Close()
 	rules, err := client.Rules(ctx)
 	if err == nil {
-		err = c.checkMild(rules.InForce, set)
+		err = c.checkMildThroughout(rules, set)
 	}
 	if err == nil {
 		rules, err = client.ProposeRules(ctx, c.Token, set, notice)
@@ -172,7 +172,7 @@ func (c *rulesApprove) check(rules api.Rules, chainID chain.Hash) error {
 	if hurriesFees(p) && !c.ShortNotice {
 		return fmt.Errorf("it changes a fee with a notice of %s, so payments that are already signed could pay the new fee; pass --short-notice to allow that", p.Notice())
 	}
-	if err := c.checkMild(rules.InForce, p.Set); err != nil {
+	if err := c.checkMildThroughout(rules, p.Set); err != nil {
 		return err
 	}
 	fmt.Printf("Approving change %d: %s, with a notice of %s.\n", p.Number, describeSettings(p.Set), p.Notice())

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 )
 
@@ -21,6 +22,26 @@ const (
 // drasticFlag guards against values that some chain could run on, but that would most likely stop this one's payments.
 type drasticFlag struct {
 	Drastic bool `help:"Go on though the change could stop payments."`
+}
+
+// checkMildThroughout also checks some settings beside each change that is still to come.
+func (f drasticFlag) checkMildThroughout(rules api.Rules, set chain.Settings) error {
+	coming := maps.Clone(rules.InForce)
+	err := f.checkMild(coming, set)
+	for _, change := range rules.Changes {
+		if !change.Begun {
+			maps.Copy(coming, change.Set)
+			err = cmp.Or(err, f.checkPace(coming, set))
+		}
+	}
+	return err
+}
+
+// checkPace leaves out the other rules, or the repair of a mistake that is still to come would count as a leap.
+func (f drasticFlag) checkPace(coming, set chain.Settings) error {
+	pace := maps.Clone(set)
+	maps.DeleteFunc(pace, func(name, _ string) bool { return name != "epoch" && name != "block_interval" })
+	return f.checkMild(coming, pace)
 }
 
 func (f drasticFlag) checkMild(inForce, set chain.Settings) error {

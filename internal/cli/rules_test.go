@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 )
 
@@ -23,6 +24,16 @@ func TestADrasticChangeOfRulesNeedsItsFlag(t *testing.T) {
 		}
 		if err := (drasticFlag{}).checkMild(inForce, chain.Settings{name: values.mild}); err != nil {
 			t.Error(err)
+		}
+	}
+}
+
+func TestAChangeCanBeDrasticBesideOneThatIsToCome(t *testing.T) {
+	rules := api.Rules{InForce: (&chain.Genesis{Epoch: time.Minute, BlockInterval: time.Second}).Rules().Settings()}
+	rules.Changes = []api.Enactment{{RuleChange: chain.RuleChange{Set: chain.Settings{"block_interval": "10s"}}}}
+	for epoch, drastic := range map[string]bool{"11s": true, "40s": false} {
+		if err := (drasticFlag{}).checkMildThroughout(rules, chain.Settings{"epoch": epoch}); (err != nil) != drastic {
+			t.Errorf("an epoch of %s: %v", epoch, err)
 		}
 	}
 }
