@@ -131,8 +131,8 @@ func TestRecordsKeepNoAPIKey(t *testing.T) {
 	record := loadInParts(t, cluster)[0].Record
 	cluster.Lie(lie(1, func(a *api.Account) { a.Final.Balance++ }))
 	found := must.Get(Inspect(t.Context(), record, Cluster{Nodes: append(cluster.URLs, cluster.URLs[0]+"/absent"), Opening: loadtest.Balance}))
-	if kept := fmt.Sprint(record.Nodes, *found); len(found.Violations) == 0 || len(found.LeftOut) != 1 || strings.Contains(kept, "hush") {
-		t.Errorf("kept %.300s", kept)
+	if kept := fmt.Sprint(*record, *found); len(found.Violations) == 0 || len(found.LeftOut) != 1 || strings.Contains(kept, "hush") {
+		t.Errorf("%d violations, %v left out, and kept %.200s", len(found.Violations), found.LeftOut, kept[max(strings.Index(kept, "hush")-100, 0):])
 	}
 }
 

@@ -45,6 +45,7 @@ func (r *run) doubt(ctx context.Context) {
 			continue
 		}
 		final.Proof = r.fetchProof(ctx, final.Node, final.ID)
+		final.Node = WithoutKey(final.Node)
 		if ctx.Err() == nil {
 			r.with(func() { r.record.FinalReceipts = append(r.record.FinalReceipts, final) })
 		}

@@ -29,9 +29,10 @@ func (r *run) trail(ctx context.Context) {
 		if trail.Node == "" {
 			continue
 		}
-		id := r.signAgain([]uint32{trail.Number})[0].id
+		id, node := r.signAgain([]uint32{trail.Number})[0].id, trail.Node
+		trail.Node = WithoutKey(node)
 		for {
-			receipt, err := r.client.Receipt(ctx, trail.Node, id)
+			receipt, err := r.client.Receipt(ctx, node, id)
 			if err == nil && (len(trail.Steps) == 0 || trail.Steps[len(trail.Steps)-1].Receipt != receipt) {
 				trail.Steps = append(trail.Steps, Step{r.now(), receipt})
 			}

@@ -264,8 +264,8 @@ func (r *run) startTasks(ctx, sending context.Context, stopSending func(), fail 
 
 func (r *Record) addVoters(nodes []string, statuses []api.Status) {
 	for i, status := range statuses {
-		if status.Voting && !slices.Contains(r.Voters, nodes[i]) {
-			r.Voters = append(r.Voters, nodes[i])
+		if status.Voting && !slices.Contains(r.Voters, WithoutKey(nodes[i])) {
+			r.Voters = append(r.Voters, WithoutKey(nodes[i]))
 		}
 	}
 }

@@ -238,7 +238,7 @@ func (r *run) takeAnswer(ctx context.Context, node int, payments []signed, outco
 				r.record.Traffic.Refusals[string(outcome.Error.Code)]++
 			} else if outcome.Status != chain.StatusPending && r.answers < maxAnswers && r.sampled() {
 				r.answers++
-				r.record.Trails = append(r.record.Trails, Trail{p.number, r.roster.urls[node], []Step{{now, outcome.Receipt}}})
+				r.record.Trails = append(r.record.Trails, Trail{p.number, WithoutKey(r.roster.urls[node]), []Step{{now, outcome.Receipt}}})
 			}
 		}
 	})
