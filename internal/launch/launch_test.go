@@ -140,7 +140,7 @@ func TestHomeJoinsOnlyAChainWithItsLatestApplication(t *testing.T) {
 	if h := must.Get(home.LoadNode(dir)); firstKey != secondKey || h.Key.Public() != firstKey || h.Config.Anchor.URL != second.AnchorURL {
 		t.Fatalf("keys %s and %s, and the home %+v", firstKey, secondKey, h)
 	}
-	must.Pass(t, os.Mkdir(filepath.Join(dir, home.DataDir), 0o700))
+	must.Pass(t, os.MkdirAll(filepath.Join(dir, home.DataDir, "books"), 0o700))
 	_, err = must.Get(assemble(t, name, clean+address(3)+",1", append(applications(t), filepath.Join(dir, ApplicationFile))...)).Join(dir)
 	expectError(t, err, "has already run")
 }
