@@ -26,7 +26,7 @@ func (c *Cluster) AgeAnchor(ctx context.Context) (*record.Aged, error) {
 		return nil, err
 	}
 	ask := func() error {
-		if err := r.CallAnchor(ctx, "GET", "/readyz", nil, nil); err != nil { // it signs no bridge before
+		if err := r.CallAnchor(ctx, "GET", "/v1/rules", nil, nil); err != nil { // refused in the roll call, when it signs no bridge
 			return err
 		}
 		var bridged struct {

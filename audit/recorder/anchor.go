@@ -108,7 +108,8 @@ func (r *Recorder) endAbsence(member int) {
 }
 
 func (r *Recorder) memberReady(ctx context.Context, member int) bool {
-	return r.callMember(ctx, member, http.MethodGet, "/readyz", "", nil, nil) == nil
+	var answer struct{ Waiting string }
+	return r.callMember(ctx, member, http.MethodGet, "/readyz", "", nil, &answer) == nil && answer.Waiting == ""
 }
 
 // WholeGroup says whether every member is ready now, and if so which one leads.

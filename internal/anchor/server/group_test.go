@@ -81,7 +81,10 @@ func (m *member) eventually(what string, holds func() bool) {
 
 func (m *member) awaitReady() {
 	m.Helper()
-	m.eventually("ready", func() bool { code, _ := m.raw(http.MethodGet, "/readyz", "", ""); return code == http.StatusOK })
+	m.eventually("ready", func() bool {
+		code, answer := m.raw(http.MethodGet, "/readyz", "", "")
+		return code == http.StatusOK && !strings.Contains(answer, "waiting")
+	})
 }
 
 func (m *member) hasMetric(line string) bool {

@@ -84,14 +84,19 @@ func (s *server) routeHealth(mux *http.ServeMux) {
 		w.Header().Set(remote.RoleHeader, string(s.reign.Load().Role))
 		write(w, false, map[string]bool{"ok": true})
 	})
+	// A wait that only the validators can end must not fail it, or a balancer would keep them out.
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		switch status := s.status(); {
-		case status.Waiting != "":
-			writeError(w, api.Refuse(api.CodeNotReady, "the anchor is waiting for %s", status.Waiting))
-		case s.latest.Load().HoldsEpoch():
-			writeError(w, api.Refuse(api.CodeNotReady, "%s", status.Stalled))
-		default:
-			write(w, false, map[string]bool{"ready": true})
+		if why := s.group.Status().Waiting; why != "" {
+			writeError(w, api.Refuse(api.CodeNotReady, "the anchor is waiting for %s", why))
+			return
 		}
+		v := s.latest.Load()
+		write(w, false, readiness{Ready: true, Waiting: v.Waiting, Stalled: v.Stalled})
 	})
+}
+
+type readiness struct {
+	Ready   bool   `json:"ready"`
+	Waiting string `json:"waiting,omitempty"`
+	Stalled string `json:"stalled,omitempty"`
 }

@@ -159,11 +159,13 @@ func TestAnAnchorSaysThatAnOldNoticeHoldsItsEpoch(t *testing.T) {
 		r = startOn(t, r.Chain, dir, nil)
 		r.keepPolling(2*time.Second, all[:3]...)
 		r.keepPolling(time.Minute, all[:2]...)
-		if answer := r.get("/readyz"); answer.Code != http.StatusServiceUnavailable || !strings.Contains(answer.Body.String(), "--alone") {
+		if answer := r.get("/readyz"); answer.Code != http.StatusOK || !strings.Contains(answer.Body.String(), "--alone") {
 			t.Errorf("got %s", answer.Body)
 		}
 		r.keepPolling(3*time.Second, all...)
-		r.signsAfter(0, true)
+		if r.signsAfter(0, true); strings.Contains(r.get("/readyz").Body.String(), "stalled") {
+			t.Error("it still holds the epoch")
+		}
 	})
 }
 

@@ -120,8 +120,12 @@ func (r *restart) signsAfter(wait time.Duration, want bool) {
 	r.Helper()
 	time.Sleep(wait)
 	synctest.Wait()
-	if ready := r.get("/readyz").Code == http.StatusOK; ready != want || r.isSigning() != want {
-		r.Fatalf("ready is %v, want %v", ready, want)
+	probe := r.get("/readyz")
+	if probe.Code != http.StatusOK {
+		r.Fatalf("a balancer would keep the validators out: %s", probe.Body)
+	}
+	if waits := strings.Contains(probe.Body.String(), `"waiting"`); waits == want || r.isSigning() != want {
+		r.Fatalf("it says %s, though signing should be %v", probe.Body, want)
 	}
 }
 

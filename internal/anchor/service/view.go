@@ -98,9 +98,6 @@ func (v *View) Continues(earlier *View) bool {
 	return v.Leads && v.roll == earlier.roll && v.shelf == earlier.shelf
 }
 
-// HoldsEpoch reports that a notice from before the roll call has waited long, so that no epoch ends.
-func (v *View) HoldsEpoch() bool { return v.Stalled != "" && v.pending.Inherited }
-
 // Holds reports that any member may answer for so many entries. One that is in no group, or whose group has not
 // ended its roll call, may hold entries that the chain has gone on without.
 func (v *View) Holds(entries uint64) bool {
