@@ -17,6 +17,8 @@ var (
 	shrinking     = world{machines: 3, seated: 3, budget: budget{0, 0, 2, 0, 2, 0}, stoppedClocks: true}
 	growing       = world{machines: 3, seated: 1, budget: budget{0, 0, 1, 0, 2, 1}, withReaders: true, wipesOnly: true}
 	staleMajority = world{machines: 3, seated: 3, budget: budget{1, 0, 1, 0, 0, 1}, withReaders: true, staleMajorities: true, wipesOnly: true}
+	movedBack     = world{machines: 3, seated: 3, budget: budget{2, 1, 0, 0, 0, 1}, withReaders: true, staleMajorities: true, movesBack: true}
+	movedAndAnew  = world{machines: 3, seated: 3, budget: budget{1, 0, 1, 0, 0, 1}, withReaders: true, staleMajorities: true, movesBack: true}
 
 	threeFoundings = world{machines: 3, seated: 3, budget: budget{1, 1, 3, 0, 0, 0}, stoppedClocks: true}
 	growingTwice   = world{machines: 3, seated: 1, budget: budget{0, 0, 2, 0, 2, 1}, withReaders: true, wipesOnly: true}
@@ -52,6 +54,7 @@ func TestTheRuleHoldsInSmallWorlds(t *testing.T) {
 	hold(t, map[string]world{
 		"foundings cut short": cutShort, "an old disk": oldDisk, "rejoining": rejoining,
 		"shrinking": shrinking, "growing": growing, "a stale majority": staleMajority,
+		"former machines": movedBack, "former machines found anew": movedAndAnew,
 	})
 }
 
@@ -61,6 +64,7 @@ func TestEachWeakerRuleBreaksAPromise(t *testing.T) {
 		ranksByLength: cutShort, ranksWithoutGroup: cutShort, forgetsPromises: cutShort,
 		growsUnheard:     growing,
 		skipsTheRollCall: staleMajority, servesAnyGroup: staleMajority,
+		trustsAWitness: movedBack, trustsOneThatRan: movedBack,
 	})
 }
 

@@ -3,7 +3,7 @@ package groupmodel
 import "cmp"
 
 // The steps of one Raft group. An election is one step, and so is taking a leader's log. A commit is a step of its
-// own, so a deposed leader may make one at any later time. A reboot needs no step: it only takes a member's ticket,
+// own, so a deposed leader may make one at any later time. A restart needs no step: it only takes a member's ticket,
 // and a member that has one need never use it.
 
 // config is what a member goes by. A new group's holds from its first entry on.
@@ -33,7 +33,7 @@ func (s *search) elect(st *state, seat int) {
 	if st.used.elections == s.budget.elections || c.ticket == 0 || last.group != c.group || config.voters[seat] != c.ticket {
 		return
 	}
-	var willing set
+	var willing, ranThroughout set
 	for i := range s.machines {
 		m := &st.members[i]
 		theirs := s.at(m.log)
@@ -41,9 +41,12 @@ func (s *search) elect(st *state, seat int) {
 		if m.group == c.group && m.ticket != 0 && m.ticket == config.voters[i] && !ahead {
 			willing = willing.with(i)
 		}
+		if !m.old {
+			ranThroughout = ranThroughout.with(i)
+		}
 	}
 	for voters := range subsets(willing, seat) {
-		if !voters.isMajorityOf(config.quorumOf) {
+		if !voters.isMajorityOf(config.quorumOf) || (s.world.flaw == trustsOneThatRan && voters&ranThroughout == 0) {
 			continue
 		}
 		next, term := *st, uint8(0)

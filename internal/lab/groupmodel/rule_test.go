@@ -186,7 +186,7 @@ func (s *search) found(st *state, founder int, named set) {
 
 // spoil copies a member's disk, wipes it, or puts the copy back.
 func (s *search) spoil(st *state, seat int) {
-	if st.used.oldDisks == s.budget.oldDisks {
+	if s.movesBack || st.used.oldDisks == s.budget.oldDisks {
 		return
 	}
 	lose := func(d disk, what string) {
@@ -213,5 +213,31 @@ func (s *search) spoil(st *state, seat int) {
 		lose(disk{}, "is wiped")
 	case seat + 1:
 		lose(st.backup, "is put back")
+	}
+}
+
+// move leaves every home behind on its former machine, or starts some members there again.
+func (s *search) move(st *state) {
+	if !s.movesBack || st.used.oldDisks == s.budget.oldDisks {
+		return
+	}
+	if st.former == [maxSeats]disk{} {
+		next := *st
+		for seat := range s.machines {
+			next.former[seat] = st.members[seat].disk
+		}
+		s.reach(&next, step{"is moved with", 0, 1<<s.machines - 1})
+		return
+	}
+	for back := set(1); back < 1<<s.machines; back++ {
+		next := *st
+		for seat := range each(back) {
+			if next.members[seat] = (member{disk: st.former[seat], old: true}); s.world.flaw != trustsAWitness && s.world.flaw != trustsOneThatRan {
+				next.members[seat].stray(0)
+			}
+		}
+		next.former = [maxSeats]disk{}
+		next.used.oldDisks++
+		s.reach(&next, step{"sees the former machines start of", 0, back})
 	}
 }

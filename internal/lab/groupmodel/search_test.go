@@ -71,6 +71,7 @@ func explore(w world) *search {
 }
 
 func (s *search) expand(st *state) {
+	s.move(st)
 	for seat := range s.machines {
 		s.elect(st, seat)
 		s.spoil(st, seat)
@@ -132,7 +133,7 @@ func (s *search) judgeSigned(st *state, group groupID, after ref) {
 		st.signedBy[group.nonce] = s.longer(st.signedBy[group.nonce], after)
 	}
 	if s.conflict(after, st.owed[group.nonce]) {
-		s.breaks("a group signed against what an earlier one had called copied")
+		s.breaks("a group signed against what it or an earlier one had called copied")
 	}
 	if s.staleMajorities {
 		return
@@ -148,6 +149,9 @@ func (s *search) judgeCopied(st *state, group groupID, history ref) {
 		if st.owed[later] = s.longer(st.owed[later], history); s.conflict(history, st.signedBy[later]) {
 			s.breaks("a group called copied what a later one had signed against")
 		}
+	}
+	if s.movesBack {
+		st.owed[group.nonce] = s.longer(st.owed[group.nonce], history)
 	}
 	if s.conflict(history, st.copied) {
 		s.breaks("two conflicting histories were each acknowledged by a quorum")

@@ -5,7 +5,9 @@ type flaw string
 
 const (
 	sound             flaw = ""
-	oldDiskVotes      flaw = "a member votes without its witness"
+	oldDiskVotes      flaw = "a member votes under the ticket that its disk holds"
+	trustsAWitness    flaw = "a member keeps its ticket if its machine's memory matches its disk"
+	trustsOneThatRan  flaw = "such members may elect a leader, if one voter has run throughout"
 	ranksByLength     flaw = "logs rank by length alone"
 	ranksWithoutGroup flaw = "logs rank by term and length, not by group"
 	ranksWithoutSeats flaw = "logs rank without regard to the roster"
@@ -36,6 +38,8 @@ type world struct {
 	staleMajorities bool
 	// wipesOnly leaves out copies of disks, which multiply the states.
 	wipesOnly bool
+	// movesBack copies all the homes to other machines, in place of spoiling one. Any of them may later run where they were.
+	movesBack bool
 	flaw      flaw
 }
 
@@ -66,6 +70,8 @@ type state struct {
 	members [maxSeats]member
 	readers [readers]reader
 	backup  disk
+	// former holds the homes that were left on the former machines, whose memories still match them.
+	former [maxSeats]disk
 	// signed is the longest history that anyone has signed, and copied the longest that a quorum has acknowledged.
 	signed, copied ref
 	// signedBy is what each group has signed, and owed what earlier groups have called copied, by the group's nonce.
