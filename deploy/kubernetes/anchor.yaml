@@ -57,11 +57,9 @@ spec:
           # Never /readyz, which fails for causes that a restart makes worse.
           livenessProbe: {httpGet: {path: /healthz, port: 7100}, periodSeconds: 10, timeoutSeconds: 5, failureThreshold: 6}
           startupProbe: {httpGet: {path: /healthz, port: 7100}, periodSeconds: 2, failureThreshold: 1800}
-          volumeMounts: [{name: volume, mountPath: /volume}, {name: memory, mountPath: /dev/shm}]
+          volumeMounts: [{name: volume, mountPath: /volume}]
       volumes:
         - {name: secret, secret: {secretName: kestrel-anchor}}
-        # The machine's own, so that a new pod finds the witness. With a pod's own, each update counts as a reboot.
-        - {name: memory, hostPath: {path: /dev/shm, type: Directory}}
   volumeClaimTemplates:
     - metadata: {name: volume}
       spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 50Gi}}}

@@ -23,7 +23,7 @@ type chores struct {
 }
 
 func (m *Member) write(w Write) {
-	w.Mark, w.Promised = m.draw(), m.promised
+	w.Promised = m.promised
 	m.out.Writes = append(m.out.Writes, w)
 	m.chores.writes = append(m.chores.writes, chore{began: m.now, ticket: m.ticket})
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// leave gives up the ticket. That is always safe, since it is what a reboot does.
+// leave gives up the ticket. That is always safe, since it is what a restart does.
 func (m *Member) leave(why string) {
 	m.cfg.Log.Warn("leaving the group, to join again under a new ticket", "because", why)
 	if m.node != nil {

@@ -8,7 +8,7 @@ import (
 	"harbor.example/kestrel/internal/base/codec"
 )
 
-// A ticket is what Raft knows a member by. A member that may have forgotten what it promised under one draws another.
+// A ticket is what Raft knows a member by. It ends with its process, so no old disk can forget what was promised under it.
 type ticket = uint64
 
 // A holder ties a seat to its tickets. It has both while the member comes back under a new one.

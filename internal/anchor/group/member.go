@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -22,8 +21,8 @@ type Config struct {
 	Name  string
 	// Roster counts until the member's log or another member shows a newer one. It is empty for one that waits to be added.
 	Roster Roster
-	// Dir holds Raft's log and nothing else. Memory holds the witness.
-	Dir, Memory disk.Dir
+	// Dir holds Raft's log and nothing else.
+	Dir disk.Dir
 	// Token is a hash of the operator's token. Members only compare it, so that one with another can be named.
 	Token chain.Hash
 	// Build is this process's, unless a test names another.
@@ -108,6 +107,7 @@ type Output struct {
 }
 
 // Open reads a member's disk. It calls only the Machine's State, Want and Length.
+// Every process begins as a stray, since nothing on its machine can show that no copy of its home has run elsewhere.
 func Open(cfg Config, machine Machine, now time.Time) (*Member, *Store, error) {
 	if err := errors.Join(CheckName(cfg.Name), cfg.Roster.Check()); err != nil {
 		return nil, nil, err
@@ -126,12 +126,6 @@ func Open(cfg Config, machine Machine, now time.Time) (*Member, *Store, error) {
 		m.log = &raftLog{}
 	}
 	m.surveyed(surveyOf(machine, m.log.Base))
-	// A lone voter has nobody to tell it that a copy of its home has run elsewhere meanwhile.
-	if found.vouched && m.log.Ticket != 0 && !slices.Equal(m.log.lineupAt(m.log.Hard.Commit).voters(), []ticket{m.log.Ticket}) {
-		m.ticket, m.group = m.log.Ticket, m.log.Group
-		m.startRaft(m.log)
-		m.restore()
-	}
 	return m, store, nil
 }
 

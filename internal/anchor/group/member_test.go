@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/slow"
 )
@@ -301,7 +300,7 @@ func TestACopyOfAHomeThatRunsElsewhereDisturbsNobody(t *testing.T) {
 	w := steadyWorld(t, 1, 3)
 	original := w.leader()
 	// It can send, but all that is sent to its name goes to the original.
-	twin := &host{name: original.name, roster: original.roster, disks: original.backups[0], memory: disk.NewMemory()}
+	twin := &host{name: original.name, roster: original.roster, disks: original.backups[0]}
 	// Whichever speaks last before a hello would get its echo, so the copy tries several moments.
 	for range 8 {
 		w.kill(twin)
@@ -352,7 +351,7 @@ func TestAMemberThatMissedASwapOfTicketsDoesNotGiveTheGroupUp(t *testing.T) {
 	leader := w.leader()
 	others := w.others(leader, 3)
 	sleeper, swapped, rebooted := others[0], others[1], others[2]
-	w.kill(sleeper)
+	sleeper.frozen, sleeper.deaf = true, true
 	w.cutPower(swapped)
 	w.heal(swapped)
 	w.run(3 * time.Second)
@@ -362,7 +361,7 @@ func TestAMemberThatMissedASwapOfTicketsDoesNotGiveTheGroupUp(t *testing.T) {
 	}
 	w.heal(sleeper)
 	w.demandProgress()
-	w.demandNoPauseOver(2500 * time.Millisecond) // the election needs the sleeper, which has only just started
+	w.demandNoPauseOver(2500 * time.Millisecond) // the election needs the sleeper, which has only just woken
 }
 
 // The sleeper still needs a majority of the tickets from before the swap, of which three have been given up.

@@ -148,7 +148,7 @@ func (m *Member) save(msg *pb.Message) {
 		u.From, u.Entries = e.GetIndex()-uint64(i), append(u.Entries, entryOf(e))
 	}
 	if msg.Snapshot != nil {
-		*l = raftLog{Group: m.group, Ticket: m.ticket}
+		*l = raftLog{Group: m.group}
 		must.Do(codec.Decode(msg.Snapshot.Data, &l.Base))
 	}
 	must.Do(l.update(u))

@@ -63,9 +63,7 @@ type update struct {
 
 // A raftLog is one group's log, as one member holds it. The zero value is an empty disk.
 type raftLog struct {
-	Group ID `json:"group"`
-	// Ticket is 0 once the member has promised itself to another group.
-	Ticket  ticket    `json:"ticket"`
+	Group   ID        `json:"group"`
 	Hard    hardState `json:"hard"`
 	Base    base      `json:"base"`
 	Entries []entry   `json:"entries"`

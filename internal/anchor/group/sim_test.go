@@ -103,7 +103,7 @@ func TestRandomFaultsLoseNothing(t *testing.T) {
 		}
 	})
 	t.Log(seen)
-	wanted := []string{"power cut", "add", "remove", "resume", "piece", "read", "founding on old disks", "founding that survives an old disk"}
+	wanted := []string{"power cut", "add", "remove", "piece", "read", "founding on old disks", "founding that survives an old disk"}
 	for _, f := range faults {
 		wanted = append(wanted, f.name)
 	}

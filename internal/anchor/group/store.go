@@ -15,64 +15,47 @@ const (
 	segmentBytes = 1 << 30
 )
 
-// A Write is a change that a Member needs on disk. It holds one of the three.
+// A Write is a change that a Member needs on disk. It holds at most one of Whole and Update.
 type Write struct {
-	// Mark is random, and is what the witness remembers.
-	Mark uint64 `json:"mark"`
 	// Promised is the highest number of a group that the member has agreed to found.
 	Promised uint64   `json:"promised"`
 	Whole    *raftLog `json:"whole,omitempty"`
 	Update   *update  `json:"update,omitempty"`
-	// Retire gives up the log's ticket for good.
+	// Retire marks a promise. Format 5 kept a ticket on disk, which a downgrade must not take up again.
 	Retire bool `json:"retire,omitempty"`
 }
 
-// A Store keeps a member's Raft log on disk, and tells the witness of each change.
+// A Store keeps a member's Raft log on disk.
 type Store struct {
 	records *reclog.Log
-	witness witness
 }
 
 // stored is what a start finds.
 type stored struct {
 	log      raftLog
 	promised uint64
-	mark     uint64
-	// vouched means that the disk holds all that this member has ever relied on.
-	vouched bool
 }
 
 func openStore(cfg Config) (*Store, stored, error) {
-	w, witnessed, err := openWitness(cfg)
-	if err != nil {
-		return nil, stored{}, err
-	}
-	s := &Store{witness: w}
-	found, err := s.load(cfg, witnessed)
+	s := new(Store)
+	found, err := s.load(cfg)
 	if errors.Is(err, reclog.ErrDamaged) {
 		cfg.Log.Warn("the group's log is damaged, so this member goes on as if it had none", "error", err)
 		if err = empty(cfg.Dir); err == nil {
-			found, err = s.load(cfg, witnessed)
+			found, err = s.load(cfg)
 		}
 	}
 	if err != nil {
-		return nil, stored{}, errors.Join(fmt.Errorf("open the group's log: %w", err), w.file.Close())
-	}
-	// The last process may have died between a sync and its witness, and this one will rely on that write.
-	if found.vouched {
-		if err := w.tell(found.mark); err != nil {
-			return nil, stored{}, errors.Join(err, s.Close())
-		}
+		return nil, stored{}, fmt.Errorf("open the group's log: %w", err)
 	}
 	return s, found, nil
 }
 
-func (s *Store) load(cfg Config, witnessed uint64) (found stored, err error) {
+func (s *Store) load(cfg Config) (found stored, err error) {
 	s.records, err = reclog.Open(cfg.Dir, reclog.Name{Chain: cfg.Chain, Log: logName}, segmentBytes, func(_ reclog.Ref, record []byte) error {
 		if err := found.replay(record); err != nil {
 			return fmt.Errorf("%w: %w", reclog.ErrDamaged, err)
 		}
-		found.vouched = found.vouched || found.mark == witnessed
 		return nil
 	})
 	return found, err
@@ -83,7 +66,7 @@ func (s *stored) replay(record []byte) error {
 	if err := codec.Decode(record, &w); err != nil {
 		return err
 	}
-	s.mark, s.promised = w.Mark, w.Promised
+	s.promised = w.Promised
 	switch {
 	case w.Whole != nil:
 		s.log = *w.Whole
@@ -91,8 +74,6 @@ func (s *stored) replay(record []byte) error {
 		return errors.New("entries come before any base")
 	case w.Update != nil:
 		return s.log.update(w.Update)
-	case w.Retire:
-		s.log.Ticket = 0
 	}
 	return nil
 }
@@ -133,11 +114,8 @@ func (s *Store) save(writes []Write) error {
 	if err := s.records.Sync(); err != nil {
 		return err
 	}
-	if err := s.witness.tell(writes[len(writes)-1].Mark); err != nil {
-		return err
-	}
 	return s.records.DropBefore(needed)
 }
 
 // Close releases the files.
-func (s *Store) Close() error { return errors.Join(s.records.Close(), s.witness.file.Close()) }
+func (s *Store) Close() error { return s.records.Close() }

@@ -1,45 +1,66 @@
 package group
 
 import (
-	"log/slog"
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
-	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/base/reclog"
 )
 
-func TestTheWitnessVouchesOnlyForTheNewestDisk(t *testing.T) {
-	dir, memory := disk.NewMemory(), disk.NewMemory()
-	open := func(dir, memory *disk.Memory) (*Store, stored) {
-		s, found, err := openStore(Config{Name: DefaultName, Dir: dir, Memory: memory, Log: slog.New(slog.DiscardHandler)})
-		must.Pass(t, err)
-		return s, found
-	}
-	s, _ := open(dir, memory)
-	hard := hardState{Term: 1, Commit: 1}
-	must.Pass(t, s.Save([]Write{{Mark: 1, Whole: &raftLog{Ticket: 7, Hard: hard, Base: base{Index: 1, Term: 1}}}}))
-	oldDir, oldMemory := dir.Clone(), memory.Clone()
-	must.Pass(t, s.Save([]Write{{Mark: 2, Update: &update{Hard: hard, From: 2, Entries: []entry{{Term: 1}}}}}))
-	damaged := dir.Clone()
-	must.Get(must.Get(damaged.Open(reclog.FileName(logName, 1))).WriteAt([]byte("damage"), 4))
-
-	for _, c := range []struct {
-		name        string
-		dir, memory *disk.Memory
-		vouched     bool
-		last        uint64
-	}{
-		{"a restart", dir, memory, true, 2},
-		{"a reboot", dir, disk.NewMemory(), false, 2},
-		{"a copy that lacks one entry", oldDir, memory, false, 1},
-		{"a damaged log", damaged, memory, false, 0},
-		{"a death before the witness was told", dir, oldMemory, true, 2},
-		{"the copy from before that write", oldDir, oldMemory, false, 1},
-	} {
-		if _, found := open(c.dir.Clone(), c.memory); found.vouched != c.vouched || found.log.last() != c.last {
-			t.Errorf("after %s: vouched is %t, and the log ends at %d", c.name, found.vouched, found.log.last())
+func TestNoDiskBringsAVoteWithIt(t *testing.T) {
+	t.Parallel()
+	w := steadyWorld(t, 1, 3)
+	h := w.leader()
+	w.backUp(h)
+	old, newest := h.backups[0], h.backups[1]
+	damaged := disks{newest.dir.Clone(), newest.lines}
+	must.Get(must.Get(damaged.dir.Open(must.Get(damaged.dir.List())[0])).WriteAt([]byte("damage"), 4))
+	var ends []uint64
+	for _, found := range []disks{damaged, old, newest} {
+		w.putBack(h, found)
+		w.start(h)
+		m := h.process.member
+		if ends = append(ends, m.log.last()); m.Status().Role != Stray {
+			t.Errorf("a log that ends at %d starts as a %s", m.log.last(), m.Status().Role)
 		}
+	}
+	if ends[0] != 0 || ends[1] == 0 || ends[2] <= ends[1] {
+		t.Errorf("the damaged, old and newest logs end at %v", ends)
+	}
+}
+
+// The homes that were left behind have not been touched, so only validators can show that they are old.
+func TestHomesThatWereLeftBehindHoldARollCall(t *testing.T) {
+	for _, moved := range []int{2, 3} {
+		t.Run(fmt.Sprint(moved, " of 3"), func(t *testing.T) {
+			t.Parallel()
+			w := steadyWorld(t, 1, 3)
+			w.hosts[2].deaf, w.hosts[2].mute = true, true
+			var former []host
+			for _, h := range w.hosts[:moved] {
+				w.kill(h)
+				former = append(former, *h)
+				*h = host{name: h.name, roster: h.roster, disks: disks{h.dir.Clone(), slices.Clone(h.lines)}}
+				w.start(h)
+			}
+			length := w.length
+			w.await("progress on the new machines", time.Minute, func() bool { return w.length > length+10 })
+			for i, h := range w.hosts[:moved] {
+				w.kill(h)
+				*h = former[i]
+				h.old = true
+			}
+			w.run(time.Second)
+			foundings := w.seen["founding"]
+			for _, h := range w.hosts[:3] {
+				w.heal(h)
+			}
+			if w.demandProgress(); w.seen["founding"] == foundings {
+				t.Error("the old group has gone on")
+			}
+		})
 	}
 }
 

@@ -159,10 +159,10 @@ func commandsOf(entries []entry) (commands [][]byte) {
 // found replaces the log with the new group's first base, which holds all that the log did.
 func (m *Member) found(first base) {
 	if len(m.lineup.Holders) > 1 {
-		m.cfg.Log.Warn("founding a new group, since too few members could vouch for their disks", "members", len(m.called)+1, "of", m.lineup.Roster.voters())
+		m.cfg.Log.Warn("founding a new group, since too few members have kept their votes", "members", len(m.called)+1, "of", m.lineup.Roster.voters())
 	}
 	m.log = &raftLog{
-		Group: m.group, Ticket: m.ticket, Hard: hardState{Term: first.Term, Commit: first.Index}, Base: first,
+		Group: m.group, Hard: hardState{Term: first.Term, Commit: first.Index}, Base: first,
 		Unshared: m.log.isEmpty() && len(m.lineup.Roster.Seats) == 1,
 	}
 	m.write(Write{Whole: new(*m.log)})

@@ -60,7 +60,6 @@ type host struct {
 	name   string
 	roster Roster
 	disks
-	memory *disk.Memory
 	// backups holds earlier copies of the disks, and old says that one is in use.
 	backups []disks
 	old     bool
@@ -105,7 +104,7 @@ func newWorld(t *testing.T, seed uint64, size int) *world {
 		}
 	}
 	for i := range 6 {
-		h := &host{name: seatOf(i).Name, disks: disks{dir: disk.NewMemory()}, memory: disk.NewMemory()}
+		h := &host{name: seatOf(i).Name, disks: disks{dir: disk.NewMemory()}}
 		if w.hosts = append(w.hosts, h); i < size {
 			h.roster = first
 			w.start(h)
@@ -178,13 +177,10 @@ func (w *world) start(h *host) {
 	}
 	p := &process{toy: &toy{world: w, host: h, lines: h.lines}}
 	p.toy.Len, p.toy.Hash = len(h.lines), p.toy.hashAt(len(h.lines))
-	cfg := Config{Name: h.name, Roster: h.roster, Dir: h.dir, Memory: h.memory, Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 2)), Log: w.logOf(h), Keep: 20}
+	cfg := Config{Name: h.name, Roster: h.roster, Dir: h.dir, Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 2)), Log: w.logOf(h), Keep: 20}
 	var err error
 	if p.member, p.store, err = Open(cfg, p.toy, w.now); err != nil {
 		w.failf("%s: %v", h.name, err)
-	}
-	if p.member.phase == seated {
-		w.seen["resume"]++
 	}
 	p.toy.port, h.process = p.member, p
 	w.repeat(h, TickEvery, func() { p.member.Tick(w.now) })
@@ -339,7 +335,7 @@ func (w *world) kill(h *host) {
 
 func (w *world) cutPower(h *host) {
 	w.kill(h)
-	h.dir, h.memory = h.dir.Crash(w.rng), disk.NewMemory()
+	h.dir = h.dir.Crash(w.rng)
 }
 
 func (w *world) backUp(h *host) {
@@ -350,7 +346,6 @@ func (w *world) backUp(h *host) {
 	h.backups = append(h.backups, disks{h.dir.Clone(), slices.Clip(lines)})
 }
 
-// putBack needs no reboot, so the witness is still there.
 func (w *world) putBack(h *host, backup disks) {
 	w.kill(h)
 	h.disks, h.old = disks{backup.dir.Clone(), backup.lines}, true

@@ -185,9 +185,6 @@ func (cfg *Config) member() group.Config {
 	if member.Dir == nil {
 		member.Dir = disk.NewMemory()
 	}
-	if member.Memory == nil {
-		member.Memory = disk.NewMemory()
-	}
 	return member
 }
 

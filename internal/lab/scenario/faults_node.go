@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harbor.example/kestrel/api"
-	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/lab/devnet"
@@ -111,11 +110,14 @@ func (r *run) reboot(_ context.Context, _ *Step, node int) error {
 	if r.cluster.Process(node).Running() {
 		return errors.New("it is running; kill it first")
 	}
+	if node <= devnet.Anchor { // a member keeps nothing in memory
+		return nil
+	}
 	memory, err := disk.SharedMemory()
 	if err != nil {
 		return err
 	}
-	if err := memory.Remove(r.witnessOf(node)); !errors.Is(err, os.ErrNotExist) {
+	if err := memory.Remove(signer.WitnessName(r.chainID, r.plan.Nodes[node].Key.Public())); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	return nil // it was killed before it had opened its record
@@ -127,13 +129,6 @@ func (r *run) witnessFolder(homes string) home.WitnessFolder {
 		return ""
 	}
 	return home.WitnessFolder(filepath.Join("/dev/shm", filepath.Base(homes)))
-}
-
-func (r *run) witnessOf(node int) string {
-	if node <= devnet.Anchor {
-		return group.WitnessName(r.chainID, group.NameOf(devnet.Member(node)))
-	}
-	return signer.WitnessName(r.chainID, r.plan.Nodes[node].Key.Public())
 }
 
 // backUp freezes a running node while it is copied, as a disk snapshot would.

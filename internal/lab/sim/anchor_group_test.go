@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/anchor/service"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 // playWithGroup is play with so many members, once they sign.
@@ -67,7 +69,7 @@ func TestNoChangeOfLeaderShortensAnEpoch(t *testing.T) {
 	playWithGroup(t, 4, 3, nil, func(w *world, g *anchorGroup) {
 		for range 16 {
 			leader := g.leader()
-			pick(w.dice, leader.kill, leader.cutPower, func() { g.each((*anchorMember).kill) })()
+			pick(w.dice, leader.kill, leader.cutPower, g.killAll)()
 			g.each((*anchorMember).start)
 			w.within(commitLimit, "the group is whole", g.isWhole)
 			w.runFor(w.dice.span(time.Second, 3*time.Second))
@@ -216,31 +218,47 @@ func (w *world) signSecondHistory(dir disk.Dir) (chain.Key, *anchor.Log) {
 	return key.Public(), a.Log()
 }
 
-// A joiner with nearly all the stake never starts, and leaves an epoch later. A single anchor that restarts at the
-// first deadline waits for it: see TestOpenARestartedAnchorWaitsForAnAbsentSet.
+// outlastsAnAbsentSet harms the group at the deadline of a joiner with nearly all the stake, which never starts, and leaves an epoch later.
+func (g *anchorGroup) outlastsAnAbsentSet(harm func()) bool {
+	w, absent := g.w, g.w.newKey()
+	w.untilHealed(w.holdProofs())
+	w.expect(w.post(absent, 100*usualStake), "the anchor refused the joiner")
+	due := w.model.epoch + 1
+	w.within(2*w.plan.epoch, "its epoch comes", func() bool { return w.model.epoch == due })
+	w.expect(w.post(absent, 0), "the anchor refused its leave")
+	w.runFor(w.plan.epoch - time.Second)
+	harm()
+	w.runFor(2 * time.Second)
+	g.each((*anchorMember).start)
+	return w.runUntil(5*w.plan.epoch, func() bool { return w.model.fork() == 2 })
+}
+
 func TestAGroupWaitsForNoAbsentSet(t *testing.T) {
-	for name, harm := range map[string]func(*anchorGroup){
-		"the leader reboots":        func(g *anchorGroup) { g.leader().cutPower() },
-		"every member is restarted": func(g *anchorGroup) { g.each((*anchorMember).kill) },
-	} {
+	for name, harm := range map[string]func(*anchorMember){"the leader reboots": (*anchorMember).cutPower, "the leader is restarted": (*anchorMember).kill} {
 		t.Run(name, func(t *testing.T) {
 			playWithGroup(t, 2, 3, nil, func(w *world, g *anchorGroup) {
-				absent := w.newKey()
-				w.untilHealed(w.holdProofs())
-				w.expect(w.post(absent, 100*usualStake), "the anchor refused the joiner")
-				due := w.model.epoch + 1
-				w.within(2*w.plan.epoch, "its epoch comes", func() bool { return w.model.epoch == due })
-				w.expect(w.post(absent, 0), "the anchor refused its leave")
-				w.runFor(w.plan.epoch - time.Second)
-				harm(g)
-				w.runFor(2 * time.Second)
-				g.each((*anchorMember).start)
-				w.within(5*w.plan.epoch, "the second reset", func() bool { return w.model.fork() == 2 })
+				w.expect(g.outlastsAnAbsentSet(func() { harm(g.leader()) }), "no second reset came")
 				w.endFaults()
 				w.finalizeBlock()
 			})
 		})
 	}
+}
+
+// It can't tell this from a restore that lost the joiner's final blocks, and nor can a single anchor.
+func TestOpenARestartedGroupWaitsForAnAbsentSet(t *testing.T) {
+	var wrong error
+	playWithGroup(t, 1, 3, nil, func(w *world, g *anchorGroup) {
+		if !g.outlastsAnAbsentSet(g.killAll) {
+			wrong = errors.New("the group waits for the joiner, or for --alone")
+			g.killAll()
+			g.each(func(m *anchorMember) { m.alone = true; m.start() })
+			w.within(5*w.plan.epoch, "the second reset", func() bool { return w.model.fork() == 2 })
+		}
+		w.endFaults()
+		w.finalizeBlock()
+	})
+	openbug.Expect(t, wrong)
 }
 
 // Members are a round trip of up to 140 ms apart, so a command for each start would take seconds.

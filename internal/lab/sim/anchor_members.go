@@ -40,12 +40,13 @@ type anchorMember struct {
 	// roster is that of its settings.
 	roster group.Roster
 	disks  memberDisks
-	memory *disk.Memory
 	backup *memberDisks
 	fuse   *fuse
 	life   *memberLife
 
 	skew time.Duration
+	// alone is the flag of its next start.
+	alone bool
 	// slowness is added to each message that it sends.
 	slowness time.Duration
 	// severed means that it reaches no other member, though nodes reach it.
@@ -113,7 +114,7 @@ func memberURL(index int) string  { return "http://" + memberName(index) + ":1" 
 
 func (g *anchorGroup) addMember(roster group.Roster) *anchorMember {
 	m := &anchorMember{
-		g: g, name: memberName(g.made), token: "token", roster: roster, disks: emptyDisks(), memory: disk.NewMemory(),
+		g: g, name: memberName(g.made), token: "token", roster: roster, disks: emptyDisks(),
 		skew: g.w.dice.span(-g.w.plan.anchorSkew, g.w.plan.anchorSkew).Truncate(time.Millisecond),
 	}
 	g.members, g.made = append(g.members, m), g.made+1
@@ -160,12 +161,12 @@ func (m *anchorMember) start() {
 	life, log := new(memberLife), w.loggerOf(m)
 	var err error
 	life.Service, err = service.Open(service.Config{
-		Genesis: w.genesis, Keys: m.g.newRing(), Verifier: w.verifier(), Token: m.token, Dir: m.disks.log,
+		Genesis: w.genesis, Keys: m.g.newRing(), Verifier: w.verifier(), Token: m.token, Dir: m.disks.log, Alone: m.alone,
 		FirstProtocol: w.plan.protocol, Period: w.plan.summaries, Clock: service.Clock{Steady: m.now, Wall: m.now}, Log: log,
 	})
 	w.must(err)
 	life.raft, err = group.OpenInline(group.Config{
-		Chain: w.chainID, Name: m.name, Roster: m.roster, Dir: m.disks.raft, Memory: m.memory,
+		Chain: w.chainID, Name: m.name, Roster: m.roster, Dir: m.disks.raft,
 		Rand: rand.New(rand.NewPCG(w.dice.Uint64(), 0)), Log: log, Keep: pick[uint64](w.dice, 4, 64),
 	}, life.Service, m.now())
 	w.must(err)
@@ -173,7 +174,7 @@ func (m *anchorMember) start() {
 	hook := func(disk.Op, string) error { return m.fuse.burn() }
 	m.disks.log.SetHook(hook)
 	m.disks.raft.SetHook(hook)
-	m.life = life
+	m.life, m.alone = life, false
 	m.keepTicking(life)
 }
 
@@ -247,20 +248,19 @@ func (g *anchorGroup) hurry(done func() bool) {
 	}
 }
 
-// kill ends the process, and keeps its unsynced writes and its witness.
+// kill ends the process, and keeps its unsynced writes.
 func (m *anchorMember) kill() { m.stop((*disk.Memory).Clone) }
 
-// cutPower loses both.
+// cutPower loses those.
 func (m *anchorMember) cutPower() {
 	m.stop(func(d *disk.Memory) *disk.Memory { return d.Crash(m.g.w.dice.Rand) })
-	m.memory = m.g.w.witnessAfterPowerCut(m.memory)
 }
 
 func (m *anchorMember) stop(survivor func(*disk.Memory) *disk.Memory) {
 	if m.life != nil {
 		m.g.w.note("member stop", m)
 		m.life, m.fuse, m.frozen = nil, nil, false
-		m.disks, m.memory = memberDisks{survivor(m.disks.log), survivor(m.disks.raft)}, m.memory.Clone()
+		m.disks = memberDisks{survivor(m.disks.log), survivor(m.disks.raft)}
 	}
 }
 
@@ -273,7 +273,7 @@ func (m *anchorMember) takeBackup() {
 	m.backup = &now
 }
 
-// putBack stops the member and swaps its disks, with no reboot.
+// putBack stops the member and swaps its disks.
 func (m *anchorMember) putBack(disks memberDisks) {
 	m.kill()
 	m.disks = disks.clone()

@@ -27,7 +27,7 @@ type groupChecks struct {
 	epochBegan chain.Time
 	// registered is the true time of the newest registration.
 	registered chain.Time
-	// mayCall is set by the faults that take a majority's witnesses.
+	// mayCall is set by the faults that stop a majority.
 	mayCall bool
 	notice  agreedNotice
 	// mayLoseFrom is the first entry that the restore under way may lose, or 0. lost holds the hashes of those that were.

@@ -15,7 +15,7 @@ import (
 // wholeLimit covers a restore that must listen for a set which its backup does not know, and then skip a gap.
 const wholeLimit = 90 * time.Second
 
-// memberFaults harm a minority of the group, and so must bring no roll call.
+// memberFaults leave a majority of the disks whole. Those that harm only a minority must bring no roll call.
 var memberFaults = map[string]fault{
 	"member killed":               onMember(func(m *anchorMember) func() { m.kill(); return m.start }),
 	"member rebooted":             onMember(func(m *anchorMember) func() { m.cutPower(); return m.start }),
@@ -26,12 +26,12 @@ var memberFaults = map[string]fault{
 	"member put back":             onMember(func(m *anchorMember) func() { m.putBack(m.oldDisks()); return m.start }),
 	"member crash between writes": onMember(lightMemberFuse),
 	"members lose messages":       func(w *world) func() { return set(&w.group.loss, chooseFrom(w, "share", 0.02, 0.2)) },
-	"all members killed":          onGroup(func(g *anchorGroup) { g.each((*anchorMember).kill) }),
+	"all members killed":          onGroup((*anchorGroup).killAll),
 	"member replaced":             replaceMember,
 	"registrations in flight":     registerInFlight,
 }
 
-// disasters take the witnesses of a majority.
+// disasters cut the power of a majority, or take its disks.
 var disasters = map[string]fault{
 	"power cut":                    onGroup((*anchorGroup).cutPower),
 	"power cut with an old disk":   onGroup((*anchorGroup).cutPowerWithAnOldDisk),
@@ -69,9 +69,12 @@ func withGroup(p plan) plan {
 	if p.anchors == 1 {
 		ours = slices.DeleteFunc(ours, func(name string) bool { return strings.Contains(name, "member") })
 	}
-	if p.anchors == 1 || d.chance(0.5) {
+	hasDisasters := p.anchors == 1 || d.chance(0.5)
+	if hasDisasters || slices.Contains(ours, "all members killed") {
 		// A roll call waits for each set that may be signing, so none may be gone for good.
 		p.faults, p.leaversGo = slices.DeleteFunc(p.faults, func(name string) bool { return name == "dead old set" }), false
+	}
+	if hasDisasters {
 		// Nor may the members that a backup names.
 		ours = slices.DeleteFunc(ours, func(name string) bool { return name == "member replaced" })
 		ours = append(ours, someOf(d, disasterNames, 0.7)...)
@@ -161,6 +164,11 @@ func onGroup(stop func(*anchorGroup)) fault {
 		stop(g)
 		return func() { g.each(func(m *anchorMember) { w.after(w.dice.span(0, time.Second), m.start) }) }
 	}
+}
+
+func (g *anchorGroup) killAll() {
+	g.checks.mayCall = true
+	g.each((*anchorMember).kill)
 }
 
 func (g *anchorGroup) cutPower() {

@@ -15,7 +15,7 @@ func TestALongBacklogIsSoonFinalAfterAnOutage(t *testing.T) {
 		w.commitBlocks(anchor.MaxProof + 12)
 		w.expect(w.nudgeStake(), "the anchor refused a registration")
 		w.runFor(w.plan.epoch)
-		g.each((*anchorMember).kill)
+		g.killAll()
 		w.runFor(3 * time.Minute)
 		release()
 		g.each((*anchorMember).start)

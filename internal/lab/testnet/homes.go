@@ -44,7 +44,7 @@ func (p *Plan) WriteAnchor(dir string) error {
 // WriteMember makes the home of the anchor's member i under dir.
 func (p *Plan) WriteMember(dir string, i int) error {
 	config := home.DefaultAnchorConfig()
-	config.Listen, config.Witness = p.Anchors()[i].Listen, p.Witness
+	config.Listen = p.Anchors()[i].Listen
 	if len(p.MoreAnchors) > 0 {
 		roster := group.Roster{Version: 1}
 		for j, member := range p.Anchors() {

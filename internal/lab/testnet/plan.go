@@ -90,7 +90,7 @@ type Plan struct {
 	AnchorKey   *keys.Private
 	Token       string
 	Nodes       []Node
-	// Witness is the setting of that name in every home.
+	// Witness is the setting of that name in every node's home.
 	Witness home.WitnessFolder
 	// Progress, if not nil, is told how a long derivation of wallets goes.
 	Progress io.Writer

@@ -63,19 +63,14 @@ func (f *AnchorConfig) checkGroup(c *tomlfile.Checker) {
 // Member opens what the anchor needs for its part in the group.
 func (a *Anchor) Member() (cfg group.Config, err error) {
 	cfg.Name, cfg.Roster = a.Config.Seat()
-	if cfg.Dir, err = disk.OS(a.Path(GroupDir)); err != nil {
-		return cfg, err
-	}
-	if cfg.Memory, err = a.Config.Witness.Open(a.Path(GroupDir)); err != nil {
-		return cfg, err
-	}
-	return cfg, a.eraseOtherWitnesses(group.WitnessName(a.Genesis.ChainID(), cfg.Name))
+	cfg.Dir, err = disk.OS(a.Path(GroupDir))
+	return cfg, err
 }
 
 // CreateMember makes the home of another member, with this one's keys, token and chain, and none of its data.
 func (a *Anchor) CreateMember(dir, listen string, settings *GroupConfig) error {
 	config := a.Config
-	config.Listen, config.Group, config.TLS, config.Witness = listen, settings, a.Config.TLSBeside(listen), "" // a volume is one machine's
+	config.Listen, config.Group, config.TLS = listen, settings, a.Config.TLSBeside(listen)
 	if err := CreateAnchor(dir, a.Key, config, a.Genesis, a.Token); err != nil {
 		return err
 	}

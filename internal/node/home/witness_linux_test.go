@@ -2,12 +2,10 @@ package home
 
 import (
 	"os"
-	"slices"
+	"path/filepath"
 	"testing"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor/group"
-	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/tomlfile"
 )
@@ -24,22 +22,13 @@ func TestAWitnessMustBeOnAnotherVolume(t *testing.T) {
 	expectError(t, tomlfile.Parse("config", relative, new(DefaultAnchorConfig())), "want the full path")
 }
 
-func TestAMemberLeavesNoWitnessBehind(t *testing.T) {
-	volume := must.Get(os.MkdirTemp("/dev/shm", "kestrel-test"))
-	t.Cleanup(func() { os.RemoveAll(volume) })
-	a := &Anchor{Home: Home{Dir: t.TempDir(), Genesis: &chain.Genesis{Name: volume}}}
-	if _, err := WitnessFolder(volume).Open(a.Dir); err != nil {
-		t.Skip("the temporary folder is in /dev/shm too")
-	}
-	name := group.WitnessName(a.Genesis.ChainID(), group.DefaultName)
-	var left disk.Dir
-	for _, place := range []string{"", volume + "/one", volume + "/two", "", volume + "/one"} {
-		a.Config.Witness = WitnessFolder(place)
-		member := must.Get(a.Member())
-		if left != nil && slices.Contains(must.Get(left.List()), name) {
-			t.Errorf("the move to %q left a witness", place)
-		}
-		left = member.Memory
-		must.Pass(t, must.Get(left.Open(name)).Close())
+func TestAMemberNeedsNoWitnessVolume(t *testing.T) {
+	a := &Anchor{Home: Home{Dir: t.TempDir(), Genesis: &chain.Genesis{}}}
+	lost := a.Path("bare-mount-point")
+	must.Pass(t, os.MkdirAll(a.Path(DataDir), 0o700))
+	must.Pass(t, os.WriteFile(filepath.Join(a.Path(DataDir), "witness-folder"), []byte(lost), 0o600))
+	for _, a.Config.Witness = range []WitnessFolder{WitnessFolder(lost), ""} {
+		_, err := a.Member()
+		must.Pass(t, err)
 	}
 }

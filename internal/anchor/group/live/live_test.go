@@ -79,7 +79,7 @@ type member struct {
 
 func start(t *testing.T, name string, roster group.Roster, key chain.Signer, change ...func(*group.Config)) *member {
 	m := &member{tape: &tape{}, dir: disk.NewMemory(), ring: keyring.New(key)}
-	cfg := group.Config{Name: name, Roster: roster, Dir: m.dir, Memory: disk.NewMemory()}
+	cfg := group.Config{Name: name, Roster: roster, Dir: m.dir}
 	for _, f := range change {
 		f(&cfg)
 	}
