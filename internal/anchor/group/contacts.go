@@ -27,6 +27,8 @@ type peer struct {
 	// hello is the last that echoed this process, and roundTrip a running mean over those, which falls at once when a link heals.
 	hello     *hello
 	roundTrip time.Duration
+	// moved is this process's age when the seat got another URL, or 0. An echo from before may be of the process at the old one.
+	moved time.Duration
 }
 
 func (c *contacts) stampAt(now time.Time) stamp { return stamp{c.life, now.Sub(c.born)} }

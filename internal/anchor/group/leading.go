@@ -30,6 +30,8 @@ type round struct {
 	reads []uint64
 	// commit is the group's when the round began. It is 0 until a majority has answered.
 	commit uint64
+	// serial is that of the lineup which was asked.
+	serial uint64
 }
 
 func (m *Member) inTurn(turn Turn) bool {
@@ -86,14 +88,24 @@ func (m *Member) endTurn() {
 func (m *Member) serveReads() {
 	l := &m.node.leading
 	if len(l.reads) > 0 {
-		r := round{nonce: m.draw(), reads: l.reads}
-		l.rounds, l.reads = append(l.rounds, r), nil
-		m.node.ReadIndex(binary.BigEndian.AppendUint64(nil, r.nonce))
+		l.rounds, l.reads = append(l.rounds, m.ask(round{nonce: m.draw(), reads: l.reads})), nil
+	}
+	// Raft counts a round only when another voter answers, and the new lineup may have none.
+	for i, r := range l.rounds {
+		if r.commit == 0 && r.serial != m.lineup.Serial {
+			l.rounds[i] = m.ask(r)
+		}
 	}
 	for len(l.rounds) > 0 && l.rounds[0].commit != 0 && l.rounds[0].commit <= m.node.handed {
 		m.do(confirmTask{l.rounds[0].reads})
 		l.rounds = l.rounds[1:]
 	}
+}
+
+func (m *Member) ask(r round) round {
+	r.serial = m.lineup.Serial
+	m.node.ReadIndex(binary.BigEndian.AppendUint64(nil, r.nonce))
+	return r
 }
 
 func (m *Member) noteConfirmed(states []raft.ReadState) {

@@ -165,7 +165,15 @@ func (m *Member) Tick(now time.Time) {
 }
 
 // Learn implements Port.
-func (m *Member) Learn(roster Roster) { m.known = newer(m.known, roster) }
+func (m *Member) Learn(roster Roster) {
+	roster = newer(m.known, roster)
+	for _, seat := range roster.Seats {
+		if p, was := m.contacts.peers[seat.Name], m.known.Seat(seat.Name).URL; p != nil && was != "" && was != seat.URL {
+			p.moved = m.contacts.stampAt(m.now).Age
+		}
+	}
+	m.known = roster
+}
 
 // Copied implements Port.
 func (m *Member) Copied(version uint64) { m.copied = max(m.copied, version) }
@@ -192,7 +200,7 @@ func (m *Member) Output(now time.Time) Output {
 }
 
 func (m *Member) send(to string, msg Message) {
-	msg.From, msg.To, msg.URL = m.cfg.Name, to, m.urlOf(to)
+	msg.From, msg.To, msg.URL, msg.Unanswered = m.cfg.Name, to, m.urlOf(to), m.helloOf(to) == nil
 	m.out.Messages = append(m.out.Messages, msg)
 }
 

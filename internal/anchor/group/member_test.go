@@ -2,6 +2,7 @@ package group
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -405,4 +406,28 @@ func TestTheMemberThatAGroupGrewFromIsRemoved(t *testing.T) {
 	w.copiesNothing = false
 	w.demandProgress()
 	w.demandNoPauseOver(mostPause)
+}
+
+func TestAReadOutlastsTheLastOtherVoter(t *testing.T) {
+	t.Parallel()
+	w := steadyWorld(t, 1, 2)
+	stays := w.leader()
+	w.remove(w.others(stays, 1)[0])
+	if w.run(patience); len(stays.process.toy.reads) > 1 {
+		t.Errorf("%d reads wait", len(stays.process.toy.reads))
+	}
+}
+
+func TestASeatThatHasMovedIsNotSaidToVoteByItsOldProcess(t *testing.T) {
+	t.Parallel()
+	w := steadyWorld(t, 1, 3)
+	leader, moved := w.leader().process.member, w.others(w.leader(), 1)[0]
+	const url = "http://elsewhere:1"
+	must.Pass(t, leader.Add(moved.name, url))
+	w.await("new URL", patience, func() bool { return leader.known.Seat(moved.name).URL == url })
+	for range 2 * helloLife / TickEvery {
+		if w.run(TickEvery); slices.ContainsFunc(leader.Status().Members, func(m MemberStatus) bool { return m.URL == url && m.Role.Votes() }) {
+			w.failf("a member is said to vote where none runs")
+		}
+	}
 }

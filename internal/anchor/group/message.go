@@ -14,6 +14,8 @@ type Message struct {
 	To   string `json:"to"`
 	// URL is where to send it.
 	URL string `json:"-"`
+	// Unanswered says that no recent message to that member has been echoed, so the way there may be dead.
+	Unanswered bool `json:"-"`
 
 	// It holds one of these.
 	Hello   *hello       `json:"hello,omitempty"`

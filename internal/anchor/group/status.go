@@ -80,6 +80,8 @@ func (m *Member) Status() Status {
 		row, h := MemberStatus{Seat: seat, Role: Absent}, m.helloOf(seat.Name)
 		if seat.Name == m.cfg.Name {
 			h = &own
+		} else if h != nil && h.Echo.Age <= m.contacts.peers[seat.Name].moved {
+			h = nil
 		}
 		if h != nil {
 			row.Role, row.Delay, row.OtherToken = m.roleOf(seat.Name, h), h.Health.delay(), h.Token != own.Token

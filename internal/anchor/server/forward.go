@@ -36,6 +36,7 @@ func (s *server) watchLeader(ctx context.Context) {
 		case <-ended.changed:
 			s.reign.Store(s.newReign())
 			ended.end()
+			s.forwarder.CloseIdleConnections() // whatever ended the reign may have killed them in silence
 		case <-ctx.Done():
 			return
 		}
@@ -67,7 +68,9 @@ func (s *server) errNoLeader() error {
 
 func (s *server) newForwarder() *http.Transport {
 	return &http.Transport{
-		DialContext:         func(ctx context.Context, _, host string) (net.Conn, error) { return s.group.Dial(ctx, "http://"+host) },
+		DialContext: func(ctx context.Context, _, host string) (net.Conn, error) {
+			return s.group.Dial(ctx, s.reign.Load().Leader.Name, "http://"+host)
+		},
 		MaxIdleConnsPerHost: maxRequests, IdleConnTimeout: time.Minute, DisableCompression: true,
 	}
 }

@@ -11,13 +11,10 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/dial"
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/base/wait"
 )
 
 const (
@@ -42,19 +39,19 @@ type links struct {
 	open    context.Context
 	stop    context.CancelFunc
 	senders sync.WaitGroup
-	// lanes belongs to the member's goroutine.
-	lanes map[lane]chan []byte
+	// routes belongs to the member's goroutine.
+	routes map[address]route
 }
 
-type lane struct {
-	url  string
-	bulk bool
-}
+// An address has the name too, since another member may come to answer at a URL.
+type address struct{ name, url string }
+
+type route struct{ small, bulk *lane }
 
 func newLinks(p *passes, cfg *group.Config, receive func(group.Message)) *links {
 	l := &links{
 		passes: p, versions: versionsOf(cfg), name: cfg.Name, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), dialer: &dial.Dialer{Timeout: dialTimeout},
-		receive: receive, lanes: map[lane]chan []byte{},
+		receive: receive, routes: map[address]route{},
 	}
 	l.open, l.stop = context.WithCancel(context.Background())
 	l.forwarded = newHandover(l.open)
@@ -77,58 +74,27 @@ func (l *links) send(msg group.Message) {
 	if msg.URL == "" {
 		return
 	}
-	data := codec.Encode(&msg)
-	to := lane{msg.URL, len(data) >= bulkBytes}
-	frames := l.lanes[to]
-	if frames == nil {
-		size := smallQueue
-		if to.bulk {
-			size = bulkQueue
-		}
-		frames = make(chan []byte, size)
-		l.lanes[to] = frames
-		l.senders.Go(func() { l.keepSending(to.url, frames) })
+	to := address{msg.To, msg.URL}
+	r, open := l.routes[to]
+	if !open {
+		r = route{l.openLane(to, smallQueue), l.openLane(to, bulkQueue)}
+		l.routes[to] = r
 	}
+	if msg.Unanswered {
+		offer(r.small.doubts, time.Now())
+		offer(r.bulk.doubts, time.Now())
+	}
+	data, frames := codec.Encode(&msg), r.small.frames
+	if len(data) >= bulkBytes {
+		frames = r.bulk.frames
+	}
+	offer(frames, append(must.Get(binary.Append(nil, binary.BigEndian, frameHead{l.on(), uint32(len(data))})), data...))
+}
+
+func offer[T any](queue chan<- T, item T) {
 	select {
-	case frames <- append(must.Get(binary.Append(nil, binary.BigEndian, frameHead{l.on(), uint32(len(data))})), data...):
+	case queue <- item:
 	default:
-	}
-}
-
-// keepSending dials only when there is something to send, so a member that has left is let be.
-func (l *links) keepSending(url string, frames chan []byte) {
-	// The first failures are those of any start, when the others are not up yet.
-	began, complain := time.Now(), rate.Sometimes{Interval: time.Minute}
-	for {
-		select {
-		case <-l.open.Done():
-			return
-		case first := <-frames:
-			if conn, _, err := l.connect(l.open, url, messagesProtocol); err == nil {
-				l.writeMessages(conn, first, frames)
-			} else if time.Since(began) > handshakeTimeout && l.open.Err() == nil {
-				complain.Do(func() { l.log.Warn("can't reach another member", "url", url, "error", err) })
-			}
-		}
-		_ = wait.For(l.open, redialEvery)
-		for len(frames) > 0 {
-			<-frames
-		}
-	}
-}
-
-func (l *links) writeMessages(conn net.Conn, frame []byte, frames chan []byte) {
-	defer conn.Close()
-	defer context.AfterFunc(l.open, func() { conn.Close() })()
-	for {
-		if _, err := conn.Write(frame); err != nil {
-			return
-		}
-		select {
-		case frame = <-frames:
-		case <-l.open.Done():
-			return
-		}
 	}
 }
 

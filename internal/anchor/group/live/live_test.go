@@ -157,14 +157,16 @@ func TestOnlyHoldersOfTheKeyLink(t *testing.T) {
 	go calls.Serve(m.Forwarded()) //nolint:errcheck // it ends with the member
 	defer calls.Close()
 
-	client := &http.Client{Transport: &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return other.Dial(ctx, m.url) }}}
+	client := &http.Client{Transport: &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return other.Dial(ctx, m.Status().Name, m.url)
+	}}}
 	response, err := client.Get(m.url)
 	must.Pass(t, err)
 	defer response.Body.Close()
 	if body := must.Get(io.ReadAll(response.Body)); string(body) != "forwarded" {
 		t.Errorf("a member's call got %q", body)
 	}
-	if _, err := outsider.Dial(t.Context(), m.url); err == nil || !strings.Contains(err.Error(), "another key") {
+	if _, err := outsider.Dial(t.Context(), m.Status().Name, m.url); err == nil || !strings.Contains(err.Error(), "another key") {
 		t.Errorf("another key's link: %v", err)
 	}
 
@@ -172,7 +174,7 @@ func TestOnlyHoldersOfTheKeyLink(t *testing.T) {
 	header := make(chan http.Header, 1)
 	tap := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { header <- r.Header }))
 	defer tap.Close()
-	if _, err := other.Dial(t.Context(), tap.URL); err == nil {
+	if _, err := other.Dial(t.Context(), "a", tap.URL); err == nil {
 		t.Error("a plain server passed for a member")
 	}
 	request := must.Get(http.NewRequest(http.MethodGet, m.url+live.Path, nil))

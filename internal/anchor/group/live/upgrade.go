@@ -33,39 +33,36 @@ const (
 )
 
 // Dial opens a link for forwarded calls, over mutual TLS, to the member at a URL.
-func (l *links) Dial(ctx context.Context, url string) (net.Conn, error) {
-	conn, _, err := l.connect(ctx, url, callsProtocol)
-	return conn, err
+func (l *links) Dial(ctx context.Context, name, url string) (net.Conn, error) {
+	return l.connect(ctx, address{name, url}, callsProtocol)
 }
 
 // find checks that a member runs at a URL. A voter that is moved to a wrong one is lost, and the quorum may be with it.
 func (l *links) find(ctx context.Context, name, url string) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, findTimeout, errors.New("it does not answer"))
 	defer cancel()
-	conn, found, err := l.connect(ctx, url, messagesProtocol)
+	conn, err := l.connect(ctx, address{name, url}, messagesProtocol)
 	// It may only just have been started.
 	for errors.Is(err, syscall.ECONNREFUSED) && wait.For(ctx, redialEvery) == nil {
-		conn, found, err = l.connect(ctx, url, messagesProtocol)
+		conn, err = l.connect(ctx, address{name, url}, messagesProtocol)
 	}
 	if err != nil {
 		return fmt.Errorf("start %s first, or check its URL, since the leader can't reach it: %s", name, err.Error())
 	}
-	if conn.Close(); found != name {
-		return fmt.Errorf("the member at %s is %.40s, not %s", url, found, name)
-	}
+	conn.Close()
 	return nil
 }
 
-// connect also returns the name that the member gives.
-func (l *links) connect(ctx context.Context, url, protocol string) (_ net.Conn, name string, err error) {
-	request, err := http.NewRequest(http.MethodGet, url+Path, nil)
+// connect hangs up on any other member, since all have the same certificate.
+func (l *links) connect(ctx context.Context, to address, protocol string) (net.Conn, error) {
+	request, err := http.NewRequest(http.MethodGet, to.url+Path, nil)
 	if err != nil {
-		return nil, "", err
+		return nil, err
 	}
 	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {upgradeName}, knockHeader: l.passes.knocks()}
 	conn, err := l.dialer.DialContext(ctx, "tcp", request.URL.Host)
 	if err != nil {
-		return nil, "", err
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
@@ -75,14 +72,17 @@ func (l *links) connect(ctx context.Context, url, protocol string) (_ net.Conn, 
 	if err == nil {
 		link, err = l.secure(conn, answer.Values(knockHeader), protocol)
 	}
+	if found := answer.Get(nameHeader); err == nil && found != to.name {
+		err = fmt.Errorf("the member there is %.40s, not %s", found, to.name)
+	}
 	if !keep() {
 		err = context.Cause(ctx)
 	}
 	if err != nil {
 		link.Close()
-		return nil, "", fmt.Errorf("link to %s: %w", url, err)
+		return nil, fmt.Errorf("link to %s: %w", to.url, err)
 	}
-	return link, answer.Get(nameHeader), nil
+	return link, nil
 }
 
 var errOtherKey = errors.New("it has another genesis file or another key; if the anchor's key has been replaced, both homes need the new one in their folder keys")

@@ -48,7 +48,7 @@ func TestTwoBuildsShareAGroupUntilTheLaterVersionIsOn(t *testing.T) {
 	behind := start(t, "c", group.Roster{}, key, speaking(old))
 	seat(t, a, b, behind)
 	commit(t, "mixed", a, b, behind)
-	if _, err := start(t, "d", group.Roster{}, key, speaking(old+2)).Dial(t.Context(), behind.url); err == nil || !strings.Contains(err.Error(), "no application protocol") {
+	if _, err := start(t, "d", group.Roster{}, key, speaking(old+2)).Dial(t.Context(), behind.Status().Name, behind.url); err == nil || !strings.Contains(err.Error(), "no application protocol") {
 		t.Errorf("a link across two releases: %v", err)
 	}
 
