@@ -42,6 +42,9 @@ type AnchorMember struct {
 	Voting bool `json:"voting"`
 	// OtherToken says that its home has another operator's token than that of the member which answered.
 	OtherToken bool `json:"other_token,omitempty"`
+	// Damaged says that an old file of its log is not whole, and LostBefore is the end of that log's newest gap.
+	Damaged    bool   `json:"damaged,omitempty"`
+	LostBefore uint64 `json:"lost_before,omitempty"`
 	// Release is its build, and Protocol the latest version which that speaks.
 	Release  string `json:"release,omitempty"`
 	Protocol uint64 `json:"protocol,omitempty"`

@@ -36,10 +36,13 @@ func TestRemovingAnAbsentStakeEndsTheHalt(t *testing.T) {
 	halted := must.Get(net.Status(net.Context, 0))
 	refuse(t, "operator's token", "remove", key, "--anchor", anchor.API, "--token", token)
 
-	succeed(t, asOperator("remove", key)...)
+	devnettest.Eventually(t, "a removal that no restore can lose", func() bool {
+		return kestrel(t, asOperator("remove", key)...).Run() == nil
+	})
 	devnettest.Eventually(t, "final blocks on a new fork", func() bool {
 		s := status(url)
 		return s.Fork > halted.Fork && s.FinalHeight > halted.Height+2
 	})
+	succeed(t, asOperator("remove", key)...)
 	refuse(t, "was removed", register(token)...)
 }

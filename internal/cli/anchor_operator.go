@@ -56,6 +56,9 @@ func (c *removeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if standing.Removed {
+		return c.confirmEarlier(ctx, client, standing)
+	}
 	// A key that has left is no typing error, and a hostile one must not escape by leaving.
 	if !standing.Known && !c.Unstaked {
 		return fmt.Errorf("key %s has never had stake, as far as the anchor's log shows; check it, or pass --unstaked to revoke its token", c.Key)
@@ -72,4 +75,13 @@ func (c *removeCommand) Run(ctx context.Context) error {
 	fmt.Printf("Registration %d takes a stake of %d from %s, which can never register again.\n%s\nIf blocks have stopped, a reset then applies it.\n",
 		posted.Seq, standing.Stake, c.Key, describeDeadline(posted))
 	return confirmCopies(ctx, client, posted.Seq, chain.Registration{Key: c.Key, Nonce: standing.NextNonce})
+}
+
+func (c *removeCommand) confirmEarlier(ctx context.Context, client *remote.Client, standing remote.KeyRecord) error {
+	fmt.Printf("The removal of %s was posted before.\n", c.Key)
+	earlier, err := pendingOf(ctx, client, standing)
+	if err != nil || standing.Pending == nil {
+		return err
+	}
+	return confirmCopies(ctx, client, earlier.Seq, earlier.Registration)
 }

@@ -14,17 +14,26 @@ import (
 
 const copyPoll = 25 * time.Millisecond
 
-// copyPatience allows for validators that see the log 4 s late. A halted chain may never have a quorum's copies.
-var copyPatience = 5 * time.Second
+// copyPatience allows for validators that see the log 4 s late, and for a change of leader.
+var copyPatience = 10 * time.Second
 
-// confirmCopies waits until a registration would survive the loss of the anchor's disk, or else says that it would not.
+var errNotCopied = errors.New("no quorum of validators has saved it yet, so a restore of the anchor could lose it")
+
+// confirmCopies succeeds only once a registration would survive the loss of the anchor's disks.
 func confirmCopies(ctx context.Context, client *remote.Client, seq uint64, ours chain.Registration) error {
 	copied, err := awaitCopies(ctx, client, copyPatience, seq, ours)
 	if !copied && err == nil {
-		fmt.Printf("WARNING: It would not yet survive the loss of the anchor's disk, since no quorum of validators has saved it. "+
-			"If the anchor is restored before its /v1/registrations/%d says copied, check that it is still there.\n", seq)
+		return fmt.Errorf("registration %d is posted, but %w; run this command again until it succeeds, which on a halted chain it does after the reset", seq, errNotCopied)
 	}
 	return err
+}
+
+// pendingOf returns a key's newest registration, or a zero one if that is anchored.
+func pendingOf(ctx context.Context, client *remote.Client, key remote.KeyRecord) (remote.Record, error) {
+	if key.Pending == nil {
+		return remote.Record{}, nil
+	}
+	return client.Registration(ctx, *key.Pending)
 }
 
 func awaitCopies(ctx context.Context, client *remote.Client, patience time.Duration, seq uint64, ours chain.Registration) (bool, error) {

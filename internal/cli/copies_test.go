@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -14,6 +16,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/node/home"
 )
 
 // Most of these tests run an anchor with no validators, so no copy ever comes.
@@ -59,11 +62,38 @@ func TestTheOperatorsCommandsPassAProxyWithAPassword(t *testing.T) {
 	defer proxy.Close()
 	flags := operatorFlags{Key: h.Key.Public(), operatorAccess: operatorAccess{strings.Replace(proxy.URL, "//", "//op:secret@", 1), token}}
 	must.Pass(t, (&admitCommand{flags, 1}).Run(t.Context()))
-	if err := (&removeCommand{operatorFlags: flags}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "never had stake") {
+	if err := unlessPosted((&removeCommand{operatorFlags: flags}).Run(t.Context())); err == nil || !strings.Contains(err.Error(), "never had stake") {
 		t.Errorf("removing an unknown key gave %v", err)
 	}
-	must.Pass(t, (&removeCommand{operatorFlags: flags, Unstaked: true}).Run(t.Context()))
+	must.Pass(t, unlessPosted((&removeCommand{operatorFlags: flags, Unstaked: true}).Run(t.Context())))
 	if flags.Token = "wrong"; (&admitCommand{flags, 1}).Run(t.Context()) == nil {
 		t.Error("the proxy's password stood in for the token")
+	}
+}
+
+// unlessPosted drops the error of a command that has done all that it can with no validators.
+func unlessPosted(err error) error {
+	if errors.Is(err, errNotCopied) {
+		return nil
+	}
+	return err
+}
+
+func TestRegisterAndRemoveFailUntilTheirEntryIsCopiedAndPostItOnce(t *testing.T) {
+	h, token := joiner(t)
+	client := remote.NewClient(h.Config.Anchor.URL, chain.Key{})
+	defer client.Close()
+	h.Config.Peers.Advertise = "b.example:1"
+	must.Pass(t, home.WriteConfig(h.Dir, &h.Config))
+	for i, run := range []func(context.Context) error{
+		(&registerCommand{Home: h.Dir, Stake: 5, Token: token, Unready: true, Fragile: true}).Run,
+		(&removeCommand{operatorFlags: operatorFlags{h.Key.Public(), operatorAccess{Anchor: h.Config.Anchor.URL, Token: token}}, Fragile: true}).Run,
+	} {
+		for range 2 {
+			err := run(t.Context())
+			if posted := must.Get(client.Status(t.Context())).Registrations.Posted; !errors.Is(err, errNotCopied) || posted != uint64(i+1) {
+				t.Errorf("command %d gave %v, and %d registrations are posted", i, err, posted)
+			}
+		}
 	}
 }

@@ -55,7 +55,7 @@ func (g garbling) before(t *testing.T, target, call string) string {
 func registerAt(t *testing.T, h *home.Node, anchors, token string) error {
 	config := fmt.Sprintf("version = 1\npeers.advertise = 'b.example:1'\nanchor.url = '%s'", anchors)
 	must.Pass(t, os.WriteFile(h.Path(home.ConfigFile), []byte(config), 0o600))
-	return (&registerCommand{Home: h.Dir, Stake: 5, Token: token, Unready: true, Fragile: true}).Run(t.Context())
+	return unlessPosted((&registerCommand{Home: h.Dir, Stake: 5, Token: token, Unready: true, Fragile: true}).Run(t.Context()))
 }
 
 func TestRegisterTakesNoGarbledAnswerForARestore(t *testing.T) {
@@ -96,7 +96,7 @@ func TestTheOperatorsCommandsTakeNoGarbledAnswerForTheAnchors(t *testing.T) {
 		if (&admitCommand{flags("POST /v1/tokens"), 1}).Run(t.Context()) == nil {
 			t.Errorf("%v passed for a token", g)
 		}
-		if err := (&removeCommand{operatorFlags: flags("GET /v1/keys")}).Run(t.Context()); err == nil || strings.Contains(err.Error(), "never had stake") {
+		if err := unlessPosted((&removeCommand{operatorFlags: flags("GET /v1/keys")}).Run(t.Context())); err == nil || strings.Contains(err.Error(), "never had stake") {
 			t.Errorf("%v about a key gave %v", g, err)
 		}
 		if _, err := candidatesAt(t.Context(), g.before(t, direct, "GET")); err == nil {
@@ -104,7 +104,7 @@ func TestTheOperatorsCommandsTakeNoGarbledAnswerForTheAnchors(t *testing.T) {
 		}
 		removal := flags("POST /v1/removals")
 		removal.Key, removal.Anchor = keys.Generate().Public(), removal.Anchor+","+direct
-		if err := (&removeCommand{operatorFlags: removal, Unstaked: true, Fragile: true}).Run(t.Context()); err != nil {
+		if err := unlessPosted((&removeCommand{operatorFlags: removal, Unstaked: true, Fragile: true}).Run(t.Context())); err != nil {
 			t.Errorf("%v about a removal gave %v", g, err)
 		}
 	}

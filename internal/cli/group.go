@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -39,7 +40,7 @@ func (s *seatArgument) UnmarshalText(text []byte) error {
 type groupStatus struct {
 	Anchor string `required:"" env:"KESTREL_ANCHOR" placeholder:"URL" help:"Any member's HTTP API, or several with commas."`
 	JSON   bool   `help:"Print JSON."`
-	Check  bool   `help:"Exit with status 1 unless every member votes and has the same token, and the anchor signs."`
+	Check  bool   `help:"Exit with status 1 unless every member votes and has the same token and log, none is damaged, and the anchor signs."`
 }
 
 func (c *groupStatus) Run(ctx context.Context) error {
@@ -59,10 +60,15 @@ func (c *groupStatus) Run(ctx context.Context) error {
 	} else {
 		err = printGroup(status.Group, status.Waiting)
 	}
-	if err == nil && c.Check && (status.Waiting != "" || status.Group.TokensDiffer() || status.Group.Voting() < len(status.Group.Members)) {
+	if err == nil && c.Check && (status.Waiting != "" || status.Group.TokensDiffer() || logsDiffer(status.Group) || status.Group.Voting() < len(status.Group.Members)) {
 		return errors.New("the group is not whole")
 	}
 	return err
+}
+
+// logsDiffer passes a gap that all the members have, since none can mend that.
+func logsDiffer(g *api.AnchorGroup) bool {
+	return slices.ContainsFunc(g.Members, func(m api.AnchorMember) bool { return m.Damaged || m.LostBefore != g.Members[0].LostBefore })
 }
 
 func printGroup(g *api.AnchorGroup, waiting string) error {
@@ -70,6 +76,12 @@ func printGroup(g *api.AnchorGroup, waiting string) error {
 		fmt.Printf("WARNING: %s is waiting for %s.\n", plainText(g.SeenBy), plainText(waiting))
 	}
 	for _, m := range g.Members {
+		if m.Damaged {
+			fmt.Printf("WARNING: %s has a damaged file, which the anchor's /v1/status names.\n", plainText(m.Name))
+		}
+		if m.LostBefore > 0 {
+			fmt.Printf("WARNING: The log of %s has a gap before entry %d.\n", plainText(m.Name), m.LostBefore)
+		}
 		if m.OtherToken {
 			fmt.Printf("WARNING: %s has another operator's token than %s. A new token revokes all others once its member leads, so give every home the same.\n",
 				plainText(m.Name), plainText(g.SeenBy))

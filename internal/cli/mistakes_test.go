@@ -74,7 +74,7 @@ func TestRegisterRefusesWhatWouldHurtTheChain(t *testing.T) {
 		overview.Node, overview.Ready = c.key, c.ready
 		config := fmt.Sprintf("version = 1\npeers.%s\napi.listen = '%s'\nanchor.url = '%s'", c.peers, node.Listener.Addr(), h.Config.Anchor.URL)
 		must.Pass(t, os.WriteFile(h.Path(home.ConfigFile), []byte(config), 0o600))
-		err := (&registerCommand{Home: h.Dir, Stake: c.stake, Token: token}).Run(t.Context())
+		err := unlessPosted((&registerCommand{Home: h.Dir, Stake: c.stake, Token: token}).Run(t.Context()))
 		if (err == nil) != (c.wantRefuse == "") || !strings.Contains(fmt.Sprint(err), c.wantRefuse) {
 			t.Errorf("%+v: got %v", c, err)
 		}
@@ -96,7 +96,7 @@ func TestRegisterKeepsAQuorumThatNoOneValidatorCanBreak(t *testing.T) {
 		t.Helper()
 		c.Home, c.Token, c.Unready = testnet.NodeHome(dir, i), token, true
 		must.Pass(t, os.WriteFile(filepath.Join(c.Home, home.ConfigFile), []byte(config), 0o600))
-		if err := c.Run(t.Context()); (err == nil) != (wantRefuse == "") || !strings.Contains(fmt.Sprint(err), wantRefuse) {
+		if err := unlessPosted(c.Run(t.Context())); (err == nil) != (wantRefuse == "") || !strings.Contains(fmt.Sprint(err), wantRefuse) {
 			t.Fatalf("node %d, stake %d: got %v", i, c.Stake, err)
 		}
 	}
@@ -134,7 +134,7 @@ func TestRegisterAddsNoStakeToANodeThatCouldNotVote(t *testing.T) {
 		t.Cleanup(node.Close)
 		config := fmt.Sprintf("version = 1\npeers.advertise = 'b.example:1'\napi.listen = '%s'\nanchor.url = '%s'", node.Listener.Addr(), h.Config.Anchor.URL)
 		must.Pass(t, os.WriteFile(h.Path(home.ConfigFile), []byte(config), 0o600))
-		if err := (&registerCommand{Home: h.Dir, Stake: 5, Token: token}).Run(t.Context()); !strings.Contains(fmt.Sprint(err), want) {
+		if err := unlessPosted((&registerCommand{Home: h.Dir, Stake: 5, Token: token}).Run(t.Context())); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%s: got %v", want, err)
 		}
 	}
@@ -152,5 +152,5 @@ func TestRegisterNeedsNoneOfTheAnchorsLog(t *testing.T) {
 	defer restored.Close()
 	config := fmt.Sprintf("version = 1\npeers.advertise = 'b.example:1'\napi.listen = '%s'\nanchor.url = '%s'", restored.Listener.Addr(), restored.URL)
 	must.Pass(t, os.WriteFile(h.Path(home.ConfigFile), []byte(config), 0o600))
-	must.Pass(t, (&registerCommand{Home: h.Dir, Stake: 5, Token: token, Unready: true}).Run(t.Context()))
+	must.Pass(t, unlessPosted((&registerCommand{Home: h.Dir, Stake: 5, Token: token, Unready: true}).Run(t.Context())))
 }

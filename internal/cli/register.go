@@ -36,9 +36,17 @@ func (c *registerCommand) Run(ctx context.Context) error {
 	client := reachAnchor(ctx, h.Config.Anchor.URL)
 	defer client.Close()
 	registration := chain.Registration{Stake: c.Stake, Address: h.Config.Peers.Address()}
-	standing, err := client.Standing(ctx, h.Key.Public())
+	standing, err := client.Key(ctx, h.Key.Public())
 	if err != nil {
 		return err
+	}
+	earlier, err := pendingOf(ctx, client, standing)
+	if err != nil {
+		return err
+	}
+	if was := earlier.Registration; standing.Pending != nil && !standing.Removed && was.Stake == c.Stake && was.Address == registration.Address {
+		fmt.Printf("Registration %d gives %s that stake already.\n%s\n", earlier.Seq, was.Key, describeDeadline(earlier.Posted))
+		return confirmCopies(ctx, client, earlier.Seq, was)
 	}
 	registration.Nonce = standing.NextNonce
 	if registration.Stake > 0 && !h.Config.Peers.Hidden {

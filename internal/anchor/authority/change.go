@@ -97,7 +97,9 @@ func (a *Authority) Apply(c *Change) error {
 }
 
 func (a *Authority) write(c *Change) error {
-	if !a.Holds(c.After) {
+	if held, err := a.holds(c.After); err != nil {
+		return err
+	} else if !held {
 		return fmt.Errorf("the group's next change follows %d entries that this log does not hold", c.After.Len)
 	}
 	a.agreed.Log = c.After

@@ -21,8 +21,8 @@ func (a *Authority) dropFrom(index uint64) error {
 		return nil
 	}
 	near, err := a.shelf.index.read(index / indexEvery)
-	if err == nil && a.LostBefore() >= index && a.LostBefore() > 0 {
-		err = a.shelf.refill.save(new(refillRecord))
+	for err == nil && a.LostBefore() >= index && a.LostBefore() > 0 {
+		err = a.shelf.refill.save(&refillRecord{Gap: gap{From: a.shelf.refill.newest().From}})
 	}
 	if err == nil && a.summary != nil && a.summary.Len() > index {
 		err = a.dir.Remove(startName)

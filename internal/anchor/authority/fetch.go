@@ -14,6 +14,8 @@ type Want struct {
 	Asker anchor.Prefix `json:"asker"`
 	// Held are prefixes of it, longest first and ever further apart, among which the two find what they share.
 	Held []anchor.Prefix `json:"held"`
+	// Gap, if it is set, asks for the last entries of that in place of all the above.
+	Gap *gap `json:"gap,omitempty"`
 }
 
 // A Supply answers a Want.
@@ -26,7 +28,7 @@ type Supply struct {
 
 // Want returns nil if the log holds the goal.
 func (a *Authority) Want(goal anchor.Prefix) *Want {
-	if a.Holds(goal) {
+	if a.isKnownToHold(goal) {
 		return nil
 	}
 	w := &Want{Goal: goal, Asker: a.log.Whole()}
@@ -38,13 +40,18 @@ func (a *Authority) Want(goal anchor.Prefix) *Want {
 	return w
 }
 
-// Supply returns nil if this log does not lead to the goal.
-func (a *Authority) Supply(w *Want) *Supply {
-	if !a.Holds(w.Goal) {
+// Supply returns nil if this log does not lead to the goal. Only a piece that need not be whole skips to a summary.
+func (a *Authority) Supply(w *Want, whole bool) *Supply {
+	if w.Gap != nil {
+		return a.supplyGap(*w.Gap)
+	}
+	if !a.isKnownToHold(w.Goal) {
 		return nil
 	}
+	// A prefix that can't be read leads to a summary, which the asker checks against its own log.
+	mayHold := func(prefix anchor.Prefix) bool { held, err := a.holds(prefix); return held || err != nil }
 	var shared uint64
-	if i := slices.IndexFunc(w.Held, a.Holds); i >= 0 {
+	if i := slices.IndexFunc(w.Held, mayHold); i >= 0 {
 		shared = w.Held[i].Len
 	}
 	var piece *Piece
@@ -53,7 +60,7 @@ func (a *Authority) Supply(w *Want) *Supply {
 	} else if summary, err := a.shelf.summaryAfter(max(shared, 1) - 1); err == nil {
 		piece = &Piece{Summary: summary}
 	}
-	if piece = cmp.Or(piece, a.summaryPiece()); piece == nil {
+	if piece = cmp.Or(piece, a.summaryPiece()); piece == nil || (whole && piece.Summary != nil) {
 		return nil
 	}
 	return &Supply{w.Asker, shared, *piece}
@@ -66,7 +73,7 @@ func (a *Authority) Fetched(s *Supply) error {
 	}
 	var err error
 	switch last := s.last(); {
-	case a.Holds(last.Ends(a.log.ChainID())): // the logs part after this piece
+	case a.isKnownToHold(last.Ends(a.log.ChainID())): // the logs part after this piece
 		err = a.dropFrom(last.Index + 1)
 	case s.Summary != nil && a.log.CheckSkip(s.Summary) != nil && s.Shared == a.log.Len(): // they part within the supplier's gap
 		err = a.dropFrom(s.Shared / 2)
@@ -76,7 +83,7 @@ func (a *Authority) Fetched(s *Supply) error {
 	if err != nil {
 		return cmp.Or(a.failure, a.fail(err))
 	}
-	if !a.Holds(a.agreed.Log) {
+	if !a.isKnownToHold(a.agreed.Log) {
 		a.agreed, a.announced = Agreed{Log: a.log.Whole()}, nil
 	}
 	return nil

@@ -41,7 +41,7 @@ func fetch(into, from *authority.Authority) error {
 		if want == nil {
 			break
 		}
-		supply := from.Supply(want)
+		supply := from.Supply(want, false)
 		for range 2 { // a piece may come twice
 			if err := into.Fetched(supply); err != nil {
 				return err

@@ -29,13 +29,22 @@ func (p *Piece) last() *anchor.Entry {
 	return nil
 }
 
-// Holds reports that the log begins with a prefix. One that ends where the log is lost or damaged can't be told wrong.
-func (a *Authority) Holds(prefix anchor.Prefix) bool {
+// holds reports that the log begins with a prefix. One that ends in a gap can't be told wrong.
+func (a *Authority) holds(prefix anchor.Prefix) (bool, error) {
 	if prefix.Len > a.log.Len() {
-		return false
+		return false, nil
 	}
 	hash, err := a.shelf.HashAt(a.log, prefix.Len)
-	return err != nil || hash == prefix.Hash
+	if errors.Is(err, ErrLost) {
+		return true, nil
+	}
+	return err == nil && hash == prefix.Hash, err
+}
+
+// isKnownToHold is false where the log is damaged.
+func (a *Authority) isKnownToHold(prefix anchor.Prefix) bool {
+	held, _ := a.holds(prefix)
+	return held
 }
 
 // DraftBack takes entries that this anchor once signed and its log lacks, and returns nil if there are none.
@@ -79,7 +88,7 @@ func (a *Authority) DraftSurplus(now chain.Time) *Change {
 	return c
 }
 
-// pieceFrom returns nil if the log is damaged there, and has no summary to lead past that.
+// pieceFrom leads past a gap or damage with a summary, and returns nil if it has none.
 func (a *Authority) pieceFrom(from, until uint64) *Piece {
 	limit := int(min(pieceEntries, until-from))
 	if from >= a.log.First() {
@@ -108,13 +117,16 @@ func (a *Authority) summaryPiece() *Piece {
 // committed by an earlier group, and lost by this one.
 func (a *Authority) adopt(after uint64, p *Piece) error {
 	chainID, last := a.log.ChainID(), p.last()
-	if last == nil || a.Holds(last.Ends(chainID)) {
+	if last == nil {
 		return nil
+	}
+	if held, err := a.holds(last.Ends(chainID)); held || err != nil {
+		return err
 	}
 	if p.Summary != nil {
 		return a.skipTo(after, p.Summary)
 	}
-	entries := p.Entries[slices.IndexFunc(p.Entries, func(e anchor.Entry) bool { return !a.Holds(e.Ends(chainID)) }):]
+	entries := p.Entries[slices.IndexFunc(p.Entries, func(e anchor.Entry) bool { return !a.isKnownToHold(e.Ends(chainID)) }):]
 	if err := a.dropFrom(entries[0].Index); err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ import (
 
 const refillName = "refill"
 
-// A refill holds entries that were handed back after a restore had skipped them. They fill the newest gap from
+// A refill holds entries that nodes or other members gave after this log had skipped them. They fill the newest gap from
 // its end, so that each is proved by the hash in the next, and nobody need wait for a slow holder.
 type refill struct {
 	dir  disk.Dir
@@ -26,8 +26,9 @@ type refill struct {
 	// store is nil until there is a gap. It stays so if its files are damaged.
 	store  *reclog.Log
 	damage error
-	gap    gap
-	runs   []storedRun
+	// gaps are those that are left, oldest first.
+	gaps []gap
+	runs []storedRun
 }
 
 // A gap lacks the entries from an index on, up to the end of a prefix.
@@ -36,15 +37,15 @@ type gap struct {
 	Until anchor.Prefix `json:"until"`
 }
 
-// A refillRecord holds the gap that is left, and any entries that follow it.
+// A refillRecord holds all that is left of the gaps from one on, and any entries that follow that.
 type refillRecord struct {
 	Gap     gap            `json:"gap"`
 	Entries []anchor.Entry `json:"entries,omitempty"`
 }
 
 type storedRun struct {
-	first, end uint64
-	ref        reclog.Ref
+	first, end, registrations uint64
+	ref                       reclog.Ref
 }
 
 // load leaves damage for check to name, since signing needs none of these entries.
@@ -60,16 +61,46 @@ func (f *refill) load() error {
 		return err
 	})
 	if f.damage != nil {
-		f.store, f.gap, f.runs = nil, gap{}, nil
+		f.store, f.gaps, f.runs = nil, nil, nil
 	}
 	return nil
 }
 
 func (f *refill) note(ref reclog.Ref, record *refillRecord) {
-	f.gap = record.Gap
-	if first := record.Gap.Until.Len; len(record.Entries) > 0 {
-		f.runs = append(f.runs, storedRun{first, first + uint64(len(record.Entries)), ref})
+	left := record.Gap
+	if f.gaps = slices.DeleteFunc(f.gaps, func(g gap) bool { return g.From >= left.From }); left.From < left.Until.Len {
+		f.gaps = append(f.gaps, left)
 	}
+	if len(record.Entries) == 0 {
+		return
+	}
+	run := storedRun{first: left.Until.Len, end: left.Until.Len + uint64(len(record.Entries)), ref: ref}
+	for i := range record.Entries {
+		if record.Entries[i].Registration != nil {
+			run.registrations++
+		}
+	}
+	f.runs = append(f.runs, run)
+}
+
+// newest is zero if no gap is left. It is for the writer.
+func (f *refill) newest() gap {
+	if len(f.gaps) == 0 {
+		return gap{}
+	}
+	return f.gaps[len(f.gaps)-1]
+}
+
+// passRuns moves a place over the runs that begin there and lack a registration.
+func (f *refill) passRuns(at place, seq uint64) place {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	for _, run := range slices.Backward(f.runs) {
+		if run.first == at.Entries && at.Registrations+run.registrations <= seq {
+			at.Entries, at.Registrations = run.end, at.Registrations+run.registrations
+		}
+	}
+	return at
 }
 
 func (f *refill) save(record *refillRecord) (err error) {
@@ -129,11 +160,39 @@ func (f *refill) close() error {
 }
 
 // LostBefore returns the index of the entry after the newest gap, or 0 if none of that is left.
-func (a *Authority) LostBefore() uint64 {
-	if gap := a.shelf.refill.gap; gap.From < gap.Until.Len {
-		return gap.Until.Len
+func (a *Authority) LostBefore() uint64 { return a.shelf.refill.newest().Until.Len }
+
+// WantGap asks another member for the end of the newest gap, and returns nil if there is none.
+func (a *Authority) WantGap() *Want {
+	if a.LostBefore() == 0 {
+		return nil
 	}
-	return 0
+	return &Want{Gap: new(a.shelf.refill.newest())}
+}
+
+// supplyGap gives as much of a gap's end as this log can read, which may have gaps and damage of its own.
+func (a *Authority) supplyGap(g gap) *Supply {
+	end := g.Until.Len
+	if end > a.log.Len() || slices.ContainsFunc(a.shelf.refill.gaps, func(own gap) bool { return own.From < end && end <= own.Until.Len }) {
+		return nil
+	}
+	if hash, err := a.shelf.HashAt(a.log, end); err != nil || hash != g.Until.Hash {
+		return nil
+	}
+	for count := min(pieceEntries, end-g.From); count > 0; count /= 2 {
+		if entries, _ := a.shelf.Entries(end-count, int(count), a.log.Len()); uint64(len(entries)) == count {
+			return &Supply{Piece: Piece{Entries: entries}}
+		}
+	}
+	return nil
+}
+
+// FetchedGap saves the answer to WantGap.
+func (a *Authority) FetchedGap(s *Supply) error {
+	if err := a.fillGap(s.Entries); err != nil {
+		return a.fail(err)
+	}
+	return nil
 }
 
 // DraftRefill takes the part of a run that ends the newest gap, and returns nil if there is none.
@@ -148,7 +207,7 @@ func (a *Authority) DraftRefill(now chain.Time, entries []anchor.Entry) (*Change
 }
 
 func (a *Authority) fitGap(entries []anchor.Entry) (*refillRecord, error) {
-	left := a.shelf.refill.gap
+	left := a.shelf.refill.newest()
 	entries = slices.DeleteFunc(slices.Clone(entries), func(e anchor.Entry) bool { return e.Index < left.From || e.Index >= left.Until.Len })
 	if len(entries) == 0 {
 		return nil, nil

@@ -20,9 +20,12 @@ type RollCall struct {
 	agree, differ map[chain.Key]bool
 	// late holds those of the second kind that have only missed a restore.
 	late map[chain.Key]bool
-	// newest is the highest proof that anyone has shown, and signers is its block's set.
-	newest  *anchor.Entry
-	signers *chain.Set
+	// newest is the highest proof that anyone has shown.
+	newest *anchor.Entry
+	// lost is the highest of a history that no other restore began, and signers is its block's set.
+	lost        *anchor.Entry
+	signers     *chain.Set
+	lostLineage anchor.Lineage
 	// owed is the highest that was shown as going on from this log, by a reader with that lineage.
 	owed        *anchor.Entry
 	owedLineage anchor.Lineage
@@ -53,8 +56,22 @@ func (c *RollCall) Show(proof *anchor.Entry, signers *chain.Set, lineage anchor.
 		c.owed, c.owedLineage = proof, lineage
 	}
 	if c.newest == nil || proof.Proof.Height > c.newest.Proof.Height {
-		c.newest, c.signers = proof, signers
+		c.newest = proof
 	}
+	if c.isLost(proof, lineage) && (!c.isLost(c.lost, c.lostLineage) || proof.Proof.Height > c.lost.Proof.Height) {
+		c.lost, c.lostLineage, c.signers = proof, lineage, signers
+	}
+}
+
+// isLost reports that this log lacks a block of its own history: one that goes on from its end, or one that it has parted
+// from by a start of its own. Where the other log has such a start, that may be the second history, with a set of any stake.
+func (c *RollCall) isLost(proof *anchor.Entry, lineage anchor.Lineage) bool {
+	if proof == nil || proof.Proof.Height <= c.log.Checkpoint().Height {
+		return false
+	}
+	own := c.log.Lineage()
+	_, hasOtherStart := lineage.Parting(own)
+	return !hasOtherStart || !lineage.Parts(own, c.log.Len())
 }
 
 // isPast reports that a proof is of this log's history, and of a final block that neither the log nor a notice holds.
@@ -111,6 +128,9 @@ func (c *RollCall) Differs(validator chain.Key, late bool) bool {
 	return c.OverAThird(func(key chain.Key) bool { return c.differ[key] && !c.late[key] })
 }
 
+// Matches notes that a reader's log is a part of this one, whatever it showed before it was mended.
+func (c *RollCall) Matches(reader chain.Key) { delete(c.differ, reader) }
+
 // HasDiffered reports whether Differs has noted a key.
 func (c *RollCall) HasDiffered(key chain.Key) bool { return c.differ[key] }
 
@@ -153,10 +173,10 @@ func (c *RollCall) Known() Sets {
 	return append(c.needed(), c.log.SetAt(c.log.Checkpoint().Cursor), c.log.SetAt(c.log.Registrations()))
 }
 
-// sets adds the newest proof's, since an old copy of the log may know none of the present validators.
+// sets adds the newest lost proof's, since an old copy of the log may know none of the present validators.
 func (c *RollCall) sets() Sets {
 	sets := c.Known()
-	if c.Lacks() {
+	if c.isLost(c.lost, c.lostLineage) {
 		sets = append(sets, c.signers)
 	}
 	return sets

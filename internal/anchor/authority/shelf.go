@@ -95,26 +95,10 @@ func (s *Shelf) saveGap(from uint64, summary *anchor.Summary) error {
 	return s.refill.save(&refillRecord{Gap: gap{from, anchor.Prefix{Len: summary.Last.Index, Hash: summary.Last.Prev}}})
 }
 
-// scan shows visit the entries from a place on, and stops at a gap.
-func (s *Shelf) scan(from place, length uint64, visit func(*anchor.Entry) (more bool)) error {
-	next := from.Entries
-	return reclog.Scan(s.dir, s.name, from.Ref, func(record []byte) (bool, error) {
-		e, _, err := anchor.DecodeRecord(record)
-		if err != nil || e.Index != next {
-			return false, cmp.Or(err, ErrLost)
-		}
-		next++
-		return visit(&e) && next < length, nil
-	})
-}
-
 // Entries returns from 1 to limit entries, from an index below length on.
 func (s *Shelf) Entries(from uint64, limit int, length uint64) (entries []anchor.Entry, err error) {
 	for next := from; len(entries) < limit && next < length; next = from + uint64(len(entries)) {
 		run, err := s.run(next, limit-len(entries), length)
-		if errors.Is(err, ErrLost) {
-			run, err = s.refill.entries(next)
-		}
 		if errors.Is(err, ErrLost) && len(entries) > 0 {
 			break
 		} else if err != nil {
@@ -125,7 +109,7 @@ func (s *Shelf) Entries(from uint64, limit int, length uint64) (entries []anchor
 	return entries, nil
 }
 
-// run is Entries within the log's own files. It stops at a gap.
+// run is Entries within the log's own files, up to any gap, or else the rest of one run of the refill.
 func (s *Shelf) run(from uint64, limit int, length uint64) (entries []anchor.Entry, err error) {
 	at, err := s.index.read(from / indexEvery)
 	if err != nil {
@@ -142,7 +126,7 @@ func (s *Shelf) run(from uint64, limit int, length uint64) (entries []anchor.Ent
 		return len(entries) < limit && e.Index+1 < length, nil
 	})
 	if err == nil && len(entries) == 0 {
-		err = ErrLost
+		return s.refill.entries(from)
 	}
 	return entries, err
 }
@@ -191,20 +175,23 @@ func (s *Shelf) Registration(seq, length uint64) (entry anchor.Entry, due anchor
 		failure = cmp.Or(failure, err)
 		return row.Registrations > seq
 	})
-	if at, err = s.index.read(uint64(max(after, 1) - 1)); failure != nil || err != nil || at.Registrations > seq {
-		return entry, due, cmp.Or(failure, err, ErrLost)
+	if after > 0 { // otherwise the log begins with a gap
+		at, err = s.index.read(uint64(after - 1))
 	}
-	err = s.scan(at, length, func(e *anchor.Entry) bool {
-		switch {
-		case e.Registration != nil:
-			at.Registrations++
-			if at.Registrations == seq+1 {
-				entry = *e
+	for err = cmp.Or(failure, err); err == nil && at.Entries < length; {
+		var run []anchor.Entry
+		at = s.refill.passRuns(at, seq)
+		run, err = s.run(at.Entries, indexEvery, length)
+		for _, e := range run {
+			switch at.Entries++; {
+			case e.Registration != nil:
+				if at.Registrations++; at.Registrations == seq+1 {
+					entry = e
+				}
+			case e.Epoch != nil && entry.Registration != nil:
+				return entry, *e.Epoch, nil
 			}
-		case e.Epoch != nil && entry.Registration != nil:
-			due = *e.Epoch
 		}
-		return due.Number == 0
-	})
+	}
 	return entry, due, err
 }

@@ -72,6 +72,8 @@ func (m *Member) Done(now time.Time, r Result) {
 	switch _, current := m.finish(&m.chores.tasks); {
 	case r.supply != nil:
 		m.send(r.supply.to, Message{Piece: &r.supply.piece})
+	case r.gap != nil:
+		m.askForGap(r.gap)
 	case !current:
 	case r.survey != nil:
 		m.surveyed(*r.survey)

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -20,6 +21,8 @@ type fetch struct {
 	state []byte
 	// request has no data while the Machine is at work.
 	request part
+	// lacking names the members that have no whole piece for the request.
+	lacking []string
 	// The wait doubles, since on a slow link a second copy of a piece only delays the first.
 	wait    time.Duration
 	retryAt time.Time
@@ -40,7 +43,7 @@ func (m *Member) receiveBase(from string, offer *pb.Message) {
 
 func (m *Member) want(piece []byte) {
 	f := m.node.fetch
-	f.request = part{Nonce: m.draw()}
+	f.request, f.lacking = part{Nonce: m.draw()}, nil
 	m.do(wantTask{nonce: f.request.Nonce, state: f.state, piece: piece})
 }
 
@@ -55,10 +58,28 @@ func (m *Member) wanted(w wanted) {
 	}
 }
 
-func (m *Member) receivePiece(piece part) {
-	if f := m.node.fetch; f != nil && f.request.Data != nil && f.request.Nonce == piece.Nonce {
+func (m *Member) receivePiece(from string, piece part) {
+	switch f := m.node.fetch; {
+	case f == nil || f.request.Data == nil || f.request.Nonce != piece.Nonce:
+	case len(piece.Data) > 0:
 		m.want(piece.Data)
+	case !slices.Contains(f.lacking, from):
+		f.lacking, f.wait, f.retryAt = append(f.lacking, from), retryEvery, m.now
 	}
+}
+
+// supplier settles for a gap only once no member in touch has the piece. To wait longer could cost the group its majority.
+func (m *Member) supplier(f *fetch) (name string, whole bool) {
+	if !slices.Contains(f.lacking, f.from) {
+		return f.from, true
+	}
+	for name, h := range m.hellos {
+		// One of an earlier release would not say that it lacks the piece.
+		if h.Condition != (Condition{}) && !slices.Contains(f.lacking, name) {
+			return name, true
+		}
+	}
+	return f.from, false
 }
 
 func (m *Member) retryFetch() {
@@ -67,7 +88,9 @@ func (m *Member) retryFetch() {
 	case f.offer.GetTerm() < m.node.BasicStatus().GetTerm():
 		m.node.fetch = nil
 	case f.request.Data != nil && !m.now.Before(f.retryAt):
-		m.send(f.from, Message{Request: new(f.request)})
+		var to string
+		to, f.request.Whole = m.supplier(f)
+		m.send(to, Message{Request: new(f.request)})
 		f.retryAt, f.wait = m.now.Add(f.wait), min(2*f.wait, 8*retryEvery)
 	}
 }

@@ -64,6 +64,10 @@ func (m *Member) lead() {
 		m.endTurn()
 		return
 	}
+	if m.yieldIfMistimed() {
+		m.cfg.Log.Warn("this machine's clock differs from those of most members")
+		return
+	}
 	if term := n.BasicStatus().GetTerm(); n.leading.turn == 0 && !n.HasReady() && n.handed == m.log.last() && m.log.termAt(n.handed) == term {
 		m.turns++
 		n.leading = leading{turn: m.turns, term: term}

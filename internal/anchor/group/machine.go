@@ -35,10 +35,14 @@ type Machine interface {
 	// Want returns a request for the next piece that the log lacks for a state, or nil if it lacks nothing.
 	Want(state []byte) (request []byte)
 	// Supply answers another member's request with a piece of about a megabyte at most, or nil if it can't.
-	Supply(request []byte) (piece []byte)
+	// A piece that need not be whole may skip what this log can't give, and so leave the asker a gap.
+	Supply(request []byte, whole bool) (piece []byte)
 	// Take saves a piece on the way to a state. Pieces may come late or twice. The log may hold entries that
 	// an earlier group committed and this one lost, and must give those up.
 	Take(state, piece []byte) error
+	// WantGap returns a request for the next piece that the log has skipped, or nil. FillGap saves the answer.
+	WantGap() (request []byte)
+	FillGap(piece []byte) error
 }
 
 // A Turn is one unbroken time for which this process leads. It is never 0.

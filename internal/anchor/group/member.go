@@ -31,6 +31,8 @@ type Config struct {
 	Protocol func() release.Protocol
 	// Keys, if set, names the anchor's keys that this member holds and has not retired. It must not wait.
 	Keys func() []chain.Key
+	// Condition, if set, must not wait.
+	Condition func() Condition
 	// Rand must differ at each start.
 	Rand *rand.Rand
 	Log  *slog.Logger
@@ -79,6 +81,7 @@ type Member struct {
 	stint
 	contacts contacts
 	chores   chores
+	mending  mending
 	out      Output
 }
 
@@ -147,8 +150,11 @@ func (m *Member) Receive(now time.Time, msg Message) {
 		m.receiveRaft(msg.From, msg.Raft.Data)
 	case msg.Request != nil:
 		m.do(supplyTask{to: msg.From, request: *msg.Request})
+	case msg.Piece != nil && msg.Piece.Nonce == gapNonce:
+		m.mending.from = msg.From
+		m.do(gapTask{msg.Piece.Data})
 	case msg.Piece != nil && m.node != nil:
-		m.receivePiece(*msg.Piece)
+		m.receivePiece(msg.From, *msg.Piece)
 	}
 }
 
@@ -162,6 +168,7 @@ func (m *Member) Tick(now time.Time) {
 	if now.Sub(m.contacts.greeted) >= helloEvery {
 		m.greet()
 	}
+	m.retryMending()
 }
 
 // Learn implements Port.

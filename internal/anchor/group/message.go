@@ -34,6 +34,8 @@ type raftMessage struct {
 type part struct {
 	Nonce uint64 `json:"nonce"`
 	Data  []byte `json:"data"`
+	// Whole asks for a piece that skips nothing. One with no data says that the member has none.
+	Whole bool `json:"whole,omitempty"`
 }
 
 // A hello is all that one member needs to know of another. Each repeats the whole, so a lost one costs only time.
@@ -66,6 +68,8 @@ type hello struct {
 	Token  chain.Hash    `json:"token"`
 	Build  release.Build `json:"build"`
 	Keys   []chain.Key   `json:"keys,omitempty"`
+
+	Condition Condition `json:"condition"`
 }
 
 // A stamp is a moment in the life of one process.

@@ -60,6 +60,7 @@ type MemberStatus struct {
 	Build release.Build
 	// Keys are the anchor's that it could sign with.
 	Keys []chain.Key
+	Condition
 }
 
 // Status describes the group.
@@ -85,7 +86,7 @@ func (m *Member) Status() Status {
 		}
 		if h != nil {
 			row.Role, row.Delay, row.OtherToken = m.roleOf(seat.Name, h), h.Health.delay(), h.Token != own.Token
-			row.Build, row.Keys = h.Build, h.Keys
+			row.Build, row.Keys, row.Condition = h.Build, h.Keys, h.Condition
 		}
 		s.Members = append(s.Members, row)
 	}

@@ -1,5 +1,7 @@
 package group
 
+import "bytes"
+
 // A Task is work for the Machine.
 type Task interface {
 	Do(machine Machine) (Result, error)
@@ -11,6 +13,8 @@ type Result struct {
 	reached *base
 	wanted  *wanted
 	supply  *supply
+	// gap is a request for the next piece of one.
+	gap []byte
 }
 
 // An applyTask takes the Machine to a base, whose state it fills in.
@@ -103,9 +107,24 @@ type supply struct {
 }
 
 func (t supplyTask) Do(machine Machine) (Result, error) {
-	piece := machine.Supply(t.request.Data)
-	if piece == nil {
+	piece := machine.Supply(t.request.Data, t.request.Whole)
+	if piece == nil && !t.request.Whole {
 		return Result{}, nil
 	}
 	return Result{supply: &supply{t.to, part{Nonce: t.request.Nonce, Data: piece}}}, nil
+}
+
+// A gapTask saves any piece of a gap, and asks what the Machine still lacks of its gaps.
+type gapTask struct{ piece []byte }
+
+func (t gapTask) Do(machine Machine) (Result, error) {
+	before := machine.WantGap()
+	if t.piece == nil {
+		return Result{gap: before}, nil
+	}
+	err := machine.FillGap(t.piece)
+	if after := machine.WantGap(); !bytes.Equal(after, before) { // a second copy must not double the requests
+		return Result{gap: after}, err
+	}
+	return Result{}, err
 }

@@ -185,7 +185,10 @@ func (t *toy) Want(state []byte) []byte {
 	return codec.Encode(toyState{Len: length, Hash: t.hashAt(length)})
 }
 
-func (t *toy) Supply(request []byte) []byte {
+func (t *toy) WantGap() []byte      { return nil }
+func (t *toy) FillGap([]byte) error { return nil }
+
+func (t *toy) Supply(request []byte, _ bool) []byte {
 	from := decoded[toyState](request)
 	if from.Len > len(t.lines) {
 		return nil

@@ -136,6 +136,10 @@ type KeyRecord struct {
 	anchor.Standing
 	// Known says that the key has had stake, as far as the anchor's log shows.
 	Known bool `json:"known"`
+	// Removed says that the operator has barred the key.
+	Removed bool `json:"removed,omitempty"`
+	// Pending is the number of its newest registration, unless that is anchored.
+	Pending *uint64 `json:"pending,omitempty"`
 }
 
 // A Page answers GET /v1/log.

@@ -3,8 +3,10 @@ package server
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
+	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/anchor/service"
 	"harbor.example/kestrel/internal/base/wait"
 )
@@ -13,6 +15,8 @@ const (
 	// checkPause follows each file, and holds the reading to 40 MB a second.
 	checkPause = 100 * time.Millisecond
 	checkEvery = time.Hour
+	// recheckEvery soon shows that a file has been put back.
+	recheckEvery = time.Minute
 )
 
 // watchFiles reports old files of the log that are missing or damaged, until they are put back. The
@@ -31,12 +35,29 @@ func (s *server) watchFiles(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		damage := ""
+		damage, rest := "", checkEvery
 		if err != nil {
-			damage = err.Error()
+			damage, rest = strings.ToValidUTF8(err.Error(), "?"), recheckEvery
 			s.log.Error("a file is not whole, and only the anchor keeps the whole log", "cause", err)
 		}
 		s.damage.Store(damage)
-		_ = wait.For(ctx, checkEvery)
+		_ = wait.For(ctx, rest)
 	}
+}
+
+func (s *server) condition() group.Condition {
+	c := s.latest.Load().Condition()
+	c.Damage, _ = s.damage.Load().(string)
+	return c
+}
+
+// damageOf names each damaged member, since the leader answers for them all.
+func damageOf(status group.Status) string {
+	var all []string
+	for _, m := range status.Members {
+		if m.Damage != "" {
+			all = append(all, m.Name+": "+m.Damage)
+		}
+	}
+	return strings.Join(all, "; ")
 }

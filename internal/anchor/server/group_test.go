@@ -34,10 +34,14 @@ type member struct {
 	dir *disk.Memory
 }
 
-func startGroup(t *testing.T) (members []*member) {
-	c, roster := anchortest.New(4, 8, time.Hour), group.Roster{Version: 1}
+func startGroup(t *testing.T) []*member {
+	return startGroupOn(t, anchortest.New(4, 8, time.Hour), disk.NewMemory(), disk.NewMemory(), disk.NewMemory())
+}
+
+func startGroupOn(t *testing.T, c *anchortest.Chain, dirs ...*disk.Memory) (members []*member) {
+	roster := group.Roster{Version: 1}
 	var listeners []net.Listener
-	for i := range 3 {
+	for i := range dirs {
 		listeners = append(listeners, must.Get(net.Listen("tcp", "127.0.0.1:0")))
 		roster.Seats = append(roster.Seats, group.Seat{Name: fmt.Sprintf("anchor-%d", i+1), URL: "http://" + listeners[i].Addr().String(), Votes: true})
 	}
@@ -48,7 +52,7 @@ func startGroup(t *testing.T) (members []*member) {
 			Group: group.Config{Name: seat.Name, Roster: roster, Keep: 4},
 		}
 		m.client = m.reader(chain.Key{})
-		m.startEmpty(listeners[i])
+		m.startOn(listeners[i], dirs[i])
 		members = append(members, m)
 	}
 	for _, m := range members {
@@ -57,8 +61,8 @@ func startGroup(t *testing.T) (members []*member) {
 	return members
 }
 
-func (m *member) startEmpty(listener net.Listener) {
-	m.dir = disk.NewMemory()
+func (m *member) startOn(listener net.Listener, dir *disk.Memory) {
+	m.dir = dir
 	cfg := m.cfg
 	cfg.Dir, cfg.Group.Dir = m.dir, disk.NewMemory()
 	ctx, cancel := context.WithCancel(context.Background())
@@ -126,7 +130,7 @@ func TestAnyMemberTakesAnyCallThroughTheLossOfTheLeader(t *testing.T) {
 	}
 
 	leader.cfg.Alone = false
-	leader.startEmpty(must.Get(net.Listen("tcp", strings.TrimPrefix(leader.url, "http://"))))
+	leader.startOn(must.Get(net.Listen("tcp", strings.TrimPrefix(leader.url, "http://"))), disk.NewMemory())
 	leader.awaitReady()
 	first.must(first.stop())
 	leader.register(8)

@@ -64,7 +64,7 @@ func (s scrape) Collect(out chan<- prometheus.Metric) {
 	gauge("protocol_spoken", "The latest version that the build speaks.", float64(release.Newest()))
 	ruleGauges(v.Log(), gauge)
 	escrowGauges(v.Log(), status.Time, gauge)
-	gauge("log_damaged", "1 while an old file of the log is missing or damaged.", one[status.Damage != ""])
+	gauge("log_damaged", "1 while an old file of the log is missing or damaged.", one[s.condition().Damage != ""])
 	gauge("token_revoked", "1 while the home has a revoked operator's token, so that none is accepted.", one[status.TokenRevoked])
 	gauge("holding_proofs", "1 while a simulated fault loses every proof.", one[status.HoldProofs])
 	gauge("entries", "The length of the log.", float64(status.Entries))

@@ -58,7 +58,7 @@ func describeGroup(status group.Status) *api.AnchorGroup {
 	for _, m := range status.Members {
 		g.Members = append(g.Members, api.AnchorMember{
 			Name: m.Name, URL: m.URL, Role: string(m.Role), Counts: m.Votes, Voting: m.Role.Votes(), OtherToken: m.OtherToken,
-			Release: m.Build.Release, Protocol: uint64(m.Build.Protocol),
+			Release: m.Build.Release, Protocol: uint64(m.Build.Protocol), Damaged: m.Damage != "", LostBefore: m.LostBefore,
 		})
 	}
 	return g

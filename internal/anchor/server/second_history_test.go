@@ -228,3 +228,49 @@ func TestANewestProofMustNameItsOwnSigners(t *testing.T) {
 		}
 	})
 }
+
+// signOnWithOne has a second history remove every validator but one, and make more blocks final than the first has.
+func signOnWithOne(c *anchortest.Chain, dir disk.Dir) *anchor.Log {
+	a, now := must.Get(authority.Load(c.Genesis, c.Anchor, keys.Verifier{}, dir)), chain.TimeOf(time.Now())
+	must.Do(a.Apply(a.DraftStart(now, must.Get(a.Token(service.HashToken("t"), false)), chain.Hash{2})))
+	for i := 1; i < 4; i++ {
+		must.Do(a.Apply(must.Get(a.DraftRemoval(now, c.Key(i).Public()))))
+	}
+	must.Do(a.Prove(now, c.Run(a.Log(), a.Log().Checkpoint(), a.Log().Registrations(), 40)))
+	return a.Log()
+}
+
+func TestTheSetOfASecondHistoryStopsNoSoundAnchor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir, all := running(t, 1)
+		all[0].log = signOnWithOne(r.Chain, dir.Clone())
+		r.offer(all[1].log, 0)
+		r.keepPolling(5*time.Second, all[1:4]...)
+		for _, when := range []string{"while it signs", "in a roll call"} {
+			if r.poll(all[0]); r.stopped != nil {
+				t.Fatalf("%s: %v", when, r.stopped)
+			}
+			r.keepPolling(5*time.Second, all[1:4]...)
+			r.signsAfter(0, true)
+			r.end()
+			r = startOn(t, r.Chain, dir, nil)
+		}
+	})
+}
+
+func TestValidatorsThatWereMendedInTurnDoNotAddUpToAThird(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir, all := running(t, 1)
+		second := signOn(r.Chain, dir.Clone(), 0)
+		r.offer(all[1].log, 0)
+		r.keepPolling(5*time.Second, all...)
+		for _, v := range all[:2] {
+			v.log = second
+			if r.poll(v); r.stopped != nil {
+				t.Fatal(r.stopped)
+			}
+			v.log = anchor.NewLog(r.Genesis)
+			r.poll(v)
+		}
+	})
+}

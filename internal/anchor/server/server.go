@@ -162,7 +162,7 @@ func newServer(cfg Config) (*server, error) {
 	}
 	if err == nil {
 		member := cfg.member()
-		member.Protocol, member.Keys = s.protocol, ring.Publics
+		member.Protocol, member.Keys, member.Condition = s.protocol, ring.Publics, s.condition
 		s.group, err = live.Open(member, ring, machine{s.shared})
 	}
 	if err != nil {
@@ -360,6 +360,6 @@ func (s *server) status() remote.Status {
 	status.Waiting, status.Release, status.Group = cmp.Or(member.Waiting, status.Waiting), release.Version(), describeGroup(member)
 	status.Group.Protocol = uint64(s.protocol())
 	status.Group.Builds, _ = s.builds.Load().([]api.Build)
-	status.Damage, _ = s.damage.Load().(string)
+	status.Damage = damageOf(member)
 	return status
 }

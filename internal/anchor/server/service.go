@@ -184,6 +184,12 @@ func (m machine) Want(state []byte) []byte {
 	return get(m, func(s *service.Service) []byte { return s.Want(state) })
 }
 
-func (m machine) Supply(request []byte) []byte {
-	return get(m, func(s *service.Service) []byte { return s.Supply(request) })
+func (m machine) Supply(request []byte, whole bool) []byte {
+	return get(m, func(s *service.Service) []byte { return s.Supply(request, whole) })
+}
+
+func (m machine) WantGap() []byte { return get(m, (*service.Service).WantGap) }
+
+func (m machine) FillGap(piece []byte) error {
+	return m.do(func(s *service.Service) error { return s.FillGap(piece) })
 }

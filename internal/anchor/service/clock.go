@@ -1,6 +1,10 @@
 package service
 
-import "time"
+import (
+	"time"
+
+	"harbor.example/kestrel/internal/anchor/group"
+)
 
 const (
 	// settleTime is how long the wall clock must stay where it was set before it is believed.
@@ -56,3 +60,13 @@ func (c *steadyClock) dueStep() time.Duration {
 }
 
 func (c *steadyClock) move(step time.Duration) { c.origin, c.agreed = c.origin+int64(step), c.Steady() }
+
+var errClocks = retrySoon("the clock of the anchor's leader differs from those of most members; set them right")
+
+// checkClock must pass before a date binds money. Epochs and proofs don't wait for it, so that finality goes on.
+func (s *Service) checkClock() error {
+	if s.cfg.Members != nil && !group.MostClocksShow(s.cfg.Members(), s.now()) {
+		return errClocks
+	}
+	return nil
+}

@@ -72,9 +72,9 @@ func (s *Service) checkSavedAndReady(due *anchor.Enactment) error {
 	return s.checkReadyFor(s.authority.Log().RulesOnceBegun(due.ID))
 }
 
-// checkReadyFor says why the chain would stop under some rules, given who is up now.
+// checkReadyFor says why some rules must not be enacted or begun, given who is up now.
 func (s *Service) checkReadyFor(rules chain.Rules) error {
-	return cmp.Or(s.checkSeats(rules), s.checkProtocol(release.Protocol(rules.Protocol)), s.checkKey(rules.AnchorKey))
+	return cmp.Or(s.checkClock(), s.checkSeats(rules), s.checkProtocol(release.Protocol(rules.Protocol)), s.checkKey(rules.AnchorKey))
 }
 
 // runsBuildFor reports that a validator is up, with a release that knows some rules.

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -82,9 +83,9 @@ func (s *Service) mayInstruct(i authority.Instruction) error {
 	case s.turn != nil && s.state.Stage == Alone:
 		return errAlone
 	case i.IsDeposit():
-		return s.mustTakeToken()
+		return cmp.Or(s.mustTakeToken(), s.checkClock())
 	}
-	return s.mustSign()
+	return cmp.Or(s.mustSign(), s.checkClock())
 }
 
 // awaitConfirmation holds a lasting refusal too, since a restore could lose its grounds.

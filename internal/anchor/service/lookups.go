@@ -35,6 +35,13 @@ func (s *Service) Key(key chain.Key) (record remote.KeyRecord, err error) {
 	if err != nil {
 		return record, api.Refuse(api.CodeInternal, "%v", err)
 	}
+	log := s.authority.Log()
+	record.Removed = log.Removed(key)
+	for seq := log.Registrations(); seq > log.Checkpoint().Cursor && record.Known && record.Pending == nil; seq-- {
+		if log.Registration(seq-1).Key == key {
+			record.Pending = new(seq - 1)
+		}
+	}
 	return record, nil
 }
 

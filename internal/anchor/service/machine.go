@@ -174,12 +174,12 @@ func (s *Service) Want(state []byte) []byte {
 }
 
 // Supply implements group.Machine.
-func (s *Service) Supply(request []byte) []byte {
+func (s *Service) Supply(request []byte, whole bool) []byte {
 	want, err := decode[authority.Want](request)
 	if err != nil {
 		return nil
 	}
-	if supply := s.authority.Supply(want); supply != nil {
+	if supply := s.authority.Supply(want, whole); supply != nil {
 		return codec.Encode(supply)
 	}
 	return nil
@@ -192,4 +192,21 @@ func (s *Service) Take(state, piece []byte) error {
 		return err
 	}
 	return s.authority.Fetched(supply)
+}
+
+// WantGap implements group.Machine.
+func (s *Service) WantGap() []byte {
+	if want := s.authority.WantGap(); want != nil {
+		return codec.Encode(want)
+	}
+	return nil
+}
+
+// FillGap implements group.Machine.
+func (s *Service) FillGap(piece []byte) error {
+	supply, err := decode[authority.Supply](piece)
+	if err != nil {
+		return err
+	}
+	return s.authority.FetchedGap(supply)
 }

@@ -111,7 +111,7 @@ func (s *Service) untilNextNotice() time.Duration {
 func (s *Service) isHeld(p *authority.Pending) bool { return s.faults().HoldProofs && !p.Inherited }
 
 func (s *Service) draftFinal() *authority.Change {
-	if p := s.authority.Pending(); p == nil || s.isHeld(p) {
+	if p := s.authority.Pending(); p == nil || s.isHeld(p) || s.turn.proofsYield {
 		return nil
 	}
 	return s.authority.DraftFinal(s.now(), s.state.Stage == Alone)

@@ -17,6 +17,7 @@ func (s *Service) Hear(h *remote.Holding) (_ Poll, roll *chain.Hash, err error) 
 		return 0, nil, ErrNotLeading
 	}
 	defer s.advance()
+	s.turn.call.Matches(h.Reader)
 	switch stage := s.state.Stage; {
 	case s.isOutranked(h) || stage == Founded || (stage == Calling && s.lacksMembers()):
 		return 0, nil, errCalling

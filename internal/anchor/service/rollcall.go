@@ -7,6 +7,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/anchor/remote"
 )
 
@@ -65,7 +66,12 @@ func (s *Service) isOutranked(h *remote.Holding) bool {
 
 // isAlone reports that the operator's word stands in for the validators'.
 func (s *Service) isAlone() bool {
-	return s.state.Stage == Alone || (s.cfg.Alone && !s.state.Stage.Signs())
+	return s.state.Stage == Alone || (!s.state.Stage.Signs() && s.isToldAlone())
+}
+
+// isToldAlone takes that word from any member, since the operator can't know which will lead.
+func (s *Service) isToldAlone() bool {
+	return s.cfg.Alone || s.membersThat(func(m group.MemberStatus) bool { return m.Alone && m.Role != group.Leader }) != ""
 }
 
 // spendAlone lets the operator's word hold for one roll call. A state that was only just restored may be an earlier group's.

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -37,9 +38,11 @@ type turn struct {
 
 	// inFlight is the task whose command waits to be committed.
 	inFlight *task
-	tasks    []*task
-	filings  []*filing
-	requests []request
+	// proofsYield gives other work one turn after each final block, since the next may be due whenever a command lands.
+	proofsYield bool
+	tasks       []*task
+	filings     []*filing
+	requests    []request
 
 	instructions instructions
 	// wake is when the epoch next needs looking at.
@@ -123,6 +126,8 @@ func (s *Service) advance() {
 			next := t.tasks[0]
 			t.tasks[0], t.tasks = nil, t.tasks[1:]
 			s.run(next)
+		} else if t.proofsYield {
+			t.proofsYield = false
 		} else {
 			return
 		}
@@ -144,6 +149,7 @@ func (s *Service) run(task *task) {
 
 func (s *Service) propose(c *command, of *task) {
 	s.turn.inFlight = of
+	s.turn.proofsYield = s.state.Stage == Signing && slices.ContainsFunc(c.Change.Entries, func(e anchor.Entry) bool { return e.Proof != nil })
 	s.port.Propose(s.turn.id, codec.Encode(c))
 }
 
@@ -202,6 +208,10 @@ func (s *Service) goOnSigning() *command {
 	if set := s.signers(); s.state.Stage == Alone && set.IsQuorum(set.StakeOf(s.turn.readers.isUp)) {
 		s.log.Info("a quorum holds this log, so the anchor no longer signs alone")
 		return &command{Change: a.Draft(now), Stage: Signing}
+	}
+	if s.state.Stage == Signing && s.stalled() != "" && s.isToldAlone() {
+		s.log.Warn("a member was started with --alone, so the anchor waits for no notice")
+		return &command{Change: a.Draft(now), Stage: Alone}
 	}
 	if change := s.draftConfirmation(); change != nil {
 		return commandFor(change)

@@ -6,6 +6,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/anchor/remote"
 )
 
@@ -41,6 +42,7 @@ type standing struct {
 	// pending and newest are the first and last of the notices that are out.
 	pending, newest *authority.Pending
 	lostBefore      uint64
+	alone           bool
 	calendar        calendar
 }
 
@@ -50,7 +52,7 @@ func (s *Service) View() *View {
 	now := standing{
 		Leads: s.turn != nil, Stage: s.state.Stage, Waiting: s.waiting(), Stalled: s.stalled(), Revoked: s.token().RevokedBy(log),
 		Faults: s.faults(), Counts: s.counts, whole: log.Whole(), agreed: a.Agreed().Log, roll: s.state.Roll,
-		shelf: a.Shelf(), summary: a.Summary(), pending: a.Pending(), lostBefore: a.LostBefore(), calendar: s.clock.calendar,
+		shelf: a.Shelf(), summary: a.Summary(), pending: a.Pending(), lostBefore: a.LostBefore(), alone: s.cfg.Alone, calendar: s.clock.calendar,
 	}
 	notices := a.Notices()
 	if len(notices) > 0 {
@@ -80,6 +82,11 @@ func (v *View) Shelf() *authority.Shelf { return v.shelf }
 
 // Now returns the date by the anchor's steady clock.
 func (v *View) Now() time.Time { return v.calendar.date() }
+
+// Condition is what this member tells the others, but for any damage.
+func (v *View) Condition() group.Condition {
+	return group.Condition{Date: chain.TimeOf(v.Now()), LostBefore: v.lostBefore, Alone: v.alone}
+}
 
 // ClockLead returns how far the machine's clock has been set ahead of that.
 func (v *View) ClockLead() time.Duration { return v.calendar.lead() }

@@ -45,6 +45,8 @@ type anchorMember struct {
 	life   *memberLife
 
 	skew time.Duration
+	// clockOff is how far its date has been set wrong, beyond the skew.
+	clockOff time.Duration
 	// alone is the flag of its next start.
 	alone bool
 	// slowness is added to each message that it sends.
@@ -152,6 +154,8 @@ func (m *anchorMember) votes() bool { return m.awake() && m.life.raft.Status().W
 
 func (m *anchorMember) now() time.Time { return time.UnixMilli(int64(m.g.w.now)).Add(m.skew) }
 
+func (m *anchorMember) date() time.Time { return m.now().Add(m.clockOff) }
+
 func (m *anchorMember) start() {
 	if m.life != nil || !slices.Contains(m.g.members, m) {
 		return
@@ -162,12 +166,14 @@ func (m *anchorMember) start() {
 	var err error
 	life.Service, err = service.Open(service.Config{
 		Genesis: w.genesis, Keys: m.g.newRing(), Verifier: w.verifier(), Token: m.token, Dir: m.disks.log, Alone: m.alone,
-		FirstProtocol: w.plan.protocol, Period: w.plan.summaries, Clock: service.Clock{Steady: m.now, Wall: m.now}, Log: log,
+		FirstProtocol: w.plan.protocol, Period: w.plan.summaries, Clock: service.Clock{Steady: m.now, Wall: m.date}, Log: log,
+		Members: func() []group.MemberStatus { return life.raft.Status().Members },
 	})
 	w.must(err)
 	life.raft, err = group.OpenInline(group.Config{
 		Chain: w.chainID, Name: m.name, Roster: m.roster, Dir: m.disks.raft,
 		Rand: rand.New(rand.NewPCG(w.dice.Uint64(), 0)), Log: log, Keep: pick[uint64](w.dice, 4, 64),
+		Condition: func() group.Condition { return life.View().Condition() },
 	}, life.Service, m.now())
 	w.must(err)
 	life.Attach(watchedPort{life.raft, m})

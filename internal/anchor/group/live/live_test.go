@@ -43,15 +43,17 @@ func (t *tape) with(do func()) error {
 
 func number(text []byte) int { return must.Get(strconv.Atoi(string(text))) }
 
-func (t *tape) State() []byte                  { return []byte(strconv.Itoa(t.at)) }
-func (t *tape) Restore(state []byte) error     { return t.with(func() { t.at = number(state) }) }
-func (t *tape) Begin(group.ID, [][]byte) error { return nil }
-func (t *tape) Seat(r group.Roster) error      { t.port.Copied(r.Version); return nil }
-func (t *tape) Lead(turn group.Turn) error     { return t.with(func() { t.turn = turn }) }
-func (t *tape) Follow() error                  { return t.Lead(0) }
-func (t *tape) Confirm(uint64) error           { return nil }
-func (t *tape) Length() uint64                 { return uint64(len(t.bytes)) }
-func (t *tape) Supply(request []byte) []byte   { return slices.Clone(t.bytes[number(request):]) }
+func (t *tape) State() []byte                        { return []byte(strconv.Itoa(t.at)) }
+func (t *tape) Restore(state []byte) error           { return t.with(func() { t.at = number(state) }) }
+func (t *tape) Begin(group.ID, [][]byte) error       { return nil }
+func (t *tape) Seat(r group.Roster) error            { t.port.Copied(r.Version); return nil }
+func (t *tape) Lead(turn group.Turn) error           { return t.with(func() { t.turn = turn }) }
+func (t *tape) Follow() error                        { return t.Lead(0) }
+func (t *tape) Confirm(uint64) error                 { return nil }
+func (t *tape) Length() uint64                       { return uint64(len(t.bytes)) }
+func (t *tape) WantGap() []byte                      { return nil }
+func (t *tape) FillGap([]byte) error                 { return nil }
+func (t *tape) Supply(request []byte, _ bool) []byte { return slices.Clone(t.bytes[number(request):]) }
 func (t *tape) Take(_, piece []byte) error {
 	return t.with(func() { t.bytes = append(t.bytes, piece...) })
 }

@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
+
+// A command takes longer than a block, so a newer block is due whenever one lands.
+func TestProofsLeaveTurnsForOtherEntries(t *testing.T) {
+	playWithEscrow(t, 2, func(p *plan) { p.anchors, p.epoch, p.maxLag = 3, time.Hour, 0 }, func(w *world, g *anchorGroup) {
+		w.changeRules(chain.Settings{"block_interval": "100ms"})
+		g.each(func(m *anchorMember) { w.untilHealed(set(&m.slowness, 170*time.Millisecond)) })
+		w.runFor(3 * time.Second)
+		confirmed := w.anchor.authority.Log().Escrow().Confirmed
+		w.depositTo(0, 5)
+		w.within(5*time.Second, "the deposit is confirmed", func() bool { return w.anchor.authority.Log().Escrow().Confirmed > confirmed })
+		w.finalizeBlock()
+	})
+}
+
+func TestAnyMembersWordToSignAloneCounts(t *testing.T) {
+	for name, stop := range map[string]func(*anchorGroup){"in a roll call": (*anchorGroup).killAll, "while a notice waits": func(*anchorGroup) {}} {
+		t.Run(name, func(t *testing.T) {
+			playWithGroup(t, 2, 3, nil, func(w *world, g *anchorGroup) {
+				for _, n := range w.nodes[2:] {
+					w.untilHealed(cutFromAnchor(n))
+				}
+				w.within(time.Minute, "a notice has long waited", func() bool { return g.leader().life.View().Stalled != "" })
+				stop(g)
+				g.each((*anchorMember).start)
+				w.runFor(10 * time.Second)
+				told := g.follower()
+				told.kill()
+				told.alone = true
+				told.start()
+				w.finalizeBlock()
+			})
+		})
+	}
+}
