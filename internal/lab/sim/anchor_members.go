@@ -162,10 +162,10 @@ func (m *anchorMember) start() {
 	}
 	w := m.g.w
 	w.note("member start", m)
-	life, log := new(memberLife), w.loggerOf(m)
+	life, log, ring := new(memberLife), w.loggerOf(m), m.g.newRing()
 	var err error
 	life.Service, err = service.Open(service.Config{
-		Genesis: w.genesis, Keys: m.g.newRing(), Verifier: w.verifier(), Token: m.token, Dir: m.disks.log, Alone: m.alone,
+		Genesis: w.genesis, Keys: ring, Verifier: w.verifier(), Token: m.token, Dir: m.disks.log, Alone: m.alone,
 		FirstProtocol: w.plan.protocol, Period: w.plan.summaries, Clock: service.Clock{Steady: m.now, Wall: m.date}, Log: log,
 		Members: func() []group.MemberStatus { return life.raft.Status().Members },
 	})
@@ -173,7 +173,7 @@ func (m *anchorMember) start() {
 	life.raft, err = group.OpenInline(group.Config{
 		Chain: w.chainID, Name: m.name, Roster: m.roster, Dir: m.disks.raft,
 		Rand: rand.New(rand.NewPCG(w.dice.Uint64(), 0)), Log: log, Keep: pick[uint64](w.dice, 4, 64),
-		Condition: func() group.Condition { return life.View().Condition() },
+		Keys: ring.Publics, Condition: func() group.Condition { return life.View().Condition() },
 	}, life.Service, m.now())
 	w.must(err)
 	life.Attach(watchedPort{life.raft, m})

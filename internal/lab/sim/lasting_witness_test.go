@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// One validator and one member stay off, and only one node reads the anchor promptly. The checks on the group forbid a roll call.
-func TestLastingWitnessesSpareAPowerCutItsRollCallAndReset(t *testing.T) {
+// One validator and one member stay off, and only one node reads the anchor promptly.
+func TestLastingWitnessesSpareAPowerCutItsReset(t *testing.T) {
 	t.Parallel()
 	for validators, seeds := range map[int]int{7: 4, 150: 1} {
 		t.Run(fmt.Sprint(validators), func(t *testing.T) {
@@ -21,7 +21,7 @@ func TestLastingWitnessesSpareAPowerCutItsRollCallAndReset(t *testing.T) {
 				w.runFor(w.dice.span(0, time.Second))
 				each(w.nodes[2:], func(n *node) { n.lag = 4 * time.Second })
 				each(w.nodes, (*node).cutPower)
-				g.each((*anchorMember).cutPower)
+				g.cutPower()
 				w.runFor(5 * time.Second)
 				each(w.nodes[1:], (*node).start)
 				for _, m := range g.members[1:] {
@@ -29,6 +29,7 @@ func TestLastingWitnessesSpareAPowerCutItsRollCallAndReset(t *testing.T) {
 				}
 				w.untilHealed(g.members[0].start)
 				was, began := w.model.head().Tip.Seq, w.now
+				w.within(10*time.Second, "a bare majority has held its roll call", g.signs)
 				w.within(4*time.Second, "a fresh batch is final", func() bool { return w.model.checkpoint().Tip.Seq > was })
 				t.Log("final after", w.now.Sub(began))
 				w.expect(w.model.fork() == 0, "there was a reset")
