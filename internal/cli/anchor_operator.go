@@ -79,8 +79,11 @@ func (c *removeCommand) Run(ctx context.Context) error {
 
 func (c *removeCommand) confirmEarlier(ctx context.Context, client *remote.Client, standing remote.KeyRecord) error {
 	fmt.Printf("The removal of %s was posted before.\n", c.Key)
-	earlier, err := pendingOf(ctx, client, standing)
-	if err != nil || standing.Pending == nil {
+	if standing.Pending == nil {
+		return nil
+	}
+	earlier, err := client.Registration(ctx, *standing.Pending)
+	if err != nil {
 		return err
 	}
 	return confirmCopies(ctx, client, earlier.Seq, earlier.Registration)

@@ -28,14 +28,6 @@ func confirmCopies(ctx context.Context, client *remote.Client, seq uint64, ours 
 	return err
 }
 
-// pendingOf returns a key's newest registration, or a zero one if that is anchored.
-func pendingOf(ctx context.Context, client *remote.Client, key remote.KeyRecord) (remote.Record, error) {
-	if key.Pending == nil {
-		return remote.Record{}, nil
-	}
-	return client.Registration(ctx, *key.Pending)
-}
-
 func awaitCopies(ctx context.Context, client *remote.Client, patience time.Duration, seq uint64, ours chain.Registration) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

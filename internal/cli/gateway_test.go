@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -55,7 +56,8 @@ func (g garbling) before(t *testing.T, target, call string) string {
 func registerAt(t *testing.T, h *home.Node, anchors, token string) error {
 	config := fmt.Sprintf("version = 1\npeers.advertise = 'b.example:1'\nanchor.url = '%s'", anchors)
 	must.Pass(t, os.WriteFile(h.Path(home.ConfigFile), []byte(config), 0o600))
-	return unlessPosted((&registerCommand{Home: h.Dir, Stake: 5, Token: token, Unready: true, Fragile: true}).Run(t.Context()))
+	stake := 1 + rand.N[chain.Stake](1<<40) // the same again would be a repeat, which posts nothing
+	return unlessPosted((&registerCommand{Home: h.Dir, Stake: stake, Token: token, Unready: true, Fragile: true}).Run(t.Context()))
 }
 
 func TestRegisterTakesNoGarbledAnswerForARestore(t *testing.T) {

@@ -40,13 +40,15 @@ func (c *registerCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	earlier, err := pendingOf(ctx, client, standing)
-	if err != nil {
-		return err
-	}
-	if was := earlier.Registration; standing.Pending != nil && !standing.Removed && was.Stake == c.Stake && was.Address == registration.Address {
-		fmt.Printf("Registration %d gives %s that stake already.\n%s\n", earlier.Seq, was.Key, describeDeadline(earlier.Posted))
-		return confirmCopies(ctx, client, earlier.Seq, was)
+	if standing.Pending != nil && !standing.Removed && standing.Stake == c.Stake {
+		earlier, err := client.Registration(ctx, *standing.Pending)
+		if err != nil {
+			return err
+		}
+		if was := earlier.Registration; was.Address == registration.Address {
+			fmt.Printf("Registration %d gives %s that stake already.\n%s\n", earlier.Seq, was.Key, describeDeadline(earlier.Posted))
+			return confirmCopies(ctx, client, earlier.Seq, was)
+		}
 	}
 	registration.Nonce = standing.NextNonce
 	if registration.Stake > 0 && !h.Config.Peers.Hidden {
