@@ -24,7 +24,10 @@ func Handler() http.Handler {
 	files, _ := fs.Sub(assets, "assets") // fails only for an invalid name
 	mux := http.NewServeMux()
 	mux.Handle("/{$}", http.FileServerFS(files))
-	mux.HandleFunc("/ui/address", writeAddress)
+	// A page that is not served by HTTPS can't hash, so the node does.
+	mux.HandleFunc("/ui/address", aboutAddress(keys.FormatAddress))
+	mux.HandleFunc("/ui/exit", aboutAddress(chain.Key.IsExit))
+	mux.HandleFunc("/ui/source", func(w http.ResponseWriter, r *http.Request) { send(w, chain.SourceOf(r.URL.Query().Get("id"))) })
 	mux.Handle("/ui/{file}", http.StripPrefix("/ui", http.FileServerFS(files)))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", policy)
@@ -33,13 +36,18 @@ func Handler() http.Handler {
 	})
 }
 
-// writeAddress answers with an address as people pass it on, with its checksum.
-func writeAddress(w http.ResponseWriter, r *http.Request) {
-	var address chain.Key
-	if err := address.UnmarshalText([]byte(r.URL.Query().Get("hex"))); err != nil {
-		http.Error(w, "hex must be 64 hex digits", http.StatusBadRequest)
-		return
+func aboutAddress[T any](answer func(chain.Key) T) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var address chain.Key
+		if err := address.UnmarshalText([]byte(r.URL.Query().Get("hex"))); err != nil {
+			http.Error(w, "hex must be 64 hex digits", http.StatusBadRequest)
+			return
+		}
+		send(w, answer(address))
 	}
+}
+
+func send(w http.ResponseWriter, value any) {
 	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(keys.FormatAddress(address)) // a reader that has gone needs no answer
+	_ = json.NewEncoder(w).Encode(value) // a reader that has gone needs no answer
 }

@@ -1,19 +1,33 @@
 // Shows the anchor's members, and which leads.
-import { count, element, fill, get, table } from "./common.js";
+import { count, element, fill, get, heard, table } from "./common.js";
 
-const row = (m) => [m.name, element("span", m.voting ? "" : "discarded-ink", m.role)];
+// A member that has just lost the lead still has that role until the others miss it.
+const row = (m, leader) => [m.name, element("span", m.voting ? "" : "discarded-ink", m.role === "leader" && m.name !== leader ? "former leader" : m.role)];
+
+const voting = (members) => members.filter((m) => m.voting).length;
+
+function spare(members) {
+  const counted = members.filter((m) => m.counts).length;
+  return Math.max(0, Math.min(voting(members), counted) - Math.floor(counted / 2) - 1);
+}
+
+// The node's own warnings wait to be sure, so the page says at once what the members show.
+function troubleOf(group) {
+  if (!group) return "The anchor does not answer this node.";
+  if (!group.leader) return "The anchor has no leader, so nothing becomes final.";
+  const down = group.members.filter((m) => m.counts && !m.voting).map((m) => m.name);
+  return down.length ? `The anchor has no vote from ${down.join(" or ")}. ${spare(group.members) || "No"} more of its members can fail.` : "";
+}
 
 function describe({ members, leader }) {
-  const voting = members.filter((m) => m.voting).length;
-  const counted = members.filter((m) => m.counts).length;
-  const spare = Math.min(voting, counted) - Math.floor(counted / 2) - 1;
   if (!leader) return "It has no leader, so nothing becomes final.";
   if (members.length === 1) return "It has one member, so nothing becomes final while that is down.";
-  return `${voting} of ${count(members.length, "member")} voting, led by ${leader}. ${Math.max(0, spare)} more can fail.`;
+  return `${voting(members)} of ${count(members.length, "member")} voting, led by ${leader}. ${spare(members)} more can fail.`;
 }
 
 export async function refreshAnchor() {
   const group = await get("v1/anchor").catch(() => null);
+  heard.anchorTrouble = troubleOf(group);
   fill("anchor-note", group ? describe(group) : "The node has no word of its members.");
-  fill("anchor-members", ...(group ? [table(["Member", "Role"], group.members.map(row))] : []));
+  fill("anchor-members", ...(group ? [table(["Member", "Role"], group.members.map((m) => row(m, group.leader)))] : []));
 }

@@ -52,3 +52,6 @@ export async function get(path) {
   if (!response.ok) throw Object.assign(new Error(body.error.message), { refusal: body.error.code });
   return body;
 }
+
+// heard is what the page's polls last learned, for the parts that depend on another's.
+export const heard = { overview: null, anchorTrouble: "" };

@@ -1,34 +1,52 @@
 // Looks up the payment, account or block that the URL's fragment names, and keeps it up to date.
-import { byID, fill, get, note, number } from "./common.js";
+import { byID, element, fill, get, heard, link, note, number } from "./common.js";
+import { bare, hashesIn } from "./pasted.js";
 import { showAccount, showBlock, showPayment } from "./views.js";
 
 // orNull turns "not here" into null, so that the next kind can be tried.
 const orNull = (path) => get(path).catch((error) => (["not_found", "gone"].includes(error.refusal) ? null : Promise.reject(error)));
 
-// onlyHash finds the one run of 64 hex digits in a label, brackets or a link.
-function onlyHash(text) {
-  const runs = new Set(text.toLowerCase().match(/[0-9a-f]+/g)?.filter((run) => run.length === 64));
-  return runs.size === 1 ? [...runs][0] : undefined;
+const mostChoices = 20;
+
+// depositNamed returns the newest deposit with an ID. The ledger shows it as a payment from an address that the ID gives.
+async function depositNamed(id) {
+  if (!/^[!-~]{1,100}$/.test(id)) return undefined;
+  const page = await get(`v1/accounts/${await get(`ui/source?id=${encodeURIComponent(id)}`)}/payments?version=2&order=newest&limit=1`);
+  return page.reverted?.[0] ?? page.payments[0];
+}
+
+async function find({ typed, from }) {
+  const [text, { hashes, partial }] = [bare(typed), hashesIn(typed)];
+  if (!text) return [];
+  if (hashes.length === 1 && !partial) return findHash(hashes[0], typed, from);
+  if (hashes.length) {
+    return [note("The text has more than one ID, address or hash. Which do you mean?"),
+      ...hashes.slice(0, mostChoices).map((hash) => element("p", "", link(hash, element("code", "", hash))))];
+  }
+  const deposit = await depositNamed(typed);
+  if (/^\d{1,19}$/.test(text)) {
+    const block = await (deposit ? orNull : get)(`v1/blocks/${text}`);
+    const choice = deposit ? [element("p", "", "This is a block's height, and also ", link(deposit.receipt.id, "the ID of a deposit"), ".")] : [];
+    if (block) return [...choice, ...(await showBlock(block, Number(from) || 0))];
+  }
+  if (deposit) return showPayment(deposit);
+  return [note(`“${typed.slice(0, 100)}” is not an ID, an address or a hash, which are 64 hex digits, nor a height, nor the ID of a deposit that this node has.`)];
 }
 
 // An ID, an address and a hash are all 64 hex digits, so the node is asked about each in turn.
-async function find({ typed, from }) {
-  // Mail and chat wrap long IDs, quote them, and put invisible marks in them.
-  const joined = typed.replace(/[\s\p{Cf}\p{Quotation_Mark}`,<>()]/gu, "").replace(/^(0x|#)|[.;]$/gi, "").toLowerCase();
-  const text = onlyHash(typed) ?? onlyHash(joined) ?? joined;
-  if (!text) return [];
-  if (/^\d{1,19}$/.test(text)) return showBlock(await get(`v1/blocks/${text}`), Number(from) || 0);
-  if (!/^[0-9a-f]{64}$/.test(text)) return [note(`“${typed.slice(0, 100)}” is not an ID, an address or a hash, which are 64 hex digits, nor a height.`)];
-  const payment = await orNull(`v1/payments/${text}/details`);
+async function findHash(hash, typed, from) {
+  const payment = await orNull(`v1/payments/${hash}/details`);
   if (payment) return showPayment(payment);
-  const account = await showAccount(text, from);
+  const account = await showAccount(hash, from);
   if (account) return account;
-  const block = await orNull(`v1/blocks/${text}`);
+  const block = await orNull(`v1/blocks/${hash}`);
   if (block) return showBlock(block, 0);
-  const { first_height: first, cut_off: cutOff } = await get("v1/overview");
-  return [note("This node knows no such payment, account or block. A payment that is in no block yet may be pending at another node, and may still pay." +
-    (first > 1 ? ` It keeps nothing from before block ${number(first)}, so another node may.` : "") +
-    (cutOff ? " It is cut off from the validators, so another node may know more." : ""))];
+  const deposit = await depositNamed(typed);
+  if (deposit) return showPayment(deposit);
+  const { first_height: first } = await get("v1/overview");
+  return [note("This node knows no such payment, account or block. If it is a payment's ID, the node can't tell what became of that: " +
+    "it may be pending at another node, or have been dropped. An address may be mistyped, or never have been paid." +
+    (first > 1 ? ` The node keeps nothing from before block ${number(first)}, so another node may have it in an older block.` : ""))];
 }
 
 let asked;
@@ -36,6 +54,7 @@ let asked;
 export async function refreshLookup() {
   const mine = asked;
   const shown = await find(mine).catch((error) => [note(`No answer: ${error.message}`)]);
+  if (shown.length && heard.overview?.cut_off) shown.unshift(element("p", "notice bad", "This node's answer may be old. It is cut off from the validators, so ask another."));
   if (mine === asked) fill("found", ...shown);
 }
 

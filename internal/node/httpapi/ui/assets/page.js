@@ -1,7 +1,7 @@
 // Polls the node's overview and draws it. A poll holds no state, so it can't go wrong across a restart or a reset.
 import { refreshAnchor } from "./anchor.js";
 import { drawChain } from "./chain.js";
-import { byID, clock, count, duration, element, facts, fill, get, note, number, table } from "./common.js";
+import { byID, clock, count, duration, element, facts, fill, get, heard, note, number, table } from "./common.js";
 import { refreshLookup } from "./lookup.js";
 import { refreshRules } from "./rules.js";
 import { refreshValidators } from "./validators.js";
@@ -20,6 +20,7 @@ const atLeast = (reset) => (reset.partial ? "at least " : "");
 
 function drawNotices(o) {
   const shown = o.warnings.map((warning) => notice(warning.code === "deadline_near" ? "" : "bad", warning.message));
+  if (heard.anchorTrouble) shown.push(notice("bad", heard.anchorTrouble));
   fill("notices", ...(shown.length ? shown : [notice("good", "All is well.")]));
 }
 
@@ -37,6 +38,7 @@ function drawDeadline(o) {
 }
 
 function drawCountdown() {
+  if (document.body.classList.contains("offline")) return fill("countdown", "Unknown");
   const left = deadline - performance.now();
   fill("countdown", deadline === null ? "None" : left > 0 ? duration(left) : "Due");
   byID("countdown").className = `big ${deadline === null ? "" : left > 0 ? "committed-ink" : "discarded-ink"}`;
@@ -53,6 +55,11 @@ function drawBar(id, parts) {
 }
 
 function drawStake(o) {
+  if (!o.stake) {
+    fill("stake", "Not a validator");
+    drawBar("stake-bar", []);
+    return fill("stake-facts", ...facts([["This node", o.ready && !o.cut_off ? "is current" : "is not current"]]));
+  }
   const percent = (stake) => `${Math.round((100 * stake) / o.total_stake)}%`;
   const forks = Object.entries(o.stake_by_fork).map(([fork, stake]) => [Number(fork), stake]).sort(([a], [b]) => b - a);
   const unseen = forks.reduce((rest, [, stake]) => rest - stake, o.total_stake);
@@ -107,6 +114,7 @@ async function refresh() {
     return;
   }
   document.body.classList.remove("offline");
+  heard.overview = o;
   document.title = `Kestrel node ${o.node.slice(0, 12)} · ${o.name}`;
   fill("name", `node ${o.node.slice(0, 12)} at ${location.host} · chain ${o.name} ${o.chain_id.slice(0, 12)} · release ${o.release}`);
   fill("role", `${o.own_votes_seen ? "voting" : o.stake ? "not voting" : "following"} · ${count(o.validators, "validator")} · ${count(o.peers, "peer")}`);

@@ -1,16 +1,8 @@
 // Shows a payment, an account or a block.
 import { byID, clock, count, element, facts, get, link, note, number, short, table } from "./common.js";
+import { hasPayee, kindOf, meaningOf, movesNothing, names } from "./kinds.js";
 
 const pageRows = 20;
-
-const meanings = {
-  pending: "This node took it. Nothing is promised yet.",
-  committed: "Paid, but not anchored: a reset can still undo it.",
-  failed: "Did not pay, in a block that is not anchored.",
-  reverted: "A reset discarded its block. It is being re-included.",
-  final: "Paid and anchored. Nothing can undo it.",
-  dropped: "Did not pay, and never can.",
-};
 
 const reasons = {
   insufficient_funds: "The payer's balance was less than the amount and the fee.",
@@ -27,6 +19,7 @@ const reasons = {
 };
 
 const settled = (status) => status === "final" || status === "dropped";
+const paid = (status) => status === "final" || status === "committed";
 const badge = (status) => element("span", `badge ${status}`, settled(status) ? status.toUpperCase() : status);
 const code = (hex) => element("code", "", hex);
 const list = (...pairs) => element("dl", "", ...facts(pairs.filter(Boolean)));
@@ -37,15 +30,16 @@ const checksummed = (address) => get(`ui/address?hex=${address}`);
 
 export async function showPayment({ payment, receipt }) {
   const [from, to, open] = await Promise.all([checksummed(payment.from), checksummed(payment.to), settled(receipt.status) ? {} : get(`v1/payments/${receipt.id}`)]);
-  return [element("p", "", badge(receipt.status), " ", meanings[receipt.status]), list(
+  const kind = await kindOf(payment);
+  return [element("p", "", badge(receipt.status), ` ${kind === "payment" ? "" : `${names[kind]}. `}${meaningOf(kind, receipt)}`), list(
     "waits_for_nonce" in open && ["Waits for", `The payer's payment with nonce ${open.waits_for_nonce}, which is in no block. This one has nonce ${payment.nonce}.`],
     receipt.reason && ["Reason", reasons[receipt.reason] ?? receipt.reason],
-    ["Payment", code(receipt.id)],
+    [kind === "payment" ? "Payment" : "ID", code(receipt.id)],
     ["From", link(from, code(from))],
-    ["To", link(to, code(to))],
-    ["Amount", number(payment.amount)],
-    receipt.fee && ["Fee", number(receipt.fee)],
-    ["Reference", payment.reference],
+    hasPayee(kind) && ["To", link(to, code(to))],
+    !movesNothing(kind) && ["Amount", number(payment.amount)],
+    paid(receipt.status) && ["Fee", number(receipt.fee ?? 0)],
+    hasPayee(kind) && ["Reference", payment.reference],
     receipt.time && ["Time", clock(receipt.time)],
     receipt.height && ["Block", link(receipt.height, `${receipt.height} of fork ${receipt.fork}`)],
   )];
@@ -72,22 +66,32 @@ function whyNoRows(page, cursor) {
   return "No block at this node has a payment that the account sent or received. Pending ones are not listed, and may still pay.";
 }
 
+// effectOn gives all that a row does to an account's balance.
+function effectOn(address, kind, { from, to, amount }, { status, fee }) {
+  if (movesNothing(kind)) return paid(status) ? `fee −${number(fee ?? 0)}` : "no fee paid";
+  if (!paid(status)) return `${number(amount)} ${["failed", "dropped"].includes(status) ? "unpaid" : "may still pay"}`;
+  const sign = kind === "claim" ? "−" : from === to ? "±" : to === address ? "+" : kind === "deposit" ? "" : "−";
+  return sign + number(amount) + (from === address && fee ? `, fee −${number(fee)}` : "");
+}
+
 // showAccount returns null for an address that has never been used.
 export async function showAccount(address, cursor) {
   const [account, page, written] = await Promise.all([get(`v1/accounts/${address}`), accountPage(address, cursor), checksummed(address)]);
   if (!account.committed.exists && !account.final.exists && !page.rows.length) return null;
-  const sign = ({ from, to }) => (from === to ? "" : to === address ? "+" : "−");
-  const fate = ({ status }) => (["failed", "dropped"].includes(status) ? "unpaid" : "may still pay");
-  const rows = page.rows.map(({ payment, receipt }) => [
-    badge(receipt.status),
-    ["final", "committed"].includes(receipt.status) ? sign(payment) + number(payment.amount) : `${number(payment.amount)} ${fate(receipt)}`,
-    short(payment.to === address ? payment.from : payment.to, payment.to === address ? "from " : "to "),
-    `ref ${payment.reference}`,
-    receipt.time ? clock(receipt.time) : "",
-    short(receipt.id),
-  ]);
+  const rows = await Promise.all(page.rows.map(async ({ payment, receipt }) => {
+    const [kind, received] = [await kindOf(payment), payment.to === address];
+    const word = `${kind === "payment" ? "" : `${kind} `}${received ? "from " : "to "}`;
+    return [
+      badge(receipt.status),
+      effectOn(address, kind, payment, receipt),
+      hasPayee(kind) ? short(received ? payment.from : payment.to, word) : names[kind],
+      hasPayee(kind) ? `ref ${payment.reference}` : "",
+      receipt.time ? clock(receipt.time) : "",
+      short(receipt.id),
+    ];
+  }));
   const next = ({ nonce }) => (Number(nonce) >= 2 ** 52 ? "pays by orders" : `next nonce ${nonce}`);
-  const balance = (status) => [badge(status), `${number(account[status].balance)}, ${next(account[status])}`];
+  const balance = (status) => [`${status === "final" ? "Final" : "Committed"} balance`, `${number(account[status].balance)}, ${next(account[status])}`];
   return [
     list(["Account", code(written)], balance("final"), balance("committed")),
     rows.length ? table(["Status", "Amount", "With", "Reference", "Time", "ID"], rows) : note(whyNoRows(page, cursor)),
@@ -110,11 +114,15 @@ async function paymentsOf(block, from) {
   return read.payments;
 }
 
-const changesRules = ({ nonce }) => nonce >= 2 ** 50 && nonce < 2 ** 50 + 2 ** 48;
+async function blockRow(p) {
+  const kind = await kindOf(p);
+  if (kind === "change") return [names[kind], "", "", ""];
+  const to = hasPayee(kind) ? short(p.to, kind === "payment" ? "to " : `${kind} to `) : names[kind];
+  return [short(p.from, "from "), to, movesNothing(kind) ? "" : number(p.amount) + (p.paid ? "" : " unpaid"), short(p.id)];
+}
 
 export async function showBlock(block, from) {
-  const rows = (await paymentsOf(block, from)).map((p) =>
-    changesRules(p) ? ["A change of the ledger's rules", "", "", ""] : [short(p.from, "from "), short(p.to, "to "), number(p.amount) + (p.paid ? "" : " unpaid"), short(p.id)]);
+  const rows = await Promise.all((await paymentsOf(block, from)).map(blockRow));
   return [
     element("p", "", badge(block.status), ` Block ${block.height} of fork ${block.fork}, with ${count(block.payments, "payment")}`),
     list(["Hash", code(block.hash)], ["Time", clock(block.time)], block.height > 1 && ["Parent", link(block.height - 1, code(block.parent))]),

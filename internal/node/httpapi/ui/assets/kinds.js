@@ -1,0 +1,46 @@
+// Says what an entry of a batch is, and what its status means.
+import { get } from "./common.js";
+
+const signed = ["payment", "cancel", "stop"];
+const byAnchor = ["change", "deposit", "claim", "opening"];
+
+// A key can be made to begin with an exit's mark, so the node checks the rest.
+const isExit = async (address) => address.startsWith("eeeeeeee") && get(`ui/exit?hex=${address}`);
+
+export async function kindOf({ nonce, expires, to }) {
+  if (nonce >= 2 ** 50 && nonce < 2 ** 51) return byAnchor[Math.floor((nonce - 2 ** 50) / 2 ** 48)];
+  const kind = signed[Math.max(0, Math.floor((nonce - 2 ** 51) / 2 ** 49))];
+  if (kind === "stop" && expires < 2 ** 32) return "conversion";
+  return kind === "payment" && (await isExit(to)) ? "withdrawal" : kind;
+}
+
+export const names = {
+  payment: "Payment",
+  withdrawal: "Withdrawal",
+  cancel: "Cancel of an order",
+  stop: "Stop of a series of orders",
+  conversion: "Conversion of the key to orders",
+  change: "A change of the ledger's rules",
+  deposit: "Deposit",
+  claim: "Claim of withdrawals",
+  opening: "Opening of the escrow",
+};
+
+export const hasPayee = (kind) => ["payment", "withdrawal", "deposit"].includes(kind);
+export const movesNothing = (kind) => ["cancel", "stop", "conversion", "change"].includes(kind);
+
+const ofPayments = {
+  pending: "This node took it. Nothing is promised yet.",
+  committed: "Paid, but not anchored: a reset can still undo it.",
+  failed: "Did not pay, in a block that is not anchored.",
+  reverted: "A reset discarded its block. It is being re-included.",
+  final: "Paid and anchored. Nothing can undo it.",
+  dropped: "Did not pay, and never can.",
+};
+
+export function meaningOf(kind, { status, height }) {
+  if (hasPayee(kind) || ["pending", "reverted"].includes(status)) return ofPayments[status];
+  // A cancel or a stop works even if it can't pay its fee.
+  if (!height) return "Did not take effect, and never can.";
+  return ["final", "dropped"].includes(status) ? "In effect, and anchored. Nothing can undo it." : "In effect, but not anchored: a reset can still undo it.";
+}
