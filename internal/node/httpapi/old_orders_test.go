@@ -3,6 +3,7 @@ package httpapi
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/history/historytest"
 	"harbor.example/kestrel/internal/payments/receiptproof"
+	"harbor.example/kestrel/keys"
 )
 
 // A watchedTable tells of each search of the ledger's table.
@@ -131,5 +133,41 @@ func TestTheStatusGivesNoFloorThatAResetHasTakenBack(t *testing.T) {
 	n.Reset()
 	if got := get[api.Status](n, "/v1/status"); got.OrderFloor != 0 {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAnOrderThatIsSignedAgainAfterItsEndIsOpenUntilThatEnters(t *testing.T) {
+	for _, ending := range []chain.Outcome{chain.OrderBarred, chain.OrderStopped} {
+		for _, pruned := range []bool{false, true} {
+			n := newOrderNode(t, 0)
+			cases := n.everyOutcome()
+			o := cases[slices.IndexFunc(cases, func(c orderCase) bool { return c.outcome == ending })].order
+			n.tick(2 * time.Second)
+			if n.settle(); pruned {
+				n.Prune(n.Final)
+			}
+			n.wantOrder(o, ending, true)
+			again, query := n.PayOrder(o, 5), fmt.Sprint("?since=", o.Placed)
+			n.wantOutcome(o, decode[receiptproof.OrderReport](t, n.postOrder(again, query)), chain.OrderOpen, false)
+			waiting := make(chan answer, 1)
+			go func() { waiting <- n.postOrder(again, query+"&wait=final&timeout=1m") }()
+			waitUntil(t, "the call waits", func() bool { return n.server.waiters.Used() > 0 })
+			n.settle(again)
+			n.wantOutcome(o, decode[receiptproof.OrderReport](t, <-waiting), chain.OrderPaid, true)
+		}
+	}
+}
+
+func TestAnExpiredPaymentIsDroppedThoughAResetUndidItsSender(t *testing.T) {
+	n := newOrderNode(t, 0)
+	rent := n.Pay(0, 1, 5, 0)
+	rent.Sign(n.ChainID, keys.Generate())
+	n.tick(2 * time.Minute)
+	n.settle()
+	if got := decode[chain.Receipt](t, n.post(rent)); got.Status != chain.StatusDropped || got.Reason != chain.ReasonExpired {
+		t.Errorf("got %+v", got)
+	}
+	if _, kept := n.History.Remembered(rent.ID(n.ChainID)); kept {
+		t.Error("the node remembers a payment that anyone could make up")
 	}
 }

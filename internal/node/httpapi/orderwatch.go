@@ -71,11 +71,21 @@ func (w *orderWatch) read(covered *history.Chain) (err error) {
 	}
 	if err := w.findOutcome(); err != nil {
 		return err
-	} else if w.deciding != nil {
-		return checkCovered(&w.deciding.Receipt, covered)
 	}
 	// The order may have been signed again, and is then alive for as long as that payment is.
 	alive := w.report.Posted != nil && w.report.Posted.Status != chain.StatusDropped
+	if alive && (w.report.Outcome == chain.OrderBarred || w.report.Outcome == chain.OrderStopped) {
+		renewed := orderWatch{server: w.server, report: receiptproof.OrderReport{Outcome: chain.OrderOpen, Posted: w.report.Posted}}
+		renewed.query = history.QueryFor(&w.posted.record.Payment)
+		if err := renewed.findOutcome(); err != nil {
+			return err
+		} else if renewed.report.Outcome != w.report.Outcome { // what ended the order came before this payment's since
+			w.report, w.deciding = renewed.report, renewed.deciding
+		}
+	}
+	if w.deciding != nil {
+		return checkCovered(&w.deciding.Receipt, covered)
+	}
 	w.report.Lapsed = w.dateLapsed && !alive && !w.report.Final
 	return nil
 }

@@ -128,8 +128,12 @@ func (a *Admission) isExpired(i int) bool {
 // dropOrRefuse settles a payment that this node has forgotten or never saw, or gives no answer if it is to be held. The
 // payment itself is all that a drop needs besides the chain, so whoever kept it can always get the receipt again.
 func (h *History) dropOrRefuse(p *chain.Payment, id chain.Hash, refusal error) Answer {
-	if _, exists, _ := h.store.Final(p.From); !exists {
-		return Answer{Err: refusal} // there could be no proof, and anyone can make up a sender
+	if _, exists, at := h.store.Final(p.From); !exists {
+		// Anyone can make up a sender, so the drop is not remembered.
+		if final := h.line.block(h.line.final); at.Seq >= final.tip.Seq && p.ExpiredAt(final.time) {
+			return Answer{Receipt: chain.Receipt{ID: id, Status: chain.StatusDropped, Reason: chain.ReasonExpired}}
+		}
+		return Answer{Err: refusal}
 	}
 	record, err := h.fate(Record{Receipt: chain.Receipt{ID: id}, Payment: *p})
 	switch {
