@@ -11,6 +11,8 @@ const (
 	ChainHeader = "Kestrel-Chain"
 	// CoverageHeader is on every answer of a node, and holds a Coverage.
 	CoverageHeader = "Kestrel-Covers"
+	// NodeHeader is on every answer of a loaded node. Its value is that node's alone, so a client can tell that two URLs lead to one.
+	NodeHeader = "Kestrel-Node"
 )
 
 // A Coverage says which chain an answer is about, and how much of that chain the node had when it

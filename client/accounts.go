@@ -27,7 +27,7 @@ func (c *Client) Account(ctx context.Context, address chain.Key) (Account, error
 func (c *Client) account(ctx context.Context, address chain.Key) (committed, final sighting, err error) {
 	known := c.trust.FloorNow(ctx)
 	// Answers count across tries: a node that lags gives a busy account's figures late, but gives the same ones.
-	heads, finals := tally{needed: c.nodes.Witnesses}, tally{needed: c.nodes.Witnesses}
+	heads, finals := tally{enough: c.nodes.Enough}, tally{enough: c.nodes.Enough}
 	agreed := func() bool { return heads.agreed() != nil && finals.agreed() != nil }
 	began := time.Now()
 	err = nodes.Retry(ctx, func() error {
@@ -88,7 +88,7 @@ type sighting struct {
 
 // A tally finds the newest figure that enough different nodes have given.
 type tally struct {
-	needed int
+	enough func(nodes []string) bool
 	seen   []sighting
 }
 
@@ -112,7 +112,7 @@ func (t *tally) agreed() *sighting {
 		if !slices.Contains(givers[s.figure], s.node) {
 			givers[s.figure] = append(givers[s.figure], s.node)
 		}
-		if len(givers[s.figure]) == t.needed {
+		if t.enough(givers[s.figure]) {
 			return &s
 		}
 	}

@@ -41,12 +41,13 @@ func (c *Client) ProvenAccount(ctx context.Context, address chain.Key) (proven P
 
 // proveAccount asks each node once, until one proves the account at the checkpoint or later.
 func (c *Client) proveAccount(ctx context.Context, address chain.Key, checkpoint chain.Height) (proven ProvenAccount, err error) {
-	var absent []error
+	var denial error
+	var deniers []string
 	err = c.nodes.Sweep(ctx, func(node string) error {
 		var p receiptproof.Balance
 		if covers, err := c.nodes.Ask(ctx, node+"/v1/accounts/"+address.String()+"/proof", 0, nil, &p); err != nil {
 			if nodes.HasCode(err, api.CodeNoProof) && (nodes.Floor{Final: checkpoint}).Check(covers) == nil {
-				absent = append(absent, err)
+				denial, deniers = err, append(deniers, node)
 			}
 			return err
 		}
@@ -61,8 +62,8 @@ func (c *Client) proveAccount(ctx context.Context, address chain.Key, checkpoint
 		proven = ProvenAccount{account, block, p.Batch.Time}
 		return nil
 	})
-	if err != nil && len(absent) >= c.nodes.Witnesses {
-		return proven, fmt.Errorf("%w: %w", nodes.ErrRefused, absent[0])
+	if err != nil && c.nodes.Enough(deniers) {
+		return proven, fmt.Errorf("%w: %w", nodes.ErrRefused, denial)
 	}
 	return proven, err
 }

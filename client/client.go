@@ -36,7 +36,7 @@ type Config struct {
 	// Nodes are the URLs of nodes' HTTP APIs, which are tried in order. Any URL may hold an API key, as in https://NAME:KEY@HOST.
 	Nodes []string
 	// Witnesses is how many nodes must agree on what has no proof: a balance,
-	// a nonce or a refusal. The default is 2, or 1 if there is only one node.
+	// a nonce or a refusal. The default is 2, or 1 if there is only one node. A node under two URLs counts once.
 	// Set to 1, it also lets Statement believe one node's list.
 	Witnesses int
 	// Patience is how long a node may be silent before the next is asked. One answer may take ten times that. The default is 3 s.
@@ -73,7 +73,7 @@ func New(cfg Config) (*Client, error) {
 		if err != nil {
 			return nil, fmt.Errorf("a node: %w", err)
 		}
-		if !slices.Contains(urls, node) { // or it would be its own second witness
+		if !slices.Contains(urls, node) {
 			urls = append(urls, node)
 		}
 	}
@@ -85,6 +85,7 @@ func New(cfg Config) (*Client, error) {
 	dial.Trust(web, cfg.RootCAs)
 	members.Trust(cfg.RootCAs)
 	set := nodes.New(cfg.Genesis, urls, witnesses, cmp.Or(cfg.Patience, 3*time.Second), web)
+	set.Insists = cfg.Witnesses != 0
 	checker := trust.New(set, members, cmp.Or(cfg.AnchorKey, cfg.Genesis.Anchor))
 	return &Client{nodes: set, trust: checker, escrow: members, rows: &provedRows{most: rowsKept}, trustsOne: cfg.Witnesses == 1}, nil
 }
@@ -102,11 +103,6 @@ func (c *Client) ChainID() chain.Hash { return c.nodes.ChainID() }
 // remember a hand-over by saving it for Config.AnchorKey.
 func (c *Client) AnchorKey() chain.Key { return c.trust.AnchorKey() }
 
-// CollectsFees reports whether the genesis file has an address paid the chain's fees, which no history lists. Rules knows of later changes.
-func (c *Client) CollectsFees(address chain.Key) bool {
-	return c.nodes.Genesis.LedgerRules().PaysFeesTo(address)
-}
-
 // Each returns a client for every node alone, by its URL. A proof can't show
 // that a node left a payment out, so whoever must see all of them reads each node.
 func (c *Client) Each() map[string]*Client {
@@ -117,6 +113,9 @@ func (c *Client) Each() map[string]*Client {
 	}
 	return each
 }
+
+// NodeName tells apart the nodes behind the client's URLs, as of their last answers. One node under two URLs has one name.
+func (c *Client) NodeName(url string) string { return c.nodes.NameOf(url) }
 
 // CleanURL returns the URL of an API as it may have been typed: with spaces, a last slash, or no scheme.
 func CleanURL(text string) (string, error) {

@@ -40,14 +40,15 @@ func (r Rules) MostFee(by chain.Time, opens bool) uint64 {
 func (c *Client) Rules(ctx context.Context) (rules Rules, err error) {
 	checkpoint := c.trust.FloorNow(ctx).Final
 	err = nodes.Retry(ctx, func() error {
-		witnesses := map[string]int{}
+		witnesses := map[string][]string{}
 		return c.nodes.Sweep(ctx, func(node string) error {
 			book, enacted, err := c.rulesAt(ctx, node, checkpoint)
 			if err != nil {
 				return err
 			}
 			word := fmt.Sprint(enacted)
-			if witnesses[word]++; witnesses[word] < c.nodes.Witnesses {
+			witnesses[word] = append(witnesses[word], node)
+			if !c.nodes.Enough(witnesses[word]) {
 				return fmt.Errorf("it knows %d changes of the ledger's rules, and %d nodes must agree on those", len(enacted), c.nodes.Witnesses)
 			}
 			made := book.Last().Change.Number
@@ -56,6 +57,15 @@ func (c *Client) Rules(ctx context.Context) (rules Rules, err error) {
 		})
 	})
 	return rules, err
+}
+
+// CollectsFees reports whether an address is paid the chain's fees, which no history lists, and whether it ever was.
+func (c *Client) CollectsFees(ctx context.Context, address chain.Key) (now, ever bool, err error) {
+	book, err := c.provenBook(ctx, c.trust.FloorNow(ctx).Final)
+	if err != nil {
+		return false, false, err
+	}
+	return book.Rules().PaysFeesTo(address), book.PaysFeesTo(address, 0), nil
 }
 
 // FeeOf returns all the fees that a payment was charged. They are proven. The outcome must be a final one from Receipt, Wait or History.

@@ -43,6 +43,8 @@ type Page struct {
 	More bool `json:"more"`
 	// FromHeight is the first block that the node has. Above 1, there may be older payments than it can list.
 	FromHeight chain.Height `json:"from_height"`
+	// Node is the NodeName of the node that listed it.
+	Node string `json:"-"`
 }
 
 // History returns a page of an account's payments, each checked against its proof and against the cursor.
@@ -64,6 +66,7 @@ func (c *Client) bestPage(ctx context.Context, q Query, pageAt func(node string,
 			if err != nil {
 				return err
 			}
+			page.Node = c.NodeName(node)
 			if _, oldest := q.reaches(page.More); !oldest || page.FromHeight <= 1 {
 				best = &page
 				return nil
@@ -82,6 +85,14 @@ func (c *Client) bestPage(ctx context.Context, q Query, pageAt func(node string,
 		return Page{}, err
 	}
 	return *best, nil
+}
+
+// ReachesBack reports that a page's node had every block from a time on, so that its list since then is whole.
+func (c *Client) ReachesBack(ctx context.Context, page Page, since chain.Time) bool {
+	var first api.Block
+	return page.FromHeight <= 1 || (since != 0 && c.nodes.Sweep(ctx, func(node string) error {
+		return c.nodes.Call(ctx, fmt.Sprintf("%s/v1/blocks/%d?batches=1", node, page.FromHeight), 0, nil, &first)
+	}) == nil && first.Time < since)
 }
 
 // reaches says which ends of a node's history a page touches.

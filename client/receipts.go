@@ -29,16 +29,16 @@ func (c *Client) Receipt(ctx context.Context, id chain.Hash) (outcome Outcome, e
 func (c *Client) receiptOnce(ctx context.Context, id chain.Hash) (outcome Outcome, err error) {
 	var open saidReceipt
 	var outdated Outcome
-	answers := 0
+	var heard []string
 	err = c.nodes.Sweep(ctx, func(node string) (err error) {
 		if outcome, err = c.prove(ctx, node, id); nodes.HasCode(err, api.CodeNoProof) {
 			var said saidReceipt
 			if c.nodes.Call(ctx, node+"/v1/payments/"+id.String(), 0, nil, &said) == nil && isOpen(said.Status) {
 				open = said
-				answers++
+				heard = append(heard, node)
 			}
 		} else if nodes.Lacks(err) {
-			answers++
+			heard = append(heard, node)
 		} else if outcome.outdated {
 			outdated = outcome
 			return errors.New("it proves less than the anchor has accepted")
@@ -48,7 +48,7 @@ func (c *Client) receiptOnce(ctx context.Context, id chain.Hash) (outcome Outcom
 	switch partial, isPartial := errors.AsType[nodes.Gap](err); {
 	case err != nil && outdated.outdated: // every node is a moment behind the anchor
 		return outdated, nil
-	case err != nil && open.Status != "" && answers >= c.nodes.Witnesses:
+	case err != nil && open.Status != "" && c.nodes.Enough(heard):
 		return Outcome{Receipt: chain.Receipt{ID: id, Status: open.Status}, WaitsForNonce: open.Nonce}, nil
 	case isPartial:
 		return outcome, fmt.Errorf("can't tell if it paid: %w from block %d on, and they keep nothing older (%w)", ErrUnknown, partial.First, err)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"slices"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -16,18 +15,23 @@ import (
 // batches of that span, newest first, and gives take a page for each. To go on after an error, pass the last Next as through.
 // It includes the whole of each cursor's own batch, unless after is that batch's end. An empty after is the chain's start.
 func (c *Client) Scan(ctx context.Context, account chain.Key, after, through string, take func(Page) error) error {
-	return c.scan(ctx, Query{Account: account}.wants, after, through, take)
+	return c.scan(ctx, Query{Account: account}.lists, after, through, take)
 }
 
 // ScanDeposits is Scan for what Subscribe gives.
 func (c *Client) ScanDeposits(ctx context.Context, list *Watchlist, after, through string, take func(Page) error) error {
-	return c.scan(ctx, list.isPaidBy, after, through, func(page Page) error {
-		page.Outcomes = slices.DeleteFunc(page.Outcomes, isUnpaid)
-		return take(page)
-	})
+	return c.scan(ctx, func(p *chain.Payment, paid bool) bool { return paid && list.isPaidBy(p) }, after, through, take)
 }
 
-func (c *Client) scan(ctx context.Context, wanted func(*chain.Payment) bool, after, through string, take func(Page) error) error {
+// A sieve picks entries of a batch, by the payment and whether it paid.
+type sieve func(p *chain.Payment, paid bool) bool
+
+// lists leaves out a failed payment to the account, as nodes do, since anyone can send one for free.
+func (q Query) lists(p *chain.Payment, paid bool) bool {
+	return q.wants(p) && (paid || p.From == q.Account)
+}
+
+func (c *Client) scan(ctx context.Context, wanted sieve, after, through string, take func(Page) error) error {
 	first, isFirst := api.ParseCursor(after)
 	last, isLast := api.ParseCursor(through)
 	if (!isFirst && after != "") || !isLast {
@@ -72,16 +76,16 @@ func (c *Client) FinalCursor(ctx context.Context) (string, error) {
 	return api.EndOf(terms.Checkpoint.Tip).String(), nil
 }
 
-func (c *Client) outcomesIn(ctx context.Context, node string, header *chain.BatchHeader, wanted func(*chain.Payment) bool) ([]Outcome, error) {
+func (c *Client) outcomesIn(ctx context.Context, node string, header *chain.BatchHeader, wanted sieve) ([]Outcome, error) {
 	rows, err := c.paymentsIn(ctx, node, header, wanted)
 	if err != nil {
 		return nil, err
 	}
-	return c.proveRows(ctx, node, Final, wanted, rows, c.rows, proofsAtOnce)
+	return c.proveRows(ctx, node, Final, func(p *chain.Payment) bool { return wanted(p, true) }, rows, c.rows, proofsAtOnce)
 }
 
 // paymentsIn downloads a batch, and returns its wanted payments with their IDs and places.
-func (c *Client) paymentsIn(ctx context.Context, node string, header *chain.BatchHeader, wanted func(*chain.Payment) bool) (rows []api.AccountPayment, err error) {
+func (c *Client) paymentsIn(ctx context.Context, node string, header *chain.BatchHeader, wanted sieve) (rows []api.AccountPayment, err error) {
 	if header.Count == 0 {
 		return nil, nil
 	}
@@ -92,7 +96,7 @@ func (c *Client) paymentsIn(ctx context.Context, node string, header *chain.Batc
 		return nil, chain.ErrWrongBody
 	}
 	for i := range batch.Len() {
-		if p := batch.Payment(i); wanted(&p) {
+		if p := batch.Payment(i); wanted(&p, batch.Paid(i)) {
 			rows = append(rows, api.AccountPayment{Payment: p, Receipt: chain.Receipt{ID: p.ID(c.ChainID()), Batch: id, Index: uint32(i)}})
 		}
 	}

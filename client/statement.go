@@ -34,10 +34,14 @@ var errUnbalanced = errors.New("the nodes' list of payments does not add up to t
 // and fails rather than leave out a part of the span that no node keeps. It waits until the anchored
 // ledger's time has reached the span's start, and its end if that has passed, since until then a block can still add to it.
 func (c *Client) Statement(ctx context.Context, address chain.Key, from, until chain.Time) (Statement, error) {
-	c.nodes.HearClocks(ctx)
+	// A stale node's proof is sound too, so the witnesses say how new it must be. Asking them also sets the clock.
+	_, witnessed, err := c.account(ctx, address)
+	if err != nil {
+		return Statement{}, fmt.Errorf("too few nodes say how far the statement must reach: %w", err)
+	}
 	var final anchoredAccount
-	err := nodes.Retry(ctx, func() (err error) {
-		if final, err = c.anchoredAccount(ctx, address); err != nil {
+	err = nodes.Retry(ctx, func() (err error) {
+		if final, err = c.anchoredAccount(ctx, address, witnessed.at.Height); err != nil {
 			return err
 		}
 		now, needed := chain.TimeOf(c.nodes.Now()), from
@@ -66,10 +70,12 @@ func (c *Client) Statement(ctx context.Context, address chain.Key, from, until c
 		Client: c, address: address, block: final.block, since: from,
 		proved: new(provedRows), rows: map[chain.Hash]Outcome{}, lists: map[string]*list{},
 	}
+	// A claim empties an exit without raising its nonce, and a deposit's source has no account. So either looks new after any payment.
+	emptiesUnseen := address.IsSource() || (address.IsExit() && final.exists)
 	rows, err := g.gather(ctx, func(rows []Outcome) bool {
 		r := rewind{address, book, counted}
 		_, err := r.statement(rows, until)
-		return err == nil && r.Account == chain.Account{}
+		return err == nil && r.Account == chain.Account{} && !emptiesUnseen
 	})
 	if err != nil {
 		return Statement{}, err
@@ -85,22 +91,23 @@ func (c *Client) Statement(ctx context.Context, address chain.Key, from, until c
 // An anchoredAccount is an account at an anchored block, whose tip has that time.
 type anchoredAccount struct {
 	chain.Account
-	block chain.Header
-	time  chain.Time
+	block  chain.Header
+	time   chain.Time
+	exists bool
 }
 
 // anchoredAccount asks each node once. It needs the anchor only for an address with no account, which has no proof to carry the time.
-func (c *Client) anchoredAccount(ctx context.Context, address chain.Key) (anchoredAccount, error) {
-	proven, err := c.proveAccount(ctx, address, c.trust.FloorNow(ctx).Final)
+func (c *Client) anchoredAccount(ctx context.Context, address chain.Key, least chain.Height) (anchoredAccount, error) {
+	proven, err := c.proveAccount(ctx, address, max(least, c.trust.FloorNow(ctx).Final))
 	if !nodes.HasCode(err, api.CodeNoProof) {
-		return anchoredAccount{proven.Account, proven.Block, proven.Time}, err
+		return anchoredAccount{proven.Account, proven.Block, proven.Time, true}, err
 	}
 	terms, err := c.trust.FreshTerms(ctx, 0)
 	if err != nil {
 		return anchoredAccount{}, nodes.Plain(err)
 	}
 	if proven, err = c.proveAccount(ctx, address, terms.Checkpoint.Height); !nodes.HasCode(err, api.CodeNoProof) {
-		return anchoredAccount{proven.Account, proven.Block, proven.Time}, err
+		return anchoredAccount{proven.Account, proven.Block, proven.Time, true}, err
 	}
 	absent := anchoredAccount{block: terms.Checkpoint}
 	if terms.Checkpoint.Height == 0 {

@@ -43,7 +43,7 @@ func (g *gathering) checkBatches(ctx context.Context) error {
 func (g *gathering) checkBatch(ctx context.Context, header *chain.BatchHeader) error {
 	var rows []api.AccountPayment
 	err := g.fromAny(ctx, func(node string) (err error) {
-		rows, err = g.paymentsIn(ctx, node, header, Query{Account: g.address}.wants)
+		rows, err = g.paymentsIn(ctx, node, header, Query{Account: g.address}.lists)
 		return err
 	})
 	for i := range rows {

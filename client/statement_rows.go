@@ -73,7 +73,7 @@ type joining struct {
 
 	newestFirst  []Outcome
 	nothingOlder bool
-	// reaching counts the lists that go back far enough. If none does, short says why.
+	// reaching counts the nodes whose lists go back far enough. If none does, short says why.
 	reaching int
 	short    error
 }
@@ -89,15 +89,16 @@ func (j *joining) hear(node string) error {
 		j.nothingOlder = j.whole(j.newestFirst)
 	}
 	ended := 0
-	j.reaching = 0
-	for _, l := range j.lists {
+	var reaching []string
+	for node, l := range j.lists {
 		if l.ended {
 			ended++
 		}
 		if l.ended && (l.short == nil || j.nothingOlder) {
-			j.reaching++
+			reaching = append(reaching, node)
 		}
 	}
+	j.reaching = j.nodes.Count(reaching)
 	if j.reaching < j.nodes.Witnesses && ended < len(j.nodes.URLs) {
 		return errors.New("it has given its list")
 	} else if j.reaching == 0 {

@@ -16,12 +16,16 @@ import (
 
 // Subscribe gives take each page of the final payments to a list's addresses, from a cursor on, until ctx ends or take fails.
 // Save each page's Next together with what it credits, and no deposit is credited twice, whichever node gives it.
-// Begin at FinalCursor, or with an empty cursor at the oldest block that a node keeps.
+// Begin at FinalCursor, or with an empty cursor at the chain's start. If no node has the blocks since then, it fails with a Refusal.
 //
 // Every payment is proven. That none is left out is one node's word: see Each and ScanDeposits.
 func (c *Client) Subscribe(ctx context.Context, list *Watchlist, cursor string, take func(Page) error) error {
 	for {
 		page, err := c.deposits(ctx, list, Query{Cursor: cursor}, c.nodes.Patience)
+		if err == nil && cursor == "" && page.FromHeight > 1 {
+			return api.Refuse(api.CodeGone, "the nodes keep no payments from before block %d; name an archive, "+
+				"or begin at a FinalCursor from before the addresses were given out", page.FromHeight)
+		}
 		if err == nil && page.Next != cursor {
 			cursor, err = page.Next, take(page)
 		}

@@ -24,20 +24,21 @@ func (c *Client) Unopened(ctx context.Context, addresses []chain.Key) (map[chain
 	known := c.trust.FloorNow(ctx)
 	for some := range slices.Chunk(addresses, addressesAtOnce) {
 		err := nodes.Retry(ctx, func() error {
-			heard, denials := 0, make([]int, len(some))
+			deniers, affirmers := make([][]string, len(some)), make([][]string, len(some))
 			return c.nodes.Sweep(ctx, func(node string) error {
 				lacking, err := c.unopenedAt(ctx, node, some, known)
 				if err != nil {
 					return err
 				}
-				heard++
 				for i, address := range some {
 					if lacking[i] {
-						denials[i]++
+						deniers[i] = append(deniers[i], node)
+					} else {
+						affirmers[i] = append(affirmers[i], node)
 					}
-					if denials[i] >= c.nodes.Witnesses {
+					if c.nodes.Enough(deniers[i]) {
 						unopened[address] = true
-					} else if heard-denials[i] < c.nodes.Witnesses {
+					} else if !c.nodes.Enough(affirmers[i]) {
 						err = errLoneWord
 					}
 				}

@@ -68,7 +68,7 @@ func TestArchivesServeWhatNodesHavePruned(t *testing.T) {
 	// The exchange reads the ordinary node once, and is then down through a reset and a pruning.
 	book := must.Get(openBook(filepath.Join(t.TempDir(), "book.json"), net.Genesis.ChainID(), exchange))
 	ordinary := net.Client(net.URLs[2])
-	must.Pass(t, begin(ctx, ordinary, book, time.Second))
+	must.Pass(t, begin(ctx, ordinary, book, nil, time.Second))
 	first := deposit(1, client.Final)
 	devnettest.Eventually(t, "the first deposit credited", func() bool {
 		must.Pass(t, catchUp(ctx, net.URLs[2], ordinary, ordinary, book))

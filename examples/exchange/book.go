@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,13 +24,16 @@ const bookVersion = 1
 type book struct {
 	mu   sync.Mutex
 	path string
-	// Either may be nil.
+	// Any of these may be nil.
+	newKey    func() chain.Key
 	customers *customers
 	hook      *webhook
 
 	Version int        `json:"version"`
 	Chain   chain.Hash `json:"chain"`
 	Account chain.Key  `json:"account"`
+	// AnchorKey is the anchor's newest, unless that is still the first.
+	AnchorKey chain.Key `json:"anchor_key,omitzero"`
 	// Balances are by customer number.
 	Balances map[uint64]uint64 `json:"balances"`
 	// Credited is a unique key on the payment's ID, since every node reports every deposit.
@@ -39,8 +43,10 @@ type book struct {
 	Starts map[string]chain.Height `json:"starts"`
 	// Unbroken gives a cursor from which each node was read with nothing left out.
 	Unbroken map[string]string `json:"unbroken"`
-	Gaps     []gap             `json:"gaps"`
-	// Judged is how far the blocks since the first start have either come from two nodes or been put in Doubts.
+	// Named gives the URL under which each node counts as a witness.
+	Named map[string]string `json:"named"`
+	Gaps  []gap             `json:"gaps"`
+	// Judged is how far the blocks that may hold deposits have either come from two nodes or been put in Doubts.
 	Judged string `json:"judged"`
 	// Doubts are kept until no one node can have hidden a deposit in them.
 	Doubts []gap `json:"doubts"`
@@ -58,7 +64,7 @@ func openBook(path string, chainID chain.Hash, account chain.Key) (*book, error)
 	b := &book{
 		path: path, Version: bookVersion, Chain: chainID, Account: account,
 		Balances: map[uint64]uint64{}, Credited: map[chain.Hash]bool{}, Cursors: map[string]string{}, Starts: map[string]chain.Height{},
-		Unbroken: map[string]string{},
+		Unbroken: map[string]string{}, Named: map[string]string{},
 	}
 	text, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
@@ -73,6 +79,17 @@ func openBook(path string, chainID chain.Hash, account chain.Key) (*book, error)
 		return nil, fmt.Errorf("%s is the book of another version, chain or account", path)
 	}
 	return b, nil
+}
+
+// followKey takes a client that has called nobody yet, and so knows only the anchor's first key.
+func (b *book) followKey(c *client.Client) {
+	first := c.AnchorKey()
+	b.newKey = func() chain.Key {
+		if key := c.AnchorKey(); key != first {
+			return key
+		}
+		return b.AnchorKey
+	}
 }
 
 func (b *book) cursor(node string) string {
@@ -100,6 +117,9 @@ func (b *book) credit(node string, page client.Page) error {
 		if _, known := b.Unbroken[node]; b.Cursors[node] == "" && page.FromHeight <= 1 {
 			b.Unbroken[node] = ""
 		} else if b.Cursors[node] == "" || !known {
+			b.Unbroken[node] = page.Next
+		}
+		if !b.isWitness(node, cmp.Or(page.Node, node)) {
 			b.Unbroken[node] = page.Next
 		}
 		b.Cursors[node] = page.Next
@@ -151,6 +171,9 @@ func (b *book) take(page client.Page, moveOn func()) error {
 }
 
 func (b *book) save() error {
+	if b.newKey != nil {
+		b.AnchorKey = b.newKey()
+	}
 	text, err := json.MarshalIndent(b, "", "  ")
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"strconv"
@@ -71,18 +72,27 @@ func (all *customers) add(addressText, numberText string) error {
 	return all.watched.Add(address)
 }
 
-// remember refuses a list that lacks an address of the last start, since the cursors would pass its deposits for good.
-func (all *customers) remember(path string) error {
+// addedSince returns the addresses that the last start lacked. It refuses a list that lacks one of that start's, since the cursors would pass its deposits.
+func (all *customers) addedSince(path string) ([]chain.Key, error) {
 	before, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
+		return nil, err
+	}
+	var added map[chain.Key]uint64
+	if all != nil {
+		added = maps.Clone(all.numbers)
 	}
 	for saved := range slices.Chunk(before, len(chain.Key{})) {
 		var address chain.Key
 		if copy(address[:], saved); all == nil || !all.watched.Has(address) {
-			return fmt.Errorf("-addresses lacks %s, which this book has watched; to give up its deposits, delete %s", address, path)
+			return nil, fmt.Errorf("-addresses lacks %s, which this book has watched; to give up its deposits, delete %s", address, path)
 		}
+		delete(added, address)
 	}
+	return slices.Collect(maps.Keys(added)), nil
+}
+
+func (all *customers) remember(path string) error {
 	if all == nil {
 		return nil
 	}
@@ -91,6 +101,16 @@ func (all *customers) remember(path string) error {
 		now = append(now, address[:]...)
 	}
 	return renameio.WriteFile(path, now, 0o600)
+}
+
+func (b *book) addresses() (all []chain.Key) {
+	if b.customers != nil {
+		all = slices.Collect(maps.Keys(b.customers.numbers))
+	}
+	if b.Account != (chain.Key{}) {
+		all = append(all, b.Account)
+	}
+	return all
 }
 
 // customerOf leaves out what the exchange moves between its own addresses.

@@ -141,10 +141,11 @@ func TestABookRefusesToWatchFewerAddresses(t *testing.T) {
 	path, one, two := filepath.Join(t.TempDir(), "watched"), addressOf(1).String()+",1\n", addressOf(2).String()+",2\n"
 	list := func(text string) *customers { return must.Get(customersIn(t, text, chain.Key{})) }
 	for _, grown := range []*customers{nil, list(one), list(two + one)} {
+		must.Get(grown.addedSince(path))
 		must.Pass(t, grown.remember(path))
 	}
 	for _, shrunken := range []*customers{nil, list(""), list(two)} {
-		if err := shrunken.remember(path); err == nil || !strings.Contains(err.Error(), "-addresses lacks") {
+		if _, err := shrunken.addedSince(path); err == nil || !strings.Contains(err.Error(), "-addresses lacks") {
 			t.Errorf("got %v", err)
 		}
 	}

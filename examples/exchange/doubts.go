@@ -13,11 +13,13 @@ import (
 	"harbor.example/kestrel/client"
 )
 
-// An empty page has no proof that could fail, so a liar can claim any span. Each block since the
-// first start is in doubt until two nodes have given it, or the exchange has read its batches for itself.
+// An empty page has no proof that could fail, so a liar can claim any span. Each block that may hold
+// a deposit is in doubt until two nodes have given it, or the exchange has read its batches for itself.
 
 const (
 	witnesses = 2
+	// mostNames keeps a liar from filling the book with them.
+	mostNames = 1000
 	// doubtAfter gives a second node the time to spare the download.
 	doubtAfter = time.Minute
 	// longestScan keeps a node that stalls from putting off the next warning.
@@ -25,18 +27,6 @@ const (
 )
 
 var errDoubtMoved = errors.New("another reader has closed the doubt")
-
-// begin marks a book's first start by the anchor's word, since a node could name a later block.
-func begin(ctx context.Context, c *client.Client, book *book, retryEvery time.Duration) error {
-	for book.Judged == "" && ctx.Err() == nil {
-		final, err := finalCursor(ctx, c)
-		if err == nil {
-			return book.beginAt(final)
-		}
-		pause(ctx, retryEvery)
-	}
-	return nil
-}
 
 // audit doubts what two nodes don't give in time. Its only error is a book that can't be saved.
 func audit(ctx context.Context, all *client.Client, book *book) error {
@@ -120,6 +110,14 @@ func (b *book) doubtUpTo(final string) error {
 		}
 		b.Judged = final
 	})
+}
+
+// isWitness reports whether a URL's page counts as another node's word. Only the first URL to lead to a node does.
+func (b *book) isWitness(url, name string) bool {
+	if b.Named[name] == "" && len(b.Named) < mostNames {
+		b.Named[name] = url
+	}
+	return b.Named[name] == url
 }
 
 // narrowDoubts takes what two nodes have been read through off both ends of each.

@@ -70,6 +70,7 @@ func (b *book) inherit(node string, listed map[string]*client.Client) {
 		}
 	}
 	maps.DeleteFunc(b.Unbroken, func(url, _ string) bool { return listed[url] == nil })
+	maps.DeleteFunc(b.Named, func(_, url string) bool { return listed[url] == nil })
 }
 
 // readThrough returns how far past a place so many nodes have been read with nothing left out.

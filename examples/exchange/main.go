@@ -56,13 +56,24 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	c, err := client.New(client.Config{Genesis: genesis, Anchor: *anchor, Nodes: strings.Split(*nodes, ",")})
+	config := client.Config{Genesis: genesis, Anchor: *anchor, Nodes: strings.Split(*nodes, ",")}
+	c, err := connect(config, *path, account)
 	if err != nil {
 		return err
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	return keepBook(ctx, c, *path, options)
+}
+
+// connect believes no key of the anchor from before the newest that the book has seen. A thief of one could invent deposits.
+func connect(config client.Config, path string, account chain.Key) (*client.Client, error) {
+	book, err := openBook(path, config.Genesis.ChainID(), account)
+	if err != nil {
+		return nil, err
+	}
+	config.AnchorKey = book.AnchorKey
+	return client.New(config)
 }
 
 // options may lack either the account or the customers, and the hook.
@@ -74,6 +85,7 @@ type options struct {
 
 // keepBook holds a lock, since two exchanges on one book would each credit every deposit.
 func keepBook(ctx context.Context, c *client.Client, path string, o options) error {
+	const pollEvery = 5 * time.Second
 	lock := flock.New(path + ".lock")
 	if locked, err := lock.TryLock(); !locked {
 		return cmp.Or(err, fmt.Errorf("another exchange is using %s", path))
@@ -83,17 +95,26 @@ func keepBook(ctx context.Context, c *client.Client, path string, o options) err
 	if err != nil {
 		return err
 	}
+	book.customers, book.hook = o.customers, o.hook
+	book.followKey(c)
+	added, err := o.customers.addedSince(path + ".addresses")
+	if err != nil {
+		return err
+	}
+	if err := begin(ctx, c, book, added, pollEvery); err != nil || ctx.Err() != nil {
+		return err
+	}
+	// The addresses count as new until the book has saved what they need.
 	if err := o.customers.remember(path + ".addresses"); err != nil {
 		return err
 	}
-	book.customers, book.hook = o.customers, o.hook
-	return collect(ctx, c, book, 5*time.Second)
+	return collect(ctx, c, book, pollEvery)
 }
 
 // collect reads every node, each from its own cursor. No node can invent a deposit, since the client
 // checks each against the anchor's signature. One can hide a deposit, so what only one has given is put in doubt.
 func collect(ctx context.Context, c *client.Client, book *book, pollEvery time.Duration) error {
-	if err := begin(ctx, c, book, pollEvery); err != nil || ctx.Err() != nil {
+	if err := begin(ctx, c, book, nil, pollEvery); err != nil || ctx.Err() != nil {
 		return err
 	}
 	ctx, stop := context.WithCancel(ctx)

@@ -29,8 +29,19 @@ type webhook struct {
 	due    chan struct{}
 }
 
-// A redirect would turn the post into a GET, whose success says nothing.
-var poster = &http.Client{Timeout: longestCall, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+var poster = newPoster()
+
+func newPoster() *http.Client {
+	// A post that times out closes its HTTP/1 connection. Over HTTP/2 the next would take the same dead one.
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	return &http.Client{
+		Timeout:   longestCall,
+		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, Protocols: &protocols, TLSHandshakeTimeout: longestCall, IdleConnTimeout: longestCall},
+		// A redirect would turn the post into a GET, whose success says nothing.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
 
 // newWebhook returns nil if there is no URL.
 func newWebhook(url, secretText string) (*webhook, error) {

@@ -180,4 +180,19 @@ func TestPrunedHistoryIsNeverTakenForNone(t *testing.T) {
 	})
 	s.fails("wallet history "+bob.String(), "can't tell")
 	s.fails("wallet history --csv "+bob.String(), "keep no payments from before block")
+	s.fails("wallet history --reference 8 "+bob.String(), "no payments with the reference 8 from block")
+	s.eventually("wallet history --reference 8 --from "+time.Now().Add(time.Hour).UTC().Format(time.RFC3339)+" "+bob.String(), "No payments.")
+}
+
+func TestAHistoryNamesTheFeeAccountInForce(t *testing.T) {
+	t.Parallel()
+	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{100}})
+	s, heir := shell{t, t.TempDir(), net.Dir}, devnettest.Wallet(5).Public().String()
+	net.ChangeRules(chain.Settings{"fee_account": heir})
+	for address, want := range map[string]string{heir: "is paid the chain's fees", net.Genesis.FeeAccount.String(): "was once paid the chain's fees"} {
+		devnettest.Eventually(t, want, func() bool {
+			_, said, err := s.run("wallet", "history", address)
+			return err == nil && strings.Contains(said, want)
+		})
+	}
 }

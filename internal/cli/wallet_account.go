@@ -76,20 +76,36 @@ func (c *walletHistoryCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if c.Cursor == "" && len(page.Outcomes)+len(page.Reverted) == 0 && !page.More && page.FromHeight > 1 {
-			return fmt.Errorf("can't tell: the account has no payments from block %d on, and the nodes that answered keep none from before that; name an archive with --node", page.FromHeight)
+		whole := nodes.ReachesBack(ctx, page, cmp.Or(c.From, &span{}).start)
+		if c.Cursor == "" && len(page.Outcomes)+len(page.Reverted) == 0 && !page.More && !whole {
+			return fmt.Errorf("can't tell: the account has no payments%s from block %d on, and the nodes that answered keep none from before that; name an archive with --node",
+				c.filters(), page.FromHeight)
 		}
-		if nodes.CollectsFees(address) {
+		if now, ever, err := nodes.CollectsFees(ctx, address); err != nil {
+			return err
+		} else if now {
 			fmt.Fprintln(os.Stderr, "This account is paid the chain's fees, which are in its balance and in no list.")
+		} else if ever {
+			fmt.Fprintln(os.Stderr, "This account was once paid the chain's fees, which are in no list.")
 		}
 		if !c.JSON {
-			return printHistory(address, page)
+			return printHistory(address, page, whole)
 		}
 		return printJSON(map[string]any{
 			"payments": showAll(page.Outcomes), "reverted": showAll(page.Reverted), "reverted_more": page.RevertedMore,
 			"next": page.Next, "more": page.More, "from_height": page.FromHeight,
 		})
 	})
+}
+
+func (c *walletHistoryCommand) filters() (words string) {
+	if c.Reference != nil {
+		words = fmt.Sprint(" with the reference ", *c.Reference)
+	}
+	if c.From != nil || c.To != nil {
+		words += " in that period"
+	}
+	return words
 }
 
 // firstMatches passes over the empty pages of a search by reference.
@@ -111,7 +127,7 @@ func showAll(outcomes []client.Outcome) []shownOutcome {
 	return shown
 }
 
-func printHistory(address chain.Key, page client.Page) error {
+func printHistory(address chain.Key, page client.Page, whole bool) error {
 	rows := newTable()
 	rows.add("status", "amount", "with", "reference", "time", "id")
 	outcomes := slices.Concat(page.Reverted, page.Outcomes)
@@ -133,7 +149,7 @@ func printHistory(address chain.Key, page client.Page) error {
 	if page.More {
 		fmt.Printf("There are more: add --cursor %q\n", page.Next)
 	}
-	if page.FromHeight > 1 {
+	if !whole {
 		fmt.Printf("The list may be incomplete: the node keeps no payments from before block %d.\n", page.FromHeight)
 	}
 	return nil

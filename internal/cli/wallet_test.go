@@ -73,6 +73,7 @@ func TestWalletAndStatusThroughAReset(t *testing.T) {
 	bob := strings.TrimSpace(s.says("wallet new --key bob.toml"))
 	s.fails("wallet pay "+bob+" 1 --key bob.toml", "has no account")
 	s.says("wallet pay 0x"+bob+" 2,500 --reference 42 --wait final", "FINAL Paid and anchored", "amount 2,500 reference 42")
+	s.eventually("status", "stake 400 of 400") // the first block need not wait for the slowest vote
 	s.says("status --check", "All is well", "voting with stake 100", "resets 0")
 
 	net.Hold()

@@ -2,9 +2,14 @@ package node
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/keys"
 )
 
 const (
@@ -46,4 +51,10 @@ func (o *opened) leased(ctx context.Context) bool {
 	defer cancel()
 	o.renew(ctx)
 	return time.Since(o.stepped()) < lease
+}
+
+// nameOf returns what a node calls itself to clients. It lasts through restarts, and does not tell which validator is behind a URL.
+func nameOf(key *keys.Private, chainID chain.Hash) string {
+	signature := key.Sign(chain.Digest("kestrel/node-name/v1", []chain.Hash{chainID}))
+	return fmt.Sprintf("%.12x", sha256.Sum256(signature[:]))
 }

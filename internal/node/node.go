@@ -157,7 +157,7 @@ func (n *node) start(ctx context.Context) error {
 	n.tasks.Go(func() error { return n.watchDisk(ctx) })
 	connections := n.home.Config.Limits.APIConnections
 	api := httpapi.New(ctx, httpapi.Config{
-		Key: n.home.Key.Public(), DataDir: n.home.Path(home.DataDir), MemoryLimit: intake.MemoryLimit(),
+		Key: n.home.Key.Public(), Name: nameOf(n.home.Key, n.chainID), DataDir: n.home.Path(home.DataDir), MemoryLimit: intake.MemoryLimit(),
 		Genesis: n.home.Genesis, Store: n.store, Pool: n.pool, History: n.history, Verifier: keys.Verifier{},
 		Now: n.clock.Now, Wake: n.loop.wake, Metrics: n.metrics.handler(), Observe: n.metrics.observeRequest,
 		Limits:   httpapi.Limits{Waiters: httpapi.WaitersAmong(connections), Streams: httpapi.StreamsAmong(connections)},

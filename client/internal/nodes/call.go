@@ -69,6 +69,7 @@ func (s *Set) Open(ctx context.Context, url string, body any) (*http.Response, a
 	if err != nil {
 		return nil, api.Coverage{}, api.WithoutURL(err)
 	}
+	s.noteName(nodeOf(url), response)
 	s.clocks.note(nodeOf(url), response)
 	covers, err := s.judge(response)
 	if err != nil {

@@ -60,13 +60,13 @@ type persistence struct {
 	taken   bool
 	verdict error
 	// lacking is the error of the nodes that have pruned the answer, and others are the rest, in this round.
-	lacking Pruned
-	others  []string
+	lacking         Pruned
+	pruners, others []string
 }
 
 // round returns nil once the call is over.
 func (p *persistence) round(ctx context.Context) error {
-	p.others = slices.Clone(p.URLs)
+	p.pruners, p.others = nil, slices.Clone(p.URLs)
 	err := p.Sweep(ctx, func(node string) error { return p.visit(ctx, node) })
 	switch {
 	case err == nil:
@@ -74,7 +74,7 @@ func (p *persistence) round(ctx context.Context) error {
 		p.verdict = p.lacking.Cause
 	case p.taken:
 		return Plain(err)
-	case len(p.URLs)-len(p.others) >= p.Witnesses && time.Since(p.began) > p.absence():
+	case p.Enough(p.pruners) && time.Since(p.began) > p.absence():
 		p.verdict = fmt.Errorf("%w; %s %w", p.lacking.Cause, api.RedactList(strings.Join(p.others, ",")), ErrSilent)
 	default:
 		return err
@@ -89,6 +89,7 @@ func (p *persistence) visit(ctx context.Context, node string) error {
 		return nil
 	}
 	if errors.As(err, &p.lacking) {
+		p.pruners = append(p.pruners, node)
 		p.others = slices.DeleteFunc(p.others, func(other string) bool { return other == node })
 	}
 	p.taken = p.taken || errors.As(err, new(Holding))

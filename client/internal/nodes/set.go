@@ -5,6 +5,7 @@ package nodes
 import (
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,8 @@ type Set struct {
 	URLs []string
 	// Witnesses is how many of them must agree on what has no proof.
 	Witnesses int
+	// Insists says that the user has asked for that many.
+	Insists bool
 	// first counts up past nodes that fail, so that later calls start at one that works.
 	first atomic.Uint64
 }
@@ -30,6 +33,7 @@ type link struct {
 	HTTP     *http.Client
 
 	chainID chain.Hash
+	names   sync.Map
 	clocks  clocks
 	depths  depths
 	posts   postSizes
@@ -55,15 +59,20 @@ func (s *Set) Now() time.Time {
 	defer s.clocks.mu.Unlock()
 	now := time.Now()
 	var ahead []time.Duration
-	for i, r := range s.clocks.readings {
-		if i < s.Witnesses || s.clocks.readings[0].at.Sub(r.at) < readingLasts {
-			ahead = append(ahead, r.date.Add(now.Sub(r.at)).Sub(now))
+	heard, counted := []string{}, map[string]bool{}
+	for _, r := range s.clocks.readings {
+		if len(ahead) >= s.Witnesses && s.clocks.readings[0].at.Sub(r.at) >= readingLasts {
+			break
+		}
+		heard = append(heard, r.node)
+		if name := s.NameOf(r.node); !counted[name] {
+			counted[name], ahead = true, append(ahead, r.date.Add(now.Sub(r.at)).Sub(now))
 		}
 	}
-	needed := max(s.Witnesses, len(ahead)/2+1)
-	if len(ahead) < needed {
+	if !s.Enough(heard) {
 		return now
 	}
+	needed := max(min(s.Witnesses, len(ahead)), len(ahead)/2+1)
 	slices.Sort(ahead)
 	switch least, most := ahead[len(ahead)-needed], ahead[needed-1]; {
 	case least > ClockSlack:

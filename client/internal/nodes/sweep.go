@@ -49,12 +49,15 @@ func (s *Set) PassOver(failed []string) {
 
 // HearClocks is for a call that goes by now, and might otherwise ask too few nodes to set it right.
 func (s *Set) HearClocks(ctx context.Context) {
-	heard := 0
-	for err := range AskAll(s, s.Grace(), func() bool { return heard >= s.Witnesses }, func(node string) error {
-		return s.Call(ctx, node+"/v1/status", 0, nil, new(struct{}))
+	var heard []string
+	for node := range AskAll(s, s.Grace(), func() bool { return s.Enough(heard) }, func(node string) string {
+		if s.Call(ctx, node+"/v1/status", 0, nil, new(struct{})) != nil {
+			return ""
+		}
+		return node
 	}) {
-		if err == nil {
-			heard++
+		if node != "" {
+			heard = append(heard, node)
 		}
 	}
 }
@@ -68,6 +71,7 @@ func (s *Set) Grace() time.Duration { return s.Patience / 6 }
 func (s *Set) Sweep(ctx context.Context, try func(node string) error) error {
 	var failed Failures
 	var refusals, abstentions []error
+	var refusers []string
 	first := s.first.Load()
 	for i := range uint64(len(s.URLs)) {
 		node := s.URLs[(first+i)%uint64(len(s.URLs))]
@@ -80,14 +84,14 @@ func (s *Set) Sweep(ctx context.Context, try func(node string) error) error {
 		if Lacks(err) || isStranger(err) {
 			abstentions = append(abstentions, err)
 		} else if Refused(err) {
-			refusals = append(refusals, err)
+			refusals, refusers = append(refusals, err), append(refusers, node)
 		}
 		if ctx.Err() != nil {
 			s.first.CompareAndSwap(first, first+i+1) // or calls too short to get past the first nodes would never reach the others
 			return failed
 		}
 	}
-	if len(refusals) >= s.Witnesses {
+	if s.Enough(refusers) {
 		return fmt.Errorf("%w: %w", ErrRefused, Commonest(refusals))
 	}
 	if len(abstentions) == len(s.URLs) {

@@ -1,7 +1,7 @@
 import * as v from "valibot";
 import { type Chain, compare, floorNow, type Position } from "./chain.js";
 import { ensure, hasCode, Refusal, Unknown } from "./errors.js";
-import { retry } from "./failover.js";
+import { type Nodes, retry } from "./failover.js";
 import { Watchdog, within } from "./http.js";
 import { cutOff, type Node } from "./node.js";
 import { verifyBalance } from "./proof.js";
@@ -19,13 +19,13 @@ export async function provenBalance(chain: Chain, address: Hex, signal: AbortSig
   chain.floor.raise(terms.checkpoint, true);
   const floor = floorNow(chain);
   return retry(signal, async () => {
-    let absent = 0;
+    const deniers: Node[] = [];
     const prove = async (node: Node) => {
       const { said } = await node.ask(`/v1/accounts/${address}/proof`, BalanceProof, signal).catch(async (error: unknown) => {
         if (hasCode(error, "no_proof")) {
           const { said, covers } = await node.ask(`/v1/accounts/${address}`, States, signal);
           floor.check(covers);
-          if (said.final.balance + said.final.nonce === 0n) absent++;
+          if (said.final.balance + said.final.nonce === 0n) deniers.push(node);
         }
         throw error;
       });
@@ -35,7 +35,7 @@ export async function provenBalance(chain: Chain, address: Hex, signal: AbortSig
       return balance;
     };
     return chain.nodes.sweep(signal, prove).catch((error: unknown) => {
-      if (absent < chain.nodes.witnesses) throw error;
+      if (!chain.nodes.enough(deniers)) throw error;
       throw new Unknown(`the nodes say that ${address} has no final account, which can't be proved`);
     });
   });
@@ -63,10 +63,7 @@ export function glance(chain: Chain, address: Hex, signal: AbortSignal): Promise
     const heard = nodes.all.find((node) => answers.get(node) === undefined);
     if (heard) return nodes.startAt(heard);
     // It may just have been paid.
-    if (
-      [...answers.values()].filter((answer) => answer === absent).length >= nodes.witnesses &&
-      performance.now() - began >= patienceMs
-    )
+    if (nodes.enough(nodes.all.filter((node) => answers.get(node) === absent)) && performance.now() - began >= patienceMs)
       throw new Refusal("unknown_sender", "this wallet has never been paid, so nothing was signed");
     const verdict = nodes.verdict(answers);
     throw hasCode(verdict, "wrong_chain") ? verdict : new Error(verdict.message);
@@ -84,7 +81,7 @@ export async function sightAccount(chain: Chain, address: Hex, signal: AbortSign
   await within(signal, graceMs, (signal) => chain.anchor.terms(signal)).catch(() => {});
   const floor = floorNow(chain);
   // Answers count across attempts: a node that lags gives a busy account's figures late, but gives the same ones.
-  const [heads, finals] = [new Tally(nodes.witnesses), new Tally(nodes.witnesses)];
+  const [heads, finals] = [new Tally(nodes), new Tally(nodes)];
   const began = performance.now();
 
   const hear = async (node: Node, signal: AbortSignal) => {
@@ -125,22 +122,22 @@ const addressesAtOnce = 4096;
 
 /** Returns all of some addresses but those that enough nodes say have an account. So a node that does not answer costs only caution. */
 export async function unopenedAmong({ nodes }: Chain, addresses: Hex[], signal: AbortSignal): Promise<Hex[]> {
-  const votes = addresses.map((address) => ({ address, has: 0, lacks: 0 }));
+  const votes = addresses.map((address) => ({ address, has: [] as Node[], lacks: [] as Node[] }));
   const hear = async (node: Node) => {
-    const undecided = votes.filter(({ has, lacks }) => Math.max(has, lacks) < nodes.witnesses);
+    const undecided = votes.filter(({ has, lacks }) => !nodes.enough(has) && !nodes.enough(lacks));
     for (let from = 0; from < undecided.length; from += addressesAtOnce) {
       const some = undecided.slice(from, from + addressesAtOnce);
       const body = JSON.stringify({ addresses: some.map(({ address }) => address) });
       const answer = await node.ask("/v1/unopened", Unopened, signal, { body, heldMs: 0 }).catch(() => {});
       if (!answer) break;
       const lacking = new Set(answer.said.places.map(Number));
-      for (const [i, vote] of some.entries()) vote[lacking.has(i) ? "lacks" : "has"]++;
+      for (const [i, vote] of some.entries()) vote[lacking.has(i) ? "lacks" : "has"].push(node);
     }
   };
   const reachable = nodes.all.filter(({ reachable }) => reachable);
   await Promise.all(reachable.slice(0, nodes.witnesses).map(hear));
   for (const node of reachable.slice(nodes.witnesses)) await hear(node);
-  return votes.filter(({ has }) => has < nodes.witnesses).map(({ address }) => address);
+  return votes.filter(({ has }) => !nodes.enough(has)).map(({ address }) => address);
 }
 
 type Sighting = Holding & Position & { node: Node };
@@ -151,7 +148,7 @@ const same = (a: Holding, b: Holding) => a.balance === b.balance && a.nonce === 
 class Tally {
   #seen: Sighting[] = [];
 
-  constructor(private readonly needed: number) {}
+  constructor(private readonly nodes: Nodes) {}
 
   add(sighting: Sighting): void {
     this.#seen.push(sighting);
@@ -170,7 +167,7 @@ class Tally {
         const figure = `${balance} ${nonce}`;
         const nodes = (givers.get(figure) ?? new Set<Node>()).add(node);
         givers.set(figure, nodes);
-        return nodes.size === this.needed;
+        return this.nodes.enough(nodes);
       });
   }
 

@@ -9,7 +9,7 @@ import { type ChainEvent, events } from "./events.js";
 import { Nodes, retry } from "./failover.js";
 import type { Genesis } from "./genesis.js";
 import { paymentID } from "./hashes.js";
-import { type HistoryPage, type HistoryQuery, pageAt, placeOfCursor, userAt } from "./history.js";
+import { deepestPage, type HistoryPage, type HistoryQuery, pageAt, placeOfCursor, userAt } from "./history.js";
 import { serverAt } from "./http.js";
 import { Members } from "./members.js";
 import { Node } from "./node.js";
@@ -55,7 +55,6 @@ export class Client {
 
   /** Checks the config, and calls nobody yet. */
   constructor(config: Config) {
-    // A node that is listed twice would be its own second witness.
     const servers = [...new Map(config.nodes.map(serverAt).map((server) => [server.url, server])).values()];
     const { genesis, patienceMs = 3000, witnesses = Math.min(2, servers.length) } = config;
     if (!Number.isInteger(witnesses) || witnesses < 1 || witnesses > servers.length) {
@@ -65,7 +64,7 @@ export class Client {
     }
     const patience = new Patience(patienceMs, servers.length);
     const all = servers.map((server) => new Node(server, genesis.chainID, patience));
-    const [nodes, ancestry] = [new Nodes(all, witnesses), new Ancestry()];
+    const [nodes, ancestry] = [new Nodes(all, witnesses, config.witnesses !== undefined), new Ancestry()];
     const keys = new AnchorKeys(genesis, shaped(Hash, config.anchorKey ?? genesis.anchor, "anchorKey"));
     const members = new Members(config.anchor, patienceMs);
     const anchor = new Anchor(members, genesis, keys, nodes, (batch, tip, signal) =>
@@ -94,9 +93,9 @@ export class Client {
         (error: unknown) => [prefix + messageOf(error)],
       );
     const asking = nodes.all.map((node) => problemOf(node.ask("/v1/status", Anything, signal), `${node.url}: `));
-    const [ofAnchor, ofNodes] = [await problemOf(anchor.terms(signal)), (await Promise.all(asking)).flat()];
-    const usable = !ofAnchor.length && nodes.all.length - ofNodes.length >= nodes.witnesses;
-    return { usable, problems: [...ofAnchor, ...ofNodes] };
+    const [ofAnchor, ofNodes] = [await problemOf(anchor.terms(signal)), await Promise.all(asking)];
+    const sound = nodes.all.filter((_, i) => !ofNodes[i]?.length);
+    return { usable: !ofAnchor.length && nodes.enough(sound), problems: [...ofAnchor, ...ofNodes.flat()] };
   }
 
   /** The newest key of the anchor that the client has followed. A program with no wallet can save it for `anchorKey`. */
@@ -171,7 +170,7 @@ export class Client {
       floor.check(covers);
       return page;
     };
-    return retry(signal, () => chain.nodes.sweep(signal, read)).catch((error: unknown) => {
+    return retry(signal, () => deepestPage(chain, query, read, signal)).catch((error: unknown) => {
       throw error instanceof Unknown
         ? new Unknown("every node has pruned that history, so name an archive", { cause: error })
         : error;

@@ -60,7 +60,7 @@ export async function claim(chain: Chain, to: Hex, signal: AbortSignal): Promise
   const claimed = await retry(signal, async () => {
     const { checkpoint } = await chain.anchor.terms(signal);
     const floor = floorNow(chain);
-    let absent = 0;
+    const deniers = new Set<Node>();
     return chain.nodes.sweep(signal, async (node) => {
       const proof = await proofAt(node, to, signal).catch((error: unknown) =>
         hasCode(error, "no_proof") ? "" : Promise.reject(error),
@@ -69,7 +69,7 @@ export async function claim(chain: Chain, to: Hex, signal: AbortSignal): Promise
         const { said, covers } = await node.ask(`/v1/accounts/${exitOf(to)}`, States, signal);
         floor.check(covers);
         ensure(
-          !said.final.balance && ++absent >= chain.nodes.witnesses,
+          !said.final.balance && chain.nodes.enough(deniers.add(node)),
           "too few nodes say that nothing was withdrawn to the address",
         );
         return undefined;

@@ -40,16 +40,26 @@ export class Nodes {
   constructor(
     readonly all: Node[],
     readonly witnesses: number,
+    /** Whether the user has asked for that many. */
+    private readonly insists = false,
   ) {}
+
+  /** Whether some are enough different nodes. If nobody has asked for a number, all are, since one under two URLs is then all that there is. */
+  enough(some: Iterable<Node>): boolean {
+    const urls = new Set(some);
+    return new Set([...urls].map(({ name }) => name)).size >= this.witnesses || (!this.insists && urls.size === this.all.length);
+  }
 
   /** Returns the time in Unix seconds: this device's, moved as far as most nodes that have answered lately say that it is wrong. */
   now(): bigint {
-    const newestFirst = this.all.toSorted((a, b) => b.datedAt - a.datedAt || 0);
+    const newestFirst = this.all
+      .toSorted((a, b) => b.datedAt - a.datedAt || 0)
+      .filter((node, i, all) => i === all.findIndex(({ name }) => name === node.name));
     const lately = newestFirst.filter(
       (node, i) => i < this.witnesses || node.datedAt > (newestFirst[0]?.datedAt ?? 0) - readingLastsMs,
     );
     const ahead = lately.flatMap(({ aheadMs }) => aheadMs ?? []).sort((a, b) => a - b);
-    const needed = Math.max(this.witnesses, Math.floor(ahead.length / 2) + 1);
+    const needed = Math.max(Math.min(this.witnesses, newestFirst.length), Math.floor(ahead.length / 2) + 1);
     const [slowMs = 0, fastMs = 0] = [ahead.at(-needed), ahead.at(needed - 1)];
     return BigInt(Math.floor((Date.now() + Math.max(slowMs, 0) + Math.min(fastMs, 0)) / 1000));
   }
@@ -84,7 +94,8 @@ export class Nodes {
     const firm = refusals.filter((e) => !abstaining.includes(e.code));
     const sharing = (refusal: Refusal) => firm.filter((e) => e.code === refusal.code).length;
     const [commonest] = firm.toSorted((a, b) => sharing(b) - sharing(a));
-    if (commonest && firm.length >= this.witnesses) return commonest;
+    const refusers = this.all.filter((node) => firm.some((refusal) => refusal === failures.get(node)));
+    if (commonest && this.enough(refusers)) return commonest;
 
     const lines = linesOf(failures);
     const [any] = refusals;

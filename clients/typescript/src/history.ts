@@ -77,6 +77,23 @@ export async function pageAt(chain: Chain, node: Node, address: Hex, query: Hist
   return { covers, page: { rows, next: said.next, more: said.more, fromHeight: said.from_height } satisfies HistoryPage };
 }
 
+/** Reads nodes in turn. A page that reaches the oldest payments comes from the one that keeps most. */
+export async function deepestPage(
+  chain: Chain,
+  query: HistoryQuery,
+  read: (node: Node) => Promise<HistoryPage>,
+  signal: AbortSignal,
+) {
+  let best: HistoryPage | undefined;
+  const readWhole = async (node: Node) => {
+    const page = await read(node);
+    if (!best || page.fromHeight < best.fromHeight) best = page;
+    ensure(page.fromHeight <= 1n || (query.newestFirst ? page.more : !!query.cursor), "another node may keep more");
+    return page;
+  };
+  return chain.nodes.sweep(signal, readWhole).catch((error: unknown) => best ?? Promise.reject(error));
+}
+
 /** Asks one node for the payment that used a sender's nonce. */
 export async function userAt(chain: Chain, node: Node, sender: Hex, nonce: bigint, signal: AbortSignal): Promise<Proven> {
   const { payment } = (await node.ask(`/v1/accounts/${sender}/nonces/${nonce}`, Listed, signal)).said;

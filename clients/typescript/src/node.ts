@@ -24,6 +24,8 @@ const coversForm = /^chain=(\w{64}) fork=(\d{1,20}) first=(\d{1,20}) final=(\d{1
 export class Node {
   /** Whether the last request was answered. */
   reachable = false;
+  /** What it last called itself. */
+  #name: string | undefined;
   /** When it last gave its time, by performance.now(). */
   datedAt = Number.NEGATIVE_INFINITY;
   /** What must be added to performance.now() to get the node's time. Unlike the device's clock, that never jumps. */
@@ -43,6 +45,11 @@ export class Node {
 
   get url(): string {
     return this.server.url;
+  }
+
+  /** Tells apart the nodes behind URLs. */
+  get name(): string {
+    return this.#name ?? this.url;
   }
 
   /** The least by which the node's clock is ahead of this device's, or if negative, behind it. */
@@ -108,6 +115,7 @@ export class Node {
       const dated = Date.parse(response.headers.get("Date") ?? "");
       if (dated) this.#clock = { least: dated - performance.now(), most: dated + 1000 - asked };
       if (dated) this.datedAt = performance.now();
+      this.#name = response.headers.get("Kestrel-Node") ?? this.#name;
       this.reachable = true;
       return response;
     } catch (error) {

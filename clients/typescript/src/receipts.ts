@@ -57,15 +57,15 @@ export function presentOutcome(chain: Chain, id: Hex, signal: AbortSignal): Prom
   return retry(signal, async () => {
     let weaker: Proven | undefined;
     let word: Outcome | undefined;
-    let answers = 0;
+    const heard: Node[] = [];
     const ask = async (node: Node) => {
       const { proven, outdated } = await prove(chain, node, id, signal).catch(async (error: unknown) => {
-        if (hasCode(error, "not_found", "gone")) answers++;
+        if (hasCode(error, "not_found", "gone")) heard.push(node);
         if (!hasCode(error, "no_proof")) throw error;
         const { said, covers } = await node.ask(`/v1/payments/${id}`, Receipt, signal);
         ensure(!covers.cutOff, cutOff);
         word = wordOf(id, said) ?? word;
-        if (isOpen(said.status)) answers++;
+        if (isOpen(said.status)) heard.push(node);
         throw error;
       });
       weaker = proven;
@@ -74,7 +74,7 @@ export function presentOutcome(chain: Chain, id: Hex, signal: AbortSignal): Prom
     };
     return chain.nodes.sweep(signal, ask).catch((error: unknown) => {
       if (weaker) return weaker;
-      if (word && answers >= chain.nodes.witnesses) return word;
+      if (word && chain.nodes.enough(heard)) return word;
       throw error;
     });
   });

@@ -90,14 +90,14 @@ export async function presentRules(chain: Chain, signal: AbortSignal): Promise<R
   chain.floor.raise((await retry(signal, () => chain.anchor.terms(signal))).checkpoint, true);
   const floor = floorNow(chain);
   return retry(signal, () => {
-    const words: string[] = [];
+    const words = new Map<Node, string>();
     return chain.nodes.sweep(signal, async (node) => {
       const { amendments, block, enacted } = await rulesAt(chain, node, signal);
       floor.checkFinal(block.height);
       const word = toJSON(enacted);
-      words.push(word);
+      words.set(node, word);
       ensure(
-        words.filter((other) => other === word).length >= chain.nodes.witnesses,
+        chain.nodes.enough(chain.nodes.all.filter((other) => words.get(other) === word)),
         "too few others list the same changes of rules",
       );
       const made = amendments.at(-1)?.change.number ?? 0n;

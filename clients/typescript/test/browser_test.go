@@ -203,7 +203,7 @@ func TestPaying(t *testing.T) {
 		signed := site.connect(t, net, 6, net.URLs...).get(`wallet.sign({to: bob, amount: 1n}).then(kestrel.toJSON)`)
 		settle := fmt.Sprintf(`client.settle(kestrel.parsePayment(%q), "final", options)`, signed)
 		site.connect(t, net, 6, liar(refusing), liar(hangingUp)).givesUp(settle, "(?s)bad_signature.*Failed to fetch")
-		site.connect(t, net, 6, liar(refusing), liar(refusing), liar(showing("final", "{}"))).givesUp(settle, "after:\nbad_signature")
+		site.connect(t, net, 6, liar(refusing), newLiar(t, net.URLs[1], refusing).url, liar(showing("final", "{}"))).givesUp(settle, "after:\nbad_signature")
 	})
 
 	run("a lying node", func(t *testing.T) {

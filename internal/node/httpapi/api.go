@@ -47,6 +47,8 @@ type Config struct {
 	// Key is the node's own, and DataDir is where its operator leaves an Acknowledgement.
 	Key     chain.Key
 	DataDir string
+	// Name is the value of api.NodeHeader, if any.
+	Name string
 	// MemoryLimit is the bytes that the node may use, or 0 if that is not known.
 	MemoryLimit uint64
 	Store       *store.Store

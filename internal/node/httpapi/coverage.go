@@ -22,6 +22,9 @@ func (c *call) tellCoverage() {
 func (s *server) cover(c *call) error {
 	c.server, c.seen = s, s.summary()
 	c.tellCoverage()
+	if s.Name != "" {
+		c.w.Header().Set(api.NodeHeader, s.Name)
+	}
 	text := c.r.Header.Get(api.ChainHeader)
 	if text == "" {
 		return nil

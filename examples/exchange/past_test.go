@@ -1,0 +1,151 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/devnet"
+	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+)
+
+// keepBookUntil runs the exchange until its saved book meets a condition.
+func keepBookUntil(t *testing.T, c *client.Client, path string, o options, what string, done func(*book) bool) {
+	t.Helper()
+	running, stop := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() { ended <- keepBook(running, c, path, o) }()
+	defer func() { stop(); must.Pass(t, <-ended) }()
+	devnettest.Eventually(t, what, func() bool { return done(must.Get(openBook(path, c.ChainID(), o.account))) })
+}
+
+func TestAnAddedAddressIsCreditedWithWhatItWasPaidBefore(t *testing.T) {
+	net := devnettest.Start(t, time.Minute)
+	path, sheet := filepath.Join(t.TempDir(), "book.json"), addressOf(1).String()+",1\n"
+	payer, want := net.Client().Wallet(devnettest.Wallet(0)), map[uint64]uint64{}
+	pay := func(customer int, amount uint64) {
+		must.Get(payer.Pay(net.Context, client.Order{To: addressOf(customer), Amount: amount}, client.Final))
+	}
+	runAt := func(urls ...string) {
+		t.Helper()
+		pay(1, 1)
+		want[1]++
+		paid := must.Get(net.Client().FinalCursor(net.Context))
+		keepBookUntil(t, net.Client(urls...), path, options{customers: must.Get(customersIn(t, sheet, chain.Key{}))}, "the credits", func(b *book) bool {
+			return maps.Equal(b.Balances, want) && !slices.ContainsFunc(urls, func(url string) bool { return before(b.Cursors[url], paid) })
+		})
+	}
+	pay(2, 200)
+	runAt(net.URLs[:2]...)
+	sheet, want[2] = sheet+addressOf(2).String()+",2\n", 200
+	runAt(net.URLs[:2]...)
+	runAt(net.URLs[1:3]...)
+}
+
+func TestThePastIsInDoubtUnlessTwoNodesSayThatTheAddressIsNew(t *testing.T) {
+	net := devnettest.Start(t, time.Minute)
+	paid, unpaid := addressOf(1), addressOf(2)
+	must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: paid, Amount: 5000}, client.Final))
+	for name, c := range map[string]struct {
+		account chain.Key
+		urls    []string
+		doubted bool
+	}{
+		"a paid address":          {paid, net.URLs, true},
+		"a new one":               {unpaid, net.URLs, false},
+		"by one node's word":      {unpaid, net.URLs[:1], true},
+		"by its word at two URLs": {unpaid, twoURLs(net.URLs[0]), true},
+	} {
+		nodes := net.Client(c.urls...)
+		book := must.Get(openBook(filepath.Join(t.TempDir(), "book.json"), nodes.ChainID(), c.account))
+		final := must.Get(nodes.FinalCursor(net.Context))
+		must.Pass(t, begin(net.Context, nodes, book, nil, time.Second), book.credit("liar", pageTo(1, 999)), book.doubtUpTo(final))
+		if (len(book.Doubts) > 0) != c.doubted {
+			t.Errorf("%s: the doubts are %+v", name, book.Doubts)
+		}
+		devnettest.Eventually(t, "the batches read", func() bool { checkDoubts(net.Context, nodes, book); return len(book.Doubts) == 0 })
+		if (book.Balances[0] == 5000) != (c.account == paid) {
+			t.Errorf("%s: the credits are %v", name, book.Balances)
+		}
+	}
+}
+
+func twoURLs(url string) []string {
+	return []string{url, strings.Replace(url, "127.0.0.1", "localhost", 1)}
+}
+
+func TestANodeUnderTwoURLsIsNotItsOwnSecondWitness(t *testing.T) {
+	net := devnettest.Start(t, time.Minute)
+	must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: addressOf(1), Amount: 1}, client.Final))
+	all := net.Client(append(twoURLs(net.URLs[0]), net.URLs[1])...)
+	book, final := must.Get(openBook(filepath.Join(t.TempDir(), "book.json"), all.ChainID(), addressOf(1))), must.Get(all.FinalCursor(net.Context))
+	must.Pass(t, book.beginAt(chainStart), book.doubtUpTo(final))
+	for _, url := range append(twoURLs(net.URLs[0]), net.URLs[1]) {
+		devnettest.Eventually(t, "a node read", func() bool {
+			must.Pass(t, catchUp(net.Context, url, each(all)[url], all, book))
+			return !before(book.cursor(url), final)
+		})
+		if (len(book.Doubts) == 0) != (url == net.URLs[1]) {
+			t.Errorf("after %s, the doubts are %+v", url, book.Doubts)
+		}
+	}
+}
+
+func TestTheBookRemembersThatTheAnchorsKeyWasReplaced(t *testing.T) {
+	net := devnettest.Start(t, time.Minute)
+	path, shop := filepath.Join(t.TempDir(), "book.json"), addressOf(1)
+	key := net.ReplaceAnchorKey()
+	keepBookUntil(t, net.Client(), path, options{account: shop}, "the new key", func(b *book) bool { return b.AnchorKey == key })
+	id := must.Get(net.Client(net.URLs[0]).Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: shop, Amount: 1}, client.Final)).Receipt.ID
+	net.Process(devnet.Anchor).Kill()
+
+	config := client.Config{Genesis: net.Genesis, Anchor: net.Manifest.Anchor.API, Nodes: []string{net.Thief()}}
+	c := must.Get(connect(config, path, shop))
+	book := must.Get(openBook(path, c.ChainID(), shop))
+	book.followKey(c)
+	brief, cancel := context.WithTimeout(net.Context, 2*time.Second)
+	defer cancel()
+	if outcome, err := c.Receipt(brief, id); err == nil {
+		t.Errorf("it believed the thief: %+v", outcome.Receipt)
+	}
+	if must.Pass(t, book.save()); book.AnchorKey != key {
+		t.Error("the book has forgotten the key")
+	}
+}
+
+func TestAWebhookThatTimedOutTakesANewConnection(t *testing.T) {
+	from := make(chan string, 2)
+	first, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	shop := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		from <- r.RemoteAddr
+		if first.Err() == nil {
+			giveUp()
+			<-t.Context().Done()
+		}
+	}))
+	shop.EnableHTTP2 = true
+	shop.StartTLS()
+	t.Cleanup(shop.Close)
+	transport := poster.Transport.(*http.Transport).Clone()
+	transport.TLSClientConfig, transport.ForceAttemptHTTP2 = &tls.Config{RootCAs: shop.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs}, true
+	defer func(usual http.RoundTripper) { poster.Transport = usual }(poster.Transport)
+	poster.Transport = transport
+	hook := &webhook{url: shop.URL}
+	if hook.post(first, credit{}) == nil || hook.post(t.Context(), credit{}) != nil {
+		t.Fatal("only the first post should fail")
+	}
+	if dead, next := <-from, <-from; dead == next {
+		t.Error("it used the same one")
+	}
+}
