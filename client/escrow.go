@@ -55,7 +55,7 @@ func (c *Client) Claim(ctx context.Context, to chain.Key) (claimed api.Claimed, 
 		if err != nil {
 			return nodes.Plain(err)
 		}
-		var absent int
+		var deniers []string
 		var failure error
 		err = c.nodes.Sweep(ctx, func(node string) error {
 			proof, err := c.exitAt(ctx, node, to, terms.Checkpoint)
@@ -67,7 +67,8 @@ func (c *Client) Claim(ctx context.Context, to chain.Key) (claimed api.Claimed, 
 				}
 				return nil
 			}
-			if absent++; absent < c.nodes.Witnesses {
+			deniers = append(deniers, node)
+			if !c.nodes.Enough(deniers) {
 				return errors.New("too few others bear out its word that nothing was withdrawn to the address")
 			}
 			claimed, failure = api.Claimed{}, api.Refuse(api.CodeNotFound, "the nodes know of no final withdrawal to %s", to)

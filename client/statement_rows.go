@@ -16,7 +16,10 @@ import (
 
 const firstPage, largestPage = 100, 1000
 
-var errLeftOut = errors.New("the only node that keeps the span has left a payment out of its list")
+var (
+	errLeftOut      = errors.New("the only node that keeps the span has left a payment out of its list")
+	errStillReading = errors.New("its list is still being read")
+)
 
 // A gathering joins several nodes' lists of an account's final payments, back to a time.
 // Each row is proven, so no node can add one, and one that any node lists can't be hidden by another.
@@ -42,14 +45,15 @@ type list struct {
 }
 
 // gather returns the rows, newest first. whole reports whether they leave no room for older ones.
-// They must come from Config.Witnesses nodes that keep them all, or else from every node.
+// They must come from Config.Witnesses nodes that keep them all, or else from every node that answers.
 // A list that only one node can give is checked against the batches, unless the rows are whole.
 func (g *gathering) gather(ctx context.Context, whole func([]Outcome) bool) (rows []Outcome, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	j := joining{gathering: g, next: g.readAhead(ctx), whole: whole}
 	err = nodes.Retry(ctx, func() error {
-		if err := g.nodes.Sweep(ctx, j.hear); err != nil {
+		// One whole list is enough once the rest have failed for a while, since the batches can then prove it.
+		if err := g.nodes.Sweep(ctx, j.hear); err != nil && (j.reaching != 1 || time.Since(j.progressed) < g.nodes.Absence()) {
 			return fmt.Errorf("too few nodes have listed the payments, and one alone could leave some out:\n%w", err)
 		}
 		return nil
@@ -73,6 +77,7 @@ type joining struct {
 
 	newestFirst  []Outcome
 	nothingOlder bool
+	progressed   time.Time
 	// reaching counts the nodes whose lists go back far enough. If none does, short says why.
 	reaching int
 	short    error
@@ -80,7 +85,12 @@ type joining struct {
 
 // hear reads a node's list, and returns nil once enough have ended.
 func (j *joining) hear(node string) error {
-	if err := j.next(node); err != nil {
+	hadEnded := j.lists[node] != nil && j.lists[node].ended
+	err := j.next(node)
+	if !hadEnded && (err == nil || errors.Is(err, errStillReading)) {
+		j.progressed = time.Now()
+	}
+	if err != nil {
 		return nodes.Plain(err)
 	}
 	if j.newestFirst == nil || len(j.newestFirst) < len(j.rows) { // a second witness mostly adds none
@@ -139,7 +149,7 @@ func (g *gathering) read(ctx context.Context, node string) error {
 	}
 	for l, end := g.lists[node], time.Now().Add(g.nodes.LongestStay(ctx)); !l.ended; {
 		if time.Now().After(end) {
-			return errors.New("its list is still being read")
+			return errStillReading
 		}
 		q := Query{Account: g.address, FinalOnly: true, NewestFirst: true, Cursor: l.cursor, Limit: max(l.limit, firstPage)}
 		l.limit = 0

@@ -137,3 +137,15 @@ func TestWhatNodesLeaveOutOfTheirLists(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeThatIsDownStopsNoStatementThatOneArchiveCanProve(t *testing.T) {
+	t.Parallel()
+	net := devnettest.Start(t, time.Minute)
+	bob := devnettest.Wallet(1).Public()
+	paid := must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: bob, Amount: 7}, client.Final))
+	c := quick(t, net, net.URLs[0], prunedThrough(t, net.URLs[1], paid.Block.Height), downNode())
+	must.Get(c.Wait(net.Context, paid.Receipt.ID, client.Final))
+	if s, err := c.Statement(net.Context, bob, 0, math.MaxInt64); err != nil || len(s.Lines) != 1 {
+		t.Errorf("it has %d lines: %v", len(s.Lines), err)
+	}
+}

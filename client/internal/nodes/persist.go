@@ -38,8 +38,8 @@ func Halt(err error) error {
 	return Halted{err}
 }
 
-// absence is how long a node that may be an archive is waited for, when the others have pruned something.
-func (s *Set) absence() time.Duration { return 4 * s.Patience }
+// Absence is how long a node that may be an archive is waited for, when the others have pruned something.
+func (s *Set) Absence() time.Duration { return 4 * s.Patience }
 
 // Persist takes a step at node after node, until one returns nil. Its error is never a Refusal, since a payment may be out.
 func (s *Set) Persist(ctx context.Context, step func(node string) error) error {
@@ -74,7 +74,7 @@ func (p *persistence) round(ctx context.Context) error {
 		p.verdict = p.lacking.Cause
 	case p.taken:
 		return Plain(err)
-	case p.Enough(p.pruners) && time.Since(p.began) > p.absence():
+	case p.Enough(p.pruners) && time.Since(p.began) > p.Absence():
 		p.verdict = fmt.Errorf("%w; %s %w", p.lacking.Cause, api.RedactList(strings.Join(p.others, ",")), ErrSilent)
 	default:
 		return err

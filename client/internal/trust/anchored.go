@@ -27,7 +27,7 @@ func (c *Checker) newestKeys(ctx context.Context) (anchor.Keys, error) {
 		return keys, nil
 	}
 	if _, err := c.FreshTerms(ctx, 0); err != nil {
-		if asked := time.Now(); c.askNodesForHandovers(ctx, len(c.everyNode.URLs)) >= c.everyNode.Witnesses {
+		if asked := time.Now(); c.everyNode.Enough(c.askNodesForHandovers(ctx, true)) {
 			c.keys.confirm(asked)
 		}
 	}

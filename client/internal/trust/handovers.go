@@ -15,7 +15,7 @@ func (c *Checker) surveyNodes(ctx context.Context) (wait func()) {
 	var asking sync.WaitGroup
 	if c.keys.needsSurvey() {
 		asking.Go(func() {
-			if asked := time.Now(); c.askNodesForHandovers(ctx, c.everyNode.Witnesses) > 0 && ctx.Err() == nil {
+			if asked := time.Now(); len(c.askNodesForHandovers(ctx, false)) > 0 && ctx.Err() == nil {
 				c.keys.noteSurvey(asked)
 			}
 		})
@@ -23,11 +23,15 @@ func (c *Checker) surveyNodes(ctx context.Context) (wait func()) {
 	return asking.Wait
 }
 
-// askNodesForHandovers counts the nodes that answered, and stops at enough.
-func (c *Checker) askNodesForHandovers(ctx context.Context, enough int) (answers int) {
+// askNodesForHandovers returns the nodes that answered. Unless it is to hear all, it stops at the witnesses.
+func (c *Checker) askNodesForHandovers(ctx context.Context, all bool) (heard []string) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	failures := make(chan error, len(c.everyNode.URLs))
+	type answer struct {
+		node string
+		err  error
+	}
+	answers := make(chan answer, len(c.everyNode.URLs))
 	for _, node := range c.everyNode.URLs {
 		go func() {
 			var said api.Handovers
@@ -35,16 +39,16 @@ func (c *Checker) askNodesForHandovers(ctx context.Context, enough int) (answers
 			if err == nil || nodes.HasCode(err, api.CodeNotFound) { // a release with no such call has seen none
 				err = c.keys.hear(c.checker.Verifier, node, said.Handovers)
 			}
-			failures <- err
+			answers <- answer{node, err}
 		}()
 	}
 	for range c.everyNode.URLs {
-		if <-failures == nil {
-			answers++
+		if a := <-answers; a.err == nil {
+			heard = append(heard, a.node)
 		}
-		if answers >= enough {
+		if !all && c.everyNode.Enough(heard) {
 			cancel()
 		}
 	}
-	return answers
+	return heard
 }

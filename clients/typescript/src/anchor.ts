@@ -5,6 +5,7 @@ import type { Genesis } from "./genesis.js";
 import { orGiveUp, within } from "./http.js";
 import { newSeed } from "./key.js";
 import type { Get, Members } from "./members.js";
+import type { Node } from "./node.js";
 import { continues, signedBy, unsigned, verifyEntry, verifyTerms } from "./proof.js";
 import { Entry, fromJSON, Handovers, type Header, Terms } from "./shapes.js";
 
@@ -100,14 +101,14 @@ export class Anchor {
   #confirmKeys(): Promise<unknown> {
     return within(new AbortController().signal, keysLastMs, (signal) => this.terms(signal)).catch(async () => {
       const askedAt = Date.now();
-      if ((await this.#askNodes(this.nodes.all.length)) >= this.nodes.witnesses) this.#confirmedAt = askedAt;
+      if (this.nodes.enough(await this.#askNodes(true))) this.#confirmedAt = askedAt;
     });
   }
 
-  /** Counts the nodes that answered, and stops at enough. */
-  async #askNodes(enough: number): Promise<number> {
+  /** Returns the nodes that answered. Unless it is to hear all, it stops at the witnesses. */
+  async #askNodes(all: boolean): Promise<Node[]> {
     const done = new AbortController();
-    let answers = 0;
+    const heard: Node[] = [];
     const asking = this.nodes.all.map(async (node) => {
       try {
         const { said } = await node.ask("/v1/handovers", Handovers, done.signal);
@@ -115,17 +116,18 @@ export class Anchor {
       } catch (error) {
         if (!hasCode(error, "not_found")) return; // A release with no such call has seen none.
       }
-      if (++answers >= enough) done.abort();
+      heard.push(node);
+      if (!all && this.nodes.enough(heard)) done.abort();
     });
     await Promise.all(asking);
-    return answers;
+    return heard;
   }
 
   /** A thief may run one of the anchor's URLs, as that of a member whose machine was taken. So terms wait for the nodes once a minute. */
   #survey(): Promise<unknown> {
     if (isFresh(this.#surveyedAt)) return Promise.resolve();
     const askedAt = Date.now();
-    this.#surveying ??= this.#askNodes(this.nodes.witnesses).then((answers) => {
+    this.#surveying ??= this.#askNodes(false).then(({ length: answers }) => {
       if (answers) this.#surveyedAt = askedAt;
       this.#surveying = undefined;
     });

@@ -86,7 +86,7 @@ export class Search {
     const { nodes, patienceMs } = this.chain;
     const silent = [...this.silent].map(({ url }) => url).join(" or ");
     const waited =
-      nodes.all.length - this.silent.size >= nodes.witnesses && performance.now() - this.began > absence * patienceMs;
+      nodes.enough(nodes.all.filter((node) => !this.silent.has(node))) && performance.now() - this.began > absence * patienceMs;
     if (silent && !waited) throw new Error(`some nodes have pruned what is needed, and there is no answer from ${silent}`);
     return silent ? `ask again once ${silent} answers, or name an archive` : "name an archive among the nodes";
   }
