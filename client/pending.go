@@ -26,9 +26,19 @@ func (w *Wallet) Pending(ctx context.Context) (pending []Entry, err error) {
 }
 
 // Has reports whether the book has an order with a key, in any state.
-func (w *Wallet) Has(ctx context.Context, key string) (has bool, err error) {
-	err = w.shelf.Use(ctx, func(b *book.Book) { has = bookedOrder(b, key) != nil })
-	return has, err
+func (w *Wallet) Has(ctx context.Context, key string) (bool, error) {
+	state, err := w.StateOf(ctx, key)
+	return state != "", err
+}
+
+// StateOf returns an order's state in the book, which is empty if the book lacks it.
+func (w *Wallet) StateOf(ctx context.Context, key string) (state State, err error) {
+	err = w.shelf.Use(ctx, func(b *book.Book) {
+		if e := bookedOrder(b, key); e != nil {
+			state = e.State
+		}
+	})
+	return state, err
 }
 
 // Rows returns a payroll's orders in any state, oldest first. It reads only the book.

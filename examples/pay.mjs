@@ -73,7 +73,8 @@ async function pay() {
   const [series, number] = [hash.readUInt32BE(0) % 2 ** 20, Number(hash.readBigUInt64BE(8) % 2n ** 49n) || 1];
   const nonce = 2 ** 51 + number;
   const { chain_id } = await call("/v1/status");
-  console.log(`after any error, repeat this with --id ${id} --placed ${placed}`);
+  const quoted = /^[\w.:/-]+$/.test(id) ? id : `'${id.replaceAll("'", "'\\''")}'`; // or a shell would make it another ID
+  console.log(`after any error, repeat this with --id${id.startsWith("-") ? "=" : " "}${quoted} --placed ${placed}`);
   for (let since = date, shown; ; ) {
     const expires = series * 2 ** 32 + since + 1200;
     const digest = sha256("kestrel/payment/v1", ...[chain_id, from, to].map(bytes), ...[amount, nonce, expires, reference].map(uint64));

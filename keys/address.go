@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 
@@ -18,8 +19,49 @@ func FormatAddress(address chain.Key) string {
 	return string(text)
 }
 
-// ParseAddress reads a payee as a person gave it. Letters of one case carry no
-// checksum, and then CheckPayee catches most slips but not all.
+// An Address is one that is only looked up. It is refused if its checksum is wrong, since it would pass for an empty account.
+type Address chain.Key
+
+// UnmarshalText is ReadAddress.
+func (a *Address) UnmarshalText(text []byte) error {
+	address, err := ReadAddress(string(text))
+	*a = Address(address)
+	return err
+}
+
+// ErrUncheckable refuses a payee for whom neither a checksum nor an account vouches. One slip in 16 still gives an address.
+var ErrUncheckable = errors.New("the address has no checksum in its capital letters and no account, so a slip in it would go unnoticed")
+
+// A Payee is an address for money, as a person gave it. Money that is sent to a mistyped one is gone.
+type Payee struct {
+	address     chain.Key
+	checksummed bool
+}
+
+// UnmarshalText is ParseAddress.
+func (p *Payee) UnmarshalText(text []byte) (err error) {
+	p.address, err = ParseAddress(string(text))
+	p.checksummed = HasChecksum(string(text), p.address)
+	return err
+}
+
+// Key returns the address if it had its checksum, or else if something vouches for it, as an account does.
+func (p Payee) Key(vouches func(chain.Key) (bool, error)) (chain.Key, error) {
+	if !p.checksummed {
+		if vouched, err := vouches(p.address); err != nil || !vouched {
+			return chain.Key{}, cmp.Or(err, ErrUncheckable)
+		}
+	}
+	return p.address, nil
+}
+
+// AsRead vouches for every payee, if a user has said to take them as read.
+func AsRead(said bool) func(chain.Key) (bool, error) {
+	return func(chain.Key) (bool, error) { return said, nil }
+}
+
+// ParseAddress reads a wallet's address. Letters of one case carry no checksum, and then CheckPayee
+// catches most slips but not all. So read one that is to be paid as a Payee, or with the client's method Payee.
 func ParseAddress(text string) (chain.Key, error) {
 	address, err := ReadAddress(text)
 	if err != nil {

@@ -28,7 +28,7 @@ func TestAValidatorAndItsFollowerSayThatAHiddenOneIsNotVoting(t *testing.T) {
 	key := hexID.FindString(succeed(t, at(hidden, "launch", "apply", "--chain", "c", "--stake", "30", "--hidden")...))
 	must.Pass(t, os.WriteFile(in("balances.csv"), []byte("address,balance\n"+key+",1\n"), 0o600))
 	_, terms, _ := strings.Cut(succeed(t, "launch", "assemble", in("anchor/application.toml"), in(validator, "/application.toml"), in(hidden, "/application.toml"),
-		"--out", in("bundle"), "--chain", "c", "--balances", in("balances.csv"), "--fee-account", key), "Chain ID:")
+		"--out", in("bundle"), "--chain", "c", "--balances", in("balances.csv"), "--fee-account", key, "--as-read"), "Chain ID:")
 	for _, name := range []any{"anchor", validator} {
 		succeed(t, "launch", "join", in("bundle"), "--home", in(name), "--chain-id", hexID.FindString(terms))
 	}

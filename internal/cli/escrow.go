@@ -16,18 +16,23 @@ import (
 )
 
 type depositCommand struct {
-	To        payee         `arg:"" help:"The account to credit: 64 hex digits."`
+	To        keys.Payee    `arg:"" help:"The account to credit: 64 hex digits."`
 	Amount    number        `arg:"" help:"Whole units, such as 2500 or 2,500."`
 	ID        string        `required:"" help:"A name for the transfer, which becomes public. The same --id is never credited twice."`
 	Placed    *moment       `placeholder:"TIME" help:"The transfer's own date, such as 2027-01-31T09:00:00Z, and the same in each repeat. Give it unless your IDs rise, since the anchor forgets old ones."`
 	Reference number        `placeholder:"N" help:"A number for the payee, as a payment has."`
 	Timeout   time.Duration `default:"1m" help:"When to give up."`
 	JSON      bool          `help:"Print JSON."`
+	payeeFlags
 	operatorAccess
 }
 
 func (c *depositCommand) Run(ctx context.Context) error {
-	deposit := api.Deposit{ID: strings.TrimSpace(c.ID), To: c.To.address, Amount: uint64(c.Amount), Reference: uint64(c.Reference)}
+	to, err := c.keyOf(ctx, c.To, c.Anchor)
+	if err != nil {
+		return fmt.Errorf("this run has sent nothing: %w", err)
+	}
+	deposit := api.Deposit{ID: strings.TrimSpace(c.ID), To: to, Amount: uint64(c.Amount), Reference: uint64(c.Reference)}
 	if c.Placed != nil {
 		deposit.Placed = uint64(c.Placed.Unix())
 	}

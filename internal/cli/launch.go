@@ -83,11 +83,12 @@ func (c *launchApply) applyAsAnchor(a *launch.Application) error {
 type launchAssemble struct {
 	Applications []string `arg:"" type:"path" help:"The anchor's and the validators' applications, as files or folders."`
 
-	Out        string    `required:"" type:"path" placeholder:"DIR" help:"The folder to make, and then to hand to everyone."`
-	Chain      string    `required:"" placeholder:"NAME" help:"The chain's name, as in the applications."`
-	Balances   string    `required:"" type:"existingfile" placeholder:"FILE" help:"A spreadsheet saved as CSV, with the columns address and balance."`
-	FeeAccount string    `required:"" placeholder:"ADDRESS" help:"The wallet that gets the fees."`
-	Start      time.Time `placeholder:"TIME" help:"When blocks may begin, such as 2030-01-31T12:00:00Z. By default they begin once a quorum is up."`
+	Out        string     `required:"" type:"path" placeholder:"DIR" help:"The folder to make, and then to hand to everyone."`
+	Chain      string     `required:"" placeholder:"NAME" help:"The chain's name, as in the applications."`
+	Balances   string     `required:"" type:"existingfile" placeholder:"FILE" help:"A spreadsheet saved as CSV, with the columns address and balance."`
+	FeeAccount keys.Payee `required:"" placeholder:"ADDRESS" help:"The wallet that gets the fees."`
+	AsRead     bool       `help:"Take addresses with no checksum, here and in the balances, since every digit has been checked."`
+	Start      time.Time  `placeholder:"TIME" help:"When blocks may begin, such as 2030-01-31T12:00:00Z. By default they begin once a quorum is up."`
 
 	Fee           uint64        `group:"Rules" default:"1" help:"What each payment pays to the fee account."`
 	Epoch         time.Duration `group:"Rules" default:"10m" help:"The anchor's epoch."`
@@ -98,11 +99,15 @@ type launchAssemble struct {
 }
 
 func (c *launchAssemble) Run() error {
-	feeAccount, err := keys.ParseAddress(c.FeeAccount)
+	feeAccount, err := c.FeeAccount.Key(keys.AsRead(c.AsRead))
 	if err != nil {
-		return fmt.Errorf("--fee-account: %w", err)
+		return fmt.Errorf("--fee-account: %w", adviseOnPayee(err))
 	}
-	wallets, err := readBalances(launch.ReadBalances, c.Balances)
+	read := launch.ReadBalances
+	if c.AsRead {
+		read = launch.ReadBalancesAsRead
+	}
+	wallets, err := readBalances(read, c.Balances)
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/keys"
 )
 
 type rulesCommand struct {
@@ -68,11 +69,15 @@ type rulesPropose struct {
 	Settings []string       `arg:"" name:"rule=value" help:"The new values, such as fee=2 block_interval=500ms. 'kestrel rules show' lists the rules."`
 	Notice   *time.Duration `placeholder:"TIME" help:"The time from a quorum's approval until the change begins. The default, 1h10m, outlasts every payment signed before."`
 	drasticFlag
+	payeeFlags
 	operatorAccess
 }
 
 func (c *rulesPropose) Run(ctx context.Context) error {
 	set, err := chain.ParseSettings(c.Settings)
+	if account, given := set["fee_account"]; given {
+		err = c.checkFeeAccount(ctx, account)
+	}
 	if err != nil {
 		return err
 	}
@@ -93,6 +98,18 @@ func (c *rulesPropose) Run(ctx context.Context) error {
 		return printable(err)
 	}
 	printProposal(rules.Proposal)
+	return nil
+}
+
+func (c *rulesPropose) checkFeeAccount(ctx context.Context, text string) error {
+	var account keys.Payee
+	err := account.UnmarshalText([]byte(text))
+	if err == nil {
+		_, err = c.keyOf(ctx, account, c.Anchor)
+	}
+	if err != nil {
+		return fmt.Errorf("fee_account: %w", err)
+	}
 	return nil
 }
 

@@ -50,9 +50,9 @@ func (f *walletFlags) public() (chain.Key, error) {
 }
 
 // address returns the given one, or else the wallet's own.
-func (f *walletFlags) address(given *chain.Key) (chain.Key, error) {
+func (f *walletFlags) address(given *keys.Address) (chain.Key, error) {
 	if given != nil {
-		return *given, nil
+		return chain.Key(*given), nil
 	}
 	return f.public()
 }

@@ -11,10 +11,11 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/keys"
 )
 
 type walletBalanceCommand struct {
-	Address *chain.Key `arg:"" optional:"" help:"The account, if not the wallet's own."`
+	Address *keys.Address `arg:"" optional:"" help:"The account, if not the wallet's own."`
 	walletFlags
 	chainFlags
 }
@@ -46,12 +47,12 @@ func (c *walletBalanceCommand) Run(ctx context.Context) error {
 }
 
 type walletHistoryCommand struct {
-	Address   *chain.Key `arg:"" optional:"" help:"The account, if not the wallet's own."`
-	Final     bool       `help:"Leave out what is not anchored."`
-	Oldest    bool       `help:"List the oldest first."`
-	Limit     uint16     `default:"20" help:"Payments on a page, at most 1000."`
-	Cursor    string     `help:"Go on from an earlier page."`
-	Reference *uint64    `help:"List only payments with this reference."`
+	Address   *keys.Address `arg:"" optional:"" help:"The account, if not the wallet's own."`
+	Final     bool          `help:"Leave out what is not anchored."`
+	Oldest    bool          `help:"List the oldest first."`
+	Limit     uint16        `default:"20" help:"Payments on a page, at most 1000."`
+	Cursor    string        `help:"Go on from an earlier page."`
+	Reference *uint64       `help:"List only payments with this reference."`
 	statementFlags
 	walletFlags
 	chainFlags

@@ -21,6 +21,8 @@ type bookFlags struct {
 	NoRecord bool   `env:"KESTREL_NO_RECORD" help:"Keep no book, as a worker whose orders all have --placed."`
 	// dated says that the command needs no book, and so goes on if its usual folder can't be made.
 	dated bool
+	// dir is the book's folder, once that is open.
+	dir string
 	walletFlags
 	chainFlags
 }
@@ -59,7 +61,7 @@ func (f *bookFlags) useWallet(ctx context.Context, signs bool, run func(context.
 		wallet := nodes.Wallet(key)
 		if !f.NoRecord {
 			if opened, err := nodes.OpenWallet(key, dir); err == nil {
-				wallet = opened
+				wallet, f.dir = opened, dir
 			} else if !f.dated || f.Record != "" {
 				return fmt.Errorf("%w; name another with --record", err)
 			}

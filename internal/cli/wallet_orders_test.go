@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"bufio"
 	"fmt"
 	"net/http/httptest"
 	"os"
@@ -24,6 +25,26 @@ func payrollOf(header, payee string, amounts ...int) string {
 }
 
 const columns = "to,amount,reference"
+
+// A sender is a command that has signed its order's payment, and waits.
+type sender struct {
+	key  string
+	kill func()
+}
+
+func (s shell) sending(line string) sender {
+	s.t.Helper()
+	cmd := s.command(strings.Fields(line)...)
+	notes := bufio.NewScanner(must.Get(cmd.StderrPipe()))
+	must.Pass(s.t, cmd.Start())
+	for notes.Scan() {
+		if _, key, found := strings.Cut(notes.Text(), "as order "); found {
+			return sender{strings.Trim(key, `".`), func() { _, _ = cmd.Process.Kill(), cmd.Wait() }}
+		}
+	}
+	s.t.Fatalf("%s sent nothing: %v", line, cmd.Wait())
+	return sender{}
+}
 
 func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 	t.Parallel()
@@ -50,6 +71,27 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 		s.fails("wallet cancel rent", "PAID", "too late")
 		s.says("wallet pending", "No orders are pending")
 		s.hasFinal(payee, 5)
+	})
+	run("a command with no ID that was cut short is finished by its repeat", func(t *testing.T, s shell, payee string) {
+		pay, lost := "wallet pay "+payee+" 5 --wait final", " --node "+swallowing(t, net.URLs[0])
+		waiting := s.sending(pay + lost)
+		s.says(pay) // an equal payment beside one that still runs is another debt
+		waiting.kill()
+		s.says(pay, "order "+waiting.key)
+		s.hasFinal(payee, 10)
+
+		waiting = s.sending(pay + lost)
+		waiting.kill()
+		s.says("wallet pending --wait", "No orders")
+		s.fails(pay, "--id "+waiting.key)
+		s.says(pay + " --id " + waiting.key)
+		s.says(pay)
+		s.hasFinal(payee, 20)
+	})
+	run("advice can be pasted into a shell", func(t *testing.T, s shell, payee string) {
+		pay := "wallet pay " + payee + " 5 --id Jo's-$25 --node " + swallowing(t, net.URLs[0])
+		s.sending(pay).kill()
+		s.fails(pay+" --timeout 1s", `with --id 'Jo'\''s-$25', which`, `cancel 'Jo'\''s-$25'`)
 	})
 	run("a cancel beats a payment that waits", func(t *testing.T, s shell, payee string) {
 		s.fails("wallet pay "+payee+" 5 --id lost --timeout 2s --node "+swallowing(t, net.URLs[0]), "may still pay")

@@ -12,10 +12,11 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/keys"
 )
 
 type walletPayCommand struct {
-	To        *payee           `arg:"" optional:"" help:"The payee's address: 64 hex digits."`
+	To        *keys.Payee      `arg:"" optional:"" help:"The payee's address: 64 hex digits."`
 	Amount    *number          `arg:"" optional:"" help:"Whole units, such as 2500 or 2,500. The chain's fee comes on top."`
 	Reference *number          `placeholder:"N" help:"A number for the payee, such as your customer number at an exchange."`
 	Wait      *client.Firmness `enum:"committed,final" placeholder:"STATUS" help:"The outcome to wait for: committed (the default) or final (the default with --file)."`
@@ -40,7 +41,7 @@ func (c *walletPayCommand) Run(ctx context.Context) error {
 		return c.payFile(ctx)
 	case c.Amount == nil:
 		return errors.New("give a payee and an amount, or --file")
-	case !reflect.ValueOf(c.payrollFlags).IsZero():
+	case !reflect.DeepEqual(c.payrollFlags, payrollFlags{AsRead: c.AsRead}):
 		return errors.New("--name, --dry-run and a payroll's other flags go only with --file")
 	}
 	if err := c.checkName(); err != nil {
@@ -67,35 +68,70 @@ func (c *walletPayCommand) firmness(otherwise client.Firmness) client.Firmness {
 func given[T any](flag *T) T { return *cmp.Or(flag, new(T)) }
 
 func (c *walletPayCommand) payOne(ctx context.Context, nodes *client.Client, wallet *client.Wallet) error {
-	outcome, err := c.place(ctx, nodes, wallet, func(ctx context.Context, order client.Order) (client.Outcome, error) {
+	return c.carryOut(ctx, nodes, wallet, orderKind{"pay", func(ctx context.Context, order client.Order) (client.Outcome, error) {
 		return wallet.Pay(ctx, order, c.firmness(client.Committed))
-	})
+	}, func(_ chain.Key, outcome client.Outcome) error { return c.reportOutcome(outcome) }})
+}
+
+// An orderKind is how a command pays or withdraws an order, and how it then prints the outcome.
+type orderKind struct {
+	name   string
+	place  func(context.Context, client.Order) (client.Outcome, error)
+	report func(to chain.Key, outcome client.Outcome) error
+}
+
+func (c *walletPayCommand) carryOut(ctx context.Context, nodes *client.Client, wallet *client.Wallet, kind orderKind) error {
+	payer, err := c.public()
 	if err != nil {
 		return err
 	}
-	return c.reportOutcome(outcome)
+	order, err := c.order(ctx, nodes, wallet)
+	if err != nil {
+		return fmt.Errorf("this run has sent nothing: %w", adviseOnPayee(err))
+	}
+	earlier := untoldIn(c.dir, nodes.ChainID(), payer, kind.name, order.To, order.Amount, order.Reference)
+	defer earlier.release() //nolint:errcheck // the process is about to end
+	if c.ID == nil {
+		if order.Key, err = earlier.takeOver(ctx, wallet); err != nil {
+			return err
+		} else if order.Key != "" {
+			fmt.Fprintf(os.Stderr, "Going on with order %q, whose command was cut short. For a second payment, run this again once it has ended.\n", order.Key)
+		}
+	}
+	outcome, err := c.place(ctx, nodes, wallet, order, kind, earlier)
+	if err != nil {
+		return err
+	}
+	return errors.Join(kind.report(order.To, outcome), earlier.tell(outcome.Key))
 }
 
-// A placing is a wallet's way to pay or withdraw an order.
-type placing func(context.Context, client.Order) (client.Outcome, error)
+// order asks nobody about the payee of one that the book has, since that has been checked.
+func (c *walletPayCommand) order(ctx context.Context, nodes *client.Client, wallet *client.Wallet) (order client.Order, err error) {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(c.Timeout, signingTimeout))
+	defer cancel()
+	order = client.Order{
+		Key: given(c.ID), Placed: given(c.Placed).Time, Amount: uint64(*c.Amount),
+		Reference: uint64(given(c.Reference)), Expiry: c.Expiry, IfHeld: given(c.Held),
+	}
+	order.To, err = c.To.Key(func(address chain.Key) (bool, error) {
+		if repeated, err := wallet.Has(ctx, order.Key); err != nil || repeated || c.AsRead {
+			return true, err
+		}
+		return nodes.HasAccount(ctx, address)
+	})
+	return order, err
+}
 
-func (c *walletPayCommand) place(ctx context.Context, nodes *client.Client, wallet *client.Wallet, by placing) (client.Outcome, error) {
+func (c *walletPayCommand) place(ctx context.Context, nodes *client.Client, wallet *client.Wallet, order client.Order, kind orderKind, earlier *untold) (client.Outcome, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	patience := cmp.Or(c.Timeout, signingTimeout)
 	gaveUp := fmt.Errorf("gave up at %s", patience)
-	if c.ID == nil { // or else an earlier run may have sent it
+	if order.Key == "" { // or else an earlier run may have sent it
 		gaveUp = fmt.Errorf("nothing was sent: %w", gaveUp)
 	}
 	unsigned := time.AfterFunc(patience, func() { cancel(gaveUp) })
 	defer unsigned.Stop()
-	if err := c.To.check(ctx, nodes, wallet, given(c.ID)); err != nil {
-		return client.Outcome{}, err
-	}
-	order := client.Order{
-		Key: given(c.ID), Placed: given(c.Placed).Time, To: c.To.address, Amount: uint64(*c.Amount),
-		Reference: uint64(given(c.Reference)), Expiry: c.Expiry, IfHeld: given(c.Held),
-	}
 	if repeated, err := wallet.Has(ctx, order.Key); err != nil {
 		return client.Outcome{}, err
 	} else if repeated {
@@ -103,13 +139,18 @@ func (c *walletPayCommand) place(ctx context.Context, nodes *client.Client, wall
 	}
 	// The order is named before it leaves, so that even a run that is killed leaves the way to find out.
 	name, converting := order.Key, wallet.Converting
-	wallet.Placing = func(key string) { name = key }
+	wallet.Placing = func(key string) {
+		name = key
+		if err := earlier.mark(key); err != nil {
+			cancel(fmt.Errorf("nothing was sent: %w", err))
+		}
+	}
 	wallet.Converting = func() { unsigned.Stop(); converting() }
 	wallet.Sending = func(p *chain.Payment) {
 		unsigned.Stop()
 		fmt.Fprintf(os.Stderr, "Sending payment %s, as order %q.\n", p.ID(nodes.ChainID()), name)
 	}
-	outcome, err := by(ctx, order)
+	outcome, err := kind.place(ctx, order)
 	if err != nil {
 		return outcome, c.advise(outcome, err)
 	}
@@ -137,10 +178,10 @@ func (c *walletPayCommand) advise(outcome client.Outcome, err error) error {
 	case errors.Is(err, client.ErrNeedsArchive) && outcome.State == client.Recorded:
 		return fmt.Errorf("%w\nNothing was sent. %s", err, adviseArchive)
 	case errors.Is(err, client.ErrNeedsArchive):
-		return fmt.Errorf("%w\nRun the same command with --id %q, and with an archive in --node. Don't pay it in another way", err, outcome.Key)
+		return fmt.Errorf("%w\nRun the same command with %s, and with an archive in --node. Don't pay it in another way", err, shellFlag("--id", outcome.Key))
 	case outcome.State == client.Sent || outcome.State == client.Cancelling:
-		return fmt.Errorf("%w\nThe payment may still pay. To go on waiting, run the same command with --id %[2]q%[3]s, which pays at most once.\n"+
-			"Without it, you would pay a second time. To stop it, run 'kestrel wallet cancel %[2]q%[3]s'", err, outcome.Key, placed)
+		return fmt.Errorf("%w\nThe payment may still pay. To go on waiting, run the same command with %[2]s%[3]s, which pays at most once.\n"+
+			"Without it, you could pay a second time. To stop it, run: kestrel wallet cancel%[3]s %[4]s", err, shellFlag("--id", outcome.Key), placed, shellOperand(outcome.Key))
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,37 +13,37 @@ import (
 	"harbor.example/kestrel/keys"
 )
 
-const uncheckable = "the address has no checksum in its capital letters and no account, so a slip in it would go unnoticed"
-
-// A payee is an address that is checked for slips, since money sent to a mistyped one is gone.
-type payee struct {
-	address chain.Key
-	// checksummed is false for letters of one case, in which one slip in 16 still gives an address.
-	checksummed bool
-}
-
-func (p *payee) UnmarshalText(text []byte) (err error) {
-	p.address, err = keys.ParseAddress(string(text))
-	p.checksummed = keys.HasChecksum(string(text), p.address)
+func adviseOnPayee(err error) error {
+	if errors.Is(err, keys.ErrUncheckable) {
+		return fmt.Errorf("%w.\nGet it from its owner with its capitals, or check every digit and add --as-read", err)
+	}
 	return err
 }
 
-// check refuses a payee for whom neither a checksum nor an account vouches. An order that is repeated has been through it.
-func (p payee) check(ctx context.Context, nodes *client.Client, wallet *client.Wallet, key string) error {
-	if p.checksummed {
-		return nil
-	}
-	if repeated, err := wallet.Has(ctx, key); err != nil || repeated {
-		return err
-	}
-	switch account, err := nodes.Account(ctx, p.address); {
-	case err != nil:
-		return fmt.Errorf("the payee could not be looked up: %w", err)
-	case account == client.Account{}:
-		return fmt.Errorf("nothing was sent, since %s. Get it from the payee with its capitals, or check every digit and give %s",
-			uncheckable, keys.FormatAddress(p.address))
-	}
-	return nil
+// payeeFlags are those of an operator's commands that name a payee. Only one with no checksum needs any.
+type payeeFlags struct {
+	AsRead  bool     `group:"An address with no checksum" help:"Take it as it is, since every digit has been checked."`
+	Devnet  string   `group:"An address with no checksum" env:"KESTREL_DEVNET" placeholder:"DIR" help:"Or see that it has an account on a devnet."`
+	Genesis string   `group:"An address with no checksum" env:"KESTREL_GENESIS" placeholder:"FILE" help:"Or on the chain with this genesis file."`
+	Node    []string `group:"An address with no checksum" env:"KESTREL_NODE" placeholder:"URL" help:"That chain's nodes."`
+}
+
+func (f *payeeFlags) keyOf(ctx context.Context, p keys.Payee, anchor string) (chain.Key, error) {
+	address, err := p.Key(func(address chain.Key) (has bool, err error) {
+		if f.AsRead {
+			return true, nil
+		} else if f.Devnet == "" && len(words(f.Node)) == 0 {
+			return false, errors.New("the address has no checksum in its capital letters, so a slip in it would go unnoticed.\n" +
+				"Get it from its owner with its capitals, show that it has an account with --genesis and --node, or check every digit and add --as-read")
+		}
+		where := chainFlags{Devnet: f.Devnet, Genesis: f.Genesis, Anchor: anchor, Node: f.Node}
+		err = where.use(ctx, false, func(ctx context.Context, nodes *client.Client) (err error) {
+			has, err = nodes.HasAccount(ctx, address)
+			return err
+		})
+		return has, err
+	})
+	return address, adviseOnPayee(err)
 }
 
 // doubtUncheckablePayees marks each row whose payee has no checksum in the file, and no account.
@@ -52,7 +53,7 @@ func (f *payrollFile) doubtUncheckablePayees(ctx context.Context, nodes *client.
 		return fmt.Errorf("nothing was sent, since the payees could not be looked up: %w", err)
 	}
 	for address := range unopened {
-		f.unclear = append(f.unclear, sheet.Note{Line: f.unchecked[address], Text: uncheckable})
+		f.unclear = append(f.unclear, sheet.Note{Line: f.unchecked[address], Text: keys.ErrUncheckable.Error()})
 	}
 	slices.SortStableFunc(f.unclear, func(a, b sheet.Note) int { return a.Line - b.Line })
 	return nil

@@ -40,7 +40,7 @@ type payrollFlags struct {
 	HeldSince  *span          `group:"Payroll" placeholder:"DATE" help:"Take the key's nonce payments from before this day in UTC, or time, for other debts. --held skip needs it."`
 	HeldUntil  *span          `group:"Payroll" placeholder:"DATE" help:"Take those from after this day in UTC, or time, for other debts too."`
 	Accept     string         `group:"Payroll" placeholder:"TOKEN" help:"Accept the list of payments that --held skip has shown."`
-	AsRead     bool           `group:"Payroll" help:"Accept a file that has two readings, or new payees with no checksum, as the preview reads it."`
+	AsRead     bool           `group:"Payroll" help:"Accept a file that has two readings, as the preview reads it, or a new payee with no checksum. It works without --file too."`
 }
 
 // payrollTally sums up a payroll. Unpaid rows are proven so, and open ones are not known yet.
@@ -129,7 +129,7 @@ func (c *walletPayCommand) runPayroll(ctx context.Context, wallet *client.Wallet
 	case errors.Is(err, client.ErrNeedsArchive):
 		return fmt.Errorf("%w\nFor %s, run the same command with an archive in --node. Don't pay them in another way", err, left)
 	case err != nil || tally.Paid+tally.Cancelled < tally.Rows:
-		return errors.Join(err, fmt.Errorf("%s not known to be paid; run the same command again, which pays nobody twice, or stop with 'kestrel wallet cancel --name %q'", left, payroll.Name))
+		return errors.Join(err, fmt.Errorf("%s not known to be paid; run the same command again, which pays nobody twice, or stop with: kestrel wallet cancel %s", left, shellFlag("--name", payroll.Name)))
 	case tally.Cancelled > 0 && payroll.IfCancelled != client.Skip:
 		return fmt.Errorf("%s cancelled while the payroll ran", counted(tally.Cancelled, "row"))
 	case !due && tally.PaidNow == 0:

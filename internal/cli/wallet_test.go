@@ -3,6 +3,7 @@ package cli_test
 import (
 	"encoding/json"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -21,10 +22,16 @@ type shell struct {
 	dir, devnet string
 }
 
-func (s shell) run(args ...string) (stdout, stderr string, err error) {
+func (s shell) command(args ...string) *exec.Cmd {
 	cmd := devnettest.Command(s.t, args...)
+	cmd.Dir, cmd.Env, cmd.Stderr = s.dir, append(os.Environ(), "KESTREL_DEVNET="+s.devnet, "KESTREL_KEY=wallet.toml", "KESTREL_NODE="), nil
+	return cmd
+}
+
+func (s shell) run(args ...string) (stdout, stderr string, err error) {
+	cmd := s.command(args...)
 	var notes strings.Builder
-	cmd.Dir, cmd.Env, cmd.Stderr = s.dir, append(os.Environ(), "KESTREL_DEVNET="+s.devnet, "KESTREL_KEY=wallet.toml", "KESTREL_NODE="), &notes
+	cmd.Stderr = &notes
 	out, err := cmd.Output()
 	return string(out), notes.String(), err
 }

@@ -8,15 +8,17 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/keys"
 )
 
 type walletWithdrawCommand struct {
-	Amount    number  `arg:"" help:"Whole units, such as 2500 or 2,500. The chain's fee comes on top."`
-	To        *payee  `placeholder:"ADDRESS" help:"Whom the anchor is to pay, if not the wallet's own address."`
-	Reference *number `placeholder:"N" help:"A number for your own statement."`
-	ID        *string `help:"A name for the order. The same --id, with the same --placed or none, never withdraws twice."`
-	Placed    *moment `placeholder:"TIME" help:"The order's own date, as for pay."`
-	NoClaim   bool    `help:"Stop once it is final, and leave the claim for later."`
+	Amount    number      `arg:"" help:"Whole units, such as 2500 or 2,500. The chain's fee comes on top, and for the first withdrawal to an address any opening fee."`
+	To        *keys.Payee `placeholder:"ADDRESS" help:"Whom the anchor is to pay, if not the wallet's own address."`
+	Reference *number     `placeholder:"N" help:"A number for your own statement."`
+	ID        *string     `help:"A name for the order. The same --id, with the same --placed or none, never withdraws twice."`
+	Placed    *moment     `placeholder:"TIME" help:"The order's own date, as for pay."`
+	AsRead    bool        `help:"Take a --to with no checksum and no account, since every digit has been checked."`
+	NoClaim   bool        `help:"Stop once it is final, and leave the claim for later."`
 	bookFlags
 }
 
@@ -26,31 +28,38 @@ func (c *walletWithdrawCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.To == nil {
-		c.To = &payee{own, true}
+		c.To = new(keys.Payee)
+		if err := c.To.UnmarshalText([]byte(keys.FormatAddress(own))); err != nil {
+			return err
+		}
 	}
 	c.dated = c.Placed != nil
 	order := walletPayCommand{To: c.To, Amount: &c.Amount, Reference: c.Reference, ID: c.ID, Placed: c.Placed, bookFlags: c.bookFlags}
+	order.AsRead = c.AsRead
 	if err := order.checkName(); err != nil {
 		return err
 	}
-	return c.useWallet(ctx, true, func(ctx context.Context, nodes *client.Client, wallet *client.Wallet) error {
-		outcome, err := order.place(ctx, nodes, wallet, wallet.Withdraw)
-		if err != nil {
-			return err
-		} else if c.NoClaim || !outcome.Receipt.Status.Paid() {
-			return c.reportOutcome(outcome)
-		}
-		claimed, err := nodes.Claim(ctx, c.To.address)
-		if err != nil {
-			err = errors.Join(c.printOutcome(outcome), err)
-		} else {
-			err = errors.Join(c.printWithdrawal(outcome, claimed), heldBack(claimed))
-		}
-		if err != nil {
-			return fmt.Errorf("%w\nThe withdrawal is final, so don't make it again. To have it paid out, run 'kestrel wallet claim %s'", err, c.To.address)
-		}
-		return nil
+	return order.useWallet(ctx, true, func(ctx context.Context, nodes *client.Client, wallet *client.Wallet) error {
+		return order.carryOut(ctx, nodes, wallet, orderKind{"withdraw", wallet.Withdraw, func(to chain.Key, outcome client.Outcome) error {
+			return c.claim(ctx, nodes, to, outcome)
+		}})
 	})
+}
+
+func (c *walletWithdrawCommand) claim(ctx context.Context, nodes *client.Client, to chain.Key, outcome client.Outcome) error {
+	if c.NoClaim || !outcome.Receipt.Status.Paid() {
+		return c.reportOutcome(outcome)
+	}
+	claimed, err := nodes.Claim(ctx, to)
+	if err != nil {
+		err = errors.Join(c.printOutcome(outcome), err)
+	} else {
+		err = errors.Join(c.printWithdrawal(outcome, claimed), heldBack(claimed))
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nThe withdrawal is final, so don't make it again. To have it paid out, run 'kestrel wallet claim %s'", err, to)
+	}
+	return nil
 }
 
 func (c *walletWithdrawCommand) printWithdrawal(outcome client.Outcome, claimed api.Claimed) error {
@@ -64,7 +73,7 @@ func (c *walletWithdrawCommand) printWithdrawal(outcome client.Outcome, claimed 
 }
 
 type walletClaimCommand struct {
-	Address *chain.Key `arg:"" optional:"" help:"Whom the withdrawals were to, if not the wallet's own address."`
+	Address *keys.Address `arg:"" optional:"" help:"Whom the withdrawals were to, if not the wallet's own address."`
 	walletFlags
 	chainFlags
 }

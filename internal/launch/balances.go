@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"math/bits"
 	"os"
 	"slices"
@@ -36,35 +37,42 @@ type balanceRow struct {
 }
 
 // ReadBalances reads a file of opening balances. The result is in the order of
-// the addresses, so that the order of the rows makes no difference to the chain.
+// the addresses, so that the order of the rows makes no difference to the chain. Each address needs its checksum.
 func ReadBalances(path string, progress Progress) (_ ledger.Opening, ignored []string, err error) {
-	return readBalances(path, keys.CheckPayees, progress)
+	return readBalances(path, keys.CheckPayees, false, progress)
+}
+
+// ReadBalancesAsRead is ReadBalances for addresses that may have no checksums.
+func ReadBalancesAsRead(path string, progress Progress) (_ ledger.Opening, ignored []string, err error) {
+	return readBalances(path, keys.CheckPayees, true, progress)
 }
 
 // ReadBalancesToCompare is ReadBalances for Opens. It does not check that an export's addresses
 // are points of the curve, which is most of the work, and which Assemble's reading has done.
 func ReadBalancesToCompare(path string, progress Progress) (_ ledger.Opening, ignored []string, err error) {
-	return readBalances(path, func([]chain.Key) []error { return nil }, progress)
+	return readBalances(path, func([]chain.Key) []error { return nil }, true, progress)
 }
 
-func readBalances(path string, check addressCheck, progress Progress) (_ ledger.Opening, ignored []string, err error) {
+func readBalances(path string, check addressCheck, asRead bool, progress Progress) (_ ledger.Opening, ignored []string, err error) {
 	if info, err := os.Stat(path); err == nil && info.Size() >= leastExportBytes {
 		file, err := os.Open(path)
 		if err != nil {
 			return nil, nil, err
 		}
 		defer file.Close()
-		if opening, err := readExport(file, check, progress); err == nil {
+		if opening, err := readExport(file, check, progress); err == nil && asRead {
 			return opening, nil, nil
+		} else if err == nil {
+			return opening, nil, checkChecksums(path, io.NewSectionReader(file, 0, info.Size()))
 		} else if !errors.Is(err, ledger.ErrNotPlain) || info.Size() > maxSheetBytes {
 			return nil, nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	wallets, ignored, err := readSheet(path)
+	wallets, ignored, err := readSheet(path, asRead)
 	return ledger.Wallets(wallets), ignored, err
 }
 
-func readSheet(path string) (wallets []ledger.Wallet, ignored []string, err error) {
+func readSheet(path string, asRead bool) (wallets []ledger.Wallet, ignored []string, err error) {
 	table, err := sheet.ReadFile(path, maxSheetBytes, balanceColumns...)
 	if err != nil {
 		return nil, nil, err
@@ -88,7 +96,7 @@ func readSheet(path string) (wallets []ledger.Wallet, ignored []string, err erro
 	// Checking that an address is a point of the curve is most of the work.
 	cores.Split(len(rows), func(from, to int) {
 		for i := from; i < to; i++ {
-			rows[i].parse()
+			rows[i].parse(asRead)
 		}
 	})
 	rows = slices.DeleteFunc(rows, func(row balanceRow) bool { return problems.Add(row.err) })
@@ -118,8 +126,13 @@ func readSheet(path string) (wallets []ledger.Wallet, ignored []string, err erro
 	return wallets, table.Ignored, nil
 }
 
-func (r *balanceRow) parse() {
-	address, badAddress := keys.ParseAddress(r.cells[0])
+func (r *balanceRow) parse(asRead bool) {
+	var holder keys.Payee
+	badAddress := holder.UnmarshalText([]byte(r.cells[0]))
+	address, unchecked := holder.Key(keys.AsRead(asRead))
+	if badAddress == nil && unchecked != nil {
+		badAddress = errNoChecksum
+	}
 	balance, badBalance := sheet.Number(r.cells[1])
 	if badAddress != nil {
 		r.err = fmt.Errorf("line %d: address: %.20q: %w", r.line, r.cells[0], badAddress)

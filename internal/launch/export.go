@@ -1,7 +1,10 @@
 package launch
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"runtime"
@@ -12,6 +15,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/keys"
 )
 
 // An addressCheck returns what is wrong with any of some addresses.
@@ -51,6 +55,20 @@ func readExport(r io.Reader, check addressCheck, progress Progress) (ledger.Open
 		})
 	}
 	return ledger.Wallets(byFirstByte[:]...), sorting.Wait()
+}
+
+var errNoChecksum = errors.New("it has no checksum in its capital letters, so a slip would go unnoticed; get it from its holder with them, or check every digit and add --as-read")
+
+// checkChecksums takes a file that readExport has read.
+func checkChecksums(path string, export io.Reader) error {
+	lines := bufio.NewScanner(export)
+	for line := 1; lines.Scan(); line++ {
+		var address chain.Key
+		if text, _, _ := bytes.Cut(lines.Bytes(), []byte{','}); address.UnmarshalText(text) == nil && !keys.HasChecksum(string(text), address) {
+			return fmt.Errorf("%s: line %d: address: %.20q: %w", path, line, text, errNoChecksum)
+		}
+	}
+	return lines.Err()
 }
 
 func sortDistinct(wallets []ledger.Wallet) error {

@@ -18,7 +18,7 @@ func TestAnExportOpensTheChainThatTheSameSheetDoes(t *testing.T) {
 		lines = append(lines, fmt.Sprint(key(i), ",", i))
 	}
 	text := strings.Join(lines, "\r\n")
-	sheet, _, err := readSheet(write(t, text))
+	sheet, _, err := readSheet(write(t, text), true)
 	must.Pass(t, err)
 	export := must.Get(readExport(strings.NewReader(text), keys.CheckPayees, nil))
 	if must.Get(ledger.Root(export, key(0))) != must.Get(ledger.Root(ledger.Wallets(sheet), key(0))) {
@@ -40,4 +40,14 @@ func TestABundleListsNoAddressTwice(t *testing.T) {
 	wallet := ledger.Wallet{Address: keys.TestWallet("export", 0).Public()}
 	_, err := (&Bundle{Genesis: &chain.Genesis{}}).count(ledger.Wallets([]ledger.Wallet{wallet, wallet}))
 	expectError(t, err, "listed twice")
+}
+
+func TestAnExportNeedsItsChecksums(t *testing.T) {
+	ann, bob := keys.TestWallet("export", 0).Public(), keys.TestWallet("export", 1).Public()
+	text := "address,balance\n" + keys.FormatAddress(ann) + ",5\n"
+	must.Get(readExport(strings.NewReader(text), keys.CheckPayees, nil))
+	must.Pass(t, checkChecksums("export", strings.NewReader(text)))
+	if err := checkChecksums("export", strings.NewReader(text+bob.String()+",6\n")); err == nil || !strings.Contains(err.Error(), "line 3") {
+		t.Errorf("got %v", err)
+	}
 }

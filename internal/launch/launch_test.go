@@ -45,7 +45,7 @@ func applications(t *testing.T) []string {
 }
 
 func assemble(t *testing.T, chainName, balances string, paths ...string) (*Bundle, error) {
-	wallets, _, err := ReadBalances(write(t, balances), nil)
+	wallets, _, err := ReadBalancesAsRead(write(t, balances), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -151,9 +151,9 @@ func TestBalancesSortedWithTheirHeaderAreAllReadOnceATotalRulesOutATitle(t *test
 		lines = append(lines, address(i)+",5\n")
 	}
 	slices.Sort(lines)
-	_, _, err := readSheet(write(t, strings.Join(lines, "")))
+	_, _, err := readSheet(write(t, strings.Join(lines, "")), true)
 	expectError(t, err, "line 1: it is read as a row, but stands above the header")
-	wallets, _, err := readSheet(write(t, strings.Join(lines, "")+"Total,150\n"))
+	wallets, _, err := readSheet(write(t, strings.Join(lines, "")+"Total,150\n"), true)
 	if err != nil || len(wallets) != 30 || strings.HasPrefix(lines[0], "address") || strings.HasPrefix(lines[30], "address") {
 		t.Fatalf("read %v, %v", wallets, err)
 	}
@@ -161,15 +161,15 @@ func TestBalancesSortedWithTheirHeaderAreAllReadOnceATotalRulesOutATitle(t *test
 
 func TestADoubtfulBalanceIsRefusedUnlessATotalSettlesIt(t *testing.T) {
 	doubtful := "address;balance\n" + address(1) + ";1,250\n"
-	_, _, err := readSheet(write(t, doubtful))
+	_, _, err := readSheet(write(t, doubtful), true)
 	expectError(t, err, `line 2: "1,250" is read as 1250`)
-	_, _, err = readSheet(write(t, doubtful+"Total;1250\n"))
+	_, _, err = readSheet(write(t, doubtful+"Total;1250\n"), true)
 	must.Pass(t, err)
 	for _, misreadAlike := range []string{
 		doubtful + "Total;1,250\n",
 		"address,balance,note\n" + address(1) + ",5,000\n" + address(2) + ",20,000\nTotal,25,000\n",
 	} {
-		_, _, err = readSheet(write(t, misreadAlike))
+		_, _, err = readSheet(write(t, misreadAlike), true)
 		expectError(t, err, "line 2: ")
 	}
 }

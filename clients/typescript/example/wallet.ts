@@ -71,7 +71,7 @@ async function enter(
   if (known)
     throw new Error(`There is already an order of this name, for ${amountText(known.amount)}, and it is ${known.state}.`);
   let ended: unknown;
-  void orders.pay({ key, ...terms }).then((error) => {
+  void orders.pay({ key, ...terms, to: formatAddress(terms.to) }).then((error) => {
     ended = error;
   });
   for (; ; await pause(50)) {

@@ -7,6 +7,9 @@ export function formatAddress(address: Hex): string {
   return withChecksum(shaped(Hash, address));
 }
 
+/** Reports whether an address is spelled as formatAddress gives it. */
+export const hasChecksum = (text: string): boolean => text.trim().endsWith(withChecksum(digitsOf(text)));
+
 function withChecksum(digits: Hex): string {
   const [sum, codes] = [digest("kestrel/address/v1", [digits]), [] as number[]];
   for (let i = 0, bits = 0; i < 64; i++, bits <<= 1) {

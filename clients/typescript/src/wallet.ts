@@ -23,6 +23,7 @@ import { retry } from "./failover.js";
 import { samePayment, sameTerms } from "./identity.js";
 import { type Signer, signed } from "./key.js";
 import { conversionKey, isConverted, namesOrder, usedNonces } from "./kinds.js";
+import { checkPayees } from "./payee.js";
 import type { Payroll, PayrollResult } from "./payroll.js";
 import { Payrun } from "./payrun.js";
 import type { Proven } from "./proof.js";
@@ -38,6 +39,7 @@ export interface Order extends Ruling {
   key?: string;
   /** The order's own date, which every caller must give alike: the same key with another date, or none, is another order. */
   placed?: Date;
+  /** It needs its checksum, as formatAddress gives it, unless it has an account. */
   to: string;
   amount: bigint;
   /** The payer's note to the payee. */
@@ -62,6 +64,7 @@ export class Wallet {
   readonly address: Hex;
   readonly #desk: Desk;
   #hasAccount = false;
+  #lastPayee = "";
 
   constructor(
     private readonly client: Client,
@@ -93,6 +96,11 @@ export class Wallet {
     const run = new Payrun(this.#desk, payroll, signal);
     await this.#glance(signal);
     await this.#checkPast(payroll.placed, signal);
+    await checkPayees(
+      this.client.chain,
+      payroll.rows.map(({ to }) => to),
+      signal,
+    );
     const name = await spellPayroll(this.#desk, payroll.name, payroll.placed, signal);
     return (name === payroll.name ? run : new Payrun(this.#desk, { ...payroll, name }, signal)).run();
   }
@@ -104,6 +112,7 @@ export class Wallet {
   async withdraw(order: Omit<Order, "to"> & { to?: string }, options: PayOptions = {}): Promise<Result> {
     const [to, signal] = [exitOf(parseAddress(order.to ?? this.address)), signalOf(options)];
     if (order.key === undefined || !(await this.order(order.key, { signal }))) {
+      if (order.to !== undefined) await this.#checkPayee(order.to, signal);
       const { on, max_outflow } = await this.client.escrow({ signal });
       const isRepeat = async ({ key }: { key?: string }) =>
         key !== undefined &&
@@ -232,13 +241,20 @@ export class Wallet {
 
   async #ask(order: Order, task: Task): Promise<Entry> {
     const ruling = rulingOf(order);
-    termsOf(order);
+    const { key } = recordOf({ ...order, key: order.key ?? "new" });
+    const isRepeat = order.key !== undefined && (await this.order(key, task));
+    if (!isRepeat && !isExit(order.to)) await this.#checkPayee(order.to, task.signal);
     if (order.key === undefined) await this.#glance(task.signal);
     const asked = await this.#enter(await this.#spell({ ...order, key: order.key ?? this.newKey() }, task.signal), task.signal);
     if (asked.state === "recorded") await this.#glance(task.signal);
     const entry = await this.#run(asked, { ...task, ...ruling });
     if (!sameTerms(entry, asked)) throw new KeyReused(entry.key, entry);
     return entry;
+  }
+
+  async #checkPayee(typed: string, signal: AbortSignal): Promise<void> {
+    if (typed !== this.#lastPayee && typed !== this.address) await checkPayees(this.client.chain, [typed], signal);
+    this.#lastPayee = typed;
   }
 
   async #cancel(asked: Entry, task: Task): Promise<Entry> {

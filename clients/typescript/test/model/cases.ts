@@ -2,7 +2,7 @@
 
 import { digest } from "../../src/digest.js";
 import * as kestrel from "../../src/index.js";
-import { payer } from "./ledger.js";
+import { payer, unopened } from "./ledger.js";
 import { briefly, fails, minute, order, type Stories, same, to } from "./scene.js";
 
 export const cases: Stories = {
@@ -63,6 +63,16 @@ export const cases: Stories = {
     await fails(s.wallet.pay(order(1, { key: "a\nb" }), "final"), /^RangeError.*control characters/);
   },
 
+  async "a payee with no checksum needs an account"(s) {
+    const [refused, rows] = [/^RangeError.*no checksum/, [{ to: unopened, amount: 1n }]];
+    await fails(s.wallet.pay(order(1, { to: unopened }), "final"), refused);
+    await fails(s.wallet.sign(order(1, { to: `0x${unopened.toUpperCase()}` })), refused);
+    await fails(s.wallet.withdraw(order(1, { to: unopened })), refused);
+    await fails(s.wallet.payMany({ name: "a", placed: s.placed, rows }), refused);
+    for (const to of [kestrel.formatAddress(unopened), unopened]) await s.wallet.pay(order(1, { to }), "final");
+    await s.paid("1");
+  },
+
   async "a date that is still to come is refused, and does not spend the key"(s) {
     await fails(s.wallet.pay(order(1, { placed: new Date(s.time.now + minute) }), "final"), /^RangeError.*still to come/);
     await s.wallet.pay(s.dated(1), "final");
@@ -78,7 +88,7 @@ export const cases: Stories = {
 
   async "an order that was never sent leaves only when it is asked for, and holds up no other"(s) {
     for (const node of s.cluster.nodes) node.down = true;
-    await fails(s.wallet.pay(s.dated(1), "final", briefly()), /^GaveUp/);
+    await fails(s.wallet.pay(s.dated(1, { to: kestrel.formatAddress(to) }), "final", briefly()), /^GaveUp/);
     for (const node of s.cluster.nodes) node.down = false;
     await s.wallet.sign(order(2));
     await s.wallet.pay(order(3), "final", briefly(4000));

@@ -10,6 +10,8 @@ import type { Batch, Header, Hex, Holding, Payment } from "../../src/shapes.js";
 import { Table } from "./table.js";
 
 export const payer = digest("payer");
+/** The one address that has no account. */
+export const unopened = digest("carol");
 const [chainID, anchorKey, validator] = [digest("chain"), digest("anchor"), digest("validator")];
 const validators = [{ key: validator, stake: 1n }];
 const set_hash = setHash(validators);

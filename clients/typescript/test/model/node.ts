@@ -3,7 +3,7 @@
 import { expiryOf, formatKey, isConversion, keyOf, kindOf, needsConversion, saltOf, sinceOf } from "../../src/kinds.js";
 import { verifyProof } from "../../src/proof.js";
 import { fromJSON, type Handover, type Hex, type Payment, Proof, toJSON } from "../../src/shapes.js";
-import { idOf, type Ledger, mayEnter, type Use } from "./ledger.js";
+import { idOf, type Ledger, mayEnter, payer, type Use, unopened } from "./ledger.js";
 import type { Time } from "./time.js";
 
 export type Answer = [status: number, body: unknown];
@@ -79,6 +79,7 @@ export class ModelNode {
       const headers = blocks.slice(0, blocks.findIndex(({ header }) => header.tip.id === id) + 1).map(({ batch }) => batch);
       return [200, { headers: headers.reverse().slice(0, Number(query.get("limit"))) }];
     }
+    if (!part && id !== payer) return [200, { committed: { ...state(head), exists: id !== unopened }, final: state(final) }];
     if (!part) return [200, { committed: state(head), final: state(final) }];
     if (part === "payments") return this.#page(query);
     if (part === "nonces") return found(ledger.uses.find(({ payment }) => String(payment.nonce) === item));
