@@ -30,6 +30,7 @@ export class History {
     element("payments").replaceChildren(
       ...lines.map((textContent) => Object.assign(document.createElement("li"), { textContent })),
     );
+    element("payments").dataset.empty = more || fromHeight > 1n ? "None of late." : "None yet.";
     element("more").hidden = !more;
     element("pruned").hidden = more || fromHeight <= 1n;
   }

@@ -1,6 +1,17 @@
 // The list of orders. It shows the book and nothing else, so every tab and reload shows the same.
 
-import { Cancelled, type Client, type Entry, formatAddress, Held, type Order, Unsettled, type Wallet } from "../src/index.js";
+import {
+  Cancelled,
+  type Client,
+  type Entry,
+  formatAddress,
+  Held,
+  KeyReused,
+  kindOf,
+  type Order,
+  Unsettled,
+  type Wallet,
+} from "../src/index.js";
 import { amountText, element, part } from "./forms.js";
 import { type Action, certifiedFork, remarksOn, signingMs, timeOf, type View, viewOf } from "./views.js";
 
@@ -41,9 +52,14 @@ export class Orders {
   async refresh(): Promise<void> {
     const entries = await this.wallet.orders();
     for (const { key, state, payment } of entries) {
-      if ((state !== "sent" && state !== "cancelling") || this.#working.get(key)) continue;
+      if (!["sent", "cancelling", "lapsed"].includes(state) || this.#working.get(key)) continue;
       if (performance.now() < (this.#nextTry.get(key) ?? 0)) continue;
       this.#nextTry.set(key, performance.now() + patienceMs);
+      if (state === "lapsed") {
+        // Another device may have paid it. This only looks, and the row says as much if it fails.
+        if (payment) this.wallet.settle(payment, "final", { signal: AbortSignal.timeout(patienceMs) }).catch(() => {});
+        continue;
+      }
       void this.#work(key, async (signal) => {
         if (state === "cancelling" || !payment) return this.wallet.cancel(key, { signal });
         await this.wallet.settle(payment, "committed", { signal }); // Only what a call waits for gets into the book.
@@ -78,6 +94,8 @@ export class Orders {
       this.#problems.delete(key);
       return undefined;
     } catch (error) {
+      // The book keeps only the ledger's terms.
+      if (error instanceof KeyReused) localStorage.setItem(`reused/${this.#lockOf(key)}`, "");
       if (error instanceof Held || error instanceof Cancelled) this.#problems.delete(key);
       else this.#problems.set(key, error instanceof Unsettled ? error.cause : error);
       return error;
@@ -124,8 +142,13 @@ export class Orders {
       const name = this.#lockOf(entry.key);
       const facts = { working: locks.has(name), cancelAsked: name in localStorage };
       const view = viewOf(entry, { ...facts, fork: this.#fork, fee: this.#feeFor(entry) });
-      const id = entry.payment ? `Payment ${this.client.idOf(entry.payment)}` : "";
-      const remarks = { id, time: timeOf(entry), ...remarksOn(entry, this.#problems.get(entry.key)) };
+      const shown = entry.outcome?.place ? entry.outcome.payment : entry.payment;
+      const id = shown ? `${kindOf(shown) === "void" ? "Cancel" : "Payment"} ${this.client.idOf(shown)}` : "";
+      const remarks = {
+        id,
+        time: timeOf(entry),
+        ...remarksOn(entry, this.#problems.get(entry.key), `reused/${name}` in localStorage),
+      };
       const gist = JSON.stringify([entry.key, view, remarks]);
       rows.set(gist, this.#rows.get(gist) ?? this.#row(entry, view, remarks));
     }

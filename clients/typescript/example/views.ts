@@ -1,6 +1,6 @@
 // What the list says of an order.
 
-import { type Entry, expiryOf, GaveUp, KeyReused, kindOf, type State } from "../src/index.js";
+import { type Entry, expiryOf, GaveUp, kindOf, Refusal, type State } from "../src/index.js";
 import { amountText, messageOf } from "./forms.js";
 
 /** How long an order waits for a node before it is signed. It starts afresh if that is cut short. */
@@ -33,7 +33,12 @@ const views: Record<State, View> = {
   ],
   sent: ["Sending", "It may have paid, or may yet. Don't enter it again.", "Cancel"],
   cancelling: ["Cancelling", "It may still pay, if it gets there first."],
-  lapsed: ["Not paid", "Its payment expired or was replaced.", "Pay again", "Cancel"],
+  lapsed: [
+    "Not paid",
+    "Its payment expired or was replaced, and no other had paid it when it was last looked up.",
+    "Pay again",
+    "Cancel",
+  ],
   unverified: [
     "Paid, on unknown terms",
     "An order of this name has paid, but no node still shows how much or to whom.",
@@ -93,11 +98,12 @@ export function viewOf(entry: Entry, { working, fork, fee, cancelAsked }: Facts)
 }
 
 /** A call that ran out of time has not ended a payment that was sent, since the page calls again. */
-export function remarksOn(entry: Entry, error: unknown): { waiting: string; problem: string } {
+export function remarksOn(entry: Entry, error: unknown, reused: boolean): { waiting: string; problem: string } {
   const { state } = entry;
-  if (error instanceof KeyReused)
-    return { waiting: "", problem: "This name was used before, for this payment. What you entered has not been paid." };
+  if (reused) return { waiting: "", problem: "This name was used before, for this payment. What you entered has not been paid." };
   if (!error || ["paid", "dropped", "cancelled"].includes(state)) return { waiting: "", problem: "" };
+  if (error instanceof Refusal && error.code === "unknown_sender")
+    return { waiting: "", problem: "This wallet has no account, so it can't send or cancel anything until someone pays it." };
   if (!(error instanceof GaveUp) || (state !== "sent" && state !== "cancelling"))
     return { waiting: "", problem: messageOf(error) };
   if (certifiedFork(entry) !== undefined) return { waiting: "Still waiting for the anchor to make it final.", problem: "" };

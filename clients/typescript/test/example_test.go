@@ -149,6 +149,8 @@ func TestTheExample(t *testing.T) {
 		d.MustReload().MustWaitLoad() // or a post that was already on its way could win
 		d.node.set(noFault)
 		d.lists("11 CANCELLED")
+		d.says("#orders .id", "Cancel ")
+		d.says("#orders .time", "in a block")
 		d.spent(0, 1)
 	})
 
@@ -165,6 +167,8 @@ func TestTheExample(t *testing.T) {
 			d.submit("pay", "to", payee, "amount", amount, "order", "invoice 7")
 			d.lists("40 PAID")
 		}
+		d.says("#orders", "What you entered has not been paid")
+		d.MustReload().MustWaitLoad()
 		d.says("#orders", "What you entered has not been paid")
 		d.submit("pay", "to", payee, "amount", "40")
 		d.lists("40 PAID, 40 PAID")
@@ -187,6 +191,26 @@ func TestTheExample(t *testing.T) {
 		d.lists("40 PAID")
 		d.spent(40, 2)
 		d.await(`converting.hidden`)
+	})
+
+	run("final payments are called none only once they have been read", func(d desk) {
+		const shown = `getComputedStyle(payments, "::after").content`
+		d = d.load().unlock()
+		d.await(shown + `.includes("None yet")`)
+		d.node.set(outage)
+		d.MustReload().MustWaitLoad()
+		d.await(`!opened.hidden`)
+		d.want(shown, `"Not known yet."`)
+	})
+
+	run("a wallet with no account says why it can't cancel", func(d desk) {
+		d.wallet = 1000
+		d = d.load().unlock()
+		d.submit("pay", "to", payee, "amount", "11")
+		d.lists("11 Not sent")
+		d.press("Cancel")
+		d.says("#orders .problem", "can't send or cancel")
+		d.lists("11 Not sent")
 	})
 
 	run("a bad field is named, and what was typed stays", func(d desk) {
