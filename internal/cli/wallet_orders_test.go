@@ -48,7 +48,7 @@ func (s shell) sending(line string) sender {
 
 func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 	t.Parallel()
-	net := devnettest.Start(t, time.Minute)
+	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Wallets: 30})
 	wallets := 0
 	run := func(name string, test func(t *testing.T, s shell, payee string)) {
 		wallet := wallets

@@ -60,10 +60,11 @@ func readBalances(path string, check addressCheck, asRead bool, progress Progres
 			return nil, nil, err
 		}
 		defer file.Close()
-		if opening, err := readExport(file, check, progress); err == nil && asRead {
+		if err := refuseExport(io.NewSectionReader(file, 0, info.Size())); err != nil && !asRead {
+			return nil, nil, fmt.Errorf("%s: %w", path, err)
+		}
+		if opening, err := readExport(file, check, progress); err == nil {
 			return opening, nil, nil
-		} else if err == nil {
-			return opening, nil, checkChecksums(path, io.NewSectionReader(file, 0, info.Size()))
 		} else if !errors.Is(err, ledger.ErrNotPlain) || info.Size() > maxSheetBytes {
 			return nil, nil, fmt.Errorf("%s: %w", path, err)
 		}

@@ -1,8 +1,6 @@
 package launch
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -15,7 +13,6 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
-	"harbor.example/kestrel/keys"
 )
 
 // An addressCheck returns what is wrong with any of some addresses.
@@ -59,16 +56,14 @@ func readExport(r io.Reader, check addressCheck, progress Progress) (ledger.Open
 
 var errNoChecksum = errors.New("it has no checksum in its capital letters, so a slip would go unnoticed; get it from its holder with them, or check every digit and add --as-read")
 
-// checkChecksums takes a file that readExport has read.
-func checkChecksums(path string, export io.Reader) error {
-	lines := bufio.NewScanner(export)
-	for line := 1; lines.Scan(); line++ {
-		var address chain.Key
-		if text, _, _ := bytes.Cut(lines.Bytes(), []byte{','}); address.UnmarshalText(text) == nil && !keys.HasChecksum(string(text), address) {
-			return fmt.Errorf("%s: line %d: address: %.20q: %w", path, line, text, errNoChecksum)
+// refuseExport goes by a file's first row. An export is all in small letters, and so has no checksums.
+func refuseExport(r io.Reader) error {
+	for _, notPlain := range ledger.ReadPlain(r) {
+		if notPlain == nil {
+			return fmt.Errorf("the first address: %w", errNoChecksum)
 		}
 	}
-	return lines.Err()
+	return nil
 }
 
 func sortDistinct(wallets []ledger.Wallet) error {

@@ -43,11 +43,10 @@ func TestABundleListsNoAddressTwice(t *testing.T) {
 }
 
 func TestAnExportNeedsItsChecksums(t *testing.T) {
-	ann, bob := keys.TestWallet("export", 0).Public(), keys.TestWallet("export", 1).Public()
-	text := "address,balance\n" + keys.FormatAddress(ann) + ",5\n"
-	must.Get(readExport(strings.NewReader(text), keys.CheckPayees, nil))
-	must.Pass(t, checkChecksums("export", strings.NewReader(text)))
-	if err := checkChecksums("export", strings.NewReader(text+bob.String()+",6\n")); err == nil || !strings.Contains(err.Error(), "line 3") {
-		t.Errorf("got %v", err)
+	ann := keys.TestWallet("export", 0).Public()
+	for address, refused := range map[string]bool{keys.FormatAddress(ann): false, ann.String(): true} {
+		if err := refuseExport(strings.NewReader("address,balance\n" + address + ",5\n")); (err != nil) != refused {
+			t.Errorf("%s: got %v", address, err)
+		}
 	}
 }

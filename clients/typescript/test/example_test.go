@@ -26,7 +26,7 @@ type desk struct {
 	wallet int
 }
 
-var payee = keys.FormatAddress(devnettest.Wallet(10).Public()) // no story pays from it
+var payee = keys.FormatAddress(devnettest.Wallet(100).Public()) // no story pays from it
 
 // load opens another tab, and stops at the settings.
 func (d desk) load() desk {
@@ -91,7 +91,9 @@ func exampleStories(t *testing.T, net *devnettest.Net) (run func(name string, te
 	var stories together
 	return func(name string, test func(d desk)) {
 		wallet := wallets
-		wallets++
+		if wallets++; wallets == 9 { // the stories pay that one
+			wallets++
+		}
 		stories.run(t, name, func(t *testing.T) {
 			test(desk{tab{t: t}, shared.fresh(), net, newGate(t, net.URLs[wallet%len(net.URLs)]), wallet})
 		})
@@ -100,7 +102,7 @@ func exampleStories(t *testing.T, net *devnettest.Net) (run func(name string, te
 
 func TestTheExample(t *testing.T) {
 	t.Parallel()
-	net := devnettest.Start(t, time.Minute)
+	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Wallets: 30})
 	run, wait := exampleStories(t, net)
 	defer wait()
 

@@ -174,7 +174,7 @@ func badAddresses() []string {
 
 func (e employer) refusesMistakes() {
 	const offGroup = "0300000000000000000000000000000000000000000000000000000000000000" // a point of the curve, outside its main subgroup
-	strangers := `Array.from({length: 520}, () => ({to: kestrel.signerOf(kestrel.newSeed()).address, amount: 1n << 60n}))`
+	strangers := `Array.from({length: 520}, () => ({to: kestrel.formatAddress(kestrel.signerOf(kestrel.newSeed()).address), amount: 1n << 60n}))`
 	e.want(e.call("", strangers), "with their fees")
 	e.want(e.call("", strangers+`.concat({to: "`+offGroup+`", amount: 1n})`), offGroup+" is no wallet's address")
 	for _, bad := range badAddresses() {

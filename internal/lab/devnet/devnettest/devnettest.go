@@ -79,6 +79,8 @@ type Setup struct {
 	// Stakes are the validators', by default four even ones. The last Absent of them are not started.
 	Stakes []chain.Stake
 	Absent int
+	// Wallets are funded, and never fewer than ten.
+	Wallets int
 	// Configure, if not nil, changes every node's config.
 	Configure func(*home.Config)
 	// Proxied sends the links between nodes through proxies, which CutOff needs. Only Linux allows it.
@@ -95,7 +97,7 @@ func StartWith(t *testing.T, setup Setup) *Net {
 	}
 	anchor, places, links := place(t, setup)
 	plan, err := testnet.NewPlan(testnet.Rules{
-		Wallets: 10, Family: keys.DevnetFamily, Epoch: setup.Epoch, BlockInterval: 500 * time.Millisecond,
+		Wallets: max(setup.Wallets, 10), Family: keys.DevnetFamily, Epoch: setup.Epoch, BlockInterval: 500 * time.Millisecond,
 		MaxBatch: 1000, Stakes: setup.Stakes,
 	}, anchor, places)
 	must.Pass(t, err)
