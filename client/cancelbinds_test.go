@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -15,7 +14,7 @@ import (
 // losesElsewhere leaves another device's rows on their way.
 func (s story) losesElsewhere(p Payroll) {
 	s.Helper()
-	s.unheard(func() { s.runs(s.bookless(), p, context.DeadlineExceeded) })
+	s.losesRows(s.bookless(), p)
 }
 
 func (s story) cancelsRow(name string, amount uint64, want State) {

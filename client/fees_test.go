@@ -38,8 +38,8 @@ func TestWalletsFollowAChangeOfFees(t *testing.T) {
 	preview := must.Get(payer.Preview(ctx, client.Payroll{Name: "wages", Placed: time.Now(), Orders: []client.Order{
 		{To: bob, Amount: 1}, {To: newcomer, Amount: 2}, {To: newcomer, Amount: 3},
 	}}))
-	if preview.Fees.Uint64() != 115 {
-		t.Errorf("three rows, of which one opens an account, would pay %d in fees", preview.Fees)
+	if preview.Fees.Uint64() != 120 {
+		t.Errorf("a seal and three rows, of which one opens an account, would pay %d in fees", preview.Fees)
 	}
 	answering := func(answer string) string {
 		return through(t, net.URLs[0], func(path string, body []byte) []byte {

@@ -38,3 +38,27 @@ func TestPayrollsThatShareTheirSeriesKeepTheirOwnRows(t *testing.T) {
 		}
 	})
 }
+
+func TestAStopDoesNotCancelAPayrollThatSharesItsSeries(t *testing.T) {
+	tell(t, "and begins later", func(s story) {
+		one, other := s.namesakes()
+		s.cancels(s.bookless(), one)
+		s.runs(s.bookless(), payrollOf(other, 2), nil)
+		s.runs(s.bookless(), payrollOf(one, 1), ErrCancelled)
+		s.hasPaid(2)
+	})
+	tell(t, "and is running", func(s story) {
+		one, other := s.namesakes()
+		s.runs(s.wallet(), payrollOf(other, 2).but(meanwhile(func() { s.cancels(s.bookless(), one) })), nil)
+		s.hasPaid(2)
+	})
+	tell(t, "which can still be cancelled itself", func(s story) {
+		one, other := s.namesakes()
+		s.cancels(s.wallet(), one)
+		s.prune()
+		s.loses(payrollOf(other, 2))
+		s.cancels(s.bookless(), other)
+		s.runs(s.wallet(), payrollOf(other, 2), ErrCancelled)
+		s.hasPaid()
+	})
+}

@@ -7,6 +7,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/client/internal/keeper"
 	"harbor.example/kestrel/client/internal/nodes"
 	"harbor.example/kestrel/client/internal/trust"
@@ -54,6 +55,16 @@ func (c *Client) getOrder(ctx context.Context, node string, payer chain.Key, key
 		return nil, nodes.Plain(err)
 	}
 	return r, c.checkReport(ctx, node, r, payer, key)
+}
+
+func (c *Client) finderFor(payer chain.Key) keeper.Finder {
+	return func(ctx context.Context, node string, record chain.OrderRecord) ([]book.Proof, error) {
+		r, err := c.getOrder(ctx, node, payer, record.Key, record.Second)
+		if err != nil || r.entered == nil {
+			return nil, err
+		}
+		return []book.Proof{r.entered.forBook()}, nil
+	}
 }
 
 func (c *Client) checkReport(ctx context.Context, node string, r *report, payer chain.Key, key chain.OrderKey) error {

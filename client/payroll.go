@@ -72,6 +72,7 @@ func (w *Wallet) Preview(ctx context.Context, payroll Payroll) (preview *Preview
 }
 
 // PayMany pays each order once, and waits until every outcome is proven that firm. It pays nothing unless the payroll's Preview has no error.
+// It first seals the sheet in the ledger, which costs a fee and a wait for finality, and twice that if the sheet has changed.
 //
 // Run it again after any error or crash. Once it has begun it returns the orders' outcomes, even with an error; check each status.
 func (w *Wallet) PayMany(ctx context.Context, payroll Payroll, want Firmness) ([]PayrollOutcome, error) {
@@ -104,7 +105,7 @@ func (w *Wallet) PayMany(ctx context.Context, payroll Payroll, want Firmness) ([
 	if payroll.Progress != nil {
 		run.finished = func(row int) { payroll.Progress(row, PayrollOutcome{run.outcome(row)}) }
 	}
-	err = cmp.Or(run.run(ctx), run.checkKeys())
+	err = cmp.Or(sealAndRun(ctx, run, plan), run.checkKeys())
 	all := outcomes()
 	if err == nil && payroll.Source != "" && !slices.ContainsFunc(all, PayrollOutcome.owed) {
 		err = w.shelf.LastUse(ctx, func(b *book.Book) { noteSource(b, &payroll, finishedSource) })

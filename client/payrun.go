@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -24,7 +25,11 @@ const (
 	worthAnchoring = 10_000
 	// lifeToSpare is how long a row's payment must still have, or it is signed anew.
 	lifeToSpare = 60
+	noRound     = -1
 )
+
+// errUnsealed ends a run whose rows have moved on from the round that it has sealed.
+var errUnsealed = errors.New("the payroll was stopped while it ran")
 
 // A payrun is one call's work on rows of one payroll. It posts them in windows, and closes them by proofs of their series.
 type payrun struct {
@@ -40,6 +45,8 @@ type payrun struct {
 	// seen is the last sight, until which every open row is clear. It is nil before the first.
 	seen   *book.Sight
 	window int
+	// sealed is the only round in which it may sign.
+	sealed int
 }
 
 type row struct {
@@ -52,7 +59,7 @@ type row struct {
 }
 
 func newPayrun(t *teller, entries []*book.Entry, aim aim, want Firmness) *payrun {
-	r := &payrun{teller: t, Pace: t.client.nodes.NewPace(), aim: aim, want: want, window: firstWindow}
+	r := &payrun{teller: t, Pace: t.client.nodes.NewPace(), aim: aim, want: want, window: firstWindow, sealed: noRound}
 	for i, e := range entries {
 		r.rows = append(r.rows, &row{entry: e, index: i})
 	}
@@ -161,6 +168,11 @@ func (r *payrun) doubt() error {
 
 // look takes a new sight of the series, and settles some rows by it.
 func (r *payrun) look(ctx context.Context, node string, rows []*row) error {
+	return r.lookFrom(ctx, node, rows, math.MaxUint64)
+}
+
+// lookFrom reads the records from a second on, or from as far back as the rows need.
+func (r *payrun) lookFrom(ctx context.Context, node string, rows []*row, from uint64) error {
 	open := r.open(r.rows)
 	if len(open) == 0 {
 		return nil
@@ -170,7 +182,7 @@ func (r *payrun) look(ctx context.Context, node string, rows []*row) error {
 	if r.doubt() != nil { // this node may see further back than the last
 		before = &book.Sight{Account: before.Account}
 	}
-	s, err := r.keeper.SeePayroll(ctx, node, first.Payroll, first.Placed, max(since, before.Second))
+	s, err := r.keeper.SeePayroll(ctx, node, first.Payroll, first.Placed, min(max(from, first.Placed), max(since, before.Second)))
 	switch {
 	case err != nil:
 		return err
@@ -201,7 +213,7 @@ func (r *payrun) settle(b *book.Book, rows []*row) {
 		row.entry = b.Settled(row.entry, *r.seen)
 	})
 	for i, row := range rows {
-		if ours[i] {
+		if ours[i] && (row.entry.State == Paid || b.Order(row.entry.Key) != nil) { // another sheet's run may have withdrawn it
 			row.entry = b.Put(row.entry)
 		}
 	}
@@ -217,6 +229,8 @@ func (r *payrun) sign(b *book.Book, rows []*row) (signed []*row, err error) {
 		switch {
 		case row.over || e.State.Closed() || e.State == Cancelling || e.Stuck(*r.seen) || (r.aim == toResend && e.State != Sent):
 			continue
+		case r.aim == toPay && e.Round != r.sealed:
+			return nil, nodes.Halt(errUnsealed)
 		case r.aim == toPay && (e.State != Sent || !b.Enters(e.Since, *r.seen) || r.expired(e.Since-min(e.Since, lifeToSpare))):
 			since := b.Since(e, *r.seen)
 			if err := r.checkSince(since); err != nil {

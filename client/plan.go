@@ -29,6 +29,7 @@ func newPlan(b *book.Book, payroll *Payroll, s book.Sight, alike []api.AccountPa
 		Total: new(big.Int), Fees: new(big.Int), Owed: new(big.Int), Balance: balance, RepeatedIn: map[string]int{},
 		payroll: payroll, seen: s, stopping: b.Payrolls[payroll.Name].Stop != nil, adopted: map[int]book.Stranger{},
 	}
+	p.findRound(b)
 	p.findRows(b)
 	p.findMissing(b)
 	p.findReuse(b, now)
@@ -42,6 +43,15 @@ func newPlan(b *book.Book, payroll *Payroll, s book.Sight, alike []api.AccountPa
 	p.count(b, fees.meter())
 	p.Converts = !s.Account.TakesOrders() && p.Due+p.Open > 0
 	return p
+}
+
+func (p *Preview) findRound(b *book.Book) {
+	rows := make([]book.Terms, len(p.payroll.Orders))
+	for i := range rows {
+		rows[i] = p.payroll.Orders[i].terms()
+	}
+	p.sheet = book.SheetHash(rows)
+	p.round, p.toSeal = b.Rounds(p.payroll.Name, book.Seconds(p.payroll.Placed)).For(p.sheet)
 }
 
 // findRows gives each row its entry, as the sight leaves it. Equal rows can't be told apart, so those that have come furthest go first.
@@ -158,6 +168,9 @@ func (p *Preview) count(b *book.Book, feeFor func(payee chain.Key) uint64) {
 		if e.State.Live() && !skipped {
 			takes(e)
 		}
+	}
+	if p.Due+p.Open > 0 {
+		add(p.Fees, uint64(p.toSeal)*feeFor(b.Payer))
 	}
 	for _, e := range b.OpenEntries(func(e *book.Entry) bool { return e.State == Sent && !own[e.Key] }) {
 		if _, entered := b.First(e.Order(b.Payer).Key(), e.Placed); !entered && (e.Since == 0 || !p.seen.Outlasts(e.Since)) {

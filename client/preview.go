@@ -42,7 +42,7 @@ type SkippedRow struct {
 // A Preview says what a payroll would do now. Its lists hold indexes into the payroll's orders.
 type Preview struct {
 	// Due counts the orders that would be signed, and Total and Fees are what they would cost.
-	// Fees allow for opening accounts, and for any rise that comes before the orders expire.
+	// Fees allow for sealing the sheet, for opening accounts, and for any rise that comes before the orders expire.
 	Due         int
 	Total, Fees *big.Int
 	Balance     uint64
@@ -83,6 +83,9 @@ type Preview struct {
 
 	payroll *Payroll
 	seen    book.Sight
+	// sheet is the hash of the rows, and round the one that is to be sealed with it. That takes so many seals and stops.
+	sheet         uint64
+	round, toSeal int
 	// entries has each row's order, and anew lists the rows whose order is new.
 	entries   []*book.Entry
 	anew      []int

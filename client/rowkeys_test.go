@@ -1,12 +1,11 @@
 package client
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"testing"
-	"time"
 
+	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/openbug"
 )
@@ -49,17 +48,17 @@ func TestRowsThatTheLedgerCannotTellApart(t *testing.T) {
 		s.hasPaid(min(one.Amount, other.Amount), max(one.Amount, other.Amount))
 	})
 	tell(t, "nor when two books sign them from the same second", func(s story) {
-		s.with(func() { s.unanchored = true })
-		s.unheard(func() { s.runs(s.bookless(), sheet(one), context.DeadlineExceeded) })
-		time.AfterFunc(5*time.Second, func() {
+		overtaken := sheet(other)
+		overtaken.Sending = func(signed []PayrollOutcome) error { // by a wallet from before seals
+			s.with(func() {
+				s.see(*book.NewRow("a", 0, one.terms(), 0).Unsigned(s.payer.Public(), signed[0].Payment.Since()))
+			})
 			s.lets(one.Amount)
-			s.with(func() { s.unanchored = false })
-		})
-		s.unheard(func() {
-			if o := s.runs(s.wallet(), sheet(other), ErrRowsClash); o[0].State != Dropped {
-				s.Errorf("the row that lost is %s", o[0].State)
-			}
-		})
+			return nil
+		}
+		if o := s.runs(s.wallet(), overtaken, ErrRowsClash); o[0].State != Dropped {
+			s.Errorf("the row that lost is %s", o[0].State)
+		}
 		s.prune()
 		s.runs(s.wallet(), sheet(other), ErrRowsClash)
 		s.hasPaid(one.Amount)
@@ -73,7 +72,7 @@ func TestRowsThatTheLedgerCannotTellApart(t *testing.T) {
 		},
 	} {
 		tell(t, "nor does "+name+" take a sent one for paid", func(s story) {
-			s.loses(sheet(other))
+			s.losesUnsealed(s.wallet(), sheet(other))
 			s.runs(s.bookless(), sheet(one), nil)
 			end(s, s.wallet())
 			lost := func(e Entry) bool { return e.State == Dropped && e.Amount == other.Amount }

@@ -60,14 +60,14 @@ func TestRowsShareTheirProofs(t *testing.T) {
 			t.Fatalf("the page has %+v, and the row's own proof shows %+v", row, alone)
 		}
 	}
-	if len(page.Outcomes) != 2*rows || proofs.Load() > int64(len(batches))+rows/2 { // a slow node is asked again
+	if len(page.Outcomes) != 2*(rows+1) || proofs.Load() > int64(len(batches))+rows/2 { // a slow node is asked again
 		t.Errorf("%d rows in %d batches took %d proofs", len(page.Outcomes), len(batches), proofs.Load())
 	}
 	fees, s := map[uint64]int{}, must.Get(net.Client().Statement(ctx, payer.Public(), 0, math.MaxInt64))
 	for _, line := range s.Lines {
 		fees[line.Fee]++
 	}
-	if s.Opening != net.Manifest.Balance || !reflect.DeepEqual(fees, map[uint64]int{1: rows, 5: rows / 2, 105: rows / 2}) {
+	if s.Opening != net.Manifest.Balance || !reflect.DeepEqual(fees, map[uint64]int{1: rows + 1, 5: rows/2 + 1, 105: rows / 2}) { // with the seals
 		t.Errorf("the statement opens at %d, with the fees %v", s.Opening, fees)
 	}
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"time"
 
-	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/client/internal/keeper"
@@ -76,7 +75,7 @@ func (s *stopping) begin(b *book.Book) error {
 	for _, row := range b.OpenEntries(func(e *book.Entry) bool { return e.In(s.name) }) {
 		b.Put(row.ToBeCancelled())
 	}
-	s.note(b, cmp.Or(note.Stop, &book.StopNote{Round: b.OpenRound(s.name, s.placed)}))
+	s.note(b, cmp.Or(note.Stop, &book.StopNote{Round: b.Rounds(s.name, s.placed).Open()}))
 	return nil
 }
 
@@ -115,28 +114,6 @@ func (s *stopping) step(ctx context.Context, node string) error {
 	return s.keeper.Try(ctx, func(b *book.Book) error { return s.settle(b, stop.OrderKey(), proof, seen) })
 }
 
-// postFinal posts a payment in its shortest form, and waits a while for it to be final. With no error, a sight of
-// its key is worth taking. There is no proof if the node says that the payment can't enter.
-func (t *teller) postFinal(ctx context.Context, node string, p *chain.Payment, pace *nodes.Pace) (*Outcome, error) {
-	answers, err := t.client.nodes.PostAll(ctx, node, []*chain.Payment{p})
-	if err == nil && answers[0].Error != nil {
-		err = answers[0].Error
-	}
-	if nodes.HasCode(err, api.CodeOrderClosed) || nodes.HasCode(err, api.CodeExpired) || nodes.HasCode(err, api.CodeNeedsConversion) || nodes.Lacks(err) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	defer pace.Waited(time.Now())
-	if err := t.client.hearFirm(ctx, node, p.ID(t.client.ChainID()), Final, pace.Hold); err != nil && !nodes.Lacks(err) {
-		return nil, nodes.Holding{Cause: nodes.Plain(err)}
-	}
-	if proofs, _ := t.client.proveEntered(ctx, node, []*chain.Payment{p}, Final); len(proofs) > 0 { // if not, the sight decides
-		return proofs[0], t.keeper.Learn(ctx, proofs[0].forBook())
-	}
-	return nil, nil
-}
-
 // settle closes the rows, unless another stop is needed first.
 func (s *stopping) settle(b *book.Book, key chain.OrderKey, proof *Outcome, seen book.Sight) (unfinished error) {
 	first, found := b.First(key, s.placed)
@@ -148,9 +125,9 @@ func (s *stopping) settle(b *book.Book, key chain.OrderKey, proof *Outcome, seen
 			s.note(b, &book.StopNote{Round: s.stop.Round})
 		}
 		return errors.New("it does not show that the stop has entered")
-	case !s.wasOpen: // another device may have gone on since that stop, with rows that no proof shows yet
+	case !s.wasOpen || !b.Rounds(s.name, s.placed).Cancelled(s.stop.Round): // another device may go on, with rows that no proof shows yet
 		s.wasOpen = true
-		s.note(b, &book.StopNote{Round: b.OpenRound(s.name, s.placed)})
+		s.note(b, &book.StopNote{Round: b.Rounds(s.name, s.placed).Open()})
 		return errors.New("the payroll was stopped before, and its next round is to be stopped too")
 	}
 	rows := b.Entries(func(e *book.Entry) bool { return e.In(s.name) })

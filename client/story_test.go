@@ -125,7 +125,38 @@ func (s story) losesOrder(order Order) {
 
 func (s story) loses(p Payroll) {
 	s.Helper()
-	s.unheard(func() { s.runs(s.wallet(), p, context.DeadlineExceeded) })
+	s.losesRows(s.wallet(), p)
+}
+
+// losesRows lets a run seal its sheet, and is unheard from then on.
+func (s story) losesRows(w *Wallet, p Payroll) {
+	s.Helper()
+	sent := false
+	p.Sending = func([]PayrollOutcome) error {
+		s.with(func() { s.deaf, sent = true, true })
+		return nil
+	}
+	s.runs(w, p, context.DeadlineExceeded)
+	if s.with(func() { s.deaf = false }); !sent {
+		s.Fatal("the run sent no row")
+	}
+}
+
+// runsUnsealed is a run of a wallet from before seals.
+func (s story) runsUnsealed(w *Wallet, p Payroll) error {
+	plan := must.Get(w.survey(s.soon(), &p, recording))
+	run := newPayrun(&w.teller, plan.entries, toPay, Final)
+	run.seen, run.sealed = &plan.seen, 0
+	return run.run(s.soon())
+}
+
+func (s story) losesUnsealed(w *Wallet, p Payroll) {
+	s.Helper()
+	s.unheard(func() {
+		if err := s.runsUnsealed(w, p); !errors.Is(err, context.DeadlineExceeded) {
+			s.Fatalf("the payroll gave %v", err)
+		}
+	})
 }
 
 // lets has the nodes take up some of the payments that they kept to themselves.

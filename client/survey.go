@@ -7,6 +7,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/client/internal/keeper"
 	"harbor.example/kestrel/client/internal/nodes"
 )
 
@@ -40,12 +41,23 @@ func (w *Wallet) survey(ctx context.Context, payroll *Payroll, purpose purpose) 
 	if err != nil {
 		return nil, err
 	}
+	present := keeper.Present(func() (uint64, error) { return 0, nil })
+	if payroll.IfCancelled == Skip { // it will call rows cancelled, which another device may have paid since
+		asking, release := context.WithCancel(ctx)
+		defer release()
+		present = w.keeper.Present(asking)
+	}
 	var seen *book.Sight
 	err = w.client.nodes.Persist(ctx, func(node string) error {
 		s, err := w.seeRows(ctx, node, payroll, purpose)
-		if err == nil || errors.Is(err, nodes.Pruned{Cause: errUnseen}) {
-			seen = &s
+		if err != nil && !errors.Is(err, nodes.Pruned{Cause: errUnseen}) {
+			return err
+		} else if s.Account.Sent() < account.Final.Sent() {
+			return errors.New("it is behind: more of the key's payments are final than it shows")
+		} else if err := present.Check(s); err != nil {
+			return err
 		}
+		seen = &s
 		return err
 	})
 	if err != nil && (seen == nil || ctx.Err() != nil) {

@@ -147,3 +147,25 @@ func (t *teller) seeConverted(ctx context.Context, node string, see func() (book
 	}
 	return s, err
 }
+
+// postFinal posts a payment in its shortest form, and waits a while for it to be final. With no error, a sight of
+// its key is worth taking. There is no proof if the node says that the payment can't enter.
+func (t *teller) postFinal(ctx context.Context, node string, p *chain.Payment, pace *nodes.Pace) (*Outcome, error) {
+	answers, err := t.client.nodes.PostAll(ctx, node, []*chain.Payment{p})
+	if err == nil && answers[0].Error != nil {
+		err = answers[0].Error
+	}
+	if nodes.HasCode(err, api.CodeOrderClosed) || nodes.HasCode(err, api.CodeExpired) || nodes.HasCode(err, api.CodeNeedsConversion) || nodes.Lacks(err) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer pace.Waited(time.Now())
+	if err := t.client.hearFirm(ctx, node, p.ID(t.client.ChainID()), Final, pace.Hold); err != nil && !nodes.Lacks(err) {
+		return nil, nodes.Holding{Cause: nodes.Plain(err)}
+	}
+	if proofs, _ := t.client.proveEntered(ctx, node, []*chain.Payment{p}, Final); len(proofs) > 0 { // if not, the sight decides
+		return proofs[0], t.keeper.Learn(ctx, proofs[0].forBook())
+	}
+	return nil, nil
+}

@@ -27,7 +27,7 @@ func (c *Client) Wallet(key chain.Signer) *Wallet {
 }
 
 func (c *Client) walletWith(key chain.Signer, shelf *book.Shelf) *Wallet {
-	k := keeper.New(c.nodes, c.trust, c.proveListed, key.Public(), shelf)
+	k := keeper.New(c.nodes, c.trust, c.proveListed, c.finderFor(key.Public()), key.Public(), shelf)
 	return &Wallet{teller: teller{client: c, payer: key.Public(), shelf: shelf, keeper: k, key: key}}
 }
 

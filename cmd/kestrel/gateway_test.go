@@ -49,8 +49,8 @@ func gateway(t *testing.T, target string, takes func(http.ResponseWriter, *http.
 	return server.URL
 }
 
-func payRows(t *testing.T, ctx context.Context, c *client.Client, payer, rows int) {
-	payroll := client.Payroll{Name: "march"}
+func payRows(t *testing.T, ctx context.Context, c *client.Client, payer, rows int, sealed func()) {
+	payroll := client.Payroll{Name: "march", Sending: func([]client.PayrollOutcome) error { sealed(); return nil }}
 	for i := range uint64(rows) {
 		payroll.Orders = append(payroll.Orders, client.Order{To: devnettest.Wallet(9).Public(), Amount: 1 + i, Reference: 1 + i})
 	}
@@ -80,14 +80,13 @@ func TestAPayrollKeepsToAGatewaysLimitOnBodies(t *testing.T) {
 				refuse(w)
 			}
 			return r.ContentLength > limit
-		})), payer, 300)
+		})), payer, 300, func() {})
 	}
 }
 
 func TestAPayrollKeepsToAGatewaysLimitOnCalls(t *testing.T) {
 	cluster(t)
 	kestrels := loneValidator(t)
-	kestrels.Hold() // or one proof of the final table would end a run after its first burst of calls
 	// Some gateways refuse with 503, as nginx does by default.
 	for payer, status := range []int{http.StatusTooManyRequests, http.StatusServiceUnavailable} {
 		t.Run(fmt.Sprint(status), func(t *testing.T) {
@@ -101,7 +100,8 @@ func TestAPayrollKeepsToAGatewaysLimitOnCalls(t *testing.T) {
 				refused.Add(1)
 				w.WriteHeader(status)
 				return true
-			})), payer, 600)
+			})), payer, 600, func() { kestrels.Hold() }) // or one proof of the final table would end a run after its first burst of calls
+			kestrels.Release()
 			if t.Logf("%d calls were served, and %d refused", served.Load(), refused.Load()); refused.Load() > served.Load()/3 {
 				t.Error("the payroll did not back off")
 			}

@@ -108,10 +108,10 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 		s.says("wallet pay "+payee+" 7 --wait final", "FINAL")
 		s.hasFinal(payee, 7)
 	})
-	run("a stopped payroll of the wrong file is not sent by another run", func(t *testing.T, s shell, payee string) {
+	run("a stopped payroll of the wrong file is not sent by another run", func(_ *testing.T, s shell, payee string) {
 		s.write("wrong.csv", payrollOf(columns, payee, 100, 200))
 		s.write("right.csv", payrollOf(columns, payee, 1, 2))
-		s.fails("wallet pay --file wrong.csv --timeout 2s --node "+swallowing(t, net.URLs[0]), "open or not sent 2")
+		s.losesRows(net, "wallet pay --file wrong.csv", "open or not sent 2")
 		s.says("wallet pay --file right.csv", "paid now 2")
 		s.fails("wallet cancel --name typo", "no payroll")
 		s.says("wallet pending", `2 rows of the payroll "wrong" sent`)
@@ -167,27 +167,27 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 		s.says("wallet pay --file payroll.csv --name feb --record laptop", "paid now 0 paid earlier 3")
 		s.hasFinal(payee, 10)
 	})
-	run("a cancel counts the rows that had paid", func(t *testing.T, s shell, payee string) {
+	run("a cancel counts the rows that had paid", func(_ *testing.T, s shell, payee string) {
 		s.write("pay.csv", payrollOf(columns, payee, 1))
 		s.says("wallet pay --file pay.csv --name a", "paid now 1")
 		s.write("pay.csv", payrollOf(columns, payee, 1, 2))
-		s.fails("wallet pay --file pay.csv --name a --timeout 2s --node "+swallowing(t, net.URLs[0]), "open or not sent 1")
+		s.losesRows(net, "wallet pay --file pay.csv --name a", "open or not sent 1")
 		s.fails("wallet cancel --name a", "CANCELLED 1 PAID before the cancel 1", "too late for 1")
 		s.hasFinal(payee, 1)
 	})
-	run("a cancel counts a row once, however many orders it took", func(t *testing.T, s shell, payee string) {
+	run("a cancel counts a row once, however many orders it took", func(_ *testing.T, s shell, payee string) {
 		s.write("pay.csv", payrollOf(columns, payee, 1, 1))
 		for range 2 {
-			s.fails("wallet pay --file pay.csv --duplicates pay --cancelled pay --timeout 2s --node "+swallowing(t, net.URLs[0]), "open or not sent 2")
+			s.losesRows(net, "wallet pay --file pay.csv --duplicates pay --cancelled pay", "open or not sent 2")
 			s.says("wallet cancel --name pay", "CANCELLED 2 PAID before the cancel 0")
 		}
 		s.says("wallet pay --file pay.csv --duplicates skip --cancelled pay", "paid now 1")
 		s.fails("wallet cancel --name pay", "CANCELLED 1 PAID before the cancel 1")
 		s.hasFinal(payee, 1)
 	})
-	run("a clerk who thinks better of paying duplicates", func(t *testing.T, s shell, payee string) {
+	run("a clerk who thinks better of paying duplicates", func(_ *testing.T, s shell, payee string) {
 		s.write("pay.csv", payrollOf(columns, payee, 1, 2, 1))
-		s.fails("wallet pay --file pay.csv --duplicates pay --timeout 2s --node "+swallowing(t, net.URLs[0]), "open or not sent 3")
+		s.losesRows(net, "wallet pay --file pay.csv --duplicates pay", "open or not sent 3")
 		s.fails("wallet pay --file pay.csv --duplicates skip", "wallet cancel --name")
 		s.says("wallet cancel --name pay", "CANCELLED 3")
 		s.says("wallet pay --file pay.csv --duplicates skip --cancelled pay", "paid now 2")
@@ -195,7 +195,7 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 	})
 	run("a preview, and doubts about the sheet", func(t *testing.T, s shell, payee string) {
 		s.write("pay.csv", "March\n"+payrollOf(columns, payee, 1000, 2, 2))
-		s.fails("wallet pay --file pay.csv --dry-run", "to pay now 3 their total 1,004 their fees 3", "duplicates 1 row, at line 5", "skipped line 1: March")
+		s.fails("wallet pay --file pay.csv --dry-run", "to pay now 3 their total 1,004 their fees 4", "duplicates 1 row, at line 5", "skipped line 1: March")
 		s.says("wallet pay --file pay.csv --dry-run --duplicates skip --json", `"total": "1002"`, `"skipped": [ 1, 5 ]`)
 		s.write("unclear.csv", strings.Join([]string{columns, payee + ",1,200"}, "\n"))
 		s.fails("wallet pay --file unclear.csv", "line 2", "--as-read")

@@ -126,6 +126,8 @@ func (c *walletPayCommand) runPayroll(ctx context.Context, wallet *client.Wallet
 	tally := tallyPayroll(outcomes, path)
 	err = errors.Join(err, save(outcomes, false), c.printTally(tally))
 	switch left := counted(tally.Rows-tally.Paid-tally.Cancelled, "row"); {
+	case errors.Is(err, client.ErrOtherSheet):
+		return fmt.Errorf("%w\nThis run has left %s. Find out which sheet is right, and run only that one again. Another payroll needs its own --name", err, left)
 	case errors.Is(err, client.ErrNeedsArchive):
 		return fmt.Errorf("%w\nFor %s, run the same command with an archive in --node. Don't pay them in another way", err, left)
 	case err != nil || tally.Paid+tally.Cancelled < tally.Rows:

@@ -56,7 +56,7 @@ func newBook(payer chain.Key, chainID chain.Hash) *Book {
 // blank returns a book that has only what no page holds.
 func (b *Book) blank() *Book {
 	blank := newBook(b.Payer, b.chainID)
-	blank.paidOn = b.paidOn
+	blank.paidOn, blank.references = b.paidOn, b.references
 	return blank
 }
 
@@ -118,6 +118,9 @@ func (b *Book) apply(p *Page) {
 	for _, r := range p.Records {
 		b.add(r)
 	}
+	for _, r := range p.References {
+		b.references[r.OrderRecord] = r.Reference
+	}
 	b.moveTo(p.Horizon)
 	b.nonces = cmp.Or(b.nonces, p.Nonces)
 	b.account(p.Compared, p.Accounted)
@@ -152,6 +155,9 @@ func (b *Book) summary() Page {
 		return !e.GivenUp() || e.Number+keylessKept > b.Count || MadeDate(e.Key) == 0
 	})
 	p.Records = b.atHand()
+	for r, reference := range b.references {
+		p.References = append(p.References, Reference{r, reference})
+	}
 	p.Accounted = slices.Collect(maps.Keys(b.accounted))
 	for _, equals := range b.strangers {
 		p.Strangers = append(p.Strangers, equals...)

@@ -28,6 +28,9 @@ func (b *Book) Learn(o Proof) {
 	default:
 		r := Record{chain.OrderRecord{Key: p.OrderKey(), Second: receipt.Time.Seconds(), Since: p.Since(), Outcome: p.Outcome(receipt.Status.Paid())}, o.Seq}
 		b.AddRecords([]Record{r})
+		if _, known := b.references[r.OrderRecord]; !known && r.Key.InSeries() && p.Kind() != chain.KindOrder {
+			b.Write(Page{References: []Reference{{r.OrderRecord, p.Reference}}})
+		}
 		if nonces, converts := p.Converts(); converts && b.nonces == nil {
 			b.Write(Page{Nonces: &nonces})
 		}
@@ -162,10 +165,12 @@ func (b *Book) Settled(e *Entry, s Sight) *Entry {
 		}
 		e = e.Lapsed()
 	}
-	r, at, found := b.LastRecord(e, s)
+	r, at, open, found := b.follow(e, s)
 	switch {
 	case e.Doubtful(s) && (!found || r.Outcome == chain.OrderStopped):
 		return e
+	case !found && open != e.Attempt && !e.State.Closed():
+		return e.movedTo(open)
 	case !found && e.State != Cancelling && e.State.Live() && s.Outlasts(max(e.Since, e.unpaidUntil())):
 		return e.Lapsed()
 	case !found || e.State == closedBy[r.Outcome] || e.State == Unverified:
@@ -190,25 +195,33 @@ func (b *Book) Settled(e *Entry, s Sight) *Entry {
 	return closed.with(closed.State, p, receipt)
 }
 
-// LastRecord returns the record that decides an order. For a row it follows the attempts, to the one that paid or the last that ended.
-func (b *Book) LastRecord(e *Entry, s Sight) (last Record, at Attempt, found bool) {
-	for next := *e; ; next.Attempt = at.After(last.Outcome) {
+// movedTo returns a row whose round has been stopped, though not cancelled.
+func (e Entry) movedTo(a Attempt) *Entry {
+	if e.Attempt = a; e.State.Live() {
+		return e.Lapsed()
+	}
+	return &e
+}
+
+// follow returns the record that decides an order, and its attempt. For a row that is the one
+// that paid, or the last that failed or was cancelled. open is the attempt that follows them.
+func (b *Book) follow(e *Entry, s Sight) (last Record, at, open Attempt, found bool) {
+	for next := *e; ; {
 		r, ended := b.deciding(next.Order(b.Payer), s)
-		if ended {
+		if ended && (r.Outcome != chain.OrderStopped || b.Rounds(e.Payroll, e.Placed).Cancelled(next.Round)) {
 			last, at, found = r, next.Attempt, true
 		}
 		if !ended || r.Outcome == chain.OrderPaid || e.Payroll == "" {
-			return last, at, found
+			return last, at, next.Attempt, found
 		}
+		next.Attempt = next.After(r.Outcome)
 	}
 }
 
 // OpenAttempt returns the attempt by which a row that has not paid can do so.
 func (b *Book) OpenAttempt(e *Entry, s Sight) Attempt {
-	if r, at, ended := b.LastRecord(e, s); ended {
-		return at.After(r.Outcome)
-	}
-	return e.Attempt
+	_, _, open, _ := b.follow(e, s)
+	return open
 }
 
 // Barred reports whether a nonce payment may have paid an order, which must then be compared with those.

@@ -157,10 +157,11 @@ type StopNote struct {
 
 // A Page is a change to a book.
 type Page struct {
-	Orders    []*Entry               `json:"orders,omitempty"`
-	Withdrawn []string               `json:"withdrawn,omitempty"`
-	Payrolls  map[string]PayrollNote `json:"payrolls,omitempty"`
-	Records   []Record               `json:"records,omitempty"`
+	Orders     []*Entry               `json:"orders,omitempty"`
+	Withdrawn  []string               `json:"withdrawn,omitempty"`
+	Payrolls   map[string]PayrollNote `json:"payrolls,omitempty"`
+	Records    []Record               `json:"records,omitempty"`
+	References []Reference            `json:"references,omitempty"`
 	Horizon
 	Nonces    *uint64    `json:"nonces,omitempty"`
 	Compared  uint64     `json:"compared,omitempty"`
@@ -176,5 +177,6 @@ func (p *Page) join(later *Page) {
 	p.Records, p.Strangers = append(p.Records, later.Records...), append(p.Strangers, later.Strangers...)
 	p.Accounted, p.Compared = append(p.Accounted, later.Accounted...), max(p.Compared, later.Compared)
 	p.Horizon, p.Nonces, p.notes = cmp.Or(later.Horizon, p.Horizon), cmp.Or(p.Nonces, later.Nonces), later.notes
+	p.References = append(p.References, later.References...)
 	maps.Copy(p.Payrolls, later.Payrolls)
 }

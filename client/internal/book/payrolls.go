@@ -34,19 +34,10 @@ func (b *Book) CheckPayrollDate(name string, placed uint64) error {
 	return nil
 }
 
-// OpenRound returns a payroll's first round that is not known to be stopped.
-func (b *Book) OpenRound(name string, placed uint64) (round int) {
-	for ; ; round++ {
-		if _, stopped := b.First(Series(b.Payer, name, placed, round).Key().Stop(), placed); !stopped {
-			return round
-		}
-	}
-}
-
 // paidRecords yields the records of payment in the series of a payroll's rounds.
 func (b *Book) paidRecords(name string, placed uint64) iter.Seq[chain.OrderRecord] {
 	return func(yield func(chain.OrderRecord) bool) {
-		for round := range b.OpenRound(name, placed) + 1 {
+		for round := range b.Rounds(name, placed).Open() + 1 {
 			for _, records := range b.InSeries(Series(b.Payer, name, placed, round).Key().Series) {
 				for _, r := range records {
 					if r.Outcome == chain.OrderPaid && r.Meets(placed) && !yield(r.OrderRecord) {

@@ -14,6 +14,12 @@ type Record struct {
 	Seq uint64 `json:"seq"`
 }
 
+// A Reference is that of the payment behind a record. A seal's names its sheet, and a stop's its payroll.
+type Reference struct {
+	chain.OrderRecord
+	Reference uint64 `json:"reference,string"`
+}
+
 // A moment is all that a count needs of a record.
 type moment struct {
 	Second uint64 `json:"second"`
@@ -40,12 +46,14 @@ type register struct {
 	beyond map[moment]uint64
 	// paidOn has the terms behind the records of rows that paid, or zero if no node showed them. It is not saved.
 	paidOn map[chain.OrderRecord]Terms
+	// references has those of the voids and stops in series whose payments have been proven.
+	references map[chain.OrderRecord]uint64
 	// fetch brings in the records of series, if they are still in a book's annex.
 	fetch func()
 }
 
 func newRegister(fetch func()) register {
-	return register{records: map[uint32]map[uint64][]Record{}, beyond: map[moment]uint64{}, paidOn: map[chain.OrderRecord]Terms{}, fetch: fetch}
+	return register{records: map[uint32]map[uint64][]Record{}, beyond: map[moment]uint64{}, paidOn: map[chain.OrderRecord]Terms{}, references: map[chain.OrderRecord]uint64{}, fetch: fetch}
 }
 
 // A Sight says that a register has every record for some keys, up to an anchored batch.

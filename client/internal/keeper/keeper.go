@@ -19,6 +19,7 @@ type Keeper struct {
 	nodes *nodes.Set
 	trust *trust.Checker
 	prove Prover
+	find  Finder
 	payer chain.Key
 	shelf *book.Shelf
 }
@@ -26,9 +27,12 @@ type Keeper struct {
 // A Prover holds a node to its word that some payments are anchored. It has proofs even with an error.
 type Prover func(ctx context.Context, node string, rows []api.AccountPayment) ([]book.Proof, error)
 
+// A Finder proves the payment behind one of the payer's records, if a node has it.
+type Finder func(ctx context.Context, node string, r chain.OrderRecord) ([]book.Proof, error)
+
 // New returns the keeper of a payer's book.
-func New(set *nodes.Set, checker *trust.Checker, prove Prover, payer chain.Key, shelf *book.Shelf) *Keeper {
-	return &Keeper{set, checker, prove, payer, shelf}
+func New(set *nodes.Set, checker *trust.Checker, prove Prover, find Finder, payer chain.Key, shelf *book.Shelf) *Keeper {
+	return &Keeper{set, checker, prove, find, payer, shelf}
 }
 
 // ErrNeedsArchive means that the nodes have pruned what a book lacks.

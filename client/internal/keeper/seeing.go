@@ -21,7 +21,7 @@ func (k *Keeper) See(ctx context.Context, node string, keys chain.OrderRange, si
 
 // SeePayroll is see for all the rounds of a payroll.
 func (k *Keeper) SeePayroll(ctx context.Context, node, name string, placed, since uint64) (oldest book.Sight, err error) {
-	for round, stopped := 0, true; stopped && err == nil; round++ {
+	for round, free := 0, 0; round <= free; round++ {
 		stop := book.Series(k.payer, name, placed, round).Key().Stop()
 		s, err := k.See(ctx, node, stop.SeriesRanges()[1], since)
 		if err != nil {
@@ -32,11 +32,27 @@ func (k *Keeper) SeePayroll(ctx context.Context, node, name string, placed, sinc
 			oldest = s
 		}
 		oldest.ByRegister, oldest.Waived = byRegister, waived
-		if err := k.Save(ctx, func(b *book.Book) { _, stopped = b.First(stop, placed) }); err != nil {
+		if err := k.Save(ctx, func(b *book.Book) { free = b.Rounds(name, placed).Free() }); err != nil {
 			return s, err
 		}
 	}
+	if err := k.learnReferences(ctx, node, name, placed); err != nil {
+		return oldest, err
+	}
 	return oldest, k.learnTerms(ctx, name, placed)
+}
+
+// learnReferences gives the book the payments behind a payroll's seals and stops, if the node has them.
+// It is safe to do without: a seal then passes for another sheet's, and a stop for the payroll's own.
+func (k *Keeper) learnReferences(ctx context.Context, node, name string, placed uint64) error {
+	records, err := Consult(ctx, k, func(b *book.Book) ([]chain.OrderRecord, error) { return b.Rounds(name, placed).Unread(), nil })
+	for _, r := range records {
+		proofs, err := k.find(ctx, node, r)
+		if err := errors.Join(err, k.Learn(ctx, proofs...)); err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 // CatchUp gives the register all of the key's records: from the ledger's table if that reaches back to its horizon, or else by their count.

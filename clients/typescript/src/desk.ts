@@ -1,7 +1,6 @@
 import { Book } from "./book.js";
 import type { Chain } from "./chain.js";
 import { Comparison } from "./compare.js";
-import { digest } from "./digest.js";
 import type { Entry } from "./entry.js";
 import { Lasting, messageOf } from "./errors.js";
 import { paymentID } from "./hashes.js";
@@ -12,7 +11,6 @@ import type { Proven } from "./proof.js";
 import { isSettled } from "./receipts.js";
 import { Registrar } from "./register.js";
 import { Released } from "./released.js";
-import { SentRows } from "./sentrows.js";
 import type { Hex, Payment } from "./shapes.js";
 import type { Store } from "./store.js";
 
@@ -28,7 +26,6 @@ export class Desk {
   /** Decides the orders that were sent before a waiver, whose payments may be among those that it gave up. */
   readonly unwaived: Registrar;
   readonly comparison: Comparison;
-  readonly sentRowsOf: (payroll: string, placed: bigint) => SentRows;
   #signsLots = false;
 
   constructor(
@@ -43,7 +40,6 @@ export class Desk {
     this.registrar = new Registrar(store, `${name}-register`);
     this.unwaived = new Registrar(store, `${name}-unwaived`);
     this.comparison = new Comparison(store, `${name}-nonces`, released, this.book);
-    this.sentRowsOf = (payroll, placed) => new SentRows(store, `${name}-payroll.${digest(payroll, [], [placed])}`);
   }
 
   async sign(unsigned: Unsigned, signal: AbortSignal): Promise<Payment> {

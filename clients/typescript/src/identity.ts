@@ -1,7 +1,7 @@
 // The payments that can be signed for an order.
 
 import { digest } from "./digest.js";
-import { conversionKey, naming, numbers, type OrderKey, seriesFlag, type Unsigned } from "./kinds.js";
+import { conversionKey, naming, numbers, type OrderKey, seriesFlag, stopKeyOf, type Unsigned } from "./kinds.js";
 import { type Hex, max, type Payment } from "./shapes.js";
 
 export type Terms = Pick<Payment, "to" | "amount" | "reference">;
@@ -44,6 +44,12 @@ export class Identity {
     return { ...toSelf(this.payer, bytesAt(this.#hash, 16, 8)), ...naming("void", this.key, since) };
   }
 }
+
+/** Returns the stop that ends all orders of a series. */
+export const stopOf = (payer: Hex, seriesHash: Hex, key: OrderKey, since: bigint): Unsigned => ({
+  ...toSelf(payer, bytesAt(seriesHash, 16, 8)),
+  ...naming("stop", stopKeyOf(key), since),
+});
 
 /** Returns the stop that converts a key whose next nonce is given. It bars the orders that are dated up to since. */
 export const conversionOf = (payer: Hex, next: bigint, since: bigint): Unsigned => ({

@@ -4,7 +4,7 @@ import { unopenedAmong } from "./accounts.js";
 import { readAddress } from "./address.js";
 import type { Chain } from "./chain.js";
 import { checkDate, checkKey, checkNumbers } from "./entry.js";
-import { Lasting, messageOf } from "./errors.js";
+import { messageOf } from "./errors.js";
 import type { Terms } from "./identity.js";
 import { orderLifeSeconds } from "./kinds.js";
 import { mostFee, presentRules } from "./rules.js";
@@ -20,6 +20,8 @@ export interface Payroll {
   rows: { to: string; amount: bigint; reference?: bigint }[];
   /** Allows a run to leave out or change rows that have paid. A changed row is a new debt. */
   corrected?: boolean;
+  /** The keys or payment IDs of single orders that are like rows, but were for other debts. */
+  besides?: string[];
 }
 
 /** How a row has ended, by an anchored proof. The next run tries a dropped one again. */
@@ -66,8 +68,8 @@ function checkUnlike(rows: Terms[]): void {
   });
 }
 
-/** Throws unless the rows that are still to pay have wallets as payees, and a balance covers them. */
-export async function checkDue(chain: Chain, due: Terms[], balance: bigint, signal: AbortSignal): Promise<void> {
+/** Throws unless the rows that are still to pay have wallets as payees. It returns what they cost, with so many seals and stops. */
+export async function checkDue(chain: Chain, due: Terms[], toSeal: number, signal: AbortSignal): Promise<bigint> {
   const rules = await presentRules(chain, signal);
   // A slip does not lead to an address that has an account, so only the others need the curve's arithmetic.
   const unopened = await unopenedAmong(chain, [...new Set(due.map(({ to }) => to))], signal);
@@ -75,10 +77,7 @@ export async function checkDue(chain: Chain, due: Terms[], balance: bigint, sign
   if (mistyped) throw new RangeError(`${mistyped} is no wallet's address, so it is mistyped`);
   const expiry = new Date(1000 * Number(chain.nodes.now() + orderLifeSeconds));
   const fees =
-    BigInt(due.length - unopened.length) * mostFee(rules, expiry) + BigInt(unopened.length) * mostFee(rules, expiry, true);
-  const needed = due.reduce((sum, { amount }) => sum + amount, fees);
-  if (needed > balance)
-    throw new Lasting(
-      `the ${due.length} rows to pay need ${needed} with their fees, but the wallet has ${balance}, so none was sent`,
-    );
+    BigInt(toSeal + due.length - unopened.length) * mostFee(rules, expiry) +
+    BigInt(unopened.length) * mostFee(rules, expiry, true);
+  return due.reduce((sum, { amount }) => sum + amount, fees);
 }

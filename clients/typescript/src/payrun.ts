@@ -1,22 +1,23 @@
-// One call's work on a payroll. A row is signed only from an anchored proof that it is open, and closed only by another.
+// One call's work on a payroll. A row is signed only from an anchored proof that it is open and sealed, and closed only by another.
 
 import * as v from "valibot";
 import { sightAccount } from "./accounts.js";
+import { checkNotPaidByHand } from "./byhand.js";
 import type { Desk, Signed } from "./desk.js";
 import { secondOf } from "./entry.js";
 import { ensure, Lasting, messageOf, Refusal, Unsettled } from "./errors.js";
 import { retry } from "./failover.js";
 import { paymentID } from "./hashes.js";
 import type { Terms } from "./identity.js";
-import { orderLifeSeconds, sinceOf } from "./kinds.js";
+import { keyOf, orderLifeSeconds, sentBy, sinceOf, type Unsigned } from "./kinds.js";
 import type { Node } from "./node.js";
 import { checkDue, type Payroll, type PayrollResult, rowsOf } from "./payroll.js";
 import { holdOf, Wait } from "./receipts.js";
 import { type Claim, displacedAmong } from "./rowterms.js";
+import { otherSheet, Sealing } from "./seal.js";
 import { Search } from "./search.js";
-import type { SentRows } from "./sentrows.js";
 import { type Attempt, checkUnbarred, Series, type Sight } from "./series.js";
-import { Failure, type Hex, max, type Payment } from "./shapes.js";
+import { Failure, type Hex, type Holding, max, type Payment } from "./shapes.js";
 
 interface Row {
   terms: Terms;
@@ -40,7 +41,7 @@ const textOf = (p: Payment) =>
 
 export class Payrun {
   readonly #series: Series;
-  readonly #sent: SentRows;
+  readonly #sealing: Sealing;
   readonly #rows: Row[];
   readonly #began = performance.now();
   /** It shrinks if the link, or a gateway, won't carry so many. */
@@ -48,6 +49,8 @@ export class Payrun {
   /** The first payment that may have left, and the last that a node has taken since the last look. */
   #firstSent: Payment | undefined;
   #lastTaken: Hex | undefined;
+  /** The paid records that no row owned at the first look. Only those can be what the caller has corrected. */
+  #corrected = new Set<bigint>();
 
   constructor(
     private readonly desk: Desk,
@@ -56,7 +59,7 @@ export class Payrun {
   ) {
     const rows = rowsOf(payroll);
     this.#series = new Series(desk.address, payroll.name, secondOf(payroll.placed));
-    this.#sent = desk.sentRowsOf(payroll.name, this.#series.placed);
+    this.#sealing = new Sealing(this.#series, rows);
     this.#rows = rows.map((terms) => ({ terms, attempt: this.#series.attempt(terms) }));
   }
 
@@ -65,7 +68,12 @@ export class Payrun {
     // Each try posts to the next node, since one that proves the truth may still lose what it is given.
     const nodes = this.desk.chain.nodes.all.toSorted((a, b) => Number(b.reachable) - Number(a.reachable));
     let turn = 0;
+    let isStale = false;
     const tryOnce = async () => {
+      if (isStale) sight = await this.#look(false);
+      isStale = true;
+      sight = await this.#seal(sight);
+      isStale = false;
       const node = nodes[turn++ % nodes.length] as Node;
       const trouble = await this.#send(node, sight);
       if (this.#lastTaken) this.desk.chain.nodes.startAt(node);
@@ -79,8 +87,21 @@ export class Payrun {
       await retry(this.signal, tryOnce).catch((error: unknown) => {
         throw this.#firstSent ? new Unsettled(this.#firstSent, error, this.payroll.name) : error;
       });
-    await this.#sent.note([], 0n, sight, this.signal).catch(() => {}); // This only frees room in the store.
     return this.#rows.flatMap(({ result }) => result ?? []);
+  }
+
+  /** Returns a sight by which every open row may be signed. */
+  async #seal(from: Sight): Promise<Sight> {
+    for (let sight = from, last: Unsigned | undefined; ; sight = await this.#look(false)) {
+      const next = this.#open().length ? this.#sealing.next(sight) : undefined;
+      if (!next) return sight;
+      ensure(!last || keyOf(last) !== keyOf(next), "no node shows that the payroll's sheet is sealed");
+      const [signed] = await this.desk.signMany([next], this.signal);
+      await new Wait(this.desk.chain, { ...(signed as Signed), want: "final" }, this.signal).round().catch((error: unknown) => {
+        throw new Error(`the sheet's seal must be final before a row is sent: ${messageOf(error)}`);
+      });
+      last = next;
+    }
   }
 
   /** Meanwhile it closes a large payroll's first rows, which are final by now. The next look meets any trouble again. */
@@ -96,18 +117,45 @@ export class Payrun {
   async #plan(): Promise<Sight> {
     const [{ chain, address }, { signal }] = [this.desk, this];
     const sight = await retry(signal, () => this.#look(true));
-    const changed = new Set(await this.#sent.open(sight, signal));
-    for (const { attempt } of changed.size ? this.#rows : []) changed.delete(attempt.order.key);
-    if (changed.size)
-      throw new Lasting(
-        `the payroll has lost or changed ${changed.size} rows that may yet pay; put them back, or wait 20 minutes`,
-      );
-    const due = this.#open().map(({ terms }) => terms);
-    if (!due.length) return sight;
-    // An earlier run's rows may have committed unseen, and the anchored balance does not lack those.
+    if (!this.#open().length) return sight;
     const { committed } = await sightAccount(chain, address, signal);
-    await checkDue(chain, due, max(committed.balance, sight.at.account.balance), signal);
-    return sight;
+    const covered = await this.#cover(sight, committed);
+    await retry(signal, async () =>
+      checkNotPaidByHand(await Search.begin(chain, address, signal), this.#due(), this.payroll.besides ?? [], sentBy(committed)),
+    );
+    return covered;
+  }
+
+  #due(): Terms[] {
+    return this.#open().map(({ terms }) => terms);
+  }
+
+  /** Returns a sight by which a committed balance covers the open rows. */
+  async #cover(sight: Sight, committed: Holding): Promise<Sight> {
+    const due = this.#due();
+    const needed = due.length ? await checkDue(this.desk.chain, due, this.#sealing.begin(sight), this.signal) : 0n;
+    if (needed <= committed.balance) return sight;
+    const reaches = ({ at }: Sight) => sentBy(at.account) >= sentBy(committed);
+    if (reaches(sight))
+      throw new Lasting(
+        `the ${due.length} rows to pay need ${needed} with their fees, but the wallet has ${committed.balance}, so none was sent`,
+      );
+    // What has committed since the sight may be an earlier run's rows. A reset may also undo it.
+    const later = await retry(this.signal, async () => {
+      const next = await this.#look(false);
+      ensure(
+        next.at.block.height > sight.at.block.height,
+        `the rows need ${needed}, and the wallet has ${committed.balance}, unless some have paid and are not final yet`,
+      );
+      return next;
+    });
+    const { chain, address } = this.desk;
+    return this.#cover(
+      later,
+      reaches(later) || later.at.block.fork === sight.at.block.fork
+        ? committed
+        : (await sightAccount(chain, address, this.signal)).committed,
+    );
   }
 
   /** Takes a new sight, and closes rows by it. Only the first look of a call gives a dropped row a new order. */
@@ -130,23 +178,27 @@ export class Payrun {
       if (attempt !== row.attempt) [row.attempt, row.signed] = [attempt, undefined];
     }
     this.#checkKeys();
-    search.floor.raise(sight.at.block, true);
     const displaced = await displacedAmong(search, paid);
     if (displaced)
       throw new Lasting(
         `the ledger has paid another row in the place of rows[${this.#rows.indexOf(displaced.row)}], since it takes them for one order; take that row out, and pay it alone`,
       );
     for (const { row, id } of paid) row.result = { state: "paid", id, earlier: isFirst, ...row.terms };
-    this.#checkWhole(sight);
+    await this.#checkWhole(search, sight, isFirst);
     return sight;
   }
 
-  #checkWhole(sight: Sight): void {
-    const paid = [...sight.records.values()].filter(({ verdict }) => verdict === "paid").length;
-    const missing = paid - this.#rows.filter(({ result }) => result?.state === "paid").length;
-    if (missing && !this.payroll.corrected)
+  async #checkWhole(search: Search, sight: Sight, isFirst: boolean): Promise<void> {
+    const owned = new Set(this.#rows.map(({ attempt }) => attempt.order.key));
+    const missing = [...sight.records.values()].filter(
+      ({ key, verdict }) => verdict === "paid" && !owned.has(key) && !this.#corrected.has(key),
+    );
+    if (isFirst && this.payroll.corrected) this.#corrected = new Set(missing.map(({ key }) => key));
+    else if (await this.#series.ownsAny(search, missing, sight))
       throw new Lasting(
-        `the payroll has lost or changed ${missing} rows that have paid; put them back, or say that it is corrected`,
+        isFirst
+          ? `the payroll has lost or changed ${missing.length} rows that have paid; put them back, or say that it is corrected`
+          : `${otherSheet}, and has just paid a row that this one lacks`,
       );
   }
 
@@ -165,12 +217,6 @@ export class Payrun {
   /** Posts the open rows, and signs the next ones meanwhile. It returns why it stopped early, if it did. */
   async #send(node: Node, sight: Sight): Promise<string | undefined> {
     const [open, since] = [this.#open(), max(sight.at.second, this.#series.placed)];
-    await this.#sent.note(
-      open.map(({ attempt }) => attempt.order.key),
-      since,
-      sight,
-      this.signal,
-    );
     let posting = Promise.resolve<string | undefined>(undefined);
     for (let from = 0; from < open.length; ) {
       const rows = open.slice(from, from + this.#postSize);

@@ -1,8 +1,8 @@
 // What the ledger's table shows of a payroll. The names of its orders are the Go wallet's, so either can go on with the other's run.
 
 import { ensure, isTooLarge, Lasting } from "./errors.js";
-import { Identity, seriesHashOf, type Terms } from "./identity.js";
-import { conversionKey, needsConversion, numbers, type OrderKey, stopKeyOf } from "./kinds.js";
+import { Identity, seriesHashOf, stopOf, type Terms } from "./identity.js";
+import { conversionKey, needsConversion, numbers, type OrderKey, sinceOf, stopKeyOf, type Unsigned } from "./kinds.js";
 import type { Node } from "./node.js";
 import type { Moment, Search } from "./search.js";
 import type { Hex } from "./shapes.js";
@@ -15,15 +15,40 @@ export interface Attempt {
   order: Identity;
 }
 
+/** A Round is one series of a payroll, which one sheet may seal and a stop ends. */
+export interface Round {
+  seal: OrderRecord | undefined;
+  stop: OrderRecord | undefined;
+  /** The hash of the sheet that has sealed a round which is not stopped, if a node shows that. */
+  sheet?: bigint | undefined;
+  /** Says that the stop is proven to be another payroll's, whose series has the same short hash. */
+  isForeign?: boolean;
+}
+
+/** A stop only moves the rows on if the next round was sealed in an earlier second, or if it is another payroll's. */
+export function isCancelled(rounds: Round[], round: number): boolean {
+  const { stop, isForeign } = rounds[round] ?? {};
+  if (!stop || isForeign) return false;
+  const isEarlier = (record: OrderRecord | undefined) => !!record && record.second < stop.second;
+  // Another payroll's stop may have spent the round after it.
+  const next = rounds.slice(round + 1).find((later) => isEarlier(later.seal) || !isEarlier(later.stop));
+  return !isEarlier(next?.seal);
+}
+
 /** A Sight has the first record of each of a payroll's keys, and lacks none up to its moment. */
 export interface Sight {
   at: Moment;
   floor: bigint;
   records: Map<OrderKey, OrderRecord>;
+  /** The last is neither sealed nor stopped. */
+  rounds: Round[];
 }
 
 /** A range is cut into at most 64 proofs. The largest payroll needs 4. */
 const smallestPart = numbers / 64n;
+
+/** How many equal rows may have stayed unpaid before one that paid. It is shared among the records that are looked at. */
+const twinsTried = 250_000;
 
 const barred =
   "this key has paid by nonce, and was not converted before the payroll's date, so some rows may have paid; the Go wallet can compare them, and a later date would pay them again";
@@ -31,6 +56,9 @@ const barred =
 export class Series {
   /** The hash of each round's series. */
   readonly #rounds: Hex[] = [];
+  /** The payments behind some records, as far as they have been proven. */
+  readonly #payments = new Map<OrderKey, Terms>();
+  readonly #foreignRows = new Set<OrderKey>();
 
   constructor(
     private readonly payer: Hex,
@@ -38,16 +66,44 @@ export class Series {
     readonly placed: bigint,
   ) {}
 
-  attempt({ to, amount, reference }: Terms, round = 0, tries = 0): Attempt {
-    return { round, tries, order: this.#order(`${to}/${amount}/${reference}/0/${tries}`, round) };
+  attempt({ to, amount, reference }: Terms, round = 0, tries = 0, twin = 0): Attempt {
+    return { round, tries, order: this.#order(`${to}/${amount}/${reference}/${twin}/${tries}`, round) };
   }
 
-  /** Follows a row to the attempt that paid, or else to the first that is open. It also returns the last record on the way. */
-  follow(terms: Terms, from: Attempt, { records }: Sight): { attempt: Attempt; last: OrderRecord | undefined } {
+  /** All of a round's seals have one key, so only one enters. */
+  seal(round: number, sheet: bigint, since: bigint): Unsigned {
+    return { ...this.#order("seal", round).void(since), reference: sheet };
+  }
+
+  stop(round: number, since: bigint): Unsigned {
+    const { key } = this.#order("seal", round);
+    return stopOf(this.payer, this.#rounds[round] as Hex, key, since);
+  }
+
+  /** Reports whether any of some paid records may be this payroll's. Its series is short, but a row's key covers its whole name. */
+  async ownsAny(search: Search, paid: OrderRecord[], { records, rounds }: Sight): Promise<boolean> {
+    const twins = Math.max(twinsTried / paid.length, 8);
+    for (const record of paid.filter(({ key }) => !this.#foreignRows.has(key))) {
+      const terms = await this.#paymentOf(search, record);
+      if (!terms) return true;
+      const round = rounds.findIndex((_, i) => stopKeyOf(this.#order("", i).key) === stopKeyOf(record.key));
+      for (let twin = 0; twin < twins; twin++) {
+        for (let tries = 0, key = 0n; !tries || records.has(key); tries++) {
+          key = this.attempt(terms, round, tries, twin).order.key;
+          if (key === record.key) return true;
+        }
+      }
+      this.#foreignRows.add(record.key);
+    }
+    return false;
+  }
+
+  /** Follows a row to the attempt that paid, or else to the first that is open. It also returns the last record on the way that did more than move it. */
+  follow(terms: Terms, from: Attempt, { records, rounds }: Sight): { attempt: Attempt; last: OrderRecord | undefined } {
     for (let attempt = from, last: OrderRecord | undefined; ; ) {
       const { round, tries, order } = attempt;
       const record = records.get(order.key) ?? records.get(stopKeyOf(order.key));
-      last = record ?? last;
+      if (record && (record.verdict !== "stopped" || isCancelled(rounds, round))) last = record;
       if (!record || record.verdict === "paid") return { attempt, last };
       attempt = record.verdict === "stopped" ? this.attempt(terms, round + 1) : this.attempt(terms, round, tries + 1);
     }
@@ -55,11 +111,32 @@ export class Series {
 
   async see(search: Search): Promise<Sight> {
     const sight = await search.seek((node) => this.#seeAt(search, node));
-    if (sight) return sight;
+    if (sight) return this.#withReferences(search, sight);
     search.conclude();
     throw new Lasting(
       "the ledger no longer remembers the orders of the payroll's date; go on with the Go wallet, since a later date would pay all rows again",
     );
+  }
+
+  /** It is safe to do without them: a seal then passes for another sheet's, and a stop for the payroll's own. */
+  async #withReferences(search: Search, sight: Sight): Promise<Sight> {
+    search.floor.raise(sight.at.block, true);
+    for (const [i, round] of sight.rounds.entries()) {
+      if (round.stop && isCancelled(sight.rounds, i)) {
+        const stop = await this.#paymentOf(search, round.stop);
+        round.isForeign = !!stop && stop.reference !== this.stop(i, 0n).reference;
+      } else if (round.seal && !round.stop) {
+        round.sheet = (await this.#paymentOf(search, round.seal))?.reference;
+      }
+    }
+    return sight;
+  }
+
+  async #paymentOf(search: Search, { key, second, since }: OrderRecord): Promise<Terms | undefined> {
+    const payment =
+      this.#payments.get(key) ?? (await search.entered(key, second, (proven) => sinceOf(proven.payment) === since))?.payment;
+    if (payment) this.#payments.set(key, payment);
+    return payment;
   }
 
   async #seeAt(search: Search, node: Node): Promise<Sight | undefined> {
@@ -74,15 +151,17 @@ export class Series {
       // A stop comes first in its series. An older part could lack a row that paid before it.
       ensure(moment.block.tip.seq >= newest, "its proofs of the payroll go back in time");
       newest = moment.block.tip.seq;
-      sight ??= { at: moment, floor: view.floor, records: new Map() };
+      sight ??= { at: moment, floor: view.floor, records: new Map(), rounds: [] };
       const conversion = view.find(conversionKey, this.placed);
       if (conversion.verdict !== "open") sight.records.set(conversionKey, conversion);
       for (const record of view.records(this.placed, first, last).reverse()) sight.records.set(record.key, record);
     };
     for (let round = 0; ; round++) {
-      const stop = stopKeyOf(this.#order("", round).key);
-      await read(stop, stop + numbers - 1n);
-      if (!sight?.records.has(stop)) return sight;
+      const { key } = this.#order("seal", round);
+      await read(stopKeyOf(key), stopKeyOf(key) + numbers - 1n);
+      const [seal, stop] = [sight?.records.get(key), sight?.records.get(stopKeyOf(key))];
+      sight?.rounds.push({ seal, stop });
+      if (!seal && !stop) return sight;
     }
   }
 

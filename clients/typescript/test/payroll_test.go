@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -25,6 +26,7 @@ type employer struct {
 	net    *devnettest.Net
 	key    *keys.Private
 	placed time.Time
+	number int
 }
 
 // call returns a script that gives each row's state, with a star if that is from an earlier run.
@@ -44,17 +46,23 @@ func (e employer) want(script, want string) {
 	}
 }
 
-func (e employer) inGo(ifCancelled client.Choice, amounts ...uint64) []client.PayrollOutcome {
-	payroll := client.Payroll{Name: "a", Placed: e.placed, IfCancelled: ifCancelled}
+func (e employer) sheet(amounts ...uint64) client.Payroll {
+	payroll := client.Payroll{Name: "a", Placed: e.placed}
 	for _, amount := range amounts {
 		payroll.Orders = append(payroll.Orders, client.Order{To: devnettest.Wallet(9).Public(), Amount: amount})
 	}
+	return payroll
+}
+
+func (e employer) inGo(ifCancelled client.Choice, amounts ...uint64) []client.PayrollOutcome {
+	payroll := e.sheet(amounts...)
+	payroll.IfCancelled = ifCancelled
 	outcomes, err := e.net.Client().Wallet(e.key).PayMany(e.net.Context, payroll, client.Final)
 	must.Pass(e, err)
 	return outcomes
 }
 
-// hasSpent includes the fees, of 1 each.
+// hasSpent includes the fees, of 1 for each row, seal and stop.
 func (e employer) hasSpent(want uint64) {
 	e.Helper()
 	if got := e.net.Manifest.Balance - must.Get(e.net.Client().Account(e.net.Context, e.key.Public())).Committed.Balance; got != want {
@@ -77,15 +85,18 @@ func (e employer) asNode(w http.ResponseWriter) {
 
 func TestPayrolls(t *testing.T) {
 	t.Parallel()
-	net := devnettest.Start(t, time.Minute)
+	employ(t, employer.takesTurnsWithGo, employer.followsAStop, employer.passesANodeThatLosesPosts,
+		employer.triesADroppedRowAgain, employer.refusesMistakes, employer.isCutShort, employer.refusesRowsWithOneKey)
+}
+
+// employ tells each story with its own test wallet, on one chain.
+func employ(t *testing.T, all ...func(employer)) {
+	net := devnettest.Start(t, 2*time.Minute)
 	var stories together
-	for wallet, story := range []func(employer){
-		employer.takesTurnsWithGo, employer.followsAStop, employer.passesANodeThatLosesPosts,
-		employer.triesADroppedRowAgain, employer.refusesMistakes, employer.isCutShort, employer.refusesRowsWithOneKey,
-	} {
+	for wallet, story := range all {
 		stories.Go(func() {
 			t.Run(fmt.Sprint(wallet), func(t *testing.T) {
-				story(employer{newWorker(t, net, wallet), net, devnettest.Wallet(wallet), time.Now()})
+				story(employer{newWorker(t, net, wallet), net, devnettest.Wallet(wallet), time.Now(), wallet})
 			})
 		})
 	}
@@ -102,7 +113,7 @@ func (e employer) takesTurnsWithGo() {
 	e.want(e.call("", toBob("40, 30, 20, 10")), "paid,paid*,paid*,paid*")
 	e.want(e.call("", toBob("50, 30")), "lost or changed 3 rows")
 	e.want(strings.Replace(e.call("corrected: true", toBob("30")), "r.state", "r.id", 1), outcomes[0].Receipt.ID.String()+"*")
-	e.hasSpent(104)
+	e.hasSpent(109)
 }
 
 func (e employer) followsAStop() {
@@ -111,7 +122,7 @@ func (e employer) followsAStop() {
 	e.want(e.call("", toBob("10, 20")), "paid*,cancelled*")
 	e.inGo(client.PayAnyway, 10, 20)
 	e.want(e.call("", toBob("10, 20")), "paid*,paid*")
-	e.hasSpent(33)
+	e.hasSpent(35)
 }
 
 // That node also gives its proofs only in parts.
@@ -134,7 +145,7 @@ func (e employer) passesANodeThatLosesPosts() {
 	})
 	e.setup = strings.Replace(e.setup, "anchor:", "patienceMs: 60000, anchor:", 1) // so that it is not passed over as slow
 	e.want(e.call("", "Array.from({length: 1200}, (_, i) => ({to: bob, amount: 2n, reference: BigInt(i + 1)}))")+".then((all) => [all.length, ...new Set(all)])", "1200,paid")
-	if e.hasSpent(3600); !lost.Load() || !split.Load() {
+	if e.hasSpent(3601); !lost.Load() || !split.Load() {
 		e.Error("the first node was not asked")
 	}
 }
@@ -148,7 +159,7 @@ func (e employer) triesADroppedRowAgain() {
 	direct, bank := e, devnettest.Wallet(8)
 	e.behind(func(_ http.ResponseWriter, r *http.Request) bool {
 		if r.URL.Path == "/v1/payments" {
-			pay(e.key, bank, e.net.Manifest.Balance-1)
+			pay(e.key, bank, e.net.Manifest.Balance-2)
 		}
 		return false
 	})
@@ -192,20 +203,115 @@ func (e employer) refusesMistakes() {
 	e.hasSpent(9)
 }
 
+// postsRows is true of a call to fetch that carries rows, and not a seal or a stop.
+const postsRows = `(url.endsWith("/v1/payments") && how.body.startsWith("["))`
+
+func (e employer) until(signal, amounts string) string {
+	return strings.Replace(e.call("", toBob(amounts)), "}).then", "}, {signal: "+signal+"}).then", 1)
+}
+
+// held ends a call at its first post of rows, which arrives only at deliver().
+const held = `(() => { const [real, stop] = [fetch, new AbortController()];
+	globalThis.fetch = (url, how) => {
+		if (!` + postsRows + `) return real(url, how);
+		globalThis.fetch = real;
+		globalThis.deliver = async () => {
+			const answers = await (await real(url, {...how, signal: undefined})).json();
+			await Promise.all(answers.filter(({error}) => !error).map(({id}) => real(url + "/" + id + "?wait=final")));
+		};
+		return Promise.reject(stop.abort());
+	};
+	return stop.signal })()`
+
 func (e employer) isCutShort() {
 	giveUp := `(() => { const [real, stop] = [fetch, new AbortController()];
-		globalThis.fetch = (url, how) => real(url, how).finally(() => url.endsWith("/v1/payments") && stop.abort());
+		globalThis.fetch = (url, how) => real(url, how).finally(() => ` + postsRows + ` && stop.abort());
 		return stop.signal })()`
-	until := func(signal, amounts string) string {
-		return strings.Replace(e.call("", toBob(amounts)), "}).then", "}, {signal: "+signal+"}).then", 1)
-	}
-	e.want(until(giveUp, "10, 20")+".catch((error) => error.name)", "Unsettled")
+	e.want(e.until(giveUp, "10, 20")+".catch((error) => error.name)", "Unsettled")
 	e.want(e.call("", toBob("10, 20"))+`.then((said) => String(said).replaceAll("*", ""))`, "paid,paid")
-	unheard := `(() => { const [real, stop] = [fetch, new AbortController()];
-		globalThis.fetch = (url, how) => url.endsWith("/v1/payments") ? Promise.reject(stop.abort()) : real(url, how);
-		return stop.signal })()`
-	e.want(until(unheard, "10, 20, 30")+".catch(() => "+e.call("corrected: true", toBob("10, 20, 31"))+")", "1 rows that may yet pay")
-	e.hasSpent(32)
+	e.hasSpent(33)
+}
+
+func TestAPayrollPaysOneSheet(t *testing.T) {
+	t.Parallel()
+	employ(t, employer.changesARowOnItsWay, employer.isOvertakenByTheOldRow, employer.racesAnotherSheet,
+		employer.sharesASealWithGo, employer.doubtsAPaymentByHand, employer.sharesItsSeries)
+}
+
+// elsewhere runs a script on a device with another store.
+func (e employer) elsewhere(script string) string {
+	return `((wallet) => ` + script + `)(new kestrel.Wallet(client, kestrel.signerOf("` + seedOf(e.number) + `")))`
+}
+
+func (e employer) changesARowOnItsWay() {
+	e.want(e.until(held, "10, 30")+".catch(() => "+e.elsewhere(e.call("", toBob("10, 31")))+").finally(() => deliver())", "paid,paid")
+	e.hasSpent(46)
+}
+
+func (e employer) isOvertakenByTheOldRow() {
+	const atNextPost = `((real) => globalThis.fetch = async (url, how) => {
+		if (url.endsWith("/v1/payments")) await (globalThis.fetch = real, deliver());
+		return real(url, how);
+	})(fetch)`
+	e.want(e.until(held, "30")+".catch(() => ("+atNextPost+", "+e.elsewhere(e.call("corrected: true", toBob("31")))+"))", "has just paid a row that this one lacks")
+	if preview := must.Get(e.net.Client().Wallet(e.key).Preview(e.net.Context, e.sheet(30))); preview.PaidEarlier != 1 || preview.MissingElsewhere != 0 {
+		e.Errorf("Go then has %+v", preview)
+	}
+}
+
+func (e employer) racesAnotherSheet() {
+	e.want(`Promise.allSettled([`+e.call("", toBob("10, 40"))+`, `+e.call("", toBob("20, 30"))+`]).then((all) => all.filter(({value}) => value).length <= 1)`, "true")
+	wallet := e.net.Client().Wallet(e.key)
+	if one, other := must.Get(wallet.Preview(e.net.Context, e.sheet(10, 40))), must.Get(wallet.Preview(e.net.Context, e.sheet(20, 30))); one.PaidEarlier+other.PaidEarlier != 2 {
+		e.Errorf("the sheets have paid %d and %d rows", one.PaidEarlier, other.PaidEarlier)
+	}
+}
+
+func (e employer) sharesASealWithGo() {
+	e.want(e.until(held, "9, 10, 200")+".catch((error) => error.name)", "Unsettled")
+	e.inGo("", 200, 10, 9)
+	e.hasSpent(223)
+}
+
+func (e employer) doubtsAPaymentByHand() {
+	must.Get(e.net.Client().Wallet(e.key).Pay(e.net.Context, client.Order{Key: "invoice", To: devnettest.Wallet(9).Public(), Amount: 10}, client.Final))
+	e.want(e.call("", toBob("10, 20")), "may have been paid by hand")
+	e.want(e.call(`besides: ["invoice"]`, toBob("10, 20")), "paid,paid")
+	e.want(e.call(`name: "next month"`, toBob("10, 20")), "paid,paid")
+}
+
+func (e employer) sharesItsSeries() {
+	named, other := map[uint32]string{}, e.sheet(10)
+	var series uint32
+	for other.Name = ""; other.Name == ""; {
+		name := fmt.Sprint(len(named))
+		series = chain.Order{Payer: e.key.Public(), Series: name, Placed: uint64(e.placed.Unix())}.Key().Series
+		other.Name, named[series] = named[series], name
+	}
+	wallet := e.net.Client().Wallet(e.key)
+	must.Get(wallet.PayMany(e.net.Context, other, client.Final))
+	must.Get(wallet.CancelPayroll(e.net.Context, other.Name, e.placed))
+	e.want(e.call("name: "+text(named[series]), toBob("20")), "paid")
+	e.want(e.call("name: "+text(named[series]), toBob("21")), "lost or changed")
+}
+
+func TestAPayrollGoesByTheCommittedBalance(t *testing.T) {
+	t.Parallel()
+	employ(t, func(e employer) {
+		e.net.Hold()
+		supplier := client.Order{Key: "supplier", Placed: e.placed, To: devnettest.Wallet(8).Public(), Amount: e.net.Manifest.Balance - 26}
+		must.Get(e.net.Client().Wallet(e.key).Pay(e.net.Context, supplier, client.Committed))
+		var read atomic.Int32
+		release := sync.OnceFunc(e.net.Release)
+		e.behind(func(_ http.ResponseWriter, r *http.Request) bool {
+			if r.Method == http.MethodPost || (strings.HasSuffix(r.URL.Path, "/orders") && read.Add(1) > 1) {
+				release()
+			}
+			return false
+		})
+		e.setup = strings.Replace(e.setup, "anchor:", "patienceMs: 60000, anchor:", 1)
+		e.want(e.call("", toBob("10, 20")), "need 33 with their fees, but the wallet has 25")
+	})
 }
 
 // A search found these two rows for the test wallet 6.
@@ -214,18 +320,20 @@ func (e employer) refusesRowsWithOneKey() {
 	e.placed = time.Unix(1, 0)
 	both := e.call("", "["+one+", "+other+"]")
 	e.want(both, "takes rows[0] and rows[1] for one order")
-	// Another device pays the first row just before this one's post of the second arrives.
+	// A wallet from before seals pays the first row just before this one's post of the second arrives.
+	rival := chain.Order{Payer: e.key.Public(), Series: "a", ID: devnettest.Wallet(9).Public().String() + "/790/12672789/0/0", Placed: 1}.
+		Pay(devnettest.Wallet(9).Public(), 790, 12672789, uint64(time.Now().Unix()))
+	rival.Sign(e.net.Genesis.ChainID(), e.key)
 	overtaken := `(() => { const real = fetch;
 		globalThis.fetch = async (url, how) => {
-			if (!url.endsWith("/v1/payments")) return real(url, how);
+			if (!` + postsRows + `) return real(url, how);
 			globalThis.fetch = real;
-			const wallet = new kestrel.Wallet(client, kestrel.signerOf("` + seedOf(6) + `"));
-			await ` + e.call("", "["+one+"]") + `;
+			await client.settle(kestrel.parsePayment(` + text(text(rival)) + `), "final");
 			return real(url, how);
 		} })()`
 	e.want("("+overtaken+", "+e.call("", "["+other+"]")+").catch((unsettled) => unsettled.cause)", "has paid another row in the place of rows[0]")
 	e.want(both, "takes rows[0] and rows[1] for one order")
 	e.want(e.call("", "["+other+"]"), "has paid another row in the place of rows[0]")
 	e.want(e.call("", "["+one+"]"), "paid*")
-	e.hasSpent(791)
+	e.hasSpent(792)
 }

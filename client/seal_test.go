@@ -1,0 +1,159 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+// meanwhile has something happen once a run has signed its first rows, and before they leave.
+func meanwhile(f func()) func(*Payroll) {
+	return func(p *Payroll) { p.Sending = func([]PayrollOutcome) error { f(); return nil } }
+}
+
+func TestAChangedRowNeverPaysBesideTheFirst(t *testing.T) {
+	first, changed := payrollOf("a", 3, 5), payrollOf("a", 3, 4)
+	tell(t, "that another device has on its way", func(s story) {
+		s.loses(first)
+		s.runs(s.bookless(), changed, nil)
+		s.hasPaid(3, 4)
+		must.Get(s.wallet().Resume(s.soon(), Final))
+		s.runs(s.wallet(), first, ErrPayrollChanged)
+		s.runs(s.wallet(), changed, nil)
+		s.pendingIs(s.wallet())
+		s.hasPaid(3, 4)
+	})
+	tell(t, "that arrives while the change is being sealed", func(s story) {
+		s.losesElsewhere(first)
+		time.AfterFunc(500*time.Millisecond, func() { s.with(s.replay) })
+		s.runs(s.wallet(), changed.but(corrected), ErrOtherSheet)
+		s.hasPaid(3, 5)
+	})
+	tell(t, "that is only committed", func(s story) {
+		must.Get(s.bookless().PayMany(s.soon(), first.but(meanwhile(func() { s.with(func() { s.unanchored = true }) })), Committed))
+		time.AfterFunc(10*time.Second, func() { s.with(func() { s.unanchored = false }) })
+		if _, err := s.wallet().PayMany(s.soon(), changed, Committed); !errors.Is(err, ErrOtherSheet) {
+			s.Errorf("it gave %v", err)
+		}
+		s.hasPaid(3, 5)
+	})
+	tell(t, "that a running payroll has yet to sign, from the same book", func(s story) {
+		rows := upTo(firstWindow + 10)
+		other := payrollOf("a", append(slices.Clone(rows), 400)...)
+		s.runs(s.wallet(), payrollOf("a", append(slices.Clone(rows), 500)...).but(meanwhile(func() { s.runs(s.wallet(), other, nil) })), ErrOtherSheet)
+		s.runs(s.wallet(), other, nil)
+		s.pendingIs(s.wallet())
+		s.hasPaid(append(rows, 400)...)
+	})
+	tell(t, "that a node hides behind an old proof", func(s story) {
+		s.with(func() { s.liar = "a" })
+		must.Get(s.bookless().Preview(s.soon(), first))
+		s.runs(s.bookless(), first, nil)
+		for range 20 {
+			s.runs(s.bookless(), changed, ErrPayrollChanged)
+		}
+		s.hasPaid(3, 5)
+	})
+	tell(t, "that another device begins at the same moment", func(s story) {
+		var runs sync.WaitGroup
+		var errs [2]error
+		for i, p := range []Payroll{changed, first} {
+			runs.Go(func() { _, errs[i] = s.bookless().PayMany(s.soon(), p, Final) })
+		}
+		runs.Wait()
+		winner := slices.Index(errs[:], nil)
+		if winner < 0 || !errors.Is(errs[1-winner], ErrOtherSheet) {
+			s.Fatalf("they gave %v", errs)
+		}
+		s.hasPaid(3, uint64(4+winner))
+	})
+}
+
+func TestAChangeOfSheetKeepsEveryCancel(t *testing.T) {
+	tell(t, "of a row", func(s story) {
+		s.loses(payrollOf("a", 1, 2))
+		s.cancelsRow("a", 1, Cancelled)
+		s.runs(s.bookless(), payrollOf("a", 1, 3).but(skipping), nil)
+		s.runs(s.bookless(), payrollOf("a", 1, 3), ErrCancelled)
+		s.hasPaid(3)
+	})
+	tell(t, "of a row, from a book that knows only the old round", func(s story) {
+		s.loses(payrollOf("a", 1, 2))
+		s.losesElsewhere(payrollOf("a", 1, 3))
+		s.cancelsRow("a", 1, Cancelled)
+		s.hasPaid(3)
+	})
+	for _, after := range []time.Duration{0, 1, 2, 3, 4} {
+		tell(t, "of the payroll, at any step of the change", func(s story) {
+			s.loses(payrollOf("a", 1, 2))
+			cancelled := make(chan bool)
+			time.AfterFunc(after*time.Second, func() { s.cancels(s.wallet(), "a"); close(cancelled) })
+			_, _ = s.bookless().PayMany(s.soon(), payrollOf("a", 1, 3).but(meanwhile(func() { <-cancelled })), Final)
+			<-cancelled
+			s.runs(s.bookless(), payrollOf("a", 1, 3), ErrCancelled)
+			s.hasPaid()
+		})
+	}
+}
+
+func TestWhatASealCosts(t *testing.T) {
+	tell(t, "one fee, and two for each change", func(s story) {
+		s.loses(payrollOf("a", 1, 2))
+		s.losesElsewhere(payrollOf("a", 2, 1))
+		s.prune()
+		s.runs(s.wallet(), payrollOf("a", 1, 2), nil)
+		s.hasEntered(chain.KindVoid, 1)
+		s.hasEntered(chain.KindStop, 0)
+		if fees := must.Get(s.wallet().Preview(s.soon(), payrollOf("a", 1, 2, 3))).Fees; fees.Uint64() != 3*s.genesis.Fee {
+			s.Errorf("the preview has fees of %s", fees)
+		}
+		s.runs(s.wallet(), payrollOf("a", 1, 2, 3), nil)
+		s.hasEntered(chain.KindVoid, 2)
+		s.hasEntered(chain.KindStop, 1)
+	})
+	tell(t, "two more, if it is pruned and the book is lost", func(s story) {
+		s.loses(payrollOf("a", 1, 2))
+		s.prune()
+		s.runs(s.bookless(), payrollOf("a", 1, 2), nil)
+		s.hasPaid(1, 2)
+		s.hasEntered(chain.KindStop, 1)
+	})
+	tell(t, "and no row leaves before it is final", func(s story) {
+		s.with(func() { s.unanchored = true })
+		if _, err := s.wallet().PayMany(s.soon(), payrollOf("a", 1), Committed); !errors.Is(err, context.DeadlineExceeded) {
+			s.Errorf("it gave %v", err)
+		}
+		s.hasPaid()
+	})
+}
+
+// A wallet from before seals signed the same rows and stops, and nothing else.
+func TestAnUnsealedPayrollNeverPaysAgain(t *testing.T) {
+	tell(t, "if it was finished", func(s story) {
+		must.Pass(s, s.runsUnsealed(s.bookless(), payrollOf("a", 1)))
+		s.runs(s.wallet(), payrollOf("a", 1), nil)
+		s.runs(s.bookless(), payrollOf("a", 2), ErrPayrollChanged)
+		s.hasPaid(1)
+		s.hasEntered(chain.KindVoid, 0)
+	})
+	tell(t, "if it was begun", func(s story) {
+		s.losesUnsealed(s.wallet(), payrollOf("a", 1, 2))
+		s.lets(1)
+		s.runs(s.wallet(), payrollOf("a", 1, 2, 3), nil)
+		s.hasPaid(1, 2, 3)
+	})
+	tell(t, "if it was cancelled", func(s story) {
+		must.Pass(s, s.runsUnsealed(s.bookless(), payrollOf("a", 1)))
+		s.cancels(s.bookless(), "a")
+		s.runs(s.wallet(), payrollOf("a", 1, 2), ErrCancelled)
+		s.runs(s.wallet(), payrollOf("a", 1, 3).but(uncancelled), nil)
+		s.runs(s.bookless(), payrollOf("a", 1, 2, 3), ErrCancelled)
+		s.hasPaid(1, 3)
+	})
+}

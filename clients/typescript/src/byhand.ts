@@ -1,0 +1,77 @@
+// A row's debt may have been paid as a single order, from any device. Only the key's history shows that.
+
+import * as v from "valibot";
+import { alike } from "./compare.js";
+import { dateInKey, secondOf } from "./entry.js";
+import { ensure, Lasting } from "./errors.js";
+import { paymentID } from "./hashes.js";
+import { Identity, type Terms } from "./identity.js";
+import { inSeries, keyOf, kindOf, sinceOf } from "./kinds.js";
+import type { Node } from "./node.js";
+import { prove } from "./receipts.js";
+import type { Search } from "./search.js";
+import { type Hex, list, Payment } from "./shapes.js";
+
+/** Keeps a busy key's history from costing each payroll more than a few megabytes. */
+const recentPages = 10;
+
+const Page = v.object({
+  payments: list(v.object({ payment: Payment, receipt: v.object({ status: v.string() }) })),
+  next: v.string(),
+  more: v.boolean(),
+});
+
+const hasPaid = (status: string) => status === "committed" || status === "final";
+
+/** Throws if a single order's payment is like a row, and no like row of a payroll has followed it. The key has sent so many payments. */
+export async function checkNotPaidByHand(search: Search, due: Terms[], besides: string[], sent: bigint): Promise<void> {
+  if (!sent) return;
+  const found = await search.seek(async (node) => {
+    const { paid, isWhole } = await recentAt(search, node, sent);
+    const [id] = paidByHand(paid, due).flatMap((payment) => {
+      const id = paymentID(search.chain.genesis.chainID, payment);
+      return besides.some((key) => key === id || isOrderOf(key, payment)) ? [] : [id];
+    });
+    if (!id) return isWhole ? { id } : undefined;
+    const { proven } = await prove(search.chain, node, id, search.signal);
+    ensure(hasPaid(proven.status), "it lists a payment as paid, and does not prove that");
+    return { id };
+  });
+  if (found?.id)
+    throw new Lasting(
+      `a row may have been paid by hand, as payment ${found.id}; take the row out, or list that ID in besides if it was another debt`,
+    );
+}
+
+/** Returns a node's word of the key's last 10,000 payments, as far as they have paid orders, newest first. */
+async function recentAt({ payer, signal, floor }: Search, node: Node, sent: bigint) {
+  const paid: Payment[] = [];
+  for (let [pages, listed, cursor] = [1, 0, ""]; ; pages++) {
+    const wanted = `version=2&status=committed&order=newest&sent=true&limit=1000&cursor=${encodeURIComponent(cursor)}`;
+    const { said, covers } = await node.ask(`/v1/accounts/${payer}/payments?${wanted}`, Page, signal);
+    floor.check(covers);
+    for (const { payment, receipt } of said.payments)
+      if (payment.from === payer && kindOf(payment) === "order" && hasPaid(receipt.status)) paid.push(payment);
+    [listed, cursor] = [listed + said.payments.length, said.next];
+    if (!said.more || pages === recentPages) return { paid, isWhole: said.more || listed >= sent };
+  }
+}
+
+function paidByHand(newestFirst: Payment[], due: Terms[]): Payment[] {
+  const unfollowed = new Map<Hex, Terms[]>(newestFirst.map(({ to, amount }) => [to + amount, []]));
+  for (const row of due) unfollowed.get(row.to + row.amount)?.push(row);
+  const oldest = newestFirst.findLastIndex((payment) => !inSeries(keyOf(payment)));
+  return newestFirst.slice(0, oldest + 1).filter((payment) => {
+    const rows = unfollowed.get(payment.to + payment.amount) ?? [];
+    if (!inSeries(keyOf(payment))) return rows.some((row) => alike(row, payment));
+    unfollowed.set(
+      payment.to + payment.amount,
+      rows.filter((row) => !alike(row, payment)),
+    );
+    return false;
+  });
+}
+
+/** A dated order's first payment is signed from its date. */
+const isOrderOf = (key: string, payment: Payment) =>
+  [secondOf(dateInKey(key)), sinceOf(payment)].some((placed) => new Identity(payment.from, key, placed).key === keyOf(payment));

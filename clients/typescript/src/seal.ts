@@ -1,0 +1,54 @@
+// A changed row is a new order, and no proof shows a row that is on its way. So a row is signed only once the
+// ledger has anchored its sheet's seal in one round, and a stop of each earlier round: see journal/sealed-payrolls.md.
+
+import { digest } from "./digest.js";
+import { ensure, Lasting } from "./errors.js";
+import type { Terms } from "./identity.js";
+import type { Unsigned } from "./kinds.js";
+import { isCancelled, type Series, type Sight } from "./series.js";
+import { max } from "./shapes.js";
+
+export const otherSheet = "another run has a different sheet under the payroll's name";
+
+/** Stands for some rows, in any order. */
+function hashOf(rows: Terms[]): bigint {
+  const lines = rows.map(({ to, amount, reference }) => `${to}/${amount}/${reference}`);
+  return BigInt(`0x${digest(lines.sort().join("\n")).slice(0, 16)}`);
+}
+
+const openRound = ({ rounds }: Sight) => rounds.findIndex(({ stop }) => !stop);
+
+/** A Sealing is one call's work on its sheet's seal. */
+export class Sealing {
+  readonly #sheet: bigint;
+  /** The only round in which the call may sign rows. */
+  round = 0;
+
+  constructor(
+    private readonly series: Series,
+    rows: Terms[],
+  ) {
+    this.#sheet = hashOf(rows);
+  }
+
+  /** Picks the round, and returns how many seals and stops must enter first. */
+  begin(sight: Sight): number {
+    const [free, newest] = [sight.rounds.length - 1, sight.rounds.at(-2)];
+    const isSealed = newest && !newest.stop && newest.sheet === this.#sheet;
+    this.round = isSealed ? free - 1 : free;
+    return this.round - openRound(sight) + (isSealed ? 0 : 1);
+  }
+
+  /** Returns the payment that must enter next, or nothing once the rows may be signed. */
+  next(sight: Sight): Unsigned | undefined {
+    const [open, since] = [openRound(sight), max(sight.at.second, this.series.placed)];
+    while (this.round < open && !isCancelled(sight.rounds, this.round)) this.round++;
+    const { seal, stop, sheet } = sight.rounds[this.round] ?? {};
+    if (stop) throw new Lasting("the payroll was stopped while it ran");
+    if (!seal) return this.series.seal(this.round, this.#sheet, since);
+    ensure(sheet !== undefined, "no node shows which sheet has sealed the payroll");
+    if (sheet !== this.#sheet) throw new Lasting(`${otherSheet}, and has sealed that`);
+    // A stop of the seal's own second would pass for a cancel.
+    return open < this.round ? this.series.stop(open, max(since, seal.second + 1n)) : undefined;
+  }
+}

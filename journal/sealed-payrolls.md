@@ -1,0 +1,33 @@
+# The ledger chooses a payroll's sheet
+
+## The problem
+
+Testers, who were models, had a corrected row pay beside its first amount in six ways. A row's ID holds its terms, so the correction is a new order. Each wallet guarded against that from its book and one node's table, and neither shows a row that is on its way.
+
+## What was tried
+
+`internal/lab/payrollmodel` searches every interleaving of two or three devices, with crashes, resets, old proofs and posts that arrive at any time. It began as a reviewer's script, without a row's own void.
+
+| Design | What breaks |
+|---|---|
+| Plan from the newest block | A changed row pays twice. |
+| Leave the amount out of a row's ID | A changed payee pays twice, and so does an unchanged sheet beside an older wallet. |
+| Stop the old round, then seal the next | A run takes a cancel's stop for its own, and pays after the cancel has succeeded. |
+| Seal, then stop | Only a row that a wallet from before seals still has on its way. |
+
+The last was built, and [the manual](../docs/orders.md#a-payrolls-seal) has its steps. The model also fails if any step is left out: if a committed seal is trusted, if the paid rows are not looked at again, if a cancel begins from an old proof or ends at any stop, or if a row's void stays behind in its round.
+
+Stopping round 0 of every payroll would close the last gap. It would cost each payroll another fee and wait for ever, against a risk that lasts 20 minutes from an upgrade.
+
+## What the code adds to the model
+
+- Records have only seconds, so a tie between a stop and the next seal counts as a cancel. A run signs its stop from the second after its seal.
+- A record has no reference. The wallets fetch a seal's payment, and the Go book keeps its reference. A seal that nobody shows is taken for another sheet's, which costs two fees and is safe.
+- A stop's reference shows whose it is. Another payroll's stop, in a series with the same 20 bits, moves the rows on as a change of sheet does.
+- `--corrected` covers only the rows that had paid when the run was planned. If an old row wins the race with the stop, the run fails.
+
+## Cost
+
+A payroll costs one more fee and one more wait for finality. Each change of its rows costs two of each. No payroll begins while proofs are held, even with `--wait committed`. A run that is taken over may leave `lapsed` rows in its book, until the right sheet is run there.
+
+TypeScript's list of sent rows is gone, and with it the advice to change no row for 20 minutes. Go keeps its refusal of a changed row that its own book has on its way, which costs no fee.
