@@ -28,7 +28,7 @@ func (p *Pool) CompareWithOwed(batch *chain.Batch) (wrongs, others bool) {
 	if p.Owed() == 0 && !p.owed.shelved.any() && !p.reserved.Load().touches(batch) && !p.reservedEarly.Load().touches(batch) {
 		return false, batch.Len() > 0 // blocked payments can last an hour, and must cost a busy chain little
 	}
-	if p.beginsOwed(batch) {
+	if len(p.reserved.Load().withheld) == 0 && p.beginsOwed(batch) {
 		return false, false
 	}
 	// Rival orphans can owe two payments with one nonce, and then either will do.
@@ -44,6 +44,7 @@ func (p *Pool) CompareWithOwed(batch *chain.Batch) (wrongs, others bool) {
 		}
 		if owed[i] && !batch.Paid(i) {
 			failed++
+			wrongs = wrongs || p.reserved.Load().withheld[slotOf(new(batch.Payment(i)))]
 		}
 	}
 	return wrongs || p.passesOwed(batch) || (failed > 0 && p.failsAheadOfItsMoney(batch, failed)), others

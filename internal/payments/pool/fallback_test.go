@@ -30,12 +30,15 @@ func TestOrphansAreNextOnlyWhileTheyNeedNoReordering(t *testing.T) {
 	}
 }
 
-func TestOnlyPaymentsThatCanEnterAndPayCountAsPaying(t *testing.T) {
+func TestOnlyPaymentsThatCanEnterCountAsOwed(t *testing.T) {
 	r, brief := newRig(t, roomy), pay(5, 0)
 	r.closed[key(2)], r.balances[key(3)], brief.Expires = true, 0, 5
-	open, paying := r.Pool.Reinclude(0, orphanOf(pay(1, 0), pay(2, 0), pay(3, 0), pay(4, 1), brief))
-	if open != 5 || paying != 1 || r.Owed() != 3 || r.OwedUnpaying() != 2 {
-		t.Errorf("%d are open and %d paying; %d are owed and %d unpaying", open, paying, r.Owed(), r.OwedUnpaying())
+	if open := r.Pool.Reinclude(0, orphanOf(pay(1, 0), pay(2, 0), pay(3, 0), pay(4, 1), brief)); open != 5 || r.Owed() != 3 {
+		t.Errorf("%d are open, and %d owed", open, r.Owed())
+	}
+	late := chain.Time(0).Add(2 * expiredKept)
+	if r.FollowHead(late, late); r.OwedClosed() != 1 {
+		t.Errorf("%d are closed once one has expired", r.OwedClosed())
 	}
 }
 

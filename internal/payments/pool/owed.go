@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/hashtable"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -17,15 +16,29 @@ const expiredKept = 10 * time.Second
 // sendersKept bounds a line's memory, for each payment that is still owed.
 const sendersKept = 4
 
-// sendersWarmed are looked up together, so that their cache misses overlap.
-const sendersWarmed = 64
-
 // An Orphan is the checked payments of a batch that a reset has discarded, or those of them that are not settled.
 type Orphan struct {
 	ID chain.Hash
 	// Fork is the abandoned one that certified it.
 	Fork chain.Fork
 	ledger.Lot
+	Failed Failures
+}
+
+// Failures are the payments that had failed in their orphan.
+type Failures map[chain.Signature]bool
+
+func (f Failures) among(payments []chain.Payment) Failures {
+	if len(f) == 0 {
+		return nil
+	}
+	kept := Failures{}
+	for i := range payments {
+		if f[payments[i].Signature] {
+			kept[payments[i].Signature] = true
+		}
+	}
+	return kept
 }
 
 // owed is the fallback's payments, in their old order.
@@ -37,8 +50,12 @@ type owed struct {
 	// leading is the last batch that was found to be the first owed payments, just as they stand.
 	leading chain.BatchHeader
 	shelved shelved
-	// listed is read without a lock.
-	listed atomic.Pointer[listedOrphans]
+	// failuresDue says that the orders which had failed need wait for no other owed payment.
+	failuresDue bool
+	// These are read without a lock.
+	closed  atomic.Int64
+	allRead atomic.Bool
+	listed  atomic.Pointer[listedOrphans]
 }
 
 type owedOrphan struct {
@@ -48,16 +65,14 @@ type owedOrphan struct {
 
 // An extension is the payments that an orphan has added to a line.
 type extension struct {
-	// paying counts those of the ready that their senders' own money covers, and that are not about to expire.
-	ready, paying int
-	// reordered says that some of them came earlier, and had waited for it.
-	reordered bool
+	ready int
+	// reordered says that some of them came earlier, and had waited for it, and withholds that others could enter and must not.
+	reordered, withholds bool
 }
 
 type listedOrphans struct {
-	byID     map[chain.Hash]ledger.Lot
-	next     []Orphan
-	unpaying int
+	byID map[chain.Hash]ledger.Lot
+	next []Orphan
 }
 
 func (o *owed) payments(yield func(*chain.Payment) bool) {
@@ -70,28 +85,27 @@ func (o *owed) payments(yield func(*chain.Payment) bool) {
 	}
 }
 
-// Reinclude takes orphans in their old order, and returns how many of their payments are still owed, and how many more
-// are now ready to pay a fee. Owed payments are selected before all others and so win their nonce. They are never
+// Reinclude takes orphans in their old order, and returns how many of their payments are still owed.
+// Owed payments are selected before all others and so win their nonce. They are never
 // forwarded, since every node reads the same ones. They count against no limit: the caller reads more as Owed falls.
-func (p *Pool) Reinclude(now chain.Time, orphans ...Orphan) (open, paying int) {
+func (p *Pool) Reinclude(now chain.Time, orphans ...Orphan) (open int) {
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
 	before := p.owed.count
+	p.owed.failuresDue = false
 	for _, orphan := range orphans {
-		paying += p.owe(now, orphan).paying
+		p.owe(now, orphan)
 		delete(p.owed.shelved.orphans, orphan.ID)
 	}
 	p.listOwed(now)
-	return p.owed.count - before, paying
+	return p.owed.count - before
 }
 
-// OwedUnpaying returns how many of the Owed may well fail or expire, and so pay no fee.
-func (p *Pool) OwedUnpaying() int {
-	if listed := p.owed.listed.Load(); listed != nil {
-		return listed.unpaying
-	}
-	return 0
-}
+// NoteAllRead says whether the fallback has fed all the orphans that it can get.
+func (p *Pool) NoteAllRead(all bool) { p.owed.allRead.Store(all) }
+
+// OwedClosed counts the fallback's payments that FollowHead has found included, replaced or expired.
+func (p *Pool) OwedClosed() int { return int(p.owed.closed.Load()) }
 
 // Owed returns how many of the fallback's payments could enter a batch, as of the last Reinclude or FollowHead.
 func (p *Pool) Owed() int { return int(p.owedReady.Load()) }
@@ -142,9 +156,15 @@ func (p *Pool) pruneOwed(now chain.Time) {
 		return
 	}
 	p.settleEarly(now)
+	before := p.owed.count
 	if !p.owed.passLeading(p.headRef()) {
 		p.oweAfresh(now, p.owed.orphans)
 	}
+	if line := p.owed.line; line != nil && len(line.withheld) > 0 && len(line.picked) == 0 && !p.owed.failuresDue && p.owed.allRead.Load() {
+		p.owed.failuresDue = true
+		p.oweAfresh(now, p.owed.orphans)
+	}
+	p.owed.closed.Add(int64(before - p.owed.count))
 	p.listOwed(now)
 }
 
@@ -182,34 +202,32 @@ func (o *owed) passLeading(head chain.BatchRef) bool {
 }
 
 // owe adds what is not settled of an orphan.
-func (p *Pool) owe(now chain.Time, orphan Orphan) (added extension) {
+func (p *Pool) owe(now chain.Time, orphan Orphan) {
 	o, prospects := &p.owed, p.prospects(orphan.Lot)
 	for i := range prospects {
 		prospects[i].closed = prospects[i].settles(now.Add(-expiredKept), &orphan.Payments[i])
 	}
 	if closed := func(its prospect) bool { return its.closed }; slices.ContainsFunc(prospects, closed) {
 		orphan.Lot = orphan.Only(func(i int) bool { return !prospects[i].closed })
-		prospects = slices.DeleteFunc(prospects, closed)
+		prospects, orphan.Failed = slices.DeleteFunc(prospects, closed), orphan.Failed.among(orphan.Payments)
 	}
 	if orphan.Len() == 0 {
-		return added
+		return
 	}
 	if o.line == nil {
 		o.line = p.newOwedLine(now, math.MaxInt)
 		o.line.head = p.headRef()
 	}
 	o.line.at = now
-	added = o.line.extend(orphan.Lot, prospects)
+	added := o.line.extend(&orphan, prospects)
 	o.orphans, o.count = append(o.orphans, owedOrphan{orphan, added}), o.count+orphan.Len()
-	return added
 }
 
 // listOwed publishes what is read without a lock.
 func (p *Pool) listOwed(now chain.Time) {
 	listed, ready, reordered := &listedOrphans{byID: make(map[chain.Hash]ledger.Lot, len(p.owed.orphans))}, 0, false
 	for _, orphan := range p.owed.orphans {
-		listed.byID[orphan.ID], ready, reordered = orphan.Lot, ready+orphan.ready, reordered || orphan.reordered
-		listed.unpaying += orphan.ready - orphan.paying
+		listed.byID[orphan.ID], ready, reordered = orphan.Lot, ready+orphan.ready, reordered || orphan.reordered || (orphan.withholds && orphan.ready > 0)
 		if orphan.ready > 0 && !reordered {
 			listed.next = append(listed.next, orphan.Orphan)
 		}
@@ -218,60 +236,4 @@ func (p *Pool) listOwed(now chain.Time) {
 	p.owedReady.Store(int64(ready))
 	p.owedBlocked.Store(int64(p.owed.count - ready))
 	p.reserve(now)
-}
-
-// An owedLine is a lineup with no ration. It also admits a sender whose account an earlier pick would open:
-// putting that one off for a batch could leave its payees short, and void their receipts.
-type owedLine struct {
-	*Lineup
-	head chain.BatchRef
-	// payees are those of the first noted picks. They are listed only once a sender has no account.
-	payees map[chain.Key]bool
-	noted  int
-}
-
-func (p *Pool) newOwedLine(now chain.Time, limit int) *owedLine {
-	line := &owedLine{Lineup: p.NewLineup(now, limit, ledger.Ration{}), payees: map[chain.Key]bool{}}
-	line.ration = nil
-	return line
-}
-
-func (l *owedLine) extend(lot ledger.Lot, prospects []prospect) (added extension) {
-	soon := l.pool.BatchTime(l.at).Add(expiredKept)
-	for i := 0; i < lot.Len() && !l.Full(); i++ {
-		if i%sendersWarmed == 0 {
-			coming := lot.Payments[i:min(i+sendersWarmed, lot.Len())]
-			l.accounts.Warm(len(coming), func(k int) hashtable.Hash { return l.accounts.Hash(coming[k].From) })
-		}
-		payment, its, before := &lot.Payments[i], prospects[i], len(l.picked)
-		if its.Nonce == ledger.NoAccount && l.pays(payment.From) {
-			its.Nonce = 0
-		}
-		balance := l.accountOf(payment.From, its).Balance
-		l.add(payment, its)
-		for _, pick := range l.picked[before:] {
-			added.ready, added.reordered = added.ready+1, added.reordered || pick != payment
-			if cost := l.pool.CostOf(pick); cost <= balance && !pick.ExpiredAt(soon) {
-				added.paying, balance = added.paying+1, balance-cost
-			}
-		}
-	}
-	return added
-}
-
-func (l *owedLine) pays(address chain.Key) bool {
-	for ; l.noted < len(l.picked); l.noted++ {
-		l.payees[l.picked[l.noted].To] = true
-	}
-	return l.payees[address]
-}
-
-// owedFirst starts a lineup on the present head with the owed payments. It needs owedMu.
-func (p *Pool) owedFirst(now chain.Time, limit int) *Lineup {
-	line := p.newOwedLine(now, limit)
-	for i := 0; i < len(p.owed.orphans) && !line.Full(); i++ {
-		lot := p.owed.orphans[i].Lot
-		line.extend(lot, p.prospects(lot))
-	}
-	return line.Lineup
 }

@@ -70,7 +70,7 @@ func BenchmarkOwedLine(b *testing.B) {
 	lot := ledger.Lot{Payments: payments}
 	prospects := r.prospects(lot)
 	for b.Loop() {
-		r.newOwedLine(0, len(payments)).extend(lot, prospects)
+		r.newOwedLine(0, len(payments)).extend(&Orphan{Lot: lot}, prospects)
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(payments)), "ns/payment")
 }

@@ -13,6 +13,7 @@ import (
 type earlyOrphan struct {
 	id       chain.Hash
 	payments []chain.Payment
+	failed   Failures
 }
 
 // reservations are the fallback's payments that can't enter a batch yet, without their signatures.
@@ -23,19 +24,21 @@ type reservations struct {
 	// senders spares all others' payments a closer look.
 	senders map[chain.Key]bool
 	bySlot  map[slot]chain.Payment
-	// barred are the groups that must not pass a payment which waits for a hole. A blocked one bars none, since it may wait for an hour.
+	// barred are the groups that must not pass those.
 	barred map[clash]bool
+	// withheld are the slots that not even a copy of the owed payment may take yet.
+	withheld map[slot]bool
 	// at is no later than the next batch that this node builds.
 	at chain.Time
 }
 
 // Reserve keeps the nonces of an orphan's checked payments from rivals until Release, and returns how many are not settled.
-func (p *Pool) Reserve(now chain.Time, orphan chain.Hash, payments []chain.Payment) (open int) {
+func (p *Pool) Reserve(now chain.Time, orphan chain.Hash, payments []chain.Payment, failed Failures) (open int) {
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
 	payments = slices.Clone(p.unsettled(now, payments)) // so that the rest are freed
 	if len(payments) > 0 {
-		p.early = append(p.early, earlyOrphan{orphan, payments})
+		p.early = append(p.early, earlyOrphan{orphan, payments, failed.among(payments)})
 		p.reservedEarly.Load().addEarly(payments)
 		p.owedEarly.Add(int64(len(payments)))
 	}
@@ -43,14 +46,14 @@ func (p *Pool) Reserve(now chain.Time, orphan chain.Hash, payments []chain.Payme
 }
 
 // Release gives back what Reserve has kept of an orphan, if anything. The nonces stay reserved until the next Reinclude.
-func (p *Pool) Release(orphan chain.Hash) (payments []chain.Payment) {
+func (p *Pool) Release(orphan chain.Hash) (payments []chain.Payment, failed Failures) {
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
 	if i := slices.IndexFunc(p.early, func(o earlyOrphan) bool { return o.id == orphan }); i >= 0 {
-		payments = p.early[i].payments
+		payments, failed = p.early[i].payments, p.early[i].failed
 		p.early = slices.Delete(p.early, i, i+1)
 	}
-	return payments
+	return payments, failed
 }
 
 // ForgetEarly drops all that Reserve has kept.
@@ -83,15 +86,17 @@ func (p *Pool) settleEarly(now chain.Time) {
 }
 
 func newReservations(at chain.Time) *reservations {
-	return &reservations{senders: map[chain.Key]bool{}, bySlot: map[slot]chain.Payment{}, barred: map[clash]bool{}, at: at}
+	return &reservations{senders: map[chain.Key]bool{}, bySlot: map[slot]chain.Payment{}, barred: map[clash]bool{}, withheld: map[slot]bool{}, at: at}
 }
 
-// reserve leaves the blocked payments out while others are ready, since batches then begin with all that is owed.
 func (p *Pool) reserve(now chain.Time) {
 	blocked := newReservations(p.BatchTime(now))
-	if p.Owed() == 0 {
-		for payment := range p.owed.payments {
-			blocked.add(*payment)
+	if line := p.owed.line; line != nil {
+		for _, payment := range line.blocked {
+			blocked.addBlocked(payment)
+		}
+		for payment := range line.withheld {
+			blocked.withheld[slotOf(payment)] = true
 		}
 	}
 	p.reserved.Store(blocked)
@@ -109,6 +114,12 @@ func (p *Pool) reserve(now chain.Time) {
 		}
 		p.reservedEarly.Store(left)
 	}
+}
+
+// addBlocked lets the sender's nonce payments pass, since one of those may be what it waits for.
+func (r *reservations) addBlocked(payment *chain.Payment) {
+	_, against := clashesOf(payment)
+	r.add(*payment, slices.DeleteFunc(against, func(group clash) bool { return group.class == byNonces || payment.ExpiredAt(r.at) })...)
 }
 
 func (r *reservations) addEarly(payments []chain.Payment) {
@@ -139,10 +150,11 @@ func (r *reservations) rival(payment chain.Payment, at chain.Time) bool {
 	if !r.senders[payment.From] {
 		return false
 	}
-	kept, found := r.bySlot[slotOf(&payment)]
+	its := slotOf(&payment)
+	kept, found := r.bySlot[its]
 	payment.Signature = chain.Signature{} // a payment's ID leaves its signature out
 	in, _ := clashesOf(&payment)
-	return (found && kept != payment && !kept.ExpiredAt(at)) || slices.ContainsFunc(in, func(group clash) bool { return r.barred[group] })
+	return (found && (kept != payment || r.withheld[its]) && !kept.ExpiredAt(at)) || slices.ContainsFunc(in, func(group clash) bool { return r.barred[group] })
 }
 
 // touches reports that a batch holds a payment of a sender that has a reservation.

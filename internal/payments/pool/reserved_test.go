@@ -22,7 +22,7 @@ func TestANonceThatAnOwedPaymentWaitsForGoesToNoRival(t *testing.T) {
 	owed := pay(1, 1)
 	for name, keep := range map[string]func(*rig){
 		"behind a nonce": func(r *rig) { r.Reinclude(0, []chain.Payment{owed}) },
-		"behind a hole":  func(r *rig) { r.Reserve(0, chain.Hash{1}, []chain.Payment{owed}) },
+		"behind a hole":  func(r *rig) { r.Reserve(0, chain.Hash{1}, []chain.Payment{owed}, nil) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, roomy)
@@ -43,18 +43,19 @@ func TestANonceThatAnOwedPaymentWaitsForGoesToNoRival(t *testing.T) {
 func TestAReservedPaymentEntersOnlyOnceItIsReleased(t *testing.T) {
 	r := newRig(t, roomy)
 	r.block(0, pay(1, 0))
-	r.Reserve(0, chain.Hash{1}, []chain.Payment{pay(2, 0)})
-	if open := r.Reserve(0, chain.Hash{2}, run(1, 0, 2)); open != 1 || r.OwedEarly() != 2 || r.Owed() != 0 {
+	r.Reserve(0, chain.Hash{1}, []chain.Payment{pay(2, 0)}, nil)
+	if open := r.Reserve(0, chain.Hash{2}, run(1, 0, 2), nil); open != 1 || r.OwedEarly() != 2 || r.Owed() != 0 {
 		t.Fatalf("%d are open, %d early and %d ready", open, r.OwedEarly(), r.Owed())
 	}
-	r.Reinclude(0, r.Release(chain.Hash{1}))
+	released, _ := r.Release(chain.Hash{1})
+	r.Reinclude(0, released)
 	owed, _ := r.Select(0, 10, 0, usualRation, nil)
 	expect(t, owed, pay(2, 0))
 }
 
 func TestARivalIsSpreadOnceTheReservationEnds(t *testing.T) {
 	r := newRig(t, roomy)
-	r.Reserve(0, chain.Hash{1}, []chain.Payment{pay(1, 0)})
+	r.Reserve(0, chain.Hash{1}, []chain.Payment{pay(1, 0)}, nil)
 	r.hand(0, rival(pay(1, 0)))
 	expect(t, r.cut(0, 10))
 	r.ForgetEarly(0)
@@ -70,7 +71,7 @@ func TestNothingPassesAnOrderOrStopThatWaitsForAHole(t *testing.T) {
 		"a stop": {row, stop}, "a row": {stop, row}, "a first order": {byNonce, byOrder}, "a first nonce": {byOrder, byNonce},
 	} {
 		r.pool = New(r.ChainID, r.Store, roomy, time.Second)
-		r.pool.Reserve(r.Now, chain.Hash{1}, []chain.Payment{c.revoked})
+		r.pool.Reserve(r.Now, chain.Hash{1}, []chain.Payment{c.revoked}, nil)
 		if wrongs, _ := r.pool.CompareWithOwed(must.Get(r.Store.Build(r.Head().Tip, r.Now, []chain.Payment{c.passing}, roomy))); !wrongs {
 			t.Errorf("a voter lets %s pass", name)
 		}
@@ -94,7 +95,7 @@ func BenchmarkReserve(b *testing.B) {
 		for b.Loop() {
 			r.ForgetEarly(0)
 			for i := range batches {
-				r.Reserve(0, chain.Hash{byte(i)}, payments[i*each:][:each])
+				r.Reserve(0, chain.Hash{byte(i)}, payments[i*each:][:each], nil)
 			}
 		}
 	})

@@ -8,7 +8,8 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// mostGuarded hashes of one fork take about 500 MB. A hostile old set can certify any number of blocked payments,
+// mostGuarded hashes of one fork take about 500 MB, or twice that if each has its own sender.
+// A hostile old set can certify any number of blocked payments,
 // and each fork has its own room so that it takes none from an honest one.
 const mostGuarded = 1 << 24
 
@@ -21,6 +22,8 @@ type shelved struct {
 	seed    maphash.Seed
 	bySlot  map[uint64]shelvedPayment
 	guarded map[chain.Fork]int
+	// byNonceUntil has the latest expiry of each sender's nonce payments, which a conversion would end.
+	byNonceUntil map[uint64]uint32
 	// orphans have yet to be read again. They need owedMu.
 	orphans map[chain.Hash]bool
 }
@@ -48,7 +51,7 @@ func (s *shelved) add(orphan Orphan, now chain.Time) {
 	defer s.mu.Unlock()
 	if s.bySlot == nil {
 		s.seed, s.bySlot, s.orphans = maphash.MakeSeed(), map[uint64]shelvedPayment{}, map[chain.Hash]bool{}
-		s.guarded = map[chain.Fork]int{}
+		s.guarded, s.byNonceUntil = map[chain.Fork]int{}, map[uint64]uint32{}
 	}
 	s.orphans[orphan.ID] = true
 	latest := now.Add(chain.MaxExpiry).Seconds()
@@ -58,6 +61,9 @@ func (s *shelved) add(orphan Orphan, now chain.Time) {
 		if at, expiry := maphash.Comparable(s.seed, slotOf(payment)), min(payment.Expiry(), latest); uint64(s.bySlot[at].expiry) < expiry {
 			s.bySlot[at] = shelvedPayment{s.hashOf(*payment), uint32(expiry)}
 			s.until.Store(max(s.until.Load(), expiry))
+			if sender := maphash.Comparable(s.seed, payment.From); !isOrder(payment) {
+				s.byNonceUntil[sender] = max(s.byNonceUntil[sender], uint32(expiry))
+			}
 		}
 	}
 	s.guarded[orphan.Fork] = len(s.bySlot) - others
@@ -77,6 +83,11 @@ func (s *shelved) rival(payment *chain.Payment, at chain.Time) bool {
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
+	if isOrder(payment) {
+		if until, found := s.byNonceUntil[maphash.Comparable(s.seed, payment.From)]; found && uint64(until) >= at.Seconds() {
+			return true
+		}
+	}
 	kept, found := s.bySlot[maphash.Comparable(s.seed, slotOf(payment))]
 	return found && kept.hash != s.hashOf(*payment) && uint64(kept.expiry) >= at.Seconds()
 }
@@ -87,6 +98,6 @@ func (s *shelved) forget(now chain.Time, anyOwed bool) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.until.Store(0)
-		s.bySlot, s.guarded, s.orphans = nil, nil, nil
+		s.bySlot, s.byNonceUntil, s.guarded, s.orphans = nil, nil, nil, nil
 	}
 }

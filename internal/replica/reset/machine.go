@@ -34,6 +34,8 @@ type Config struct {
 	Peers *peers.Table
 	// Latest returns the latest time at which the node has saved a block.
 	Latest func() chain.Time
+	// Owes is as in fallback.Config.
+	Owes func(chain.Hash) bool
 }
 
 // Input is the node's state at a Step.
@@ -70,8 +72,8 @@ type Machine struct {
 	Fallback *fallback.Machine
 	Own      OwnReport
 
-	roster *reports.Roster
-	credit view.Credit
+	roster  *reports.Roster
+	credits view.Credits
 }
 
 // New returns the Machine of a node that is on the given fork.
@@ -81,9 +83,9 @@ func New(cfg Config, fork chain.Fork, now chain.Time) *Machine {
 	m.roster = reports.NewRoster(v, m.Book, cfg.Peers.Draw)
 	m.Reports = reports.NewExchange(m.roster, m.wantsFrom)
 	m.Carry = carry.New(carry.Config{
-		View: v, Book: m.Book, Roster: m.roster, Credit: &m.credit, Latest: cfg.Latest, IdlePace: cfg.IdlePace, Told: m.Reports.QuorumTold,
+		View: v, Book: m.Book, Roster: m.roster, Credit: &m.credits.Present, Latest: cfg.Latest, IdlePace: cfg.IdlePace, Told: m.Reports.QuorumTold,
 	})
-	m.Fallback = fallback.New(fallback.Config{View: v, Book: m.Book, Roster: m.roster, Credit: &m.credit, Peers: cfg.Peers, MaxBatch: cfg.MaxBatch})
+	m.Fallback = fallback.New(fallback.Config{View: v, Book: m.Book, Roster: m.roster, Credits: &m.credits, Peers: cfg.Peers, MaxBatch: cfg.MaxBatch, Owes: cfg.Owes})
 	m.Own = OwnReport{view: v, book: m.Book, carry: m.Carry, fallback: m.Fallback, latest: cfg.Latest}
 	m.Open(fork, now)
 	return m
@@ -91,8 +93,9 @@ func New(cfg Config, fork chain.Fork, now chain.Time) *Machine {
 
 // Open starts the work for a new fork.
 func (m *Machine) Open(fork chain.Fork, now chain.Time) {
+	m.credits.Leave(m.View.Fork)
 	m.View.Fork, m.View.Now, m.View.Head = fork, now, m.View.Anchor.Base(fork)
-	m.credit, m.Own.sent, m.Own.sentAt = view.Credit{}, gist{}, now
+	m.Own.sent, m.Own.sentAt = gist{}, now
 	m.Book.Open()
 	m.roster.Open()
 	m.Reports.Open()
@@ -109,10 +112,11 @@ func (m *Machine) Step(in Input) (out Output) {
 	v.Now, v.Links, v.Wake = in.Now, in.Links, alarm.Never
 	if firstLive, changed := m.Book.Expire(); changed {
 		m.Fallback.Expire(firstLive)
+		m.credits.Expire(firstLive)
 		m.roster.BookChanged()
 	}
 	if v.Fork > 0 {
-		m.credit.Open(v)
+		m.credits.Present.Open(v)
 	}
 	out.Checks = m.Reports.Step(in.Partial)
 	out.GaveUp = m.Carry.Step(in.Borrowing)

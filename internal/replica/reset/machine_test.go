@@ -170,7 +170,7 @@ func TestOrphansAreReportedUntilTheFallbackIsDoneWithThem(t *testing.T) {
 	if own := r.Own.Report(false, false); len(own.Orphans) != 1 || own.Serves.To != headers[0].Seq || !own.Owes {
 		t.Errorf("while it reads them, it reports %+v", own)
 	}
-	r.Fallback.Fed(0, 0)
+	r.Fallback.Fed(0)
 	r.Idle(5)
 	if own := r.Own.Report(false, false); len(own.Orphans) > 0 || own.Serves.To > 0 || own.Owes {
 		t.Errorf("afterwards it reports %+v", own)

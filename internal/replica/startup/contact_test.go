@@ -121,6 +121,15 @@ func TestReadinessEndsWhenAHigherForkGoesOn(t *testing.T) {
 	r.expect(State{Voting: true})
 }
 
+func TestQuickBlocksExcuseALagOnlyOnTheSameFork(t *testing.T) {
+	r := running(t)
+	r.cfg.BlockInterval, r.PublishedAt = func() time.Duration { return 200 * time.Millisecond }, r.Now
+	r.pass(lookEvery, wire.Message{Status: &wire.Status{Height: 40}}, 1, 2, 3)
+	r.expect(voting)
+	r.pass(lookEvery, wire.Message{Status: &wire.Status{Fork: 1, ForkBlock: 2, Height: 2 + readyWithin}}, 1, 2, 3)
+	r.expect(State{Voting: true})
+}
+
 func TestReadinessEndsWhenALowerForkGoesOn(t *testing.T) {
 	at := func(height chain.Height) wire.Message { return wire.Message{Status: &wire.Status{Height: height}} }
 	r := running(t)

@@ -46,9 +46,9 @@ func (m *Machine) stepReadiness(v *View) {
 }
 
 func (m *Machine) isReady(v *View) bool {
-	// With a very short block interval, many blocks behind is no time at all.
+	// With a very short block interval, many blocks behind is no time at all, unless they are of a later fork.
 	if m.cfg.BlockInterval() < time.Second && v.Now.Sub(v.PublishedAt) < recentBatch {
-		return m.readiness.caughtUp
+		return m.readiness.caughtUp && !m.honestPeerAhead(v, m.readiness.highest, readyWithin)
 	}
 	return m.readiness.caughtUp && v.Head.Height <= v.Published+readyWithin && !m.honestPeerAhead(v, v.Published, readyWithin)
 }

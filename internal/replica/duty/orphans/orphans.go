@@ -62,6 +62,7 @@ func (o *Orphans) StartAfresh() {
 	o.Machine = reset.New(reset.Config{
 		Self: o.Self, MaxBatch: o.Genesis.MaxBatch, IdlePace: o.IdlePace,
 		Anchor: o.Anchor, Batches: knownBatches{o.Chain}, Peers: o.Peers, Latest: o.latestTime,
+		Owes: func(orphan chain.Hash) bool { _, open := o.Pool.OwedOf(orphan); return open },
 	}, o.Fork(), o.Now())
 	o.worker = fallback.NewWorker(fallback.WorkerConfig{
 		ChainID: o.ChainID, Jobs: o.Jobs, Pool: o.Pool, Read: o.Store.Batch,
@@ -72,7 +73,6 @@ func (o *Orphans) StartAfresh() {
 // EnterFork starts the work for the fork that the node has just switched to.
 func (o *Orphans) EnterFork() {
 	o.headers = nil
-	o.worker.Open(o.Fork(), o.Now())
 	o.Open(o.Fork(), o.Now())
 }
 
@@ -101,10 +101,11 @@ func (o *Orphans) Step() {
 		Fallback: fallback.Input{
 			Final: o.Chain.Final(), Oldest: o.Chain.Oldest().Tip.Seq, Settled: o.Store.Settled(), Full: o.Upkeep.Disk().Full,
 			Published: published, Level: published && o.Ledger.RestsAt(reach.Tip) && o.Freshness.Fresh(), OutOfReach: o.Chain.Head().Height - reach.Height,
-			Owed: o.Pool.Owed(), Unpaying: o.Pool.OwedUnpaying(), Blocked: o.Pool.OwedBlocked(), Early: o.Pool.OwedEarly(),
+			Owed: o.Pool.Owed(), Closed: o.Pool.OwedClosed(), Blocked: o.Pool.OwedBlocked(), Early: o.Pool.OwedEarly(),
 		},
 	})
 	o.Clock.Reached(out.Wake)
+	o.Pool.NoteAllRead(o.Fallback.HasFedAll())
 	if out.Report != nil {
 		o.Net.Broadcast(wire.About(out.Report)) // it must not put off the heartbeat, which re-sends votes
 	}
@@ -113,6 +114,9 @@ func (o *Orphans) Step() {
 	}
 	for _, check := range out.Checks {
 		o.check(check)
+	}
+	if out.Afresh {
+		o.worker.Open(o.Fork(), o.Now())
 	}
 	if len(out.Feed) > 0 {
 		o.worker.Feed(o.Now(), out.Feed)
@@ -144,8 +148,9 @@ func (o *Orphans) announceParted() {
 	}
 }
 
-// ExpectComparison takes a batch that has just been stored, so that Compare need not read it back.
-func (o *Orphans) ExpectComparison(whole *chain.Batch) {
+// Stored takes a batch that has just been stored, so that Compare need not read it back.
+func (o *Orphans) Stored(whole *chain.Batch) {
+	o.Fallback.Stored(whole)
 	if !o.Fallback.Demands().Active {
 		whole = nil
 	}

@@ -3,6 +3,7 @@ package fallback
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/peers"
@@ -13,8 +14,8 @@ import (
 // With two, the next block is ready the moment that the last one commits.
 const batchesFed = 2
 
-// batchesKept is how many full batches of fed orphans stay in memory for peers.
-const batchesKept = 4
+// paymentsKept of the newest orphans stay in memory for peers, and as many again of older ones that are still owed.
+const paymentsKept = 4 * largestBatch
 
 // A stage is how far a parted batch has got at this node.
 type stage uint8
@@ -38,6 +39,8 @@ type parted struct {
 	// body is nil for one that is stored on disk.
 	body   *chain.Batch
 	stored bool
+	// By the holeClock, it was first in hand or on offer at firstHad, and has been so since hadSince. Each is 0 if not.
+	firstHad, hadSince time.Duration
 	// skips says that it has given up waiting for its parent.
 	skips bool
 	// index counts the batches that were known before it.
@@ -79,9 +82,8 @@ type backlog struct {
 	lacks []chain.BatchRef
 	// queue is what has not been fed, in the order that it is fetched.
 	queue []*parted
-	// The reading is of so many batches, of which firstRead have not been read before.
+	// firstRead are the reading's batches that have not been read before.
 	reading   reading
-	batches   int
 	firstRead []*parted
 	// recent have been read, and are kept for peers that are behind.
 	recent []*parted
@@ -160,13 +162,14 @@ func (q *backlog) holes() map[chain.Fork]*parted {
 // beyond returns the first few lacked batches that a source gives, of the forks whose hole it can't fill.
 // Each source has its own few, so a liar that offers the hole crowds out no honest holder of what follows.
 func (q *backlog) beyond(holes map[chain.Fork]*parted, few int, gives func(*parted) bool) (batches []*parted) {
+	payments := 0
 	for _, b := range q.queue {
 		if b.stage != lacked || !gives(b) {
 			continue
 		}
 		if hole := holes[b.fork]; hole == nil || !gives(hole) {
-			batches = append(batches, b)
-			if len(batches) == few {
+			batches, payments = append(batches, b), payments+int(b.header.Count)
+			if len(batches) == few || (len(batches) >= firstWindow && payments >= batchesFed*q.full) {
 				break
 			}
 		}
@@ -203,53 +206,39 @@ func (q *backlog) read(b *parted, purpose reading, next stage) chain.Batch {
 	if b.stage == inHand {
 		q.firstRead = append(q.firstRead, b)
 	}
-	q.reading, q.batches, b.stage = purpose, q.batches+1, next
+	q.reading, b.stage = purpose, next
 	if b.body != nil {
 		return *b.body
 	}
 	return chain.Batch{Header: b.header}
 }
 
-// newlyRead counts the payments in the batches that the present reading is the first of.
-func (q *backlog) newlyRead() (payments int) {
-	for _, b := range q.firstRead {
-		payments += int(b.header.Count)
-	}
-	return payments
+// anyUnread reports that some certified batch's nonces are not yet known.
+func (q *backlog) anyUnread() bool {
+	return len(q.lacks) > 0 || slices.ContainsFunc(q.queue, func(b *parted) bool { return b.stage == lacked || b.isReservable() })
 }
 
-// endReading frees all but the newest bodies. The pool has what it needs of a reserved batch.
-func (q *backlog) endReading() {
+// endReading frees the bodies that there is no room for. The pool has what it needs of a reserved batch.
+func (q *backlog) endReading(owes func(chain.Hash) bool) {
 	q.recent = append(q.recent, q.firstRead...)
-	q.reading, q.batches, q.firstRead = idle, 0, nil
+	q.reading, q.firstRead = idle, nil
 	kept := 0
 	for i, b := range slices.Backward(q.recent) {
-		if kept += int(b.header.Count); kept > batchesKept*q.full {
-			q.forget(i)
-			break
+		if with := kept + int(b.header.Count); with <= paymentsKept || (with <= 2*paymentsKept && owes(b.header.ID())) {
+			kept = with
+		} else {
+			b.body, q.recent[i], kept = nil, nil, max(kept, paymentsKept+1)
 		}
 	}
+	q.recent = slices.DeleteFunc(q.recent, func(b *parted) bool { return b == nil })
 }
 
-// forget frees the oldest of the batches that are kept for peers.
-func (q *backlog) forget(count int) {
-	for _, b := range q.recent[:count] {
+// forget frees the batches that are kept for peers.
+func (q *backlog) forget() {
+	for _, b := range q.recent {
 		b.body = nil
 	}
-	q.recent = q.recent[count:]
-}
-
-// passHoles lets each batch that can be had pass a parent that does not come. The parent stays in the queue, in case its holder returns.
-// vain has 1 for those that are not worth asking for again soon.
-func (q *backlog) passHoles(vain map[*parted]int, offered func(*parted) bool) {
-	hopeful := func(b *parted) bool { return b.stage != lacked || (vain[b] == 0 && offered(b)) }
-	for _, b := range q.queue {
-		if parent, held := q.waits(b); held && hopeful(b) && (parent == nil || !hopeful(parent) || (b.stored && !parent.stored)) {
-			b.skips = true
-		}
-	}
-	// Those must not fill the window.
-	slices.SortStableFunc(q.queue, func(a, b *parted) int { return cmp.Compare(vain[a], vain[b]) })
+	q.recent = nil
 }
 
 // expire forgets the batches of forks whose payments can no longer pay.

@@ -86,9 +86,11 @@ func (f *Fetcher) ownSupply() supply {
 	return [...]supply{idle: dry, feeding: flowing, reserving: stalled, shelving: dry}[f.reading]
 }
 
+func (f *Fetcher) window() int { return min(firstWindow+f.arrived, fetchWindow) }
+
 func (f *Fetcher) fetchInOrder(servers []*reports.Reporter) {
 	offered := func(b *parted) bool { return b.checking > 0 || len(f.sources.serving(servers, b)) > 0 }
-	for b, paymentsAhead := range f.inOrder(min(firstWindow+f.arrived, fetchWindow), offered) {
+	for b, paymentsAhead := range f.inOrder(f.window(), offered) {
 		f.supply = flowing
 		if b.stage == lacked && b.checking == 0 {
 			f.fetchBatch(b, f.sources.serving(servers, b), paymentsAhead)
@@ -102,7 +104,7 @@ func (f *Fetcher) fetchAhead(servers []*reports.Reporter) {
 	holes, sources := f.holes(), map[*parted][]*reports.Reporter{}
 	var wanted []*parted
 	for _, p := range servers {
-		for _, b := range f.beyond(holes, firstWindow, func(b *parted) bool { return f.sources.gives(p, b) }) {
+		for _, b := range f.beyond(holes, f.window(), func(b *parted) bool { return f.sources.gives(p, b) }) {
 			sources[b] = append(sources[b], p)
 			if len(sources[b]) == 1 {
 				wanted = append(wanted, b)

@@ -8,10 +8,9 @@ import (
 )
 
 const (
-	// holdBack is how far the fallback may fall behind before other payments are let past it. Each
-	// orphan that brings owed payments buys back time, so a holder must keep up 20,000 a second.
+	// holdBack is how far the fallback may fall behind before other payments are let past it. Each new orphan buys the time back
+	// on credit. Owed payments that have committed and paid earn it, so a holder that keeps up 20,000 a second needs no credit.
 	holdBack           = 4 * time.Second
-	holdBackPerBatch   = 100 * time.Millisecond
 	holdBackPerPayment = 50 * time.Microsecond
 	// allHolds bounds every validator's holds together, or liars could promise orphans to one after another.
 	allHolds = 3 * holdBack
@@ -30,9 +29,16 @@ type hold struct {
 	// own is for this node's holds, and all for any validator's.
 	own, all time.Duration
 	heldAt   chain.Time
-	// The reserved payments buy their time before they are fed. advanced is how much of that is used, and not yet earned.
+	// cameAt is when an orphan was last read.
+	cameAt chain.Time
+	// filled is how long owed payments have been enough for a full batch. It counts only if they turn out not to pay.
+	filled time.Duration
+	// The reserved payments buy their time before they pay. advanced is how much of that is used, and not yet earned.
 	reserved int
 	advanced time.Duration
+	// borrowed is what lender has lent, and owed payments may yet repay.
+	lender   *view.Credit
+	borrowed time.Duration
 }
 
 func (h *hold) lasts() bool { return h.prepaid() > 0 || (h.own < holdBack && h.all < allHolds) }
@@ -63,18 +69,30 @@ func (h *hold) count(passed time.Duration, awaited, anyHeld bool) {
 	}
 }
 
-// earn gives time back for some batches, which have made so many payments ready to pay their fees.
-func (h *hold) earn(c *view.Credit, paying, batches int) {
-	repaid := min(worth(paying), h.advanced)
-	h.advanced -= repaid
-	h.buyBack(c, worth(paying)-repaid, time.Duration(batches)*holdBackPerBatch)
+// earn gives back the time that owed payments have paid for.
+func (h *hold) earn(earned time.Duration) {
+	repaid := min(earned, h.advanced)
+	h.advanced, earned = h.advanced-repaid, earned-repaid
+	if repaid = min(earned-h.behind(), h.borrowed); repaid > 0 {
+		h.borrowed -= repaid
+		h.lender.Repay(repaid)
+	}
+	h.giveBack(earned)
 }
 
-// excuse gives time back for reading payments that are settled, blocked or likely to fail. Those cost a hostile old set nothing, so they take credit.
-func (h *hold) excuse(c *view.Credit, payments int) { h.buyBack(c, 0, worth(payments)) }
-
-func (h *hold) buyBack(c *view.Credit, earned, asked time.Duration) {
-	behind := max(h.own, h.all)
-	bought := behind - c.BuyBack(behind, earned, asked)
-	h.own, h.all = max(h.own-bought, 0), max(h.all-bought, 0)
+// borrow gives all the time back, as far as a credit goes. An orphan that is fed also renews the advance, since its hole is being filled.
+func (h *hold) borrow(c *view.Credit, fed bool) {
+	if c != h.lender {
+		h.lender, h.borrowed = c, 0
+	}
+	lent := c.Lend(h.behind())
+	h.giveBack(lent)
+	h.borrowed += lent
+	if fed {
+		h.advanced -= c.Lend(h.advanced)
+	}
 }
+
+func (h *hold) behind() time.Duration { return max(h.own, h.all) }
+
+func (h *hold) giveBack(d time.Duration) { h.own, h.all = max(h.own-d, 0), max(h.all-d, 0) }

@@ -7,6 +7,8 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
+const perSecond = int(time.Second / holdBackPerPayment)
+
 func TestOthersHoldsCountUntilOwedPaymentsBuyThemBack(t *testing.T) {
 	for others, holds := range map[time.Duration]bool{holdBack + leastHold: true, allHolds: false} {
 		r := newRig(t)
@@ -19,7 +21,7 @@ func TestOthersHoldsCountUntilOwedPaymentsBuyThemBack(t *testing.T) {
 		if r.report(1, offer); r.Demands().Only != holds {
 			t.Errorf("after others' holds of %s it demands %+v", others, r.Demands())
 		}
-		if r.fed(int(time.Second / holdBackPerPayment)); !r.Demands().Only {
+		if r.include(perSecond, perSecond); !r.Demands().Only {
 			t.Error("a holder that keeps up is not waited for")
 		}
 	}

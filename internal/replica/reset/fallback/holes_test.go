@@ -59,7 +59,7 @@ func TestStoredBatchesPassAHoleThatNobodyFills(t *testing.T) {
 			if !r.Keeper.KeepsOrphans() {
 				t.Fatal("what it is reading may be pruned")
 			}
-			r.fed(0)
+			r.Fed(0)
 			pass(1)
 			r.in.Final = r.Head
 			if pass(40); r.Keeper.KeepsOrphans() {
@@ -93,7 +93,7 @@ func TestAHoleIsFilledInOrderWhenItsHolderReturns(t *testing.T) {
 	headers := r.partOnALoan(true)
 	r.Idle(20)
 	r.expectFed(headers[3:], "after the wait")
-	r.fed(0)
+	r.Fed(0)
 	r.Idle(40)
 	for range 2 {
 		r.report(1, wire.Report{Serves: wire.Span{From: headers[0].Seq, To: headers[2].Seq}})
@@ -114,4 +114,42 @@ func TestTheFallbacksQueueExpires(t *testing.T) {
 	if r.Wait(2 * time.Second); r.Keeper.KeepsOrphans() || len(r.queue)+len(r.book.Holders()) > 0 {
 		t.Fatal("it keeps expired orphans")
 	}
+}
+
+// Another certificate's batch has long been lacked, so the queue has been starved for nearly the whole wait.
+func TestAHoleThatIsFoundLateGetsItsWholeWait(t *testing.T) {
+	r := newRig(t)
+	lost, _ := r.part(1, false)
+	r.sendHeaders(1, lost)
+	r.Idle(13)
+	headers, cert := r.Run(3, 2)
+	r.Learn(headers, false)
+	r.keep(cert)
+	goOn := func(seconds int) {
+		for range seconds {
+			r.report(2, offerOf(headers[1:]))
+			r.Idle(1)
+			r.supply(2, headers)
+		}
+	}
+	goOn(15)
+	r.expectFed(nil, "while the hole may be filled")
+	goOn(3)
+	r.expectFed(headers[1:], "after the wait")
+}
+
+func TestAHoleThatIsFirstOfferedLateGetsItsWholeWait(t *testing.T) {
+	r := newRig(t)
+	headers := r.partOnALoan(true)
+	r.Idle(13)
+	offerFor := func(seconds int) {
+		for range seconds {
+			r.report(1, offerOf(headers))
+			r.Idle(1)
+		}
+	}
+	offerFor(15)
+	r.expectFed(nil, "while its holder may be sending")
+	offerFor(3)
+	r.expectFed(headers[3:], "after the wait")
 }

@@ -17,15 +17,10 @@ type Input struct {
 	// Owed is how many of the fallback's payments in the pool could enter a batch, Blocked how many wait for
 	// a nonce or an account, and Early how many wait for a hole.
 	Owed, Blocked, Early int
-	// Unpaying is how many of the Owed may well fail or expire, and so pay no fee.
-	Unpaying int
+	// Closed counts all that have ever left the pool, because they were included, replaced or expired.
+	Closed int
 	// Settled are the orphans that the node has deleted, since an anchored state leaves none of their payments open.
 	Settled map[chain.Hash]chain.BatchHeader
 }
 
 func (in *Input) unsettled() int { return in.Owed + in.Blocked + in.Early }
-
-func (in *Input) paying() int { return in.Owed - in.Unpaying }
-
-// fills reports that owed payments fill the next batch, and that their fees pay for the time.
-func (in *Input) fills(full int) bool { return in.Owed >= full && 2*in.paying() >= full }

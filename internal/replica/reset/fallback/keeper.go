@@ -53,7 +53,9 @@ func (k *Keeper) outcomesAnchored() bool {
 
 // rest frees what was kept for peers, and lets the orphans go if nothing is left of them.
 func (k *Keeper) rest() {
-	k.forget(len(k.recent))
+	if !k.anyBlocked() {
+		k.forget()
+	}
 	if len(k.queue) == 0 && !k.replan && !k.anyBlocked() && k.outcomesAnchored() {
 		k.sure, k.untold = false, 0
 		for _, o := range k.book.Certs() {

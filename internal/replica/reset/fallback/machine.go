@@ -24,11 +24,13 @@ const (
 
 // Config is what a Machine reads, and whom it asks.
 type Config struct {
-	View   *view.View
-	Book   *orphan.Book
-	Roster *reports.Roster
-	Credit *view.Credit
-	Peers  *peers.Table
+	View    *view.View
+	Book    *orphan.Book
+	Roster  *reports.Roster
+	Credits *view.Credits
+	Peers   *peers.Table
+	// Owes reports that the pool has an open payment of an orphan.
+	Owes func(chain.Hash) bool
 	// MaxBatch is the ledger's rule. The fallback calls a batch full at largestBatch, if that is less.
 	MaxBatch int
 }
@@ -41,6 +43,8 @@ type Work struct {
 	Reserve []chain.Batch
 	// Shelve asks the pool to let its newest orphans go, and is answered by a call of Shelved.
 	Shelve bool
+	// Afresh says that all will be read again. It comes before the rest, and ends any reading unanswered.
+	Afresh bool
 	// Parted is how many more orphans have just become the fallback's.
 	Parted int
 }
@@ -58,10 +62,12 @@ type Machine struct {
 	hold    hold
 	shelf   shelf
 	work    Work
-	// starved is how long the chain has gone on since the queue last had a batch to feed, as of counted.
-	starved time.Duration
+	takings takings
+	wait    holeClock
+	// counted is the time of the last Step outside a carry.
 	counted chain.Time
-	// unpaid says that the last feed brought many open payments, of which few will pay a fee.
+	pause   pause
+	// unpaid says that the last feed brought many open payments, which have not been seen to pay.
 	unpaid bool
 	// fullUntil is the number of the last batch that owed payments were enough to fill.
 	fullUntil uint64
@@ -69,19 +75,19 @@ type Machine struct {
 
 // New returns the fallback of the view's fork.
 func New(cfg Config) *Machine {
-	m := &Machine{cfg: cfg}
-	m.Open()
+	m := &Machine{cfg: cfg, plan: plan{onChain: map[chain.BatchRef]chain.Fork{}}}
+	m.startAfresh()
 	return m
 }
 
-// Open starts on a new fork.
-func (m *Machine) Open() {
+func (m *Machine) startAfresh() {
 	cfg := m.cfg
 	*m = Machine{
-		cfg: cfg,
+		cfg:     cfg,
+		takings: takings{stored: map[chain.BatchRef]int{}, closed: m.in.Closed},
 		plan: plan{
 			backlog: newBacklog(min(cfg.MaxBatch, largestBatch)), view: cfg.View, book: cfg.Book, in: m.in,
-			replan: true, headers: map[chain.Hash]chain.BatchHeader{},
+			replan: true, headers: map[chain.Hash]chain.BatchHeader{}, onChain: m.onChain,
 		},
 		sources: sources{Roster: cfg.Roster, gaps: map[*reports.Reporter]*gaps{}},
 		Fetcher: Fetcher{plan: &m.plan, table: cfg.Peers, sources: &m.sources, hold: &m.hold},
@@ -112,13 +118,15 @@ func (m *Machine) Step(in Input, chainWentOnUntil chain.Time) Work {
 	if m.view.Fork == 0 || m.view.Carrying() {
 		return m.work
 	}
+	m.resume()
 	if m.replan && in.Published {
 		m.extend()
 		m.Fetcher.Look()
 	}
 	m.Offer.offerUnread()
 	m.Offer.findGaps(m.sources.heardGaps)
-	m.countWaits(chainWentOnUntil)
+	settled := m.takings.step(m.view, &in, m.full)
+	m.countWaits(chainWentOnUntil, settled)
 	m.giveUpHoles()
 	m.limitBlocked()
 	m.Fetcher.step()
@@ -132,51 +140,65 @@ func (m *Machine) Step(in Input, chainWentOnUntil chain.Time) Work {
 	if in.Level && in.Owed >= m.full {
 		m.fullUntil = tip + 1
 	}
-	m.Guard.refusals.forget(m.cfg.Credit, m.Demands(), &in, tip, m.full, m.Guard.givesWay())
+	m.Guard.refusals.forget(cmp.Or(m.hold.lender, &m.cfg.Credits.Present), m.Demands(), in.Owed, tip, settled.keepsUp, m.Guard.givesWay())
 	m.Keeper.step()
 	if in.Owed > 0 || m.reading != idle {
 		m.Offer.busyAt = m.view.Now
-	} else if m.Fetcher.supply == dry && m.view.Reached(m.Offer.busyAt.Add(serveOn)) {
+	} else if m.Fetcher.supply == dry && !m.awaits() && m.view.Reached(m.Offer.busyAt.Add(serveOn)) {
 		m.Keeper.rest()
 	}
 	return m.work
 }
 
-func (m *Machine) giveUpHoles() {
-	if m.starved >= holeWait {
-		servers := m.sources.servers()
-		m.passHoles(m.sources.askedInVain(&m.backlog, servers), func(b *parted) bool { return len(m.sources.serving(servers, b)) > 0 })
-		m.starved = 0
-		m.Fetcher.Look()
+// Stored takes a batch that may hold owed payments.
+func (m *Machine) Stored(whole *chain.Batch) {
+	if !m.Demands().Guards {
+		return
 	}
-	if m.hold.advanced >= holeWait && m.reading == idle {
-		// A liar that drips the hole, or offers more and more of it, must not outlast the hold.
-		m.passHoles(nil, func(*parted) bool { return false })
+	paid := 0
+	for i := range whole.Len() {
+		if whole.Paid(i) {
+			paid++
+		}
 	}
+	m.takings.stored[whole.Header.Ref()] = paid
 }
 
-// countWaits takes the time since the last Step. None is lost while owed payments fill the batches.
-func (m *Machine) countWaits(chainWentOnUntil chain.Time) {
-	now := m.view.Now
-	if m.reading != feeding { // or payments could leave the reserve before they have repaid their advance
-		m.hold.reserved = m.in.Early
+// countWaits takes the time since the last Step. None is lost while owed payments fill the batches, and pay.
+func (m *Machine) countWaits(chainWentOnUntil chain.Time, settled settlement) {
+	now, h := m.view.Now, &m.hold
+	if m.reading != feeding { // a payment that leaves the reserve stands for its advance until it is settled
+		h.reserved = max(m.in.Early, min(h.reserved, m.in.Early+m.in.Owed))
 	}
 	if m.holdsBack() {
-		m.hold.heldAt = now
+		h.heldAt = now
 	}
-	plenty, chainWentOn := m.in.fills(m.full), max(min(now, chainWentOnUntil).Sub(m.counted), 0)
-	if !plenty {
-		passed := now.Sub(cmp.Or(m.counted, now))
-		if m.awaits() {
-			passed -= m.hold.advance(min(passed, chainWentOn))
+	passed := now.Sub(cmp.Or(m.counted, now))
+	chainWentOn := min(max(chainWentOnUntil.Sub(m.counted), 0), passed)
+	if m.in.Owed >= m.full {
+		h.filled, h.cameAt, passed = h.filled+passed, h.cameAt.Add(passed), 0 // nobody reads on meanwhile
+	}
+	if settled.closed > 0 {
+		if !settled.pays {
+			passed += h.filled
 		}
-		anyHeld := m.hold.heldLately(now) || slices.ContainsFunc(m.sources.All(), func(p *reports.Reporter) bool { return p.Holds && m.sources.Lately(p) })
-		m.hold.count(passed, m.awaits(), anyHeld)
+		h.filled, m.unpaid = 0, m.unpaid && !settled.pays
+	}
+	if m.awaits() {
+		passed -= h.advance(min(passed, chainWentOn))
+	}
+	anyHeld := h.heldLately(now) || slices.ContainsFunc(m.sources.All(), func(p *reports.Reporter) bool { return p.Holds && m.sources.Lately(p) })
+	h.count(passed, m.awaits(), anyHeld)
+	if settled.closed > 0 {
+		h.earn(settled.earned)
+		if !settled.pays && h.lender != nil {
+			h.borrow(h.lender, false) // the next orphan could not be read sooner
+		}
 	}
 	if len(m.queue) == 0 || m.reading == feeding || m.in.Owed >= m.full {
-		m.starved = 0
+		m.wait.starved = 0
 	} else if m.in.Level {
-		m.starved += chainWentOn
+		m.wait.run(chainWentOn)
 	}
 	m.counted = now
 }
@@ -215,41 +237,43 @@ func (m *Machine) readParted() {
 // ForkOf returns the abandoned fork of a batch that the last Step has given to be fed.
 func (m *Machine) ForkOf(orphan chain.Hash) chain.Fork { return m.known[orphan].fork }
 
-// Fed ends a Feed or a Reserve, of whose payments so many were not settled. paying counts those that a Feed has made ready, and that will pay a fee.
-func (m *Machine) Fed(open, paying int) {
+// Fed ends a Feed or a Reserve, of whose payments so many were not settled.
+func (m *Machine) Fed(open int) {
 	m.sure = m.sure || open > 0
 	m.Fetcher.Look()
-	if m.reading == reserving {
-		paying = open // they buy their time in advance
-	} else {
-		m.hold.earn(m.cfg.Credit, paying, min(open, m.batches))
-		m.unpaid = 2*(open-paying) >= max(m.full, open)
+	if m.reading == feeding {
+		m.unpaid = 2*open >= m.full
 	}
-	m.hold.excuse(m.cfg.Credit, max(m.newlyRead()-paying, 0))
+	for _, b := range m.firstRead {
+		m.hold.cameAt = m.view.Now
+		m.hold.borrow(m.cfg.Credits.For(m.view, b.fork), m.reading == feeding)
+	}
 	if m.reading == feeding && slices.ContainsFunc(m.firstRead, m.shelf.follows) {
 		m.shelf.unshelve(&m.backlog)
 	}
-	m.endReading()
+	m.endReading(m.cfg.Owes)
 }
 
-// awaits reports that more owed payments may be on their way.
-func (m *Machine) awaits() bool { return m.sure && m.Fetcher.supply != dry }
+// awaits reports that more owed payments may be on their way. A node that passes orphans on offers only those that it has read.
+func (m *Machine) awaits() bool {
+	if !m.sure || m.Fetcher.supply != dry {
+		return m.sure
+	}
+	return !m.view.Reached(m.hold.cameAt.Add(holdBack)) && (m.replan || m.anyUnread())
+}
 
-func (m *Machine) holdsBack() bool { return m.awaits() && m.hold.lasts() }
+func (m *Machine) holdsBack() bool { return m.pause.holds || (m.awaits() && m.hold.lasts()) }
 
 // hurries also holds for the rest that full batches leave, since all other payments wait behind it.
 func (m *Machine) hurries(in *Input) bool {
 	return in.Owed >= m.full || (in.Owed > 0 && m.fullUntil > 0 && m.view.Head.Tip.Seq == m.fullUntil && !m.awaits())
 }
 
-// Demands returns them as of the last Step.
+// Demands returns them as of the last Step. In a carry they are what an earlier fork has left, and bind the batch that ends it.
 func (m *Machine) Demands() Demands {
-	if m.view.Carrying() {
-		return Demands{}
-	}
 	in, only := &m.in, m.holdsBack()
 	return Demands{
-		Active: only || in.Owed > 0, Only: only, Hurry: m.hurries(in),
+		Active: only || in.Owed > 0, Only: only, Hurry: m.hurries(in) && !m.view.Carrying(),
 		Guards: only || in.unsettled() > 0 || m.Keeper.anyBlocked() || m.reading == reserving,
 	}
 }

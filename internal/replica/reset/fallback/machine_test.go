@@ -19,12 +19,12 @@ func TestHolderFeedsItsOrphansInOrderAndThenLetsThemGo(t *testing.T) {
 	if got := r.Offer.Serves(); got != offer.Serves || len(r.feed) != batchesFed {
 		t.Fatalf("it serves %v, and fed %d batches", got, len(r.feed))
 	}
-	r.fed(2 * viewtest.MaxBatch)
+	r.Fed(2 * viewtest.MaxBatch)
 	r.in.Owed = 2 * viewtest.MaxBatch
 	if r.Settle(); len(r.feed) != batchesFed || r.Demands() != (Demands{true, true, true, true}) {
 		t.Fatalf("with a full pool it fed %d batches, and demands %+v", len(r.feed), r.Demands())
 	}
-	for r.in.Owed = viewtest.MaxBatch; len(r.feed) < len(headers); r.fed(viewtest.MaxBatch) {
+	for r.in.Owed = viewtest.MaxBatch; len(r.feed) < len(headers); r.Fed(viewtest.MaxBatch) {
 		r.Settle()
 	}
 	if !slices.EqualFunc(r.feed, headers, func(b chain.Batch, h chain.BatchHeader) bool { return b.Header == h }) {
@@ -45,7 +45,7 @@ func TestOrphansAreKeptUntilWhatSettledThemIsAnchored(t *testing.T) {
 	r.part(1, true)
 	r.in.Final = r.Head
 	r.Idle(2)
-	r.fed(0)
+	r.Fed(0)
 	if r.Idle(int(2 * serveOn / time.Second)); !r.Keeper.KeepsOrphans() || r.book.Certs()[0].Stage == orphan.Done {
 		t.Error("it has let them go")
 	}
@@ -81,7 +81,7 @@ func TestPartedBatchesAreTakenOnlyByHashFromThoseAsked(t *testing.T) {
 		t.Fatalf("after a wrong body it asked %v", again)
 	}
 	r.sendBatch(again[0].To, headers[0], nil)
-	r.fed(2 * viewtest.MaxBatch)
+	r.Fed(2 * viewtest.MaxBatch)
 	if len(r.feed) != 2 || r.Offer.Body(headers[0].ID()) == nil || r.Offer.Serves().To != headers[1].Seq {
 		t.Errorf("it fed %d batches, and serves %v", len(r.feed), r.Offer.Serves())
 	}
@@ -123,7 +123,7 @@ func TestTheWindowOfPartedBatchesOpensAsTheyCome(t *testing.T) {
 			t.Fatalf("with %d batches here it asked for %d more", i, len(asks))
 		}
 		r.sendBatch(viewtest.Key(1), headers[i], nil)
-		r.fed(viewtest.MaxBatch)
+		r.Fed(viewtest.MaxBatch)
 		r.Settle()
 	}
 }

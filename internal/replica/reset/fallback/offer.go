@@ -29,13 +29,14 @@ type Offer struct {
 	gapsAt chain.Time
 }
 
-// Serves returns the parted batches that this node gives out, for as long as it is re-including any itself.
+// Serves returns the parted batches that this node gives out, for as long as it owes any payment itself.
+// A peer that restarts may have no other source.
 func (o *Offer) Serves() wire.Span {
 	if o.unread != (span{}) {
 		return wire.Span(o.unread)
 	}
 	s := o.onDisk
-	if !o.sure || (!o.keeper.owesFromDisk() && o.view.Now.Sub(o.busyAt) >= serveOn) {
+	if !o.sure || (!o.keeper.owesFromDisk() && !o.keeper.anyBlocked() && o.view.Now.Sub(o.busyAt) >= serveOn) {
 		return wire.Span{}
 	}
 	for _, b := range o.recent {
@@ -82,9 +83,9 @@ func (o *Offer) offerUnread() {
 	})
 }
 
-// findGaps lists the orphans that this node lacks because they were deleted.
+// findGaps lists the orphans that this node lacks because they were deleted, or freed while older ones stay.
 func (o *Offer) findGaps(heardGaps bool) {
-	if len(o.in.Settled) == 0 && !heardGaps {
+	if len(o.in.Settled) == 0 && !heardGaps && !o.keeper.anyBlocked() {
 		o.gaps, o.gapsAt = nil, 0
 		return
 	}
@@ -93,8 +94,10 @@ func (o *Offer) findGaps(heardGaps bool) {
 	}
 	gone := map[chain.Hash]chain.BatchHeader{}
 	maps.Copy(gone, o.in.Settled)
+	served := span(o.Serves())
 	for id, b := range o.known {
-		if b.deleted && b.stage != fed {
+		freed := b.stage == fed && b.body == nil && !b.stored && b.header.Count > 0 && served.has(b.header.Seq)
+		if freed || (b.deleted && b.stage != fed) {
 			gone[id] = b.header
 		}
 	}

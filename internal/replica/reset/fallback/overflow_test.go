@@ -8,7 +8,6 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/peers"
-	"harbor.example/kestrel/internal/replica/reset/view"
 	"harbor.example/kestrel/internal/replica/reset/view/viewtest"
 )
 
@@ -50,7 +49,7 @@ func TestNoRivalEntersPastAllThatIsReserved(t *testing.T) {
 				o.supply(12, o.hole)
 			}
 			if o.reading == feeding {
-				o.fed(1)
+				o.Fed(1)
 			}
 		},
 	} {
@@ -67,6 +66,27 @@ func TestNoRivalEntersPastAllThatIsReserved(t *testing.T) {
 				t.Errorf("it waited only %s for the hole", waited)
 			}
 		})
+	}
+}
+
+func TestNothingPassesAHoleThatIsBeingFilledWhileCreditLasts(t *testing.T) {
+	o := newOverflow(t)
+	o.limitCredit(time.Minute)
+	for o.in.Early < mostReserved {
+		o.goOn()
+	}
+	for waited := time.Duration(0); waited < 3*holeWait; waited += lookEvery {
+		o.report(12, offerOf(o.hole))
+		if waited%(3*time.Second) == 0 {
+			o.supply(12, o.hole)
+		}
+		if o.reading == feeding {
+			o.Fed(1)
+		}
+		o.goOn()
+		if passed := slices.ContainsFunc(o.feed, func(b chain.Batch) bool { return b.Header == o.beyond[0] }); passed || !o.Demands().Only {
+			t.Fatalf("after %s it demands %+v, and has passed the hole: %t", waited, o.Demands(), passed)
+		}
 	}
 }
 
@@ -87,9 +107,9 @@ func TestAReservedPaymentBuysItsTimeOnlyOnce(t *testing.T) {
 		t.Fatalf("the payments did not buy just 2 s: %+v", h)
 	}
 	h.reserved = 0
-	h.earn(&view.Credit{}, payments, 1)
+	h.earn(worth(payments))
 	if h.lasts() || h.advanced != 0 {
-		t.Errorf("once they are fed, the hold is %+v", h)
+		t.Errorf("once they have paid, the hold is %+v", h)
 	}
 }
 
@@ -109,7 +129,7 @@ func TestNoRivalEntersWhileSettledPaymentsAreRead(t *testing.T) {
 			}
 			r.supply(1, headers)
 			if r.reading == feeding {
-				r.fed(0)
+				r.Fed(0)
 			}
 		}
 	}

@@ -27,6 +27,8 @@ type plan struct {
 	// headers are those that came from peers.
 	headers map[chain.Hash]chain.BatchHeader
 	onDisk  span
+	// onChain has the batches at which orphans have met the chain, and on which fork. The node may since have pruned that far.
+	onChain map[chain.BatchRef]chain.Fork
 	// The chain's batches from before a node's history are unknown to it, so orphans among them may well have been
 	// carried. It reads those in silence until it is sure: one brings a payment that is owed, or a peer offers them.
 	sure bool
@@ -67,10 +69,16 @@ func (p *plan) partedUpTo(o *orphan.Cert) (run []*parted, lacks chain.BatchRef) 
 			continue
 		}
 		b, found := p.find(ref.ID)
+		if b.Published && b.Header.Seq == ref.Seq {
+			p.onChain[ref] = p.view.Fork
+		}
+		if _, met := p.onChain[ref]; met {
+			break
+		}
 		if !found && len(p.headers) < mostHeaders {
 			return run, ref
 		}
-		if !found || b.Published || b.Header.Seq != ref.Seq {
+		if !found || b.Header.Seq != ref.Seq {
 			break
 		}
 		next := &parted{header: b.Header, fork: o.Header.Fork, stored: b.Stored}
@@ -91,6 +99,9 @@ func (p *plan) find(id chain.Hash) (view.Batch, bool) {
 	}
 	if found {
 		return b, true
+	}
+	if known := p.known[id]; known != nil {
+		return view.Batch{Header: known.header}, true
 	}
 	header, found := p.headers[id]
 	return view.Batch{Header: header}, found

@@ -11,6 +11,9 @@ func (m *Machine) Reincludes() bool {
 	return !m.view.Carrying() && (m.in.Owed > 0 || m.awaits())
 }
 
+// HasFedAll reports that no more orphans are on their way into the pool.
+func (m *Machine) HasFedAll() bool { return !m.view.Carrying() && !m.awaits() && m.in.Early == 0 }
+
 // BatchLimit returns the most payments that the fallback lets the next fresh batch hold.
 func (m *Machine) BatchLimit() int {
 	if demands := m.Demands(); demands.Only || demands.Hurry {

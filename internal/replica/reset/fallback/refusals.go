@@ -38,9 +38,9 @@ type refusals struct {
 	// byFew counts the batches that failed for want of any voters, if those at work on the fallback had a third
 	// of the stake or less. Every voter counts them, so an old set can't use up one voter's refusals after another's.
 	byFew int
-	// before and tip are as at the last call of forget.
-	before Input
-	tip    uint64
+	// owed and tip are as at the last call of forget.
+	owed int
+	tip  uint64
 }
 
 func (r *refusals) add(at chain.Position) {
@@ -57,18 +57,18 @@ func (r *refusals) givesWay(inCompany func() bool) bool {
 
 // forget leaves a voter that has given way so until nothing is owed, or each of its payments would cost as many rounds.
 // Unless the fallback keeps up, forgetting takes credit, or a hostile old set could show one orphan a round for ever.
-func (r *refusals) forget(c *view.Credit, demands Demands, in *Input, tip uint64, full int, gaveWay bool) {
+func (r *refusals) forget(c *view.Credit, demands Demands, owed int, tip uint64, keepsUp, gaveWay bool) {
 	switch {
 	case demands.Guards && !demands.Active && !gaveWay:
 		if tip != r.tip {
 			r.count = max(r.count-refusalsPerBatch, 0)
 		}
-	case !demands.Active || (in.Owed < r.before.Owed && !gaveWay):
-		if r.before.fills(full) || worth(r.before.paying()-in.paying()) >= refusalCost {
+	case !demands.Active || ((owed < r.owed || keepsUp) && !gaveWay):
+		if keepsUp {
 			r.count, r.byFew = 0, 0
 		}
 		cost := time.Duration(r.count) * refusalCost
 		r.count -= int((cost - c.BuyBack(cost, 0, cost)) / refusalCost)
 	}
-	r.before, r.tip = *in, tip
+	r.owed, r.tip = owed, tip
 }

@@ -26,6 +26,8 @@ type rig struct {
 	committedAt chain.Time
 	// openInEach is how many payments the pool keeps of a reserved batch.
 	openInEach int
+	// open is an orphan that the pool still has a payment of.
+	open chain.Hash
 	// These gather the outputs.
 	asks           []peers.Ask
 	feed, reserves []chain.Batch
@@ -36,12 +38,14 @@ func newRig(t *testing.T) *rig {
 	book, table := orphan.NewBook(r.View), peers.New(r.View.Self, &r.clock, 1)
 	roster := reports.NewRoster(r.View, book, table.Draw)
 	r.exchange = reports.NewExchange(roster, nil)
-	r.Machine = New(Config{View: r.View, Book: book, Roster: roster, Credit: &view.Credit{}, Peers: table, MaxBatch: viewtest.MaxBatch})
-	r.cfg.Credit.Open(r.View)
+	r.Machine = New(Config{View: r.View, Book: book, Roster: roster, Credits: &view.Credits{}, Peers: table, MaxBatch: viewtest.MaxBatch, Owes: r.owes})
+	r.cfg.Credits.Present.Open(r.View)
 	r.OnStep, r.OnCommit = r.step, func() { r.committedAt = r.Now }
 	r.Settle()
 	return r
 }
+
+func (r *rig) owes(orphan chain.Hash) bool { return orphan == r.open }
 
 func (r *rig) step() {
 	r.clock.Set(r.Now)
@@ -57,19 +61,24 @@ func (r *rig) step() {
 		r.reserves = append(r.reserves, work.Reserve...)
 		open := len(work.Reserve) * r.openInEach
 		r.in.Early += open
-		r.fed(open)
+		r.Fed(open)
 	}
 }
 
-// fed ends a reading whose open payments will all pay.
-func (r *rig) fed(open int) { r.Fed(open, open) }
+// include commits a batch of so many owed payments, of which some pay.
+func (r *rig) include(count, paid int) {
+	header := chain.BatchHeader{Parent: r.Head.Tip.ID, Seq: r.Head.Tip.Seq + 1}
+	r.takings.stored[header.Ref()] = paid
+	r.in.Owed, r.in.Closed = max(r.in.Owed-count, 0), r.in.Closed+count
+	r.Commit(header.Ref())
+}
 
 // limitCredit dates the checkpoint's batch so long before the reset.
 func (r *rig) limitCredit(left time.Duration) {
 	b := r.Known[r.Checkpoint.Tip.ID]
 	b.Header.Time = viewtest.Dawn.Add(-left)
-	r.Known[r.Checkpoint.Tip.ID], *r.cfg.Credit = b, view.Credit{}
-	r.cfg.Credit.Open(r.View)
+	r.Known[r.Checkpoint.Tip.ID], r.cfg.Credits.Present = b, view.Credit{}
+	r.cfg.Credits.Present.Open(r.View)
 }
 
 func (r *rig) keep(cert *chain.Certificate) {

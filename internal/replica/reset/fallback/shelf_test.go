@@ -1,10 +1,12 @@
 package fallback
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/reset/view/viewtest"
 )
 
@@ -42,7 +44,7 @@ func (f *flood) block(served []chain.BatchHeader) {
 			f.pooled = append(f.pooled, b.Header.ID())
 			f.read[b.Header.ID()]++
 		}
-		f.Fed(len(f.feed)*largestBatch, 0)
+		f.Fed(len(f.feed) * largestBatch)
 		f.feed, f.in.Blocked = nil, len(f.pooled)*largestBatch
 	}
 	f.Settle()
@@ -76,14 +78,12 @@ func TestPaymentsThatFailLeaveBatchesToOthers(t *testing.T) {
 		f.supplyFor(f.headers)
 		if len(f.feed) > 0 {
 			f.feed, f.in.Owed = nil, f.in.Owed+2*viewtest.MaxBatch
-			f.Fed(2*viewtest.MaxBatch, 0)
+			f.Fed(2 * viewtest.MaxBatch)
 		}
-		f.in.Unpaying = f.in.Owed
 		if f.Settle(); !f.Demands().Active {
 			free++
 		}
-		f.in.Owed = max(f.in.Owed-viewtest.MaxBatch, 0)
-		f.in.Unpaying = f.in.Owed
+		f.include(min(f.in.Owed, viewtest.MaxBatch), 0)
 	}
 	if free < 30 || f.Fetcher.arrived < 30 {
 		t.Errorf("%d batches of 120 were left to others, and %d orphans were fetched", free, f.Fetcher.arrived)
@@ -120,5 +120,28 @@ func TestShelvedOrphansAreReadAgain(t *testing.T) {
 		if f.read[last] != c.want {
 			t.Errorf("%s: the last orphan was read %d times", name, f.read[last])
 		}
+	}
+}
+
+// A peer that restarts may have no link to a holder.
+func TestAFetchedOrphanIsServedWhileItsPaymentIsBlocked(t *testing.T) {
+	r := newRig(t)
+	headers, offer := r.partWith(10, largestBatch, false)
+	r.sendHeaders(1, headers)
+	r.open, r.in.Blocked = headers[1].ID(), 1
+	for range 60 {
+		r.report(1, offer)
+		r.Idle(1)
+		if r.supply(1, headers); r.reading == feeding {
+			r.Fed(0)
+		}
+	}
+	gaps := []wire.Gap{{Top: headers[5].ID(), From: headers[2].Seq}}
+	if r.Offer.Body(r.open) == nil || r.Offer.Serves() != offerOf(headers[1:]).Serves || !slices.Equal(r.Offer.Gaps(), gaps) {
+		t.Fatalf("it serves %v, but for %v", r.Offer.Serves(), r.Offer.Gaps())
+	}
+	r.in.Blocked = 0
+	if r.Idle(1); r.Offer.Body(r.open) != nil || r.Offer.Serves() != (wire.Span{}) {
+		t.Error("it serves them once nothing is owed")
 	}
 }

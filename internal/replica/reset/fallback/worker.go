@@ -12,10 +12,10 @@ import (
 
 // Pool is the part of pool.Pool that holds owed payments.
 type Pool interface {
-	Reinclude(now chain.Time, orphans ...pool.Orphan) (open, paying int)
+	Reinclude(now chain.Time, orphans ...pool.Orphan) (open int)
 	Shelve(now chain.Time, most int) (orphans []chain.Hash, kept int)
-	Reserve(now chain.Time, orphan chain.Hash, payments []chain.Payment) (open int)
-	Release(orphan chain.Hash) []chain.Payment
+	Reserve(now chain.Time, orphan chain.Hash, payments []chain.Payment, failed pool.Failures) (open int)
+	Release(orphan chain.Hash) ([]chain.Payment, pool.Failures)
 	ForgetEarly(now chain.Time)
 	CompareWithOwed(*chain.Batch) (wrongs, others bool)
 }
@@ -29,7 +29,7 @@ type WorkerConfig struct {
 	Read func(id chain.Hash) (*chain.Batch, error)
 	// ForkOf, Fed and Shelved are the Machine's.
 	ForkOf  func(orphan chain.Hash) chain.Fork
-	Fed     func(open, paying int)
+	Fed     func(open int)
 	Shelved func(orphans []chain.Hash, kept int)
 }
 
@@ -67,20 +67,20 @@ func (w *Worker) Feed(now chain.Time, batches []chain.Batch) {
 		id := batches[i].Header.ID()
 		orphans[i] = pool.Orphan{ID: id, Fork: cfg.ForkOf(id)}
 	}
-	w.read(func() (open, paying int, err error) {
+	w.read(func() (open int, err error) {
 		for i := range batches {
-			if kept := cfg.Pool.Release(orphans[i].ID); kept != nil {
-				orphans[i].Lot = ledger.NewLot(cfg.ChainID, kept, nil)
+			if kept, failed := cfg.Pool.Release(orphans[i].ID); kept != nil {
+				orphans[i].Lot, orphans[i].Failed = ledger.NewLot(cfg.ChainID, kept, nil), failed
 				continue
 			}
 			whole, err := cfg.withBody(&batches[i])
 			if err != nil {
-				return 0, 0, err
+				return 0, err
 			}
 			orphans[i].Lot = ledger.Lot{Payments: paymentsOf(whole), IDs: whole.IDs(cfg.ChainID)}
+			orphans[i].Failed = failuresOf(whole)
 		}
-		open, paying = cfg.Pool.Reinclude(now, orphans...)
-		return open, paying, nil
+		return cfg.Pool.Reinclude(now, orphans...), nil
 	})
 }
 
@@ -88,15 +88,15 @@ func (w *Worker) Feed(now chain.Time, batches []chain.Batch) {
 func (w *Worker) Reserve(now chain.Time, batches []chain.Batch) {
 	cfg := w.cfg
 	w.reserved = true
-	w.read(func() (open, paying int, err error) {
+	w.read(func() (open int, err error) {
 		for i := range batches {
 			whole, err := cfg.withBody(&batches[i])
 			if err != nil {
-				return 0, 0, err
+				return 0, err
 			}
-			open += cfg.Pool.Reserve(now, batches[i].Header.ID(), paymentsOf(whole))
+			open += cfg.Pool.Reserve(now, batches[i].Header.ID(), paymentsOf(whole), failuresOf(whole))
 		}
-		return open, 0, nil
+		return open, nil
 	})
 }
 
@@ -114,8 +114,8 @@ func (w *Worker) Shelve(now chain.Time) {
 	})
 }
 
-func (w *Worker) read(job func() (open, paying int, err error)) {
-	fork, open, paying := w.fork, 0, 0
+func (w *Worker) read(job func() (open int, err error)) {
+	fork, open := w.fork, 0
 	w.readings++
 	if w.result != nil && *w.result != allOwed {
 		w.compared, w.result = chain.BatchRef{}, nil
@@ -125,12 +125,12 @@ func (w *Worker) read(job func() (open, paying int, err error)) {
 		lane = jobs.Ledger // so that no batch is built while payments are neither reserved nor owed
 	}
 	w.cfg.Jobs.Run(lane, "read orphaned batches", func() (err error) {
-		open, paying, err = job()
+		open, err = job()
 		return err
 	}, func() {
 		if w.fork == fork {
 			w.ended++
-			w.cfg.Fed(open, paying)
+			w.cfg.Fed(open)
 		}
 	})
 }
@@ -156,6 +156,16 @@ func paymentsOf(whole *chain.Batch) []chain.Payment {
 		payments[i].Decode(whole.Body[i*chain.EntrySize:])
 	}
 	return payments
+}
+
+func failuresOf(whole *chain.Batch) pool.Failures {
+	failed := pool.Failures{}
+	for i := range whole.Len() {
+		if !whole.Paid(i) {
+			failed[whole.Payment(i).Signature] = true
+		}
+	}
+	return failed
 }
 
 // allOwed is the one comparison that further orphans can't change.
@@ -184,7 +194,7 @@ func (w *Worker) startComparing(ref chain.BatchRef) {
 		if whole == nil || whole.Header.Ref() != ref {
 			whole, err = cfg.Read(ref.ID)
 		}
-		if err == nil && !whole.Moves() { // movements go ahead of owed payments
+		if err == nil && !whole.ByAnchor() { // movements and changes of the rules go ahead of owed payments
 			result.Wrongs, result.Others = cfg.Pool.CompareWithOwed(whole)
 		} else if errors.Is(err, store.ErrNotFound) {
 			return nil

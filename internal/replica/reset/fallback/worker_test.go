@@ -27,30 +27,33 @@ func batchOf(nonce uint64) chain.Batch {
 
 func (r *workerRig) CompareWithOwed(*chain.Batch) (respends, others bool) { return true, false }
 
-func (r *workerRig) Reinclude(_ chain.Time, orphans ...pool.Orphan) (taken, paying int) {
+func (r *workerRig) Reinclude(_ chain.Time, orphans ...pool.Orphan) (taken int) {
 	for _, orphan := range orphans {
 		for _, p := range orphan.Payments {
 			r.nonces, taken = append(r.nonces, p.Nonce), taken+1
 		}
 	}
-	return taken, taken
+	return taken
 }
 
 func (r *workerRig) Shelve(chain.Time, int) ([]chain.Hash, int) { return nil, 0 }
 
-func (r *workerRig) Reserve(_ chain.Time, orphan chain.Hash, payments []chain.Payment) int {
+func (r *workerRig) Reserve(_ chain.Time, orphan chain.Hash, payments []chain.Payment, _ pool.Failures) int {
 	r.early[orphan] = slices.Clone(payments)
 	return len(payments)
 }
 
-func (r *workerRig) Release(orphan chain.Hash) []chain.Payment { return r.early[orphan] }
-func (r *workerRig) ForgetEarly(chain.Time)                    { clear(r.early) }
+func (r *workerRig) Release(orphan chain.Hash) ([]chain.Payment, pool.Failures) {
+	return r.early[orphan], nil
+}
+
+func (r *workerRig) ForgetEarly(chain.Time) { clear(r.early) }
 
 func newWorkerRig() *workerRig {
 	r := &workerRig{queue: jobstest.New(), early: map[chain.Hash][]chain.Payment{}}
 	r.Worker = NewWorker(WorkerConfig{
 		ForkOf: func(chain.Hash) chain.Fork { return 0 },
-		Jobs:   r.queue.Runner, Pool: r, Fed: func(owed, _ int) { r.fed = append(r.fed, owed) },
+		Jobs:   r.queue.Runner, Pool: r, Fed: func(owed int) { r.fed = append(r.fed, owed) },
 		Read: func(id chain.Hash) (*chain.Batch, error) {
 			if id != stored.Header.ID() {
 				return nil, store.ErrNotFound
@@ -98,5 +101,16 @@ func TestAReservedOrphanIsFedWithoutItsBodyUnlessAResetHasCome(t *testing.T) {
 	r.Feed(0, []chain.Batch{{Header: batchOf(6).Header}})
 	if r.queue.Drain(); !slices.Equal(r.nonces, []uint64{5}) {
 		t.Errorf("the pool got %v", r.nonces)
+	}
+}
+
+func TestAChangeOfRulesPassesOwedPayments(t *testing.T) {
+	r := newWorkerRig()
+	change := &chain.Batch{Header: chain.BatchHeader{Seq: 3, Count: 1}, Body: chain.LedgerChange{Number: 1}.Body()}
+	r.Stored(change)
+	r.Compare(change.Header.Ref(), true)
+	r.queue.Drain()
+	if result, known := r.Compare(change.Header.Ref(), true); !known || result != allOwed {
+		t.Errorf("the comparison is %+v, and known: %t", result, known)
 	}
 }

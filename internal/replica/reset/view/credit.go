@@ -1,8 +1,13 @@
 package view
 
-import "time"
+import (
+	"maps"
+	"time"
 
-// Credit is the time that orphans can buy back by their number, for the carry and the fallback together. A hostile old
+	"harbor.example/kestrel/chain"
+)
+
+// Credit is the time that orphans can buy back with no fee, for the carry and the fallback together. A hostile old
 // set can make any number at little cost, and drip them. So they get as long as an honest one had to make them in.
 type Credit struct {
 	opened bool
@@ -10,19 +15,69 @@ type Credit struct {
 }
 
 // Open waits for the header of the batch that the carry begins at, which a cold node must fetch.
-func (c *Credit) Open(v *View) {
+func (c *Credit) Open(v *View) { c.open(v, v.Fork) }
+
+func (c *Credit) open(v *View, fork chain.Fork) {
 	if c.opened {
 		return
 	}
-	if origin, found := v.Batches.Find(v.Origin().Tip.ID); found {
-		*c = Credit{opened: true, left: v.OpenedAt(v.Fork).Sub(origin.Header.Time)}
+	if origin, found := v.Batches.Find(v.originOf(fork).Tip.ID); found {
+		*c = Credit{opened: true, left: v.OpenedAt(fork).Sub(origin.Header.Time)}
 	}
 }
 
 // BuyBack returns how far behind a download still is, once its payments have earned some time, and its batches asked for more on credit.
 func (c *Credit) BuyBack(behind, earned, asked time.Duration) time.Duration {
 	behind = max(behind-earned, 0)
-	lent := max(min(behind, asked, c.left), 0)
+	return behind - c.Lend(min(behind, asked))
+}
+
+// Lend returns as much of some time as is left.
+func (c *Credit) Lend(asked time.Duration) time.Duration {
+	lent := max(min(asked, c.left), 0)
 	c.left -= lent
-	return behind - lent
+	return lent
+}
+
+// Repay takes back time that was lent.
+func (c *Credit) Repay(lent time.Duration) { c.left += lent }
+
+// Credits keeps each reset's Credit, so that a later reset neither takes it from that reset's orphans nor hands it to its own.
+type Credits struct {
+	// Present is for the view's fork.
+	Present Credit
+	earlier map[chain.Fork]*Credit
+}
+
+// Leave files the Credit of a fork that the node is leaving.
+func (c *Credits) Leave(fork chain.Fork) {
+	*c.of(fork), c.Present = c.Present, Credit{}
+}
+
+// For returns the Credit of an abandoned fork's orphans.
+func (c *Credits) For(v *View, abandoned chain.Fork) *Credit {
+	last := abandoned + 1 // of the resets that could have carried them
+	for last < v.Fork && v.originOf(last+1).Fork <= abandoned {
+		last++
+	}
+	if last >= v.Fork {
+		return &c.Present
+	}
+	c.of(last).open(v, last)
+	return c.of(last)
+}
+
+// Expire forgets those of the forks before one.
+func (c *Credits) Expire(firstLive chain.Fork) {
+	maps.DeleteFunc(c.earlier, func(fork chain.Fork, _ *Credit) bool { return fork <= firstLive })
+}
+
+func (c *Credits) of(fork chain.Fork) *Credit {
+	if c.earlier == nil {
+		c.earlier = map[chain.Fork]*Credit{}
+	}
+	if c.earlier[fork] == nil {
+		c.earlier[fork] = &Credit{}
+	}
+	return c.earlier[fork]
 }

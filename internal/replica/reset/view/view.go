@@ -70,8 +70,10 @@ func (v *View) Abandoned(block chain.Header) bool {
 
 // Origin returns the checkpoint that the carry began at. A reset can come in
 // mid-carry, and then inherits what the fork before had still to carry.
-func (v *View) Origin() chain.Header {
-	origin := v.Anchor.Base(v.Fork)
+func (v *View) Origin() chain.Header { return v.originOf(v.Fork) }
+
+func (v *View) originOf(fork chain.Fork) chain.Header {
+	origin := v.Anchor.Base(fork)
 	for origin.Carrying {
 		origin = v.Anchor.Base(origin.Fork)
 	}

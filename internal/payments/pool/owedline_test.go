@@ -1,0 +1,87 @@
+package pool
+
+import (
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/payments/history/historytest"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+// selected returns what a proposer would take, if it were also offered some payments.
+func (r *orderRig) selected(offered ...chain.Payment) []chain.Payment {
+	owed, others := r.pool.Select(r.Now, roomy, roomy, usualRation, []ledger.Lot{r.lot(offered...)})
+	return append(owed, others...)
+}
+
+func (r *orderRig) refuses(payments ...chain.Payment) bool {
+	batch := must.Get(r.Store.Build(r.Head().Tip, r.Now, payments, roomy))
+	must.Do(r.Store.MoveTo(r.Head().Tip))
+	wrongs, _ := r.pool.CompareWithOwed(batch)
+	return wrongs
+}
+
+func TestNoConversionEndsABlockedPayment(t *testing.T) {
+	for name, room := range map[string]int{"in the pool": 1, "shelved": 0} {
+		r := newOrderRig(t, roomy)
+		gap, blocked, conversion := r.Pay(4, 1, 5, 0), r.Pay(4, 1, 5, 1), r.PayOrder(r.Order(4, "", "first"), 5)
+		r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(blocked)})
+		r.pool.Shelve(r.Now, room)
+		if !r.refuses(conversion) || len(r.selected(conversion)) > 0 {
+			t.Errorf("%s: the conversion may pass", name)
+		}
+		ready := r.Pay(2, 1, 5, 0)
+		r.pool.Reinclude(r.Now, Orphan{ID: chain.Hash{1}, Lot: r.lot(ready)})
+		expect(t, r.selected(conversion), ready)
+		if r.refuses(ready, gap) {
+			t.Errorf("%s: the gap can't be closed", name)
+		}
+	}
+}
+
+func TestAnOwedPaymentWaitsForTheBlockedOneThatFundedIt(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	gap, wage := r.Pay(0, 7, 1, 0), r.Pay(0, 1, 1000, 1)
+	rent, passedOn, covered := r.Pay(1, 2, historytest.Balance+900, 1), r.Pay(2, 3, historytest.Balance+900, 0), r.Pay(1, 3, 1, 0)
+	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(wage, covered, rent, passedOn)})
+	if next := r.pool.NextOrphans(); len(next) > 0 || !r.refuses(covered, rent) {
+		t.Errorf("the rent may fail, or its orphan is one of %d that may be named", len(next))
+	}
+	expect(t, r.selected(rent), covered)
+	r.block(covered)
+	if !r.refuses(rent) {
+		t.Error("a voter lets the rent fail")
+	}
+	expect(t, r.selected(rent, passedOn))
+	r.block(gap)
+	expect(t, r.selected(), wage, rent, passedOn)
+}
+
+func TestAnOwedPaymentWaitsForNoFunderThatHasExpired(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	wage, rent := r.Pay(0, 1, 1000, 1), r.Pay(1, 2, historytest.Balance+900, 0)
+	wage.Expires = r.Now.Seconds() + 1
+	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(r.Signed(wage), rent)})
+	expect(t, r.selected())
+	r.block()
+	r.block()
+	expect(t, r.selected(), rent)
+}
+
+// The payer's balance stands for a deposit, which came between the two orders and which the new fork has made first.
+func TestAnOrderThatHadFailedTakesNoMoneyFromOneThatHadPaid(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	r.block(r.PayOrder(r.Order(0, "", "first"), 1))
+	failed, paid := r.PayOrder(r.Order(0, "", "failed"), historytest.Balance/2), r.PayOrder(r.Order(0, "", "paid"), historytest.Balance/10*9)
+	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(failed), Failed: Failures{failed.Signature: true}})
+	r.block()
+	expect(t, r.selected(failed))
+
+	r.pool.Reinclude(r.Now, Orphan{ID: chain.Hash{1}, Lot: r.lot(paid)})
+	r.pool.NoteAllRead(true)
+	r.block()
+	expect(t, r.selected(), paid)
+	r.block(paid)
+	expect(t, r.selected(), failed)
+}
