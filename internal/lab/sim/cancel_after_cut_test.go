@@ -243,3 +243,47 @@ func TestANodeThatReturnsWithTheQuorumOffersNothingPastTheOwners(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// cancelPastAFollower leaves a payment at the deepest follower, behind a gap, and its void at the first validator.
+func (r cancelRace) cancelPastAFollower() (follower *node) {
+	follower = r.nodes[len(r.nodes)-1]
+	if upstream := r.nodes[4]; upstream != follower {
+		each(r.nodes[:4], func(n *node) { r.sever(follower, n) })
+		follower.kill()
+		follower.seeds = []*node{upstream}
+		follower.start()
+	}
+	r.within(time.Minute, "the follower is ready", func() bool { return follower.process.answers() && !isCutOff(follower) })
+	r.expect(follower.process.post(r.signFeePayment(payingWallets, 1, 1, longLife)), "the payment was refused")
+	r.runFor(time.Second)
+	r.cancel(r.nodes[0])
+	return follower
+}
+
+func TestACancelOutlivesARestartOfAllValidators(t *testing.T) {
+	t.Parallel()
+	for _, followers := range []int{1, 2} {
+		cancelCase{seeds: 3, voids: 1, validators: 4, followers: followers}.wins(t, func(r cancelRace) {
+			r.cancelPastAFollower()
+			each(r.nodes[:4], (*node).kill)
+			each(r.nodes[:4], (*node).start)
+			r.within(commitLimit, "all vote", func() bool { return allVote(r.nodes[:4]) })
+			gap := r.signFeePayment(payingWallets, 0, 0, longLife)
+			r.within(commitLimit, "the gap is closed", func() bool { return r.nodes[1].process.post(gap) })
+		})
+	}
+}
+
+// The validators are left with the void only as one another's notice. The payment then comes from a client.
+func TestAVoidThatKeepsAPaymentOutEntersInItsPlace(t *testing.T) {
+	t.Parallel()
+	cancelCase{seeds: 3, voids: 1, validators: 4}.wins(t, func(r cancelRace) {
+		r.cancel(r.nodes[0])
+		for _, n := range r.nodes {
+			n.kill()
+			n.start()
+			r.runFor(8 * time.Second)
+		}
+		r.pay(r.nodes[1])
+	})
+}

@@ -136,6 +136,7 @@ func (p *Pool) submitByNonce(now chain.Time, a *arrival) error {
 		}
 		if p.outranks(now, a.top, a.Payment, math.MaxInt64) {
 			p.replaced++
+			p.keepForClient(now, a.top) // as if it had come second, since its own node may have restarted
 			return nil
 		}
 		e = p.insert(now, a)
@@ -146,12 +147,16 @@ func (p *Pool) submitByNonce(now chain.Time, a *arrival) error {
 	} else if !e.posted && !e.aside && a.Nonce-a.nextNonce() >= horizon(p.counts.Posted, p.limit) {
 		return p.refuse(now, a) // what it holds as an owner would take the clients' room too
 	}
+	p.keepForClient(now, e)
+	return nil
+}
+
+func (p *Pool) keepForClient(now chain.Time, e *entry) {
 	if !e.posted {
 		p.notePosted(e)
 	}
 	p.publishVoid(e)
 	p.answerFor(now, e)
-	return nil
 }
 
 // answerFor has a payment handed on until its nonce is used, if it is a client's or has taken the place of one.

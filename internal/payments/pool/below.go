@@ -13,8 +13,11 @@ func (p *Pool) WantedFromBelow(now chain.Time, sent ledger.Lot, d Delivery) ledg
 	sent = sent.Only(func(i int) bool {
 		return sent.Payments[i].CheckForm() == nil && (!d.Notice || HasNoRank(&sent.Payments[i]))
 	})
-	wanted := make([]bool, sent.Len())
+	wanted, follower := make([]bool, sent.Len()), &holders{key: d.From, below: true}
 	p.visit(sent, func(i int, a *arrival) {
+		if HasNoRank(a.Payment) {
+			p.noteBelow(a.top, follower)
+		}
 		payment, its, taken := a.Payment, a.its, p.counts.Posted+p.limit/4
 		switch held := a.held(); {
 		case (held != nil && held.posted && (!d.Notice || held.hasWonBelow())) || its.Nonce == ledger.NoAccount:
@@ -29,6 +32,7 @@ func (p *Pool) WantedFromBelow(now chain.Time, sent ledger.Lot, d Delivery) ledg
 
 // SubmitFromBelow is SubmitLot for the payments that a follower has passed up. It sends again what is refused.
 func (p *Pool) SubmitFromBelow(now chain.Time, lot ledger.Lot, d Delivery) {
+	follower := &holders{key: d.From, below: true}
 	p.visit(lot, func(_ int, a *arrival) {
 		payment, id, top := a.Payment, *a.id, a.top
 		if isOrder(payment) {
@@ -42,10 +46,14 @@ func (p *Pool) SubmitFromBelow(now chain.Time, lot ledger.Lot, d Delivery) {
 			p.dropBeneath(top, func(e *entry) bool { return e.id == id }) // so that it goes on top again
 		}
 		_ = p.submitByNonce(now, a)
+		e := p.senderOf(payment.From).at(payment.Nonce)
+		if !payment.IsVoid() {
+			p.noteBelow(e, follower)
+		}
 		if !d.Notice {
 			return
 		}
-		if e := p.senderOf(payment.From).at(payment.Nonce); e != nil && e.id == id && !e.hasWonBelow() {
+		if e != nil && e.id == id && !e.hasWonBelow() {
 			p.announce(e)
 			p.count(e, -1)
 			e.notice.follower = d.From

@@ -82,6 +82,7 @@ type Pool struct {
 	orders            orders
 	handovers         handovers
 	notices           notices
+	voidsBelow        voidsBelow
 	cuts              cuts
 	openings          openings
 	// stock is set during a visit.

@@ -28,6 +28,8 @@ const (
 type holders struct {
 	key  chain.Key
 	rest *holders
+	// below says that it is a follower which passed the payment up, and is told only of a void.
+	below bool
 }
 
 func (h *holders) with(added *holders) *holders {
@@ -36,12 +38,15 @@ func (h *holders) with(added *holders) *holders {
 	}
 	count := 0
 	for each := h; each != nil; each = each.rest {
+		if each.below != added.below {
+			continue
+		}
 		count++
 		if each.key == added.key || count == mostHolders {
 			return h
 		}
 	}
-	return &holders{added.key, h}
+	return &holders{added.key, h, added.below}
 }
 
 // A notice has a payment sent to those that may have a rival of it.
@@ -96,6 +101,7 @@ func (p *Pool) takesRival(now chain.Time, top *entry, rival *chain.Payment) bool
 func (p *Pool) oust(now chain.Time, rival, e *entry) {
 	e.run, e.cost, e.awaited, e.ticket, e.beneath = rival.run, rival.cost, rival.awaited, rival.ticket, rival.beneath
 	rival.cost = 0
+	p.passBelowOn(rival, e)
 	if !rival.isCancelledBy(&e.Payment) {
 		p.replaced++
 	} else if e.run != 0 && !slices.Contains(p.cuts.voided, e.run) {
@@ -143,7 +149,9 @@ func (p *Pool) dropBeneath(top *entry, unwanted func(*entry) bool) {
 // succeed has an entry sent to all that may still take another for the one on top.
 func (p *Pool) succeed(e, former *entry) {
 	for h := former.holders; h != nil; h = h.rest {
-		p.noteMisled(e, h.key)
+		if !h.below {
+			p.noteMisled(e, h.key)
+		}
 	}
 	if former.notice != nil {
 		for _, key := range former.notice.misled {

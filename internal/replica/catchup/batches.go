@@ -160,13 +160,25 @@ func (m *Machine) nextTip(goal Goal) (chain.BatchRef, bool) {
 	if worthFetching(goal.Through) {
 		return goal.Through, true
 	}
-	if tip := m.Chain.Head().Tip; !m.spared(tip) {
-		return m.reachable(tip), true
+	if !m.spared(m.Chain.Head().Tip) {
+		return m.reachable(m.steadyTip()), true
 	}
 	if i := slices.IndexFunc(goal.Tips, worthFetching); i >= 0 {
 		return goal.Tips[i], true
 	}
 	return chain.BatchRef{}, false
+}
+
+// steadyTip returns the head's, unless that would only put off the work on an earlier one. Headers
+// are fetched from the top down, so blocks that come faster than a round trip would keep them from ever ending.
+func (m *Machine) steadyTip() chain.BatchRef {
+	head := m.Chain.Head()
+	farAhead := head.Tip != m.aim.Tip && !m.Chain.Batch(head.Tip.ID).Known() && head.Tip.Seq > m.Chain.Published().Tip.Seq+leastWindow
+	m.outrun = farAhead && (m.outrun || !m.batches.lacks.ID.IsZero())
+	if block, _ := m.Chain.Block(m.aim.Height); !m.outrun || block.Header != m.aim || m.spared(m.aim.Tip) || m.batches.headers.Tries() >= stuckTries {
+		m.aim = head
+	}
+	return m.aim.Tip
 }
 
 // reachable returns the checkpoint's tip while that is lacking, if nobody has served a header above it. That

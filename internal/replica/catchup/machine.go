@@ -110,7 +110,10 @@ type Machine struct {
 	// batches are those that votes need, and backfill those that a loan has skipped.
 	batches, backfill batchFetch
 	// unserved is the last unanchored batch whose header peers failed to send.
-	unserved  chain.BatchRef
+	unserved chain.BatchRef
+	// aim is the committed block whose batches are being fetched, and outrun says that a later one came before its headers.
+	outrun    bool
+	aim       chain.Header
 	borrowing borrowing
 	download  download
 	stall     stall

@@ -94,6 +94,19 @@ func TestBatchesAreFetchedAWindowAheadAndAddedInOrder(t *testing.T) {
 	}
 }
 
+func TestAFarTipIsKeptWhileBlocksOutrunItsHeaders(t *testing.T) {
+	r := newRig(0, 4)
+	r.net.Say(1, wire.Status{Oldest: 1, Held: 100})
+	for _, height := range []int{40, 60} {
+		r.state.Keep(chainstate.Block{Header: r.Blocks[height]})
+		r.state.JumpTo(r.Blocks[height])
+		r.step(10*time.Millisecond, wire.WantBatchHeaders)
+	}
+	if taken := r.OnBatchHeaders([]chain.BatchHeader{r.Batches[40], r.Batches[39]}); len(taken) != 2 {
+		t.Errorf("it took %d headers of the answer to its first request", len(taken))
+	}
+}
+
 func TestBodiesStayWantedWhileANewTipIsTraced(t *testing.T) {
 	r := newRig(10, 4)
 	r.step(0, wire.WantBatch)

@@ -3,6 +3,7 @@ package follow
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -29,6 +30,8 @@ type posts struct {
 	mark   uint64
 	sentTo *upstream
 	sentAt chain.Time
+	// toldAt is when voids last went down.
+	toldAt chain.Time
 	// swept is the beat at which the pool last looked for overdue payments.
 	swept int
 	// strays are from peers that may have had a place here, and have none. They share one downstream's room and turn.
@@ -86,6 +89,21 @@ func (t *Tree) checkPosts() {
 			t.posts.checking = false
 			for _, i := range forgers {
 				t.bar(parcels[i].From, ledger.ErrForged)
+			}
+		}
+	})
+}
+
+// passVoidsDown sends them as posts, so that a follower keeps and repeats each as it did the payment.
+func (t *Tree) passVoidsDown() {
+	if !t.cfg.Pool.OwesVoidsBelow() || !t.cfg.Clock.Every(&t.posts.toldAt, beatEvery) {
+		return
+	}
+	t.cfg.Jobs.Beside(func() func() {
+		voids := t.cfg.Pool.VoidsBelow(postsAtOnce)
+		return func() {
+			for _, follower := range slices.SortedFunc(maps.Keys(voids), chain.Key.Compare) {
+				t.sendPosts(follower, voids[follower])
 			}
 		}
 	})

@@ -227,6 +227,7 @@ func (t *Tree) Step() {
 	t.signWords()
 	t.pushNews()
 	t.checkPosts()
+	t.passVoidsDown()
 	t.correctFormer()
 	t.cfg.Pool.HearOfLag(t.lagAbove())
 	if t.role == Member && !t.gathers() {

@@ -22,12 +22,20 @@ func (r *Runs) holdIfLate(fresh *run, cutAt chain.Height) {
 		return
 	}
 	if wholeBlocks := time.Duration(present - cutAt - 1); wholeBlocks*max(r.Turns.Interval(), freeBeatGap) >= lateAfter {
-		fresh.heldUntil = r.Clock.Now().Add(pool.Patience)
+		fresh.heldUntil, fresh.lateAt = r.Clock.Now().Add(pool.Patience), present-1
 	}
 }
 
-// mayPropose reports that a live run is checked, and that its owner has had the time to withdraw it.
-func (r *Runs) mayPropose(held *run) bool { return held.lot != nil && r.Clock.Now() >= held.heldUntil }
+// mayPropose reports that a live run is checked, and that its owner stands by it.
+func (r *Runs) mayPropose(held *run) bool {
+	return held.lot != nil && (held.heldUntil == 0 || r.isBorneOut(held))
+}
+
+// isBorneOut reports that a late run's owner has caught up, and outlived the time to withdraw it. A dead owner's silence is no consent.
+func (r *Runs) isBorneOut(late *run) bool {
+	owner := r.Peers.Get(late.origin)
+	return owner != nil && owner.StatusAt >= late.heldUntil && owner.Status.Height >= min(late.lateAt, r.Chain.Head().Height)
+}
 
 // OnWithdrawn ends only runs that came late. Otherwise a client could spoil every run, for one fee each.
 func (r *Runs) OnWithdrawn(origin chain.Key, names []wire.RunName) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/peers/peerstest"
@@ -36,4 +37,28 @@ func TestOnlyALateRunInALargeCancelWaitsAndCanBeWithdrawn(t *testing.T) {
 			t.Errorf("%s: held is %t, and %d payments are left", name, isHeld, left)
 		}
 	}
+}
+
+func TestALateRunIsProposedOnlyIfItsOwnerStillFollowsTheChain(t *testing.T) {
+	const owner = 2
+	r := newEqualRig()
+	for range 3 {
+		r.commitEmpty()
+	}
+	r.Owner.OnCancelling(peerstest.Key(5))
+	r.Runs.OnRun(peerstest.Key(owner), wire.Run{Body: runOf(0, 10, 0), CutAt: 2})
+	r.checkRuns()
+	expect := func(want bool, when string) {
+		t.Helper()
+		if r.Runs.mayPropose(r.Runs.live[0]) != want {
+			t.Errorf("%s, it may be proposed: %t", when, !want)
+		}
+	}
+	r.Say(owner, wire.Status{Height: 4})
+	r.Wait(pool.Patience)
+	expect(false, "with its owner silent")
+	r.Say(owner, wire.Status{Height: 1})
+	expect(false, "as the stalled link goes on delivering")
+	r.Say(owner, wire.Status{Height: 4})
+	expect(true, "with its owner in step")
 }

@@ -42,8 +42,9 @@ type run struct {
 	lot *ledger.Lot
 	// arrived is when it came, or for a run that is not live, when it ended.
 	arrived chain.Time
-	// heldUntil is set on one that came late.
+	// heldUntil is set on one that came late, when the head was at lateAt.
 	heldUntil chain.Time
+	lateAt    chain.Height
 	// These are set on this node's own.
 	number   uint32
 	cutAt    chain.Height

@@ -46,7 +46,8 @@ func (t *takings) collect(v *view.View) {
 
 func (t *takings) step(v *view.View, in *Input, full int) (s settlement) {
 	t.collect(v)
-	if s.closed = in.Closed - t.closed; s.closed > 0 {
+	s.closed = in.Closed - t.closed
+	if s.closed > 0 {
 		paid := min(t.paid, s.closed)
 		s.pays, s.earned = 2*paid >= min(s.closed, full), worth(paid)
 		if paid >= full {

@@ -1,0 +1,13 @@
+# Quick blocks starved a distant follower
+
+**Found by** a tester, a model.
+
+**How it showed.** With 10 ms blocks and round trips of 200 ms, a follower's ledger was at height 2 of 4,490.
+
+**Cause.** Headers are fetched from the head's tip down. The head had always moved before they came, so each answer was dropped.
+
+**Fix.** Once a later block has outrun the headers, the node keeps its aim until it holds that batch. Keeping it whenever the node was behind would have put off new headers in an ordinary catch-up, and a test said so.
+
+**Cost.** None measured.
+
+**Tests.** `TestAFarTipIsKeptWhileBlocksOutrunItsHeaders` failed before.
