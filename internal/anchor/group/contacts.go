@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"harbor.example/kestrel/chain"
 )
 
 const (
@@ -110,6 +112,9 @@ func (m *Member) greet() {
 		if p := m.contacts.peers[name]; p != nil {
 			h.Echo, h.Held = p.stamp, m.now.Sub(p.heard)
 		}
+		if theirs := m.helloOf(name); theirs != nil && theirs.Token == m.cfg.Token { // the last release compares the hash itself
+			h.Token = m.cfg.Token
+		}
 		if name != m.cfg.Name {
 			m.send(name, Message{Hello: &h})
 		}
@@ -119,7 +124,7 @@ func (m *Member) greet() {
 func (m *Member) hello() hello {
 	h := hello{
 		Stamp: m.contacts.stampAt(m.now), URL: m.urlOf(m.cfg.Name), Known: m.known, Phase: m.phase, Ticket: m.ticket, Group: m.group, Promised: m.promised,
-		Rank: m.rank(), MayFound: m.mayFound(), Votes: m.lineup.votes(m.ticket), Leader: m.leader(), Health: m.health(), Token: m.cfg.Token,
+		Rank: m.rank(), MayFound: m.mayFound(), Votes: m.lineup.votes(m.ticket), Leader: m.leader(), Health: m.health(), Token: m.tokenMark(),
 		Build: m.cfg.Build, Condition: m.condition(),
 	}
 	if m.cfg.Keys != nil {
@@ -133,4 +138,9 @@ func (m *Member) hello() hello {
 		h.Lineup = new(m.node.storage.applied.Lineup)
 	}
 	return h
+}
+
+// tokenMark stands in for the token's hash, from which a thief at a member's address could make validators' tokens.
+func (m *Member) tokenMark() chain.Hash {
+	return chain.Digest("kestrel/hello-token/v1", []chain.Hash{m.cfg.Token})
 }

@@ -85,7 +85,7 @@ func (m *Member) Status() Status {
 			h = nil
 		}
 		if h != nil {
-			row.Role, row.Delay, row.OtherToken = m.roleOf(seat.Name, h), h.Health.delay(), h.Token != own.Token
+			row.Role, row.Delay, row.OtherToken = m.roleOf(seat.Name, h), h.Health.delay(), h.Token != own.Token && h.Token != m.cfg.Token
 			row.Build, row.Keys, row.Condition = h.Build, h.Keys, h.Condition
 		}
 		s.Members = append(s.Members, row)

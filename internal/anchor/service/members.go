@@ -43,7 +43,11 @@ func (s *Service) learnRoster() {
 // lacksMembers reports that the group was formed without members that the log names. It is about to end.
 func (s *Service) lacksMembers() bool { return s.publishedRoster().Version > s.roster.Version }
 
+// draftRoster logs the token's holders first, since only the old roster shows who has left.
 func (s *Service) draftRoster() *authority.Change {
+	if holders, isMore := s.tokenHolders(); isMore {
+		return s.authority.Draft(s.now(), holders.Entry())
+	}
 	if s.lacksMembers() || reflect.DeepEqual(s.roster, s.publishedRoster()) {
 		return nil
 	}

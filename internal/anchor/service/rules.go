@@ -35,6 +35,9 @@ func (s *Service) Rules() (api.Rules, error) {
 func (s *Service) ProposeRules(p remote.RuleProposal, done func(api.Rules, error)) {
 	s.changeRules(s.mustTakeToken, done, func() (*authority.Change, error) {
 		change, err := s.authority.DraftProposal(s.now(), p.Set, p.NoticeMS)
+		if inForce := s.authority.Log().Rules(); err == nil && must.Get(inForce.Overlay(p.Set)).AnchorKey != inForce.AnchorKey {
+			err = s.checkTokenStayed()
+		}
 		// A leader that has yet to hear who is up leaves that check to the enactment.
 		if err == nil && s.clock.since(s.turn.began) >= authority.RollCallTime {
 			err = s.checkSeats(must.Get(s.authority.Log().Rules().Overlay(p.Set)))
