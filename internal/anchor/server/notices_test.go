@@ -2,6 +2,7 @@ package server
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -300,5 +301,30 @@ func TestAnAnchorSignsAloneOnlyUntilAQuorumIsBack(t *testing.T) {
 		r.keepPolling(3*time.Second, all...)
 		r.offer(all[0].log, 0)
 		r.wantCheckpoint(first)
+	})
+}
+
+func TestARestoredAnchorDeniesNoBlockThatMayBeFinal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir, all := running(t, 100)
+		backup := dir.Clone()
+		block := r.offer(all[0].log, 0)
+		r.poll(all[:3]...)
+		r.end()
+
+		r = startOn(t, r.Chain, backup, nil)
+		r.keepPolling(2*time.Second, all[:3]...)
+		r.keepPolling(5*time.Second, all[:2]...)
+		r.signsAfter(0, true)
+		paths := []string{termsPath + "?challenge=" + chain.Hash{1}.String(), fmt.Sprint(firstProofPath, "?height=", block.Height)}
+		for _, want := range []int{http.StatusServiceUnavailable, http.StatusOK} {
+			for _, path := range paths {
+				if answer := r.get(path); answer.Code != want {
+					t.Errorf("%.20s gave %d, want %d", path, answer.Code, want)
+				}
+			}
+			r.keepPolling(3*time.Second, all...)
+			r.wantCheckpoint(block)
+		}
 	})
 }

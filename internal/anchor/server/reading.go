@@ -236,7 +236,7 @@ func (s *server) getFirstProof(r *http.Request) (any, error) {
 	}
 	v, err := s.fresh(r.Context())
 	if err == nil {
-		err = v.MustSign()
+		err = v.MustBeCurrent()
 	}
 	if err != nil {
 		return nil, err

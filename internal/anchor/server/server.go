@@ -238,7 +238,7 @@ func (s *server) routes(from origin) http.Handler {
 		{http.MethodGet, statusPath, s.getStatus},
 		{http.MethodGet, "/v1/log", s.onceInTurn(s.getLog)},
 		{http.MethodGet, "/v1/head", s.onceSigning(s.getHead)},
-		{http.MethodGet, termsPath, s.onceSigning(s.getTerms)},
+		{http.MethodGet, termsPath, s.onceCurrent(s.getTerms)},
 		{http.MethodGet, firstProofPath, s.getFirstProof},
 		{http.MethodGet, "/v1/keys/{key}", s.onceSigning(s.getKey)},
 		{http.MethodGet, "/v1/registrations/{seq}", s.onceSigning(s.getRegistration)},
@@ -258,7 +258,7 @@ func (s *server) routes(from origin) http.Handler {
 		{http.MethodGet, escrowPath, s.onceSigning(s.getEscrow)},
 		{http.MethodGet, "/v1/movements", s.onceSigning(s.getMovements)},
 		{http.MethodPost, "/v1/deposits", s.forOperator(s.onceSigning(s.postDeposit))},
-		{http.MethodPost, claimsPath, s.onceSigning(s.postClaim)},
+		{http.MethodPost, claimsPath, s.onceCurrent(s.postClaim)},
 		{http.MethodPut, "/v1/faults", s.forOperator(s.putFaults)},
 	} {
 		mux.Handle(route.method+" "+route.path, s.answer(from, route.handle))
@@ -335,6 +335,11 @@ func (s *server) reply(w http.ResponseWriter, r *http.Request, value any, err er
 // onceSigning spares a caller the refusal during an ordinary roll call.
 func (s *server) onceSigning(handle handler) handler {
 	return s.once(func(v *view) bool { return v.MustSign() == nil }, handle)
+}
+
+// onceCurrent also waits for a block whose notice came back in the roll call.
+func (s *server) onceCurrent(handle handler) handler {
+	return s.once(func(v *view) bool { return v.MustBeCurrent() == nil }, handle)
 }
 
 // onceInTurn spares a caller the refusal between this member's election and its first commit.

@@ -85,7 +85,7 @@ func (s *Service) mayInstruct(i authority.Instruction) error {
 	case i.IsDeposit():
 		return cmp.Or(s.mustTakeToken(), s.checkClock())
 	}
-	return cmp.Or(s.mustSign(), s.checkClock())
+	return cmp.Or(s.mustSign(), refusalBehind(s.authority.Pending()), s.checkClock())
 }
 
 // awaitConfirmation holds a lasting refusal too, since a restore could lose its grounds.

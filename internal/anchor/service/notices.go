@@ -110,6 +110,14 @@ func (s *Service) untilNextNotice() time.Duration {
 
 func (s *Service) isHeld(p *authority.Pending) bool { return s.faults().HoldProofs && !p.Inherited }
 
+// refusalBehind refuses while a notice from before the roll call waits, since a restore may have lost its block's entry.
+func refusalBehind(p *authority.Pending) error {
+	if p == nil || !p.Inherited {
+		return nil
+	}
+	return retrySoon(fmt.Sprintf("block %d may be final already, and the anchor is waiting for over two-thirds of the stake to save its notice again", p.Block.Height))
+}
+
 func (s *Service) draftFinal() *authority.Change {
 	if p := s.authority.Pending(); p == nil || s.isHeld(p) || s.turn.proofsYield {
 		return nil

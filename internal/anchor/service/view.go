@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -99,6 +100,9 @@ func (v *View) MustSign() error {
 	return refusalWhile(v.Waiting)
 }
 
+// MustBeCurrent is MustSign for an answer that says what is not final.
+func (v *View) MustBeCurrent() error { return cmp.Or(v.MustSign(), refusalBehind(v.pending)) }
+
 // Continues reports that what was checked against an earlier view still holds: this member still leads, under the same
 // roll call, and has dropped no entry.
 func (v *View) Continues(earlier *View) bool {
@@ -130,7 +134,7 @@ func (v *View) Head(challenge chain.Hash) (anchor.Head, error) {
 
 // Terms is Head for a wallet, which has read so many entries.
 func (v *View) Terms(challenge chain.Hash, cursor, since uint64) (*anchor.Terms, error) {
-	if err := v.MustSign(); err != nil {
+	if err := v.MustBeCurrent(); err != nil {
 		return nil, err
 	}
 	terms := v.log.Frozen().Terms(cursor) // a copy, since anyone may ask for the set at any cursor
