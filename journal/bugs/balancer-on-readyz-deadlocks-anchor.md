@@ -8,6 +8,6 @@
 
 **Fix.** It passes once the member votes under a leader, and its body names any such wait.
 
-**Cost.** A script that took `/readyz` to mean that the anchor signs must look at `waiting` too.
+**Cost.** A script that took `/readyz` to mean that the anchor signs must look at `waiting` too. Our own scenarios did: `anchor-old-disks` failed until `await-voting` again waited for the roll call.
 
 **Test.** Each test of the roll call, such as `TestAnAnchorThatLostEntriesGetsThemBackBeforeItSigns`, now demands a 200 that names the wait.

@@ -3,6 +3,7 @@ package devnet
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -171,9 +172,11 @@ func (c *Cluster) url(i int) string {
 	return c.Manifest.Nodes[i].API
 }
 
-// IsReady reports whether a node or a member passes its own check of readiness.
+// IsReady reports whether a node or a member passes its own check of readiness. A member's group must have ended its roll call too.
 func (c *Cluster) IsReady(ctx context.Context, i int) bool {
-	return c.Probe(ctx, i, "/readyz", func(io.Reader) error { return nil }) == nil
+	var answer struct{ Waiting string }
+	err := c.Probe(ctx, i, "/readyz", func(body io.Reader) error { return json.NewDecoder(body).Decode(&answer) })
+	return err == nil && (i > Anchor || answer.Waiting == "")
 }
 
 // Probe gets a path from a node or a member once.
