@@ -120,7 +120,7 @@ mutate internal/replica/pace/due.go 'grid := chain.Time(' 'grid := 3 * chain.Tim
 random 'fresh payments wait as long as ever'
 
 echo "without history's doubt about orders from before it begins"
-mutate internal/payments/history/orderfate.go 'case !h.covers(q.Since):' 'case false:'
+mutate internal/payments/history/orderfate.go 'if !h.line.startsBefore(q.Since) {' 'if false {'
 random 'the receipt table' -orders
 
 echo "without the group's check that its leader still leads"
