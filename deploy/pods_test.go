@@ -22,7 +22,7 @@ func TestANewPodTakesOnlyWhatChangedInItsSecret(t *testing.T) {
 			init := exec.CommandContext(t.Context(), "sh", "-ec", script)
 			init.Env = append(os.Environ(), "HOSTNAME=pod-0")
 			must.Pass(t, init.Run())
-			if got := string(must.Get(os.ReadFile(filepath.Join(dir, "volume/home/token")))); got != want {
+			if got, _ := os.ReadFile(filepath.Join(dir, "volume/home/token")); string(got) != want {
 				t.Errorf("%s: a new pod has the token %q, want %q", manifest, got, want)
 			}
 		}
@@ -33,6 +33,8 @@ func TestANewPodTakesOnlyWhatChangedInItsSecret(t *testing.T) {
 		newPodHas("replaced in the home")
 		write("secret/pod-0.token", "replaced in the secret")
 		newPodHas("replaced in the secret")
+		must.Pass(t, os.Remove(filepath.Join(dir, "volume/home/token")))
+		newPodHas("")
 		must.Pass(t, os.RemoveAll(filepath.Join(dir, "volume/home")))
 		newPodHas("replaced in the secret")
 	}

@@ -167,11 +167,11 @@ func (l *Log) RulesDue(now chain.Time) (due []*Enactment) {
 	return due
 }
 
-// RepairsOf returns the changes to come that have the last word on one of an earlier one's rules, and are due no later.
-func (l *Log) RepairsOf(mistake *Enactment) (repairs []Enactment) {
+// RepairsOf returns the changes that have the last word on one of an earlier one's rules, and are due but have not begun.
+func (l *Log) RepairsOf(mistake *Enactment, now chain.Time) (repairs []Enactment) {
 	left := maps.Clone(mistake.Set)
 	for _, later := range slices.Backward(l.book.Enacted[mistake.Number:]) {
-		if later.Begun == 0 && later.Date > mistake.Date {
+		if later.Begun == 0 && later.Date > max(now, mistake.Date) {
 			continue
 		}
 		before := len(left)
@@ -183,6 +183,16 @@ func (l *Log) RepairsOf(mistake *Enactment) (repairs []Enactment) {
 		}
 	}
 	return repairs
+}
+
+// AwaitsRepair reports that a rule has the value of a mistake which had to begin first, so nothing should act on it.
+func (l *Log) AwaitsRepair(name string, now chain.Time) bool {
+	for _, e := range slices.Backward(l.book.Enacted) {
+		if _, sets := e.Set[name]; sets && e.Begun > 0 {
+			return slices.ContainsFunc(l.RepairsOf(&e, now), func(repair Enactment) bool { return repair.Set[name] != "" && repair.Index < e.Begun })
+		}
+	}
+	return false
 }
 
 // RulesOnceBegun returns what Rules will be if the enactment with an ID is the next to begin.

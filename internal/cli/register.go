@@ -120,10 +120,10 @@ func checkReady(ctx context.Context, h *home.Node) error {
 	}
 	var overview httpapi.Overview
 	if err := asked.get(ctx, "/v1/overview", &overview); err != nil {
-		return fmt.Errorf("the node at %s is not ready: %w", asked.url, err)
+		return fmt.Errorf("the node at %s is not ready: %w", api.Redact(asked.url), err)
 	}
 	if overview.Node != h.Key.Public() {
-		return fmt.Errorf("another node answers at %s", asked.url)
+		return fmt.Errorf("another node answers at %s", api.Redact(asked.url))
 	}
 	if !overview.Ready {
 		return errors.New("the node is not ready")

@@ -24,6 +24,8 @@ type askedNode struct {
 	url     string
 	key     chain.Key
 	chainID chain.Hash
+	// isHome says that the URL is where a home listens.
+	isHome bool
 }
 
 // recognize refuses the answer of another node that has the port, since its health says nothing of this one's.
@@ -46,7 +48,7 @@ func (c *statusCommand) node() (asked askedNode, err error) {
 		if err != nil {
 			return asked, err
 		}
-		asked.key, asked.chainID = h.Key.Public(), h.Genesis.ChainID()
+		asked.key, asked.chainID, asked.isHome = h.Key.Public(), h.Genesis.ChainID(), true
 		if address = h.Config.API.Listen; strings.HasPrefix(address, ":") {
 			address = "localhost" + address
 		}
@@ -69,5 +71,8 @@ func (c *statusCommand) node() (asked askedNode, err error) {
 func (n askedNode) get(ctx context.Context, path string, into any) error {
 	ctx, cancel := context.WithTimeout(ctx, nodePatience)
 	defer cancel()
+	if n.isHome {
+		ctx = dial.ToOwnMachine(ctx)
+	}
 	return ask.Get(ctx, nodeClient, n.url+path, chain.Hash{}, ask.JSON(into, 8<<20))
 }

@@ -6,7 +6,7 @@
 
 **Cause.** The init container copied every file of the secret over the home's, at each start.
 
-**Fix.** It keeps a copy of what it last took, and takes a file again only if that has changed in the secret, or the home lacks it.
+**Fix.** It keeps a copy of what it last took, and takes a file again only if that has changed in the secret.
 
 **The option that lost.** Copying only what the volume lacks would ignore a key that was revoked in the secret.
 

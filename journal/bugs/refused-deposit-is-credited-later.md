@@ -10,6 +10,6 @@
 
 **The option that lost.** Calling `escrow_closed` temporary would leave an operator no moment at which it is safe to send the money back.
 
-**Cost.** A refusal waits for a quorum. A transfer that met a closed escrow needs a new ID. The entry is a fact that is not binding, so an earlier release passes it on, but does not heed it while it leads. A gap in the log loses the refusals in it.
+**Cost.** A refusal waits for a quorum. A transfer that met a closed escrow must be sent again with another date. The entry is a fact that is not binding, so an earlier release passes it on, but does not heed it while it leads. A gap in the log loses the refusals in it.
 
 **Test.** `TestALateCopyOfARefusedDepositIsRefusedToo`.

@@ -175,7 +175,7 @@ func (t *teller) refuse(m chain.Movement, code api.Code, why string) Result {
 }
 
 func refusedForGood(code api.Code, why string) Result {
-	return Result{Err: api.Refuse(code, "%s; no copy of it will ever be credited, so give the transfer another ID to try again", why), Logged: true}
+	return Result{Err: api.Refuse(code, "%s; no copy of it will ever be credited, so to try again, keep the ID and change its date", why), Logged: true}
 }
 
 func (t *teller) claim(proof *chain.ExitProof, balance uint64) (api.Claimed, error) {

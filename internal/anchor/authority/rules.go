@@ -111,7 +111,7 @@ func (a *Authority) DraftBeginning(now chain.Time, id chain.Hash) *Change {
 
 // DraftSeats posts a registration of no key if the rules have changed the largest set, since only a registration can bring that.
 func (a *Authority) DraftSeats(now chain.Time) *Change {
-	if a.log.SeatsAt(a.log.Registrations()) == a.log.Rules().MaxValidators {
+	if a.log.SeatsAt(a.log.Registrations()) == a.log.Rules().MaxValidators || a.log.AwaitsRepair("max_validators", now) {
 		return nil
 	}
 	was, _ := a.Standing(chain.Key{}) // nobody can sign for this key, so a nonce that a damaged table has lost does no harm

@@ -208,3 +208,33 @@ func TestAnUrgentChangeKeepsARuleThatADistantOneSets(t *testing.T) {
 		}
 	})
 }
+
+// Changes that also set a fee begin in sequence, so the mistake must begin, and the repair after it.
+func TestAMistakeBesideAFeeIsJudgedWithItsRepair(t *testing.T) {
+	for _, seats := range []string{"1", "7"} {
+		synctest.Test(t, func(t *testing.T) {
+			c := withFeeAccount()
+			c.Genesis.MaxValidators = 4
+			c.ID = c.Genesis.ChainID()
+			r := begun(t, c)
+			must.Get(r.server.register(t.Context(), []chain.Registration{r.Registration(4, 90, 0), r.Registration(5, 80, 0), r.Registration(6, 70, 0)}))
+			r.saveAll(4, 5, 6)
+			r.enact(chain.Settings{"max_validators": seats, "fee": "5"}, 10*time.Minute)
+			if seats == "7" { // it is held up, and repaired only then
+				time.Sleep(20 * time.Minute)
+			}
+			r.enact(chain.Settings{"max_validators": "4", "fee": "1"}, 0)
+			r.saveAll(0, 1, 2, 3)
+			time.Sleep(20 * time.Minute)
+			for i := range 4 { // only the validator that a set of one would have is up
+				if r.latest.Load().Log().SetWith(3, 1).Has(r.Key(i).Public()) {
+					r.saveAll(i)
+				}
+			}
+			rules, log := r.rules(), r.latest.Load().Log()
+			if !rules.Changes[1].Begun || log.Registrations() != 3 {
+				t.Errorf("with %s seats: the repair has begun: %v, with %d changes of the largest set", seats, rules.Changes[1].Begun, log.Registrations()-3)
+			}
+		})
+	}
+}

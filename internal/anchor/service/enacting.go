@@ -53,23 +53,17 @@ func (s *Service) quorumFor(open *anchor.Proposal) ([]chain.Approval, error) {
 	return approvals, s.checkReadyFor(after)
 }
 
+// checkMayBegin judges a change together with its repairs, since those begin straight after it.
 func (s *Service) checkMayBegin(due *anchor.Enactment) error {
-	if err := s.checkSavedAndReady(due); err != nil {
-		return err
+	log := s.authority.Log()
+	rules, last := log.RulesOnceBegun(due.ID), due.Index
+	for _, repair := range slices.Backward(log.RepairsOf(due, s.now())) {
+		rules, last = must.Get(rules.Overlay(repair.Set)), repair.Index
 	}
-	for _, repair := range s.authority.Log().RepairsOf(due) {
-		if err := s.checkSavedAndReady(&repair); err != nil {
-			return fmt.Errorf("change %d overrules it, and waits: %w", repair.Number, err)
-		}
+	if s.turn.readers.saved(s.signers()) <= last {
+		return errors.New("no quorum of validators has saved it, and any change that overrules it")
 	}
-	return nil
-}
-
-func (s *Service) checkSavedAndReady(due *anchor.Enactment) error {
-	if s.turn.readers.saved(s.signers()) <= due.Index {
-		return errors.New("no quorum of validators has saved it yet")
-	}
-	return s.checkReadyFor(s.authority.Log().RulesOnceBegun(due.ID))
+	return s.checkReadyFor(rules)
 }
 
 // checkReadyFor says why some rules must not be enacted or begun, given who is up now.
@@ -84,7 +78,7 @@ func (s *Service) runsBuildFor(key chain.Key, rules chain.Rules) bool {
 
 func (s *Service) checkSeats(rules chain.Rules) error {
 	log, readers := s.authority.Log(), &s.turn.readers
-	if rules.MaxValidators == log.Rules().MaxValidators {
+	if rules.MaxValidators == log.Rules().MaxValidators || rules.MaxValidators == log.SeatsAt(log.Registrations()) {
 		return nil
 	}
 	set := log.SetWith(log.Registrations(), rules.MaxValidators)

@@ -14,7 +14,7 @@ import (
 // checkKey says why the anchor could not sign by a key.
 func (s *Service) checkKey(key chain.Key) error {
 	switch log := s.authority.Log(); {
-	case key == log.Rules().AnchorKey:
+	case key == log.Rules().AnchorKey || key == log.Keys().Current():
 		return nil
 	case log.Keys().Has(key) || len(log.Keys().Handovers) == anchor.MaxHandovers:
 		return fmt.Errorf("the anchor has had the key %s before, or has had too many", key)

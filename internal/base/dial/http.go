@@ -42,10 +42,8 @@ func httpOver(dial dialFunc) *http.Client {
 		Proxy: proxyFor, DialContext: dial, TLSHandshakeTimeout: handshakeTimeout, Protocols: &protocols,
 		MaxIdleConnsPerHost: idlePerHost, IdleConnTimeout: idleFor,
 	}
-	private := usual.Clone()
-	private.Proxy, private.DialContext = nil, privately(dial)
 	return &http.Client{
-		Transport: &transport{Transport: usual, private: private},
+		Transport: &transport{Guard: GuardSecrets(usual)},
 		// A server must not be able to send its clients anywhere else.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
@@ -60,26 +58,8 @@ func proxyFor(request *http.Request) (*url.URL, error) {
 }
 
 type transport struct {
-	*http.Transport
-	// private takes the calls that show a secret.
-	private *http.Transport
-	paces   sync.Map // from a server to its *pace, once its gateway has refused a call
-}
-
-func (t *transport) CloseIdleConnections() {
-	t.Transport.CloseIdleConnections()
-	t.private.CloseIdleConnections()
-}
-
-func (t *transport) route(request *http.Request) (*http.Response, error) {
-	if !showsSecret(request) {
-		return t.Transport.RoundTrip(request)
-	}
-	response, err := t.private.RoundTrip(request)
-	if proxy, _ := t.Proxy(request); err != nil && proxy != nil {
-		err = fmt.Errorf("%w; a call with a secret goes through the proxy only by https://", err)
-	}
-	return response, err
+	*Guard
+	paces sync.Map // from a server to its *pace, once its gateway has refused a call
 }
 
 // serverOf leaves out the route. One gateway may have a path for each of many servers, and one's trouble must not slow the rest.
@@ -137,7 +117,7 @@ func rewound(request *http.Request) (again *http.Request, ok bool) {
 func (t *transport) send(request *http.Request) (*http.Response, error) {
 	var reused atomic.Bool
 	ctx := httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { reused.Store(got.Reused) }})
-	response, err := t.route(request.WithContext(ctx))
+	response, err := t.Guard.RoundTrip(request.WithContext(ctx))
 	if err != nil && reused.Load() && errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
 		t.CloseIdleConnections()
 	}

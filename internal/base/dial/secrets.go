@@ -22,9 +22,48 @@ var sharedSpace = netip.MustParsePrefix("100.64.0.0/10")
 
 type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
+// A Guard is a transport that sends a secret in clear only straight to a private address.
+type Guard struct {
+	*http.Transport
+	private *http.Transport
+}
+
+// GuardSecrets takes a transport that has a DialContext.
+func GuardSecrets(usual *http.Transport) *Guard {
+	private := usual.Clone()
+	private.Proxy, private.DialContext = nil, privately(usual.DialContext)
+	return &Guard{usual, private}
+}
+
+func (g *Guard) CloseIdleConnections() {
+	g.Transport.CloseIdleConnections()
+	g.private.CloseIdleConnections()
+}
+
+func (g *Guard) RoundTrip(request *http.Request) (*http.Response, error) {
+	if !showsSecret(request) {
+		return g.Transport.RoundTrip(request)
+	}
+	response, err := g.private.RoundTrip(request)
+	if err != nil && g.Proxy != nil {
+		if proxy, _ := g.Proxy(request); proxy != nil {
+			err = fmt.Errorf("%w; a call with a secret goes through the proxy only by https://", err)
+		}
+	}
+	return response, err
+}
+
 // showsSecret sees one in the URL too, since http.Client has moved that to the header.
 func showsSecret(request *http.Request) bool {
 	return request.URL.Scheme != "https" && request.Header.Get("Authorization") != ""
+}
+
+type ownMachine struct{}
+
+// ToOwnMachine lets a call take a secret to any of this machine's addresses. It is not for a URL that a user gave,
+// which must fail here as it would elsewhere.
+func ToOwnMachine(ctx context.Context) context.Context {
+	return context.WithValue(ctx, ownMachine{}, true)
 }
 
 // privately judges the address that was reached, since a name may stand for any.
@@ -34,13 +73,19 @@ func privately(dial dialFunc) dialFunc {
 		if err != nil {
 			return nil, err
 		}
-		if err := checkPrivate(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()); err != nil {
+		ip := ipOf(conn.RemoteAddr())
+		if ctx.Value(ownMachine{}) != nil && ip == ipOf(conn.LocalAddr()) {
+			return conn, nil
+		}
+		if err := checkPrivate(ip); err != nil {
 			conn.Close()
 			return nil, err
 		}
 		return conn, nil
 	}
 }
+
+func ipOf(address net.Addr) netip.Addr { return address.(*net.TCPAddr).AddrPort().Addr().Unmap() }
 
 func checkPrivate(ip netip.Addr) error {
 	if ip.IsLoopback() || ip.IsPrivate() || ip.IsLinkLocalUnicast() || sharedSpace.Contains(ip) {

@@ -15,6 +15,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/dial"
 )
 
 const maxAnswerBytes = 1 << 30
@@ -24,20 +25,24 @@ type Client struct{ http http.Client }
 
 // NewClient returns a client with its own connections, which Close ends.
 func NewClient() *Client {
-	return &Client{http.Client{Transport: &http.Transport{
+	return clientOver(&http.Transport{
 		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
 		MaxIdleConnsPerHost: 64,
 		IdleConnTimeout:     30 * time.Second,
 		DisableCompression:  true,
 		WriteBufferSize:     64 << 10, // so that a post leaves in one write
-	}}}
+	})
 }
 
 // newWalletClient has small buffers, since thousands wait at once.
 func newWalletClient() *Client {
-	return &Client{http.Client{Transport: &http.Transport{
-		MaxIdleConnsPerHost: MaxRate, DisableCompression: true, ReadBufferSize: 1 << 10, WriteBufferSize: 1 << 10,
-	}}}
+	return clientOver(&http.Transport{
+		DialContext: new(net.Dialer).DialContext, MaxIdleConnsPerHost: MaxRate, DisableCompression: true, ReadBufferSize: 1 << 10, WriteBufferSize: 1 << 10,
+	})
+}
+
+func clientOver(t *http.Transport) *Client {
+	return &Client{http.Client{Transport: dial.GuardSecrets(t)}}
 }
 
 // Close ends the idle connections.
@@ -86,7 +91,7 @@ func (c *Client) open(ctx context.Context, url string, post *posting) (*http.Res
 	refusal := &Refusal{Status: response.StatusCode, Cause: api.Error{Code: api.Code(fmt.Sprint("http_", response.StatusCode))}}
 	text, _ := io.ReadAll(io.LimitReader(response.Body, 1<<16)) // without a cause, the status alone serves
 	_ = json.Unmarshal(text, &api.Failure{Error: &refusal.Cause})
-	return nil, fmt.Errorf("%s: %w", url, refusal)
+	return nil, fmt.Errorf("%s: %w", WithoutKey(url), refusal)
 }
 
 func (c *Client) call(ctx context.Context, patience time.Duration, url string, post *posting) ([]byte, error) {
@@ -113,7 +118,7 @@ func callJSON[T any](ctx context.Context, c *Client, patience time.Duration, url
 		return value, err
 	}
 	if err := json.Unmarshal(text, &value); err != nil {
-		return value, fmt.Errorf("%s: %w", url, err)
+		return value, fmt.Errorf("%s: %w", WithoutKey(url), err)
 	}
 	return value, nil
 }

@@ -2,6 +2,7 @@ package home
 
 import (
 	"errors"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -22,7 +23,10 @@ func (f *AnchorConfig) TLSBeside(listen string) *TLSConfig {
 	if host == plainHost {
 		host = newHost
 	}
-	return &TLSConfig{Listen: net.JoinHostPort(host, strconv.Itoa(port+newPort-plainPort)), Certificate: f.TLS.Certificate, Key: f.TLS.Key}
+	if moved := port + newPort - plainPort; moved > 0 && moved <= math.MaxUint16 {
+		port = moved
+	}
+	return &TLSConfig{Listen: net.JoinHostPort(host, strconv.Itoa(port)), Certificate: f.TLS.Certificate, Key: f.TLS.Key}
 }
 
 // splitListen leaves mistakes to the check of the settings.
