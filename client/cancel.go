@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/client/internal/keeper"
 	"harbor.example/kestrel/client/internal/nodes"
@@ -95,13 +96,15 @@ func (w *Wallet) runErrands(ctx context.Context, entries []*book.Entry, aim aim,
 	present := sync.OnceValue(func() keeper.Present { return w.keeper.Present(ctx) })
 	for i, entry := range entries {
 		errands.Go(func() (err error) {
-			e := &errand{teller: &w.teller, aim: aim, want: want, entry: entry}
+			e := &errand{teller: &w.teller, aim: aim, want: want, entry: entry, present: present}
 			if entry.Payroll != "" && entry.State != Paid && (aim == toCancel || (aim != toRead && entry.State == Cancelling)) {
 				e.aim = toCancel
 				err = e.voidRow(ctx, present())
 			} else if !entry.State.Closed() {
 				if err = cmp.Or(w.glance(ctx), w.awaitDate(ctx, entry.Placed)); err == nil {
 					err = e.run(ctx)
+				} else if nodes.HasCode(err, api.CodeUnknownSender) {
+					err = e.lapseUnopened(ctx, err)
 				}
 			}
 			outcomes[i] = e.outcome(time.Time{})

@@ -20,6 +20,8 @@ type errand struct {
 	aim    aim
 	want   Firmness
 	ifHeld Choice
+	// present, if set, is needed before the order is left as lapsed.
+	present func() keeper.Present
 	// sending, if set, is told of each payment before it leaves.
 	sending func(*chain.Payment)
 
@@ -219,6 +221,9 @@ func (e *errand) settle(ctx context.Context, node string, s book.Sight) error {
 		}
 	}
 	r, err := e.update(ctx, func(b *book.Book) ruling { return e.bySight(b, s) })
+	if err == nil && r.obstacle == nil && e.entry.State == Lapsed && e.present != nil {
+		r.obstacle = e.present().Check(s)
+	}
 	e.since, e.seenUnpaid = cmp.Or(r.since, e.since), r.obstacle == nil
 	if err != nil || e.done() {
 		return err

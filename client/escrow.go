@@ -62,7 +62,7 @@ func (c *Client) Claim(ctx context.Context, to chain.Key) (claimed api.Claimed, 
 			if err != nil {
 				return err
 			} else if proof != nil {
-				if claimed, failure = c.escrow.Claim(ctx, proof); nodes.HasCode(failure, api.CodeBadProof) {
+				if claimed, failure = c.escrow.Claim(ctx, proof); blamesProof(failure) {
 					return fmt.Errorf("the anchor refuses its proof: %w", nodes.Plain(failure))
 				}
 				return nil
@@ -79,6 +79,11 @@ func (c *Client) Claim(ctx context.Context, to chain.Key) (claimed api.Claimed, 
 	return claimed, err
 }
 
+// blamesProof reports whether the anchor has refused a node's bytes, and not the claim.
+func blamesProof(err error) bool {
+	return nodes.HasCode(err, api.CodeBadProof) || nodes.HasCode(err, api.CodeTooLarge) || nodes.HasCode(err, api.CodeBadRequest)
+}
+
 // exitAt has one node prove an exit at the checkpoint or later. It returns nil if the node says that there is none.
 func (c *Client) exitAt(ctx context.Context, node string, to chain.Key, checkpoint chain.Header) (*chain.ExitProof, error) {
 	proof := new(chain.ExitProof)
@@ -92,11 +97,15 @@ func (c *Client) exitAt(ctx context.Context, node string, to chain.Key, checkpoi
 	case proof.Batch.Seq < checkpoint.Tip.Seq:
 		return nil, fmt.Errorf("it is behind: block %d is anchored, and not yet final there", checkpoint.Height)
 	}
+	if _, err := proof.Verify(); err != nil {
+		return nil, fmt.Errorf("its proof does not hold: %w", err)
+	}
 	return proof, nil
 }
 
 // Deposit has an account credited, and waits until that is proven so firm. It takes the token of the anchor's operator.
 // After any error, call it again with the same deposit, which is credited once.
+// The outcome has no status if every node has pruned the block that credited it.
 func (c *Client) Deposit(ctx context.Context, token string, d api.Deposit, want Firmness) (Outcome, error) {
 	if err := errors.Join(want.check(), keys.CheckPayee(d.To)); err != nil {
 		return Outcome{}, err
@@ -107,7 +116,17 @@ func (c *Client) Deposit(ctx context.Context, token string, d api.Deposit, want 
 	}); err != nil {
 		return Outcome{}, err
 	}
-	return c.Wait(ctx, d.PaymentID(c.ChainID()), want)
+	w := wait{client: c, Pace: c.nodes.NewPace(), id: d.PaymentID(c.ChainID()), want: want}
+	err := c.nodes.Persist(ctx, func(node string) error {
+		if err := w.visit(ctx, node); !nodes.HasCode(err, api.CodeGone) {
+			return nodes.Plain(err)
+		}
+		return nodes.Pruned{Cause: ErrNeedsArchive}
+	})
+	if errors.Is(err, ErrNeedsArchive) {
+		return Outcome{Receipt: chain.Receipt{ID: w.id}}, nil
+	}
+	return w.outcome, err
 }
 
 // Escrow returns the anchor's books, on its unsigned word.

@@ -28,8 +28,8 @@ func (r Rules) MostFee(by chain.Time, opens bool) uint64 {
 		result = chain.PaidOpening
 	}
 	most := r.InForce.Charge(result)
-	for _, change := range r.ToCome {
-		if change.Date <= by {
+	for i, change := range r.ToCome {
+		if repaired := i+1 < len(r.ToCome) && r.ToCome[i+1].Date == change.Date; change.Date <= by && !repaired {
 			most = max(most, change.Rules.Charge(result))
 		}
 	}

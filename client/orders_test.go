@@ -415,6 +415,10 @@ func TestSingleOrders(t *testing.T) {
 		s.pays(s.wallet(), invoice(3))
 		s.hasPaid(3)
 	})
+	tell(t, "a node that splits the table without end is left", func(s story) {
+		s.with(func() { s.splitter, s.slow = "a", map[string]time.Duration{"a": 450 * time.Millisecond} })
+		s.pays(s.bookless(), invoice(1))
+	})
 	tell(t, "a 429 is obeyed", func(s story) {
 		s.with(func() { s.busyUntil = time.Now().Add(20 * time.Second) })
 		if s.pays(s.bookless(), s.dated(1)); s.calls > 10 {

@@ -7,8 +7,10 @@ import (
 	"maps"
 	"slices"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/client/internal/nodes"
 )
 
 // Pending returns the orders that are not closed, oldest first. It reads only the book: see Refresh.
@@ -97,7 +99,9 @@ func (w *Wallet) Resume(ctx context.Context, want Firmness) (outcomes []Outcome,
 		return nil, err
 	}
 	err = w.resumeFormer(ctx)
-	if account, unread := w.presentAccount(ctx); unread != nil {
+	if account, unread := w.presentAccount(ctx); nodes.HasCode(unread, api.CodeUnknownSender) {
+		return nil, w.Refresh(ctx)
+	} else if unread != nil {
 		return nil, cmp.Or(err, unread)
 	} else if account.TakesOrders() {
 		var unsettled error

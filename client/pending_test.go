@@ -20,6 +20,13 @@ func TestALapsedOrderIsLookedUpAgain(t *testing.T) {
 		must.Pass(s, s.wallet().Refresh(s.soon()))
 		s.pendingIs(s.wallet())
 	})
+	bothKinds(t, "and is not called unpaid without the anchor's present checkpoint", func(s story, order func(uint64) Order) {
+		s.lapses(order(1))
+		s.with(func() { s.anchorDown = true })
+		if err := s.wallet().Refresh(s.soon()); err == nil {
+			s.Error("any old proof was enough")
+		}
+	})
 	bothKinds(t, "and while that payment is not final", func(s story, order func(uint64) Order) {
 		s.lapses(order(1))
 		s.with(func() { s.unanchored = true })

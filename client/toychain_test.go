@@ -70,7 +70,9 @@ type toyFaults struct {
 	misdated time.Duration
 	// deaf nodes keep a payment to themselves, until replay.
 	down, stalled, unanchored, deaf bool
-	anchorDown                      bool
+	// splitter is a node that calls every range of the table too large.
+	splitter   string
+	anchorDown bool
 	// handovers are shown by all nodes but the thief.
 	handovers []chain.Handover
 	thief     string

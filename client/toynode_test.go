@@ -190,7 +190,7 @@ func (n toyNode) account(path []string) any {
 	table, view, refusal := n.table(n.number("since"), append(keys.First.Ranges(), keys)...)
 	if refusal != nil {
 		return refusal
-	} else if n.mostRecords > 0 && len(must.Get(view.Records(keys, n.number("since")))) > n.mostRecords {
+	} else if n.name == n.splitter || (n.mostRecords > 0 && len(must.Get(view.Records(keys, n.number("since")))) > n.mostRecords) {
 		return api.Refuse(api.CodeTooLarge, "split it")
 	}
 	return receiptproof.OrderList{Table: table}

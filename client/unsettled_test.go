@@ -39,6 +39,16 @@ func TestAnOrderThatIsLeftUnsettled(t *testing.T) {
 		s.fails(s.wallet(), order, ErrCancelled)
 		s.hasPaid()
 	})
+	tell(t, "lapses once its payment has expired, if a reset has undone its account", func(s story) {
+		order := s.dated(1)
+		s.revokes(order)
+		s.with(func() { s.unopened = true })
+		s.cancelEnds(order, Cancelling)
+		s.passes(chain.OrderLife)
+		must.Get(s.wallet().Resume(s.soon(), Final))
+		s.pendingIs(s.wallet(), Lapsed)
+		s.cancelEnds(order, Lapsed)
+	})
 	tell(t, "does not pay after a halt that its void has not outlived", func(s story) {
 		order := s.dated(1)
 		s.losesOrder(order)

@@ -104,7 +104,10 @@ func (c *walletPendingCommand) Run(ctx context.Context) error {
 	}
 	return c.useWallet(ctx, c.Wait, func(online context.Context, _ *client.Client, wallet *client.Wallet) (err error) {
 		if c.Wait {
-			_, err = wallet.Resume(online, client.Final)
+			var ended []client.Outcome
+			if ended, err = wallet.Resume(online, client.Final); slices.ContainsFunc(ended, isWithdrawn) {
+				fmt.Fprintln(os.Stderr, "A withdrawal is now final. To have it paid out, run 'kestrel wallet claim' with the address that it was to.")
+			}
 		} else {
 			err = wallet.Refresh(online)
 		}
@@ -120,6 +123,10 @@ func (c *walletPendingCommand) Run(ctx context.Context) error {
 		}
 		return errors.Join(c.print(pending, unproven), err)
 	})
+}
+
+func isWithdrawn(o client.Outcome) bool {
+	return o.State == client.Paid && o.Payment != nil && o.Payment.To.IsExit()
 }
 
 func (c *walletPendingCommand) print(all []client.Entry, unproven bool) error {

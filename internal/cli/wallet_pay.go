@@ -29,8 +29,8 @@ type walletPayCommand struct {
 	bookFlags
 }
 
-// signingTimeout keeps a chain that is down from taking the whole default wait to say so.
-const signingTimeout = 15 * time.Second
+// signingTimeout keeps a chain that is down from taking the whole default wait to say so. One bad node can cost 30 s.
+const signingTimeout = 40 * time.Second
 
 func (c *walletPayCommand) Run(ctx context.Context) error {
 	c.dated = c.Placed != nil

@@ -1,13 +1,13 @@
-# An order whose account a reset undid could never close
+# An order whose account a reset had undone stayed open again
 
-**Found by.** A reviewer, a model, had listed it; a tester, a model, showed it on real processes.
+**Found by** a tester, a model, on real processes.
 
-**How it showed.** Long after its expiry, `pending --wait` and `cancel` both failed on it.
+**How it showed.** Long after its payment had expired, the order was still "being cancelled: it may pay".
 
-**Cause.** An account's absence has no proof, and only a proof ended an order.
+**Cause.** The rewrite for orders refused a key with no account before it looked at the order. Its story no longer let the payment expire.
 
-**Fix.** It lapses once two nodes say that the account is missing at an anchored block past its expiry. If both lie, its nonce is still not known, so the next payment takes that nonce again or is held for the first.
+**Fix.** Both wallets let the order lapse once two nodes say that the account is missing, at an anchored block past the expiry.
 
-**Cost.** This one closing rests on two nodes' word.
+**Cost.** No void can enter without an account, so the cancel fails and is forgotten. The order can then be paid, once the key is funded and it is asked for again.
 
-**Test.** `TestAnOrderClosesWhenAResetHasUndoneItsAccount`, and its twin in `TestTheBookOfOrders`.
+**Test.** `TestAnOrderThatIsLeftUnsettled`, and "so is one whose account a reset has undone" in `TestTheBookOfOrders`.

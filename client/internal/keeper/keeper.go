@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -22,6 +23,8 @@ type Keeper struct {
 	find  Finder
 	payer chain.Key
 	shelf *book.Shelf
+	// overstayed has the nodes whose reading of the table has once been cut short.
+	overstayed sync.Map
 }
 
 // A Prover holds a node to its word that some payments are anchored. It has proofs even with an error.
@@ -32,7 +35,7 @@ type Finder func(ctx context.Context, node string, r chain.OrderRecord) ([]book.
 
 // New returns the keeper of a payer's book.
 func New(set *nodes.Set, checker *trust.Checker, prove Prover, find Finder, payer chain.Key, shelf *book.Shelf) *Keeper {
-	return &Keeper{set, checker, prove, find, payer, shelf}
+	return &Keeper{nodes: set, trust: checker, prove: prove, find: find, payer: payer, shelf: shelf}
 }
 
 // ErrNeedsArchive means that the nodes have pruned what a book lacks.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -13,7 +14,7 @@ import (
 )
 
 func (k *Keeper) readTable(ctx context.Context, node string, keys chain.OrderRange, since uint64) (book.Sight, error) {
-	t := tableReading{Keeper: k, node: node, since: since, take: func(records []book.Record) error {
+	t := tableReading{Keeper: k, node: node, since: since, began: time.Now(), take: func(records []book.Record) error {
 		return k.Save(ctx, func(b *book.Book) { b.AddRecords(records) })
 	}}
 	return t.read(ctx, keys)
@@ -37,6 +38,7 @@ type tableReading struct {
 	// take is given the records of each part.
 	take  func([]book.Record) error
 	parts int
+	began time.Time
 }
 
 // read returns the sight of the oldest part.
@@ -46,6 +48,8 @@ func (t *tableReading) read(ctx context.Context, keys chain.OrderRange) (book.Si
 		return s, err
 	} else if keys.First == keys.Last || t.parts > mostParts {
 		return s, nodes.Plain(err)
+	} else if t.overstays(ctx) {
+		return s, errors.New("it is slow to prove the payer's orders, in ever smaller parts")
 	}
 	low, high := halves(keys)
 	if s, err = t.read(ctx, low); err != nil {
@@ -56,6 +60,15 @@ func (t *tableReading) read(ctx context.Context, keys chain.OrderRange) (book.Si
 		s = other
 	}
 	return s, err
+}
+
+// overstays lets the other nodes have their turn, since nothing proves that a range is too large. If they do no better, a node may take its time.
+func (t *tableReading) overstays(ctx context.Context) bool {
+	if time.Since(t.began) < t.nodes.LongestStay(ctx)/2 {
+		return false
+	}
+	_, again := t.overstayed.LoadOrStore(t.node, true)
+	return !again
 }
 
 func halves(keys chain.OrderRange) (low, high chain.OrderRange) {

@@ -134,7 +134,7 @@ export async function unopenedAmong({ nodes }: Chain, addresses: Hex[], signal: 
       for (const [i, vote] of some.entries()) vote[lacking.has(i) ? "lacks" : "has"].push(node);
     }
   };
-  const reachable = nodes.all.filter(({ reachable }) => reachable);
+  const reachable = nodes.all.filter((node) => node.reachable && !nodes.isOutpaced(node));
   await Promise.all(reachable.slice(0, nodes.witnesses).map(hear));
   for (const node of reachable.slice(nodes.witnesses)) await hear(node);
   return votes.filter(({ has }) => !nodes.enough(has)).map(({ address }) => address);

@@ -17,7 +17,7 @@ export const notAncestor = "the proof's batches do not lead to the block's tip";
 
 export type BatchRef = { id: Hex; seq: bigint };
 
-const Headers = v.object({ headers: v.array(Batch) });
+export const Headers = v.object({ headers: v.array(Batch) });
 
 /** Returns so many checked headers, of a batch and its ancestors. */
 export async function headersFrom(node: Node, newest: BatchRef, count: number, signal: AbortSignal): Promise<Batch[]> {

@@ -53,6 +53,14 @@ export class Anchor {
     }
   }
 
+  /** Describes each member that gives no sound terms. */
+  async faultyMembers(signal: AbortSignal): Promise<string[]> {
+    const failures = await within(signal, this.members.patience.ms, (signal) =>
+      this.members.failures(signal, (get) => this.#ask(get, signal, 0n, this.#last)),
+    );
+    return failures.map((failure) => `the anchor: ${failure}`);
+  }
+
   /** Returns the first block that the anchor accepted at or past both a height and a batch's seq. */
   async firstProof(height: bigint, seq: bigint, signal: AbortSignal): Promise<Header> {
     await this.#learnKeys(signal);

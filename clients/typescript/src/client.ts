@@ -94,8 +94,9 @@ export class Client {
       );
     const asking = nodes.all.map((node) => problemOf(node.ask("/v1/status", Anything, signal), `${node.url}: `));
     const [ofAnchor, ofNodes] = [await problemOf(anchor.terms(signal)), await Promise.all(asking)];
+    const ofMembers = ofAnchor.length ? ofAnchor : await anchor.faultyMembers(signal);
     const sound = nodes.all.filter((_, i) => !ofNodes[i]?.length);
-    return { usable: !ofAnchor.length && nodes.enough(sound), problems: [...ofAnchor, ...ofNodes.flat()] };
+    return { usable: !ofAnchor.length && nodes.enough(sound), problems: [...ofMembers, ...ofNodes.flat()] };
   }
 
   /** The newest key of the anchor that the client has followed. A program with no wallet can save it for `anchorKey`. */
@@ -151,7 +152,7 @@ export class Client {
   /** Returns the payment that used a sender's nonce, with its proven outcome. */
   async byNonce(sender: Hex, nonce: bigint, options: CallOptions = {}): Promise<Proven> {
     const [{ chain }, address, signal] = [this, shaped(Hash, sender, "the address"), signalOf(options)];
-    return chain.nodes.sweep(signal, (node) => userAt(chain, node, address, nonce, signal));
+    return retry(signal, () => chain.nodes.sweep(signal, (node) => userAt(chain, node, address, nonce, signal)));
   }
 
   /** Returns a page of the anchored payments to and from an account, each with its proof. It throws Unknown if the cursor is pruned. */

@@ -3,7 +3,7 @@
 import type { Ruling } from "./compare.js";
 import type { Desk } from "./desk.js";
 import { type Entry, isClosed, secondOf } from "./entry.js";
-import { Held, Lasting } from "./errors.js";
+import { Held, Lasting, Refusal } from "./errors.js";
 import { retry } from "./failover.js";
 import { paymentID } from "./hashes.js";
 import { conversionOf, Identity } from "./identity.js";
@@ -126,10 +126,24 @@ export class Errand {
     await this.#closeAnchored(search);
     const finding = await review(this.desk, search, reviewed, this.#order, this.task).catch(async (error: unknown) => {
       if (error instanceof Held) await this.#change((now) => (now.compared ? undefined : { state: "held", match: error.match }));
-      throw error;
+      if (error instanceof Lasting || !(await this.#lapseUnopened(search))) throw error;
+      if (this.task.goal !== "follow")
+        throw new Refusal("unknown_sender", "a reset has undone this wallet's account, and the order's payment has expired");
     });
+    if (!finding) return;
     this.#doubted = finding.is === "unconverted";
     await this.#act(finding, search);
+  }
+
+  /** Accounts never close, so an order whose payer has none at an anchored block past its expiry has not paid. */
+  async #lapseUnopened(search: Search): Promise<boolean> {
+    const { payment } = this.entry;
+    const at = payment && expiryOf(payment) < this.desk.chain.nodes.now() && (await search.unopened().catch(() => undefined));
+    if (!at || at.second <= expiryOf(payment)) return false;
+    const lapse = { state: "lapsed", void: undefined, outcome: this.#dropped("expired", at) } as const;
+    await this.#change((now) => (now.payment?.expires === payment.expires ? lapse : undefined));
+    this.#seenUnpaid = true;
+    return true;
   }
 
   async #act(finding: Finding, search: Search): Promise<unknown> {

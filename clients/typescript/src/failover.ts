@@ -68,10 +68,16 @@ export class Nodes {
     this.#first = this.all.indexOf(node);
   }
 
+  /** Reports whether a node drips its answers while another does not. If all do, the link is slow. */
+  isOutpaced(node: Node): boolean {
+    return node.drips && this.all.some(({ reachable, drips }) => reachable && !drips);
+  }
+
   /** Tries each node once, until one succeeds. */
   async sweep<T>(signal: AbortSignal, attempt: (node: Node) => Promise<T>): Promise<T> {
     const failures = new Map<Node, unknown>();
-    for (const node of [...this.all.slice(this.#first), ...this.all.slice(0, this.#first)]) {
+    const inTurn = [...this.all.slice(this.#first), ...this.all.slice(0, this.#first)];
+    for (const node of inTurn.sort((a, b) => Number(this.isOutpaced(a)) - Number(this.isOutpaced(b)))) {
       try {
         const result = await attempt(node);
         this.startAt(node);

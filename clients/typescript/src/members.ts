@@ -22,6 +22,17 @@ export class Members {
     this.#headStartMs = patienceMs / Math.max(this.#servers.length, 4);
   }
 
+  /** Makes an attempt at every member, and describes those that fail. */
+  async failures(signal: AbortSignal, attempt: (get: Get) => Promise<unknown>): Promise<string[]> {
+    const trying = this.#servers.map((server) =>
+      attempt((path) => get(server, path, signal, this.patience)).then(
+        () => [],
+        (error: unknown) => [`${server.url}: ${messageOf(error)}`],
+      ),
+    );
+    return (await Promise.all(trying)).flat();
+  }
+
   /** Returns the first attempt to succeed. One that is slow goes on beside the next, until the caller ends the signal. */
   first<T>(signal: AbortSignal, attempt: (get: Get, signal: AbortSignal) => Promise<T>): Promise<T> {
     const waiting = [...this.#servers.slice(this.#first), ...this.#servers.slice(0, this.#first)];

@@ -24,6 +24,10 @@ const coversForm = /^chain=(\w{64}) fork=(\d{1,20}) first=(\d{1,20}) final=(\d{1
 export class Node {
   /** Whether the last request was answered. */
   reachable = false;
+  /** Whether its last answer took longer than a patience to arrive, once it had begun. */
+  drips = false;
+  /** Whether a reading of the table has once been cut short there. */
+  hasOverstayed = false;
   /** What it last called itself. */
   #name: string | undefined;
   /** When it last gave its time, by performance.now(). */
@@ -66,7 +70,14 @@ export class Node {
       within(stay, heldMs + patienceMs, async (signal, silence) => {
         const { response, covers } = await this.open(path, signal, post?.body);
         silence.allow(patienceMs);
-        return { said: fromJSON(shape, await textOf(response, () => silence.allow(patienceMs))), covers };
+        const began = performance.now();
+        const isLate = () => performance.now() - began > patienceMs;
+        const text = await textOf(response, () => {
+          silence.allow(patienceMs);
+          this.drips ||= isLate();
+        });
+        this.drips = isLate();
+        return { said: fromJSON(shape, text), covers };
       }),
     );
   }

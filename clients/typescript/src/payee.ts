@@ -3,7 +3,7 @@
 import { unopenedAmong } from "./accounts.js";
 import { hasChecksum, parseAddress, readAddress } from "./address.js";
 import type { Chain } from "./chain.js";
-import { ensure } from "./errors.js";
+import { ensure, hasCode } from "./errors.js";
 import { retry } from "./failover.js";
 import { type Watchdog, within } from "./http.js";
 import { cutOff, type Node } from "./node.js";
@@ -29,13 +29,14 @@ function hasAccount(chain: Chain, address: Hex, signal: AbortSignal): Promise<bo
       ensure(said.committed.exists || !covers.cutOff, cutOff);
       (said.committed.exists ? has : lacks).push(node);
       ensure(said.committed.exists, "it knows no account of the payee");
-      watchdog.allow(has.length < nodes.witnesses ? patienceMs / 6 : 0);
+      watchdog.allow(nodes.enough(has) ? 0 : patienceMs / 6);
     };
     await Promise.all(nodes.all.map((node) => hear(node).catch((error: unknown) => failures.set(node, error))));
     if (has.length && has.length >= lacks.length) return true;
     // It may just have been paid.
-    if (lacks.length >= nodes.witnesses && (!has.length || performance.now() - began >= patienceMs)) return false;
-    throw nodes.verdict(failures);
+    if (nodes.enough(lacks) && (!has.length || performance.now() - began >= patienceMs)) return false;
+    const verdict = nodes.verdict(failures);
+    throw hasCode(verdict, "wrong_chain") ? verdict : new Error(verdict.message);
   };
   return retry(signal, () => within(signal, chain.patienceMs, look));
 }

@@ -66,7 +66,9 @@ export class Payrun {
   async run(): Promise<PayrollResult[]> {
     let sight = await this.#plan();
     // Each try posts to the next node, since one that proves the truth may still lose what it is given.
-    const nodes = this.desk.chain.nodes.all.toSorted((a, b) => Number(b.reachable) - Number(a.reachable));
+    const nodes = this.desk.chain.nodes.all.toSorted(
+      (a, b) => Number(b.reachable) - Number(a.reachable) || Number(a.drips) - Number(b.drips),
+    );
     let turn = 0;
     let isStale = false;
     const tryOnce = async () => {

@@ -6,6 +6,7 @@ import { ensure, hasCode, messageOf, Refusal } from "./errors.js";
 import { retry, spent } from "./failover.js";
 import { paymentID } from "./hashes.js";
 import { sleep } from "./http.js";
+import { expiryOf } from "./kinds.js";
 import { cutOff, type Node } from "./node.js";
 import { type Outcome, type Proven, verifyProof } from "./proof.js";
 import { Anything, type Hex, type Payment, Proof, Receipt, type Status, toJSON } from "./shapes.js";
@@ -100,6 +101,7 @@ export class Wait {
   readonly id: Hex;
   /** The nodes whose history begins after the payment's nonce or order was used. */
   readonly #tooYoung = new Set<Node>();
+  readonly #left = new Set<Node>();
 
   constructor(
     private readonly chain: Chain,
@@ -139,6 +141,8 @@ export class Wait {
       return await this.#poll(node);
     } catch (error) {
       if (hasCode(error, ...spent, "expired", "needs_conversion", "gone", "not_found")) this.wasTurnedAway = true;
+      const { payment } = this.wish;
+      if (hasCode(error, "unknown_sender") && payment && expiryOf(payment) < this.chain.nodes.now()) this.wasTurnedAway = true;
       throw error;
     }
   }
@@ -163,7 +167,9 @@ export class Wait {
     const { chain, signal } = this;
     const { id, want, onChange } = this.wish;
     for (const began = performance.now(); ; await sleep(Math.min(this.#stayMs / 30, 1000), signal)) {
+      this.#leaveIfOutpaced(node);
       const { said, covers } = await node.ask(`/v1/payments/${id}`, Receipt, signal);
+      this.#leaveIfOutpaced(node);
       if (meets(said.status, want)) {
         const { proven } = await prove(chain, node, id, signal);
         ensure(meets(proven.status, want), `it says ${said.status}, but proves only ${proven.status}`);
@@ -179,6 +185,13 @@ export class Wait {
         throw new Error(`it says ${said.status}${gap}`);
       }
     }
+  }
+
+  /** Each node is left only once, since the quicker ones may lie. */
+  #leaveIfOutpaced(node: Node): void {
+    if (!this.chain.nodes.isOutpaced(node) || this.#left.has(node)) return;
+    this.#left.add(node);
+    throw new Error("it drips its answers");
   }
 
   /** Once a certificate has been shown, only a proof or the anchor's new fork takes it back, and no node's word. */

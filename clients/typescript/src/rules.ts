@@ -44,7 +44,7 @@ const charge = (rules: LedgerRules, opens = false) => rules.fee + (opens ? rules
 /** Returns the most that a payment can be charged if it enters a batch by some time. opens says that its payee has no account. */
 export const mostFee = ({ inForce, toCome }: Rules, by: Date, opens = false): bigint =>
   toCome
-    .filter(({ date }) => date <= by.getTime())
+    .filter(({ date }, i) => date <= by.getTime() && toCome[i + 1]?.date !== date)
     .reduce((most, { rules }) => max(most, charge(rules, opens)), charge(inForce, opens));
 
 const firstChangeNonce = 1n << 50n;

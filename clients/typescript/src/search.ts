@@ -1,10 +1,13 @@
 // Asking the nodes for anchored facts about one payer. One node's proof is enough, and only a lack needs every node.
 
 import * as v from "valibot";
-import { headersInProof } from "./ancestry.js";
+import { sightAccount } from "./accounts.js";
+import { Headers, headersInProof } from "./ancestry.js";
 import { type Chain, floorNow } from "./chain.js";
 import { ensure, hasCode, isTooLarge, messageOf, NeedsArchive } from "./errors.js";
+import { batchID } from "./hashes.js";
 import { userAt } from "./history.js";
+import { staysInPatiences, within } from "./http.js";
 import { signed } from "./key.js";
 import { formatKey, keyOf, namesOrder, numbers, type OrderKey, seriesFlag } from "./kinds.js";
 import type { Node } from "./node.js";
@@ -108,6 +111,19 @@ export class Search {
     return this.chain.nodes.sweep(this.signal, prove).catch((error: unknown) => Promise.reject(new Error(messageOf(error))));
   }
 
+  /** Returns the anchor's checkpoint, if enough nodes that have it know no such payer. No proof can show that. */
+  async unopened(): Promise<Moment | undefined> {
+    const { chain, payer, signal } = this;
+    const block = chain.anchor.last?.checkpoint;
+    const { committed: account } = await within(signal, chain.patienceMs, (signal) => sightAccount(chain, payer, signal));
+    if (!block || account.balance + account.nonce > 0n) return undefined;
+    return chain.nodes.sweep(signal, async (node) => {
+      const [batch] = (await node.ask(`/v1/batches/${block.tip.id}/headers?limit=1`, Headers, signal)).said.headers;
+      ensure(batch && batchID(batch) === block.tip.id, "it gives another batch than the checkpoint's");
+      return { account, block, second: batch.time / 1000n };
+    });
+  }
+
   /** Reads one key's records from a second on. A proof that does not cover the reading counts for nothing. */
   table<T>(since: bigint, key: OrderKey, read: (view: View) => T): Promise<{ moment: Moment; found: T } | undefined> {
     return this.seek(async (node) => {
@@ -124,6 +140,7 @@ export class Search {
   /** Parts may be of different blocks, so the last second of the oldest is read once more. */
   async #recordsAt(node: Node, since: bigint): Promise<Records> {
     const parts: Records[] = [];
+    const [began, stayMs] = [performance.now(), (staysInPatiences * this.chain.patienceMs) / 2];
     let asked = 0;
     const read = async (first: OrderKey, last: OrderKey): Promise<unknown> => {
       ensure(++asked <= mostParts, "it calls every part of the payer's orders too large");
@@ -131,6 +148,11 @@ export class Search {
         isTooLarge(error) && first < last ? undefined : Promise.reject(error),
       );
       if (part) return parts.push({ moment: part.moment, found: part.view.records(since, first, last) });
+      // Nothing proves that a range is too large, so the other nodes get their turn. If they do no better, a node may take its time.
+      if (performance.now() - began > stayMs && !node.hasOverstayed) {
+        node.hasOverstayed = true;
+        throw new Error("it is slow to prove the payer's orders, in ever smaller parts");
+      }
       return read(first, (first + last) / 2n).then(() => read((first + last) / 2n + 1n, last));
     };
     await read(0n, 2n * seriesFlag * numbers - 1n);

@@ -134,7 +134,7 @@ export class Wallet {
     const payment = entry.state === "cancelled" || !entry.payment ? resultOf(entry).payment : entry.payment;
     // That of a closed order may be rebuilt from the ledger's record, or be a node's copy.
     if (signed(this.address, this.client.idOf(payment), payment.signature)) return payment;
-    if (!entry.outcome?.place) throw new Lasting("the order was dropped, and no node still has its payment");
+    if (!entry.outcome?.place) throw new Refusal("order_closed", "the order was dropped, and no node still has its payment");
     return this.#desk.sign(payment, signal);
   }
 

@@ -18,6 +18,8 @@ func TestAChangeOfFees(t *testing.T) {
 	p.want(`client.rules().then((r) => [r.toCome.length, kestrel.mostFee(r, new Date(), true)])`, "0,105")
 	p.want(`client.rules().then(({inForce}) => [1999, 2000].map((by) =>
 		kestrel.mostFee({inForce, toCome: [{date: 2000n, rules: {...inForce, fee: 9n}}]}, new Date(by))))`, "5,9")
+	p.want(`client.rules().then(({inForce}) =>
+		kestrel.mostFee({inForce, toCome: [99n, 6n].map((fee) => ({date: 2000n, rules: {...inForce, fee}}))}, new Date()))`, "6")
 	p.want(`wallet.pay({to: bob, amount: 2n}, "final")`+status, "final")
 	p.want(`wallet.pay({to: kestrel.formatAddress("`+devnettest.Wallet(1000).Public().String()+`"), amount: 3n}, "final")`+status, "final")
 	p.want(`client.history(wallet.address).then(({rows}) => client.feesOf(rows))`, "1,5,105")

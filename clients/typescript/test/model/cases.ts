@@ -3,7 +3,7 @@
 import { digest } from "../../src/digest.js";
 import * as kestrel from "../../src/index.js";
 import { payer, unopened } from "./ledger.js";
-import { briefly, fails, minute, order, type Stories, same, to } from "./scene.js";
+import { briefly, byNonce, fails, minute, order, type Stories, same, to } from "./scene.js";
 
 export const cases: Stories = {
   async "a restored anchor is believed again, unless it has lost a final block or its fork"(s) {
@@ -158,6 +158,16 @@ export const cases: Stories = {
     await s.paid("1");
   },
 
+  async "so is one whose account a reset has undone"(s) {
+    await s.lose(s.dated(1));
+    s.cluster.ledger.head.balance = 0n;
+    await s.later(21 * minute);
+    await s.wallet.resume("final");
+    await s.states("lapsed");
+    await fails(s.wallet.cancel("k1"), /^Refusal: unknown_sender/);
+    await s.states("lapsed");
+  },
+
   async "an order that the floor has passed is signed again, by a resume too"(s) {
     s.cluster.ledger.tableSize = 1;
     await s.lose(s.dated(1));
@@ -229,6 +239,34 @@ export const cases: Stories = {
     await s.time.pass(120_000);
     await client.account(payer);
     same(client.chain.nodes.now() - BigInt(Math.floor(s.time.now / 1000)) < 5n, "true");
+  },
+
+  async "a node that drips its answers costs one stay"(s) {
+    for (const [n, seconds] of [25, Infinity].entries()) {
+      const wallet = s.open();
+      s.cluster.nodes[0].dripSeconds = 0;
+      await wallet.pay(s.dated(1), "final");
+      s.cluster.nodes[0].dripSeconds = seconds;
+      await wallet.pay(s.dated(2 + n), "final", briefly(40_000));
+    }
+  },
+
+  async "and a link that is slow to every node only costs time"(s) {
+    await s.wallet.pay(s.dated(1), "final");
+    for (const node of s.cluster.nodes) node.dripSeconds = 5;
+    await s.wallet.pay(s.dated(2), "final");
+  },
+
+  async "a lookup by nonce outlasts a fault"(s) {
+    await s.enter(byNonce(0, order(1)));
+    for (const node of s.cluster.nodes) node.down = true;
+    s.time.after(1000, () => s.cluster.nodes.map((node) => Object.assign(node, { down: false })));
+    same((await s.client().byNonce(payer, 0n)).status, "final");
+  },
+
+  async "a check names a member of the anchor that is down"(s) {
+    const { usable, problems } = await new kestrel.Client({ ...s.cluster.config(9), anchor: ["anchor", "dead"] }).check();
+    same([usable, problems], "true,the anchor: http://dead: Failed to fetch");
   },
 
   async "a busy node gets its rest"(s) {

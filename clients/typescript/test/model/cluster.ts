@@ -107,7 +107,7 @@ export class Cluster {
     const node = this.nodes[Number(url.host[1])];
     const delayMs = node ? node.delayMs : this.anchorDelayMs;
     if (delayMs) await time.pass(delayMs);
-    await leg(node ? node.down : this.anchorDown);
+    await leg(node ? node.down : this.anchorDown || url.host === "dead");
     let answer = !node ? this.#ofAnchor(url.searchParams) : payment ? node.post(payment) : node.get(url);
     if (node?.lying) answer = this.lie(url, answer, node);
     else if (answer[0] === 200) this.#answersLike(url).push(answer);
@@ -121,7 +121,14 @@ export class Cluster {
     const [status, said] = answer;
     if (status === 429) this.#restsUntil.set(url.host, time.now + restMs);
     const chunks = [{ value: new TextEncoder().encode(toJSON(said)) }, {}];
-    return { status, headers, body: { getReader: () => ({ read: async () => chunks.shift() }) } };
+    let drops = node?.dripSeconds ?? 0;
+    const read = async () => {
+      if (drops-- <= 0) return chunks.shift();
+      await time.pass(1000);
+      signal?.throwIfAborted();
+      return { value: new TextEncoder().encode(" ") };
+    };
+    return { status, headers, body: { getReader: () => ({ read }) } };
   }
 
   #answersLike({ pathname }: URL): Answer[] {

@@ -17,6 +17,8 @@ export class ModelNode {
   busy = false;
   lying = false;
   delayMs = 0;
+  /** For how many seconds it sends spaces before each answer. */
+  dripSeconds = 0;
   /** The most that one proof of the table may be asked for. */
   mostRecords = Infinity;
   handovers: Handover[] = [];

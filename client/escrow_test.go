@@ -1,0 +1,51 @@
+package client_test
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+)
+
+func TestNoNodeHoldsUpAClaimOrARepeatedDeposit(t *testing.T) {
+	t.Parallel()
+	net, owner := devnettest.Start(t, time.Minute), devnettest.Wallet(0)
+	net.ChangeRules(chain.Settings{"escrow": "true", "max_outflow": "100"})
+	deposit := api.Deposit{ID: "wire", To: owner.Public(), Amount: 5}
+	id := net.Deposit(deposit)
+	must.Get(net.Client().Wallet(owner).Withdraw(net.Context, client.Order{Amount: 70}))
+
+	padding := mock(t, map[string]any{"/exit": func(w http.ResponseWriter, r *http.Request) {
+		var proof chain.ExitProof
+		if response, err := http.Get(net.URLs[0] + r.URL.Path); err == nil {
+			defer response.Body.Close()
+			_ = json.NewDecoder(response.Body).Decode(&proof)
+		}
+		proof.Account.Path = append(proof.Account.Path, make([]chain.Hash, 300)...)
+		_ = json.NewEncoder(w).Encode(proof)
+	}})
+	if claimed, err := net.Client(padding, net.URLs[0]).Claim(net.Context, owner.Public()); err != nil || claimed.Paid != 70 {
+		t.Errorf("beside a node that pads its proof, the claim gave %+v, %v", claimed, err)
+	}
+
+	ctx, cancel := context.WithTimeout(net.Context, 30*time.Second)
+	defer cancel()
+	pruned := net.Client(mock(t, map[string]any{"": api.CodeGone}))
+	if outcome, err := pruned.Deposit(ctx, net.Manifest.Anchor.Token, deposit, client.Final); err != nil || outcome.Receipt != (chain.Receipt{ID: id}) {
+		t.Errorf("once it was pruned, the deposit's repeat gave %+v, %v", outcome, err)
+	}
+}
+
+func TestARepairedFeeIsNotCounted(t *testing.T) {
+	rules := client.Rules{ToCome: []chain.LedgerChange{{Date: 5, Rules: chain.LedgerRules{Fee: 100}}, {Date: 5, Rules: chain.LedgerRules{Fee: 2}}}}
+	if most := rules.MostFee(5, false); most != 2 {
+		t.Errorf("got %d", most)
+	}
+}
