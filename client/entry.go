@@ -57,7 +57,7 @@ func (e *Entry) In(payroll string) bool { return payroll != "" && plain(e.Payrol
 
 func entryOf(e *book.Entry) Entry {
 	return Entry{
-		Key: e.Key, State: e.State, Placed: e.Placed, To: e.To, Amount: e.Amount, Reference: e.Reference,
+		Key: e.Key, State: e.Shown(), Placed: e.Placed, To: e.To, Amount: e.Amount, Reference: e.Reference,
 		Payroll: e.Payroll, Twin: e.Twin, Round: e.Round, Try: e.Try, Number: e.Number, Since: e.Since,
 		Payment: e.Payment, Receipt: e.Receipt, Certified: e.Certified, Former: e.Former,
 	}

@@ -107,6 +107,9 @@ func (w *Wallet) PayMany(ctx context.Context, payroll Payroll, want Firmness) ([
 	}
 	err = cmp.Or(sealAndRun(ctx, run, plan), run.checkKeys())
 	all := outcomes()
+	if i := slices.IndexFunc(all, func(o PayrollOutcome) bool { return o.State == Unverified }); i >= 0 && err == nil {
+		err = fmt.Errorf("the ledger has paid the key of order %d, but on what terms is not known: %w", i, ErrNeedsArchive)
+	}
 	if err == nil && payroll.Source != "" && !slices.ContainsFunc(all, PayrollOutcome.owed) {
 		err = w.shelf.LastUse(ctx, func(b *book.Book) { noteSource(b, &payroll, finishedSource) })
 	}

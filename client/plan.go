@@ -83,6 +83,12 @@ func (p *Preview) twins(b *book.Book, t book.Terms, rows int) (found []*book.Ent
 		if twin >= rows && e.Number == 0 && e.Payment == nil {
 			break
 		}
+		if e.Unproven && twin < rows {
+			if sheet, known := b.Rounds(e.Payroll, e.Placed).Sheet(e.Round); known && sheet == p.sheet { // no other row could be signed in that round
+				e = e.InState(Paid)
+				e.Unproven = false
+			}
+		}
 		found = append(found, e)
 	}
 	slices.SortStableFunc(found, func(a, b *book.Entry) int { return cmp.Compare(standing(a.State), standing(b.State)) })

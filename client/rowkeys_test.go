@@ -1,13 +1,11 @@
 package client
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
 	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 // A search of 2^26 rows found these two, whose keys are equal in the toy payer's sheet.
@@ -84,16 +82,24 @@ func TestRowsThatTheLedgerCannotTellApart(t *testing.T) {
 	}
 }
 
-func TestOpenARowPassesForAPrunedOneWithItsKey(t *testing.T) {
-	tell(t, "with no book and no archive", func(s story) {
-		one, other := rowsWithOneKey()
-		s.runs(s.bookless(), sheet(one), nil)
-		s.prune()
-		var wrong error
-		if outcomes, err := s.bookless().PayMany(s.soon(), sheet(other), Final); err == nil && outcomes[0].State == Paid {
-			wrong = errors.New("a row that was never paid is reported as paid")
-		}
-		s.hasPaid(one.Amount)
-		openbug.Expect(s, wrong)
-	})
+func TestARowDoesNotPassForAPrunedOneWithItsKey(t *testing.T) {
+	one, other := rowsWithOneKey()
+	for name, c := range map[string]struct {
+		row  Order
+		want error
+	}{"another row": {other, ErrRowsClash}, "the same row": {one, nil}} {
+		tell(t, "until an archive shows that it is "+name, func(s story) {
+			s.runs(s.bookless(), sheet(one), nil)
+			s.prune()
+			p := sheet(c.row, Order{To: payee, Amount: 1})
+			for range 2 {
+				if o := s.runs(s.wallet(), p, ErrNeedsArchive); o[0].State != Unverified || o[0].Receipt.Status != "" || o[1].State != Paid {
+					s.Errorf("got %+v", o)
+				}
+			}
+			s.packs(s.wallet())
+			s.runs(s.archived(), p, c.want)
+			s.hasPaid(1, one.Amount)
+		})
+	}
 }

@@ -89,6 +89,15 @@ func TestAChangeOfSheetKeepsEveryCancel(t *testing.T) {
 		s.cancelsRow("a", 1, Cancelled)
 		s.hasPaid(3)
 	})
+	tell(t, "of the payroll, from a device that knows no round, while nothing becomes final", func(s story) {
+		s.losesElsewhere(payrollOf("a", 1))
+		s.losesElsewhere(payrollOf("a", 2))
+		s.with(func() { s.unanchored = true })
+		if _, err := s.bookless().CancelPayroll(s.soon(), "a", time.Time{}); err == nil {
+			s.Error("the cancel succeeded")
+		}
+		s.hasPaid()
+	})
 	for _, after := range []time.Duration{0, 1, 2, 3, 4} {
 		tell(t, "of the payroll, at any step of the change", func(s story) {
 			s.loses(payrollOf("a", 1, 2))

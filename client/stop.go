@@ -98,9 +98,25 @@ func (s *stopping) step(ctx context.Context, node string) error {
 	}
 	stop := s.signed(book.Series(s.payer, s.name, s.placed, s.stop.Round).Stop(s.stop.Since))
 	proof, err := s.postFinal(ctx, node, stop, &s.Pace)
-	if err != nil {
-		return err
+	if err == nil {
+		return s.review(ctx, node, stop.OrderKey(), proof)
+	} else if !s.wasOpen && errors.As(err, new(nodes.Holding)) { // finality is late, and the rows may be in a later round
+		return cmp.Or(s.findOpenRound(ctx, node), err)
 	}
+	return err
+}
+
+func (s *stopping) findOpenRound(ctx context.Context, node string) error {
+	_, _ = s.keeper.SeePayroll(ctx, node, s.name, s.placed, s.placed) // the review meets any trouble again
+	return s.keeper.Save(ctx, func(b *book.Book) {
+		rounds := b.Rounds(s.name, s.placed)
+		if first, stopped := rounds.Stop(s.stop.Round); stopped && first.Since != s.stop.Since {
+			s.note(b, &book.StopNote{Round: rounds.Open()})
+		}
+	})
+}
+
+func (s *stopping) review(ctx context.Context, node string, key chain.OrderKey, proof *Outcome) error {
 	seen, err := s.seeConverted(ctx, node, func() (book.Sight, error) { return s.keeper.SeePayroll(ctx, node, s.name, s.placed, s.placed) })
 	if err == nil && seen.Account.UsedNonces() {
 		err = s.keeper.Compare(ctx, node, seen)
@@ -111,7 +127,7 @@ func (s *stopping) step(ctx context.Context, node string) error {
 	if err := s.present.Check(seen); err != nil {
 		return err
 	}
-	return s.keeper.Try(ctx, func(b *book.Book) error { return s.settle(b, stop.OrderKey(), proof, seen) })
+	return s.keeper.Try(ctx, func(b *book.Book) error { return s.settle(b, key, proof, seen) })
 }
 
 // settle closes the rows, unless another stop is needed first.

@@ -26,6 +26,12 @@ Stopping round 0 of every payroll would close the last gap. It would cost each p
 - A stop's reference shows whose it is. Another payroll's stop, in a series with the same 20 bits, moves the rows on as a change of sheet does.
 - `--corrected` covers only the rows that had paid when the run was planned. If an old row wins the race with the stop, the run fails.
 
+## Mistakes on the way
+
+- In TypeScript, a look that failed half way had already moved the rows to another sheet's round, and the next try signed them there. A try that follows a failure now looks again first.
+- A cancel with no book first stops round 0. While finality was late, it never reached a changed sheet's round. It now reads the rounds meanwhile.
+- The wait for the anchor's checkpoint first used `sync.OnceValues`, whose mutex stopped the simulated clock of the wallet's models.
+
 ## Cost
 
 A payroll costs one more fee and one more wait for finality. Each change of its rows costs two of each. No payroll begins while proofs are held, even with `--wait committed`. A run that is taken over may leave `lapsed` rows in its book, until the right sheet is run there.

@@ -52,6 +52,7 @@ type payrollTally struct {
 	Final       int    `json:"final"`
 	Unpaid      int    `json:"unpaid"`
 	Cancelled   int    `json:"cancelled"`
+	Unverified  int    `json:"unverified,omitempty"`
 	Outcomes    string `json:"outcomes"`
 }
 
@@ -146,6 +147,8 @@ func tallyPayroll(outcomes []client.PayrollOutcome, path string) payrollTally {
 		switch status := o.Receipt.Status; {
 		case o.State == client.Cancelled:
 			t.Cancelled++
+		case o.State == client.Unverified:
+			t.Unverified++
 		case status.Paid() && o.Earlier:
 			t.PaidEarlier++
 		case status.Paid():
@@ -173,7 +176,10 @@ func (c *walletPayCommand) printTally(t payrollTally) error {
 	rows.add("paid (reversible)", number(t.Paid-t.Final))
 	rows.add("not paid", number(t.Unpaid))
 	rows.add("cancelled", number(t.Cancelled))
-	rows.add("open or not sent", number(t.Rows-t.Paid-t.Unpaid-t.Cancelled))
+	if t.Unverified > 0 {
+		rows.add("paid, on terms that no node shows", number(t.Unverified))
+	}
+	rows.add("open or not sent", number(t.Rows-t.Paid-t.Unpaid-t.Cancelled-t.Unverified))
 	rows.add("outcomes", t.Outcomes)
 	return rows.Flush()
 }
@@ -195,7 +201,7 @@ func writeOutcomes(w io.Writer, name string, file *payrollFile, outcomes []clien
 			paid = "earlier"
 		case o.Receipt.Status.Paid():
 			paid = "now"
-		case o.State == client.Cancelled:
+		case o.State == client.Cancelled || o.State == client.Unverified:
 			status, reason = string(o.State), ""
 		case running:
 			status, reason = "open", ""

@@ -18,4 +18,6 @@
 
 **What remains.** If the book lacks the row and every node has pruned its payment, only the record is left, and it is the same for both rows. Refusing would stop every rerun of a pruned payroll from a new book, so the wallets go by the record.
 
-**Tests.** `TestRowsThatTheLedgerCannotTellApart`, TypeScript's `TestPayrolls`, and `TestOpenARowPassesForAPrunedOneWithItsKey`.
+**Tests.** `TestRowsThatTheLedgerCannotTellApart`, TypeScript's `TestPayrolls`, and `TestARowDoesNotPassForAPrunedOneWithItsKey`.
+
+That last case [has since been mended](row-passes-for-a-pruned-one.md), and the test now shows the fix.

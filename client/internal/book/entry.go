@@ -60,6 +60,8 @@ type Entry struct {
 	Receipt *chain.Receipt `json:"receipt,omitempty"`
 	// Certified is the block that proved Receipt, while that is not anchored.
 	Certified *Certified `json:"certified,omitempty"`
+	// Unproven says that a row is Paid by a record of its key, and that nothing has shown the terms behind that.
+	Unproven bool `json:"unproven,omitempty"`
 	// Former is the nonce payment that a released wallet signed for it, until the fate of that is proven.
 	Former *chain.Payment `json:"former,omitempty"`
 	// FormerCancel says that such a wallet began its cancel, which is over once Former can't pay.
@@ -197,6 +199,14 @@ func (e *Entry) HasTerms() bool { return e.To != chain.Key{} }
 // In reports whether the order is a row of a payroll.
 func (e *Entry) In(payroll string) bool { return payroll != "" && e.Payroll == payroll }
 
+// Shown is the state that the wallet's user is told.
+func (e *Entry) Shown() State {
+	if e.Unproven {
+		return Unverified
+	}
+	return e.State
+}
+
 // GivenUp reports whether the order is closed, and paid nothing.
 func (e *Entry) GivenUp() bool { return e.State == Cancelled || e.State == Dropped }
 
@@ -211,7 +221,7 @@ func (e *Entry) HasPaid() bool { return e.Receipt != nil && e.Receipt.Status.Pai
 func isRow(key string) bool { return strings.HasPrefix(key, rowPrefix) }
 
 // annexed reports whether an entry belongs in the annex. Such a one never changes again.
-func (e *Entry) annexed() bool { return e.State == Paid && isRow(e.Key) }
+func (e *Entry) annexed() bool { return e.State == Paid && !e.Unproven && isRow(e.Key) }
 
 // isFiledAs reports whether two entries with one key are the same open order, so that one can replace the other with no hashing.
 func (e *Entry) isFiledAs(other *Entry) bool {

@@ -156,7 +156,7 @@ func (b *Book) Adopt(e *Entry, s Stranger) *Entry {
 
 // Settled returns an order as a sight of its key leaves it. If that is neither closed nor doubtful, it is clear until the sight's second.
 func (b *Book) Settled(e *Entry, s Sight) *Entry {
-	if e.State == Paid || (e.State.Closed() && e.Payroll == "") {
+	if (e.State == Paid && !e.Unproven) || (e.State.Closed() && e.Payroll == "") {
 		return e
 	}
 	if e.Former != nil {
@@ -173,7 +173,7 @@ func (b *Book) Settled(e *Entry, s Sight) *Entry {
 		return e.movedTo(open)
 	case !found && e.State != Cancelling && e.State.Live() && s.Outlasts(max(e.Since, e.unpaidUntil())):
 		return e.Lapsed()
-	case !found || e.State == closedBy[r.Outcome] || e.State == Unverified:
+	case !found || (e.State == closedBy[r.Outcome] && !e.Unproven) || e.State == Unverified:
 		return e
 	case r.Outcome == chain.OrderPaid && e.Payroll == "":
 		return e.InState(Unverified)
@@ -192,6 +192,7 @@ func (b *Book) Settled(e *Entry, s Sight) *Entry {
 	} else if shown := b.paidOn[r.OrderRecord]; e.Displaced() || (shown != Terms{} && shown != e.Terms()) {
 		closed.State, receipt.Status, receipt.Reason = Dropped, chain.StatusDropped, chain.ReasonAlreadyPaid
 	}
+	closed.Unproven = closed.State == Paid && b.paidOn[r.OrderRecord] == Terms{} && (e.Unproven || e.Payment == nil || e.Payment.OrderKey() != r.Key)
 	return closed.with(closed.State, p, receipt)
 }
 

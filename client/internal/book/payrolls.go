@@ -61,7 +61,7 @@ func (b *Book) PaidOnUnknownTerms(name string, placed uint64) (unknown []chain.O
 		return unknown
 	}
 	for _, e := range b.orders {
-		if p := e.Payment; e.State == Paid && e.HasPaid() && series[p.OrderKey().Series] {
+		if p := e.Payment; e.State == Paid && !e.Unproven && e.HasPaid() && series[p.OrderKey().Series] {
 			b.paidOn[chain.OrderRecord{Key: p.OrderKey(), Second: e.Receipt.Time.Seconds(), Since: p.Since(), Outcome: chain.OrderPaid}] = e.Terms()
 		}
 	}

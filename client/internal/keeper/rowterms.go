@@ -15,7 +15,7 @@ import (
 	"harbor.example/kestrel/client/internal/nodes"
 )
 
-// A record names no terms, and two rows can share a key. So a row counts as paid only once its payment is proven, or no node has that any more.
+// A record names no terms, and two rows can share a key. So a row counts as paid only once its payment is proven, or the book knows what was signed.
 
 // secondsAtOnce hides the round trips of their pages.
 const secondsAtOnce = 8

@@ -26,7 +26,8 @@ export interface Payroll {
 
 /** How a row has ended, by an anchored proof. The next run tries a dropped one again. */
 export interface PayrollResult extends Terms {
-  state: "paid" | "dropped" | "cancelled";
+  /** "unverified" means that the ledger has paid the row's key, and no node still shows on what terms. */
+  state: "paid" | "dropped" | "cancelled" | "unverified";
   /** The ID of the payment that paid it. */
   id?: Hex;
   /** Says that it had ended before this call. */

@@ -13,7 +13,7 @@ import { keyOf, orderLifeSeconds, sentBy, sinceOf, type Unsigned } from "./kinds
 import type { Node } from "./node.js";
 import { checkDue, type Payroll, type PayrollResult, rowsOf } from "./payroll.js";
 import { holdOf, Wait } from "./receipts.js";
-import { type Claim, displacedAmong } from "./rowterms.js";
+import { type Claim, checkClaims } from "./rowterms.js";
 import { otherSheet, Sealing } from "./seal.js";
 import { Search } from "./search.js";
 import { type Attempt, checkUnbarred, Series, type Sight } from "./series.js";
@@ -70,18 +70,19 @@ export class Payrun {
       (a, b) => Number(b.reachable) - Number(a.reachable) || Number(a.drips) - Number(b.drips),
     );
     let turn = 0;
+    // A look that fails may have moved rows on to a round that is not this sheet's.
     let isStale = false;
     const tryOnce = async () => {
       if (isStale) sight = await this.#look(false);
       isStale = true;
       sight = await this.#seal(sight);
-      isStale = false;
       const node = nodes[turn++ % nodes.length] as Node;
       const trouble = await this.#send(node, sight);
       if (this.#lastTaken) this.desk.chain.nodes.startAt(node);
       if (this.#lastTaken) await this.#awaitFinal(this.#lastTaken);
       this.#lastTaken = undefined;
       sight = await this.#look(false);
+      isStale = false;
       const open = this.#open().length;
       ensure(!open, `${open} rows have no outcome yet${trouble ? `; ${node.url}: ${trouble}` : ""}`);
     };
@@ -180,12 +181,16 @@ export class Payrun {
       if (attempt !== row.attempt) [row.attempt, row.signed] = [attempt, undefined];
     }
     this.#checkKeys();
-    const displaced = await displacedAmong(search, paid);
+    const { displaced, unshown } = await checkClaims(search, paid);
     if (displaced)
       throw new Lasting(
         `the ledger has paid another row in the place of rows[${this.#rows.indexOf(displaced.row)}], since it takes them for one order; take that row out, and pay it alone`,
       );
-    for (const { row, id } of paid) row.result = { state: "paid", id, earlier: isFirst, ...row.terms };
+    for (const { row, id } of paid) {
+      // No other row could be signed in a round that this sheet has sealed.
+      const isProven = !unshown.has(id) || row.signed || this.#sealing.holds(sight.rounds[row.attempt.round]);
+      row.result = { ...(isProven ? { state: "paid", id } : { state: "unverified" }), earlier: isFirst, ...row.terms };
+    }
     await this.#checkWhole(search, sight, isFirst);
     return sight;
   }

@@ -1,4 +1,4 @@
-// A record names no terms, and two rows can share a key. So a row counts as paid only once its payment is proven, or no node has that any more.
+// A record names no terms, and two rows can share a key. So a row counts as paid only once its payment is proven, or its sheet has sealed that round.
 
 import * as v from "valibot";
 import { ensure } from "./errors.js";
@@ -29,9 +29,9 @@ type Listed = v.InferOutput<typeof Page>["payments"];
 
 const timeOf = (second: bigint) => new Date(1000 * Number(second)).toISOString();
 
-/** Returns a claim whose key another payment has taken, if there is one. */
-export async function displacedAmong<C extends Claim>(search: Search, claims: C[]): Promise<C | undefined> {
-  if (!claims.length) return undefined;
+/** Returns a claim whose key another payment has taken, if there is one, and the IDs of those that no node shows. */
+export async function checkClaims<C extends Claim>(search: Search, claims: C[]) {
+  if (!claims.length) return { displaced: undefined, unshown: new Set<Hex>() };
   const bySecond = new Map<bigint, Second<C>>();
   for (const claim of claims) {
     const second = bySecond.get(claim.second) ?? new Second(search, claim.second);
@@ -47,7 +47,7 @@ export async function displacedAmong<C extends Claim>(search: Search, claims: C[
     return seconds.some(({ unproven }) => unproven.size) ? undefined : { displaced: undefined };
   });
   if (!answer) search.conclude();
-  return answer?.displaced;
+  return { displaced: answer?.displaced, unshown: new Set(seconds.flatMap(({ unproven }) => [...unproven.keys()])) };
 }
 
 /** The claims whose records are of one second. */

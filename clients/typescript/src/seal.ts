@@ -5,7 +5,7 @@ import { digest } from "./digest.js";
 import { ensure, Lasting } from "./errors.js";
 import type { Terms } from "./identity.js";
 import type { Unsigned } from "./kinds.js";
-import { isCancelled, type Series, type Sight } from "./series.js";
+import { isCancelled, type Round, type Series, type Sight } from "./series.js";
 import { max } from "./shapes.js";
 
 export const otherSheet = "another run has a different sheet under the payroll's name";
@@ -31,10 +31,14 @@ export class Sealing {
     this.#sheet = hashOf(rows);
   }
 
+  holds(round: Round | undefined): boolean {
+    return round?.sheet === this.#sheet;
+  }
+
   /** Picks the round, and returns how many seals and stops must enter first. */
   begin(sight: Sight): number {
     const [free, newest] = [sight.rounds.length - 1, sight.rounds.at(-2)];
-    const isSealed = newest && !newest.stop && newest.sheet === this.#sheet;
+    const isSealed = this.holds(newest);
     this.round = isSealed ? free - 1 : free;
     return this.round - openRound(sight) + (isSealed ? 0 : 1);
   }

@@ -235,7 +235,8 @@ func (e employer) isCutShort() {
 func TestAPayrollPaysOneSheet(t *testing.T) {
 	t.Parallel()
 	employ(t, employer.changesARowOnItsWay, employer.isOvertakenByTheOldRow, employer.racesAnotherSheet,
-		employer.sharesASealWithGo, employer.doubtsAPaymentByHand, employer.sharesItsSeries)
+		employer.sharesASealWithGo, employer.doubtsAPaymentByHand, employer.sharesItsSeries,
+		employer.isTakenOverWhileNodesFail, employer.meetsAPrunedRow)
 }
 
 // elsewhere runs a script on a device with another store.
@@ -257,6 +258,35 @@ func (e employer) isOvertakenByTheOldRow() {
 	if preview := must.Get(e.net.Client().Wallet(e.key).Preview(e.net.Context, e.sheet(30))); preview.PaidEarlier != 1 || preview.MissingElsewhere != 0 {
 		e.Errorf("Go then has %+v", preview)
 	}
+}
+
+// The look that finds its rows moved to the other sheet's round fails half way.
+func (e employer) isTakenOverWhileNodesFail() {
+	takenOver := `((real) => globalThis.fetch = async (url, how) => {
+		if (!` + postsRows + `) return real(url, how);
+		globalThis.fetch = real;
+		await ` + e.elsewhere(e.call("", toBob("10, 31"))) + `;
+		let [failed, looked] = [false, false];
+		globalThis.fetch = (url, how) => {
+			looked ||= failed && url.includes("/orders?");
+			return url.includes("/payments?") && !looked ? (failed = true, Promise.reject(new Error("lost"))) : real(url, how);
+		};
+		return real(url, how);
+	})(fetch)`
+	e.want("("+takenOver+", "+e.call("", toBob("10, 30"))+").catch((unsettled) => unsettled.cause)", "another run has a different sheet")
+	must.Get(e.net.Client().Wallet(e.key).Pay(e.net.Context, client.Order{To: e.key.Public()}, client.Final)) // which any stray row precedes
+	e.hasSpent(47)
+}
+
+func (e employer) meetsAPrunedRow() {
+	e.inGo("", 10)
+	const pruned = `((real) => globalThis.fetch = async (url, how) => {
+		const answer = await real(url, how);
+		if (!url.includes("/payments?")) return answer;
+		return new Response(JSON.stringify({payments: [], next: "", more: false}), {headers: {"kestrel-covers": answer.headers.get("kestrel-covers")}});
+	})(fetch)`
+	e.want("("+pruned+", "+e.call("", toBob("10"))+")", "paid*") // its seal shows that it is this sheet's
+	e.want("("+pruned+", "+e.call("", toBob("10, 20"))+")", "unverified*,paid")
 }
 
 func (e employer) racesAnotherSheet() {
