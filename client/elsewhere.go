@@ -17,7 +17,8 @@ import (
 // otherDevice stands for the name of a payroll that the book lacks.
 const otherDevice = "(paid from another device)"
 
-// paidAlike returns the key's recent payments for orders with the payee and amount of a row, oldest first. It asks the node that keeps the most.
+// paidAlike returns the key's recent payments for orders with the payee and amount of a row, oldest first.
+// The error is ErrUncompared if a node that is silent may keep more than the others.
 func (w *Wallet) paidAlike(ctx context.Context, payroll *Payroll, account chain.Account) (alike []api.AccountPayment, err error) {
 	knowsAll, err := w.keeper.Holds(ctx, func(b *book.Book) bool { return b.HasMadeAll(account) })
 	if err != nil || knowsAll {
@@ -27,30 +28,25 @@ func (w *Wallet) paidAlike(ctx context.Context, payroll *Payroll, account chain.
 	for i := range payroll.Orders {
 		rows[payroll.Orders[i].terms().Bare()] = true
 	}
-	known, answered := w.client.trust.FloorNow(ctx), false
-	err = nodes.Retry(ctx, func() error {
-		err := w.client.nodes.Sweep(ctx, func(node string) error {
-			found, whole, err := w.keeper.RecentlyPaid(ctx, node, known, account.Sent(), func(p api.AccountPayment) bool {
-				return p.Payment.Kind() == chain.KindOrder && rows[book.TermsOf(&p.Payment).Bare()]
-			})
-			if err == nil {
-				_, err = w.client.proveEntered(ctx, node, onePerSeries(found), Committed)
-			}
-			if err != nil {
-				return err
-			} else if answered = true; len(found) >= len(alike) {
-				alike = found
-			}
-			if !whole {
-				return errors.New("another node may keep more")
-			}
-			return nil
+	known := w.client.trust.FloorNow(ctx)
+	err = w.client.nodes.Persist(ctx, func(node string) error {
+		found, whole, err := w.keeper.RecentlyPaid(ctx, node, known, account.Sent(), func(p api.AccountPayment) bool {
+			return p.Payment.Kind() == chain.KindOrder && rows[book.TermsOf(&p.Payment).Bare()]
 		})
-		if answered {
-			return nil
+		if err == nil {
+			_, err = w.client.proveEntered(ctx, node, onePerSeries(found), Committed)
+		}
+		if err == nil && len(found) >= len(alike) {
+			alike = found
+		}
+		if err == nil && !whole {
+			return nodes.Pruned{Cause: ErrUncompared}
 		}
 		return err
 	})
+	if errors.Is(err, ErrUncompared) && !errors.Is(err, nodes.ErrSilent) {
+		err = nil
+	}
 	slices.SortStableFunc(alike, func(a, b api.AccountPayment) int { return cmp.Compare(a.Receipt.Time, b.Receipt.Time) })
 	return alike, err
 }
@@ -67,7 +63,7 @@ func onePerSeries(listed []api.AccountPayment) (payments []*chain.Payment) {
 }
 
 // findPaidElsewhere is findRepeated for the payments that the book has no order for. Another
-// payroll's rows count only against one that has paid nothing, and whose name nobody chose.
+// payroll's rows count only against one whose name nobody chose, and only until a run has answered for them.
 func (p *Preview) findPaidElsewhere(b *book.Book, alike []api.AccountPayment) {
 	if len(alike) == 0 {
 		return
@@ -80,13 +76,17 @@ func (p *Preview) findPaidElsewhere(b *book.Book, alike []api.AccountPayment) {
 	for _, e := range b.Entries(func(e *book.Entry) bool { return byTerms[e.Terms().Bare()] != nil }) {
 		owned[e.Order(b.Payer).Key()] = true
 	}
-	mayBeRenamed := p.payroll.Source != "" && !slices.ContainsFunc(p.entries, func(e *book.Entry) bool { return e.HasPaid() || e.Number != 0 })
+	own, compared := map[uint32]bool{}, b.Payrolls[p.payroll.Name].Compared
+	for round := range p.round + 1 {
+		own[book.Series(b.Payer, p.payroll.Name, book.Seconds(p.payroll.Placed), round).Key().Series] = true
+	}
+	p.compared = alike[len(alike)-1].Receipt.Time
 	repeats, copies := map[book.Terms]bool{}, 0
 	for i, e := range p.entries {
 		t := e.Terms()
 		if _, asked := repeats[t]; e.Owed() && !asked && byTerms[t.Bare()] != nil {
 			row := p.findPaidByHand(t, byTerms[t.Bare()], owned)
-			repeats[t] = mayBeRenamed && row != nil && !owned[row.OrderKey()] && row.OrderKey().Series != e.Order(b.Payer).Key().Series
+			repeats[t] = p.payroll.Source != "" && row != nil && row.Receipt.Time > compared && !owned[row.Payment.OrderKey()] && !own[row.Payment.OrderKey().Series]
 		}
 		if e.Owed() && repeats[t] {
 			p.Repeated, copies = append(p.Repeated, i), copies+1
@@ -99,12 +99,12 @@ func (p *Preview) findPaidElsewhere(b *book.Book, alike []api.AccountPayment) {
 }
 
 // findPaidByHand lists the single orders' payments that are like a row, back to the last like row of a payroll, which it returns.
-func (p *Preview) findPaidByHand(t book.Terms, alike []api.AccountPayment, owned map[chain.OrderKey]bool) *chain.Payment {
+func (p *Preview) findPaidByHand(t book.Terms, alike []api.AccountPayment, owned map[chain.OrderKey]bool) *api.AccountPayment {
 	for _, paid := range slices.Backward(alike) {
 		switch key := paid.Payment.OrderKey(); {
 		case !t.Like(paid.Payment.Reference):
 		case key.InSeries():
-			return &paid.Payment
+			return &paid
 		case !owned[key] && !slices.ContainsFunc(p.payroll.Besides, func(id string) bool { return names(id, &paid) }):
 			p.ByHand, owned[key] = append(p.ByHand, paid.Receipt.ID.String()), true
 		}

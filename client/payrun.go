@@ -168,6 +168,9 @@ func (r *payrun) doubt() error {
 
 // look takes a new sight of the series, and settles some rows by it.
 func (r *payrun) look(ctx context.Context, node string, rows []*row) error {
+	if len(r.open(r.rows)) == 0 {
+		return nil
+	}
 	return r.lookFrom(ctx, node, rows, math.MaxUint64)
 }
 
@@ -175,7 +178,7 @@ func (r *payrun) look(ctx context.Context, node string, rows []*row) error {
 func (r *payrun) lookFrom(ctx context.Context, node string, rows []*row, from uint64) error {
 	open := r.open(r.rows)
 	if len(open) == 0 {
-		return nil
+		open = r.rows[:1]
 	}
 	first := slices.MinFunc(open, func(a, b *row) int { return cmp.Compare(a.entry.ClearUntil(), b.entry.ClearUntil()) }).entry
 	since, before := first.ClearUntil(), cmp.Or(r.seen, new(book.Sight))

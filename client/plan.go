@@ -51,7 +51,9 @@ func (p *Preview) findRound(b *book.Book) {
 		rows[i] = p.payroll.Orders[i].terms()
 	}
 	p.sheet = book.SheetHash(rows)
-	p.round, p.toSeal = b.Rounds(p.payroll.Name, book.Seconds(p.payroll.Placed)).For(p.sheet)
+	rounds := b.Rounds(p.payroll.Name, book.Seconds(p.payroll.Placed))
+	p.round, p.toSeal = rounds.For(p.sheet)
+	p.replaces = len(rows) > 0 && p.round > rounds.Open()
 }
 
 // findRows gives each row its entry, as the sight leaves it. Equal rows can't be told apart, so those that have come furthest go first.
@@ -175,7 +177,7 @@ func (p *Preview) count(b *book.Book, feeFor func(payee chain.Key) uint64) {
 			takes(e)
 		}
 	}
-	if p.Due+p.Open > 0 {
+	if p.Due+p.Open > 0 || p.replaces {
 		add(p.Fees, uint64(p.toSeal)*feeFor(b.Payer))
 	}
 	for _, e := range b.OpenEntries(func(e *book.Entry) bool { return e.State == Sent && !own[e.Key] }) {
@@ -198,6 +200,10 @@ func (p *Preview) record(b *book.Book) {
 		b.Write(book.Page{Withdrawn: p.withdrawn})
 	}
 	noteSource(b, p.payroll, p.payroll.Source)
+	if note := b.Payrolls[p.payroll.Name]; p.compared > note.Compared {
+		note.Compared = p.compared
+		b.Write(book.Page{Payrolls: map[string]book.PayrollNote{p.payroll.Name: note}})
+	}
 	for _, i := range p.Repeated { // so that the answer stands until a newer order is like it
 		p.entries[i] = p.entries[i].InState(p.entries[i].State)
 		p.entries[i].Number = 0

@@ -24,6 +24,8 @@ var (
 	ErrRowsClash = errors.New("the ledger would take two different rows for one order, and pay only one of them")
 	// ErrPayrollStopped means that rows were added to a cancelled payroll. Skipping what is cancelled would skip them too.
 	ErrPayrollStopped = errors.New("the payroll has new rows, which its cancel covers too")
+	// ErrUncompared is settled once the silent node answers, or is left out of the nodes.
+	ErrUncompared = errors.New("another device may have paid a row by hand, in blocks that some nodes have pruned")
 	// ErrSkipUnaccepted is settled by checking Preview.Skipped, and giving its Token as Payroll.Accept.
 	ErrSkipUnaccepted = fmt.Errorf("%w, and the list of those payments needs a check", ErrHeld)
 	// ErrHeldPruned is settled by an archive, or by a HeldSince that the nodes' history reaches.
@@ -100,6 +102,11 @@ type Preview struct {
 	addedSinceStop int
 	// unfinished names a payroll that this one repeats, and that still has rows to pay.
 	unfinished string
+	// compared is the time of the newest like payment in the key's history. uncompared says why there may be others.
+	compared   chain.Time
+	uncompared error
+	// replaces says that another sheet may have rows on their way, so that this one must be sealed even with nothing to pay.
+	replaces bool
 	// short is nil if the balance covers the rows.
 	short error
 }
@@ -140,6 +147,8 @@ func (p *Preview) Err() error {
 		return fmt.Errorf("for %d of its %d orders, %w", len(p.Cancelled), rows, ErrCancelled)
 	case p.addedSinceStop > 0 && payroll.IfCancelled == Skip:
 		return fmt.Errorf("%w: %d of its %d orders", ErrPayrollStopped, p.addedSinceStop, rows)
+	case p.uncompared != nil && p.Due+p.Open > 0:
+		return p.uncompared
 	}
 	return p.short
 }

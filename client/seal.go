@@ -29,7 +29,7 @@ type sealing struct {
 // sealAndRun seals again if the rows' round is stopped, and not by a cancel.
 func sealAndRun(ctx context.Context, run *payrun, plan *Preview) error {
 	s := sealing{run, plan, plan.round}
-	for len(run.open(run.rows)) > 0 {
+	for len(run.open(run.rows)) > 0 || plan.replaces {
 		err := run.client.nodes.Persist(ctx, func(node string) error { return s.step(ctx, node) })
 		if err == nil {
 			err = run.run(ctx)
@@ -57,7 +57,7 @@ func (s *sealing) step(ctx context.Context, node string) error {
 			}
 			posted = p
 		}
-		if err := cmp.Or(s.lookFrom(ctx, node, s.rows, 0), obstacle); err != nil || len(s.open(s.rows)) == 0 {
+		if err := cmp.Or(s.lookFrom(ctx, node, s.rows, 0), obstacle); err != nil {
 			return err
 		}
 	}
@@ -98,10 +98,7 @@ func (s *sealing) next(b *book.Book) (*chain.Payment, error) {
 func (s *sealing) checkWhole(b *book.Book) error {
 	again := Preview{payroll: s.plan.payroll, seen: *s.seen}
 	for _, row := range s.rows {
-		again.entries = append(again.entries, row.entry)
-		if row.over {
-			again.entries[row.index] = b.Settled(row.entry, *s.seen)
-		}
+		again.entries = append(again.entries, b.Settled(row.entry, *s.seen))
 	}
 	if again.findMissing(b); len(again.Missing)+again.MissingElsewhere > len(s.plan.Missing)+s.plan.MissingElsewhere {
 		return fmt.Errorf("%w, and has just paid a row that this one lacks", ErrOtherSheet)

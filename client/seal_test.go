@@ -35,6 +35,12 @@ func TestAChangedRowNeverPaysBesideTheFirst(t *testing.T) {
 		s.runs(s.wallet(), changed.but(corrected), ErrOtherSheet)
 		s.hasPaid(3, 5)
 	})
+	tell(t, "nor does a row that was taken out of a sheet whose other rows have paid", func(s story) {
+		s.losesElsewhere(first)
+		s.lets(3)
+		s.runs(s.wallet(), payrollOf("a", 3), nil)
+		s.hasPaid(3)
+	})
 	tell(t, "that is only committed", func(s story) {
 		must.Get(s.bookless().PayMany(s.soon(), first.but(meanwhile(func() { s.with(func() { s.unanchored = true }) })), Committed))
 		time.AfterFunc(10*time.Second, func() { s.with(func() { s.unanchored = false }) })

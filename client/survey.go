@@ -37,10 +37,6 @@ func (w *Wallet) survey(ctx context.Context, payroll *Payroll, purpose purpose) 
 	if err != nil {
 		return nil, err
 	}
-	alike, err := w.paidAlike(ctx, payroll, account.Committed)
-	if err != nil {
-		return nil, err
-	}
 	present := keeper.Present(func() (uint64, error) { return 0, nil })
 	if payroll.IfCancelled == Skip { // it will call rows cancelled, which another device may have paid since
 		asking, release := context.WithCancel(ctx)
@@ -63,9 +59,14 @@ func (w *Wallet) survey(ctx context.Context, payroll *Payroll, purpose purpose) 
 	if err != nil && (seen == nil || ctx.Err() != nil) {
 		return nil, err
 	}
+	alike, uncompared := w.paidAlike(ctx, payroll, account.Committed)
+	if uncompared != nil && !errors.Is(uncompared, ErrUncompared) {
+		return nil, uncompared
+	}
 	now := chain.TimeOf(w.client.nodes.Now())
 	err = w.shelf.Use(ctx, func(b *book.Book) {
 		plan = newPlan(b, payroll, *seen, alike, account.Committed.Balance, fees, now)
+		plan.uncompared = uncompared
 		if purpose != previewing && plan.Err() == nil && !plan.Converts {
 			plan.record(b)
 		}

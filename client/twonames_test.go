@@ -3,7 +3,9 @@ package client
 import (
 	"errors"
 	"testing"
+	"time"
 
+	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/openbug"
 )
 
@@ -31,6 +33,30 @@ func TestAPayrollIsComparedWithWhatOtherDevicesHavePaid(t *testing.T) {
 		order.Reference, p.Orders[0].Reference = 7, 8
 		s.pays(s.bookless(), order)
 		s.runs(s.wallet(), p, nil)
+	})
+	tell(t, "or waits for the node that may have it", func(s story) {
+		s.pays(s.bookless(), invoice(1))
+		s.prune()
+		s.with(func() { s.away = "archive" })
+		s.runs(s.archived(), payrollOf("a", 1), ErrUncompared)
+		s.with(func() { s.away = "" })
+		s.runs(s.archived(), payrollOf("a", 1), ErrPaidByHand)
+	})
+	tell(t, "but needs no history if its book has made every payment", func(s story) {
+		s.pays(s.wallet(), invoice(9))
+		s.loses(payrollOf("a", 1, 2))
+		s.lets(1)
+		s.prune()
+		s.with(func() { s.away = "archive" })
+		must.Get(s.archived().PayMany(s.within(time.Minute), payrollOf("a", 1, 2), Final))
+	})
+	tell(t, "from a renamed file, since this one was begun", func(s story) {
+		file := func(name string) Payroll { return payrollOf(name, 1, 2).but(func(p *Payroll) { p.Source = name }) }
+		s.loses(file("wages"))
+		s.runs(s.bookless(), file("wages (1)"), nil)
+		s.runs(s.wallet(), file("wages"), ErrPayrollRepeated)
+		s.loses(file("wages").but(repeating))
+		s.runs(s.wallet(), file("wages"), nil)
 	})
 	tell(t, "from a file that has been renamed", func(s story) {
 		file := func(name string) Payroll { return payrollOf(name, 1, 2).but(func(p *Payroll) { p.Source = name }) }

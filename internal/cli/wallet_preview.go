@@ -67,6 +67,7 @@ var (
 				"If an earlier release has run this very sheet, it paid only one of them; 'kestrel wallet history' shows which",
 		},
 		{err: client.ErrPayrollStopped, advice: "Take the rows that are to stay cancelled out of the sheet, and add --cancelled pay"},
+		{err: client.ErrUncompared, advice: "Run it again once that node answers. If it keeps no more history than the others, leave it out of --node"},
 		{err: client.ErrStopping, advice: "Run that 'kestrel wallet cancel' again until it ends"},
 		{err: client.ErrNeedsArchive, advice: adviseArchive},
 		{

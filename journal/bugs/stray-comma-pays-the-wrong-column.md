@@ -11,3 +11,5 @@
 **Cost.** A sound sheet with such a sign needs `--as-read`. A sheet in which every row is shifted alike, with no space and no extra cell, shows no sign.
 
 **Test.** `TestAStrayDelimiterThatShiftsTheAmountIsDoubted`.
+
+A second tester, a model, passed the first fix with a doubled comma, a decimal comma in an ignored column, and `1, 200`. Empty cells had been left out of the joinings. The same test now has those sheets.

@@ -146,6 +146,8 @@ type PayrollNote struct {
 	Placed uint64 `json:"placed,omitempty"`
 	// Source is the Payroll's, or nil if no run has recorded all of its rows.
 	Source *string `json:"source,omitempty"`
+	// Compared is the time of the newest like payment that a run has been compared with.
+	Compared chain.Time `json:"compared,omitempty"`
 	// Stop is that of a cancel which is under way.
 	Stop *StopNote `json:"stop,omitempty"`
 }

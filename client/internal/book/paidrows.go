@@ -53,7 +53,7 @@ func (b *Book) PaidBesides(name string, placed uint64, known []*Entry, s Sight) 
 func (b *Book) HasMadeAll(account chain.Account) bool {
 	known, _ := b.used(account)
 	for _, r := range b.all() {
-		if r.Outcome != chain.OrderPaid {
+		if r.Outcome != chain.OrderPaid || b.open[r.Key] != "" {
 			known++
 		}
 	}

@@ -3,7 +3,7 @@
 import * as v from "valibot";
 import { alike } from "./compare.js";
 import { dateInKey, secondOf } from "./entry.js";
-import { ensure, Lasting } from "./errors.js";
+import { ensure, Lasting, NeedsArchive } from "./errors.js";
 import { paymentID } from "./hashes.js";
 import { Identity, type Terms } from "./identity.js";
 import { inSeries, keyOf, kindOf, sinceOf } from "./kinds.js";
@@ -37,6 +37,13 @@ export async function checkNotPaidByHand(search: Search, due: Terms[], besides: 
     ensure(hasPaid(proven.status), "it lists a payment as paid, and does not prove that");
     return { id };
   });
+  const [silent] = search.silent;
+  if (silent) {
+    search.conclude();
+    throw new NeedsArchive(
+      `${silent.url} is silent, and may have payments that the others have pruned; run the payroll again once it answers, or without it`,
+    );
+  }
   if (found?.id)
     throw new Lasting(
       `a row may have been paid by hand, as payment ${found.id}; take the row out, or list that ID in besides if it was another debt`,

@@ -86,7 +86,7 @@ export class Payrun {
       const open = this.#open().length;
       ensure(!open, `${open} rows have no outcome yet${trouble ? `; ${node.url}: ${trouble}` : ""}`);
     };
-    if (this.#open().length)
+    if (this.#open().length || this.#sealing.replaces)
       await retry(this.signal, tryOnce).catch((error: unknown) => {
         throw this.#firstSent ? new Unsettled(this.#firstSent, error, this.payroll.name) : error;
       });
@@ -96,7 +96,7 @@ export class Payrun {
   /** Returns a sight by which every open row may be signed. */
   async #seal(from: Sight): Promise<Sight> {
     for (let sight = from, last: Unsigned | undefined; ; sight = await this.#look(false)) {
-      const next = this.#open().length ? this.#sealing.next(sight) : undefined;
+      const next = this.#sealing.next(sight);
       if (!next) return sight;
       ensure(!last || keyOf(last) !== keyOf(next), "no node shows that the payroll's sheet is sealed");
       const [signed] = await this.desk.signMany([next], this.signal);
@@ -120,11 +120,17 @@ export class Payrun {
   async #plan(): Promise<Sight> {
     const [{ chain, address }, { signal }] = [this.desk, this];
     const sight = await retry(signal, () => this.#look(true));
+    this.#sealing.begin(sight);
     if (!this.#open().length) return sight;
     const { committed } = await sightAccount(chain, address, signal);
     const covered = await this.#cover(sight, committed);
     await retry(signal, async () =>
-      checkNotPaidByHand(await Search.begin(chain, address, signal), this.#due(), this.payroll.besides ?? [], sentBy(committed)),
+      checkNotPaidByHand(
+        await Search.begin(chain, address, signal, this.#began),
+        this.#due(),
+        this.payroll.besides ?? [],
+        sentBy(committed),
+      ),
     );
     return covered;
   }
@@ -224,6 +230,8 @@ export class Payrun {
   /** Posts the open rows, and signs the next ones meanwhile. It returns why it stopped early, if it did. */
   async #send(node: Node, sight: Sight): Promise<string | undefined> {
     const [open, since] = [this.#open(), max(sight.at.second, this.#series.placed)];
+    if (open.some(({ attempt }) => attempt.round !== this.#sealing.round))
+      throw new Lasting("the payroll was stopped while it ran");
     let posting = Promise.resolve<string | undefined>(undefined);
     for (let from = 0; from < open.length; ) {
       const rows = open.slice(from, from + this.#postSize);

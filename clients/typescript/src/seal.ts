@@ -21,8 +21,10 @@ const openRound = ({ rounds }: Sight) => rounds.findIndex(({ stop }) => !stop);
 /** A Sealing is one call's work on its sheet's seal. */
 export class Sealing {
   readonly #sheet: bigint;
-  /** The only round in which the call may sign rows. */
+  /** The only round in which the call may sign rows, or -1 once that is cancelled. */
   round = 0;
+  /** Says that another sheet may have rows on their way, so that this one must be sealed even with nothing to pay. */
+  replaces = false;
 
   constructor(
     private readonly series: Series,
@@ -40,15 +42,16 @@ export class Sealing {
     const [free, newest] = [sight.rounds.length - 1, sight.rounds.at(-2)];
     const isSealed = this.holds(newest);
     this.round = isSealed ? free - 1 : free;
+    this.replaces = this.round > openRound(sight);
     return this.round - openRound(sight) + (isSealed ? 0 : 1);
   }
 
   /** Returns the payment that must enter next, or nothing once the rows may be signed. */
   next(sight: Sight): Unsigned | undefined {
     const [open, since] = [openRound(sight), max(sight.at.second, this.series.placed)];
-    while (this.round < open && !isCancelled(sight.rounds, this.round)) this.round++;
-    const { seal, stop, sheet } = sight.rounds[this.round] ?? {};
-    if (stop) throw new Lasting("the payroll was stopped while it ran");
+    while (this.round >= 0 && this.round < open) this.round = isCancelled(sight.rounds, this.round) ? -1 : this.round + 1;
+    if (this.round < 0) return undefined;
+    const { seal, sheet } = sight.rounds[this.round] ?? {};
     if (!seal) return this.series.seal(this.round, this.#sheet, since);
     ensure(sheet !== undefined, "no node shows which sheet has sealed the payroll");
     if (sheet !== this.#sheet) throw new Lasting(`${otherSheet}, and has sealed that`);

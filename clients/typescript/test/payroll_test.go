@@ -113,7 +113,7 @@ func (e employer) takesTurnsWithGo() {
 	e.want(e.call("", toBob("40, 30, 20, 10")), "paid,paid*,paid*,paid*")
 	e.want(e.call("", toBob("50, 30")), "lost or changed 3 rows")
 	e.want(strings.Replace(e.call("corrected: true", toBob("30")), "r.state", "r.id", 1), outcomes[0].Receipt.ID.String()+"*")
-	e.hasSpent(109)
+	e.hasSpent(111)
 }
 
 func (e employer) followsAStop() {
@@ -236,7 +236,7 @@ func TestAPayrollPaysOneSheet(t *testing.T) {
 	t.Parallel()
 	employ(t, employer.changesARowOnItsWay, employer.isOvertakenByTheOldRow, employer.racesAnotherSheet,
 		employer.sharesASealWithGo, employer.doubtsAPaymentByHand, employer.sharesItsSeries,
-		employer.isTakenOverWhileNodesFail, employer.meetsAPrunedRow)
+		employer.isTakenOverWhileNodesFail, employer.meetsAPrunedRow, employer.takesOutARowOnItsWay)
 }
 
 // elsewhere runs a script on a device with another store.
@@ -286,7 +286,15 @@ func (e employer) meetsAPrunedRow() {
 		return new Response(JSON.stringify({payments: [], next: "", more: false}), {headers: {"kestrel-covers": answer.headers.get("kestrel-covers")}});
 	})(fetch)`
 	e.want("("+pruned+", "+e.call("", toBob("10"))+")", "paid*") // its seal shows that it is this sheet's
+	silent := `((real) => globalThis.fetch = (url, how) => url.startsWith(` + text(e.net.URLs[1]+"/") + `) ? Promise.reject(new Error("down")) : real(url, how))(fetch)`
+	e.want("("+pruned+", "+silent+", "+e.call(`name: "b"`, toBob("5"))+").catch((error) => error.name)", "NeedsArchive")
 	e.want("("+pruned+", "+e.call("", toBob("10, 20"))+")", "unverified*,paid")
+}
+
+func (e employer) takesOutARowOnItsWay() {
+	e.inGo("", 10)
+	e.want(e.until(held, "10, 30")+".catch(() => "+e.call("", toBob("10"))+").finally(() => deliver())", "paid*")
+	e.hasSpent(16)
 }
 
 func (e employer) racesAnotherSheet() {
@@ -365,5 +373,5 @@ func (e employer) refusesRowsWithOneKey() {
 	e.want(both, "takes rows[0] and rows[1] for one order")
 	e.want(e.call("", "["+other+"]"), "has paid another row in the place of rows[0]")
 	e.want(e.call("", "["+one+"]"), "paid*")
-	e.hasSpent(792)
+	e.hasSpent(794)
 }

@@ -36,7 +36,8 @@ func (a *amounts) see(r record, delimiter rune) {
 		return
 	}
 	amount, next := r.cell(a.place), r.groupsAfter(a.place)
-	runsOn := delimiter == ',' && firstGroup.MatchString(amount) && next != "" && bytes.Contains(r.text, []byte(amount+","+r.cell(a.place+1)))
+	runsOn := delimiter == ',' && firstGroup.MatchString(amount) && next != "" &&
+		(bytes.Contains(r.text, []byte(amount+","+r.cell(a.place+1))) || bytes.Contains(r.text, []byte(","+amount+", "+r.cell(a.place+1))))
 	switch {
 	case runsOn:
 		a.suspects = append(a.suspects, suspect{r.line, amount, next})

@@ -226,6 +226,13 @@ func TestAStrayDelimiterThatShiftsTheAmountIsDoubted(t *testing.T) {
 		"to;name;staff;amount;note\n@;Bob; Jr.;48211;2500;\n":       `"Bob;Jr." may be one cell`,
 		"to,name,a,b,amount,c,d\n@,Bob,Jr.,PhD,7,8,2500,,\n":        `"Bob,Jr.,PhD" may be one cell`,
 		"to,street,amount,note\n@,Elm,2400,\n@,High St,12,2500,\n":  `"High St,12" may be one cell`,
+		header + "\n@,Ann,48210,2400,\n@,Bob,,48211,2500,\n":        `"Bob," may be one cell`,
+		header + "\n@,Ann,48210,2400\n@,Bob,,48211,2500\n":          `"Bob," may be one cell`,
+		"to,staff,amount,note\n@,,48211,2500,\n":                    "may be one cell",
+		"to,amount,name,ref,note\n@,2500,Bob,,8,\n":                 `"Bob," may be one cell`,
+		"to,amount,ref,note\n@,2500,,8,\n":                          `"2500," may be one cell`,
+		"to,hours,amount,note\n@,40,2400\n@,37,5,2500\n":            `"37,5" may be one cell`,
+		"to,amount,note\n@,1, 200\n":                                "may be 1,200",
 		"to,gross,amount,note\n@,3000,2400\n@,3,200,2500\n":         `"3,200" may be one cell`,
 	})
 	for _, text := range []string{
@@ -234,6 +241,8 @@ func TestAStrayDelimiterThatShiftsTheAmountIsDoubted(t *testing.T) {
 		"to, name, dept, amount, ref\n@, Ann, Sales, 2400, 7\n",
 		"to,name,amount,ref\n@,Ann,2400,7,\n@,Bob,2500,8,\n",
 		"to,name,staff,amount,hours\n@,Ann,E12,2400,40\n@,Bob,13,2500,38\n",
+		"to,amount,ref\n@,2400,,,\n@,2500,7,\n@,2600\n",
+		"to,amount,ref,hours\n@,2400,,40\n@,2500,7,\n",
 		"to,staff,amount,ref\n@,12,500,7\n@,13,600,\n",
 		"last,first,to,amount,ref\nLee,Ann,@,2400,7,\nDay,Bob,@,2500,8\n",
 	} {

@@ -50,8 +50,8 @@ func (t *Table) noteShifts(r record) {
 	}
 	t.shifts.shapes[shapeOf(r.cells)], t.shifts.widths[len(r.cells)] = true, true
 	for place := range slices.Max(t.places) {
-		for strays := mostStrays; strays > 0 && r.cell(place) != ""; strays-- {
-			if r.cell(place+strays) == "" || !t.readsShifted(r, place, strays) {
+		for strays := mostStrays; strays > 0; strays-- {
+			if place+strays >= len(r.cells) || !t.readsShifted(r, place, strays) {
 				continue
 			}
 			rest, delimiter := slices.Concat(r.cells[:place+1], r.cells[place+1+strays:]), string(t.delimiter)
@@ -62,20 +62,30 @@ func (t *Table) noteShifts(r record) {
 	}
 }
 
-// readsShifted reports whether a row has a sound reading in which the ignored cell at a place takes in so many more.
-func (t *Table) readsShifted(r record, place, strays int) bool {
-	return !slices.ContainsFunc(t.places, func(read int) bool {
+// readsShifted reports whether a row has another sound reading, in which the cell at a place takes in so many more.
+func (t *Table) readsShifted(r record, place, strays int) (differs bool) {
+	for _, read := range t.places {
 		other := r.cell(read + strays)
-		fits := isFigure(other) || (other == "" && read != t.amounts.place)
-		return read == place || (read > place && (!fits || hasAddress(r.cell(read))))
-	})
+		switch {
+		case read < place:
+		case read == place: // a cell that is read can only have a doubled delimiter after it
+			if len(r.cells) <= len(t.header) || slices.ContainsFunc(r.cells[place+1:place+1+strays], isFilled) {
+				return false
+			}
+		case hasAddress(r.cell(read)) || (!isFigure(other) && (other != "" || read == t.amounts.place)):
+			return false
+		default:
+			differs = differs || other != r.cell(read)
+		}
+	}
+	return differs
 }
 
 // shiftDoubts needs a sign of a shift, since most rows with two words and two figures have a second reading.
 func (t *Table) shiftDoubts() (doubts []Note) {
 	for _, s := range t.shifts.suspects {
-		words := isWord(s.joined[len(s.joined)-1])
-		groups := t.delimiter == ',' && firstGroup.MatchString(s.joined[0]) && laterGroup.MatchString(s.joined[1])
+		words := !slices.ContainsFunc(s.joined[1:], isFigure)
+		groups := t.delimiter == ',' && isFigure(s.joined[0]) && (len(s.joined[1]) < 3 || laterGroup.MatchString(s.joined[1])) // or decimals
 		tooLong := s.width+len(s.joined)-1 > len(t.header)
 		usualShape, usualWidth := t.shifts.shapes[s.shape], t.shifts.widths[s.width]
 		likely := (words && (tooLong || usualShape || s.spaced)) || (usualWidth && (tooLong || s.spaced || (groups && usualShape)))

@@ -103,7 +103,7 @@ func (d design) plan(j job, l ledger, readable bool) device {
 	switch {
 	case !within(l.paid(), j.sheet.rows()):
 		return device{phase: refused}
-	case d.unsealed || within(j.sheet.rows(), l.paid()):
+	case d.unsealed || (within(j.sheet.rows(), l.paid()) && dev.round == l.openRound()):
 		dev.phase, dev.round = working, l.openRound()
 	case newest.sheet == j.sheet && readable && !l.stopped(newest.round):
 		dev.round--
