@@ -43,6 +43,10 @@ func (c *anchorCommand) serve(ctx context.Context, h *home.Anchor) error {
 	if err != nil {
 		return err
 	}
+	memory, err := disk.SharedMemory()
+	if err != nil {
+		return err
+	}
 	log, flush := logqueue.Open(os.Stderr, h.Config.Log.Logger)
 	defer flush()
 	door, err := h.OpenDoor(ctx, log)
@@ -65,7 +69,7 @@ func (c *anchorCommand) serve(ctx context.Context, h *home.Anchor) error {
 	watcher.Go(func() { watchKeys(serving, h, ring, log) })
 	return h.BlameGenesis(server.Serve(ctx, listener, server.Config{
 		Genesis: h.Genesis, Key: h.Key, Keys: ring, Token: h.Token,
-		Door: door, Dir: data, Group: member, Alone: c.Alone, ListenFor: authority.RollCallTime,
+		Door: door, Dir: data, Memory: memory, Group: member, Alone: c.Alone, ListenFor: authority.RollCallTime,
 		FirstProtocol: release.Newest(), Log: log, Loaded: h.RememberGenesis, Resigns: true,
 	}))
 }

@@ -31,6 +31,9 @@ type RollCall struct {
 	owedLineage anchor.Lineage
 	// reset is the highest that the log lacked when it was shown.
 	reset *anchor.Reset
+	// remembered is one that the member's machine has kept, and seated is its set.
+	remembered *anchor.Reset
+	seated     *chain.Set
 	// named holds the sets that readers have shown to be their own, by the anchor's signature.
 	named Sets
 	began chain.Time
@@ -48,6 +51,17 @@ func (s Sets) Quorum(has func(chain.Key) bool) bool {
 // too, since its empty log may be a copy from before the first start.
 func NewRollCall(a *Authority, now chain.Time) *RollCall {
 	return &RollCall{authority: a, log: a.log, began: now, agree: map[chain.Key]bool{}, differ: map[chain.Key]bool{}, late: map[chain.Key]bool{}}
+}
+
+// Recalling has the roll call also wait for the set of a reset, if there is one, for as long as the log lacks it.
+func (c *RollCall) Recalling(r *anchor.Reset) *RollCall {
+	if r == nil {
+		return c
+	}
+	if set, err := r.Set(); err == nil {
+		c.remembered, c.seated = r, set
+	}
+	return c
 }
 
 // Show notes a checked proof. It is the anchor's own word, so it counts whoever shows it.
@@ -148,6 +162,9 @@ func (c *RollCall) needed() Sets {
 	sets := Sets{c.log.SetAt(c.log.Required())}
 	if pending := c.authority.Pending(); pending != nil {
 		sets = append(sets, c.log.SetAt(pending.Block.Cursor))
+	}
+	if c.remembered != nil && c.log.Lacks(c.remembered) {
+		sets = append(sets, c.seated)
 	}
 	// A deadline that has passed may have brought a reset, of which only the new set need know.
 	for _, cursor := range []uint64{c.log.RequiredNext(), c.log.Registrations()} {

@@ -36,7 +36,7 @@ type call struct {
 func (s *Service) newCall() *call {
 	now := s.clock.Steady()
 	return &call{
-		RollCall: authority.NewRollCall(s.authority, s.now()), began: now, listening: now,
+		RollCall: authority.NewRollCall(s.authority, s.now()).Recalling(s.remembered), began: now, listening: now,
 		offers: map[chain.Key]offer{}, shown: map[chain.Key]history{}, wentOn: map[chain.Key]parting{},
 	}
 }

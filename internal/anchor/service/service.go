@@ -33,7 +33,8 @@ type Config struct {
 	// Token is the operator's.
 	Token string
 	// Dir holds the published log.
-	Dir disk.Dir
+	Dir    disk.Dir
+	Memory Memory
 	// Alone skips the roll call and the wait for notices, until a quorum is in touch. It is off because an
 	// old copy of the log would then become a second history: see journal/ordinary-mistakes.md.
 	Alone bool
@@ -62,6 +63,8 @@ type Service struct {
 	listed listing
 	// turn is nil unless this member leads.
 	turn *turn
+	// remembered is the reset that the Memory has.
+	remembered *anchor.Reset
 	// restored is when the group last set the state.
 	restored time.Time
 	counts   Counts
@@ -88,7 +91,11 @@ func Open(cfg Config) (*Service, error) {
 	if err != nil {
 		return nil, errors.Join(err, a.Close())
 	}
-	return &Service{cfg: cfg, log: cfg.Log, clock: newSteadyClock(cfg.Clock), authority: a, operator: operator, listed: listing{roster: group.Alone()}}, nil
+	remembered, err := cfg.Memory.recall()
+	if err != nil {
+		return nil, errors.Join(err, a.Close())
+	}
+	return &Service{cfg: cfg, remembered: remembered, log: cfg.Log, clock: newSteadyClock(cfg.Clock), authority: a, operator: operator, listed: listing{roster: group.Alone()}}, nil
 }
 
 // Attach gives the service its group, which must have been opened on it.

@@ -110,7 +110,7 @@ func (r *run) reboot(_ context.Context, _ *Step, node int) error {
 	if r.cluster.Process(node).Running() {
 		return errors.New("it is running; kill it first")
 	}
-	if node <= devnet.Anchor { // a member keeps nothing in memory
+	if node <= devnet.Anchor { // what a member keeps in memory vouches for nothing
 		return nil
 	}
 	memory, err := disk.SharedMemory()
