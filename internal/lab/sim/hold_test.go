@@ -135,3 +135,46 @@ func TestNoRivalPassesARandomFallback(t *testing.T) {
 		})
 	}
 }
+
+// Every proposer is then a holder, and so starts with small bodies.
+func TestHoldersThatGetTheirStakeBackDoNotTrickleTheFallback(t *testing.T) {
+	t.Parallel()
+	const senders, perSender = 8, 1500
+	shape := func(p *plan) {
+		noWallets(p)
+		p.spares, p.maxBatch, p.extraWallets, p.rich, p.bulky, p.snapshotEvery = 1, 20_000, senders, true, true, 1024
+	}
+	once(t, 0, shape, func(w *world) {
+		w.commitBlocks(3)
+		site, spare, release := w.nodes[:4], w.nodes[4], w.holdProofs()
+		w.awaitLevel(spare, commitLimit)
+		spare.kill()
+		for sender := range senders {
+			w.payThrough(site[0], payingWallets+sender, perSender)
+		}
+		included := func() (count int) {
+			for _, key := range w.wallets.keys[payingWallets:][:senders] {
+				count += int(w.headAccount(key.Public()).Nonce)
+			}
+			return count
+		}
+		w.within(time.Minute, "the payments commit", func() bool { return included() == senders*perSender })
+		w.commitBlocks(2)
+		each(site, (*node).kill)
+		w.post(spare.key, 100*usualStake)
+		w.awaitReset()
+		release()
+		spare.start()
+		w.within(anchoringLimit, "the spare goes on", w.freshBatchIsAnchored)
+		w.post(spare.key, 0)
+		w.within(anchoringLimit, "the spare leaves", func() bool { return w.model.head().Cursor == 2 })
+		each(site, (*node).start)
+		blocks := 0
+		for giveUp := w.now.Add(time.Minute); included() < senders*perSender && w.now < giveUp; {
+			if w.commitBlocks(1); included() > 0 {
+				blocks++
+			}
+		}
+		w.expect(included() == senders*perSender && blocks <= 3, "%d blocks have re-included %d payments", blocks, included())
+	})
+}

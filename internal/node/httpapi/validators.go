@@ -47,7 +47,7 @@ func (o *Overview) countVotes(voters []replica.Voter) Validators {
 		}
 		// One whose link was lost has most likely died, unless blocks go on with its vote.
 		votedSince := v.LastVote >= o.HeadHeight && o.HeadTime.Sub(v.LostAt) >= lastVoteSlack
-		if v.LostAt != 0 && (!votedSince || o.Overdue > lastVoteSlack) {
+		if v.Stranded || (v.LostAt != 0 && (!votedSince || o.Overdue > lastVoteSlack)) {
 			voting = false
 		}
 		if v.Key == o.Node {

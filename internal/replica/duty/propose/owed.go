@@ -15,7 +15,8 @@ const readPatience = 500 * time.Millisecond
 // nameOrphans starts a batch of the fallback that needs no body. It reports false if the batch is to go whole.
 func (p *Proposer) nameOrphans() bool {
 	h, demands := p.Height.State, p.Orphans.Fallback.Demands()
-	if (!demands.Only && !demands.Hurry) || p.slowRounds > 0 || !p.Spread.Streamer.Unbegun() || !p.Anchor.Allows(release.NamedOrphans) {
+	fills := demands.Only || demands.Hurry || p.Pool.Owed() > p.fallbackLimit()
+	if !fills || p.slowRounds > 0 || !p.Spread.Streamer.Unbegun() || !p.Anchor.Allows(release.NamedOrphans) {
 		return false
 	}
 	planner := p.Courier.Planner()

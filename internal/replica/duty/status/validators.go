@@ -1,9 +1,14 @@
 package status
 
 import (
+	"time"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 )
+
+// A validator is stranded once it lacks this many batches, and as many as this time brings.
+const strandedBatches, strandedAfter = 8, 10 * time.Second
 
 // A Voter is a validator of the present set, as this node sees it.
 type Voter struct {
@@ -20,6 +25,8 @@ type Voter struct {
 	NewlyFree bool `json:"-"`
 	// LastVote is the last height of this fork at which its vote was seen or certified, or 0.
 	LastVote chain.Height `json:"last_vote_height"`
+	// Stranded says that it is so far short of the batches that it can vote only for nil, or for an idle block.
+	Stranded bool `json:"-"`
 }
 
 // Validators returns the present set, largest stake first. The node counts as linked to itself.
@@ -35,6 +42,7 @@ func (r *Reporter) Validators() []Voter {
 		voters[i].OutOfSight = v.Address == "" && !voters[i].Linked && !r.Net.Member() && r.Tree.InMesh()
 		voters[i].FreeToSign = (v.Key == r.Self && r.Permit.Voting()) || (p != nil && p.Status.Voting)
 		voters[i].NewlyFree = p != nil && p.Status.Fork == r.Fork() && r.Start.NewlyFree(v.Key, r.Chain.Head().Height)
+		voters[i].Stranded = r.isStranded(v.Key)
 		switch {
 		case v.Key == r.Self && len(r.Height.Mine) > 0:
 			voters[i].LastVote = r.Height.Number
@@ -54,6 +62,20 @@ func (r *Reporter) Validators() []Voter {
 		}
 	}
 	return voters
+}
+
+// isStranded allows for statuses that trail quick blocks. In a carry the batches may be on their way.
+func (r *Reporter) isStranded(key chain.Key) bool {
+	held := r.Progress.Held()
+	if key != r.Self {
+		p := r.Net.Find(key)
+		if p == nil || !p.HasStatus || !r.Tree.InMesh() {
+			return false
+		}
+		held = p.Status.Held
+	}
+	slack := max(strandedBatches, uint64(strandedAfter/max(r.BlockInterval(), time.Millisecond)))
+	return !r.Carrying() && held+slack < r.Chain.Head().Tip.Seq
 }
 
 // A Candidate has a seat once every posted registration is in a block, or else is next in line for one.
@@ -92,6 +114,9 @@ func (r *Reporter) sightings() map[wire.Tag]wire.Sighting {
 // Sightings returns what this node tells its followers of the validators.
 func (r *Reporter) Sightings() (seen []wire.Sighting) {
 	for _, v := range r.Validators() {
+		if v.Stranded {
+			v.LastVote, v.NewlyFree = 0, false
+		}
 		seen = append(seen, wire.Sighting{
 			Of: wire.TagOf(v.Key), LastVote: v.LastVote, LostAt: v.LostAt, Linked: v.Linked, FreeToSign: v.FreeToSign, NewlyFree: v.NewlyFree, Able: r.able(v.Key),
 		})
