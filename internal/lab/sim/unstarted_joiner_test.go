@@ -22,3 +22,23 @@ func TestARunningJoinerGetsNoSeatBeforeItsStartIsLogged(t *testing.T) {
 		w.within(commitLimit, "it votes", func() bool { return statusOf(joiner).Voting })
 	})
 }
+
+func TestAReturningValidatorGetsNoSeatBeforeItsNewRecordIsListed(t *testing.T) {
+	t.Parallel()
+	play(t, 2, func(p *plan) { p.validators, p.epoch = 5, 10*time.Minute }, func(w *world) {
+		back := w.nodes[4]
+		w.post(back.key, 0)
+		w.within(anchoringLimit, "it has left", func() bool { return statusOf(back).MayStop })
+		w.commitBlocks(3)
+		back.cutPower()
+		back.start()
+		w.commitBlocks(20)
+		back.cutFromAnchor = true
+		w.post(back.key, usualStake)
+		w.commitBlocks(25)
+		w.expect(w.model.head().Cursor == 1, "it has a seat, and can't vote")
+
+		back.cutFromAnchor = false
+		w.within(commitLimit, "it votes", func() bool { return statusOf(back).Voting })
+	})
+}

@@ -33,7 +33,6 @@ type Anchor interface {
 	DueEpoch(seq uint64) uint64
 	Epochs() uint64
 	SetAt(cursor uint64) *chain.Set
-	Unstarted(chain.Key) bool
 }
 
 // A View is what one node sees at the height after Head.
@@ -44,8 +43,8 @@ type View struct {
 	Read func() uint64
 	// Live reports whether a validator could vote on the next blocks.
 	Live func(chain.Key) bool
-	// Running reports that a key's node has lately been heard.
-	Running func(chain.Key) bool
+	// Running reports that a key's node has lately been heard, and MaySign that it is free to sign, as far as it has read.
+	Running, MaySign func(chain.Key) bool
 	// HasRead reports that a validator says it has read so many registrations.
 	HasRead func(key chain.Key, cursor uint64) bool
 	// Block returns a block at or below Head, if this node has it.
@@ -161,7 +160,13 @@ func (g *Gate) isRipe(v View, cursor uint64) bool {
 func (g *Gate) awaitsStart(v View, cursor uint64) bool {
 	present, old := g.anchor.SetAt(v.Head.Cursor), g.anchor.SetAt(min(max(g.old, v.Head.Cursor), cursor))
 	return slices.ContainsFunc(g.anchor.SetAt(cursor).Members(), func(joiner chain.Validator) bool {
-		return g.anchor.Unstarted(joiner.Key) && !present.Has(joiner.Key) && (!old.Has(joiner.Key) || v.Running(joiner.Key))
+		if present.Has(joiner.Key) {
+			return false
+		}
+		if !v.Running(joiner.Key) {
+			return !old.Has(joiner.Key)
+		}
+		return !v.MaySign(joiner.Key) || !v.HasRead(joiner.Key, cursor)
 	})
 }
 

@@ -29,6 +29,8 @@ func newRig(stakes ...chain.Stake) *rig {
 		Head: chain.Header{Height: 100}, Read: r.Registrations,
 		Live:    func(key chain.Key) bool { return !r.absent[key[0]] },
 		HasRead: func(chain.Key, uint64) bool { return true },
+		Running: func(chain.Key) bool { return true },
+		MaySign: func(key chain.Key) bool { return key[0] != r.unstarted },
 		Block:   func(height chain.Height) (chain.Header, bool) { b, ok := r.blocks[height]; return b, ok },
 	}
 	return r
@@ -38,8 +40,6 @@ func (r *rig) Registrations() uint64 { return uint64(len(r.stakes) - 4) }
 
 // Deadline is an epoch later for each registration.
 func (r *rig) Deadline(seq uint64) chain.Time { return chain.Time(0).Add(time.Duration(seq+1) * epoch) }
-
-func (r *rig) Unstarted(key chain.Key) bool { return key[0] == r.unstarted }
 
 func (r *rig) DueEpoch(uint64) uint64 { return 1 }
 

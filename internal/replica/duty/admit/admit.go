@@ -61,7 +61,7 @@ func (g *Gate) DeadlineNear(cursor uint64) bool { return g.rules.DeadlineNear(cu
 func (g *Gate) view() registrations.View {
 	return registrations.View{
 		Now: g.Now(), Head: g.Chain.Head(), Read: g.countedAsRead, Live: g.Progress.Live, HasRead: g.hasRead, Block: g.Height.HeaderAt,
-		Running: func(key chain.Key) bool { return g.Peers.Live(g.Peers.Get(key)) },
+		Running: func(key chain.Key) bool { return g.Peers.Live(g.Peers.Get(key)) }, MaySign: g.maySign,
 	}
 }
 
@@ -83,4 +83,9 @@ func (g *Gate) quorumRead() uint64 {
 func (g *Gate) hasRead(key chain.Key, cursor uint64) bool {
 	p := g.Net.Find(key)
 	return key == g.Self || (p != nil && p.Status.Registrations >= cursor)
+}
+
+func (g *Gate) maySign(key chain.Key) bool {
+	p := g.Net.Find(key)
+	return p != nil && p.Status.Voting && !g.Anchor.Unstarted(key)
 }
