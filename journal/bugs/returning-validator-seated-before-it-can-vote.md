@@ -10,4 +10,4 @@
 
 **Cost.** A registration waits for a joiner that reads the anchor late.
 
-**Test.** `TestAReturningValidatorGetsNoSeatBeforeItsNewRecordIsListed` failed before.
+**Test.** `TestAReturningValidatorGetsNoSeatBeforeItsNewRecordIsListed` failed before. `TestARegistrationWaitsWhileItsSetHasNoLiveQuorum` now gives its absent joiner the time to link.

@@ -2,6 +2,7 @@ package admit_test
 
 import (
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/replicatest"
@@ -21,8 +22,12 @@ func TestARegistrationWaitsWhileItsSetHasNoLiveQuorum(t *testing.T) {
 		}
 		c.Settle()
 		cursor, allowed := n.Admit.Child(false).Cursor, n.Admit.Allows(c.Log.Child(n.Chain.Head(), 1), 0)
-		if cursor != want || allowed != (want == 1) {
+		if cursor != 0 || allowed != (want == 1) {
 			t.Errorf("for an absent joiner with stake %d it proposes cursor %d, and allows 1: %t", stake, cursor, allowed)
+		}
+		// The joiner has now had its time to link.
+		if c.Wait(12 * time.Second); n.Chain.Head().Cursor != want {
+			t.Errorf("for an absent joiner with stake %d the chain is at cursor %d", stake, n.Chain.Head().Cursor)
 		}
 	}
 }
