@@ -11,3 +11,5 @@
 **Cost.** None measured.
 
 **Tests.** `TestAFarTipIsKeptWhileBlocksOutrunItsHeaders` failed before.
+
+**A bug in the fix.** Seed 18 of the sweep with money then showed a busy loop. A node that had yet to read a change of rules took its kept aim for an uncommitted tip, and marked it invalid again and again. What dooms the aim is now reported of the head, as before. The same test covers that.

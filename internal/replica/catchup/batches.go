@@ -175,10 +175,15 @@ func (m *Machine) steadyTip() chain.BatchRef {
 	head := m.Chain.Head()
 	farAhead := head.Tip != m.aim.Tip && !m.Chain.Batch(head.Tip.ID).Known() && head.Tip.Seq > m.Chain.Published().Tip.Seq+leastWindow
 	m.outrun = farAhead && (m.outrun || !m.batches.lacks.ID.IsZero())
-	if block, _ := m.Chain.Block(m.aim.Height); !m.outrun || block.Header != m.aim || m.spared(m.aim.Tip) || m.batches.headers.Tries() >= stuckTries {
+	if !m.outrun || !m.aimIsOnChain() || m.spared(m.aim.Tip) || m.batches.headers.Tries() >= stuckTries {
 		m.aim = head
 	}
 	return m.aim.Tip
+}
+
+func (m *Machine) aimIsOnChain() bool {
+	block, found := m.Chain.Block(m.aim.Height)
+	return found && block.Header == m.aim
 }
 
 // reachable returns the checkpoint's tip while that is lacking, if nobody has served a header above it. That
@@ -207,6 +212,9 @@ func (m *Machine) fetchBatches(goal Goal, work *Work) {
 	if tip, ok := m.nextTip(goal); ok {
 		if next := m.fetchToward(&m.batches, tip, goal, work); len(next) > 0 && !m.expectsLoan(goal) {
 			work.Add = next
+		}
+		if work.Doomed == tip && tip == m.aim.Tip && m.aimIsOnChain() {
+			work.Doomed = m.Chain.Head().Tip
 		}
 	} else {
 		m.batches.retrace() // the window stays, since the next round may want the same batch, and must not start over with a liar

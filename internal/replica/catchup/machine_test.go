@@ -105,6 +105,14 @@ func TestAFarTipIsKeptWhileBlocksOutrunItsHeaders(t *testing.T) {
 	if taken := r.OnBatchHeaders([]chain.BatchHeader{r.Batches[40], r.Batches[39]}); len(taken) != 2 {
 		t.Errorf("it took %d headers of the answer to its first request", len(taken))
 	}
+	// The caller takes any doomed tip but the head's for one that has not committed.
+	for _, header := range r.Batches[1:41] {
+		r.state.Note(header)
+	}
+	r.state.Refuse(r.Batches[1].ID())
+	if doomed := r.Step(r.goal).Doomed; doomed != r.Blocks[60].Tip {
+		t.Errorf("an invalid batch dooms batch %d", doomed.Seq)
+	}
 }
 
 func TestBodiesStayWantedWhileANewTipIsTraced(t *testing.T) {
