@@ -67,7 +67,7 @@ func (p *Pool) cut(now chain.Time, number uint32, most, spare int, shares Shares
 	p.mu.LockFirst(cap(c.entries))
 	defer p.unlock()
 	saved := &p.cuts.saved
-	saved.refill(now, shares.Overdrafts*OverdraftsPerSecond, p.openingRate(shares))
+	saved.refill(now, shares.Overdrafts*p.overdraftsPerSecond(), p.openingRate(shares))
 	p.orders.waste.spare = spare
 	c.serveOverdrawn()
 	c.serveOpeners()

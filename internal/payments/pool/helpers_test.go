@@ -39,7 +39,7 @@ const openingsPerSecond = 100
 
 func newRig(t testing.TB, limit int) *rig {
 	r := &rig{t: t, nonces: map[chain.Key]uint64{}, closed: map[chain.Key]bool{}, balances: map[chain.Key]uint64{}}
-	r.headRules = chain.LedgerRules{Fee: 1, NewAccounts: openingsPerSecond}
+	r.headRules = chain.LedgerRules{Fee: 1, MaxBatch: 1 << 14, NewAccounts: openingsPerSecond}
 	r.Pool = New(chain.Hash{}, r, limit, time.Second)
 	return r
 }

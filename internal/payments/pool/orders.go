@@ -16,6 +16,8 @@ type orders struct {
 	payers *hashtable.Table[chain.Key, payer]
 	sweep  orderSweep
 	waste  orderWaste
+	// Voids and stops count here, in place of Posted and Owned.
+	postedCancels, ownedCancels int
 }
 
 func newOrders() orders {
@@ -57,18 +59,30 @@ func (e *entry) ahead() uint64 {
 	return uint64(max(0, int32(e.number-e.sender.payer.left)))
 }
 
-// hasRoomAsOrder is horizon's rule, with a payer's count in place of a nonce's distance.
-// Voids and stops are counted apart and have a further quarter of the room, so a backlog keeps none out.
+// hasRoomAsOrder is horizon's rule, with a payer's count in place of a nonce's distance. Voids and stops have a room of their own.
 func (a *arrival) hasRoomAsOrder(waiting, limit int) bool {
-	var waits, cancels uint64
+	var waits uint64
 	if a.sender != nil {
-		of := a.sender.payer
-		waits, cancels = uint64(of.came-of.left), of.cancels
+		waits = uint64(a.sender.payer.came - a.sender.payer.left)
 	}
-	if isCancel(a.Payment) {
-		return withinHorizon(cancels, waiting, limit+limit/4)
+	return isCancel(a.Payment) || withinHorizon(waits, waiting, limit)
+}
+
+// hasRoomAsCancel is the same for that room, so neither kind keeps the other out. Those that can't pay
+// their fees cost nothing and wait for a ration, so they may fill only a part of it.
+func (p *Pool) hasRoomAsCancel(a *arrival, waiting, limit int) bool {
+	if !isCancel(a.Payment) {
+		return true
 	}
-	return withinHorizon(waits, waiting, limit)
+	var cancels uint64
+	if a.sender != nil {
+		cancels = a.sender.payer.cancels
+	}
+	room := limit / 2
+	if p.CostOf(a.Payment) > a.its.Balance/(cancels+1) {
+		room = limit / 8
+	}
+	return withinHorizon(cancels, waiting, room)
 }
 
 // yields reports that a held payment gives way to another for its order. A void beats a payment, and otherwise the
@@ -140,7 +154,8 @@ func (p *Pool) dropOrder(e *entry) {
 }
 
 func (p *Pool) refuseOrder(a *arrival) error {
-	if p.Paused() || ((a.top == nil || !a.top.posted) && !a.hasRoomAsOrder(p.counts.Posted, p.limit)) {
+	hasRoom := a.hasRoomAsOrder(p.counts.Posted, p.limit) && p.hasRoomAsCancel(a, p.orders.postedCancels, p.limit)
+	if p.Paused() || ((a.top == nil || !a.top.posted) && !hasRoom) {
 		return &Refusal{RetryAfter: p.retryAfter()}
 	}
 	return nil
@@ -188,7 +203,7 @@ func (p *Pool) adoptOrder(now chain.Time, a *arrival, checked bool) (fresh bool)
 		return false
 	}
 	e := p.standIn(now, a)
-	fresh = e == nil && a.hasRoomAsOrder(p.counts.Owned, p.ownerLimit())
+	fresh = e == nil && a.hasRoomAsOrder(p.counts.Owned, p.ownerLimit()) && p.hasRoomAsCancel(a, p.orders.ownedCancels, p.ownerLimit())
 	if fresh && checked {
 		e = p.insertOrder(now, a)
 	}

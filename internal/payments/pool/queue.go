@@ -310,11 +310,15 @@ func (p *Pool) count(e *entry, sign int) {
 		}
 		return
 	}
+	posted, owned := &p.counts.Posted, &p.counts.Owned
+	if isCancel(&e.Payment) {
+		posted, owned = &p.orders.postedCancels, &p.orders.ownedCancels
+	}
 	if e.posted {
-		p.counts.Posted += sign
+		*posted += sign
 	}
 	if e.owned {
-		p.counts.Owned += sign
+		*owned += sign
 	}
 	if e.posted && e.owned {
 		p.postedAndOwned += sign

@@ -42,14 +42,19 @@ func (p *Pool) OfferedRation(parent, at chain.Time, ownersOverdraw bool) ledger.
 	since := max(parent, at.Add(-max(time.Second, p.blockInterval())))
 	// Rounding the two times, and not their difference, loses nothing however short the batches.
 	between := func(perSecond chain.Time) int { return int(max(0, at*perSecond/1000-since*perSecond/1000)) }
-	ration := ledger.Ration{Overdrafts: between(OverdraftsPerSecond), Openings: math.MaxInt32}
+	ration := ledger.Ration{Overdrafts: between(chain.Time(p.overdraftsPerSecond())), Openings: math.MaxInt32}
 	if ownersOverdraw {
-		ration.Overdrafts = between(OverdraftsPerSecond / offeredPart)
+		ration.Overdrafts = between(chain.Time(p.overdraftsPerSecond() / offeredPart))
 	}
 	if p.Scarce() {
 		ration.Openings = between(chain.Time(max(1, p.Rules().NewAccounts/offeredPart)))
 	}
 	return ration
+}
+
+// overdraftsPerSecond leaves three-quarters of a small chain's batches to payments that pay.
+func (p *Pool) overdraftsPerSecond() float64 {
+	return min(max(float64(p.Rules().MaxBatch)/4/p.blockInterval().Seconds(), offeredPart), OverdraftsPerSecond)
 }
 
 // openingRate is how many accounts an owner may open in a second while it has a line for that. Its share would leave
