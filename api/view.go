@@ -15,8 +15,12 @@ const MaxPayments = 1000
 const MaxProofRows = 500
 
 // NewSenderHold is the longest that a node holds a post while it finds out whether a sender has just been paid.
-func NewSenderHold(g *chain.Genesis) time.Duration {
-	return min(max(3*g.BlockInterval, time.Second), 20*time.Second)
+// It goes by the chain's first rules, and NewSenderHoldAt by any others.
+func NewSenderHold(g *chain.Genesis) time.Duration { return NewSenderHoldAt(g.BlockInterval) }
+
+// NewSenderHoldAt is NewSenderHold for some time between blocks.
+func NewSenderHoldAt(interval time.Duration) time.Duration {
+	return min(max(3*interval, time.Second), 20*time.Second)
 }
 
 // Waiting is what GET /v1/payments/{id} adds to the receipt of a payment that is behind another nonce.

@@ -24,6 +24,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/keys"
 )
 
 func main() {
@@ -34,7 +35,10 @@ func main() {
 
 func run() error {
 	var account chain.Key
-	flag.TextVar(&account, "account", account, "the address that customers pay")
+	flag.Func("account", "the address that customers pay", func(text string) (err error) {
+		account, err = keys.ReadAddress(text)
+		return err
+	})
 	genesisPath := flag.String("genesis", "genesis.toml", "the chain's genesis file")
 	anchor := flag.String("anchor", "", "the anchor's URL")
 	nodes := flag.String("nodes", "", "the nodes' URLs, with commas between")

@@ -1,8 +1,10 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -57,16 +59,20 @@ func (s *server) anchorGroup() *api.AnchorGroup {
 
 // unlistedMembers names the anchor's members that a list of URLs lacks, if the group could outlive all that it has.
 // A list with none of their URLs leads to a proxy, which may reach them all.
-func unlistedMembers(log *anchor.Log, list string) (unlisted []string) {
+func unlistedMembers(log *anchor.Log, list string) []string {
 	var roster group.Roster
 	if body, found := log.Fact(group.RosterKind); !found || json.Unmarshal(body, &roster) != nil {
 		return nil
 	}
+	return unlistedAmong(roster.Seats, api.SplitURLs(list))
+}
+
+func unlistedAmong(seats []group.Seat, urls []string) (unlisted []string) {
 	listed := 0
-	for _, seat := range roster.Seats {
+	for _, seat := range seats {
 		switch {
 		case !seat.Votes:
-		case slices.ContainsFunc(api.SplitURLs(list), func(url string) bool { return strings.TrimRight(url, "/") == seat.URL }):
+		case slices.ContainsFunc(urls, func(text string) bool { return leadsTo(text, seat, seats) }):
 			listed++
 		default:
 			unlisted = append(unlisted, seat.Name)
@@ -76,4 +82,17 @@ func unlistedMembers(log *anchor.Log, list string) (unlisted []string) {
 		return nil
 	}
 	return unlisted
+}
+
+// leadsTo goes by the machine if the member has that to itself, since a member serves TLS at another port than the roster has.
+func leadsTo(text string, seat group.Seat, seats []group.Seat) bool {
+	parse := func(text string) *url.URL {
+		parsed, _ := url.Parse(strings.TrimRight(strings.ToLower(text), "/"))
+		return cmp.Or(parsed, new(url.URL))
+	}
+	given, own := parse(text), parse(seat.URL)
+	if slices.ContainsFunc(seats, func(other group.Seat) bool { return other != seat && parse(other.URL).Hostname() == own.Hostname() }) {
+		return given.Host == own.Host && given.Path == own.Path
+	}
+	return given.Hostname() == own.Hostname()
 }

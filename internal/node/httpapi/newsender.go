@@ -25,7 +25,7 @@ func (s *server) retryUnknownSenders(c *call, payments []chain.Payment, outcomes
 	}
 	defer hold.Release()
 	began, first := s.Now(), s.summary()
-	timeout := time.After(api.NewSenderHold(s.Genesis))
+	timeout := time.After(api.NewSenderHoldAt(s.Pool.BlockInterval()))
 	for seen := first; ; seen = s.summary() {
 		if err := c.work(func() error { s.submitOpened(payments, outcomes); return nil }); err != nil {
 			return err

@@ -53,7 +53,7 @@ func TestNoEventIsReplayedWithoutAWorker(t *testing.T) {
 // Its body is small, but it holds a thousand outcomes until the next block.
 func TestAPostThatWaitsForItsSenderIsChargedForWhatItHolds(t *testing.T) {
 	n := newTestNode(t)
-	n.server.Genesis.BlockInterval = time.Hour
+	n.server.Pool.SetBlockInterval(time.Hour)
 	justPaid := len(n.Wallets)
 	n.Wallets = append(n.Wallets, keys.TestWallet("just paid", 0))
 	p, answered := n.Pay(justPaid, 0, 5, 0), make(chan answer, 1)

@@ -94,7 +94,7 @@ func (p *Pool) blocksAway(now chain.Time, e *entry) uint64 {
 	}
 	s := e.sender
 	distance := e.ahead()
-	if now < s.movedAt.Add(2*max(Patience, p.blockInterval())) {
+	if now < s.movedAt.Add(2*max(Patience, p.BlockInterval())) {
 		distance /= 1 + reachPerMove*s.moved
 	}
 	if distance == 0 && p.rationFor(&e.Payment, s.account.Balance) != "" && s.moved < ledger.PaidPerOverdraft {

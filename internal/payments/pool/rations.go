@@ -39,7 +39,7 @@ func (p *Pool) RationOf(shares Shares) ledger.Ration {
 // OfferedRation returns what a batch takes of the payments that its proposer spells out, given its parent's time and its own.
 // It leaves most of the overdrafts to the owners while they use any.
 func (p *Pool) OfferedRation(parent, at chain.Time, ownersOverdraw bool) ledger.Ration {
-	since := max(parent, at.Add(-max(time.Second, p.blockInterval())))
+	since := max(parent, at.Add(-max(time.Second, p.BlockInterval())))
 	// Rounding the two times, and not their difference, loses nothing however short the batches.
 	between := func(perSecond chain.Time) int { return int(max(0, at*perSecond/1000-since*perSecond/1000)) }
 	ration := ledger.Ration{Overdrafts: between(chain.Time(p.overdraftsPerSecond())), Openings: math.MaxInt32}
@@ -54,7 +54,7 @@ func (p *Pool) OfferedRation(parent, at chain.Time, ownersOverdraw bool) ledger.
 
 // overdraftsPerSecond leaves three-quarters of a small chain's batches to payments that pay.
 func (p *Pool) overdraftsPerSecond() float64 {
-	return min(max(float64(p.Rules().MaxBatch)/4/p.blockInterval().Seconds(), offeredPart), OverdraftsPerSecond)
+	return min(max(float64(p.Rules().MaxBatch)/4/p.BlockInterval().Seconds(), offeredPart), OverdraftsPerSecond)
 }
 
 // openingRate is how many accounts an owner may open in a second while it has a line for that. Its share would leave
@@ -63,7 +63,7 @@ func (p *Pool) openingRate(shares Shares) float64 {
 	return max(shares.Openings*p.openingsPerSecond(), p.openings.plenty/p.rationSeconds())
 }
 
-func (p *Pool) rationSeconds() float64 { return 2 * max(savedFor, p.blockInterval()).Seconds() }
+func (p *Pool) rationSeconds() float64 { return 2 * max(savedFor, p.BlockInterval()).Seconds() }
 
 // followOpenings takes in the ledger's growth.
 func (p *Pool) followOpenings(dated chain.Time) {

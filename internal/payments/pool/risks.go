@@ -30,7 +30,7 @@ func (r *risks) add(run uint32) {
 
 // isFleeting reports that a payment may expire in its run. Credit keeps that wait to a few blocks, however long the backlog.
 func (c *cut) isFleeting(e *entry) bool {
-	return e.ExpiredAt(c.now.Add(2 * max(Patience, 2*c.blockInterval())))
+	return e.ExpiredAt(c.now.Add(2 * max(Patience, 2*c.BlockInterval())))
 }
 
 func (r *risks) end(run uint32) {

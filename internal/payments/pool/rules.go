@@ -14,7 +14,8 @@ func (p *Pool) Rules() *chain.LedgerRules { return p.rules.Load() }
 // SetBlockInterval takes the time between blocks.
 func (p *Pool) SetBlockInterval(interval time.Duration) { p.interval.Store(int64(interval)) }
 
-func (p *Pool) blockInterval() time.Duration { return time.Duration(p.interval.Load()) }
+// BlockInterval returns the one in force.
+func (p *Pool) BlockInterval() time.Duration { return time.Duration(p.interval.Load()) }
 
 // CostOf returns what a payment would take from its sender. One that no balance can cover gets the most that there is.
 func (p *Pool) CostOf(payment *chain.Payment) uint64 {
