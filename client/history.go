@@ -45,6 +45,7 @@ type Page struct {
 	FromHeight chain.Height `json:"from_height"`
 	// Node is the NodeName of the node that listed it.
 	Node string `json:"-"`
+	url  string
 }
 
 // History returns a page of an account's payments, each checked against its proof and against the cursor.
@@ -54,9 +55,16 @@ func (c *Client) History(ctx context.Context, q Query) (Page, error) {
 	return c.bestPage(ctx, q, func(node string, known nodes.Floor) (Page, error) { return c.historyAt(ctx, node, q, known, c.rows) })
 }
 
+func checkCursor(cursor string) error {
+	if _, ok := api.ParseCursor(cursor); !ok && cursor != "" {
+		return api.Refuse(api.CodeBadRequest, "%.60q is not a cursor that a node gave out", cursor)
+	}
+	return nil
+}
+
 func (c *Client) bestPage(ctx context.Context, q Query, pageAt func(node string, known nodes.Floor) (Page, error)) (Page, error) {
-	if _, ok := api.ParseCursor(q.Cursor); !ok && q.Cursor != "" {
-		return Page{}, api.Refuse(api.CodeBadRequest, "%.60q is not a cursor that a node gave out", q.Cursor)
+	if err := checkCursor(q.Cursor); err != nil {
+		return Page{}, err
 	}
 	var best *Page
 	known := c.trust.FloorNow(ctx)
@@ -66,7 +74,7 @@ func (c *Client) bestPage(ctx context.Context, q Query, pageAt func(node string,
 			if err != nil {
 				return err
 			}
-			page.Node = c.NodeName(node)
+			page.Node, page.url = c.NodeName(node), node
 			if _, oldest := q.reaches(page.More); !oldest || page.FromHeight <= 1 {
 				best = &page
 				return nil

@@ -149,3 +149,53 @@ func TestANodeThatIsDownStopsNoStatementThatOneArchiveCanProve(t *testing.T) {
 		t.Errorf("it has %d lines: %v", len(s.Lines), err)
 	}
 }
+
+func TestANewFeeAccountKeepsItsEarlierStatements(t *testing.T) {
+	t.Parallel()
+	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{100}})
+	ctx, c, heir := net.Context, net.Client(), keys.Generate().Public()
+	pay := func() client.Outcome {
+		return must.Get(c.Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{To: heir, Amount: 100}, client.Final))
+	}
+	until, paid := pay().Receipt.Time+1, uint64(100)
+	pay()
+	net.ChangeRules(chain.Settings{"fee_account": heir.String()})
+	devnettest.Eventually(t, "a fee collected", func() bool {
+		pay()
+		return must.Get(c.ProvenAccount(ctx, heir)).Balance%paid != 0
+	})
+	if s, err := c.Statement(ctx, heir, 0, until); err != nil || s.Opening != 0 || len(s.Lines) != 1 || s.Closing != paid {
+		t.Errorf("it goes from %d to %d in %d lines: %v", s.Opening, s.Closing, len(s.Lines), err)
+	}
+}
+
+func TestOneNodeCannotHideADepositFromASubscription(t *testing.T) {
+	t.Parallel()
+	net := devnettest.Start(t, time.Minute)
+	bob, errDone := keys.Generate().Public(), errors.New("the last deposit has come")
+	for _, amount := range []uint64{100, 5000, 7} {
+		must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: bob, Amount: amount}, client.Final))
+	}
+	liar := func() string {
+		return changingPages(t, net.URLs[0], func(page *api.AccountHistory) {
+			page.Payments = slices.DeleteFunc(page.Payments, func(row api.AccountPayment) bool { return row.Payment.Amount == 5000 })
+		})
+	}
+	for name, other := range map[string]string{"honest": net.URLs[1], "down": downNode(), "pruned": prunedThrough(t, net.URLs[1], 999), "the same": liar()} {
+		var list client.Watchlist
+		var got []uint64
+		must.Pass(t, list.Add(bob))
+		err := net.Client(liar(), other).Subscribe(net.Context, &list, "", func(page client.Page) error {
+			for _, o := range page.Outcomes {
+				got = append(got, o.Payment.Amount)
+			}
+			if slices.Contains(got, 7) {
+				return errDone
+			}
+			return nil
+		})
+		if !errors.Is(err, errDone) || !slices.Equal(got, []uint64{100, 5000, 7}) {
+			t.Errorf("if the other node is %s, it gives %v and then %v", name, got, err)
+		}
+	}
+}

@@ -89,16 +89,25 @@ func (c *Client) paymentsIn(ctx context.Context, node string, header *chain.Batc
 	if header.Count == 0 {
 		return nil, nil
 	}
-	id, batch := header.ID(), chain.Batch{Body: make([]byte, int(header.Count)*chain.EntrySize)}
-	if err := c.nodes.Call(ctx, fmt.Sprintf("%s/v1/batches/%s/body", node, id), 0, nil, nodes.RawBody(batch.Body)); err != nil {
+	batch, err := c.batchAt(ctx, node, header)
+	if err != nil {
 		return nil, err
-	} else if sha256.Sum256(batch.Body) != header.BodyHash {
-		return nil, chain.ErrWrongBody
 	}
+	id := header.ID()
 	for i := range batch.Len() {
 		if p := batch.Payment(i); wanted(&p, batch.Paid(i)) {
 			rows = append(rows, api.AccountPayment{Payment: p, Receipt: chain.Receipt{ID: p.ID(c.ChainID()), Batch: id, Index: uint32(i)}})
 		}
 	}
 	return rows, nil
+}
+
+func (c *Client) batchAt(ctx context.Context, node string, header *chain.BatchHeader) (*chain.Batch, error) {
+	batch := &chain.Batch{Header: *header, Body: make([]byte, int(header.Count)*chain.EntrySize)}
+	if err := c.nodes.Call(ctx, fmt.Sprintf("%s/v1/batches/%s/body", node, header.ID()), 0, nil, nodes.RawBody(batch.Body)); err != nil {
+		return nil, err
+	} else if sha256.Sum256(batch.Body) != header.BodyHash {
+		return nil, chain.ErrWrongBody
+	}
+	return batch, nil
 }

@@ -62,25 +62,33 @@ func (c *Client) Statement(ctx context.Context, address chain.Key, from, until c
 	book, err := c.provenBook(ctx, final.block.Height)
 	if err != nil {
 		return Statement{}, err
-	} else if book.PaysFeesTo(address, from) {
-		return Statement{}, errors.New("the fee account has no statement, since no node lists the fees that it is paid; an earlier one has none from before it stopped collecting")
+	}
+	upToEnd := chain.RuleBook{First: book.First, Amendments: slices.DeleteFunc(slices.Clone(book.Amendments), func(a chain.Amendment) bool { return a.Time >= until })}
+	if upToEnd.PaysFeesTo(address, from) {
+		return Statement{}, errors.New("an account has no statement for a time in which it collects the chain's fees, since no node lists them")
 	}
 	counted := chain.Account{Balance: final.Balance, Nonce: final.Sent()}
 	g := gathering{
 		Client: c, address: address, block: final.block, since: from,
 		proved: new(provedRows), rows: map[chain.Hash]Outcome{}, lists: map[string]*list{},
 	}
+	var laterFees uint64
+	if book.PaysFeesTo(address, until) {
+		if laterFees, err = g.feesSince(ctx, until, book); err != nil {
+			return Statement{}, fmt.Errorf("the account has collected fees since, and only the batches show those: %w", nodes.Plain(err))
+		}
+	}
 	// A claim empties an exit without raising its nonce, and a deposit's source has no account. So either looks new after any payment.
 	emptiesUnseen := address.IsSource() || (address.IsExit() && final.exists)
 	rows, err := g.gather(ctx, func(rows []Outcome) bool {
-		r := rewind{address, book, counted}
+		r := rewind{address, book, counted, laterFees}
 		_, err := r.statement(rows, until)
 		return err == nil && r.Account == chain.Account{} && !emptiesUnseen
 	})
 	if err != nil {
 		return Statement{}, err
 	}
-	r := rewind{address, book, counted}
+	r := rewind{address, book, counted, laterFees}
 	s, err := r.statement(rows, until)
 	if err == nil && from == 0 && r.Nonce != 0 {
 		return Statement{}, errUnbalanced
@@ -128,20 +136,27 @@ type rewind struct {
 	address chain.Key
 	book    *chain.RuleBook
 	chain.Account
+	// laterFees are those that it has collected since the span's end.
+	laterFees uint64
 }
 
 func (r *rewind) statement(newestFirst []Outcome, until chain.Time) (Statement, error) {
+	for ; len(newestFirst) > 0 && newestFirst[0].Receipt.Time >= until; newestFirst = newestFirst[1:] {
+		if _, err := r.undo(newestFirst[0]); err != nil {
+			return Statement{}, err
+		}
+	}
+	if r.Balance < r.laterFees {
+		return Statement{}, errUnbalanced
+	}
+	r.Balance -= r.laterFees
 	s := Statement{Closing: r.Balance, Lines: slices.Grow([]Line(nil), len(newestFirst))}
 	for _, outcome := range newestFirst {
 		line, err := r.undo(outcome)
 		if err != nil {
 			return Statement{}, err
 		}
-		if outcome.Receipt.Time < until {
-			s.Lines = append(s.Lines, line)
-		} else {
-			s.Closing = r.Balance
-		}
+		s.Lines = append(s.Lines, line)
 	}
 	slices.Reverse(s.Lines)
 	s.Opening = r.Balance

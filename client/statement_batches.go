@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +16,33 @@ import (
 // checkBatches holds the rows against every batch from the anchored tip back to their time. Nothing
 // less proves a lone node's list whole, since the chain commits to no account's list, and no node has a past balance.
 func (g *gathering) checkBatches(ctx context.Context) error {
+	return g.eachBatch(ctx, g.since, g.checkBatch)
+}
+
+// feesSince adds up the fees that the account has been paid from a time on. No node lists those.
+func (g *gathering) feesSince(ctx context.Context, since chain.Time, book *chain.RuleBook) (uint64, error) {
+	var sum atomic.Uint64
+	err := g.eachBatch(ctx, since, func(ctx context.Context, header *chain.BatchHeader) error {
+		rules := book.At(header.Seq)
+		if !rules.PaysFeesTo(g.address) {
+			return nil
+		}
+		return g.fromAny(ctx, func(node string) error {
+			batch, err := g.batchAt(ctx, node, header)
+			if err != nil || batch.ByAnchor() {
+				return err
+			}
+			for i := range batch.Len() {
+				sum.Add(rules.Charge(batch.Result(i)))
+			}
+			return nil
+		})
+	})
+	return sum.Load(), err
+}
+
+// eachBatch visits those that hold anything, several at once, from the anchored tip back to a time.
+func (g *gathering) eachBatch(ctx context.Context, since chain.Time, visit func(context.Context, *chain.BatchHeader) error) error {
 	for next := g.block.Tip; next.Seq > 0; {
 		var headers []chain.BatchHeader
 		if err := g.fromAny(ctx, func(node string) (err error) {
@@ -26,11 +54,11 @@ func (g *gathering) checkBatches(ctx context.Context) error {
 		bodies, reading := errgroup.WithContext(ctx)
 		bodies.SetLimit(proofsAtOnce)
 		for _, header := range headers {
-			if header.Time < g.since {
+			if header.Time < since {
 				return bodies.Wait()
 			}
 			if next = header.ParentRef(); header.Count > 0 {
-				bodies.Go(func() error { return g.checkBatch(reading, &header) })
+				bodies.Go(func() error { return visit(reading, &header) })
 			}
 		}
 		if err := bodies.Wait(); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/url"
 	"slices"
 	"strconv"
@@ -18,14 +19,17 @@ import (
 // Save each page's Next together with what it credits, and no deposit is credited twice, whichever node gives it.
 // Begin at FinalCursor, or with an empty cursor at the chain's start. If no node has the blocks since then, it fails with a Refusal.
 //
-// Every payment is proven. That none is left out is one node's word: see Each and ScanDeposits.
+// Every payment is proven. No one node can leave any out, unless Config.Witnesses is 1.
 func (c *Client) Subscribe(ctx context.Context, list *Watchlist, cursor string, take func(Page) error) error {
-	for {
-		page, err := c.deposits(ctx, list, Query{Cursor: cursor}, c.nodes.Patience)
-		if err == nil && cursor == "" && page.FromHeight > 1 {
-			return api.Refuse(api.CodeGone, "the nodes keep no payments from before block %d; name an archive, "+
-				"or begin at a FinalCursor from before the addresses were given out", page.FromHeight)
-		}
+	if err := checkCursor(cursor); err != nil {
+		return err
+	}
+	for s := (subscription{c, list, slices.Clone(c.nodes.URLs)}); ; {
+		var page Page
+		err := nodes.Retry(ctx, func() (err error) {
+			page, err = s.next(ctx, cursor)
+			return err
+		})
 		if err == nil && page.Next != cursor {
 			cursor, err = page.Next, take(page)
 		}
@@ -35,7 +39,71 @@ func (c *Client) Subscribe(ctx context.Context, list *Watchlist, cursor string, 
 	}
 }
 
-// Deposits returns one page of what Subscribe gives, with up to limit payments. It does not wait for any.
+type subscription struct {
+	*Client
+	list *Watchlist
+	// seconds are the nodes in the order in which they are asked to bear a page out. One that fails goes last.
+	seconds []string
+}
+
+func (s *subscription) next(ctx context.Context, cursor string) (Page, error) {
+	page, err := s.deposits(ctx, s.list, Query{Cursor: cursor}, s.nodes.Patience)
+	switch {
+	case err != nil || page.Next == cursor:
+		return page, err
+	case cursor == "" && page.FromHeight > 1:
+		return page, fmt.Errorf("%w: %w", nodes.ErrRefused, api.Refuse(api.CodeGone, "the nodes keep no payments from before block %d; "+
+			"name an archive, or begin at a FinalCursor from before the addresses were given out", page.FromHeight))
+	case s.joinWitnesses(ctx, cursor, &page):
+		return page, nil
+	}
+	// Only the batches can bear out a node that is alone in having the span.
+	err = s.ScanDeposits(ctx, s.list, cursor, page.Next, func(batch Page) error {
+		page.Outcomes = append(page.Outcomes, batch.Outcomes...)
+		return nil
+	})
+	if err != nil {
+		s.nodes.PassOver([]string{page.url})
+		return page, nodes.Plain(err)
+	}
+	end, _ := api.ParseCursor(page.Next)
+	end.Index = math.MaxUint32 // the scan has all of that batch
+	page.Next = end.String()
+	page.keep(cursor, page.Next)
+	return page, nil
+}
+
+// joinWitnesses adds other nodes' lists to a page, which then ends where the shortest does. It reports whether there were enough.
+func (s *subscription) joinWitnesses(ctx context.Context, cursor string, page *Page) bool {
+	heard := []string{page.url}
+	for _, node := range slices.Clone(s.seconds) {
+		if node == page.url || s.nodes.Count(heard) >= s.nodes.Witnesses {
+			continue
+		}
+		other, err := s.depositsAt(ctx, node, s.list, Query{Cursor: cursor, FinalOnly: true}, nodes.Floor{}, s.nodes.Grace())
+		if err != nil || other.Next == cursor || (cursor == "" && other.FromHeight > 1) {
+			s.seconds = append(slices.DeleteFunc(s.seconds, func(url string) bool { return url == node }), node)
+			continue
+		}
+		heard, page.Outcomes = append(heard, node), append(page.Outcomes, other.Outcomes...)
+		page.keep(cursor, other.Next)
+	}
+	return s.nodes.Count(heard) >= s.nodes.Witnesses
+}
+
+// keep leaves a page with each payment between two cursors once, and in order.
+func (p *Page) keep(after, through string) {
+	first, started := api.ParseCursor(after)
+	last, _ := api.ParseCursor(p.Next)
+	if end, _ := api.ParseCursor(through); end.Compare(last) < 0 {
+		last, p.Next, p.More = end, through, true
+	}
+	p.Outcomes = slices.DeleteFunc(p.Outcomes, func(o Outcome) bool { return (started && o.place.Compare(first) <= 0) || o.place.Compare(last) > 0 })
+	slices.SortFunc(p.Outcomes, func(a, b Outcome) int { return a.place.Compare(b.place) })
+	p.Outcomes = slices.CompactFunc(p.Outcomes, func(a, b Outcome) bool { return a.place == b.place })
+}
+
+// Deposits returns one node's page of what Subscribe gives, with up to limit payments. It does not wait for any.
 func (c *Client) Deposits(ctx context.Context, list *Watchlist, cursor string, limit int) (Page, error) {
 	return c.deposits(ctx, list, Query{Cursor: cursor, Limit: limit}, 0)
 }
@@ -51,11 +119,7 @@ func (c *Client) deposits(ctx context.Context, list *Watchlist, q Query, wait ti
 		// The page may have passed a deposit to a new address, so it is read again. An address that is added
 		// during this second reading is paid only after all that the first one passed, so the page ends there.
 		page, err := c.depositsAt(ctx, node, list, q, known, 0)
-		end, _ := api.ParseCursor(first.Next)
-		if next, _ := api.ParseCursor(page.Next); err == nil && next.Compare(end) > 0 {
-			page.Outcomes = slices.DeleteFunc(page.Outcomes, func(o Outcome) bool { return o.place.Compare(end) > 0 })
-			page.Next, page.More = first.Next, true
-		}
+		page.keep(q.Cursor, first.Next)
 		return page, err
 	})
 }
