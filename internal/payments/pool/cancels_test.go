@@ -43,7 +43,7 @@ func TestStopsThatCannotPayKeepNothingElseOut(t *testing.T) {
 }
 
 func TestPaymentsThatFailTakeAtMostAQuarterOfSmallBatches(t *testing.T) {
-	const maxBatch, seconds = 100, 10
+	const maxBatch, seconds = 256, 10
 	c := historytest.New(8, 1_800_000_000_000, func(g *chain.Genesis) { g.MaxBatch = maxBatch })
 	r := &orderRig{Chain: c, pool: New(c.ChainID, c.Store, 1<<15, time.Second), t: t}
 	r.hand(r.unpaidStops(2 * seconds * maxBatch)...)

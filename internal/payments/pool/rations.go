@@ -53,8 +53,9 @@ func (p *Pool) OfferedRation(parent, at chain.Time, ownersOverdraw bool) ledger.
 }
 
 // overdraftsPerSecond leaves three-quarters of a small chain's batches to payments that pay.
+// It has a floor, since an overdraft holds up its sender's later payments.
 func (p *Pool) overdraftsPerSecond() float64 {
-	return min(max(float64(p.Rules().MaxBatch)/4/p.BlockInterval().Seconds(), offeredPart), OverdraftsPerSecond)
+	return min(max(float64(p.Rules().MaxBatch)/4/p.BlockInterval().Seconds(), OverdraftsPerSecond/4), OverdraftsPerSecond)
 }
 
 // openingRate is how many accounts an owner may open in a second while it has a line for that. Its share would leave
