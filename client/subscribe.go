@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/api"
-	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/nodes"
 )
 
@@ -150,7 +149,5 @@ func (c *Client) depositsAt(ctx context.Context, node string, list *Watchlist, q
 	}
 	return page, q.checkOrder(page)
 }
-
-func (w *Watchlist) isPaidBy(p *chain.Payment) bool { return p.Kind().Credits() && w.Has(p.To) }
 
 func isUnpaid(o Outcome) bool { return !o.Receipt.Status.Paid() }

@@ -117,3 +117,5 @@ func (c *Client) sendWatchlist(ctx context.Context, node string, w *Watchlist, f
 	}
 	return theirs.id, nil
 }
+
+func (w *Watchlist) isPaidBy(p *chain.Payment) bool { return p.Kind().Credits() && w.Has(p.To) }
