@@ -28,7 +28,7 @@ type Supply struct {
 
 // Want returns nil if the log holds the goal.
 func (a *Authority) Want(goal anchor.Prefix) *Want {
-	if a.isKnownToHold(goal) {
+	if a.IsKnownToHold(goal) {
 		return nil
 	}
 	w := &Want{Goal: goal, Asker: a.log.Whole()}
@@ -45,7 +45,7 @@ func (a *Authority) Supply(w *Want, whole bool) *Supply {
 	if w.Gap != nil {
 		return a.supplyGap(*w.Gap)
 	}
-	if !a.isKnownToHold(w.Goal) {
+	if !a.IsKnownToHold(w.Goal) {
 		return nil
 	}
 	// A prefix that can't be read leads to a summary, which the asker checks against its own log.
@@ -73,7 +73,7 @@ func (a *Authority) Fetched(s *Supply) error {
 	}
 	var err error
 	switch last := s.last(); {
-	case a.isKnownToHold(last.Ends(a.log.ChainID())): // the logs part after this piece
+	case a.IsKnownToHold(last.Ends(a.log.ChainID())): // the logs part after this piece
 		err = a.dropFrom(last.Index + 1)
 	case s.Summary != nil && a.log.CheckSkip(s.Summary) != nil && s.Shared == a.log.Len(): // they part within the supplier's gap
 		err = a.dropFrom(s.Shared / 2)
@@ -83,7 +83,7 @@ func (a *Authority) Fetched(s *Supply) error {
 	if err != nil {
 		return cmp.Or(a.failure, a.fail(err))
 	}
-	if !a.isKnownToHold(a.agreed.Log) {
+	if !a.IsKnownToHold(a.agreed.Log) {
 		a.agreed, a.announced = Agreed{Log: a.log.Whole()}, nil
 	}
 	return nil

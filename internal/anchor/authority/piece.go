@@ -41,8 +41,8 @@ func (a *Authority) holds(prefix anchor.Prefix) (bool, error) {
 	return err == nil && hash == prefix.Hash, err
 }
 
-// isKnownToHold is false where the log is damaged.
-func (a *Authority) isKnownToHold(prefix anchor.Prefix) bool {
+// IsKnownToHold is false where the log is damaged.
+func (a *Authority) IsKnownToHold(prefix anchor.Prefix) bool {
 	held, _ := a.holds(prefix)
 	return held
 }
@@ -126,7 +126,7 @@ func (a *Authority) adopt(after uint64, p *Piece) error {
 	if p.Summary != nil {
 		return a.skipTo(after, p.Summary)
 	}
-	entries := p.Entries[slices.IndexFunc(p.Entries, func(e anchor.Entry) bool { return !a.isKnownToHold(e.Ends(chainID)) }):]
+	entries := p.Entries[slices.IndexFunc(p.Entries, func(e anchor.Entry) bool { return !a.IsKnownToHold(e.Ends(chainID)) }):]
 	if err := a.dropFrom(entries[0].Index); err != nil {
 		return err
 	}

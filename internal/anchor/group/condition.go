@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 )
 
 // clockTolerance is well over the age of a hello that still counts.
@@ -16,8 +17,8 @@ type Condition struct {
 	// Damage names an old file of its log that is not whole, and LostBefore is the end of that log's newest gap.
 	Damage     string `json:"damage,omitempty"`
 	LostBefore uint64 `json:"lost_before,omitempty"`
-	// Alone says that it was started with the operator's word to do without the validators.
-	Alone bool `json:"alone,omitempty"`
+	// AloneOn is the log that it was started on with the operator's word to do without the validators, or zero.
+	AloneOn anchor.Prefix `json:"alone_on,omitzero"`
 }
 
 func (m *Member) condition() Condition {

@@ -70,14 +70,16 @@ func (s *Service) isAlone() bool {
 }
 
 // isToldAlone takes that word from any member, since the operator can't know which will lead.
+// It counts only if this log has all that the operator vouched for.
 func (s *Service) isToldAlone() bool {
-	return s.cfg.Alone || s.membersThat(func(m group.MemberStatus) bool { return m.Alone && m.Role != group.Leader }) != ""
+	holds := s.authority.IsKnownToHold
+	return holds(s.aloneOn) || s.membersThat(func(m group.MemberStatus) bool { return m.Role != group.Leader && holds(m.AloneOn) }) != ""
 }
 
 // spendAlone lets the operator's word hold for one roll call. A state that was only just restored may be an earlier group's.
 func (s *Service) spendAlone() {
 	if s.state.Stage == Signing && (s.turn != nil || s.clock.since(s.restored) > CallPatience) {
-		s.cfg.Alone = false
+		s.aloneOn = anchor.Prefix{}
 	}
 }
 

@@ -65,6 +65,8 @@ type Service struct {
 	turn *turn
 	// remembered is the reset that the Memory has.
 	remembered *anchor.Reset
+	// aloneOn is the log that the operator has vouched for with Alone, until that word is spent.
+	aloneOn anchor.Prefix
 	// restored is when the group last set the state.
 	restored time.Time
 	counts   Counts
@@ -95,7 +97,11 @@ func Open(cfg Config) (*Service, error) {
 	if err != nil {
 		return nil, errors.Join(err, a.Close())
 	}
-	return &Service{cfg: cfg, remembered: remembered, log: cfg.Log, clock: newSteadyClock(cfg.Clock), authority: a, operator: operator, listed: listing{roster: group.Alone()}}, nil
+	s := &Service{cfg: cfg, remembered: remembered, log: cfg.Log, clock: newSteadyClock(cfg.Clock), authority: a, operator: operator, listed: listing{roster: group.Alone()}}
+	if cfg.Alone {
+		s.aloneOn = a.Log().Whole()
+	}
+	return s, nil
 }
 
 // Attach gives the service its group, which must have been opened on it.

@@ -40,3 +40,25 @@ func TestAnyMembersWordToSignAloneCounts(t *testing.T) {
 		})
 	}
 }
+
+func TestAWordToSignAloneHoldsOnlyForTheLogThatItWasGivenOn(t *testing.T) {
+	playWithGroup(t, 2, 3, nil, func(w *world, g *anchorGroup) {
+		g.backUpSome()
+		w.finalizeBlock()
+		w.finalizeBlock()
+		w.runFor(time.Second)
+		for _, n := range w.nodes {
+			w.untilHealed(cutFromAnchor(n))
+		}
+		g.checks.mayLoseFrom, _ = w.copiedEntries()
+		g.killAll()
+		for _, m := range g.members[:2] {
+			m.putBack(m.oldDisks())
+			m.start()
+		}
+		w.within(time.Minute, "the old copies form a group", func() bool { return g.leader() != nil })
+		g.members[2].alone = true
+		g.members[2].start()
+		w.expect(!w.runUntil(20*time.Second, g.signs), "it signs from an old copy")
+	})
+}
