@@ -175,8 +175,13 @@ func (c *Cluster) url(i int) string {
 // IsReady reports whether a node or a member passes its own check of readiness. A member's group must have ended its roll call too.
 func (c *Cluster) IsReady(ctx context.Context, i int) bool {
 	var answer struct{ Waiting string }
-	err := c.Probe(ctx, i, "/readyz", func(body io.Reader) error { return json.NewDecoder(body).Decode(&answer) })
-	return err == nil && (i > Anchor || answer.Waiting == "")
+	err := c.Probe(ctx, i, "/readyz", func(body io.Reader) error {
+		if i > Anchor {
+			return nil
+		}
+		return json.NewDecoder(body).Decode(&answer)
+	})
+	return err == nil && answer.Waiting == ""
 }
 
 // Probe gets a path from a node or a member once.
