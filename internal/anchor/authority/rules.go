@@ -45,19 +45,22 @@ func (a *Authority) DraftProposal(now chain.Time, set chain.Settings, noticeMS i
 
 // bringForward adds the asked settings that are enacted already, but would not otherwise hold from the change's date on.
 func (a *Authority) bringForward(change *chain.RuleChange, asked chain.Settings, now chain.Time) error {
-	enacted := a.log.NewestRules()
 	for _, name := range slices.Sorted(maps.Keys(asked)) {
 		if _, isNew := change.Set[name]; isNew {
 			continue
 		}
-		for _, e := range a.log.RulesToCome() {
-			if _, sets := e.Set[name]; !sets || e.Date <= now.Add(change.Notice()) {
-				continue
+		var last anchor.Enactment
+		for _, e := range a.log.Enactments() {
+			if _, sets := e.Set[name]; sets {
+				last = e
 			}
-			if chain.IsLedgerRule(name) {
-				return fmt.Errorf("%s is set by change %d, and the ledger's rules can't be brought forward; leave it out", name, e.Number)
-			}
-			change.Set[name] = enacted.Settings()[name]
+		}
+		switch {
+		case last.Begun > 0 || last.Date <= now.Add(change.Notice()):
+		case chain.IsLedgerRule(name):
+			return fmt.Errorf("%s is set by change %d, and the ledger's rules can't be brought forward; leave it out", name, last.Number)
+		default:
+			change.Set[name] = last.Set[name]
 		}
 	}
 	return nil

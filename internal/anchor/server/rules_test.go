@@ -206,6 +206,7 @@ func TestAnUrgentChangeKeepsARuleThatADistantOneSets(t *testing.T) {
 		if got := r.latest.Load().Log().Rules().Settings(); got["epoch"] != "5m0s" || got["block_interval"] != "2s" || got["fee"] == "7" {
 			t.Errorf("in force are %v", got)
 		}
+		r.ruleStep("proposals", remote.RuleProposal{Set: chain.Settings{"epoch": "5m", "block_interval": "2s"}}, "changes nothing")
 	})
 }
 

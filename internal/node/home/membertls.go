@@ -22,6 +22,8 @@ func (f *AnchorConfig) TLSBeside(listen string) *TLSConfig {
 	newHost, newPort := splitListen(listen)
 	if host == plainHost {
 		host = newHost
+	} else if newHost != plainHost && !net.ParseIP(host).IsUnspecified() {
+		host = "" // nothing says which other addresses that machine has
 	}
 	if moved := port + newPort - plainPort; moved > 0 && moved <= math.MaxUint16 {
 		port = moved
