@@ -128,6 +128,9 @@ func (c *groupInit) Run() error {
 		return err
 	}
 	fmt.Printf("Made %s, which holds the anchor's key, so move it to its machine by a safe way.\nStart it: kestrel anchor --home %[1]s\n", c.Home)
+	if tls := from.Config.TLSBeside(c.Listen); tls != nil {
+		fmt.Printf("It serves TLS at %s, by %s and %s. Change [tls] in its %s if its machine needs others.\n", tls.Listen, tls.Certificate, tls.Key, home.ConfigFile)
+	}
 	fmt.Printf("Unless the group already lists it at that URL, then run: kestrel group add %s=%s\n", c.Member.Name, c.Member.URL)
 	return nil
 }

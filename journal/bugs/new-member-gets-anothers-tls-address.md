@@ -6,7 +6,7 @@
 
 **Cause.** [The fix that keeps TLS](restore-drops-tls.md) moved the host only if it was the plain one. `babb51e` did not have this bug.
 
-**Fix.** On another host, such a member serves TLS at all its addresses.
+**Fix.** On another host, such a member serves TLS at its plain address's host, and `group init` says so. Listening at all addresses was tried first, and failed where members share a machine.
 
 **Cost.** None.
 

@@ -20,10 +20,8 @@ func (f *AnchorConfig) TLSBeside(listen string) *TLSConfig {
 	host, port := splitListen(f.TLS.Listen)
 	plainHost, plainPort := splitListen(f.Listen)
 	newHost, newPort := splitListen(listen)
-	if host == plainHost {
+	if isAnywhere := host == "" || net.ParseIP(host).IsUnspecified(); host == plainHost || (newHost != plainHost && !isAnywhere) {
 		host = newHost
-	} else if newHost != plainHost && !net.ParseIP(host).IsUnspecified() {
-		host = "" // nothing says which other addresses that machine has
 	}
 	if moved := port + newPort - plainPort; moved > 0 && moved <= math.MaxUint16 {
 		port = moved
