@@ -38,6 +38,8 @@ These twelve decisions shaped Kestrel most.
 - [money-in-and-out](money-in-and-out.md): one sequence of movements, and why a claim proves a balance and not a receipt.
 - [first-protocol](first-protocol.md): the version that a new chain starts on.
 - [restore-and-rules-leads](restore-and-rules-leads.md): three leads, of which two were bugs.
+- [votes-end-with-the-process](votes-end-with-the-process.md): why members keep no witness.
+- [most-clocks](most-clocks.md): a date that binds money needs most members' clocks.
 
 ## The reset
 
@@ -47,6 +49,7 @@ These twelve decisions shaped Kestrel most.
 - [named-orphans](named-orphans.md): the fallback names its orphans.
 - [memory-at-the-peaks](memory-at-the-peaks.md): a second state and a full pool in 16 GiB.
 - [joins-that-scale](joins-that-scale.md): joining with no accounts file, resuming, and a cold third.
+- [hold-by-fact](hold-by-fact.md): the fallback holds while a certified orphan is unread.
 
 ## Consensus and peers
 
@@ -99,6 +102,9 @@ These twelve decisions shaped Kestrel most.
 - [typescript-client](typescript-client.md): a client for browsers.
 - [sheets](sheets.md): reading a spreadsheet so that no row is lost and no amount guessed.
 - [a-payroll-in-seconds](a-payroll-in-seconds.md): a payroll on all cores, and one in TypeScript.
+- [answers-of-one-moment](answers-of-one-moment.md): a verdict comes from the evidence that is sent with it.
+- [one-verdict-for-both-wallets](one-verdict-for-both-wallets.md): one function rules on an order, in Go and TypeScript.
+- [sealed-payrolls](sealed-payrolls.md): the ledger chooses a payroll's sheet.
 
 ## Operating
 
