@@ -78,6 +78,10 @@ func beginVoids(b *book.Book, entries []*book.Entry) error {
 	}
 	for i, asked := range entries {
 		e := b.Latest(asked)
+		if e.IsCancelledByNonce() {
+			e = e.Reopened(e.Attempt)
+			e.FormerCancel = false
+		}
 		entries[i] = e.ToBeCancelled()
 		if e.HasTerms() {
 			entries[i] = b.Put(entries[i])

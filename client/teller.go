@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +50,16 @@ func (t *teller) glance(ctx context.Context) error {
 	if t.glanced.Load() != nil {
 		return nil
 	}
+	var verdict error
+	err := nodes.Retry(ctx, func() (silence error) {
+		silence, verdict = t.glanceOnce(ctx)
+		return silence
+	})
+	return cmp.Or(err, verdict)
+}
+
+// glanceOnce returns the nodes' failures as silence if none has answered. Asking all again lets one that comes back be enough.
+func (t *teller) glanceOnce(ctx context.Context) (silence, verdict error) {
 	type answer struct {
 		node string
 		api.Account
@@ -57,11 +68,18 @@ func (t *teller) glance(ctx context.Context) error {
 	c, heard := t.client, map[string]bool{}
 	inTurn := c.nodes.InTurn()
 	var account *chain.Account
+	var failed nodes.Failures
+	answered := false
 	for a := range nodes.AskAll(c.nodes, c.nodes.Grace(), func() bool { return account != nil }, func(node string) answer {
 		a := answer{node: node}
 		a.err = c.nodes.Call(ctx, node+"/v1/accounts/"+t.payer.String(), 0, nil, &a.Account)
 		return a
 	}) {
+		if a.err == nil || nodes.Refused(a.err) {
+			answered = true
+		} else {
+			failed.Add(a.node, a.err)
+		}
 		if a.err == nil && a.Committed.Exists {
 			if heard[a.node] = true; account == nil || account.TakesOrders() {
 				account = &a.Committed.Account
@@ -71,18 +89,20 @@ func (t *teller) glance(ctx context.Context) error {
 			break
 		}
 	}
-	if account == nil {
+	if !answered {
+		return failed, nil
+	} else if account == nil {
 		agreed, _, err := c.account(ctx, t.payer)
 		if err != nil {
-			return err
+			return nil, err
 		} else if !agreed.exists {
-			return api.Refuse(api.CodeUnknownSender, "the wallet %s has no account, since nobody has paid it", t.payer)
+			return nil, api.Refuse(api.CodeUnknownSender, "the wallet %s has no account, since nobody has paid it", t.payer)
 		}
 		account, heard[agreed.node] = &agreed.figure, true
 	}
 	c.nodes.PassOver(inTurn[:slices.IndexFunc(inTurn, func(node string) bool { return heard[node] })])
 	t.glanced.Store(account)
-	return nil
+	return nil, nil
 }
 
 // recently is a second that no node takes for the future.

@@ -278,7 +278,11 @@ func (c *toyChain) FirstProof(_ context.Context, height chain.Height, seq uint64
 	return entry, err
 }
 
-func (c *toyChain) Terms(_ context.Context, q anchor.Question) (t *anchor.Terms, err error) {
+func (c *toyChain) Terms(ctx context.Context, q anchor.Question) (t *anchor.Terms, err error) {
+	var delay time.Duration
+	if c.with(func() { delay = c.slow["anchor"] }); delay > 0 {
+		nodes.Pause(ctx, delay)
+	}
 	if c.lost() {
 		return nil, errLost
 	}

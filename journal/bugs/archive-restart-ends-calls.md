@@ -11,3 +11,5 @@
 **Cost.** With a dead node and pruned unknown payments, such a call takes 12 s.
 
 **Test.** `TestANodeThatMayBeAnArchiveIsWaitedFor`, and its twin in `TestTheBookOfOrders`.
+
+**Since the rewrite for orders,** its tests are gone. `TestWhatWasMendedForNoncesHoldsForOrders` has its story.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestACallersKeyMayStartAsTheWalletsDo`, and the story "a caller's key may start as the wallet's do" in `TestTheBookOfOrders`.
+
+**Since the rewrite for orders,** its tests are gone. `TestAnOrderHasOneOutcome` has its story.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAPayrollIsCheckedBeforeAnythingIsSent`.
+
+**Since the rewrite for orders,** its tests are gone. `TestADoubtfulPayrollIsRefused` has its story.

@@ -11,3 +11,5 @@
 **Cost.** One that nodes have since lost counts until it expires.
 
 **Test.** `TestABalanceCheckCountsAnotherBooksWaitingPayments`.
+
+**Since the rewrite for orders,** its tests are gone. It is back, and open: the wallet reads no waiting payments. The rows that the balance lacks are dropped, and the next run pays them. `TestOpenABalanceCheckMissesAnotherBooksWaitingOrders` shows it.

@@ -11,3 +11,5 @@
 **Cost.** A cancel behind a lost order lasts until that is repeated, cancelled or expired.
 
 **Test.** `TestWhatWasStoppedDoesNotPay`.
+
+**Since the rewrite for orders,** its tests are gone. Orders have no nonces, so none waits behind another, and no payment lets another in. `TestWhatWasMendedForNoncesHoldsForOrders` has its story.

@@ -15,3 +15,5 @@
 **Test.** `TestNoCallClosesTheGapBelowACancelledOrderThatAResetOwes` and two stories in `TestTheBookOfOrders`. The case with a certificate was seen to fail first in both.
 
 `TestModel` demanded that every order settle within a minute of the last fault, and then failed now and then. In this case only its toy chain could meet that safely, since there a void beats a revoked payment. The minute now starts once the toy chain itself no longer shows such a payment unexpired and above a gap.
+
+**Since the rewrite for orders,** its tests are gone. It can't happen. Orders have no nonces, so none waits behind another, and no payment lets another in. A resume that finishes an earlier wallet's cancel by nonce can still lose to that payment, and the order is then `paid`.

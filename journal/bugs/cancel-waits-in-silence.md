@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestACancelSaysAtOnceWhatItWaitsBehind`, seen to fail first.
+
+**Since the rewrite for orders,** its tests are gone. It can't happen. Orders have no nonces, so none waits behind another, and no payment lets another in. A resume that finishes an earlier wallet's cancel by nonce can still lose to that payment, and the order is then `paid`.

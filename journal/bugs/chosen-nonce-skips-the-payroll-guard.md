@@ -11,3 +11,5 @@
 **Cost.** A row is stopped with `cancel`, and not by naming its nonce.
 
 **Test.** `TestAnOrderWithANonceIsNotSignedBesideAStoppedPayroll`.
+
+**Since the rewrite for orders,** its tests are gone. It can't happen, since no order can name a nonce.

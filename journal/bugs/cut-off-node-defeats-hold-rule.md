@@ -11,3 +11,5 @@
 **Cost.** One proof for each unknown nonce. An upgraded book looks up again the nonces of its voids and forgotten orders, and holds orders if those are pruned, until they are waived.
 
 **Test.** `TestAnySignedPaymentHoldsAnOrder`.
+
+**Since the rewrite for orders,** its tests are gone. The ledger now pays an order once, whatever a wallet has seen. `TestARevokedOrderIsPaidOnce` and `TestModel` have such stories.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestANodeThatIsLeftBehindKeepsNoGapOpen`, and its twin in `TestTheBookOfOrders`.
+
+**Since the rewrite for orders,** its tests are gone. It can't happen, since a wallet compares orders only with anchored nonce payments.

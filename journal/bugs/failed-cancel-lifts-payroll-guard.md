@@ -11,3 +11,5 @@
 **Cost.** Such a call waits 3 s.
 
 **Test.** `TestWhatWasStoppedDoesNotPay`.
+
+**Since the rewrite for orders,** its tests are gone. Orders have no nonces, so none waits behind another, and no payment lets another in. `TestWhatWasMendedForNoncesHoldsForOrders` has its story.

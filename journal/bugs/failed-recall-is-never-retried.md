@@ -13,3 +13,5 @@
 **What it left.** If a node answered and the comparison still failed, the payment was sent: see [the lone node](repeat-at-a-lone-node.md).
 
 **Test.** `TestARepeatThatBeginsOfflineComparesOnceItIsBack` and two stories in `TestTheBookOfOrders`, all seen to fail first.
+
+**Since the rewrite for orders,** its tests are gone. The ledger now pays an order once, whatever a wallet has seen. `TestWhatWasMendedForNoncesHoldsForOrders` has its story, which found [another bug](offline-start-needs-two-nodes.md).

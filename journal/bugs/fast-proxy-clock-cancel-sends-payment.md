@@ -11,3 +11,5 @@
 **Cost.** No expiry is learned while nothing is anchored, so a stopped payroll blocks other orders until then.
 
 **Test.** `TestWhatWasStoppedDoesNotPay`.
+
+**Since the rewrite for orders,** its tests are gone. `TestAnOrderThatIsLeftUnsettled` has its story.

@@ -11,3 +11,5 @@
 **Cost.** One proof for each such payment.
 
 **Test.** `TestAnIntactBookHoldsNoOrder`.
+
+**Since the rewrite for orders,** its tests are gone. `TestWhatWasMendedForNoncesHoldsForOrders` has its story.

@@ -11,3 +11,5 @@
 **Cost.** One more call to each node for each survey, and no order with a key is signed during a reset.
 
 **Test.** `TestAnySignedPaymentHoldsAnOrder`.
+
+**Since the rewrite for orders,** its tests are gone. The ledger now pays an order once, whatever a wallet has seen. `TestARevokedOrderIsPaidOnce` and `TestModel` have such stories.

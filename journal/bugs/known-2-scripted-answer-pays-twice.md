@@ -11,3 +11,5 @@
 **Cost.** A monthly script stops for a like single order until that is paired with a row, or called `--unrelated`. That holds for orders from before the upgrade too.
 
 **Test.** `TestAnAnswerCoversOnlyWhatWasShown`.
+
+**Since the rewrite for orders,** its tests are gone. `TestADoubtfulPayrollIsRefused` has its story.

@@ -11,3 +11,5 @@
 **Cost.** A rule of validity is wider, so nodes must be upgraded before wallets. A salted payment takes about six bytes more in a run, by arithmetic. An expiry given in milliseconds now reads as a salted one, and so is dropped as expired, or refused as too far with a message that names the salt.
 
 **Tests.** `TestWalletsWithSeparateRecordsSignDifferentPayments`, and the salted cases of the ledger's rules. The ledger's model, the simulator's wallets, the audit's payers and the TypeScript proofs all use salted payments now.
+
+**Since the rewrite for orders,** its tests are gone. It can't happen. Two runs of one payroll are now one debt, and payrolls of other names sign other payments. See `TestAPayrollPaysEachRowOnce`.

@@ -13,3 +13,5 @@
 **Cost.** Anyone can read a sender's waiting payments from a node.
 
 **Test.** `TestAnySignedPaymentHoldsAnOrder`. The story "a lost book sees the payments that wait" in `TestTheBookOfOrders`.
+
+**Since the rewrite for orders,** its tests are gone. The ledger now pays an order once, whatever a wallet has seen. `TestALostBookPaysNothingAgain` has its story.

@@ -11,3 +11,5 @@
 **Cost.** One small file beside each book.
 
 **Test.** `TestTheReleaseBeforeBooksIsShutOutOfOne`.
+
+**Since the rewrite for orders,** its tests are gone. A converted key takes no nonce payment. `TestWhatWasMendedForNoncesHoldsForOrders` has its story.

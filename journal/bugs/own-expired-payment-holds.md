@@ -15,3 +15,5 @@ Comparing with the final nonce would need no record. But that is two nodes' word
 **Cost.** One number for each such nonce.
 
 **Test.** `TestABookIsNotHeldByItsOwnExpiredPayment`, and its twin in `TestTheBookOfOrders`. `TestABookTakesNothingOfItsOwnForAnothers`, `TestModel`.
+
+**Since the rewrite for orders,** its tests are gone. `TestWhatWasMendedForNoncesHoldsForOrders` has its story.

@@ -11,3 +11,5 @@
 **Cost.** Such a program must convert its names.
 
 **Test.** `TestAPayrollIsCheckedBeforeAnythingIsSent`.
+
+**Since the rewrite for orders,** its tests are gone. `TestADoubtfulPayrollIsRefused` has its story.

@@ -11,3 +11,5 @@
 **Cost.** A program that means to pay equal rows must say so.
 
 **Test.** `TestAPayrollIsCheckedBeforeAnythingIsSent`.
+
+**Since the rewrite for orders,** its tests are gone. `TestADoubtfulPayrollIsRefused` has its story.

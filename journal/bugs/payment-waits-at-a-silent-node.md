@@ -30,3 +30,5 @@ These were only weighed:
 | The ledger refuses a second payment with one order's salt | It closes the case. But every node, snapshot and loan must then hold an hour of salts, 11 million at 3,000 a second. |
 
 **Test.** `TestANewBookHearsEveryNode`, `TestABookThatHasMetAnotherHearsEveryNode` and eight TypeScript stories. `TestOpenALostBookPaysAgainWhatOnlyAnUnreachableNodeHolds` shows both cases that remain.
+
+**Since the rewrite for orders,** its tests are gone. The ledger now pays an order once, whatever a wallet has seen. `TestALostBookPaysNothingAgain` has its story.

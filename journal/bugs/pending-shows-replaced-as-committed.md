@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAnySignedPaymentHoldsAnOrder`.
+
+**Since the rewrite for orders,** its tests are gone. `TestAnOrderThatIsLeftUnsettled` has its story.

@@ -17,3 +17,5 @@ A tester showed that cost on a stopped payroll, whose remaining rows `pending --
 **Still open.** The revoked payment's holders re-include it when they return, whatever the wallet does. `TestOpenARevokedPaymentPaysWhatAnotherBookHasPaid` runs that.
 
 **Test.** `TestNoPaymentIsSentAgainUncompared` and two stories in `TestTheBookOfOrders`, all seen to fail first.
+
+**Since the rewrite for orders,** its tests are gone. The ledger now pays an order once, whatever a wallet has seen. It [came back](pending-wait-pays-old-order-twice.md) for an earlier wallet's payments, and `TestAResumeFinishesOrdersByNonce` has that story.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAPayrollWhoseRepeatWasRefusedIsStillStopped`.
+
+**Since the rewrite for orders,** its tests are gone. Orders have no nonces, so none waits behind another, and no payment lets another in. `TestWhatWasMendedForNoncesHoldsForOrders` has its story.

@@ -15,3 +15,5 @@ Go also counted an order as attended before its recall, so another call on the s
 **What no wallet can see.** A lone node that lies, or has not heard of the other payment, can hide it. Only refusing to send through one node would stop that.
 
 **Test.** `TestARepeatAtALoneNodeComparesWithIt`, `TestALaterOrderSendsNothingThatARepeatHasYetToCompare`, and three stories in `TestTheBookOfOrders`. All were seen to fail first.
+
+**Since the rewrite for orders,** its tests are gone. The ledger now pays an order once, whatever a wallet has seen. `TestWhatWasMendedForNoncesHoldsForOrders` has its story, which found [another bug](offline-start-needs-two-nodes.md).

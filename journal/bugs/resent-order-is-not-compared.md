@@ -13,3 +13,5 @@
 A repeat that timed out before its first post said "nothing was sent", which a recall made common. Only an order with no ID says so now.
 
 **Test.** `TestAnOrderThatAnotherBookHasPaidMeanwhileIsNotSentAgain`, and five stories in `TestTheBookOfOrders`.
+
+**Since the rewrite for orders,** its tests are gone. The ledger now pays an order once, whatever a wallet has seen. It [came back](pending-wait-pays-old-order-twice.md) for an earlier wallet's payments, and `TestAResumeFinishesOrdersByNonce` has that story.

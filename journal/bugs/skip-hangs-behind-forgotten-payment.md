@@ -15,3 +15,5 @@
 **A skip also lets in whatever waits behind the gap,** such as a lost book's stopped payroll. So does any payment of the new book: the chain does not say that those rows were stopped, and a sent row may pay.
 
 **Test.** `TestARepeatFinishesWhatWasBegun`, and a story in `TestTheBookOfOrders`.
+
+**Since the rewrite for orders,** its tests are gone. It can't happen, since a wallet compares orders only with anchored nonce payments.

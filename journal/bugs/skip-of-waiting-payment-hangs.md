@@ -11,3 +11,5 @@
 **Cost.** A fee for each such nonce.
 
 **Test.** `TestARepeatFinishesWhatWasBegun`. The story "a payment that waits only at a slow node holds an order, and a skip fills its gap" in `TestTheBookOfOrders`.
+
+**Since the rewrite for orders,** its tests are gone. It can't happen, since a wallet compares orders only with anchored nonce payments.

@@ -17,3 +17,5 @@
 **Cost.** Whoever guesses an ID can check the guess. One like payment in two million has a key's salt by chance. A script that says skip without having been asked is now held, unless the payment is that ID's. A skip that the last release made is not marked in its book, so that payment holds no other order.
 
 **Test.** `TestAPaymentSkippedForOneOrderStillHoldsItsOwn`, `TestAScriptThatAlwaysSkipsTakesNoOtherDebtsPayment`, the shared vectors, whose salts a third program worked out, and a TypeScript story.
+
+**Since the rewrite for orders,** its tests are gone. `TestWhatWasMendedForNoncesHoldsForOrders` has its story.

@@ -11,3 +11,5 @@
 **Cost.** An anchor that hangs delays a survey by 3 s, while committed orders are open.
 
 **Test.** `TestAnIntactBookHoldsNoOrder`. The story "nor a slow anchor" in `TestTheBookOfOrders`.
+
+**Since the rewrite for orders,** its tests are gone. `TestWhatWasMendedForNoncesHoldsForOrders` has its story.

@@ -11,3 +11,5 @@
 **Cost.** A listed node that hangs costs 3 s for each order with a key.
 
 **Test.** `TestAnySignedPaymentHoldsAnOrder`. The story "a payment that waits only at a slow node holds an order, and a skip fills its gap" in `TestTheBookOfOrders`.
+
+**Since the rewrite for orders,** its tests are gone. The ledger now pays an order once, whatever a wallet has seen. `TestALostBookPaysNothingAgain` has its story.

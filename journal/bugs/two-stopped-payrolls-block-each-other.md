@@ -11,3 +11,5 @@
 **Cost.** The first repeat is still refused.
 
 **Test.** `TestARepeatFinishesWhatWasBegun`.
+
+**Since the rewrite for orders,** its tests are gone. Orders have no nonces, so none waits behind another, and no payment lets another in. `TestWhatWasMendedForNoncesHoldsForOrders` has its story.

@@ -13,3 +13,5 @@
 **Test.** `TestAPaymentThatIsNotAnchoredIsNotDatedAfterItsExpiry`.
 
 **Another seed, 4,686, was the clerk's own fault.** It repeated `--other-debts payroll` after that name had come to mean this month's, was shown a list that said so, and accepted it. The clerk now corrects that answer, as it does any other that the list shows to be false. No check changed.
+
+**Since the rewrite for orders,** its tests are gone. It can't happen, since a wallet compares orders only with anchored nonce payments.

@@ -11,3 +11,5 @@
 **Cost.** A lookup for each, and one that finds nothing. One that reaches a block only after the call has ended is [still unseen](known-9-pruned-order-stays-open.md).
 
 **Test.** `TestAnIntactBookHoldsNoOrder`, `TestAnIntactBookLearnsOfTheOrdersThatItsPaymentLetsIn`, and a story in `TestTheBookOfOrders`.
+
+**Since the rewrite for orders,** its tests are gone. `TestWhatWasMendedForNoncesHoldsForOrders` has its story.

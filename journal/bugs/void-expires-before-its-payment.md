@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestWhatWasStoppedDoesNotPay`. The story "a void outlives its payment" in `TestTheBookOfOrders`.
+
+**Since the rewrite for orders,** its tests are gone. `TestAnOrderThatIsLeftUnsettled` has its story.

@@ -11,3 +11,5 @@
 **Cost.** A node that is gone for good must be left out.
 
 **Test.** `TestNothingIsWaivedThatASilentNodeMayHave`, and a TypeScript story.
+
+**Since the rewrite for orders,** its tests are gone. `TestAWalletThatPaysOnceAWeekNeedsNoArchive` has its story.

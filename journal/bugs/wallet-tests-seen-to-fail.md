@@ -9,3 +9,5 @@
 **The clerk.** `TestAClerk` could leave a month open if "no answer is sure to be true", passed any refusal that it did not know, and never answered a held order of a past month. All three excuses are gone. It still lets payments expire before it changes its book, since one that reached no node is the case that remains, and it gives a past month's changed sheet no new name.
 
 **The lost check.** `TestARowIsNotCalledUnpaidBesideThePaymentThatPaidIt` once expected a first run to be held, because it took the payment that had overdrawn. That payment is no longer a candidate. The test now demands the hold, the refusal with no token, and the right payment.
+
+**Since the rewrite for orders,** its tests are gone. `TestAWalletDoesOnlyWhatItIsAsked` has a clerk's stories, and `TestModel` draws them.

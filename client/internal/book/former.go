@@ -80,7 +80,7 @@ func (f *former) ShowsBackTo(since chain.Time, account chain.Account) bool {
 		from--
 	}
 	for _, equals := range f.strangers {
-		if known && slices.ContainsFunc(equals, func(s Stranger) bool { return s.Payment.Nonce >= from && s.Receipt.Time.Seconds() <= since.Seconds() }) {
+		if known && slices.ContainsFunc(equals, func(s Stranger) bool { return s.Payment.Nonce >= from && s.Receipt.Time <= since }) {
 			return true
 		}
 	}

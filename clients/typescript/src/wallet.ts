@@ -258,7 +258,14 @@ export class Wallet {
   }
 
   async #cancel(asked: Entry, task: Task): Promise<Entry> {
-    const entry = await this.#enter({ ...asked, onlyCancelled: true }, task.signal);
+    let entry = await this.#enter({ ...asked, onlyCancelled: true }, task.signal);
+    // Only a released book knows of a cancel by nonce. An order that this book has closed stays as it is.
+    if (entry.state === "cancelled")
+      entry = await this.#desk.book.change(
+        { ...entry, state: "cancelling", payment: undefined, outcome: undefined },
+        task.signal,
+        () => undefined,
+      );
     // A void from no account would wait, and cost a fee once there is one.
     if (entry.state === "recorded") await this.#glance(task.signal);
     return this.#run(entry, task);

@@ -203,6 +203,13 @@ export const converting: Stories = {
     await s.paid("1,2,0,1,1");
   },
 
+  async "a repeat puts a released book's cancel on the ledger"(s) {
+    await s.enter(byNonce(0, order(9)));
+    release(s, { orders: [entry(1, "cancelled")] });
+    same((await s.wallet.cancel("k1")).state, "cancelled");
+    await fails(s.open().pay(order(1), "final"), /^Cancelled/);
+  },
+
   async "a released order whose fate is pruned is not paid again"(s) {
     const payment = byNonce(0, order(1));
     await s.enter(payment);

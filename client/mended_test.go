@@ -1,0 +1,108 @@
+package client
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/openbug"
+)
+
+// These are stories of bugs that the wallets had while they paid by nonce.
+func TestWhatWasMendedForNoncesHoldsForOrders(t *testing.T) {
+	tell(t, "an archive that restarts is waited for", func(s story) {
+		s.pays(s.bookless(), invoice(1))
+		s.passes(week)
+		s.prune()
+		s.with(func() { s.away = "archive" })
+		time.AfterFunc(5*time.Second, func() { s.with(func() { s.away = "" }) })
+		s.pays(s.archived(), invoice(2))
+	})
+	tell(t, "no other call sends a payroll that was cut short", func(s story) {
+		s.losesOrder(invoice(1))
+		s.loses(payrollOf("a", 2, 3))
+		s.loses(payrollOf("b", 4))
+		s.loses(payrollOf("c", 5))
+		s.with(func() { s.posted, s.down = nil, true; clear(s.seen) })
+		if _, err := s.wallet().CancelPayroll(s.soon(), "b", time.Time{}); err == nil {
+			s.Error("a cancel that reached no node succeeded")
+		}
+		s.with(func() { s.down = false })
+		s.cancelEnds(invoice(1), Cancelled)
+		s.pays(s.wallet(), invoice(6))
+		s.runs(s.wallet(), payrollOf("c", 5), nil)
+		s.hasPaid(5, 6)
+	})
+	bothKinds(t, "a repeat that begins offline, and then reaches one node, pays nothing again", func(s story, order func(uint64) Order) {
+		s.losesOrder(order(1))
+		s.pays(s.bookless(), order(1))
+		s.with(func() { s.down, s.away, s.slow = true, "b", map[string]time.Duration{"c": time.Hour} })
+		time.AfterFunc(11*time.Second, func() { s.with(func() { s.down = false }) })
+		s.pays(s.wallet(), order(1))
+		s.hasPaid(1)
+	})
+	tell(t, "a book's own voids and expired payments hold nothing, though the anchor is slow", func(s story) {
+		s.with(func() { s.slow = map[string]time.Duration{"anchor": 600 * time.Millisecond} })
+		s.lapses(invoice(1))
+		s.losesOrder(invoice(2))
+		s.cancelEnds(invoice(2), Cancelled)
+		s.with(func() { s.unanchored = true })
+		s.commits(s.wallet(), invoice(3))
+		s.with(func() { s.unanchored = false })
+		s.passes(week)
+		s.prune()
+		s.pays(s.wallet(), invoice(1))
+		s.hasPaid(1, 3)
+	})
+	tell(t, "a payment that a row was skipped for still holds its own order", func(s story) {
+		since := chain.TimeOf(s.clock())
+		s.paysByNonce(1)
+		s.runs(s.wallet(), s.accepted(payrollOf("retyped", 1).but(func(p *Payroll) { p.IfHeld, p.HeldSince = Skip, since })), nil)
+		s.fails(s.wallet(), invoice(1), ErrHeld)
+	})
+	tell(t, "a script that always skips takes no other debt's payment", func(s story) {
+		s.paysByNonce(1)
+		s.fails(s.wallet(), Order{Key: "next month", To: payee, Amount: 1, IfHeld: Skip}, ErrHeld)
+	})
+	tell(t, "a wallet from before books can't pay after this one", func(s story) {
+		s.runs(s.wallet(), payrollOf("a", 1), nil)
+		s.leftOpen(Sent, 1, 0, chain.OrderLife)
+		s.hasPaid(1)
+	})
+}
+
+func TestACancelByNonceIsPutOnTheLedgerByItsRepeat(t *testing.T) {
+	tell(t, "so that it binds other devices", func(s story) {
+		s.paysByNonce(9)
+		w := s.inherits(s.leftOpen(Cancelled, 1, 1, 0))
+		w.Converting = nil
+		must.Get(w.Cancel(s.soon(), invoice(1).Key))
+		s.fails(s.bookless(), invoice(1), ErrCancelled)
+	})
+}
+
+func TestHistoryThatBeginsWithinASecondDoesNotCoverIt(t *testing.T) {
+	tell(t, "for a skip", func(s story) {
+		p := payrollOf("a", 1, 2).but(func(p *Payroll) { p.IfHeld, p.HeldSince = Skip, chain.TimeOf(s.clock()) })
+		for _, amount := range upTo(2) {
+			time.Sleep(300 * time.Millisecond)
+			s.with(func() { s.paidByNonce("", payee, amount); s.first = len(s.blocks) - 1 })
+		}
+		time.Sleep(2 * time.Second)
+		s.runs(s.wallet(), p, ErrHeldPruned)
+	})
+}
+
+func TestOpenABalanceCheckMissesAnotherBooksWaitingOrders(t *testing.T) {
+	tell(t, "in a halt", func(s story) {
+		s.with(func() { s.stalled = true })
+		_, _ = s.bookless().Pay(s.within(time.Second), s.dated(600_000), Committed)
+		var wrong error
+		if must.Get(s.wallet().Preview(s.soon(), payrollOf("a", 500_000))).Err() == nil {
+			wrong = errors.New("the payroll passes its check, though a waiting order takes the balance first")
+		}
+		openbug.Expect(s, wrong)
+	})
+}
