@@ -35,7 +35,24 @@ func (w *Wallet) Cancel(ctx context.Context, keys ...string) ([]Outcome, error) 
 	if err != nil {
 		return nil, err
 	}
-	return w.void(ctx, entries)
+	return w.voidEverySpelling(ctx, entries)
+}
+
+func (w *Wallet) voidEverySpelling(ctx context.Context, entries []*book.Entry) ([]Outcome, error) {
+	outcomes, err := w.void(ctx, entries)
+	return outcomes, cmp.Or(err, w.voidPlain(ctx, entries, outcomes))
+}
+
+// voidPlain follows up the cancels of orders that an earlier release signed under another spelling than other devices now would.
+func (w *Wallet) voidPlain(ctx context.Context, entries []*book.Entry, outcomes []Outcome) (err error) {
+	for i, o := range outcomes {
+		if o.State == Cancelled && o.Key != plain(o.Key) {
+			more, failed := w.void(ctx, []*book.Entry{{Key: plain(o.Key), Placed: entries[i].Placed}})
+			copy(outcomes[i:], more)
+			err = cmp.Or(err, failed)
+		}
+	}
+	return err
 }
 
 // CancelOrder ends an order by its Key and Placed, whoever has signed for it or will. A void races its payments, and costs the fee if it wins.
@@ -80,7 +97,6 @@ func beginVoids(b *book.Book, entries []*book.Entry) error {
 		e := b.Latest(asked)
 		if e.IsCancelledByNonce() {
 			e = e.Reopened(e.Attempt)
-			e.FormerCancel = false
 		}
 		entries[i] = e.ToBeCancelled()
 		if e.HasTerms() {

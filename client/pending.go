@@ -84,9 +84,20 @@ func (w *Wallet) refresh(ctx context.Context, test func(*book.Entry) bool) error
 		} else {
 			failed = newPayrun(&w.teller, entries, toRead, Final).run(ctx)
 		}
-		err = cmp.Or(err, failed)
+		_, respelled, unread := w.partRespelled(ctx, entries)
+		err = cmp.Or(err, failed, unread, w.forgetLapsed(ctx, respelled))
 	}
 	return err
+}
+
+func (w *Wallet) forgetLapsed(ctx context.Context, entries []*book.Entry) error {
+	return w.shelf.LastUse(ctx, func(b *book.Book) {
+		for _, e := range entries {
+			if b.Latest(e).State == Lapsed {
+				b.Write(book.Page{Withdrawn: []string{e.Key}})
+			}
+		}
+	})
 }
 
 // Resume sees through every order that may have been sent, and every cancel. It returns their outcomes, even with an error.
@@ -154,16 +165,23 @@ func (w *Wallet) resumeOrders(ctx context.Context, want Firmness) (outcomes []Ou
 	for name, note := range stops {
 		if note.Stop != nil {
 			delete(open, name)
-			keep(w.stopPayroll(ctx, name, note.Placed))
+			keep(w.stopEverySpelling(ctx, name, note.Placed))
 		}
 	}
 	var alone []*book.Entry
 	for name, entries := range open {
+		entries, respelled, unread := w.partRespelled(ctx, entries)
+		if keep(nil, unread); respelled != nil && name != "" {
+			keep(w.stopPayroll(ctx, name, respelled[0].Placed))
+		} else if respelled != nil {
+			keep(w.voidEverySpelling(ctx, respelled))
+		}
 		isAlone := func(e *book.Entry) bool { return name == "" || e.State == Cancelling }
 		alone = append(alone, slices.DeleteFunc(slices.Clone(entries), func(e *book.Entry) bool { return !isAlone(e) })...)
 		open[name] = slices.DeleteFunc(entries, isAlone)
 	}
-	keep(w.runErrands(ctx, alone, toResend, want))
+	ended, failed := w.runErrands(ctx, alone, toResend, want)
+	keep(ended, cmp.Or(failed, w.voidPlain(ctx, alone, ended)))
 	for _, rows := range open {
 		if len(rows) > 0 {
 			run := newPayrun(&w.teller, rows, toResend, want)

@@ -89,6 +89,17 @@ func TestAResumeFinishesOrdersByNonce(t *testing.T) {
 		s.paysByNonce(8)
 		s.hasPaid(2, 8, 9)
 	})
+	tell(t, "but not a cancel that this wallet was asked for, which must bind other devices", func(s story) {
+		s.paysByNonce(9)
+		w := s.inherits(s.leftOpen(Cancelling, 1, 1, chain.OrderLife))
+		s.with(func() { s.down = true })
+		s.cancelEnds(invoice(1), Cancelling)
+		s.with(func() { s.down = false })
+		if _, err := w.Resume(s.soon(), Final); err == nil {
+			s.Error("the resume did not say that the cancel is unfinished")
+		}
+		s.pendingIs(w, Cancelling)
+	})
 	tell(t, "behind one that has expired", func(s story) {
 		w := s.inherits(s.leftOpen(Sent, 1, 0, 10*time.Second), s.leftOpen(Sent, 2, 1, chain.OrderLife), s.leftOpen(Sent, 3, 2, 10*time.Second))
 		s.passes(time.Minute)

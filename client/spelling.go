@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -33,10 +34,12 @@ func distinct(names ...string) (kept []string) {
 	return kept
 }
 
-// bookedOrder returns the book's order under any spelling of a key, or nil.
+// bookedOrder returns the book's order under any spelling of a key, or nil. One that has paid goes first.
 func bookedOrder(b *book.Book, key string) (e *book.Entry) {
 	for _, spelling := range spellings(key) {
-		e = cmp.Or(e, b.Order(spelling))
+		if other := b.Order(spelling); e == nil || (other != nil && other.State == Paid && e.State != Paid) {
+			e = other
+		}
 	}
 	return e
 }
@@ -110,7 +113,7 @@ func (w *Wallet) lookUp(ctx context.Context, order Order) (State, error) {
 	return e.entry.State, err
 }
 
-// spellPayroll returns the name under which the ledger has a payroll, or else the book's, or else the plain one.
+// spellPayroll returns the name under which the ledger has paid or else begun a payroll, or else the book's, or else the plain one.
 func (w *Wallet) spellPayroll(ctx context.Context, given string, placed uint64) (name string, err error) {
 	all := spellings(given)
 	if len(all) == 1 {
@@ -119,28 +122,47 @@ func (w *Wallet) spellPayroll(ctx context.Context, given string, placed uint64) 
 	if err := cmp.Or(w.shelf.Use(ctx, func(b *book.Book) { name, _ = bookedPayroll(b, given) }), w.glance(ctx), w.awaitDate(ctx, placed)); err != nil {
 		return "", err
 	}
-	for _, spelling := range distinct(append([]string{name}, all...)...) {
-		var begun bool
-		err := w.client.nodes.Persist(ctx, func(node string) (err error) {
-			if _, err = w.keeper.SeePayroll(ctx, node, spelling, placed, placed); err == nil {
-				begun, err = w.keeper.Holds(ctx, func(b *book.Book) bool { return b.HasBegun(spelling, placed) })
+	begunAs := ""
+	for _, spelling := range distinct(append([]string{plain(given)}, all...)...) {
+		var begun, paid bool
+		err := w.client.nodes.Persist(ctx, func(node string) error {
+			if _, err := w.keeper.SeePayroll(ctx, node, spelling, placed, placed); err != nil {
+				return err
 			}
-			return err
+			return w.keeper.Save(ctx, func(b *book.Book) { begun, paid = b.HasBegun(spelling, placed) })
 		})
-		if err != nil || begun {
+		if err != nil || paid {
 			return spelling, err
+		} else if begun {
+			begunAs = cmp.Or(begunAs, spelling)
 		}
 	}
-	return name, nil
+	return cmp.Or(begunAs, name), nil
 }
 
-// spellToCancel asks no node about a payroll that the book has, whose cancel must be noted even if all are down.
-func (w *Wallet) spellToCancel(ctx context.Context, given string, placed uint64) (name string, err error) {
-	var booked bool
-	if err := w.shelf.Use(ctx, func(b *book.Book) { name, booked = bookedPayroll(b, given) }); err != nil || booked {
-		return name, err
+// partRespelled sets apart those of some single orders, or of one payroll's rows, that an earlier
+// release signed, and that the ledger now has under another spelling. It leaves out those that it can't look up.
+func (w *Wallet) partRespelled(ctx context.Context, entries []*book.Entry) (own, respelled []*book.Entry, err error) {
+	if first := entries[0]; first.Payroll != plain(first.Payroll) {
+		if name, err := w.spellPayroll(ctx, first.Payroll, first.Placed); err != nil {
+			return nil, nil, err
+		} else if name != first.Payroll {
+			return nil, entries, nil
+		}
 	}
-	return w.spellPayroll(ctx, given, placed)
+	for _, e := range entries {
+		if e.Key == plain(e.Key) {
+			own = append(own, e)
+			continue
+		}
+		state, failed := w.lookUp(ctx, Order{Key: plain(e.Key), Placed: time.Unix(int64(e.Placed), 0), IfHeld: PayAnyway})
+		if state.Closed() || state == Unverified {
+			respelled = append(respelled, e)
+		} else if err = cmp.Or(err, failed); failed == nil {
+			own = append(own, e)
+		}
+	}
+	return own, respelled, err
 }
 
 // respell gives a payroll the names that the ledger and the book know.

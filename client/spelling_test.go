@@ -63,6 +63,60 @@ func TestEverySpellingOfAnIDIsOneOrder(t *testing.T) {
 	})
 }
 
+// lostAsGiven leaves the book with an order or row that the last release signed, and whose post was lost.
+func (s story) lostAsGiven(e *book.Entry) {
+	s.signsAsGiven(e)
+	must.Pass(s, s.wallet().shelf.Use(s.soon(), func(b *book.Book) {
+		b.Put(e.WithSigned(Sent, new(s.posted[len(s.posted)-1])))
+		if e.Payroll != "" {
+			b.Write(book.Page{Payrolls: map[string]book.PayrollNote{e.Payroll: {}}})
+		}
+	}))
+}
+
+func TestWhatTheLastReleaseLeftOpenUnderAnotherSpelling(t *testing.T) {
+	order, row := invoice(1).as(decomposed), func() *book.Entry { return book.NewRow(decomposed, 0, book.Terms{To: payee, Amount: 2}, 0) }
+	tell(t, "is not resumed once another device has paid it", func(s story) {
+		s.lostAsGiven(order.entry())
+		s.lostAsGiven(row())
+		s.pays(s.bookless(), order)
+		s.runs(s.bookless(), payrollOf(decomposed, 2), nil)
+		must.Get(s.wallet().Resume(s.soon(), Final))
+		s.pendingIs(s.wallet())
+		s.pays(s.wallet(), order)
+		s.runs(s.wallet(), payrollOf(decomposed, 2), nil)
+		s.hasPaid(1, 2)
+	})
+	tell(t, "nor called unpaid", func(s story) {
+		s.lostAsGiven(order.entry())
+		s.passes(time.Hour)
+		s.pays(s.bookless(), order)
+		must.Pass(s, s.wallet().Refresh(s.soon()))
+		s.pendingIs(s.wallet())
+	})
+	tell(t, "is cancelled for upgraded devices too", func(s story) {
+		s.lostAsGiven(order.entry())
+		s.lostAsGiven(row())
+		s.signsAsGiven(new(order.as(composed)).entry())
+		s.signsAsGiven(book.NewRow(composed, 0, book.Terms{To: payee, Amount: 2}, 0))
+		s.cancelEnds(order, Cancelled)
+		s.cancels(s.wallet(), decomposed)
+		s.hasPaid()
+	})
+	tell(t, "is stopped with no book", func(s story) {
+		s.signsAsGiven(row())
+		s.cancels(s.bookless(), decomposed)
+		s.hasPaid()
+	})
+	tell(t, "is not hidden by a stop under the plain name", func(s story) {
+		s.signsAsGiven(row())
+		s.lets(2)
+		must.Get(s.bookless().stopPayroll(s.soon(), composed, 0))
+		s.runs(s.bookless(), payrollOf(decomposed, 2).but(uncancelled), nil)
+		s.hasPaid(2)
+	})
+}
+
 func TestAMistypedMadeUpIDIsRefused(t *testing.T) {
 	tell(t, "by a repeat and by a cancel", func(s story) {
 		order := Order{To: payee, Amount: 1}
@@ -70,7 +124,7 @@ func TestAMistypedMadeUpIDIsRefused(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		s.unheard(func() { order.Key = s.fails(s.wallet(), order, context.DeadlineExceeded).Key })
 		key, other := order.Key, map[bool]string{true: "b", false: "a"}[order.Key[20] == 'a']
-		for _, slip := range []string{key[:20] + other + key[21:], key[:20] + "0" + key[21:], key[:len(key)-1], key[1:], strings.ToUpper(key), key + `".`} {
+		for _, slip := range []string{key[:20] + other + key[21:], key[:20] + "0" + key[21:], key[:len(key)-1], key[:len(key)-7], key[1:], strings.ToUpper(key), key + `".`} {
 			s.fails(s.wallet(), order.as(slip), ErrMistyped)
 			_, byKey := s.wallet().Cancel(s.soon(), slip)
 			if _, elsewhere := s.wallet().CancelOrder(s.soon(), order.as(slip)); !errors.Is(byKey, ErrMistyped) || !errors.Is(elsewhere, ErrMistyped) {

@@ -21,11 +21,29 @@ func (w *Wallet) CancelPayroll(ctx context.Context, name string, placed time.Tim
 	if err := errors.Join(checkPayrollName(name, ""), checkDate(placed)); err != nil {
 		return nil, err
 	}
-	name, err := w.spellToCancel(ctx, name, book.Seconds(placed))
-	if err != nil {
+	return w.stopEverySpelling(ctx, name, book.Seconds(placed))
+}
+
+// stopEverySpelling begins with the book's, whose cancel must be noted even if all nodes are down.
+func (w *Wallet) stopEverySpelling(ctx context.Context, given string, placed uint64) (outcomes []Outcome, err error) {
+	var own string
+	var booked bool
+	if err := w.shelf.Use(ctx, func(b *book.Book) { own, booked = bookedPayroll(b, given) }); err != nil {
 		return nil, err
+	} else if booked {
+		if outcomes, err = w.stopPayroll(ctx, own, placed); err != nil {
+			return outcomes, err
+		}
 	}
-	return w.stopPayroll(ctx, name, book.Seconds(placed))
+	found, err := w.spellPayroll(ctx, given, placed)
+	for _, name := range distinct(found, plain(given), given) {
+		if err == nil && (!booked || name != own) {
+			var more []Outcome
+			more, err = w.stopPayroll(ctx, name, placed)
+			outcomes = append(more, outcomes...)
+		}
+	}
+	return outcomes, err
 }
 
 func (w *Wallet) stopPayroll(ctx context.Context, name string, placed uint64) ([]Outcome, error) {

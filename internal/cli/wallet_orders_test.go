@@ -88,6 +88,13 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 		s.says(pay)
 		s.hasFinal(payee, 20)
 	})
+	run("a reader that leaves early makes no repeat of the next payment", func(t *testing.T, s shell, payee string) {
+		cmd := s.command("wallet", "pay", payee, "5")
+		must.Pass(t, must.Get(cmd.StdoutPipe()).Close())
+		_ = cmd.Run()
+		s.says("wallet pay " + payee + " 5")
+		s.hasFinal(payee, 10)
+	})
 	run("advice can be pasted into a shell", func(t *testing.T, s shell, payee string) {
 		pay := "wallet pay " + payee + " 5 --id Jo's-$25 --node " + swallowing(t, net.URLs[0])
 		s.sending(pay).kill()

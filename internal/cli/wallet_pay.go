@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"reflect"
 	"strings"
+	"syscall"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -102,6 +104,7 @@ func (c *walletPayCommand) carryOut(ctx context.Context, nodes *client.Client, w
 	if err != nil {
 		return err
 	}
+	signal.Ignore(syscall.SIGPIPE) // a reader that has seen enough must not leave the order untold
 	return errors.Join(kind.report(order.To, outcome), earlier.tell(outcome.Key))
 }
 

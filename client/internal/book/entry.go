@@ -169,10 +169,12 @@ func (e *Entry) From(state State, since uint64) *Entry {
 
 // ToBeCancelled returns an order once a cancel has begun, unless it is too late for one.
 func (e *Entry) ToBeCancelled() *Entry {
-	if e.State.Closed() || e.State == Cancelling || e.State == Unverified {
+	if e.State.Closed() || (e.State == Cancelling && !e.FormerCancel) || e.State == Unverified {
 		return e
 	}
-	return e.InState(Cancelling)
+	e = e.InState(Cancelling)
+	e.FormerCancel = false // this one must bind other devices
+	return e
 }
 
 // Reopened returns a row with nothing signed for another attempt.

@@ -14,7 +14,7 @@ var (
 	// They carry their order's date, and end with a checksum, unless an earlier release made them.
 	madeKeys = regexp.MustCompile(`^auto-([1-9][0-9]{0,9})-[a-z2-7]{16}$`)
 	// nearlyMade is what a slip after the first word leaves of one, and madeTails what a slip in that word does.
-	nearlyMade = regexp.MustCompile(`(?i)^\W*auto.?-?(?:[0-9]{5}[0-9a-z]{4,6}|[0-9a-z]{4,6}[0-9]{5})[^0-9a-z]{0,2}[0-9a-z]{15,17}\W*$`)
+	nearlyMade = regexp.MustCompile(`(?i)^\W*auto.?-?(?:[0-9]{5}[0-9a-z]{4,6}|[0-9a-z]{4,6}[0-9]{5})[^0-9a-z]{0,2}(?:[0-9a-z]{15,17}|[a-z2-7]{0,20})\W*$`)
 	madeTails  = regexp.MustCompile(`^.{0,6}([0-9]{10}-[a-z2-7]{16})$`)
 )
 

@@ -68,12 +68,14 @@ func (b *Book) PaidOnUnknownTerms(name string, placed uint64) (unknown []chain.O
 	return slices.DeleteFunc(unknown, func(r chain.OrderRecord) bool { _, known := b.paidOn[r]; return known })
 }
 
-// HasBegun reports whether the book has any record of a payroll's first round.
-func (b *Book) HasBegun(name string, placed uint64) bool {
-	for _, records := range b.InSeries(Series(b.Payer, name, placed, 0).Key().Series) {
-		if slices.ContainsFunc(records, func(r Record) bool { return r.Meets(placed) }) {
-			return true
+// HasBegun reports whether the book has any record of a payroll, and whether one is of a payment.
+func (b *Book) HasBegun(name string, placed uint64) (begun, paid bool) {
+	for round := range b.Rounds(name, placed).Open() + 1 {
+		for _, records := range b.InSeries(Series(b.Payer, name, placed, round).Key().Series) {
+			for _, r := range records {
+				begun, paid = begun || r.Meets(placed), paid || (r.Meets(placed) && r.Outcome == chain.OrderPaid)
+			}
 		}
 	}
-	return false
+	return begun, paid
 }

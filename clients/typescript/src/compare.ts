@@ -3,7 +3,7 @@
 import * as v from "valibot";
 import type { Book } from "./book.js";
 import { digest } from "./digest.js";
-import { type Entry, isClosed, isReleasedKey } from "./entry.js";
+import { type Entry, isClosed, isReleasedKey, spellings } from "./entry.js";
 import { ensure, Held } from "./errors.js";
 import { samePayment, sameTerms, type Terms } from "./identity.js";
 import { saltOf } from "./kinds.js";
@@ -17,6 +17,8 @@ import { type Facts, verdictOn } from "./verdict.js";
 
 /** What a caller has said of an order that was held. */
 export interface Ruling {
+  /** The order's key as the caller spelled it. */
+  key?: string;
   /** "pay" if no nonce payment was this order, or "skip" if one was. */
   ifHeld?: "pay" | "skip" | undefined;
   /** The payment that "skip" takes, from Held. Without it, "skip" takes the last Held's match. */
@@ -74,8 +76,10 @@ export class Comparison {
       if (samePayment(user.payment, old.payment)) return user;
     }
     const { suspects, unseen } = await this.#suspects(search, nonces);
+    const keys = [...new Set([entry.key, ...spellings(ruling.key ?? entry.key)])];
     // A salt is short enough to match by chance, so it counts only beside the payee or the amount.
-    const hasSalt = (p: Payment) => (p.to === entry.to || p.amount === entry.amount) && saltOf(p) === releasedSalt(p, entry.key);
+    const hasSalt = (p: Payment) =>
+      (p.to === entry.to || p.amount === entry.amount) && keys.some((key) => saltOf(p) === releasedSalt(p, key));
     const near = suspects.filter((payment) => alike(payment, entry) || hasSalt(payment));
     const like = near.length ? await this.#freeAmong(search, near, entry.key) : [];
     const fitting = like.find((payment) => sameTerms(payment, entry) && hasSalt(payment));

@@ -1,6 +1,8 @@
+import * as v from "valibot";
 import { Book } from "./book.js";
 import type { Chain } from "./chain.js";
 import { Comparison } from "./compare.js";
+import { digest } from "./digest.js";
 import type { Entry } from "./entry.js";
 import { Lasting, messageOf } from "./errors.js";
 import { paymentID } from "./hashes.js";
@@ -13,6 +15,7 @@ import { Registrar } from "./register.js";
 import { Released } from "./released.js";
 import type { Hex, Payment } from "./shapes.js";
 import type { Store } from "./store.js";
+import { Text } from "./text.js";
 
 export interface Signed {
   id: Hex;
@@ -26,6 +29,8 @@ export class Desk {
   /** Decides the orders that were sent before a waiver, whose payments may be among those that it gave up. */
   readonly unwaived: Registrar;
   readonly comparison: Comparison;
+  /** Reports whether the last release has left a payroll's rows open in the store. */
+  readonly hasSentRows: (payroll: string, placed: bigint, signal: AbortSignal) => Promise<boolean>;
   #signsLots = false;
 
   constructor(
@@ -40,6 +45,10 @@ export class Desk {
     this.registrar = new Registrar(store, `${name}-register`);
     this.unwaived = new Registrar(store, `${name}-unwaived`);
     this.comparison = new Comparison(store, `${name}-nonces`, released, this.book);
+    this.hasSentRows = async (payroll, placed, signal) => {
+      const note = new Text(store, `${name}-payroll.${digest(payroll, [], [placed])}`, v.object({ keys: v.string() }));
+      return !!(await note.read(signal))?.keys;
+    };
   }
 
   async sign(unsigned: Unsigned, signal: AbortSignal): Promise<Payment> {

@@ -46,7 +46,8 @@ const withChecksum = (stem: string) => stem + lettersOf(hexToBytes(digest(stem))
 const hasChecksum = (key: string) => key === withChecksum(key.slice(0, -4));
 
 /** What a slip after its first word leaves of a key that a wallet made, and what a slip in that word does. */
-const nearlyMade = /^\W*auto.?-?(?:[0-9]{5}[0-9a-z]{4,6}|[0-9a-z]{4,6}[0-9]{5})[^0-9a-z]{0,2}[0-9a-z]{15,17}\W*$/i;
+const nearlyMade =
+  /^\W*auto.?-?(?:[0-9]{5}[0-9a-z]{4,6}|[0-9a-z]{4,6}[0-9]{5})[^0-9a-z]{0,2}(?:[0-9a-z]{15,17}|[a-z2-7]{0,20})\W*$/i;
 const madeTails = /^.{0,6}([0-9]{10}-[a-z2-7]{16})$/;
 
 /** Reports whether a key is nearly one that makeKey gives. Those of earlier releases have no checksum, and so are too. */
@@ -88,3 +89,8 @@ export function checkNumbers(numbers: Record<string, bigint>): void {
       throw new RangeError(`the ${name} is ${n}; want a bigint from 0 to 2⁶⁴ − 1`);
   }
 }
+
+/** Returns those that a name may have been signed under, with the given one first. */
+export const spellings = (given: string): string[] => [
+  ...new Set([given, given.trim(), plain(given), plain(given).normalize("NFD")]),
+];

@@ -1,7 +1,7 @@
 // The ledger hashes the bytes of a key or a name. A wallet signs the plain spelling, but earlier releases signed what they were given.
 
 import type { Desk } from "./desk.js";
-import { dateInKey, type Entry, plain, secondOf } from "./entry.js";
+import { dateInKey, type Entry, plain, secondOf, spellings } from "./entry.js";
 import { retry } from "./failover.js";
 import { Identity } from "./identity.js";
 import { conversionKey, kindOf } from "./kinds.js";
@@ -9,15 +9,9 @@ import { review } from "./review.js";
 import { Search } from "./search.js";
 import { Series } from "./series.js";
 
-/** Returns those that a name may have been signed under, with the given one first. */
-export const spellings = (given: string): string[] => [
-  ...new Set([given, given.trim(), plain(given), plain(given).normalize("NFD")]),
-];
-
 export async function findBooked({ book }: Desk, key: string, signal: AbortSignal): Promise<Entry | undefined> {
-  let entry: Entry | undefined;
-  for (const spelling of spellings(key)) entry ??= await book.find(spelling, signal);
-  return entry;
+  const entries = await Promise.all(spellings(key).map((spelling) => book.find(spelling, signal)));
+  return entries.find((entry) => entry?.state === "paid") ?? entries.find(Boolean);
 }
 
 export function mistyped(key: string): RangeError {
@@ -45,16 +39,24 @@ export function findEnded(desk: Desk, entry: Entry, signal: AbortSignal): Promis
   });
 }
 
-/** Returns the name under which the ledger has a payroll, or else the plain one. */
-export async function spellPayroll({ chain, address }: Desk, given: string, placed: Date, signal: AbortSignal): Promise<string> {
+/** Returns the name under which the ledger has paid or else begun a payroll, or else the store's, or else the plain one. */
+export async function spellPayroll(
+  { chain, address, hasSentRows }: Desk,
+  given: string,
+  placed: Date,
+  signal: AbortSignal,
+): Promise<string> {
   if (spellings(given).length === 1) return given;
   const began = performance.now();
   return retry(signal, async () => {
     const search = await Search.begin(chain, address, signal, began);
+    let [begun, sent]: (string | undefined)[] = [];
     for (const name of new Set([plain(given), ...spellings(given)])) {
       const { records } = await new Series(address, name, secondOf(placed)).see(search);
-      if (records.size > Number(records.has(conversionKey))) return name;
+      if ([...records.values()].some(({ verdict }) => verdict === "paid")) return name;
+      if (records.size > Number(records.has(conversionKey))) begun ??= name;
+      if (await hasSentRows(name, secondOf(placed), signal)) sent ??= name;
     }
-    return plain(given);
+    return begun ?? sent ?? plain(given);
   });
 }

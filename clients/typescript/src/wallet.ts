@@ -16,6 +16,7 @@ import {
   plain,
   sameDate,
   secondOf,
+  spellings,
 } from "./entry.js";
 import { Errand, type Task } from "./errand.js";
 import { Cancelled, ensure, Held, hasCode, KeyReused, Lasting, Refusal, Unsettled } from "./errors.js";
@@ -30,7 +31,7 @@ import type { Proven } from "./proof.js";
 import { checkFirmness, type Firmness } from "./receipts.js";
 import { Search } from "./search.js";
 import { Hash, type Hex, type Payment, parsePayment, shaped, toJSON } from "./shapes.js";
-import { findBooked, findEnded, mistyped, spellings, spellPayroll } from "./spelling.js";
+import { findBooked, findEnded, mistyped, spellPayroll } from "./spelling.js";
 import { browserStore, memoryStore, type Store } from "./store.js";
 
 /** An Order is a debt to be paid. */
@@ -148,7 +149,7 @@ export class Wallet {
     const unsettled = (key: string) => (cause: unknown) => Promise.reject(new Unsettled(payment, cause, key));
     const listed = await this.orders({ signal }).catch(unsettled(""));
     const entry = listed.find((order) => order.payment && samePayment(order.payment, payment));
-    const ended = entry && (await this.#run(entry, { ...options, goal: "follow", want, signal }));
+    const ended = entry && (await this.#follow(entry, { ...options, goal: "follow", want, signal }));
     if (ended && ended.state !== "cancelled" && sameTerms(ended, payment)) return resultOf(ended);
     const key = entry?.key ?? "";
     return { ...(await this.client.settle(payment, want, { ...options, signal }).catch(unsettled(key))), key };
@@ -164,8 +165,9 @@ export class Wallet {
     );
     // Node warns of a signal that many calls listen to.
     const following = open.map((entry) =>
-      this.#run(entry, { ...options, goal: "follow", want, signal: AbortSignal.any([signal]) }).catch(async (error: unknown) =>
-        error instanceof Held ? ((await this.order(entry.key, { signal })) ?? entry) : Promise.reject(error),
+      this.#follow(entry, { ...options, goal: "follow", want, signal: AbortSignal.any([signal]) }).catch(
+        async (error: unknown) =>
+          error instanceof Held ? ((await this.order(entry.key, { signal })) ?? entry) : Promise.reject(error),
       ),
     );
     await Promise.allSettled(following); // One that fails must not leave the others running after the call.
@@ -185,12 +187,12 @@ export class Wallet {
       want: "final",
       signal,
     };
-    if (typeof order === "string") return this.#cancel(await this.#existing(order, signal), task);
-    const asked = await this.#spell(order, signal);
+    const given = typeof order === "string" ? order : order.key;
+    const asked = await (typeof order === "string" ? this.#existing(order, signal) : this.#spell(order, signal));
     let entry = await this.#cancel(asked, task);
     // A payment may be on its way under the plain spelling, or from an earlier release under the given one.
-    for (const key of new Set([plain(order.key), order.key]))
-      if (key !== asked.key && entry.state === "cancelled") entry = await this.#cancel({ ...asked, key }, task);
+    for (const key of new Set([plain(given), given]))
+      if (key !== asked.key && entry.state === "cancelled") entry = await this.#cancel(respelled(asked, key), task);
     return entry;
   }
 
@@ -250,6 +252,18 @@ export class Wallet {
     const entry = await this.#run(asked, { ...task, ...ruling });
     if (!sameTerms(entry, asked)) throw new KeyReused(entry.key, entry);
     return entry;
+  }
+
+  /** If an earlier release signed an order under another spelling than the plain one, another device may have ended it under that. */
+  async #follow(entry: Entry, task: Task): Promise<Entry> {
+    const twin = respelled(entry, plain(entry.key));
+    if (twin.key === entry.key || isClosed(entry)) return this.#run(entry, task);
+    const ended = await this.#findEnded(respelled(entry, entry.key), task.signal).catch((error: unknown) =>
+      Promise.reject(failureOf(entry, error)),
+    );
+    const cancel: Task = { ...task, goal: "cancel", want: "final" };
+    const own = await this.#run(entry, ended?.key === twin.key ? cancel : task);
+    return own.state === "cancelled" ? this.#cancel(twin, cancel) : own;
   }
 
   async #checkPayee(typed: string, signal: AbortSignal): Promise<void> {
@@ -342,6 +356,15 @@ const recordOf = (order: Order & { key: string }): Entry => ({
   state: "recorded",
 });
 
+const respelled = ({ to, amount, reference, placed }: Entry, key: string): Entry => ({
+  key,
+  to,
+  amount,
+  reference,
+  ...(placed && { placed }),
+  state: "recorded",
+});
+
 function resultOf({ key, state, outcome }: Entry): Result {
   if (state === "cancelled" || !outcome) throw new Cancelled(key);
   return { ...outcome, key };
@@ -368,5 +391,5 @@ function rulingOf({ key, ifHeld, accept }: Order): Ruling {
   if (![undefined, "pay", "skip"].includes(ifHeld)) throw new TypeError(`ifHeld is ${ifHeld}; want pay or skip`);
   if (accept && (ifHeld !== "skip" || key === undefined))
     throw new TypeError("only an order with a key that is to be skipped can accept a payment");
-  return { ifHeld, accept: accept && parsePayment(toJSON(accept)) };
+  return { ...(key && { key }), ifHeld, accept: accept && parsePayment(toJSON(accept)) };
 }

@@ -125,3 +125,21 @@ func TestGoAndTypeScriptRepeatEachOthersOrders(t *testing.T) {
 		t.Errorf("the payee has %d", got)
 	}
 }
+
+func TestAPayrollThatTheLastReleaseLeftOpenKeepsItsName(t *testing.T) {
+	t.Parallel()
+	net := devnettest.Start(t, time.Minute)
+	payer, bob, placed := devnettest.Wallet(0).Public(), devnettest.Wallet(9).Public(), uint64(time.Now().Unix())
+	note := fmt.Sprintf("%s/%s-payroll.%s", net.Genesis.ChainID(), payer, chain.Digest("January ", nil, placed))
+	got := newWorker(t, net, 0).get(fmt.Sprintf(`{
+		const store = kestrel.memoryStore();
+		await store.update(%q, () => '{"keys":"1","since":1}');
+		const payroll = {name: "January ", placed: new Date(%d000), rows: [{to: bob, amount: 2n}]};
+		const [{id}] = await new kestrel.Wallet(client, kestrel.signerOf(%q), store).payMany(payroll);
+		return (await client.receipt(id)).payment.nonce;
+	}`, note, placed, seedOf(0)))
+	row := chain.Order{Payer: payer, Series: "January ", Placed: placed, ID: bob.String() + "/2/0/0/0"}
+	if want := fmt.Sprint(row.Pay(bob, 2, 0, placed).Nonce); got != want {
+		t.Errorf("the row was paid as %s, and the last release's as %s", got, want)
+	}
+}

@@ -1,10 +1,12 @@
 // Stories of keys that are spelled in more than one way, or mistyped.
 
 import shared from "../../../../client/testdata/wallet.json" with { type: "json" };
+import { digest } from "../../src/digest.js";
 import { isMistyped, secondOf } from "../../src/entry.js";
 import { Identity } from "../../src/identity.js";
+import { toJSON } from "../../src/shapes.js";
 import { idOf, payer, sign } from "./ledger.js";
-import { fails, order, type Scene, type Stories, same, to } from "./scene.js";
+import { byNonce, fails, order, type Scene, type Stories, same, to } from "./scene.js";
 
 const [composed, decomposed] = ["f\u00e9vrier", "fe\u0301vrier"];
 
@@ -31,6 +33,34 @@ export const spelling: Stories = {
       same((await s.open().cancel(s.dated(1, { key }))).state, "paid");
     }
     await s.paid("1,1");
+  },
+
+  async "so is a nonce payment with the salt of another spelling"(s) {
+    await s.enter(byNonce(0, order(1, { key: decomposed })), byNonce(1, order(2, { key: "k2 " })));
+    await s.wallet.pay(order(1, { key: composed, ifHeld: "pay" }), "final");
+    await s.wallet.pay(order(2, { key: "k2 ", ifHeld: "pay" }), "final");
+    await s.paid("1,2,0");
+  },
+
+  async "what it left open is neither resumed nor cancelled past the plain spelling"(s) {
+    const name = `${s.cluster.ledger.genesis.chainID}/${payer}-orders`;
+    const lost = [1, 2].map((n) => ({
+      ...s.dated(n, { key: `k${n} ` }),
+      reference: 0n,
+      state: "sent",
+      payment: asGiven(s, `k${n} `, BigInt(n)),
+    }));
+    for (const entry of lost) s.texts.set(`${name}.${digest(entry.key)}`, toJSON(entry));
+    s.texts.set(name, toJSON(lost.map(({ key }) => ({ key, closed: false }))));
+    await s.open().pay(s.dated(1, { key: "k1 " }), "final");
+    same((await s.wallet.cancel("k2 ")).state, "cancelled");
+    same(
+      (await s.wallet.resume("final")).map(({ state }) => state),
+      "paid",
+    );
+    await s.wallet.pay(s.dated(1, { key: "k1 " }), "final");
+    await s.enter(asGiven(s, "k2", 2n), ...lost.map(({ payment }) => payment));
+    await s.paid("1,0,0,0");
   },
 
   async "a mistyped key of the wallet's own is refused"(s) {
