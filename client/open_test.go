@@ -1,0 +1,104 @@
+package client
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/base/sharedlog"
+	"harbor.example/kestrel/internal/lab/openbug"
+	"harbor.example/kestrel/keys"
+)
+
+// oughtToHaveGot is hasGot for an open bug, after a last try to pay an order.
+func (s story) oughtToHaveGot(order Order, want ...uint64) {
+	s.Helper()
+	_, _ = s.wallet().Pay(s.soon(), order, Final)
+	s.with(s.replay)
+	time.Sleep(3 * time.Second)
+	var wrong error
+	s.with(func() {
+		if got := s.paidTo(order.To, len(s.blocks)-1); !slices.Equal(got, want) {
+			wrong = fmt.Errorf("the payee got %v, want %v", got, want)
+		}
+	})
+	openbug.Expect(s, wrong)
+}
+
+func TestOpenAnOrderOfTheLastReleasePaysAgainUnderItsPlainSpelling(t *testing.T) {
+	tell(t, "while another device's payment is on its way", func(s story) {
+		order := invoice(1).as(decomposed)
+		s.signsAsGiven(order.entry())
+		s.oughtToHaveGot(order, 1)
+	})
+	tell(t, "if it is repeated without its padding", func(s story) {
+		s.signsAsGiven(new(invoice(1).as("a ")).entry())
+		s.lets(1)
+		s.oughtToHaveGot(invoice(1).as("a"), 1)
+	})
+}
+
+func TestOpenAnIDPaysAgainWithAnotherDate(t *testing.T) {
+	tell(t, "from a book that lacks it", func(s story) {
+		s.pays(s.bookless(), s.dated(1))
+		s.oughtToHaveGot(invoice(1), 1)
+	})
+}
+
+func TestOpenACancelByNonceBindsOnlyItsBook(t *testing.T) {
+	tell(t, "though that book has converted the key", func(s story) {
+		s.paysByNonce(9)
+		s.inherits(s.leftOpen(Cancelled, 1, 1, 0))
+		s.pays(s.wallet(), invoice(8))
+		s.losesBook()
+		s.oughtToHaveGot(invoice(1), 8, 9)
+	})
+}
+
+func TestOpenAnOldBookThatOverruledAHoldHidesPrunedPayments(t *testing.T) {
+	tell(t, "since it counts them as compared", func(s story) {
+		s.paysByNonce(1)
+		s.prune()
+		s.inherits()
+		file := sharedlog.New[map[string]any](must.Get(filepath.Glob(filepath.Join(s.dir, "*.book")))[0])
+		unlock := must.Get(file.Lock(s.soon()))
+		must.Pass(s, file.Replace([]map[string]any{{"compared": 1}}))
+		unlock()
+		s.oughtToHaveGot(invoice(1), 1)
+	})
+}
+
+func TestOpenASaltMatchesByChance(t *testing.T) {
+	tell(t, "for one ID in two million", func(s story) {
+		s.paysByNonce(1)
+		var old chain.Payment
+		s.with(func() { old = s.posted[0] })
+		order := invoice(1).as("new")
+		for n := 0; book.ReleasedSalt(&old, order.Key) != old.Expires; n++ {
+			order.Key = fmt.Sprint("new ", n)
+		}
+		s.oughtToHaveGot(heldAnyway(order), 1, 1)
+	})
+}
+
+func TestOpenAGoProgramCanPayAnUncheckedAddress(t *testing.T) {
+	tell(t, "that ParseAddress has read", func(s story) {
+		slip := must.Get(keys.ParseAddress(keys.TestWallet("nobody's", 0).Public().String()))
+		s.oughtToHaveGot(Order{To: slip, Amount: 1})
+	})
+}
+
+func TestOpenAKilledCommandBlocksUndatedOrders(t *testing.T) {
+	tell(t, "once its payment is forgotten", func(s story) {
+		s.losesOrder(invoice(1))
+		s.lets(1)
+		s.passes(week)
+		s.prune()
+		s.oughtToHaveGot(invoice(2), 1, 2)
+	})
+}
