@@ -343,3 +343,36 @@ func TestARecordFromBeforeBooksConverts(t *testing.T) {
 		s.hasPaid(1, 11, 12, 21, 21, 22, 23, 24, 25, 25, 26)
 	})
 }
+
+// That release wrote its book on the toy chain, after a nonce payment of 9 that it then waived. It paid 1, 2 and "january", and
+// cancelled 3. It lost 4, which has a made-up key, and the row 22 of "february".
+func TestTheFirstBookOfOrdersOpensWhole(t *testing.T) {
+	tell(t, "with its waiver and its open orders", func(s story) {
+		var blocks []struct {
+			Time     chain.Time
+			Payments []chain.Payment
+		}
+		must.Pass(s, json.Unmarshal(must.Get(os.ReadFile("testdata/babb51e/blocks.json")), &blocks))
+		must.Pass(s, os.CopyFS(s.dir, os.DirFS("testdata/babb51e/wallet-record")))
+		s.with(func() {
+			for _, b := range blocks {
+				s.commit(b.Time, b.Payments)
+			}
+			s.ahead = 5 * time.Minute
+		})
+		time.Sleep(3 * time.Second)
+		w := s.wallet()
+		s.pendingIs(w, Sent, Sent, Sent)
+		open := must.Get(w.Pending(s.soon()))
+		for _, e := range open {
+			s.with(func() { s.see(*e.Payment) })
+		}
+		for key, amount := range map[string]uint64{invoice(1).Key: 1, decomposed + " ": 2, open[0].Key: 4, "like the waived one": 9} {
+			s.pays(w, orderOf(key, amount))
+		}
+		s.fails(w, invoice(3), ErrCancelled)
+		s.runs(w, payrollOf("january", 11, 12), nil)
+		s.runs(w, payrollOf("february", 21, 22), nil)
+		s.hasPaid(1, 2, 4, 9, 9, 11, 12, 21, 22)
+	})
+}
