@@ -57,8 +57,10 @@ spec:
           # Never /readyz, which fails for causes that a restart makes worse.
           livenessProbe: {httpGet: {path: /healthz, port: 7100}, periodSeconds: 10, timeoutSeconds: 5, failureThreshold: 6}
           startupProbe: {httpGet: {path: /healthz, port: 7100}, periodSeconds: 2, failureThreshold: 1800}
-          volumeMounts: [{name: volume, mountPath: /volume}]
+          volumeMounts: [{name: volume, mountPath: /volume}, {name: memory, mountPath: /dev/shm}]
       volumes:
+        # The machine's own, so that a new pod on a restored volume still knows of the last reset.
+        - {name: memory, hostPath: {path: /dev/shm, type: Directory}}
         - {name: secret, secret: {secretName: kestrel-anchor}}
   volumeClaimTemplates:
     - metadata: {name: volume}

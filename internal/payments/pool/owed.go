@@ -160,7 +160,7 @@ func (p *Pool) pruneOwed(now chain.Time) {
 	if !p.owed.passLeading(p.headRef()) {
 		p.oweAfresh(now, p.owed.orphans)
 	}
-	if line := p.owed.line; line != nil && len(line.withheld) > 0 && len(line.picked) == 0 && !p.owed.failuresDue && p.owed.allRead.Load() {
+	if !p.owed.failuresDue && p.owed.allRead.Load() && p.owed.line.hasOnlyFailuresLeft() {
 		p.owed.failuresDue = true
 		p.oweAfresh(now, p.owed.orphans)
 	}

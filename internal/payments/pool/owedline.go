@@ -86,6 +86,25 @@ func (l *owedLine) withholds(payment *chain.Payment, balance uint64) bool {
 	return l.unpaid[payment.From] && !l.covers(payment, balance)
 }
 
+// hasOnlyFailuresLeft reports that orders which had failed are withheld, and can take no money that another owed payment needs.
+func (l *owedLine) hasOnlyFailuresLeft() bool {
+	if l == nil || len(l.picked) > 0 {
+		return false
+	}
+	payers := map[chain.Key]bool{}
+	for payment := range l.withheld {
+		if l.failed[payment] {
+			payers[payment.From] = true
+		}
+	}
+	for payment := range l.withheld {
+		if !l.failed[payment] && payers[payment.From] {
+			return false
+		}
+	}
+	return len(payers) > 0
+}
+
 func (l *owedLine) block(payment *chain.Payment) {
 	l.blocked = append(l.blocked, payment)
 	if l.failed[payment] || payment.ExpiredAt(l.at) {

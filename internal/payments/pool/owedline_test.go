@@ -1,10 +1,13 @@
 package pool
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/payments/history/historytest"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
@@ -84,4 +87,50 @@ func TestAnOrderThatHadFailedTakesNoMoneyFromOneThatHadPaid(t *testing.T) {
 	expect(t, r.selected(), paid)
 	r.block(paid)
 	expect(t, r.selected(), failed)
+}
+
+func TestAnOrderThatHadFailedWaitsForItsPayersWithheldOne(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	r.block(r.PayOrder(r.Order(0, "", "first"), 1))
+	gap, wage := r.Pay(2, 7, 1, 0), r.Pay(2, 0, 1000, 1)
+	rent, failed := r.PayOrder(r.Order(0, "", "rent"), historytest.Balance+500), r.PayOrder(r.Order(0, "", "car"), 900)
+	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(wage, rent, failed), Failed: Failures{failed.Signature: true}})
+	r.pool.NoteAllRead(true)
+	r.block()
+	expect(t, r.selected())
+	r.block(gap)
+	expect(t, r.selected(), wage, rent, failed)
+}
+
+// expectOpenFailure commits a batch, in which a payment that had paid should pay again.
+func (r *orderRig) expectOpenFailure(batch []chain.Payment, hadPaid chain.Payment) {
+	var wrong error
+	if at := slices.Index(batch, hadPaid); at >= 0 && !r.refuses(batch...) && !r.Commit(batch...).Paid(at) {
+		wrong = errors.New("a revoked payment that had paid has failed")
+	}
+	openbug.Expect(r.t, wrong)
+}
+
+func TestOpenANoncePaymentThatHadFailedTakesALaterDeposit(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	failed, paid := r.Pay(0, 1, historytest.Balance/2, 0), r.Pay(0, 2, historytest.Balance/10*9, 1)
+	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(failed, paid), Failed: Failures{failed.Signature: true}})
+	r.expectOpenFailure(r.selected(), paid)
+}
+
+func TestOpenAHostileProposerPutsAnOrderThatHadFailedFirst(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	r.block(r.PayOrder(r.Order(0, "", "first"), 1))
+	failed, paid := r.PayOrder(r.Order(0, "", "failed"), historytest.Balance/2), r.PayOrder(r.Order(0, "", "paid"), historytest.Balance/10*9)
+	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(failed, paid), Failed: Failures{failed.Signature: true}})
+	r.expectOpenFailure([]chain.Payment{failed, paid}, paid)
+}
+
+func TestOpenAnOwedPaymentFailsAheadOfAShelvedFunder(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	wage, rent := r.Pay(0, 1, 1000, 1), r.Pay(1, 2, historytest.Balance+900, 0)
+	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(wage)})
+	r.pool.Shelve(r.Now, 0)
+	r.pool.Reinclude(r.Now, Orphan{ID: chain.Hash{1}, Lot: r.lot(rent)})
+	r.expectOpenFailure(r.selected(), rent)
 }

@@ -1,11 +1,13 @@
 package fallback
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/reset/view/viewtest"
 )
@@ -144,4 +146,21 @@ func TestAFetchedOrphanIsServedWhileItsPaymentIsBlocked(t *testing.T) {
 	if r.Idle(1); r.Offer.Body(r.open) != nil || r.Offer.Serves() != (wire.Span{}) {
 		t.Error("it serves them once nothing is owed")
 	}
+}
+
+func TestOpenSmallFullBatchesProlongTheHold(t *testing.T) {
+	f := newFlood(t, 400, viewtest.MaxBatch)
+	for range 120 {
+		f.supplyFor(f.headers)
+		if count := len(f.feed) * viewtest.MaxBatch; count > 0 {
+			f.feed, f.in.Owed = nil, f.in.Owed+count
+			f.Fed(count)
+		}
+		f.include(min(f.in.Owed, viewtest.MaxBatch), viewtest.MaxBatch)
+	}
+	var wrong error
+	if f.Demands().Only {
+		wrong = errors.New("four payments a second have held all others back for two minutes")
+	}
+	openbug.Expect(t, wrong)
 }
