@@ -216,7 +216,7 @@ func TestNodesThatHaveAnsweredARollCallTakeNoLostResetFromAPeer(t *testing.T) {
 	c.awaitFinal(c.first, c.pay(0, 1))
 }
 
-// The restore loses the joiner's registration and its start. It votes by those, and so its waiver takes blocks that its record knows of.
+// The restore loses the joiner's registration and its start. It must not vote by those, though the registration is posted again.
 func TestAJoinerWhoseStartWasLostAsksForItAgain(t *testing.T) {
 	const joiner = 3
 	c := newCluster(t, 3, 1)
@@ -259,14 +259,22 @@ func TestAJoinerWhoseStartWasLostAsksForItAgain(t *testing.T) {
 	c.start(2)
 	await(c, 0, "/v1/status", takesPayments)
 	must.Get(operator.Register(t.Context(), join, c.plan.Token))
-	await(c, joiner, "/v1/status", takesPayments)
+	await(c, joiner, "/v1/status", func(s api.Status) bool { return s.Ready && !s.CutOff })
 	receipt := c.pay(joiner, 0)
 	await(c, 1, receipt, final)
+	await(c, joiner, "/v1/status", func(s api.Status) bool {
+		if s.Voting {
+			t.Error("it votes by a start that the anchor has lost")
+		}
+		return true
+	})
 	cut.Store(false)
 	await(c, joiner, receipt, final)
+	await(c, joiner, "/v1/status", takesPayments)
+	await(c, joiner, c.pay(joiner, 1), final) // and so is its seat
 	stopOther()
 	await(c, joiner, "/v1/status", takesPayments)
-	await(c, joiner, c.pay(joiner, 1), final)
+	await(c, joiner, c.pay(joiner, 2), final)
 }
 
 func TestAReaderOfALostResetVotesAgainThoughItsDataIsLost(t *testing.T) {

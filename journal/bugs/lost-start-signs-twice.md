@@ -25,3 +25,5 @@
 - `TestForgedAnnouncementsCostAPeerFewChecks` left to chance whether its guest had a link. It now makes one.
 - `TestAMovementOutlivesARestoreAtEachStep` took a withdrawal for final after 3 s. It now waits until it is.
 - `TestFollowersThatReplaceADeadSetAreCutOffOnlyUntilTheReset` gave every follower 2 s to notice. One that turns to a fellow has an upstream that answers, and so has its lease. The others still get 2 s.
+
+`TestAJoinerWhoseStartWasLostAsksForItAgain` waited for a joiner to vote by a start that had been lost, which is this bug. It now demands that the joiner does not, and that it votes once it has a new entry.
