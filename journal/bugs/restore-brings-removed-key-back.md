@@ -10,6 +10,8 @@
 
 **Not chosen:** waiting for the reset. An operator who must remove two keys would spend a whole reset on the first, and still have no quorum.
 
+**One exception.** At first no flag changed this. Then every script that rescues a halted chain stopped at its first command, since no quorum can save an entry until all are posted. So with `--fragile` both exit 0, and say that the entry is not confirmed. A restore can still lose such an entry.
+
 **Cost.** On a halted chain both exit 1 until the reset, though their entries are posted and bring that reset.
 
 **Test.** `TestRegisterAndRemoveFailUntilTheirEntryIsCopiedAndPostItOnce`.
