@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/history/historytest"
 	"harbor.example/kestrel/internal/payments/receiptproof"
@@ -170,4 +172,19 @@ func TestAnExpiredPaymentIsDroppedThoughAResetUndidItsSender(t *testing.T) {
 	if _, kept := n.History.Remembered(rent.ID(n.ChainID)); kept {
 		t.Error("the node remembers a payment that anyone could make up")
 	}
+}
+
+func TestOpenAnOrderThatTheTableHasForgottenHasNoProofThatItLapsed(t *testing.T) {
+	n := newOrderNode(t, 0)
+	o := n.Order(0, "", "never entered")
+	n.settle(n.PayOrder(n.Order(0, "", "paid"), 1))
+	n.tick(25 * time.Hour)
+	n.settle(n.PayOrder(n.Order(3, "", "a day later"), 1))
+	var wrong error
+	if r := get[receiptproof.OrderReport](n, orderPath(o)); !r.Lapsed {
+		t.Fatalf("got %+v", r)
+	} else if r.Table == nil {
+		wrong = errors.New("a node with every block calls it lapsed, and has nothing to renew it from")
+	}
+	openbug.Expect(t, wrong)
 }

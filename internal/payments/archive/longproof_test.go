@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 const longProofEnds = 3 + 2*MaxOutline
@@ -84,4 +86,16 @@ func TestASourceCannotMakeAProofLongByLeavingEntriesOut(t *testing.T) {
 	if a.Size() != anchor.MaxProof {
 		t.Errorf("it took %d blocks under one entry", a.Size())
 	}
+}
+
+func TestOpenAnArchiveCannotFillALongProofThatItsNodeAndTheAnchorHaveLost(t *testing.T) {
+	m := chainWithALongProof()
+	whole, late := m.openWithAnchor(), m.open(disk.NewMemory())
+	takeWhatItGives(t, whole, m)
+	takeWhatItGives(t, late, whole)
+	var wrong error
+	if late.Size() < whole.Size() {
+		wrong = fmt.Errorf("it has %d of its source's %d payments", late.Size(), whole.Size())
+	}
+	openbug.Expect(t, wrong)
 }
