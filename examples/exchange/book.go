@@ -25,6 +25,7 @@ type book struct {
 	mu   sync.Mutex
 	path string
 	// Any of these may be nil.
+	own       map[chain.Key]bool
 	newKey    func() chain.Key
 	customers *customers
 	hook      *webhook

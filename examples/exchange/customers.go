@@ -74,17 +74,16 @@ func (all *customers) add(addressText, numberText string) error {
 
 // addedSince returns the addresses that the last start lacked. It refuses a list that lacks one of that start's, since the cursors would pass its deposits.
 func (all *customers) addedSince(path string) ([]chain.Key, error) {
-	before, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	before, err := readAddresses(path)
+	if err != nil {
 		return nil, err
 	}
 	var added map[chain.Key]uint64
 	if all != nil {
 		added = maps.Clone(all.numbers)
 	}
-	for saved := range slices.Chunk(before, len(chain.Key{})) {
-		var address chain.Key
-		if copy(address[:], saved); all == nil || !all.watched.Has(address) {
+	for _, address := range before {
+		if all == nil || !all.watched.Has(address) {
 			return nil, fmt.Errorf("-addresses lacks %s, which this book has watched; to give up its deposits, delete %s", address, path)
 		}
 		delete(added, address)
@@ -115,7 +114,7 @@ func (b *book) addresses() (all []chain.Key) {
 
 // customerOf leaves out what the exchange moves between its own addresses.
 func (b *book) customerOf(p *chain.Payment) (number uint64, isDeposit bool) {
-	if p.From == b.Account || (b.customers != nil && b.customers.watched.Has(p.From)) {
+	if p.From == b.Account || b.own[p.From] || (b.customers != nil && b.customers.watched.Has(p.From)) {
 		return 0, false
 	} else if p.To == b.Account || b.customers == nil {
 		return p.Reference, p.To == b.Account

@@ -101,6 +101,9 @@ func keepBook(ctx context.Context, c *client.Client, path string, o options) err
 	}
 	book.customers, book.hook = o.customers, o.hook
 	book.followKey(c)
+	if err := book.rememberOwn(); err != nil {
+		return err
+	}
 	added, err := o.customers.addedSince(path + ".addresses")
 	if err != nil {
 		return err

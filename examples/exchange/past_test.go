@@ -3,9 +3,11 @@ package main
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,6 +19,8 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/openbug"
+	"harbor.example/kestrel/keys"
 )
 
 // keepBookUntil runs the exchange until its saved book meets a condition.
@@ -148,4 +152,48 @@ func TestAWebhookThatTimedOutTakesANewConnection(t *testing.T) {
 	if dead, next := <-from, <-from; dead == next {
 		t.Error("it used the same one")
 	}
+}
+
+func TestASweepFromAnAddressThatIsGivenUpStaysNoDeposit(t *testing.T) {
+	net := devnettest.Start(t, time.Minute)
+	path, kept := filepath.Join(t.TempDir(), "book.json"), addressOf(8).String()+",8\n"
+	pay := func(from *keys.Private, customer int, amount uint64) {
+		must.Get(net.Client().Wallet(from).Pay(net.Context, client.Order{To: addressOf(customer), Amount: amount}, client.Final))
+	}
+	pay(devnettest.Wallet(0), 7, 1000)
+	pay(keys.TestWallet("customer", 7), 8, 300)
+	for run, sheet := range []string{kept + addressOf(7).String() + ",7\n", kept} {
+		pay(devnettest.Wallet(0), 8, 1)
+		var credited uint64
+		keepBookUntil(t, net.Client(), path, options{customers: must.Get(customersIn(t, sheet, chain.Key{}))}, "the newest deposit", func(b *book) bool {
+			credited = b.Balances[8]
+			return credited%100 == uint64(run+1)
+		})
+		if must.Pass(t, os.Remove(path+".addresses")); credited > 100 {
+			t.Fatalf("the customer has %d", credited)
+		}
+	}
+}
+
+// The release before passed over an added address's earlier payments, left them to its operator, and kept no note of them.
+func TestOpenAnEarlierReleasesBookCreditsWhatItHadPassedOver(t *testing.T) {
+	net := devnettest.Start(t, time.Minute)
+	c, path := net.Client(net.URLs[1]), filepath.Join(t.TempDir(), "book.json")
+	pay := func(amount uint64) {
+		must.Get(c.Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: addressOf(8), Amount: amount}, client.Final))
+	}
+	pay(5000)
+	old, listed := must.Get(openBook(path, c.ChainID(), chain.Key{})), must.Get(customersIn(t, addressOf(8).String()+",8", chain.Key{}))
+	old.Judged = must.Get(c.FinalCursor(net.Context))
+	old.Cursors[net.URLs[0]] = old.Judged
+	must.Pass(t, old.save(), listed.remember(path+".addresses"))
+	pay(20)
+	var wrong error
+	keepBookUntil(t, c, path, options{customers: listed}, "the new deposit", func(b *book) bool {
+		if b.Balances[8] > 20 {
+			wrong = errors.New("with another node, it credits a payment that its operator may have settled")
+		}
+		return b.Balances[8]%100 == 20
+	})
+	openbug.Expect(t, wrong)
 }
