@@ -6,6 +6,9 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -17,6 +20,7 @@ import (
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/keys"
 )
 
@@ -198,4 +202,24 @@ func TestOneNodeCannotHideADepositFromASubscription(t *testing.T) {
 			t.Errorf("if the other node is %s, it gives %v and then %v", name, got, err)
 		}
 	}
+}
+
+func TestOpenANodeThatGivesNoNameOrTwoIsTwoWitnesses(t *testing.T) {
+	t.Parallel()
+	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{100}})
+	config := client.Config{Genesis: net.Genesis, Anchor: net.Manifest.Anchor.API, Witnesses: 2}
+	for _, name := range []string{"", "another"} {
+		forward := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(net.URLs[0])))
+		forward.ModifyResponse = func(r *http.Response) error { r.Header.Set(api.NodeHeader, name); return nil }
+		server := httptest.NewServer(forward)
+		t.Cleanup(server.Close)
+		config.Nodes = append(config.Nodes, server.URL)
+	}
+	ctx, cancel := context.WithTimeout(net.Context, time.Minute)
+	defer cancel()
+	var wrong error
+	if _, err := must.Get(client.New(config)).Account(ctx, devnettest.Wallet(0).Public()); err == nil {
+		wrong = errors.New("one node's word passed for two")
+	}
+	openbug.Expect(t, wrong)
 }

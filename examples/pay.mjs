@@ -88,7 +88,7 @@ async function pay() {
     if (final && outcome === "paid") throw new Error("the order has paid, but only an archive still has its terms");
     if (final && outcome === "barred") throw new Error("the order is older than its key's conversion, so pay it with kestrel wallet");
     if (final) throw new Error(`the order did not pay: ${outcome === "failed" ? "insufficient_funds" : outcome}`);
-    if (lapsed && !table) throw new Error("the order is older than the ledger remembers, so pay it with kestrel wallet");
+    if (lapsed && !table) throw new Error("the payer has no final account, or the order is older than the ledger remembers; kestrel wallet can tell");
     if (lapsed) {
       // Signing from a time after the order's record would pay it again. So take the time only from a table with no such record.
       const list = await call(`/v1/accounts/${from}/orders?since=${date}&first=${series}-${number}&last=${series}-${number}`);

@@ -13,3 +13,5 @@
 **Test.** `TestAMovementThatAResetMadeAgainNeverTurnsReverted`, for an opening, a deposit and a claim. It fails with the check taken out.
 
 **What would not do.** The count of movements alone settles only a claim, since a deposit's entry has no number.
+
+**A twin.** A tester, a model, saw by reading that the entry of a discarded change of rules would be called `dropped`, though the new fork can make it. It is now unknown until then: `TestADiscardedChangeOfRulesIsNotCalledDropped`.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAnOrderThatIsSignedAgainAfterItsEndIsOpenUntilThatEnters`.
+
+**A case that the fix missed.** A tester, a model, saw by reading that a second stop which was only committed took on the first one's `final`. `TestARenewedRowIsOnlyAsStoppedAsTheStopThatReachesIt` shows it.

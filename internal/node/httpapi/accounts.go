@@ -58,6 +58,9 @@ func (s *server) getAccountPayments(c *call) error {
 		return err
 	}
 	q.FinalOnly, q.NewestFirst = status == string(chain.StatusFinal), order == "newest"
+	if q.NewestFirst && strings.EqualFold(c.query("cursor"), api.StartCursor) {
+		return api.Refuse(api.CodeBadRequest, "cursor=start is for order=oldest; the newest page takes no cursor")
+	}
 	if q.Limit, err = c.count("limit", q.Limit, maxPage); err != nil {
 		return err
 	}

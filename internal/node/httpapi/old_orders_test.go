@@ -188,3 +188,21 @@ func TestOpenAnOrderThatTheTableHasForgottenHasNoProofThatItLapsed(t *testing.T)
 	}
 	openbug.Expect(t, wrong)
 }
+
+func TestARenewedRowIsOnlyAsStoppedAsTheStopThatReachesIt(t *testing.T) {
+	n := newOrderNode(t, 0)
+	o := n.Order(0, "payroll", "row")
+	n.settle(n.Signed(o.Stop(n.Now.Seconds())))
+	n.tick(2 * time.Second)
+	again := n.PayOrder(o, 5)
+	n.Commit(n.Signed(o.Stop(n.Now.Seconds())))
+	n.wantOutcome(o, decode[receiptproof.OrderReport](t, n.postOrder(again, fmt.Sprint("?since=", o.Placed))), chain.OrderStopped, false)
+}
+
+func TestADiscardedChangeOfRulesIsNotCalledDropped(t *testing.T) {
+	n := newOrderNode(t, 0)
+	entry := n.Amend(func(rules *chain.LedgerRules) { rules.Fee++ }).Payment(0)
+	n.Reset()
+	n.settle()
+	wantRefusal(t, n.do(http.MethodGet, n.path(entry), nil), http.StatusNotFound, api.CodeNotFound, "")
+}

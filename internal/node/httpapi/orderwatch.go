@@ -79,7 +79,7 @@ func (w *orderWatch) read(covered *history.Chain) (err error) {
 		renewed.query = history.QueryFor(&w.posted.record.Payment)
 		if err := renewed.findOutcome(); err != nil {
 			return err
-		} else if renewed.report.Outcome != w.report.Outcome { // what ended the order came before this payment's since
+		} else if renewed.report.Outcome != w.report.Outcome || !renewed.report.Final { // what ended the order came before this payment's since
 			w.report, w.deciding = renewed.report, renewed.deciding
 		}
 	}

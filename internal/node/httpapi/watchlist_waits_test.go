@@ -47,6 +47,7 @@ func TestAListFromTheChainsStartIsWholeOrRefused(t *testing.T) {
 	paths := func() []string {
 		return []string{pageOf(n.watch("", 1), "cursor=start"), "/v1/accounts/" + n.Wallets[1].Public().String() + "/payments?status=final&cursor=start"}
 	}
+	wantRefusal(t, n.do(http.MethodGet, paths()[1]+"&order=newest", nil), http.StatusBadRequest, api.CodeBadRequest, "order=oldest")
 	plain := n.mux
 	n.withAndWithoutArchive(func() {
 		for _, path := range paths() {

@@ -193,6 +193,9 @@ func (h *History) fate(open Record) (Record, error) {
 	if at.Seq < final.tip.Seq {
 		return Record{}, ErrBusy
 	}
+	if p.Kind() == chain.KindChange {
+		return Record{}, ErrUnknown // it is no payment, and the new fork may make it yet
+	}
 	if p.Kind().Moves() {
 		return h.movementFate(open)
 	}

@@ -22,7 +22,7 @@ func (p *Pool) WantedFromBelow(now chain.Time, sent ledger.Lot, d Delivery) ledg
 		switch held := a.held(); {
 		case (held != nil && held.posted && (!d.Notice || held.hasWonBelow())) || its.Nonce == ledger.NoAccount:
 		case isOrder(payment):
-			wanted[i] = p.worthHolding(now, payment, its) && a.hasRoomAsOrder(taken, p.limit)
+			wanted[i] = p.worthHolding(now, payment, its) && a.hasRoomAsOrder(taken, p.limit) && p.hasRoomAsCancel(a, p.orders.postedCancels*4/3, p.limit)
 		case payment.Nonce >= its.Nonce && p.timely(payment, now):
 			wanted[i] = payment.Nonce-its.Nonce < min(horizon(taken, p.limit), uint64(4*p.limit)) || a.top.isCancelledBy(payment)
 		}
