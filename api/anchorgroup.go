@@ -14,6 +14,8 @@ type AnchorGroup struct {
 	// Changing says that a member is about to gain or lose its vote.
 	Changing bool           `json:"changing,omitempty"`
 	Members  []AnchorMember `json:"members"`
+	// Former names the last few members to be removed.
+	Former []string `json:"former,omitempty"`
 	// Protocol is the version that is on.
 	Protocol uint64 `json:"protocol,omitempty"`
 	// Builds are those that the validators run, as the leader hears from them.

@@ -61,6 +61,8 @@ func TestASingleAnchorGrowsAndItsMembersChange(t *testing.T) {
 	refuse(t, "not whole", "group", "status", "--check", "--anchor", first.API)
 	refuse(t, "too few of the other members", asOperator("group", "remove", "b")...)
 	succeed(t, asOperator("group", "replace", "c", start("d"))...)
+	succeed(t, asOperator("group", "replace", "c", "d="+urls["d"])...)
+	succeed(t, asOperator("group", "remove", "c")...)
 	awaitFinality(t, node)
 
 	// The nodes know only the first member, which comes back believing that it is alone.
@@ -117,6 +119,7 @@ func TestADevnetsGroupIsReformedFromItsLastMember(t *testing.T) {
 	kill(m.Anchors[0])
 	kill(last)
 	refuse(t, "must be among", "group", "reform", "--home", last.Home, "anchor-1="+last.API)
+	refuse(t, "different names and URLs", append(reform, "anchor-4="+last.API)...)
 	succeed(t, reform...)
 	background(t, "anchor", "--home", last.Home)
 	awaitFinality(t, m.Nodes[0].API)

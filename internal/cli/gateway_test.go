@@ -1,14 +1,17 @@
 package cli
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,6 +20,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/slow"
+	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/keys"
 )
@@ -109,5 +113,29 @@ func TestTheOperatorsCommandsTakeNoGarbledAnswerForTheAnchors(t *testing.T) {
 		if err := unlessPosted((&removeCommand{operatorFlags: removal, Unstaked: true, Fragile: true}).Run(t.Context())); err != nil {
 			t.Errorf("%v about a removal gave %v", g, err)
 		}
+	}
+}
+
+func TestALeaverWhoseNodeIsDownAsksTheAnchorWhoVotes(t *testing.T) {
+	dir, listener := filepath.Join(t.TempDir(), "net"), must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	if Main([]string{"testnet", "--dir", dir, "--hosts", "a.example", "--per-host", "7", "--wallets", "2"}) != 0 {
+		t.Fatal("could not make the homes")
+	}
+	token := serveAnchor(t, listener, dir)
+	var heard []remote.Candidate
+	for i := range 7 {
+		heard = append(heard, remote.Candidate{Key: must.Get(home.LoadNode(testnet.NodeHome(dir, i))).Key.Public(), Stake: 100, Seated: true, Able: i > 2})
+	}
+	routes := http.NewServeMux()
+	routes.Handle("/", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: listener.Addr().String()}))
+	routes.HandleFunc("/v1/candidates", func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(heard) })
+	anchor, node := httptest.NewServer(routes), httptest.NewServer(http.NotFoundHandler())
+	defer anchor.Close()
+	defer node.Close()
+	leave := registerCommand{Home: testnet.NodeHome(dir, 0), Token: token}
+	config := fmt.Sprintf("version = 1\napi.listen = '%s'\nanchor.url = '%s'", node.Listener.Addr(), anchor.URL)
+	must.Pass(t, os.WriteFile(filepath.Join(leave.Home, home.ConfigFile), []byte(config), 0o600))
+	if err := leave.Run(t.Context()); !strings.Contains(fmt.Sprint(err), "only 400 of a stake of 600") {
+		t.Errorf("got %v", err)
 	}
 }

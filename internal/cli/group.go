@@ -156,6 +156,9 @@ func (c *groupReform) Run() error {
 	for _, m := range c.Members {
 		roster.Seats = append(roster.Seats, group.Seat{Name: m.Name, URL: m.URL, Votes: true})
 	}
+	if err := roster.Check(); err != nil {
+		return err
+	}
 	if !roster.Has(name) {
 		return fmt.Errorf("%s is the home of %s, which must be among the members", c.Home, name)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -68,7 +69,7 @@ func (f *changeFlags) change(ctx context.Context, coming []seatArgument, going s
 	if c.seen, err = c.Group(ctx); err != nil {
 		return printable(err)
 	}
-	if going != "" && c.seen.Member(going) == nil {
+	if going != "" && c.seen.Member(going) == nil && !slices.Contains(c.seen.Former, going) {
 		return fmt.Errorf("the group has no member %q; 'kestrel group status' lists them", going)
 	}
 	// A single anchor does not know how others reach it, unless the command says so, or this is how.

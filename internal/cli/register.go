@@ -62,7 +62,7 @@ func (c *registerCommand) Run(ctx context.Context) error {
 		}
 	}
 	if !c.Fragile {
-		if err := checkSetAfter(ctx, h, client, registration.Stake); err != nil {
+		if err := checkSetAfter(ctx, h, client, registration.Stake, c.Token); err != nil {
 			return err
 		}
 	}

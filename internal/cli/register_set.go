@@ -24,7 +24,7 @@ const newcomerPatience = 5 * time.Second
 
 // checkSetAfter refuses a stake that would leave the set without a quorum, or at one validator's mercy.
 // It counts the registrations that no block has yet, since the chain may stop after any of them.
-func checkSetAfter(ctx context.Context, h *home.Node, client *remote.Client, stake chain.Stake) error {
+func checkSetAfter(ctx context.Context, h *home.Node, client *remote.Client, stake chain.Stake, token string) error {
 	// The terms give the set in one small answer. The log grows with the chain's age, and a restore may have left a gap in it.
 	q := anchor.Question{Cursor: math.MaxUint64}
 	_, _ = rand.Read(q.Challenge[:]) // documented never to fail
@@ -50,9 +50,12 @@ func checkSetAfter(ctx context.Context, h *home.Node, client *remote.Client, sta
 	}
 	const advice = "check the stake, let new validators join before old ones leave, or pass --fragile"
 	for giveUp := time.Now().Add(newcomerPatience); ; {
-		// A node that is down knows of no silent validator, and must still be able to leave.
 		var seen httpapi.Validators
-		_ = asked.get(ctx, "/v1/validators", &seen)
+		if asked.get(ctx, "/v1/validators", &seen) != nil { // a node that is down must still be able to leave
+			if seen.Candidates, err = heardByAnchor(ctx, client, token, c.key); err != nil {
+				return fmt.Errorf("the node is down, and the anchor does not say who votes: %w; start the node, or pass --fragile", err)
+			}
+		}
 		candidates := asTheAnchorHasThem(seen.Candidates, terms.Set, c.seats)
 		if err := c.checkPower(candidates); err != nil {
 			return fmt.Errorf("%w; %s", err, advice)
@@ -65,6 +68,15 @@ func checkSetAfter(ctx context.Context, h *home.Node, client *remote.Client, sta
 			return fmt.Errorf("%w; bring the other validators back, %s", err, advice)
 		}
 	}
+}
+
+// heardByAnchor counts the home's own key as able, since its node may only be restarting.
+func heardByAnchor(ctx context.Context, client *remote.Client, token string, own chain.Key) (candidates []replica.Candidate, _ error) {
+	heard, err := client.Candidates(ctx, token)
+	for _, v := range heard {
+		candidates = append(candidates, replica.Candidate{Key: v.Key, Stake: v.Stake, Seated: v.Seated, Able: v.Able || v.Key == own})
+	}
+	return candidates, err
 }
 
 // asTheAnchorHasThem joins the anchor's set to what a node says of it, which may be a few registrations older.

@@ -37,6 +37,8 @@ type Roster struct {
 	// Version is higher for a newer roster.
 	Version uint64 `json:"version"`
 	Seats   []Seat `json:"seats"`
+	// Former names the last few members to be removed, so that a repeated removal can be told from a mistyped name.
+	Former []string `json:"-" cbor:"former,omitempty"`
 }
 
 // Alone is the roster of an anchor that has never had other members.
@@ -121,12 +123,13 @@ func (r Roster) with(seat Seat, now time.Time) Roster {
 func (r Roster) without(name string, now time.Time) Roster {
 	next := r.Renewed(now)
 	next.Seats = slices.DeleteFunc(next.Seats, func(s Seat) bool { return s.Name == name })
+	next.Former = slices.Concat([]string{name}, r.Former[:min(len(r.Former), MaxSeats)])
 	return next
 }
 
 // Renewed returns a copy with a newer version.
 func (r Roster) Renewed(now time.Time) Roster {
-	return Roster{Version: after(r.Version, now), Seats: slices.Clone(r.Seats)}
+	return Roster{Version: after(r.Version, now), Seats: slices.Clone(r.Seats), Former: r.Former}
 }
 
 // newer returns the roster with the higher version, and the first of two equal ones.

@@ -69,7 +69,7 @@ func (c *Client) send(ctx context.Context, call call, into any) (copies int, err
 		if answer, err = try(ctx, m); !settles(err) {
 			c.members.passOver(m)
 		}
-		err = m.explain(err)
+		err = c.members.explain(map[*member]error{m: err})
 	} else {
 		answer, err = c.members.sweep(ctx, try)
 	}
@@ -100,7 +100,9 @@ func (c *Client) attempt(ctx context.Context, m *member, call *call, into any) e
 	}
 	err = answer.read(into)
 	refusal, refused := errors.AsType[*api.Error](err)
-	if refused && (slices.Contains(rulings, refusal.Code) || (call.lookUp && refusal.Code == api.CodeNotFound)) {
+	if refused && strings.HasPrefix(answer.header.Get("WWW-Authenticate"), "Basic") {
+		err = lockedOut{err}
+	} else if refused && (slices.Contains(rulings, refusal.Code) || (call.lookUp && refusal.Code == api.CodeNotFound)) {
 		err = ruling{err}
 	}
 	// A gateway's own page has the gateway's time.

@@ -26,6 +26,14 @@ type ruling struct{ error }
 
 func (r ruling) Unwrap() error { return r.error }
 
+// lockedOut is a refusal of an API key, which each member checks against a file of its own.
+type lockedOut struct{ error }
+
+func isLockedOut(err error) bool {
+	_, locked := errors.AsType[lockedOut](err)
+	return locked
+}
+
 func settles(err error) bool {
 	_, ruled := errors.AsType[ruling](err)
 	return err == nil || ruled
@@ -166,6 +174,9 @@ func (s *sweep) tell(ctx context.Context, r report) {
 }
 
 func (g *members) explain(failures map[*member]error) (all error) {
+	if first, locked := errors.AsType[lockedOut](failures[g.all[0]]); locked && !slices.ContainsFunc(g.all, func(m *member) bool { return !isLockedOut(failures[m]) }) {
+		return g.all[0].explain(ruling(first))
+	}
 	for _, m := range g.all {
 		if err := m.explain(failures[m]); all == nil {
 			all = err

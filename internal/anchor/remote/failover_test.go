@@ -29,6 +29,8 @@ const (
 	garbled
 	// stuck answers its probe and nothing else.
 	stuck
+	// locked has another list of API keys.
+	locked
 )
 
 // A toyGroup is members named by one letter each, behind a link with a round trip.
@@ -96,6 +98,9 @@ func (g *toyGroup) RoundTrip(r *http.Request) (*http.Response, error) {
 	case isProbe:
 	case f == leaderless:
 		(&api.Error{Code: api.CodeNotReady, Message: "no leader", RetryAfterMS: 100}).Send(w, http.StatusServiceUnavailable)
+	case f == locked:
+		w.Header().Set("WWW-Authenticate", `Basic realm="Kestrel"`)
+		api.Refuse(api.CodeUnauthorized, "unknown key").Send(w, http.StatusUnauthorized)
 	case f == garbled:
 		w.Header().Set("Date", time.Now().Add(time.Hour).Format(http.TimeFormat))
 		_, _ = w.WriteString("{}")
@@ -267,6 +272,20 @@ func TestAMemberThatFailsOneCallIsSparedTheNext(t *testing.T) {
 		go func() { _, _ = c.Entries(t.Context(), 0) }()
 		if synctest.Wait(); c.members.current.Load() != c.members.all[1] {
 			t.Error("calls still begin at the first member")
+		}
+	})
+}
+
+func TestAnAPIKeyIsRefusedOnlyIfEveryMemberRefusesIt(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		_, c := newToyGroup(locked, sound, sound)
+		timePoll(t, c)
+		for others, want := range map[fault]bool{locked: true, leaderless: false, killed: false} {
+			_, c := newToyGroup(locked, others, others)
+			_, err := c.Entries(t.Context(), 0)
+			if refusal, _ := errors.AsType[*api.Error](err); (refusal != nil && refusal.Code == api.CodeUnauthorized) != want {
+				t.Errorf("beside members with fault %d: %v", others, err)
+			}
 		}
 	})
 }

@@ -114,6 +114,8 @@ type HandBack struct {
 	Cuts map[chain.Fork]chain.Height `json:"cuts,omitempty"`
 	// Handovers are those in the reader's log.
 	Handovers []chain.Handover `json:"handovers,omitempty"`
+	// SinceNewest leads from Newest to the last hand-over, if a retired key signed that proof.
+	SinceNewest []anchor.Entry `json:"since_newest,omitempty"`
 }
 
 // mostCuts keeps a page small after a storm of resets.
@@ -125,6 +127,9 @@ func PageToHandBack(log *anchor.Log, from uint64, limit int) HandBack {
 	page.Cuts = map[chain.Fork]chain.Height{}
 	for fork := log.Fork(); fork > log.FirstFork() && len(page.Cuts) < mostCuts; fork-- {
 		page.Cuts[fork-1] = log.Base(fork).Height
+	}
+	if n := page.Newest; n != nil && n.Proof.Index < log.HandedOverAt() && log.HandedOverAt()-n.Proof.Index <= MaxPage {
+		page.SinceNewest = log.Entries(n.Proof.Index+1, int(log.HandedOverAt()-n.Proof.Index))
 	}
 	if from >= log.First() {
 		page.Entries = log.Entries(from, limit)

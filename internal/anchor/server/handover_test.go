@@ -174,3 +174,27 @@ func TestABlockWhoseNoticeSpansTheHandoverSurvivesARestore(t *testing.T) {
 		r.wantCheckpoint(block)
 	})
 }
+
+// The backup knows none of today's validators, and only a proof of the retired key names them.
+func TestARestoreJustAfterAHandoverFindsTodaysSet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, backup, founders := approvedKey(t)
+		all := validatorsOf(r.Chain, 8)[4:]
+		for i := range 4 {
+			must.Get(r.register([]chain.Registration{r.Registration(4+i, 100, 0), r.Registration(i, 0, 0)}))
+		}
+		r.poll(founders...)
+		block := r.offer(founders[0].log, 8)
+		r.keepPolling(3*time.Second, append(founders, all...)...)
+		r.cfg.Keys.Add(nextKey)
+		r.proposeAndApprove(chain.Settings{"anchor_key": nextKey.Public().String()}, all)
+		r.keepPolling(4*time.Second, all...)
+		r.wantKey(nextKey)
+		r.end()
+
+		r = startHolding(t, r.Chain, backup, nextKey)
+		r.keepPolling(time.Minute, all...)
+		r.signsAfter(0, true)
+		r.wantCheckpoint(block)
+	})
+}

@@ -54,7 +54,7 @@ func (s *server) changeMembers(r *http.Request, change func(context.Context, rem
 }
 
 func describeGroup(status group.Status) *api.AnchorGroup {
-	g := &api.AnchorGroup{SeenBy: status.Name, Leader: status.Leader.Name, Changing: status.Changing, Members: []api.AnchorMember{}}
+	g := &api.AnchorGroup{SeenBy: status.Name, Leader: status.Leader.Name, Changing: status.Changing, Members: []api.AnchorMember{}, Former: status.Roster.Former}
 	for _, m := range status.Members {
 		g.Members = append(g.Members, api.AnchorMember{
 			Name: m.Name, URL: m.URL, Role: string(m.Role), Counts: m.Votes, Voting: m.Role.Votes(), OtherToken: m.OtherToken,

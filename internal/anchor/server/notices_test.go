@@ -47,7 +47,8 @@ func (r *restart) poll(validators ...*validator) {
 			back := remote.HandBack{Entries: v.log.Entries(min(r.length(), h.Len-1), remote.MaxPage), Newest: v.log.Newest(), Notice: v.notice}
 			back.Lineage, back.Reset, back.Footing = v.log.Lineage(), v.log.LastReset(), v.footing
 			back.Handovers = v.log.Keys().Handovers
-			back.Cuts = remote.PageToHandBack(v.log, 0, 0).Cuts
+			usual := remote.PageToHandBack(v.log, 0, 0)
+			back.Cuts, back.SinceNewest = usual.Cuts, usual.SinceNewest
 			var answer remote.HandedBack
 			must.Pass(r.T, json.Unmarshal(r.send(r.Context(), http.MethodPost, path, remote.CBORType, codec.Encode(back)).Body.Bytes(), &answer))
 			if w := answer.Waiver; w != nil && v.log.CheckWaiver(keys.Verifier{}, w, v.footing.Needs(w.Footing)) == nil {

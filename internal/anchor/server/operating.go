@@ -25,6 +25,9 @@ func (s *server) postToken(r *http.Request) (any, error) {
 
 // getCandidates is for the operator alone, since it shows which validators are down.
 func (s *server) getCandidates(r *http.Request) (any, error) {
+	if _, err := s.grantOf(r); err != nil {
+		return nil, err
+	}
 	return lookUp(r.Context(), s.shared, (*service.Service).Candidates)
 }
 

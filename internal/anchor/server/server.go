@@ -56,6 +56,7 @@ type server struct {
 	token      chain.Hash
 	metrics    *metrics
 	requests   *intake.Quota
+	answers    *intake.Quota
 	shelfTurns *intake.Turns
 	// checks has sources take turns at the pages and requests that anyone may post, one at a time.
 	checks  *intake.Turns
@@ -156,6 +157,7 @@ func newServer(cfg Config) (*server, error) {
 		shelfTurns: intake.NewTurns(shelfReaders),
 		checks:     intake.NewTurns(1),
 		requests:   intake.NewQuota(maxRequests, "requests at once"),
+		answers:    intake.NewQuota(answersBytes, "bytes of answers being sent"),
 		uploads:    newUploads(),
 		validators: newProofDesk(), public: newProofDesk(),
 		seats: seats{taken: map[chain.Key]bool{}, barred: map[chain.Key]time.Time{}},
@@ -247,7 +249,7 @@ func (s *server) routes(from origin) http.Handler {
 		{http.MethodGet, "/v1/registrations/{seq}", s.onceSigning(s.getRegistration)},
 		{http.MethodPost, "/v1/registrations", s.onceSigning(s.postRegistrations)},
 		{http.MethodPost, "/v1/tokens", s.forOperator(s.onceSigning(s.postToken))},
-		{http.MethodGet, "/v1/candidates", s.forOperator(s.onceSigning(s.getCandidates))},
+		{http.MethodGet, "/v1/candidates", s.onceSigning(s.getCandidates)},
 		{http.MethodPost, "/v1/removals", s.forOperator(s.onceSigning(s.postRemoval))},
 		{http.MethodPost, "/v1/requests", s.onceSigning(s.postRequest)},
 		{http.MethodPost, remote.AcknowledgementsPath, s.onceInTurn(s.postAcknowledgement)},
@@ -301,6 +303,11 @@ func (s *server) answer(from origin, handle handler) http.HandlerFunc {
 		}
 		if errors.Is(err, errStopping) && len(reign.Roster.Seats) > 1 {
 			err = service.ErrNotLeading
+		}
+		if err == nil && weigh(value) > smallAnswerBytes {
+			var room *intake.Hold
+			room, err = s.answers.Take(intake.ClientOf(r), weigh(value))
+			defer room.Release()
 		}
 		s.metrics.count(r.Pattern, err)
 		if err != nil {

@@ -29,6 +29,8 @@ func TestATokenIsGoodForOneKeyAndALargestStake(t *testing.T) {
 	mine := must.Get(s.client.Admit(ctx, token, grant))
 	elsewhere := newSite(t, time.Hour)
 
+	must.Get(s.client.Candidates(ctx, mine))
+	s.wantRefusal(api.CodeUnauthorized, "kestrel admit")(s.client.Candidates(ctx, "wrong"))
 	s.wantRefusal(api.CodeUnauthorized, "up to 100, not 101")(s.client.Register(ctx, s.Registration(4, 101, 0), mine))
 	s.wantRefusal(api.CodeUnauthorized, "is for key")(s.client.Register(ctx, s.Registration(5, 1, 0), mine))
 	s.wantRefusal(api.CodeUnauthorized, "is for key")(s.client.RegisterAll(ctx, []chain.Registration{s.Registration(4, 1, 0), s.Registration(5, 1, 0)}, mine))

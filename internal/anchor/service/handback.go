@@ -43,6 +43,9 @@ func CheckHandBack(g *chain.Genesis, chainID chain.Hash, v chain.Verifier, from 
 		if b.signed.newest = signerOf(&page.Newest.Proof); err == nil {
 			b.newestSet, err = page.Newest.Set()
 		}
+		if last := endOfRun(chainID, &page.Newest.Proof, page.SinceNewest); last != nil { // its signature covers the proof too
+			b.signed.newest = signerOf(last)
+		}
 	}
 	if n := len(page.Entries); n > 0 {
 		b.signed.entries = signerOf(&page.Entries[n-1])
@@ -60,6 +63,17 @@ func CheckHandBack(g *chain.Genesis, chainID chain.Hash, v chain.Verifier, from 
 		return nil, api.Refuse(api.CodeBadRequest, "%v", err)
 	}
 	return b, nil
+}
+
+// endOfRun returns the last of some entries, or nil unless each follows the one before, from a given one on.
+func endOfRun(chainID chain.Hash, from *anchor.Entry, run []anchor.Entry) (last *anchor.Entry) {
+	for i := range run {
+		if run[i].Prev != from.Hash(chainID) {
+			return nil
+		}
+		from, last = &run[i], &run[i]
+	}
+	return last
 }
 
 // A handing is a HandBack on its way through the leader.

@@ -103,6 +103,9 @@ func (s *Service) Begin(id group.ID, tail [][]byte) error {
 		if err != nil {
 			return err
 		}
+		if c.Faults != nil {
+			s.state.Faults.Lag = c.Faults.Lag
+		}
 		if len(c.Change.Entries) > 0 {
 			s.state.Carried = append(s.state.Carried, *c.Change)
 		}

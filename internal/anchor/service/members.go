@@ -3,7 +3,7 @@ package service
 import (
 	"bytes"
 	"encoding/json"
-	"reflect"
+	"slices"
 
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
@@ -48,7 +48,7 @@ func (s *Service) draftRoster() *authority.Change {
 	if holders, isMore := s.tokenHolders(); isMore {
 		return s.authority.Draft(s.now(), holders.Entry())
 	}
-	if s.lacksMembers() || reflect.DeepEqual(s.roster, s.publishedRoster()) {
+	if listed := s.publishedRoster(); s.lacksMembers() || (listed.Version == s.roster.Version && slices.Equal(listed.Seats, s.roster.Seats)) {
 		return nil
 	}
 	return s.authority.Draft(s.now(), anchor.Entry{Fact: &anchor.Fact{Kind: group.RosterKind, Body: must.Get(json.Marshal(s.roster))}})

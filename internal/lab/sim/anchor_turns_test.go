@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/remote"
 )
 
 // A command takes longer than a block, so a newer block is due whenever one lands.
@@ -60,5 +61,20 @@ func TestAWordToSignAloneHoldsOnlyForTheLogThatItWasGivenOn(t *testing.T) {
 		g.members[2].alone = true
 		g.members[2].start()
 		w.expect(!w.runUntil(20*time.Second, g.signs), "it signs from an old copy")
+	})
+}
+
+// Members save that a command is committed only with their next write.
+func TestALagThatWasSetLastOutlivesAPowerCut(t *testing.T) {
+	playWithGroup(t, 2, 3, nil, func(w *world, g *anchorGroup) {
+		reader, isSet := chain.Key{1}, false
+		g.leader().do(func(life *memberLife) {
+			life.SetFaults(&remote.Faults{Lag: map[chain.Key]time.Duration{reader: time.Second}}, func(err error) { isSet = err == nil })
+		})
+		w.within(commitLimit, "the lag is set", func() bool { return isSet })
+		g.cutPower()
+		g.each((*anchorMember).start)
+		w.within(wholeLimit, "the group is whole", g.isWhole)
+		w.expect(g.leader().life.View().Faults.Lag[reader] == time.Second, "the lag is lost")
 	})
 }
