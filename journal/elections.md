@@ -56,3 +56,17 @@ Real processes ran eight to ten scenarios at once, on four cores of a shared mac
 | Other faults at random, of three members and of five | Not run | 0 of 134; longest 2.12 s |
 
 **On starved cores the limit is still missed.** With seven scenarios on four cores, all 12 runs of `anchor-leader-dies` passed. With 14 scenarios on four cores, or eight beside the simulator and a full CI, 8 of 10 failed. Commits were late in those runs too, and they need no anchor.
+
+## A second search for the 12 s
+
+We did not reproduce it, so its cause is still unproved. It was seen once, before the mends above.
+
+| Tried | Before those mends | Today |
+|---|---|---|
+| The scenario's slow link and cut, 300 times in the package's simulation, after disks had stumbled for up to 2 s | Longest pause 3.8 s; no new group | 1.2 s; none |
+| The leader of four dies while a fifth of the messages are lost, 200 times | 9.9 s; 66 new groups | 2.8 s; none |
+| `anchor-leader-dies` on real processes, on four cores beside other tests | Not run | 20 of 20 passed, and 20 of 20 at `babb51e`; no member gave its group up |
+
+The second row shows that the old election could reach a needless new group, which with its roll call would fit the 12 s. The first does not show that the scenario's faults lead there.
+
+[Prompt hellos](alternatives/prompt-hellos.patch) had broken two tests, and we had suspected a race in founding. On the code from before the mends both still fail, long after the founding: one gets no commit on slow disks, and in the other a removed first member stays a follower. At `babb51e` both pass with the patch. One other case then takes two terms to replace a slow leader, within 0.4 s.

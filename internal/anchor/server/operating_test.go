@@ -25,11 +25,13 @@ func TestAVoterThatOnlyProofsShowIsUpBetweenSlowBlocks(t *testing.T) {
 		run := c.Run(all[0].log, c.Genesis.Header(), 0, 1)
 		voter := all[0].log.SetAt(0).At(int(run[0].Signers[0])).Key
 		must.Get(r.prove(run))
+		request := httptest.NewRequest(http.MethodGet, "/", nil)
+		request.Header.Set(remote.TokenHeader, "t")
 		for _, want := range []bool{true, true, false} {
 			time.Sleep(c.Genesis.BlockInterval + 2*time.Second)
 			must.Get(r.prove(run)) // an old proof shows no new vote
 			up := false
-			for _, v := range must.Get(r.getCandidates(httptest.NewRequest(http.MethodGet, "/", nil))).([]remote.Candidate) {
+			for _, v := range must.Get(r.getCandidates(request)).([]remote.Candidate) {
 				up = up || (v.Key == voter && v.Up && v.VoteLapses > 0)
 			}
 			if up != want {
