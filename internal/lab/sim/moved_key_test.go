@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 // moveToNewMachine stops the node and starts it elsewhere, with a copy of its home or with only its key.
@@ -26,13 +27,27 @@ func (n *node) moveToNewMachine(withHome bool) (moveBack func()) {
 
 func TestAKeyThatReturnsToItsOldMachineCommitsNoSecondBlock(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(8) {
+	seeds := uint64(8)
+	if slowCases { // in most seeds a certificate gives the old record away too
+		seeds = 40
+	}
+	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			once(t, seed, withTwins(4, 1), func(w *world) {
 				var moveBack func()
 				w.voteOutOfSight(func(n *node) {
 					moveBack = n.moveToNewMachine(seed%2 == 0)
 					w.within(commitLimit, "it votes on the new machine", func() bool { return statusOf(n).Voting })
+				})
+				// Peers that held a vote from the new machine would give the old record away, with no need for the anchor.
+				w.drop(func(from, to *node, m *wire.Message) bool {
+					if m.Survey == nil || m.Survey.Yours == nil {
+						return false
+					}
+					bare, answer := *m, *m.Survey
+					bare.Survey, answer.Yours = &answer, nil
+					w.transmit(from.process, to, &bare)
+					return true
 				})
 				moveBack()
 				w.runFor(30 * time.Second)
