@@ -1,8 +1,11 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
+	"net/http"
 	"slices"
 	"sync"
 	"testing"
@@ -15,6 +18,24 @@ import (
 // meanwhile has something happen once a run has signed its first rows, and before they leave.
 func meanwhile(f func()) func(*Payroll) {
 	return func(p *Payroll) { p.Sending = func([]PayrollOutcome) error { f(); return nil } }
+}
+
+// oldTables answers the second call for a table of orders as the first was answered, whichever node is asked.
+type oldTables struct {
+	*toyChain
+	answers *sync.Map
+}
+
+func (o oldTables) RoundTrip(r *http.Request) (*http.Response, error) {
+	response, err := o.toyChain.RoundTrip(r)
+	if err == nil && r.URL.Query().Has("first") {
+		first, repeated := o.answers.LoadOrStore(r.URL.RawQuery, must.Get(io.ReadAll(response.Body)))
+		if repeated {
+			o.answers.Delete(r.URL.RawQuery)
+		}
+		response.Body = io.NopCloser(bytes.NewReader(first.([]byte)))
+	}
+	return response, err
 }
 
 func TestAChangedRowNeverPaysBesideTheFirst(t *testing.T) {
@@ -58,12 +79,13 @@ func TestAChangedRowNeverPaysBesideTheFirst(t *testing.T) {
 		s.hasPaid(append(rows, 400)...)
 	})
 	tell(t, "that a node hides behind an old proof", func(s story) {
-		s.with(func() { s.liar = "a" })
-		must.Get(s.bookless().Preview(s.soon(), first))
-		s.runs(s.bookless(), first, nil)
-		for range 20 {
-			s.runs(s.bookless(), changed, ErrPayrollChanged)
-		}
+		w := s.bookless()
+		w.client.nodes.HTTP.Transport = oldTables{s.toyChain, new(sync.Map)}
+		placed := s.clock()
+		dated := func(p *Payroll) { p.Placed = placed }
+		must.Get(w.Preview(s.soon(), changed.but(dated)))
+		s.runs(s.bookless(), first.but(dated), nil)
+		s.runs(w, changed.but(dated), ErrPayrollChanged)
 		s.hasPaid(3, 5)
 	})
 	tell(t, "that another device begins at the same moment", func(s story) {

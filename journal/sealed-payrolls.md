@@ -36,4 +36,6 @@ Stopping round 0 of every payroll would close the last gap. It would cost each p
 
 A payroll costs one more fee and one more wait for finality. Each change of its rows costs two of each. No payroll begins while proofs are held, even with `--wait committed`. A run that is taken over may leave `lapsed` rows in its book, until the right sheet is run there.
 
+On four local validators with blocks of 1 s, on a busy machine, a payroll of 2 rows took 2.0 s twice, against 0.8 and 1.0 s before. One of 50,000 rows took 4.9 s twice, against 5.3 and 4.8 s.
+
 TypeScript's list of sent rows is gone, and with it the advice to change no row for 20 minutes. Go keeps its refusal of a changed row that its own book has on its way, which costs no fee.

@@ -13,3 +13,4 @@
 **Test.** `TestWhatWasStoppedDoesNotPay`.
 
 **Since the rewrite for orders,** its tests are gone. Orders have no nonces, so none waits behind another, and no payment lets another in. `TestWhatWasMendedForNoncesHoldsForOrders` has its story.
+Since [payrolls are sealed](../sealed-payrolls.md), `TestRowsThatWaitOutAHaltLoseToTheirCancel` tells this story on real processes.

@@ -11,3 +11,5 @@
 **Cost.** As there.
 
 **Test.** `TestACarrysHeadersAreFetchedOnce`, `TestACallTimesOutOnSilence` and, for TypeScript, `TestLongAnswersAndSlowLinks`.
+
+Since [payrolls are sealed](../sealed-payrolls.md), `TestAPayrollThatAResetCarriedIsFinishedWithFewHeaders` tells this story on real processes. It counts headers in place of timing a slow link.
