@@ -53,6 +53,7 @@ func (p *Preview) findRound(b *book.Book) {
 	p.sheet = book.SheetHash(rows)
 	rounds := b.Rounds(p.payroll.Name, book.Seconds(p.payroll.Placed))
 	p.round, p.toSeal = rounds.For(p.sheet)
+	p.waivedGap, p.stoppedAgain = rounds.HaveWaivedGap(p.seen), rounds.StoppedAgain()
 	p.replaces = len(rows) > 0 && p.round > rounds.Open()
 }
 

@@ -24,6 +24,8 @@ var (
 	ErrRowsClash = errors.New("the ledger would take two different rows for one order, and pay only one of them")
 	// ErrPayrollStopped means that rows were added to a cancelled payroll. Skipping what is cancelled would skip them too.
 	ErrPayrollStopped = errors.New("the payroll has new rows, which its cancel covers too")
+	// ErrRoundsWaived is settled by a book that has no waiver.
+	ErrRoundsWaived = errors.New("the payroll has changed or been resumed among the payments that this book has waived; use the book that began it, or a new book and an archive")
 	// ErrUncompared is settled once the silent node answers, or is left out of the nodes.
 	ErrUncompared = errors.New("another device may have paid a row by hand, in blocks that some nodes have pruned")
 	// ErrSkipUnaccepted is settled by checking Preview.Skipped, and giving its Token as Payroll.Accept.
@@ -107,6 +109,8 @@ type Preview struct {
 	uncompared error
 	// replaces says that another sheet may have rows on their way, so that this one must be sealed even with nothing to pay.
 	replaces bool
+	// waivedGap and stoppedAgain are as book.Rounds has them.
+	waivedGap, stoppedAgain bool
 	// short is nil if the balance covers the rows.
 	short error
 }
@@ -120,6 +124,10 @@ func (p *Preview) Err() error {
 		return fmt.Errorf("%w: see the orders %v", ErrRowsClash, p.Clashing)
 	case len(p.Duplicates) > 0 && !payroll.PayDuplicates:
 		return fmt.Errorf("%w: %d of its %d orders, such as order %d", ErrDuplicates, len(p.Duplicates), rows, p.Duplicates[0])
+	case p.waivedGap:
+		return ErrRoundsWaived
+	case p.stoppedAgain && p.Due+p.Open > 0 && payroll.IfCancelled != PayAnyway:
+		return fmt.Errorf("%w, from another device, so finish it from this one; as far as that device knows, %w", ErrStopping, ErrCancelled)
 	case p.stopping:
 		return ErrStopping
 	case open >= 0 || (len(p.Missing) > 0 && !payroll.Corrected): // A corrected amount would be paid on top of the first.

@@ -154,6 +154,8 @@ func (s *stopping) settle(b *book.Book, key chain.OrderKey, proof *Outcome, seen
 	// A round can be stopped again, so the proof must be that of its first stop.
 	s.wasOpen = s.wasOpen || !found || (enteredAfter(proof, s.present) && proof.Receipt.Time.Seconds() == first.Second)
 	switch {
+	case b.Rounds(s.name, s.placed).HaveWaivedGap(seen):
+		return nodes.Halt(ErrRoundsWaived)
 	case !found || !seen.Includes(first.Moment()):
 		if !b.Enters(s.stop.Since, seen) {
 			s.note(b, &book.StopNote{Round: s.stop.Round})

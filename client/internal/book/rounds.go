@@ -117,3 +117,32 @@ func (r Rounds) Unread() (records []chain.OrderRecord) {
 	}
 	return records
 }
+
+// roundsProbed is how many rounds a waiver is taken to hide at most. Each one adds a chance in a million for each other payroll to pass for this one.
+const roundsProbed = 16
+
+// HaveWaivedGap reports whether a round has records though the book has seen neither its seal nor the stop before them, as a waiver can cause.
+func (r Rounds) HaveWaivedGap(s Sight) bool {
+	for round, last := 1, r.Free()+roundsProbed; s.Waived > r.placed && round <= last; round++ {
+		_, sealed := r.Seal(round)
+		stop, stopped := r.Stop(round - 1)
+		for _, records := range r.b.InSeries(r.sealOrder(round).Key().Series) {
+			if first := records[0]; !sealed && first.Meets(r.placed) && (!stopped || first.Second < stop.Second) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// StoppedAgain reports whether an ended round has been stopped anew since the open one was sealed. That is a cancel which did not reach the open round.
+func (r Rounds) StoppedAgain() bool {
+	seal, sealed := r.Seal(r.Open())
+	for round := range r.Open() {
+		first, _ := r.Stop(round)
+		if stops := r.b.of(first.Key); sealed && stops[len(stops)-1].Second > max(first.Second, seal.Second) {
+			return true
+		}
+	}
+	return false
+}
