@@ -1,6 +1,7 @@
 package server
 
 import (
+	"io/fs"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,5 +50,19 @@ func TestARememberedResetThatItsSetNeverSavedIsGivenUp(t *testing.T) {
 		if r.keepPolling(10*time.Second, all[:4]...); all[4].log.Fork() == 0 || !r.isSigning() {
 			t.Errorf("after a lost reset to fork %d, it signs: %t", all[4].log.Fork(), r.isSigning())
 		}
+	})
+}
+
+func TestAResetGoesAheadThoughItCannotBeRemembered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir, all := running(t, 10_000)
+		r.end()
+		cleared := disk.NewMemory()
+		r = &restart{T: t, Chain: r.Chain, cfg: configOf(r.Chain, dir)}
+		r.cfg.Memory = cleared
+		r.launch()
+		r.keepPolling(5*time.Second, all...)
+		cleared.SetHook(func(disk.Op, string) error { return fs.ErrNotExist })
+		r.anchorAResetWith(all[4])
 	})
 }

@@ -41,20 +41,20 @@ func (m Memory) recall() (reset *anchor.Reset, _ error) {
 }
 
 // rememberReset must come before anyone can read the log. It gives up a reset that the log lacks only once a roll call has.
-func (s *Service) rememberReset(rollEnded bool) error {
+func (s *Service) rememberReset(rollEnded bool) {
 	log, memory := s.authority.Log(), s.cfg.Memory
 	lost := rollEnded && s.remembered != nil && log.Lacks(s.remembered)
 	newer := log.Fork() > log.FirstFork() && (s.remembered == nil || log.Fork() > s.remembered.Block.Fork)
 	if memory.Dir == nil || (!newer && !lost) {
-		return nil
+		return
 	}
 	last := log.LastReset()
 	if last == s.remembered {
-		return nil
+		return
 	}
 	s.remembered = last
 	if err := disk.Replace(memory.Dir, memory.Name, disk.Bytes(codec.Encode(last))); err != nil {
-		return fmt.Errorf("keep the last reset in the machine's memory: %w", err)
+		// It is only a spare copy, and all members would stop together.
+		s.log.Warn("could not keep the last reset in /dev/shm, so a restore of this disk would not wait for its set", "cause", err)
 	}
-	return nil
 }
