@@ -139,3 +139,10 @@ func TestALeaverWhoseNodeIsDownAsksTheAnchorWhoVotes(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestALeaveThatIsAnchoredMayBeRepeated(t *testing.T) {
+	h, token := joiner(t)
+	h.Config.Anchor.URL = garbling{http.StatusOK, `{"stake": 0, "next_nonce": 1, "known": true}`}.before(t, h.Config.Anchor.URL, "GET /v1/keys")
+	must.Pass(t, home.WriteConfig(h.Dir, &h.Config))
+	must.Pass(t, (&registerCommand{Home: h.Dir, Token: token, Fragile: true}).Run(t.Context()))
+}

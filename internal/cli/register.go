@@ -40,6 +40,10 @@ func (c *registerCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.Stake == 0 && standing.Stake == 0 && standing.Known && standing.Pending == nil {
+		fmt.Printf("%s has left already, and that is final.\n", h.Key.Public())
+		return nil
+	}
 	if standing.Pending != nil && !standing.Removed && standing.Stake == c.Stake {
 		earlier, err := client.Registration(ctx, *standing.Pending)
 		if err != nil {
