@@ -78,3 +78,13 @@ func TestALagThatWasSetLastOutlivesAPowerCut(t *testing.T) {
 		w.expect(g.leader().life.View().Faults.Lag[reader] == time.Second, "the lag is lost")
 	})
 }
+
+func TestARestartedGroupCountsItsOutageTowardsTheEpoch(t *testing.T) {
+	playWithGroup(t, 2, 3, func(p *plan) { p.epoch = time.Minute }, func(w *world, g *anchorGroup) {
+		epoch := w.model.epoch
+		g.killAll()
+		w.runFor(w.plan.epoch)
+		g.each((*anchorMember).start)
+		w.within(15*time.Second, "the overdue epoch ends", func() bool { return w.model.epoch > epoch })
+	})
+}
