@@ -29,7 +29,7 @@ const (
 	longestRun = 15 * time.Minute
 )
 
-// Each script shows one bug on real processes. A file named racy beside it says that the bug shows only in some runs.
+// Each script shows one bug on real processes. testdata/README.md explains the files beside it.
 func TestOpenScripts(t *testing.T) {
 	kestrel := filepath.Join(t.TempDir(), "kestrel")
 	if output, err := exec.Command("go", "build", "-C", root, "-o", kestrel, "./cmd/kestrel").CombinedOutput(); err != nil {
@@ -37,8 +37,14 @@ func TestOpenScripts(t *testing.T) {
 	}
 	for _, script := range must.Get(filepath.Glob("testdata/*/*/repro")) {
 		folder := filepath.Dir(script)
+		if _, err := os.Stat(filepath.Join(folder, "mended")); err == nil {
+			continue
+		}
 		t.Run(filepath.Base(folder), func(t *testing.T) {
 			t.Parallel()
+			if commit, err := os.ReadFile(filepath.Join(folder, "release")); err == nil && exec.Command("git", "cat-file", "-e", strings.TrimSpace(string(commit))).Run() != nil {
+				t.Skip("this copy of the source has no history to build that release from")
+			}
 			_, notRacy := os.Stat(filepath.Join(folder, "racy"))
 			for try := 1; ; try++ {
 				switch code, output := run(t, script, kestrel); {

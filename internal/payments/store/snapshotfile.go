@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
-	"syscall"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/codec"
@@ -132,7 +131,9 @@ func (m *manifest) trailer() []byte {
 // openSnapshotFile reads and checks the manifest, but not the accounts.
 func openSnapshotFile(dir disk.Dir, name snapshotName, chainID chain.Hash) (*snapshotFile, error) {
 	file, err := dir.Open(name.String())
-	if err != nil {
+	if disk.IsUnreadable(err) {
+		return nil, (&snapshotFile{name: name}).damaged(err)
+	} else if err != nil {
 		return nil, err
 	}
 	s := &snapshotFile{name: name, file: file}
@@ -196,7 +197,7 @@ func (s *snapshotFile) readInto(buf []byte, offset int64, length int) ([]byte, e
 	buf = slices.Grow(buf[:0], length)[:length]
 	if _, err := s.file.ReadAt(buf, offset); errors.Is(err, io.EOF) {
 		return nil, s.damaged("it is too short")
-	} else if errors.Is(err, syscall.EIO) {
+	} else if disk.IsUnreadable(err) {
 		return nil, s.damaged(err)
 	} else if err != nil {
 		return nil, fmt.Errorf("read %s: %w", s.name, err)

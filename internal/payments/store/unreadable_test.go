@@ -12,7 +12,7 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 )
 
-// A badSector fails the reads of one byte of one file.
+// A badSector fails the reads of one byte of one file, or its opening if that is at -1.
 type badSector struct {
 	disk.Dir
 	name string
@@ -25,6 +25,9 @@ type badSectorFile struct {
 }
 
 func (d *badSector) Open(name string) (disk.File, error) {
+	if name == d.name && d.at < 0 {
+		return nil, syscall.EIO
+	}
 	file, err := d.Dir.Open(name)
 	if name == d.name {
 		file = badSectorFile{file, d.at}
@@ -41,7 +44,7 @@ func (d *badSector) Remove(name string) error {
 
 func (f badSectorFile) ReadAt(buf []byte, from int64) (int, error) {
 	if from <= f.at && f.at < from+int64(len(buf)) {
-		return 0, syscall.EIO
+		return 0, [...]error{syscall.EIO, syscall.EBADMSG}[min(f.at, 1)]
 	}
 	return f.File.ReadAt(buf, from)
 }
@@ -66,7 +69,7 @@ func TestASnapshotsFileThatCannotBeReadCountsAsDamaged(t *testing.T) {
 		if !strings.Contains(name, "snapshot-") {
 			continue
 		}
-		for _, at := range []int{0, len(must.Get(disk.ReadAll(whole, name))) - 1} {
+		for _, at := range []int{-1, 0, len(must.Get(disk.ReadAll(whole, name))) - 1} {
 			b := w.open(t, &badSector{whole.Clone(), name, int64(at)})
 			must.Pass(t, b.Finalize(tip.block()))
 			w.wantState(t, b.Final, tip)
