@@ -13,3 +13,5 @@
 **Tests.** `TestAFarTipIsKeptWhileBlocksOutrunItsHeaders` failed before.
 
 **A bug in the fix.** Seed 18 of the sweep with money then showed a busy loop. A node that had yet to read a change of rules took its kept aim for an uncommitted tip, and marked it invalid again and again. What dooms the aim is now reported of the head, as before. The same test covers that.
+
+**Still open.** The follower now keeps within about 40 blocks, but that is not always enough. On a busy machine two runs still failed, and two of four later ones took 30 s to pass. The cause was not traced.
