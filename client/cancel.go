@@ -35,7 +35,23 @@ func (w *Wallet) Cancel(ctx context.Context, keys ...string) ([]Outcome, error) 
 	if err != nil {
 		return nil, err
 	}
-	return w.voidEverySpelling(ctx, entries)
+	outcomes, err := w.voidEverySpelling(ctx, entries)
+	for i, o := range outcomes {
+		// An earlier release on another device signs the spelling that it is given.
+		if given, e := keys[i], entries[i]; o.State == Cancelled && e.Payroll == "" && given != e.Key && given != plain(given) {
+			err = cmp.Or(err, w.voidAs(ctx, given, e.Placed, &outcomes[i]))
+		}
+	}
+	return outcomes, err
+}
+
+// voidAs ends a cancelled order under one more spelling, whose outcome is then the order's.
+func (w *Wallet) voidAs(ctx context.Context, key string, placed uint64, outcome *Outcome) error {
+	outcomes, err := w.void(ctx, []*book.Entry{{Key: key, Placed: placed}})
+	if outcomes != nil {
+		*outcome = outcomes[0]
+	}
+	return err
 }
 
 func (w *Wallet) voidEverySpelling(ctx context.Context, entries []*book.Entry) ([]Outcome, error) {
@@ -47,12 +63,22 @@ func (w *Wallet) voidEverySpelling(ctx context.Context, entries []*book.Entry) (
 func (w *Wallet) voidPlain(ctx context.Context, entries []*book.Entry, outcomes []Outcome) (err error) {
 	for i, o := range outcomes {
 		if o.State == Cancelled && o.Key != plain(o.Key) {
-			more, failed := w.void(ctx, []*book.Entry{{Key: plain(o.Key), Placed: entries[i].Placed}})
-			copy(outcomes[i:], more)
-			err = cmp.Or(err, failed)
+			err = cmp.Or(err, w.voidAs(ctx, plain(o.Key), entries[i].Placed, &outcomes[i]))
 		}
 	}
 	return err
+}
+
+// followCancel voids what an earlier release signed under another spelling, if the plain one is cancelled. It has an entry even with an error.
+func (w *Wallet) followCancel(ctx context.Context, e *book.Entry) (*book.Entry, error) {
+	if e.Key == plain(e.Key) || !e.State.Live() {
+		return e, nil
+	} else if state, err := w.lookUpPlain(ctx, e); err != nil || state != Cancelled {
+		return e, err
+	}
+	_, err := w.void(ctx, []*book.Entry{e})
+	unread := w.shelf.LastUse(ctx, func(b *book.Book) { e = b.Latest(e) })
+	return e, cmp.Or(err, unread)
 }
 
 // CancelOrder ends an order by its Key and Placed, whoever has signed for it or will. A void races its payments, and costs the fee if it wins.

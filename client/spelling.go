@@ -113,6 +113,10 @@ func (w *Wallet) lookUp(ctx context.Context, order Order) (State, error) {
 	return e.entry.State, err
 }
 
+func (w *Wallet) lookUpPlain(ctx context.Context, e *book.Entry) (State, error) {
+	return w.lookUp(ctx, Order{Key: plain(e.Key), Placed: time.Unix(int64(e.Placed), 0), IfHeld: PayAnyway})
+}
+
 // spellPayroll returns the name under which the ledger has paid or else begun a payroll, or else the book's, or else the plain one.
 func (w *Wallet) spellPayroll(ctx context.Context, given string, placed uint64) (name string, err error) {
 	all := spellings(given)
@@ -155,7 +159,7 @@ func (w *Wallet) partRespelled(ctx context.Context, entries []*book.Entry) (own,
 			own = append(own, e)
 			continue
 		}
-		state, failed := w.lookUp(ctx, Order{Key: plain(e.Key), Placed: time.Unix(int64(e.Placed), 0), IfHeld: PayAnyway})
+		state, failed := w.lookUpPlain(ctx, e)
 		if state.Closed() || state == Unverified {
 			respelled = append(respelled, e)
 		} else if err = cmp.Or(err, failed); failed == nil {

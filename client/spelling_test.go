@@ -103,6 +103,19 @@ func TestWhatTheLastReleaseLeftOpenUnderAnotherSpelling(t *testing.T) {
 		s.cancels(s.wallet(), decomposed)
 		s.hasPaid()
 	})
+	tell(t, "is cancelled as given, though the book has the plain spelling", func(s story) {
+		s.lostAsGiven(new(order.as(composed)).entry())
+		s.signsAsGiven(order.entry())
+		s.cancelEnds(order, Cancelled)
+		s.hasPaid()
+	})
+	tell(t, "is not repeated once another device has cancelled it", func(s story) {
+		s.lostAsGiven(order.entry())
+		must.Get(s.bookless().CancelOrder(s.soon(), order.as(composed)))
+		s.fails(s.wallet(), order, ErrCancelled)
+		s.pendingIs(s.wallet())
+		s.hasPaid()
+	})
 	tell(t, "is stopped with no book", func(s story) {
 		s.signsAsGiven(row())
 		s.cancels(s.bookless(), decomposed)

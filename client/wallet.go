@@ -93,6 +93,9 @@ func (w *Wallet) place(ctx context.Context, order Order, e *errand) (Outcome, er
 	} else if err := e.entry.DiffersFrom(asked); err != nil {
 		return Outcome{}, err
 	}
+	if err == nil {
+		e.entry, err = w.followCancel(ctx, e.entry)
+	}
 	if err == nil && !e.entry.State.Closed() {
 		err = cmp.Or(w.glance(ctx), w.awaitDate(ctx, asked.Placed))
 	}
