@@ -90,11 +90,25 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 	})
 	run("a reader that leaves early makes no repeat of the next payment", func(t *testing.T, s shell, payee string) {
 		cmd := s.command("wallet", "pay", payee, "5")
-		must.Pass(t, must.Get(cmd.StdoutPipe()).Close())
-		_ = cmd.Run()
+		out := must.Get(cmd.StdoutPipe())
+		must.Pass(t, cmd.Start())
+		must.Get(out.Read(make([]byte, 1)))
+		must.Pass(t, out.Close())
+		_ = cmd.Wait()
 		s.says("wallet pay " + payee + " 5")
 		s.hasFinal(payee, 10)
 	})
+	for name, flags := range map[string]string{"text": "", "JSON": " --json"} {
+		run("a command that could print no outcome is repeated, in "+name, func(t *testing.T, s shell, payee string) {
+			cmd := s.command(strings.Fields("wallet pay " + payee + " 5" + flags)...)
+			must.Pass(t, must.Get(cmd.StdoutPipe()).Close())
+			if cmd.Run() == nil {
+				t.Error("the command succeeded with no reader")
+			}
+			s.says("wallet pay " + payee + " 5 --wait final")
+			s.hasFinal(payee, 5)
+		})
+	}
 	run("advice can be pasted into a shell", func(t *testing.T, s shell, payee string) {
 		pay := "wallet pay " + payee + " 5 --id Jo's-$25 --node " + swallowing(t, net.URLs[0])
 		s.sending(pay).kill()

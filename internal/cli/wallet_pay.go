@@ -105,7 +105,10 @@ func (c *walletPayCommand) carryOut(ctx context.Context, nodes *client.Client, w
 		return err
 	}
 	signal.Ignore(syscall.SIGPIPE) // a reader that has seen enough must not leave the order untold
-	return errors.Join(kind.report(order.To, outcome), earlier.tell(outcome.Key))
+	if err = kind.report(order.To, outcome); errors.Is(err, errUnwritten) {
+		return err
+	}
+	return errors.Join(err, earlier.tell(outcome.Key))
 }
 
 // order asks nobody about the payee of one that the book has, since that has been checked.

@@ -94,12 +94,24 @@ var statusWords = map[chain.Status]struct{ label, meaning string }{
 	chain.StatusDropped:   {"DROPPED", "Did not pay, and never can."},
 }
 
+// errUnwritten says that not even a payment's status reached the reader.
+var errUnwritten = errors.New("the outcome could not be printed")
+
+func unwritten(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errUnwritten, err)
+}
+
 func (f *walletFlags) printOutcome(o client.Outcome) error {
 	if f.JSON {
-		return printJSON(show(o))
+		return unwritten(printJSON(show(o)))
 	}
 	words := statusWords[o.Receipt.Status]
-	fmt.Printf("%s\n%s\n", words.label, words.meaning)
+	if _, err := fmt.Printf("%s\n%s\n", words.label, words.meaning); err != nil {
+		return unwritten(err)
+	}
 	rows := newTable()
 	if o.Receipt.Reason != "" {
 		rows.add("  reason", o.Receipt.Reason)

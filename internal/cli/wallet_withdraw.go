@@ -66,10 +66,10 @@ func (c *walletWithdrawCommand) printWithdrawal(outcome client.Outcome, claimed 
 	if !c.JSON {
 		return errors.Join(c.printOutcome(outcome), c.printClaim(claimed))
 	}
-	return printJSON(struct {
+	return unwritten(printJSON(struct {
 		shownOutcome
 		Claim api.Claimed `json:"claim"`
-	}{show(outcome), claimed})
+	}{show(outcome), claimed}))
 }
 
 type walletClaimCommand struct {
