@@ -81,6 +81,11 @@ func (p *Payment) IsVoid() bool {
 	return kind == KindVoid || kind == KindNonce && p.Amount == 0 && p.Reference == 0 && p.To == p.From
 }
 
+// NonceVoid returns the unsigned void of a nonce, which lasts as long from since as an order's payment would.
+func NonceVoid(sender Key, nonce, since uint64) Payment {
+	return Payment{From: sender, To: sender, Nonce: nonce, Expires: since + uint64(OrderLife/time.Second)}
+}
+
 // Append adds the binary form to buf.
 func (p *Payment) Append(buf []byte) []byte {
 	buf = slices.Grow(buf, PaymentSize)[:len(buf)+PaymentSize]

@@ -154,10 +154,17 @@ func (t *teller) seeConverted(ctx context.Context, node string, see func() (book
 	if t.Converting != nil && !t.toldOfConvert.Swap(true) {
 		t.Converting()
 	}
-	r, err := t.client.postOrder(ctx, node, t.signed(chain.Conversion(t.payer, s.Account.Nonce, s.Second)), Final, t.client.nodes.Patience)
-	if err != nil {
+	conversion := t.signed(chain.Conversion(t.payer, s.Account.Nonce, s.Second))
+	r, err := t.client.postOrder(ctx, node, conversion, Final, t.client.nodes.Patience)
+	switch {
+	case err != nil:
 		return s, nodes.Plain(err)
-	} else if r.entered != nil {
+	case r.waitsFor(chain.ReasonRevokedGap):
+		void := t.signed(chain.NonceVoid(t.payer, s.Account.Nonce, s.Second))
+		return s, cmp.Or(t.client.closeGap(ctx, node, conversion, void), errRevokedFirst)
+	case r.waitsFor(chain.ReasonRevokedFirst):
+		return s, errRevokedFirst
+	case r.entered != nil:
 		if err := t.keeper.Learn(ctx, r.entered.forBook()); err != nil {
 			return s, err
 		}

@@ -54,6 +54,8 @@ type toyChain struct {
 	// carry is what a reset has discarded and will bring back.
 	carry []*toyBlock
 	pool  []chain.Payment
+	// revoked is a nonce payment in the pool, which no conversion may pass.
+	revoked chain.Payment
 	// posted has every payment that a node has seen, in order, and entered the place of those in blocks.
 	posted  []chain.Payment
 	seen    map[chain.Payment]bool
@@ -71,7 +73,9 @@ type toyFaults struct {
 	// deaf nodes keep a payment to themselves, until replay.
 	down, stalled, unanchored, deaf bool
 	// splitter is a node that calls every range of the table too large.
-	splitter   string
+	splitter string
+	// gapper is a node that says of every conversion that a revoked payment waits for its nonce.
+	gapper     string
 	anchorDown bool
 	// handovers are shown by all nodes but the thief.
 	handovers []chain.Handover

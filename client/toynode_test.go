@@ -106,6 +106,8 @@ func (n toyNode) post(p chain.Payment) (o api.Outcome) {
 		o.Error = api.Refuse(api.CodeExpired, "too late")
 	case p.Kind().NamesOrder() && !converts && !account.TakesOrders():
 		o.Error = api.Refuse(api.CodeNeedsConversion, "convert")
+	case converts && (slices.Contains(n.pool, n.revoked) || n.name == n.gapper):
+		o.Status, o.Reason = chain.StatusPending, chain.ReasonRevokedGap
 	default:
 		if o.Status = chain.StatusPending; !n.deaf && !slices.Contains(n.pool, p) {
 			n.pool = append(n.pool, p)
@@ -215,6 +217,8 @@ func (n toyNode) answer(path []string, payments []chain.Payment, bulk bool) any 
 		return api.NewBulkAnswer(outcomes)
 	case payments != nil && outcomes[0].Error != nil && (path[0] != "orders" || !slices.Contains([]api.Code{api.CodeOrderClosed, api.CodeExpired}, outcomes[0].Error.Code)):
 		return outcomes[0].Error
+	case path[0] == "orders" && outcomes[0].Reason != "":
+		return receiptproof.OrderReport{Outcome: chain.OrderOpen, Posted: &outcomes[0].Receipt}
 	case path[0] == "orders":
 		return n.report(payments[0].OrderKey(), payments[0].Since())
 	case payments != nil:

@@ -108,6 +108,9 @@ const (
 	GivenUp    = "given_up"
 	Overdraft  = "overdraft"
 	NewAccount = "new_account"
+	// Only a conversion has these.
+	RevokedFirst = "revoked_first"
+	RevokedGap   = "revoked_gap"
 )
 
 // Receipt is what a node says of a payment.

@@ -12,4 +12,4 @@
 
 **Tests.** `TestNoConversionEndsABlockedPayment` failed before.
 
-**Still open.** A tester, a model, showed that the wallet neither closes such a gap nor names it, and only times out. The fix stays, since the payment was lost outright before. We did not have the wallet void its next nonce whenever a conversion is slow: that could release a payment which its payer had left behind a gap on purpose. A node must first say that a revoked payment is what waits.
+**What it broke.** [The wallets could not pay from such a key](blocked-payment-locks-wallet-out.md).

@@ -1,7 +1,16 @@
 // The payments that can be signed for an order.
 
 import { digest } from "./digest.js";
-import { conversionKey, naming, numbers, type OrderKey, seriesFlag, stopKeyOf, type Unsigned } from "./kinds.js";
+import {
+  conversionKey,
+  naming,
+  numbers,
+  type OrderKey,
+  orderLifeSeconds,
+  seriesFlag,
+  stopKeyOf,
+  type Unsigned,
+} from "./kinds.js";
 import { type Hex, max, type Payment } from "./shapes.js";
 
 export type Terms = Pick<Payment, "to" | "amount" | "reference">;
@@ -55,6 +64,13 @@ export const stopOf = (payer: Hex, seriesHash: Hex, key: OrderKey, since: bigint
 export const conversionOf = (payer: Hex, next: bigint, since: bigint): Unsigned => ({
   ...toSelf(payer, next),
   ...naming("stop", conversionKey, since),
+});
+
+/** Returns the void of a nonce, which lasts as long from since as an order's payment would. */
+export const nonceVoidOf = (payer: Hex, nonce: bigint, since: bigint): Unsigned => ({
+  ...toSelf(payer, 0n),
+  nonce,
+  expires: since + orderLifeSeconds,
 });
 
 const toSelf = (payer: Hex, reference: bigint) => ({ from: payer, to: payer, amount: 0n, reference });

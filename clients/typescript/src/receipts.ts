@@ -98,6 +98,8 @@ export class Wait {
   #stayMs: number;
   /** Whether some node, in the last round, said that the payment can enter no block as things stand. */
   wasTurnedAway = false;
+  /** The nodes that said, in the last round, that revoked payments wait for a conversion's nonce. */
+  readonly sawGap = new Set<Node>();
   readonly id: Hex;
   /** The nodes whose history begins after the payment's nonce or order was used. */
   readonly #tooYoung = new Set<Node>();
@@ -129,6 +131,7 @@ export class Wait {
   /** Tries each node once. It returns nothing as soon as the payment is no longer wanted. */
   round(isWanted = async () => true): Promise<Proven | undefined> {
     this.wasTurnedAway = false;
+    this.sawGap.clear();
     const visit = async (node: Node) => ((await isWanted()) ? this.#visit(node) : undefined);
     return this.chain.nodes.sweep(this.signal, visit).catch((error: unknown) => {
       throw this.#taken || this.wasTurnedAway ? new Error(messageOf(error)) : error;
@@ -179,6 +182,11 @@ export class Wait {
       ensure(!covers.cutOff, cutOff);
       if (onChange) await this.#showProgress(node, said);
       ensure(said.reason !== "given_up", "it is overloaded, and has given the payment up");
+      if (said.reason === "revoked_gap") this.sawGap.add(node);
+      ensure(
+        said.reason !== "revoked_gap" && said.reason !== "revoked_first",
+        "the key's conversion waits until the payments that a reset has revoked are included again, or have expired",
+      );
       if (performance.now() - began > this.#stayMs) {
         this.#stayMs = Math.max(chain.patienceMs, Math.min(1.5 * this.#stayMs, longestStayMs));
         const gap = said.waits_for_nonce === undefined ? "" : `, and waiting for a payment with nonce ${said.waits_for_nonce}`;

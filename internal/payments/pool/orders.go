@@ -227,5 +227,11 @@ func (p *Pool) whyOrder(now chain.Time, payment *chain.Payment) chain.Reason {
 		return chain.ReasonGivenUp
 	}
 	account, _, _ := p.head.Head(payment.From)
+	if next, converts := payment.Converts(); converts && p.rivalsOwed(payment) {
+		if next == account.Nonce && p.isGap(payment.From, next, now) {
+			return chain.ReasonRevokedGap
+		}
+		return chain.ReasonRevokedFirst
+	}
 	return p.rationFor(payment, account.Balance)
 }

@@ -134,3 +134,32 @@ func TestOpenAnOwedPaymentFailsAheadOfAShelvedFunder(t *testing.T) {
 	r.pool.Reinclude(r.Now, Orphan{ID: chain.Hash{1}, Lot: r.lot(rent)})
 	r.expectOpenFailure(r.selected(), rent)
 }
+
+func TestAConversionSaysWhatItsKeysRevokedPaymentsWaitFor(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	r.block(r.Pay(4, 1, 5, 0))
+	conversion := r.Signed(chain.Conversion(r.Pay(4, 1, 5, 0).From, 1, r.Now.Seconds()))
+	r.submit(conversion)
+	says := func(when string, want chain.Reason) {
+		if got := r.pool.Why(r.Now, &conversion, conversion.ID(r.ChainID)); got != want {
+			t.Errorf("%s it says %q, want %q", when, got, want)
+		}
+	}
+	says("with nothing owed", "")
+	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(r.Pay(4, 1, 5, 3))})
+	says("while orphans are coming", chain.ReasonRevokedFirst)
+	r.pool.NoteAllRead(true)
+	says("once all are read", chain.ReasonRevokedGap)
+	r.pool.Reinclude(r.Now, Orphan{ID: chain.Hash{1}, Lot: r.lot(r.Pay(4, 1, 5, 1))})
+	says("if its own nonce is owed", chain.ReasonRevokedFirst)
+}
+
+func TestNoConversionEndsTheOrdersBehindABlockedOne(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	r.block(r.Pay(4, 1, 5, 0))
+	order := r.PayOrder(r.Order(4, "", "first"), 5)
+	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(r.Signed(chain.Conversion(order.From, 2, order.Since()-1)), order)})
+	if other := r.Signed(chain.Conversion(order.From, 1, r.Now.Seconds())); !r.refuses(other) || len(r.selected(other)) > 0 {
+		t.Error("it may pass")
+	}
+}

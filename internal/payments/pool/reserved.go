@@ -119,6 +119,9 @@ func (p *Pool) reserve(now chain.Time) {
 // addBlocked lets the sender's nonce payments pass, since one of those may be what it waits for.
 func (r *reservations) addBlocked(payment *chain.Payment) {
 	_, against := clashesOf(payment)
+	if _, converts := payment.Converts(); converts { // another would end the orders behind it
+		against = append(against, clash{from: payment.From, class: byOrders})
+	}
 	r.add(*payment, slices.DeleteFunc(against, func(group clash) bool { return group.class == byNonces || payment.ExpiredAt(r.at) })...)
 }
 
@@ -177,4 +180,15 @@ func (p *Pool) rivalsOwed(payment *chain.Payment) bool {
 func (p *Pool) rivalsReserved(payment *chain.Payment, at chain.Time) bool {
 	early, blocked := p.reservedEarly.Load(), p.reserved.Load() // in the order that a payment moves
 	return (blocked.added.Load() > 0 && blocked.rival(*payment, at)) || (early.added.Load() > 0 && early.rival(*payment, at)) || p.owed.shelved.rival(payment, at)
+}
+
+// isGap reports that no orphan which can be had has a payment that could still take a nonce.
+func (p *Pool) isGap(sender chain.Key, nonce uint64, now chain.Time) bool {
+	void, at := chain.NonceVoid(sender, nonce, now.Seconds()), p.BatchTime(now)
+	if !p.owed.allRead.Load() || p.rivalsReserved(&void, at) {
+		return false
+	}
+	p.owedMu.Lock()
+	defer p.owedMu.Unlock()
+	return p.owed.line == nil || !slices.ContainsFunc(p.owed.line.picked, func(ready *chain.Payment) bool { return ready.From == sender })
 }

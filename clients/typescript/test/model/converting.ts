@@ -53,6 +53,21 @@ export const converting: Stories = {
     same(s.cluster.ledger.uses.length, "5");
   },
 
+  async "the gap before a revoked payment is closed"(s) {
+    await s.enter(byNonce(0, order(1)));
+    s.cluster.replay([byNonce(2, order(2))]);
+    for (const node of s.cluster.nodes) node.revokedNonce = 2n;
+    await s.wallet.pay(order(3), "final");
+    await s.paid("1,0,2,0,3");
+  },
+
+  async "but not on one node's word"(s) {
+    await s.enter(byNonce(0, order(1)));
+    s.cluster.nodes[0].revokedNonce = 2n;
+    await s.wallet.pay(order(3), "final");
+    await s.paid("1,0,3");
+  },
+
   async "a nonce payment that beats the conversion is found"(s) {
     await s.enter(byNonce(0, order(1)));
     s.cluster.anchorHeld = true;

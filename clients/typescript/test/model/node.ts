@@ -22,6 +22,8 @@ export class ModelNode {
   /** The most that one proof of the table may be asked for. */
   mostRecords = Infinity;
   handovers: Handover[] = [];
+  /** A revoked payment has this nonce, and no conversion may pass it. */
+  revokedNonce = -1n;
   /** The first block that it keeps. */
   first = 1;
   /** The chain as it was when the node was left behind. It does not know that it is cut off. */
@@ -55,7 +57,7 @@ export class ModelNode {
       if (expiryOf(payment) < Math.floor(now)) return refusal(422, "expired");
       if (kindOf(payment) !== "nonce" && sinceOf(payment) > now + 30) return refusal(422, "dated_ahead");
       if (kindOf(payment) !== "nonce" && !isConversion(payment) && needsConversion(head)) return refusal(422, "needs_conversion");
-      this.pool.set(id, payment);
+      if (!this.#endsRevoked(payment)) this.pool.set(id, payment);
     }
     this.known.set(id, payment);
     return this.#receipt(id, "");
@@ -125,8 +127,11 @@ export class ModelNode {
     if (!payment) return refusal(404, "not_found");
     if (part) return decided ? [200, decided.proof] : refusal(409, "no_proof");
     if (decided) return [200, { id, status: decided.status, fork: this.ledger.fork }];
+    if (this.#endsRevoked(payment)) return [200, { id, status: "pending", reason: "revoked_gap" }];
     return [200, { id, status: "pending", reason: this.pool.has(id) && !this.#isClosed(payment) ? undefined : "given_up" }];
   }
+
+  #endsRevoked = (payment: Payment) => isConversion(payment) && payment.reference <= this.revokedNonce;
 
   #isClosed = (payment: Payment) => expiryOf(payment) < this.time.now / 1000 || sinceOf(payment) <= this.ledger.final.table.floor;
 
