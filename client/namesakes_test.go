@@ -62,3 +62,33 @@ func TestAStopDoesNotCancelAPayrollThatSharesItsSeries(t *testing.T) {
 		s.hasPaid()
 	})
 }
+
+func TestAPrunedNamesakeDoesNotPassForThePayroll(t *testing.T) {
+	tell(t, "by its rows", func(s story) {
+		one, other := s.namesakes()
+		s.runs(s.bookless(), payrollOf(one, 1), nil)
+		s.prune()
+		s.runs(s.bookless(), payrollOf(other, 2), nil)
+		s.prune()
+		s.runs(s.bookless(), payrollOf(other, 3), ErrPayrollChanged)
+		s.runs(s.bookless(), payrollOf(one, 3), ErrPayrollChanged)
+		s.hasPaid(1, 2)
+	})
+	tell(t, "by its cancel", func(s story) {
+		one, other := s.namesakes()
+		s.losesElsewhere(payrollOf(one, 1))
+		s.cancels(s.bookless(), one)
+		s.prune()
+		s.runs(s.bookless(), payrollOf(other, 2), nil)
+		s.runs(s.bookless(), payrollOf(one, 1), ErrCancelled)
+		s.hasPaid(2)
+	})
+	tell(t, "nor does the payroll's early cancel pass for the namesake's", func(s story) {
+		one, other := s.namesakes()
+		s.runs(s.bookless(), payrollOf(one, 1), nil)
+		s.cancels(s.bookless(), other)
+		s.prune()
+		s.runs(s.bookless(), payrollOf(other, 2), ErrCancelled)
+		s.hasPaid(1)
+	})
+}

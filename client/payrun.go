@@ -23,12 +23,12 @@ const (
 	largestWindow = 8 * api.MaxBulkPayments
 	// worthAnchoring is about how many rows can be proven one by one in the second that a block needs to become final.
 	worthAnchoring = 10_000
-	// lifeToSpare is how long a row's payment must still have, or it is signed anew.
+	// lifeToSpare is how long a row's payment must still have, or its sheet is sealed anew.
 	lifeToSpare = 60
 	noRound     = -1
 )
 
-// errUnsealed ends a run whose rows have moved on from the round that it has sealed.
+// errUnsealed ends a run whose seal has run out, or whose rows have moved on from its round.
 var errUnsealed = errors.New("the payroll was stopped while it ran")
 
 // A payrun is one call's work on rows of one payroll. It posts them in windows, and closes them by proofs of their series.
@@ -45,8 +45,9 @@ type payrun struct {
 	// seen is the last sight, until which every open row is clear. It is nil before the first.
 	seen   *book.Sight
 	window int
-	// sealed is the only round in which it may sign.
+	// sealed is the only round in which it may sign, and since the second of that round's seal. So no row can enter once the ledger has forgotten its seal.
 	sealed int
+	since  uint64
 }
 
 type row struct {
@@ -222,6 +223,11 @@ func (r *payrun) settle(b *book.Book, rows []*row) {
 	}
 }
 
+// lasts reports whether a row that is signed from a second has time to enter.
+func (t *teller) lasts(since uint64, s book.Sight) bool {
+	return !s.Outlasts(since) && !t.expired(since-min(since, lifeToSpare))
+}
+
 // sign returns those of some rows that have a payment to post.
 func (r *payrun) sign(b *book.Book, rows []*row) (signed []*row, err error) {
 	var unsigned []*chain.Payment
@@ -234,12 +240,11 @@ func (r *payrun) sign(b *book.Book, rows []*row) (signed []*row, err error) {
 			continue
 		case r.aim == toPay && e.Round != r.sealed:
 			return nil, nodes.Halt(errUnsealed)
-		case r.aim == toPay && (e.State != Sent || !b.Enters(e.Since, *r.seen) || r.expired(e.Since-min(e.Since, lifeToSpare))):
-			since := b.Since(e, *r.seen)
-			if err := r.checkSince(since); err != nil {
-				return nil, err
+		case r.aim == toPay && (e.State != Sent || !b.Enters(e.Since, *r.seen) || !r.lasts(e.Since, *r.seen)):
+			if !r.lasts(r.since, *r.seen) {
+				return nil, nodes.Halt(errUnsealed)
 			}
-			row.entry, row.made = b.Put(e.WithSigned(Sent, e.Unsigned(r.payer, since))), true
+			row.entry, row.made = b.Put(e.WithSigned(Sent, e.Unsigned(r.payer, r.since))), true
 			unsigned = append(unsigned, row.entry.Payment)
 		}
 		signed = append(signed, row)
@@ -288,17 +293,29 @@ func (r *payrun) await(ctx context.Context, node string, p *chain.Payment, want 
 
 // proveCommitted needs a proof for each row, since the ledger's table is proven only once it is anchored.
 func (r *payrun) proveCommitted(ctx context.Context, node string, rows []*row) error {
-	payments, byPayment := []*chain.Payment{}, map[chain.Hash]*row{}
+	payments, byKey := []*chain.Payment{}, map[chain.OrderKey]*row{}
 	for _, row := range rows {
 		if p := row.entry.Payment; p != nil {
-			payments, byPayment[p.ID(r.client.ChainID())] = append(payments, p), row
+			payments, byKey[p.OrderKey()] = append(payments, p), row
 		}
 	}
-	proofs, err := r.client.proveEntered(ctx, node, payments, Committed)
+	proofs, err := proveEach(ctx, payments, func(ctx context.Context, p *chain.Payment) (Outcome, error) {
+		outcome, err := r.client.proveFirm(ctx, node, p.ID(r.client.ChainID()), Committed)
+		if err == nil || p.Kind() != chain.KindOrder {
+			return outcome, err
+		}
+		// Another book may have signed the row from another second.
+		if report, err := r.client.getOrder(ctx, node, r.payer, p.OrderKey(), r.seen.Second); err == nil && report.entered != nil {
+			if o := report.entered; o.Payment.Kind() == chain.KindOrder && book.TermsOf(o.Payment) == book.TermsOf(p) {
+				return *o, nil
+			}
+		}
+		return outcome, err
+	})
 	return cmp.Or(r.keeper.Save(ctx, func(b *book.Book) {
 		for _, proof := range proofs {
 			b.Learn(proof.forBook())
-			row := byPayment[proof.Receipt.ID]
+			row := byKey[proof.Payment.OrderKey()]
 			row.entry, row.proof = b.Latest(row.entry), proof
 		}
 	}), err)

@@ -23,36 +23,51 @@ func noteSource(b *book.Book, payroll *Payroll, source string) {
 	}
 }
 
+// An outlook is what a plan goes by, beside the book.
+type outlook struct {
+	seen book.Sight
+	// alike are the key's recent payments that are like a row.
+	alike []api.AccountPayment
+	// balance is the committed one, which has already paid for so many seals and stops that the sight lacks.
+	balance uint64
+	prepaid int
+	fees    tariff
+	now     chain.Time
+	// lasts reports whether rows can still be signed from a seal.
+	lasts func(seal book.Record) bool
+}
+
 // newPlan works out what a run would do. It changes nothing.
-func newPlan(b *book.Book, payroll *Payroll, s book.Sight, alike []api.AccountPayment, balance uint64, fees tariff, now chain.Time) *Preview {
+func newPlan(b *book.Book, payroll *Payroll, o outlook) *Preview {
 	p := &Preview{
-		Total: new(big.Int), Fees: new(big.Int), Owed: new(big.Int), Balance: balance, RepeatedIn: map[string]int{},
-		payroll: payroll, seen: s, stopping: b.Payrolls[payroll.Name].Stop != nil, adopted: map[int]book.Stranger{},
+		Total: new(big.Int), Fees: new(big.Int), Owed: new(big.Int), Balance: o.balance, RepeatedIn: map[string]int{},
+		payroll: payroll, seen: o.seen, stopping: b.Payrolls[payroll.Name].Stop != nil, adopted: map[int]book.Stranger{},
 	}
-	p.findRound(b)
+	p.findRound(b, o)
 	p.findRows(b)
 	p.findMissing(b)
-	p.findReuse(b, now)
+	p.findReuse(b, o.now)
 	p.reopen(b)
 	p.Clashing = clashing(b.Payer, p.entries, p.missing)
 	p.findDuplicates()
 	p.findRepeated(b)
-	p.findPaidElsewhere(b, alike)
+	p.findPaidElsewhere(b, o.alike)
 	p.findHeld(b)
 	p.listSkipped()
-	p.count(b, fees.meter())
-	p.Converts = !s.Account.TakesOrders() && p.Due+p.Open > 0
+	p.count(b, o.fees.meter())
+	p.Converts = !o.seen.Account.TakesOrders() && p.Due+p.Open > 0
 	return p
 }
 
-func (p *Preview) findRound(b *book.Book) {
+func (p *Preview) findRound(b *book.Book, o outlook) {
 	rows := make([]book.Terms, len(p.payroll.Orders))
 	for i := range rows {
 		rows[i] = p.payroll.Orders[i].terms()
 	}
 	p.sheet = book.SheetHash(rows)
 	rounds := b.Rounds(p.payroll.Name, book.Seconds(p.payroll.Placed))
-	p.round, p.toSeal = rounds.For(p.sheet)
+	p.round, p.toSeal = rounds.For(p.sheet, o.lasts)
+	p.toSeal = max(p.toSeal-o.prepaid, 0)
 	p.waivedGap, p.stoppedAgain = rounds.HaveWaivedGap(p.seen), rounds.StoppedAgain()
 	p.replaces = len(rows) > 0 && p.round > rounds.Open()
 }

@@ -34,6 +34,8 @@ var (
 	ErrHeldPruned = fmt.Errorf("%w, and the nodes have pruned some payments of that time", ErrHeld)
 )
 
+var errStoppedAgain = fmt.Errorf("%w, from another device, so finish it from this one; as far as that device knows, %w", ErrStopping, ErrCancelled)
+
 const namesShown = 12
 
 // A SkippedRow is a row, by its index, and the nonce payment that would count as its own.
@@ -127,7 +129,7 @@ func (p *Preview) Err() error {
 	case p.waivedGap:
 		return ErrRoundsWaived
 	case p.stoppedAgain && p.Due+p.Open > 0 && payroll.IfCancelled != PayAnyway:
-		return fmt.Errorf("%w, from another device, so finish it from this one; as far as that device knows, %w", ErrStopping, ErrCancelled)
+		return errStoppedAgain
 	case p.stopping:
 		return ErrStopping
 	case open >= 0 || (len(p.Missing) > 0 && !payroll.Corrected): // A corrected amount would be paid on top of the first.

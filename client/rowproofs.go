@@ -112,12 +112,19 @@ func (c *Client) proveListed(ctx context.Context, node string, rows []api.Accoun
 
 // proveEntered holds a node to its word that some payments have entered. It has proofs even with an error.
 func (c *Client) proveEntered(ctx context.Context, node string, payments []*chain.Payment, want Firmness) ([]*Outcome, error) {
+	return proveEach(ctx, payments, func(ctx context.Context, p *chain.Payment) (Outcome, error) {
+		return c.proveFirm(ctx, node, p.ID(c.ChainID()), want)
+	})
+}
+
+// proveEach ends at the first error.
+func proveEach(ctx context.Context, payments []*chain.Payment, prove func(context.Context, *chain.Payment) (Outcome, error)) ([]*Outcome, error) {
 	proofs := make([]*Outcome, len(payments))
 	proving, ctx := errgroup.WithContext(ctx)
 	proving.SetLimit(nodes.CallsAtOnce)
 	for i, p := range payments {
 		proving.Go(func() error {
-			outcome, err := c.proveFirm(ctx, node, p.ID(c.ChainID()), want)
+			outcome, err := prove(ctx, p)
 			if err == nil && !outcome.Receipt.Batch.IsZero() {
 				proofs[i] = &outcome
 			}

@@ -24,11 +24,13 @@ type sealing struct {
 	plan *Preview
 	// round is the one that it is trying to seal.
 	round int
+	// stoppedStray says that it has itself stopped an ended round again.
+	stoppedStray bool
 }
 
-// sealAndRun seals again if the rows' round is stopped, and not by a cancel.
+// sealAndRun seals again if the seal runs out, or the rows' round is stopped, and not by a cancel.
 func sealAndRun(ctx context.Context, run *payrun, plan *Preview) error {
-	s := sealing{run, plan, plan.round}
+	s := sealing{payrun: run, plan: plan, round: plan.round}
 	for len(run.open(run.rows)) > 0 || plan.replaces {
 		err := run.client.nodes.Persist(ctx, func(node string) error { return s.step(ctx, node) })
 		if err == nil {
@@ -68,10 +70,11 @@ func (s *sealing) next(b *book.Book) (*chain.Payment, error) {
 	placed := book.Seconds(s.plan.payroll.Placed)
 	rounds, since := b.Rounds(s.plan.payroll.Name, placed), b.Since(&book.Entry{Placed: placed}, *s.seen)
 	open := rounds.Open()
-	for round := range open {
-		if stop, _ := rounds.Stop(round); !s.seen.Includes(stop.Moment()) { // a row may have paid just before it
-			return nil, errors.New("it is behind a stop of the payroll")
-		}
+	if err := checkStopsSeen(rounds, *s.seen); err != nil {
+		return nil, err
+	}
+	if rounds.HaveWaivedGap(*s.seen) {
+		return nil, nodes.Halt(ErrRoundsWaived)
 	}
 	for ; s.round < open; s.round++ {
 		if rounds.Cancelled(s.round) {
@@ -79,19 +82,37 @@ func (s *sealing) next(b *book.Book) (*chain.Payment, error) {
 			return nil, nil
 		}
 	}
-	seal, sealed := rounds.Seal(s.round)
+	seal, sealed := rounds.LastSeal(s.round)
+	stray, strays := rounds.Stray(*s.seen)
 	switch sheet, known := rounds.Sheet(s.round); {
 	case !sealed:
 		return new(rounds.NewSeal(s.round, s.plan.sheet, since)), s.checkSince(since)
-	case !known:
+	case !known || !s.seen.Includes(seal.Moment()):
 		return nil, errors.New("it does not show which sheet has sealed the payroll")
 	case sheet != s.plan.sheet:
 		return nil, nodes.Halt(fmt.Errorf("%w, and has sealed that", ErrOtherSheet))
+	case rounds.StoppedAgain() && !s.stoppedStray && s.plan.payroll.IfCancelled != PayAnyway:
+		return nil, nodes.Halt(errStoppedAgain)
+	case strays:
+		s.stoppedStray = true
+		return new(rounds.NewStop(stray, since)), s.checkSince(since)
 	case open < s.round: // a stop of the seal's own second would pass for a cancel
 		return new(rounds.NewStop(open, max(since, seal.Second+1))), s.checkSince(since)
+	case !s.lasts(seal.Second, *s.seen) && len(s.open(s.rows)) > 0:
+		return new(rounds.NewSeal(s.round, s.plan.sheet, max(since, seal.Second+1))), s.checkSince(since)
 	}
-	s.sealed = s.round
+	s.sealed, s.since = s.round, seal.Second
 	return nil, nodes.Halt(s.checkWhole(b))
+}
+
+// checkStopsSeen is an error if a row may have paid between a sight and a stop that the book knows.
+func checkStopsSeen(rounds book.Rounds, s book.Sight) error {
+	for round := range rounds.Open() {
+		if stop, _ := rounds.LastStop(round); !s.Includes(stop.Moment()) {
+			return errors.New("it is behind a stop of the payroll")
+		}
+	}
+	return nil
 }
 
 // checkWhole looks again for paid rows that the sheet lacks. Another sheet's could still pay when the plan was made.
@@ -100,10 +121,24 @@ func (s *sealing) checkWhole(b *book.Book) error {
 	for _, row := range s.rows {
 		again.entries = append(again.entries, b.Settled(row.entry, *s.seen))
 	}
-	if again.findMissing(b); len(again.Missing)+again.MissingElsewhere > len(s.plan.Missing)+s.plan.MissingElsewhere {
+	if again.findMissing(b); !s.plan.allows(&again) {
 		return fmt.Errorf("%w, and has just paid a row that this one lacks", ErrOtherSheet)
 	} else if again.withdrawn != nil {
 		b.Write(book.Page{Withdrawn: again.withdrawn})
 	}
 	return nil
+}
+
+// allows reports whether a later plan's missing rows are among this one's. Those of other books are final, so they can only grow.
+func (p *Preview) allows(later *Preview) bool {
+	known, others := make(map[string]bool, len(p.missing)), later.MissingElsewhere
+	for _, e := range p.missing {
+		known[e.Key] = true
+	}
+	for _, e := range later.missing {
+		if !known[e.Key] {
+			others++
+		}
+	}
+	return others <= p.MissingElsewhere
 }

@@ -70,6 +70,14 @@ func TestAChangedRowNeverPaysBesideTheFirst(t *testing.T) {
 		}
 		s.hasPaid(3, 5)
 	})
+	tell(t, "that pays in the place of a corrected row which a reset undid", func(s story) {
+		must.Get(s.wallet().PayMany(s.soon(), payrollOf("a", 5).but(meanwhile(func() { s.with(func() { s.unanchored = true }) })), Committed))
+		s.with(func() { s.reset(false); s.posted, s.unanchored = nil, false })
+		s.losesUnsealed(s.bookless(), payrollOf("a", 6))
+		time.AfterFunc(500*time.Millisecond, func() { s.with(s.replay) })
+		s.runs(s.wallet(), payrollOf("a", 4).but(corrected), ErrOtherSheet)
+		s.hasPaid(6)
+	})
 	tell(t, "that a running payroll has yet to sign, from the same book", func(s story) {
 		rows := upTo(firstWindow + 10)
 		other := payrollOf("a", append(slices.Clone(rows), 400)...)
@@ -126,6 +134,14 @@ func TestAChangeOfSheetKeepsEveryCancel(t *testing.T) {
 		}
 		s.hasPaid()
 	})
+	tell(t, "of the payroll, just after the change, while the anchor is down", func(s story) {
+		s.losesElsewhere(payrollOf("a", 1))
+		_, _ = s.bookless().PayMany(s.within(time.Minute), payrollOf("a", 2).but(meanwhile(func() {
+			s.with(func() { s.unanchored, s.anchorDown = true, true })
+			_, _ = s.bookless().CancelPayroll(s.soon(), "a", time.Time{})
+		})), Final)
+		s.hasPaid()
+	})
 	for _, after := range []time.Duration{0, 1, 2, 3, 4} {
 		tell(t, "of the payroll, at any step of the change", func(s story) {
 			s.loses(payrollOf("a", 1, 2))
@@ -140,7 +156,9 @@ func TestAChangeOfSheetKeepsEveryCancel(t *testing.T) {
 }
 
 func TestWhatASealCosts(t *testing.T) {
-	tell(t, "one fee, and two for each change", func(s story) {
+	charging := usualWorld()
+	charging.genesis.Fee = 1
+	tellIn(t, "one fee, and two for each change", charging, func(s story) {
 		s.loses(payrollOf("a", 1, 2))
 		s.losesElsewhere(payrollOf("a", 2, 1))
 		s.prune()
@@ -161,6 +179,27 @@ func TestWhatASealCosts(t *testing.T) {
 		s.hasPaid(1, 2)
 		s.hasEntered(chain.KindStop, 1)
 	})
+	tellIn(t, "one more, if its rows have expired", charging, func(s story) {
+		s.loses(payrollOf("a", 1))
+		s.passes(time.Hour)
+		if fees := must.Get(s.wallet().Preview(s.soon(), payrollOf("a", 1))).Fees; fees.Uint64() != 2*s.genesis.Fee {
+			s.Errorf("the preview has fees of %s", fees)
+		}
+		s.runs(s.wallet(), payrollOf("a", 1), nil)
+		s.hasEntered(chain.KindVoid, 2)
+		s.hasEntered(chain.KindStop, 0)
+	})
+	for spare, want := range []bool{false, true} {
+		tellIn(t, "once, though it is not final when the run is repeated", charging, func(s story) {
+			p := payrollOf("a", s.balance-2*s.genesis.Fee-10)
+			s.with(func() { s.unanchored = true })
+			_, _ = s.wallet().PayMany(s.soon(), p, Final)
+			s.commits(s.bookless(), s.dated(11-s.genesis.Fee-uint64(spare)))
+			if err := must.Get(s.wallet().Preview(s.soon(), p)).Err(); (err == nil) != want {
+				s.Errorf("the repeat gave %v", err)
+			}
+		})
+	}
 	tell(t, "and no row leaves before it is final", func(s story) {
 		s.with(func() { s.unanchored = true })
 		if _, err := s.wallet().PayMany(s.soon(), payrollOf("a", 1), Committed); !errors.Is(err, context.DeadlineExceeded) {
@@ -192,5 +231,34 @@ func TestAnUnsealedPayrollNeverPaysAgain(t *testing.T) {
 		s.runs(s.wallet(), payrollOf("a", 1, 3).but(uncancelled), nil)
 		s.runs(s.bookless(), payrollOf("a", 1, 2, 3), ErrCancelled)
 		s.hasPaid(1, 3)
+	})
+}
+
+func TestACommittedRowOfAnotherBookEndsAWaitForCommitted(t *testing.T) {
+	p := payrollOf("a", 1, 2)
+	repeats := func(s story) {
+		outcomes, err := s.wallet().PayMany(s.soon(), p, Committed)
+		if err != nil || slices.ContainsFunc(outcomes, PayrollOutcome.owed) {
+			s.Errorf("it gave %+v, %v", outcomes, err)
+		}
+		s.with(func() { s.unanchored = false })
+		s.runs(s.wallet(), p, nil)
+		s.hasPaid(1, 2)
+	}
+	tell(t, "if that book has sealed it", func(s story) {
+		must.Get(s.bookless().PayMany(s.soon(), p.but(meanwhile(func() {
+			time.Sleep(3 * time.Second)
+			s.with(func() { s.unanchored = true })
+		})), Committed))
+		repeats(s)
+	})
+	tell(t, "if it was signed before the seal", func(s story) {
+		s.losesUnsealed(s.bookless(), p)
+		var early []chain.Payment
+		s.with(func() { early = slices.Clone(s.posted) })
+		s.losesElsewhere(p)
+		s.with(func() { s.unanchored, s.pool = true, early })
+		time.Sleep(2 * time.Second)
+		repeats(s)
 	})
 }

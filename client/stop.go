@@ -116,21 +116,27 @@ func (s *stopping) step(ctx context.Context, node string) error {
 	}
 	stop := s.signed(book.Series(s.payer, s.name, s.placed, s.stop.Round).Stop(s.stop.Since))
 	proof, err := s.postFinal(ctx, node, stop, &s.Pace)
-	if err == nil {
-		return s.review(ctx, node, stop.OrderKey(), proof)
-	} else if !s.wasOpen && errors.As(err, new(nodes.Holding)) { // finality is late, and the rows may be in a later round
-		return cmp.Or(s.findOpenRound(ctx, node), err)
+	if !s.wasOpen && proof == nil && (err == nil || errors.As(err, new(nodes.Holding))) { // the review may wait long for the anchor
+		err = cmp.Or(err, s.findOpenRound(ctx, node))
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return s.review(ctx, node, stop.OrderKey(), proof)
 }
 
+var errNextRound = errors.New("the payroll was stopped before, and its next round is to be stopped too")
+
+// findOpenRound returns errNextRound if the rows are in a later one.
 func (s *stopping) findOpenRound(ctx context.Context, node string) error {
 	_, _ = s.keeper.SeePayroll(ctx, node, s.name, s.placed, s.placed) // the review meets any trouble again
-	return s.keeper.Save(ctx, func(b *book.Book) {
+	return s.keeper.Try(ctx, func(b *book.Book) error {
 		rounds := b.Rounds(s.name, s.placed)
 		if first, stopped := rounds.Stop(s.stop.Round); stopped && first.Since != s.stop.Since {
 			s.note(b, &book.StopNote{Round: rounds.Open()})
+			return errNextRound
 		}
+		return nil
 	})
 }
 
@@ -138,6 +144,9 @@ func (s *stopping) review(ctx context.Context, node string, key chain.OrderKey, 
 	seen, err := s.seeConverted(ctx, node, func() (book.Sight, error) { return s.keeper.SeePayroll(ctx, node, s.name, s.placed, s.placed) })
 	if err == nil && seen.Account.UsedNonces() {
 		err = s.keeper.Compare(ctx, node, seen)
+	}
+	if err == nil {
+		err = s.stopStray(ctx, node, seen)
 	}
 	if err != nil {
 		return err
@@ -148,23 +157,39 @@ func (s *stopping) review(ctx context.Context, node string, key chain.OrderKey, 
 	return s.keeper.Try(ctx, func(b *book.Book) error { return s.settle(b, key, proof, seen) })
 }
 
+// stopStray is an error if a waiver has put rows in another round than the book's, which it then stops.
+func (s *stopping) stopStray(ctx context.Context, node string, seen book.Sight) error {
+	stop, err := keeper.Consult(ctx, s.keeper, func(b *book.Book) (*chain.Payment, error) {
+		rounds := b.Rounds(s.name, s.placed)
+		if round, found := rounds.Stray(seen); found {
+			return new(rounds.NewStop(round, max(seen.Second, s.recently()))), nil
+		}
+		return nil, checkStopsSeen(rounds, seen)
+	})
+	if stop == nil || err != nil {
+		return err
+	}
+	_, err = s.postFinal(ctx, node, s.signed(*stop), &s.Pace)
+	return cmp.Or(err, errNextRound)
+}
+
 // settle closes the rows, unless another stop is needed first.
 func (s *stopping) settle(b *book.Book, key chain.OrderKey, proof *Outcome, seen book.Sight) (unfinished error) {
 	first, found := b.First(key, s.placed)
 	// A round can be stopped again, so the proof must be that of its first stop.
 	s.wasOpen = s.wasOpen || !found || (enteredAfter(proof, s.present) && proof.Receipt.Time.Seconds() == first.Second)
-	switch {
-	case b.Rounds(s.name, s.placed).HaveWaivedGap(seen):
+	switch rounds := b.Rounds(s.name, s.placed); {
+	case rounds.HaveWaivedGap(seen):
 		return nodes.Halt(ErrRoundsWaived)
 	case !found || !seen.Includes(first.Moment()):
 		if !b.Enters(s.stop.Since, seen) {
 			s.note(b, &book.StopNote{Round: s.stop.Round})
 		}
 		return errors.New("it does not show that the stop has entered")
-	case !s.wasOpen || !b.Rounds(s.name, s.placed).Cancelled(s.stop.Round): // another device may go on, with rows that no proof shows yet
+	case !s.wasOpen || !rounds.Cancelled(s.stop.Round) || rounds.IsNamesakes(s.stop.Round, first.Second): // another device may go on, with rows that no proof shows yet
 		s.wasOpen = true
-		s.note(b, &book.StopNote{Round: b.Rounds(s.name, s.placed).Open()})
-		return errors.New("the payroll was stopped before, and its next round is to be stopped too")
+		s.note(b, &book.StopNote{Round: rounds.Open()})
+		return errNextRound
 	}
 	rows := b.Entries(func(e *book.Entry) bool { return e.In(s.name) })
 	for i, row := range rows {

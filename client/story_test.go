@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/keys"
 )
@@ -146,7 +147,7 @@ func (s story) losesRows(w *Wallet, p Payroll) {
 func (s story) runsUnsealed(w *Wallet, p Payroll) error {
 	plan := must.Get(w.survey(s.soon(), &p, recording))
 	run := newPayrun(&w.teller, plan.entries, toPay, Final)
-	run.seen, run.sealed = &plan.seen, 0
+	run.seen, run.sealed, run.since = &plan.seen, 0, max(plan.seen.Second, book.Seconds(p.Placed))
 	return run.run(s.soon())
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
@@ -63,15 +64,46 @@ func (w *Wallet) survey(ctx context.Context, payroll *Payroll, purpose purpose) 
 	if uncompared != nil && !errors.Is(uncompared, ErrUncompared) {
 		return nil, uncompared
 	}
-	now := chain.TimeOf(w.client.nodes.Now())
+	o := outlook{seen: *seen, alike: alike, balance: account.Committed.Balance, fees: fees, now: chain.TimeOf(w.client.nodes.Now())}
+	o.lasts = func(seal book.Record) bool { return w.lasts(seal.Second, *seen) }
+	if account.Committed.Sent() > seen.Account.Sent() {
+		if o.prepaid, err = w.countPrepaid(ctx, payroll, *seen); err != nil {
+			return nil, err
+		}
+	}
 	err = w.shelf.Use(ctx, func(b *book.Book) {
-		plan = newPlan(b, payroll, *seen, alike, account.Committed.Balance, fees, now)
+		plan = newPlan(b, payroll, o)
 		plan.uncompared = uncompared
 		if purpose != previewing && plan.Err() == nil && !plan.Converts {
 			plan.record(b)
 		}
 	})
 	return plan, err
+}
+
+// countPrepaid counts the payroll's seals and stops that have committed since a sight.
+func (w *Wallet) countPrepaid(ctx context.Context, payroll *Payroll, s book.Sight) (prepaid int, err error) {
+	var keys []chain.OrderKey
+	if err := w.shelf.Use(ctx, func(b *book.Book) {
+		rounds := b.Rounds(payroll.Name, book.Seconds(payroll.Placed))
+		open := rounds.SealKey(rounds.Open())
+		keys = slices.Compact([]chain.OrderKey{open.Stop(), open, rounds.SealKey(rounds.Free())})
+	}); err != nil {
+		return 0, err
+	}
+	err = w.client.nodes.Persist(ctx, func(node string) error {
+		prepaid = 0
+		for _, key := range keys {
+			r, err := w.client.getOrder(ctx, node, w.payer, key, s.Second)
+			if err != nil {
+				return err
+			} else if r.entered != nil && r.entered.place.Seq > s.Seq {
+				prepaid++
+			}
+		}
+		return nil
+	})
+	return prepaid, err
 }
 
 // seeRows also compares, if nonce payments may have paid the rows. It has a sight even with errUnseen.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,11 +17,15 @@ func (s story) waivesAChange() (laptop *Wallet, p Payroll) {
 	p = payrollOf("a", 1, 2)
 	s.loses(payrollOf("a", 1))
 	s.loses(p)
+	return s.waivesAll(), p
+}
+
+func (s story) waivesAll() *Wallet {
 	s.passes(week)
 	s.prune()
-	laptop = s.bookless()
+	laptop := s.bookless()
 	must.Get(laptop.WaiveUnseen(s.soon()))
-	return laptop, p
+	return laptop
 }
 
 func TestABookThatHasWaivedAPayrollsEarlyRounds(t *testing.T) {
@@ -61,18 +66,78 @@ func (s story) overpaid(want ...uint64) (wrong error) {
 	return wrong
 }
 
-func TestOpenAWaivedBookMissesRowsOnTheirWayInALaterRound(t *testing.T) {
-	tell(t, "and pays them too", func(s story) {
+func TestAWaivedBookFindsRowsOnTheirWayInAnotherRound(t *testing.T) {
+	tell(t, "and does not pay them too", func(s story) {
 		laptop, p := s.waivesAChange()
 		s.loses(p)
-		_, _ = laptop.PayMany(s.soon(), p, Final)
-		openbug.Expect(s, s.overpaid(1, 2))
+		s.runs(laptop, p, ErrRoundsWaived)
+		s.hasPaid(1, 2)
 	})
-	tell(t, "and does not stop them", func(s story) {
+	tell(t, "and stops them", func(s story) {
 		laptop, p := s.waivesAChange()
 		s.loses(p)
-		s.cancels(laptop, "a")
-		openbug.Expect(s, s.overpaid())
+		if _, err := laptop.CancelPayroll(s.soon(), "a", time.Time{}); !errors.Is(err, ErrRoundsWaived) {
+			s.Errorf("its cancel gave %v", err)
+		}
+		s.hasPaid()
+	})
+	tell(t, "however many rounds it has waived", func(s story) {
+		for amount := range uint64(20) {
+			s.losesElsewhere(payrollOf("a", 10+amount))
+		}
+		laptop, p := s.waivesAChange()
+		s.loses(p)
+		s.runs(laptop, p, ErrRoundsWaived)
+		s.hasPaid(1, 2)
+	})
+	tell(t, "or in the first, beside its own sheet", func(s story) {
+		s.loses(payrollOf("a", 5))
+		laptop := s.waivesAll()
+		s.loses(payrollOf("a", 5))
+		s.runs(laptop, payrollOf("a", 4), nil)
+		s.hasPaid(4)
+	})
+	for after := range time.Duration(9) {
+		tell(t, "whichever begins first", func(s story) {
+			laptop, p := s.waivesAChange()
+			slow := p.but(meanwhile(func() { time.Sleep(5 * time.Second) }))
+			var runs sync.WaitGroup
+			runs.Go(func() { time.Sleep(2 * time.Second); _, _ = laptop.PayMany(s.soon(), slow, Final) })
+			runs.Go(func() { time.Sleep(after * time.Second / 2); _, _ = s.wallet().PayMany(s.soon(), slow, Final) })
+			runs.Wait()
+			s.runs(s.wallet(), p, nil)
+			s.hasPaid(1, 2)
+		})
+		tell(t, "or else its cancel binds", func(s story) {
+			laptop, p := s.waivesAChange()
+			cancelled := make(chan bool)
+			time.AfterFunc(2*time.Second, func() { _, _ = laptop.CancelPayroll(s.soon(), "a", time.Time{}); close(cancelled) })
+			time.Sleep(after * time.Second / 2)
+			_, _ = s.wallet().PayMany(s.soon(), p.but(meanwhile(func() { <-cancelled })), Final)
+			<-cancelled
+			s.hasPaid()
+		})
+	}
+}
+
+func TestAWaivedBooksRowsInAnEndedRound(t *testing.T) {
+	tell(t, "are stopped before another book pays", func(s story) {
+		laptop, p := s.waivesAChange()
+		s.losesRows(laptop, p)
+		s.runs(s.wallet(), p, nil)
+		s.hasPaid(1, 2)
+	})
+	tell(t, "are stopped by another book's cancel", func(s story) {
+		laptop, p := s.waivesAChange()
+		s.losesRows(laptop, p)
+		s.cancels(s.wallet(), "a")
+		s.hasPaid()
+	})
+	tell(t, "count as paid in another book", func(s story) {
+		laptop, p := s.waivesAChange()
+		s.runs(laptop, p, nil)
+		s.runs(s.wallet(), p.but(corrected), nil)
+		s.hasPaid(1, 2)
 	})
 }
 
@@ -84,10 +149,10 @@ func TestOpenAnUnsealedRowPaysBesideItsCorrection(t *testing.T) {
 	})
 }
 
-func TestOpenAPrunedNamesakePassesForThePayroll(t *testing.T) {
+func TestOpenAPrunedStopOfANamesakeThatNeverBeganPassesForACancel(t *testing.T) {
 	tell(t, "with no book", func(s story) {
 		one, other := s.namesakes()
-		s.runs(s.bookless(), payrollOf(one, 1), nil)
+		s.cancels(s.bookless(), one)
 		s.prune()
 		_, wrong := s.bookless().PayMany(s.soon(), payrollOf(other, 2), Final)
 		openbug.Expect(s, wrong)

@@ -165,10 +165,9 @@ func TestAPayrollPaysNobodyTwiceThroughACrashAndAReset(t *testing.T) {
 	s.says("wallet history "+payee, "No payments")
 
 	s.write("pay.csv", file)
-	s.losesRows(net, "wallet pay --file pay.csv --duplicates pay --record sealer", "open or not sent 1,100") // which seals the sheet
-	must.Pass(t, os.Remove(filepath.Join(s.dir, "pay.outcomes.csv")))
-	net.Hold()
-	killed := devnettest.Command(t, "wallet", "pay", "--file", "pay.csv", "--duplicates", "pay", "--devnet", net.Dir, "--key", "wallet.toml")
+	hold := sync.OnceFunc(func() { net.Hold() }) // once the seal is final
+	node := atRows(t, net.URLs[0], func() bool { hold(); return true })
+	killed := devnettest.Command(t, "wallet", "pay", "--file", "pay.csv", "--node", node, "--duplicates", "pay", "--devnet", net.Dir, "--key", "wallet.toml")
 	killed.Dir = s.dir
 	must.Pass(t, killed.Start())
 	s.eventually("wallet history --limit 1 "+payee, "+2")

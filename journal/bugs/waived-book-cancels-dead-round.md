@@ -8,6 +8,6 @@
 
 **Fix.** A run takes a new stop of an ended round for a cancel that has not finished, and pays nothing without `--cancelled pay`.
 
-**Cost.** Rows that are on their way leave no record, so that case is open: `TestOpenAWaivedBookMissesRowsOnTheirWayInALaterRound`.
+**Cost.** Rows that are on their way leave no record, so that case needed [another fix](waived-book-misses-rows-on-their-way.md).
 
 **Test.** `TestABookThatHasWaivedAPayrollsEarlyRounds`.

@@ -8,6 +8,6 @@
 
 **Fix.** A book with a waiver looks 16 rounds ahead, and refuses to pay or cancel a payroll that has records in a round which it has not seen begin.
 
-**Cost.** Rows that are on their way leave no record, so that case is open: `TestOpenAWaivedBookMissesRowsOnTheirWayInALaterRound`.
+**Cost.** Rows that are on their way leave no record, so that case needed [another fix](waived-book-misses-rows-on-their-way.md).
 
 **Test.** `TestABookThatHasWaivedAPayrollsEarlyRounds`.

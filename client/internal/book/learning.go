@@ -207,6 +207,12 @@ func (e Entry) movedTo(a Attempt) *Entry {
 // follow returns the record that decides an order, and its attempt. For a row that is the one
 // that paid, or the last that failed or was cancelled. open is the attempt that follows them.
 func (b *Book) follow(e *Entry, s Sight) (last Record, at, open Attempt, found bool) {
+	if first := *e; e.Round > 0 { // a book with a waiver may have paid it in an ended round
+		first.Attempt = Attempt{Twin: e.Twin}
+		if r, at, open, found := b.follow(&first, s); found && r.Outcome == chain.OrderPaid {
+			return r, at, open, true
+		}
+	}
 	for next := *e; ; {
 		r, ended := b.deciding(next.Order(b.Payer), s)
 		if ended && (r.Outcome != chain.OrderStopped || b.Rounds(e.Payroll, e.Placed).Cancelled(next.Round)) {

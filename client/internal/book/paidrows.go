@@ -22,9 +22,17 @@ func (b *Book) PaidBesides(name string, placed uint64, known []*Entry, s Sight) 
 			owned[e.Payment.OrderKey()] = true
 		}
 	}
-	for r := range b.paidRecords(name, placed) {
+	rounds, namesakes := b.Rounds(name, placed), map[[2]uint64]bool{}
+	isNamesakes := func(round int, second uint64) bool {
+		at := [2]uint64{uint64(round), second}
+		if _, known := namesakes[at]; !known {
+			namesakes[at] = rounds.IsNamesakes(round, second)
+		}
+		return namesakes[at]
+	}
+	for r, round := range b.paidRecords(name, placed) {
 		switch t := b.paidOn[r]; {
-		case owned[r.Key]:
+		case owned[r.Key] || (t == Terms{} && isNamesakes(round, r.Second)):
 		case t == Terms{}:
 			rows = append(rows, &Entry{Key: fmt.Sprintf("%s%d-%d", rowPrefix, r.Key.Series, r.Key.Number), State: Unverified, Payroll: name, Placed: placed})
 		default:

@@ -34,13 +34,13 @@ func (b *Book) CheckPayrollDate(name string, placed uint64) error {
 	return nil
 }
 
-// paidRecords yields the records of payment in the series of a payroll's rounds.
-func (b *Book) paidRecords(name string, placed uint64) iter.Seq[chain.OrderRecord] {
-	return func(yield func(chain.OrderRecord) bool) {
+// paidRecords yields the records of payment in the series of a payroll's rounds, each with its round.
+func (b *Book) paidRecords(name string, placed uint64) iter.Seq2[chain.OrderRecord, int] {
+	return func(yield func(chain.OrderRecord, int) bool) {
 		for round := range b.Rounds(name, placed).Open() + 1 {
 			for _, records := range b.InSeries(Series(b.Payer, name, placed, round).Key().Series) {
 				for _, r := range records {
-					if r.Outcome == chain.OrderPaid && r.Meets(placed) && !yield(r.OrderRecord) {
+					if r.Outcome == chain.OrderPaid && r.Meets(placed) && !yield(r.OrderRecord, round) {
 						return
 					}
 				}

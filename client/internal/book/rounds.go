@@ -3,6 +3,7 @@ package book
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"slices"
 	"strings"
 
@@ -29,32 +30,87 @@ func SheetHash(rows []Terms) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
+// sealMark is the top 24 bits of a seal's number. It shows that a record is some payroll's seal, and the other bits show whose.
+const sealMark = 1<<49 - 1<<25
+
 func (r Rounds) sealOrder(round int) chain.Order {
 	o := Series(r.b.Payer, r.name, r.placed, round)
 	o.ID = "seal"
 	return o
 }
 
-// NewSeal returns the unsigned void that gives a round to a sheet. All of a round's seals have one key, so only one enters.
+// SealKey is that of all of a round's seals, so only one of those that are signed from one sight enters.
+func (r Rounds) SealKey(round int) chain.OrderKey {
+	key := r.sealOrder(round).Key()
+	key.Number |= sealMark
+	return key
+}
+
+// NewSeal returns the unsigned void that gives a round to a sheet. Records have only seconds, so it enters in a later one than the round before began.
 func (r Rounds) NewSeal(round int, sheet, since uint64) chain.Payment {
+	if round > 0 {
+		since = max(since, r.began(round-1)+1)
+	}
 	p := r.sealOrder(round).Void(since)
-	p.Reference = sheet
+	p.Nonce, p.Reference = p.Nonce|sealMark, sheet
 	return p
 }
 
 func (r Rounds) NewStop(round int, since uint64) chain.Payment { return r.sealOrder(round).Stop(since) }
 
-func (r Rounds) Seal(round int) (Record, bool) { return r.b.First(r.sealOrder(round).Key(), r.placed) }
+func (r Rounds) Seal(round int) (Record, bool) { return r.b.First(r.SealKey(round), r.placed) }
 
-func (r Rounds) Stop(round int) (Record, bool) {
-	return r.b.First(r.sealOrder(round).Key().Stop(), r.placed)
+func (r Rounds) Stop(round int) (Record, bool) { return r.b.First(r.SealKey(round).Stop(), r.placed) }
+
+// began returns the second of a round's first seal or stop.
+func (r Rounds) began(round int) uint64 {
+	first := uint64(math.MaxUint64)
+	for _, key := range []chain.OrderKey{r.SealKey(round), r.SealKey(round).Stop()} {
+		if record, found := r.b.First(key, r.placed); found {
+			first = min(first, record.Second)
+		}
+	}
+	return first
+}
+
+// LastSeal returns the seal from whose second a round's rows are signed.
+func (r Rounds) LastSeal(round int) (Record, bool) { return r.last(r.SealKey(round)) }
+
+func (r Rounds) LastStop(round int) (Record, bool) { return r.last(r.SealKey(round).Stop()) }
+
+func (r Rounds) last(key chain.OrderKey) (Record, bool) {
+	if all := r.b.of(key); len(all) > 0 && all[len(all)-1].Meets(r.placed) {
+		return all[len(all)-1], true
+	}
+	return Record{}, false
 }
 
 // Sheet returns the hash with which a round is sealed, if the book has seen the seal's payment.
 func (r Rounds) Sheet(round int) (sheet uint64, known bool) {
-	seal, _ := r.Seal(round)
+	seal, _ := r.LastSeal(round)
 	sheet, known = r.b.references[seal.OrderRecord]
 	return sheet, known
+}
+
+// IsNamesakes reports whether only another payroll had sealed a round's series by some second.
+func (r Rounds) IsNamesakes(round int, second uint64) bool {
+	if own, sealed := r.Seal(round); sealed && own.Second <= second {
+		return false
+	}
+	return r.firstSealed(round) <= second
+}
+
+// firstSealed returns the second in which any payroll first sealed a round's series.
+func (r Rounds) firstSealed(round int) uint64 {
+	key, first := r.SealKey(round), uint64(math.MaxUint64)
+	for key.Number = range r.b.InSeries(key.Series) {
+		if key.Number < sealMark {
+			continue
+		} else if seal, found := r.b.First(key, r.placed); found && seal.Outcome == chain.OrderVoided {
+			first = min(first, seal.Second)
+		}
+	}
+	return first
 }
 
 // Open returns the first round that is not known to be stopped. Only that can have rows on their way.
@@ -77,12 +133,15 @@ func (r Rounds) Free() (round int) {
 }
 
 // For returns the round in which a sheet is to be paid, and how many seals and stops must enter first.
-func (r Rounds) For(sheet uint64) (round, payments int) {
+func (r Rounds) For(sheet uint64, lasts func(seal Record) bool) (round, payments int) {
 	round = r.Free()
 	if round > r.Open() {
 		_, stopped := r.Stop(round - 1)
 		if newest, known := r.Sheet(round - 1); known && newest == sheet && !stopped {
-			return round - 1, round - 1 - r.Open()
+			round--
+			if seal, _ := r.LastSeal(round); lasts(seal) {
+				return round, round - r.Open()
+			}
 		}
 	}
 	return round, round + 1 - r.Open()
@@ -92,7 +151,7 @@ func (r Rounds) For(sheet uint64) (round, payments int) {
 // on if the next round was sealed in an earlier second, or if it is another payroll's.
 func (r Rounds) Cancelled(round int) bool {
 	stop, stopped := r.Stop(round)
-	if check, known := r.b.references[stop.OrderRecord]; !stopped || (known && check != r.NewStop(round, 0).Reference) {
+	if check, known := r.b.references[stop.OrderRecord]; !stopped || (known && check != r.NewStop(round, 0).Reference) || (!known && r.IsNamesakes(round, stop.Second)) {
 		return false
 	}
 	for next := round + 1; ; next++ {
@@ -109,40 +168,11 @@ func (r Rounds) Unread() (records []chain.OrderRecord) {
 	for round := range r.Free() {
 		record, stopped := r.Stop(round)
 		if !stopped {
-			record, _ = r.Seal(round)
+			record, _ = r.LastSeal(round)
 		}
-		if _, known := r.b.references[record.OrderRecord]; !known && (!stopped || r.Cancelled(round)) {
+		if _, known := r.b.references[record.OrderRecord]; !known && (!stopped || r.Cancelled(round) || r.IsNamesakes(round, record.Second)) {
 			records = append(records, record.OrderRecord)
 		}
 	}
 	return records
-}
-
-// roundsProbed is how many rounds a waiver is taken to hide at most. Each one adds a chance in a million for each other payroll to pass for this one.
-const roundsProbed = 16
-
-// HaveWaivedGap reports whether a round has records though the book has seen neither its seal nor the stop before them, as a waiver can cause.
-func (r Rounds) HaveWaivedGap(s Sight) bool {
-	for round, last := 1, r.Free()+roundsProbed; s.Waived > r.placed && round <= last; round++ {
-		_, sealed := r.Seal(round)
-		stop, stopped := r.Stop(round - 1)
-		for _, records := range r.b.InSeries(r.sealOrder(round).Key().Series) {
-			if first := records[0]; !sealed && first.Meets(r.placed) && (!stopped || first.Second < stop.Second) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// StoppedAgain reports whether an ended round has been stopped anew since the open one was sealed. That is a cancel which did not reach the open round.
-func (r Rounds) StoppedAgain() bool {
-	seal, sealed := r.Seal(r.Open())
-	for round := range r.Open() {
-		first, _ := r.Stop(round)
-		if stops := r.b.of(first.Key); sealed && stops[len(stops)-1].Second > max(first.Second, seal.Second) {
-			return true
-		}
-	}
-	return false
 }

@@ -10,7 +10,7 @@ import { inSeries, keyOf, kindOf, sinceOf } from "./kinds.js";
 import type { Node } from "./node.js";
 import { prove } from "./receipts.js";
 import type { Search } from "./search.js";
-import { type Hex, list, Payment } from "./shapes.js";
+import { type Hex, list, Payment, Uint } from "./shapes.js";
 
 /** Keeps a busy key's history from costing each payroll more than a few megabytes. */
 const recentPages = 10;
@@ -23,22 +23,42 @@ const Page = v.object({
 
 const hasPaid = (status: string) => status === "committed" || status === "final";
 
-/** Throws if a single order's payment is like a row, and no like row of a payroll has followed it. The key has sent so many payments. */
-export async function checkNotPaidByHand(search: Search, due: Terms[], besides: string[], sent: bigint): Promise<void> {
-  if (!sent) return;
+/** What payrolls have seen of a key's first payments: how many, and a hint of each single order's payee and amount. */
+export const Compared = v.object({ sent: Uint, hints: v.array(v.string()) });
+export type Compared = v.InferOutput<typeof Compared>;
+export const nothingCompared: Compared = { sent: 0n, hints: [] };
+
+const hintOf = ({ to, amount }: Terms) => `${to.slice(0, 8)}/${amount}`;
+
+/**
+ * Throws if a single order's payment is like a row, and no like row of a payroll has followed it.
+ * The key has sent so many payments. It returns the hints for them all.
+ */
+export async function checkNotPaidByHand(
+  search: Search,
+  due: Terms[],
+  besides: string[],
+  sent: bigint,
+  before: Compared,
+): Promise<string[]> {
+  if (!sent) return [];
+  const hints = new Set(before.hints);
+  let joinsUp = false;
   const found = await search.seek(async (node) => {
-    const { paid, isWhole } = await recentAt(search, node, sent);
+    const { paid, unlisted } = await recentAt(search, node, sent);
+    joinsUp ||= unlisted <= before.sent;
+    for (const payment of paid.toReversed()) if (!inSeries(keyOf(payment))) hints.add(hintOf(payment));
     const [id] = paidByHand(paid, due).flatMap((payment) => {
       const id = paymentID(search.chain.genesis.chainID, payment);
       return besides.some((key) => key === id || isOrderOf(key, payment)) ? [] : [id];
     });
-    if (!id) return isWhole ? { id } : undefined;
+    if (!id) return unlisted > 0n ? undefined : { id };
     const { proven } = await prove(search.chain, node, id, search.signal);
     ensure(hasPaid(proven.status), "it lists a payment as paid, and does not prove that");
     return { id };
   });
   const [silent] = search.silent;
-  if (silent) {
+  if (silent && (!joinsUp || due.some((row) => hints.has(hintOf(row))))) {
     search.conclude();
     throw new NeedsArchive(
       `${silent.url} is silent, and may have payments that the others have pruned; run the payroll again once it answers, or without it`,
@@ -48,6 +68,7 @@ export async function checkNotPaidByHand(search: Search, due: Terms[], besides: 
     throw new Lasting(
       `a row may have been paid by hand, as payment ${found.id}; take the row out, or list that ID in besides if it was another debt`,
     );
+  return [...hints].slice(-1000 * recentPages);
 }
 
 /** Returns a node's word of the key's last 10,000 payments, as far as they have paid orders, newest first. */
@@ -60,7 +81,7 @@ async function recentAt({ payer, signal, floor }: Search, node: Node, sent: bigi
     for (const { payment, receipt } of said.payments)
       if (payment.from === payer && kindOf(payment) === "order" && hasPaid(receipt.status)) paid.push(payment);
     [listed, cursor] = [listed + said.payments.length, said.next];
-    if (!said.more || pages === recentPages) return { paid, isWhole: said.more || listed >= sent };
+    if (!said.more || pages === recentPages) return { paid, unlisted: said.more ? 0n : sent - BigInt(listed) };
   }
 }
 

@@ -1,5 +1,6 @@
 import * as v from "valibot";
 import { Book } from "./book.js";
+import { Compared } from "./byhand.js";
 import type { Chain } from "./chain.js";
 import { Comparison } from "./compare.js";
 import { digest } from "./digest.js";
@@ -29,6 +30,7 @@ export class Desk {
   /** Decides the orders that were sent before a waiver, whose payments may be among those that it gave up. */
   readonly unwaived: Registrar;
   readonly comparison: Comparison;
+  readonly compared: Text<Compared>;
   /** Reports whether the last release has left a payroll's rows open in the store. */
   readonly hasSentRows: (payroll: string, placed: bigint, signal: AbortSignal) => Promise<boolean>;
   #signsLots = false;
@@ -42,6 +44,7 @@ export class Desk {
     const name = `${chain.genesis.chainID}/${address}`;
     const released = new Released(store, name);
     this.book = new Book(store, `${name}-orders`, released);
+    this.compared = new Text(store, `${name}-compared`, Compared);
     this.registrar = new Registrar(store, `${name}-register`);
     this.unwaived = new Registrar(store, `${name}-unwaived`);
     this.comparison = new Comparison(store, `${name}-nonces`, released, this.book);

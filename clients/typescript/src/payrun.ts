@@ -2,7 +2,7 @@
 
 import * as v from "valibot";
 import { sightAccount } from "./accounts.js";
-import { checkNotPaidByHand } from "./byhand.js";
+import { checkNotPaidByHand, nothingCompared } from "./byhand.js";
 import type { Desk, Signed } from "./desk.js";
 import { secondOf } from "./entry.js";
 import { ensure, Lasting, messageOf, Refusal, Unsettled } from "./errors.js";
@@ -28,7 +28,7 @@ interface Row {
 
 const [smallestPost, largestPost] = [16, 1000];
 const signedInTwoBlocks = 40_000;
-/** How long a row's payment must still have, or it is signed anew. */
+/** How long a row's payment must still have, or its sheet is sealed anew. */
 const secondsToSpare = 60n;
 /** The next proof explains these. */
 const harmless = ["order_closed", "expired"];
@@ -59,12 +59,13 @@ export class Payrun {
   ) {
     const rows = rowsOf(payroll);
     this.#series = new Series(desk.address, payroll.name, secondOf(payroll.placed));
-    this.#sealing = new Sealing(this.#series, rows);
+    this.#sealing = new Sealing(this.#series, rows, (since, sight) => this.#lasts(since, sight));
     this.#rows = rows.map((terms) => ({ terms, attempt: this.#series.attempt(terms) }));
   }
 
   async run(): Promise<PayrollResult[]> {
-    let sight = await this.#plan();
+    const planned = await this.#plan();
+    let sight = planned;
     // Each try posts to the next node, since one that proves the truth may still lose what it is given.
     const nodes = this.desk.chain.nodes.all.toSorted(
       (a, b) => Number(b.reachable) - Number(a.reachable) || Number(a.drips) - Number(b.drips),
@@ -86,17 +87,18 @@ export class Payrun {
       const open = this.#open().length;
       ensure(!open, `${open} rows have no outcome yet${trouble ? `; ${node.url}: ${trouble}` : ""}`);
     };
-    if (this.#open().length || this.#sealing.replaces)
+    if (this.#open().length || (this.#rows.length && this.#sealing.replaces))
       await retry(this.signal, tryOnce).catch((error: unknown) => {
         throw this.#firstSent ? new Unsettled(this.#firstSent, error, this.payroll.name) : error;
       });
+    await this.#noteOwn(planned, sight).catch(() => {}); // the outcomes matter more
     return this.#rows.flatMap(({ result }) => result ?? []);
   }
 
   /** Returns a sight by which every open row may be signed. */
   async #seal(from: Sight): Promise<Sight> {
     for (let sight = from, last: Unsigned | undefined; ; sight = await this.#look(false)) {
-      const next = this.#sealing.next(sight);
+      const next = this.#sealing.next(sight, this.#open().length > 0);
       if (!next) return sight;
       ensure(!last || keyOf(last) !== keyOf(next), "no node shows that the payroll's sheet is sealed");
       const [signed] = await this.desk.signMany([next], this.signal);
@@ -124,15 +126,27 @@ export class Payrun {
     if (!this.#open().length) return sight;
     const { committed } = await sightAccount(chain, address, signal);
     const covered = await this.#cover(sight, committed);
-    await retry(signal, async () =>
+    const before = (await this.desk.compared.read(signal)) ?? nothingCompared;
+    const hints = await retry(signal, async () =>
       checkNotPaidByHand(
         await Search.begin(chain, address, signal, this.#began),
         this.#due(),
         this.payroll.besides ?? [],
         sentBy(committed),
+        before,
       ),
     );
+    await this.desk.compared.change(signal, () => ({ sent: sentBy(covered.at.account), hints }));
     return covered;
+  }
+
+  /** The next payroll need not see this one's payments, if the key made no others meanwhile. */
+  async #noteOwn(first: Sight, last: Sight): Promise<void> {
+    const sent = sentBy(first.at.account);
+    if (last.sentAtMost - sent === BigInt(last.records.size - first.records.size))
+      await this.desk.compared.change(this.signal, (now = nothingCompared) =>
+        now.sent === sent ? { ...now, sent: last.sentAtMost } : now,
+      );
   }
 
   #due(): Terms[] {
@@ -227,17 +241,20 @@ export class Payrun {
     });
   }
 
+  #lasts(since: bigint, { floor }: Sight): boolean {
+    return since > max(floor, this.desk.chain.nodes.now() + secondsToSpare - orderLifeSeconds);
+  }
+
   /** Posts the open rows, and signs the next ones meanwhile. It returns why it stopped early, if it did. */
   async #send(node: Node, sight: Sight): Promise<string | undefined> {
-    const [open, since] = [this.#open(), max(sight.at.second, this.#series.placed)];
+    const [open, since] = [this.#open(), this.#sealing.since(sight)];
     if (open.some(({ attempt }) => attempt.round !== this.#sealing.round))
       throw new Lasting("the payroll was stopped while it ran");
     let posting = Promise.resolve<string | undefined>(undefined);
     for (let from = 0; from < open.length; ) {
       const rows = open.slice(from, from + this.#postSize);
-      const tooOld = max(sight.floor, this.desk.chain.nodes.now() + secondsToSpare - orderLifeSeconds);
-      if (since <= tooOld) return (await posting) ?? "the last anchored block is too old to sign from";
-      const unsigned = rows.filter(({ signed }) => !signed || sinceOf(signed.payment) <= tooOld);
+      if (!this.#lasts(since, sight)) return (await posting) ?? "the sheet's seal is too old to sign from";
+      const unsigned = rows.filter(({ signed }) => !signed || !this.#lasts(sinceOf(signed.payment), sight));
       const payments = unsigned.map(({ terms, attempt }) => attempt.order.payment(terms, since));
       const [trouble, signed] = await Promise.all([posting, this.desk.signMany(payments, this.signal)]);
       for (const [i, row] of unsigned.entries()) row.signed = signed[i];

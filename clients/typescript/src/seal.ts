@@ -18,6 +18,16 @@ function hashOf(rows: Terms[]): bigint {
 
 const openRound = ({ rounds }: Sight) => rounds.findIndex(({ stop }) => !stop);
 
+/** Records have only seconds, so a seal must enter in a later one than this of the round before. */
+const began = (round: Round | undefined) => (round?.seal ?? round?.stop)?.second ?? 0n;
+
+/** A Go book that has waived a round's stop may go on to pay or cancel in that round. */
+function checkNoneRevived({ rounds, floor }: Sight): void {
+  for (const { stop, lastSeal, lastStop } of rounds)
+    if (stop && stop.second <= floor && [lastSeal, lastStop].some((later) => later && later.second > stop.second))
+      throw new Lasting("another device has gone back to an ended round of the payroll; go on with the Go wallet");
+}
+
 /** A Sealing is one call's work on its sheet's seal. */
 export class Sealing {
   readonly #sheet: bigint;
@@ -29,6 +39,8 @@ export class Sealing {
   constructor(
     private readonly series: Series,
     rows: Terms[],
+    /** Reports whether a row that is signed from a second has time to enter. */
+    private readonly lasts: (since: bigint, sight: Sight) => boolean,
   ) {
     this.#sheet = hashOf(rows);
   }
@@ -43,19 +55,27 @@ export class Sealing {
     const isSealed = this.holds(newest);
     this.round = isSealed ? free - 1 : free;
     this.replaces = this.round > openRound(sight);
-    return this.round - openRound(sight) + (isSealed ? 0 : 1);
+    return this.round - openRound(sight) + (isSealed && this.lasts(this.since(sight), sight) ? 0 : 1);
+  }
+
+  /** Rows are signed from their seal's second, so none can enter once the ledger has forgotten that seal. */
+  since({ rounds }: Sight): bigint {
+    return rounds[this.round]?.lastSeal?.second ?? 0n;
   }
 
   /** Returns the payment that must enter next, or nothing once the rows may be signed. */
-  next(sight: Sight): Unsigned | undefined {
+  next(sight: Sight, hasOpenRows: boolean): Unsigned | undefined {
     const [open, since] = [openRound(sight), max(sight.at.second, this.series.placed)];
     while (this.round >= 0 && this.round < open) this.round = isCancelled(sight.rounds, this.round) ? -1 : this.round + 1;
     if (this.round < 0) return undefined;
-    const { seal, sheet } = sight.rounds[this.round] ?? {};
-    if (!seal) return this.series.seal(this.round, this.#sheet, since);
+    checkNoneRevived(sight);
+    const { lastSeal: seal, sheet } = sight.rounds[this.round] ?? {};
+    if (!seal) return this.series.seal(this.round, this.#sheet, max(since, began(sight.rounds[this.round - 1]) + 1n));
     ensure(sheet !== undefined, "no node shows which sheet has sealed the payroll");
     if (sheet !== this.#sheet) throw new Lasting(`${otherSheet}, and has sealed that`);
     // A stop of the seal's own second would pass for a cancel.
-    return open < this.round ? this.series.stop(open, max(since, seal.second + 1n)) : undefined;
+    const after = max(since, seal.second + 1n);
+    if (open < this.round) return this.series.stop(open, after);
+    return hasOpenRows && !this.lasts(seal.second, sight) ? this.series.seal(this.round, this.#sheet, after) : undefined;
   }
 }

@@ -2,7 +2,7 @@
 
 import { ensure, isTooLarge, Lasting } from "./errors.js";
 import { Identity, seriesHashOf, stopOf, type Terms } from "./identity.js";
-import { conversionKey, needsConversion, numbers, type OrderKey, sinceOf, stopKeyOf, type Unsigned } from "./kinds.js";
+import { conversionKey, needsConversion, numbers, type OrderKey, sentBy, sinceOf, stopKeyOf, type Unsigned } from "./kinds.js";
 import type { Node } from "./node.js";
 import type { Moment, Search } from "./search.js";
 import type { Hex } from "./shapes.js";
@@ -19,11 +19,23 @@ export interface Attempt {
 export interface Round {
   seal: OrderRecord | undefined;
   stop: OrderRecord | undefined;
+  /** Rows are signed from the second of the last seal. */
+  lastSeal: OrderRecord | undefined;
+  lastStop: OrderRecord | undefined;
+  /** The first second in which any payroll sealed its series. */
+  firstSealed: bigint | undefined;
   /** The hash of the sheet that has sealed a round which is not stopped, if a node shows that. */
   sheet?: bigint | undefined;
   /** Says that the stop is proven to be another payroll's, whose series has the same short hash. */
   isForeign?: boolean;
 }
+
+/** The top 24 bits of a seal's number. They show that a record is some payroll's seal, and the other bits show whose. */
+const sealMark = numbers - (1n << 25n);
+
+/** Reports whether only another payroll had sealed a round's series by some second. */
+const isNamesakes = (round: Round | undefined, second: bigint) =>
+  round?.firstSealed !== undefined && round.firstSealed <= second && !(round.seal && round.seal.second <= second);
 
 /** A stop only moves the rows on if the next round was sealed in an earlier second, or if it is another payroll's. */
 export function isCancelled(rounds: Round[], round: number): boolean {
@@ -39,6 +51,8 @@ export function isCancelled(rounds: Round[], round: number): boolean {
 export interface Sight {
   at: Moment;
   floor: bigint;
+  /** How many payments the key had made by the newest of its proofs. */
+  sentAtMost: bigint;
   records: Map<OrderKey, OrderRecord>;
   /** The last is neither sealed nor stopped. */
   rounds: Round[];
@@ -57,7 +71,7 @@ export class Series {
   /** The hash of each round's series. */
   readonly #rounds: Hex[] = [];
   /** The payments behind some records, as far as they have been proven. */
-  readonly #payments = new Map<OrderKey, Terms>();
+  readonly #payments = new Map<string, Terms>();
   readonly #foreignRows = new Set<OrderKey>();
 
   constructor(
@@ -70,9 +84,10 @@ export class Series {
     return { round, tries, order: this.#order(`${to}/${amount}/${reference}/${twin}/${tries}`, round) };
   }
 
-  /** All of a round's seals have one key, so only one enters. */
+  /** All of a round's seals have one key, so only one of those that are signed from one sight enters. */
   seal(round: number, sheet: bigint, since: bigint): Unsigned {
-    return { ...this.#order("seal", round).void(since), reference: sheet };
+    const plain = this.#order("seal", round).void(since);
+    return { ...plain, nonce: plain.nonce | sealMark, reference: sheet };
   }
 
   stop(round: number, since: bigint): Unsigned {
@@ -85,9 +100,9 @@ export class Series {
     const twins = Math.max(twinsTried / paid.length, 8);
     for (const record of paid.filter(({ key }) => !this.#foreignRows.has(key))) {
       const terms = await this.#paymentOf(search, record);
-      if (!terms) return true;
       const round = rounds.findIndex((_, i) => stopKeyOf(this.#order("", i).key) === stopKeyOf(record.key));
-      for (let twin = 0; twin < twins; twin++) {
+      if (!terms && !isNamesakes(rounds[round], record.second)) return true;
+      for (let twin = 0; terms && twin < twins; twin++) {
         for (let tries = 0, key = 0n; !tries || records.has(key); tries++) {
           key = this.attempt(terms, round, tries, twin).order.key;
           if (key === record.key) return true;
@@ -124,9 +139,9 @@ export class Series {
     for (const [i, round] of sight.rounds.entries()) {
       if (round.stop && isCancelled(sight.rounds, i)) {
         const stop = await this.#paymentOf(search, round.stop);
-        round.isForeign = !!stop && stop.reference !== this.stop(i, 0n).reference;
-      } else if (round.seal && !round.stop) {
-        round.sheet = (await this.#paymentOf(search, round.seal))?.reference;
+        round.isForeign = stop ? stop.reference !== this.stop(i, 0n).reference : isNamesakes(round, round.stop.second);
+      } else if (round.lastSeal && !round.stop) {
+        round.sheet = (await this.#paymentOf(search, round.lastSeal))?.reference;
       }
     }
     return sight;
@@ -134,14 +149,16 @@ export class Series {
 
   async #paymentOf(search: Search, { key, second, since }: OrderRecord): Promise<Terms | undefined> {
     const payment =
-      this.#payments.get(key) ?? (await search.entered(key, second, (proven) => sinceOf(proven.payment) === since))?.payment;
-    if (payment) this.#payments.set(key, payment);
+      this.#payments.get(`${key}/${second}`) ??
+      (await search.entered(key, second, (proven) => sinceOf(proven.payment) === since))?.payment;
+    if (payment) this.#payments.set(`${key}/${second}`, payment);
     return payment;
   }
 
   async #seeAt(search: Search, node: Node): Promise<Sight | undefined> {
     let sight: Sight | undefined;
     let newest = 0n;
+    let sealsAndStops: OrderRecord[] = [];
     const read = async (first: OrderKey, last: OrderKey): Promise<void> => {
       const part = await search
         .tableAt(node, this.placed, [first, last])
@@ -151,16 +168,25 @@ export class Series {
       // A stop comes first in its series. An older part could lack a row that paid before it.
       ensure(moment.block.tip.seq >= newest, "its proofs of the payroll go back in time");
       newest = moment.block.tip.seq;
-      sight ??= { at: moment, floor: view.floor, records: new Map(), rounds: [] };
+      sight ??= { at: moment, floor: view.floor, sentAtMost: 0n, records: new Map(), rounds: [] };
+      sight.sentAtMost = sentBy(moment.account);
       const conversion = view.find(conversionKey, this.placed);
       if (conversion.verdict !== "open") sight.records.set(conversionKey, conversion);
-      for (const record of view.records(this.placed, first, last).reverse()) sight.records.set(record.key, record);
+      const records = view.records(this.placed, first, last);
+      sealsAndStops.push(
+        ...records.filter(({ key, verdict }) => verdict === "stopped" || (verdict === "voided" && key % numbers >= sealMark)),
+      );
+      for (const record of records.reverse()) sight.records.set(record.key, record);
     };
     for (let round = 0; ; round++) {
-      const { key } = this.#order("seal", round);
+      const key = this.#order("seal", round).key | sealMark;
+      sealsAndStops = [];
       await read(stopKeyOf(key), stopKeyOf(key) + numbers - 1n);
       const [seal, stop] = [sight?.records.get(key), sight?.records.get(stopKeyOf(key))];
-      sight?.rounds.push({ seal, stop });
+      sealsAndStops.sort((a, b) => Number(a.second - b.second));
+      const [lastSeal, lastStop] = [key, stopKeyOf(key)].map((key) => sealsAndStops.findLast((record) => record.key === key));
+      const firstSealed = sealsAndStops.find(({ verdict }) => verdict === "voided")?.second;
+      sight?.rounds.push({ seal, stop, lastSeal, lastStop, firstSealed });
       if (!seal && !stop) return sight;
     }
   }

@@ -41,7 +41,8 @@ func toBob(amounts string) string {
 
 func (e employer) want(script, want string) {
 	e.Helper()
-	if got := e.get(script); got != want && (!strings.Contains(got, "Error: ") || !strings.Contains(got, want)) {
+	// Only a phrase may be part of an error, since many errors have the word "paid".
+	if got := e.get(script); got != want && (!strings.Contains(got, "Error: ") || !strings.Contains(want, " ") || !strings.Contains(got, want)) {
 		e.Errorf("%.200s\ngave %.600s, want %s", script, got, want)
 	}
 }
@@ -91,7 +92,10 @@ func TestPayrolls(t *testing.T) {
 
 // employ tells each story with its own test wallet, on one chain.
 func employ(t *testing.T, all ...func(employer)) {
-	net := devnettest.Start(t, 2*time.Minute)
+	employOn(t, devnettest.Start(t, 2*time.Minute), all...)
+}
+
+func employOn(t *testing.T, net *devnettest.Net, all ...func(employer)) {
 	var stories together
 	for wallet, story := range all {
 		stories.Go(func() {
@@ -278,16 +282,21 @@ func (e employer) isTakenOverWhileNodesFail() {
 	e.hasSpent(47)
 }
 
+// pruned has the nodes list none of an account's payments.
+const pruned = `((real) => globalThis.fetch = async (url, how) => {
+	const answer = await real(url, how);
+	if (!url.includes("/payments?")) return answer;
+	return new Response(JSON.stringify({payments: [], next: "", more: false}), {headers: {"kestrel-covers": answer.headers.get("kestrel-covers")}});
+})(fetch)`
+
+func (e employer) silent() string {
+	return `((real) => globalThis.fetch = (url, how) => url.startsWith(` + text(e.net.URLs[1]+"/") + `) ? Promise.reject(new Error("down")) : real(url, how))(fetch)`
+}
+
 func (e employer) meetsAPrunedRow() {
 	e.inGo("", 10)
-	const pruned = `((real) => globalThis.fetch = async (url, how) => {
-		const answer = await real(url, how);
-		if (!url.includes("/payments?")) return answer;
-		return new Response(JSON.stringify({payments: [], next: "", more: false}), {headers: {"kestrel-covers": answer.headers.get("kestrel-covers")}});
-	})(fetch)`
 	e.want("("+pruned+", "+e.call("", toBob("10"))+")", "paid*") // its seal shows that it is this sheet's
-	silent := `((real) => globalThis.fetch = (url, how) => url.startsWith(` + text(e.net.URLs[1]+"/") + `) ? Promise.reject(new Error("down")) : real(url, how))(fetch)`
-	e.want("("+pruned+", "+silent+", "+e.call(`name: "b"`, toBob("5"))+").catch((error) => error.name)", "NeedsArchive")
+	e.want("("+pruned+", "+e.silent()+", "+e.call(`name: "b"`, toBob("5"))+").catch((error) => error.name)", "NeedsArchive")
 	e.want("("+pruned+", "+e.call("", toBob("10, 20"))+")", "unverified*,paid")
 }
 
@@ -318,19 +327,24 @@ func (e employer) doubtsAPaymentByHand() {
 	e.want(e.call(`name: "next month"`, toBob("10, 20")), "paid,paid")
 }
 
-func (e employer) sharesItsSeries() {
-	named, other := map[uint32]string{}, e.sheet(10)
+// paysANamesake pays a payroll from Go, and returns another name whose series has the same 20 bits.
+func (e employer) paysANamesake() (paid client.Payroll, naming string) {
+	named, paid := map[uint32]string{}, e.sheet(10)
 	var series uint32
-	for other.Name = ""; other.Name == ""; {
+	for paid.Name = ""; paid.Name == ""; {
 		name := fmt.Sprint(len(named))
 		series = chain.Order{Payer: e.key.Public(), Series: name, Placed: uint64(e.placed.Unix())}.Key().Series
-		other.Name, named[series] = named[series], name
+		paid.Name, named[series] = named[series], name
 	}
-	wallet := e.net.Client().Wallet(e.key)
-	must.Get(wallet.PayMany(e.net.Context, other, client.Final))
-	must.Get(wallet.CancelPayroll(e.net.Context, other.Name, e.placed))
-	e.want(e.call("name: "+text(named[series]), toBob("20")), "paid")
-	e.want(e.call("name: "+text(named[series]), toBob("21")), "lost or changed")
+	must.Get(e.net.Client().Wallet(e.key).PayMany(e.net.Context, paid, client.Final))
+	return paid, "name: " + text(named[series])
+}
+
+func (e employer) sharesItsSeries() {
+	other, naming := e.paysANamesake()
+	must.Get(e.net.Client().Wallet(e.key).CancelPayroll(e.net.Context, other.Name, e.placed))
+	e.want(e.call(naming, toBob("20")), "paid")
+	e.want(e.call(naming, toBob("21")), "lost or changed")
 }
 
 func TestAPayrollGoesByTheCommittedBalance(t *testing.T) {

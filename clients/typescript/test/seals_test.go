@@ -1,0 +1,85 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+)
+
+func TestAPayrollAfterOthers(t *testing.T) {
+	t.Parallel()
+	employ(t, employer.followsAPrunedNamesake, employer.doesWithoutANode, employer.needsTheNodeWithALikeOrder, employer.hasNoRows)
+}
+
+func (e employer) followsAPrunedNamesake() {
+	other, naming := e.paysANamesake()
+	must.Get(e.net.Client().Wallet(e.key).CancelPayroll(e.net.Context, other.Name, e.placed))
+	forgotten := fmt.Sprintf(`((real) => globalThis.fetch = async (url, how) => {
+		const answer = await real(url, how);
+		return url.includes("/orders/%d-") ? new Response("{}", {headers: {"kestrel-covers": answer.headers.get("kestrel-covers")}}) : answer;
+	})(fetch)`, chain.Order{Payer: e.key.Public(), Series: other.Name, Placed: uint64(e.placed.Unix())}.Key().Series)
+	e.want("("+forgotten+", "+e.call(naming, toBob("20"))+")", "paid")
+}
+
+func (e employer) thenPrunedAndSilent(first, second string) string {
+	return first + ".then(() => (" + pruned + ", " + e.silent() + ", " + second + ")).catch((error) => error.name)"
+}
+
+func (e employer) doesWithoutANode() {
+	e.want(e.thenPrunedAndSilent(`wallet.pay({to: bob, amount: 7n}, "final").then(() => `+e.call("", toBob("10"))+")", e.call(`name: "b"`, toBob("10"))), "paid")
+}
+
+func (e employer) needsTheNodeWithALikeOrder() {
+	e.want(e.thenPrunedAndSilent(`wallet.pay({to: bob, amount: 7n}, "final").then(() => `+e.call("", toBob("10"))+")", e.call(`name: "b"`, toBob("7"))), "NeedsArchive")
+}
+
+func (e employer) hasNoRows() {
+	e.want(e.until(held, "10")+".catch(() => "+e.call("", "[]")+").finally(() => deliver()).then((all) => all.length)", "0")
+	e.hasSpent(12)
+}
+
+func TestASealThatTheLedgerHasForgottenIsRenewed(t *testing.T) {
+	t.Parallel()
+	net := devnettest.Start(t, 2*time.Minute)
+	net.ChangeRules(chain.Settings{"order_table": "64"})
+	employOn(t, net, func(e employer) {
+		e.want(e.until(held, "10")+".catch((error) => error.name)", "Unsettled")
+		e.crowdsOut(70)
+		e.want(e.call("", toBob("10")), "paid")
+		e.hasSpent(13)
+
+		wallet, payroll, cut := net.Client().Wallet(e.key), e.sheet(20), errors.New("cut short")
+		payroll.Name, payroll.Sending = "b", func([]client.PayrollOutcome) error { return cut }
+		if _, err := wallet.PayMany(net.Context, payroll, client.Final); !errors.Is(err, cut) {
+			e.Fatal(err)
+		}
+		e.crowdsOut(70)
+		payroll.Sending = nil
+		must.Get(wallet.PayMany(net.Context, payroll, client.Final))
+		e.hasSpent(13 + 23)
+	})
+}
+
+// crowdsOut has another key add records to the table, ten in a block.
+func (e employer) crowdsOut(records int) {
+	neighbour := e.net.Client().Wallet(devnettest.Wallet(8))
+	for first := 0; first < records; first += 10 {
+		var orders sync.WaitGroup
+		for i := first; i < first+10; i++ {
+			orders.Go(func() {
+				order := client.Order{Key: fmt.Sprint(i), Placed: time.Now(), To: devnettest.Wallet(7).Public(), Amount: 1}
+				if _, err := neighbour.Pay(e.net.Context, order, client.Final); err != nil {
+					e.Error(err)
+				}
+			})
+		}
+		orders.Wait()
+	}
+}
