@@ -8,7 +8,7 @@
 
 **Fix.** A payment that had paid is withheld while it would fail and an earlier blocked payment pays its sender. It then counts as blocked itself, so its payees wait too. Proposers leave out a copy of it, and voters refuse a batch in which it fails.
 
-**What it does not cover.** A funder that has been shelved, which takes over half a million blocked payments.
+A funder that has been shelved [was covered later](shelved-funder.md).
 
 **Cost.** The payee's later nonces wait until the funder enters or expires.
 

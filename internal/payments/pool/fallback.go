@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"slices"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
@@ -22,8 +24,8 @@ func (its prospect) settles(now chain.Time, payment *chain.Payment) bool {
 }
 
 // CompareWithOwed reports whether a batch on the present head wrongs an owed payment, by taking
-// its nonce or order, by passing it with a stop, or by failing it ahead of its money,
-// and whether it holds any payment that is not owed.
+// its nonce or order, by passing it with a stop, by failing it ahead of its money, or by giving that money
+// to one that had failed. It also reports whether the batch holds any payment that is not owed, or not yet.
 func (p *Pool) CompareWithOwed(batch *chain.Batch) (wrongs, others bool) {
 	if p.Owed() == 0 && !p.owed.shelved.any() && !p.reserved.Load().touches(batch) && !p.reservedEarly.Load().touches(batch) {
 		return false, batch.Len() > 0 // blocked payments can last an hour, and must cost a busy chain little
@@ -40,14 +42,49 @@ func (p *Pool) CompareWithOwed(batch *chain.Batch) (wrongs, others bool) {
 	failed := 0
 	for i := range owed {
 		if !owed[i] {
-			wrongs, others = wrongs || rivalled[i] || p.rivalsReserved(new(batch.Payment(i)), batch.Header.Time), true
+			wrongs, others = wrongs || rivalled[i] || p.rivalsReserved(new(batch.Payment(i)), endingOf(batch.Paid(i)), batch.Header.Time), true
 		}
 		if owed[i] && !batch.Paid(i) {
 			failed++
-			wrongs = wrongs || p.reserved.Load().withheld[slotOf(new(batch.Payment(i)))]
+			wrongs = wrongs || p.reserved.Load().short[slotOf(new(batch.Payment(i)))]
 		}
 	}
-	return wrongs || p.passesOwed(batch) || (failed > 0 && p.failsAheadOfItsMoney(batch, failed)), others
+	revives, robs := p.revivesFailure(batch)
+	return wrongs || robs || p.passesOwed(batch) || (failed > 0 && p.failsAheadOfItsMoney(batch, failed)), others || revives
+}
+
+// revivesFailure reports that a payment which had failed pays in a batch, where Select would not have had it pay.
+// It robs if that leaves out or fails another of its sender's, which had paid. Otherwise it can harm only unread orphans.
+func (p *Pool) revivesFailure(batch *chain.Batch) (revives, robs bool) {
+	p.owedMu.Lock()
+	defer p.owedMu.Unlock()
+	line := p.owed.line
+	if line == nil || len(line.failed) == 0 {
+		return false, false
+	}
+	inLine, indexes := 0, indexesBySlot(batch)
+	for inLine < min(batch.Len(), len(line.picked)) && batch.Payment(inLine) == *line.picked[inLine] {
+		inLine++
+	}
+	paidAt := func(payment *chain.Payment) (int, bool) {
+		i, included := indexes[slotOf(payment)]
+		return i, included && batch.Paid(i) && sameID(batch.Payment(i), payment)
+	}
+	senders := map[chain.Key]bool{}
+	for payment := range line.failed {
+		if i, paid := paidAt(payment); paid && i >= inLine && !line.revived[payment] {
+			senders[payment.From] = true
+		}
+	}
+	isRobbed := func(payment *chain.Payment) bool {
+		if !senders[payment.From] || line.failed[payment] || payment.ExpiredAt(batch.Header.Time) {
+			return false
+		}
+		_, paid := paidAt(payment)
+		return !paid
+	}
+	return len(senders) > 0, slices.ContainsFunc(line.picked, isRobbed) ||
+		slices.ContainsFunc(line.blocked, func(payment *chain.Payment) bool { return line.withheld[payment] && isRobbed(payment) })
 }
 
 // failsAheadOfItsMoney reports that one of so many owed payments fails in a batch, and that one which

@@ -42,6 +42,15 @@ func clashesOf(payment *chain.Payment) (in, against []clash) {
 	return []clash{orders, own}, []clash{nonces, other}
 }
 
+// barredByBlocked lets the sender's nonce payments pass, since one of those may be what it waits for.
+func barredByBlocked(payment *chain.Payment) []clash {
+	if _, converts := payment.Converts(); converts {
+		return []clash{{from: payment.From, class: byOrders}} // another would end the orders behind it
+	}
+	_, against := clashesOf(payment)
+	return slices.DeleteFunc(against, func(group clash) bool { return group.class == byNonces })
+}
+
 // passesOwed reports that a batch lets a payment pass an owed one that it clashes with.
 func (p *Pool) passesOwed(batch *chain.Batch) bool {
 	p.owedMu.Lock()

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -21,6 +22,7 @@ type Orphan struct {
 	ID chain.Hash
 	// Fork is the abandoned one that certified it.
 	Fork chain.Fork
+	Seq  uint64
 	ledger.Lot
 	Failed Failures
 }
@@ -91,14 +93,23 @@ func (o *owed) payments(yield func(*chain.Payment) bool) {
 func (p *Pool) Reinclude(now chain.Time, orphans ...Orphan) (open int) {
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
-	before := p.owed.count
+	before, anyBlocked := p.owed.count, p.OwedBlocked() > 0
 	p.owed.failuresDue = false
 	for _, orphan := range orphans {
 		p.owe(now, orphan)
-		delete(p.owed.shelved.orphans, orphan.ID)
+	}
+	open = p.owed.count - before
+	// One that comes late, from a hole or the shelf, may have the money that a blocked payment needs.
+	if bySeq := func(a, b owedOrphan) int { return cmp.Compare(a.Seq, b.Seq) }; anyBlocked && !slices.IsSortedFunc(p.owed.orphans, bySeq) {
+		slices.SortStableFunc(p.owed.orphans, bySeq)
+		p.oweAfresh(now, p.owed.orphans)
+		p.owed.closed.Add(int64(before + open - p.owed.count))
 	}
 	p.listOwed(now)
-	return p.owed.count - before
+	for _, orphan := range orphans {
+		p.owed.shelved.readAgain(orphan.ID)
+	}
+	return open
 }
 
 // NoteAllRead says whether the fallback has fed all the orphans that it can get.

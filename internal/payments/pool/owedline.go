@@ -20,8 +20,8 @@ type owedLine struct {
 	// flows are those of the first noted picks. They are added up only once a sender's own money leaves a doubt.
 	flows map[chain.Key]flow
 	noted int
-	// failed are the payments that had failed in their orphans.
-	failed map[*chain.Payment]bool
+	// failed are the payments that had failed in their orphans, and revived those of them that may now pay.
+	failed, revived map[*chain.Payment]bool
 	// blocked were not picked in their turn, and unpaid are their payees.
 	blocked []*chain.Payment
 	unpaid  map[chain.Key]bool
@@ -36,7 +36,7 @@ type flow struct{ in, out uint64 }
 func (p *Pool) newOwedLine(now chain.Time, limit int) *owedLine {
 	line := &owedLine{
 		Lineup: p.NewLineup(now, limit, ledger.Ration{}), flows: map[chain.Key]flow{}, failed: map[*chain.Payment]bool{},
-		unpaid: map[chain.Key]bool{}, withheld: map[*chain.Payment]bool{}, barred: map[clash]bool{},
+		unpaid: map[chain.Key]bool{}, withheld: map[*chain.Payment]bool{}, barred: map[clash]bool{}, revived: map[*chain.Payment]bool{},
 	}
 	line.ration = nil
 	return line
@@ -57,9 +57,12 @@ func (l *owedLine) extend(orphan *Orphan, prospects []prospect) (added extension
 		if orphan.Failed[payment.Signature] {
 			l.failed[payment] = true
 		}
-		if l.withholds(payment, its.Balance) {
+		if l.withholds(payment, orphan.Seq, its.Balance) {
 			l.withheld[payment], added.withholds = true, true
 		} else {
+			if l.failed[payment] && l.covers(payment, its.Balance) {
+				l.revived[payment] = true
+			}
 			l.add(payment, its)
 		}
 		if len(l.picked) == before {
@@ -74,7 +77,7 @@ func (l *owedLine) extend(orphan *Orphan, prospects []prospect) (added extension
 
 // withholds reports that a payment would not end as it did, and that waiting may mend that. One that had paid waits for a blocked
 // payment to its sender. An order that had failed goes last if it meets new money, such as a deposit, which later payments have spent.
-func (l *owedLine) withholds(payment *chain.Payment, balance uint64) bool {
+func (l *owedLine) withholds(payment *chain.Payment, seq, balance uint64) bool {
 	if l.failed[payment] {
 		return isOrder(payment) && !l.pool.owed.failuresDue && l.covers(payment, balance)
 	}
@@ -83,7 +86,7 @@ func (l *owedLine) withholds(payment *chain.Payment, balance uint64) bool {
 			return true
 		}
 	}
-	return l.unpaid[payment.From] && !l.covers(payment, balance)
+	return (l.unpaid[payment.From] || l.pool.owed.shelved.funds(payment.From, seq, l.at)) && !l.covers(payment, balance)
 }
 
 // hasOnlyFailuresLeft reports that orders which had failed are withheld, and can take no money that another owed payment needs.
@@ -98,7 +101,7 @@ func (l *owedLine) hasOnlyFailuresLeft() bool {
 		}
 	}
 	for payment := range l.withheld {
-		if !l.failed[payment] && payers[payment.From] {
+		if payers[payment.From] && (!l.failed[payment] || l.pool.owed.shelved.leavesShort(payment.From, l.at)) {
 			return false
 		}
 	}
@@ -110,12 +113,17 @@ func (l *owedLine) block(payment *chain.Payment) {
 	if l.failed[payment] || payment.ExpiredAt(l.at) {
 		return
 	}
-	if payment.To != payment.From {
+	if l.funds(payment) {
 		l.unpaid[payment.To] = true
 	}
 	if _, isRow := stopSlotOf(payment); isRow && l.withheld[payment] {
 		l.barred[clash{payment.From, stops, payment.OrderKey().Series}] = true
 	}
+}
+
+// funds reports that a payment had brought its payee money.
+func (l *owedLine) funds(payment *chain.Payment) bool {
+	return !l.failed[payment] && payment.To != payment.From
 }
 
 // covers reports that a sender with some balance at the head can make a payment after the picks.

@@ -118,21 +118,77 @@ func TestOpenANoncePaymentThatHadFailedTakesALaterDeposit(t *testing.T) {
 	r.expectOpenFailure(r.selected(), paid)
 }
 
-func TestOpenAHostileProposerPutsAnOrderThatHadFailedFirst(t *testing.T) {
+func TestNoProposerPutsAnOrderThatHadFailedFirst(t *testing.T) {
 	r := newOrderRig(t, roomy)
 	r.block(r.PayOrder(r.Order(0, "", "first"), 1))
 	failed, paid := r.PayOrder(r.Order(0, "", "failed"), historytest.Balance/2), r.PayOrder(r.Order(0, "", "paid"), historytest.Balance/10*9)
 	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(failed, paid), Failed: Failures{failed.Signature: true}})
-	r.expectOpenFailure([]chain.Payment{failed, paid}, paid)
+	if !r.refuses(failed, paid) || !r.refuses(failed) || r.refuses(paid, failed) {
+		t.Error("a voter lets it take the other's money, or refuses it in the last place")
+	}
 }
 
-func TestOpenAnOwedPaymentFailsAheadOfAShelvedFunder(t *testing.T) {
+func TestNoProposerPutsAPaymentThatHadFailedAfterLaterMoney(t *testing.T) {
 	r := newOrderRig(t, roomy)
-	wage, rent := r.Pay(0, 1, 1000, 1), r.Pay(1, 2, historytest.Balance+900, 0)
-	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(wage)})
+	failed, wage, rent := r.Pay(0, 1, historytest.Balance+500, 0), r.Pay(2, 0, 1000, 0), r.Pay(0, 3, historytest.Balance+900, 1)
+	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(failed, wage, rent), Failed: Failures{failed.Signature: true}})
+	if !r.refuses(wage, failed, rent) || r.refuses(failed, wage, rent) {
+		t.Error("a voter lets it take the wage, or refuses the old sequence")
+	}
+}
+
+func TestAnOwedPaymentWaitsForAShelvedFunder(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	gap, wage, rent := r.Pay(0, 7, 1, 0), r.Pay(0, 1, 1000, 1), r.Pay(1, 2, historytest.Balance+900, 0)
+	wages, rents := Orphan{Seq: 1, Lot: r.lot(wage)}, Orphan{ID: chain.Hash{1}, Seq: 2, Lot: r.lot(rent)}
+	waits := func(when string) {
+		if r.block(); len(r.selected(rent)) > 0 || !r.refuses(rent) {
+			t.Errorf("the rent may fail %s", when)
+		}
+	}
+	r.pool.Reinclude(r.Now, wages)
 	r.pool.Shelve(r.Now, 0)
-	r.pool.Reinclude(r.Now, Orphan{ID: chain.Hash{1}, Lot: r.lot(rent)})
-	r.expectOpenFailure(r.selected(), rent)
+	r.pool.Reinclude(r.Now, rents)
+	waits("while the wage is shelved")
+	r.pool.Reinclude(r.Now, wages)
+	waits("once the wage is read again")
+	r.pool.Shelve(r.Now, 0)
+	waits("if it is sent again while both are shelved")
+	r.block(gap)
+	if r.refuses(wage, rent) {
+		t.Error("a voter refuses a proposer that has read them again first")
+	}
+	r.pool.Reinclude(r.Now, wages, rents)
+	expect(t, r.selected(), wage, rent)
+}
+
+func TestAnOwedPaymentWaitsForNoShelvedPaymentThatCameLaterOrHasEntered(t *testing.T) {
+	for name, seq := range map[string]uint64{"later": 3, "entered": 1} {
+		r := newOrderRig(t, roomy)
+		gap, tip, rent := r.Pay(0, 7, 1, 0), r.Pay(0, 1, 5, 1), r.Pay(1, 2, historytest.Balance+900, 0)
+		tips := Orphan{Seq: seq, Lot: r.lot(tip)}
+		r.pool.Reinclude(r.Now, tips)
+		r.pool.Shelve(r.Now, 0)
+		r.pool.Reinclude(r.Now, Orphan{ID: chain.Hash{1}, Seq: 2, Lot: r.lot(rent)})
+		if name == "entered" {
+			r.pool.Reinclude(r.Now, tips)
+			r.block(gap, tip)
+		}
+		expect(t, r.selected(), rent)
+	}
+}
+
+func TestNoStopOrFailedOrderPassesAShelvedRow(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	r.block(r.PayOrder(r.Order(0, "", "first"), 1))
+	row := r.Order(0, "rents", "1")
+	wage, rent, failed := r.Pay(2, 0, 1000, 1), r.PayOrder(row, historytest.Balance+500), r.PayOrder(r.Order(0, "", "car"), 900)
+	r.pool.Reinclude(r.Now, Orphan{Seq: 1, Lot: r.lot(wage, rent)})
+	r.pool.Shelve(r.Now, 0)
+	r.pool.Reinclude(r.Now, Orphan{ID: chain.Hash{1}, Seq: 2, Lot: r.lot(failed), Failed: Failures{failed.Signature: true}})
+	r.pool.NoteAllRead(true)
+	r.block()
+	expect(t, r.selected(r.Signed(row.Stop(r.Now.Seconds()))))
 }
 
 func TestAConversionSaysWhatItsKeysRevokedPaymentsWaitFor(t *testing.T) {
@@ -162,4 +218,15 @@ func TestNoConversionEndsTheOrdersBehindABlockedOne(t *testing.T) {
 	if other := r.Signed(chain.Conversion(order.From, 1, r.Now.Seconds())); !r.refuses(other) || len(r.selected(other)) > 0 {
 		t.Error("it may pass")
 	}
+}
+
+// A wallet would otherwise void one nonce after another.
+func TestAShelvedPaymentThatHasEnteredBarsNoConversion(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	gap, blocked := r.Pay(4, 1, 5, 0), r.Pay(4, 1, 5, 1)
+	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(blocked)})
+	r.pool.Shelve(r.Now, 0)
+	r.block(gap, blocked)
+	conversion := r.Signed(chain.Conversion(gap.From, 2, r.Now.Seconds()))
+	expect(t, r.selected(conversion), conversion)
 }

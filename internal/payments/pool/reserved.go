@@ -26,8 +26,8 @@ type reservations struct {
 	bySlot  map[slot]chain.Payment
 	// barred are the groups that must not pass those.
 	barred map[clash]bool
-	// withheld are the slots that not even a copy of the owed payment may take yet.
-	withheld map[slot]bool
+	// withheld are the slots that not even a copy of the owed payment may take yet. Those that are short wait for money.
+	withheld, short map[slot]bool
 	// at is no later than the next batch that this node builds.
 	at chain.Time
 }
@@ -86,7 +86,7 @@ func (p *Pool) settleEarly(now chain.Time) {
 }
 
 func newReservations(at chain.Time) *reservations {
-	return &reservations{senders: map[chain.Key]bool{}, bySlot: map[slot]chain.Payment{}, barred: map[clash]bool{}, withheld: map[slot]bool{}, at: at}
+	return &reservations{senders: map[chain.Key]bool{}, bySlot: map[slot]chain.Payment{}, barred: map[clash]bool{}, withheld: map[slot]bool{}, short: map[slot]bool{}, at: at}
 }
 
 func (p *Pool) reserve(now chain.Time) {
@@ -96,7 +96,7 @@ func (p *Pool) reserve(now chain.Time) {
 			blocked.addBlocked(payment)
 		}
 		for payment := range line.withheld {
-			blocked.withheld[slotOf(payment)] = true
+			blocked.withheld[slotOf(payment)], blocked.short[slotOf(payment)] = true, !line.failed[payment]
 		}
 	}
 	p.reserved.Store(blocked)
@@ -116,13 +116,12 @@ func (p *Pool) reserve(now chain.Time) {
 	}
 }
 
-// addBlocked lets the sender's nonce payments pass, since one of those may be what it waits for.
 func (r *reservations) addBlocked(payment *chain.Payment) {
-	_, against := clashesOf(payment)
-	if _, converts := payment.Converts(); converts { // another would end the orders behind it
-		against = append(against, clash{from: payment.From, class: byOrders})
+	if payment.ExpiredAt(r.at) {
+		r.add(*payment)
+	} else {
+		r.add(*payment, barredByBlocked(payment)...)
 	}
-	r.add(*payment, slices.DeleteFunc(against, func(group clash) bool { return group.class == byNonces || payment.ExpiredAt(r.at) })...)
 }
 
 func (r *reservations) addEarly(payments []chain.Payment) {
@@ -174,18 +173,19 @@ func (r *reservations) touches(batch *chain.Batch) bool {
 
 // rivalsOwed reports that voters would refuse a batch for holding a payment.
 func (p *Pool) rivalsOwed(payment *chain.Payment) bool {
-	return p.rivalsReserved(payment, p.reserved.Load().at)
+	return p.rivalsReserved(payment, 0, p.reserved.Load().at)
 }
 
-func (p *Pool) rivalsReserved(payment *chain.Payment, at chain.Time) bool {
+// rivalsReserved takes the ending 0 for a payment that has not been executed.
+func (p *Pool) rivalsReserved(payment *chain.Payment, ending uint32, at chain.Time) bool {
 	early, blocked := p.reservedEarly.Load(), p.reserved.Load() // in the order that a payment moves
-	return (blocked.added.Load() > 0 && blocked.rival(*payment, at)) || (early.added.Load() > 0 && early.rival(*payment, at)) || p.owed.shelved.rival(payment, at)
+	return (blocked.added.Load() > 0 && blocked.rival(*payment, at)) || (early.added.Load() > 0 && early.rival(*payment, at)) || p.owed.shelved.rival(payment, ending, at)
 }
 
 // isGap reports that no orphan which can be had has a payment that could still take a nonce.
 func (p *Pool) isGap(sender chain.Key, nonce uint64, now chain.Time) bool {
 	void, at := chain.NonceVoid(sender, nonce, now.Seconds()), p.BatchTime(now)
-	if !p.owed.allRead.Load() || p.rivalsReserved(&void, at) {
+	if !p.owed.allRead.Load() || p.rivalsReserved(&void, 0, at) {
 		return false
 	}
 	p.owedMu.Lock()

@@ -2,33 +2,39 @@ package pool
 
 import (
 	"hash/maphash"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
 )
 
-// mostGuarded hashes of one fork take about 500 MB, or twice that if each has its own sender.
-// A hostile old set can certify any number of blocked payments,
-// and each fork has its own room so that it takes none from an honest one.
-const mostGuarded = 1 << 24
+// mostHashed payments of one fork take about 500 MB, or twice that if each has its own sender. A hostile old set
+// can certify any number of blocked payments, and each fork has its own room so that it takes none from an honest one.
+const mostHashed = 1 << 24
 
-// shelved has a short hash of each blocked payment that the pool had no room for, up to mostGuarded.
+// shelved stands in for the blocked payments that the pool had no room for. A short hash tells each from
+// its rivals, up to mostHashed. The rest are guarded by their senders' notes, which keep out copies too.
 type shelved struct {
 	// until is their latest expiry, or 0 if there are none. It spares such a chain the lock.
 	until atomic.Uint64
 	mu    sync.RWMutex
 	// The seed is secret, so nobody can aim a payment at another's hash.
-	seed    maphash.Seed
-	bySlot  map[uint64]shelvedPayment
-	guarded map[chain.Fork]int
-	// byNonceUntil has the latest expiry of each sender's nonce payments, which a conversion would end.
-	byNonceUntil map[uint64]uint32
-	// orphans have yet to be read again. They need owedMu.
-	orphans map[chain.Hash]bool
+	seed   maphash.Seed
+	bySlot map[uint64]shelvedPayment
+	hashed map[chain.Fork]int
+	// The fading notes are of orphans that are being read again, and go with the last of those.
+	fresh, fading shelfNotes
 }
 
+// The low bits of a hash say how a withheld payment must end.
 type shelvedPayment struct{ hash, expiry uint32 }
+
+const (
+	mustPay = 1 << iota
+	mustFail
+)
 
 // Shelve lets the newest orphans go until at most so many payments are left. It returns those orphans, and that count.
 func (p *Pool) Shelve(now chain.Time, most int) (orphans []chain.Hash, kept int) {
@@ -38,7 +44,7 @@ func (p *Pool) Shelve(now chain.Time, most int) (orphans []chain.Hash, kept int)
 	for kept = p.owed.count; kept > most; rest = rest[:len(rest)-1] {
 		newest := &rest[len(rest)-1]
 		orphans, kept = append(orphans, newest.ID), kept-newest.Len()
-		p.owed.shelved.add(newest.Orphan, p.BatchTime(now))
+		p.owed.shelved.add(&newest.Orphan, p.owed.line, p.BatchTime(now))
 	}
 	p.oweAfresh(now, rest)
 	p.listOwed(now)
@@ -46,58 +52,143 @@ func (p *Pool) Shelve(now chain.Time, most int) (orphans []chain.Hash, kept int)
 }
 
 // add cuts short an expiry that is too far off for any batch, or the hashes would never be freed.
-func (s *shelved) add(orphan Orphan, now chain.Time) {
+func (s *shelved) add(orphan *Orphan, line *owedLine, now chain.Time) {
+	head := line.pool.head
+	senders := head.HeadSenders(orphan.Len(), orphan.Sender)
+	payees := head.HeadSenders(orphan.Len(), func(i int) (*chain.Key, ledger.Places) { return &orphan.Payments[i].To, ledger.Places{} })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.bySlot == nil {
-		s.seed, s.bySlot, s.orphans = maphash.MakeSeed(), map[uint64]shelvedPayment{}, map[chain.Hash]bool{}
-		s.guarded, s.byNonceUntil = map[chain.Fork]int{}, map[uint64]uint32{}
+		s.seed, s.bySlot, s.hashed = maphash.MakeSeed(), map[uint64]shelvedPayment{}, map[chain.Fork]int{}
+		s.fresh, s.fading = newShelfNotes(), newShelfNotes()
 	}
-	s.orphans[orphan.ID] = true
+	s.fresh.orphans[orphan.ID] = true
 	latest := now.Add(chain.MaxExpiry).Seconds()
-	others := len(s.bySlot) - s.guarded[orphan.Fork]
-	for i := 0; i < orphan.Len() && len(s.bySlot)-others < mostGuarded; i++ {
+	for i := range orphan.Payments {
 		payment := &orphan.Payments[i]
-		if at, expiry := maphash.Comparable(s.seed, slotOf(payment)), min(payment.Expiry(), latest); uint64(s.bySlot[at].expiry) < expiry {
-			s.bySlot[at] = shelvedPayment{s.hashOf(*payment), uint32(expiry)}
-			s.until.Store(max(s.until.Load(), expiry))
-			if sender := maphash.Comparable(s.seed, payment.From); !isOrder(payment) {
-				s.byNonceUntil[sender] = max(s.byNonceUntil[sender], uint32(expiry))
-			}
+		expiry := uint32(min(payment.Expiry(), latest))
+		s.until.Store(max(s.until.Load(), uint64(expiry)))
+		if !s.addHash(payment, line, orphan.Fork, expiry) {
+			s.fresh.senders.add(s.hashOfKey(payment.From), sentNote(payment, expiry), senders[i], orphan.Fork)
+		}
+		if line.funds(payment) {
+			s.fresh.payees.add(s.hashOfKey(payment.To), note{first: orphan.Seq, last: orphan.Seq, until: expiry}, payees[i], orphan.Fork)
+		}
+		if line.withheld[payment] && !line.failed[payment] {
+			s.fresh.short.add(s.hashOfKey(payment.From), note{until: expiry}, senders[i], orphan.Fork)
 		}
 	}
-	s.guarded[orphan.Fork] = len(s.bySlot) - others
+}
+
+// addHash reports whether there was room.
+func (s *shelved) addHash(payment *chain.Payment, line *owedLine, fork chain.Fork, expiry uint32) bool {
+	at, hash := maphash.Comparable(s.seed, slotOf(payment)), s.hashOf(*payment)
+	kept, found := s.bySlot[at]
+	if !found {
+		if s.hashed[fork] == mostHashed {
+			return false
+		}
+		s.hashed[fork]++
+	}
+	if line.withheld[payment] {
+		hash |= endingOf(!line.failed[payment])
+	}
+	if kept.expiry <= expiry {
+		s.bySlot[at] = shelvedPayment{hash, expiry}
+	}
+	for _, group := range barredByBlocked(payment) {
+		s.fresh.barred.put(maphash.Comparable(s.seed, group), sentNote(payment, expiry), fork)
+	}
+	return true
+}
+
+func endingOf(paid bool) uint32 {
+	if paid {
+		return mustPay
+	}
+	return mustFail
 }
 
 func (s *shelved) hashOf(payment chain.Payment) uint32 {
 	payment.Signature = chain.Signature{} // a payment's ID leaves its signature out
-	return uint32(maphash.Comparable(s.seed, payment))
+	return uint32(maphash.Comparable(s.seed, payment)) &^ (mustPay | mustFail)
 }
+
+func (s *shelved) hashOfKey(key chain.Key) uint64 { return maphash.Comparable(s.seed, key) }
 
 func (s *shelved) any() bool { return s.until.Load() > 0 }
 
 // rival reports that a payment would keep out another, which a batch of some time could still hold.
-func (s *shelved) rival(payment *chain.Payment, at chain.Time) bool {
+// A copy of a withheld one does so too, unless it is known to have the ending that it must.
+func (s *shelved) rival(payment *chain.Payment, ending uint32, at chain.Time) bool {
 	if !s.any() {
 		return false
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if isOrder(payment) {
-		if until, found := s.byNonceUntil[maphash.Comparable(s.seed, payment.From)]; found && uint64(until) >= at.Seconds() {
+	if kept, found := s.bySlot[maphash.Comparable(s.seed, slotOf(payment))]; found && uint64(kept.expiry) >= at.Seconds() {
+		if kept.hash&^ending != s.hashOf(*payment) {
 			return true
+		} else if ending != 0 && payment.Kind() != chain.KindStop {
+			return false // its proposer may have read it again first, and only a stop ends others
 		}
 	}
-	kept, found := s.bySlot[maphash.Comparable(s.seed, slotOf(payment))]
-	return found && kept.hash != s.hashOf(*payment) && uint64(kept.expiry) >= at.Seconds()
+	// A conversion past the last nonce ends nothing, and its wallet would take a wait for a gap.
+	next, converts := payment.Converts()
+	ends := func(sent note) bool { return !converts || next <= sent.last }
+	in, _ := clashesOf(payment)
+	return slices.ContainsFunc(in, func(group clash) bool { return s.isNoted(barredOf, maphash.Comparable(s.seed, group), at, ends) }) ||
+		s.isNoted(sendersOf, s.hashOfKey(payment.From), at, func(sent note) bool { return (isOrder(payment) && ends(sent)) || sent.spans(payment.Nonce) })
+}
+
+// funds reports that a payment to an address is shelved, in an orphan before some number.
+func (s *shelved) funds(address chain.Key, before uint64, at chain.Time) bool {
+	return s.has(payeesOf, address, at, func(paid note) bool { return paid.first < before })
+}
+
+// leavesShort reports that a payment from an address is shelved, which had paid and now waits for money.
+func (s *shelved) leavesShort(address chain.Key, at chain.Time) bool {
+	return s.has(shortOf, address, at, func(note) bool { return true })
+}
+
+func (s *shelved) has(kind func(*shelfNotes) notes, address chain.Key, at chain.Time, match func(note) bool) bool {
+	if !s.any() {
+		return false
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.isNoted(kind, s.hashOfKey(address), at, match)
+}
+
+func (s *shelved) isNoted(kind func(*shelfNotes) notes, key uint64, at chain.Time, match func(note) bool) bool {
+	return slices.ContainsFunc([]*shelfNotes{&s.fresh, &s.fading}, func(all *shelfNotes) bool {
+		its, found := kind(all).byKey[key]
+		return found && uint64(its.until) >= at.Seconds() && match(its)
+	})
+}
+
+// readAgain takes an orphan whose payments are back in the pool.
+func (s *shelved) readAgain(orphan chain.Hash) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.fresh.orphans[orphan] {
+		s.fresh.absorb(&s.fading)
+		s.fresh, s.fading = newShelfNotes(), s.fresh
+	}
+	if s.fading.orphans[orphan] {
+		delete(s.fading.orphans, orphan)
+		if len(s.fading.orphans) == 0 {
+			s.fading = newShelfNotes()
+		}
+	}
 }
 
 // forget frees the hashes once all have expired, or all have been read again and settled.
 func (s *shelved) forget(now chain.Time, anyOwed bool) {
-	if s.any() && (s.until.Load() < now.Seconds() || (len(s.orphans) == 0 && !anyOwed)) {
+	if s.any() && (s.until.Load() < now.Seconds() || (len(s.fresh.orphans)+len(s.fading.orphans) == 0 && !anyOwed)) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.until.Store(0)
-		s.bySlot, s.byNonceUntil, s.guarded, s.orphans = nil, nil, nil, nil
+		s.bySlot, s.hashed, s.fresh, s.fading = nil, nil, shelfNotes{}, shelfNotes{}
 	}
 }

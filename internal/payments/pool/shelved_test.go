@@ -42,7 +42,7 @@ func TestOneForksBlockedPaymentsTakeBoundedRoomAndNoneOfAnothers(t *testing.T) {
 		}
 	}
 	shelve(0, 1)
-	r.owed.shelved.guarded[0] += mostGuarded - room
+	r.owed.shelved.hashed[0] += mostHashed - room
 	for sender := range keys {
 		shelve(0, 1+sender) // the first is read again, which takes no room
 	}
@@ -55,15 +55,57 @@ func TestOneForksBlockedPaymentsTakeBoundedRoomAndNoneOfAnothers(t *testing.T) {
 	}
 }
 
-func TestOpenABlockedPaymentPastTheLimitHasNoGuard(t *testing.T) {
-	r := newRig(t, roomy)
-	for _, sender := range []int{1, 2} {
-		r.Reinclude(0, run(sender, 1, 1))
+// shelveUnhashed shelves an orphan once its fork has used up the room for hashes.
+func (r *rig) shelveUnhashed(orphan Orphan) {
+	if !r.owed.shelved.any() {
+		r.Reinclude(0, run(1, 1, 1))
 		r.Shelve(0, 0)
-		r.owed.shelved.guarded[0] = mostGuarded
+		r.owed.shelved.hashed[0] = mostHashed
 	}
-	var wrong error
+	r.Pool.Reinclude(0, orphan)
+	r.Shelve(0, 0)
+}
+
+func TestABlockedPaymentPastTheLimitIsGuarded(t *testing.T) {
+	r := newRig(t, roomy)
+	r.closed[key(3)] = true
+	orphan := orphanOf(pay(2, 1), pay(2, 3), pay(3, 0))
+	r.shelveUnhashed(orphan)
+	if !r.isWronging(rival(pay(2, 1))) || !r.isWronging(rival(pay(2, 3))) || !r.isWronging(rival(pay(3, 0))) {
+		t.Error("a voter would let a rival in")
+	}
+	if r.isWronging(pay(2, 0)) || r.isWronging(pay(2, 4)) || r.isWronging(pay(4, 1)) {
+		t.Error("the gap can't be closed, or other payments are kept out")
+	}
+	r.Pool.Reinclude(0, orphanOf(run(1, 1, 1)...))
 	if !r.isWronging(rival(pay(2, 1))) {
+		t.Error("the guard ends before its orphan is read again")
+	}
+	r.Pool.Reinclude(0, orphan)
+	if r.isWronging(pay(2, 2)) || !r.isWronging(rival(pay(2, 3))) {
+		t.Error("once it is read again, its second gap can't be closed, or it has no guard")
+	}
+}
+
+func TestKeysWithNoAccountTakeNoRoomFromAccounts(t *testing.T) {
+	r := newRig(t, roomy)
+	r.closed[key(3)] = true
+	r.shelveUnhashed(orphanOf(pay(4, 1)))
+	r.owed.shelved.fresh.senders.unopened[0] = mostUnopened
+	r.shelveUnhashed(orphanOf(pay(3, 0), pay(2, 1)))
+	if noted := len(r.owed.shelved.fresh.senders.byKey); noted != 2 || !r.isWronging(rival(pay(2, 1))) {
+		t.Errorf("it has notes of %d senders", noted)
+	}
+}
+
+func TestOpenAKeyWithNoAccountPastBothLimitsHasNoGuard(t *testing.T) {
+	r := newRig(t, roomy)
+	r.closed[key(3)] = true
+	r.shelveUnhashed(orphanOf(pay(4, 1)))
+	r.owed.shelved.fresh.senders.unopened[0] = mostUnopened
+	r.shelveUnhashed(orphanOf(pay(3, 0)))
+	var wrong error
+	if !r.isWronging(rival(pay(3, 0))) {
 		wrong = errors.New("a voter would let its rival in")
 	}
 	openbug.Expect(t, wrong)

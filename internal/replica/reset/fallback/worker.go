@@ -65,7 +65,7 @@ func (w *Worker) Feed(now chain.Time, batches []chain.Batch) {
 	orphans := make([]pool.Orphan, len(batches))
 	for i := range batches {
 		id := batches[i].Header.ID()
-		orphans[i] = pool.Orphan{ID: id, Fork: cfg.ForkOf(id)}
+		orphans[i] = pool.Orphan{ID: id, Fork: cfg.ForkOf(id), Seq: batches[i].Header.Seq}
 	}
 	w.read(func() (open int, err error) {
 		for i := range batches {
