@@ -62,28 +62,82 @@ func (w *world) freshBatchIsAnchored() bool {
 	return w.model.checkpoint().Fork > 0 && !w.model.checkpoint().Carrying
 }
 
-// Honest holders supply a loan's orphans over minutes. That must cost no receipt, whether a reset comes meanwhile,
-// or so many holders lose their data that a renewal would revoke them all.
+// Honest holders supply a loan's orphans slowly. That must cost no receipt, however long it takes and
+// though a reset comes. Once they have under a third of the stake, it must be over in time to anchor.
 func TestASlowHonestDownloadRevokesNoReceipt(t *testing.T) {
 	t.Parallel()
 	needsFaultsTag(t)
-	const gap = 15 * time.Second
-	for name, trouble := range map[string]func(*coldThird){
-		"a reset comes":           func(c *coldThird) { c.runFor(100 * time.Second); c.resetNow() },
-		"under a third hold them": func(c *coldThird) { each(c.warm[2:], loseData) },
+	for name, its := range map[string]struct {
+		gap     time.Duration
+		trouble func(*coldThird)
+	}{
+		"a reset comes":           {15 * time.Second, func(c *coldThird) { c.runFor(100 * time.Second); c.resetNow() }},
+		"over a third hold them":  {15 * time.Second, func(*coldThird) {}},
+		"under a third hold them": {5 * time.Second, func(c *coldThird) { each(c.warm[2:], loseData) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			once(t, 0, slowToReplay, func(w *world) {
 				c := w.coldThirdAfter(10, 2*usualStake)
 				w.wallets.stopped = true
-				end := w.now.Add(time.Duration(c.tip.Seq-w.model.checkpoint().Tip.Seq)*gap + time.Minute)
-				c.dripOrphans(gap)
+				end := w.now.Add(time.Duration(c.tip.Seq-w.model.checkpoint().Tip.Seq)*its.gap + time.Minute)
+				c.dripOrphans(its.gap)
 				each(c.joiners, (*node).start)
 				c.awaitFreshBatch(commitLimit)
-				trouble(c)
+				its.trouble(c)
+				fork := w.model.fork()
 				w.within(end.Sub(w.now), "a fresh batch anchors", w.freshBatchIsAnchored)
+				w.expect(w.model.fork() == fork, "a renewal was posted")
 				w.expectNoneRevoked()
 			})
+		})
+	}
+}
+
+// Few honest holders on a slow link look like liars that drip, so the chain anchors without their orphans.
+func TestTheFallbackTakesUpADownloadThatIsTooSlowToAnchor(t *testing.T) {
+	t.Parallel()
+	needsFaultsTag(t)
+	const gap = 15 * time.Second
+	once(t, 0, slowToReplay, func(w *world) {
+		c := w.coldThirdAfter(10, 2*usualStake)
+		w.wallets.stopped = true
+		end, paid := w.now.Add(time.Duration(c.tip.Seq-w.model.checkpoint().Tip.Seq)*gap+time.Minute), w.model.batch(c.tip.ID)
+		c.dripOrphans(gap)
+		each(c.joiners, (*node).start)
+		c.awaitFreshBatch(commitLimit)
+		each(c.warm[2:], loseData)
+		w.within(anchoringLimit, "a fresh batch anchors", w.freshBatchIsAnchored)
+		w.runFor(end.Sub(w.now))
+		for _, pay := range w.wallets.payments {
+			if _, committed := pay.placeIn(paid); committed && !pay.ExpiredAt(w.now) {
+				w.expect(w.headAccount(pay.From).Nonce != pay.Nonce, "payment %s was left out", short(pay.id))
+			}
+		}
+	})
+}
+
+// Joiners carry the orphans on a loan, and the honest holders lose their data. Two liars then drip them.
+func TestDrippedOrphansDoNotPutOffFinality(t *testing.T) {
+	t.Parallel()
+	needsFaultsTag(t)
+	for seed, c := range []struct {
+		orphans int
+		gap     time.Duration
+	}{{10, 30 * time.Second}, {10, 30 * time.Second}, {10, 30 * time.Second}, {40, 5 * time.Second}} {
+		once(t, uint64(seed), slowToReplay, func(w *world) {
+			cold := w.coldThirdAfter(c.orphans, 2*usualStake)
+			w.takeOver(cold.warm[:2], func() bool { return false })
+			cold.dripOrphans(c.gap)
+			each(cold.joiners, (*node).start)
+			end := w.now.Add(anchoringLimit)
+			cold.awaitFreshBatch(commitLimit)
+			each(cold.warm[:2], func(n *node) { n.cutFromAnchor = true })
+			each(cold.warm[2:], func(n *node) {
+				n.replaceDisks(disk.NewMemory(), nil)
+				n.start()
+			})
+			w.within(end.Sub(w.now), "a fresh batch anchors", w.freshBatchIsAnchored)
+			t.Logf("with %s to spare", end.Sub(w.now))
 		})
 	}
 }

@@ -4,39 +4,15 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/peer/wire"
 )
-
-// Joiners carry the orphans on a loan, and the honest holders lose their data. Two liars then give an orphan every 30 s.
-// They look just like the holders of TestASlowHonestDownloadRevokesNoReceipt.
-func TestOpenDrippedOrphansPutOffFinality(t *testing.T) {
-	t.Parallel()
-	openbug.Expect(t, firstMiss(t, 3, "", slowToReplay, func(w *world) error {
-		c := w.coldThirdAfter(10, 2*usualStake)
-		w.takeOver(c.warm[:2], func() bool { return false })
-		c.dripOrphans(30 * time.Second)
-		each(c.joiners, (*node).start)
-		c.awaitFreshBatch(commitLimit)
-		each(c.warm[:2], func(n *node) { n.cutFromAnchor = true })
-		each(c.warm[2:], func(n *node) {
-			n.replaceDisks(disk.NewMemory(), nil)
-			n.start()
-		})
-		if !w.runUntil(anchoringLimit, w.freshBatchIsAnchored) {
-			return fmt.Errorf("no fresh batch was anchored in %s", anchoringLimit)
-		}
-		return nil
-	}))
-}
 
 // heldTooLong plays an old set's attack, and returns how it broke the stated bound. Anything else that goes wrong fails the test.
 func heldTooLong(t *testing.T, shape func(*plan), attack func(*oldSet), late bool) error {

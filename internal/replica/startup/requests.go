@@ -15,6 +15,8 @@ const (
 	longHalt = 15 * time.Second
 	// beyondLuck is longer than 20 hostile turns in a row, which a third of the stake draws once in 3 billion.
 	beyondLuck = 50 * time.Second
+	// longestDrip leaves time for a renewal and its carry, within the 2 minutes in which blocks must anchor.
+	longestDrip = 95 * time.Second
 )
 
 // requests decides when the node asks the anchor for a fork.
@@ -27,6 +29,8 @@ type requests struct {
 	unsupplied time.Duration
 	counted    chain.Time
 	stored     uint64
+	// scarce is how much of the whole wait has had View.FewHolders.
+	scarce time.Duration
 	// hopedAt is when the batch last could have come from someone.
 	hopedAt chain.Time
 }
@@ -64,7 +68,13 @@ func (m *Machine) countUnsupplied(v *View) {
 		r.counted = v.Now
 		if lacks && (v.Now.Sub(r.headAt) <= m.lateBlock() || m.hearsAQuorum(v)) {
 			r.unsupplied += min(passed, m.lateBlock())
+			if v.FewHolders {
+				r.scarce += min(passed, m.lateBlock())
+			}
 		}
+	}
+	if !lacks {
+		r.scarce = 0
 	}
 	if !lacks || r.stored != v.Stored {
 		r.unsupplied, r.stored, r.hopedAt = 0, v.Stored, v.Now
@@ -86,10 +96,10 @@ func (m *Machine) renewalWait() time.Duration {
 }
 
 // stranded reports that the batches which the chain has taken do not come, so that no block can be anchored.
-// It sets no pace: a renewal would revoke the receipts of an honest holder on a slow link, which looks just like liars that drip.
+// It sets no pace while some holder must be honest, since a renewal would then only bring the same loan again.
 func (m *Machine) stranded(v *View) bool {
 	r := &m.requests
-	late := r.unsupplied > m.lateBlock()+beyondLuck
+	late := r.unsupplied > m.lateBlock()+beyondLuck || (v.FewHolders && r.scarce > longestDrip)
 	return (late || v.Now.Sub(r.hopedAt) > m.renewalWait()) && v.Set.Has(m.cfg.Self)
 }
 

@@ -86,6 +86,8 @@ type View struct {
 	Stored     uint64
 	// Unclaimed says that no holder of those batches can be among the absent, and that no peer says it is one.
 	Unclaimed bool
+	// FewHolders says that they are a carry's, and that all who claim custody of it may be liars.
+	FewHolders bool
 	// Last, Lock and Marks are from the signing record, as it is on disk.
 	Last, Lock chain.Ballot
 	Marks      signer.Marks

@@ -33,6 +33,7 @@ func (w *Watch) View() *startup.View {
 	}
 	block, lacked := w.lackedBlock()
 	v.LacksBatch, v.Unclaimed, v.Stored = lacked, lacked && w.unclaimed(block), w.Chain.StoredSoFar()
+	v.FewHolders = lacked && block.Carrying && !w.someCustodianIsHonest(block)
 	return v
 }
 
@@ -64,4 +65,17 @@ func (w *Watch) unclaimed(block chain.Header) bool {
 	claims := func(p *network.Peer) bool { return p.Status.Held > w.Chain.Published().Tip.Seq }
 	gone := func(v chain.Validator) bool { return w.Progress.Presence(v.Key) == consensus.Gone }
 	return !slices.ContainsFunc(w.Net.Connected(), claims) && !slices.ContainsFunc(w.Anchor.SetAt(block.SetCursor).Members(), gone)
+}
+
+func (w *Watch) someCustodianIsHonest(carry chain.Header) bool {
+	var stake chain.Stake
+	set := w.Anchor.SetAt(carry.SetCursor)
+	for _, p := range w.Net.Connected() {
+		if s := &p.Status; s.Fork == carry.Fork && s.Custody != nil && s.Custody.Height >= carry.Height {
+			if i, member := set.Index(p.Key); member {
+				stake += set.At(i).Stake
+			}
+		}
+	}
+	return set.MeetsEveryQuorum(stake)
 }
