@@ -47,6 +47,8 @@ type AnchorMember struct {
 	// Damaged says that an old file of its log is not whole, and LostBefore is the end of that log's newest gap.
 	Damaged    bool   `json:"damaged,omitempty"`
 	LostBefore uint64 `json:"lost_before,omitempty"`
+	// ClockAheadMS compares its clock with that of the member which answered. It is 0 unless they are too far apart.
+	ClockAheadMS int64 `json:"clock_ahead_ms,omitempty"`
 	// Release is its build, and Protocol the latest version which that speaks.
 	Release  string `json:"release,omitempty"`
 	Protocol uint64 `json:"protocol,omitempty"`
@@ -68,6 +70,11 @@ func (g *AnchorGroup) Voting() int {
 // TokensDiffer reports that the members' homes don't all have the same operator's token.
 func (g *AnchorGroup) TokensDiffer() bool {
 	return slices.ContainsFunc(g.Members, func(m AnchorMember) bool { return m.OtherToken })
+}
+
+// ClocksDiffer reports that some member's clock would not count towards a majority for a deposit, a claim or a change of rules.
+func (g *AnchorGroup) ClocksDiffer() bool {
+	return slices.ContainsFunc(g.Members, func(m AnchorMember) bool { return m.ClockAheadMS != 0 })
 }
 
 // Spare is how many more members may fail. It is negative while there is no majority.

@@ -81,6 +81,13 @@ groups:
         annotations:
           summary: The members have different operator's tokens, so a change of leader may revoke the one in use.
           runbook: docs/runbook.md#a-member-of-the-anchor-is-down
+      - alert: KestrelAnchorClocksDiffer
+        expr: max without (instance, pod, node) (kestrel_anchor_clocks_differ) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The members' clocks differ, so deposits, claims and changes of rules may stop if another member fails.
+          runbook: docs/runbook.md#a-member-of-the-anchor-is-down
       - alert: KestrelAnchorListShort
         expr: kestrel_warning{code="anchor_list_short"} == 1
         for: 5m

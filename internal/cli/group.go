@@ -40,7 +40,7 @@ func (s *seatArgument) UnmarshalText(text []byte) error {
 type groupStatus struct {
 	Anchor string `required:"" env:"KESTREL_ANCHOR" placeholder:"URL" help:"Any member's HTTP API, or several with commas."`
 	JSON   bool   `help:"Print JSON."`
-	Check  bool   `help:"Exit with status 1 unless every member votes and has the same token and log, none is damaged, and the anchor signs."`
+	Check  bool   `help:"Exit with status 1 unless every member votes and has the same token, time and log, none is damaged, and the anchor signs."`
 }
 
 func (c *groupStatus) Run(ctx context.Context) error {
@@ -60,7 +60,7 @@ func (c *groupStatus) Run(ctx context.Context) error {
 	} else {
 		err = printGroup(status.Group, status.Waiting)
 	}
-	if err == nil && c.Check && (status.Waiting != "" || status.Group.TokensDiffer() || logsDiffer(status.Group) || status.Group.Voting() < len(status.Group.Members)) {
+	if err == nil && c.Check && (status.Waiting != "" || status.Group.TokensDiffer() || status.Group.ClocksDiffer() || logsDiffer(status.Group) || status.Group.Voting() < len(status.Group.Members)) {
 		return errors.New("the group is not whole")
 	}
 	return err
@@ -81,6 +81,10 @@ func printGroup(g *api.AnchorGroup, waiting string) error {
 		}
 		if m.LostBefore > 0 {
 			fmt.Printf("WARNING: The log of %s has a gap before entry %d.\n", plainText(m.Name), m.LostBefore)
+		}
+		if m.ClockAheadMS != 0 {
+			fmt.Printf("WARNING: The clock of %s is %+d s from that of %s. Deposits, claims and changes of rules wait unless most members' clocks agree.\n",
+				plainText(m.Name), m.ClockAheadMS/1000, plainText(g.SeenBy))
 		}
 		if m.OtherToken {
 			fmt.Printf("WARNING: %s has another operator's token than %s. A new token revokes all others once its member leads, so give every home the same.\n",

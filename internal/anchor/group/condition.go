@@ -1,6 +1,7 @@
 package group
 
 import (
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -28,16 +29,29 @@ func (m *Member) condition() Condition {
 	return m.cfg.Condition()
 }
 
+// IsOfEarlierRelease reports that a member is in touch, and tells no Condition.
+func (m MemberStatus) IsOfEarlierRelease() bool { return m.Role != Absent && m.Date == 0 }
+
+// ClockAheadOf is 0 unless the member has told a date that is too far from this one.
+func (c Condition) ClockAheadOf(date chain.Time) time.Duration {
+	if ahead := c.Date.Sub(date); c.Date != 0 && ahead.Abs() > clockTolerance {
+		return ahead
+	}
+	return 0
+}
+
 // MostClocksShow reports that a majority of the members is in touch, and has about this date.
+// One that tells no date can't settle a dispute, so it counts only while there is none.
 func MostClocksShow(members []MemberStatus, date chain.Time) bool {
+	disputed := slices.ContainsFunc(members, func(m MemberStatus) bool { return m.ClockAheadOf(date) != 0 })
 	balance := 0
 	for _, m := range members {
 		switch {
 		case !m.Votes:
-		case m.Role != Absent && (m.Date == 0 || m.Date.Sub(date).Abs() <= clockTolerance):
-			balance++
-		default:
+		case m.Role == Absent || m.ClockAheadOf(date) != 0 || (disputed && m.IsOfEarlierRelease()):
 			balance--
+		default:
+			balance++
 		}
 	}
 	return balance > 0
@@ -48,7 +62,7 @@ func (m *Member) yieldIfMistimed() bool {
 	own := m.condition().Date
 	isFit := func(t ticket) bool {
 		h := m.helloUnder(t)
-		if h == nil || h.Condition.Date == 0 || h.Condition.Date.Sub(own).Abs() <= clockTolerance || !m.mayInherit(t) {
+		if h == nil || h.Condition.ClockAheadOf(own) == 0 || !m.mayInherit(t) {
 			return false
 		}
 		members := m.Status().Members

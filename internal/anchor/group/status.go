@@ -37,6 +37,8 @@ type Status struct {
 	Role  Role
 	Group ID
 	Term  uint64
+	// Date is by this member's clock.
+	Date chain.Time
 	// Leader is zero while this member hears none.
 	Leader Seat
 	Roster Roster
@@ -69,7 +71,7 @@ func (m *Member) Status() Status {
 	if m.isOnItsWayOut() { // its callers should look for the next leader
 		own.Leader = ""
 	}
-	s := Status{Name: m.cfg.Name, Role: m.roleOf(m.cfg.Name, &own), Group: m.group, Roster: m.known}
+	s := Status{Name: m.cfg.Name, Role: m.roleOf(m.cfg.Name, &own), Group: m.group, Date: own.Condition.Date, Roster: m.known}
 	if m.node != nil {
 		s.Term = m.node.BasicStatus().GetTerm()
 		s.Changing = !m.lineup.followsRoster() || len(m.lineup.Outgoing) > 0

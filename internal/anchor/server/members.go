@@ -59,6 +59,7 @@ func describeGroup(status group.Status) *api.AnchorGroup {
 		g.Members = append(g.Members, api.AnchorMember{
 			Name: m.Name, URL: m.URL, Role: string(m.Role), Counts: m.Votes, Voting: m.Role.Votes(), OtherToken: m.OtherToken,
 			Release: m.Build.Release, Protocol: uint64(m.Build.Protocol), Damaged: m.Damage != "", LostBefore: m.LostBefore,
+			ClockAheadMS: m.ClockAheadOf(status.Date).Milliseconds(),
 		})
 	}
 	return g
@@ -71,6 +72,7 @@ func groupGauges(status group.Status, gauge func(name, help string, value float6
 	gauge("members", "The group's members.", float64(len(g.Members)))
 	gauge("members_voting", "The members that vote, as far as this one can hear.", float64(g.Voting()))
 	gauge("tokens_differ", "1 while another member's home has another operator's token.", one[g.TokensDiffer()])
+	gauge("clocks_differ", "1 while another member's clock is over 10 s from this one's.", one[g.ClocksDiffer()])
 	for _, m := range status.Members {
 		if m.Name == status.Name {
 			gauge("delay_seconds", "This member's slowest recent write, plus its round trip to a majority.", m.Delay.Seconds())

@@ -1,6 +1,8 @@
 package service
 
 import (
+	"cmp"
+	"fmt"
 	"time"
 
 	"harbor.example/kestrel/internal/anchor/group"
@@ -61,12 +63,11 @@ func (c *steadyClock) dueStep() time.Duration {
 
 func (c *steadyClock) move(step time.Duration) { c.origin, c.agreed = c.origin+int64(step), c.Steady() }
 
-var errClocks = retrySoon("the clock of the anchor's leader differs from those of most members; set them right")
-
 // checkClock must pass before a date binds money. Epochs and proofs don't wait for it, so that finality goes on.
 func (s *Service) checkClock() error {
-	if s.cfg.Members != nil && !group.MostClocksShow(s.cfg.Members(), s.now()) {
-		return errClocks
+	if s.cfg.Members == nil || group.MostClocksShow(s.cfg.Members(), s.now()) {
+		return nil
 	}
-	return nil
+	others := s.membersThat(func(m group.MemberStatus) bool { return m.ClockAheadOf(s.now()) != 0 })
+	return retrySoon(fmt.Sprintf("too few members show the time of the anchor's leader; compare its clock with that of %s, and set them right", cmp.Or(others, "each")))
 }
