@@ -3,16 +3,12 @@
 package anchor_test
 
 import (
-	"encoding/binary"
-	"hash/crc32"
-	"slices"
+	"fmt"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/api"
-	"harbor.example/kestrel/internal/anchor/authority"
-	"harbor.example/kestrel/internal/base/disk"
-	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/anchor"
 )
 
 func TestADepositIsCreditedOnceHoweverOldItsRepeat(t *testing.T) {
@@ -42,21 +38,23 @@ func TestADepositIsCreditedOnceHoweverOldItsRepeat(t *testing.T) {
 	repeat()
 
 	// A restore from the summary alone has never seen the oldest deposits.
-	b.authority = must.Get(authority.Load(b.Genesis, b.Anchor, verifier, disk.NewMemory()))
-	b.apply(must.Get(b.authority.DraftSkip(b.now, summary)))
-	b.log = b.authority.Log()
+	b.restoreFrom(summary)
 	b.wantDeposit(api.Deposit{ID: "a", Amount: 5}, api.CodeDepositTooOld)
 	b.wantDeposit(api.Deposit{ID: "a", Amount: 5, Placed: then}, api.CodeDepositTooOld)
 	b.wantDeposit(api.Deposit{ID: "500000", Amount: 5, Placed: b.now.Seconds()}, api.CodeDepositConflict)
 	b.wantDeposit(api.Deposit{ID: "d", Amount: 5, Placed: b.now.Seconds()}, "")
 }
 
-// leaveAsTheLastRelease rewrites the start in version 3, which came with no table of deposits.
-func (b *bank) leaveAsTheLastRelease() {
-	const headBytes = 4 + 4 + 4*4096 + 8
-	start := must.Get(disk.ReadAll(b.disk, "start"))
-	start = slices.Concat([]byte{0, 0, 0, 3}, start[4:headBytes], b.authority.Summary().Record())
-	start = binary.BigEndian.AppendUint32(start, crc32.Checksum(start, crc32.MakeTable(crc32.Castagnoli)))
-	b.must(disk.Replace(b.disk, "start", disk.Bytes(start)))
-	b.must(b.disk.Remove("deposits"))
+func TestAGapThatHidesMoreRefusalsThanASummaryKeepsCreditsNone(t *testing.T) {
+	b := openBank(t, "1")
+	var run []anchor.Entry
+	for id := range 1<<16 + 1 {
+		run = append(run, anchor.DepositRefusal{Deposit: api.Deposit{ID: fmt.Sprint(id), To: customer, Amount: 1}.Movement(), Code: api.CodeEscrowClosed}.Entry())
+	}
+	b.apply(b.authority.Draft(b.now, run...))
+	b.summarize()
+	b.restoreFrom(b.authority.Summary())
+	b.wantDeposit(api.Deposit{ID: "0", Amount: 1}, api.CodeDepositTooOld)
+	b.wantDeposit(api.Deposit{ID: "1", Amount: 1}, api.CodeEscrowClosed)
+	b.wantDeposit(api.Deposit{ID: "70000", Amount: 1}, "")
 }

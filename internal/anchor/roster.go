@@ -22,6 +22,7 @@ type roster struct {
 	book      rulebook
 	handovers []loggedHandover
 	escrow    Escrow
+	refusals  Refusals
 }
 
 // rosterLists is a roster as a summary holds it. Logs from before there were rosters give empty
@@ -35,6 +36,7 @@ type rosterLists struct {
 	Facts     []Fact           `json:"facts,omitempty"`
 	Handovers []loggedHandover `json:"handovers,omitempty"`
 	Escrow    *Escrow          `json:"escrow,omitempty"`
+	Refusals  *Refusals        `json:"refusals,omitempty"`
 	rulebook
 }
 
@@ -52,6 +54,10 @@ func (l *Log) rosterAfter(lists rosterLists, entries []Entry) roster {
 	if lists.Escrow != nil {
 		r.escrow = lists.Escrow.apart()
 	}
+	if lists.Refusals != nil {
+		r.refusals = *lists.Refusals
+		r.refusals.Newest = slices.Clip(r.refusals.Newest)
+	}
 	for _, f := range lists.Facts {
 		r.facts.keep(f)
 	}
@@ -66,6 +72,7 @@ func (l *Log) rosterAfter(lists rosterLists, entries []Entry) roster {
 
 func (r *roster) note(e *Entry, g *chain.Genesis) {
 	r.escrow.note(e)
+	r.refusals.note(e)
 	switch {
 	case e.IsRuleStep():
 		r.book = r.book.after(e, g)
@@ -114,6 +121,9 @@ func (r *roster) lists() rosterLists {
 	lists.Handovers = r.handovers
 	if r.escrow.IsOpen() {
 		lists.Escrow = new(r.escrow)
+	}
+	if r.refusals.Count > 0 {
+		lists.Refusals = new(r.refusals)
 	}
 	for _, key := range listOf(r.records) {
 		lists.Records = append(lists.Records, listing{key, r.records[key]})

@@ -10,4 +10,6 @@
 
 **Cost.** A leader of `babb51e` still has its own bug, and can credit the refused copy in place of the retry. So the changelog says to send no refused transfer back until all members are upgraded. A new version of the protocol would close that, but would shut out chains that are still on version 5.
 
+[A later fix](refused-deposit-is-credited-past-a-summary.md) calls no refusal final until then.
+
 **Test.** `TestALateCopyOfARefusedDepositIsRefusedToo` retries under the same ID. No test runs the two releases side by side for this.

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"encoding/binary"
+	"slices"
 	"sort"
 
 	"harbor.example/kestrel/api"
@@ -35,7 +36,7 @@ type depositsEnd struct {
 type outcome struct {
 	Mark    anchor.DepositMark
 	Verdict verdict
-	// Index is that of its entry.
+	// Index is that of its entry, or of the log's last when the row came from a summary or a refill.
 	Index, Before uint64
 }
 
@@ -81,13 +82,39 @@ func (d *deposits) add(mark anchor.DepositMark, v verdict, index uint64) error {
 	return nil
 }
 
-// note takes any entry that has been checked.
-func (d *deposits) note(e *anchor.Entry) error {
+// outcomeOf takes any entry that has been checked.
+func outcomeOf(e *anchor.Entry) (anchor.DepositMark, verdict) {
 	if step, _ := e.EscrowStep(); step != nil && step.Movement != nil && step.Movement.Kind == chain.MovementDeposit {
-		return d.add(anchor.MarkOf(*step.Movement), credited, e.Index)
+		return anchor.MarkOf(*step.Movement), credited
 	}
 	if refusal := e.DepositRefusal(); refusal != nil {
-		return d.add(anchor.MarkOf(refusal.Deposit), verdictOf(refusal.Code), e.Index)
+		return anchor.MarkOf(refusal.Deposit), verdictOf(refusal.Code)
+	}
+	return anchor.DepositMark{}, unheardOf
+}
+
+// note takes the log's next entry.
+func (d *deposits) note(e *anchor.Entry) error {
+	if mark, v := outcomeOf(e); v != unheardOf {
+		return d.add(mark, v, e.Index)
+	}
+	return nil
+}
+
+// noteRefill takes entries of a gap, in a log of so many.
+func (d *deposits) noteRefill(entries []anchor.Entry, length uint64) error {
+	for i := range entries {
+		mark, v := outcomeOf(&entries[i])
+		if v == unheardOf {
+			continue
+		}
+		// A damaged list refuses its deposits, until a start works it out again.
+		if list, err := d.listOf(mark); err != nil || slices.ContainsFunc(list, func(o outcome) bool { return o.Mark == mark && o.Verdict == v }) {
+			continue
+		}
+		if err := d.add(mark, v, length-1); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -99,15 +126,22 @@ func verdictOf(refusal api.Code) verdict {
 	return refusedAsBad
 }
 
-// skip takes what a summary remembers, in place of entries with so many movements.
-func (d *deposits) skip(s *anchor.Summary, remembered anchor.DepositIDs, movements uint64) error {
-	before := d.Rows
-	for mark := range remembered.Marks {
+// skip takes what a log remembers that has just gone on from a summary, when it had so many movements and refusals.
+func (d *deposits) skip(s *anchor.Summary, log *anchor.Log, movements, refusals uint64) error {
+	escrow, refused, first := log.Escrow(), log.Refusals(), d.Rows
+	for mark := range escrow.IDs.Marks {
 		if err := d.add(mark, credited, s.Last.Index); err != nil {
 			return err
 		}
 	}
-	if remembered.HasForgotten() && movements > d.Rows-before {
+	hidesCredits, first := escrow.IDs.HasForgotten() && escrow.Supply().Movements > movements+d.Rows-first, d.Rows
+	for mark, code := range refused.Marks {
+		if err := d.add(mark, verdictOf(code), s.Last.Index); err != nil {
+			return err
+		}
+	}
+	_, hasRefused := log.Fact(anchor.RefusalKind) // which is all that an earlier release's summary shows
+	if hidesCredits || refused.Count > refusals+d.Rows-first || (hasRefused && refused.Count == 0) {
 		d.UnseenUntil = s.Last.Time
 	}
 	return nil
@@ -125,8 +159,8 @@ func (d *deposits) listOf(mark anchor.DepositMark) (list []outcome, err error) {
 	return list, nil
 }
 
-// mayBeUnseen reports that a deposit which find lacks may have been made in a gap, by its rank or by its date.
-func (d *deposits) mayBeUnseen(m chain.Movement, remembered anchor.DepositIDs) bool {
+// mayBeUnseen reports that a deposit which find lacks may have been made or refused in a gap, by its rank or by its date.
+func (d *deposits) mayBeUnseen(m chain.Movement, log *anchor.Log) bool {
 	datedInGap := m.Placed != 0 && m.Placed <= d.UnseenUntil.Add(mostAhead).Seconds()
-	return d.UnseenUntil != 0 && (datedInGap || remembered.MayHaveForgotten(m))
+	return d.UnseenUntil != 0 && (datedInGap || log.Escrow().IDs.MayHaveForgotten(m) || log.Refusals().MayHaveForgotten(m))
 }

@@ -127,8 +127,8 @@ func (t *teller) deposit(m chain.Movement) Result {
 		return refusedForGood(api.CodeEscrowClosed, "this deposit first came when the rule escrow was false")
 	case known.Verdict == refusedAsBad:
 		return refusedForGood(api.CodeBadDeposit, cmp.Or(t.faultOf(m), "when this deposit first came, it was dated too far ahead, or the supply had no room for it"))
-	case t.deposits.mayBeUnseen(m, t.escrow.IDs):
-		return Result{Err: api.Refuse(api.CodeDepositTooOld, "%q may have been credited in a part of the log that the anchor has lost; only if your own records show that it was not, send it with a later date", m.ID)}
+	case t.deposits.mayBeUnseen(m, t.log):
+		return Result{Err: api.Refuse(api.CodeDepositTooOld, "%q may have been credited or refused in a part of the log that the anchor has lost; only if your own records show that it is still owed, send it with a later date", m.ID)}
 	}
 	switch closed, _ := errors.AsType[*api.Error](t.mustBeOpen()); {
 	case closed != nil && closed.Temporary():

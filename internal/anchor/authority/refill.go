@@ -224,7 +224,19 @@ func (a *Authority) fitGap(entries []anchor.Entry) (*refillRecord, error) {
 // fillGap passes over entries that do not fit, since this member's gap need not be the leader's.
 func (a *Authority) fillGap(entries []anchor.Entry) error {
 	if record, _ := a.fitGap(entries); record != nil {
-		return a.shelf.refill.save(record)
+		return errors.Join(a.shelf.refill.save(record), a.deposits.noteRefill(record.Entries, a.log.Len()))
+	}
+	return nil
+}
+
+// noteRefills follows a start, which keeps only the rows up to its summary.
+func (a *Authority) noteRefills() error {
+	for _, run := range a.shelf.refill.runs {
+		// The shelf leaves out what the log has dropped since, and its check names any damage.
+		entries, _ := a.shelf.Entries(run.first, int(run.end-run.first), a.log.Len())
+		if err := a.deposits.noteRefill(entries, a.log.Len()); err != nil {
+			return err
+		}
 	}
 	return nil
 }

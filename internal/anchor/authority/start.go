@@ -117,6 +117,9 @@ func load(g *chain.Genesis, ring *keyring.Ring, v chain.Verifier, dir disk.Dir, 
 	if err == nil {
 		err = shelf.refill.load()
 	}
+	if err == nil {
+		err = a.noteRefills()
+	}
 	if err != nil {
 		return nil, errors.Join(err, a.Close())
 	}
@@ -156,8 +159,7 @@ func (a *Authority) readStart() (from reclog.Ref, err error) {
 	at, err := a.shelf.index.read(summary.Last.Index / indexEvery)
 	a.shelf.rows = summary.Last.Index/indexEvery + 1
 	if err = errors.Join(err, a.startFrom(summary), a.deposits.resume(outcomes)); err == nil && head.Version == startWithoutDeposits {
-		escrow := a.log.Escrow()
-		err = a.deposits.skip(summary, escrow.IDs, escrow.Supply().Movements)
+		err = a.deposits.skip(summary, a.log, 0, 0)
 		a.deposits.unread = a.deposits.UnseenUntil != 0
 	}
 	return at.Ref, err
@@ -176,15 +178,14 @@ func (a *Authority) startFrom(s *anchor.Summary) error {
 // skipGap is startFrom when the entries before the summary are lost. Any key may have left in them, with a nonce that
 // nobody knows. But no nonce has ever passed the number of registrations, so none from that number on is used.
 func (a *Authority) skipGap(s *anchor.Summary) error {
-	held, moved := a.log.Registrations(), a.log.Escrow().Supply().Movements
+	held, moved, refused := a.log.Registrations(), a.log.Escrow().Supply().Movements, a.log.Refusals().Count
 	if err := a.startFrom(s); err != nil {
 		return err
 	}
 	if a.log.FirstCursor() > held {
 		a.admissions.floor = a.log.FirstCursor()
 	}
-	escrow := a.log.Escrow()
-	return a.deposits.skip(s, escrow.IDs, escrow.Supply().Movements-moved)
+	return a.deposits.skip(s, a.log, moved, refused)
 }
 
 // replay folds the records from a place on, a run at a time, so that a long log takes no more memory than a short one.

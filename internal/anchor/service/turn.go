@@ -149,6 +149,9 @@ func (s *Service) run(task *task) {
 
 func (s *Service) propose(c *command, of *task) {
 	s.turn.inFlight = of
+	if heeding := s.heeding(); !slices.Equal(heeding, s.state.Heeding) {
+		c.Heeding = heeding
+	}
 	s.turn.proofsYield = s.state.Stage == Signing && slices.ContainsFunc(c.Change.Entries, func(e anchor.Entry) bool { return e.Proof != nil })
 	s.port.Propose(s.turn.id, codec.Encode(c))
 }
