@@ -1,6 +1,7 @@
 package anchor
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -41,6 +42,8 @@ type Enactment struct {
 	Index uint64 `json:"index"`
 	// Date is the earliest that it begins. Among changes of the ledger's rules, dates never fall.
 	Date chain.Time `json:"date"`
+	// Asked is the date that its own notice gave, if an earlier change of the ledger's rules has put it off.
+	Asked chain.Time `json:"asked,omitempty"`
 	// Begun is the index of the entry that put it in force, or 0 while it is still to come.
 	Begun uint64 `json:"begun,omitempty"`
 	// Rules are the whole rules after it and all before it.
@@ -75,8 +78,8 @@ func (b rulebook) after(e *Entry, g *chain.Genesis) rulebook {
 		next := Enactment{RuleChange: b.Proposed.RuleChange, ID: step.ID, Index: e.Index, Date: e.Time.Add(b.Proposed.Notice())}
 		next.Rules, _ = b.rules(g, len(b.Enacted)).With(next.Set) // readers have refused rules that they don't know
 		b.Proposed, b.Enacted = nil, append(slices.Clip(b.Enacted), next)
-		if queue := b.ofLedger(g); len(queue) > 1 {
-			queue[len(queue)-1].Date = max(queue[len(queue)-1].Date, queue[len(queue)-2].Date)
+		if queue := b.ofLedger(g); len(queue) > 1 && queue[len(queue)-1].Date < queue[len(queue)-2].Date {
+			queue[len(queue)-1].Asked, queue[len(queue)-1].Date = next.Date, queue[len(queue)-2].Date
 		}
 	case RulesBegun:
 		b.Enacted = slices.Clone(b.Enacted)
@@ -96,12 +99,12 @@ func (b rulebook) rules(g *chain.Genesis, changes int) chain.Rules {
 	return b.Enacted[changes-1].Rules
 }
 
-// inForceWith returns the rules in force, were one more change begun. Changes may begin out of order, so that none that
+// inForceWith returns the rules in force, were some more changes begun. Changes may begin out of order, so that none that
 // is far off or held up delays an urgent one. Each rule then has the value of the newest change that sets it.
-func (b rulebook) inForceWith(g *chain.Genesis, also chain.Hash) chain.Rules {
+func (b rulebook) inForceWith(g *chain.Genesis, also ...chain.Hash) chain.Rules {
 	all := chain.Settings{}
 	for i := range b.Enacted {
-		if e := &b.Enacted[i]; e.Begun > 0 || e.ID == also {
+		if e := &b.Enacted[i]; e.Begun > 0 || slices.Contains(also, e.ID) {
 			maps.Copy(all, e.Set)
 		}
 	}
@@ -139,7 +142,7 @@ func (l *Log) settleRules(s *Summary, f *fold) (err error) {
 			return fmt.Errorf("%w (%w)", ErrTooOld, err)
 		}
 	}
-	f.inForce = new(f.inForceWith(l.genesis, chain.Hash{}))
+	f.inForce = new(f.inForceWith(l.genesis))
 	return checkSpeaks(*f.inForce)
 }
 
@@ -167,11 +170,11 @@ func (l *Log) RulesDue(now chain.Time) (due []*Enactment) {
 	return due
 }
 
-// RepairsOf returns the changes that have the last word on one of an earlier one's rules, and are due but have not begun.
+// RepairsOf returns the changes that have the last word on one of an earlier one's rules, and have had their notice but have not begun.
 func (l *Log) RepairsOf(mistake *Enactment, now chain.Time) (repairs []Enactment) {
 	left := maps.Clone(mistake.Set)
 	for _, later := range slices.Backward(l.book.Enacted[mistake.Number:]) {
-		if later.Begun == 0 && later.Date > max(now, mistake.Date) {
+		if later.Begun == 0 && cmp.Or(later.Asked, later.Date) > max(now, mistake.Date) {
 			continue
 		}
 		before := len(left)
@@ -185,7 +188,30 @@ func (l *Log) RepairsOf(mistake *Enactment, now chain.Time) (repairs []Enactment
 	return repairs
 }
 
+// BeginsWith returns a change and all that must begin at the same moment, by number: its repairs, the changes of the
+// ledger's rules that those wait behind, and so on. It also returns the latest of their dates.
+func (l *Log) BeginsWith(e *Enactment, now chain.Time) (run []Enactment, date chain.Time) {
+	queue := l.book.ofLedger(l.genesis)
+	var add func(e *Enactment)
+	add = func(e *Enactment) {
+		if e.Begun > 0 || slices.ContainsFunc(run, func(held Enactment) bool { return held.ID == e.ID }) {
+			return
+		}
+		run, date = append(run, *e), max(date, e.Date)
+		if place := slices.IndexFunc(queue, func(queued *Enactment) bool { return queued.ID == e.ID }); place > 0 {
+			add(queue[place-1])
+		}
+		for _, repair := range l.RepairsOf(e, now) {
+			add(&repair)
+		}
+	}
+	add(e)
+	slices.SortFunc(run, func(a, b Enactment) int { return cmp.Compare(a.Number, b.Number) })
+	return run, date
+}
+
 // AwaitsRepair reports that a rule has the value of a mistake which had to begin first, so nothing should act on it.
+// An earlier release's leader leaves the log so, and so does a restore that ends between the two.
 func (l *Log) AwaitsRepair(name string, now chain.Time) bool {
 	for _, e := range slices.Backward(l.book.Enacted) {
 		if _, sets := e.Set[name]; sets && e.Begun > 0 {
@@ -195,8 +221,10 @@ func (l *Log) AwaitsRepair(name string, now chain.Time) bool {
 	return false
 }
 
-// RulesOnceBegun returns what Rules will be if the enactment with an ID is the next to begin.
-func (l *Log) RulesOnceBegun(id chain.Hash) chain.Rules { return l.book.inForceWith(l.genesis, id) }
+// RulesOnceBegun returns what Rules will be if the enactments with some IDs are the next to begin.
+func (l *Log) RulesOnceBegun(ids ...chain.Hash) chain.Rules {
+	return l.book.inForceWith(l.genesis, ids...)
+}
 
 // Rules returns those that the changes which have begun put in force. Some take hold a little later: the ledger's with a batch,
 // the epoch as EpochLength says, and the largest set as SeatsAt says.

@@ -55,8 +55,8 @@ func (a *Authority) bringForward(change *chain.RuleChange, asked chain.Settings,
 				last = e
 			}
 		}
-		switch {
-		case last.Begun > 0 || last.Date <= now.Add(change.Notice()):
+		switch _, date := a.log.BeginsWith(&last, now); {
+		case last.Begun > 0 || date <= now.Add(change.Notice()):
 		case chain.IsLedgerRule(name):
 			return fmt.Errorf("%s is set by change %d, and the ledger's rules can't be brought forward; leave it out", name, last.Number)
 		default:
@@ -107,9 +107,13 @@ func (a *Authority) DraftEnactment(now chain.Time, approvals []chain.Approval) *
 	return a.Draft(now, anchor.RuleStep{ID: a.log.Proposal().ID, Approvals: approvals}.Entry(anchor.RulesEnacted))
 }
 
-// DraftBeginning puts a change that is due in force.
-func (a *Authority) DraftBeginning(now chain.Time, id chain.Hash) *Change {
-	return a.Draft(now, anchor.RuleStep{ID: id}.Entry(anchor.RulesBegun))
+// DraftBeginning puts changes that are due in force.
+func (a *Authority) DraftBeginning(now chain.Time, ids ...chain.Hash) *Change {
+	var entries []anchor.Entry
+	for _, id := range ids {
+		entries = append(entries, anchor.RuleStep{ID: id}.Entry(anchor.RulesBegun))
+	}
+	return a.Draft(now, entries...)
 }
 
 // DraftSeats posts a registration of no key if the rules have changed the largest set, since only a registration can bring that.

@@ -239,3 +239,39 @@ func TestAMistakeBesideAFeeIsJudgedWithItsRepair(t *testing.T) {
 		})
 	}
 }
+
+func TestAMistakeWaitsForARepairThatAThirdChangeHoldsUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		mistake, third chain.Settings
+		notice         time.Duration
+	}{
+		"by its seats":         {chain.Settings{"epoch": "5s", "fee": "50"}, chain.Settings{"max_validators": "7", "max_batch": "900"}, time.Minute},
+		"by its date":          {chain.Settings{"epoch": "5s", "fee": "50"}, chain.Settings{"max_batch": "900"}, 10 * time.Minute},
+		"and that sets no fee": {chain.Settings{"epoch": "5s"}, chain.Settings{"max_batch": "900"}, 10 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				small := withFeeAccount()
+				small.Genesis.MaxValidators = 4
+				small.ID = small.Genesis.ChainID()
+				r := begun(t, small)
+				must.Get(r.register([]chain.Registration{r.Registration(4, 90, 0), r.Registration(5, 80, 0), r.Registration(6, 70, 0)}))
+				r.saveAll(4, 5, 6)
+				c.mistake["block_interval"] = "2s"
+				r.enact(c.mistake, time.Minute)
+				r.enact(c.third, c.notice)
+				r.enact(chain.Settings{"epoch": "1h", "fee": "2"}, 0)
+				r.enact(chain.Settings{"block_interval": "2s"}, 0) // the sound part can be brought forward
+				time.Sleep(2 * time.Minute)
+				r.saveAll(0, 1, 2, 3)
+				if got := r.latest.Load().Log().Rules().Settings(); got["epoch"] == "5s" || got["fee"] == "50" || got["block_interval"] != "2s" {
+					t.Errorf("in force are %v", got)
+				}
+				time.Sleep(10 * time.Minute)
+				if r.saveAll(0, 1, 2, 3, 4, 5, 6); len(r.latest.Load().Log().RulesToCome()) > 0 {
+					t.Errorf("got %+v", r.rules().Changes)
+				}
+			})
+		})
+	}
+}

@@ -13,12 +13,12 @@ import (
 	"harbor.example/kestrel/internal/base/release"
 )
 
-// draftBeginning comes before all that acts on the rules, and takes the newest due change first. So a value that was
-// overruled in time has no effect, however late the two changes begin.
+// draftBeginning comes before all that acts on the rules, and begins a change in one step with its repairs. So a value
+// that was overruled in time has no effect, however late the two changes begin.
 func (s *Service) draftBeginning() *authority.Change {
 	for _, due := range slices.Backward(s.authority.Log().RulesDue(s.now())) {
-		if s.checkMayBegin(due) == nil {
-			return s.authority.DraftBeginning(s.now(), due.ID)
+		if ids, err := s.beginningOf(due); err == nil {
+			return s.authority.DraftBeginning(s.now(), ids...)
 		}
 	}
 	return nil
@@ -53,17 +53,20 @@ func (s *Service) quorumFor(open *anchor.Proposal) ([]chain.Approval, error) {
 	return approvals, s.checkReadyFor(after)
 }
 
-// checkMayBegin judges a change together with its repairs, since those begin straight after it.
-func (s *Service) checkMayBegin(due *anchor.Enactment) error {
+// beginningOf returns the changes that begin with one, or why they must wait.
+func (s *Service) beginningOf(due *anchor.Enactment) (ids []chain.Hash, _ error) {
 	log := s.authority.Log()
-	rules, last := log.RulesOnceBegun(due.ID), due.Index
-	for _, repair := range slices.Backward(log.RepairsOf(due, s.now())) {
-		rules, last = must.Get(rules.Overlay(repair.Set)), repair.Index
+	run, date := log.BeginsWith(due, s.now())
+	switch last := run[len(run)-1]; {
+	case date > s.now():
+		return nil, fmt.Errorf("a part of it is overruled, so it begins together with change %d", last.Number)
+	case s.turn.readers.saved(s.signers()) <= last.Index:
+		return nil, errors.New("no quorum of validators has saved it, and any change that overrules it")
 	}
-	if s.turn.readers.saved(s.signers()) <= last {
-		return errors.New("no quorum of validators has saved it, and any change that overrules it")
+	for _, e := range run {
+		ids = append(ids, e.ID)
 	}
-	return s.checkReadyFor(rules)
+	return ids, s.checkReadyFor(log.RulesOnceBegun(ids...))
 }
 
 // checkReadyFor says why some rules must not be enacted or begun, given who is up now.

@@ -24,7 +24,7 @@ func (s *Service) Rules() (api.Rules, error) {
 		}
 	}
 	for _, due := range log.RulesDue(s.now()) {
-		if err := s.checkMayBegin(due); err != nil {
+		if _, err := s.beginningOf(due); err != nil {
 			rules.Enactment(due.ID).Waiting = err.Error()
 		}
 	}
