@@ -33,6 +33,8 @@ type Config struct {
 	Owes func(chain.Hash) bool
 	// MaxBatch is the ledger's rule. The fallback calls a batch full at largestBatch, if that is less.
 	MaxBatch int
+	// BlockInterval is the least time in which an honest old set made a batch.
+	BlockInterval func() time.Duration
 }
 
 // Work is what a Step leaves for the Worker.
@@ -126,6 +128,9 @@ func (m *Machine) Step(in Input, chainWentOnUntil chain.Time) Work {
 	m.Offer.offerUnread()
 	m.Offer.findGaps(m.sources.heardGaps)
 	settled := m.takings.step(m.view, &in, m.full)
+	if settled.isSmallAndFull && !m.hold.affordsBatch(settled.paid, m.cfg.BlockInterval()) {
+		settled = settlement{closed: settled.closed, earned: worth(settled.paid)}
+	}
 	m.countWaits(chainWentOnUntil, settled)
 	m.giveUpHoles()
 	m.limitBlocked()
@@ -180,7 +185,8 @@ func (m *Machine) countWaits(chainWentOnUntil chain.Time, settled settlement) {
 	}
 	if settled.closed > 0 {
 		if !settled.pays {
-			passed += h.filled
+			earned := min(settled.earned, h.filled) // or one fee would revive a hold that has run out
+			passed, settled.earned = passed+h.filled-earned, settled.earned-earned
 		}
 		h.filled, m.unpaid = 0, m.unpaid && !settled.pays
 	}

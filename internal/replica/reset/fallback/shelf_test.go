@@ -1,7 +1,7 @@
 package fallback
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -148,19 +148,45 @@ func TestAFetchedOrphanIsServedWhileItsPaymentIsBlocked(t *testing.T) {
 	}
 }
 
-func TestOpenSmallFullBatchesProlongTheHold(t *testing.T) {
-	f := newFlood(t, 400, viewtest.MaxBatch)
+// heldByFullBatches plays two minutes of a full batch a second, of which so many payments pay.
+func (f *flood) heldByFullBatches(paid int) (held time.Duration) {
 	for range 120 {
 		f.supplyFor(f.headers)
-		if count := len(f.feed) * viewtest.MaxBatch; count > 0 {
+		f.include(min(f.in.Owed, f.full), paid)
+		if count := len(f.feed) * f.full; count > 0 {
 			f.feed, f.in.Owed = nil, f.in.Owed+count
 			f.Fed(count)
 		}
-		f.include(min(f.in.Owed, viewtest.MaxBatch), viewtest.MaxBatch)
+		f.Settle()
+		if f.Demands().Only {
+			held += time.Second
+		}
 	}
+	return held
+}
+
+func TestSmallFullBatchesProlongTheHoldOnlyAsFarAsAnHonestSetsCould(t *testing.T) {
+	for _, interval := range []time.Duration{time.Second, 200 * time.Millisecond} {
+		f := newFlood(t, 400, viewtest.MaxBatch)
+		f.cfg.BlockInterval = func() time.Duration { return interval }
+		if held, honest := f.heldByFullBatches(f.full), time.Duration(int(floodCredit/interval))*time.Second; held < honest || held > honest+holdBack+time.Second {
+			t.Errorf("other payments were held back for %s, and an honest set's batches would take %s", held, honest)
+		}
+	}
+}
+
+func TestOpenSmallFullBatchesOfAQuickChainProlongTheHold(t *testing.T) {
+	f := newFlood(t, 400, viewtest.MaxBatch)
+	f.cfg.BlockInterval = func() time.Duration { return 100 * time.Millisecond }
 	var wrong error
-	if f.Demands().Only {
-		wrong = errors.New("four payments a second have held all others back for two minutes")
+	if held := f.heldByFullBatches(f.full); held > floodCredit+35*time.Second {
+		wrong = fmt.Errorf("other payments were held back for %s", held)
 	}
 	openbug.Expect(t, wrong)
+}
+
+func TestOneFeeInEachFullBatchDoesNotProlongTheHold(t *testing.T) {
+	if held := newFlood(t, 400, largestBatch).heldByFullBatches(1); held > holdBack+floodCredit+time.Second {
+		t.Errorf("other payments were held back for %s", held)
+	}
 }
