@@ -205,11 +205,11 @@ groups:
           summary: The node is in the set and does not vote.
           runbook: docs/runbook.md#a-node-is-down-or-waiting
       - alert: KestrelDiskLow
-        expr: kestrel_warning{code="disk_low"} == 1
+        expr: kestrel_warning{code=~"disk_low|ledger_damaged"} == 1
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The node deletes history, or takes no payments, for lack of room.
+          summary: The node deletes history, takes no payments, or leaves damage unmended, for lack of room.
           runbook: docs/runbook.md#a-disk-is-filling
       - alert: KestrelMemoryLow
         expr: kestrel_warning{code="memory_low"} == 1

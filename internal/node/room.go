@@ -12,6 +12,7 @@ import (
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica"
 )
 
@@ -49,7 +50,7 @@ func (n *node) makeRoom(ctx context.Context, measure func() (replica.Disk, error
 			return err
 		case tries%shedEveryTries == 0 && disk.Free < max(leastRoom, disk.Margin()/4):
 			n.log.Warn("the disk is nearly full, so this node deletes its oldest history", "free", disk.Free)
-			limit, err := n.store.Shed(disk.Margin(), false)
+			limit, err := n.store.Shed(store.Room{Lacking: disk.Margin()})
 			if err != nil {
 				return err
 			}

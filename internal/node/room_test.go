@@ -72,7 +72,7 @@ func TestASmallDiskThatIsFullOfFinalBatchesIsPrunedWithNoFurtherBatch(t *testing
 		tip = must.Get(books.Build(tip, 0, nil, 0)).Header.Ref()
 	}
 	must.Pass(t, books.Finalize(chain.Header{Height: 1, Tip: tip}))
-	must.Pass(t, books.Prune(must.Get(books.Shed(1<<30, true)), nil))
+	must.Pass(t, books.Prune(must.Get(books.Shed(store.Room{Free: 1 << 30, Lacking: 1 << 30})), nil))
 	if left := len(books.Stored()); left > batches/8 {
 		t.Errorf("%d of %d batches are left", left, batches)
 	}

@@ -1,13 +1,13 @@
-# An unreadable snapshot still stops a start, unless a read gives EIO
+# An unreadable snapshot stops a node by other roads
 
 **Found by** a model that tried to break the fixes on the real programs.
 
-**How it showed.** EUCLEAN or EBADMSG from a read, or EIO from the opening, ended every start.
+**How it showed.** With EIO from the newest snapshot's open, every start failed. A running node also exited if it could not read back a snapshot that it had just written.
 
-**Cause.** [The first fix](unreadable-snapshot-stops-start.md) knew only what a bad sector gives, and not what a file system's own checks do.
+**Cause.** The sync of the whole home opened the file before the store could pass over it. Failures to write, restore or delete a snapshot, saved head or index all ended the node.
 
-**Fix.** All three count as damage, at the opening too. **One case is still open:** a start first syncs the whole home, and a file that can't be opened ends it there.
+**Fix.** That sync leaves a file that won't open to its reader. An I/O error on any of those files is a flaw for the log. A failed sync of a log still stops the node.
 
 **Cost.** None.
 
-**Test.** `TestASnapshotsFileThatCannotBeReadCountsAsDamaged`.
+**Test.** `TestNoFailedCallOnASnapshotHeadOrIndexCostsTheLedgerOrTheProcess` fails each call in turn, and found the deletion of an index. `TestAFileThatWillNotOpenIsLeftToItsReaderButAFailedSyncIsNot`.

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"io"
 	"syscall"
 )
 
@@ -14,4 +15,19 @@ func UnlessFull(err error) error {
 		return nil
 	}
 	return err
+}
+
+// AtMost returns a writer that fails as a full disk does, but before it has taken the room that others need.
+func AtMost(w io.Writer, bytes int64) io.Writer { return &limitedWriter{w, bytes} }
+
+type limitedWriter struct {
+	io.Writer
+	left int64
+}
+
+func (w *limitedWriter) Write(data []byte) (int, error) {
+	if w.left -= int64(len(data)); w.left < 0 {
+		return 0, syscall.ENOSPC
+	}
+	return w.Writer.Write(data)
 }

@@ -86,3 +86,13 @@ func ReadAll(dir Dir, name string) ([]byte, error) {
 	_, err = file.ReadAt(data, 0)
 	return data, err
 }
+
+// SizeOf returns a file's size. Like Open, it creates one that is missing.
+func SizeOf(dir Dir, name string) (int64, error) {
+	file, err := dir.Open(name)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	return file.Size()
+}

@@ -220,7 +220,11 @@ func (h *Home) syncWith(sync func(path string) error, others []string) error {
 	}
 	slices.Sort(paths)
 	for _, path := range slices.Compact(paths) {
-		if err := sync(path); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
+		err := sync(path)
+		if failed := (*fs.PathError)(nil); disk.IsUnreadable(err) && errors.As(err, &failed) && failed.Op != "sync" {
+			continue // a file that won't open has nothing to sync, and its reader knows whether the node can do without it
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
 			return err
 		}
 	}

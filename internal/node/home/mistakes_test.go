@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"syscall"
 	"testing"
 
 	"harbor.example/kestrel/chain"
@@ -83,4 +84,14 @@ func TestAllThatAHomeWasGivenIsSynced(t *testing.T) {
 		}
 		return err
 	}))
+}
+
+func TestAFileThatWillNotOpenIsLeftToItsReaderButAFailedSyncIsNot(t *testing.T) {
+	h := &Home{Dir: t.TempDir()}
+	for op, stops := range map[string]bool{"stat": false, "open": false, "sync": true} {
+		err := h.syncWith(func(path string) error { return &fs.PathError{Op: op, Path: path, Err: syscall.EIO} }, nil)
+		if (err != nil) != stops {
+			t.Errorf("a failed %s gave %v", op, err)
+		}
+	}
 }

@@ -1302,6 +1302,7 @@ components:
           description: The room on the disk that holds the node's data.
           properties:
             free_bytes: {type: integer, format: int64}
+            damaged: {type: boolean, description: "The ledger's files are damaged, and the node has yet to mend them. Left out if false."}
             needed_bytes: {type: integer, format: int64, description: "What the node keeps for a reset, a snapshot and a margin."}
             shedding: {type: boolean, description: The node deletes history that it was set to retain.}
             paused: {type: boolean, description: It takes and proposes no new payments.}

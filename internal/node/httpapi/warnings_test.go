@@ -82,6 +82,7 @@ func TestWarnings(t *testing.T) {
 		"an archive with a gap":           {func(o *Overview, _ voters) { o.Archive = &ArchiveStatus{Missing: 1} }, "archive_incomplete"},
 		"a large ledger":                  {func(o *Overview, _ voters) { o.Memory = MemoryStatus{Ledger: 14e9, Limit: 20 << 30} }, "memory_low"},
 		"a stranded validator":            {func(_ *Overview, set voters) { set[1].Stranded = true }, "no_quorum"},
+		"a damaged ledger":                {func(o *Overview, _ voters) { o.Disk.Damaged = true }, "ledger_damaged"},
 		"a full disk":                     {func(o *Overview, _ voters) { o.Disk.Paused = true }, "disk_low"},
 		"an anchor with a second history": {func(o *Overview, _ voters) { o.AnchorFault, o.EpochEnds = "x", now-7*second }, "anchor_fault"},
 		"another's signing record":        {func(o *Overview, _ voters) { o.SignerFault = "x" }, "signer_fault"},

@@ -272,9 +272,9 @@ func BenchmarkChanges(b *testing.B) {
 		for i := range snapshots {
 			anchor(batches)
 			if i%4 == 0 {
-				t.time("for-peers", func() { must.Pass(b, n.SaveSnapshot(n.StillFinal(), ForPeers)) })
+				t.time("for-peers", func() { must.Pass(b, n.SaveSnapshot(n.StillFinal(), ForPeers, noAmpleRoom)) })
 			} else {
-				t.time("for-restarts", func() { must.Pass(b, n.SaveSnapshot(n.StillFinal(), ForRestarts)) })
+				t.time("for-restarts", func() { must.Pass(b, n.SaveSnapshot(n.StillFinal(), ForRestarts, noAmpleRoom)) })
 			}
 			must.Pass(b, n.Prune(n.tip().Seq, nil))
 		}

@@ -16,6 +16,9 @@ func snapshotFiles(dir disk.Dir) []string {
 	return slices.DeleteFunc(must.Get(dir.List()), func(name string) bool { return !strings.HasPrefix(name, "snapshot-") })
 }
 
+// noAmpleRoom allows neither a new base nor a first copy.
+var noAmpleRoom = Room{Free: AnyRoom.Free}
+
 // advance anchors a batch, takes a snapshot there, of which every third is served, and prunes.
 func advance(b *Store, m *made) error {
 	purpose := ForRestarts
@@ -28,7 +31,7 @@ func advance(b *Store, m *made) error {
 	if err := b.Finalize(m.block()); err != nil {
 		return err
 	}
-	if err := b.SaveSnapshot(b.StillFinal(), purpose); err != nil {
+	if err := b.SaveSnapshot(b.StillFinal(), purpose, noAmpleRoom); err != nil {
 		return err
 	}
 	return b.Prune(m.Header.Seq, nil)
@@ -124,7 +127,7 @@ func TestASnapshotForRestartsCanBeServedLater(t *testing.T) {
 	b, dir, line := w.aged(t, 5)
 	_, err := b.Piece(uint64(line[5].block().Height), 0)
 	wantError(t, err, ErrNotFound)
-	must.Pass(t, b.SaveSnapshot(b.StillFinal(), ForPeers))
+	must.Pass(t, b.SaveSnapshot(b.StillFinal(), ForPeers, noAmpleRoom))
 	fetch(t, b, b, line[5].block())
 	fetch(t, b, w.wantSoundStart(t, dir, line[5]), line[5].block())
 }
@@ -136,7 +139,7 @@ func TestAChangeThatWasMissedIsFoundBeforeHistoryGoes(t *testing.T) {
 	addAll(t, b, line)
 	must.Pass(t, b.Finalize(line[5].block()))
 	b.final.Load().TakeChanged()
-	wantError(t, b.SaveSnapshot(b.StillFinal(), ForPeers), ErrFlawed)
+	wantError(t, b.SaveSnapshot(b.StillFinal(), ForPeers, Room{Free: b.SnapshotBytes()}), ErrFlawed)
 	w.wantSoundStart(t, dir, line[5])
 }
 
@@ -187,11 +190,7 @@ func TestDamageThatIsFoundWhileRunningIsMended(t *testing.T) {
 			b := w.open(t, dir)
 			disktest.Rewrite(t, dir, name, harm)
 			must.Pass(t, b.Add(next.Batch), b.Finalize(next.block()))
-			purpose := ForPeers
-			if b.snapshots.newest().files[0].checkManifest() != nil {
-				purpose = ForBase
-			}
-			if err := b.SaveSnapshot(b.StillFinal(), purpose); err != nil {
+			if err := b.SaveSnapshot(b.StillFinal(), ForPeers, Room{Free: b.SnapshotBytes()}); err != nil {
 				wantError(t, err, ErrFlawed)
 				wantMessage(t, err, name)
 				found++
@@ -213,7 +212,7 @@ func TestANodeSurvivesAnyOneDamagedSnapshotFileAlone(t *testing.T) {
 	tip := line[8]
 	for range 2 {
 		tip = w.child(tip)
-		must.Pass(t, b.Add(tip.Batch), b.Finalize(tip.block()), b.SaveSnapshot(b.StillFinal(), ForBase), b.Prune(tip.Header.Seq, nil))
+		must.Pass(t, b.Add(tip.Batch), b.Finalize(tip.block()), b.Snapshot(), b.Prune(tip.Header.Seq, nil))
 	}
 	recovers := func(dir disk.Dir) {
 		b := w.open(t, dir)
@@ -255,7 +254,7 @@ func TestADamagedCopyIsMadeAgainAndCopiesGoForRoom(t *testing.T) {
 	must.Pass(t, damaged.Remove(base))
 	w.wantState(t, w.open(t, damaged).Final, next)
 
-	must.Get(b.Shed(1<<30, false))
+	must.Get(b.Shed(Room{Lacking: 1 << 30}))
 	if slices.Contains(must.Get(dir.List()), "copy-"+base) {
 		t.Error("a disk that is short of room keeps the copy")
 	}

@@ -87,6 +87,8 @@ type changeWriter struct {
 	under, dropped []*snapshotFile
 	// A saved head has no cycle, since nothing rests on it.
 	turn, cycle uint64
+	// patched is set, in place of editor and cycle, if the file takes the place of one of the same state.
+	patched *comparer
 
 	inBase, inState []byte
 }
@@ -102,7 +104,15 @@ func newChangeWriter(before *snapshot, cycle uint64, state *ledger.State, runs l
 	return w
 }
 
+// newPatchWriter writes a snapshot's own file again, and restates each run that does not read back as the state has it.
+func newPatchWriter(of *snapshot, state *ledger.State) *changeWriter {
+	return &changeWriter{state: state, runs: of.runs(), under: of.files[:len(of.files)-1], turn: of.Changes.Turn, patched: &comparer{snapshot: of, state: state}}
+}
+
 func (w *changeWriter) mustRestate(run uint64) bool {
+	if w.patched != nil {
+		return w.patched.restates(run) || w.patched.compare(run) != nil
+	}
 	if w.cycle == 0 {
 		return false
 	}
@@ -125,10 +135,16 @@ func (w *changeWriter) writeBody(out io.Writer) (*changeList, error) {
 	var edits []byte
 	for run := range w.runs.AccountRuns() {
 		restated := uint32(0)
-		if w.mustRestate(run) {
+		switch {
+		case w.mustRestate(run):
 			edits, restated = w.restate(edits[:0], run), 1
-		} else {
+		case w.patched == nil:
 			edits = w.editor.AppendEdits(edits[:0], w.runs, run)
+		default:
+			var err error
+			if edits, err = w.patched.readInto(edits, w.patched.editsAt[run], w.patched.editBytes(run)); err != nil {
+				return nil, err
+			}
 		}
 		list.Edits = binary.BigEndian.AppendUint32(list.Edits, 2*uint32(len(edits))+restated)
 		if _, err := out.Write(edits); err != nil {
@@ -143,6 +159,11 @@ func (w *changeWriter) writeSpans(out io.Writer, list *changeList) error {
 	for i, span := range w.runs.Spans() {
 		if w.cycle == 1 || !slices.ContainsFunc(w.under, func(f *snapshotFile) bool { return f.holds(span) }) {
 			list.Spans[i] = 1
+		}
+	}
+	for run, count := w.runs.AccountRuns(), w.runs.Count(); run < count && w.patched != nil; run++ {
+		if span, _ := w.runs.InSpan(run); w.patched.holds(w.runs.Spans()[span]) || w.patched.compare(run) != nil {
+			list.Spans[span] = 1
 		}
 	}
 	for run, count := w.runs.AccountRuns(), w.runs.Count(); run < count; run++ {

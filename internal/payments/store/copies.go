@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
@@ -22,22 +23,32 @@ func (d copyDir) Open(name string) (disk.File, error) { return d.Dir.Open(copyPr
 func (d copyDir) Remove(name string) error            { return d.Dir.Remove(copyPrefix + name) }
 func (d copyDir) Rename(from, to string) error        { return d.Dir.Rename(copyPrefix+from, copyPrefix+to) }
 
+func (d copyDir) List() (copies []string, err error) {
+	names, err := d.Dir.List()
+	for _, name := range names {
+		if original, isCopy := strings.CutPrefix(name, copyPrefix); isCopy {
+			copies = append(copies, original)
+		}
+	}
+	return copies, err
+}
+
 // keepCopy follows each snapshot that is served, and comes before history is pruned for it. A whole one needs none, since it shares nothing with the one before.
 // The copies are spares, so any failure is only a flaw.
-func (b *Store) keepCopy(s *Still, purpose Purpose) error {
-	flaw, err := b.makeCopy(s, purpose)
+func (b *Store) keepCopy(s *Still, room Room) error {
+	flaw, err := b.makeCopy(s, room)
 	if err != nil {
 		flaw = errors.Join(flaw, fmt.Errorf("%w, since its copy could not be kept: %w", ErrFlawed, err))
 	}
 	return flaw
 }
 
-func (b *Store) makeCopy(s *Still, purpose Purpose) (flaw, err error) {
+func (b *Store) makeCopy(s *Still, room Room) (flaw, err error) {
 	if err := b.forgetDeletedCopies(); err != nil {
 		return nil, err
 	}
 	newest := b.snapshots.newest()
-	if newest.Changes == nil || (purpose != ForBase && !b.copies.has(newest.files[0])) {
+	if newest.Changes == nil || !b.copies.hasRoomFor(newest, room) {
 		return nil, b.copies.clear()
 	}
 	err = b.copies.become(newest)
@@ -59,11 +70,17 @@ func (b *Store) makeCopy(s *Still, purpose Purpose) (flaw, err error) {
 
 // forgetDeletedCopies has all made again if one has lost its name. It can still be read, but no start would find it.
 func (b *Store) forgetDeletedCopies() error {
-	names, err := b.snapshots.dir.List()
-	if err == nil && slices.ContainsFunc(b.copies.files, func(f *snapshotFile) bool { return !slices.Contains(names, copyPrefix+f.name.String()) }) {
+	names, err := b.copies.dir.List()
+	if err == nil && slices.ContainsFunc(b.copies.files, func(f *snapshotFile) bool { return !slices.Contains(names, f.name.String()) }) {
 		err = b.copies.clear()
 	}
 	return err
+}
+
+// hasRoomFor lets a first copy cost no history. One that is there is kept up for as long as that fits.
+func (s *snapshotStore) hasRoomFor(other *snapshot, room Room) bool {
+	lacking := bodyBytes(slices.DeleteFunc(slices.Clone(other.files), s.has))
+	return lacking < room.Ample || (s.has(other.files[0]) && lacking < room.Free)
 }
 
 // has reports that one of the files has the name and the manifest of another store's.
@@ -126,10 +143,12 @@ func (b *Store) loadCopy(reaches func(chain.BatchRef) bool) error {
 		}
 		b.install(s.Block, s.Batch, state)
 		b.repairs = append(b.repairs, fmt.Errorf("%s was restored from its copy", s.name))
-		if err := b.snapshots.clear(); err != nil {
+		if err := errors.Join(b.snapshots.clear(), b.snapshots.become(s)); isDamage(err) || disk.IsFull(err) {
+			b.noteUnmended(err)
+		} else if err != nil {
 			return err
 		}
-		return b.snapshots.become(s)
+		return nil
 	}
 	return nil
 }

@@ -62,7 +62,8 @@ func (b *Store) Finalize(block chain.Header) error {
 		return nil // the saved head goes later
 	}
 	defer b.saving.Unlock()
-	return b.dropSavedHead()
+	b.dropSavedHead()
+	return nil
 }
 
 // leap takes the final state to a block without executing the batches between,

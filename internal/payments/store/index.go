@@ -42,7 +42,10 @@ func (s *batchStore) writeIndex(segment uint32) error {
 		return nil // it has just been pruned
 	}
 	index = binary.BigEndian.AppendUint32(index, s.indexSum(segment, index))
-	return disk.UnlessFull(disk.Replace(s.dir, indexName(segment), disk.Bytes(index)))
+	if err := disk.Replace(s.dir, indexName(segment), disk.Bytes(index)); !disk.IsUnreadable(err) {
+		return disk.UnlessFull(err)
+	}
+	return nil
 }
 
 // readIndex reports whether the index was sound. If so, its batches are now known.
@@ -68,7 +71,7 @@ func (s *batchStore) dropSegment(segment uint32) error {
 	s.indexing.Lock()
 	err := s.dir.Remove(indexName(segment))
 	s.indexing.Unlock()
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !disk.IsUnreadable(err) {
 		return err
 	}
 	return s.log.Drop(segment)

@@ -4,53 +4,124 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
+
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/reclog"
+	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 // readBackBytes is how much of a snapshot is compared with the state before history is pruned for it. Of a larger one, the next goes on from there.
 const readBackBytes = 512 << 20
 
-// ErrFlawed comes from a SaveSnapshot that succeeded, with a flaw that it found in the files, for the operator's log.
+// ErrFlawed marks trouble with a snapshot's files, for the operator's log. It is no reason to stop, since only a running node can mend them.
 var ErrFlawed = errors.New("a snapshot is not as it should be")
 
-// checkAndMend reads back the snapshot of changes that was just written. Snapshots share their
-// files, so a flaw must be mended while the state is in memory. A start would have to fetch it.
-func (b *Store) checkAndMend(s *Still, purpose Purpose) (flaw, err error) {
-	written := b.snapshots.newest()
-	if flaw = b.snapshots.readBack(written, s); flaw == nil {
-		return nil, nil
+func isDamage(err error) bool { return disk.IsUnreadable(err) || errors.Is(err, reclog.ErrDamaged) }
+
+func flawIfDamage(err error) error {
+	if isDamage(err) {
+		return fmt.Errorf("%w: %w", ErrFlawed, err)
 	}
-	write := s.writeWhole
-	if purpose != ForBase {
-		if written.files[0].checkManifest() != nil {
-			return fmt.Errorf("%w, and there is no room to write it whole: %w", ErrFlawed, flaw), nil
-		}
-		write = s.writeChanges(written, 1, b.unsaved.all(), purpose)
-	}
-	return fmt.Errorf("%w, so it was written again: %w", ErrFlawed, flaw), b.snapshots.write(s.block, s.batch, written.runs(), write)
+	return err
 }
 
-func (s *snapshotStore) readBack(written *snapshot, still *Still) (err error) {
+// Damaged reports that a snapshot was found damaged. Until SaveSnapshot has mended that, no served snapshot or copy goes.
+func (b *Store) Damaged() bool { return b.unmended.Load() != nil }
+
+func (b *Store) noteUnmended(damage error) {
+	if damage != nil {
+		b.unmended.CompareAndSwap(nil, &damage)
+	}
+}
+
+// mend saves a state so that it rests on nothing that is damaged. Snapshots share
+// their files, so that must be done while the state is in memory. A start would have to fetch it.
+func (b *Store) mend(s *Still, room Room) error {
+	next := plan(ForRestarts, b.sizesAt(s.block), room)
+	if next == writeChanges {
+		if err := b.write(s, next, ForRestarts, room); err != nil {
+			return err
+		}
+		room.Free -= b.snapshots.newest().bodyBytes
+		next = plan(ForRestarts, b.sizesAt(s.block), room)
+	}
+	if next == writeNothing {
+		return ErrNoRoom
+	}
+	if err := b.write(s, next, ForPeers, room); err != nil {
+		return err
+	}
+	return b.snapshots.readBack(b.snapshots.newest(), s)
+}
+
+// soundPart returns a snapshot of changes without the files that no start could open. It can't do without its base,
+// so it gives that its manifest again, which takes no room.
+func (s *snapshotStore) soundPart(of *snapshot) (*snapshot, error) {
+	names, err := s.dir.List()
+	if err != nil {
+		return nil, err
+	}
+	if base := of.files[0]; base.check(names) != nil {
+		if err := errors.Join(base.rewriteManifest(), base.check(names)); err != nil {
+			return nil, err
+		}
+	}
+	under := slices.DeleteFunc(slices.Clone(of.files[:len(of.files)-1]), func(f *snapshotFile) bool { return f != of.files[0] && f.check(names) != nil })
+	return newSnapshot(under, of.snapshotFile), nil
+}
+
+func (s *snapshotFile) rewriteManifest() error {
+	trailer := s.trailer()
+	if _, err := s.file.WriteAt(trailer, s.bodyBytes); err != nil {
+		return err
+	}
+	return errors.Join(s.file.Truncate(s.bodyBytes+int64(len(trailer))), s.file.Sync())
+}
+
+func (s *snapshotStore) readBack(written *snapshot, still *Still) error {
+	names, err := s.dir.List()
+	if err != nil {
+		return err
+	}
 	for _, f := range written.files {
-		if err := f.checkManifest(); err != nil {
+		if err := f.check(names); err != nil {
 			return err
 		}
 	}
-	runs := written.runs()
-	count, first := runs.Count(), s.readBackFrom.Load()
-	var onDisk, inMemory []byte
+	count, first := written.runs().Count(), s.readBackFrom.Load()
+	reader := comparer{snapshot: written, state: still.state}
 	i := first
-	for left := readBackBytes; i < first+count && left > 0; i, left = i+1, left-len(onDisk) {
-		if onDisk, err = written.readRun(onDisk, i%count); err != nil {
+	for left := readBackBytes; i < first+count && left > 0; i, left = i+1, left-len(reader.onDisk) {
+		if err := reader.compare(i % count); err != nil {
 			return err
-		}
-		if inMemory = still.state.AppendRun(inMemory[:0], runs, i%count); !bytes.Equal(onDisk, inMemory) {
-			return written.unsound(fmt.Sprintf("piece %d is not that of the state", i%count))
 		}
 	}
 	s.readBackFrom.CompareAndSwap(first, i%count)
 	return nil
 }
 
-func (s *snapshotFile) checkManifest() error {
+// A comparer reads a snapshot back against its state.
+type comparer struct {
+	*snapshot
+	state            *ledger.State
+	onDisk, inMemory []byte
+}
+
+func (c *comparer) compare(run uint64) (err error) {
+	if c.onDisk, err = c.readRun(c.onDisk, run); err != nil {
+		return err
+	}
+	if c.inMemory = c.state.AppendRun(c.inMemory[:0], c.runs(), run); !bytes.Equal(c.onDisk, c.inMemory) {
+		return c.unsound(fmt.Sprintf("piece %d is not that of the state", run))
+	}
+	return nil
+}
+
+// check fails unless a start would find and open the file. One that was deleted can still be read.
+func (s *snapshotFile) check(names []string) error {
+	if !slices.Contains(names, s.name.String()) {
+		return s.damaged("it was deleted")
+	}
 	return (&snapshotFile{name: s.name, file: s.file}).readManifest()
 }

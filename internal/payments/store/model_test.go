@@ -126,7 +126,7 @@ func (m *machine) finalize(must.Test) error {
 
 func (m *machine) takeSnapshot(must.Test) error {
 	m.attempted = m.final
-	err := m.store.SaveSnapshot(m.store.StillFinal(), Purpose(m.rng.IntN(3)))
+	err := saveInOneWay(m.store, m.store.StillFinal(), m.rng.IntN(4))
 	if err == nil {
 		m.snapshot = m.final
 	}
@@ -149,7 +149,7 @@ func (m *machine) saveStill(must.Test) error {
 	if m.still != nil && m.stillAt.Header.Seq > m.snapshot.Header.Seq {
 		m.attempted = m.stillAt
 	}
-	err := m.store.SaveSnapshot(m.still, Purpose(m.rng.IntN(3)))
+	err := saveInOneWay(m.store, m.still, m.rng.IntN(4))
 	if err == nil {
 		m.snapshot = m.attempted
 	}
@@ -258,4 +258,12 @@ func TestFullDiskThenPowerLossAtEveryWrite(t *testing.T) {
 			survivor.check(t)
 		}
 	}
+}
+
+func saveInOneWay(b *Store, s *Still, way int) error {
+	if b.NewestSnapshot() == 0 {
+		way = min(way, 2) // a first one may not be worth its room
+	}
+	stalled := Room{Free: 1 << 30, Lacking: 1 << 30, Stalled: true}
+	return b.SaveSnapshot(s, []Purpose{ForRestarts, ForPeers, ForPeers, forRoom}[way], []Room{noAmpleRoom, noAmpleRoom, AnyRoom, stalled}[way])
 }

@@ -91,18 +91,22 @@ func (b *Store) load(names []string, g *chain.Genesis) error {
 	for _, name := range heads {
 		unwanted = append(unwanted, name.String())
 	}
+	var undeleted error
 	if b.base.Height > 0 {
-		if err := b.snapshots.keepServed(keptSnapshots + maxPinned); err != nil {
-			return err
-		}
+		undeleted = b.snapshots.keepServed(keptSnapshots + maxPinned)
 		if borrowed {
 			unwanted = append(unwanted, borrowedMark)
 		}
 	}
 	for _, name := range unwanted {
-		if err := b.snapshots.dir.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) { // a repair may have reused it
-			return err
+		if err := b.snapshots.dir.Remove(name); !errors.Is(err, fs.ErrNotExist) { // a repair may have reused it
+			undeleted = errors.Join(undeleted, err)
 		}
+	}
+	if isDamage(undeleted) {
+		b.repairs = append(b.repairs, undeleted)
+	} else if undeleted != nil {
+		return undeleted
 	}
 	return b.loadSettled(names)
 }

@@ -96,7 +96,9 @@ func (b *Store) Restore(d *Download, short Shortfall) error {
 		return err
 	}
 	b.install(d.block, d.batch, state)
-	if err := errors.Join(b.checkRoot(b.own), b.dropSavedHead()); err != nil {
+	b.unmended.Store(nil)
+	b.dropSavedHead()
+	if err := b.checkRoot(b.own); err != nil {
 		return err
 	}
 	// Nobody could sync on from an older snapshot: the batches between are missing.

@@ -19,10 +19,10 @@ func TestSheddingFreesBatchesWithNoNewSnapshotAndTheStoreReopens(t *testing.T) {
 		must.Do(b.Finalize(at.block()))
 		must.Do(b.Snapshot())
 	}
-	if limit := must.Get(b.Shed(4*minBatchBytes, false)); limit == 0 || limit >= 20 || len(b.Snapshots()) != 2 {
+	if limit := must.Get(b.Shed(Room{Lacking: 4 * minBatchBytes})); limit == 0 || limit >= 20 || len(b.Snapshots()) != 2 {
 		t.Fatalf("a little room cost the batches up to %d, and left the snapshots %v", limit, b.Snapshots())
 	}
-	must.Do(b.Prune(must.Get(b.Shed(1<<30, false)), nil))
+	must.Do(b.Prune(must.Get(b.Shed(Room{Lacking: 1 << 30})), nil))
 	must.Do(b.Close())
 	b = w.open(t, dir)
 	if b.HasBody(line[22].ref().ID) {
@@ -39,7 +39,7 @@ func TestSheddingFreesAHistoryThatFillsLessThanOneFile(t *testing.T) {
 	b.options.SegmentBytes = 1 << 20
 	must.Do(b.batches.log.Close())
 	b.batches = must.Get(openBatches(dir, b.chainID, nil, b.options.SegmentBytes))
-	shed := func() { must.Do(b.Prune(must.Get(b.Shed(1<<30, true)), nil)) }
+	shed := func() { must.Do(b.Prune(must.Get(b.Shed(Room{Free: 1 << 30, Lacking: 1 << 30})), nil)) }
 	addAll(t, b, line[:36])
 	shed() // Nothing is anchored, so nothing may go.
 	if !b.HasBody(line[1].ref().ID) {

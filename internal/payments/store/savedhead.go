@@ -27,24 +27,25 @@ func (b *Store) SaveHead(v *View) error {
 	}
 	write := b.headWriter(v, final)
 	if err := disk.Replace(b.snapshots.dir, headName(v.batch.Seq).String(), disk.Cached(func(w io.Writer) error { return write(w, m) })); err != nil {
-		return err
+		return flawIfDamage(err)
 	}
 	if old := b.savedHead.Swap(v.batch.Seq); old != 0 && old != v.batch.Seq {
-		if err := b.snapshots.dir.Remove(headName(old).String()); err != nil {
-			return err
-		}
+		b.removeHead(old)
 	}
-	return b.dropSavedHead()
+	b.dropSavedHead()
+	return nil
 }
 
 // dropSavedHead needs saving.
-func (b *Store) dropSavedHead() error {
-	seq := b.savedHead.Load()
-	if seq == 0 || seq > b.finalAt().Seq {
-		return nil
+func (b *Store) dropSavedHead() {
+	if seq := b.savedHead.Load(); seq != 0 && seq <= b.finalAt().Seq {
+		b.savedHead.Store(0)
+		b.removeHead(seq)
 	}
-	b.savedHead.Store(0)
-	return b.snapshots.dir.Remove(headName(seq).String())
+}
+
+func (b *Store) removeHead(seq uint64) {
+	_ = b.snapshots.dir.Remove(headName(seq).String()) // the next start deletes what this could not
 }
 
 // headWriter writes only the accounts that have changed since the newest snapshot, if it

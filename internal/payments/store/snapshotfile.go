@@ -148,7 +148,9 @@ func openSnapshotFile(dir disk.Dir, name snapshotName, chainID chain.Hash) (*sna
 
 func (s *snapshotFile) readManifest() error {
 	size, err := s.file.Size()
-	if err != nil {
+	if disk.IsUnreadable(err) {
+		return s.damaged(err)
+	} else if err != nil {
 		return err
 	}
 	trailer, err := s.read(size-trailerBytes, trailerBytes)

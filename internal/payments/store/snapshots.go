@@ -27,8 +27,6 @@ const (
 type snapshotStore struct {
 	dir     disk.Dir
 	chainID chain.Hash
-	// unsound names the files that a start found to be of no use. The next sweep deletes them.
-	unsound []snapshotName
 	// readBackFrom is the run at which the next snapshot is first compared with its state.
 	readBackFrom atomic.Uint64
 
@@ -36,6 +34,13 @@ type snapshotStore struct {
 	// kept has some that are served, oldest first, and ends with the newest of any kind. files are all that they rest on.
 	kept  []*keptSnapshot
 	files []*snapshotFile
+	// unsound are the files that could not be opened. The next sweep deletes them.
+	unsound []unsoundFile
+}
+
+type unsoundFile struct {
+	name  snapshotName
+	bytes int64
 }
 
 type keptSnapshot struct {
@@ -86,17 +91,25 @@ func (s *snapshotStore) adopt(name snapshotName) error {
 // take adds a finished file to those that are open, in place of any that had its name.
 func (s *snapshotStore) take(name snapshotName) (*snapshotFile, error) {
 	file, err := openSnapshotFile(s.dir, name, s.chainID)
+	var size int64
 	if err != nil {
-		return nil, err
+		size, _ = disk.SizeOf(s.dir, name.String()) // or it frees more than was counted on
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if replaced := s.file(name.String()); replaced != nil {
+	s.unsound = slices.DeleteFunc(s.unsound, func(f unsoundFile) bool { return f.name == name })
+	replaced := s.file(name.String())
+	if err != nil {
+		if replaced == nil {
+			s.unsound = append(s.unsound, unsoundFile{name, size})
+		}
+		return nil, err
+	}
+	if replaced != nil {
 		_ = replaced.file.Close() // it was only read
 		s.files = slices.DeleteFunc(s.files, func(f *snapshotFile) bool { return f == replaced })
 		s.kept = slices.DeleteFunc(s.kept, func(k *keptSnapshot) bool { return k.snapshotFile == replaced })
 	}
-	s.unsound = slices.DeleteFunc(s.unsound, func(n snapshotName) bool { return n == name })
 	s.files = append(s.files, file)
 	return file, nil
 }
@@ -111,7 +124,7 @@ func (s *snapshotStore) takeAll(names []string, prefix string) (newest uint64, d
 		}
 		newest = name.seq
 		if _, err := s.take(name); errors.Is(err, reclog.ErrDamaged) {
-			damage, s.unsound = append(damage, fmt.Errorf("%s%w", prefix, err)), append(s.unsound, name)
+			damage = append(damage, fmt.Errorf("%s%w", prefix, err))
 		} else if err != nil {
 			return 0, nil, err
 		}
@@ -198,12 +211,13 @@ func (s *snapshotStore) sweep() error {
 		}
 		return !needed
 	})
+	unsound := s.unsound
+	s.unsound = nil
 	s.mu.Unlock()
 	var errs []error
-	for _, name := range s.unsound {
-		errs = append(errs, s.dir.Remove(name.String()))
+	for _, f := range unsound {
+		errs = append(errs, s.dir.Remove(f.name.String()))
 	}
-	s.unsound = nil
 	for _, f := range needless {
 		errs = append(errs, f.file.Close(), s.dir.Remove(f.name.String()))
 	}
@@ -247,8 +261,8 @@ func (s *snapshotStore) close() error {
 func (b *Store) Piece(height, index uint64) (*SnapshotPiece, error) {
 	if s := b.snapshots.pin(chain.Height(height)); s != nil {
 		piece, err := s.piece(index)
-		if errors.Is(err, reclog.ErrDamaged) {
-			b.snapshots.readBackFrom.Store(index)
+		if newest := b.snapshots.newest(); isDamage(err) && newest != nil && newest.files[0] == s.files[0] {
+			b.noteUnmended(err)
 		}
 		if !errors.Is(err, fs.ErrClosed) { // closed if it was retired just now
 			return piece, err

@@ -3,11 +3,14 @@ package store
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
+	"math"
 	"slices"
 	"sync"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -18,7 +21,7 @@ type Still struct {
 	state *ledger.State
 }
 
-// A Purpose says what a snapshot is taken for. Each includes those before it.
+// A Purpose says what a snapshot is taken for.
 type Purpose int
 
 const (
@@ -26,8 +29,8 @@ const (
 	ForRestarts Purpose = iota
 	// ForPeers is served too, and so lets history be pruned.
 	ForPeers
-	// ForBase may be written whole if that pays, or else be given a copy, since the disk has room.
-	ForBase
+	// forRoom is ForPeers, but only if the snapshot helps to free room.
+	forRoom
 )
 
 // AllowChanges lets the store write files of changes, which the release before can't read.
@@ -53,9 +56,9 @@ func (b *Store) NewestSnapshot() chain.Height {
 	return 0
 }
 
-// SaveSnapshot writes a snapshot unless there is one as good, and deletes those that are no
-// longer needed. It uses up the Still. Both states may move meanwhile. ErrFlawed is no failure.
-func (b *Store) SaveSnapshot(s *Still, purpose Purpose) error {
+// SaveSnapshot writes a snapshot if it fits and there is none as good, mends any damage, and deletes the snapshots
+// that are no longer needed. It uses up the Still. Both states may move meanwhile. ErrFlawed is no failure.
+func (b *Store) SaveSnapshot(s *Still, purpose Purpose, room Room) error {
 	b.saving.Lock()
 	defer b.saving.Unlock()
 	if s == nil || s.state == nil {
@@ -65,64 +68,85 @@ func (b *Store) SaveSnapshot(s *Still, purpose Purpose) error {
 		s.state.Release()
 		s.state = nil
 	}()
-	write := b.writerFor(s, purpose)
-	if write == nil {
+	if s.block.Height < b.NewestSnapshot() {
 		return nil
 	}
-	if err := b.snapshots.write(s.block, s.batch, s.state.Runs(uint64(b.options.PieceAccounts)), write); err != nil {
-		return err
-	}
-	b.unsaved.dropThrough(s.block.Height)
-	var flaw, err error
-	switch written := b.snapshots.newest(); {
-	case !written.served():
-		return errors.Join(b.snapshots.keepServed(keptSnapshots+maxPinned), b.dropSavedHead())
-	case written.Changes != nil:
-		if flaw, err = b.checkAndMend(s, purpose); err != nil {
-			return err
+	if files := b.sizesAt(s.block); !files.damaged {
+		next := plan(purpose, files, room)
+		if next == writeNothing {
+			return nil
+		}
+		if err := b.write(s, next, purpose, room); err != nil {
+			return flawIfDamage(err)
+		}
+		written := b.snapshots.newest()
+		if room.Free -= written.bodyBytes; !written.served() {
+			return flawIfDamage(b.snapshots.keepServed(keptSnapshots + maxPinned))
+		}
+		if written.Changes != nil {
+			b.noteUnmended(b.snapshots.readBack(written, s))
 		}
 	}
-	flaw = errors.Join(flaw, b.keepCopy(s, purpose))
-	return cmp.Or(errors.Join(b.retire(), b.dropSavedHead()), flaw)
+	var flaw error
+	if damage := b.unmended.Load(); damage != nil {
+		if err := b.mend(s, room); errors.Is(err, ErrNoRoom) || disk.IsFull(err) || isDamage(err) {
+			return errors.Join(fmt.Errorf("%w, and could not be mended (%w): %w", ErrFlawed, err, *damage), b.snapshots.keepServed(math.MaxInt))
+		} else if err != nil {
+			return err
+		}
+		// The older snapshots may share the damage.
+		flaw = errors.Join(fmt.Errorf("%w, so it was written again: %w", ErrFlawed, *damage), b.snapshots.keepServed(1))
+		b.unmended.Store(nil)
+	}
+	flaw = errors.Join(flaw, b.keepCopy(s, room))
+	return cmp.Or(flawIfDamage(b.retire()), flaw)
 }
 
 // A snapshotWriter writes a file, given the manifest of its state.
 type snapshotWriter = func(io.Writer, manifest) error
 
-// writerFor returns nil if the newest snapshot already serves the purpose.
-func (b *Store) writerFor(s *Still, purpose Purpose) snapshotWriter {
-	switch before := b.snapshots.newest(); {
-	case before == nil:
-		return s.writeWhole
-	case before.Block.Height == s.block.Height && !before.served() && purpose != ForRestarts:
-		return s.writeServed(before)
-	case before.Block.Height >= s.block.Height:
-		return nil
-	case !b.changesAllowed.Load() || (purpose == ForBase && before.needsNewBase()):
-		return s.writeWhole
+// write takes a step of the plan.
+func (b *Store) write(s *Still, next step, purpose Purpose, room Room) error {
+	before, runs, write := b.snapshots.newest(), s.state.Runs(uint64(b.options.PieceAccounts)), s.writeWhole
+	switch next {
+	case writeHashes:
+		write = s.writeServed(before)
+	case writeChanges:
+		write = s.writeChanges(newChangeWriter(before, longestCycle, s.state, runs, b.unsaved.all()), purpose)
+	case writeMerged:
+		write = within(room, s.writeChanges(newChangeWriter(before, 1, s.state, runs, &ledger.Marks{}), purpose))
+	case writePatched:
+		sound, err := b.snapshots.soundPart(before)
+		if err != nil {
+			return err
+		}
+		write = within(room, s.writeChanges(newPatchWriter(sound, s.state), purpose))
 	default:
-		return s.writeChanges(before, longestCycle, b.unsaved.all(), purpose)
 	}
+	if err := b.snapshots.write(s.block, s.batch, runs, write); err != nil {
+		if before != nil && before.Block == s.block && !disk.IsFull(err) {
+			b.noteUnmended(err) // the new file may have taken the place of the one that is open
+		}
+		return err
+	}
+	b.unsaved.dropThrough(s.block.Height)
+	b.dropSavedHead()
+	return nil
+}
+
+// within is for a file that grows with the damage that its writer meets.
+func within(room Room, write snapshotWriter) snapshotWriter {
+	return func(w io.Writer, m manifest) error { return write(disk.AtMost(w, room.Free), m) }
 }
 
 func (s *Still) writeWhole(w io.Writer, m manifest) error { return writeSnapshot(w, m, s.state.Run) }
 
 // Snapshot saves the final state where it is.
-func (b *Store) Snapshot() error { return b.SaveSnapshot(b.StillFinal(), ForBase) }
+func (b *Store) Snapshot() error { return b.SaveSnapshot(b.StillFinal(), ForPeers, AnyRoom) }
 
-// needsNewBase reports that a whole file would soon repay its writing. Addresses that the base lacks
-// are written again in each cycle, and the changes to a small ledger can outweigh it many times.
-func (s *snapshot) needsNewBase() bool {
-	var changeBytes int64
-	for _, f := range s.files[1:] {
-		changeBytes += f.bodyBytes
-	}
-	return 4*s.files[0].Total < 3*s.Total || changeBytes > 2*s.wholeBytes()
-}
-
-func (s *Still) writeChanges(before *snapshot, cycle uint64, changed *ledger.Marks, purpose Purpose) snapshotWriter {
+func (s *Still) writeChanges(changes *changeWriter, purpose Purpose) snapshotWriter {
 	return func(w io.Writer, m manifest) (err error) {
-		m.Changes, err = newChangeWriter(before, cycle, s.state, m.runs(), changed).writeBody(w)
+		m.Changes, err = changes.writeBody(w)
 		if err != nil {
 			return err
 		}

@@ -38,7 +38,7 @@ func TestBothStatesMoveOnWhileOneIsSaved(t *testing.T) {
 		}
 		advance(1, 4)
 		still, view, base := b.StillFinal(), must.Get(b.Freeze(line[4].ref())), line[3]
-		save := func() error { return b.SaveSnapshot(still, ForPeers) }
+		save := func() error { return b.SaveSnapshot(still, ForPeers, noAmpleRoom) }
 		if prefix == "head-" { // the final state passes it, so it is not kept
 			save, base = func() error { return b.SaveHead(view) }, w.root
 		}
@@ -65,7 +65,7 @@ func TestAStateThatMissesItsRootIsNotSaved(t *testing.T) {
 	must.Pass(t, b.Finalize(line[6].block()))
 	wrong := b.StillFinal()
 	wrong.state = stale.state
-	if err := b.SaveSnapshot(wrong, ForPeers); err == nil || !strings.Contains(err.Error(), "but the batch says") {
+	if err := b.SaveSnapshot(wrong, ForPeers, noAmpleRoom); err == nil || !strings.Contains(err.Error(), "but the batch says") {
 		t.Errorf("got %v", err)
 	}
 	if kept := w.open(t, dir.Crash(w.rng)).Snapshots(); !slices.Equal(kept, []chain.Height{line[1].block().Height}) {

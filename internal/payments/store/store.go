@@ -64,6 +64,8 @@ type Store struct {
 	settled   settledBatches
 	unsaved   unsavedMarks
 	copies    *snapshotStore
+	// unmended is the damage that was found in the snapshots, until one is sound again.
+	unmended atomic.Pointer[error]
 	// changesAllowed says that files of changes may be written.
 	changesAllowed atomic.Bool
 	// Only Restore replaces the final state. The head is own, or else the loan's.

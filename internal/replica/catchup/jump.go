@@ -58,6 +58,8 @@ func (m *Machine) worthJumpingBeyond(goal Goal) (seq uint64, ok bool) {
 		return have, unserved && !goal.Unarchived && m.Clock.Reached(m.stall.since.Add(patience))
 	case goal.DiskFull || unserved:
 		return have, true
+	case goal.JumpReplacesLedger && published.Height > 0:
+		return 0, false
 	case goal.Accounts == 0 && m.lowest() == &m.backfill:
 		return have, true // edits to the loan cost less than reading the opening balances
 	case published.Height == 0:

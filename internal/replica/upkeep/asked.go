@@ -15,7 +15,7 @@ func (m *Machine) AskedForSnapshot() {
 }
 
 func (m *Machine) snapshotIfFree() {
-	if !m.busy && m.saving == idle && m.hasRoomForSnapshot() {
+	if !m.busy && m.saving == idle {
 		m.snapshotAtRest()
 	}
 }

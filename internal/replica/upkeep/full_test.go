@@ -3,6 +3,7 @@ package upkeep
 import (
 	"syscall"
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/store"
@@ -19,7 +20,7 @@ func (s fullStore) SavedHead() uint64 { return 0 }
 // SnapshotBytes is small, so that the unanchored payments outweigh it.
 func (s fullStore) SnapshotBytes() int64 { return 1 }
 
-func (s fullStore) SaveSnapshot(*store.Still, store.Purpose) error {
+func (s fullStore) SaveSnapshot(*store.Still, store.Purpose, store.Room) error {
 	s.tried["snapshot"] = true
 	return syscall.ENOSPC
 }
@@ -82,5 +83,33 @@ func TestASnapshotThatNeedsTheBatchesRoomIsFetchedOnceAMinute(t *testing.T) {
 	}
 	if r.anchor(0, shedEvery); !r.m.HasRoomToJump() {
 		t.Error("it never tries again")
+	}
+}
+
+func TestASnapshotOnOfferStopsNoBatchBlockOrPayment(t *testing.T) {
+	r := newRig(t)
+	r.m.SetDisk(Disk{Free: snapshotBytes + 2*margin, Size: diskSize})
+	r.m.Offered(diskSize)
+	if r.anchor(0, shedEvery); r.m.Disk().Full || r.m.Disk().Paused || !r.m.HasRoomForBlocks() {
+		t.Errorf("it has %+v, though it could replay", r.m.Disk())
+	}
+}
+
+func TestAFetchedSnapshotMayTakeTheRoomOfTheNodesOwn(t *testing.T) {
+	r := newRig(t)
+	r.m.SetDisk(Disk{Free: snapshotBytes / 2, Size: diskSize})
+	if r.saved = snapshotBytes; !r.m.HasRoomToJump() || !r.m.JumpReplacesLedger() {
+		t.Error("it waits for room that its own snapshot takes")
+	}
+}
+
+func TestDamageIsMendedAtOnceAndThenTriedAgain(t *testing.T) {
+	r := newRig(t)
+	r.anchor(1, 0)
+	r.damaged = true
+	for i, after := range []time.Duration{0, retryAfter / 2, retryAfter / 2} {
+		if r.anchor(1, after); len(r.snapshots) != 1+i/2 || !r.m.Disk().Damaged {
+			t.Errorf("at step %d it has tried %d times, and says %+v", i, len(r.snapshots), r.m.Disk())
+		}
 	}
 }

@@ -62,12 +62,13 @@ func (m *Machine) within(block chain.Header, limit uint64) bool {
 
 // shed frees bytes at the cost of history, since a node that stops serves none.
 func (m *Machine) shed(bytes int64) {
-	maySnapshot, dropForgotten := m.hasRoomForSnapshot(), m.dropBatches(min(m.cfg.Chain.Oldest().Tip.Seq, m.mayPrune()), m.cfg.Spared(), m.cfg.OnlyBlocked())
+	room, dropForgotten := m.budget().room(), m.dropBatches(min(m.cfg.Chain.Oldest().Tip.Seq, m.mayPrune()), m.cfg.Spared(), m.cfg.OnlyBlocked())
+	room.Lacking = bytes
 	var limit uint64
 	m.save(makingRoom, "make room on the disk", func() (err error) {
 		// Batches from before a fetched snapshot are still on disk, though no block leads to them.
 		if err = dropForgotten(); err == nil {
-			limit, err = m.cfg.Store.Shed(bytes, maySnapshot)
+			limit, err = m.cfg.Store.Shed(room)
 		}
 		return err
 	}, func() { m.prune(limit) })

@@ -37,6 +37,8 @@ type DiskStatus struct {
 	// Paused says that it takes and proposes no new payments, and Full that it stores no batches either.
 	Paused bool `json:"paused"`
 	Full   bool `json:"full"`
+	// Damaged says that the ledger's files are, and that the node has yet to mend them.
+	Damaged bool `json:"damaged,omitempty"`
 }
 
 // room keeps a node's disk from filling.
@@ -47,7 +49,7 @@ type room struct {
 	// fruitless counts the tries in a row that left history starting at oldest.
 	fruitless int
 	oldest    chain.Height
-	// offered is the size of a peer's snapshot. Room is kept for it until the anchored state has moved on to offeredUntil.
+	// offered is the size of a peer's snapshot. History is shed for it until the anchored state has moved on to offeredUntil.
 	offered      int64
 	offeredUntil chain.Height
 	// replaceable is the bytes of batches that a fetched snapshot may settle, and unfitAt when one last settled too few.
@@ -64,19 +66,21 @@ func (m *Machine) Wrote(bytes int) { m.disk.Free = max(m.disk.Free-int64(bytes),
 // Disk returns the verdict of the last Step.
 func (m *Machine) Disk() DiskStatus { return m.status }
 
+func (m *Machine) budget() budget {
+	b := budget{Disk: m.disk, snapshot: m.cfg.Store.NextSnapshotBytes(), unanchored: int64(m.UnanchoredPayments()) * chain.EntrySize, wasPaused: m.status.Paused}
+	if m.cfg.Chain.Final().Height < m.offeredUntil {
+		b.offered = m.offered
+	}
+	return b
+}
+
 func (m *Machine) keepRoom(in Input) {
 	if m.disk.Size == 0 {
 		return
 	}
-	free, snapshot, margin := m.disk.Free, m.nextSnapshotBytes(), m.disk.Margin()
-	// The fallback writes every unanchored payment a second time.
-	needed := snapshot + margin + int64(m.UnanchoredPayments())*chain.EntrySize
-	short := snapshot + 2*margin - free
-	wasPaused := m.status.Paused
-	// Going on only with room to spare keeps the node from flapping.
-	paused := free < needed || (wasPaused && free < needed+margin/4)
-	m.status = DiskStatus{Free: free, Needed: needed, Shedding: short > 0, Paused: paused, Full: free < m.fullBelow()}
-	if paused != wasPaused {
+	budget := m.budget()
+	short := budget.lacking()
+	if m.status = budget.status(); m.status.Paused != budget.wasPaused {
 		m.announcePause()
 	}
 	switch {
@@ -98,10 +102,8 @@ func (m *Machine) UntilFull() int64 {
 	if m.disk.Size == 0 {
 		return 0
 	}
-	return max(m.disk.Free-m.fullBelow(), 1)
+	return max(m.budget().untilFull(), 1)
 }
-
-func (m *Machine) fullBelow() int64 { return m.nextSnapshotBytes() + m.disk.Margin()/4 }
 
 func (m *Machine) announcePause() {
 	m.cfg.Pause(m.status.Paused)
@@ -125,15 +127,17 @@ func (m *Machine) shedHarder(short int64) {
 
 // HasRoomForBlocks keeps certificates that no proof follows from taking the room for the snapshot that pruning will need.
 func (m *Machine) HasRoomForBlocks() bool {
-	return m.disk.Size == 0 || m.disk.Free > m.nextSnapshotBytes()+m.disk.Margin()/8 ||
-		m.cfg.Chain.Head().Height < m.cfg.Chain.Final().Height+leastBlocks
+	return m.disk.Size == 0 || m.budget().takesBlocks() || m.cfg.Chain.Head().Height < m.cfg.Chain.Final().Height+leastBlocks
 }
 
-// HasRoomToJump counts the room that the stored batches take, since a fetched snapshot usually lets them all go.
+// HasRoomToJump counts the room that the stored batches and snapshots take, since a fetched snapshot usually lets them all go.
 func (m *Machine) HasRoomToJump() bool {
 	lacking := m.lacksToJump()
-	return lacking == 0 || (lacking <= m.replaceable && m.now().Sub(m.unfitAt) >= refetchAfter)
+	return lacking == 0 || (lacking <= m.replaceable+m.cfg.Store.SavedBytes() && m.now().Sub(m.unfitAt) >= refetchAfter)
 }
+
+// JumpReplacesLedger reports that a fetched snapshot would fit only in the place of the node's own.
+func (m *Machine) JumpReplacesLedger() bool { return m.lacksToJump() > m.replaceable }
 
 func (m *Machine) lacksToJump() int64 {
 	if m.disk.Size == 0 {
@@ -150,27 +154,9 @@ func (m *Machine) Shortfall() store.Shortfall {
 // DidNotFit notes that a snapshot was fetched in vain.
 func (m *Machine) DidNotFit() { m.unfitAt = m.now() }
 
-func (m *Machine) nextSnapshotBytes() int64 {
-	if m.cfg.Chain.Final().Height >= m.offeredUntil {
-		return m.cfg.Store.NextSnapshotBytes()
-	}
-	return max(m.cfg.Store.NextSnapshotBytes(), m.offered)
-}
-
 // Offered gives the proved size of a peer's snapshot, which may have outgrown this node's ledger.
 func (m *Machine) Offered(bytes int64) {
 	m.offered, m.offeredUntil = max(m.offered, bytes), m.cfg.Chain.Final().Height+1
-}
-
-func (m *Machine) hasRoomForSnapshot() bool { return m.hasRoomFor(m.cfg.Store.NextSnapshotBytes()) }
-
-func (m *Machine) hasRoomFor(bytes int64) bool {
-	return m.disk.Size == 0 || m.disk.Free > bytes+m.disk.Margin()/16
-}
-
-// hasRoomForBase reports that a whole snapshot would cost no history.
-func (m *Machine) hasRoomForBase() bool {
-	return m.disk.Size == 0 || m.disk.Free > m.cfg.Store.SnapshotBytes()+m.status.Needed+m.disk.Margin()
 }
 
 // UnanchoredPayments is what a reset would roll back now.

@@ -26,6 +26,13 @@ const (
 	leastRestartGap = 8 * time.Second
 )
 
+// retryAfter spaces out the large writes that a disk keeps failing.
+const retryAfter = 10 * time.Second
+
+func (m *Machine) mendDue() bool {
+	return m.cfg.Store.Damaged() && m.cfg.Clock.Every(&m.flawedAt, retryAfter)
+}
+
 func (m *Machine) savesChanges() bool { return m.cfg.Anchor.Allows(release.SnapshotsOfChanges) }
 
 // restartSnapshotDue reports whether to take a snapshot at an anchored block only so that a start is quick.
@@ -124,15 +131,12 @@ func (m *Machine) snapshot(still *store.Still) {
 		if !m.status.Shedding || m.saving != savingForPeers {
 			m.unsaved = still
 		}
-	case m.hasRoomForSnapshot():
+	default:
 		var limit uint64
-		purpose := store.ForPeers
-		if m.hasRoomForBase() {
-			purpose = store.ForBase
-		}
+		room := m.budget().room()
 		m.savedAt = m.now()
 		m.save(savingForPeers, "write a snapshot", func() error {
-			err := m.cfg.Store.SaveSnapshot(still, purpose)
+			err := m.cfg.Store.SaveSnapshot(still, store.ForPeers, room)
 			limit = m.cfg.Store.PruneLimit(m.cfg.RetainBytes)
 			return err
 		}, func() {
@@ -143,8 +147,8 @@ func (m *Machine) snapshot(still *store.Still) {
 
 func (m *Machine) snapshotForRestarts(still *store.Still) {
 	m.savedAt = m.now()
-	if still != nil && m.saving == idle && m.hasRoomForSnapshot() {
-		m.save(savingForRestarts, "write a snapshot", func() error { return m.cfg.Store.SaveSnapshot(still, store.ForRestarts) }, func() {})
+	if room := m.budget().room(); still != nil && m.saving == idle {
+		m.save(savingForRestarts, "write a snapshot", func() error { return m.cfg.Store.SaveSnapshot(still, store.ForRestarts, room) }, func() {})
 	}
 }
 
@@ -160,6 +164,7 @@ func (m *Machine) save(job savingJob, what string, write func() error, done func
 		return disk.UnlessFull(err)
 	}, func() {
 		if flaw != nil {
+			m.flawedAt = m.now()
 			m.cfg.Log.Warn("found damage in the ledger's files", "cause", flaw)
 		}
 		done()
@@ -199,7 +204,7 @@ func (m *Machine) saveHead(in Input) {
 			return
 		}
 	}
-	if !m.hasRoomFor(m.cfg.Store.HeadBytes()) {
+	if m.cfg.Store.HeadBytes() >= m.budget().room().Free || m.now().Sub(m.flawedAt) < retryAfter {
 		return
 	}
 	m.saving = savingForRestarts

@@ -19,7 +19,8 @@ type Store interface {
 	BatchHeader(id chain.Hash) (chain.BatchHeader, bool)
 	Finalize(block chain.Header) error
 	StillFinal() *store.Still
-	SaveSnapshot(*store.Still, store.Purpose) error
+	SaveSnapshot(*store.Still, store.Purpose, store.Room) error
+	Damaged() bool
 	AllowChanges()
 	NewestSnapshot() chain.Height
 	Snapshots() []chain.Height
@@ -34,7 +35,8 @@ type Store interface {
 	Prune(throughSeq uint64, spared map[chain.Hash]bool) error
 	PruneSettled(throughSeq uint64, spared map[chain.Hash]bool, expiredBy chain.Time) error
 	BytesBelow(seq uint64) int64
-	Shed(want int64, maySnapshot bool) (limit uint64, err error)
+	SavedBytes() int64
+	Shed(store.Room) (limit uint64, err error)
 }
 
 // Anchor is what the anchor's log says is final.
@@ -102,8 +104,8 @@ type Machine struct {
 	busy    bool
 	saving  savingJob
 	unsaved *store.Still
-	// savedAt is when the last snapshot was begun.
-	savedAt chain.Time
+	// savedAt is when the last snapshot was begun, and flawedAt when a write last met a flaw.
+	savedAt, flawedAt chain.Time
 	// finalSince is when the anchored state last moved, and weighed the last block considered for a resting snapshot.
 	finalSince chain.Time
 	weighed    chain.Height
@@ -128,6 +130,7 @@ func (m *Machine) Step(in Input) {
 	m.saveHead(in)
 	m.dropPartial(in)
 	m.keepRoom(in)
+	m.status.Damaged = m.cfg.Store.Damaged()
 }
 
 func (m *Machine) now() chain.Time { return m.cfg.Clock.Now() }
@@ -138,7 +141,7 @@ func (m *Machine) finalize(in Input) {
 	if m.busy || in.Installing || (in.Carrying && in.Executing) {
 		return
 	}
-	if m.saving == idle && m.restingSnapshotDue(in.Fork) {
+	if m.saving == idle && (m.mendDue() || m.restingSnapshotDue(in.Fork)) {
 		m.snapshotAtRest()
 		return
 	}

@@ -36,6 +36,8 @@ type rig struct {
 	sparedOnDisk []int
 	archived     uint64
 	stored       int64
+	saved        int64
+	damaged      bool
 	snapshots    []chain.Height
 	newest       chain.Height
 	changes      bool
@@ -48,17 +50,19 @@ func (r *rig) Checkpoint() chain.Header              { return r.made.Blocks[r.an
 func (r *rig) Anchored() []chain.Header              { return r.made.Blocks[:r.anchored+1] }
 func (r *rig) AnchoredAt(h chain.Height) (int, bool) { return int(h), int(h) <= r.anchored }
 
-func (r *rig) Allows(release.Protocol) bool     { return r.changes }
-func (r *rig) HeadBytes() int64                 { return snapshotBytes }
-func (r *rig) AllowChanges()                    {}
-func (r *rig) NewestSnapshot() chain.Height     { return r.newest }
-func (r *rig) NextSnapshotBytes() int64         { return snapshotBytes }
-func (r *rig) Snapshots() []chain.Height        { return r.snapshots }
-func (r *rig) PartialSnapshot() chain.Height    { return 0 }
-func (r *rig) SnapshotBytes() int64             { return snapshotBytes }
-func (r *rig) BytesBelow(uint64) int64          { return r.stored }
-func (r *rig) PruneLimit(int64) uint64          { return r.known.Final().Tip.Seq }
-func (r *rig) Shed(int64, bool) (uint64, error) { return r.known.Final().Tip.Seq, nil }
+func (r *rig) Allows(release.Protocol) bool    { return r.changes }
+func (r *rig) HeadBytes() int64                { return snapshotBytes }
+func (r *rig) AllowChanges()                   {}
+func (r *rig) NewestSnapshot() chain.Height    { return r.newest }
+func (r *rig) NextSnapshotBytes() int64        { return snapshotBytes }
+func (r *rig) Snapshots() []chain.Height       { return r.snapshots }
+func (r *rig) PartialSnapshot() chain.Height   { return 0 }
+func (r *rig) SnapshotBytes() int64            { return snapshotBytes }
+func (r *rig) BytesBelow(uint64) int64         { return r.stored }
+func (r *rig) PruneLimit(int64) uint64         { return r.known.Final().Tip.Seq }
+func (r *rig) SavedBytes() int64               { return r.saved }
+func (r *rig) Damaged() bool                   { return r.damaged }
+func (r *rig) Shed(store.Room) (uint64, error) { return r.known.Final().Tip.Seq, nil }
 func (r *rig) Prune(_ uint64, spared map[chain.Hash]bool) error {
 	r.sparedOnDisk = append(r.sparedOnDisk, len(spared))
 	return nil
@@ -80,7 +84,7 @@ func (r *rig) StillFinal() *store.Still {
 	return still
 }
 
-func (r *rig) SaveSnapshot(still *store.Still, purpose store.Purpose) error {
+func (r *rig) SaveSnapshot(still *store.Still, purpose store.Purpose, _ store.Room) error {
 	if r.newest = r.stills[still]; purpose == store.ForRestarts {
 		return nil
 	}
