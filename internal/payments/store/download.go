@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"weak"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
@@ -47,7 +48,7 @@ type Download struct {
 	enacted       []chain.LedgerChange
 	newLoader     func(total uint64) *ledger.Loader
 	admitSupply   func(chain.Supply) error
-	readsOpening  func() bool
+	holding       func() holding
 	// lent is the borrowed state, if this is a snapshot behind a loan.
 	lent    *ledger.State
 	partial *partial
@@ -70,6 +71,9 @@ type Download struct {
 	state *ledger.State
 }
 
+// ErrUnfinished means that a download lacks pieces. One that was Done does if the opening balances have been read since.
+var ErrUnfinished = errors.New("the download is not finished")
+
 var errUsedUp = errors.New("the snapshot's download was already used")
 
 // NewDownload starts on the snapshot of an anchored block. For a loan, only the block's Tip is set,
@@ -80,8 +84,9 @@ func (b *Store) NewDownload(block chain.Header, anchored ...chain.Header) *Downl
 	d := &Download{
 		block: block, pieceAccounts: uint64(b.options.PieceAccounts), anchored: anchored,
 		loanAllowance: b.loanAllowance, mostRecords: uint64(table + b.LargestBatch()), enacted: enacted, newLoader: b.newLoader,
-		admitSupply: b.rules.admitSupply, readsOpening: b.opening.reading.Load, partial: &b.partial,
+		admitSupply: b.rules.admitSupply, holding: b.holding, partial: &b.partial,
 	}
+	b.opening.rival.Store(new(weak.Make(d)))
 	if l := b.loan.Load(); l != nil && block.Height > 0 {
 		d.lent = l.trunk
 	}
@@ -110,10 +115,7 @@ func (d *Download) Accept(piece *SnapshotPiece) error {
 	if err != nil {
 		return fmt.Errorf("snapshot piece is %w: %w", ErrInvalid, err)
 	}
-	if d.readsOpening() {
-		return nil
-	}
-	if err := d.begin(piece); err != nil {
+	if begun, err := d.begin(piece); !begun {
 		return err
 	}
 	d.openFile.Do(d.resume)
@@ -124,24 +126,44 @@ func (d *Download) Accept(piece *SnapshotPiece) error {
 }
 
 // begin learns the ledger's size from the first piece. The ledger root covers that, so every piece has the same.
-func (d *Download) begin(piece *SnapshotPiece) error {
+func (d *Download) begin(piece *SnapshotPiece) (begun bool, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.hashes != nil {
-		return nil
+	if d.hashes != nil || d.holding() == readingOpening {
+		return d.hashes != nil, nil
 	}
 	if err := d.checkLoan(piece); err != nil && d.block.Height == 0 {
-		return err
+		return false, err
 	}
-	d.batch, d.runs = piece.Batch, ledger.Runs{Total: piece.Total, Size: d.pieceAccounts, Orders: piece.Orders, Amendments: piece.Amendments, Supply: piece.Supply}
+	if d.runs.Size == 0 {
+		d.batch, d.runs = piece.Batch, ledger.Runs{Total: piece.Total, Size: d.pieceAccounts, Orders: piece.Orders, Amendments: piece.Amendments, Supply: piece.Supply}
+	}
 	d.loader, d.hashes = d.newLoader(piece.Total), map[uint64]chain.Hash{}
-	return nil
+	return true, nil
+}
+
+// startOver drops the pieces in memory if they are of a ledger of at least that many accounts, and returns its size.
+// They are taken again, from the disk if they are there, once they can share memory with the opening balances. d may be nil.
+func (d *Download) startOver(from uint64) (dropped uint64) {
+	if d == nil {
+		return 0
+	}
+	d.mu.Lock()
+	if d.loader != nil && d.runs.Total >= from {
+		d.loader, d.hashes, d.lowest, dropped = nil, nil, 0, d.runs.Total
+	}
+	d.mu.Unlock()
+	if dropped > 0 {
+		d.openFile.Do(d.resume)
+		d.listUnread()
+	}
+	return dropped
 }
 
 func (d *Download) keep(run *ledger.SoundRun) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.hashes[run.Index].IsZero() {
+	if d.loader != nil && d.hashes[run.Index].IsZero() {
 		d.loader.Keep(d.runs, run)
 		d.hashes[run.Index] = run.Hash
 	}
@@ -157,6 +179,10 @@ func (d *Download) resume() {
 	// A node fetches a snapshot only while one more would fit.
 	hasRoom := d.room == 0 || d.room > d.runs.Offset(d.runs.Count())*17/8
 	d.onDisk = d.partial.take(snapshotName{d.block.Height, d.block.Tip.Seq}, d.runs, hasRoom)
+	d.listUnread()
+}
+
+func (d *Download) listUnread() {
 	unread := d.onDisk.paths()
 	maps.DeleteFunc(unread, func(i uint64, _ []chain.Hash) bool { return i%rereadRun == 0 })
 	d.mu.Lock()
@@ -168,6 +194,10 @@ func (d *Download) resume() {
 func (d *Download) readOn(piece SnapshotPiece) {
 	for {
 		d.mu.Lock()
+		if d.loader == nil {
+			d.mu.Unlock()
+			return
+		}
 		delete(d.unread, piece.Index)
 		piece.Index++
 		piece.Path = d.unread[piece.Index]
@@ -214,6 +244,11 @@ func (d *Download) pieces() uint64 {
 }
 
 func (d *Download) useUp() (*ledger.Loader, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if uint64(len(d.hashes)) != d.pieces() {
+		return nil, ErrUnfinished
+	}
 	loader := d.loader
 	if loader == nil {
 		return nil, errUsedUp

@@ -55,14 +55,11 @@ func (b *Store) Loan() (chain.BatchHeader, bool) {
 // Borrow makes a finished download the head state, in place of any earlier loan, and uses it up.
 // The final state stays where it is. The state is not on disk until SaveHead. It returns ErrInvalid if the accounts are no ledger.
 func (b *Store) Borrow(d *Download) error {
-	if !d.Done() {
-		return errors.New("the state's download is not finished")
-	}
-	if err := disk.Replace(b.snapshots.dir, borrowedMark, disk.Bytes(nil)); err != nil {
-		return err
-	}
 	loader, err := d.useUp()
 	if err != nil {
+		return err
+	}
+	if err := disk.Replace(b.snapshots.dir, borrowedMark, disk.Bytes(nil)); err != nil {
 		return err
 	}
 	if err := b.takeLoan(loader, d.batch); err != nil {

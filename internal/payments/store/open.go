@@ -130,7 +130,7 @@ func (b *Store) loadFinal(names []string, borrowed bool, g *chain.Genesis) error
 	genesis := g.Batch()
 	if b.final.Load() == nil {
 		lost := !reaches(genesis.Ref())
-		if err := b.loadGenesis(g, borrowed || lost); err != nil {
+		if err := b.loadGenesis(g, borrowed || lost || newest > 0); err != nil {
 			return errors.Join(append(b.repairs, err)...)
 		}
 		if lost || (b.Bare() && newest > 0) {
@@ -203,14 +203,15 @@ func (b *Store) loadAtStart(s *snapshot) (*ledger.State, error) {
 	return state, err
 }
 
-func (b *Store) loadGenesis(g *chain.Genesis, borrowed bool) error {
+// loadGenesis takes hadState if the node has had a snapshot or a loan, and so need not have the first batches or the accounts file.
+func (b *Store) loadGenesis(g *chain.Genesis, hadState bool) error {
 	genesis := g.Batch()
-	if !borrowed && len(b.batches.byID) > 0 && !b.batches.leadsOn(genesis.Ref(), 1) {
+	if !hadState && len(b.batches.byID) > 0 && !b.batches.leadsOn(genesis.Ref(), 1) {
 		return errors.New("the stored batches start at neither a snapshot nor this genesis. If the genesis file was edited, " +
 			"put the original back. Otherwise a snapshot is missing or the data is another chain's; empty the data folder to sync from peers")
 	}
 	file, err := b.opening.open()
-	bare := b.options.DeferOpening && errors.Is(err, ErrNoOpening)
+	bare := b.options.DeferOpening && (errors.Is(err, ErrNoOpening) || (hadState && errors.Is(err, fs.ErrNotExist)))
 	if err != nil && !bare {
 		return fmt.Errorf("open the accounts file: %w", err)
 	}

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"sync/atomic"
+	"weak"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
@@ -13,8 +15,32 @@ import (
 // ErrNoOpening is what a node with no accounts file gives Open. If it has put off the opening, the store is then Bare.
 var ErrNoOpening = errors.New("there is no accounts file")
 
+// A holding says how far a store is from having a final state.
+type holding int
+
+const (
+	// fetching can get one only from a peer's snapshot. The replica starts no job that needs one meanwhile.
+	fetching holding = iota
+	// unopened has an accounts file, which the first job that needs the ledger reads.
+	unopened
+	readingOpening
+	held
+)
+
+func (b *Store) holding() holding {
+	switch {
+	case b.opening.reading.Load():
+		return readingOpening
+	case b.finalIsLoaded():
+		return held
+	case b.opening.file == nil:
+		return fetching
+	}
+	return unopened
+}
+
 // Bare reports that the store has no state of its own, and can get one only from a snapshot.
-func (b *Store) Bare() bool { return !b.finalIsLoaded() && b.opening.file == nil }
+func (b *Store) Bare() bool { return b.holding() == fetching }
 
 // opening is the way to the state at genesis.
 type opening struct {
@@ -25,14 +51,13 @@ type opening struct {
 	file io.ReadCloser
 	// reading says that a ledger is being made from the file.
 	reading atomic.Bool
+	// rival is the newest download, which may be making a ledger too. The replica drops one without saying so.
+	rival atomic.Pointer[weak.Pointer[Download]]
 	// blank, which has no accounts, stands in for both states while the reading is put off.
 	blank *ledger.State
 }
 
 func (o *opening) read(loader *ledger.Loader, rules chain.LedgerRules) (*ledger.State, error) {
-	if o.file == nil {
-		return nil, ErrNoOpening
-	}
 	defer o.close()
 	state, err := loader.Open(ledger.WithProgress(ledger.ReadOpening(o.file), o.progress), rules, o.genesis.Header().Tip)
 	if err != nil {
@@ -74,11 +99,21 @@ func (b *Store) LoadOpening() error {
 	}
 	b.finalLane.Lock()
 	defer b.finalLane.Unlock()
-	if b.finalIsLoaded() {
+	switch b.holding() {
+	case held:
 		return nil
+	case fetching:
+		return ErrNoOpening
+	default:
 	}
 	b.opening.reading.Store(true)
 	defer b.opening.reading.Store(false)
+	// With a loan, both share its memory.
+	if rival := b.opening.rival.Load(); rival != nil && b.loan.Load() == nil {
+		if dropped := rival.Value().startOver(uint64(b.options.ShareFrom)); dropped >= defaultShareFrom {
+			runtime.GC()
+		}
+	}
 	state, err := b.opening.read(b.newLoader(0), b.rules.first)
 	if err != nil {
 		return err

@@ -62,9 +62,6 @@ func (b *Store) Restore(d *Download, short Shortfall) error {
 	defer b.saving.Unlock()
 	b.finalLane.Lock()
 	defer b.finalLane.Unlock()
-	if !d.Done() {
-		return errors.New("the snapshot's download is not finished")
-	}
 	if d.block.Height <= b.finalBlock.Height {
 		return fmt.Errorf("snapshot at height %d: %w", d.block.Height, ErrSettled)
 	}

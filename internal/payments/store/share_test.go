@@ -200,3 +200,28 @@ func TestNoDownloadBeginsASecondLedgerWhileTheOpeningIsRead(t *testing.T) {
 		t.Error("the snapshot was loaded apart")
 	}
 }
+
+func TestADownloadThatBeganFirstGivesWayToTheOpening(t *testing.T) {
+	w := newWorld(t, 16*leastPartialPieces, 1)
+	final := w.child(w.root)
+	source := w.snapshotted(t, disk.NewMemory(), final)
+	options := small
+	options.DeferOpening, options.ShareFrom = true, 1
+	for _, early := range []int{1, 100, 1000} {
+		b := must.Get(Open(disk.NewMemory(), w.genesis, w.opening, options))
+		d, fetched := b.NewDownload(final.block()), 0
+		fetchUpTo := func(most int) {
+			for ; fetched < most && !d.Done(); fetched++ {
+				must.Pass(t, d.Accept(must.Get(source.Piece(uint64(final.block().Height), d.Missing(1)[0]))))
+			}
+		}
+		fetchUpTo(early)
+		must.Pass(t, b.LoadOpening())
+		before := b.final.Load()
+		fetchUpTo(leastPartialPieces + 8) // the early ones are on the disk
+		must.Pass(t, b.Restore(d, Shortfall{}))
+		if w.wantState(t, b.Final, final); b.final.Load() != before {
+			t.Errorf("with %d early pieces, the snapshot was loaded apart", early)
+		}
+	}
+}

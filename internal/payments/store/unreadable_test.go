@@ -117,10 +117,12 @@ func TestADamagedFirstSnapshotNeedsNoAccountsFile(t *testing.T) {
 	disktest.Rewrite(t, dir, snapshotFiles(dir)[0], flip(0))
 	options := small
 	options.DeferOpening = true
-	b, err := Open(dir, w.genesis, func() (io.ReadCloser, error) { return nil, ErrNoOpening }, options)
-	if must.Pass(t, err); !b.Bare() {
-		t.Fatal("it claims to have a ledger")
+	for _, missing := range []error{ErrNoOpening, syscall.ENOENT} {
+		b, err := Open(dir.Clone(), w.genesis, func() (io.ReadCloser, error) { return nil, missing }, options)
+		if must.Pass(t, err); !b.Bare() {
+			t.Fatal("it claims to have a ledger")
+		}
+		must.Pass(t, b.Restore(fetch(t, b, peer, tip.block()), Shortfall{}))
+		w.wantState(t, b.Final, tip)
 	}
-	must.Pass(t, b.Restore(fetch(t, b, peer, tip.block()), Shortfall{}))
-	w.wantState(t, b.Final, tip)
 }

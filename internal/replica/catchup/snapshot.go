@@ -67,6 +67,9 @@ func (m *Machine) Installing() bool { return m.download.installing && !m.downloa
 // Installed ends the work on a Step's Install.
 func (m *Machine) Installed() { m.landed, m.download = m.landed || !m.download.isLoan(), download{} }
 
+// Unfinished goes on with the download of a Step's Install, which has lost its pieces.
+func (m *Machine) Unfinished() { m.download.installing, m.download.kept = false, m.Clock.Now() }
+
 // Paused reports that no batch can be executed until a snapshot has come.
 func (m *Machine) Paused() bool { return m.lowest() == &m.batches && (m.arriving() || m.Chain.Bare()) }
 

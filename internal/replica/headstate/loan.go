@@ -23,19 +23,23 @@ func (m *Machine) CountLoan(counts bool) {
 func (m *Machine) Borrowed() bool { return m.borrowed }
 
 // Borrow makes a fetched state the head's. The orphans are only put off: none is kept, served or anchored on hearsay.
-func (m *Machine) Borrow(download *store.Download, installed func()) {
+func (m *Machine) Borrow(download *store.Download, installed, unfinished func()) {
 	m.cfg.Chain.EndLoan() // the job replaces it, so nothing more may be queued on it
 	m.cfg.LoanChanged()
 	var batch chain.BatchHeader
 	var refusal error
 	m.cfg.Jobs.Run(jobs.Ledger, "take the state at the carried tip", func() error {
 		err := m.cfg.Store.Borrow(download)
-		if errors.Is(err, store.ErrInvalid) {
+		if errors.Is(err, store.ErrInvalid) || errors.Is(err, store.ErrUnfinished) {
 			refusal, err = err, nil // this node may be in the set that replaces the lenders
 		}
 		batch, _ = m.cfg.Store.Loan()
 		return err
 	}, func() {
+		if errors.Is(refusal, store.ErrUnfinished) {
+			unfinished()
+			return
+		}
 		installed()
 		if refusal != nil {
 			m.cfg.Log.Warn("a third of the stake has lent a false state", "cause", refusal)

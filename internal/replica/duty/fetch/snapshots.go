@@ -28,7 +28,7 @@ func (f *Fetcher) OnPiece(p *network.Peer, piece *store.SnapshotPiece) {
 
 func (f *Fetcher) install(snapshot *store.Download) {
 	if snapshot.Block().Height == 0 {
-		f.Ledger.Borrow(snapshot, f.CatchUp.Installed)
+		f.Ledger.Borrow(snapshot, f.CatchUp.Installed, f.CatchUp.Unfinished)
 		return
 	}
 	// A restart must find the entry that anchored the snapshot, so the Durable lane goes first.
@@ -37,11 +37,15 @@ func (f *Fetcher) install(snapshot *store.Download) {
 		short := f.Upkeep.Shortfall()
 		f.Jobs.Run(jobs.Ledger, "install a snapshot", func() error {
 			err := f.Store.Restore(snapshot, short)
-			if errors.Is(err, store.ErrNoRoom) {
+			if errors.Is(err, store.ErrNoRoom) || errors.Is(err, store.ErrUnfinished) {
 				unwritten, err = err, nil
 			}
 			return err
 		}, func() {
+			if errors.Is(unwritten, store.ErrUnfinished) {
+				f.CatchUp.Unfinished()
+				return
+			}
 			f.CatchUp.Installed()
 			if unwritten != nil {
 				f.Log.Warn("a fetched snapshot did not fit, so this node stays behind until there is room", "cause", unwritten)
