@@ -88,7 +88,7 @@ func TestASnapshotThatNeedsTheBatchesRoomIsFetchedOnceAMinute(t *testing.T) {
 
 func TestASnapshotOnOfferStopsNoBatchBlockOrPayment(t *testing.T) {
 	r := newRig(t)
-	r.m.SetDisk(Disk{Free: snapshotBytes + 2*margin, Size: diskSize})
+	r.m.SetDisk(Disk{Free: diskSize / 2, Size: diskSize})
 	r.m.Offered(diskSize)
 	if r.anchor(0, shedEvery); r.m.Disk().Full || r.m.Disk().Paused || !r.m.HasRoomForBlocks() {
 		t.Errorf("it has %+v, though it could replay", r.m.Disk())
