@@ -109,10 +109,12 @@ type comparer struct {
 }
 
 func (c *comparer) compare(run uint64) (err error) {
-	if c.onDisk, err = c.readRun(c.onDisk, run); err != nil {
+	c.onDisk, err = c.readRun(c.onDisk, run)
+	if err != nil {
 		return err
 	}
-	if c.inMemory = c.state.AppendRun(c.inMemory[:0], c.runs(), run); !bytes.Equal(c.onDisk, c.inMemory) {
+	c.inMemory = c.state.AppendRun(c.inMemory[:0], c.runs(), run)
+	if !bytes.Equal(c.onDisk, c.inMemory) {
 		return c.unsound(fmt.Sprintf("piece %d is not that of the state", run))
 	}
 	return nil

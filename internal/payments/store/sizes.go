@@ -62,14 +62,16 @@ func (b *Store) sizesAt(block chain.Header) sizes {
 	s.unsaved, s.freed = history-s.spare, b.freedBySnapshot(block.Tip.Seq)-b.freedBySnapshot(served.Seq)
 	newest := b.snapshots.newest()
 	if newest == nil {
-		if s.reserve = s.whole; b.changesAllowed.Load() {
+		s.reserve = s.whole
+		if b.changesAllowed.Load() {
 			s.reserve = b.changesBytes(uint64(b.HeadSize()))
 		}
 		return s
 	}
 	base := newest.files[0]
 	s.saved, s.served = newest.Block.Height == block.Height, newest.served()
-	if s.hasBase = b.changesAllowed.Load() && base.Block.Height < block.Height; !s.hasBase {
+	s.hasBase = b.changesAllowed.Load() && base.Block.Height < block.Height
+	if !s.hasBase {
 		return s
 	}
 	// A payment's edits, address and order take under half of what it does in a batch.

@@ -80,7 +80,8 @@ func (b *Store) SaveSnapshot(s *Still, purpose Purpose, room Room) error {
 			return flawIfDamage(err)
 		}
 		written := b.snapshots.newest()
-		if room.Free -= written.bodyBytes; !written.served() {
+		room.Free -= written.bodyBytes
+		if !written.served() {
 			return flawIfDamage(b.snapshots.keepServed(keptSnapshots + maxPinned))
 		}
 		if written.Changes != nil {

@@ -80,7 +80,8 @@ func (m *Machine) keepRoom(in Input) {
 	}
 	budget := m.budget()
 	short := budget.lacking()
-	if m.status = budget.status(); m.status.Paused != budget.wasPaused {
+	m.status = budget.status()
+	if m.status.Paused != budget.wasPaused {
 		m.announcePause()
 	}
 	switch {
