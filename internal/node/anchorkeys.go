@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/replica"
@@ -15,8 +16,8 @@ func (n *node) anchorKeys() anchor.Keys {
 	return anchor.Keys{ChainID: n.chainID, First: n.home.Genesis.Anchor, Handovers: n.loop.contact.Handovers()}
 }
 
-// confirmAnchored checks a proof's entry for the archive: by the node's own log, or else by the anchor's newest key.
-func (n *node) confirmAnchored(ctx context.Context, e *anchor.Entry) error {
+// confirmAnchored returns the first block from a proof's on that the node's own log or the anchor's newest key vouches for.
+func (n *node) confirmAnchored(ctx context.Context, e *anchor.Entry) (vouched chain.Header, err error) {
 	var known anchor.Keys
 	var isHeld, isNewest bool
 	for {
@@ -25,23 +26,23 @@ func (n *node) confirmAnchored(ctx context.Context, e *anchor.Entry) error {
 			isHeld = len(own) > 0 && own[0].Proof != nil && *own[0].Proof == *e.Proof
 			known, isNewest = r.Poll.Freshness.Keys()
 		}); err != nil {
-			return fmt.Errorf("wait for the anchor to name its key: %w", err)
+			return vouched, fmt.Errorf("wait for the anchor to name its key: %w", err)
 		}
 		if isHeld {
-			return nil
+			return *e.Proof, nil
 		} else if isNewest {
 			break
 		}
 		_ = wait.For(ctx, firstRetry)
 	}
 	if e.Verify(n.chainID, known.Current(), keys.Verifier{}) == nil {
-		return nil
+		return *e.Proof, nil
 	}
 	again, err := n.env.anchor.FirstProof(ctx, e.Proof.Height, 0)
 	if err != nil {
-		return fmt.Errorf("ask the anchor for block %d, which a retired key signed: %w", e.Proof.Height, err)
-	} else if again.Proof == nil || *again.Proof != *e.Proof {
-		return fmt.Errorf("its block %d is %w, and the anchor does not know it", e.Proof.Height, anchor.ErrRetired)
+		return vouched, fmt.Errorf("ask the anchor for block %d, which a retired key signed: %w", e.Proof.Height, err)
+	} else if again.Proof == nil {
+		return vouched, fmt.Errorf("its block %d is %w, and the anchor does not know it", e.Proof.Height, anchor.ErrRetired)
 	}
-	return again.Verify(n.chainID, known.Current(), keys.Verifier{})
+	return *again.Proof, again.Verify(n.chainID, known.Current(), keys.Verifier{})
 }

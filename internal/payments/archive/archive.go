@@ -37,10 +37,10 @@ type Config struct {
 	Room func() (int64, error)
 	// RulesOf returns those that a batch was made under. It may be nil, for a chain whose rules never change.
 	RulesOf func(chain.BatchRef) chain.LedgerRules
-	// Keys returns the anchor's. Confirm is asked about the last entry of each stretch, and returns nil only if that
-	// rests on more than a key which may be retired. Both are nil for an anchor that keeps the key of genesis.
+	// Keys returns the anchor's. Confirm is asked about the last entry of each stretch, and returns its block or a later
+	// one, which rests on more than a key which may be retired. Both are nil for an anchor that keeps the key of genesis.
 	Keys    func() anchor.Keys
-	Confirm func(context.Context, *anchor.Entry) error
+	Confirm func(context.Context, *anchor.Entry) (chain.Header, error)
 }
 
 // A Span is an unbroken stretch of blocks. Its last is one that the anchor signed for.
@@ -53,6 +53,8 @@ type Span struct {
 
 // An Archive may be read by any goroutine, while others call Take and Merge.
 type Archive struct {
+	milestones milestones
+
 	cfg                             Config
 	chainID                         chain.Hash
 	folder                          rowfile.Folder

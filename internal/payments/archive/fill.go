@@ -30,8 +30,9 @@ type sourceRecord struct {
 }
 
 type question struct {
-	source Source
-	after  chain.Height
+	source     Source
+	after      chain.Height
+	lastResort bool
 }
 
 // fill adds a stretch to each gap, and reports whether it added any. A source that
@@ -46,13 +47,17 @@ func (k *Keeper) fill(ctx context.Context) (took bool, err error) {
 	}
 	maps.DeleteFunc(k.resting, func(_ question, until time.Time) bool { return time.Now().After(until) })
 	slices.SortStableFunc(sources, func(a, b Source) int { return cmp.Compare(k.records[a].slowness, k.records[b].slowness) })
-	for _, failed := range []bool{false, true} {
+	for _, turn := range []struct{ failed, lastResort bool }{{}, {failed: true}, {lastResort: true}} {
+		if turn.lastResort && slices.ContainsFunc(k.Others, func(other Source) bool { return k.records[other].failed }) {
+			break // that one may have the entries which another leaves out
+		}
 		for _, after := range k.Archive.gaps() {
 			for _, source := range sources {
-				if _, resting := k.resting[question{source, after}]; resting || k.records[source].failed != failed {
+				q := question{source, after, turn.lastResort}
+				if _, resting := k.resting[q]; resting || k.records[source].failed != turn.failed || (turn.lastResort && source == k.Node) { // anyone may be among its peers
 					continue
 				}
-				gave, err := k.fillFrom(ctx, source, after)
+				gave, err := k.fillFrom(ctx, q)
 				if err != nil {
 					k.noteRoom(&k.gapsStopped, err)
 					return false, err
@@ -71,17 +76,18 @@ func (k *Keeper) fill(ctx context.Context) (took bool, err error) {
 }
 
 // fillFrom returns only the archive's own errors.
-func (k *Keeper) fillFrom(ctx context.Context, source Source, after chain.Height) (gave bool, err error) {
+func (k *Keeper) fillFrom(ctx context.Context, q question) (gave bool, err error) {
+	source, after := q.source, q.after
 	if err := k.awaitMerges(ctx); err != nil {
 		return false, err
 	}
 	record, began, missing := k.records[source], time.Now(), k.Archive.Missing()
-	err = k.takeFrom(ctx, source, after, terms{record.slack, len(k.Archive.Spans()) < maxSpans || time.Since(record.split) >= splitEvery})
+	err = k.takeFrom(ctx, source, after, terms{record.slack, len(k.Archive.Spans()) < maxSpans || time.Since(record.split) >= splitEvery, q.lastResort})
 	if _, joined := k.Archive.holds(after + 1); err == nil && !joined {
 		record.split = time.Now()
 	}
 	if _, theirs := errors.AsType[SourceError](err); theirs {
-		k.resting[question{source, after}] = time.Now().Add(restFor)
+		k.resting[q] = time.Now().Add(restFor)
 		record.failed = isAtFault(err)
 		if record.failed {
 			record.slack = min(2*record.slack, mostSlack)

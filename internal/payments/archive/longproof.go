@@ -20,20 +20,23 @@ type BlockPage struct {
 	Blocks []chain.Header `json:"blocks"`
 }
 
-// longProofAfter returns the anchor's next entry after a height, if that has more blocks than outlines allow, as
-// it can at a deadline. No source is believed on this, or it could make receipts' proofs long by leaving entries out.
-func (a *Archive) longProofAfter(ctx context.Context, after chain.Height) *anchor.Entry {
-	if a.cfg.NextProof == nil {
+// longProofAfter returns the next entry after a height, if that has more blocks than outlines allow, as it can at a deadline.
+// A source's outline counts only as a last resort, since it could make receipts' proofs long by leaving entries out.
+func (a *Archive) longProofAfter(ctx context.Context, after chain.Height, lastResort *Outline) (entry *anchor.Entry) {
+	if a.cfg.NextProof != nil {
+		entry = a.cfg.NextProof(ctx, after)
+	}
+	if entry == nil && lastResort != nil {
+		entry = &lastResort.Anchored[0]
+	}
+	if entry == nil || entry.Proof.Height <= after+anchor.MaxProof {
 		return nil
 	}
-	if entry := a.cfg.NextProof(ctx, after); entry != nil && entry.Proof.Height > after+anchor.MaxProof {
-		return entry
-	}
-	return nil
+	return entry
 }
 
 // checkedOutline returns a source's oldest stretch after a height. Its batches are yet to be checked.
-func (a *Archive) checkedOutline(ctx context.Context, source Source, after chain.Height, slack time.Duration) (*Outline, error) {
+func (a *Archive) checkedOutline(ctx context.Context, source Source, after chain.Height, allowed terms) (*Outline, error) {
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	o, err := source.Outline(asking, after)
@@ -43,11 +46,15 @@ func (a *Archive) checkedOutline(ctx context.Context, source Source, after chain
 	if passedOver := errors.Is(err, history.ErrUnknown) || (err == nil && o.Blocks[0].Height > after); !passedOver {
 		return o, err
 	}
-	entry := a.longProofAfter(ctx, after)
+	var lastResort *Outline
+	if allowed.lastResort && err == nil {
+		lastResort = o
+	}
+	entry := a.longProofAfter(ctx, after, lastResort)
 	if entry == nil {
 		return o, err
 	}
-	blocks, failure := blocksLeadingTo(ctx, source, *entry.Proof, after, slack)
+	blocks, failure := blocksLeadingTo(ctx, source, *entry.Proof, after, allowed.slack)
 	if failure != nil {
 		return nil, failure
 	} else if len(blocks) < 2 {

@@ -2,15 +2,14 @@ package archive
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 const longProofEnds = 3 + 2*MaxOutline
@@ -88,14 +87,33 @@ func TestASourceCannotMakeAProofLongByLeavingEntriesOut(t *testing.T) {
 	}
 }
 
-func TestOpenAnArchiveCannotFillALongProofThatItsNodeAndTheAnchorHaveLost(t *testing.T) {
-	m := chainWithALongProof()
-	whole, late := m.openWithAnchor(), m.open(disk.NewMemory())
-	takeWhatItGives(t, whole, m)
-	takeWhatItGives(t, late, whole)
-	var wrong error
-	if late.Size() < whole.Size() {
-		wrong = fmt.Errorf("it has %d of its source's %d payments", late.Size(), whole.Size())
-	}
-	openbug.Expect(t, wrong)
+func TestALongProofThatTheAnchorHasLostIsTakenFromASource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := chainWithALongProof()
+		whole, late := m.openWithAnchor(), m.open(disk.NewMemory())
+		takeWhatItGives(t, whole, m)
+		must.Pass(t, takeAll(late, m.between(longProofEnds, longProofEnds+2)))
+		keepFor(t, 3*restFor, late, m, whole)
+		if late.Size() < whole.Size() {
+			t.Errorf("it has %d of its source's %d payments", late.Size(), whole.Size())
+		}
+	})
+}
+
+func TestASourcesWordOnALongProofWaitsForEveryOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMadeChain(5)
+		for range 3*anchor.MaxProof + 1 {
+			m.block(1)
+			m.prove()
+		}
+		a, node, sparse := m.open(disk.NewMemory()), m.between(3*anchor.MaxProof, 3*anchor.MaxProof+1), *m
+		sparse.anchored = m.anchored[len(m.anchored)-2:]
+		must.Pass(t, takeAll(a, node))
+		keepFor(t, 10*patience, a, m, &sparse, &silent{m})
+		keepFor(t, 10*patience, a, m, &sparse, m)
+		if row := must.Get(readRow[blockRow](&a.blocks, 1)); a.Missing() > 0 || row.AnchoredAt != 1 {
+			t.Errorf("it lacks %d blocks, and proves the first by block %d", a.Missing(), row.AnchoredAt)
+		}
+	})
 }

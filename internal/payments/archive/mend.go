@@ -60,7 +60,7 @@ func (a *Archive) mendFrom(ctx context.Context, source Source, sections []chain.
 	var after chain.Height
 	for _, section := range sections {
 		for after = a.pastGap(max(after, section)); after < min(section+sectionBlocks, a.Top()); {
-			o, err := a.outlineFrom(ctx, source, after, mostSlack)
+			o, err := a.outlineFrom(ctx, source, after, terms{slack: mostSlack})
 			if errors.Is(err, history.ErrUnknown) {
 				span, _ := a.spanAt(after + 1)
 				after = a.pastGap(span.Through.Height) // peers say nothing of a later span until they are asked about that

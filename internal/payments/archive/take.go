@@ -48,13 +48,15 @@ type terms struct {
 	slack time.Duration
 	// maySplit lets it start inside a gap.
 	maySplit bool
+	// lastResort lets it say where a long proof ends.
+	lastResort bool
 }
 
 var usualTerms = terms{slack: 1, maySplit: true}
 
 // takeOn is Take on other terms. One call may fill a gap while another adds to the end.
 func (a *Archive) takeOn(ctx context.Context, source Source, after chain.Height, allowed terms) (err error) {
-	o, err := a.outlineFrom(ctx, source, after, allowed.slack)
+	o, err := a.outlineFrom(ctx, source, after, allowed)
 	var span Span
 	if err == nil {
 		span, err = a.newPart(o, after)
@@ -117,12 +119,10 @@ func (a *Archive) takeOn(ctx context.Context, source Source, after chain.Height,
 }
 
 // outlineFrom returns an anchored outline that differs from no block that the archive can still read.
-func (a *Archive) outlineFrom(ctx context.Context, source Source, after chain.Height, slack time.Duration) (*Outline, error) {
-	o, err := a.checkedOutline(ctx, source, after, slack)
+func (a *Archive) outlineFrom(ctx context.Context, source Source, after chain.Height, allowed terms) (*Outline, error) {
+	o, err := a.checkedOutline(ctx, source, after, allowed)
 	if err == nil && a.cfg.Confirm != nil {
-		asking, cancel := context.WithTimeout(ctx, patience)
-		defer cancel()
-		err = a.cfg.Confirm(asking, &o.Anchored[len(o.Anchored)-1])
+		err = a.confirm(ctx, source, &o.Anchored[len(o.Anchored)-1], allowed.slack)
 	}
 	if err != nil {
 		return nil, err
@@ -140,7 +140,7 @@ func (a *Archive) outlineFrom(ctx context.Context, source Source, after chain.He
 			return nil, fmt.Errorf("the anchor has signed for its block %d, and also for another that this archive holds", theirs.Height)
 		}
 	}
-	return o, o.complete(ctx, source, slack)
+	return o, o.complete(ctx, source, allowed.slack)
 }
 
 // newPart returns the part of an outline that lies in the gap after a height.
