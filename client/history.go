@@ -48,6 +48,9 @@ type Page struct {
 	url  string
 }
 
+// Cursor returns the place of a Page's outcome, as a cursor that lists what follows it.
+func (o Outcome) Cursor() string { return o.place.String() }
+
 // History returns a page of an account's payments, each checked against its proof and against the cursor.
 // A page that reaches the newest payments comes from a node that is up to date, and one that
 // reaches the oldest from the node that keeps the most.

@@ -24,6 +24,8 @@ const bookVersion = 1
 type book struct {
 	mu   sync.Mutex
 	path string
+	// leadsTo has the name on each URL's last page.
+	leadsTo map[string]string
 	// Any of these may be nil.
 	own       map[chain.Key]bool
 	newKey    func() chain.Key
@@ -51,6 +53,9 @@ type book struct {
 	Judged string `json:"judged"`
 	// Doubts are kept until no one node can have hidden a deposit in them.
 	Doubts []gap `json:"doubts"`
+	// Held are the uncredited payments that were found within Earlier.
+	Earlier earlierReading `json:"earlier,omitzero"`
+	Held    []heldCredit   `json:"held,omitempty"`
 	// Outbox has the credits that the webhook has yet to accept.
 	Outbox []credit `json:"outbox,omitempty"`
 }
@@ -65,7 +70,7 @@ func openBook(path string, chainID chain.Hash, account chain.Key) (*book, error)
 	b := &book{
 		path: path, Version: bookVersion, Chain: chainID, Account: account,
 		Balances: map[uint64]uint64{}, Credited: map[chain.Hash]bool{}, Cursors: map[string]string{}, Starts: map[string]chain.Height{},
-		Unbroken: map[string]string{}, Named: map[string]string{},
+		Unbroken: map[string]string{}, Named: map[string]string{}, leadsTo: map[string]string{},
 	}
 	text, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
@@ -79,7 +84,7 @@ func openBook(path string, chainID chain.Hash, account chain.Key) (*book, error)
 	if b.Version != bookVersion || b.Chain != chainID || b.Account != account {
 		return nil, fmt.Errorf("%s is the book of another version, chain or account", path)
 	}
-	return b, nil
+	return b, b.noteUpgrade(text)
 }
 
 // followKey takes a client that has called nobody yet, and so knows only the anchor's first key.
@@ -138,18 +143,25 @@ func (b *book) creditGap(from string, page client.Page) error {
 	})
 }
 
-func (b *book) take(page client.Page, moveOn func()) error {
+func (b *book) take(page client.Page, moveOn func(), fresh ...credit) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	var fresh []credit
+	held := len(b.Held)
 	for _, outcome := range page.Outcomes {
 		// A page also has the exchange's own payments, and overdrafts, which are anchored but did not pay.
 		p, id := outcome.Payment, outcome.Receipt.ID
 		if customer, isDeposit := b.customerOf(p); isDeposit && outcome.Receipt.Status == chain.StatusFinal && !b.Credited[id] {
 			b.Credited[id] = true
-			b.Balances[customer] += p.Amount
-			fresh = append(fresh, credit{id, customer, p.Amount})
+			if c := (credit{id, customer, p.Amount}); b.Earlier.includes(outcome.Cursor()) {
+				b.Held = append(b.Held, heldCredit{credit: c})
+				b.Held[len(b.Held)-1].warn()
+			} else {
+				fresh = append(fresh, c)
+			}
 		}
+	}
+	for _, c := range fresh {
+		b.Balances[c.Customer] += c.Amount
 	}
 	if b.hook != nil && fresh != nil {
 		b.Outbox = append(b.Outbox, fresh...)
@@ -159,7 +171,7 @@ func (b *book) take(page client.Page, moveOn func()) error {
 	moveOn()
 	b.narrowGaps()
 	b.narrowDoubts()
-	if fresh == nil && maps.Equal(cursors, b.Cursors) && slices.Equal(gaps, b.Gaps) && slices.Equal(doubts, b.Doubts) && judged == b.Judged {
+	if fresh == nil && held == len(b.Held) && maps.Equal(cursors, b.Cursors) && slices.Equal(gaps, b.Gaps) && slices.Equal(doubts, b.Doubts) && judged == b.Judged {
 		return nil
 	}
 	if err := b.save(); err != nil {

@@ -112,8 +112,13 @@ func (b *book) doubtUpTo(final string) error {
 	})
 }
 
-// isWitness reports whether a URL's page counts as another node's word. Only the first URL to lead to a node does.
+// isWitness reports whether a URL's page counts as another node's word. Only the first URL to lead to a node does,
+// until it leads elsewhere. What it gave before then stops counting, or the node could bear out its own word.
 func (b *book) isWitness(url, name string) bool {
+	b.leadsTo[url] = name
+	if first := b.Named[name]; cmp.Or(b.leadsTo[first], name) != name {
+		b.Named[name], b.Unbroken[first] = url, b.Cursors[first]
+	}
 	if b.Named[name] == "" && len(b.Named) < mostNames {
 		b.Named[name] = url
 	}

@@ -101,7 +101,7 @@ func keepBook(ctx context.Context, c *client.Client, path string, o options) err
 	}
 	book.customers, book.hook = o.customers, o.hook
 	book.followKey(c)
-	if err := book.rememberOwn(); err != nil {
+	if err := errors.Join(book.rememberOwn(), book.reviewHeld()); err != nil {
 		return err
 	}
 	added, err := o.customers.addedSince(path + ".addresses")

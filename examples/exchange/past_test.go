@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -14,12 +13,12 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
-	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/keys"
 )
 
@@ -176,7 +175,7 @@ func TestASweepFromAnAddressThatIsGivenUpStaysNoDeposit(t *testing.T) {
 }
 
 // The release before passed over an added address's earlier payments, left them to its operator, and kept no note of them.
-func TestOpenAnEarlierReleasesBookCreditsWhatItHadPassedOver(t *testing.T) {
+func TestWhatAnEarlierReleasePassedOverWaitsForTheOperator(t *testing.T) {
 	net := devnettest.Start(t, time.Minute)
 	c, path := net.Client(net.URLs[1]), filepath.Join(t.TempDir(), "book.json")
 	pay := func(amount uint64) {
@@ -187,13 +186,53 @@ func TestOpenAnEarlierReleasesBookCreditsWhatItHadPassedOver(t *testing.T) {
 	old.Judged = must.Get(c.FinalCursor(net.Context))
 	old.Cursors[net.URLs[0]] = old.Judged
 	must.Pass(t, old.save(), listed.remember(path+".addresses"))
-	pay(20)
-	var wrong error
-	keepBookUntil(t, c, path, options{customers: listed}, "the new deposit", func(b *book) bool {
-		if b.Balances[8] > 20 {
-			wrong = errors.New("with another node, it credits a payment that its operator may have settled")
+	edit := func(old, with string) {
+		must.Pass(t, os.WriteFile(path, []byte(strings.Replace(string(must.Get(os.ReadFile(path))), old, with, 1)), 0o600))
+	}
+	edit(`"named": {},`, "")
+	for run, want := range []uint64{20, 40, 5060, 5080} {
+		if run == 2 {
+			edit(`"owed": false`, `"owed": true`)
 		}
-		return b.Balances[8]%100 == 20
-	})
-	openbug.Expect(t, wrong)
+		pay(20)
+		var got uint64
+		keepBookUntil(t, net.Client(net.URLs[(run+1)%4]), path, options{customers: listed}, "the new deposit", func(b *book) bool {
+			got = b.Balances[8]
+			return got%100 == want%100
+		})
+		if got != want {
+			t.Fatalf("after run %d the customer has %d, want %d", run, got, want)
+		}
+	}
+}
+
+func TestWhatAnEarlierReleaseHadYetToReadIsCredited(t *testing.T) {
+	at := func(seq uint64) string { return api.Cursor{Seq: seq}.String() }
+	b := book{Judged: at(90), Cursors: map[string]string{"a": at(50)}, Doubts: []gap{{From: at(10), To: at(20)}}, Gaps: []gap{{From: at(30), To: at(40)}}}
+	must.Pass(t, b.noteUpgrade([]byte("{}")))
+	for seq, held := range map[uint64]bool{5: true, 15: false, 25: true, 35: false, 50: true, 60: false} {
+		if b.Earlier.includes(at(seq)) != held {
+			t.Errorf("a payment in batch %d is held: %t", seq, !held)
+		}
+	}
+}
+
+func TestTwoURLsThatSwapNodesStayWitnesses(t *testing.T) {
+	b := must.Get(openBook(filepath.Join(t.TempDir(), "book.json"), chain.Hash{}, addressOf(1)))
+	reads := func(url, node string, seq uint64) {
+		must.Pass(t, b.credit(url, client.Page{Node: node, FromHeight: 1, Next: api.Cursor{Seq: seq}.String()}))
+	}
+	must.Pass(t, b.beginAt(chainStart))
+	reads("a", "one", 50)
+	reads("b", "two", 10)
+	reads("a", "two", 60)
+	reads("b", "one", 60)
+	must.Pass(t, b.doubtUpTo(api.Cursor{Seq: 100}.String()))
+	for _, seq := range []uint64{70, 100} {
+		reads("a", "two", seq)
+		reads("b", "one", seq)
+	}
+	if len(b.Doubts) != 1 || b.Doubts[0].From != (api.Cursor{Seq: 10}).String() || before(api.Cursor{Seq: 70}.String(), b.Doubts[0].To) {
+		t.Errorf("the doubts are %+v", b.Doubts)
+	}
 }
