@@ -156,13 +156,14 @@ func (n *node) start(ctx context.Context) error {
 	n.tasks.Go(func() error { return n.stopOnDamage(ctx) })
 	n.tasks.Go(func() error { return n.watchDisk(ctx) })
 	connections := n.home.Config.Limits.APIConnections
+	door := &opened{stepped: n.loop.lastPass, renew: n.loop.pass}
 	api := httpapi.New(ctx, httpapi.Config{
 		Key: n.home.Key.Public(), Name: nameOf(n.home.Key, n.chainID), DataDir: n.home.Path(home.DataDir), MemoryLimit: intake.MemoryLimit(),
 		Genesis: n.home.Genesis, Store: n.store, Pool: n.pool, History: n.history, Verifier: keys.Verifier{},
 		Now: n.clock.Now, Wake: n.loop.wake, Metrics: n.metrics.handler(), Observe: n.metrics.observeRequest,
 		Limits:   httpapi.Limits{Waiters: httpapi.WaitersAmong(connections), Streams: httpapi.StreamsAmong(connections)},
 		Sentries: n.home.Config.Peers.Sentries(), Keeper: n.keeper, Contact: n.loop.contact, Log: n.log,
-		AnchorURL: n.home.Config.Anchor.URL, AnchorGroup: anchor.anchor.Group,
+		AnchorURL: n.home.Config.Anchor.URL, AnchorGroup: anchor.anchor.Group, Leased: door.leased,
 		OnLoop: func(ctx context.Context, f func(httpapi.Replica)) error {
 			return n.loop.call(ctx, func(r *replica.Replica) { f(&r.Report) })
 		},
@@ -170,7 +171,8 @@ func (n *node) start(ctx context.Context) error {
 	n.keepArchive(ctx, api.Recent)
 	n.overview = api.Overview
 	close(n.loaded)
-	n.front.opened.Store(&opened{stepped: n.loop.lastPass, renew: n.loop.pass, api: api})
+	door.api = api
+	n.front.opened.Store(door)
 	n.log.Info("node loaded", "took", time.Since(began).Round(time.Millisecond))
 	debug.FreeOSMemory()
 	return nil

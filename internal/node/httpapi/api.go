@@ -70,6 +70,8 @@ type Config struct {
 	Wake func()
 	// OnLoop runs f on the replica's loop and waits for it.
 	OnLoop func(ctx context.Context, f func(Replica)) error
+	// Leased reports whether the loop has run lately, and may wait a moment for that. It is nil if there is no loop.
+	Leased func(context.Context) bool
 	// Metrics answers /metrics. Observe, which may be nil, is told of every answer.
 	Metrics http.Handler
 	Observe func(route string, status int, took time.Duration)
@@ -218,7 +220,7 @@ func newServer(ctx context.Context, cfg Config) *server {
 		s.vitals.head.Store(time.Now().UnixMilli())
 		s.dropStaleAcknowledgement()
 		go s.watchHead()
-		go s.room.attend(s.summary, s.stopping)
+		go s.room.attend(s.summary, func() bool { return s.isStuck(ctx) }, s.stopping)
 	}
 	return s
 }

@@ -62,6 +62,7 @@ func (s *server) getEvents(c *call) error {
 // any failure: the client resumes, and is then told if that can't be done.
 func (s *server) stream(c *call, follower *history.Follower, opening []byte, batchesListed int) {
 	var cutsTold uint64
+	var unreadyBeats int // one is allowed, since a reset makes a node unready for a moment
 	beat := time.NewTicker(heartbeat)
 	for unsent := opening; c.flush(unsent) == nil && c.r.Context().Err() == nil; {
 		changed := s.summary().Changed
@@ -73,7 +74,11 @@ func (s *server) stream(c *call, follower *history.Follower, opening []byte, bat
 			unsent, idle = appendEvents(nil, events, batchesListed), caughtUp
 			return err
 		})
-		if now := s.summary(); now.Stalled && err == nil {
+		stuck, now := s.isStuck(c.r.Context()), s.summary()
+		if now.Ready {
+			unreadyBeats = 0
+		}
+		if (now.Stalled || stuck || unreadyBeats > 1) && err == nil {
 			_ = c.flush(fmt.Appendf(unsent, ": %s\n\n", api.CodeNotReady)) // heartbeats would pass for a quiet chain
 			return
 		} else if now.CutOff && now.Cuts > cutsTold {
@@ -93,6 +98,7 @@ func (s *server) stream(c *call, follower *history.Follower, opening []byte, bat
 		case <-changed:
 		case <-retry:
 		case <-beat.C:
+			unreadyBeats++
 			unsent = append(unsent, ": alive\n\n"...)
 		case <-s.stopping:
 			return

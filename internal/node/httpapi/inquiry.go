@@ -102,7 +102,7 @@ func (s *server) pursue(c *call, q inquiry, timeout time.Duration) error {
 		switch {
 		case err != nil:
 			return err
-		case !s.summary().Ready:
+		case s.isStuck(c.r.Context()) || !s.summary().Ready:
 			return errNotReady
 		case found == answered:
 			return nil

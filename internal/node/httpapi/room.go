@@ -3,6 +3,7 @@ package httpapi
 import (
 	"container/list"
 	"sync"
+	"time"
 
 	"harbor.example/kestrel/internal/payments/history"
 )
@@ -42,11 +43,12 @@ func (r *room) leave(s *seat) {
 	s.hasNews = nil
 }
 
-// attend looks after every change, until stopping is closed.
-func (r *room) attend(summary func() history.Chain, stopping <-chan struct{}) {
+// attend looks after every change, and at each heartbeat, until stopping is closed.
+func (r *room) attend(summary func() history.Chain, isStuck func() bool, stopping <-chan struct{}) {
 	var seats []*seat
-	for {
+	for beat, stuck := time.Tick(heartbeat), false; ; {
 		now := summary()
+		now.Ready, stuck = now.Ready && !stuck, false
 		seats = r.appendSeats(seats[:0])
 		for _, s := range seats {
 			s.look(&now)
@@ -54,6 +56,8 @@ func (r *room) attend(summary func() history.Chain, stopping <-chan struct{}) {
 		clear(seats)
 		select {
 		case <-now.Changed:
+		case <-beat:
+			stuck = isStuck()
 		case <-stopping:
 			return
 		}

@@ -1,9 +1,11 @@
 package httpapi
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -155,4 +157,26 @@ func TestAMovementThatAResetMadeAgainNeverTurnsReverted(t *testing.T) {
 	if listed := n.amountsListed(1, ""); listed != nil {
 		t.Errorf("the page lists %v", listed)
 	}
+}
+
+func TestAStuckLoopEndsWaitsAndStreamsThatAreOpen(t *testing.T) {
+	t.Parallel()
+	var stuck atomic.Bool
+	n := serveChain(t, newTestNode(t).Chain, func(cfg *Config) { cfg.Leased = func(context.Context) bool { return !stuck.Load() } })
+	path := n.path(n.Pay(0, 1, 1, 0)) + "?wait=final&timeout="
+	waiting := n.waitFor(path + "5m")
+	n.events("", "")
+	stuck.Store(true)
+	wantRefusal(t, n.do(http.MethodGet, path+"10ms", nil), http.StatusServiceUnavailable, api.CodeNotReady, "")
+	waitUntil(t, "the wait has ended", func() bool { return n.server.waiters.Used() == 0 })
+	wantRefusal(t, <-waiting, http.StatusServiceUnavailable, api.CodeNotReady, "")
+	waitUntil(t, "the stream has ended", func() bool { return n.server.streams.Used() == 0 })
+}
+
+func TestAStreamEndsAtANodeThatStaysUnready(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t)
+	n.events("", "")
+	n.History.SetState(history.State{})
+	waitUntil(t, "the stream has ended", func() bool { return n.server.streams.Used() == 0 })
 }

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -54,6 +55,9 @@ func (c *call) checkSteady() error {
 	}
 	return nil
 }
+
+// isStuck is for calls that last, since the summary stands still with the loop. New calls are refused before they get here.
+func (s *server) isStuck(ctx context.Context) bool { return s.Leased != nil && !s.Leased(ctx) }
 
 var errNotCovered = fmt.Errorf("%w: a block came during the search", history.ErrBusy)
 
