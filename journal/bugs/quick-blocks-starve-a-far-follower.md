@@ -14,4 +14,6 @@
 
 **A bug in the fix.** Seed 18 of the sweep with money then showed a busy loop. A node that had yet to read a change of rules took its kept aim for an uncommitted tip, and marked it invalid again and again. What dooms the aim is now reported of the head, as before. The same test covers that.
 
-**Still open.** The follower now keeps within about 40 blocks, but that is not always enough. On a busy machine two runs still failed, and two of four later ones took 30 s to pass. The cause was not traced.
+**A second cause.** The follower then kept within about 40 blocks, but on a busy machine it still never became ready, in four runs of four. Its ledger and pool followed only the head's batch, which it never held. They now follow the newest published batch meanwhile. `TestAFarFollowerServesThoughBlocksOutrunIt` failed before.
+
+That reshuffled `TestPaymentsOnAStrandedLoanPayOrHaveAReceipt`, which then failed. It looked at one instant, and a wallet had closed a gap just before. Samples every 2 s from ten seeds showed such moments with and without the change, and every such payment was included afterwards. A payment whose gap closed in the last 5 s now gets a block's promised time.

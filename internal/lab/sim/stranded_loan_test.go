@@ -24,7 +24,9 @@ func TestPaymentsOnAStrandedLoanPayOrHaveAReceipt(t *testing.T) {
 		each(c.joiners, func(n *node) { crash(n)() })
 		heal()
 		w.within(anchoringLimit, "a fresh batch anchors", func() bool { return w.model.checkpoint().Fork == 2 && !w.model.checkpoint().Carrying })
-		w.runFor(30 * time.Second)
+		w.runFor(25 * time.Second)
+		earlier := w.model.batch(w.model.head().Tip.ID).accounts
+		w.runFor(5 * time.Second)
 
 		asked, accounts := 0, w.model.batch(w.model.head().Tip.ID).accounts
 		for _, pay := range w.wallets.payments {
@@ -33,7 +35,11 @@ func TestPaymentsOnAStrandedLoanPayOrHaveAReceipt(t *testing.T) {
 				continue
 			}
 			asked++
-			w.expect(accounts[pay.From].Nonce != pay.Nonce || pay.ExpiredAt(w.now), "payment %s was left out", short(pay.id))
+			wasNext := accounts[pay.From].Nonce == pay.Nonce
+			if wasNext && earlier[pay.From].Nonce < pay.Nonce { // its wallet has only just closed the gap
+				wasNext = !w.runUntil(commitLimit, func() bool { return w.headAccount(pay.From).Nonce > pay.Nonce })
+			}
+			w.expect(!wasNext || pay.ExpiredAt(w.now), "payment %s was left out", short(pay.id))
 			_, known := c.joiners[0].process.askReceipt(pay)
 			w.expect(known, "a holder of payment %s has no receipt", short(pay.id))
 		}

@@ -133,6 +133,8 @@ func (f *Fetcher) MoveLedger() {
 	unsure := (f.Anchor.Len() == 0 && !f.Clock.Reached(f.Began.Add(anchorcopy.StartPatience))) || (f.Carrying() && !f.Orphans.Carry.Progress().Reported)
 	if reach := f.Orphans.Reach(); reach != f.Chain.Head() {
 		f.Ledger.FollowTo(reach.Tip)
+	} else if !f.Carrying() && !f.Chain.BuildsOn(reach.Tip) && f.Store.Loaded() && !f.Ledger.Borrowed() && !f.Ledger.Adding() && !f.CatchUp.Downloading() {
+		f.Ledger.FollowTo(f.Chain.Published().Tip) // quick blocks can keep the head out of reach for good
 	} else if end := f.Orphans.CarryEnd(); end.Seq > 0 || !unsure || f.Store.Loaded() {
 		f.Ledger.FollowTo(end)
 	}
