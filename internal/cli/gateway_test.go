@@ -146,3 +146,23 @@ func TestALeaveThatIsAnchoredMayBeRepeated(t *testing.T) {
 	must.Pass(t, home.WriteConfig(h.Dir, &h.Config))
 	must.Pass(t, (&registerCommand{Home: h.Dir, Token: token, Fragile: true}).Run(t.Context()))
 }
+
+func TestAnAnswerWithChangedDigitsIsRefusedAndAReindentedOneIsNot(t *testing.T) {
+	h, _ := joiner(t)
+	for rewritten, sound := range map[string]bool{`"stake":7`: false, ` "stake" : 0`: true} {
+		behind := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(h.Config.Anchor.URL)))
+		behind.ModifyResponse = func(answer *http.Response) error {
+			body := strings.Replace(string(must.Get(io.ReadAll(answer.Body))), `"stake":0`, rewritten, 1)
+			answer.Body = io.NopCloser(strings.NewReader(body))
+			answer.Header.Del("Content-Length")
+			return nil
+		}
+		gateway := httptest.NewServer(behind)
+		anchor := remote.NewClient(gateway.URL, chain.Key{})
+		if record, err := anchor.Key(t.Context(), keys.Generate().Public()); (err == nil) != sound {
+			t.Errorf("%s gave %+v, %v", rewritten, record, err)
+		}
+		anchor.Close()
+		gateway.Close()
+	}
+}

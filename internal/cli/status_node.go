@@ -74,5 +74,5 @@ func (n askedNode) get(ctx context.Context, path string, into any) error {
 	if n.isHome {
 		ctx = dial.ToOwnMachine(ctx)
 	}
-	return ask.Get(ctx, nodeClient, n.url+path, chain.Hash{}, ask.JSON(into, 8<<20))
+	return ask.GetUnaltered(ctx, nodeClient, n.url+path, into, 8<<20)
 }

@@ -20,6 +20,6 @@
 
 **Not chosen.** A header that marks the anchor's answers. A gateway that rewrites a body may keep the headers.
 
-**Limit.** A gateway that changes single digits of an unsigned answer still goes unnoticed. Only TLS to the anchor itself prevents that.
+**Limit.** A gateway that changes single digits of an unsigned answer went unnoticed until [a later fix](gateway-changes-digits.md).
 
 **Tests.** `TestRegisterTakesNoGarbledAnswerForARestore`, `TestARegistrationWhoseAnswerIsLostIsPostedOnceAndFound`, `TestTheOperatorsCommandsTakeNoGarbledAnswerForTheAnchors` and `TestAGatewaysBodyIsNoEmptyAccount`, which all failed before the fix.

@@ -130,6 +130,7 @@ func (c *call) request(ctx context.Context, url string) (*http.Request, error) {
 	if c.cbor {
 		mediaType = CBORType
 	}
+	ask.WantDigest(request)
 	request.Header.Set("Accept", mediaType)
 	request.Header.Set("Content-Type", mediaType)
 	if c.voucher != nil {
@@ -179,5 +180,5 @@ func (r response) read(into any) error {
 	if r.header.Get("Content-Type") == CBORType {
 		return codec.Decode(r.body, into)
 	}
-	return ask.Decode(r.body, into)
+	return cmp.Or(ask.Decode(r.body, into), ask.CheckDigest(r.header, r.body))
 }

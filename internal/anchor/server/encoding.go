@@ -16,6 +16,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/base/ask"
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/intake"
 )
@@ -67,9 +68,9 @@ func extendDeadline(w http.ResponseWriter) {
 // pieceBytes is how much a reader must take within each deadline, so that a large summary passes a thin link.
 const pieceBytes = 64 << 10
 
-func write(w http.ResponseWriter, asCBOR bool, value any) {
+func write(w http.ResponseWriter, r *http.Request, value any) {
 	beginAnswer(w)
-	if asCBOR {
+	if r.Header.Get("Accept") == remote.CBORType {
 		w.Header().Set("Content-Type", remote.CBORType)
 		for piece := range slices.Chunk(codec.Encode(value), pieceBytes) {
 			extendDeadline(w)
@@ -80,7 +81,9 @@ func write(w http.ResponseWriter, asCBOR bool, value any) {
 		return
 	}
 	w.Header().Set("Content-Type", remote.JSONType)
-	_ = json.NewEncoder(w).Encode(value)
+	body, _ := json.Marshal(value) // answers hold nothing that JSON can't
+	ask.AddDigest(w, r, body)
+	_, _ = w.Write(append(body, '\n'))
 }
 
 func readBody(body io.Reader, limit int64) ([]byte, error) {

@@ -80,18 +80,18 @@ func (s scrape) Collect(out chan<- prometheus.Metric) {
 // routeHealth serves outside the limit on requests, and takes no lock, so that a member that is busy or whose disk hangs can still be watched.
 func (s *server) routeHealth(mux *http.ServeMux) {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(remote.RoleHeader, string(s.reign.Load().Role))
-		write(w, false, map[string]bool{"ok": true})
+		write(w, r, map[string]bool{"ok": true})
 	})
 	// A wait that only the validators can end must not fail it, or a balancer would keep them out.
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
 		if why := s.group.Status().Waiting; why != "" {
 			writeError(w, api.Refuse(api.CodeNotReady, "the anchor is waiting for %s", why))
 			return
 		}
 		v := s.latest.Load()
-		write(w, false, readiness{Ready: true, Waiting: v.Waiting, Stalled: v.Stalled})
+		write(w, r, readiness{Ready: true, Waiting: v.Waiting, Stalled: v.Stalled})
 	})
 }
 

@@ -338,7 +338,7 @@ func (s *server) reply(w http.ResponseWriter, r *http.Request, value any, err er
 	if err != nil {
 		writeError(w, err)
 	} else {
-		write(w, r.Header.Get("Accept") == remote.CBORType, value)
+		write(w, r, value)
 	}
 }
 

@@ -3,6 +3,7 @@
 package ask
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -17,20 +18,38 @@ const maxFailureBytes = 4 << 10
 // Get hands a successful answer to read, and returns a refusal as an *api.Error. Unless chainID is zero,
 // a node of another chain refuses. Errors leave out the URL, since it may hold a password.
 func Get(ctx context.Context, client *http.Client, url string, chainID chain.Hash, read func(io.Reader) error) error {
+	nameChain := func(request *http.Request) {
+		if !chainID.IsZero() {
+			request.Header.Set(api.ChainHeader, chainID.String())
+		}
+	}
+	return get(ctx, client, url, nameChain, func(response *http.Response) error { return read(response.Body) })
+}
+
+// GetUnaltered is Get for JSON that the caller has no other way to check.
+func GetUnaltered(ctx context.Context, client *http.Client, url string, into any, maxBytes int64) error {
+	return get(ctx, client, url, WantDigest, func(response *http.Response) error {
+		var body bytes.Buffer
+		if err := JSON(into, maxBytes)(io.TeeReader(response.Body, &body)); err != nil {
+			return err
+		}
+		return CheckDigest(response.Header, body.Bytes())
+	})
+}
+
+func get(ctx context.Context, client *http.Client, url string, prepare func(*http.Request), read func(*http.Response) error) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return api.WithoutURL(err)
 	}
-	if !chainID.IsZero() {
-		request.Header.Set(api.ChainHeader, chainID.String())
-	}
+	prepare(request)
 	response, err := client.Do(request)
 	if err != nil {
 		return api.WithoutURL(err)
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusOK {
-		return read(response.Body)
+		return read(response)
 	}
 	// Only a node that is loading, is at its limit of connections or wants a key leaves out the header.
 	var failure api.Failure

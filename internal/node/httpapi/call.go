@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/base/ask"
 	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/payments/history"
 )
@@ -57,6 +58,7 @@ func (c *call) answer(compute func() (any, error)) error {
 	if err != nil {
 		return err
 	}
+	ask.AddDigest(c.w, c.r, body)
 	return c.send(jsonType, append(body, '\n'))
 }
 
