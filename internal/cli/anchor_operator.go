@@ -46,7 +46,7 @@ type removeCommand struct {
 	operatorFlags
 	Unstaked bool   `help:"Go on though the key has never had stake, to revoke its token."`
 	Node     string `placeholder:"URL" help:"A validator's HTTP API, to check the quorum by whom it sees voting too."`
-	Fragile  bool   `help:"Go on though those that vote would be no quorum afterwards. Succeed even if no quorum saves the entry."`
+	Fragile  bool   `help:"Go on though those that vote would be no quorum afterwards."`
 }
 
 func (c *removeCommand) Run(ctx context.Context) error {
@@ -74,7 +74,7 @@ func (c *removeCommand) Run(ctx context.Context) error {
 	}
 	fmt.Printf("Registration %d takes a stake of %d from %s, which can never register again.\n%s\nIf blocks have stopped, a reset then applies it.\n",
 		posted.Seq, standing.Stake, c.Key, describeDeadline(posted))
-	return confirmCopies(ctx, client, c.Fragile, posted.Seq, chain.Registration{Key: c.Key, Nonce: standing.NextNonce})
+	return confirmCopies(ctx, client, posted.Seq, chain.Registration{Key: c.Key, Nonce: standing.NextNonce})
 }
 
 func (c *removeCommand) confirmEarlier(ctx context.Context, client *remote.Client, standing remote.KeyRecord) error {
@@ -86,5 +86,5 @@ func (c *removeCommand) confirmEarlier(ctx context.Context, client *remote.Clien
 	if err != nil {
 		return err
 	}
-	return confirmCopies(ctx, client, c.Fragile, earlier.Seq, earlier.Registration)
+	return confirmCopies(ctx, client, earlier.Seq, earlier.Registration)
 }

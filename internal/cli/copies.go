@@ -19,16 +19,15 @@ var copyPatience = 10 * time.Second
 
 var errNotCopied = errors.New("no quorum of validators has saved it yet, so a restore of the anchor could lose it")
 
-// confirmCopies succeeds only once a registration would survive the loss of the anchor's disks, unless the operator has
-// said to go on with no quorum. Rescuing a halted chain takes several registrations, and none can be saved before the last is posted.
-func confirmCopies(ctx context.Context, client *remote.Client, fragile bool, seq uint64, ours chain.Registration) error {
+// exitNotCopied lets a script go on from errNotCopied. Rescuing a halted chain takes several registrations, and none
+// can be saved before the last is posted.
+const exitNotCopied = 3
+
+// confirmCopies succeeds only once a registration would survive the loss of the anchor's disks.
+func confirmCopies(ctx context.Context, client *remote.Client, seq uint64, ours chain.Registration) error {
 	copied, err := awaitCopies(ctx, client, copyPatience, seq, ours)
-	if !copied && err == nil && fragile {
-		fmt.Printf("WARNING: registration %d is posted, and NOT confirmed: %v. Run this command again without --fragile after the reset.\n", seq, errNotCopied)
-		return nil
-	}
 	if !copied && err == nil {
-		return fmt.Errorf("registration %d is posted, but %w; run this command again until it succeeds, which on a halted chain it does after the reset", seq, errNotCopied)
+		return fmt.Errorf("registration %d is posted, but %w; post any others, and then run this command again until it succeeds, which on a halted chain it does after the reset", seq, errNotCopied)
 	}
 	return err
 }

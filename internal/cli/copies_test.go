@@ -16,7 +16,6 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/node/home"
 )
 
@@ -91,24 +90,21 @@ func TestRegisterAndRemoveFailUntilTheirEntryIsCopiedAndPostItOnce(t *testing.T)
 	for i, run := range []func(context.Context) error{register.Run, remove.Run} {
 		for _, fragile := range []bool{false, false, true} {
 			register.Fragile, remove.Fragile = fragile, fragile
-			err, want := run(t.Context()), map[bool]error{false: errNotCopied}[fragile]
-			if posted := must.Get(client.Status(t.Context())).Registrations.Posted; !errors.Is(err, want) || posted != uint64(i+1) {
+			err := run(t.Context())
+			if posted := must.Get(client.Status(t.Context())).Registrations.Posted; !errors.Is(err, errNotCopied) || posted != uint64(i+1) {
 				t.Errorf("command %d gave %v, and %d registrations are posted", i, err, posted)
 			}
 		}
 	}
 }
 
-func TestOpenAFragileRegistrationExits0BeforeItIsSafe(t *testing.T) {
+func TestAFragileRegistrationExits3UntilItIsSafe(t *testing.T) {
 	h, token := joiner(t)
-	client := remote.NewClient(h.Config.Anchor.URL, chain.Key{})
-	defer client.Close()
 	h.Config.Peers.Advertise = "b.example:1"
 	must.Pass(t, home.WriteConfig(h.Dir, &h.Config))
-	var wrong error
-	err := (&registerCommand{Home: h.Dir, Stake: 5, Token: token, Unready: true, Fragile: true}).Run(t.Context())
-	if err == nil && !must.Get(client.Registration(t.Context(), 0)).Copied {
-		wrong = errors.New("register succeeded, and a restore could still lose its entry")
+	for i, given := range []string{"wrong", token} {
+		if code := Main([]string{"register", "--home", h.Dir, "--stake", "5", "--token", given, "--unready", "--fragile"}); code != []int{1, 3}[i] {
+			t.Errorf("call %d exited with %d", i, code)
+		}
 	}
-	openbug.Expect(t, wrong)
 }

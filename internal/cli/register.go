@@ -22,7 +22,7 @@ type registerCommand struct {
 	Stake   chain.Stake `required:"" placeholder:"N" help:"The key's whole stake from now on. 0 leaves the set."`
 	Token   string      `required:"" env:"KESTREL_TOKEN" placeholder:"T" help:"This key's token from the anchor's operator, which stands in for the money behind the stake."`
 	Unready bool        `help:"Add stake though the node is not ready. Until it votes, that stake counts against the quorum."`
-	Fragile bool        `help:"Go on though one validator could then stop the chain, or those that vote would be no quorum. Succeed even if no quorum saves the entry."`
+	Fragile bool        `help:"Go on though one validator could then stop the chain, or those that vote would be no quorum."`
 }
 
 func (c *registerCommand) Run(ctx context.Context) error {
@@ -51,7 +51,7 @@ func (c *registerCommand) Run(ctx context.Context) error {
 		}
 		if was := earlier.Registration; was.Address == registration.Address {
 			fmt.Printf("Registration %d gives %s that stake already.\n%s\n", earlier.Seq, was.Key, describeDeadline(earlier.Posted))
-			return confirmCopies(ctx, client, c.Fragile, earlier.Seq, was)
+			return confirmCopies(ctx, client, earlier.Seq, was)
 		}
 	}
 	registration.Nonce = standing.NextNonce
@@ -78,7 +78,7 @@ func (c *registerCommand) Run(ctx context.Context) error {
 	fmt.Printf("Registration %d gives %s a stake of %d at %s.\n%s\n",
 		posted.Seq, registration.Key, c.Stake, cmp.Or(registration.Address, "no address"), describeDeadline(posted))
 	fmt.Print(stallNotice(ctx, h))
-	return confirmCopies(ctx, client, c.Fragile, posted.Seq, registration)
+	return confirmCopies(ctx, client, posted.Seq, registration)
 }
 
 func describeDeadline(posted remote.Posted) string {

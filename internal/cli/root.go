@@ -5,6 +5,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -71,6 +72,9 @@ func Main(args []string) int {
 			out = queue
 		}
 		fmt.Fprintf(out, "kestrel: %v\n", err)
+		if errors.Is(err, errNotCopied) {
+			return exitNotCopied
+		}
 		return 1
 	}
 	return 0
