@@ -64,3 +64,14 @@ func (r *Reset) Set() (*chain.Set, error) {
 func (l *Log) Lacks(r *Reset) bool {
 	return r.Block.Fork > l.Fork() || (r.Block.Fork == l.Fork() && r.Opening.Hash(l.chainID) != l.terms(l.Fork()).Seed)
 }
+
+// A KeptReset is one with the history that led to it.
+type KeptReset struct {
+	Reset
+	Lineage Lineage `json:"lineage"`
+}
+
+// HasLost reports that there is a reset, and that this log is a copy from before it.
+func (l *Log) HasLost(r *KeptReset) bool {
+	return r != nil && r.Opening.Index >= l.Len() && !r.Lineage.Parts(l.Lineage(), l.Len())
+}

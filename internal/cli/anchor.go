@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 
 	"harbor.example/kestrel/internal/anchor/authority"
@@ -43,10 +45,6 @@ func (c *anchorCommand) serve(ctx context.Context, h *home.Anchor) error {
 	if err != nil {
 		return err
 	}
-	memory, err := disk.SharedMemory()
-	if err != nil {
-		return err
-	}
 	log, flush := logqueue.Open(os.Stderr, h.Config.Log.Logger)
 	defer flush()
 	door, err := h.OpenDoor(ctx, log)
@@ -69,7 +67,28 @@ func (c *anchorCommand) serve(ctx context.Context, h *home.Anchor) error {
 	watcher.Go(func() { watchKeys(serving, h, ring, log) })
 	return h.BlameGenesis(server.Serve(ctx, listener, server.Config{
 		Genesis: h.Genesis, Key: h.Key, Keys: ring, Token: h.Token,
-		Door: door, Dir: data, Memory: memory, Group: member, Alone: c.Alone, ListenFor: authority.RollCallTime,
+		Door: door, Dir: data, Memory: openMemory(log), Group: member, Alone: c.Alone, ListenFor: authority.RollCallTime,
 		FirstProtocol: release.Newest(), Log: log, Loaded: h.RememberGenesis, Resigns: true,
 	}))
+}
+
+// openMemory does without a folder that it can't have, since each holds only a spare copy.
+func openMemory(log *slog.Logger) (dirs []disk.Dir) {
+	for _, open := range []func() (disk.Dir, error){disk.SharedMemory, openUsersCache} {
+		if dir, err := open(); err != nil {
+			log.Warn("one folder for spare copies of the last reset is missing", "cause", err)
+		} else {
+			dirs = append(dirs, dir)
+		}
+	}
+	return dirs
+}
+
+// openUsersCache gives a folder that outlasts a reboot, and is in no home's backup.
+func openUsersCache() (disk.Dir, error) {
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return nil, err
+	}
+	return disk.OS(filepath.Join(cache, "kestrel"))
 }

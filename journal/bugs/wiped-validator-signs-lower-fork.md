@@ -18,3 +18,20 @@
 **Cost.** The anchor needs `/dev/shm`, as in the release before. A restore that loses a reset whose set is absent now waits for that set, or for `--alone`.
 
 **Tests.** `TestARestoredAnchorWaitsForTheSetOfAResetThatItRemembers` failed before, and `TestARememberedResetThatItsSetNeverSavedIsGivenUp` guards the other side. `TestOpenARestoredAnchorGoesByASetThatAResetReplaced` still shows what is left.
+
+## A second attempt
+
+Four more ways to lose that trace are closed.
+
+| Case | Fix | Test |
+|---|---|---|
+| The machine reboots | A second copy is in the user's cache folder, which is in no home's backup. | `TestAMemberKeepsItsLastResetWhereARebootLeavesIt` |
+| `--alone` | It no longer overrules a kept reset. The operator must delete the file. | `TestAloneGivesUpNoResetThatTheMachineRemembers` |
+| Only a follower's machine is left | Members tell the leader what they keep. | `TestAResetThatOnlyAFollowersMachineKeepsIsWaitedFor` |
+| A second history's reset, or one that was given up, held a true log up | The file names the reset's history. | `TestASecondHistorysResetHoldsNoTrueLogUp` |
+
+A folder that is missing, or a file that is damaged, no longer stops a start.
+
+What is left needs every member's machine to be lost or rolled back whole. We again did not build the operator's confirmation. The anchor can't tell that case from a plain outage, so it would have to ask after every outage of two epochs, and the simulator rightly demands that those end with no operator. Naming the log's head for `--alone` was not built either, since the operator would read it from the old copy.
+
+**Cost.** A small file for each chain stays in the cache folder. A pod has that copy only if it is given such a folder.

@@ -31,8 +31,8 @@ type RollCall struct {
 	owedLineage anchor.Lineage
 	// reset is the highest that the log lacked when it was shown.
 	reset *anchor.Reset
-	// remembered is one that the member's machine has kept, and seated is its set.
-	remembered *anchor.Reset
+	// remembered is one that a member's machine has kept, and seated is its set.
+	remembered *anchor.KeptReset
 	seated     *chain.Set
 	// named holds the sets that readers have shown to be their own, by the anchor's signature.
 	named Sets
@@ -53,16 +53,18 @@ func NewRollCall(a *Authority, now chain.Time) *RollCall {
 	return &RollCall{authority: a, log: a.log, began: now, agree: map[chain.Key]bool{}, differ: map[chain.Key]bool{}, late: map[chain.Key]bool{}}
 }
 
-// Recalling has the roll call also wait for the set of a reset, if there is one, for as long as the log lacks it.
-func (c *RollCall) Recalling(r *anchor.Reset) *RollCall {
-	if r == nil {
-		return c
+// Recall has the roll call also wait for the set of the newest reset that the log has lost, until it has that back.
+func (c *RollCall) Recall(r *anchor.KeptReset) {
+	if !c.log.HasLost(r) || (c.MissesRecalled() && c.remembered.Opening.Index >= r.Opening.Index) {
+		return
 	}
 	if set, err := r.Set(); err == nil {
 		c.remembered, c.seated = r, set
 	}
-	return c
 }
+
+// MissesRecalled reports that the log still lacks that reset.
+func (c *RollCall) MissesRecalled() bool { return c.log.HasLost(c.remembered) }
 
 // Show notes a checked proof. It is the anchor's own word, so it counts whoever shows it.
 func (c *RollCall) Show(proof *anchor.Entry, signers *chain.Set, lineage anchor.Lineage) {
@@ -163,7 +165,7 @@ func (c *RollCall) needed() Sets {
 	if pending := c.authority.Pending(); pending != nil {
 		sets = append(sets, c.log.SetAt(pending.Block.Cursor))
 	}
-	if c.remembered != nil && c.log.Lacks(c.remembered) {
+	if c.MissesRecalled() {
 		sets = append(sets, c.seated)
 	}
 	// A deadline that has passed may have brought a reset, of which only the new set need know.

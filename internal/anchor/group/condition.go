@@ -20,6 +20,8 @@ type Condition struct {
 	LostBefore uint64 `json:"lost_before,omitempty"`
 	// AloneOn is the log that it was started on with the operator's word to do without the validators, or zero.
 	AloneOn anchor.Prefix `json:"alone_on,omitzero"`
+	// LostReset is one that its machine has kept, and its log lacks.
+	LostReset *anchor.KeptReset `json:"lost_reset,omitempty"`
 }
 
 func (m *Member) condition() Condition {

@@ -18,7 +18,7 @@ func restoreOnSameMachine(t *testing.T, stake chain.Stake, meanwhile func(*resta
 	restartOn := func(dir disk.Dir) {
 		r.end()
 		r = &restart{T: t, Chain: r.Chain, cfg: configOf(r.Chain, dir)}
-		r.cfg.Memory = memory
+		r.cfg.Memory = []disk.Dir{memory}
 		r.launch()
 	}
 	restartOn(dir)
@@ -59,10 +59,44 @@ func TestAResetGoesAheadThoughItCannotBeRemembered(t *testing.T) {
 		r.end()
 		cleared := disk.NewMemory()
 		r = &restart{T: t, Chain: r.Chain, cfg: configOf(r.Chain, dir)}
-		r.cfg.Memory = cleared
+		r.cfg.Memory = []disk.Dir{cleared}
 		r.launch()
 		r.keepPolling(5*time.Second, all...)
 		cleared.SetHook(func(disk.Op, string) error { return fs.ErrNotExist })
 		r.anchorAResetWith(all[4])
+	})
+}
+
+func TestAloneGivesUpNoResetThatTheMachineRemembers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, all := restoreOnSameMachine(t, 10_000, func(r *restart, joiner *validator) { r.anchorAResetWith(joiner) })
+		rebooted := []disk.Dir{disk.NewMemory(), r.cfg.Memory[0]}
+		for _, memory := range [][]disk.Dir{rebooted, nil} {
+			r.end()
+			r.cfg.Memory, r.cfg.Alone = memory, true
+			r.launch()
+			if r.keepPolling(time.Minute, all[:4]...); r.isSigning() != (memory == nil) {
+				t.Fatalf("with %d folders, it signs: %t", len(memory), r.isSigning())
+			}
+		}
+	})
+}
+
+func TestASecondHistorysResetHoldsNoTrueLogUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir, all := running(t, 1)
+		backup, memory := dir.Clone(), []disk.Dir{disk.NewMemory()}
+		r.keepPolling(70*time.Second, all[:4]...)
+		r.end()
+		r.cfg.Dir, r.cfg.Memory, r.cfg.Alone = backup, memory, true
+		r.launch()
+		must.Get(r.register([]chain.Registration{r.Registration(4, 10_000, 1)}))
+		r.keepPolling(5*time.Minute, all[4])
+		r.end()
+		r.cfg.Dir, r.cfg.Alone = dir, false
+		r.launch()
+		if r.keepPolling(10*time.Second, all[:4]...); all[4].log.Fork() == 0 || !r.isSigning() {
+			t.Errorf("after a second history with fork %d, it signs: %t", all[4].log.Fork(), r.isSigning())
+		}
 	})
 }

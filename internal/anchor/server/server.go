@@ -81,8 +81,8 @@ type Config struct {
 	Door  intake.Door
 	// Dir holds the published log.
 	Dir disk.Dir
-	// Memory is a folder that no restored disk takes back, or nil.
-	Memory disk.Dir
+	// Memory has folders that no restored home takes back, the least likely to be an old copy first.
+	Memory []disk.Dir
 	// Group is this member's place in the group, but for its Chain and Log. With no Name the anchor is alone.
 	// With no Dir, Raft's log is kept in memory, which only an anchor that stays alone can afford.
 	Group group.Config
@@ -145,7 +145,7 @@ func newServer(cfg Config) (*server, error) {
 	decider, err := service.Open(service.Config{
 		Genesis: g, Keys: ring, Verifier: cfg.verifier, Token: cfg.Token, Dir: cfg.Dir, Alone: cfg.Alone, ListenFor: cfg.ListenFor,
 		FirstProtocol: cfg.FirstProtocol, Period: cfg.Period, Clock: service.Clock{Steady: time.Now, Wall: cfg.wall}, Log: cfg.Log,
-		Memory:  service.Memory{Dir: cfg.Memory, Name: service.MemoryName(g.ChainID(), cfg.Group.Name)},
+		Memory:  service.Memory{Dirs: cfg.Memory, Name: service.MemoryName(g.ChainID(), cfg.Group.Name)},
 		Members: func() []group.MemberStatus { return s.group.Status().Members },
 	})
 	if err != nil {

@@ -10,10 +10,10 @@ import (
 	"harbor.example/kestrel/internal/base/disk"
 )
 
-// Memory is a file that no restored disk takes back. It keeps the last reset, since that may have seated a set which neither
-// a backup nor any node in reach has heard of. It can only make a roll call wait for more. The zero Memory keeps nothing.
+// Memory is a file, in folders that no restored home takes back. It keeps the last reset, since that may have seated a set
+// which neither a backup nor any node in reach has heard of. It can only make a roll call wait for more, so any copy counts.
 type Memory struct {
-	Dir  disk.Dir
+	Dirs []disk.Dir
 	Name string
 }
 
@@ -22,39 +22,56 @@ func MemoryName(chainID chain.Hash, member string) string {
 	return fmt.Sprintf("reset-%s-%s", chainID, member)
 }
 
-func (m Memory) recall() (reset *anchor.Reset, _ error) {
-	if m.Dir == nil {
-		return reset, nil
+// recallReset takes the first copy that it can read.
+func (s *Service) recallReset() {
+	for _, dir := range s.cfg.Memory.Dirs {
+		if names, _ := dir.List(); !slices.Contains(names, s.cfg.Memory.Name) {
+			continue
+		}
+		data, err := disk.ReadAll(dir, s.cfg.Memory.Name)
+		if err == nil {
+			s.remembered, err = decode[anchor.KeptReset](data)
+		}
+		if err == nil {
+			return
+		}
+		s.log.Warn("could not read a spare copy of the last reset", "file", s.cfg.Memory.Name, "cause", err)
 	}
-	names, err := m.Dir.List()
-	if err != nil || !slices.Contains(names, m.Name) {
-		return nil, err
-	}
-	data, err := disk.ReadAll(m.Dir, m.Name)
-	if err == nil {
-		err = codec.Decode(data, &reset)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read %s in the machine's memory: %w", m.Name, err)
-	}
-	return reset, nil
 }
 
-// rememberReset must come before anyone can read the log. It gives up a reset that the log lacks only once a roll call has.
-func (s *Service) rememberReset(rollEnded bool) {
-	log, memory := s.authority.Log(), s.cfg.Memory
-	lost := rollEnded && s.remembered != nil && log.Lacks(s.remembered)
-	newer := log.Fork() > log.FirstFork() && (s.remembered == nil || log.Fork() > s.remembered.Block.Fork)
-	if memory.Dir == nil || (!newer && !lost) {
+// lostReset returns the remembered reset if the log has lost it, or else nil.
+func (s *Service) lostReset() *anchor.KeptReset {
+	if s.authority.Log().HasLost(s.remembered) {
+		return s.remembered
+	}
+	return nil
+}
+
+// rememberReset must come before anyone can read the log. It gives up a lost reset only once a roll call has.
+func (s *Service) rememberReset() {
+	log := s.authority.Log()
+	if log.Fork() == log.FirstFork() || log.OpeningHash(log.Fork()) == s.rememberedFork || s.lostReset() != nil {
 		return
 	}
 	last := log.LastReset()
-	if last == s.remembered {
+	if s.rememberedFork = log.OpeningHash(log.Fork()); last == nil {
 		return
 	}
-	s.remembered = last
-	if err := disk.Replace(memory.Dir, memory.Name, disk.Bytes(codec.Encode(last))); err != nil {
-		// It is only a spare copy, and all members would stop together.
-		s.log.Warn("could not keep the last reset in /dev/shm, so a restore of this disk would not wait for its set", "cause", err)
+	s.remembered = &anchor.KeptReset{Reset: *last, Lineage: log.Lineage().Within(last.Opening.Index)}
+	for _, dir := range s.cfg.Memory.Dirs {
+		if err := disk.Replace(dir, s.cfg.Memory.Name, disk.Bytes(codec.Encode(s.remembered))); err != nil {
+			// It is only a spare copy, and all members would stop together.
+			s.log.Warn("could not keep a spare copy of the last reset, so a restore of this home may not wait for its set", "cause", err)
+		}
+	}
+}
+
+// recallLostResets takes every member's, since only one machine may be left.
+func (s *Service) recallLostResets() {
+	s.turn.call.Recall(s.lostReset())
+	if s.cfg.Members != nil {
+		for _, m := range s.cfg.Members() {
+			s.turn.call.Recall(m.LostReset)
+		}
 	}
 }

@@ -36,7 +36,7 @@ type call struct {
 func (s *Service) newCall() *call {
 	now := s.clock.Steady()
 	return &call{
-		RollCall: authority.NewRollCall(s.authority, s.now()).Recalling(s.remembered), began: now, listening: now,
+		RollCall: authority.NewRollCall(s.authority, s.now()), began: now, listening: now,
 		offers: map[chain.Key]offer{}, shown: map[chain.Key]history{}, wentOn: map[chain.Key]parting{},
 	}
 }
@@ -94,6 +94,8 @@ func (s *Service) waiting() string {
 		return "the other members that its log names"
 	case s.turn != nil && (s.turn.call.ahead != nil || s.turn.call.Lacks() || s.lacksHandover()):
 		return "the validators to hand back the entries that its disk lacks"
+	case s.turn != nil && s.turn.call.MissesRecalled():
+		return "the validators of a reset that it has signed and its log lacks, even with --alone; see \"If the validators are gone\" in docs/anchor.md"
 	}
 	return "the validators to confirm that its log is not an old copy, which takes over two-thirds of the stake, also of any set whose deadline has passed"
 }
@@ -118,6 +120,7 @@ func refusalWhile(waiting string) error {
 // goOnCalling mends the log, and ends the roll call, when their time has come.
 func (s *Service) goOnCalling() *command {
 	call, a := s.turn.call, s.authority
+	s.recallLostResets()
 	if call.namedHeard.IsZero() && call.Named().Quorum(s.hasShown) {
 		call.namedHeard = s.clock.Steady()
 	}
@@ -158,7 +161,7 @@ func (s *Service) stageAfterCall() Stage {
 		return Calling
 	case call.Complete(listened) && !s.lacksMembers() && !s.lacksHandover():
 		return Signing
-	case s.isAlone() && listened >= s.cfg.ListenFor:
+	case s.isAlone() && listened >= s.cfg.ListenFor && !call.MissesRecalled():
 		return Alone
 	}
 	return Calling

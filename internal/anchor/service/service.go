@@ -63,8 +63,9 @@ type Service struct {
 	listed listing
 	// turn is nil unless this member leads.
 	turn *turn
-	// remembered is the reset that the Memory has.
-	remembered *anchor.Reset
+	// remembered is the reset that the Memory has, and rememberedFork the opening of the last that this process wrote there.
+	remembered     *anchor.KeptReset
+	rememberedFork chain.Hash
 	// aloneOn is the log that the operator has vouched for with Alone, until that word is spent.
 	aloneOn anchor.Prefix
 	// restored is when the group last set the state.
@@ -93,11 +94,8 @@ func Open(cfg Config) (*Service, error) {
 	if err != nil {
 		return nil, errors.Join(err, a.Close())
 	}
-	remembered, err := cfg.Memory.recall()
-	if err != nil {
-		return nil, errors.Join(err, a.Close())
-	}
-	s := &Service{cfg: cfg, remembered: remembered, log: cfg.Log, clock: newSteadyClock(cfg.Clock), authority: a, operator: operator, listed: listing{roster: group.Alone()}}
+	s := &Service{cfg: cfg, log: cfg.Log, clock: newSteadyClock(cfg.Clock), authority: a, operator: operator, listed: listing{roster: group.Alone()}}
+	s.recallReset()
 	if cfg.Alone {
 		s.aloneOn = a.Log().Whole()
 	}

@@ -41,6 +41,8 @@ type anchorMember struct {
 	roster group.Roster
 	disks  memberDisks
 	backup *memberDisks
+	// memory outlasts a process and a restore.
+	memory *disk.Memory
 	fuse   *fuse
 	life   *memberLife
 
@@ -118,7 +120,7 @@ func memberURL(index int) string  { return "http://" + memberName(index) + ":1" 
 
 func (g *anchorGroup) addMember(roster group.Roster) *anchorMember {
 	m := &anchorMember{
-		g: g, name: memberName(g.made), token: "token", roster: roster, disks: emptyDisks(),
+		g: g, name: memberName(g.made), token: "token", roster: roster, disks: emptyDisks(), memory: disk.NewMemory(),
 		skew: g.w.dice.span(-g.w.plan.anchorSkew, g.w.plan.anchorSkew).Truncate(time.Millisecond),
 	}
 	g.members, g.made = append(g.members, m), g.made+1
@@ -169,6 +171,7 @@ func (m *anchorMember) start() {
 	life.Service, err = service.Open(service.Config{
 		Genesis: w.genesis, Keys: ring, Verifier: w.verifier(), Token: m.token, Dir: m.disks.log, Alone: m.alone,
 		FirstProtocol: w.plan.protocol, Period: w.plan.summaries, Clock: service.Clock{Steady: m.now, Wall: m.date}, Log: log,
+		Memory:  service.Memory{Dirs: []disk.Dir{m.memory}, Name: "reset"},
 		Members: func() []group.MemberStatus { return life.raft.Status().Members },
 	})
 	w.must(err)
@@ -266,6 +269,9 @@ func (m *anchorMember) kill() { m.stop((*disk.Memory).Clone) }
 
 // cutPower loses those.
 func (m *anchorMember) cutPower() {
+	if !m.g.w.plan.lastingWitness {
+		m.memory = disk.NewMemory()
+	}
 	m.stop(func(d *disk.Memory) *disk.Memory { return d.Crash(m.g.w.dice.Rand) })
 }
 
