@@ -85,7 +85,7 @@ func (m *Member) mayCall() bool {
 			return false
 		}
 	}
-	return pending.count(m.isStray) == pending.voters() || m.isStuck()
+	return pending.count(m.isStray) == pending.voters() || m.isStuck() || m.holdsAllOfLastGroup()
 }
 
 func (m *Member) call() {
@@ -137,7 +137,10 @@ func (m *Member) countPromises() {
 		}
 	}
 	committed, unsure := m.log.split()
-	task := applyTask{restore: true, from: m.log.Base.State, begin: new(m.group), unsure: commandsOf(unsure)}
+	task := applyTask{restore: true, from: m.log.Base.State, begin: &Founding{ID: m.group, Unsure: commandsOf(unsure)}}
+	if m.holdsAllOfLastGroup() {
+		task.begin.After = m.log.Group
+	}
 	if m.log.isEmpty() {
 		task.from = m.survey.state
 	}
@@ -163,7 +166,7 @@ func (m *Member) found(first base) {
 	}
 	m.log = &raftLog{
 		Group: m.group, Hard: hardState{Term: first.Term, Commit: first.Index}, Base: first,
-		Unshared: m.log.isEmpty() && len(m.lineup.Roster.Seats) == 1,
+		Unshared: (m.log.isEmpty() || m.log.Unshared) && len(m.lineup.Roster.Seats) == 1,
 	}
 	m.write(Write{Whole: new(*m.log)})
 	m.startRaft(m.log)

@@ -23,8 +23,7 @@ type applyTask struct {
 	from    []byte
 	// commands come after any restore, and before the beginning of any new group.
 	commands [][]byte
-	begin    *ID
-	unsure   [][]byte
+	begin    *Founding
 	reseats  bool
 	reaches  base
 }
@@ -41,7 +40,7 @@ func (t applyTask) Do(machine Machine) (Result, error) {
 		}
 	}
 	if t.begin != nil {
-		if err := machine.Begin(*t.begin, t.unsure); err != nil {
+		if err := machine.Begin(*t.begin); err != nil {
 			return Result{}, err
 		}
 	}

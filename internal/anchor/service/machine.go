@@ -42,6 +42,8 @@ type state struct {
 	// Carried holds the changes that an earlier group may or may not have committed. They stay unsigned until the
 	// roll call has shown that nothing else took their place.
 	Carried []authority.Change `json:"carried,omitempty"`
+	// Resumes is set if the founder's log lacked nothing that was signed under its last start.
+	Resumes resumption `json:"resumes,omitzero"`
 	// Heeding is what heeding last gave, so that the next leader knows it of a member that is absent.
 	Heeding []string `json:"heeding,omitempty"`
 }
@@ -98,11 +100,11 @@ func (s *Service) Restore(data []byte) error {
 }
 
 // Begin implements group.Machine.
-func (s *Service) Begin(id group.ID, tail [][]byte) error {
+func (s *Service) Begin(f group.Founding) error {
 	// A lag stands for a reader's network, which a power cut does not mend.
-	s.state = state{Group: id, Roll: s.state.Roll, Carried: s.state.Carried, Heeding: s.state.Heeding, Faults: &remote.Faults{Lag: s.faults().Lag}}
+	s.state = state{Group: f.ID, Roll: s.state.Roll, Carried: s.state.Carried, Heeding: s.state.Heeding, Faults: &remote.Faults{Lag: s.faults().Lag}}
 	s.authority.Restart()
-	for _, data := range tail {
+	for _, data := range f.Unsure {
 		c, err := decode[command](data)
 		if err != nil {
 			return err
@@ -114,6 +116,10 @@ func (s *Service) Begin(id group.ID, tail [][]byte) error {
 			s.state.Carried = append(s.state.Carried, *c.Change)
 		}
 	}
+	if s.publishedRoster().Version == 0 { // a single anchor's restart ends them, whether or not it has kept its state
+		s.state.Faults.Lag = nil
+	}
+	s.state.Resumes = s.resumptionAfter(f.After)
 	return nil
 }
 

@@ -27,7 +27,9 @@ type anchorGroup struct {
 	loss    float64
 	// spared keeps further faults off the members. Each outage gives a due proof more time, so they could put a reset off for good.
 	spared bool
-	checks groupChecks
+	// promptRolls keeps nodes' lags off the name of a roll call, as the real anchor's simulated lags do.
+	promptRolls bool
+	checks      groupChecks
 	// laterKeys are in every member's home, and rings are those of the mirror and of each process so far.
 	laterKeys []chain.Signer
 	rings     []*keyring.Ring
@@ -176,7 +178,7 @@ func (m *anchorMember) start() {
 	})
 	w.must(err)
 	life.raft, err = group.OpenInline(group.Config{
-		Chain: w.chainID, Name: m.name, Roster: m.roster, Dir: m.disks.raft,
+		Chain: w.chainID, Name: m.name, Roster: m.roster, Dir: m.disks.raft, Witness: m.memory,
 		Rand: rand.New(rand.NewPCG(w.dice.Uint64(), 0)), Log: log, Keep: pick[uint64](w.dice, 4, 64),
 		Keys: ring.Publics, Condition: func() group.Condition {
 			if m.ofLastRelease {
