@@ -31,4 +31,4 @@ Our first build took any roll call that did not outrank the log's as no later. A
 - The required set's quorum is still needed. So the simulator still draws no dead old set together with "all members killed", which `babb51e` survived at the price of [signing from an old log](bugs/moved-group-revives-without-roll-call.md).
 - The group's exhaustive model has no traces. `TestNoGroupCommitsPastWhatItsTracesShow` checks the first row in random runs with moves, and fails if the comparison of logs is taken out.
 
-Other tests: `TestATraceVouchesForNoHomeThatLacksAFinalBlock`, `TestAGroupThatIsRestartedWholePausesNoLongerThanForAFaultOfItsLeader` and `TestLastingWitnessesMakeABatchFinalWithin4sOfThePowersReturn`. The last lags entries but not the roll call's name, as the real anchor does. With that lagged 4 s too, a batch was final after 5.75 s.
+Other tests: `TestATraceVouchesForNoHomeThatLacksAFinalBlock`, `TestAGroupThatIsRestartedWholePausesNoLongerThanForAFaultOfItsLeader` and `TestLastingWitnessesMakeABatchFinalWithin4sOfThePowersReturn`. The last lags entries but not refusals or the roll call's name, as the real anchor does. With those lagged 4 s too, a batch was final after 5.7 to 9.8 s.

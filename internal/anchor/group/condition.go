@@ -20,6 +20,8 @@ type Condition struct {
 	LostBefore uint64 `json:"lost_before,omitempty"`
 	// AloneOn is the log that it was started on with the operator's word to do without the validators, or zero.
 	AloneOn anchor.Prefix `json:"alone_on,omitzero"`
+	// WantsLead says that it still holds that log, and the group lacks a part, which only a leader can hand over.
+	WantsLead bool `json:"wants_lead,omitempty"`
 	// LostReset is one that its machine has kept, and its log lacks.
 	LostReset *anchor.KeptReset `json:"lost_reset,omitempty"`
 }
@@ -71,4 +73,12 @@ func (m *Member) yieldIfMistimed() bool {
 		return !MostClocksShow(members, own) && MostClocksShow(members, h.Condition.Date)
 	}
 	return m.handTo(m.heirAmong(isFit))
+}
+
+// yieldIfAsked passes the lead to a member that wants it, unless that one would pass it straight back.
+func (m *Member) yieldIfAsked() bool {
+	return !m.condition().WantsLead && m.handTo(m.heirAmong(func(t ticket) bool {
+		h := m.helloUnder(t)
+		return h != nil && h.Condition.WantsLead && m.mayInherit(t) && !h.Health.isSick() && h.Condition.ClockAheadOf(m.condition().Date) == 0
+	}))
 }

@@ -73,7 +73,7 @@ func (m *Member) lead() {
 		n.leading = leading{turn: m.turns, term: term}
 		m.do(leadTask{m.turns})
 	}
-	if m.resigned && m.handOver() {
+	if (m.resigned && m.handOver()) || m.yieldIfAsked() {
 		return
 	}
 	if !m.yieldIfSick() && n.leading.turn != 0 {

@@ -44,6 +44,7 @@ type standing struct {
 	pending, newest *authority.Pending
 	lostBefore      uint64
 	aloneOn         anchor.Prefix
+	wantsLead       bool
 	lostReset       *anchor.KeptReset
 	calendar        calendar
 }
@@ -55,6 +56,7 @@ func (s *Service) View() *View {
 		Leads: s.turn != nil, Stage: s.state.Stage, Waiting: s.waiting(), Stalled: s.stalled(), Revoked: s.token().RevokedBy(log),
 		Faults: s.faults(), Counts: s.counts, whole: log.Whole(), agreed: a.Agreed().Log, roll: s.state.Roll,
 		shelf: a.Shelf(), summary: a.Summary(), pending: a.Pending(), lostBefore: a.LostBefore(), aloneOn: s.aloneOn,
+		wantsLead: s.state.Stage == Calling && s.aloneOn.Len > a.Agreed().Log.Len && a.IsKnownToHold(s.aloneOn),
 		lostReset: s.lostReset(), calendar: s.clock.calendar,
 	}
 	notices := a.Notices()
@@ -88,7 +90,7 @@ func (v *View) Now() time.Time { return v.calendar.date() }
 
 // Condition is what this member tells the others, but for any damage.
 func (v *View) Condition() group.Condition {
-	return group.Condition{Date: chain.TimeOf(v.Now()), LostBefore: v.lostBefore, AloneOn: v.aloneOn, LostReset: v.lostReset}
+	return group.Condition{Date: chain.TimeOf(v.Now()), LostBefore: v.lostBefore, AloneOn: v.aloneOn, WantsLead: v.wantsLead, LostReset: v.lostReset}
 }
 
 // ClockLead returns how far the machine's clock has been set ahead of that.

@@ -27,7 +27,7 @@ type anchorGroup struct {
 	loss    float64
 	// spared keeps further faults off the members. Each outage gives a due proof more time, so they could put a reset off for good.
 	spared bool
-	// promptRolls keeps nodes' lags off the name of a roll call, as the real anchor's simulated lags do.
+	// promptRolls keeps nodes' lags off refusals and the name of a roll call, as the real anchor's simulated lags do.
 	promptRolls bool
 	checks      groupChecks
 	// laterKeys are in every member's home, and rings are those of the mirror and of each process so far.

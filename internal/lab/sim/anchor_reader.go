@@ -57,7 +57,7 @@ func (r *anchorReader) poll() {
 		life := m.life
 		m.servePoll(read, func(page remote.Page, err error) {
 			lag := r.lag
-			if r.g.promptRolls && page.Roll != nil && len(page.Entries) == 0 {
+			if r.g.promptRolls && (page.Roll != nil || err != nil) && len(page.Entries) == 0 {
 				lag = 0
 			}
 			reply(func() {

@@ -60,7 +60,10 @@ func TestAWordToSignAloneHoldsOnlyForTheLogThatItWasGivenOn(t *testing.T) {
 		w.within(time.Minute, "the old copies form a group", func() bool { return g.leader() != nil })
 		g.members[2].alone = true
 		g.members[2].start()
-		w.expect(!w.runUntil(20*time.Second, g.signs), "it signs from an old copy")
+		given := g.members[2].life.Authority().Log().Whole()
+		signsWithout := func() bool { return g.signs() && !g.leader().life.Authority().IsKnownToHold(given) }
+		w.expect(!w.runUntil(20*time.Second, signsWithout), "it signs from an old copy")
+		w.expect(g.signs(), "it has not taken the sound member's log")
 	})
 }
 
