@@ -51,6 +51,7 @@ func TestAWordToSignAloneHoldsOnlyForTheLogThatItWasGivenOn(t *testing.T) {
 		for _, n := range w.nodes {
 			w.untilHealed(cutFromAnchor(n))
 		}
+		w.within(time.Second, "the third member is no old copy", func() bool { return g.members[2].life.Length() == w.model.entries })
 		g.checks.mayLoseFrom, _ = w.copiedEntries()
 		g.killAll()
 		for _, m := range g.members[:2] {
