@@ -124,3 +124,23 @@ func TestADevnetsGroupIsReformedFromItsLastMember(t *testing.T) {
 	background(t, "anchor", "--home", last.Home)
 	awaitFinality(t, m.Nodes[0].API)
 }
+
+func TestABackupWhoseOtherMembersAreGoneLearnsTodaysFromTheNodes(t *testing.T) {
+	cluster(t)
+	dir, backup := t.TempDir(), filepath.Join(t.TempDir(), "backup")
+	background(t, "devnet", "--dir", dir, "--anchors", "3", "--validators", "1", "--standby", "0", "--wallets", "10")
+	var m *testnet.Manifest
+	devnettest.Eventually(t, "devnet.json", func() bool { m, _ = devnet.Read(dir); return m != nil })
+	first := m.Anchors[0]
+	devnettest.Eventually(t, "a whole group", func() bool { return kestrel(t, "group", "status", "--check", "--anchor", first.API).Run() == nil })
+	must.Pass(t, exec.CommandContext(t.Context(), "cp", "-a", first.Home, backup).Run())
+	for _, name := range []string{"anchor-2", "anchor-3"} {
+		succeed(t, "group", "remove", name, "--anchor", first.API, "--token", m.Anchor.Token)
+	}
+	for _, member := range m.Anchors {
+		must.Pass(t, syscall.Kill(member.PID, syscall.SIGKILL))
+		devnettest.Eventually(t, "a member's death", func() bool { return !alive(member.PID) })
+	}
+	background(t, "anchor", "--home", backup)
+	awaitFinality(t, m.Nodes[0].API)
+}

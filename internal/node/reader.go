@@ -65,13 +65,22 @@ func (r *reader) follow(ctx context.Context) {
 	defer aside.Wait()
 	aside.Go(func() { r.keepSummaries(ctx) })
 	aside.Go(func() { r.refill(ctx) })
+	unready := make(chan struct{})
+	aside.Go(func() { r.showRoster(ctx, unready) })
 	var roll chain.Hash
 	for ctx.Err() == nil {
 		r.persist(ctx, "read the anchor's log", func() error {
 			if roll.IsZero() && !r.mayRefill {
 				r.awaitNeed(ctx)
 			}
-			return r.read(ctx, &roll)
+			err := r.read(ctx, &roll)
+			if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeNotReady {
+				select {
+				case unready <- struct{}{}:
+				default: // it has just been shown
+				}
+			}
+			return err
 		})
 	}
 }

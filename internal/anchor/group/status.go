@@ -116,18 +116,27 @@ func (m *Member) roleOf(name string, h *hello) Role {
 	return Stray
 }
 
+func (s Status) votersInTouch() []MemberStatus {
+	return slices.DeleteFunc(slices.Clone(s.Members), func(m MemberStatus) bool { return !m.Votes || m.Role == Absent || m.Role == Stalled })
+}
+
+// HearsMajority reports that enough members are in touch to have a leader.
+func (s Status) HearsMajority() bool { return 2*len(s.votersInTouch()) > s.Roster.voters() }
+
 func (s Status) waiting() string {
-	there := slices.DeleteFunc(slices.Clone(s.Members), func(m MemberStatus) bool { return !m.Votes || m.Role == Absent || m.Role == Stalled })
+	there := s.votersInTouch()
 	switch {
 	case s.Role == Stalled:
 		return "its disk, which has stopped answering"
+	case len(s.Members) == 0:
+		return "an operator to add " + s.Name + " to the group, or for a member that has the group's list to start; if none is left, run 'kestrel group reform'"
 	case s.Role == Removed:
 		return "an operator to add " + s.Name + " to the group, or to stop it if it was removed"
 	case s.Role.Votes() && s.Leader != Seat{}:
 		return ""
 	case s.Leader != Seat{} || slices.ContainsFunc(s.Members, func(m MemberStatus) bool { return m.Role == Leader }):
 		return "its vote, which it gets once it has caught up with the leader"
-	case 2*len(there) <= s.Roster.voters():
+	case !s.HearsMajority():
 		return fmt.Sprintf("a majority of the group's members, of which it hears %d of %d, itself included", len(there), s.Roster.voters())
 	case s.Role == Stray && len(there) < s.Roster.voters():
 		return "the other members, for a few seconds, since their disks may be newer"

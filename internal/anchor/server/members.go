@@ -10,6 +10,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/anchor/service"
+	"harbor.example/kestrel/internal/base/intake"
 )
 
 // changePatience is how long a change of the members waits for the one before it.
@@ -26,6 +27,18 @@ func (s *server) postMember(r *http.Request) (any, error) {
 
 func (s *server) postMemberRemoval(r *http.Request) (any, error) {
 	return s.changeMembers(r, func(ctx context.Context, seat remote.Seat) error { return s.group.Remove(ctx, seat.Name) })
+}
+
+func (s *server) postRoster(r *http.Request) (any, error) {
+	body, err := readBody(r.Body, group.MaxSeats*maxRequestBytes)
+	if err != nil || s.group.Status().HearsMajority() {
+		return struct{}{}, err
+	}
+	if s.checks.Enter(r.Context(), intake.ClientOf(r)) != nil {
+		return nil, errStopping
+	}
+	defer s.checks.Leave()
+	return struct{}{}, s.with(r.Context(), func(s *service.Service) error { return s.HearRoster(body) })
 }
 
 func (s *server) changeMembers(r *http.Request, change func(context.Context, remote.Seat) error) (any, error) {

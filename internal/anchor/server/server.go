@@ -256,6 +256,7 @@ func (s *server) routes(from origin) http.Handler {
 		{http.MethodPost, "/v1/proofs", s.onceSigning(s.postProof)},
 		{http.MethodPost, "/v1/members", s.forOperator(s.onceSigning(s.postMember))},
 		{http.MethodPost, "/v1/members/removals", s.forOperator(s.onceSigning(s.postMemberRemoval))},
+		{http.MethodPost, remote.RosterPath, s.postRoster},
 		{http.MethodGet, "/v1/rules", s.onceSigning(s.getRules)},
 		{http.MethodPost, "/v1/rules/proposals", s.forOperator(s.onceSigning(s.postRuleProposal))},
 		{http.MethodPost, "/v1/rules/approvals", s.onceSigning(s.postRuleApproval)},
@@ -319,7 +320,7 @@ func (s *server) answer(from origin, handle handler) http.HandlerFunc {
 
 func (s *server) handleHere(reign *reign, r *http.Request, handle handler) (any, error) {
 	switch isLeaderless := reign.Leader == (group.Seat{}); {
-	case reign.leads() || (isLeaderless && r.URL.Path == statusPath):
+	case reign.leads() || r.URL.Path == remote.RosterPath || (isLeaderless && r.URL.Path == statusPath):
 		return handle(r)
 	case isLeaderless:
 		return nil, s.errNoLeader()

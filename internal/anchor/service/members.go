@@ -2,9 +2,12 @@ package service
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"slices"
 
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/group"
@@ -20,18 +23,45 @@ func (s *Service) Seat(roster group.Roster) error {
 
 // A listing is the log's newest roster, read once.
 type listing struct {
-	body   []byte
-	roster group.Roster
+	body []byte
+	signedRoster
+}
+
+// A signedRoster is the body of a roster's fact. It is signed by itself, since a summary keeps only that body.
+type signedRoster struct {
+	group.Roster
+	Key       chain.Key       `json:"key"`
+	Signature chain.Signature `json:"signature"`
+}
+
+func digestOfRoster(chainID chain.Hash, roster group.Roster) chain.Hash {
+	return chain.Digest("kestrel/members/v1", []chain.Hash{chainID, sha256.Sum256(must.Get(json.Marshal(roster)))})
+}
+
+// HearRoster takes the body of a roster's fact from anyone. A backup whose own members are gone can get no leader to take it back.
+func (s *Service) HearRoster(body []byte) error {
+	var shown signedRoster
+	log := s.authority.Log()
+	if json.Unmarshal(body, &shown) != nil || !slices.Contains(s.cfg.Keys.Publics(), shown.Key) ||
+		!s.cfg.Verifier.Verify(chain.Claim{Key: shown.Key, Signature: shown.Signature, Digest: digestOfRoster(log.ChainID(), shown.Roster)}) {
+		return api.Refuse(api.CodeBadRequest, "want the body of a members entry, signed by a key that this member holds")
+	}
+	// New homes must wait for one that has a log. And a version is a date, so one that the log has passed is of a second history.
+	last := log.Entries(max(log.Len(), 1)-1, 1)
+	if len(s.cfg.Members()) > 0 && (len(last) == 0 || chain.Time(shown.Version) > last[0].Time) {
+		s.port.Learn(shown.Roster)
+	}
+	return nil
 }
 
 // publishedRoster returns the log's newest, or that of a single anchor.
 func (s *Service) publishedRoster() group.Roster {
 	if body, _ := s.authority.Log().Fact(group.RosterKind); !bytes.Equal(body, s.listed.body) {
-		if s.listed = (listing{body: body}); json.Unmarshal(body, &s.listed.roster) != nil {
-			s.listed.roster = group.Alone()
+		if s.listed = (listing{body: body}); json.Unmarshal(body, &s.listed.signedRoster) != nil {
+			s.listed.Roster = group.Alone()
 		}
 	}
-	return s.listed.roster
+	return s.listed.Roster
 }
 
 func (s *Service) learnRoster() {
@@ -48,10 +78,13 @@ func (s *Service) draftRoster() *authority.Change {
 	if holders, isMore := s.tokenHolders(); isMore {
 		return s.authority.Draft(s.now(), holders.Entry())
 	}
-	if listed := s.publishedRoster(); s.lacksMembers() || (listed.Version == s.roster.Version && slices.Equal(listed.Seats, s.roster.Seats)) {
+	listed, key := s.publishedRoster(), s.authority.Key()
+	isSigned := listed.Version == 0 || s.listed.Key == key.Public()
+	if s.lacksMembers() || (listed.Version == s.roster.Version && slices.Equal(listed.Seats, s.roster.Seats) && isSigned) {
 		return nil
 	}
-	return s.authority.Draft(s.now(), anchor.Entry{Fact: &anchor.Fact{Kind: group.RosterKind, Body: must.Get(json.Marshal(s.roster))}})
+	signed := signedRoster{s.roster, key.Public(), key.Sign(digestOfRoster(s.authority.Log().ChainID(), s.roster))}
+	return s.authority.Draft(s.now(), anchor.Entry{Fact: &anchor.Fact{Kind: group.RosterKind, Body: must.Get(json.Marshal(signed))}})
 }
 
 // A copying is the wait for a quorum of validators to save a roster's entry.

@@ -94,7 +94,7 @@ func Open(cfg Config) (*Service, error) {
 	if err != nil {
 		return nil, errors.Join(err, a.Close())
 	}
-	s := &Service{cfg: cfg, log: cfg.Log, clock: newSteadyClock(cfg.Clock), authority: a, operator: operator, listed: listing{roster: group.Alone()}}
+	s := &Service{cfg: cfg, log: cfg.Log, clock: newSteadyClock(cfg.Clock), authority: a, operator: operator, listed: listing{signedRoster: signedRoster{Roster: group.Alone()}}}
 	s.recallReset()
 	if cfg.Alone {
 		s.aloneOn = a.Log().Whole()
