@@ -140,7 +140,7 @@ mutate internal/anchor/authority/epochs.go 'return now.Add(a.timing.overrun)' 'r
 directed TestNoChangeOfLeaderUndoesADeadline 'no deadline is undone'
 
 echo "without the wait for a quorum to save a change of rules"
-mutate internal/anchor/service/enacting.go 'if s.turn.readers.saved(s.signers()) <= last {' 'if false && last == 0 {'
+mutate internal/anchor/service/enacting.go 'case s.turn.readers.saved(s.signers()) <= last.Index:' 'case false:'
 directed TestAChangeOfRulesOutlivesARestoreAtEachStep 'a change of rules takes effect once'
 
 echo "without the promise of the next epoch's length"
