@@ -64,7 +64,7 @@ func (r *Replica) joinDuties() {
 		Checks: &r.Checks, Orphaned: cfg.Observer.Orphaned,
 	}
 	r.Progress.Config = progress.Config{
-		Basis: r.basis, Peers: r.Peers, Net: r.net, Spread: r.spread, CatchUp: r.catchUp, Ledger: r.ledger, Disk: r.disk,
+		Basis: r.basis, Peers: r.Peers, Net: r.net, Spread: r.spread, CatchUp: r.catchUp, Ledger: r.ledger, Disk: r.disk, Cores: r.backlog,
 		Height: &r.Height, Orphans: &r.Orphans,
 	}
 	r.Admit.Config = admit.Config{Basis: r.basis, Peers: r.Peers, Net: r.net, Height: &r.Height, Progress: &r.Progress}

@@ -46,11 +46,14 @@ type machines struct {
 	ledger  *headstate.Machine
 	Upkeep  *upkeep.Machine
 	disk    *jobs.Gauge
+	backlog *jobs.Backlog
 }
 
 // openMachines hands some machines the methods of duties, which must not be called before joinDuties.
 func (r *Replica) openMachines() (err error) {
-	r.disk, r.basis.Jobs = jobs.NewGauge(r.basis.Clock, r.cfg.Env.Run)
+	backlog, start := jobs.NewBacklog(r.basis.Clock, r.cfg.Env.Run)
+	r.backlog = backlog
+	r.disk, r.basis.Jobs = jobs.NewGauge(r.basis.Clock, start)
 	r.anchorLog, err = anchorcopy.Open(r.cfg.Genesis, r.basis.Verifier, r.cfg.Data, r.cfg.SegmentBytes)
 	if err != nil {
 		return err

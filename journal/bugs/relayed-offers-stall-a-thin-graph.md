@@ -1,6 +1,6 @@
 # Relayed offers stall a thin graph
 
-It is [mended](#the-mend). The sections before that say what was known while it was open.
+[The mend](#the-mend) left [a fourth cause](swamped-nodes-stall-a-thin-graph.md), which is mended too. The sections before it say what was known while it was open.
 
 **Found by** a model, when load seed 303000218 failed again, with no block from 44 to 54 s. It was not run on real processes.
 

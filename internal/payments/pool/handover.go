@@ -57,8 +57,8 @@ type handing struct {
 	stop, laps int8
 	// parked says that it waits for an earlier nonce, so that handing it on again would be of no use.
 	parked bool
-	// queued says that it is in the outbox, for the first able owner from nextStop on.
-	queued   bool
+	// In the outbox, it waits for the first able owner from nextStop on.
+	inOutbox queueing
 	nextStop int8
 }
 
@@ -202,7 +202,7 @@ func (p *Pool) HandOver(now chain.Time, way Way, mostOffered int, owners Owners)
 
 func (h *handovers) hasMoreUnhanded(than int) bool {
 	for i := 0; i < len(h.offered) && than >= 0; i++ {
-		if o := h.offered[i]; !o.gone && !o.queued && o.stop == unhanded {
+		if o := h.offered[i]; !o.gone && !o.queued() && o.stop == unhanded {
 			than--
 		}
 	}
@@ -218,7 +218,7 @@ func (p *Pool) moveOffersOn(way Way, tooMany bool) {
 			o.ended = true
 			continue
 		}
-		moved, toOwner := o.stop >= 0 || o.queued, p.goesToOwner(o.entry, way)
+		moved, toOwner := o.stop >= 0 || o.queued(), p.goesToOwner(o.entry, way)
 		overdue := !moved && p.isOverdue(o.at, 0)
 		if overdue && !isOrder(&o.Payment) {
 			o.sender.overdueBelow = max(o.sender.overdueBelow, o.Nonce+1)
@@ -284,11 +284,16 @@ func (h *handovers) unpark(s *sender, from uint64) {
 }
 
 func (p *Pool) handOn(now chain.Time, e *entry, owners Owners) {
+	to, ok := owners.Hand(&e.Payment, p.route(e), int(e.nextStop))
+	if to.Rests {
+		p.handovers.outbox.holdBack(e)
+		return
+	}
+	e.inOutbox = notQueued
 	if e.stop >= 0 {
 		p.counts.HandedAgain++
 		p.handovers.timedOut = true
 	}
-	to, ok := owners.Hand(&e.Payment, p.route(e), int(e.nextStop))
 	if !ok {
 		if e.stop >= 0 {
 			e.laps = min(e.laps+1, mostLaps)

@@ -158,7 +158,7 @@ func (o *fourOwners) Hand(p *chain.Payment, _ chain.Key, from int) (Owner, bool)
 	for rank := from; rank < len(o.handed); rank++ {
 		if !o.gone[rank] {
 			o.handed[rank] = append(o.handed[rank], *p)
-			return Owner{chain.Key{byte(rank)}, rank, o.isSelf}, true
+			return Owner{Key: chain.Key{byte(rank)}, Rank: rank, IsSelf: o.isSelf}, true
 		}
 	}
 	return Owner{}, false

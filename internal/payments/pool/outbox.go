@@ -24,8 +24,25 @@ type outbox struct {
 }
 
 func (o *outbox) add(e *entry, nextStop int8) {
-	e.queued, e.nextStop, o.entries = true, nextStop, append(o.entries, e)
+	e.inOutbox, e.nextStop, o.entries = awaitsTurn, nextStop, append(o.entries, e)
 }
+
+// holdBack keeps a payment whose owner rests. It counts once, so that the other owners neither get that one's part of the pace nor lose theirs.
+func (o *outbox) holdBack(e *entry) {
+	if e.inOutbox != awaitsOwner {
+		e.inOutbox, o.sent = awaitsOwner, o.sent+1
+	}
+}
+
+type queueing uint8
+
+const (
+	notQueued queueing = iota
+	awaitsTurn
+	awaitsOwner
+)
+
+func (h *handing) queued() bool { return h.inOutbox != notQueued }
 
 // KeepPace lets the hand-overs of another block go, although the ledger has not followed it.
 func (p *Pool) KeepPace() {
@@ -41,7 +58,7 @@ func (p *Pool) sendOutbox(now chain.Time, owners Owners) {
 	until := (o.sent + growth + o.paid + 1) / 2
 	if len(o.entries) <= until-o.sent {
 		p.send(now, o.entries, until, owners)
-		o.entries = slices.Delete(o.entries, 0, len(o.entries))
+		o.entries = slices.DeleteFunc(o.entries, func(e *entry) bool { return e.gone || !e.queued() })
 		return
 	}
 	kept := o.entries[:0]
@@ -57,7 +74,7 @@ func (p *Pool) sendOutbox(now chain.Time, owners Owners) {
 		due = p.soonestFirst(now, due, room*growth/2/(growth+o.paid))
 	}
 	p.send(now, due, until, owners)
-	p.unlocked(func() { o.entries = slices.DeleteFunc(o.entries, func(e *entry) bool { return !e.queued }) })
+	p.unlocked(func() { o.entries = slices.DeleteFunc(o.entries, func(e *entry) bool { return !e.queued() }) })
 }
 
 // send hands on payments of the outbox, until so many have gone to peers since the last block.
@@ -67,7 +84,6 @@ func (p *Pool) send(now chain.Time, due []*entry, until int, owners Owners) {
 			return
 		}
 		if e := due[i]; !e.gone {
-			e.queued = false
 			p.handOn(now, e, owners)
 		}
 	}

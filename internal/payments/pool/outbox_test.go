@@ -79,3 +79,29 @@ func TestYoungerPaymentsDoNotKeepAnOldOneFromItsOwner(t *testing.T) {
 		}
 	}
 }
+
+// restingOwners take nothing of the first sender's.
+type restingOwners struct{ smallBatchOwners }
+
+func (o *restingOwners) Hand(p *chain.Payment, by chain.Key, from int) (Owner, bool) {
+	if by == key(0) {
+		return Owner{Rests: true}, true
+	}
+	return o.fourOwners.Hand(p, by, from)
+}
+
+func TestARestingOwnerLosesNoPaymentAndHoldsUpNoOther(t *testing.T) {
+	for _, count := range []int{1, smallBatch / 8} {
+		r, held, others := newRig(t, roomy), run(0, 0, count), run(1, 0, 10)
+		var owners restingOwners
+		r.submit(0, held...)
+		for range 50 {
+			r.HandOver(0, ToOwners, roomy, &owners)
+		}
+		r.submit(0, others...)
+		r.HandOver(0, ToOwners, roomy, &owners)
+		expect(t, owners.handed[0], others...)
+		r.block(1000, others...)
+		expect(t, r.handOverBeats(1000, 50), held...)
+	}
+}

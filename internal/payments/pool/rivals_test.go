@@ -165,7 +165,7 @@ func (p post) Hand(payment *chain.Payment, _ chain.Key, rank int) (Owner, bool) 
 	if rank != p.self {
 		p.letters = append(p.letters, letter{p.self, rank, false, *payment})
 	}
-	return Owner{chain.Key{byte(rank)}, rank, rank == p.self}, true
+	return Owner{Key: chain.Key{byte(rank)}, Rank: rank, IsSelf: rank == p.self}, true
 }
 
 func (post) Share(chain.Key) (int, Health) { return ownersShare, Able }

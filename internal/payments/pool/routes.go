@@ -44,6 +44,8 @@ type Owner struct {
 	Key    chain.Key
 	Rank   int
 	IsSelf bool
+	// Rests says that it was not given the payment, which is to wait for a later beat.
+	Rests bool
 }
 
 // A route has the clients' payments that are with one owner on the same lap, so they fall overdue in order.

@@ -36,6 +36,8 @@ type Status struct {
 	Replaying bool `json:"replaying,omitempty"`
 	// Slow says that its disk or its cores do not keep up, so that others may pass over its turns and its senders.
 	Slow bool `json:"slow,omitempty"`
+	// Swamped says that work is queueing for its cores, so that others hold back the payments that can wait.
+	Swamped bool `json:"swamped,omitempty"`
 	// Vouches are carried tips that it has on disk with all before them, and whose states it serves.
 	Vouches []chain.BatchRef `json:"vouches,omitempty"`
 	// Custody is set while it holds a carry of Fork that is not anchored.

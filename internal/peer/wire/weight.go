@@ -41,6 +41,12 @@ func (m *Message) Priority() Priority {
 	return Urgent
 }
 
+// FewPayments weigh no more than a certificate.
+const FewPayments = 15
+
+// OffersMany reports that the message offers more than FewPayments.
+func (m *Message) OffersMany() bool { return len(m.Payments) > FewPayments*chain.PaymentSize }
+
 // Life is how long the message is worth sending, or 0 for ever. An offer is for a turn that is just ahead, and the
 // next turn is offered the same again. So on a slow link offers would pile up, and crowd out the blocks that drain them.
 func (m *Message) Life() time.Duration {

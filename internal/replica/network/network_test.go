@@ -89,7 +89,8 @@ func newCluster(links ...[2]int) *cluster {
 	return c
 }
 
-func TestVotesReachValidatorsWithNoLink(t *testing.T) {
+// newLine returns a cluster whose ends have found their way to each other.
+func newLine() *cluster {
 	c := newCluster([2]int{0, 1}, [2]int{1, 2}, [2]int{2, 3})
 	for range 20 {
 		c.clock.Set(c.clock.Now().Add(500 * time.Millisecond))
@@ -99,6 +100,31 @@ func TestVotesReachValidatorsWithNoLink(t *testing.T) {
 		}
 		c.Drain()
 	}
+	return c
+}
+
+func TestASwampedRelayIsSparedOnlyLargeOffers(t *testing.T) {
+	for name, swamp := range map[string]func(c *cluster){
+		"nobody":          func(*cluster) {},
+		"by its own mark": func(c *cluster) { c.nodes[2].cfg.Table.SetSwamped(true) },
+		"by its status":   func(c *cluster) { c.nodes[1].Hear(c.nodes[2].self, &wire.Status{Swamped: true}) },
+	} {
+		for _, count := range []int{0, wire.FewPayments, wire.FewPayments + 1} {
+			c := newLine()
+			swamp(c)
+			first, last := c.nodes[0], c.nodes[3]
+			before := last.heard[first.self]
+			first.Send(last.self, &wire.Message{Votes: make([]chain.Vote, 1), Payments: make([]byte, count*chain.PaymentSize)})
+			c.Drain()
+			if arrived := last.heard[first.self] > before; arrived != (name == "nobody" || count <= wire.FewPayments) {
+				t.Errorf("swamped %s: a message of %d payments arrived: %t", name, count, arrived)
+			}
+		}
+	}
+}
+
+func TestVotesReachValidatorsWithNoLink(t *testing.T) {
+	c := newLine()
 	first, last := c.nodes[0], c.nodes[3]
 	before := last.heard[first.self]
 	first.Send(last.self, &wire.Message{Votes: make([]chain.Vote, 1)})

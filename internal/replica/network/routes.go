@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/overlay"
 )
@@ -52,10 +53,22 @@ func (n *Network) sendHops(hops []overlay.Hop) {
 	var links []chain.Key
 	for i, hop := range hops {
 		if links = append(links, hop.Link); i+1 == len(hops) || hops[i+1].Envelope != hop.Envelope {
-			n.cfg.Links.SendAll(links, wire.About(hop.Envelope))
+			n.cfg.Links.SendAll(n.sparingTheSwamped(links, hop.Envelope), wire.About(hop.Envelope))
 			links = nil
 		}
 	}
+}
+
+// sparingTheSwamped lets no large offer enter or leave a swamped node. The next turn is offered the same again.
+func (n *Network) sparingTheSwamped(links []chain.Key, e *wire.Envelope) []chain.Key {
+	swamped := func(link chain.Key) bool { return n.cfg.Table.Swamped(link) || n.cfg.Table.Swamped(n.cfg.Key.Public()) }
+	if e.To == (chain.Key{}) || !slices.ContainsFunc(links, swamped) {
+		return links
+	}
+	if m := new(wire.Message); codec.Decode(e.Content, m) == nil && !m.OffersMany() {
+		return links
+	}
+	return slices.DeleteFunc(links, swamped)
 }
 
 // OnEnvelope passes an envelope on, or delivers what it holds for this node.

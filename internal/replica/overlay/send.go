@@ -14,7 +14,6 @@ const (
 	maxContent = 256 << 10
 	// paymentsAnEnvelope fit in maxContent.
 	paymentsAnEnvelope = 1024
-	manyPayments       = 16
 	probeEvery         = time.Second
 	// fewLinks are always all used, which costs less than finding out that one has failed.
 	fewLinks = 4
@@ -59,7 +58,7 @@ func (o *Overlay) seal(now chain.Time, to *validator, m *wire.Message) []Hop {
 		return nil
 	}
 	// Payments end no stall, and the bytes of many may be its cause, so those are never widened.
-	bulky := len(m.Payments) >= manyPayments*chain.PaymentSize
+	bulky := m.OffersMany()
 	e := &wire.Envelope{From: o.self, Boot: o.cfg.Boot, Wide: o.alarm > 1 && !bulky}
 	var toward []*validator
 	for _, v := range o.unlinked {

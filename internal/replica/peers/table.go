@@ -68,6 +68,7 @@ type Table struct {
 	flight       flight
 	gauge        gauge
 	slow         bool
+	swamped      bool
 }
 
 // New returns an empty table. Others must not know the seed, or they could tell whom it will ask.

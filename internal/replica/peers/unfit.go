@@ -21,6 +21,18 @@ func (t *Table) SaysSlow(key chain.Key) bool {
 	return p != nil && p.Status.Slow
 }
 
+// SetSwamped says whether work is queueing for this node's cores, as its status tells others.
+func (t *Table) SetSwamped(swamped bool) { t.swamped = swamped }
+
+// Swamped returns a node's own word on that.
+func (t *Table) Swamped(key chain.Key) bool {
+	if key == t.self {
+		return t.swamped
+	}
+	p := t.byKey[key]
+	return p != nil && p.Status.Swamped
+}
+
 // Excused reports that a validator says that it is slow, and that those which don't are a quorum. Its work then goes
 // to them. Only its own word counts, so a liar can give up nothing but its own turns and senders, as it could by leaving.
 func (t *Table) Excused(set *chain.Set, key chain.Key) bool { return t.standsOut(set, key, t.SaysSlow) }

@@ -16,8 +16,9 @@ type hands struct {
 	batch    float64
 	maxBatch int
 	// health says which owners can take payments, and handed has those of each. They are encoded later, since Hand runs under the pool's lock.
-	health []pool.Health
-	handed [][]*chain.Payment
+	health   []pool.Health
+	handed   [][]*chain.Payment
+	respites respites
 	// notices are for the peers in told.
 	notices map[chain.Key][]byte
 	told    []chain.Key
@@ -26,7 +27,7 @@ type hands struct {
 func (o *Owner) newHands(spreads bool) *hands {
 	owners := o.runs.owners.present()
 	h := &hands{owners: owners, self: o.Self, batch: o.runs.credit.batch(), health: make([]pool.Health, len(owners.members)), handed: make([][]*chain.Payment, len(owners.members))}
-	h.notices, h.maxBatch = map[chain.Key][]byte{}, o.maxBatch()
+	h.notices, h.maxBatch, h.respites = map[chain.Key][]byte{}, o.maxBatch(), o.respites
 	if o.reach.ownersStart {
 		return h // they become able one by one, so a sender's backlog would be split among several, and none could spread it
 	}
@@ -57,10 +58,11 @@ func (h *hands) Hand(payment *chain.Payment, by chain.Key, from int) (to pool.Ow
 	}
 	i := ranked[rank]
 	key := h.owners.members[i].Key
-	if key != h.self {
+	_, rests := h.respites[key]
+	if key != h.self && !rests {
 		h.handed[i] = append(h.handed[i], payment)
 	}
-	return pool.Owner{Key: key, Rank: rank, IsSelf: key == h.self}, true
+	return pool.Owner{Key: key, Rank: rank, IsSelf: key == h.self, Rests: rests}, true
 }
 
 func (h *hands) Share(owner chain.Key) (payments int, health pool.Health) {

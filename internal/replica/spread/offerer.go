@@ -90,10 +90,14 @@ func (o *Offerer) Next(round Round) SendJob {
 
 // roomIn returns how many more payments a turn may be offered. Those that go through others cost each relay as much
 // as their sender, at every turn until they pay. So beyond a few, only payments that have paid earn them room.
+// A swamped node sends and is sent only a few, since offers to turns that fail would keep it swamped.
 func (o *Offerer) roomIn(t *comingTurn) int {
 	most := o.mostOffered()
 	if p := o.Peers.Get(t.proposer); p != nil && p.Indirect {
 		most = min(most, o.leastRelayed()+o.Pool.Stats().LatelyPaid)
+	}
+	if t.proposer != o.Self && (o.Peers.Swamped(o.Self) || o.Peers.Swamped(t.proposer)) {
+		most = wire.FewPayments
 	}
 	return most - t.count
 }

@@ -95,7 +95,7 @@ func (b *Heart) hasNews() bool {
 	told := &b.told
 	return told.Voting != b.Permit.FreeToSign() || told.SitsOut != b.Permit.AwaitsFork() || told.Replaying != b.Progress.Replaying() || told.Fork != b.Fork() || (b.Carrying() && told.Held != b.Progress.Held()) ||
 		told.Custody != b.Prove.Custody() && b.Prove.Custody() != nil || told.InTree == b.Tree.InMesh() || told.Slow != b.Peers.SaysSlow(b.Self) || !told.Cancelling && b.Spread.Owner.Cancelling() ||
-		told.VoidsMayWait && !told.Spreads && b.Spread.Owner.Spreads()
+		told.VoidsMayWait && !told.Spreads && b.Spread.Owner.Spreads() || told.Swamped != b.Peers.Swamped(b.Self)
 }
 
 // draftsBacklog reports that the block is late only because it is large. No vote of this node's can have been lost yet.

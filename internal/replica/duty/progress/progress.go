@@ -25,6 +25,7 @@ type Config struct {
 	CatchUp *catchup.Machine
 	Ledger  *headstate.Machine
 	Disk    *jobs.Gauge
+	Cores   *jobs.Backlog
 
 	Height  *height.Current
 	Orphans *orphans.Orphans
@@ -82,6 +83,7 @@ func (m *Meter) Lendable() chain.BatchRef {
 
 // NoteOwnPace gives up no turn in a carry or the fallback, since this node may be the only one with the orphans.
 func (m *Meter) NoteOwnPace() {
+	m.Peers.SetSwamped(m.Cores.Swamped())
 	holdsOrphans, slowDisk := m.Carrying() || m.Orphans.Fallback.Reincludes(), m.Disk.Slow()
 	if holdsOrphans || slowDisk || !m.Height.Set.Has(m.Self) {
 		m.arrears = jobs.Arrears{} // they would say nothing of a validator's cores
