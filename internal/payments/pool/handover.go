@@ -141,13 +141,22 @@ func (p *Pool) offer(now chain.Time, e *entry, stop int8) {
 // Offers returns the payments for a proposer that has had all up to a mark, and the new mark.
 // The nearest to their senders' next nonces come first, since the rest may find no room.
 func (p *Pool) Offers(after uint64, way Way, most int) (payments []chain.Payment, mark uint64) {
+	return p.offersWithin(math.MaxUint64, after, way, most)
+}
+
+// FirstOffers is Offers, but only of the payments that wait for no other of their sender's.
+func (p *Pool) FirstOffers(after uint64, way Way, most int) (payments []chain.Payment, mark uint64) {
+	return p.offersWithin(0, after, way, most)
+}
+
+func (p *Pool) offersWithin(distance, after uint64, way Way, most int) (payments []chain.Payment, mark uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	offered := p.handovers.offered
 	first, _ := slices.BinarySearchFunc(offered, after+1, func(e offer, mark uint64) int { return cmp.Compare(e.mark, mark) })
 	var chosen []*entry
 	for _, o := range offered[first:] {
-		if !o.isStale() && p.isOffered(o.entry, way) {
+		if !o.isStale() && p.isOffered(o.entry, way) && o.ahead() <= distance {
 			chosen = append(chosen, o.entry)
 		}
 	}

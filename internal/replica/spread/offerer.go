@@ -44,15 +44,16 @@ func (o *Offerer) Next(round Round) SendJob {
 		gap /= 4 // while blocks follow each other at once, a missed turn costs more than messages do
 	}
 	turns := slices.DeleteFunc(o.within(round, offerLead+gap), func(t *comingTurn) bool {
-		return t.mark >= newest || o.roomIn(t) <= 0 || o.isFetching(t.proposer, round.After)
+		room, _ := o.roomIn(t)
+		return t.mark >= newest || room <= 0 || o.isFetching(t.proposer, round.After)
 	})
 	if len(turns) == 0 || !o.Clock.Reached(o.sentAt.Add(gap)) {
 		return nil
 	}
 	o.sending, o.sentAt = true, o.Clock.Now()
-	rooms := make([]int, len(turns))
+	rooms, spare := make([]int, len(turns)), make([]bool, len(turns))
 	for i, t := range turns {
-		rooms[i] = o.roomIn(t)
+		rooms[i], spare[i] = o.roomIn(t)
 	}
 	return func() func() Outgoing {
 		var out Outgoing
@@ -60,7 +61,11 @@ func (o *Offerer) Next(round Round) SendJob {
 		marks, counts := make([]uint64, len(turns)), make([]int, len(turns))
 		for i, t := range turns {
 			var payments []chain.Payment
-			payments, marks[i] = o.Pool.Offers(t.mark, pool.WayOf(busy), rooms[i])
+			offers := o.Pool.Offers
+			if spare[i] {
+				offers = o.Pool.FirstOffers
+			}
+			payments, marks[i] = offers(t.mark, pool.WayOf(busy), rooms[i])
 			if onlyOrders {
 				payments = slices.DeleteFunc(payments, func(p chain.Payment) bool { return !p.Kind().NamesOrder() })
 			}
@@ -91,7 +96,8 @@ func (o *Offerer) Next(round Round) SendJob {
 // roomIn returns how many more payments a turn may be offered. Those that go through others cost each relay as much
 // as their sender, at every turn until they pay. So beyond a few, only payments that have paid earn them room.
 // A swamped node sends and is sent only a few, since offers to turns that fail would keep it swamped.
-func (o *Offerer) roomIn(t *comingTurn) int {
+// A long chain may have used the room up, so some is spare for others' payments that come later.
+func (o *Offerer) roomIn(t *comingTurn) (room int, spare bool) {
 	most := o.mostOffered()
 	if p := o.Peers.Get(t.proposer); p != nil && p.Indirect {
 		most = min(most, o.leastRelayed()+o.Pool.Stats().LatelyPaid)
@@ -99,7 +105,10 @@ func (o *Offerer) roomIn(t *comingTurn) int {
 	if t.proposer != o.Self && (o.Peers.Swamped(o.Self) || o.Peers.Swamped(t.proposer)) {
 		most = wire.FewPayments
 	}
-	return most - t.count
+	if t.count < most {
+		return most - t.count, false
+	}
+	return most + most/8 - t.count, true
 }
 
 // isFetching reports that a proposer is far short of the batch that a fresh one would follow. It has no

@@ -48,3 +48,25 @@ func TestALargeOfferComesInShortMessages(t *testing.T) {
 		t.Errorf("the messages have %v payments", counts)
 	}
 }
+
+func TestAChainBehindAGapLeavesATurnRoomForLaterPayments(t *testing.T) {
+	r := newEqualRig()
+	offered := func() (count int) {
+		r.Wait(100 * time.Millisecond)
+		if job := r.Offerer.Next(Round{NextDue: r.Clock.Now().Add(time.Hour)}); job != nil {
+			for _, send := range job()().ToEach {
+				count += len(send.Message.Payments) / chain.PaymentSize
+			}
+		}
+		return count
+	}
+	most := r.Offerer.mostOffered()
+	for nonce := range uint64(most) {
+		r.submit(t, pay(1, 1+nonce))
+	}
+	first := offered()
+	r.submit(t, pay(1, 1+uint64(most)), pay(2, 0))
+	if later := offered(); first != most || later != 1 {
+		t.Errorf("the turn was offered %d, and then %d", first, later)
+	}
+}
