@@ -130,10 +130,7 @@ func (c *checkCommand) punctuality(report *check.Report) error {
 // thoroughness fails a check that could not look at the whole ledger and every node, since its passing would show too little.
 func thoroughness(evidence check.Evidence) error {
 	for _, part := range evidence.Parts {
-		var final int
-		for _, f := range part.Record.Finals {
-			final = max(final, int(f.Height))
-		}
+		final := int(part.Record.FinalHeight())
 		switch seen := part.Inspection; {
 		case part.Record.Plain:
 		case seen == nil:

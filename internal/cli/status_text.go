@@ -23,7 +23,7 @@ func (r *statusReport) print() error {
 		fmt.Println("WARNING:", plainText(warning.Message))
 	}
 	if len(o.Warnings) == 0 {
-		fmt.Println("All is well.")
+		fmt.Println(wellness(r.Anchor))
 	}
 	fmt.Println()
 	rows := newTable()
@@ -75,6 +75,17 @@ func addTree(rows table, tree *follow.Status) {
 	if tree.Downstreams > 0 {
 		rows.add("followed by", count(uint64(tree.Downstreams), "node"))
 	}
+}
+
+// wellness is for a node with no warning. The anchor's members are not its own to judge, so they fail no --check.
+func wellness(g *api.AnchorGroup) string {
+	switch {
+	case g == nil:
+		return "This node is well, but has no word of the anchor's members."
+	case g.Leader == "" || g.Voting() < len(g.Members):
+		return fmt.Sprintf("This node is well, but the anchor has %s.", describeGroup(g))
+	}
+	return "All is well."
 }
 
 func addAnchor(rows table, g *api.AnchorGroup) {

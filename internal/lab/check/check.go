@@ -146,6 +146,9 @@ func (j *judge) unchecked() []string {
 	if slices.ContainsFunc(j.Parts, func(p Part) bool { return p.Inspection == nil }) {
 		gaps = append(gaps, "the ledger, and reports of dropped payments: the nodes were not inspected")
 	}
+	if slices.ContainsFunc(j.Parts, func(p Part) bool { return p.Inspection != nil && p.Inspection.Trusted > 0 }) {
+		gaps = append(gaps, "the funds of senders that are no test wallets: the chain opened with other accounts too")
+	}
 	if len(j.Votes) == 0 {
 		gaps = append(gaps, "what validators signed: no votes were observed")
 	}

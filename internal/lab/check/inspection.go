@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/lab/load"
+	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 // A Cluster is the nodes to inspect. Any that is down or not ready is left out.
@@ -29,6 +31,8 @@ type Inspection struct {
 	// Nodes are those that were questioned, and LeftOut those that were down or not ready.
 	Nodes   []string `json:"nodes"`
 	LeftOut []string `json:"left_out,omitempty"`
+	// Trusted counts the accounts that seem to have opened with the chain, and are no test wallets.
+	Trusted int `json:"trusted,omitempty"`
 	// Chain is the blocks that the nodes served, from height 1.
 	Chain      []Link      `json:"chain"`
 	Fates      []Fate      `json:"fates"`
@@ -85,6 +89,9 @@ type inspector struct {
 	// The next batch to replay is this one of this block.
 	block, batch int
 	lastBatch    chain.Hash
+	// lastKept says that a node gave the last block, and not the record. replaced is set if a reset has discarded one of the record's.
+	lastKept bool
+	replaced error
 }
 
 // Inspect questions every node about a sample of blocks, balances and receipts,
@@ -105,11 +112,16 @@ func Inspect(ctx context.Context, record *load.Record, cluster Cluster) (*Inspec
 	s := &inspector{Inspection: &Inspection{Start: record.Start, Part: record.Plan.Part, Nodes: load.WithoutKeys(nodes)}, record: record,
 		told: map[chain.Hash]*load.Batch{}, places: map[chain.Hash]*chain.Receipt{}}
 	s.LeftOut = load.WithoutKeys(slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node string) bool { return slices.Contains(nodes, node) }))
-	first, err := client.FirstRules(ctx, nodes)
+	first, err := client.FirstLedger(ctx, nodes)
 	if err != nil {
 		return nil, err
 	}
-	s.model = newModel(&s.violations, record, first, cluster.Opening)
+	s.model = newModel(&s.violations, record, first.LedgerRules, cluster.Opening)
+	s.model.openedWithOthers = sync.OnceValue(func() bool {
+		wallets := ledger.TestWallets{Family: record.Plan.Family, Count: record.Plan.Wallets, Balance: cluster.Opening}
+		root, err := ledger.Root(wallets.Derive, first.FeeAccount)
+		return err == nil && root != first.Root
+	})
 	for i := range record.Batches {
 		s.told[record.Batches[i].ID] = &record.Batches[i]
 	}
@@ -126,20 +138,26 @@ func Inspect(ctx context.Context, record *load.Record, cluster Cluster) (*Inspec
 	for _, id := range s.sampled {
 		s.places[id] = nil
 	}
-	if err := s.walker.Walk(ctx, s.height, s.onBlock, s.onBatch); err != nil {
-		return nil, err
+	if err := s.walker.Walk(ctx, s.height, s.onBlock, s.onBatch); err != nil || s.replaced != nil {
+		return nil, cmp.Or(s.replaced, err)
 	}
 	s.finishBlocks()
 	s.compareBlocks()
 	s.compareReceipts()
 	s.Coverage.Nodes, s.Coverage.Unanswered, s.Violations = len(nodes), s.unanswered, s.violations
+	s.Trusted = len(s.model.trusted)
 	return s.Inspection, ctx.Err()
 }
 
-func (s *inspector) onBlock(b *api.Block, _ bool) {
-	if n := len(s.blocks); b.Height != chain.Height(n+1) || (n > 0 && b.Parent != s.blocks[n-1].Hash) {
+func (s *inspector) onBlock(b *api.Block, kept bool) {
+	switch n := len(s.blocks); {
+	case b.Height == chain.Height(n+1) && (n == 0 || b.Parent == s.blocks[n-1].Hash):
+	case n > int(s.record.FinalHeight()) && !s.lastKept && s.blocks[n-1].Fork < b.Fork:
+		s.replaced = fmt.Errorf("a reset replaced block %d after the load had ended, and the nodes have pruned its replacement", n)
+	default:
 		s.add(Agreement, "the nodes' block %d does not build on their block %d", b.Height, n)
 	}
+	s.lastKept = kept
 	s.blocks = append(s.blocks, *b)
 	s.Chain = append(s.Chain, Link{b.Fork, b.Height, b.Hash})
 }

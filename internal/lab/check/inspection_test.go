@@ -1,6 +1,7 @@
 package check
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -263,5 +264,64 @@ func TestALoadsStopSparesALaterSeriesWithTheSameShortHash(t *testing.T) {
 		if (len(found) > 0) != stopped {
 			t.Errorf("an order from %d: %v", since, found)
 		}
+	}
+}
+
+func TestAnAccountThatOpenedWithTheChainIsUncheckedAndNotBroken(t *testing.T) {
+	own, wallet := keys.Generate(), keys.TestWallet("test", 1)
+	for _, hasOthers := range []bool{false, true} {
+		var found violations
+		m := newModel(&found, &load.Record{Plan: load.Plan{Family: "test", Wallets: 2}}, chain.LedgerRules{Fee: 3, OpeningFee: 9}, 100)
+		m.openedWithOthers = func() bool { return hasOthers }
+		pay := func(from *keys.Private, to chain.Key, nonce uint64) {
+			entry := &api.Entry{Payment: chain.Payment{To: to, Amount: 5, Nonce: nonce}}
+			entry.Result = api.Result{ID: entry.Payment.Sign(m.chainID, from), Paid: true}
+			m.apply(entry)
+		}
+		pay(own, wallet.Public(), 0)
+		pay(own, wallet.Public(), 1)
+		pay(wallet, keys.Generate().Public(), 0) // to another that opened with the chain, so with no opening fee
+		if !hasOthers {
+			wantViolation(t, found, Ledger, "does not exist")
+			continue
+		}
+		if balance := m.accounts[wallet.Public()].Balance; len(found) > 0 || balance != 102 || len(m.trusted) != 2 {
+			t.Errorf("the wallet has %d, with %d accounts taken on trust and the violations %v", balance, len(m.trusted), found)
+		}
+		pay(own, wallet.Public(), 1)
+		wantViolation(t, found, AtMostOnce, "again")
+	}
+}
+
+func TestBlocksThatAResetDiscardedAfterTheLoadBreakNoAgreement(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	cluster := loadtest.Start(t, 2)
+	record := loadInParts(t, cluster)[0].Record
+	client := load.NewClient()
+	defer client.Close()
+	await := func(height chain.Height) api.Block {
+		for {
+			if block, err := client.Block(t.Context(), cluster.URLs[0], height); err == nil {
+				return block
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	cluster.Hold()
+	first := must.Get(client.Status(t.Context(), cluster.URLs[0])).FinalHeight + 1
+	for height := chain.Height(1); height <= first; height++ {
+		block := await(height)
+		record.Transcript.Blocks[height] = block
+		if batch := must.Get(client.Batch(t.Context(), cluster.URLs[0], block.Batches[0])); len(batch.Payments) == 0 {
+			record.Transcript.Batches[batch.ID] = &load.Outline{Parent: batch.Parent, Sum: sha256.Sum256(api.NewListing(batch.Parent, 0))}
+		}
+	}
+	cluster.Reset()
+	await(first + 1)
+	cluster.Prune(int(first))
+	inspection, err := Inspect(t.Context(), record, Cluster{Nodes: cluster.URLs, Opening: loadtest.Balance})
+	if err == nil || !strings.Contains(err.Error(), "a reset replaced") {
+		t.Errorf("got %+v, and the error %v", inspection, err)
 	}
 }

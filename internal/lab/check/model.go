@@ -24,6 +24,9 @@ type model struct {
 	// wallets knows every test wallet. That takes seconds for millions, so it is asked only about others' payments.
 	wallets    func() func(chain.Key) bool
 	feeAccount *chain.Account
+	// openedWithOthers reports that genesis has more than the test wallets. The model then lacks those balances, and trusted has the accounts that needed one.
+	openedWithOthers func() bool
+	trusted          map[chain.Key]bool
 	// lastChange is the number of the last change of rules, and charged has the fee of each payment in the last batch.
 	lastChange uint64
 	charged    []uint64
@@ -46,6 +49,7 @@ func newModel(found *violations, r *load.Record, first chain.LedgerRules, openin
 	m := &model{violations: found, chainID: r.ChainID, rules: first, opening: opening, accounts: map[chain.Key]*chain.Account{},
 		orders: map[orderMark]bool{}, stops: map[rules.OrderID]uint64{}, byIndex: make([]*chain.Account, r.Plan.Wallets),
 		wallets: sync.OnceValue(r.Plan.WalletTest), seeds: [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}}
+	m.openedWithOthers, m.trusted = func() bool { return false }, map[chain.Key]bool{}
 	m.books = readBooks(found, r.Anchor)
 	m.feeAccount = &chain.Account{} // a test chain's first is none of its wallets
 	m.accounts[first.FeeAccount] = m.feeAccount
@@ -126,6 +130,9 @@ func (m *model) apply(entry *api.Entry) {
 	if p.ID(m.chainID) != entry.ID || (!fromLoad && !(keys.Verifier{}).Verify(p.Claim(m.chainID))) {
 		m.add(Ledger, "payment %s is not what its sender signed", entry.ID)
 	}
+	if !fromLoad {
+		m.trustOpenings(entry)
+	}
 	sender, existed := m.open(p.From, fromLoad)
 	if !existed {
 		m.add(Ledger, "payment %s is from an account that does not exist", entry.ID)
@@ -134,6 +141,26 @@ func (m *model) apply(entry *api.Entry) {
 		payee, _ := m.open(p.To, fromLoad)
 		return payee
 	})
+}
+
+// trustOpenings gives the parties of a payment what they must have had at genesis for its result to be right, unless they are test wallets.
+func (m *model) trustOpenings(entry *api.Entry) {
+	p := &entry.Payment
+	trust := func(address chain.Key, least uint64) {
+		if account, exists := m.account(address, false); (!exists || account.Balance < least) && !m.wallets()(address) && m.openedWithOthers() {
+			opened, _ := m.open(address, false)
+			opened.Balance, m.trusted[address] = least, true
+		}
+	}
+	if !entry.Paid {
+		trust(p.From, 0)
+		return
+	}
+	fee, _ := rules.Fee(m.rules, !entry.Opened)
+	trust(p.From, p.Amount+fee)
+	if m.rules.OpeningFee > 0 && !entry.Opened {
+		trust(p.To, 0)
+	}
 }
 
 func (m *model) execute(entry *api.Entry, sender *chain.Account, fromLoad bool, payee func() *chain.Account) {

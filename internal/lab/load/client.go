@@ -128,14 +128,20 @@ func (c *Client) Status(ctx context.Context, node string) (api.Status, error) {
 	return callJSON[api.Status](ctx, c, quickCall, node+"/v1/status", nil)
 }
 
-// FirstRules asks for the ledger's rules at genesis, of one node after another.
-func (c *Client) FirstRules(ctx context.Context, nodes []string) (rules chain.LedgerRules, err error) {
+// A FirstLedger is the ledger's rules and root at genesis.
+type FirstLedger struct {
+	chain.LedgerRules
+	Root chain.Hash `json:"ledger_root"`
+}
+
+// FirstLedger asks one node after another.
+func (c *Client) FirstLedger(ctx context.Context, nodes []string) (first FirstLedger, err error) {
 	for _, node := range nodes {
-		if rules, err = callJSON[chain.LedgerRules](ctx, c, quickCall, node+"/v1/genesis", nil); err == nil {
+		if first, err = callJSON[FirstLedger](ctx, c, quickCall, node+"/v1/genesis", nil); err == nil {
 			break
 		}
 	}
-	return rules, err
+	return first, err
 }
 
 // Ready returns the nodes that are ready, with their statuses. It fails if there is none, or they are on different chains.

@@ -259,3 +259,11 @@ func (r *Record) validate() error {
 	}
 	return nil
 }
+
+// FinalHeight is that of the last block which the load saw become final.
+func (r *Record) FinalHeight() (height chain.Height) {
+	for _, final := range r.Finals {
+		height = max(height, final.Height)
+	}
+	return height
+}

@@ -20,6 +20,8 @@ type Walker struct {
 	nodes      []string
 	transcript Transcript
 	rebuilder  func() *rebuilder
+	// final is the last block that the load saw become so.
+	final chain.Height
 }
 
 // Walker returns one for these nodes. The record may be nil.
@@ -28,6 +30,7 @@ func (c *Client) Walker(nodes []string, record *Record) *Walker {
 	if record != nil && record.Transcript != nil {
 		w.transcript = *record.Transcript
 		w.transcript.Blocks = record.Transcript.standing()
+		w.final = record.FinalHeight()
 	}
 	return w
 }
@@ -53,6 +56,12 @@ func (w *Walker) Walk(ctx context.Context, last chain.Height, onBlock func(b *ap
 	err := readAhead(ctx, w.nodes, int(last), func(ctx context.Context, node string, i int) (found, error) {
 		block, err := w.client.Block(ctx, node, chain.Height(i+1))
 		if seen, ok := w.transcript.Blocks[chain.Height(i+1)]; ok && isGone(err) {
+			// A reset may have discarded it since, and another node may still have its replacement.
+			for n := 0; seen.Height > w.final && n < len(w.nodes); n++ {
+				if block, err := w.client.Block(ctx, w.nodes[n], seen.Height); err == nil {
+					return found{block, true}, nil
+				}
+			}
 			return found{seen, false}, nil
 		}
 		return found{block, true}, err

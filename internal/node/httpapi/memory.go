@@ -10,8 +10,10 @@ import (
 const (
 	// ledgerPercent of the memory leaves room for a busy pool, for garbage, for catching up, and for hours of new accounts.
 	ledgerPercent = 60
-	weighEvery    = 10 * time.Second
-	remindEvery   = time.Hour
+	// A large machine needs less: the largest pool does not grow with the ledger, and catching up takes an eighth of that at worst.
+	largestPool = 2_200_000_000
+	weighEvery  = 10 * time.Second
+	remindEvery = time.Hour
 )
 
 // MemoryStatus compares the ledger with the memory of the machine or its container.
@@ -21,7 +23,9 @@ type MemoryStatus struct {
 	Limit uint64 `json:"limit_bytes"`
 }
 
-func (m MemoryStatus) low() bool { return m.Limit > 0 && m.Ledger > m.Limit/100*ledgerPercent }
+func (m MemoryStatus) low() bool {
+	return m.Limit > 0 && m.Ledger > m.Limit/100*ledgerPercent && m.Ledger+max(largestPool, m.Ledger/8) > m.Limit
+}
 
 func (s *server) memoryStatus() MemoryStatus {
 	return MemoryStatus{Ledger: s.Store.MemoryBytes(), Limit: s.MemoryLimit}

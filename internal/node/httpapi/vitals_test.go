@@ -39,3 +39,10 @@ func TestANodeWarnsOfALedgerThatOutgrowsItsMemory(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDocumentedMemoryIsEnoughForTheLargestLedger(t *testing.T) {
+	const accounts, orders = 200e6 * 70, 25e6 * 30
+	if m := (MemoryStatus{Ledger: accounts + orders, Limit: 16 << 30}); m.low() {
+		t.Errorf("%+v is called low", m)
+	}
+}
