@@ -13,3 +13,5 @@
 **Cost.** At a wary owner, a long chain takes a few more blocks to reach full speed. We did not make that the rule at all times, since every payroll on a busy chain would pay for it.
 
 **Tests.** `TestADrainingRivalBurnsLittleHonestCredit` and `TestAWaryOwnerSpreadsASenderFasterAsItPays`.
+
+**A later attempt failed.** To spare the owner's other senders, we restrained only an account that had been emptied. The client simply uses its next account: the p99 after the first 10 s was 8.8 s, where the test allows 2. Until it has paid, such an account looks like any other, so `TestOpenOnePayersFeeSlowsAnOwnersOtherSenders` stays.

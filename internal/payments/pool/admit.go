@@ -84,7 +84,7 @@ func (a *arrival) nextNonce() uint64 { return orEmpty(a.its.Account).Nonce }
 
 func (p *Pool) refuse(now chain.Time, a *arrival) error {
 	top, payment, next := a.top, a.Payment, a.nextNonce()
-	hasRoom := (top.isCancelledBy(payment) && top.posted) || withinHorizon(payment.Nonce-next, p.counts.Posted, p.limit)
+	hasRoom := (top.isCancelledBy(payment) && top.posted) || withinHorizon(p.placeInChain(a), p.counts.Posted, p.limit)
 	if hasRoom && p.takesRival(now, top, payment) && !p.Paused() {
 		return nil
 	}
@@ -92,6 +92,19 @@ func (p *Pool) refuse(now chain.Time, a *arrival) error {
 		next = max(next, a.sender.gap)
 	}
 	return &Refusal{SendFirst: min(next, payment.Nonce), RetryAfter: p.retryAfter()}
+}
+
+// placeInChain is a payment's distance from its sender's next nonce. While payments don't queue for blocks, the
+// crowd is of those that can't pay, so a sender that takes less room than theirs may post in any order.
+func (p *Pool) placeInChain(a *arrival) uint64 {
+	distance, held := a.Nonce-a.nextNonce(), 0
+	if !p.yieldsToNearer() {
+		return distance
+	}
+	if a.sender != nil {
+		held = a.sender.waiting.len()
+	}
+	return min(distance, uint64(held)+1)
 }
 
 func (p *Pool) retryAfter() time.Duration { return min(max(p.handovers.wait/2, Patience/4), Patience) }

@@ -38,6 +38,13 @@ func (l byNonce) search(nonce uint64) (chunk, at int, found bool) {
 	return chunk, at, found
 }
 
+func (l byNonce) len() (count int) {
+	for _, chunk := range l {
+		count += len(chunk)
+	}
+	return count
+}
+
 func (l byNonce) at(nonce uint64) *entry {
 	if len(l) > 0 {
 		if chunk, at, found := l.search(nonce); found {

@@ -200,13 +200,26 @@ func TestChainsBehindGapsSoonKeepOutNoOtherThatIsOutOfOrder(t *testing.T) {
 	r, honest := newRig(t, DefaultLimit(1<<16)), run(-2, 0, 10_000)
 	for i := 0; r.post(0, pay(i%accounts, uint64(1+i/accounts))) == nil; i++ {
 	}
-	if r.post(0, honest[len(honest)-1]) == nil {
+	slices.Reverse(honest)
+	if !slices.ContainsFunc(honest[:len(honest)/10], func(p chain.Payment) bool { return r.post(0, p) != nil }) {
 		t.Fatal("the node is not crowded")
 	}
 	for second := range chain.Time(6) {
 		r.handOver(1000*second, true)
 		r.block(1000 * (second + 1))
 	}
-	slices.Reverse(honest)
 	r.submit(6000, honest...)
+}
+
+func TestAccountsBehindGapsKeepOutNoSenderThatTakesLessRoom(t *testing.T) {
+	r := newRig(t, DefaultLimit(1))
+	for nonce := range uint64(40) {
+		for sender := range 1000 {
+			_ = r.post(0, pay(10+sender, 1+nonce)) // the last are refused
+		}
+	}
+	r.submit(0, pay(1, 0), pay(1, 50))
+	if r.post(0, pay(10, 50)) == nil {
+		t.Error("one of the crowd got more room")
+	}
 }

@@ -258,10 +258,16 @@ const scatterFrom = 4096
 
 // route returns the key that draws a payment's owners. It depends on the ledger alone, so that nodes agree.
 func (p *Pool) route(e *entry) chain.Key {
-	if covered := e.sender.account.Balance / scatterFrom; e.Kind() != chain.KindOrder || e.Amount >= covered || p.Rules().Fee > covered-e.Amount {
+	balance, fee := e.sender.account.Balance, p.Rules().Fee
+	covered := balance / scatterFrom
+	if e.Kind() != chain.KindOrder || covered == 0 || fee > covered {
 		return e.From
 	}
-	return Scattered(&e.Payment)
+	// An overdraft spends nothing, and the payer's other orders earn room for it at every owner.
+	if e.Amount > balance || (e.Amount < covered && e.Amount <= covered-fee) {
+		return Scattered(&e.Payment)
+	}
+	return e.From
 }
 
 // Scattered returns the key that draws the owners of an order whose payer is rich enough to have many.

@@ -160,7 +160,7 @@ func TestAStopGoesAheadOfItsRowsAndOfABacklog(t *testing.T) {
 
 func TestARichPayersOrdersGoToManyOwners(t *testing.T) {
 	r := newOrderRig(t, roomy)
-	for amount, want := range map[uint64]int{5: 20, historytest.Balance / 100: 1} {
+	for amount, want := range map[uint64]int{5: 20, historytest.Balance / 100: 1, 2 * historytest.Balance: 20} {
 		r.submit(r.rows(fmt.Sprint(amount), 20, amount)...)
 		routes := routesSeen{seen: map[chain.Key]bool{}}
 		if r.pool.HandOver(r.Now, ToOwners, roomy, &routes); len(routes.seen) != want {
