@@ -50,7 +50,7 @@ func (p *Pool) CompareWithOwed(batch *chain.Batch) (wrongs, others bool) {
 		}
 	}
 	revives, robs := p.revivesFailure(batch)
-	return wrongs || robs || p.passesOwed(batch) || (failed > 0 && p.failsAheadOfItsMoney(batch, failed)), others || revives
+	return wrongs || robs || p.passesBlocked(batch) || p.passesOwed(batch) || (failed > 0 && p.failsAheadOfItsMoney(batch, failed)), others || revives
 }
 
 // revivesFailure reports that a payment which had failed pays in a batch, where Select would not have had it pay.

@@ -42,15 +42,6 @@ func clashesOf(payment *chain.Payment) (in, against []clash) {
 	return []clash{orders, own}, []clash{nonces, other}
 }
 
-// barredByBlocked lets the sender's nonce payments pass, since one of those may be what it waits for.
-func barredByBlocked(payment *chain.Payment) []clash {
-	if _, converts := payment.Converts(); converts {
-		return []clash{{from: payment.From, class: byOrders}} // another would end the orders behind it
-	}
-	_, against := clashesOf(payment)
-	return slices.DeleteFunc(against, func(group clash) bool { return group.class == byNonces })
-}
-
 // passesOwed reports that a batch lets a payment pass an owed one that it clashes with.
 func (p *Pool) passesOwed(batch *chain.Batch) bool {
 	p.owedMu.Lock()
@@ -90,6 +81,29 @@ func (p *Pool) passesOwed(batch *chain.Batch) bool {
 			return len(members) > 0 && members[0] < at
 		}) {
 			return true
+		}
+	}
+	return false
+}
+
+// passesBlocked reports that a batch holds a withheld order, and not first all that its sender's had come after.
+func (p *Pool) passesBlocked(batch *chain.Batch) bool {
+	p.owedMu.Lock()
+	defer p.owedMu.Unlock()
+	line := p.owed.line
+	if line == nil || len(line.withheld) == 0 {
+		return false
+	}
+	indexes, latest := indexesBySlot(batch), map[chain.Key]int{}
+	for _, payment := range line.blocked {
+		at, included := indexes[slotOf(payment)]
+		if !included {
+			at = batch.Len()
+		} else if isMovable(payment) && line.withheld[payment] && at < latest[payment.From] {
+			return true
+		}
+		if line.awaits(payment) && !payment.ExpiredAt(batch.Header.Time) {
+			latest[payment.From] = max(latest[payment.From], at)
 		}
 	}
 	return false

@@ -52,8 +52,8 @@ type owed struct {
 	// leading is the last batch that was found to be the first owed payments, just as they stand.
 	leading chain.BatchHeader
 	shelved shelved
-	// failuresDue says that the orders which had failed need wait for no other owed payment.
-	failuresDue bool
+	// failuresDue has the payers whose orders that had failed need wait for no other owed payment.
+	failuresDue map[chain.Key]bool
 	// These are read without a lock.
 	closed  atomic.Int64
 	allRead atomic.Bool
@@ -94,7 +94,7 @@ func (p *Pool) Reinclude(now chain.Time, orphans ...Orphan) (open int) {
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
 	before, anyBlocked := p.owed.count, p.OwedBlocked() > 0
-	p.owed.failuresDue = false
+	p.owed.failuresDue = map[chain.Key]bool{}
 	for _, orphan := range orphans {
 		p.owe(now, orphan)
 	}
@@ -171,8 +171,7 @@ func (p *Pool) pruneOwed(now chain.Time) {
 	if !p.owed.passLeading(p.headRef()) {
 		p.oweAfresh(now, p.owed.orphans)
 	}
-	if !p.owed.failuresDue && p.owed.allRead.Load() && p.owed.line.hasOnlyFailuresLeft() {
-		p.owed.failuresDue = true
+	if p.owed.line != nil && p.owed.allRead.Load() && p.owed.line.freeFailures(p.owed.failuresDue) {
 		p.oweAfresh(now, p.owed.orphans)
 	}
 	p.owed.closed.Add(int64(before - p.owed.count))
@@ -197,7 +196,7 @@ func (o *owed) passLeading(head chain.BatchRef) bool {
 	if taken == 0 || o.leading.Ref() != head || o.leading.ParentRef() != line.head {
 		return false
 	}
-	if line.noted > 0 || line.accounts.Len() > sendersKept*(o.count-taken) {
+	if line.purses.noted+len(line.withheld) > 0 || line.accounts.Len() > sendersKept*(o.count-taken) {
 		return false // an opening may have failed, or the line is mostly of senders that have left it
 	}
 	rest, left := o.orphans, taken

@@ -14,29 +14,30 @@ const sendersWarmed = 64
 
 // An owedLine is a lineup with no ration. It also admits a sender whose account an earlier pick would open:
 // putting that one off for a batch could leave its payees short, and void their receipts.
+//
+// A payment that had paid must pay again. So each sender's keep their old sequence, and none passes money that it needs.
+// The one exception is an order that had failed and would now pay, which goes after the rest of its sender's.
 type owedLine struct {
 	*Lineup
-	head chain.BatchRef
-	// flows are those of the first noted picks. They are added up only once a sender's own money leaves a doubt.
-	flows map[chain.Key]flow
-	noted int
+	head   chain.BatchRef
+	purses purses
 	// failed are the payments that had failed in their orphans, and revived those of them that may now pay.
 	failed, revived map[*chain.Payment]bool
-	// blocked were not picked in their turn, and unpaid are their payees.
-	blocked []*chain.Payment
-	unpaid  map[chain.Key]bool
-	// withheld are those of the blocked that the ledger would take, and barred the groups that must wait for them.
+	// blocked were not picked in their turn. stuck are the senders of those that are awaited, and unpaid their payees.
+	blocked       []*chain.Payment
+	stuck, unpaid map[chain.Key]bool
+	// withheld are those of the blocked that the ledger might take.
 	withheld map[*chain.Payment]bool
-	barred   map[clash]bool
+	// firstOrders are those of the blocked that any nonce payment of their key would shut out.
+	firstOrders map[*chain.Payment]bool
 }
-
-// A flow is what an account gets and spends.
-type flow struct{ in, out uint64 }
 
 func (p *Pool) newOwedLine(now chain.Time, limit int) *owedLine {
 	line := &owedLine{
-		Lineup: p.NewLineup(now, limit, ledger.Ration{}), flows: map[chain.Key]flow{}, failed: map[*chain.Payment]bool{},
-		unpaid: map[chain.Key]bool{}, withheld: map[*chain.Payment]bool{}, barred: map[clash]bool{}, revived: map[*chain.Payment]bool{},
+		Lineup: p.NewLineup(now, limit, ledger.Ration{}), purses: newPurses(p.head),
+		failed: map[*chain.Payment]bool{}, revived: map[*chain.Payment]bool{},
+		stuck: map[chain.Key]bool{}, unpaid: map[chain.Key]bool{},
+		withheld: map[*chain.Payment]bool{}, firstOrders: map[*chain.Payment]bool{},
 	}
 	line.ration = nil
 	return line
@@ -49,24 +50,22 @@ func (l *owedLine) extend(orphan *Orphan, prospects []prospect) (added extension
 			l.accounts.Warm(len(coming), func(k int) hashtable.Hash { return l.accounts.Hash(coming[k].From) })
 		}
 		payment, its, before := &orphan.Payments[i], prospects[i], len(l.picked)
-		if its.Nonce == ledger.NoAccount {
-			if _, paid := l.flowOf(payment.From); paid {
-				its.Nonce = 0
-			}
+		if its.Nonce == ledger.NoAccount && l.purses.after(l.picked).exists(payment.From) {
+			its.Nonce = 0
 		}
 		if orphan.Failed[payment.Signature] {
 			l.failed[payment] = true
 		}
-		if l.withholds(payment, orphan.Seq, its.Balance) {
+		if l.withholds(payment, orphan.Seq) && !l.isTaken(payment) {
 			l.withheld[payment], added.withholds = true, true
 		} else {
-			if l.failed[payment] && l.covers(payment, its.Balance) {
+			if l.failed[payment] && l.covers(payment) {
 				l.revived[payment] = true
 			}
 			l.add(payment, its)
 		}
 		if len(l.picked) == before {
-			l.block(payment)
+			l.block(payment, its, orphan.Seq)
 		}
 		for _, pick := range l.picked[before:] {
 			added.ready, added.reordered = added.ready+1, added.reordered || pick != payment
@@ -75,50 +74,67 @@ func (l *owedLine) extend(orphan *Orphan, prospects []prospect) (added extension
 	return added
 }
 
-// withholds reports that a payment would not end as it did, and that waiting may mend that. One that had paid waits for a blocked
-// payment to its sender. An order that had failed goes last if it meets new money, such as a deposit, which later payments have spent.
-func (l *owedLine) withholds(payment *chain.Payment, seq, balance uint64) bool {
-	if l.failed[payment] {
-		return isOrder(payment) && !l.pool.owed.failuresDue && l.covers(payment, balance)
+// withholds reports that a payment, or one of its sender's, might not end as it did, and that waiting may mend that.
+func (l *owedLine) withholds(payment *chain.Payment, seq uint64) bool {
+	from := payment.From
+	stuck := l.isStuck(from, seq)
+	switch {
+	case stuck && isMovable(payment):
+		return true
+	case l.failed[payment]:
+		return isMovable(payment) && !l.pool.owed.failuresDue[from] && l.covers(payment)
+	case l.isUnpaid(from, seq) && (stuck || !l.covers(payment)):
+		return true
 	}
-	if len(l.barred) > 0 {
-		if in, _ := clashesOf(payment); slices.ContainsFunc(in, func(group clash) bool { return l.barred[group] }) {
-			return true
-		}
-	}
-	return (l.unpaid[payment.From] || l.pool.owed.shelved.funds(payment.From, seq, l.at)) && !l.covers(payment, balance)
+	// It would pay the opening fee that a blocked payment had paid.
+	return l.purses.rules.OpeningFee > 0 && l.isUnpaid(payment.To, seq) && !l.purses.after(l.picked).exists(payment.To)
 }
 
-// hasOnlyFailuresLeft reports that orders which had failed are withheld, and can take no money that another owed payment needs.
-func (l *owedLine) hasOnlyFailuresLeft() bool {
-	if l == nil || len(l.picked) > 0 {
-		return false
-	}
-	payers := map[chain.Key]bool{}
-	for payment := range l.withheld {
-		if l.failed[payment] {
-			payers[payment.From] = true
-		}
-	}
-	for payment := range l.withheld {
-		if payers[payment.From] && (!l.failed[payment] || l.pool.owed.shelved.leavesShort(payment.From, l.at)) {
-			return false
-		}
-	}
-	return len(payers) > 0
+// isMovable reports that the ledger gives a payment no place among its sender's.
+func isMovable(payment *chain.Payment) bool {
+	_, converts := payment.Converts()
+	return isOrder(payment) && !converts
 }
 
-func (l *owedLine) block(payment *chain.Payment) {
+func (l *owedLine) isStuck(address chain.Key, seq uint64) bool {
+	return l.stuck[address] || l.pool.owed.shelved.hasBefore(stuckOf, address, seq, l.at)
+}
+
+func (l *owedLine) isUnpaid(address chain.Key, seq uint64) bool {
+	return l.unpaid[address] || l.pool.owed.shelved.hasBefore(payeesOf, address, seq, l.at)
+}
+
+func (l *owedLine) covers(payment *chain.Payment) bool {
+	return l.purses.after(l.picked).covers(payment)
+}
+
+// isTaken reports that a pick has a payment's slot, as when two forks had both included it.
+func (l *owedLine) isTaken(payment *chain.Payment) bool {
+	if isMovable(payment) {
+		return l.decided[slotOf(payment)]
+	}
+	lined := l.accounts.Get(payment.From)
+	return lined != nil && slotOf(payment).nonce < lined.Nonce
+}
+
+// awaits reports that later payments may depend on a blocked one.
+func (l *owedLine) awaits(payment *chain.Payment) bool {
+	return (!l.failed[payment] || !isMovable(payment)) && !payment.ExpiredAt(l.at) && !l.isTaken(payment)
+}
+
+func (l *owedLine) block(payment *chain.Payment, its prospect, seq uint64) {
 	l.blocked = append(l.blocked, payment)
-	if l.failed[payment] || payment.ExpiredAt(l.at) {
+	if !l.awaits(payment) {
 		return
 	}
+	if isMovable(payment) && !l.isStuck(payment.From, seq) && orEmpty(l.accountOf(payment.From, its)).Nonce == 0 {
+		l.firstOrders[payment] = true
+	}
+	l.stuck[payment.From] = true
 	if l.funds(payment) {
 		l.unpaid[payment.To] = true
 	}
-	if _, isRow := stopSlotOf(payment); isRow && l.withheld[payment] {
-		l.barred[clash{payment.From, stops, payment.OrderKey().Series}] = true
-	}
+	l.unpaid[l.purses.rules.FeeAccount] = true
 }
 
 // funds reports that a payment had brought its payee money.
@@ -126,33 +142,25 @@ func (l *owedLine) funds(payment *chain.Payment) bool {
 	return !l.failed[payment] && payment.To != payment.From
 }
 
-// covers reports that a sender with some balance at the head can make a payment after the picks.
-func (l *owedLine) covers(payment *chain.Payment, balance uint64) bool {
-	its, _ := l.flowOf(payment.From)
-	return cappedSum(balance, its.in) >= cappedSum(its.out, l.pool.CostOf(payment))
-}
-
-// flowOf takes each pick to end as it did. It also reports whether any pick names the address.
-func (l *owedLine) flowOf(address chain.Key) (its flow, named bool) {
-	for ; l.noted < len(l.picked); l.noted++ {
-		pick := l.picked[l.noted]
-		var moved flow
-		if !l.failed[pick] {
-			moved = flow{pick.Amount, l.pool.CostOf(pick)}
-		}
-		l.addFlow(pick.From, flow{out: moved.out})
-		l.addFlow(pick.To, flow{in: moved.in})
+// barredBy returns the groups that must not pass a blocked payment. The sender's nonce payments mostly may, since it may wait for one.
+func (l *owedLine) barredBy(payment *chain.Payment) []clash {
+	if !isMovable(payment) {
+		return []clash{{from: payment.From, class: byOrders}}
 	}
-	its, named = l.flows[address]
-	return its, named
+	_, against := clashesOf(payment)
+	return slices.DeleteFunc(against, func(group clash) bool { return group.class == byNonces && !l.firstOrders[payment] })
 }
 
-func (l *owedLine) addFlow(address chain.Key, more flow) {
-	its := l.flows[address]
-	l.flows[address] = flow{cappedSum(its.in, more.in), cappedSum(its.out, more.out)}
+// freeFailures adds the payers whose withheld orders had failed, and can take no money that an owed payment needs. It reports any new one.
+func (l *owedLine) freeFailures(payers map[chain.Key]bool) bool {
+	before := len(payers)
+	for payment := range l.withheld {
+		if l.failed[payment] && !l.isStuck(payment.From, math.MaxUint64) && l.accounts.Get(payment.From) == nil {
+			payers[payment.From] = true
+		}
+	}
+	return len(payers) > before
 }
-
-func cappedSum(a, b uint64) uint64 { return a + min(b, math.MaxUint64-a) }
 
 // owedFirst starts a lineup on the present head with the owed payments. It needs owedMu.
 func (p *Pool) owedFirst(now chain.Time, limit int) *Lineup {

@@ -230,3 +230,35 @@ func TestAShelvedPaymentThatHasEnteredBarsNoConversion(t *testing.T) {
 	conversion := r.Signed(chain.Conversion(gap.From, 2, r.Now.Seconds()))
 	expect(t, r.selected(conversion), conversion)
 }
+
+// The payer's balance stands for a deposit that came after the conversion and the first order.
+func TestAConversionThatHadFailedKeepsItsPlace(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	r.block(r.Pay(0, 1, 5, 0))
+	failed, paid := r.PayOrder(r.Order(0, "", "failed"), historytest.Balance/2), r.PayOrder(r.Order(0, "", "paid"), historytest.Balance/10*9)
+	conversion := r.Signed(chain.Conversion(paid.From, 1, paid.Since()-1))
+	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(conversion, failed, paid), Failed: Failures{conversion.Signature: true, failed.Signature: true}})
+	expect(t, r.selected(), conversion, paid)
+}
+
+func TestNothingOfItsPayersPassesAWithheldFirstOrder(t *testing.T) {
+	for name, room := range map[string]int{"in the pool": roomy, "shelved": 0} {
+		r := newOrderRig(t, roomy)
+		row := r.Order(0, "rents", "1")
+		rent, goods, stop := r.PayOrder(row, historytest.Balance+500), r.PayOrder(r.Order(0, "", "goods"), 900), r.Signed(row.Stop(r.Now.Seconds()))
+		r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(r.Pay(2, 0, 1000, 1), rent, goods, stop), Failed: Failures{stop.Signature: true}})
+		r.pool.Shelve(r.Now, room)
+		byNonce := r.Pay(0, 1, 1, 0)
+		expect(t, r.selected(byNonce, goods, stop))
+		if !r.refuses(byNonce) || !r.refuses(stop) || (room > 0 && !r.refuses(goods)) {
+			t.Errorf("%s: a voter lets a nonce payment, a stop or a later order pass", name)
+		}
+	}
+}
+
+func TestNoProposerTakesACopyOfAPaymentThatWaitsForAHole(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	rent := r.Pay(1, 2, historytest.Balance+900, 0)
+	r.pool.Reserve(r.Now, chain.Hash{1}, []chain.Payment{rent}, nil)
+	expect(t, r.selected(rent))
+}

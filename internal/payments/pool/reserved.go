@@ -93,7 +93,11 @@ func (p *Pool) reserve(now chain.Time) {
 	blocked := newReservations(p.BatchTime(now))
 	if line := p.owed.line; line != nil {
 		for _, payment := range line.blocked {
-			blocked.addBlocked(payment)
+			if payment.ExpiredAt(blocked.at) {
+				blocked.add(*payment)
+			} else {
+				blocked.add(*payment, line.barredBy(payment)...)
+			}
 		}
 		for payment := range line.withheld {
 			blocked.withheld[slotOf(payment)], blocked.short[slotOf(payment)] = true, !line.failed[payment]
@@ -113,14 +117,6 @@ func (p *Pool) reserve(now chain.Time) {
 			left.addEarly(o.payments)
 		}
 		p.reservedEarly.Store(left)
-	}
-}
-
-func (r *reservations) addBlocked(payment *chain.Payment) {
-	if payment.ExpiredAt(r.at) {
-		r.add(*payment)
-	} else {
-		r.add(*payment, barredByBlocked(payment)...)
 	}
 }
 
@@ -145,8 +141,8 @@ func (r *reservations) add(payment chain.Payment, bars ...clash) {
 	}
 }
 
-// rival reports that a payment would keep out another, which a batch of some time could still hold.
-func (r *reservations) rival(payment chain.Payment, at chain.Time) bool {
+// rival reports that a payment would keep out another, which a batch of some time could still hold. A copy may count as one.
+func (r *reservations) rival(payment chain.Payment, at chain.Time, evenACopy bool) bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	if !r.senders[payment.From] {
@@ -156,7 +152,7 @@ func (r *reservations) rival(payment chain.Payment, at chain.Time) bool {
 	kept, found := r.bySlot[its]
 	payment.Signature = chain.Signature{} // a payment's ID leaves its signature out
 	in, _ := clashesOf(&payment)
-	return (found && (kept != payment || r.withheld[its]) && !kept.ExpiredAt(at)) || slices.ContainsFunc(in, func(group clash) bool { return r.barred[group] })
+	return (found && (evenACopy || kept != payment || r.withheld[its]) && !kept.ExpiredAt(at)) || slices.ContainsFunc(in, func(group clash) bool { return r.barred[group] })
 }
 
 // touches reports that a batch holds a payment of a sender that has a reservation.
@@ -176,10 +172,10 @@ func (p *Pool) rivalsOwed(payment *chain.Payment) bool {
 	return p.rivalsReserved(payment, 0, p.reserved.Load().at)
 }
 
-// rivalsReserved takes the ending 0 for a payment that has not been executed.
+// rivalsReserved takes the ending 0 for a payment that has not been executed, and so might fail ahead of a hole's money.
 func (p *Pool) rivalsReserved(payment *chain.Payment, ending uint32, at chain.Time) bool {
 	early, blocked := p.reservedEarly.Load(), p.reserved.Load() // in the order that a payment moves
-	return (blocked.added.Load() > 0 && blocked.rival(*payment, at)) || (early.added.Load() > 0 && early.rival(*payment, at)) || p.owed.shelved.rival(payment, ending, at)
+	return (blocked.added.Load() > 0 && blocked.rival(*payment, at, false)) || (early.added.Load() > 0 && early.rival(*payment, at, ending == 0)) || p.owed.shelved.rival(payment, ending, at)
 }
 
 // isGap reports that no orphan which can be had has a payment that could still take a nonce.

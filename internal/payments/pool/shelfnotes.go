@@ -14,9 +14,8 @@ const mostUnopened = 1 << 23
 // shelfNotes say what some shelved orphans hold for each account, in room that does not grow with their payments.
 type shelfNotes struct {
 	orphans map[chain.Hash]bool
-	// senders spans the nonces that have no hash, and payees the numbers of the
-	// orphans that pay. short has the senders whose payments wait for money.
-	senders, payees, short notes
+	// senders spans the nonces that have no hash, and payees and stuck the numbers of the orphans in which each gets and pays.
+	senders, payees, stuck notes
 	// barred goes by the groups that must not pass a payment with a hash.
 	barred notes
 }
@@ -28,14 +27,14 @@ func newShelfNotes() shelfNotes {
 func sendersOf(all *shelfNotes) notes { return all.senders }
 func payeesOf(all *shelfNotes) notes  { return all.payees }
 func barredOf(all *shelfNotes) notes  { return all.barred }
-func shortOf(all *shelfNotes) notes   { return all.short }
+func stuckOf(all *shelfNotes) notes   { return all.stuck }
 
 func (all *shelfNotes) absorb(other *shelfNotes) {
 	maps.Copy(all.orphans, other.orphans)
 	all.senders.absorb(other.senders)
 	all.payees.absorb(other.payees)
 	all.barred.absorb(other.barred)
-	all.short.absorb(other.short)
+	all.stuck.absorb(other.stuck)
 }
 
 // A note spans some numbers, until a second.

@@ -71,11 +71,13 @@ func (s *shelved) add(orphan *Orphan, line *owedLine, now chain.Time) {
 		if !s.addHash(payment, line, orphan.Fork, expiry) {
 			s.fresh.senders.add(s.hashOfKey(payment.From), sentNote(payment, expiry), senders[i], orphan.Fork)
 		}
-		if line.funds(payment) {
-			s.fresh.payees.add(s.hashOfKey(payment.To), note{first: orphan.Seq, last: orphan.Seq, until: expiry}, payees[i], orphan.Fork)
+		if !line.awaits(payment) {
+			continue
 		}
-		if line.withheld[payment] && !line.failed[payment] {
-			s.fresh.short.add(s.hashOfKey(payment.From), note{until: expiry}, senders[i], orphan.Fork)
+		place := note{first: orphan.Seq, last: orphan.Seq, until: expiry}
+		s.fresh.stuck.add(s.hashOfKey(payment.From), place, senders[i], orphan.Fork)
+		if line.funds(payment) {
+			s.fresh.payees.add(s.hashOfKey(payment.To), place, payees[i], orphan.Fork)
 		}
 	}
 }
@@ -96,7 +98,7 @@ func (s *shelved) addHash(payment *chain.Payment, line *owedLine, fork chain.For
 	if kept.expiry <= expiry {
 		s.bySlot[at] = shelvedPayment{hash, expiry}
 	}
-	for _, group := range barredByBlocked(payment) {
+	for _, group := range line.barredBy(payment) {
 		s.fresh.barred.put(maphash.Comparable(s.seed, group), sentNote(payment, expiry), fork)
 	}
 	return true
@@ -141,23 +143,14 @@ func (s *shelved) rival(payment *chain.Payment, ending uint32, at chain.Time) bo
 		s.isNoted(sendersOf, s.hashOfKey(payment.From), at, func(sent note) bool { return (isOrder(payment) && ends(sent)) || sent.spans(payment.Nonce) })
 }
 
-// funds reports that a payment to an address is shelved, in an orphan before some number.
-func (s *shelved) funds(address chain.Key, before uint64, at chain.Time) bool {
-	return s.has(payeesOf, address, at, func(paid note) bool { return paid.first < before })
-}
-
-// leavesShort reports that a payment from an address is shelved, which had paid and now waits for money.
-func (s *shelved) leavesShort(address chain.Key, at chain.Time) bool {
-	return s.has(shortOf, address, at, func(note) bool { return true })
-}
-
-func (s *shelved) has(kind func(*shelfNotes) notes, address chain.Key, at chain.Time, match func(note) bool) bool {
+// hasBefore reports that an address has a note from an orphan before some number.
+func (s *shelved) hasBefore(kind func(*shelfNotes) notes, address chain.Key, seq uint64, at chain.Time) bool {
 	if !s.any() {
 		return false
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.isNoted(kind, s.hashOfKey(address), at, match)
+	return s.isNoted(kind, s.hashOfKey(address), at, func(its note) bool { return its.first < seq })
 }
 
 func (s *shelved) isNoted(kind func(*shelfNotes) notes, key uint64, at chain.Time, match func(note) bool) bool {

@@ -1,0 +1,62 @@
+package pool
+
+import "harbor.example/kestrel/chain"
+
+// purses are the balances that some picks would leave. They are worked out only once a payment is in doubt.
+type purses struct {
+	head  Head
+	rules chain.LedgerRules
+	// byKey has nil for an address with no account.
+	byKey map[chain.Key]*uint64
+	// noted counts the picks.
+	noted int
+}
+
+func newPurses(head Head) purses {
+	return purses{head: head, rules: head.HeadRules(), byKey: map[chain.Key]*uint64{}}
+}
+
+// after takes all the picks so far.
+func (p *purses) after(picks []*chain.Payment) *purses {
+	for ; p.noted < len(picks); p.noted++ {
+		if pick := picks[p.noted]; p.covers(pick) {
+			fee := p.feeOf(pick)
+			*p.of(pick.From) -= pick.Amount + fee
+			p.credit(pick.To, pick.Amount)
+			p.credit(p.rules.FeeAccount, fee)
+		}
+	}
+	return p
+}
+
+func (p *purses) of(address chain.Key) *uint64 {
+	balance, known := p.byKey[address]
+	if !known {
+		if account, exists, _ := p.head.Head(address); exists {
+			balance = &account.Balance
+		}
+		p.byKey[address] = balance
+	}
+	return balance
+}
+
+func (p *purses) exists(address chain.Key) bool { return p.of(address) != nil }
+
+func (p *purses) credit(address chain.Key, amount uint64) {
+	if !p.exists(address) {
+		p.byKey[address] = new(uint64)
+	}
+	*p.byKey[address] += amount
+}
+
+func (p *purses) feeOf(payment *chain.Payment) uint64 {
+	if p.rules.OpeningFee > 0 && !p.exists(payment.To) {
+		return p.rules.Charge(chain.PaidOpening)
+	}
+	return p.rules.Charge(chain.Paid)
+}
+
+func (p *purses) covers(payment *chain.Payment) bool {
+	balance := p.of(payment.From)
+	return balance != nil && *balance >= payment.Amount && *balance-payment.Amount >= p.feeOf(payment)
+}
