@@ -12,7 +12,9 @@ import (
 func SharedMemory() (Dir, error) { return inMemory(usersFolder("/dev/shm")) }
 
 // Apart returns this user's folder under parent, which must not be on the volume of another folder.
-func Apart(parent, other string) (Dir, error) {
+func Apart(parent, other string) (Dir, error) { return apart(parent, other, unix.Statfs) }
+
+func apart(parent, other string, statfs func(string, *unix.Statfs_t) error) (Dir, error) {
 	path := usersFolder(parent)
 	own, err := makePrivate(path)
 	if err != nil {
@@ -24,6 +26,14 @@ func Apart(parent, other string) (Dir, error) {
 	}
 	if own.Dev == others.Dev {
 		return nil, fmt.Errorf("%s is on the same volume as %s, so one snapshot would take both back", parent, other)
+	}
+	var system unix.Statfs_t
+	if err := statfs(path, &system); err != nil {
+		return nil, fmt.Errorf("examine %s: %w", path, err)
+	}
+	// An overlay has a device number of its own, whatever it writes to.
+	if system.Type == unix.OVERLAYFS_SUPER_MAGIC {
+		return nil, fmt.Errorf("%s is on an overlay, as a container's own files are, which may write to the volume of %s; mount another volume there", parent, other)
 	}
 	return OS(path)
 }

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"harbor.example/kestrel/internal/base/must"
 )
 
@@ -19,6 +21,15 @@ func TestSharedMemoryIsNoFolderThatOthersCouldWrite(t *testing.T) {
 	for path, taken := range map[string]bool{own: true, open: false, link: false} {
 		if _, err := inMemory(path); (err == nil) != taken {
 			t.Errorf("%s: got %v", path, err)
+		}
+	}
+}
+
+func TestAnOverlayIsNoVolumeApart(t *testing.T) {
+	for _, system := range []unix.Statfs_t{{Type: unix.EXT4_SUPER_MAGIC}, {Type: unix.OVERLAYFS_SUPER_MAGIC}} {
+		_, err := apart(t.TempDir(), "/proc", func(_ string, found *unix.Statfs_t) error { *found = system; return nil })
+		if (err != nil) != (system.Type == unix.OVERLAYFS_SUPER_MAGIC) {
+			t.Errorf("a file system of type %x gave %v", system.Type, err)
 		}
 	}
 }
