@@ -1,6 +1,7 @@
 // Requests that a browser sends without a preflight unless they have an API key, and that no server can hold up or flood.
 
 import { ensure, GaveUp, LongAnswer } from "./errors.js";
+import { checkMayHaveKey } from "./inclear.js";
 
 /** No honest answer comes near it. */
 const maxAnswer = 8 << 20;
@@ -77,6 +78,7 @@ export const sleep = (ms: number, signal: AbortSignal): Promise<void> =>
 
 /** Gets a path, or posts the body to it. A server must not be able to send its clients anywhere else. */
 export async function request(server: Server, path: string, signal: AbortSignal, body: string | null = null): Promise<Response> {
+  if (server.headers.Authorization) await orGiveUp(checkMayHaveKey(server.url), signal, "its address");
   const response = await fetch(server.url + path, {
     headers: server.headers,
     method: body ? "POST" : "GET",
