@@ -105,11 +105,13 @@ func (c *apikeyListCommand) Run() error {
 	list, err := c.read()
 	if err != nil {
 		return err
-	} else if len(list.Keys) == 0 {
+	}
+	keys, _ := list.Sort(list.Marks())
+	if len(keys) == 0 {
 		fmt.Println("There are no API keys.")
 	}
 	rows := newTable()
-	for _, key := range list.Keys {
+	for _, key := range keys {
 		rows.add(key.Name, fmt.Sprintf("a share of %d%s", key.Share, map[bool]string{true: ", and the operator's calls"}[key.Operator]))
 	}
 	return rows.Flush()

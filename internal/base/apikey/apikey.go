@@ -63,20 +63,58 @@ func (l *List) Add(key Key) (secret string) {
 	return secret
 }
 
-// Remove reports whether a key had that name.
+// Remove reports whether a key had that name. It leaves the key's mark in its place.
 func (l *List) Remove(name string) bool {
-	before := len(l.Keys)
-	l.Keys = slices.DeleteFunc(l.Keys, func(key Key) bool { return key.Name == name })
-	return len(l.Keys) < before
+	i := slices.IndexFunc(l.Keys, func(key Key) bool { return key.Name == name && !key.isMark() })
+	if i < 0 {
+		return false
+	}
+	mark := l.Keys[i].mark()
+	l.Keys = append(slices.DeleteFunc(l.Keys, func(key Key) bool { return key == mark || key.mark() == mark }), mark)
+	return true
+}
+
+// mark returns the row that says that a key is revoked. It has the form of a key whose
+// secret nobody has, so that a server of an earlier release still takes the file.
+func (k Key) mark() Key {
+	return markOf(chain.Digest("kestrel/revoked-api-key/v1", []chain.Hash{k.Hash}))
+}
+
+func markOf(hash chain.Hash) Key {
+	return Key{Name: "revoked." + hash.String()[:16], Hash: hash, Share: 1}
+}
+
+func (k Key) isMark() bool { return k == markOf(k.Hash) }
+
+// Marks returns those of the keys that were removed.
+func (l *List) Marks() (marks []chain.Hash) {
+	for _, key := range l.Keys {
+		if key.isMark() {
+			marks = append(marks, key.Hash)
+		}
+	}
+	return marks
+}
+
+// Sort parts the keys by whether they have one of the marks.
+func (l *List) Sort(marks []chain.Hash) (good, revoked []Key) {
+	for _, key := range l.Keys {
+		if slices.Contains(marks, key.mark().Hash) {
+			revoked = append(revoked, key)
+		} else if !key.isMark() {
+			good = append(good, key)
+		}
+	}
+	return good, revoked
 }
 
 // A Ring finds keys by their secrets. It looks up hashes, so its timing gives no secret away.
 type Ring struct{ byHash map[chain.Hash]*Key }
 
-// Ring returns the list's keys.
-func (l *List) Ring() *Ring {
+// NewRing returns one that knows some keys.
+func NewRing(keys []Key) *Ring {
 	ring := &Ring{map[chain.Hash]*Key{}}
-	for _, key := range l.Keys {
+	for _, key := range keys {
 		ring.byHash[key.Hash] = &key
 	}
 	return ring

@@ -87,6 +87,9 @@ func privately(dial dialFunc) dialFunc {
 
 func ipOf(address net.Addr) netip.Addr { return address.(*net.TCPAddr).AddrPort().Addr().Unmap() }
 
+// IsPrivate reports whether an address is of a network that no stranger can read.
+func IsPrivate(ip netip.Addr) bool { return checkPrivate(ip) == nil }
+
 func checkPrivate(ip netip.Addr) error {
 	if ip.IsLoopback() || ip.IsPrivate() || ip.IsLinkLocalUnicast() || sharedSpace.Contains(ip) {
 		return nil

@@ -31,7 +31,7 @@ type doorway struct {
 	client             *http.Client
 }
 
-func openDoorway(t *testing.T, need Need) *doorway {
+func openDoorway(t *testing.T, need Need, proxies ...string) *doorway {
 	d := &doorway{T: t, dir: t.TempDir(), list: apikey.List{Version: 1}, client: dial.HTTP()}
 	d.shop, d.operator = d.list.Add(apikey.Key{Name: "shop", Share: 5}), d.list.Add(apikey.Key{Name: "ops", Share: 1, Operator: true})
 	d.saveKeys()
@@ -39,8 +39,9 @@ func openDoorway(t *testing.T, need Need) *doorway {
 	dial.Trust(d.client, roots)
 	log, plain := slog.New(slog.DiscardHandler), must.Get(Listen("tcp", "127.0.0.1:0"))
 	d.server = &Server{Connections: 8, OperatorPaths: []string{"/metrics", "/{$}", "/ui/{file}"}, Log: log, Door: Door{
-		Gate:   must.Get(OpenGate(t.Context(), need, d.keysPath(), log)),
-		Secure: must.Get(ListenTLS(t.Context(), "127.0.0.1:0", certificate, key, log)),
+		Proxies: must.Get(ParseProxies(proxies)),
+		Gate:    must.Get(OpenGate(t.Context(), need, d.keysPath(), apikey.Memory{}, log)),
+		Secure:  must.Get(ListenTLS(t.Context(), "127.0.0.1:0", certificate, key, log)),
 	}}
 	d.plain, d.secure = plain.Addr().String(), d.server.Secure.Addr().String()
 	served := make(chan error)
@@ -220,5 +221,30 @@ func TestAKeysConnectionsOutlastAFloodFromItsOwnAddress(t *testing.T) {
 	defer d.server.open.mu.Unlock()
 	if kept := d.server.open.shares["the key shop"].used; kept < 6 {
 		t.Errorf("the key kept %d connections", kept)
+	}
+}
+
+func TestByDefaultAPublicAddressNeedsAKeyForTheOperatorsCalls(t *testing.T) {
+	t.Parallel()
+	usual, open := openDoorway(t, "", "127.0.0.1"), openDoorway(t, NeedNone, "127.0.0.1")
+	for _, c := range []struct {
+		door               *doorway
+		from, secret, path string
+		want               int
+	}{
+		{usual, "198.51.100.7", "", "/metrics", http.StatusUnauthorized},
+		{usual, "2001:db8::7", usual.shop, "/", http.StatusUnauthorized},
+		{usual, "198.51.100.7", usual.operator, "/metrics", http.StatusOK},
+		{usual, "198.51.100.7", "", "/v1/status", http.StatusOK},
+		{usual, "10.0.0.7", "", "/metrics", http.StatusOK},
+		{open, "198.51.100.7", "", "/metrics", http.StatusOK},
+	} {
+		request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, c.door.as(c.secret, c.path), nil))
+		request.Header.Set("X-Forwarded-For", c.from)
+		response := must.Get(c.door.client.Do(request))
+		response.Body.Close()
+		if response.StatusCode != c.want {
+			t.Errorf("%s got %d for %s, want %d", c.from, response.StatusCode, c.path, c.want)
+		}
 	}
 }

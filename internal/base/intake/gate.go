@@ -11,17 +11,19 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/base/apikey"
+	"harbor.example/kestrel/internal/base/dial"
 	"harbor.example/kestrel/internal/base/wait"
 )
 
 // A Need says which calls are refused without an API key. The probes never are.
 type Need string
 
-// The needs. The zero value is NeedNone.
+// The needs.
 const (
-	NeedNone     Need = "none"
-	NeedOperator Need = "operator" // the operator's calls need an operator's key
-	NeedAll      Need = "all"      // and the other calls need any key
+	NeedOfStrangers Need = "" // the operator's calls need an operator's key if they come from a public address
+	NeedNone        Need = "none"
+	NeedOperator    Need = "operator" // the operator's calls need an operator's key
+	NeedAll         Need = "all"      // and the other calls need any key
 )
 
 // A Gate knows callers by their API keys. The zero value knows none, and lets all pass.
@@ -31,7 +33,7 @@ type Gate struct {
 }
 
 // OpenGate reads a file of keys, which need not exist yet, and rereads it until ctx ends. It knows some more beside those.
-func OpenGate(ctx context.Context, need Need, path string, log *slog.Logger, more ...apikey.Key) (Gate, error) {
+func OpenGate(ctx context.Context, need Need, path string, revoked apikey.Memory, log *slog.Logger, more ...apikey.Key) (Gate, error) {
 	keys, err := reread(ctx, log, func(file reading, inForce *apikey.Ring) (*apikey.Ring, error) {
 		if file.err != nil && !errors.Is(file.err, fs.ErrNotExist) {
 			return nil, file.err
@@ -40,14 +42,24 @@ func OpenGate(ctx context.Context, need Need, path string, log *slog.Logger, mor
 			return nil, errors.New("the file is empty, as after a copy that failed; delete it to revoke every key")
 		}
 		list, err := apikey.Parse(path, file.contents[0])
-		list.Keys = append(list.Keys, more...)
-		return list.Ring(), err
+		if err != nil || len(list.Keys) == 0 {
+			return apikey.NewRing(more), err
+		}
+		marks, err := revoked.Recall(list.Marks())
+		if err != nil {
+			log.Warn("revoked API keys can't be remembered, so an older file could bring one back", "error", err)
+		}
+		good, back := list.Sort(marks)
+		for _, key := range back {
+			log.Warn("an old file lists an API key that was revoked, and it stays so", "file", path, "name", key.Name)
+		}
+		return apikey.NewRing(append(good, more...)), nil
 	}, path)
 	return Gate{need, keys}, err
 }
 
 // admit returns the request's key, if it has one.
-func (g Gate) admit(r *http.Request, isOperators bool) (key *apikey.Key, refusal *api.Error) {
+func (g Gate) admit(r *http.Request, isOperators, isStranger bool) (key *apikey.Key, refusal *api.Error) {
 	if g.keys == nil {
 		return nil, nil
 	}
@@ -57,7 +69,7 @@ func (g Gate) admit(r *http.Request, isOperators bool) (key *apikey.Key, refusal
 		}
 	}
 	switch {
-	case isOperators && (g.need == NeedOperator || g.need == NeedAll) && (key == nil || !key.Operator):
+	case isOperators && (g.need == NeedOperator || g.need == NeedAll || (g.need == NeedOfStrangers && isStranger)) && (key == nil || !key.Operator):
 		return nil, api.Refuse(api.CodeUnauthorized, "this call needs an operator's API key, as in https://NAME:KEY@HOST")
 	case g.need == NeedAll && key == nil:
 		return nil, api.Refuse(api.CodeUnauthorized, "this server needs an API key, as in https://NAME:KEY@HOST")
@@ -87,7 +99,7 @@ func (s *Server) pass(w http.ResponseWriter, r *http.Request, l *link) bool {
 	if !isOperators && AnswerPreflight(w, r) { // a browser sends no key with one
 		return false
 	}
-	key, refusal := s.Gate.admit(r, isOperators)
+	key, refusal := s.Gate.admit(r, isOperators, isOperators && s.isStranger(r, l))
 	if refusal != nil {
 		s.noteRefusal("API keys", l.source)
 		if !isOperators {
@@ -106,6 +118,14 @@ func (s *Server) pass(w http.ResponseWriter, r *http.Request, l *link) bool {
 		s.seat(l, l.keyed())
 	}
 	return true
+}
+
+func (s *Server) isStranger(r *http.Request, l *link) bool {
+	from := parseAddress(r.RemoteAddr)
+	if l.proxy {
+		from = s.Proxies.client(from, r.Header)
+	}
+	return from != parseAddress(l.conn.LocalAddr().String()) && !dial.IsPrivate(from)
 }
 
 // endIfRevoked lasts as long as one call, which for a stream has no bound.

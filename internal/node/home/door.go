@@ -11,6 +11,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/apikey"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/base/tomlfile"
 	"harbor.example/kestrel/internal/base/wholefile"
@@ -52,7 +53,8 @@ func (d doorConfig) check(c *tomlfile.Checker) {
 
 // OpenDoor reads what the API's settings name, and binds the address for TLS. The files are reread until ctx ends.
 func (n *Node) OpenDoor(ctx context.Context, log *slog.Logger) (intake.Door, error) {
-	return n.openDoor(ctx, n.Config.API.door(), log, apikey.Key{Name: "of the home", Hash: apikey.Hash(n.OwnAPIKey()), Share: 10, Operator: true})
+	revoked := n.revokedKeys(n.Key.Public(), n.Config.Witness, SignerDir)
+	return n.openDoor(ctx, n.Config.API.door(), revoked, log, apikey.Key{Name: "of the home", Hash: apikey.Hash(n.OwnAPIKey()), Share: 10, Operator: true})
 }
 
 // OwnAPIKey is an operator's, and is known to whoever can read the node's private key. Commands that are given the home use it.
@@ -73,14 +75,24 @@ func (a *Anchor) CopyAPIKeys(dir string) error {
 
 // OpenDoor is as a node's.
 func (a *Anchor) OpenDoor(ctx context.Context, log *slog.Logger) (intake.Door, error) {
-	return a.openDoor(ctx, a.Config.door(), log)
+	return a.openDoor(ctx, a.Config.door(), a.revokedKeys(a.Genesis.Anchor, a.Config.Witness, DataDir), log)
 }
 
-func (h *Home) openDoor(ctx context.Context, d doorConfig, log *slog.Logger, own ...apikey.Key) (door intake.Door, err error) {
+const revokedKeysDir = "revoked-keys"
+
+// revokedKeys has two places. The witness's outlasts a restore of the home, and the home's a reboot after that.
+func (h *Home) revokedKeys(server chain.Key, witness WitnessFolder, witnessed string) apikey.Memory {
+	return apikey.Memory{Server: server, Places: []func() (disk.Dir, error){
+		func() (disk.Dir, error) { return witness.Open(h.Path(witnessed)) },
+		func() (disk.Dir, error) { return disk.OS(h.Path(revokedKeysDir)) },
+	}}
+}
+
+func (h *Home) openDoor(ctx context.Context, d doorConfig, revoked apikey.Memory, log *slog.Logger, own ...apikey.Key) (door intake.Door, err error) {
 	if door.Proxies, err = intake.ParseProxies(d.proxies); err != nil {
 		return door, err
 	}
-	if door.Gate, err = intake.OpenGate(ctx, intake.Need(*d.needsKey), h.Path(APIKeysFile), log, own...); err != nil || d.tls == nil {
+	if door.Gate, err = intake.OpenGate(ctx, intake.Need(*d.needsKey), h.Path(APIKeysFile), revoked, log, own...); err != nil || d.tls == nil {
 		return door, err
 	}
 	if door.Secure, err = intake.ListenTLS(ctx, d.tls.Listen, h.Path(d.tls.Certificate), h.Path(d.tls.Key), log); err != nil {
