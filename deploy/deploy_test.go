@@ -82,3 +82,11 @@ func TestTheUnitsLetAHomeLinkToAnotherDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestTheUnitsOutlastAFaultOfAnyLength(t *testing.T) {
+	for _, unit := range []string{"kestrel.service", "kestrel-anchor.service"} {
+		if limit, restart := find(t, unit, `(?m)^StartLimitIntervalSec=(.+)`), find(t, unit, `(?m)^Restart=(.+)`); limit[0] != "0" || restart[0] != "always" {
+			t.Errorf("%s has StartLimitIntervalSec=%s and Restart=%s", unit, limit, restart)
+		}
+	}
+}

@@ -36,6 +36,10 @@ func TestANewPodTakesOnlyWhatChangedInItsSecret(t *testing.T) {
 		must.Pass(t, os.Remove(filepath.Join(dir, "volume/home/token")))
 		newPodHas("")
 		must.Pass(t, os.RemoveAll(filepath.Join(dir, "volume/home")))
+		write("secret/pod-0.keys.later.toml", "a later key")
 		newPodHas("replaced in the secret")
+		if _, err := os.Stat(filepath.Join(dir, "volume/home/keys/later.toml")); err != nil && strings.Contains(manifest, "anchor") {
+			t.Errorf("a member whose volume was lost lacks the anchor's later key: %v", err)
+		}
 	}
 }

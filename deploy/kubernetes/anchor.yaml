@@ -45,8 +45,8 @@ spec:
       initContainers:
         - name: home
           image: kestrel
-          # The secret holds each pod's files as POD.FILE. One that is as it was last taken stays out, or it would undo changes in the home.
-          command: [sh, -ec, 'for file in /secret/"$HOSTNAME".*; do name=${file#/secret/"$HOSTNAME".}; cmp -s "$file" "/volume/home/taken/$name" || for to in /volume/home /volume/home/taken; do install -D -m 600 "$file" "$to/$name"; sync "$to/$name"; done; done']
+          # The secret holds each pod's files as POD.FILE or POD.keys.FILE. One that is as it was last taken stays out, or it would undo changes in the home.
+          command: [sh, -ec, 'for file in /secret/"$HOSTNAME".*; do name=${file#/secret/"$HOSTNAME".}; case $name in keys.*) name=keys/${name#keys.};; esac; cmp -s "$file" "/volume/home/taken/$name" || for to in /volume/home /volume/home/taken; do install -D -m 600 "$file" "$to/$name"; sync "$to/$name"; done; done']
           volumeMounts: [{name: volume, mountPath: /volume}, {name: secret, mountPath: /secret}]
       containers:
         - name: anchor
