@@ -14,6 +14,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/backfill"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/node/httpapi"
@@ -82,6 +83,8 @@ func (n *node) openStore(ctx context.Context) error {
 		n.log.Warn("repaired the ledger's files", "cause", repair)
 	}
 	n.pool = pool.New(n.chainID, n.store, pool.DefaultLimit(n.home.Genesis.MaxBatch), n.home.Genesis.BlockInterval)
+	memory := intake.MemoryLimit()
+	n.pool.OpenAccountsUntil(func() bool { return httpapi.MemoryStatus{Ledger: n.store.MemoryBytes(), Limit: memory}.Full() })
 	return nil
 }
 

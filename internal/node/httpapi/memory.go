@@ -23,9 +23,15 @@ type MemoryStatus struct {
 	Limit uint64 `json:"limit_bytes"`
 }
 
-func (m MemoryStatus) low() bool {
-	return m.Limit > 0 && m.Ledger > m.Limit/100*ledgerPercent && m.Ledger+max(largestPool, m.Ledger/8) > m.Limit
+// wanted is the room that a node should have beside its ledger.
+func (m MemoryStatus) wanted() uint64 {
+	return min(m.Limit-m.Limit/100*ledgerPercent, max(largestPool, m.Ledger/8))
 }
+
+func (m MemoryStatus) low() bool { return m.Limit > 0 && m.Ledger+m.wanted() > m.Limit }
+
+// Full reports that more accounts would take the memory that the node needs to run.
+func (m MemoryStatus) Full() bool { return m.Limit > 0 && m.Ledger+m.wanted()/4*3 > m.Limit }
 
 func (s *server) memoryStatus() MemoryStatus {
 	return MemoryStatus{Ledger: s.Store.MemoryBytes(), Limit: s.MemoryLimit}

@@ -46,3 +46,18 @@ func TestTheDocumentedMemoryIsEnoughForTheLargestLedger(t *testing.T) {
 		t.Errorf("%+v is called low", m)
 	}
 }
+
+func TestNewAccountsStopAfterTheWarningAndBeforeTheMemoryEnds(t *testing.T) {
+	for limit := uint64(256 << 20); limit <= 1<<40; limit *= 2 {
+		warned, ending := MemoryStatus{Limit: limit}, MemoryStatus{Ledger: limit / 100 * 92, Limit: limit}
+		for !warned.low() {
+			warned.Ledger += limit / 100
+		}
+		if warned.Full() || !ending.Full() {
+			t.Errorf("in %d bytes, it is full at the warning: %t, and near the end: %t", limit, warned.Full(), ending.Full())
+		}
+	}
+	if (MemoryStatus{Ledger: 1}).Full() {
+		t.Error("an unknown limit counts as full")
+	}
+}

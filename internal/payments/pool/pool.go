@@ -58,6 +58,9 @@ type Pool struct {
 	scarce, paused  atomic.Bool
 	hadRoom         atomic.Bool
 	rationsOpenings atomic.Bool
+	// ledgerIsFull is what fillsMemory, which may be nil, last said.
+	ledgerIsFull atomic.Bool
+	fillsMemory  func() bool
 	// sweepsOwed counts the calls of FollowHead that no finished sweep has followed, and sweptFor is the time of the last.
 	sweepsOwed, sweptFor atomic.Int64
 	rules                atomic.Pointer[chain.LedgerRules]

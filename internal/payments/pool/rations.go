@@ -46,7 +46,9 @@ func (p *Pool) OfferedRation(parent, at chain.Time, ownersOverdraw bool) ledger.
 	if ownersOverdraw {
 		ration.Overdrafts = between(chain.Time(p.overdraftsPerSecond() / offeredPart))
 	}
-	if p.Scarce() {
+	if p.ledgerIsFull.Load() {
+		ration.Openings = 0
+	} else if p.Scarce() {
 		ration.Openings = between(chain.Time(max(1, p.Rules().NewAccounts/offeredPart)))
 	}
 	return ration
@@ -68,10 +70,15 @@ func (p *Pool) rationSeconds() float64 { return 2 * max(savedFor, p.BlockInterva
 
 // followOpenings takes in the ledger's growth.
 func (p *Pool) followOpenings(dated chain.Time) {
+	full := p.fillsMemory != nil && p.fillsMemory()
+	p.ledgerIsFull.Store(full)
 	// A lone owner reaches the chain's whole rate with this much plenty, so no line leaves more, and the burst must be larger.
 	steady := p.rationSeconds() * p.openingsPerSecond()
 	p.openings.observe(dated, p.head.HeadSize(), p.openingsPerSecond(), max(openingBurst, 2*steady))
-	p.openings.mayQueue = p.openings.plenty < 1.5*steady
+	if full {
+		p.openings.plenty = 0
+	}
+	p.openings.mayQueue = full || p.openings.plenty < 1.5*steady
 	p.scarce.Store(p.openings.plenty <= 0)
 	// A line that left all at once would end the plenty with one batch, and the rest of it would be spread for nothing.
 	// So it stays a line, which moves as fast as the plenty allows.
@@ -81,7 +88,15 @@ func (p *Pool) followOpenings(dated chain.Time) {
 // queuesToOpen reports that a payment opens an account while owners may have lines for that.
 func (p *Pool) queuesToOpen(e *entry) bool { return p.openings.mayQueue && p.opens(&e.Payment) }
 
-func (p *Pool) openingsPerSecond() float64 { return float64(p.Rules().NewAccounts) }
+func (p *Pool) openingsPerSecond() float64 {
+	if p.ledgerIsFull.Load() {
+		return 0
+	}
+	return float64(p.Rules().NewAccounts)
+}
+
+// OpenAccountsUntil ends the ration of new accounts for as long as the ledger fills the node's memory. Call it before all else.
+func (p *Pool) OpenAccountsUntil(fillsMemory func() bool) { p.fillsMemory = fillsMemory }
 
 // Scarce reports that new accounts are rationed.
 func (p *Pool) Scarce() bool { return p.scarce.Load() }

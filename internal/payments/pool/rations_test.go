@@ -136,3 +136,26 @@ func TestASmallOwnersLineOfOverdraftsMovesByWhatPaymentsEarn(t *testing.T) {
 		t.Errorf("%d overdrafts still wait after 5 s", left)
 	}
 }
+
+func TestNoAccountOpensWhileTheLedgerFillsTheMemory(t *testing.T) {
+	const room = 100
+	r := newRig(t, roomy)
+	r.closed[key(-1)] = true
+	r.OpenAccountsUntil(func() bool { return r.opened >= room })
+	r.Prune(0, 0)
+	r.opened += room
+	r.Prune(0, 0)
+	other := pay(2, 0)
+	other.To = key(3)
+	r.hand(0, append(run(1, 0, 1000), other)...)
+	var cut []chain.Payment
+	for now := chain.Time(1000); now < 60_000; now += 1000 {
+		next := r.cut(now, roomy)
+		cut = append(cut, next...)
+		r.block(now, next...)
+	}
+	expect(t, cut, other)
+	if owners, offered := r.RationOf(Shares{1, 1}), r.OfferedRation(0, 60_000, false); owners.Openings != 0 || offered.Openings != 0 {
+		t.Errorf("a batch may take %+v from an owner, and %+v besides", owners, offered)
+	}
+}
