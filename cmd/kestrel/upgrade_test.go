@@ -49,6 +49,10 @@ func TestHomesOfTheFourthReleaseGoOnAsTheSameChain(t *testing.T) {
 	goOnFrom(t, "testdata/released-homes-4.tar.gz")
 }
 
+func TestHomesOfTheFifthReleaseGoOnAsTheSameChain(t *testing.T) {
+	goOnFrom(t, "testdata/released-homes-5.tar.gz")
+}
+
 func goOnFrom(t *testing.T, homes string) {
 	cluster(t)
 	dir := t.TempDir()

@@ -60,6 +60,9 @@ func (c *groupStatus) Run(ctx context.Context) error {
 	} else {
 		err = printGroup(status.Group, status.Waiting)
 	}
+	if err == nil && c.Check && status.TokenRevoked {
+		return errors.New("the anchor's home has a revoked operator's token, so it accepts none; write the newest to each member's home, and restart them in turn")
+	}
 	if err == nil && c.Check && (status.Waiting != "" || status.Group.TokensDiffer() || status.Group.ClocksDiffer() || logsDiffer(status.Group) || status.Group.Voting() < len(status.Group.Members)) {
 		return errors.New("the group is not whole")
 	}

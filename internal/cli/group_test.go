@@ -25,3 +25,14 @@ func TestTheGroupsCheckFailsOnAWrongClock(t *testing.T) {
 		anchor.Close()
 	}
 }
+
+func TestTheGroupsCheckFailsOnARevokedToken(t *testing.T) {
+	for _, revoked := range []bool{false, true} {
+		status := remote.Status{TokenRevoked: revoked, Group: &api.AnchorGroup{Leader: "a", Members: []api.AnchorMember{{Name: "a", Voting: true}}}}
+		anchor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(status) }))
+		if err := (&groupStatus{Anchor: anchor.URL, Check: true}).Run(t.Context()); (err != nil) != revoked {
+			t.Errorf("revoked: %t; got %v", revoked, err)
+		}
+		anchor.Close()
+	}
+}
