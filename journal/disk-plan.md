@@ -11,7 +11,7 @@ Two pure functions decide everything. No threshold has moved.
 - `budget` in `internal/replica/upkeep` turns the free room into what the node gives up, and into a `Room` for the store. Snapshots have the lowest line, so nothing that a node stops can block one.
 - `plan` in `internal/payments/store` picks every write of a snapshot, from the `Room` and the files' sizes. Damage comes first. Then comes what frees more than it writes. A node is *stalled* if it would refuse payments even with all final, and then any write will do that fits and frees something.
 
-A stalled node can't go round in circles, since it takes no payments and each step uses up its own reason. A new base leaves no account outside it. A merge leaves nothing stale, and nor do 32 ordinary snapshots. Any snapshot leaves no history unsaved. What remains is a base, each changed account once, and the room for the next snapshot, which is [the room that the manual asks for](../docs/storage.md#when-room-runs-short).
+A stalled node can't go round in circles, since it takes no payments and each step uses up its own reason. A new base leaves no account outside it. A merge leaves nothing stale, and nor do two cycles of ordinary snapshots. Any snapshot leaves no history unsaved. What remains is a base, each changed account once, and the room for the next snapshot, which is [the room that the manual asks for](../docs/storage.md#when-room-runs-short).
 
 One step is still refused: a first base, while the history that it frees is less than the room that it makes the node keep. It would turn a node that votes into one that is full. Such a disk is under the documented size.
 
@@ -27,7 +27,9 @@ None of the losers was built.
 | | Merge, as before | That needs room for all changes, and a patch only for the damage. |
 | A snapshot on offer | Keep its room while it is being fetched | Batches that take that room can go when it is saved, so nothing need be kept. |
 
-## A wrong guess
+## Wrong guesses
+
+One cycle of 32 snapshots was thought to leave nothing stale, and the first test of that failed. A small ledger's cycle lengthens as it grows, which shifts the turns, so some runs are restated twice. A second cycle clears those.
 
 The first sweep of disk sizes failed at its small end. The ledger's files were as small as they could be, and the copy of the anchor's log had taken the room. That log is pruned only after 70 minutes, so the test and the manual now count it apart.
 
