@@ -241,7 +241,8 @@ func TestByDefaultAPublicAddressNeedsAKeyForTheOperatorsCalls(t *testing.T) {
 	} {
 		request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, c.door.as(c.secret, c.path), nil))
 		request.Header.Set("X-Forwarded-For", c.from)
-		response := must.Get(c.door.client.Do(request))
+		response, err := c.door.client.Do(request)
+		must.Pass(t, err)
 		response.Body.Close()
 		if response.StatusCode != c.want {
 			t.Errorf("%s got %d for %s, want %d", c.from, response.StatusCode, c.path, c.want)
