@@ -51,7 +51,9 @@ func (n *node) makeRoom(ctx context.Context, measure func() (replica.Disk, error
 		case tries%shedEveryTries == 0 && disk.Free < max(leastRoom, disk.Margin()/4):
 			n.log.Warn("the disk is nearly full, so this node deletes its oldest history", "free", disk.Free)
 			limit, err := n.store.Shed(store.Room{Lacking: disk.Margin()})
-			if err != nil {
+			if errors.Is(err, store.ErrFlawed) {
+				n.log.Warn("found damage in the ledger's files", "cause", err)
+			} else if err != nil {
 				return err
 			}
 			owed, err := mayBeOwed()

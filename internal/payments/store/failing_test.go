@@ -123,3 +123,49 @@ func TestNoFailedCallOnASnapshotHeadOrIndexCostsTheLedgerOrTheProcess(t *testing
 		}
 	}
 }
+
+func TestAStartThatFindsNoSoundSnapshotShedsNone(t *testing.T) {
+	w := orderWorld(t, 60, 3)
+	_, start, line := w.aged(t, 12)
+	lost := 0
+	for calls, struck := int64(0), true; struck; calls++ {
+		memory := start.Clone()
+		dir := &failingDir{Dir: memory}
+		dir.left.Store(calls)
+		b := must.Get(w.openBare(dir))
+		if b.Bare() {
+			lost++
+		}
+		limit, err := b.Shed(Room{Free: 1 << 30, Lacking: 1 << 30, Stalled: true})
+		must.Pass(t, unlessFlawed(err), b.Prune(limit, nil))
+		b = must.Get(w.openBare(memory))
+		must.Pass(t, b.Finalize(line[12].block()))
+		w.wantState(t, b.Final, line[12])
+		struck = dir.struck.Load() != nil
+	}
+	if lost == 0 {
+		t.Error("every start had a ledger")
+	}
+}
+
+func TestNoFailedCallOnAFetchedSnapshotStopsTheNode(t *testing.T) {
+	w := orderWorld(t, 60, 3)
+	peer, start, line := w.aged(t, 3)
+	start = start.Clone()
+	tip := w.snapshotChild(t, peer, line[3])
+	for calls, struck := int64(0), true; struck; calls++ {
+		memory := start.Clone()
+		dir := &failingDir{Dir: memory}
+		dir.left.Store(-1)
+		b := w.open(t, dir)
+		dir.left.Store(calls)
+		err := b.Restore(fetch(t, b, peer, tip.block()), Shortfall{})
+		if errors.Is(err, ErrFlawed) {
+			w.wantState(t, b.Final, line[3])
+			err = b.Restore(fetch(t, b, peer, tip.block()), Shortfall{})
+		}
+		must.Pass(t, err)
+		w.wantState(t, w.open(t, memory).Final, tip)
+		struck = dir.struck.Load() != nil
+	}
+}

@@ -26,7 +26,15 @@ func flawIfDamage(err error) error {
 	return err
 }
 
-// Damaged reports that a snapshot was found damaged. Until SaveSnapshot has mended that, no served snapshot or copy goes.
+// unlessDamage is for deleting files that nothing rests on. The next start names any that is left.
+func unlessDamage(err error) error {
+	if isDamage(err) {
+		return nil
+	}
+	return err
+}
+
+// Damaged reports that a snapshot was found damaged. Until SaveSnapshot or Restore has mended that, no served snapshot or copy goes.
 func (b *Store) Damaged() bool { return b.unmended.Load() != nil }
 
 func (b *Store) noteUnmended(damage error) {

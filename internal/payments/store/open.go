@@ -135,6 +135,7 @@ func (b *Store) loadFinal(names []string, borrowed bool, g *chain.Genesis) error
 		}
 		if lost || (b.Bare() && newest > 0) {
 			b.repairs = append(b.repairs, errStateLost)
+			b.noteUnmended(errStateLost) // the files may be the last, and may yet be read
 			if err := disk.Replace(b.snapshots.dir, borrowedMark, disk.Bytes(nil)); err != nil {
 				return err
 			}

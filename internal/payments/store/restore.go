@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -56,7 +57,7 @@ func (b *Store) writeAndBuild(d *Download, loader *ledger.Loader, w io.Writer, m
 }
 
 // Restore makes a finished download both states and the only snapshot, and uses
-// it up. It returns ErrSettled if the final state has got as far by itself, or ErrNoRoom.
+// it up. It returns ErrSettled if the final state has got as far by itself. After ErrNoRoom or ErrFlawed the states are as they were.
 func (b *Store) Restore(d *Download, short Shortfall) error {
 	b.saving.Lock()
 	defer b.saving.Unlock()
@@ -79,9 +80,9 @@ func (b *Store) Restore(d *Download, short Shortfall) error {
 	switch {
 	case d.finishFile(b.chainID):
 		state, err = b.build(loader, d.batch)
-		err = errors.Join(err, b.snapshots.adopt(snapshotName{d.block.Height, d.block.Tip.Seq}))
+		err = cmp.Or(err, flawIfDamage(b.snapshots.adopt(snapshotName{d.block.Height, d.block.Tip.Seq})))
 	case short.Bytes <= 0:
-		err = noRoomIfFull(save())
+		err = flawIfDamage(noRoomIfFull(save()))
 	default:
 		d.state, err = b.build(loader, d.batch)
 		if err != nil {
@@ -99,7 +100,7 @@ func (b *Store) Restore(d *Download, short Shortfall) error {
 		return err
 	}
 	// Nobody could sync on from an older snapshot: the batches between are missing.
-	return errors.Join(b.copies.clear(), b.snapshots.keepServed(1))
+	return unlessDamage(errors.Join(b.copies.clear(), b.snapshots.keepServed(1)))
 }
 
 // install makes both states the one after an anchored block. A borrowed head that is further on stays.

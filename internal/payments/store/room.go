@@ -75,7 +75,7 @@ func (b *Store) saveOverSettled(d *Download, short Shortfall, save func() error)
 		return fmt.Errorf("%w, by %d bytes", ErrNoRoom, lacking)
 	}
 	if err := disk.Replace(b.snapshots.dir, borrowedMark, disk.Bytes(nil)); err != nil {
-		return noRoomIfFull(err)
+		return flawIfDamage(noRoomIfFull(err))
 	}
 	if err := b.saveSettled(files[:count], short.Spared); err != nil {
 		return noRoomIfFull(err)
@@ -84,7 +84,7 @@ func (b *Store) saveOverSettled(d *Download, short Shortfall, save func() error)
 		return err
 	}
 	if short.Bytes > 0 {
-		if err := errors.Join(b.copies.clear(), b.snapshots.clear()); err != nil {
+		if err := unlessDamage(errors.Join(b.copies.clear(), b.snapshots.clear())); err != nil {
 			return err
 		}
 	}

@@ -37,7 +37,7 @@ func (f *Fetcher) install(snapshot *store.Download) {
 		short := f.Upkeep.Shortfall()
 		f.Jobs.Run(jobs.Ledger, "install a snapshot", func() error {
 			err := f.Store.Restore(snapshot, short)
-			if errors.Is(err, store.ErrNoRoom) || errors.Is(err, store.ErrUnfinished) {
+			if errors.Is(err, store.ErrNoRoom) || errors.Is(err, store.ErrFlawed) || errors.Is(err, store.ErrUnfinished) {
 				unwritten, err = err, nil
 			}
 			return err
@@ -48,7 +48,7 @@ func (f *Fetcher) install(snapshot *store.Download) {
 			}
 			f.CatchUp.Installed()
 			if unwritten != nil {
-				f.Log.Warn("a fetched snapshot did not fit, so this node stays behind until there is room", "cause", unwritten)
+				f.Log.Warn("a fetched snapshot did not fit, or the disk failed, so this node stays behind until it can save one", "cause", unwritten)
 				f.Upkeep.DidNotFit()
 				return
 			}
