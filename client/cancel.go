@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -21,64 +20,23 @@ func (w *Wallet) Cancel(ctx context.Context, keys ...string) ([]Outcome, error) 
 	entries := make([]*book.Entry, len(keys))
 	err := w.shelf.Try(ctx, func(b *book.Book) error {
 		for i, key := range keys {
-			if booked := bookedOrder(b, key); booked != nil {
-				key = booked.Key
-			} else if key = plain(key); book.IsMistyped(key) {
+			entries[i] = &book.Entry{Key: key, Placed: book.MadeDate(book.Plain(key))}
+			if booked := bookedOrder(b, key); booked != nil && booked.Payroll != "" {
+				entries[i] = booked
+			} else if booked != nil {
+				entries[i].Placed = booked.Placed
+			} else if key = book.Plain(key); b.IsMistyped(key) {
 				return fmt.Errorf("nothing was cancelled: %w", mistyped(key))
-			} else if book.MadeDate(key) == 0 {
+			} else if entries[i].Placed == 0 {
 				return fmt.Errorf("%w as %q, so nothing was cancelled", ErrNoOrder, key)
 			}
-			entries[i] = b.Latest(&book.Entry{Key: key, Placed: book.MadeDate(key)})
 		}
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	outcomes, err := w.voidEverySpelling(ctx, entries)
-	for i, o := range outcomes {
-		// An earlier release on another device signs the spelling that it is given.
-		if given, e := keys[i], entries[i]; o.State == Cancelled && e.Payroll == "" && given != e.Key && given != plain(given) {
-			err = cmp.Or(err, w.voidAs(ctx, given, e.Placed, &outcomes[i]))
-		}
-	}
-	return outcomes, err
-}
-
-// voidAs ends a cancelled order under one more spelling, whose outcome is then the order's.
-func (w *Wallet) voidAs(ctx context.Context, key string, placed uint64, outcome *Outcome) error {
-	outcomes, err := w.void(ctx, []*book.Entry{{Key: key, Placed: placed}})
-	if outcomes != nil {
-		*outcome = outcomes[0]
-	}
-	return err
-}
-
-func (w *Wallet) voidEverySpelling(ctx context.Context, entries []*book.Entry) ([]Outcome, error) {
-	outcomes, err := w.void(ctx, entries)
-	return outcomes, cmp.Or(err, w.voidPlain(ctx, entries, outcomes))
-}
-
-// voidPlain follows up the cancels of orders that an earlier release signed under another spelling than other devices now would.
-func (w *Wallet) voidPlain(ctx context.Context, entries []*book.Entry, outcomes []Outcome) (err error) {
-	for i, o := range outcomes {
-		if o.State == Cancelled && o.Key != plain(o.Key) {
-			err = cmp.Or(err, w.voidAs(ctx, plain(o.Key), entries[i].Placed, &outcomes[i]))
-		}
-	}
-	return err
-}
-
-// followCancel voids what an earlier release signed under another spelling, if the plain one is cancelled. It has an entry even with an error.
-func (w *Wallet) followCancel(ctx context.Context, e *book.Entry) (*book.Entry, error) {
-	if e.Key == plain(e.Key) || !e.State.Live() {
-		return e, nil
-	} else if state, err := w.lookUpPlain(ctx, e); err != nil || state != Cancelled {
-		return e, err
-	}
-	_, err := w.void(ctx, []*book.Entry{e})
-	unread := w.shelf.LastUse(ctx, func(b *book.Book) { e = b.Latest(e) })
-	return e, cmp.Or(err, unread)
+	return w.void(ctx, entries)
 }
 
 // CancelOrder ends an order by its Key and Placed, whoever has signed for it or will. A void races its payments, and costs the fee if it wins.
@@ -86,54 +44,81 @@ func (w *Wallet) followCancel(ctx context.Context, e *book.Entry) (*book.Entry, 
 func (w *Wallet) CancelOrder(ctx context.Context, order Order) (Outcome, error) {
 	if err := order.checkName(); err != nil {
 		return Outcome{}, err
-	} else if order.Key == "" || bookKeys.MatchString(plain(order.Key)) {
+	} else if order.Key == "" || bookKeys.MatchString(book.Plain(order.Key)) {
 		return Outcome{}, fmt.Errorf("%w as %q", ErrNoOrder, order.Key)
 	}
-	key, err := w.spell(ctx, Order{Key: order.Key, Placed: order.Placed, IfHeld: PayAnyway})
-	if err != nil {
+	var doubted bool
+	if err := w.shelf.Use(ctx, func(b *book.Book) { doubted = isDoubted(b, order) }); err != nil {
+		return Outcome{}, err
+	} else if err := w.checkTyping(ctx, order, doubted); err != nil {
 		return Outcome{}, err
 	}
-	// A payment may be on its way under the plain spelling, or from an earlier release under the given one.
-	var outcomes []Outcome
-	for _, key := range distinct(key, plain(key), order.Key) {
-		if outcomes, err = w.void(ctx, []*book.Entry{{Key: key, Placed: order.date()}}); outcomes == nil {
-			return Outcome{}, err
-		} else if err != nil || outcomes[0].State != Cancelled {
-			break
-		}
+	outcomes, err := w.void(ctx, []*book.Entry{{Key: order.Key, Placed: order.date()}})
+	if outcomes == nil {
+		return Outcome{}, err
 	}
 	return outcomes[0], err
 }
 
 func (w *Wallet) void(ctx context.Context, entries []*book.Entry) ([]Outcome, error) {
-	if err := w.shelf.Try(ctx, func(b *book.Book) error { return beginVoids(b, entries) }); err != nil {
+	var orders []identity
+	if err := w.shelf.Try(ctx, func(b *book.Book) (err error) {
+		orders, err = beginVoids(b, entries)
+		return err
+	}); err != nil {
 		return nil, err
 	}
-	return w.runErrands(ctx, entries, toCancel, Final)
+	return w.runErrands(ctx, entries, toCancel, Final, func(ctx context.Context, i int, e *errand) error {
+		if e.entry = orders[i].leading(); e.entry.Payroll == "" {
+			if err := e.identify(ctx, orders[i]); err != nil {
+				return err
+			}
+			return e.finish(ctx)
+		} else if e.entry.State == Paid {
+			return nil
+		}
+		namesake, err := e.voidNamesake(ctx)
+		if err == nil { // the book's row ends last, so a cancel that is cut short stays pending
+			err = e.voidRow(ctx, e.present())
+		}
+		e.entry = append(namesake, e.entry).leading()
+		return err
+	})
 }
 
-// beginVoids puts the book's copies in the entries' places. It changes none if any has other terms there.
-func beginVoids(b *book.Book, entries []*book.Entry) error {
+// beginVoids notes some orders' cancels, under all their spellings. It notes none if any has other terms in the book.
+func beginVoids(b *book.Book, entries []*book.Entry) (orders []identity, err error) {
 	for _, asked := range entries {
-		if err := b.Latest(asked).DiffersFrom(asked); err != nil {
-			return err
+		id := identityOf(b, asked)
+		if err := id.leading().DiffersFrom(asked); err != nil {
+			return nil, err
+		}
+		orders = append(orders, id)
+	}
+	for _, id := range orders {
+		for i, e := range id {
+			if e.IsCancelledByNonce() {
+				e = e.Reopened(e.Attempt)
+			}
+			if id[i] = e.ToBeCancelled(); e.HasTerms() && (e.Number != 0 || id.leading().State != Paid) {
+				id[i] = b.Put(id[i])
+			}
 		}
 	}
-	for i, asked := range entries {
-		e := b.Latest(asked)
-		if e.IsCancelledByNonce() {
-			e = e.Reopened(e.Attempt)
-		}
-		entries[i] = e.ToBeCancelled()
-		if e.HasTerms() {
-			entries[i] = b.Put(entries[i])
-		}
+	return orders, nil
+}
+
+// finish is start, but lets the order lapse if a reset has undone its payer's account.
+func (e *errand) finish(ctx context.Context) error {
+	err := e.start(ctx)
+	if e.glanced.Load() == nil && nodes.HasCode(err, api.CodeUnknownSender) {
+		return e.lapseUnopened(ctx, err)
 	}
-	return nil
+	return err
 }
 
 // runErrands returns every order's outcome, and the first error.
-func (w *Wallet) runErrands(ctx context.Context, entries []*book.Entry, aim aim, want Firmness) ([]Outcome, error) {
+func (w *Wallet) runErrands(ctx context.Context, entries []*book.Entry, aim aim, want Firmness, run func(context.Context, int, *errand) error) ([]Outcome, error) {
 	outcomes := make([]Outcome, len(entries))
 	var errands errgroup.Group
 	errands.SetLimit(nodes.CallsAtOnce)
@@ -141,18 +126,9 @@ func (w *Wallet) runErrands(ctx context.Context, entries []*book.Entry, aim aim,
 	defer release()
 	present := sync.OnceValue(func() keeper.Present { return w.keeper.Present(ctx) })
 	for i, entry := range entries {
-		errands.Go(func() (err error) {
+		errands.Go(func() error {
 			e := &errand{teller: &w.teller, aim: aim, want: want, entry: entry, present: present}
-			if entry.Payroll != "" && entry.State != Paid && (aim == toCancel || (aim != toRead && entry.State == Cancelling)) {
-				e.aim = toCancel
-				err = e.voidRow(ctx, present())
-			} else if !entry.State.Closed() {
-				if err = cmp.Or(w.glance(ctx), w.awaitDate(ctx, entry.Placed)); err == nil {
-					err = e.run(ctx)
-				} else if nodes.HasCode(err, api.CodeUnknownSender) {
-					err = e.lapseUnopened(ctx, err)
-				}
-			}
+			err := run(ctx, i, e)
 			outcomes[i] = e.outcome(time.Time{})
 			return err
 		})

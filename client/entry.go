@@ -53,7 +53,9 @@ type Entry struct {
 }
 
 // In reports whether the order is a row of a payroll.
-func (e *Entry) In(payroll string) bool { return payroll != "" && plain(e.Payroll) == plain(payroll) }
+func (e *Entry) In(payroll string) bool {
+	return payroll != "" && book.Plain(e.Payroll) == book.Plain(payroll)
+}
 
 func entryOf(e *book.Entry) Entry {
 	return Entry{

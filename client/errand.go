@@ -41,6 +41,16 @@ type errand struct {
 // errEnded is a node's word that the posted payment can't decide its order. Only a sight can bear that out.
 var errEnded = errors.New("it says that the payment can enter no more, and proves nothing")
 
+// start is run for a caller that has not glanced. It asks nobody if the order is closed.
+func (e *errand) start(ctx context.Context) error {
+	if e.entry.State.Closed() {
+		return nil
+	} else if err := cmp.Or(e.glance(ctx), e.awaitDate(ctx, e.entry.Placed)); err != nil {
+		return err
+	}
+	return e.run(ctx)
+}
+
 // run sees the order through. The caller has glanced, unless it only reads.
 func (e *errand) run(ctx context.Context) error {
 	e.Pace = e.client.nodes.NewPace()

@@ -38,10 +38,8 @@ func (w *Wallet) checkEscrow(ctx context.Context, order Order) error {
 	} else if books, err := w.client.Escrow(ctx); err != nil || (books.On && books.MaxOutflow != 0) {
 		return err
 	} else if order.Key != "" {
-		for _, order.Key = range spellings(order.Key) {
-			if state, err := w.lookUp(ctx, order); !nodes.HasCode(err, api.CodeUnknownSender) && (err != nil || state != Recorded) {
-				return err
-			}
+		if found, err := w.findEnded(ctx, order.entry(), spellings(order.Key)); !nodes.HasCode(err, api.CodeUnknownSender) && (err != nil || found != nil) {
+			return err
 		}
 	}
 	return fmt.Errorf("this call has sent nothing: %w", ErrEscrowClosed)

@@ -30,12 +30,7 @@ func (s story) oughtToHaveGot(order Order, want ...uint64) {
 	openbug.Expect(s, wrong)
 }
 
-func TestOpenAnOrderOfTheLastReleasePaysAgainUnderItsPlainSpelling(t *testing.T) {
-	tell(t, "while another device's payment is on its way", func(s story) {
-		order := invoice(1).as(decomposed)
-		s.signsAsGiven(order.entry())
-		s.oughtToHaveGot(order, 1)
-	})
+func TestOpenAnOrderThatTheLastReleasePaidWithPaddingIsNotGuessed(t *testing.T) {
 	tell(t, "if it is repeated without its padding", func(s story) {
 		s.signsAsGiven(new(invoice(1).as("a ")).entry())
 		s.lets(1)

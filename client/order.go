@@ -9,8 +9,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"golang.org/x/text/unicode/norm"
-
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/client/internal/keeper"
@@ -86,7 +84,7 @@ func (o *Order) checkGiven(badPayee error) error {
 }
 
 func (o *Order) checkName() error {
-	key := plain(o.Key)
+	key := book.Plain(o.Key)
 	made := book.MadeDate(key)
 	switch {
 	case min(len(o.Key), len(key)) > maxKeyBytes || !utf8.ValidString(key) || strings.ContainsFunc(key, unicode.IsControl) || (key == "" && o.Key != ""):
@@ -107,7 +105,7 @@ func checkDate(placed time.Time) error {
 }
 
 // date returns the order's in Unix seconds, or 0.
-func (o *Order) date() uint64 { return max(book.MadeDate(plain(o.Key)), book.Seconds(o.Placed)) }
+func (o *Order) date() uint64 { return max(book.MadeDate(book.Plain(o.Key)), book.Seconds(o.Placed)) }
 
 func (o *Order) entry() *book.Entry {
 	return &book.Entry{Key: o.Key, State: Recorded, Placed: o.date(), To: o.To, Amount: o.Amount, Reference: o.Reference}
@@ -127,6 +125,3 @@ func payeesOf(orders []Order) []chain.Key {
 	}
 	return payees
 }
-
-// plain returns the spelling of an ID or a name that wallets sign.
-func plain(name string) string { return norm.NFC.String(strings.TrimSpace(name)) }

@@ -11,8 +11,8 @@ import (
 // outcomeOf says what is known of an order. It has a status only if that is anchored, or was proven in this call.
 func outcomeOf(e *book.Entry, chainID chain.Hash, proof *Outcome) (o Outcome) {
 	switch {
-	case e.Unproven:
-		return Outcome{Key: e.Key, State: Unverified}
+	case e.Unproven || e.Forwarded():
+		return Outcome{Key: e.Key, State: e.Shown()}
 	case proof != nil && book.Same(proof.Payment, e.Payment) && (e.State.Live() || proof.Receipt.Status.Settled()):
 		o = *proof
 	case e.Receipt != nil && e.Receipt.Status.Settled():

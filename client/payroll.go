@@ -53,6 +53,9 @@ type Payroll struct {
 	Sending func([]PayrollOutcome) error
 	// Progress, if set, is told of each order's outcome as it becomes known, one call at a time.
 	Progress func(order int, outcome PayrollOutcome)
+
+	// given is Name as the caller spelled it.
+	given string
 }
 
 // A PayrollOutcome is that of a row's latest payment. Payment is nil if none is known, and has no signature if another
@@ -128,7 +131,7 @@ func (p *Payroll) check() error {
 
 func checkPayrollName(name, source string) error {
 	switch {
-	case plain(name) == "":
+	case book.Plain(name) == "":
 		return errors.New("a payroll needs a name, by which a later run is known")
 	case !utf8.ValidString(name) || !utf8.ValidString(source) || strings.Contains(name, "\x00"): // the book would save another name, and find no rows under this one
 		return fmt.Errorf("the payroll's name %.40q or its source %.40q is not UTF-8 text", name, source)

@@ -46,8 +46,8 @@ func (w *Wallet) StateOf(ctx context.Context, key string) (state State, err erro
 // Rows returns a payroll's orders in any state, oldest first. It reads only the book.
 func (w *Wallet) Rows(ctx context.Context, payroll string) (rows []Entry, err error) {
 	err = w.shelf.Use(ctx, func(b *book.Book) {
-		payroll, _ = bookedPayroll(b, payroll)
-		for _, e := range b.Entries(func(e *book.Entry) bool { return e.In(payroll) }) {
+		names := bookedNames(b, payroll)
+		for _, e := range b.Entries(func(e *book.Entry) bool { return e.In(payroll) || slices.Contains(names, e.Payroll) }) {
 			rows = append(rows, entryOf(e))
 		}
 	})
@@ -78,16 +78,42 @@ func (w *Wallet) refresh(ctx context.Context, test func(*book.Entry) bool) error
 		return err
 	}
 	for name, entries := range open {
-		var failed error
 		if name == "" {
-			_, failed = w.runErrands(ctx, entries, toRead, Final)
+			_, failed := w.runErrands(ctx, entries, toRead, Final, w.refreshOrder)
+			err = cmp.Or(err, failed)
 		} else {
-			failed = newPayrun(&w.teller, entries, toRead, Final).run(ctx)
+			err = cmp.Or(err, w.refreshRows(ctx, name, entries))
 		}
-		_, respelled, unread := w.partRespelled(ctx, entries)
-		err = cmp.Or(err, failed, unread, w.forgetLapsed(ctx, respelled))
 	}
 	return err
+}
+
+// follow is finish, and goes on under the plain spelling if it meets a forward.
+func (e *errand) follow(ctx context.Context) error {
+	former := e.entry
+	if err := e.finish(ctx); err != nil || !e.entry.Forwarded() {
+		return err
+	}
+	*e = errand{teller: e.teller, aim: toRead, want: Final, entry: former.Spelled(book.Plain(former.Key)), present: e.present}
+	return e.finish(ctx)
+}
+
+func (w *Wallet) refreshOrder(ctx context.Context, _ int, e *errand) error {
+	if err := e.follow(ctx); err != nil || e.entry.State != Lapsed || w.glanced.Load() == nil {
+		return err
+	} else if ended, err := w.endedElsewhere(ctx, e.entry); !ended {
+		return err
+	}
+	return w.forgetLapsed(ctx, []*book.Entry{e.entry})
+}
+
+func (w *Wallet) refreshRows(ctx context.Context, name string, rows []*book.Entry) error {
+	if err := newPayrun(&w.teller, rows, toRead, Final).run(ctx); err != nil {
+		return err
+	} else if all, err := w.namings(ctx, name, rows[0].Placed); err != nil || all.chosen() == name {
+		return err
+	}
+	return w.forgetLapsed(ctx, rows)
 }
 
 func (w *Wallet) forgetLapsed(ctx context.Context, entries []*book.Entry) error {
@@ -162,32 +188,56 @@ func (w *Wallet) resumeOrders(ctx context.Context, want Firmness) (outcomes []Ou
 		return nil, err
 	}
 	keep := func(more []Outcome, failed error) { outcomes, err = append(outcomes, more...), cmp.Or(err, failed) }
+	stopped := map[string]bool{}
 	for name, note := range stops {
-		if note.Stop != nil {
-			delete(open, name)
+		if note.Stop != nil && !stopped[book.Plain(name)] {
+			stopped[book.Plain(name)] = true
 			keep(w.stopEverySpelling(ctx, name, note.Placed))
 		}
 	}
-	var alone []*book.Entry
+	maps.DeleteFunc(open, func(name string, _ []*book.Entry) bool { return stopped[book.Plain(name)] })
+	var cancels []*book.Entry
+	cancelled := map[string]bool{}
 	for name, entries := range open {
-		entries, respelled, unread := w.partRespelled(ctx, entries)
-		if keep(nil, unread); respelled != nil && name != "" {
-			keep(w.stopPayroll(ctx, name, respelled[0].Placed))
-		} else if respelled != nil {
-			keep(w.voidEverySpelling(ctx, respelled))
+		for _, e := range entries {
+			if e.State == Cancelling && !cancelled[book.Plain(e.Key)] {
+				cancels, cancelled[book.Plain(e.Key)] = append(cancels, e), true
+			}
 		}
-		isAlone := func(e *book.Entry) bool { return name == "" || e.State == Cancelling }
-		alone = append(alone, slices.DeleteFunc(slices.Clone(entries), func(e *book.Entry) bool { return !isAlone(e) })...)
-		open[name] = slices.DeleteFunc(entries, isAlone)
+		open[name] = slices.DeleteFunc(entries, func(e *book.Entry) bool { return cancelled[book.Plain(e.Key)] })
 	}
-	ended, failed := w.runErrands(ctx, alone, toResend, want)
-	keep(ended, cmp.Or(failed, w.voidPlain(ctx, alone, ended)))
-	for _, rows := range open {
-		if len(rows) > 0 {
-			run := newPayrun(&w.teller, rows, toResend, want)
-			failed := run.run(ctx)
-			keep(run.outcomes(), failed)
+	keep(w.void(ctx, cancels))
+	keep(w.runErrands(ctx, open[""], toResend, want, w.resendOrder))
+	for name, rows := range open {
+		if name != "" && len(rows) > 0 {
+			keep(w.resendRows(ctx, name, rows, want))
 		}
 	}
 	return outcomes, err
+}
+
+func (w *Wallet) resendOrder(ctx context.Context, _ int, e *errand) error {
+	var id identity
+	if ended, err := w.endedElsewhere(ctx, e.entry); err != nil {
+		return err
+	} else if !ended {
+		return e.follow(ctx)
+	} else if err := w.shelf.Use(ctx, func(b *book.Book) { id = identityOf(b, e.entry) }); err != nil {
+		return err
+	} else if err := e.identify(ctx, id); err != nil {
+		return err
+	}
+	return e.finish(ctx)
+}
+
+func (w *Wallet) resendRows(ctx context.Context, name string, rows []*book.Entry, want Firmness) ([]Outcome, error) {
+	if all, err := w.namings(ctx, name, rows[0].Placed); err != nil {
+		return nil, err
+	} else if all.chosen() != name { // the rows under that name have the outcomes
+		_, err := w.newStopping(name, rows[0].Placed).run(ctx)
+		return nil, err
+	}
+	run := newPayrun(&w.teller, rows, toResend, want)
+	err := run.run(ctx)
+	return run.outcomes(), err
 }

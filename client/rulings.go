@@ -15,11 +15,12 @@ import (
 type aim int
 
 const (
-	toRead   aim = iota // send nothing
-	toResend            // send what is signed, and sign no payment
-	toCancel            // void it
-	toSign              // sign, and leave the sending to the caller
-	toPay               // sign as often as it takes
+	toRead    aim = iota // send nothing
+	toResend             // send what is signed, and sign no payment
+	toCancel             // void it
+	toSign               // sign, and leave the sending to the caller
+	toPay                // sign as often as it takes
+	toForward            // end a former spelling, so that the plain one can be paid
 )
 
 // A ruling is what an errand makes of its order while it has the book. No rule here calls a node or changes the errand.
@@ -47,6 +48,8 @@ func (e *errand) toPost(*book.Book) ruling {
 		return ruling{entry: entry}
 	case entry.State == Cancelling:
 		return ruling{entry: entry.From(Cancelling, since), post: e.signed(entry.Order(e.payer).Void(since))}
+	case e.aim == toForward:
+		return ruling{entry: entry, post: e.signed(entry.Forward(e.payer, since))}
 	case entry.State.Live() && entry.Since != 0 && (since == entry.Since || e.aim == toResend):
 		return ruling{entry: entry.From(state, entry.Since), post: entry.Payment}
 	}

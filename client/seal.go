@@ -33,6 +33,9 @@ func sealAndRun(ctx context.Context, run *payrun, plan *Preview) error {
 	s := sealing{payrun: run, plan: plan, round: plan.round}
 	for len(run.open(run.rows)) > 0 || plan.replaces {
 		err := run.client.nodes.Persist(ctx, func(node string) error { return s.step(ctx, node) })
+		if err == nil && run.sealed != noRound {
+			err = run.stopOtherNames(ctx, plan.payroll)
+		}
 		if err == nil {
 			err = run.run(ctx)
 		}

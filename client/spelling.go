@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -15,167 +14,141 @@ import (
 	"harbor.example/kestrel/client/internal/book"
 )
 
-// The ledger hashes the bytes of an ID or a name. A wallet signs the plain spelling, but earlier releases signed what they were given.
+// An order is known by the plain spelling of its ID. But the ledger hashes bytes, and earlier releases signed what they were given.
+// So a former spelling must end in the ledger before the plain one is used: see journal/one-identity-for-an-order.md.
 
 // ErrMistyped refuses an ID that is nearly one that a wallet made up, and that neither the book nor the ledger has.
 var ErrMistyped = errors.New("the ID looks made up by a wallet, but fails the checksum in its last letters")
 
-// spellings returns those that a name may have been signed under, with the given one first.
-func spellings(given string) []string {
-	return distinct(given, strings.TrimSpace(given), plain(given), norm.NFD.String(plain(given)))
-}
-
-func distinct(names ...string) (kept []string) {
-	for _, name := range names {
-		if !slices.Contains(kept, name) {
-			kept = append(kept, name)
+// spellings returns those that a name is likely to have been signed under, with the plain one last.
+func spellings(given string, booked ...string) (all []string) {
+	plain := book.Plain(given)
+	for _, name := range slices.Concat(booked, []string{given, strings.TrimSpace(given), norm.NFD.String(plain)}) {
+		if name != plain && !slices.Contains(all, name) {
+			all = append(all, name)
 		}
 	}
-	return kept
+	return append(all, plain)
 }
 
-// bookedOrder returns the book's order under any spelling of a key, or nil. One that has paid goes first.
-func bookedOrder(b *book.Book, key string) (e *book.Entry) {
-	for _, spelling := range spellings(key) {
-		if other := b.Order(spelling); e == nil || (other != nil && other.State == Paid && e.State != Paid) {
-			e = other
-		}
+// An identity has a single order's entries, one for each spelling. The plain one is last.
+type identity []*book.Entry
+
+// identityOf returns an order under its plain spelling, under the one that is asked for, and under all that the book has.
+func identityOf(b *book.Book, asked *book.Entry) (id identity) {
+	id = b.Spellings(asked.Key)
+	known, plain := cmp.Or(id.leading(), asked), book.Plain(asked.Key)
+	if asked.Key != plain && !id.has(asked.Key) {
+		id = slices.Insert(id, 0, known.Spelled(asked.Key))
 	}
-	return e
+	if !id.has(plain) {
+		id = append(id, known.Spelled(plain))
+	}
+	return id
 }
 
-// bookedPayroll returns the book's spelling of a payroll's name, or else the plain one.
-func bookedPayroll(b *book.Book, name string) (spelling string, booked bool) {
-	for _, spelling := range spellings(name) {
-		if _, booked := b.Payrolls[spelling]; booked {
-			return spelling, true
+func (id identity) has(key string) bool {
+	return slices.ContainsFunc(id, func(e *book.Entry) bool { return e.Key == key })
+}
+
+// precedence puts what has paid before what may yet, and that before what never will.
+var precedence = []State{Paid, Unverified, Cancelling, Sent, Signed, Dropped, Cancelled, Lapsed, Recorded}
+
+// leading returns the entry that speaks for the order, or nil.
+func (id identity) leading() (first *book.Entry) {
+	for _, e := range id {
+		if !e.Forwarded() && (first == nil || slices.Index(precedence, e.State) <= slices.Index(precedence, first.State)) {
+			first = e
 		}
 	}
-	return plain(name), false
+	return first
+}
+
+// bookedOrder returns the book's order under any spelling of a key, or nil.
+func bookedOrder(b *book.Book, key string) *book.Entry { return identity(b.Spellings(key)).leading() }
+
+// hasEnded reports whether the ledger has decided the order under an entry's spelling.
+func hasEnded(e *book.Entry) bool {
+	return (e.State.Closed() || e.State == Unverified) && !e.Forwarded()
+}
+
+// identify ends an order's former spellings, by a void if the errand is a cancel and else by a forward.
+// It leaves the errand with the entry that speaks for the order, which with no error has ended or is the plain one.
+func (e *errand) identify(ctx context.Context, id identity) error {
+	defer func() { e.entry = id.leading() }()
+	if !id[len(id)-1].State.Closed() && !slices.ContainsFunc(id, hasEnded) {
+		guesses := slices.DeleteFunc(spellings(id[0].Key), id.has)
+		found, err := e.findEnded(ctx, id.leading(), guesses)
+		if id = slices.Concat(found, id); err != nil {
+			return err
+		}
+	}
+	for i, entry := range id {
+		step := errand{teller: e.teller, aim: toForward, want: Final, ifHeld: e.ifHeld, entry: entry}
+		switch isPlain := i == len(id)-1; {
+		case entry.State.Closed(), isPlain && !slices.ContainsFunc(id[:i], hasEnded):
+			continue
+		case entry.Number == 0 && id.leading().State == Paid:
+			continue
+		case entry.Number == 0 && id.leading().State == Unverified: // that may be a forward
+			step.aim = toRead
+		case isPlain || e.aim == toCancel:
+			step.aim = toCancel
+		}
+		err := step.start(ctx)
+		if id[i] = step.entry; err != nil && step.entry.State != Unverified {
+			return err
+		}
+	}
+	return nil
+}
+
+// findEnded returns an order under those of some spellings that the ledger has decided it by. It signs nothing.
+func (t *teller) findEnded(ctx context.Context, order *book.Entry, keys []string) (found identity, err error) {
+	for _, key := range keys {
+		e := &errand{teller: t, aim: toRead, want: Final, ifHeld: PayAnyway, entry: order.Spelled(key)}
+		if err = e.start(ctx); err == nil && !e.entry.State.Closed() {
+			err = t.client.nodes.Persist(ctx, func(node string) error {
+				if err := e.ask(ctx, node); err != nil || e.proof == nil || !e.proof.Receipt.Status.Paid() || e.proof.Receipt.Status.Settled() {
+					return err
+				}
+				return fmt.Errorf("a payment for %+q is not final yet", key)
+			})
+		}
+		if hasEnded(e.entry) {
+			found = append(found, e.entry)
+		} else if err != nil {
+			return found, err
+		}
+	}
+	return found, nil
+}
+
+// endedElsewhere reports whether the ledger has decided one of the book's single orders under another spelling.
+func (t *teller) endedElsewhere(ctx context.Context, e *book.Entry) (bool, error) {
+	found, err := t.findEnded(ctx, e, slices.DeleteFunc(spellings(e.Key), identity{e}.has))
+	return found != nil, err
+}
+
+// isDoubted reports whether an order that the book lacks may have a slip in a made-up ID.
+func isDoubted(b *book.Book, order Order) bool {
+	return order.Placed.IsZero() && bookedOrder(b, order.Key) == nil && b.IsMistyped(book.Plain(order.Key))
+}
+
+// checkTyping refuses a doubted order, unless the ledger has it.
+func (w *Wallet) checkTyping(ctx context.Context, order Order, doubted bool) error {
+	if !doubted {
+		return nil
+	} else if found, err := w.findEnded(ctx, order.entry(), spellings(order.Key)); err != nil || found != nil {
+		return err
+	}
+	return mistyped(book.Plain(order.Key))
 }
 
 func mistyped(key string) error {
-	advice := "check every letter"
+	advice := "if it is your own, give the order a date"
 	if date := book.MadeDate(key); date != 0 {
-		advice += "; if an earlier release made it up, also give its date, " + book.Dated(chain.Time(1000*date))
+		advice = "if an earlier release made it up, also give its date, " + book.Dated(chain.Time(1000*date))
 	}
-	return fmt.Errorf("%w: %q; %s", ErrMistyped, key, advice)
-}
-
-// spell returns the key under which an order has ended or is under way, or else the plain one. It has a key even with an error.
-func (w *Wallet) spell(ctx context.Context, order Order) (key string, err error) {
-	all, key := spellings(order.Key), plain(order.Key)
-	doubted := order.Placed.IsZero() && book.IsMistyped(key)
-	if len(all) == 1 && !doubted {
-		return key, nil
-	}
-	var booked *book.Entry
-	if err := w.shelf.Use(ctx, func(b *book.Book) { booked = bookedOrder(b, order.Key) }); err != nil {
-		return key, err
-	} else if booked != nil {
-		if key = booked.Key; len(all) == 1 || booked.State.Closed() || booked.DiffersFrom(order.entry()) != nil {
-			return key, nil //nolint:nilerr // the caller refuses other terms, as for any key
-		}
-	}
-	ended := ""
-	for _, order.Key = range all {
-		switch state, err := w.lookUp(ctx, order); {
-		case state == Paid || state == Unverified:
-			return order.Key, nil
-		case err != nil:
-			return key, err
-		case state.Closed():
-			ended = cmp.Or(ended, order.Key)
-		}
-	}
-	switch {
-	case booked != nil && booked.State.Live():
-		return key, nil
-	case booked == nil && ended == "" && doubted:
-		return key, mistyped(key)
-	}
-	return cmp.Or(ended, key), nil
-}
-
-// lookUp returns an order's state by the ledger, and signs nothing. It says Paid for a payment that has only committed too.
-func (w *Wallet) lookUp(ctx context.Context, order Order) (State, error) {
-	e := &errand{teller: &w.teller, aim: toRead, want: Final, ifHeld: order.IfHeld, entry: order.entry()}
-	err := cmp.Or(w.glance(ctx), w.awaitDate(ctx, order.date()))
-	if err == nil {
-		err = e.run(ctx)
-	}
-	if err == nil && !e.entry.State.Closed() {
-		err = w.client.nodes.Persist(ctx, func(node string) error { return e.ask(ctx, node) })
-	}
-	if e.proof != nil && e.proof.Receipt.Status.Paid() && e.proof.Payment.Kind() == chain.KindOrder {
-		return Paid, err
-	}
-	return e.entry.State, err
-}
-
-func (w *Wallet) lookUpPlain(ctx context.Context, e *book.Entry) (State, error) {
-	return w.lookUp(ctx, Order{Key: plain(e.Key), Placed: time.Unix(int64(e.Placed), 0), IfHeld: PayAnyway})
-}
-
-// spellPayroll returns the name under which the ledger has paid or else begun a payroll, or else the book's, or else the plain one.
-func (w *Wallet) spellPayroll(ctx context.Context, given string, placed uint64) (name string, err error) {
-	all := spellings(given)
-	if len(all) == 1 {
-		return given, nil
-	}
-	if err := cmp.Or(w.shelf.Use(ctx, func(b *book.Book) { name, _ = bookedPayroll(b, given) }), w.glance(ctx), w.awaitDate(ctx, placed)); err != nil {
-		return "", err
-	}
-	begunAs := ""
-	for _, spelling := range distinct(append([]string{plain(given)}, all...)...) {
-		var begun, paid bool
-		err := w.client.nodes.Persist(ctx, func(node string) error {
-			if _, err := w.keeper.SeePayroll(ctx, node, spelling, placed, placed); err != nil {
-				return err
-			}
-			return w.keeper.Save(ctx, func(b *book.Book) { begun, paid = b.HasBegun(spelling, placed) })
-		})
-		if err != nil || paid {
-			return spelling, err
-		} else if begun {
-			begunAs = cmp.Or(begunAs, spelling)
-		}
-	}
-	return cmp.Or(begunAs, name), nil
-}
-
-// partRespelled sets apart those of some single orders, or of one payroll's rows, that an earlier
-// release signed, and that the ledger now has under another spelling. It leaves out those that it can't look up.
-func (w *Wallet) partRespelled(ctx context.Context, entries []*book.Entry) (own, respelled []*book.Entry, err error) {
-	if first := entries[0]; first.Payroll != plain(first.Payroll) {
-		if name, err := w.spellPayroll(ctx, first.Payroll, first.Placed); err != nil {
-			return nil, nil, err
-		} else if name != first.Payroll {
-			return nil, entries, nil
-		}
-	}
-	for _, e := range entries {
-		if e.Key == plain(e.Key) {
-			own = append(own, e)
-			continue
-		}
-		state, failed := w.lookUpPlain(ctx, e)
-		if state.Closed() || state == Unverified {
-			respelled = append(respelled, e)
-		} else if err = cmp.Or(err, failed); failed == nil {
-			own = append(own, e)
-		}
-	}
-	return own, respelled, err
-}
-
-// respell gives a payroll the names that the ledger and the book know.
-func (w *Wallet) respell(ctx context.Context, p *Payroll) (err error) {
-	var besides []string
-	for _, key := range p.Besides {
-		besides = append(besides, spellings(key)...)
-	}
-	p.Besides = besides
-	p.Name, err = w.spellPayroll(ctx, p.Name, book.Seconds(p.Placed))
-	return err
+	return fmt.Errorf("%w: %q; check every letter; %s", ErrMistyped, key, advice)
 }

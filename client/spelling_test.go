@@ -124,9 +124,81 @@ func TestWhatTheLastReleaseLeftOpenUnderAnotherSpelling(t *testing.T) {
 	tell(t, "is not hidden by a stop under the plain name", func(s story) {
 		s.signsAsGiven(row())
 		s.lets(2)
-		must.Get(s.bookless().stopPayroll(s.soon(), composed, 0))
+		must.Get(s.bookless().newStopping(composed, 0).run(s.soon()))
 		s.runs(s.bookless(), payrollOf(decomposed, 2).but(uncancelled), nil)
 		s.hasPaid(2)
+	})
+}
+
+func TestAnOrderOfTheLastReleasePaysOnceUnderItsPlainSpelling(t *testing.T) {
+	for _, given := range []string{decomposed, "a "} {
+		bothKinds(t, "while another device's payments are on their way", func(s story, order func(uint64) Order) {
+			old := order(1).as(given)
+			s.signsAsGiven(old.entry())
+			s.signsAsGiven(book.NewRow(given, old.date(), book.Terms{To: payee, Amount: 2}, 0))
+			for _, w := range []*Wallet{s.wallet(), s.wallet(), s.bookless()} {
+				s.pays(w, old)
+				s.runs(w, payrollOf(given, 2).but(func(p *Payroll) { p.Placed = old.Placed }), nil)
+				s.pendingIs(w)
+			}
+			s.cancelEnds(old, Paid)
+			s.hasPaid(1, 2)
+		})
+		tell(t, "and stays pending if another device has only forwarded it", func(s story) {
+			order := invoice(1).as(given)
+			s.lostAsGiven(order.entry())
+			must.Get(s.bookless().Sign(s.soon(), order))
+			if outcomes := must.Get(s.wallet().Resume(s.soon(), Final)); len(outcomes) != 1 || outcomes[0].State != Lapsed {
+				s.Errorf("the resume gave %+v", outcomes)
+			}
+			s.pendingIs(s.wallet(), Lapsed)
+			s.pays(s.wallet(), order)
+			s.hasPaid(1)
+		})
+	}
+	tell(t, "if the book has its padding", func(s story) {
+		s.lostAsGiven(new(invoice(1).as("a ")).entry())
+		s.lets(1)
+		s.pays(s.wallet(), invoice(1).as("a"))
+		s.hasPaid(1)
+	})
+}
+
+func TestACancelEndsEverySpelling(t *testing.T) {
+	tell(t, "or stays pending", func(s story) {
+		order := invoice(1).as(decomposed)
+		s.lostAsGiven(order.entry())
+		s.signsAsGiven(new(order.as(composed)).entry())
+		s.unheard(func() { _, _ = s.wallet().Cancel(s.soon(), decomposed) })
+		s.lets(0)
+		must.Pass(s, s.wallet().Refresh(s.soon()))
+		s.pendingIs(s.wallet(), Cancelling)
+		must.Get(s.wallet().Resume(s.soon(), Final))
+		s.pendingIs(s.wallet())
+		s.hasPaid()
+	})
+	tell(t, "of a row", func(s story) {
+		var rows []string
+		for _, amount := range upTo(2) {
+			row := book.NewRow(decomposed, 0, book.Terms{To: payee, Amount: amount}, 0)
+			s.lostAsGiven(row)
+			rows = append(rows, row.Key)
+		}
+		s.with(func() { s.posted = nil; clear(s.seen) })
+		s.losesRows(s.bookless(), payrollOf(composed, 1, 2))
+		s.lets(2)
+		if got := must.Get(s.wallet().Cancel(s.soon(), rows...)); got[0].State != Cancelled || got[1].State != Paid {
+			s.Errorf("the cancels gave %s and %s", got[0].State, got[1].State)
+		}
+		s.hasPaid(2)
+	})
+}
+
+func TestAPayersOwnIDIsNotTakenForAMadeUpOne(t *testing.T) {
+	tell(t, "though it begins like one", func(s story) {
+		for _, key := range []string{"auto-123456789", "auto-2027010901-rent", "auto-1799489153"} {
+			s.pays(s.wallet(), invoice(1).as(key))
+		}
 	})
 }
 

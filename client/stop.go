@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
@@ -12,58 +11,26 @@ import (
 	"harbor.example/kestrel/client/internal/nodes"
 )
 
-// CancelPayroll ends all of a payroll's rows that have not paid, with one stop, which costs the fee. The book need not know the
-// payroll, so check the name. placed is the payroll's own, and is zero only if that has none. It returns the outcomes
-// of the rows that the book has, even with an error, and of all others that have paid: see CancelOrder.
-//
-// Another device may have been told to pay cancelled rows since an earlier stop entered, so each call needs a stop that becomes final while it runs.
-func (w *Wallet) CancelPayroll(ctx context.Context, name string, placed time.Time) ([]Outcome, error) {
-	if err := errors.Join(checkPayrollName(name, ""), checkDate(placed)); err != nil {
-		return nil, err
-	}
-	return w.stopEverySpelling(ctx, name, book.Seconds(placed))
+func (t *teller) newStopping(name string, placed uint64) *stopping {
+	return &stopping{teller: t, Pace: t.client.nodes.NewPace(), name: name, placed: placed}
 }
 
-// stopEverySpelling begins with the book's, whose cancel must be noted even if all nodes are down.
-func (w *Wallet) stopEverySpelling(ctx context.Context, given string, placed uint64) (outcomes []Outcome, err error) {
-	var own string
-	var booked bool
-	if err := w.shelf.Use(ctx, func(b *book.Book) { own, booked = bookedPayroll(b, given) }); err != nil {
-		return nil, err
-	} else if booked {
-		if outcomes, err = w.stopPayroll(ctx, own, placed); err != nil {
-			return outcomes, err
-		}
-	}
-	found, err := w.spellPayroll(ctx, given, placed)
-	for _, name := range distinct(found, plain(given), given) {
-		if err == nil && (!booked || name != own) {
-			var more []Outcome
-			more, err = w.stopPayroll(ctx, name, placed)
-			outcomes = append(more, outcomes...)
-		}
-	}
-	return outcomes, err
-}
-
-func (w *Wallet) stopPayroll(ctx context.Context, name string, placed uint64) ([]Outcome, error) {
+// run returns the outcomes of the payroll's rows. Without begin, the book takes it for no cancel.
+func (s *stopping) run(ctx context.Context) ([]Outcome, error) {
 	ctx, release := context.WithCancel(ctx)
 	defer release()
-	s := &stopping{teller: &w.teller, Pace: w.client.nodes.NewPace(), name: name, placed: placed, present: w.keeper.Present(ctx)}
-	if err := w.shelf.Try(ctx, s.begin); err != nil {
-		return nil, err
-	}
-	err := cmp.Or(w.glance(ctx), w.awaitDate(ctx, s.placed))
+	s.present = s.keeper.Present(ctx)
+	err := cmp.Or(s.glance(ctx), s.awaitDate(ctx, s.placed))
 	if err == nil {
-		err = w.client.nodes.Persist(ctx, func(node string) error { return s.step(ctx, node) })
+		err = s.client.nodes.Persist(ctx, func(node string) error { return s.step(ctx, node) })
 	}
 	outcomes := []Outcome{}
-	unread := w.shelf.LastUse(ctx, func(b *book.Book) {
-		for _, row := range append(b.Entries(func(e *book.Entry) bool { return e.In(name) }), s.paidElsewhere...) {
+	unread := s.shelf.LastUse(ctx, func(b *book.Book) {
+		for _, row := range append(b.Entries(func(e *book.Entry) bool { return e.In(s.name) }), s.paidElsewhere...) {
 			if row.GivenUp() && !s.binds { // another device may have gone on with it
 				row = row.Reopened(row.Attempt).ToBeCancelled()
 			}
-			outcomes = append(outcomes, outcomeOf(row, w.client.ChainID(), nil))
+			outcomes = append(outcomes, outcomeOf(row, s.client.ChainID(), nil))
 		}
 	})
 	return outcomes, cmp.Or(err, unread)

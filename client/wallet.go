@@ -54,7 +54,7 @@ func (w *Wallet) Pay(ctx context.Context, order Order, want Firmness) (Outcome, 
 	return w.place(ctx, order, &errand{teller: &w.teller, aim: toPay, want: want, sending: w.Sending})
 }
 
-// Sign signs an order, and leaves it to the caller to send within chain.OrderLife. It converts the key first, if need be.
+// Sign signs an order, and leaves it to the caller to send within chain.OrderLife. It first converts the key, and forwards an ID that is not plain.
 // The same Order.Key gives the same payment, unless that has expired.
 func (w *Wallet) Sign(ctx context.Context, order Order) (*chain.Payment, error) {
 	outcome, err := w.place(ctx, order, &errand{teller: &w.teller, aim: toSign, want: Final})
@@ -80,27 +80,28 @@ func (w *Wallet) place(ctx context.Context, order Order, e *errand) (Outcome, er
 			w.Placing(order.Key)
 		}
 	}
-	var err error
-	order.Key, err = w.spell(ctx, order)
+	var id identity
+	var doubted bool
 	asked := order.entry()
-	if err := w.shelf.LastUse(ctx, func(b *book.Book) { e.entry = b.Latest(asked) }); err != nil {
+	if err := w.shelf.LastUse(ctx, func(b *book.Book) { id, doubted = identityOf(b, asked), isDoubted(b, order) }); err != nil {
 		return Outcome{Key: order.Key}, err
 	}
-	if e.entry == asked && bookKeys.MatchString(order.Key) {
+	if e.entry = id.leading(); e.entry.Number == 0 && bookKeys.MatchString(e.entry.Key) {
 		return Outcome{}, fmt.Errorf("%w as %q, and only a wallet makes keys of that shape; choose another", ErrNoOrder, order.Key)
 	} else if e.entry.Payroll != "" {
 		return Outcome{}, fmt.Errorf("%q is a row of the payroll %q; run that again to pay it", order.Key, e.entry.Payroll)
 	} else if err := e.entry.DiffersFrom(asked); err != nil {
 		return Outcome{}, err
 	}
-	if err == nil {
-		e.entry, err = w.followCancel(ctx, e.entry)
+	err := w.checkTyping(ctx, order, doubted)
+	if e.ifHeld = order.IfHeld; err == nil {
+		err = e.identify(ctx, id)
 	}
 	if err == nil && !e.entry.State.Closed() {
 		err = cmp.Or(w.glance(ctx), w.awaitDate(ctx, asked.Placed))
 	}
 	began := w.client.nodes.Now()
-	if e.ifHeld = order.IfHeld; err == nil && !e.entry.State.Closed() {
+	if err == nil && !e.entry.State.Closed() {
 		err = e.run(ctx)
 	}
 	if reused := e.entry.DiffersFrom(asked); reused != nil {
@@ -132,7 +133,7 @@ func (w *Wallet) Settle(ctx context.Context, p *chain.Payment, want Firmness) (O
 		err = w.keeper.Learn(ctx, outcome.forBook())
 	}
 	if entry != nil {
-		err = cmp.Or(err, w.shelf.LastUse(ctx, func(b *book.Book) { outcome.Key, outcome.State = entry.Key, b.Latest(entry).State }))
+		err = cmp.Or(err, w.shelf.LastUse(ctx, func(b *book.Book) { outcome.Key, outcome.State = entry.Key, b.Latest(entry).Shown() }))
 	}
 	return outcome, err
 }

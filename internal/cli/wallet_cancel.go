@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,6 +32,9 @@ type cancelTally struct {
 func (c *walletCancelCommand) Run(ctx context.Context) error {
 	if len(c.Orders) == 0 && c.Name == "" {
 		return errors.New("give orders' IDs, a payroll's --name, or both; 'kestrel wallet pending' lists them")
+	}
+	for i := range c.Orders { // no release of the command has signed padding, so there is none to void
+		c.Orders[i] = strings.TrimSpace(c.Orders[i])
 	}
 	c.dated = c.Placed != nil
 	return c.useWallet(ctx, true, func(ctx context.Context, _ *client.Client, wallet *client.Wallet) error {

@@ -72,6 +72,14 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 		s.says("wallet pending", "No orders are pending")
 		s.hasFinal(payee, 5)
 	})
+	run("a padded ID costs no more", func(t *testing.T, s shell, payee string) {
+		for _, args := range [][]string{{"wallet", "pay", payee, "5", "--id", "rent\r"}, {"wallet", "cancel", "other ", "--elsewhere"}} {
+			if out, notes, err := s.run(args...); err != nil {
+				t.Fatal(err, out, notes)
+			}
+		}
+		s.hasFinal(strings.TrimSpace(s.says("wallet address")), int(net.Manifest.Balance-5-2*net.Genesis.Fee))
+	})
 	run("a command with no ID that was cut short is finished by its repeat", func(t *testing.T, s shell, payee string) {
 		pay, lost := "wallet pay "+payee+" 5 --wait final", " --node "+swallowing(t, net.URLs[0])
 		waiting := s.sending(pay + lost)

@@ -116,7 +116,8 @@ func (c *walletPayCommand) order(ctx context.Context, nodes *client.Client, wall
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(c.Timeout, signingTimeout))
 	defer cancel()
 	order = client.Order{
-		Key: given(c.ID), Placed: given(c.Placed).Time, Amount: uint64(*c.Amount),
+		Key:    strings.TrimSpace(given(c.ID)), // no release of the command has signed padding, so there is none to forward
+		Placed: given(c.Placed).Time, Amount: uint64(*c.Amount),
 		Reference: uint64(given(c.Reference)), Expiry: c.Expiry, IfHeld: given(c.Held),
 	}
 	order.To, err = c.To.Key(func(address chain.Key) (bool, error) {

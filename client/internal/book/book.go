@@ -27,7 +27,9 @@ type Book struct {
 	// open has the keys of the orders that are not closed, by what the ledger calls them, and byFormer by the nonce of their Former.
 	open     map[chain.OrderKey]string
 	byFormer map[uint64]map[string]bool
-	Payrolls map[string]PayrollNote
+	// formerKeys has the keys that are not plain, by their plain spelling.
+	formerKeys map[string][]string
+	Payrolls   map[string]PayrollNote
 	register
 	former
 	notes
@@ -46,7 +48,7 @@ type Book struct {
 func newBook(payer chain.Key, chainID chain.Hash) *Book {
 	b := &Book{
 		Payer: payer, chainID: chainID, orders: map[string]*Entry{}, open: map[chain.OrderKey]string{},
-		byFormer: map[uint64]map[string]bool{}, Payrolls: map[string]PayrollNote{},
+		byFormer: map[uint64]map[string]bool{}, formerKeys: map[string][]string{}, Payrolls: map[string]PayrollNote{},
 		former: former{accounted: map[uint64]bool{}, strangers: map[Terms][]Stranger{}},
 	}
 	b.register = newRegister(b.unpack)
@@ -101,6 +103,7 @@ func (b *Book) apply(p *Page) {
 			continue
 		}
 		b.remove(e.Key)
+		b.noteSpelling(e.Key)
 		b.orders[e.Key] = e
 		if !e.State.Closed() {
 			b.open[e.Order(b.Payer).Key()] = e.Key
@@ -129,6 +132,12 @@ func (b *Book) apply(p *Page) {
 	}
 	b.notes = p.notes
 	b.Dismissed = b.dismisses()
+}
+
+func (b *Book) noteSpelling(key string) {
+	if plain := Plain(key); plain != key && !slices.Contains(b.formerKeys[plain], key) {
+		b.formerKeys[plain] = append(b.formerKeys[plain], key)
+	}
 }
 
 func (b *Book) remove(key string) {

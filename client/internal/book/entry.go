@@ -205,8 +205,15 @@ func (e *Entry) In(payroll string) bool { return payroll != "" && e.Payroll == p
 func (e *Entry) Shown() State {
 	if e.Unproven {
 		return Unverified
+	} else if e.Forwarded() {
+		return Lapsed
 	}
 	return e.State
+}
+
+// Forwarded reports whether a forward has closed the entry, which then says nothing of its order.
+func (e *Entry) Forwarded() bool {
+	return e.State == Paid && e.Payment != nil && isForward(e.Payment) && e.Key != Plain(e.Key)
 }
 
 // GivenUp reports whether the order is closed, and paid nothing.
@@ -241,7 +248,7 @@ func (e *Entry) DiffersFrom(asked *Entry) error {
 		return fmt.Errorf("%w: %q has no date", ErrKeyReused, e.Key)
 	case e.Placed != asked.Placed:
 		return fmt.Errorf("%w: %q is dated %s", ErrKeyReused, e.Key, Dated(chain.Time(1000*e.Placed)))
-	case e.HasTerms() && asked.HasTerms() && e.Terms() != asked.Terms():
+	case e.HasTerms() && asked.HasTerms() && e.Terms() != asked.Terms() && !e.Forwarded():
 		return fmt.Errorf("%w: %q is %d to %s, with reference %d", ErrKeyReused, e.Key, e.Amount, e.To, e.Reference)
 	}
 	return nil

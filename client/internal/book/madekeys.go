@@ -14,8 +14,11 @@ var (
 	// They carry their order's date, and end with a checksum, unless an earlier release made them.
 	madeKeys = regexp.MustCompile(`^auto-([1-9][0-9]{0,9})-[a-z2-7]{16}$`)
 	// nearlyMade is what a slip after the first word leaves of one, and madeTails what a slip in that word does.
-	nearlyMade = regexp.MustCompile(`(?i)^\W*auto.?-?(?:[0-9]{5}[0-9a-z]{4,6}|[0-9a-z]{4,6}[0-9]{5})[^0-9a-z]{0,2}(?:[0-9a-z]{15,17}|[a-z2-7]{0,20})\W*$`)
+	nearlyMade = regexp.MustCompile(`(?i)^\W*auto.?-?(?:[0-9]{5}[0-9a-z]{4,6}|[0-9a-z]{4,6}[0-9]{5})[^0-9a-z]{0,2}[0-9a-z]{15,17}\W*$`)
 	madeTails  = regexp.MustCompile(`^.{0,6}([0-9]{10}-[a-z2-7]{16})$`)
+	// cutMade is one that has lost or gained a few letters. A word is shorter, and has no digit before a letter.
+	cutMade = regexp.MustCompile(`^auto-[0-9]{10}-([a-z2-7]{8,20})$`)
+	noWord  = regexp.MustCompile(`[2-7][a-z]|.{14}`)
 )
 
 const (
@@ -40,7 +43,20 @@ func hasChecksum(key string) bool { return key == withChecksum(key[:len(key)-che
 // IsMistyped reports whether a key is nearly one that NewKey gives.
 func IsMistyped(key string) bool {
 	tail := madeTails.FindStringSubmatch(key)
-	return (nearlyMade.MatchString(key) || (tail != nil && hasChecksum("auto-"+tail[1]))) && !hasChecksum(key)
+	cut := cutMade.FindStringSubmatch(key)
+	return (nearlyMade.MatchString(key) || (cut != nil && noWord.MatchString(cut[1])) || (tail != nil && hasChecksum("auto-"+tail[1]))) && !hasChecksum(key)
+}
+
+// IsMistyped also knows the book's own made-up keys, however short they are cut.
+func (b *Book) IsMistyped(key string) bool {
+	if len(key) >= len("auto-1800000000") && strings.HasPrefix(key, "auto-") && MadeDate(key) == 0 {
+		for made := range b.orders {
+			if strings.HasPrefix(made, key) && MadeDate(made) != 0 {
+				return true
+			}
+		}
+	}
+	return IsMistyped(key)
 }
 
 // MadeDate returns 0 for a key that a caller chose.

@@ -61,6 +61,11 @@ export class Book {
     return this.#findAll([...new Set([...old, ...lines].map(({ key }) => key))], signal);
   }
 
+  /** Lists the keys of the open orders and the latest closed ones. */
+  async keys(signal: AbortSignal): Promise<string[]> {
+    return ((await this.#list.read(signal)) ?? []).map(({ key }) => key);
+  }
+
   /** Lists the open orders that were in a block no higher than an anchored one. */
   async certifiedBy({ height }: Header, signal: AbortSignal): Promise<Entry[]> {
     const lines = (await this.#list.read(signal)) ?? [];

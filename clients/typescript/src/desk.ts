@@ -4,10 +4,11 @@ import { Compared } from "./byhand.js";
 import type { Chain } from "./chain.js";
 import { Comparison } from "./compare.js";
 import { digest } from "./digest.js";
-import type { Entry } from "./entry.js";
+import { type Entry, plain, respelled } from "./entry.js";
 import { Lasting, messageOf } from "./errors.js";
 import { paymentID } from "./hashes.js";
 import { orGiveUp } from "./http.js";
+import { isForward } from "./identity.js";
 import { type Signer, signAll, signed } from "./key.js";
 import { kindOf, namesOrder, type Unsigned } from "./kinds.js";
 import type { Proven } from "./proof.js";
@@ -82,6 +83,12 @@ export class Desk {
     const { payment } = outcome;
     if (namesOrder(payment)) await this.registrar.learn(outcome, signal);
     if (kindOf(payment) === "void") return this.book.change(entry, signal, () => ({ state: "cancelled", outcome }));
+    const forwards = isForward(payment) && entry.key !== plain(entry.key);
+    if (forwards && outcome.status !== "final") return this.book.change(entry, signal, () => ({ state: "dropped", outcome }));
+    if (forwards && (entry.payment || entry.state === "cancelling"))
+      await this.book.change({ ...respelled(entry, plain(entry.key)), state: "lapsed" }, signal, () =>
+        entry.state === "cancelling" ? { state: "cancelling" } : undefined,
+      );
     // The ledger's terms are the order's, whatever this book was told. A nonce payment may only be like its order.
     const { to, amount, reference } = namesOrder(payment) ? payment : entry;
     const state = outcome.status === "final" ? "paid" : "dropped";

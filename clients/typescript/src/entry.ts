@@ -46,14 +46,16 @@ const withChecksum = (stem: string) => stem + lettersOf(hexToBytes(digest(stem))
 const hasChecksum = (key: string) => key === withChecksum(key.slice(0, -4));
 
 /** What a slip after its first word leaves of a key that a wallet made, and what a slip in that word does. */
-const nearlyMade =
-  /^\W*auto.?-?(?:[0-9]{5}[0-9a-z]{4,6}|[0-9a-z]{4,6}[0-9]{5})[^0-9a-z]{0,2}(?:[0-9a-z]{15,17}|[a-z2-7]{0,20})\W*$/i;
+const nearlyMade = /^\W*auto.?-?(?:[0-9]{5}[0-9a-z]{4,6}|[0-9a-z]{4,6}[0-9]{5})[^0-9a-z]{0,2}[0-9a-z]{15,17}\W*$/i;
 const madeTails = /^.{0,6}([0-9]{10}-[a-z2-7]{16})$/;
+/** One that has lost or gained a few letters. A word is shorter, and has no digit before a letter. */
+const cutMade = /^auto-[0-9]{10}-(?=.*[2-7][a-z]|.{14})[a-z2-7]{8,20}$/;
 
 /** Reports whether a key is nearly one that makeKey gives. Those of earlier releases have no checksum, and so are too. */
-export function isMistyped(key: string): boolean {
+export function isMistyped(key: string, booked: string[] = []): boolean {
+  if (key.length >= 15 && booked.some((made) => made !== key && made.startsWith(key) && dateInKey(made))) return true;
   const [, tail] = madeTails.exec(key) ?? [];
-  return (nearlyMade.test(key) || (!!tail && hasChecksum(`auto-${tail}`))) && !hasChecksum(key);
+  return (nearlyMade.test(key) || cutMade.test(key) || (!!tail && hasChecksum(`auto-${tail}`))) && !hasChecksum(key);
 }
 
 /** Returns the spelling of a key or a name that wallets sign. */
@@ -90,7 +92,21 @@ export function checkNumbers(numbers: Record<string, bigint>): void {
   }
 }
 
-/** Returns those that a name may have been signed under, with the given one first. */
-export const spellings = (given: string): string[] => [
-  ...new Set([given, given.trim(), plain(given), plain(given).normalize("NFD")]),
-];
+/** Returns those that a name is likely to have been signed under, with the plain one last. */
+export function spellings(given: string, booked: string[] = []): string[] {
+  const own = plain(given);
+  return [
+    ...new Set([...booked, given, given.trim(), own.normalize("NFD")].filter((name) => name !== own && plain(name) === own)),
+    own,
+  ];
+}
+
+/** Returns a new entry for an order, under another spelling. */
+export const respelled = ({ to, amount, reference, placed }: Entry, key: string): Entry => ({
+  key,
+  to,
+  amount,
+  reference,
+  ...(placed && { placed }),
+  state: "recorded",
+});

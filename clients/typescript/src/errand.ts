@@ -16,8 +16,11 @@ import { isWithin, type Moment, Search, settled } from "./search.js";
 import { max, type Payment } from "./shapes.js";
 
 export interface Task extends Ruling {
-  /** "pay" signs again for as long as it takes. "follow" lets an order lapse once its payment has expired or was replaced. "sign" sends nothing. */
-  goal: "pay" | "follow" | "sign" | "cancel";
+  /**
+   * "pay" signs again for as long as it takes. "follow" lets an order lapse once its payment has expired or was replaced.
+   * "sign" sends nothing. "forward" ends a former spelling, so that the plain one can be paid.
+   */
+  goal: "pay" | "follow" | "sign" | "cancel" | "forward";
   want: Firmness;
   signal: AbortSignal;
   onChange?: ((outcome: Outcome) => void) | undefined;
@@ -33,6 +36,7 @@ export class Errand {
   #doubted: boolean;
   /** Whether this call has had proof that the order is unpaid. The book can't say so, since another device may pay it. */
   #seenUnpaid = false;
+  #forward: Payment | undefined;
   #toldOfConversion = false;
 
   constructor(
@@ -71,8 +75,8 @@ export class Errand {
       (goal === "sign" && state === "cancelling")
     )
       return true;
-    const own =
-      state === "cancelling" ? this.entry.void : state === "signed" || state === "sent" ? this.entry.payment : undefined;
+    const payment = state === "signed" || state === "sent" ? this.entry.payment : undefined;
+    const own = state === "cancelling" ? this.entry.void : goal === "forward" ? this.#forward : payment;
     if (this.#doubted || !own || !namesOrder(own)) {
       const since = this.#doubted || own ? undefined : this.#sinceWithoutProof();
       // A review that fails must not keep a payment from being posted, since the doubt may be a liar's.
@@ -81,7 +85,7 @@ export class Errand {
       return false;
     }
     if (goal === "sign") return true;
-    if (state !== "signed") return this.#post(own);
+    if (state !== "signed" || goal === "forward") return this.#post(own);
     await this.#change((now) => (now.state === "signed" ? { state: "sent" } : undefined));
     return false;
   }
@@ -182,6 +186,10 @@ export class Errand {
   async #sign(since: bigint, compared?: boolean): Promise<void> {
     const [order, entry] = [this.#order, this.entry];
     const field = entry.state === "cancelling" ? "void" : "payment";
+    if (field === "payment" && this.task.goal === "forward") {
+      this.#forward = await this.desk.sign(order.forward(since), this.task.signal);
+      return;
+    }
     const unsigned = field === "void" ? order.void(since) : order.payment(entry, since);
     const signed = await this.desk.sign(unsigned, this.task.signal);
     await this.#change((now) => {

@@ -20,6 +20,10 @@ export const sameTerms = (a: Terms, b: Terms): boolean => a.to === b.to && a.amo
 export const samePayment = (a: Unsigned, b: Unsigned): boolean =>
   a.from === b.from && a.nonce === b.nonce && a.expires === b.expires && sameTerms(a, b);
 
+/** Is "forward" in ASCII. */
+const forwardReference = 0x666f7277617264n;
+export const isForward = (payment: Unsigned): boolean => sameTerms(payment, toSelf(payment.from, forwardReference));
+
 const bytesAt = (hash: Hex, from: number, count: number) => BigInt(`0x${hash.slice(2 * from, 2 * (from + count))}`);
 
 export const seriesHashOf = (payer: Hex, series: string, placed: bigint): Hex =>
@@ -47,6 +51,11 @@ export class Identity {
   /** Whoever signs this gives their word that the ledger has no outcome for the order from before since. */
   payment({ to, amount, reference }: Terms, since: bigint): Unsigned {
     return { from: this.payer, to, amount, reference, ...naming("order", this.key, since) };
+  }
+
+  /** Takes the place of a former spelling, and so leaves the order to its plain one. */
+  forward(since: bigint): Unsigned {
+    return this.payment(toSelf(this.payer, forwardReference), since);
   }
 
   void(since: bigint): Unsigned {

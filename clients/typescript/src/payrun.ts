@@ -63,7 +63,8 @@ export class Payrun {
     this.#rows = rows.map((terms) => ({ terms, attempt: this.#series.attempt(terms) }));
   }
 
-  async run(): Promise<PayrollResult[]> {
+  /** Calls sealed whenever it is about to sign rows. */
+  async run(sealed: () => Promise<void>): Promise<PayrollResult[]> {
     const planned = await this.#plan();
     let sight = planned;
     // Each try posts to the next node, since one that proves the truth may still lose what it is given.
@@ -77,6 +78,7 @@ export class Payrun {
       if (isStale) sight = await this.#look(false);
       isStale = true;
       sight = await this.#seal(sight);
+      if (this.#sealing.round >= 0) await sealed();
       const node = nodes[turn++ % nodes.length] as Node;
       const trouble = await this.#send(node, sight);
       if (this.#lastTaken) this.desk.chain.nodes.startAt(node);

@@ -14,6 +14,7 @@ import {
   isReleasedKey,
   makeKey,
   plain,
+  respelled,
   sameDate,
   secondOf,
   spellings,
@@ -24,6 +25,7 @@ import { retry } from "./failover.js";
 import { samePayment, sameTerms } from "./identity.js";
 import { type Signer, signed } from "./key.js";
 import { conversionKey, isConverted, namesOrder, usedNonces } from "./kinds.js";
+import { Naming } from "./naming.js";
 import { checkPayees } from "./payee.js";
 import type { Payroll, PayrollResult } from "./payroll.js";
 import { Payrun } from "./payrun.js";
@@ -31,7 +33,7 @@ import type { Proven } from "./proof.js";
 import { checkFirmness, type Firmness } from "./receipts.js";
 import { Search } from "./search.js";
 import { Hash, type Hex, type Payment, parsePayment, shaped, toJSON } from "./shapes.js";
-import { findBooked, findEnded, mistyped, spellPayroll } from "./spelling.js";
+import { findBooked, findEnded, hasEnded, isForwarded, leading, mistyped } from "./spelling.js";
 import { browserStore, memoryStore, type Store } from "./store.js";
 
 /** An Order is a debt to be paid. */
@@ -102,8 +104,11 @@ export class Wallet {
       payroll.rows.map(({ to }) => to),
       signal,
     );
-    const name = await spellPayroll(this.#desk, payroll.name, payroll.placed, signal);
-    return (name === payroll.name ? run : new Payrun(this.#desk, { ...payroll, name }, signal)).run();
+    const naming = new Naming(this.#desk, payroll.name, secondOf(payroll.placed), signal);
+    const name = await retry(signal, () => naming.choose());
+    return (name === payroll.name ? run : new Payrun(this.#desk, { ...payroll, name }, signal)).run(() =>
+      naming.stopOthers(name),
+    );
   }
 
   /**
@@ -117,7 +122,8 @@ export class Wallet {
       const { on, max_outflow } = await this.client.escrow({ signal });
       const isRepeat = async ({ key }: { key?: string }) =>
         key !== undefined &&
-        this.#findEnded(recordOf({ ...order, key, to }), signal).catch(
+        this.#findEnded(recordOf({ ...order, key, to }), spellings(key), signal).then(
+          (ended) => ended.length > 0,
           (error: unknown) => !hasCode(error, "unknown_sender") && Promise.reject(error),
         );
       if ((!on || !max_outflow) && !(await isRepeat(order)))
@@ -150,7 +156,7 @@ export class Wallet {
     const listed = await this.orders({ signal }).catch(unsettled(""));
     const entry = listed.find((order) => order.payment && samePayment(order.payment, payment));
     const ended = entry && (await this.#follow(entry, { ...options, goal: "follow", want, signal }));
-    if (ended && ended.state !== "cancelled" && sameTerms(ended, payment)) return resultOf(ended);
+    if (ended?.outcome && ended.state !== "cancelled" && sameTerms(ended, payment)) return resultOf(ended);
     const key = entry?.key ?? "";
     return { ...(await this.client.settle(payment, want, { ...options, signal }).catch(unsettled(key))), key };
   }
@@ -161,7 +167,7 @@ export class Wallet {
     const signal = signalOf(options);
     const open = (await this.pending({ signal })).filter(
       ({ state, payment }) =>
-        state === "sent" || state === "cancelling" || (state === "lapsed" && payment && namesOrder(payment)),
+        state === "sent" || state === "cancelling" || (state === "lapsed" && (!payment || namesOrder(payment))),
     );
     // Node warns of a signal that many calls listen to.
     const following = open.map((entry) =>
@@ -187,13 +193,9 @@ export class Wallet {
       want: "final",
       signal,
     };
-    const given = typeof order === "string" ? order : order.key;
-    const asked = await (typeof order === "string" ? this.#existing(order, signal) : this.#spell(order, signal));
-    let entry = await this.#cancel(asked, task);
-    // A payment may be on its way under the plain spelling, or from an earlier release under the given one.
-    for (const key of new Set([plain(given), given]))
-      if (key !== asked.key && entry.state === "cancelled") entry = await this.#cancel(respelled(asked, key), task);
-    return entry;
+    const asked =
+      typeof order === "string" ? respelled(await this.#existing(order, signal), order) : await this.#checkTyping(order, signal);
+    return this.#cancel(await this.#identify(asked, task), task);
   }
 
   /**
@@ -222,13 +224,13 @@ export class Wallet {
   }
 
   /** Returns the order with a key, however old, or nothing. Like the lists, it asks no node. */
-  order(key: string, options: CallOptions = {}): Promise<Entry | undefined> {
-    return findBooked(this.#desk, key, signalOf(options));
+  async order(key: string, options: CallOptions = {}): Promise<Entry | undefined> {
+    return leading(await findBooked(this.#desk, key, signalOf(options)));
   }
 
   /** Lists the open orders and at least the last 50 closed ones, oldest first. */
-  orders(options: CallOptions = {}): Promise<Entry[]> {
-    return this.#desk.book.orders(signalOf(options));
+  async orders(options: CallOptions = {}): Promise<Entry[]> {
+    return (await this.#desk.book.orders(signalOf(options))).filter((entry) => !isForwarded(entry));
   }
 
   /** Lists the orders that are not closed. */
@@ -247,23 +249,26 @@ export class Wallet {
     const isRepeat = order.key !== undefined && (await this.order(key, task));
     if (!isRepeat && !isExit(order.to)) await this.#checkPayee(order.to, task.signal);
     if (order.key === undefined) await this.#glance(task.signal);
-    const asked = await this.#enter(await this.#spell({ ...order, key: order.key ?? this.newKey() }, task.signal), task.signal);
+    const given = await this.#checkTyping({ ...order, key: order.key ?? this.newKey() }, task.signal);
+    const asked = await this.#enter(await this.#identify(given, { ...task, ...ruling }), task.signal);
     if (asked.state === "recorded") await this.#glance(task.signal);
     const entry = await this.#run(asked, { ...task, ...ruling });
     if (!sameTerms(entry, asked)) throw new KeyReused(entry.key, entry);
     return entry;
   }
 
-  /** If an earlier release signed an order under another spelling than the plain one, another device may have ended it under that. */
+  /** Sees one of the book's entries through, unless its order has ended under another spelling. */
   async #follow(entry: Entry, task: Task): Promise<Entry> {
-    const twin = respelled(entry, plain(entry.key));
-    if (twin.key === entry.key || isClosed(entry)) return this.#run(entry, task);
-    const ended = await this.#findEnded(respelled(entry, entry.key), task.signal).catch((error: unknown) =>
-      Promise.reject(failureOf(entry, error)),
-    );
-    const cancel: Task = { ...task, goal: "cancel", want: "final" };
-    const own = await this.#run(entry, ended?.key === twin.key ? cancel : task);
-    return own.state === "cancelled" ? this.#cancel(twin, cancel) : own;
+    const others = spellings(entry.key).filter((key) => key !== entry.key);
+    if (!others.length || isClosed(entry)) return this.#run(entry, task);
+    const unsettled = (error: unknown) => Promise.reject(failureOf(entry, error));
+    if (entry.state === "cancelling" || (await this.#findEnded(entry, others, task.signal).catch(unsettled)).length) {
+      const cancel: Task = { ...task, goal: "cancel", want: "final" };
+      const asked = respelled(entry, entry.key);
+      return this.#cancel(await this.#identify(asked, entry.state === "cancelling" ? cancel : task), cancel);
+    }
+    const own = await this.#run(entry, task);
+    return isForwarded(own) ? this.#run({ ...respelled(entry, plain(entry.key)), state: "lapsed" }, task) : own;
   }
 
   async #checkPayee(typed: string, signal: AbortSignal): Promise<void> {
@@ -285,24 +290,60 @@ export class Wallet {
     return this.#run(entry, task);
   }
 
-  /** Returns an order under the key by which it has ended or is in the book, or else under the plain one. */
-  async #spell(order: Order & { key: string }, signal: AbortSignal): Promise<Entry> {
-    const recorded = recordOf(order);
-    const booked = await findBooked(this.#desk, order.key, signal);
-    const key = booked?.key ?? plain(order.key);
-    const isDoubted = !booked && !order.placed && isMistyped(key);
-    if ((booked && isClosed(booked)) || (spellings(order.key).length === 1 && !isDoubted)) return { ...recorded, key };
-    const ended = await this.#findEnded(recorded, signal).catch((error: unknown) =>
-      Promise.reject(booked ? failureOf(booked, error) : error),
-    );
-    if (isDoubted && !ended) throw mistyped(key);
-    return { ...recorded, key: ended && (ended.paid || booked?.state !== "sent") ? ended.key : key };
+  /** Refuses a slip in a key that a wallet made, unless the book or the ledger has such an order. */
+  async #checkTyping(order: Order & { key: string }, signal: AbortSignal): Promise<Entry> {
+    const [asked, key] = [recordOf(order), plain(order.key)];
+    const isDoubted = !order.placed && isMistyped(key, key.startsWith("auto-") ? await this.#desk.book.keys(signal) : []);
+    if (
+      isDoubted &&
+      !(await this.order(order.key, { signal })) &&
+      !(await this.#findEnded(asked, spellings(order.key), signal)).length
+    )
+      throw mistyped(key);
+    return asked;
   }
 
-  async #findEnded(recorded: Entry, signal: AbortSignal) {
+  /**
+   * Ends an order's former spellings, by a void if the task is a cancel and else by a forward.
+   * It returns the order under the spelling that has decided it, or else under the plain one.
+   */
+  async #identify(asked: Entry, task: Task): Promise<Entry> {
+    const [{ signal, goal }, own] = [task, plain(asked.key)];
+    const as = (key: string): Entry => ({ ...asked, key, ...(goal === "cancel" && { onlyCancelled: true }) });
+    const entries = new Map((await findBooked(this.#desk, asked.key, signal)).map((entry) => [entry.key, entry]));
+    const lead = () => leading([...entries.values()]);
+    const former = [...new Set([...entries.keys(), asked.key])].filter((key) => key !== own);
+    const guesses = spellings(asked.key).filter((key) => key !== own && !former.includes(key));
+    if (!former.length && !guesses.length) return asked;
+    const booked = lead();
+    if (booked) await this.#enter(as(booked.key), signal); // which refuses other terms
+    // A cancel that is cut short must stay pending until every spelling has ended.
+    for (const key of booked && !isClosed(booked) && goal === "cancel" ? [own, ...former] : [])
+      entries.set(key, await this.#desk.book.change(entries.get(key) ?? as(key), signal, () => ({ state: "cancelling" })));
+    const unsettled = (error: unknown) =>
+      Promise.reject(booked && !(error instanceof Unsettled) ? failureOf(booked, error) : error);
+    if (![...entries.values()].some(hasEnded))
+      former.unshift(...(await this.#findEnded(asked, guesses, signal).catch(unsettled)));
+    const end = async (key: string, goal: "cancel" | "forward") => {
+      if (!entries.has(key) && lead()?.state === "paid") return;
+      const step: Task = { ...task, goal, want: "final", onChange: undefined };
+      if (!entries.has(key)) await this.#glance(signal);
+      entries.set(
+        key,
+        await (goal === "cancel" ? this.#cancel(as(key), step) : this.#run(await this.#enter(as(key), signal), step)),
+      );
+    };
+    for (const key of former) await end(key, goal === "cancel" ? goal : "forward").catch(unsettled);
+    if (![...entries.values()].some((entry) => entry.key !== own && hasEnded(entry))) return as(own);
+    await end(own, "cancel");
+    return as(lead()?.key ?? own);
+  }
+
+  async #findEnded(recorded: Entry, keys: string[], signal: AbortSignal): Promise<string[]> {
+    if (!keys.length) return [];
     await this.#glance(signal);
     await this.#checkPast(recorded.placed, signal);
-    return findEnded(this.#desk, recorded, signal);
+    return findEnded(this.#desk, recorded, keys, signal);
   }
 
   /** Returns the book's entry for an order, which it records if there is none. */
@@ -316,7 +357,7 @@ export class Wallet {
       await this.#checkPast(recorded.placed, signal);
       entry = await book.enter(recorded, signal, isBeside);
     }
-    if (!sameTerms(entry, recorded) || !sameDate(entry, recorded)) throw new KeyReused(key, entry);
+    if (!(sameTerms(entry, recorded) || isForwarded(entry)) || !sameDate(entry, recorded)) throw new KeyReused(key, entry);
     return entry;
   }
 
@@ -332,7 +373,7 @@ export class Wallet {
   }
 
   async #existing(key: string, signal: AbortSignal): Promise<Entry> {
-    const entry = await findBooked(this.#desk, key, signal);
+    const entry = await this.order(key, { signal });
     const rule = isReleasedKey(key) ? ", and only a wallet makes keys of that shape" : "";
     if (!entry) throw new RangeError(`the book has no order with the key ${JSON.stringify(key)}${rule}`);
     return entry;
@@ -353,15 +394,6 @@ const recordOf = (order: Order & { key: string }): Entry => ({
   key: order.key,
   ...termsOf(order),
   ...dateOf(order),
-  state: "recorded",
-});
-
-const respelled = ({ to, amount, reference, placed }: Entry, key: string): Entry => ({
-  key,
-  to,
-  amount,
-  reference,
-  ...(placed && { placed }),
   state: "recorded",
 });
 

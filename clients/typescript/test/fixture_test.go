@@ -158,5 +158,10 @@ func (p tab) givesUp(call, cause string) {
 
 func (p tab) await(condition string) {
 	p.t.Helper()
+	defer func() {
+		if p.t.Failed() {
+			p.t.Log("the page says: ", p.get(`document.body.innerText`))
+		}
+	}()
 	devnettest.Eventually(p.t, condition, func() bool { return p.get(condition) == "true" })
 }

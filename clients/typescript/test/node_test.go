@@ -143,3 +143,26 @@ func TestAPayrollThatTheLastReleaseLeftOpenKeepsItsName(t *testing.T) {
 		t.Errorf("the row was paid as %s, and the last release's as %s", got, want)
 	}
 }
+
+func TestAPayrollStopsTheSpellingThatItIsGiven(t *testing.T) {
+	t.Parallel()
+	net := devnettest.Start(t, time.Minute)
+	payer, bob, placed := devnettest.Wallet(0), devnettest.Wallet(9).Public(), uint64(time.Now().Unix())
+	for range 2 {
+		if got := newWorker(t, net, 0).get(fmt.Sprintf(`{
+			const [{state}] = await wallet.payMany({name: "January ", placed: new Date(%d000), rows: [{to: bob, amount: 2n}]});
+			return state;
+		}`, placed)); got != "paid" {
+			t.Fatal(got)
+		}
+	}
+	// The last release has this on its way from another device.
+	late := chain.Order{Payer: payer.Public(), Series: "January ", Placed: placed, ID: bob.String() + "/2/0/0/0"}.Pay(bob, 2, 0, placed)
+	late.Sign(net.Genesis.ChainID(), payer)
+	if outcome, _ := net.Client().Settle(net.Context, &late, "final"); outcome.Receipt.Status.Paid() {
+		t.Error("the row paid under both spellings")
+	}
+	if got := must.Get(net.Client().Account(net.Context, bob)).Final.Balance; got != net.Manifest.Balance+2 {
+		t.Errorf("the payee has %d", got)
+	}
+}

@@ -16,6 +16,20 @@ function asGiven(s: Scene, key: string, amount: bigint) {
   return { ...unsigned, signature: sign(payer, idOf(unsigned)) };
 }
 
+/** Leaves the store with padded orders that the last release signed, and whose posts were lost. */
+function leftOpen(s: Scene, ...amounts: number[]) {
+  const name = `${s.cluster.ledger.genesis.chainID}/${payer}-orders`;
+  const lost = amounts.map((n) => ({
+    ...s.dated(n, { key: `k${n} ` }),
+    reference: 0n,
+    state: "sent",
+    payment: asGiven(s, `k${n} `, BigInt(n)),
+  }));
+  for (const entry of lost) s.texts.set(`${name}.${digest(entry.key)}`, toJSON(entry));
+  s.texts.set(name, toJSON(lost.map(({ key }) => ({ key, closed: false }))));
+  return lost;
+}
+
 export const spelling: Stories = {
   async "every spelling of a key is one order"(s) {
     for (const key of [decomposed, composed, `${composed} `, `\t${decomposed}\r`])
@@ -23,7 +37,7 @@ export const spelling: Stories = {
     await s.open().cancel(s.dated(2, { key: "k2 " }));
     await fails(s.open().pay(s.dated(2), "final"), /^Cancelled/);
     await s.enter(asGiven(s, "k2 ", 2n));
-    await s.paid("1,0,0");
+    await s.paid("0,1,0,0,0,0");
   },
 
   async "what the last release paid under another spelling is found"(s) {
@@ -43,15 +57,7 @@ export const spelling: Stories = {
   },
 
   async "what it left open is neither resumed nor cancelled past the plain spelling"(s) {
-    const name = `${s.cluster.ledger.genesis.chainID}/${payer}-orders`;
-    const lost = [1, 2].map((n) => ({
-      ...s.dated(n, { key: `k${n} ` }),
-      reference: 0n,
-      state: "sent",
-      payment: asGiven(s, `k${n} `, BigInt(n)),
-    }));
-    for (const entry of lost) s.texts.set(`${name}.${digest(entry.key)}`, toJSON(entry));
-    s.texts.set(name, toJSON(lost.map(({ key }) => ({ key, closed: false }))));
+    const lost = leftOpen(s, 1, 2);
     await s.open().pay(s.dated(1, { key: "k1 " }), "final");
     same((await s.wallet.cancel("k2 ")).state, "cancelled");
     same(
@@ -60,7 +66,37 @@ export const spelling: Stories = {
     );
     await s.wallet.pay(s.dated(1, { key: "k1 " }), "final");
     await s.enter(asGiven(s, "k2", 2n), ...lost.map(({ payment }) => payment));
-    await s.paid("1,0,0,0");
+    await s.paid("0,1,0,0");
+  },
+
+  async "what it left open is not repeated after a cancel, and is found without its padding"(s) {
+    const lost = leftOpen(s, 1, 2).map(({ payment }) => payment);
+    await s.enter(...lost.slice(1));
+    await s.wallet.pay(s.dated(2), "final");
+    await s.open().cancel(s.dated(1));
+    await fails(s.wallet.pay(s.dated(1, { key: "k1 " }), "final"), /^Cancelled/);
+    await s.enter(...lost);
+    same(await s.wallet.pending(), "");
+    await s.paid("2,0,0");
+  },
+
+  async "what it has on its way from another device pays no second time"(s) {
+    for (const wallet of [s.wallet, s.wallet, s.open()]) await wallet.pay(s.dated(1, { key: decomposed }), "final");
+    await s.enter(asGiven(s, decomposed, 1n));
+    same((await s.open().cancel(s.dated(1, { key: decomposed }))).state, "paid");
+    await s.paid("0,1");
+  },
+
+  async "an order that another device has only forwarded stays pending"(s) {
+    leftOpen(s, 1);
+    await s.open().sign(s.dated(1, { key: "k1 " }));
+    for (const _ of [1, 2])
+      same(
+        (await s.wallet.resume("final")).map(({ state }) => state),
+        "lapsed",
+      );
+    await s.wallet.pay(s.dated(1, { key: "k1 " }), "final");
+    await s.paid("0,1");
   },
 
   async "a mistyped key of the wallet's own is refused"(s) {

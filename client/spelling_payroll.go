@@ -1,0 +1,121 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"harbor.example/kestrel/client/internal/book"
+)
+
+// A naming is what the book and the ledger have of a payroll under one spelling of its name.
+type naming struct {
+	name                string
+	booked, begun, paid bool
+}
+
+// namings has the plain one last.
+type namings []naming
+
+// chosen returns the name that the payroll goes on under.
+func (all namings) chosen() string {
+	for _, test := range []func(naming) bool{
+		func(n naming) bool { return n.paid }, func(n naming) bool { return n.begun }, func(n naming) bool { return n.booked },
+	} {
+		for _, n := range slices.Backward(all) {
+			if test(n) {
+				return n.name
+			}
+		}
+	}
+	return all[len(all)-1].name
+}
+
+// bookedNames returns the book's spellings of a payroll's name.
+func bookedNames(b *book.Book, given string) (names []string) {
+	plain := book.Plain(given)
+	for name := range b.Payrolls {
+		if book.Plain(name) == plain {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// namings asks no node if the name has only one spelling. It reads the plain one last, since that is sealed before the others are stopped.
+func (t *teller) namings(ctx context.Context, given string, placed uint64) (all namings, err error) {
+	err = t.shelf.Use(ctx, func(b *book.Book) {
+		booked := bookedNames(b, given)
+		for _, name := range spellings(given, booked...) {
+			all = append(all, naming{name: name, booked: slices.Contains(booked, name)})
+		}
+	})
+	if err != nil || len(all) == 1 {
+		return all, err
+	} else if err := cmp.Or(t.glance(ctx), t.awaitDate(ctx, placed)); err != nil {
+		return nil, err
+	}
+	return all, t.client.nodes.Persist(ctx, func(node string) error {
+		for i := range all {
+			n := &all[i]
+			s, err := t.keeper.SeePayroll(ctx, node, n.name, placed, placed)
+			if err != nil {
+				return err
+			} else if err := t.keeper.Save(ctx, func(b *book.Book) {
+				n.begun, n.paid = b.HasBegun(n.name, placed)
+				for _, row := range b.OpenEntries(func(e *book.Entry) bool { return e.In(n.name) && n.begun && !n.paid }) {
+					b.Put(b.Settled(row, s)) // or stopped rows would pass for another payroll's that may yet pay
+				}
+			}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// respell gives a payroll the names that the ledger and the book know.
+func (w *Wallet) respell(ctx context.Context, p *Payroll) error {
+	var besides []string
+	for _, key := range p.Besides {
+		besides = append(besides, spellings(key)...)
+	}
+	all, err := w.namings(ctx, p.Name, book.Seconds(p.Placed))
+	if err == nil {
+		p.given, p.Name, p.Besides = p.Name, all.chosen(), besides
+	}
+	return err
+}
+
+// stopOtherNames follows a payroll's seal. It ends the rows that other spellings may have on their way, as those of an earlier round are.
+func (t *teller) stopOtherNames(ctx context.Context, p *Payroll) error {
+	placed := book.Seconds(p.Placed)
+	all, err := t.namings(ctx, p.given, placed)
+	if err != nil {
+		return err
+	}
+	for i, n := range all {
+		if isFormer := i < len(all)-1 && (n.booked || n.name == p.given); n.name == p.Name || (!isFormer && !n.begun) {
+			continue
+		} else if rows, err := t.newStopping(n.name, placed).run(ctx); err != nil {
+			return err
+		} else if slices.ContainsFunc(rows, func(o Outcome) bool { return o.State == Paid || o.State == Unverified }) {
+			return fmt.Errorf("%w, which it spells %+q, and has paid rows", ErrOtherSheet, n.name)
+		}
+	}
+	return nil
+}
+
+// voidNamesake cancels a row under the name that its payroll goes on under, if that is not the row's own. It returns the row under that name.
+func (e *errand) voidNamesake(ctx context.Context) (identity, error) {
+	all, err := e.namings(ctx, e.entry.Payroll, e.entry.Placed)
+	if err != nil || all.chosen() == e.entry.Payroll {
+		return nil, err
+	}
+	other := *e
+	other.entry = book.NewRow(all.chosen(), e.entry.Placed, e.entry.Terms(), e.entry.Twin)
+	err = other.voidRow(ctx, e.present())
+	return identity{other.entry}, err
+}

@@ -1,0 +1,34 @@
+# One identity for an order
+
+## The problem
+
+The ledger hashes the bytes of an ID or a payroll's name, and the last release signed what it was given. [The first fix](bugs/accented-name-pays-twice.md) signed the plain spelling, and looked the others up. Testers, who are models, then broke it in two rounds, with a dozen scripts. Paying, resuming, refreshing and three kinds of cancel each had their own cases, in each wallet.
+
+The cases could not be completed. A lookup can't see a payment that is on its way, so two devices that were given the very same bytes could sign under two order keys, and the ledger let both in.
+
+## Options
+
+These were reasoned through. Only the first and the last were built.
+
+| Option | Why not |
+|---|---|
+| Look the other spellings up | It is the first fix. |
+| Sign as given, and look the others up | Equal bytes are safe again, but nobody can guess padding, so `"a "` and `"a"` stay two orders for good. |
+| Refuse what is not plain | A Mac's file names are in NFD. |
+| Void the given spelling, and pay the plain one | The void looks like a cancel, both to a repeat and to the last release, whose user would then pay under a new ID. |
+| Forward the given spelling, and pay the plain one | Chosen. |
+
+## The design
+
+An order is its plain spelling. Any other that the caller gives, or the book has, is a *former* one, and must end in the ledger first. A payment ends it with a *forward*: an order's payment of 0 to the payer, with a reference of its own. A cancel ends it with a void. So the ledger decides the race with the last release, as it does any other. If the former spelling has ended in any other way, that is the order's outcome. The last release takes a forward for the ID's use on other terms, and pays nothing.
+
+One function does this for every aim: `errand.identify` in Go, and `Wallet.#identify` in TypeScript. A cancel first notes every spelling in the book, so one that is cut short stays pending.
+
+A payroll has the same shape already, in [its rounds](sealed-payrolls.md). It seals one name, stops the other spellings as it would earlier rounds, and checks that they paid no row. A name that has paid or begun goes first, so a half-paid payroll goes on where it is.
+
+## Costs and limits
+
+- An ID or a name that is not plain costs one more fee, and one more wait for finality. A payroll pays that on each run that has rows to sign. The command trims IDs, as its last release did, so padding costs nothing there.
+- A plain ID with an accent is still only looked up in NFD. Forwarding that too would charge every such order. To the last release those were two orders.
+- Padding that only the last release was given can't be guessed without its book.
+- If the last release's rows pay between the seal and the stop, the run fails, and the next takes that stop for a cancel.
