@@ -104,26 +104,18 @@ func (w *Wallet) refreshOrder(ctx context.Context, _ int, e *errand) error {
 	} else if ended, err := w.endedElsewhere(ctx, e.entry); !ended {
 		return err
 	}
-	return w.forgetLapsed(ctx, []*book.Entry{e.entry})
+	return w.shelf.LastUse(ctx, func(b *book.Book) {
+		if b.Latest(e.entry).State == Lapsed {
+			b.Write(book.Page{Withdrawn: []string{e.entry.Key}})
+		}
+	})
 }
 
 func (w *Wallet) refreshRows(ctx context.Context, name string, rows []*book.Entry) error {
-	if err := newPayrun(&w.teller, rows, toRead, Final).run(ctx); err != nil {
-		return err
-	} else if all, err := w.namings(ctx, name, rows[0].Placed); err != nil || all.chosen() == name {
+	if _, err := w.namings(ctx, name, rows[0].Placed); err != nil {
 		return err
 	}
-	return w.forgetLapsed(ctx, rows)
-}
-
-func (w *Wallet) forgetLapsed(ctx context.Context, entries []*book.Entry) error {
-	return w.shelf.LastUse(ctx, func(b *book.Book) {
-		for _, e := range entries {
-			if b.Latest(e).State == Lapsed {
-				b.Write(book.Page{Withdrawn: []string{e.Key}})
-			}
-		}
-	})
+	return newPayrun(&w.teller, rows, toRead, Final).run(ctx)
 }
 
 // Resume sees through every order that may have been sent, and every cancel. It returns their outcomes, even with an error.

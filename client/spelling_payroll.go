@@ -13,6 +13,7 @@ import (
 type naming struct {
 	name                string
 	booked, begun, paid bool
+	seen                book.Sight
 }
 
 // namings has the plain one last.
@@ -59,21 +60,33 @@ func (t *teller) namings(ctx context.Context, given string, placed uint64) (all 
 	}
 	return all, t.client.nodes.Persist(ctx, func(node string) error {
 		for i := range all {
-			n := &all[i]
-			s, err := t.keeper.SeePayroll(ctx, node, n.name, placed, placed)
-			if err != nil {
-				return err
-			} else if err := t.keeper.Save(ctx, func(b *book.Book) {
-				n.begun, n.paid = b.HasBegun(n.name, placed)
-				for _, row := range b.OpenEntries(func(e *book.Entry) bool { return e.In(n.name) && n.begun && !n.paid }) {
-					b.Put(b.Settled(row, s)) // or stopped rows would pass for another payroll's that may yet pay
-				}
-			}); err != nil {
+			if all[i].seen, err = t.keeper.SeePayroll(ctx, node, all[i].name, placed, placed); err != nil {
 				return err
 			}
 		}
-		return nil
+		return t.keeper.Save(ctx, func(b *book.Book) {
+			for i := range all {
+				all[i].begun, all[i].paid = b.HasBegun(all[i].name, placed)
+			}
+			all.moveRows(b, placed)
+		})
 	})
+}
+
+// moveRows keeps the book's rows open under the chosen name, once they can pay no more under another.
+func (all namings) moveRows(b *book.Book, placed uint64) {
+	chosen := all[slices.IndexFunc(all, func(n naming) bool { return n.name == all.chosen() })]
+	for _, n := range all {
+		for _, row := range b.OpenEntries(func(e *book.Entry) bool { return e.In(n.name) && e.Owed() && n.name != chosen.name && chosen.begun }) {
+			if state := b.Settled(row, n.seen).State; state.Live() || state == Paid {
+				continue
+			} else if _, booked := b.Payrolls[chosen.name]; !booked {
+				b.Write(book.Page{Payrolls: map[string]book.PayrollNote{chosen.name: {Placed: placed, Source: b.Payrolls[n.name].Source}}})
+			}
+			b.Write(book.Page{Withdrawn: []string{row.Key}})
+			b.Put(b.Settled(b.Latest(book.NewRow(chosen.name, placed, row.Terms(), row.Twin).InState(Lapsed)), chosen.seen))
+		}
+	}
 }
 
 // respell gives a payroll the names that the ledger and the book know.

@@ -151,9 +151,13 @@ func TestAnOrderOfTheLastReleasePaysOnceUnderItsPlainSpelling(t *testing.T) {
 			if outcomes := must.Get(s.wallet().Resume(s.soon(), Final)); len(outcomes) != 1 || outcomes[0].State != Lapsed {
 				s.Errorf("the resume gave %+v", outcomes)
 			}
-			s.pendingIs(s.wallet(), Lapsed)
+			s.lostAsGiven(book.NewRow(given, 0, book.Terms{To: payee, Amount: 2}, 0))
+			s.losesRows(s.bookless(), payrollOf(given, 2))
+			must.Pass(s, s.wallet().Refresh(s.soon()))
+			s.pendingIs(s.wallet(), Lapsed, Lapsed)
 			s.pays(s.wallet(), order)
-			s.hasPaid(1)
+			s.runs(s.wallet(), payrollOf(given, 2), nil)
+			s.hasPaid(1, 2)
 		})
 	}
 	tell(t, "if the book has its padding", func(s story) {

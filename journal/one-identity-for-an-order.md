@@ -32,3 +32,5 @@ A payroll has the same shape already, in [its rounds](sealed-payrolls.md). It se
 - A plain ID with an accent is still only looked up in NFD. Forwarding that too would charge every such order. To the last release those were two orders.
 - Padding that only the last release was given can't be guessed without its book.
 - If the last release's rows pay between the seal and the stop, the run fails, and the next takes that stop for a cancel.
+
+The first version closed the old book's rows as cancelled once another device had stopped their spelling, so an unpaid payroll left `pending`. A tester's script showed that. The rows now move to the chosen name.
