@@ -108,16 +108,6 @@ func (s *sealing) next(b *book.Book) (*chain.Payment, error) {
 	return nil, nodes.Halt(s.checkWhole(b))
 }
 
-// checkStopsSeen is an error if a row may have paid between a sight and a stop that the book knows.
-func checkStopsSeen(rounds book.Rounds, s book.Sight) error {
-	for round := range rounds.Open() {
-		if stop, _ := rounds.LastStop(round); !s.Includes(stop.Moment()) {
-			return errors.New("it is behind a stop of the payroll")
-		}
-	}
-	return nil
-}
-
 // checkWhole looks again for paid rows that the sheet lacks. Another sheet's could still pay when the plan was made.
 func (s *sealing) checkWhole(b *book.Book) error {
 	again := Preview{payroll: s.plan.payroll, seen: *s.seen}

@@ -170,3 +170,13 @@ func (s *stopping) settle(b *book.Book, key chain.OrderKey, proof *Outcome, seen
 	}
 	return unfinished
 }
+
+// checkStopsSeen is an error if a row may have paid between a sight and a stop that the book knows.
+func checkStopsSeen(rounds book.Rounds, s book.Sight) error {
+	for round := range rounds.Open() {
+		if stop, _ := rounds.LastStop(round); !s.Includes(stop.Moment()) {
+			return errors.New("it is behind a stop of the payroll")
+		}
+	}
+	return nil
+}
