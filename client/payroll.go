@@ -40,6 +40,8 @@ type Payroll struct {
 	// IfRepeated, IfHeld and IfCancelled answer the doubts that a Preview lists. Repeats is IfRepeated: PayAnyway.
 	IfRepeated, IfHeld, IfCancelled Choice
 	Repeats                         bool
+	// Answering is the Preview that IfCancelled answers, if any. PayAnyway undoes only the cancels from before that, or else from before the call.
+	Answering *Preview
 	// Besides has the keys or payment IDs of single orders that are like rows, but were for other debts. IfRepeated does not
 	// answer for a new one, since a program that pays the same rows each month always sets it.
 	Besides []string
@@ -68,6 +70,8 @@ func (o PayrollOutcome) owed() bool { return !o.Receipt.Status.Paid() && o.State
 func (w *Wallet) Preview(ctx context.Context, payroll Payroll) (preview *Preview, err error) {
 	if err := payroll.check(); err != nil {
 		return nil, err
+	} else if err := w.dateChoice(ctx, &payroll); err != nil {
+		return nil, err
 	} else if err := w.respell(ctx, &payroll); err != nil {
 		return nil, err
 	}
@@ -80,6 +84,8 @@ func (w *Wallet) Preview(ctx context.Context, payroll Payroll) (preview *Preview
 // Run it again after any error or crash. Once it has begun it returns the orders' outcomes, even with an error; check each status.
 func (w *Wallet) PayMany(ctx context.Context, payroll Payroll, want Firmness) ([]PayrollOutcome, error) {
 	if err := errors.Join(want.check(), payroll.check()); err != nil {
+		return nil, err
+	} else if err := w.dateChoice(ctx, &payroll); err != nil {
 		return nil, err
 	} else if err := w.respell(ctx, &payroll); err != nil {
 		return nil, err

@@ -92,8 +92,8 @@ func TestRowsThatWaitOutAHaltLoseToTheirCancel(t *testing.T) {
 
 // A slow link carries the headers once, but not once for each row.
 func TestAPayrollThatAResetCarriedIsFinishedWithFewHeaders(t *testing.T) {
-	const rows, depth = 150, 100
-	net, book := devnettest.Start(t, 2*time.Second), t.TempDir()
+	const rows, depth = 150, 800
+	net, book := devnettest.StartWith(t, devnettest.Setup{Epoch: 2 * time.Second, BlockInterval: 50 * time.Millisecond}), t.TempDir()
 	ctx, cancel := context.WithTimeout(t.Context(), 4*devnettest.Limit)
 	defer cancel()
 	payroll := wages(keys.Generate().Public(), rows, func() { net.Hold() })

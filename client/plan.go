@@ -26,6 +26,7 @@ func noteSource(b *book.Book, payroll *Payroll, source string) {
 // An outlook is what a plan goes by, beside the book.
 type outlook struct {
 	seen book.Sight
+	asOf asOf
 	// alike are the key's recent payments that are like a row.
 	alike []api.AccountPayment
 	// balance is the committed one, which has already paid for so many seals and stops that the sight lacks.
@@ -41,10 +42,10 @@ type outlook struct {
 func newPlan(b *book.Book, payroll *Payroll, o outlook) *Preview {
 	p := &Preview{
 		Total: new(big.Int), Fees: new(big.Int), Owed: new(big.Int), Balance: o.balance, RepeatedIn: map[string]int{},
-		payroll: payroll, seen: o.seen, stopping: b.Payrolls[payroll.Name].Stop != nil, adopted: map[int]book.Stranger{},
+		payroll: payroll, seen: o.seen, asOf: o.asOf, stopping: b.Payrolls[payroll.Name].Stop != nil, adopted: map[int]book.Stranger{},
 	}
-	p.findRound(b, o)
 	p.findRows(b)
+	p.findRound(b, o)
 	p.findMissing(b)
 	p.findReuse(b, o.now)
 	p.reopen(b)
@@ -60,16 +61,11 @@ func newPlan(b *book.Book, payroll *Payroll, o outlook) *Preview {
 }
 
 func (p *Preview) findRound(b *book.Book, o outlook) {
-	rows := make([]book.Terms, len(p.payroll.Orders))
-	for i := range rows {
-		rows[i] = p.payroll.Orders[i].terms()
-	}
-	p.sheet = book.SheetHash(rows)
 	rounds := b.Rounds(p.payroll.Name, book.Seconds(p.payroll.Placed))
 	p.round, p.toSeal = rounds.For(p.sheet, o.lasts)
 	p.toSeal = max(p.toSeal-o.prepaid, 0)
 	p.waivedGap, p.stoppedAgain = rounds.HaveWaivedGap(p.seen), rounds.StoppedAgain()
-	p.replaces = len(rows) > 0 && p.round > rounds.Open()
+	p.replaces = len(p.entries) > 0 && p.round > rounds.Open()
 }
 
 // findRows gives each row its entry, as the sight leaves it. Equal rows can't be told apart, so those that have come furthest go first.
@@ -77,14 +73,16 @@ func (p *Preview) findRows(b *book.Book) {
 	orders := p.payroll.Orders
 	// equals has, at the first row with some terms, all the rows with them.
 	firstWith, equals := make(map[book.Terms]int, len(orders)), make([][]int, len(orders))
+	terms := make([]book.Terms, len(orders))
 	for i := range orders {
+		terms[i] = orders[i].terms()
 		first, known := firstWith[orders[i].terms()]
 		if !known {
 			first, firstWith[orders[i].terms()] = i, i
 		}
 		equals[first] = append(equals[first], i)
 	}
-	p.entries = make([]*book.Entry, len(orders))
+	p.entries, p.sheet = make([]*book.Entry, len(orders)), book.SheetHash(terms)
 	b.ReadRows(len(orders), func(first int) {
 		if rows := equals[first]; rows != nil {
 			for i, e := range p.twins(b, orders[first].terms(), len(rows)) {
@@ -92,6 +90,14 @@ func (p *Preview) findRows(b *book.Book) {
 			}
 		}
 	})
+	// Another book may take other twins for these rows, so that must count as another sheet.
+	for _, rows := range equals {
+		if slices.ContainsFunc(rows, func(i int) bool { return p.entries[i].Twin >= len(rows) }) {
+			for _, i := range rows {
+				p.sheet += book.TwinHash(p.entries[i])
+			}
+		}
+	}
 }
 
 // twins returns the entries of so many equal rows.
@@ -156,7 +162,7 @@ func (p *Preview) reopen(b *book.Book) {
 			}
 			p.stopping = p.stopping || e.State == Cancelling
 		}
-		if (e.State == Dropped && !e.Displaced()) || (e.State == Cancelled && p.payroll.IfCancelled != Skip) {
+		if (e.State == Dropped && !e.Displaced()) || (e.State == Cancelled && p.uncancels(b, e)) {
 			p.entries[i] = e.Reopened(b.OpenAttempt(e, p.seen))
 			p.entries[i].Number = 0 // it raised no doubt while it was closed, so it is compared with all orders again
 			p.anew = append(p.anew, i)

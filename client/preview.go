@@ -102,6 +102,8 @@ type Preview struct {
 	// stuck counts the rows whose own payments may have paid unseen.
 	stuck    int
 	stopping bool
+	// asOf says which cancels IfCancelled answers.
+	asOf asOf
 	// addedSinceStop counts the rows in Cancelled that no earlier run from this book had.
 	addedSinceStop int
 	// unfinished names a payroll that this one repeats, and that still has rows to pay.

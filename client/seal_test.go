@@ -262,3 +262,18 @@ func TestACommittedRowOfAnotherBookEndsAWaitForCommitted(t *testing.T) {
 		repeats(s)
 	})
 }
+
+func TestASecondDevicePaysNothingAgainWhileAResetWaitsForItsCarry(t *testing.T) {
+	tell(t, "by a row or by an order", func(s story) {
+		laptop := s.bookless()
+		must.Get(laptop.PayMany(s.soon(), payrollOf("a", 2).but(meanwhile(func() { s.with(func() { s.unanchored = true }) })), Committed))
+		s.commits(laptop, invoice(3))
+		s.with(func() { s.reset(true); s.stalled, s.unanchored = true, false })
+		time.AfterFunc(3*time.Second, func() { s.with(func() { s.stalled = false }) })
+		var runs sync.WaitGroup
+		runs.Go(func() { s.runs(s.wallet(), payrollOf("a", 1, 2), nil) })
+		runs.Go(func() { s.pays(s.wallet(), invoice(3)) })
+		runs.Wait()
+		s.hasPaid(1, 2, 3)
+	})
+}

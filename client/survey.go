@@ -65,6 +65,7 @@ func (w *Wallet) survey(ctx context.Context, payroll *Payroll, purpose purpose) 
 		return nil, uncompared
 	}
 	o := outlook{seen: *seen, alike: alike, balance: account.Committed.Balance, fees: fees, now: chain.TimeOf(w.client.nodes.Now())}
+	o.asOf = w.choiceAsOf(ctx, payroll, *seen)
 	o.lasts = func(seal book.Record) bool { return w.lasts(seal.Second, *seen) }
 	if account.Committed.Sent() > seen.Account.Sent() {
 		if o.prepaid, err = w.countPrepaid(ctx, payroll, *seen); err != nil {

@@ -41,6 +41,9 @@ type payrollFlags struct {
 	HeldUntil  *span          `group:"Payroll" placeholder:"DATE" help:"Take those from after this day in UTC, or time, for other debts too."`
 	Accept     string         `group:"Payroll" placeholder:"TOKEN" help:"Accept the list of payments that --held skip has shown."`
 	AsRead     bool           `group:"Payroll" help:"Accept a file that has two readings, as the preview reads it, or a new payee with no checksum. It works without --file too."`
+
+	// answering is the preview that Cancelled answers, or the first if that is a flag.
+	answering *client.Preview
 }
 
 // payrollTally sums up a payroll. Unpaid rows are proven so, and open ones are not known yet.
@@ -84,7 +87,7 @@ func (c *walletPayCommand) stem() string { return strings.TrimSuffix(c.File, fil
 func (c *walletPayCommand) payroll(file *payrollFile) client.Payroll {
 	p := client.Payroll{Name: c.Name, Orders: file.orders, IfRepeated: given(c.Repeated), IfHeld: given(c.Held), IfCancelled: given(c.Cancelled)}
 	p.Placed, p.Corrected, p.HeldSince, p.Besides = given(c.Placed).Time, c.Corrected, given(c.HeldSince).start, c.Besides
-	p.HeldUntil, p.Accept = given(c.HeldUntil).end, c.Accept
+	p.HeldUntil, p.Accept, p.Answering = given(c.HeldUntil).end, c.Accept, c.answering
 	p.PayDuplicates = c.Duplicates != nil // those to skip have been left out
 	if c.Name == "" {
 		p.Name, p.Source = filepath.Base(c.stem()), c.stem()

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -86,7 +87,9 @@ var (
 		{
 			client.ErrCancelled, "Add --cancelled pay or --cancelled skip",
 			"Pay them after all, or skip them?", payOrSkip,
-			func(c *walletPayCommand, _ *client.Preview, answer client.Choice) { c.Cancelled = &answer },
+			func(c *walletPayCommand, p *client.Preview, answer client.Choice) {
+				c.Cancelled, c.answering = &answer, p
+			},
 		},
 		{
 			client.ErrHeld, "Name the wallet's old book with --record. Or, if some of those payments were for these rows, add --held skip, and\n" +
@@ -130,6 +133,7 @@ func (c *walletPayCommand) review(ctx context.Context, wallet *client.Wallet, fi
 		if err != nil {
 			return nil, advisePayroll(err)
 		}
+		c.answering = cmp.Or(c.answering, preview)
 		if err := c.printPreview(file, preview); err != nil {
 			return nil, err
 		}

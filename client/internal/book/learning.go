@@ -53,12 +53,17 @@ func (b *Book) ClosedBy(e *Entry, o Proof) *Entry {
 		return e // only a sight shows that nothing paid it earlier
 	} else if p.Kind() != chain.KindOrder {
 		return b.cancelled(e, outcome)
-	} else if e.Payroll != "" && TermsOf(p) != e.Terms() {
-		return e // another row has its key, which a sight deals with
+	} else if e.Payroll != "" && (TermsOf(p) != e.Terms() || e.cancelOutlasts(outcome)) {
+		return e // another row has its key, or it has a next attempt, which a sight deals with
 	}
 	closed := e.with(closedBy[outcome], p, new(o.Receipt))
 	closed.To, closed.Amount, closed.Reference = p.To, p.Amount, p.Reference
 	return closed
+}
+
+// cancelOutlasts reports whether a row's cancel must go on after an outcome, since any run would try the row again.
+func (e *Entry) cancelOutlasts(outcome chain.Outcome) bool {
+	return e.State == Cancelling && e.Payroll != "" && outcome == chain.OrderFailed
 }
 
 func (b *Book) cancelled(e *Entry, by chain.Outcome) *Entry {
@@ -179,6 +184,8 @@ func (b *Book) Settled(e *Entry, s Sight) *Entry {
 		return e.InState(Unverified)
 	case closedBy[r.Outcome] == Cancelled:
 		return b.cancelled(e, r.Outcome)
+	case e.cancelOutlasts(r.Outcome):
+		return e.Reopened(open).ToBeCancelled()
 	}
 	closed := e.InState(closedBy[r.Outcome])
 	closed.Attempt = at
@@ -223,6 +230,12 @@ func (b *Book) follow(e *Entry, s Sight) (last Record, at, open Attempt, found b
 		}
 		next.Attempt = next.After(r.Outcome)
 	}
+}
+
+// LastOutcome returns the record by which a row has paid, or else last failed or was cancelled.
+func (b *Book) LastOutcome(e *Entry, s Sight) (Record, bool) {
+	last, _, _, found := b.follow(e, s)
+	return last, found
 }
 
 // OpenAttempt returns the attempt by which a row that has not paid can do so.

@@ -30,6 +30,12 @@ func SheetHash(rows []Terms) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
+// TwinHash is added to a sheet's hash for each of some equal rows, unless they are the first twins.
+func TwinHash(row *Entry) uint64 {
+	sum := sha256.Sum256(appendFields(nil, '/', row.To, row.Amount, row.Reference, uint64(row.Twin)))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
 // sealMark is the top 24 bits of a seal's number. It shows that a record is some payroll's seal, and the other bits show whose.
 const sealMark = 1<<49 - 1<<25
 
@@ -175,4 +181,17 @@ func (r Rounds) Unread() (records []chain.OrderRecord) {
 		}
 	}
 	return records
+}
+
+// CancelsOf returns the records of one second's stops, and of its voids of rows.
+func (r Rounds) CancelsOf(second uint64) (cancels []chain.OrderRecord) {
+	for round := range r.Open() + 1 {
+		seal := r.SealKey(round)
+		for _, records := range r.b.InSeries(seal.Series) {
+			if first := records[0]; first.Second == second && first.Key != seal && closedBy[first.Outcome] == Cancelled {
+				cancels = append(cancels, first.OrderRecord)
+			}
+		}
+	}
+	return cancels
 }

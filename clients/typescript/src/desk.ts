@@ -11,6 +11,7 @@ import { orGiveUp } from "./http.js";
 import { isForward } from "./identity.js";
 import { type Signer, signAll, signed } from "./key.js";
 import { kindOf, namesOrder, type Unsigned } from "./kinds.js";
+import { PaidOrders } from "./paidorders.js";
 import type { Proven } from "./proof.js";
 import { isSettled } from "./receipts.js";
 import { Registrar } from "./register.js";
@@ -31,6 +32,7 @@ export class Desk {
   /** Decides the orders that were sent before a waiver, whose payments may be among those that it gave up. */
   readonly unwaived: Registrar;
   readonly comparison: Comparison;
+  readonly paid: PaidOrders;
   readonly compared: Text<Compared>;
   /** Reports whether the last release has left a payroll's rows open in the store. */
   readonly hasSentRows: (payroll: string, placed: bigint, signal: AbortSignal) => Promise<boolean>;
@@ -45,6 +47,7 @@ export class Desk {
     const name = `${chain.genesis.chainID}/${address}`;
     const released = new Released(store, name);
     this.book = new Book(store, `${name}-orders`, released);
+    this.paid = new PaidOrders(store, `${name}-paid`);
     this.compared = new Text(store, `${name}-compared`, Compared);
     this.registrar = new Registrar(store, `${name}-register`);
     this.unwaived = new Registrar(store, `${name}-unwaived`);
@@ -92,6 +95,7 @@ export class Desk {
     // The ledger's terms are the order's, whatever this book was told. A nonce payment may only be like its order.
     const { to, amount, reference } = namesOrder(payment) ? payment : entry;
     const state = outcome.status === "final" ? "paid" : "dropped";
+    if (state === "paid") await this.paid.add({ key: entry.key, id: outcome.id, to, amount, reference, followed: false }, signal);
     return this.book.change(entry, signal, () => ({ state, to, amount, reference, payment, outcome, match: undefined }));
   }
 }

@@ -3,14 +3,16 @@
 import * as v from "valibot";
 import { sightAccount } from "./accounts.js";
 import { checkNotPaidByHand, nothingCompared } from "./byhand.js";
+import { alike } from "./compare.js";
 import type { Desk, Signed } from "./desk.js";
-import { secondOf } from "./entry.js";
+import { plain, secondOf } from "./entry.js";
 import { ensure, Lasting, messageOf, Refusal, Unsettled } from "./errors.js";
 import { retry } from "./failover.js";
 import { paymentID } from "./hashes.js";
 import type { Terms } from "./identity.js";
 import { keyOf, orderLifeSeconds, sentBy, sinceOf, type Unsigned } from "./kinds.js";
 import type { Node } from "./node.js";
+import type { PaidOrder } from "./paidorders.js";
 import { checkDue, type Payroll, type PayrollResult, rowsOf } from "./payroll.js";
 import { holdOf, Wait } from "./receipts.js";
 import { type Claim, checkClaims } from "./rowterms.js";
@@ -51,6 +53,8 @@ export class Payrun {
   #lastTaken: Hex | undefined;
   /** The paid records that no row owned at the first look. Only those can be what the caller has corrected. */
   #corrected = new Set<bigint>();
+  /** The book's single orders that are like a row, and that the caller has called other debts. */
+  #besides: PaidOrder[] = [];
 
   constructor(
     private readonly desk: Desk,
@@ -128,6 +132,7 @@ export class Payrun {
     if (!this.#open().length) return sight;
     const { committed } = await sightAccount(chain, address, signal);
     const covered = await this.#cover(sight, committed);
+    await this.#checkBook();
     const before = (await this.desk.compared.read(signal)) ?? nothingCompared;
     const hints = await retry(signal, async () =>
       checkNotPaidByHand(
@@ -142,13 +147,42 @@ export class Payrun {
     return covered;
   }
 
-  /** The next payroll need not see this one's payments, if the key made no others meanwhile. */
+  /** The book may have an order that is on its way, or that the nodes have pruned. */
+  async #checkBook(): Promise<void> {
+    const { book, paid, chain } = this.desk;
+    const listed = (await book.orders(this.signal))
+      .filter(({ state }) => state !== "dropped" && state !== "cancelled")
+      .map(({ key, to, amount, reference, payment }) => {
+        return { key, id: payment ? paymentID(chain.genesis.chainID, payment) : "", to, amount, reference, followed: false };
+      });
+    this.#besides = await paid.like(this.#due(), listed, this.signal);
+    const doubted = this.#besides.find(
+      ({ key, id }) => !this.payroll.besides?.some((given) => plain(given) === plain(key) || given === id),
+    );
+    if (doubted)
+      throw new Lasting(
+        `a row may have been paid by hand, as the order ${JSON.stringify(doubted.key)}; take the row out, or list that key in besides if it was another debt`,
+      );
+  }
+
+  /** The next payroll or undated order need not see this one's payments, if the key made no others meanwhile. */
   async #noteOwn(first: Sight, last: Sight): Promise<void> {
+    const { paid, registrar, chain, address } = this.desk;
+    const rows = this.#rows.flatMap(({ result }) => (result?.state === "paid" ? result : []));
+    for (const order of this.#besides)
+      if (rows.some((row) => alike(row, order))) await paid.add({ ...order, followed: true }, this.signal);
+    const records = [...last.records.values()].map(({ key, second }) => ({
+      key,
+      second,
+      afterSeq: first.records.has(key) || second < first.at.second ? -1n : first.at.block.tip.seq,
+    }));
+    const isBehind = await registrar.pass(last.sentAtMost === sentBy(last.at.account) ? records : [], last.at, this.signal);
     const sent = sentBy(first.at.account);
     if (last.sentAtMost - sent === BigInt(last.records.size - first.records.size))
       await this.desk.compared.change(this.signal, (now = nothingCompared) =>
         now.sent === sent ? { ...now, sent: last.sentAtMost } : now,
       );
+    if (isBehind) await registrar.byTable(await Search.begin(chain, address, this.signal), last.at);
   }
 
   #due(): Terms[] {

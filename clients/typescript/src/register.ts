@@ -90,6 +90,26 @@ export class Registrar {
     );
   }
 
+  /**
+   * Moves the register on to a moment, if it lacks only some of a payroll's records up to there, which no single order needs.
+   * It reports whether a register that is in use stays behind.
+   */
+  async pass(
+    records: { key: OrderKey; second: bigint; afterSeq: bigint }[],
+    moment: Moment,
+    signal: AbortSignal,
+  ): Promise<boolean> {
+    const register = await this.#change(signal, (now) => {
+      const known = new Set(now.later.map(({ record }) => record.slice(1, record.indexOf("="))));
+      const lacked = records.filter(
+        ({ key, second, afterSeq }) =>
+          (second > (now.through?.second ?? 0n) || afterSeq >= seqOf(now)) && !known.has(key.toString(36)),
+      );
+      return missing(now, moment) === BigInt(lacked.length) ? advanced(now, moment) : now;
+    });
+    return !!register.through && !reaches(register, moment);
+  }
+
   /** Brings the register up to a moment by the ledger's table, if that reaches back far enough. */
   byTable(search: Search, moment: Moment): Promise<WholeRegister | undefined> {
     return this.#inTurn(search, moment, async (from) => {

@@ -15,7 +15,8 @@ import (
 
 func TestAPayrollAfterOthers(t *testing.T) {
 	t.Parallel()
-	employ(t, employer.followsAPrunedNamesake, employer.doesWithoutANode, employer.needsTheNodeWithALikeOrder, employer.hasNoRows)
+	employ(t, employer.followsAPrunedNamesake, employer.doesWithoutANode, employer.needsTheNodeWithALikeOrder, employer.hasNoRows,
+		employer.doubtsAPrunedOrderOfItsBook, employer.doubtsAnOpenOrderOfItsBook, employer.countsItsPayrolls)
 }
 
 func (e employer) followsAPrunedNamesake() {
@@ -37,7 +38,8 @@ func (e employer) doesWithoutANode() {
 }
 
 func (e employer) needsTheNodeWithALikeOrder() {
-	e.want(e.thenPrunedAndSilent(`wallet.pay({to: bob, amount: 7n}, "final").then(() => `+e.call("", toBob("10"))+")", e.call(`name: "b"`, toBob("7"))), "NeedsArchive")
+	must.Get(e.net.Client().Wallet(e.key).Pay(e.net.Context, client.Order{To: devnettest.Wallet(9).Public(), Amount: 7}, client.Final))
+	e.want(e.thenPrunedAndSilent(e.call("", toBob("10")), e.call(`name: "b"`, toBob("7"))), "NeedsArchive")
 }
 
 func (e employer) hasNoRows() {
@@ -82,4 +84,25 @@ func (e employer) crowdsOut(records int) {
 		}
 		orders.Wait()
 	}
+}
+
+func (e employer) doubtsAPrunedOrderOfItsBook() {
+	others := `Promise.all(Array.from({length: 51}, (_, i) => wallet.pay({to: bob, amount: 100n + BigInt(i)}, "final")))`
+	e.want(`(async () => { await wallet.pay({key: "wage", to: bob, amount: 10n}, "final"); await `+others+`; `+pruned+`; return [
+		await `+e.call("", toBob("10"))+`.catch(({message}) => message.includes("by hand")),
+		await `+e.call(`besides: ["wage"]`, toBob("10"))+`, await `+e.call(`name: "next month"`, toBob("10"))+`] })()`, "true,paid,paid")
+}
+
+func (e employer) doubtsAnOpenOrderOfItsBook() {
+	e.want(`wallet.sign({key: "wage", to: bob, amount: 10n}).then(() => `+e.call("", toBob("10"))+")", "may have been paid by hand")
+}
+
+func (e employer) countsItsPayrolls() {
+	const forgotten = `((real) => globalThis.fetch = async (url, how) => {
+		const answer = await real(url, how);
+		if (!url.includes("/accounts/") || !url.includes("/orders")) return answer;
+		return new Response(JSON.stringify({error: {code: "gone", message: "forgotten"}}), {status: 410, headers: {"kestrel-covers": answer.headers.get("kestrel-covers")}});
+	})(fetch)`
+	e.want(`(async () => { await wallet.pay({key: "one", to: bob, amount: 5n}, "final"); await `+e.call("", toBob("10, 20"))+`; `+pruned+`; `+forgotten+`;
+		return (await wallet.pay({key: "two", to: bob, amount: 6n}, "final")).status })()`, "final")
 }

@@ -2,6 +2,7 @@
 package devnettest
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"os/exec"
@@ -76,6 +77,8 @@ func Start(t *testing.T, epoch time.Duration) *Net { return StartWith(t, Setup{E
 // A Setup is a cluster other than the usual one.
 type Setup struct {
 	Epoch time.Duration
+	// BlockInterval is half a second by default.
+	BlockInterval time.Duration
 	// Stakes are the validators', by default four even ones. The last Absent of them are not started.
 	Stakes []chain.Stake
 	Absent int
@@ -97,7 +100,7 @@ func StartWith(t *testing.T, setup Setup) *Net {
 	}
 	anchor, places, links := place(t, setup)
 	plan, err := testnet.NewPlan(testnet.Rules{
-		Wallets: max(setup.Wallets, 10), Family: keys.DevnetFamily, Epoch: setup.Epoch, BlockInterval: 500 * time.Millisecond,
+		Wallets: max(setup.Wallets, 10), Family: keys.DevnetFamily, Epoch: setup.Epoch, BlockInterval: cmp.Or(setup.BlockInterval, 500*time.Millisecond),
 		MaxBatch: 1000, Stakes: setup.Stakes,
 	}, anchor, places)
 	must.Pass(t, err)

@@ -1,6 +1,8 @@
 package devnettest
 
 import (
+	"time"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
 )
@@ -12,8 +14,13 @@ func (n *Net) ProposeRules(set chain.Settings) {
 }
 
 // ChangeRules has every validator approve a change with no notice, and waits until the anchor has begun it.
-func (n *Net) ChangeRules(set chain.Settings) {
-	rules, err := n.anchor.ProposeRules(n.Context, n.plan.Token, set, 0)
+func (n *Net) ChangeRules(set chain.Settings) { n.enact(set, 0, true) }
+
+// EnactRules has every validator approve a change, and waits until the anchor has enacted it.
+func (n *Net) EnactRules(set chain.Settings, notice time.Duration) { n.enact(set, notice, false) }
+
+func (n *Net) enact(set chain.Settings, notice time.Duration, begun bool) {
+	rules, err := n.anchor.ProposeRules(n.Context, n.plan.Token, set, notice)
 	must.Pass(n.t, err)
 	id := rules.Proposal.ID
 	for _, node := range n.plan.Nodes {
@@ -22,6 +29,6 @@ func (n *Net) ChangeRules(set chain.Settings) {
 	}
 	Eventually(n.t, "the change to begin", func() bool {
 		rules, err := n.anchor.Rules(n.Context)
-		return err == nil && rules.Enactment(id) != nil && rules.Enactment(id).Begun
+		return err == nil && rules.Enactment(id) != nil && (rules.Enactment(id).Begun || !begun)
 	})
 }
