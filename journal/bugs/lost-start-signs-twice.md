@@ -23,7 +23,7 @@
 
 - Turns that failed only for want of a slow reader still counted once it had read the reset, so a liar that claimed to sit out got a needless renewal. They are now forgotten. `TestALiarAndASlowReaderBringNoForkAfterFork` showed it.
 - `TestForgedAnnouncementsCostAPeerFewChecks` left to chance whether its guest had a link. It now makes one.
-- `TestAMovementOutlivesARestoreAtEachStep` took a withdrawal for final after 3 s. It now waits until it is.
-- `TestFollowersThatReplaceADeadSetAreCutOffOnlyUntilTheReset` gave every follower 2 s to notice. One that turns to a fellow has an upstream that answers, and so has its lease. The others still get 2 s.
+- `TestAMovementOutlivesARestoreAtEachStep` took a withdrawal for final after 3 s. It then waited until it was, for up to 10 s at each node. It demands the 3 s again, at every node, unless two of that node's own lags after the anchoring end later. In one seed they do.
+- `TestFollowersThatReplaceADeadSetAreCutOffOnlyUntilTheReset` gave every follower 2 s to notice. One that turns to a fellow has an upstream that answers, and so has its lease. The others still get 2 s. That hid [a bug](followers-keep-one-another-in-touch.md), and the test is back as it was.
 
 `TestAJoinerWhoseStartWasLostAsksForItAgain` waited for a joiner to vote by a start that had been lost, which is this bug. It now demands that the joiner does not, and that it votes once it has a new entry.

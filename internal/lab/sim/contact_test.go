@@ -8,7 +8,6 @@ import (
 
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica"
-	"harbor.example/kestrel/internal/replica/follow"
 )
 
 func isCutOff(n *node) bool { return n.process.replica.Ready.State().CutOff }
@@ -100,16 +99,8 @@ func TestFollowersThatReplaceADeadSetAreCutOffOnlyUntilTheReset(t *testing.T) {
 		w.runFor(300 * time.Millisecond) // the followers have the last block
 		killOldSet(w)
 		release()
-		// One that turns to a fellow, which has not noticed yet, hears from an upstream for longer.
-		turned := map[*node]bool{}
-		w.runUntil(2*time.Second, func() bool {
-			each(followers, func(n *node) { turned[n] = turned[n] || slices.ContainsFunc(n.upstreams(), (*node).running) })
-			return false
-		})
-		each(followers, func(n *node) { w.expect(isCutOff(n) || turned[n], "%s takes the old set for dead", n) })
-		w.within(follow.Lease-2*time.Second, "all take it for dead", func() bool {
-			return !slices.ContainsFunc(followers, func(n *node) bool { return !isCutOff(n) })
-		})
+		w.runFor(2 * time.Second)
+		each(followers, func(n *node) { w.expect(isCutOff(n), "%s takes the old set for dead", n) })
 		w.awaitReset()
 		w.within(time.Second, "they take payments", func() bool { return !slices.ContainsFunc(followers, isCutOff) })
 		w.runFor(15 * time.Second)

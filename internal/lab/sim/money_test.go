@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -99,10 +100,14 @@ func TestAMovementOutlivesARestoreAtEachStep(t *testing.T) {
 		money := &w.model.money
 		for i, step := range []func() int{func() int { return len(money.logged) }, func() int { return money.confirmed }} {
 			withdrawal := w.commitWithdrawal(1, 10, uint64(i))
-			owner := withdrawal.From
-			each(w.nodes, func(n *node) {
-				w.within(commitLimit, "the withdrawal is final", func() bool { return statusAt(n, withdrawal).Status == chain.StatusFinal })
-			})
+			owner, tip, limit := withdrawal.From, w.model.head().Tip, w.now.Add(3*time.Second)
+			w.within(limit.Sub(w.now), "the withdrawal is anchored", func() bool { return w.model.checkpoint().Tip.Seq >= tip.Seq })
+			anchored := w.now
+			for _, n := range slices.SortedFunc(slices.Values(w.nodes), func(a, b *node) int { return int(a.lag - b.lag) }) {
+				// An answer that is held back for the lag may just have missed the entry.
+				read := anchored.Add(2 * (n.lag + 3*w.plan.latency))
+				w.within(max(limit, read).Sub(w.now), "the withdrawal is final", func() bool { return statusAt(n, withdrawal).Status == chain.StatusFinal })
+			}
 			proof, deposit := w.exitProof(owner), api.Deposit{ID: fmt.Sprint("wire-", i), To: owner, Amount: 5}
 			for _, ask := range []func(){func() { w.deposit(deposit) }, func() { w.claim(proof) }} {
 				before, logged := step(), len(money.logged)

@@ -75,7 +75,9 @@ func (t *Tree) onPlea(from chain.Key, plea *wire.Plea) {
 
 // admits takes a new follower only where it can become current.
 func (t *Tree) admits(d *downstream, room wire.Room) bool {
-	rooted := t.role == Member || (t.view.Serving && t.countUpstreams(suspect) > 0)
+	// An upstream counts once it has brought words, or followers of a dead set would keep one another in touch.
+	leadsUp := func(u *upstream) bool { return t.healthOf(u) >= suspect && u.assured > u.since }
+	rooted := t.role == Member || (t.view.Serving && slices.ContainsFunc(t.upstreams.list, leadsUp))
 	return rooted && (room == wire.Seated || (d.plea.Stranded && t.now().Sub(t.unservingAt) > strandedBeats*beatEvery))
 }
 
