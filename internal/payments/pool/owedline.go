@@ -23,9 +23,10 @@ type owedLine struct {
 	purses purses
 	// failed are the payments that had failed in their orphans, and revived those of them that may now pay.
 	failed, revived map[*chain.Payment]bool
-	// blocked were not picked in their turn. stuck are the senders of those that are awaited, and unpaid their payees.
-	blocked       []*chain.Payment
-	stuck, unpaid map[chain.Key]bool
+	// blocked were not picked in their turn. stuck are the senders of those that are awaited, and unpaid has what they would bring each payee.
+	blocked []*chain.Payment
+	stuck   map[chain.Key]bool
+	unpaid  map[chain.Key]uint64
 	// withheld are those of the blocked that the ledger might take.
 	withheld map[*chain.Payment]bool
 	// firstOrders are those of the blocked that any nonce payment of their key would shut out.
@@ -36,7 +37,7 @@ func (p *Pool) newOwedLine(now chain.Time, limit int) *owedLine {
 	line := &owedLine{
 		Lineup: p.NewLineup(now, limit, ledger.Ration{}), purses: newPurses(p.head),
 		failed: map[*chain.Payment]bool{}, revived: map[*chain.Payment]bool{},
-		stuck: map[chain.Key]bool{}, unpaid: map[chain.Key]bool{},
+		stuck: map[chain.Key]bool{}, unpaid: map[chain.Key]uint64{},
 		withheld: map[*chain.Payment]bool{}, firstOrders: map[*chain.Payment]bool{},
 	}
 	line.ration = nil
@@ -83,7 +84,7 @@ func (l *owedLine) withholds(payment *chain.Payment, seq uint64) bool {
 		return true
 	case l.failed[payment]:
 		return isMovable(payment) && !l.pool.owed.failuresDue[from] && l.covers(payment)
-	case l.isUnpaid(from, seq) && (stuck || !l.covers(payment)):
+	case l.isUnpaid(from, seq) && (stuck || l.needsUnpaid(payment, seq)):
 		return true
 	}
 	// It would pay the opening fee that a blocked payment had paid.
@@ -101,7 +102,14 @@ func (l *owedLine) isStuck(address chain.Key, seq uint64) bool {
 }
 
 func (l *owedLine) isUnpaid(address chain.Key, seq uint64) bool {
-	return l.unpaid[address] || l.pool.owed.shelved.hasBefore(payeesOf, address, seq, l.at)
+	_, unpaid := l.unpaid[address]
+	return unpaid || l.pool.owed.shelved.hasBefore(payeesOf, address, seq, l.at)
+}
+
+// needsUnpaid reports that a payment would fail now, and might pay after the blocked payments to its sender.
+func (l *owedLine) needsUnpaid(payment *chain.Payment, seq uint64) bool {
+	lack := l.purses.after(l.picked).lack(payment)
+	return lack > 0 && (lack <= l.unpaid[payment.From] || l.pool.owed.shelved.hasBefore(payeesOf, payment.From, seq, l.at))
 }
 
 func (l *owedLine) covers(payment *chain.Payment) bool {
@@ -132,9 +140,10 @@ func (l *owedLine) block(payment *chain.Payment, its prospect, seq uint64) {
 	}
 	l.stuck[payment.From] = true
 	if l.funds(payment) {
-		l.unpaid[payment.To] = true
+		l.unpaid[payment.To] = cappedSum(l.unpaid[payment.To], payment.Amount)
 	}
-	l.unpaid[l.purses.rules.FeeAccount] = true
+	rules := &l.purses.rules
+	l.unpaid[rules.FeeAccount] = cappedSum(l.unpaid[rules.FeeAccount], rules.Charge(chain.PaidOpening))
 }
 
 // funds reports that a payment had brought its payee money.

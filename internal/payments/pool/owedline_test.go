@@ -262,3 +262,10 @@ func TestNoProposerTakesACopyOfAPaymentThatWaitsForAHole(t *testing.T) {
 	r.pool.Reserve(r.Now, chain.Hash{1}, []chain.Payment{rent}, nil)
 	expect(t, r.selected(rent))
 }
+
+func TestAnOwedPaymentWaitsForNoFunderThatIsTooSmall(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	rent := r.Pay(1, 2, historytest.Balance+900, 0)
+	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(r.Pay(0, 1, 900, 1), rent)})
+	expect(t, r.selected(), rent)
+}

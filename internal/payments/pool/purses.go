@@ -1,6 +1,10 @@
 package pool
 
-import "harbor.example/kestrel/chain"
+import (
+	"math"
+
+	"harbor.example/kestrel/chain"
+)
 
 // purses are the balances that some picks would leave. They are worked out only once a payment is in doubt.
 type purses struct {
@@ -57,6 +61,16 @@ func (p *purses) feeOf(payment *chain.Payment) uint64 {
 }
 
 func (p *purses) covers(payment *chain.Payment) bool {
-	balance := p.of(payment.From)
-	return balance != nil && *balance >= payment.Amount && *balance-payment.Amount >= p.feeOf(payment)
+	return p.exists(payment.From) && p.lack(payment) == 0
 }
+
+// lack returns how much more a payment's sender needs.
+func (p *purses) lack(payment *chain.Payment) uint64 {
+	cost := cappedSum(payment.Amount, p.feeOf(payment))
+	if balance := p.of(payment.From); balance != nil {
+		return cost - min(cost, *balance)
+	}
+	return cost
+}
+
+func cappedSum(a, b uint64) uint64 { return a + min(b, math.MaxUint64-a) }
