@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAnOwedPaymentWaitsForNoFunderThatIsTooSmall` failed before.
+
+**The checker.** The same run then failed at that sender's later payment, which the 24 would have covered. The simulator demanded that it enter and fail, which is the earlier bug. Its model now works out by itself whether a payment that had paid lacks only the money of earlier revoked payments.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -69,11 +70,31 @@ func (w *world) owedPayment() *payment {
 	for _, pay := range w.wallets.payments {
 		sender, exists := tip.accounts[pay.From]
 		if exists && tip.orders.Refusal(sender, &pay.Payment, w.now.Seconds()) == "" && !pay.ExpiredAt(w.now.Add(time.Minute)) &&
-			(w.model.waiting(pay) || w.model.witnessed(pay)) {
+			(w.model.waiting(pay) || w.model.witnessed(pay)) && !w.awaitsItsMoney(pay, tip) {
 			return pay
 		}
 	}
 	return nil
+}
+
+// awaitsItsMoney reports that a revoked payment had paid, and would now fail for want of what earlier revoked payments
+// brought its sender. Each of those is owed itself, once its nonce is next.
+func (w *world) awaitsItsMoney(pay *payment, tip *batchState) bool {
+	balance, cost := tip.accounts[pay.From].Balance, pay.Amount+w.genesis.Fee
+	return balance < cost && slices.ContainsFunc(pay.places, func(at place) bool {
+		coming := balance
+		for _, funder := range w.wallets.payments {
+			if funder.To != pay.From || funder.From == pay.From || funder.ExpiredAt(w.now) || funder.Nonce < tip.accounts[funder.From].Nonce {
+				continue
+			}
+			if slices.ContainsFunc(funder.places, func(before place) bool {
+				return at.batch.extends(before.batch) && (before.batch != at.batch || before.index < at.index) && before.batch.body.Paid(before.index)
+			}) {
+				coming += funder.Amount
+			}
+		}
+		return at.batch.body.Paid(at.index) && coming >= cost
+	})
 }
 
 // waiting reports whether a node must still forward the payment.
