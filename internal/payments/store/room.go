@@ -12,7 +12,7 @@ import (
 const leastSegmentShare = 64
 
 // Shed gives up spare data so that about room.Lacking can be freed, and returns the highest batch that may then go. The oldest
-// history goes first, and then the copies and every snapshot but the newest. Then it writes what the plan says. ErrFlawed is no failure.
+// history goes first, and then the saved head, the copies and every snapshot but the newest. Then it writes what the plan says. ErrFlawed is no failure.
 func (b *Store) Shed(room Room) (limit uint64, err error) {
 	want := room.Lacking + b.options.SegmentBytes // only whole files go
 	if b.spareBytes() < want {
@@ -47,6 +47,9 @@ func (b *Store) spareBytes() int64 {
 func (b *Store) keepOneSnapshot() error {
 	b.saving.Lock()
 	defer b.saving.Unlock()
+	if seq := b.savedHead.Swap(0); seq != 0 {
+		b.removeHead(seq)
+	}
 	if b.Damaged() {
 		return nil
 	}

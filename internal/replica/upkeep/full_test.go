@@ -113,3 +113,19 @@ func TestDamageIsMendedAtOnceAndThenTriedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestTheHeadIsSavedOnlyAtNoCostInHistory(t *testing.T) {
+	for free, want := range map[int64]bool{diskSize: true, snapshotBytes + 2*margin: false} {
+		r := newRig(t)
+		noting := fullStore{r, map[string]bool{}}
+		r.m.cfg.Store, r.m.cfg.Freeze = noting, func(_ chain.BatchRef, done func(*store.View)) { done(new(store.View)) }
+		r.m.SetDisk(Disk{Free: free, Size: diskSize})
+		r.anchor(4, 0)
+		r.anchor(4, restingAfter)
+		r.m.Step(Input{AtTip: true})
+		r.queue.Drain()
+		if noting.tried["head"] != want {
+			t.Errorf("with %d bytes free, it tried %v", free, noting.tried)
+		}
+	}
+}

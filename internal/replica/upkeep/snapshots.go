@@ -204,7 +204,7 @@ func (m *Machine) saveHead(in Input) {
 			return
 		}
 	}
-	if m.cfg.Store.HeadBytes() >= m.budget().room().Free || m.now().Sub(m.flawedAt) < retryAfter {
+	if m.cfg.Store.HeadBytes() >= m.budget().room().Ample || m.now().Sub(m.flawedAt) < retryAfter {
 		return
 	}
 	m.saving = savingForRestarts
