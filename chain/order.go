@@ -127,6 +127,14 @@ func (p *Payment) Converts() (next uint64, ok bool) {
 	return p.Reference, p.Kind() == KindStop && p.OrderKey() == ConversionKey && p.Reference > 0 && p.Reference < anchorNonces
 }
 
+// EndsNoncesAt returns the nonce at which an order, void or stop would convert its key. That is 0 for all but a conversion.
+func (p *Payment) EndsNoncesAt() uint64 {
+	if next, converts := p.Converts(); converts {
+		return next
+	}
+	return 0
+}
+
 // A Relation says what a payment is to an order.
 type Relation string
 

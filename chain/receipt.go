@@ -38,9 +38,9 @@ const (
 	ReasonOverdraft  Reason = "overdraft"   // the balance does not cover it, so it waits for a ration
 	ReasonNewAccount Reason = "new_account" // it opens an account while those are rationed
 	ReasonGivenUp    Reason = "given_up"    // the node let it go, though a copy elsewhere may still pay; post it again
-	// A conversion waits for its key's revoked payments, which it would end.
+	// A conversion, or a first order, waits for its key's revoked payments, which it would end.
 	ReasonRevokedFirst Reason = "revoked_first" // only time can help
-	ReasonRevokedGap   Reason = "revoked_gap"   // they wait for the conversion's nonce, so a void of that nonce frees them
+	ReasonRevokedGap   Reason = "revoked_gap"   // they wait for the account's next nonce, so a void of that nonce frees them
 )
 
 // Paid reports whether money moved.

@@ -14,14 +14,21 @@ func (r *report) waitsFor(reason chain.Reason) bool {
 	return r.Posted != nil && r.Posted.Reason == reason
 }
 
-// closeGap posts the void of a conversion's nonce, if enough nodes say that revoked payments wait for it.
+// closeGap voids the nonce at which a payment would convert its key, if enough nodes say that revoked payments wait for it.
 // One liar could otherwise spend the key's fees, or release a payment that was left behind a gap on purpose.
-func (c *Client) closeGap(ctx context.Context, node string, conversion, void *chain.Payment) error {
+func (c *Client) closeGap(ctx context.Context, node string, conversion *chain.Payment, key chain.Signer) error {
 	set := c.nodes
+	seesGap := func(node string) bool {
+		r, err := c.postOrder(ctx, node, conversion, Final, 0)
+		return err == nil && r.waitsFor(chain.ReasonRevokedGap)
+	}
+	if !seesGap(node) {
+		return nil
+	}
 	var witnesses []string
 	enough := func() bool { return set.Enough(witnesses) }
 	for witness := range nodes.AskAll(set, 0, enough, func(node string) string {
-		if r, err := c.postOrder(ctx, node, conversion, Final, 0); err == nil && r.waitsFor(chain.ReasonRevokedGap) {
+		if seesGap(node) {
 			return node
 		}
 		return ""
@@ -33,7 +40,9 @@ func (c *Client) closeGap(ctx context.Context, node string, conversion, void *ch
 	if !enough() {
 		return nil
 	}
-	answers, err := set.PostAll(ctx, node, []*chain.Payment{void})
+	void := chain.NonceVoid(conversion.From, conversion.EndsNoncesAt(), conversion.Since())
+	void.Sign(c.ChainID(), key)
+	answers, err := set.PostAll(ctx, node, []*chain.Payment{&void})
 	if err == nil && answers[0].Error != nil {
 		err = answers[0].Error
 	}

@@ -160,8 +160,7 @@ func (t *teller) seeConverted(ctx context.Context, node string, see func() (book
 	case err != nil:
 		return s, nodes.Plain(err)
 	case r.waitsFor(chain.ReasonRevokedGap):
-		void := t.signed(chain.NonceVoid(t.payer, s.Account.Nonce, s.Second))
-		return s, cmp.Or(t.client.closeGap(ctx, node, conversion, void), errRevokedFirst)
+		return s, cmp.Or(t.client.closeGap(ctx, node, conversion, t.key), errRevokedFirst)
 	case r.waitsFor(chain.ReasonRevokedFirst):
 		return s, errRevokedFirst
 	case r.entered != nil:
@@ -189,6 +188,9 @@ func (t *teller) postFinal(ctx context.Context, node string, p *chain.Payment, p
 	}
 	defer pace.Waited(time.Now())
 	if err := t.client.hearFirm(ctx, node, p.ID(t.client.ChainID()), Final, pace.Hold); err != nil && !nodes.Lacks(err) {
+		if account := t.glanced.Load(); account != nil && account.Nonce == 0 {
+			err = cmp.Or(t.client.closeGap(ctx, node, p, t.key), err)
+		}
 		return nil, nodes.Holding{Cause: nodes.Plain(err)}
 	}
 	if proofs, _ := t.client.proveEntered(ctx, node, []*chain.Payment{p}, Final); len(proofs) > 0 { // if not, the sight decides

@@ -106,7 +106,7 @@ func (n toyNode) post(p chain.Payment) (o api.Outcome) {
 		o.Error = api.Refuse(api.CodeExpired, "too late")
 	case p.Kind().NamesOrder() && !converts && !account.TakesOrders():
 		o.Error = api.Refuse(api.CodeNeedsConversion, "convert")
-	case converts && (slices.Contains(n.pool, n.revoked) || n.name == n.gapper):
+	case p.Kind().NamesOrder() && !account.Converted() && (slices.Contains(n.pool, n.revoked) || n.name == n.gapper):
 		o.Status, o.Reason = chain.StatusPending, chain.ReasonRevokedGap
 	default:
 		if o.Status = chain.StatusPending; !n.deaf && !slices.Contains(n.pool, p) {

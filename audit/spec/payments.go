@@ -108,7 +108,7 @@ const (
 	GivenUp    = "given_up"
 	Overdraft  = "overdraft"
 	NewAccount = "new_account"
-	// Only a conversion has these.
+	// Only a payment that would convert its key has these.
 	RevokedFirst = "revoked_first"
 	RevokedGap   = "revoked_gap"
 )

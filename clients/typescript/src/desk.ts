@@ -8,12 +8,12 @@ import { type Entry, plain, respelled } from "./entry.js";
 import { Lasting, messageOf } from "./errors.js";
 import { paymentID } from "./hashes.js";
 import { orGiveUp } from "./http.js";
-import { isForward } from "./identity.js";
+import { isForward, nonceVoidOf } from "./identity.js";
 import { type Signer, signAll, signed } from "./key.js";
-import { kindOf, namesOrder, type Unsigned } from "./kinds.js";
+import { isConversion, kindOf, namesOrder, sinceOf, type Unsigned } from "./kinds.js";
 import { PaidOrders } from "./paidorders.js";
 import type { Proven } from "./proof.js";
-import { isSettled } from "./receipts.js";
+import { isSettled, Wait } from "./receipts.js";
 import { Registrar } from "./register.js";
 import { Released } from "./released.js";
 import type { Hex, Payment } from "./shapes.js";
@@ -56,6 +56,19 @@ export class Desk {
       const note = new Text(store, `${name}-payroll.${digest(payroll, [], [placed])}`, v.object({ keys: v.string() }));
       return !!(await note.read(signal))?.keys;
     };
+  }
+
+  /** Is a wait's round. If enough nodes say that revoked payments wait for a nonce, and so keep the payment out, it voids that nonce before it fails. */
+  round(wait: Wait, payment: Unsigned, signal: AbortSignal, isWanted?: () => Promise<boolean>): Promise<Proven | undefined> {
+    return wait.round(isWanted).catch(async (error: unknown) => {
+      // One liar could otherwise spend the key's fees, or release a payment that was left behind a gap on purpose.
+      if (this.chain.nodes.enough(wait.sawGap)) {
+        const gap = nonceVoidOf(this.address, isConversion(payment) ? payment.reference : 0n, sinceOf(payment));
+        const [signed] = await this.signMany([gap], signal);
+        await new Wait(this.chain, { ...(signed as Signed), want: "final" }, signal).round().catch(() => {});
+      }
+      throw error;
+    });
   }
 
   async sign(unsigned: Unsigned, signal: AbortSignal): Promise<Payment> {

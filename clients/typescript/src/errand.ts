@@ -6,7 +6,7 @@ import { type Entry, isClosed, secondOf } from "./entry.js";
 import { Held, Lasting, Refusal } from "./errors.js";
 import { retry } from "./failover.js";
 import { paymentID } from "./hashes.js";
-import { conversionOf, Identity, nonceVoidOf } from "./identity.js";
+import { conversionOf, Identity } from "./identity.js";
 import { expiryOf, namesOrder, sinceOf } from "./kinds.js";
 import type { Outcome, Proven } from "./proof.js";
 import type { Reason } from "./reasons.js";
@@ -105,8 +105,8 @@ export class Errand {
     const wish = state === "cancelling" ? ({ want: "final" } as const) : { want, onChange };
     if (this.#wait?.id !== id) this.#wait = new Wait(chain, { id, payment, ...wish }, signal);
     const wait = this.#wait;
-    const proven = await wait
-      .round(async () => ((await book.find(key, signal))?.state ?? state) === state)
+    const proven = await this.desk
+      .round(wait, payment, signal, async () => ((await book.find(key, signal))?.state ?? state) === state)
       .catch((error: unknown) => {
         this.#doubted = wait.wasTurnedAway;
         throw error;
@@ -211,15 +211,8 @@ export class Errand {
     const payment = await this.desk.sign(conversionOf(address, account.nonce, second), signal);
     if (onConverting && !this.#toldOfConversion) queueMicrotask(onConverting);
     this.#toldOfConversion = true;
-    const waitFor = (payment: Payment) =>
-      new Wait(chain, { id: paymentID(chain.genesis.chainID, payment), payment, want: "final" }, signal);
-    const wait = waitFor(payment);
-    const proven = await wait.round().catch(async (error: unknown) => {
-      // One liar could otherwise spend the key's fees, or release a payment that was left behind a gap on purpose.
-      if (!chain.nodes.enough(wait.sawGap)) throw error;
-      await waitFor(await this.desk.sign(nonceVoidOf(address, account.nonce, second), signal)).round();
-      return undefined;
-    });
+    const wait = new Wait(chain, { id: paymentID(chain.genesis.chainID, payment), payment, want: "final" }, signal);
+    const proven = await this.desk.round(wait, payment, signal);
     if (proven?.place) await registrar.learn(proven, signal);
   }
 

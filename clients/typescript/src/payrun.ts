@@ -108,7 +108,8 @@ export class Payrun {
       if (!next) return sight;
       ensure(!last || keyOf(last) !== keyOf(next), "no node shows that the payroll's sheet is sealed");
       const [signed] = await this.desk.signMany([next], this.signal);
-      await new Wait(this.desk.chain, { ...(signed as Signed), want: "final" }, this.signal).round().catch((error: unknown) => {
+      const wait = new Wait(this.desk.chain, { ...(signed as Signed), want: "final" }, this.signal);
+      await this.desk.round(wait, next, this.signal).catch((error: unknown) => {
         throw new Error(`the sheet's seal must be final before a row is sent: ${messageOf(error)}`);
       });
       last = next;

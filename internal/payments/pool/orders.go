@@ -227,8 +227,8 @@ func (p *Pool) whyOrder(now chain.Time, payment *chain.Payment) chain.Reason {
 		return chain.ReasonGivenUp
 	}
 	account, _, _ := p.head.Head(payment.From)
-	if next, converts := payment.Converts(); converts && p.rivalsOwed(payment) {
-		if next == account.Nonce && p.isGap(payment.From, next, now) {
+	if !account.Converted() && p.rivalsOwed(payment) {
+		if payment.EndsNoncesAt() == account.Nonce && p.isGap(payment.From, account.Nonce, now) {
 			return chain.ReasonRevokedGap
 		}
 		return chain.ReasonRevokedFirst

@@ -269,3 +269,14 @@ func TestAnOwedPaymentWaitsForNoFunderThatIsTooSmall(t *testing.T) {
 	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(r.Pay(0, 1, 900, 1), rent)})
 	expect(t, r.selected(), rent)
 }
+
+func TestAFirstOrderNamesAGapAtNonce0(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	order := r.PayOrder(r.Order(4, "", "first"), 5)
+	r.submit(order)
+	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(r.Pay(4, 1, 5, 1))})
+	r.pool.NoteAllRead(true)
+	if got := r.pool.Why(r.Now, &order, order.ID(r.ChainID)); got != chain.ReasonRevokedGap {
+		t.Errorf("it says %q", got)
+	}
+}

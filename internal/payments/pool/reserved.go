@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -178,7 +179,7 @@ func (p *Pool) rivalsReserved(payment *chain.Payment, ending uint32, at chain.Ti
 	return (blocked.added.Load() > 0 && blocked.rival(*payment, at, false)) || (early.added.Load() > 0 && early.rival(*payment, at, ending == 0)) || p.owed.shelved.rival(payment, ending, at)
 }
 
-// isGap reports that no orphan which can be had has a payment that could still take a nonce.
+// isGap reports that a sender's owed payments wait for a nonce, which no orphan that can be had could still take.
 func (p *Pool) isGap(sender chain.Key, nonce uint64, now chain.Time) bool {
 	void, at := chain.NonceVoid(sender, nonce, now.Seconds()), p.BatchTime(now)
 	if !p.owed.allRead.Load() || p.rivalsReserved(&void, 0, at) {
@@ -186,5 +187,9 @@ func (p *Pool) isGap(sender chain.Key, nonce uint64, now chain.Time) bool {
 	}
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
-	return p.owed.line == nil || !slices.ContainsFunc(p.owed.line.picked, func(ready *chain.Payment) bool { return ready.From == sender })
+	stuck := p.owed.shelved.hasBefore(stuckOf, sender, math.MaxUint64, at)
+	if line := p.owed.line; line != nil {
+		return (stuck || line.stuck[sender]) && !slices.ContainsFunc(line.picked, func(ready *chain.Payment) bool { return ready.From == sender })
+	}
+	return stuck
 }

@@ -61,6 +61,13 @@ export const converting: Stories = {
     await s.paid("1,0,2,0,3");
   },
 
+  async "also at nonce 0"(s) {
+    s.cluster.replay([byNonce(1, order(2))]);
+    for (const node of s.cluster.nodes) node.revokedNonce = 1n;
+    await s.wallet.pay(order(3), "final");
+    await s.paid("0,2,0,3");
+  },
+
   async "but not on one node's word"(s) {
     await s.enter(byNonce(0, order(1)));
     s.cluster.nodes[0].revokedNonce = 2n;

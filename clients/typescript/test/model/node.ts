@@ -131,7 +131,8 @@ export class ModelNode {
     return [200, { id, status: "pending", reason: this.pool.has(id) && !this.#isClosed(payment) ? undefined : "given_up" }];
   }
 
-  #endsRevoked = (payment: Payment) => isConversion(payment) && payment.reference <= this.revokedNonce;
+  #endsRevoked = (payment: Payment) =>
+    kindOf(payment) !== "nonce" && (isConversion(payment) ? payment.reference : this.ledger.head.nonce) <= this.revokedNonce;
 
   #isClosed = (payment: Payment) => expiryOf(payment) < this.time.now / 1000 || sinceOf(payment) <= this.ledger.final.table.floor;
 
