@@ -46,6 +46,8 @@ type Enactment struct {
 	Asked chain.Time `json:"asked,omitempty"`
 	// Begun is the index of the entry that put it in force, or 0 while it is still to come.
 	Begun uint64 `json:"begun,omitempty"`
+	// MendedBy is the number of the last repair in the ledger's sequence that was due when it began, or 0.
+	MendedBy uint64 `json:"mended_by,omitempty"`
 	// Rules are the whole rules after it and all before it.
 	Rules chain.Rules `json:"-"`
 }
@@ -83,7 +85,13 @@ func (b rulebook) after(e *Entry, g *chain.Genesis) rulebook {
 		}
 	case RulesBegun:
 		b.Enacted = slices.Clone(b.Enacted)
-		b.Enacted[slices.IndexFunc(b.Enacted, func(e Enactment) bool { return e.ID == step.ID })].Begun = e.Index
+		begun, queue := &b.Enacted[slices.IndexFunc(b.Enacted, func(e Enactment) bool { return e.ID == step.ID })], b.ofLedger(g)
+		begun.Begun = e.Index
+		for _, repair := range b.repairsOf(begun, e.Time) {
+			if repair.Date <= e.Time && slices.Contains(queue, &b.Enacted[repair.Number-1]) {
+				begun.MendedBy = max(begun.MendedBy, repair.Number)
+			}
+		}
 		b.inForce = new(b.inForceWith(g, step.ID))
 	}
 	return b
@@ -171,9 +179,13 @@ func (l *Log) RulesDue(now chain.Time) (due []*Enactment) {
 }
 
 // RepairsOf returns the changes that have the last word on one of an earlier one's rules, and have had their notice but have not begun.
-func (l *Log) RepairsOf(mistake *Enactment, now chain.Time) (repairs []Enactment) {
+func (l *Log) RepairsOf(mistake *Enactment, now chain.Time) []Enactment {
+	return l.book.repairsOf(mistake, now)
+}
+
+func (b rulebook) repairsOf(mistake *Enactment, now chain.Time) (repairs []Enactment) {
 	left := maps.Clone(mistake.Set)
-	for _, later := range slices.Backward(l.book.Enacted[mistake.Number:]) {
+	for _, later := range slices.Backward(b.Enacted[mistake.Number:]) {
 		if later.Begun == 0 && cmp.Or(later.Asked, later.Date) > max(now, mistake.Date) {
 			continue
 		}
@@ -254,6 +266,12 @@ func (l *Log) LedgerChanges() (enacted []chain.LedgerChange, begun int) {
 		}
 	}
 	return enacted, begun
+}
+
+// IsPassedOver reports that the ledger's rules after a change hold a value which was overruled before it began.
+// No fresh batch may make that change.
+func (l *Log) IsPassedOver(number uint64) bool {
+	return slices.ContainsFunc(l.book.Enacted[:number], func(e Enactment) bool { return e.MendedBy > number })
 }
 
 // NextRuleChange returns an empty change that the log's next entry could propose.

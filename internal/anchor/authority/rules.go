@@ -55,8 +55,11 @@ func (a *Authority) bringForward(change *chain.RuleChange, asked chain.Settings,
 				last = e
 			}
 		}
-		switch _, date := a.log.BeginsWith(&last, now); {
-		case last.Begun > 0 || date <= now.Add(change.Notice()):
+		// Any other setting of that change may hold it up, past its date too.
+		isRepeat := !slices.ContainsFunc(slices.Collect(maps.Keys(last.Set)), func(other string) bool { return asked[other] == "" })
+		_, date := a.log.BeginsWith(&last, now)
+		switch inTime := date <= now.Add(change.Notice()); {
+		case last.Begun > 0 || (inTime && isRepeat) || (inTime && date > now && chain.IsLedgerRule(name)):
 		case chain.IsLedgerRule(name):
 			return fmt.Errorf("%s is set by change %d, and the ledger's rules can't be brought forward; leave it out", name, last.Number)
 		default:

@@ -275,3 +275,17 @@ func TestAMistakeWaitsForARepairThatAThirdChangeHoldsUp(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUrgentChangeKeepsARuleThatAHeldOneSets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, held := begun(t, withFeeAccount()), chain.Settings{"epoch": "5m", "fee": "7"}
+		r.enact(held, 0)
+		time.Sleep(time.Minute)
+		r.ruleStep("proposals", remote.RuleProposal{Set: held}, "changes nothing")
+		r.ruleStep("proposals", remote.RuleProposal{Set: chain.Settings{"fee": "7", "block_interval": "2s"}}, "can't be brought forward")
+		r.ruleStep("proposals", remote.RuleProposal{Set: chain.Settings{"epoch": "5m", "block_interval": "2s"}}, `"proposal"`)
+		if got := r.rules().Proposal.Set; len(got) != 2 {
+			t.Errorf("it proposed %v", got)
+		}
+	})
+}

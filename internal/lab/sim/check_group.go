@@ -108,6 +108,7 @@ func (c *groupChecks) watch(m *anchorMember) {
 	}
 	if view.Leads {
 		c.checkNotices(m)
+		w.model.checkNoMistakeHolds(log.Len())
 	}
 }
 

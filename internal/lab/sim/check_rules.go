@@ -13,6 +13,7 @@ import (
 const (
 	checkRulesApproved = "only a quorum changes the rules"
 	checkRulesOnce     = "a change of rules takes effect once"
+	checkOverruled     = "an overruled value is never in force"
 	checkRulesAgreed   = "all agree on the rules"
 )
 
@@ -153,6 +154,27 @@ func (w *world) checkNodesRules() {
 		}
 		if all := log.Enactments(); len(all) > 0 && all[0].Index < log.First() {
 			w.counts["rules read from a summary"]++
+		}
+	}
+}
+
+// checkNoMistakeHolds judges a leader's log between its commands. A repair is in time if its own notice ends by the mistake's.
+func (m *model) checkNoMistakeHolds(entries uint64) {
+	hasBegun := func(c *modelChange) bool { return c.begun > 0 && c.begun < entries }
+	inForce := map[string]*modelChange{}
+	for _, c := range m.rules.enacted {
+		for name := range c.set {
+			if hasBegun(c) {
+				inForce[name] = c
+			}
+		}
+	}
+	for _, repair := range m.rules.enacted {
+		for _, name := range slices.Sorted(maps.Keys(repair.set)) {
+			// A restore may end between the two beginnings, and then the repair has been shown.
+			if c := inForce[name]; c != nil && !repair.shown && c.index < repair.index && repair.index < c.begun && repair.date <= c.date {
+				m.w.fail(checkOverruled, "entry %d began %s=%s, which entry %d had overruled", c.begun, name, c.set[name], repair.index)
+			}
 		}
 	}
 }

@@ -3,6 +3,7 @@ package mandate_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
@@ -45,5 +46,21 @@ func TestALongerLogPardonsOnlyTheBatchesThatLackedItsEntries(t *testing.T) {
 	c.Settle()
 	if n.Chain.Batch(early.ID()).Stage == chainstate.Invalid || n.Chain.Batch(bad.ID()).Stage != chainstate.Invalid || n.Mandates.Retrying() {
 		t.Error("it pardons the wrong batch")
+	}
+}
+
+// The anchor's clock is ahead, so the repair's date comes late to the batches.
+func TestAMistakeThatIsRepairedAfterItsDateIsNeverMade(t *testing.T) {
+	c := replicatest.Running(t)
+	n := c.Nodes[0]
+	ahead := c.Now.Add(5 * time.Second)
+	mistake, repair := c.Enact(c.Log, c.Now, chain.Settings{"fee": "90"}, 0), c.Enact(c.Log, ahead, chain.Settings{"fee": "2"}, 0)
+	for _, id := range []chain.Hash{mistake, repair} {
+		c.Write(c.Log, ahead, anchor.RuleStep{ID: id}.Entry(anchor.RulesBegun))
+	}
+	c.ReadAnchor()
+	c.Until("a new fee", func() bool { return n.Pool.Rules().Fee != 1 })
+	if fee := n.Pool.Rules().Fee; fee != 2 {
+		t.Errorf("the fee is %d", fee)
 	}
 }
