@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,10 +10,14 @@ import (
 	"time"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/group"
+	"harbor.example/kestrel/internal/anchor/keyring"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/launch"
 	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/keys"
 )
 
 type groupCommand struct {
@@ -48,7 +53,7 @@ func (c *groupStatus) Run(ctx context.Context) error {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	status, err := client.Status(ctx)
+	status, err := client.GroupStatus(ctx)
 	if err != nil {
 		return printable(err)
 	}
@@ -158,6 +163,9 @@ func (c *groupReform) Run() error {
 	}
 	defer lock.Close()
 	name, roster := h.Config.Seat()
+	if roster.Version, err = newestRosterIn(h); err != nil {
+		return err
+	}
 	roster = roster.Renewed(time.Now())
 	roster.Seats = nil
 	for _, m := range c.Members {
@@ -175,4 +183,30 @@ func (c *groupReform) Run() error {
 	}
 	fmt.Printf("%s now lists %s. Make sure that no other old member can start, and then start these.\n", h.Path(home.ConfigFile), count(uint64(len(c.Members)), "member"))
 	return nil
+}
+
+// newestRosterIn returns a version, which may be ahead of this machine's clock.
+func newestRosterIn(h *home.Anchor) (uint64, error) {
+	cfg, err := h.Member()
+	if err != nil {
+		return 0, err
+	}
+	data, err := disk.OS(h.Path(home.DataDir))
+	if err != nil {
+		return 0, err
+	}
+	ring := keyring.New(h.Key)
+	if _, err := h.SyncKeys(ring); err != nil {
+		return 0, err
+	}
+	published, err := authority.LoadWith(h.Genesis, ring, keys.Verifier{}, data)
+	if err != nil {
+		return 0, err
+	}
+	var logged group.Roster
+	body, _ := published.Log().Fact(group.RosterKind)
+	_ = json.Unmarshal(body, &logged) // a single anchor has none
+	cfg.Chain = h.Genesis.ChainID()
+	saved, err := group.NewestRoster(cfg)
+	return max(logged.Version, saved.Version), errors.Join(err, published.Close())
 }

@@ -6,11 +6,19 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/keys"
 )
 
 func TestTheGroupsCheckFailsOnAWrongClock(t *testing.T) {
@@ -34,5 +42,20 @@ func TestTheGroupsCheckFailsOnARevokedToken(t *testing.T) {
 			t.Errorf("revoked: %t; got %v", revoked, err)
 		}
 		anchor.Close()
+	}
+}
+
+func TestAReformOutranksAListThatAFastClockDated(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "net")
+	if Main([]string{"testnet", "--dir", dir, "--hosts", "a.example", "--per-host", "4", "--wallets", "2"}) != 0 {
+		t.Fatal("could not make the homes")
+	}
+	h, ahead := must.Get(home.LoadAnchor(filepath.Join(dir, "anchor"))), group.Alone().Renewed(time.Now().Add(time.Hour))
+	log := must.Get(authority.Open(h.Genesis, h.Key, keys.Verifier{}, must.Get(disk.OS(h.Path(home.DataDir))), chain.TimeOf(time.Now())))
+	must.Pass(t, log.Apply(log.Draft(chain.Time(ahead.Version), anchor.Entry{Fact: &anchor.Fact{Kind: group.RosterKind, Body: must.Get(json.Marshal(ahead))}})))
+	must.Pass(t, log.Close())
+	must.Pass(t, (&groupReform{Home: h.Dir, Members: []seatArgument{{Name: group.DefaultName, URL: "http://b.example:1"}}}).Run())
+	if _, roster := must.Get(home.LoadAnchor(h.Dir)).Config.Seat(); roster.Version <= ahead.Version {
+		t.Error("the member would ignore the new list")
 	}
 }

@@ -12,13 +12,10 @@ import (
 // holdersKind is the fact whose body is a TokenHolders in JSON. Only the anchor acts on it, so it is not binding.
 const holdersKind anchor.Kind = "token-holders"
 
-// TokenHolders says in which members' homes an operator's token has been.
+// TokenHolders says which former members' homes may hold an operator's token.
 type TokenHolders struct {
 	Mark chain.Hash `json:"mark"`
-	// Counted says that Heard has been kept since the token came in. Otherwise every member may have had it.
-	Counted bool     `json:"counted,omitempty"`
-	Heard   []string `json:"heard,omitempty"`
-	// Left are those that have left the group with it.
+	// Left are those that have left the group while it was the newest.
 	Left []string `json:"left,omitempty"`
 }
 
@@ -34,17 +31,10 @@ func (a *Authority) TokenHolders() (h TokenHolders) {
 	return h
 }
 
-// Hear notes a member that has the token, and reports whether that is news.
-func (h *TokenHolders) Hear(name string) bool { return h.Counted && addName(&h.Heard, name) }
-
 // Leave notes a member that has left, and reports whether that is news.
-func (h *TokenHolders) Leave(name string) bool {
-	return (!h.Counted || slices.Contains(h.Heard, name)) && addName(&h.Left, name)
-}
-
-func addName(names *[]string, name string) (added bool) {
-	if added = !slices.Contains(*names, name); added {
-		*names = append(*names, name)
+func (h *TokenHolders) Leave(name string) (added bool) {
+	if added = !slices.Contains(h.Left, name); added {
+		h.Left = append(h.Left, name)
 	}
 	return added
 }

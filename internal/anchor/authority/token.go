@@ -73,8 +73,6 @@ func (a *Authority) DraftStart(now chain.Time, t Token, roll chain.Hash) *Change
 		t.mark = used[len(used)-1]
 	case len(used) == 0 && a.log.Len() > 1:
 		before = append(before, anchor.Entry{Token: new(unrecorded)})
-	case len(used) > 0 && t.IsNewTo(a.log) && t.shared:
-		before = append(before, TokenHolders{Mark: t.mark, Counted: true}.Entry())
 	}
 	return a.Draft(now, append(before, anchor.Entry{Token: &t.mark, Record: &roll})...)
 }

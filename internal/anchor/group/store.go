@@ -3,6 +3,7 @@ package group
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/disk"
@@ -53,6 +54,16 @@ func openStore(cfg Config) (*Store, stored, error) {
 	}
 	s.witness, found.trace = openWitness(cfg)
 	return s, found, nil
+}
+
+// NewestRoster returns that of a stopped member's settings or disk, committed or not.
+func NewestRoster(cfg Config) (Roster, error) {
+	cfg.Log = slog.New(slog.DiscardHandler)
+	s, found, err := openStore(cfg)
+	if err != nil {
+		return Roster{}, err
+	}
+	return newer(cfg.Roster, found.log.newest()), s.Close()
 }
 
 func (s *Store) load(cfg Config) (found stored, err error) {

@@ -19,7 +19,7 @@ type Seat struct {
 
 // Group asks who the anchor's members are, and which leads.
 func (c *Client) Group(ctx context.Context) (*api.AnchorGroup, error) {
-	status, err := c.Status(ctx)
+	status, err := c.GroupStatus(ctx)
 	if err == nil && status.Group == nil {
 		err = ErrNoGroup
 	}
@@ -34,4 +34,19 @@ func (c *Client) AddMember(ctx context.Context, token string, seat Seat) error {
 // RemoveMember takes a member's seat, like AddMember.
 func (c *Client) RemoveMember(ctx context.Context, token, name string) error {
 	return c.do(ctx, call{method: http.MethodPost, path: "/v1/members/removals", token: token, body: Seat{Name: name}}, new(api.AnchorGroup))
+}
+
+// GroupStatus is Status, but passes over a member that waits alone, as a backup from before its group grew does.
+func (c *Client) GroupStatus(ctx context.Context) (Status, error) {
+	status, err := c.Status(ctx)
+	for _, m := range c.members.all {
+		if err != nil || status.Waiting == "" || status.Group == nil || len(status.Group.Members) > 1 {
+			break
+		}
+		var other Status
+		if c.attempt(ctx, m, &call{path: "/v1/status", timeout: probeTimeout}, &other) == nil && other.Waiting == "" && other.ChainID == status.ChainID {
+			status = other
+		}
+	}
+	return status, err
 }

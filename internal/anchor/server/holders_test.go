@@ -38,7 +38,7 @@ func replaceToken(members []*member, token string) {
 func TestNoNewKeyIsProposedWhileARemovedMembersTokenWorks(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
-	for name, holders := range map[string]int{"the first token": 0, "a later one": 3, "one that it never had": 2} {
+	for name, holders := range map[string]int{"the first token": 0, "a later one": 3, "one that it never ran with": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			members, present := startGroup(t), token
@@ -64,11 +64,9 @@ func TestNoNewKeyIsProposedWhileARemovedMembersTokenWorks(t *testing.T) {
 				})
 				return refusal
 			}
-			if holders != 2 {
-				m.wantRefusal(api.CodeBadRequest, gone)(nil, propose(present))
-				present = "kestrel-operator-third"
-				replaceToken(members[:2], present)
-			}
+			m.wantRefusal(api.CodeBadRequest, gone)(nil, propose(present))
+			present = "kestrel-operator-third"
+			replaceToken(members[:2], present)
 			m.must(propose(present))
 		})
 	}

@@ -31,8 +31,12 @@ func tokenOf(r *http.Request) string {
 	return strings.TrimSpace(token)
 }
 
-// refuseToken tells whoever has the newest token why that fails too.
+// refuseToken tells whoever has the newest token why that fails too. Before the roll call, this home may be
+// an old one beside a sound group, so the caller must go on to the other members.
 func (s *server) refuseToken(need string) error {
+	if err := s.latest.Load().MustSign(); err != nil {
+		return err
+	}
 	if s.latest.Load().Revoked {
 		return service.ErrRevoked
 	}

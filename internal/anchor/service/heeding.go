@@ -2,6 +2,7 @@ package service
 
 import (
 	"slices"
+	"strings"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/anchor/group"
@@ -23,9 +24,10 @@ func (s *Service) heeding() (names []string) {
 // checkHeeded must pass before a refusal is called final, since any member may come to lead.
 func (s *Service) checkHeeded(refusal *api.Error) error {
 	heeding := s.heeding()
+	cause, _, _ := strings.Cut(refusal.Message, ";")
 	for _, seat := range s.roster.Seats {
 		if s.cfg.Members != nil && !slices.Contains(heeding, seat.Name) {
-			return api.Refuse(api.CodeNotReady, "this deposit meets %s, but %s may run an earlier release, which could yet credit it; start that member on this release, or remove it, and send the same call again", refusal.Code, seat.Name)
+			return api.Refuse(api.CodeNotReady, "this deposit would be refused (%s), but %s may run an earlier release, which could yet credit it; start that member on this release, or remove it, and send the same call again", cause, seat.Name)
 		}
 	}
 	return nil

@@ -8,7 +8,6 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/authority"
-	"harbor.example/kestrel/internal/anchor/group"
 )
 
 // youngToken begins no token of a release that kept no marks. So the log has the mark of any such token that was ever used.
@@ -47,12 +46,6 @@ func (s *Service) mustTakeToken() error {
 // tokenHolders returns the log's, with what the leader has seen since, and reports whether that is more.
 func (s *Service) tokenHolders() (holders authority.TokenHolders, isMore bool) {
 	holders = s.authority.TokenHolders()
-	if holders.Counted && s.cfg.Members != nil {
-		cannotCompare := s.token().RevokedBy(s.authority.Log())
-		for _, m := range s.cfg.Members() {
-			isMore = (m.Role != group.Absent && (!m.OtherToken || cannotCompare) && holders.Hear(m.Name)) || isMore
-		}
-	}
 	for _, seat := range s.publishedRoster().Seats {
 		isMore = (!s.lacksMembers() && !s.roster.Has(seat.Name) && holders.Leave(seat.Name)) || isMore
 	}
@@ -62,7 +55,7 @@ func (s *Service) tokenHolders() (holders authority.TokenHolders, isMore bool) {
 // checkTokenStayed keeps a new key from passing for the end of a removed member's home, while the token there still works.
 func (s *Service) checkTokenStayed() error {
 	if holders, _ := s.tokenHolders(); len(holders.Left) > 0 {
-		return fmt.Errorf("%s left the group with the present operator's token, which a new key does not revoke; replace that token first", strings.Join(holders.Left, ", "))
+		return fmt.Errorf("%s has left the group, and its home may hold the present operator's token, which a new key does not revoke; replace that token first", strings.Join(holders.Left, ", "))
 	}
 	return nil
 }

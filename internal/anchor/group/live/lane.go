@@ -57,7 +57,7 @@ func (l *lane) keepSending() {
 
 // dial returns nil if it fails.
 func (l *lane) dial(ctx context.Context) net.Conn {
-	conn, err := l.connect(ctx, l.to, messagesProtocol)
+	conn, err := l.connect(ctx, l.to, messagesProtocol, false)
 	// The first failures are those of any start, when the others are not up yet.
 	if err != nil && time.Since(l.opened) > handshakeTimeout && ctx.Err() == nil {
 		l.complain.Do(func() { l.log.Warn("can't reach another member", "url", l.to.url, "error", err) })

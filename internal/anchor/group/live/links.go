@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"io"
 	"log/slog"
@@ -30,11 +31,11 @@ const (
 type links struct {
 	passes *passes
 	versions
-	name      string
-	log       *slog.Logger
-	dialer    *dial.Dialer
-	receive   func(group.Message)
-	forwarded *handover
+	name, process string
+	log           *slog.Logger
+	dialer        *dial.Dialer
+	receive       func(group.Message)
+	forwarded     *handover
 
 	open    context.Context
 	stop    context.CancelFunc
@@ -51,7 +52,7 @@ type route struct{ small, bulk *lane }
 func newLinks(p *passes, cfg *group.Config, receive func(group.Message)) *links {
 	l := &links{
 		passes: p, versions: versionsOf(cfg), name: cfg.Name, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), dialer: &dial.Dialer{Timeout: dialTimeout},
-		receive: receive, routes: map[address]route{},
+		process: rand.Text(), receive: receive, routes: map[address]route{},
 	}
 	l.open, l.stop = context.WithCancel(context.Background())
 	l.forwarded = newHandover(l.open)

@@ -6,6 +6,7 @@ import (
 	crand "crypto/rand"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -158,8 +159,9 @@ func (r *Runner) Add(ctx context.Context, name, url string) error {
 	if err := (group.Roster{Seats: []group.Seat{{Name: name, URL: url, Votes: true}}}).Check(); err != nil {
 		return err
 	}
-	if r.Status().Roster.Seat(name).URL != url {
-		if err := r.find(ctx, name, url); err != nil {
+	if roster := r.Status().Roster; roster.Seat(name).URL != url {
+		votesAlone := !slices.ContainsFunc(roster.Seats, func(s group.Seat) bool { return s.Votes && s.Name != name })
+		if err := r.find(ctx, name, url, votesAlone); err != nil {
 			return err
 		}
 	}

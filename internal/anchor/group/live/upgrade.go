@@ -25,6 +25,8 @@ const (
 	upgradeName = "kestrel-members"
 	knockHeader = "Kestrel-Member"
 	nameHeader  = "Kestrel-Member-Name"
+	// processHeader tells two processes of one name apart.
+	processHeader = "Kestrel-Member-Process"
 	// A link carries the group's messages one way, or calls that are forwarded to the leader.
 	messagesProtocol = "kestrel-group"
 	callsProtocol    = "kestrel-calls"
@@ -34,19 +36,21 @@ const (
 
 // Dial opens a link for forwarded calls, over mutual TLS, to the member at a URL.
 func (l *links) Dial(ctx context.Context, name, url string) (net.Conn, error) {
-	return l.connect(ctx, address{name, url}, callsProtocol)
+	return l.connect(ctx, address{name, url}, callsProtocol, false)
 }
 
 // find checks that a member runs at a URL. A voter that is moved to a wrong one is lost, and the quorum may be with it.
-func (l *links) find(ctx context.Context, name, url string) error {
+func (l *links) find(ctx context.Context, name, url string, onlySelf bool) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, findTimeout, errors.New("it does not answer"))
 	defer cancel()
-	conn, err := l.connect(ctx, address{name, url}, messagesProtocol)
+	conn, err := l.connect(ctx, address{name, url}, messagesProtocol, onlySelf)
 	// It may only just have been started.
 	for errors.Is(err, syscall.ECONNREFUSED) && wait.For(ctx, redialEvery) == nil {
-		conn, err = l.connect(ctx, address{name, url}, messagesProtocol)
+		conn, err = l.connect(ctx, address{name, url}, messagesProtocol, onlySelf)
 	}
-	if err != nil {
+	if errors.Is(err, errNotSelf) {
+		return errNotSelf
+	} else if err != nil {
 		return fmt.Errorf("start %s first, or check its URL, since the leader can't reach it: %s", name, err.Error())
 	}
 	conn.Close()
@@ -54,7 +58,7 @@ func (l *links) find(ctx context.Context, name, url string) error {
 }
 
 // connect hangs up on any other member, since all have the same certificate.
-func (l *links) connect(ctx context.Context, to address, protocol string) (net.Conn, error) {
+func (l *links) connect(ctx context.Context, to address, protocol string, onlySelf bool) (net.Conn, error) {
 	request, err := http.NewRequest(http.MethodGet, to.url+Path, nil)
 	if err != nil {
 		return nil, err
@@ -75,6 +79,9 @@ func (l *links) connect(ctx context.Context, to address, protocol string) (net.C
 	if found := answer.Get(nameHeader); err == nil && found != to.name {
 		err = fmt.Errorf("the member there is %.40s, not %s", found, to.name)
 	}
+	if err == nil && onlySelf && answer.Get(processHeader) != l.process {
+		err = errNotSelf
+	}
 	if !keep() {
 		err = context.Cause(ctx)
 	}
@@ -84,6 +91,8 @@ func (l *links) connect(ctx context.Context, to address, protocol string) (net.C
 	}
 	return link, nil
 }
+
+var errNotSelf = errors.New("another process answers there, and no other member could give it the log; make that home under a new name, and replace this member by it")
 
 var errOtherKey = errors.New("it has another genesis file or another key; if the anchor's key has been replaced, both homes need the new one in their folder keys")
 
@@ -135,8 +144,8 @@ func (l *links) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	config.NextProtos = slices.Concat(l.offers(messagesProtocol), l.offers(callsProtocol))
 	secure := tls.Server(conn, config)
 	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout)) // a closed connection fails the next call too
-	_, err = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n%s: %s\r\n\r\n",
-		upgradeName, nameHeader, l.name, knockHeader, pass.knock)
+	_, err = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n%s: %s\r\n%s: %s\r\n\r\n",
+		upgradeName, nameHeader, l.name, processHeader, l.process, knockHeader, pass.knock)
 	if err != nil || secure.HandshakeContext(l.open) != nil || conn.SetDeadline(time.Time{}) != nil {
 		conn.Close()
 		return
