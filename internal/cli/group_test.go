@@ -12,6 +12,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/anchor/remote"

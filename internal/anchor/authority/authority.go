@@ -62,7 +62,7 @@ func (a *Authority) admit(added []anchor.Entry) error {
 		if e := &added[i]; e.Registration != nil {
 			a.admissions.admit(e.Registration)
 		} else if e.Epoch != nil {
-			a.timing = timing{due: e.Epoch.Ends}
+			a.timing, a.agreed.Overtime = timing{due: e.Epoch.Ends}, 0
 		}
 	}
 	return nil

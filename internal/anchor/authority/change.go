@@ -28,6 +28,8 @@ type Change struct {
 	Announced *Announcement `json:"announced,omitempty"`
 	// EpochLeft is how long the epoch had still to last, by the leader's clock.
 	EpochLeft time.Duration `json:"epoch_left"`
+	// Overtime is as in Agreed.
+	Overtime time.Duration `json:"overtime,omitempty"`
 }
 
 // OpensFork reports that the change is a reset.
@@ -39,6 +41,8 @@ func (c *Change) OpensFork() bool {
 type Agreed struct {
 	Log       anchor.Prefix `json:"log"`
 	Announced *Announcement `json:"announced,omitempty"`
+	// Overtime is how long all its leaders together have waited for a proof since the epoch was due.
+	Overtime time.Duration `json:"overtime,omitempty"`
 }
 
 // Agreed returns what Restore takes.
@@ -53,10 +57,10 @@ func (a *Authority) Restore(now chain.Time, agreed Agreed) {
 
 // Draft returns the change that adds some entries. An epoch must come first, and a renewal after nothing but starts.
 func (a *Authority) Draft(now chain.Time, entries ...anchor.Entry) *Change {
-	c := &Change{After: a.log.Whole(), Entries: entries, Time: now, Announced: a.agreed.Announced, EpochLeft: a.timing.due.Sub(now)}
+	c := &Change{After: a.log.Whole(), Entries: entries, Time: now, Announced: a.agreed.Announced, EpochLeft: a.timing.due.Sub(now), Overtime: a.overtimeAt(now)}
 	for i, e := range entries {
 		if entries[i] = a.log.WithForkBlock(e); e.Epoch != nil {
-			c.EpochLeft = e.Epoch.Ends.Sub(now)
+			c.EpochLeft, c.Overtime = e.Epoch.Ends.Sub(now), 0
 		}
 	}
 	return c
@@ -102,7 +106,7 @@ func (a *Authority) write(c *Change) error {
 	} else if !held {
 		return fmt.Errorf("the group's next change follows %d entries that this log does not hold", c.After.Len)
 	}
-	a.agreed.Log = c.After
+	a.agreed.Log, a.agreed.Overtime = c.After, c.Overtime
 	if c.Drops {
 		return a.dropFrom(c.After.Len)
 	}

@@ -13,6 +13,9 @@ import (
 // grace is the time that a proof which is due gets after an outage, and for its notice.
 const grace = 15 * time.Second
 
+// mostOvertime bounds the sum of the graces that leaders give, so that failures can't put a reset off for good.
+const mostOvertime = 2 * grace
+
 // timing is the present epoch, by this member's clock.
 type timing struct {
 	// due is when it ends: the log's Ends, unless the clock has been set since or another member began it.
@@ -21,6 +24,9 @@ type timing struct {
 	overrun time.Duration
 	// graceEnds is the earliest that a deadline can be missed after an outage, since no proof could come during that.
 	graceEnds chain.Time
+	// led is when this member began to sign in this epoch, or 0, and inherited is the Overtime until then.
+	led       chain.Time
+	inherited time.Duration
 	// otherClock says that entries since due may be dated by another member's clock, or by this one before it was set.
 	otherClock bool
 }
@@ -28,6 +34,9 @@ type timing struct {
 // ClockSet says that the clock was moved by step, so that the epoch keeps its real length.
 func (a *Authority) ClockSet(step time.Duration) {
 	a.timing.due, a.timing.graceEnds = a.timing.due.Add(step), a.timing.graceEnds.Add(step)
+	if a.timing.led != 0 {
+		a.timing.led = a.timing.led.Add(step)
+	}
 	a.timing.otherClock = a.timing.otherClock || step != 0
 }
 
@@ -47,7 +56,7 @@ func (a *Authority) Follow(now chain.Time, c *Change) error {
 
 // Restart forgets all but the log, as before a roll call, and goes by the dates in that.
 func (a *Authority) Restart() {
-	a.agreed, a.announced, a.timing = Agreed{Log: a.agreed.Log}, nil, timing{due: a.log.Epoch().Ends}
+	a.agreed, a.announced, a.timing = Agreed{Log: a.agreed.Log, Overtime: a.agreed.Overtime}, nil, timing{due: a.log.Epoch().Ends}
 	a.ForgetProofs()
 }
 
@@ -55,7 +64,15 @@ func (a *Authority) Restart() {
 func (a *Authority) TakeOver(now chain.Time) {
 	ends := a.log.Epoch().Ends
 	due := min(max(a.timing.due, ends), now.Add(a.log.EpochLength()))
-	a.timing = timing{due: due, overrun: max(due.Sub(ends), 0), graceEnds: now.Add(min(a.log.EpochLength(), grace)), otherClock: now >= due}
+	left := min(a.log.EpochLength(), grace, mostOvertime-a.agreed.Overtime)
+	a.timing = timing{due: due, overrun: max(due.Sub(ends), 0), graceEnds: now.Add(left), led: now, inherited: a.agreed.Overtime, otherClock: now >= due}
+}
+
+func (a *Authority) overtimeAt(now chain.Time) time.Duration {
+	if a.timing.led == 0 {
+		return a.agreed.Overtime
+	}
+	return a.timing.inherited + max(now.Sub(max(a.timing.led, a.timing.due)), 0)
 }
 
 // DraftEpoch starts the next epoch if it is due, and otherwise returns when to call again.

@@ -38,6 +38,7 @@ type turn struct {
 
 	// inFlight is the task whose command waits to be committed.
 	inFlight *task
+	proposed time.Time
 	// proofsYield gives other work one turn after each final block, since the next may be due whenever a command lands.
 	proofsYield bool
 	tasks       []*task
@@ -148,7 +149,7 @@ func (s *Service) run(task *task) {
 }
 
 func (s *Service) propose(c *command, of *task) {
-	s.turn.inFlight = of
+	s.turn.inFlight, s.turn.proposed = of, s.clock.Steady()
 	if heeding := s.heeding(); !slices.Equal(heeding, s.state.Heeding) {
 		c.Heeding = heeding
 	}
@@ -223,6 +224,10 @@ func (s *Service) goOnSigning() *command {
 		return commandFor(change)
 	}
 	s.watchCopying()
+	// Members learn how far the epoch has got only from commands, and a halted chain brings none.
+	if a.Log().Registrations() > a.Log().Required() && s.clock.since(s.turn.proposed) >= idleTick {
+		return commandFor(a.Draft(now))
+	}
 	return commandFor(s.draftRoster())
 }
 

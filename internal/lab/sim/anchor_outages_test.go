@@ -82,3 +82,38 @@ func TestAMinorityOfWildClocksDatesNothingThatBindsMoney(t *testing.T) {
 		})
 	}
 }
+
+func TestLeadersThatKeepFailingPutNoResetOffForGood(t *testing.T) {
+	t.Parallel()
+	for _, anchors := range []int{1, 3} {
+		playWithGroup(t, 2, anchors, func(p *plan) { p.epoch, p.paymentGap = 20*time.Second, time.Second }, func(w *world, g *anchorGroup) {
+			w.untilHealed(w.holdProofs())
+			w.expect(w.nudgeStake(), "the anchor refused a registration")
+			for giveUp := w.now.Add(2*w.plan.epoch + time.Minute); w.model.fork() == 0; w.runFor(4 * time.Second) {
+				w.expect(w.now < giveUp, "no reset has come")
+				w.within(commitLimit, "the group is whole", g.isWhole)
+				leader := g.leader()
+				g.checks.mayCall = anchors == 1
+				leader.kill()
+				leader.start()
+			}
+		})
+	}
+}
+
+func TestLosingALeaderAndAFifthOfAllMessagesBringsNoRollCall(t *testing.T) {
+	t.Parallel()
+	for _, anchors := range []int{3, 5} {
+		playWithGroup(t, 2, anchors, func(p *plan) { p.epoch, p.paymentGap, p.anchorLatency = time.Hour, time.Second, 50*time.Millisecond }, func(w *world, g *anchorGroup) {
+			w.untilHealed(set(&g.loss, 0.2))
+			for range 25 {
+				leader := g.leader()
+				pick(w.dice, leader.kill, func() { leader.severed = true })()
+				w.runFor(w.dice.span(0, 7*time.Second))
+				leader.severed = false
+				leader.start()
+				w.within(wholeLimit, "the group is whole", g.isWhole)
+			}
+		})
+	}
+}
