@@ -70,3 +70,7 @@ We did not reproduce it, so its cause is still unproved. It was seen once, befor
 The second row shows that the old election could reach a needless new group, which with its roll call would fit the 12 s. The first does not show that the scenario's faults lead there.
 
 [Prompt hellos](alternatives/prompt-hellos.patch) had broken two tests, and we had suspected a race in founding. On the code from before the mends both still fail, long after the founding: one gets no commit on slow disks, and in the other a removed first member stays a follower. At `babb51e` both pass with the patch. One other case then takes two terms to replace a slow leader, within 0.4 s.
+
+## The needless roll call is gone
+
+`TestALossyElectionFoundsNoNewGroup` kills the leader while a fifth of the messages are lost. It founded no group in 600 seeds, nor in 200 with two-fifths lost. It does fail if requests for votes are repeated only every 5 s. `TestLosingALeaderAndAFifthOfAllMessagesBringsNoRollCall` does the same 100 times in the whole simulator. So that known issue is closed. The cause of the one pause of 12 s stays unproved.
