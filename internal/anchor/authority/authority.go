@@ -33,6 +33,7 @@ type Authority struct {
 	summary    *anchor.Summary
 	admissions admissions
 	deposits   *deposits
+	movements  *movements
 	petition   petition
 	echoed     map[chain.Key]echo
 	supplies   supplies
@@ -65,12 +66,12 @@ func (a *Authority) admit(added []anchor.Entry) error {
 			a.timing, a.agreed.Overtime = timing{due: e.Epoch.Ends}, 0
 		}
 	}
-	return nil
+	return a.movements.follow(a.log)
 }
 
 // Close releases the log's files.
 func (a *Authority) Close() error {
-	return errors.Join(a.shelf.close(), a.admissions.departed.file.Close(), a.deposits.file.Close())
+	return errors.Join(a.shelf.close(), a.admissions.departed.file.Close(), a.deposits.file.Close(), a.movements.file.Close())
 }
 
 // Log returns the live log, for reading only.

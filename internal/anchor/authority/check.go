@@ -64,7 +64,8 @@ func (a *Authority) TableCheck() func() error {
 	index, left := a.shelf.index, a.admissions.departed.table
 	indexRows, leftRows := a.shelf.rows, uint64(a.admissions.departed.Rows)
 	outcomes, outcomeRows := a.deposits.table, a.deposits.Rows
+	moved := *a.movements
 	return func() error {
-		return errors.Join(index.check(indexRows), left.check(leftRows), outcomes.check(outcomeRows))
+		return errors.Join(index.check(indexRows), left.check(leftRows), outcomes.check(outcomeRows), moved.check(moved.rows))
 	}
 }

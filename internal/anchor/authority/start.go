@@ -100,10 +100,14 @@ func load(g *chain.Genesis, ring *keyring.Ring, v chain.Verifier, dir disk.Dir, 
 	if err != nil {
 		return nil, errors.Join(err, shelf.close(), left.file.Close())
 	}
+	moved, err := openTable[movementRow](dir, g.ChainID(), movementsName)
+	if err != nil {
+		return nil, errors.Join(err, shelf.close(), left.file.Close(), outcomes.file.Close())
+	}
 	a = &Authority{
 		genesis: g, log: anchor.NewLog(g), key: ring.First(), ring: ring, verifier: v, period: anchor.DefaultPeriod, dir: dir, shelf: shelf,
 		admissions: admissions{keys: map[chain.Key]anchor.Standing{}, departed: left}, petition: petition{}, echoed: map[chain.Key]echo{},
-		deposits: &deposits{table: outcomes, newest: map[uint32]uint64{}},
+		deposits: &deposits{table: outcomes, newest: map[uint32]uint64{}}, movements: &movements{table: moved},
 	}
 	var from reclog.Ref
 	if skipping {
@@ -160,8 +164,9 @@ func (a *Authority) readStart() (from reclog.Ref, err error) {
 	a.shelf.rows = summary.Last.Index/indexEvery + 1
 	if err = errors.Join(err, a.startFrom(summary), a.deposits.resume(outcomes)); err == nil && head.Version == startWithoutDeposits {
 		err = a.deposits.skip(summary, a.log, 0, 0)
-		a.deposits.unread = a.deposits.UnseenUntil != 0
+		a.deposits.unread = a.deposits.UnseenUntil != 0 || a.log.Escrow().IsOpen()
 	}
+	a.movements.rows = a.log.Escrow().Base.Movements // if the file lacks them, its check has the whole log read
 	return at.Ref, err
 }
 
@@ -185,7 +190,7 @@ func (a *Authority) skipGap(s *anchor.Summary) error {
 	if a.log.FirstCursor() > held {
 		a.admissions.floor = a.log.FirstCursor()
 	}
-	return a.deposits.skip(s, a.log, moved, refused)
+	return errors.Join(a.deposits.skip(s, a.log, moved, refused), a.movements.follow(a.log))
 }
 
 // replay folds the records from a place on, a run at a time, so that a long log takes no more memory than a short one.
@@ -270,7 +275,7 @@ func (a *Authority) summarize() error {
 func (a *Authority) saveStart() error {
 	left := a.admissions.departed
 	outcomes, err := a.deposits.endAt(a.summary.Len())
-	if err := errors.Join(err, a.admissions.retire(), left.file.Sync(), a.deposits.file.Sync(), a.shelf.index.file.Sync()); err != nil {
+	if err := errors.Join(err, a.admissions.retire(), left.file.Sync(), a.deposits.file.Sync(), a.movements.file.Sync(), a.shelf.index.file.Sync()); err != nil {
 		return a.fail(err)
 	}
 	var data bytes.Buffer

@@ -2,6 +2,7 @@ package server
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 // ruleStep posts a step, and checks that the answer has some words in it.
@@ -287,5 +289,19 @@ func TestAnUrgentChangeKeepsARuleThatAHeldOneSets(t *testing.T) {
 		if got := r.rules().Proposal.Set; len(got) != 2 {
 			t.Errorf("it proposed %v", got)
 		}
+	})
+}
+
+func TestOpenADistantMistakeHoldsBackTheLedgersRules(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := begun(t, withFeeAccount())
+		r.enact(chain.Settings{"fee": "50"}, chain.MaxNotice)
+		r.enact(chain.Settings{"fee": "2"}, 0)
+		time.Sleep(time.Minute)
+		var wrong error
+		if r.saveAll(0, 1, 2, 3); !r.rules().Changes[1].Begun {
+			wrong = errors.New("a change with no notice waits for the date of the one that it overrules")
+		}
+		openbug.Expect(t, wrong)
 	})
 }

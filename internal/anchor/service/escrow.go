@@ -161,7 +161,13 @@ func (s *Service) Movements(from, limit uint64) (api.Movements, error) {
 	case from > escrow.Confirmed:
 		return api.Movements{}, api.Refuse(api.CodeNotFound, "only %d movements are confirmed, numbered from 0", escrow.Confirmed)
 	case !held:
-		return api.Movements{}, api.Refuse(api.CodeGone, "movements before number %d are only in /v1/log", escrow.Base.Movements)
+		page, err := s.authority.OldMovements(from, min(limit, escrow.Confirmed-from))
+		if errors.Is(err, authority.ErrLost) {
+			return page, api.Refuse(api.CodeGone, "movement %d was in a gap of the log, so it is at most in /v1/log", from)
+		} else if err != nil {
+			return page, api.Refuse(api.CodeInternal, "%v", err)
+		}
+		return page, nil
 	}
 	page := api.Movements{Before: before, Movements: []api.Movement{}}
 	for i, m := range escrow.Between(from, from+min(limit, escrow.Confirmed-from)) {
