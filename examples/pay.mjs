@@ -98,7 +98,9 @@ async function pay() {
   }
 }
 
-pay().catch((error) => {
+await pay().catch((error) => {
   console.error(error.message, error.cause?.message ?? "");
   process.exitCode = 1;
 });
+// Left to end by itself, Node can deadlock as it waits for its compiler's threads.
+process.stdout.write("", () => process.stderr.write("", () => process.exit()));

@@ -97,7 +97,9 @@ function show(id: string, text: string): void {
 }
 
 async function showFinalBalance(client: Client, address: string): Promise<void> {
-  const balance = await client.balance(address, { signal: AbortSignal.timeout(balanceMs) }).then(
+  // Once the trouble shows, a slow link or device gets all the time that it needs.
+  const options = troubles.balance ? {} : { signal: AbortSignal.timeout(balanceMs) };
+  const balance = await client.balance(address, options).then(
     ({ balance }) => balance,
     (error: unknown) => (error instanceof Unknown ? 0n : Promise.reject(error)),
   );

@@ -84,9 +84,19 @@ export class Client {
     };
   }
 
-  /** Asks the anchor and each node once, and names each that is down or not of this chain. A settings page calls it. */
+  /** Asks the anchor and each node, and names each that is down or not of this chain. A settings page calls it. */
   async check(options: CallOptions = {}): Promise<{ usable: boolean; problems: string[] }> {
-    const [{ anchor, nodes }, signal] = [this.chain, signalOf(options)];
+    const signal = signalOf(options);
+    // One silence may be this device's own, as when it is busy.
+    for (let tries = 1; ; tries++) {
+      const patientUntil = performance.now() + this.chain.patienceMs / 2;
+      const found = await this.#checkOnce(signal);
+      if (!found.problems.length || performance.now() < patientUntil || tries === 3 || signal.aborted) return found;
+    }
+  }
+
+  async #checkOnce(signal: AbortSignal) {
+    const { anchor, nodes } = this.chain;
     const problemOf = (call: Promise<unknown>, prefix = "") =>
       call.then(
         () => [],

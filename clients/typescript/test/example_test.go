@@ -3,8 +3,15 @@ package test
 import (
 	"flag"
 	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -226,6 +233,26 @@ func TestTheExample(t *testing.T) {
 			d.says("#pay .problem", c[2])
 			d.want(`[pay.to.value, pay.amount.value, orders.children.length]`, c[0]+","+c[1]+",0")
 		}
+	})
+
+	run("a node that is slow at first keeps neither the wallet shut nor its balance unread", func(d desk) {
+		var stalled atomic.Bool
+		d.node.set(func(w http.ResponseWriter, r *http.Request) bool {
+			if strings.HasSuffix(r.URL.Path, "/proof") {
+				answer := httptest.NewRecorder()
+				httputil.NewSingleHostReverseProxy(must.Get(url.Parse(net.URLs[0]))).ServeHTTP(answer, r.WithContext(d.t.Context()))
+				maps.Copy(w.Header(), answer.Header())
+				w.WriteHeader(answer.Code)
+				for part := range slices.Chunk(answer.Body.Bytes(), max(answer.Body.Len()/7, 50)) {
+					_, _ = w.Write(part)
+					_ = http.NewResponseController(w).Flush()
+					time.Sleep(time.Second)
+				}
+				return true
+			}
+			return r.URL.Path == "/v1/status" && !stalled.Swap(true) && frozen(w, r)
+		})
+		d.load().unlock()
 	})
 
 	run("wrong settings are refused", func(d desk) {

@@ -158,10 +158,12 @@ func (p tab) givesUp(call, cause string) {
 
 func (p tab) await(condition string) {
 	p.t.Helper()
+	seen := false
 	defer func() {
-		if p.t.Failed() {
+		if !seen {
 			p.t.Log("the page says: ", p.get(`document.body.innerText`))
 		}
 	}()
 	devnettest.Eventually(p.t, condition, func() bool { return p.get(condition) == "true" })
+	seen = true
 }
