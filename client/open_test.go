@@ -12,7 +12,6 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/sharedlog"
 	"harbor.example/kestrel/internal/lab/openbug"
-	"harbor.example/kestrel/keys"
 )
 
 // oughtToHaveGot is hasGot for an open bug, after a last try to pay an order.
@@ -78,13 +77,6 @@ func TestOpenASaltMatchesByChance(t *testing.T) {
 			order.Key = fmt.Sprint("new ", n)
 		}
 		s.oughtToHaveGot(heldAnyway(order), 1, 1)
-	})
-}
-
-func TestOpenAGoProgramCanPayAnUncheckedAddress(t *testing.T) {
-	tell(t, "that ParseAddress has read", func(s story) {
-		slip := must.Get(keys.ParseAddress(keys.TestWallet("nobody's", 0).Public().String()))
-		s.oughtToHaveGot(Order{To: slip, Amount: 1})
 	})
 }
 

@@ -38,9 +38,9 @@ type Payee struct {
 	checksummed bool
 }
 
-// UnmarshalText is ParseAddress.
+// UnmarshalText takes letters of one case too, which carry no checksum.
 func (p *Payee) UnmarshalText(text []byte) (err error) {
-	p.address, err = ParseAddress(string(text))
+	p.address, err = ParseAddressAsRead(string(text))
 	p.checksummed = HasChecksum(string(text), p.address)
 	return err
 }
@@ -60,9 +60,20 @@ func AsRead(said bool) func(chain.Key) (bool, error) {
 	return func(chain.Key) (bool, error) { return said, nil }
 }
 
-// ParseAddress reads a wallet's address. Letters of one case carry no checksum, and then CheckPayee
-// catches most slips but not all. So read one that is to be paid as a Payee, or with the client's method Payee.
+// ErrNoChecksum refuses an address whose letters have one case, where no account can be looked up.
+var ErrNoChecksum = errors.New("the address has no checksum in its capital letters, so a slip in it would go unnoticed")
+
+// ParseAddress reads a wallet's address, as FormatAddress writes it. The client's method Payee also takes one with no checksum, if it has an account.
 func ParseAddress(text string) (chain.Key, error) {
+	address, err := ParseAddressAsRead(text)
+	if err == nil && !HasChecksum(text, address) {
+		return chain.Key{}, ErrNoChecksum
+	}
+	return address, err
+}
+
+// ParseAddressAsRead is ParseAddress for text that nobody has typed. With no checksum, it catches most slips but not all.
+func ParseAddressAsRead(text string) (chain.Key, error) {
 	address, err := ReadAddress(text)
 	if err != nil {
 		return address, err
@@ -70,7 +81,7 @@ func ParseAddress(text string) (chain.Key, error) {
 	return address, CheckPayee(address)
 }
 
-// ReadAddress is ParseAddress without CheckPayee, which is too slow for a million addresses.
+// ReadAddress is ParseAddressAsRead without CheckPayee, which is too slow for a million addresses.
 func ReadAddress(text string) (address chain.Key, err error) {
 	if err := address.UnmarshalText([]byte(text)); err != nil {
 		return address, err

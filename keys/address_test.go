@@ -13,17 +13,20 @@ func TestMistypedAddressesAreRefused(t *testing.T) {
 		address := TestWallet("payee", i).Public()
 		printed := FormatAddress(address)
 		for _, text := range []string{printed, " 0x" + printed + "\n", address.String(), strings.ToUpper(printed)} {
-			if got, err := ParseAddress(text); got != address || err != nil {
+			if got, err := ParseAddressAsRead(text); got != address || err != nil {
 				t.Fatalf("%q gave %s, %v", text, got, err)
 			}
 		}
 		for at := range printed {
 			for _, digit := range strings.ReplaceAll("0123456789abcdef", address.String()[at:at+1], "") {
 				slip := printed[:at] + string(digit) + printed[at+1:]
-				if _, err := ParseAddress(slip); err == nil {
+				if _, err := ParseAddressAsRead(slip); err == nil {
 					t.Errorf("%s passes for %s", slip, printed)
 				}
 				if _, err := ParseAddress(strings.ToLower(slip)); err == nil {
+					t.Errorf("%s passes in lower case", slip)
+				}
+				if _, err := ParseAddressAsRead(strings.ToLower(slip)); err == nil {
 					missedPlain++
 				}
 				slips++

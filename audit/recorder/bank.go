@@ -61,7 +61,7 @@ func (r *Recorder) depositor(ctx context.Context, random *rand.Rand) func() {
 		case 2:
 			deposit.To = spec.Wallet("audit-payee", random.IntN(400)).Key()
 		}
-		if err := r.CallAnchor(ctx, http.MethodPost, "/v1/deposits", deposit, nil); answered(err) {
+		if err := r.CallAnchor(ctx, http.MethodPost, "/v1/deposits?as_read=true", deposit, nil); answered(err) {
 			add(r, &r.record.Deposits, record.Deposit{Movement: deposit, Answered: record.Now(), Code: codeOf(err)})
 		}
 	}

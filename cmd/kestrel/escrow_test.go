@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -61,4 +62,28 @@ func TestANewWalletTakesADepositAndWithdraws(t *testing.T) {
 	net.ChangeRules(chain.Settings{"max_outflow": "0"})
 	shows(wallet("withdraw", "70", "--id=first", "--no-record", "--no-claim"), "FINAL")
 	refuse(t, "the anchor pays no claims", wallet("withdraw", "70", "--id=third", "--no-record")...)
+}
+
+func TestADepositNeedsItsChecksum(t *testing.T) {
+	cluster(t)
+	net, to := devnettest.Start(t, time.Minute), keys.TestWallet("payee", 0).Public()
+	net.ChangeRules(chain.Settings{"escrow": "true"})
+	for _, c := range []struct {
+		to, query string
+		status    int
+	}{{to.String(), "", http.StatusBadRequest}, {keys.FormatAddress(to), "", http.StatusOK}, {to.String(), "?as_read=true", http.StatusOK}} {
+		body := strings.NewReader(`{"id": "wire", "amount": 5, "to": "` + c.to + `"}`)
+		status := 0
+		devnettest.Eventually(t, "the anchor's last word", func() bool {
+			post := must.Get(http.NewRequestWithContext(net.Context, http.MethodPost, net.Manifest.Anchor.API+"/v1/deposits"+c.query, new(*body)))
+			post.Header.Set("Authorization", "Bearer "+net.Manifest.Anchor.Token)
+			answer := must.Get(http.DefaultClient.Do(post))
+			defer answer.Body.Close()
+			status = answer.StatusCode
+			return status < http.StatusInternalServerError
+		})
+		if status != c.status {
+			t.Errorf("%+v got %d", c, status)
+		}
+	}
 }

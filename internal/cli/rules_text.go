@@ -82,7 +82,7 @@ func printHoldUp(waiting string) {
 
 // describeRule gives an address its checksum, so that it looks as its owner passed it on.
 func describeRule(name, value string) string {
-	if address, err := keys.ParseAddress(value); name == "fee_account" && err == nil {
+	if address, err := keys.ParseAddressAsRead(value); name == "fee_account" && err == nil {
 		return keys.FormatAddress(address)
 	}
 	return value

@@ -208,7 +208,7 @@ func (s *story) keyQuestions() (questions []question) {
 		}
 	}
 	for _, typed := range addresses {
-		address, err := keys.ParseAddress(typed)
+		address, err := keys.ParseAddressAsRead(typed)
 		questions = append(questions, ask("address", keys.FormatAddress(address), err, typed))
 	}
 	return questions

@@ -7,6 +7,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/keys"
 )
 
 // Escrow returns the escrow's books.
@@ -23,7 +24,11 @@ func (c *Client) Movements(ctx context.Context, from uint64, limit int) (page ap
 
 // Deposit has an account credited. It takes the operator's token, and may be repeated.
 func (c *Client) Deposit(ctx context.Context, token string, d api.Deposit) (done api.Deposited, err error) {
-	err = c.do(ctx, call{method: http.MethodPost, path: "/v1/deposits", token: token, body: d}, &done)
+	body := struct {
+		api.Deposit
+		To string `json:"to"`
+	}{d, keys.FormatAddress(d.To)}
+	err = c.do(ctx, call{method: http.MethodPost, path: "/v1/deposits", token: token, body: body}, &done)
 	return done, err
 }
 

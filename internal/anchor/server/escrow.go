@@ -57,8 +57,11 @@ func readDeposit(r *http.Request) (d api.Deposit, err error) {
 		return d, err
 	}
 	d.ID, d.Placed = given.ID, given.Placed
-	if d.To, err = keys.ParseAddress(given.To); err != nil {
+	if d.To, err = keys.ParseAddressAsRead(given.To); err != nil {
 		return d, api.Refuse(api.CodeBadDeposit, "to: %v", err)
+	} else if !keys.HasChecksum(given.To, d.To) && r.URL.Query().Get("as_read") != "true" {
+		// It is no bad_deposit, since a copy with the checksum may have been credited.
+		return d, api.Refuse(api.CodeBadRequest, "to: %v; give its checksum, or check every digit and add ?as_read=true", keys.ErrNoChecksum)
 	}
 	const want = "%s must be a whole number up to 2^64-1 in decimal digits, not %.40q"
 	if d.Amount, err = strconv.ParseUint(string(given.Amount), 10, 64); err != nil {

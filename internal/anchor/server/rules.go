@@ -24,7 +24,7 @@ func (s *server) postRuleProposal(r *http.Request) (any, error) {
 		return nil, err
 	}
 	if account, given := proposal.Set["fee_account"]; given {
-		if _, err := keys.ParseAddress(account); err != nil {
+		if _, err := keys.ParseAddressAsRead(account); err != nil {
 			return nil, api.Refuse(api.CodeBadRequest, "fee_account: %v", err)
 		}
 	}

@@ -16,7 +16,7 @@ export async function openEscrow(c) {
 }
 export async function deposit(c, id, to, amount) {
   const d = { id, to: to.address, amount: `${amount}`, placed: now() };
-  const r = await call(c.anchor.api + '/v1/deposits', { body: d, headers: c.auth, ms: 30000 });
+  const r = await call(c.anchor.api + '/v1/deposits?as_read=true', { body: d, headers: c.auth, ms: 30000 });
   if (r.code !== 200) throw new Error(`a deposit got ${r.code} ${JSON.stringify(r.json)}`);
   return { id: idOf(c.chain, depositEntry(d)) };
 }
