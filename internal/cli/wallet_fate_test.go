@@ -104,7 +104,7 @@ func TestAPaymentsFateIsKnown(t *testing.T) {
 		net.Hold()
 		_, notes, _ := s.run("wallet", "pay", payee, "10", "--wait", "final", "--timeout", "2s")
 		id := " --id " + regexp.MustCompile(`as order "(.*)"`).FindStringSubmatch(notes)[1]
-		s.says("wallet pay "+payee+" 10 --record second"+id, "committed (reversible)")
+		s.says("wallet pay "+payee+" 10 --wait committed --record second"+id, "committed (reversible)")
 		net.Release()
 		s.says("wallet pay "+payee+" 10 --record third --wait final"+id, "FINAL")
 		s.fails("wallet pay "+payee+" 11 --record fourth"+id, "other terms")

@@ -21,7 +21,7 @@ type walletPayCommand struct {
 	To        *keys.Payee      `arg:"" optional:"" help:"The payee's address: 64 hex digits."`
 	Amount    *number          `arg:"" optional:"" help:"Whole units, such as 2500 or 2,500. The chain's fee comes on top."`
 	Reference *number          `placeholder:"N" help:"A number for the payee, such as your customer number at an exchange."`
-	Wait      *client.Firmness `enum:"committed,final" placeholder:"STATUS" help:"The outcome to wait for: committed (the default) or final (the default with --file)."`
+	Wait      *client.Firmness `enum:"committed,final" placeholder:"STATUS" help:"The outcome to wait for: final (the default), or committed, which a reset can still undo."`
 	ID        *string          `help:"A name for the order, such as an invoice's. The same --id, with the same --placed or none, never pays twice."`
 	Placed    *moment          `placeholder:"TIME" help:"The order's or payroll's own date, such as 2027-01-31T09:00:00Z. It then needs no book, and any number of workers may repeat it. Another date makes another order."`
 	Held      *client.Choice   `enum:"pay,skip" placeholder:"pay|skip" help:"If the key made an equal payment before it converted to orders: pay anyway, or count that one as a row's, or as that of the order whose salt it has."`
@@ -62,8 +62,8 @@ func (c *walletPayCommand) checkName() error {
 	return nil
 }
 
-func (c *walletPayCommand) firmness(otherwise client.Firmness) client.Firmness {
-	return *cmp.Or(c.Wait, &otherwise)
+func (c *walletPayCommand) firmness() client.Firmness {
+	return *cmp.Or(c.Wait, new(client.Final))
 }
 
 // given returns a flag's value, or the zero value if it was left out.
@@ -71,7 +71,7 @@ func given[T any](flag *T) T { return *cmp.Or(flag, new(T)) }
 
 func (c *walletPayCommand) payOne(ctx context.Context, nodes *client.Client, wallet *client.Wallet) error {
 	return c.carryOut(ctx, nodes, wallet, orderKind{"pay", func(ctx context.Context, order client.Order) (client.Outcome, error) {
-		return wallet.Pay(ctx, order, c.firmness(client.Committed))
+		return wallet.Pay(ctx, order, c.firmness())
 	}, func(_ chain.Key, outcome client.Outcome) error { return c.reportOutcome(outcome) }})
 }
 

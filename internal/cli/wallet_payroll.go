@@ -123,7 +123,7 @@ func (c *walletPayCommand) runPayroll(ctx context.Context, wallet *client.Wallet
 			fmt.Fprintf(os.Stderr, "%s of %s rows have an outcome.\n", number(known), number(len(file.orders)))
 		}
 	}
-	outcomes, err := wallet.PayMany(ctx, payroll, c.firmness(client.Final))
+	outcomes, err := wallet.PayMany(ctx, payroll, c.firmness())
 	if outcomes == nil {
 		return advisePayroll(err)
 	}

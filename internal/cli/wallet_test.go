@@ -89,10 +89,11 @@ func TestWalletAndStatusThroughAReset(t *testing.T) {
 		Paid       bool
 		CanChange  bool `json:"can_change"`
 	}
-	must.Pass(t, json.Unmarshal([]byte(s.says("wallet pay "+bob+" 100 --json")), &paid))
+	must.Pass(t, json.Unmarshal([]byte(s.says("wallet pay "+bob+" 100 --id held --wait committed --json")), &paid))
 	if paid.Status != "committed" || !paid.Paid || !paid.CanChange {
 		t.Errorf("got %+v", paid)
 	}
+	s.fails("wallet pay "+bob+" 100 --timeout 3s --id held", "gave up") // by default, only a final payment is a success
 	if out := s.says("wallet receipt "+paid.ID, "committed (reversible)"); strings.Contains(strings.ToLower(out), "final") {
 		t.Errorf("committed reads like final:\n%s", out)
 	}
