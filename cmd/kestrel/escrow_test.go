@@ -67,7 +67,7 @@ func TestANewWalletTakesADepositAndWithdraws(t *testing.T) {
 func TestADepositNeedsItsChecksum(t *testing.T) {
 	cluster(t)
 	net, to := devnettest.Start(t, time.Minute), keys.TestWallet("payee", 0).Public()
-	net.ChangeRules(chain.Settings{"escrow": "true"})
+	net.ChangeRules(chain.Settings{"escrow": "true", "max_outflow": "100"})
 	for _, c := range []struct {
 		to, query string
 		status    int

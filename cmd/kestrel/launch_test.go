@@ -78,7 +78,7 @@ func TestLaunchWithAHiddenValidatorAndPayThroughAReset(t *testing.T) {
 	defer client.Close()
 	must.Pass(t, client.SetFaults(t.Context(), operator.Token, remote.Faults{HoldProofs: true}))
 	wallet := []string{"--key", in("payer.toml"), "--genesis", in("bundle/genesis.toml"), "--anchor", "http://" + anchor.Listen, "--node", url(hidden), "--timeout", "1m"}
-	payment := hexID.FindString(succeed(t, append([]string{"wallet", "pay", payee, "2,500", "--json"}, wallet...)...))
+	payment := hexID.FindString(succeed(t, append([]string{"wallet", "pay", payee, "2,500", "--wait=committed", "--json"}, wallet...)...))
 	token := succeed(t, "admit", must.Get(home.LoadNode(in(hidden))).Key.Public().String(), "--max-stake", "100", "--anchor", "http://"+anchor.Listen, "--token", operator.Token)
 	succeed(t, "register", "--home", in(hidden), "--stake", "99", "--token", token, "--fragile")
 	devnettest.Eventually(t, "a reset", func() bool { return status(url(0)).Fork > 0 })

@@ -98,7 +98,7 @@ func TestWalletAndStatusThroughAReset(t *testing.T) {
 		t.Errorf("committed reads like final:\n%s", out)
 	}
 	s.fails("wallet receipt "+paid.ID+" --wait final --timeout 300ms", "gave up")
-	s.fails("wallet pay "+bob+" 9,999 --key bob.toml", "failed (reversible)", "insufficient_funds", "did not pay")
+	s.fails("wallet pay "+bob+" 9,999 --wait committed --key bob.toml", "failed (reversible)", "insufficient_funds", "did not pay")
 	s.eventually("wallet history "+bob, "unpaid")
 	s.says("wallet balance --key bob.toml", "FINAL 2,500 committed (reversible) 2,600")
 	s.says("wallet history "+bob, "committed (reversible) +100", "FINAL +2,500")

@@ -10,4 +10,4 @@
 
 **Cost.** The command waits for the anchor, unless it is given `--wait committed`.
 
-**Test.** The walk through the commands in `internal/cli/wallet_test.go`, while proofs are held.
+**Test.** `TestWalletAndStatusThroughAReset`, while proofs are held.
