@@ -31,18 +31,36 @@ func (w *Wallet) Withdraw(ctx context.Context, order Order) (Outcome, error) {
 	return w.Pay(ctx, order, Final)
 }
 
-// checkEscrow lets a withdrawal through if it can be claimed, or is a repeat.
+// whyNotWithdraw returns a reason to refuse a new withdrawal, or nil. One that overdraws would use its ID up.
+func (w *Wallet) whyNotWithdraw(ctx context.Context, order Order) (reason, err error) {
+	if books, err := w.client.Escrow(ctx); err != nil || !books.On || books.MaxOutflow == 0 {
+		return ErrEscrowClosed, err
+	}
+	fees, err := w.client.tariffFor(ctx, []Order{order})
+	if err != nil || !fees.unopened[order.To] {
+		return nil, err
+	}
+	account, err := w.client.Account(ctx, w.payer)
+	if balance := account.Committed.Balance; order.Amount > balance || balance-order.Amount < fees.withOpening {
+		reason = fmt.Errorf("the first withdrawal to an address costs %d with the opening fee, so the balance covers at most %d", fees.withOpening, balance-min(balance, fees.withOpening))
+	}
+	return reason, err
+}
+
+// checkEscrow lets a withdrawal through if it can be paid and claimed, or is a repeat.
 func (w *Wallet) checkEscrow(ctx context.Context, order Order) error {
-	if repeated, err := w.Has(ctx, order.Key); err != nil || repeated {
+	if state, err := w.StateOf(ctx, order.Key); err != nil || (state != "" && state != Lapsed) {
 		return err
-	} else if books, err := w.client.Escrow(ctx); err != nil || (books.On && books.MaxOutflow != 0) {
+	}
+	reason, err := w.whyNotWithdraw(ctx, order)
+	if err != nil || reason == nil {
 		return err
 	} else if order.Key != "" {
 		if found, err := w.findEnded(ctx, order.entry(), spellings(order.Key)); !nodes.HasCode(err, api.CodeUnknownSender) && (err != nil || found != nil) {
 			return err
 		}
 	}
-	return fmt.Errorf("this call has sent nothing: %w", ErrEscrowClosed)
+	return fmt.Errorf("this call has sent nothing: %w", reason)
 }
 
 // Claim has the anchor pay out all final withdrawals to an address, as far as its cap allows: see the answer's Left.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -47,5 +48,23 @@ func TestARepairedFeeIsNotCounted(t *testing.T) {
 	rules := client.Rules{ToCome: []chain.LedgerChange{{Date: 5, Rules: chain.LedgerRules{Fee: 100}}, {Date: 5, Rules: chain.LedgerRules{Fee: 2}}}}
 	if most := rules.MostFee(5, false); most != 2 {
 		t.Errorf("got %d", most)
+	}
+}
+
+func TestAFirstWithdrawalThatLacksTheOpeningFeeKeepsItsID(t *testing.T) {
+	t.Parallel()
+	net := devnettest.Start(t, time.Minute)
+	net.ChangeRules(chain.Settings{"escrow": "true", "max_outflow": "100", "opening_fee": "50"})
+	c := net.Client()
+	devnettest.Eventually(t, "the change to be anchored", func() bool {
+		return must.Get(c.Rules(net.Context)).InForce.OpeningFee == 50 && must.Get(c.Escrow(net.Context)).On
+	})
+	w, order := c.Wallet(devnettest.Wallet(1)), client.Order{Key: "all", Amount: net.Manifest.Balance - 50}
+	if outcome, err := w.Withdraw(net.Context, order); err == nil || !strings.Contains(err.Error(), "opening fee") {
+		t.Errorf("it is %q: %v", outcome.State, err)
+	}
+	order.Amount--
+	if outcome, err := w.Withdraw(net.Context, order); outcome.State != client.Paid {
+		t.Errorf("one less gave %s, %v", outcome.State, err)
 	}
 }

@@ -2,6 +2,10 @@ package client
 
 import (
 	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -80,6 +84,65 @@ func TestACancelByNonceIsPutOnTheLedgerByItsRepeat(t *testing.T) {
 		w.Converting = nil
 		must.Get(w.Cancel(s.soon(), invoice(1).Key))
 		s.fails(s.bookless(), invoice(1), ErrCancelled)
+	})
+}
+
+func TestACancelByNonceIsPutOnTheLedgerAtTheConversion(t *testing.T) {
+	tell(t, "so that it binds other devices", func(s story) {
+		s.paysByNonce(9)
+		order, whole, part, owed := s.leftOpen(Cancelled, 1, 1, 0), s.leftOpen(Cancelled, 2, 2, 0), s.leftOpen(Cancelled, 3, 3, 0), s.leftOpen(Lapsed, 4, 4, 0)
+		whole.Payroll, part.Payroll, owed.Payroll = "a", "b", "b"
+		s.inherits(order, whole, part, owed)
+		s.pays(s.wallet(), invoice(8))
+		s.pays(s.wallet(), invoice(7))
+		if sent := must.Get(s.wallet().client.Account(s.soon(), s.payer.Public())).Committed.Sent(); sent != 7 {
+			s.Errorf("three payments, a conversion and three cancels took %d fees", sent)
+		}
+		s.fails(s.bookless(), invoice(1), ErrCancelled)
+		s.runs(s.bookless(), payrollOf("a", 2), ErrCancelled)
+		s.runs(s.bookless(), payrollOf("b", 3, 4).but(func(p *Payroll) { p.IfCancelled = Skip }), nil)
+		s.hasPaid(4, 7, 8, 9)
+	})
+}
+
+func TestAnIDThatPaidWithADateIsRefusedWithout(t *testing.T) {
+	tell(t, "by a book that lacks it", func(s story) {
+		daily := invoice(2)
+		daily.Placed = s.clock().Truncate(24 * time.Hour).Add(-week)
+		s.pays(s.bookless(), s.dated(1))
+		s.pays(s.bookless(), daily)
+		s.fails(s.wallet(), invoice(1), ErrKeyReused)
+		s.fails(s.wallet(), invoice(2), ErrKeyReused)
+		s.pays(s.wallet(), daily)
+		s.hasPaid(1, 2)
+	})
+}
+
+// Only books of format 3 counted the payments that an answer to a hold had passed as compared.
+func TestAnOldBookThatOverruledAHoldHidesNoPrunedPayment(t *testing.T) {
+	tell(t, "so their orders are held", func(s story) {
+		s.paysByNonce(1)
+		s.prune()
+		s.inherits()
+		path, page := must.Get(filepath.Glob(filepath.Join(s.dir, "*.book")))[0], []byte(`{"compared":1}`)
+		heading := fmt.Appendf(nil, "kestrel records v3 %s A\n", filepath.Base(path))
+		sum := crc32.Update(crc32.ChecksumIEEE(heading)+uint32(len(heading)), crc32.IEEETable, page)
+		must.Pass(s, os.WriteFile(path, fmt.Appendf(heading, "%08x %s\n", sum, page), 0o600))
+		s.fails(s.wallet(), invoice(1), ErrHeld)
+		s.hasPaid(1)
+	})
+}
+
+// To the wallet, this run is that of TestOpenAKilledCommandBlocksUndatedOrders.
+func TestAForgottenPaymentIsNotTakenForTheBooksOwn(t *testing.T) {
+	tell(t, "since another device may have made it", func(s story) {
+		s.losesOrder(invoice(1))
+		other := invoice(1).as("another")
+		s.pays(s.bookless(), other)
+		s.passes(week)
+		s.prune()
+		s.fails(s.wallet(), other, ErrNeedsArchive)
+		s.hasPaid(1)
 	})
 }
 

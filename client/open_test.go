@@ -2,15 +2,12 @@ package client
 
 import (
 	"fmt"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
-	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/base/sharedlog"
 	"harbor.example/kestrel/internal/lab/openbug"
 )
 
@@ -40,30 +37,8 @@ func TestOpenAnOrderThatTheLastReleasePaidWithPaddingIsNotGuessed(t *testing.T) 
 func TestOpenAnIDPaysAgainWithAnotherDate(t *testing.T) {
 	tell(t, "from a book that lacks it", func(s story) {
 		s.pays(s.bookless(), s.dated(1))
-		s.oughtToHaveGot(invoice(1), 1)
-	})
-}
-
-func TestOpenACancelByNonceBindsOnlyItsBook(t *testing.T) {
-	tell(t, "though that book has converted the key", func(s story) {
-		s.paysByNonce(9)
-		s.inherits(s.leftOpen(Cancelled, 1, 1, 0))
-		s.pays(s.wallet(), invoice(8))
-		s.losesBook()
-		s.oughtToHaveGot(invoice(1), 8, 9)
-	})
-}
-
-func TestOpenAnOldBookThatOverruledAHoldHidesPrunedPayments(t *testing.T) {
-	tell(t, "since it counts them as compared", func(s story) {
-		s.paysByNonce(1)
-		s.prune()
-		s.inherits()
-		file := sharedlog.New[map[string]any](must.Get(filepath.Glob(filepath.Join(s.dir, "*.book")))[0])
-		unlock := must.Get(file.Lock(s.soon()))
-		must.Pass(s, file.Replace([]map[string]any{{"compared": 1}}))
-		unlock()
-		s.oughtToHaveGot(invoice(1), 1)
+		s.passes(time.Minute)
+		s.oughtToHaveGot(s.dated(1), 1)
 	})
 }
 

@@ -122,6 +122,9 @@ func (w *Wallet) PayMany(ctx context.Context, payroll Payroll, want Firmness) ([
 	if err == nil && payroll.Source != "" && !slices.ContainsFunc(all, PayrollOutcome.owed) {
 		err = w.shelf.LastUse(ctx, func(b *book.Book) { noteSource(b, &payroll, finishedSource) })
 	}
+	if err == nil {
+		w.bindFormerCancels(ctx)
+	}
 	return all, err
 }
 

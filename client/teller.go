@@ -30,6 +30,7 @@ type teller struct {
 	// glanced is nil until some node has said that the account exists. It is only a hint.
 	glanced       atomic.Pointer[chain.Account]
 	toldOfConvert atomic.Bool
+	boundCancels  atomic.Bool
 }
 
 func (t *teller) signed(p chain.Payment) *chain.Payment {

@@ -51,7 +51,11 @@ func (w *Wallet) Pay(ctx context.Context, order Order, want Firmness) (Outcome, 
 	if err := want.check(); err != nil {
 		return Outcome{}, err
 	}
-	return w.place(ctx, order, &errand{teller: &w.teller, aim: toPay, want: want, sending: w.Sending})
+	outcome, err := w.place(ctx, order, &errand{teller: &w.teller, aim: toPay, want: want, sending: w.Sending})
+	if err == nil {
+		w.bindFormerCancels(ctx)
+	}
+	return outcome, err
 }
 
 // Sign signs an order, and leaves it to the caller to send within chain.OrderLife. It first converts the key, and forwards an ID that is not plain.

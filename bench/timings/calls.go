@@ -153,7 +153,7 @@ func (r *run) commands(s sighting) {
 	r.posts(s, keys.TestWallet(r.manifest.Family, r.manifest.Wallets-2))
 	for _, line := range []string{
 		"version", "status", "wallet new --key {new}", "wallet balance", "wallet receipt {id}", "wallet history {busiest}",
-		"wallet history {busiest} --final --limit 1000", "wallet history {busiest} --csv", "wallet pay {busiest} 1", "wallet pay {busiest} 1 --wait final",
+		"wallet history {busiest} --final --limit 1000", "wallet history {busiest} --csv", "wallet pay {busiest} 1 --wait committed", "wallet pay {busiest} 1 --wait final",
 		"wallet address", "wallet pending", "wallet pay {busiest} 1 --id {id}", "wallet cancel unpaid-{id} --placed {now}",
 	} {
 		r.time("`"+line+"`", 5, func(i int) {

@@ -77,7 +77,8 @@ func TestADepositNeedsItsChecksum(t *testing.T) {
 		devnettest.Eventually(t, "the anchor's last word", func() bool {
 			post := must.Get(http.NewRequestWithContext(net.Context, http.MethodPost, net.Manifest.Anchor.API+"/v1/deposits"+c.query, new(*body)))
 			post.Header.Set("Authorization", "Bearer "+net.Manifest.Anchor.Token)
-			answer := must.Get(http.DefaultClient.Do(post))
+			answer, err := http.DefaultClient.Do(post)
+			must.Pass(t, err)
 			defer answer.Body.Close()
 			status = answer.StatusCode
 			return status < http.StatusInternalServerError

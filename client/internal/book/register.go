@@ -48,6 +48,8 @@ type register struct {
 	paidOn map[chain.OrderRecord]Terms
 	// references has those of the voids and stops in series whose payments have been proven.
 	references map[chain.OrderRecord]uint64
+	// sinces has those of the single orders that paid.
+	sinces []uint64
 	// fetch brings in the records of series, if they are still in a book's annex.
 	fetch func()
 }
@@ -118,6 +120,9 @@ func (r *register) insert(added Record) bool {
 	}
 	numbers := r.records[key.Series]
 	at, known := slices.BinarySearchFunc(numbers[key.Number], added, func(a, b Record) int { return cmp.Compare(a.Second, b.Second) })
+	if !known && !key.InSeries() && added.Outcome == chain.OrderPaid {
+		r.sinces = append(r.sinces, added.Since)
+	}
 	if !known {
 		numbers[key.Number] = slices.Insert(numbers[key.Number], at, added)
 	}

@@ -28,6 +28,7 @@ export interface Signed {
 /** A Desk is what the calls of one wallet share. */
 export class Desk {
   readonly book: Book;
+  readonly released: Released;
   readonly registrar: Registrar;
   /** Decides the orders that were sent before a waiver, whose payments may be among those that it gave up. */
   readonly unwaived: Registrar;
@@ -46,6 +47,7 @@ export class Desk {
   ) {
     const name = `${chain.genesis.chainID}/${address}`;
     const released = new Released(store, name);
+    this.released = released;
     this.book = new Book(store, `${name}-orders`, released);
     this.paid = new PaidOrders(store, `${name}-paid`);
     this.compared = new Text(store, `${name}-compared`, Compared);

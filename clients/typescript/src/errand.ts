@@ -63,7 +63,7 @@ export class Errand {
   async #step(): Promise<boolean> {
     const { goal, signal } = this.task;
     this.entry = (await this.desk.book.find(this.entry.key, signal)) ?? this.entry;
-    if (secondOf(this.entry.placed) !== this.#order.placed)
+    if (secondOf(this.entry.placed) !== this.#order.placed && this.entry.state !== "paid")
       throw new Lasting("a cancel with another date has taken its place in the book");
     // Each step sees to this, since the store may have gone back to an older copy.
     if (goal === "cancel" && !isClosed(this.entry) && this.entry.state !== "cancelling")
@@ -156,6 +156,12 @@ export class Errand {
     switch (finding.is) {
       case "decided":
         return this.desk.conclude(this.entry, finding.outcome, signal);
+      case "dated": {
+        // The book takes the ledger's date, as it takes the ledger's terms.
+        await this.#change((now) => (now.state === "recorded" ? { placed: finding.placed, state: "lapsed" } : undefined));
+        if (this.entry.placed) await new Errand(this.desk, this.entry, { ...this.task, goal: "follow" }).run();
+        return;
+      }
       case "unconverted":
         this.#seenUnpaid = goal === "follow" && state === "lapsed";
         return this.#seenUnpaid || this.#convert(finding.at);

@@ -4,7 +4,18 @@
 import * as v from "valibot";
 import { pageAt, placeOfCursor } from "./history.js";
 import { orGiveUp, staysInPatiences, within } from "./http.js";
-import { conversionKey, isConversion, isConverted, keyOf, namesOrder, type OrderKey, sentBy, sinceOf } from "./kinds.js";
+import {
+  conversionKey,
+  isConversion,
+  isConverted,
+  keyOf,
+  namesOrder,
+  numbers,
+  type OrderKey,
+  sentBy,
+  seriesFlag,
+  sinceOf,
+} from "./kinds.js";
 import type { Node } from "./node.js";
 import type { Proven } from "./proof.js";
 import { verdictOf } from "./reasons.js";
@@ -20,6 +31,8 @@ const Register = v.object({
   records: v.optional(v.string(), ""),
   /** The anchored payments that are known past there. */
   later: v.optional(v.array(v.object({ id: Hash, seq: Uint, record: v.string() })), []),
+  /** The latest seconds from which single orders that paid were signed. */
+  sinces: v.optional(v.array(Uint), []),
   /** How many nonce payments came before the key's conversion, and up to which date that bars orders. */
   conversion: v.optional(v.object({ nonces: Uint, since: Uint })),
   /** The second before which its user has given up the records that it lacks. */
@@ -39,6 +52,23 @@ export function verdictIn({ records }: Register, key: OrderKey): Verdict {
   return (new RegExp(` ${key.toString(36)}=(\\w+)`).exec(records)?.[1] as Verdict | undefined) ?? "open";
 }
 
+/** An order's key hides its date, so only likely ones can be tried: the latest that orders were signed from, and the last midnights. */
+const [datesTried, daysTried, daySeconds] = [256, 62, 86_400n];
+
+export function likelyDates({ sinces, through }: WholeRegister): bigint[] {
+  const midnights = Array.from({ length: daysTried }, (_, day) => (through.second / daySeconds - BigInt(day)) * daySeconds);
+  return sinces.length ? [...sinces, ...midnights.filter((date) => date > 0n)] : [];
+}
+
+/** Returns the keys that have paid, in base 36. */
+export const paidIn = ({ records }: Register): Set<string> => new Set(records.match(/\w+(?==paid)/g));
+
+function withSinces(register: Register, records: { key: OrderKey; since: bigint; verdict: Verdict }[]): Register {
+  const paid = records.filter(({ key, verdict }) => verdict === "paid" && key < seriesFlag * numbers);
+  const sinces = new Set([...register.sinces, ...paid.map(({ since }) => since)]);
+  return { ...register, sinces: [...sinces].sort((a, b) => Number(a - b)).slice(-datesTried) };
+}
+
 function withRows(register: Register, rows: Proven[]): Register {
   const later = new Map(register.later.map((row) => [row.id, row]));
   let { conversion } = register;
@@ -47,7 +77,15 @@ function withRows(register: Register, rows: Proven[]): Register {
     if (place && place.seq > seqOf(register) && namesOrder(payment))
       later.set(id, { id, seq: place.seq, record: recordOf(keyOf(payment), verdictOf(payment, status === "final")) });
   }
-  return { ...register, conversion, later: [...later.values()] };
+  const entered = rows.filter(({ place, payment }) => place && namesOrder(payment));
+  return withSinces(
+    { ...register, conversion, later: [...later.values()] },
+    entered.map(({ payment, status }) => ({
+      key: keyOf(payment),
+      since: sinceOf(payment),
+      verdict: verdictOf(payment, status === "final"),
+    })),
+  );
 }
 
 /** An account counts its payments, and none can enter twice. So this many are missing from the register at a later moment. */
@@ -119,7 +157,9 @@ export class Registrar {
       const records = table.found.map(({ key, verdict }) => recordOf(key, verdict));
       await this.#change(search.signal, (now) =>
         // The store may have lost the register that this set out from.
-        seqOf(now) < seqOf(from) ? now : advanced({ ...now, conversion: now.conversion ?? conversion }, table.moment, records),
+        seqOf(now) < seqOf(from)
+          ? now
+          : advanced({ ...withSinces(now, table.found), conversion: now.conversion ?? conversion }, table.moment, records),
       );
     });
   }

@@ -4,11 +4,11 @@ import type { Ruling } from "./compare.js";
 import type { Desk } from "./desk.js";
 import { dateInKey, type Entry } from "./entry.js";
 import { ensure, NeedsArchive } from "./errors.js";
-import type { Identity } from "./identity.js";
+import { Identity } from "./identity.js";
 import { conversionKey, isConverted, namesOrder, needsConversion, sinceOf, usedNonces } from "./kinds.js";
 import type { Proven } from "./proof.js";
 import { verdictOf } from "./reasons.js";
-import { verdictIn, type WholeRegister } from "./register.js";
+import { likelyDates, paidIn, verdictIn, type WholeRegister } from "./register.js";
 import type { Moment, Search } from "./search.js";
 import { maxUint64 } from "./shapes.js";
 import type { Verdict, View } from "./table.js";
@@ -18,6 +18,8 @@ export type Finding =
   | { is: "decided"; outcome: Proven }
   /** The ledger has a record of it, but no node still has the payment or void. */
   | { is: "paid" | "failed" | "voided"; at: Moment }
+  /** It has no date, and the ledger has paid its key with this one. */
+  | { is: "dated"; placed: Date }
   /** The key must convert first. */
   | { is: "unconverted"; at: Moment }
   /** Nothing had decided it by then, so it may be signed from that second. The key has used at most so many nonces. */
@@ -93,6 +95,11 @@ async function standingOf(
   }
   const { through: at, conversion, waivedBefore } = register;
   const verdict = verdictIn(register, key);
+  if (!placed && verdict === "open" && entry.state === "recorded" && !entry.compared) {
+    const paid = paidIn(register);
+    const date = likelyDates(register).find((date) => paid.has(new Identity(desk.address, entry.key, date).key.toString(36)));
+    if (date) return { is: "dated", placed: new Date(1000 * Number(date)) };
+  }
   const signedBefore = entry.payment && (namesOrder(entry.payment) ? sinceOf(entry.payment) : 0n) < waivedBefore;
   if (verdict === "open" && signedBefore) return standingOf(desk, search, entry, order, desk.unwaived);
   const barredThrough = isConverted(at.account) && usedNonces(at.account) ? (conversion?.since ?? waivedBefore - 1n) : -1n;

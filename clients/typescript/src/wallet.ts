@@ -1,4 +1,4 @@
-import { glance } from "./accounts.js";
+import { glance, unopenedAmong } from "./accounts.js";
 import { exitOf, isExit, parseAddress } from "./address.js";
 import { type CallOptions, type Client, signalOf, type WaitOptions } from "./client.js";
 import type { Ruling } from "./compare.js";
@@ -22,15 +22,16 @@ import {
 import { Errand, type Task } from "./errand.js";
 import { Cancelled, ensure, Held, hasCode, KeyReused, Lasting, Refusal, Unsettled } from "./errors.js";
 import { retry } from "./failover.js";
-import { samePayment, sameTerms } from "./identity.js";
+import { samePayment, sameTerms, type Terms } from "./identity.js";
 import { type Signer, signed } from "./key.js";
-import { conversionKey, isConverted, namesOrder, usedNonces } from "./kinds.js";
+import { conversionKey, isConverted, namesOrder, orderLifeSeconds, usedNonces } from "./kinds.js";
 import { Naming } from "./naming.js";
 import { checkPayees } from "./payee.js";
 import type { Payroll, PayrollResult } from "./payroll.js";
 import { Payrun } from "./payrun.js";
 import type { Proven } from "./proof.js";
 import { checkFirmness, type Firmness } from "./receipts.js";
+import { mostFee } from "./rules.js";
 import { Search } from "./search.js";
 import { Hash, type Hex, type Payment, parsePayment, shaped, toJSON } from "./shapes.js";
 import { findBooked, findEnded, hasEnded, isForwarded, leading, mistyped } from "./spelling.js";
@@ -67,6 +68,7 @@ export class Wallet {
   readonly address: Hex;
   readonly #desk: Desk;
   #hasAccount = false;
+  #boundCancels = false;
   #lastPayee = "";
 
   constructor(
@@ -87,7 +89,10 @@ export class Wallet {
   /** Pays an order, or finds how it ended. Check the status. After any error, it is safe to ask for the same order again. */
   async pay(order: Order, want: Firmness, options: PayOptions = {}): Promise<Result> {
     checkFirmness(want);
-    return resultOf(await this.#ask(order, { ...options, goal: "pay", want, signal: signalOf(options) }));
+    const signal = signalOf(options);
+    const result = resultOf(await this.#ask(order, { ...options, goal: "pay", want, signal }));
+    if (namesOrder(result.payment)) await this.#bindFormerCancels(signal);
+    return result;
   }
 
   /**
@@ -117,17 +122,17 @@ export class Wallet {
    */
   async withdraw(order: Omit<Order, "to"> & { to?: string }, options: PayOptions = {}): Promise<Result> {
     const [to, signal] = [exitOf(parseAddress(order.to ?? this.address)), signalOf(options)];
-    if (order.key === undefined || !(await this.order(order.key, { signal }))) {
-      if (order.to !== undefined) await this.#checkPayee(order.to, signal);
-      const { on, max_outflow } = await this.client.escrow({ signal });
+    const booked = order.key === undefined ? undefined : await this.order(order.key, { signal });
+    if (!booked || booked.state === "recorded" || booked.state === "lapsed") {
+      if (!booked && order.to !== undefined) await this.#checkPayee(order.to, signal);
+      const refusal = await this.#whyNotWithdraw(termsOf({ ...order, to }), signal);
       const isRepeat = async ({ key }: { key?: string }) =>
         key !== undefined &&
         this.#findEnded(recordOf({ ...order, key, to }), spellings(key), signal).then(
           (ended) => ended.length > 0,
           (error: unknown) => !hasCode(error, "unknown_sender") && Promise.reject(error),
         );
-      if ((!on || !max_outflow) && !(await isRepeat(order)))
-        throw new Refusal("escrow_closed", "the anchor pays no claims, so this call has sent nothing");
+      if (refusal && !(await isRepeat(order))) throw refusal;
     }
     return this.pay({ ...order, to }, "final", { ...options, signal });
   }
@@ -243,6 +248,39 @@ export class Wallet {
     return (await this.pending(options)).flatMap(({ state, payment }) => (state === "sent" && payment ? [payment] : []));
   }
 
+  /** A new withdrawal that overdraws would use its key up. */
+  async #whyNotWithdraw({ to, amount }: Terms, signal: AbortSignal): Promise<Error | undefined> {
+    const { client } = this;
+    const { on, max_outflow } = await client.escrow({ signal });
+    if (!on || !max_outflow) return new Refusal("escrow_closed", "the anchor pays no claims, so this call has sent nothing");
+    const [rules, expiry] = [
+      await client.rules({ signal }),
+      new Date(1000 * Number(client.chain.nodes.now() + orderLifeSeconds)),
+    ];
+    const fee = mostFee(rules, expiry, true);
+    if (fee === mostFee(rules, expiry) || !(await unopenedAmong(client.chain, [to], signal)).length) return undefined;
+    const { balance } = (await client.account(this.address, { signal })).committed;
+    if (amount + fee <= balance) return undefined;
+    return new RangeError(
+      `the first withdrawal to an address costs ${fee} with the opening fee, and the wallet has ${balance}, so this call has sent nothing`,
+    );
+  }
+
+  /** Puts a nonce wallet's cancels on the ledger, so that they bind other devices. A failure leaves them to the next call. */
+  async #bindFormerCancels(signal: AbortSignal): Promise<void> {
+    if (this.#boundCancels) return;
+    this.#boundCancels = true;
+    try {
+      const cancelled = (await this.#desk.released.orders(signal)).filter(
+        ({ key, state }) => state === "cancelled" && !isReleasedKey(key),
+      );
+      for (const entry of cancelled)
+        await this.#cancel(respelled(entry, entry.key), { goal: "cancel", want: "final", ifHeld: "pay", signal });
+    } catch {
+      this.#boundCancels = false;
+    }
+  }
+
   async #ask(order: Order, task: Task): Promise<Entry> {
     const ruling = rulingOf(order);
     const { key } = recordOf({ ...order, key: order.key ?? "new" });
@@ -253,7 +291,7 @@ export class Wallet {
     const asked = await this.#enter(await this.#identify(given, { ...task, ...ruling }), task.signal);
     if (asked.state === "recorded") await this.#glance(task.signal);
     const entry = await this.#run(asked, { ...task, ...ruling });
-    if (!sameTerms(entry, asked)) throw new KeyReused(entry.key, entry);
+    if (!sameTerms(entry, asked) || !sameDate(entry, asked)) throw new KeyReused(entry.key, entry);
     return entry;
   }
 

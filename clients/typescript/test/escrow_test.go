@@ -34,6 +34,11 @@ func TestMoneyComesInAndGoesOut(t *testing.T) {
 	p.want(`client.history(wallet.address).then(({rows}) => client.feesOf(rows))`, "0,1,1")
 	p.want(`client.balance(wallet.address).then((b) => b.balance)`, "378")
 
+	net.ChangeRules(chain.Settings{"opening_fee": "50"})
+	p.await(`client.rules().then((r) => r.inForce.opening_fee === 50n)`)
+	p.wantError(`wallet.withdraw({key: "all", to: bob, amount: 328n})`, "RangeError", "opening fee")
+	p.want(`wallet.withdraw({key: "all", to: bob, amount: 327n})`+status, "final")
+
 	net.ChangeRules(chain.Settings{"max_outflow": "0"})
 	other := site.fresh().connect(t, net, unfunded, net.URLs...)
 	other.want(withdraw+status, "final")

@@ -232,6 +232,14 @@ export const converting: Stories = {
     await fails(s.open().pay(order(1), "final"), /^Cancelled/);
   },
 
+  async "so does the first payment"(s) {
+    await s.enter(byNonce(0, order(9)));
+    release(s, { orders: [entry(1, "cancelled")] });
+    for (const n of [2, 3]) await s.open(s.texts).pay(order(n), "final");
+    await fails(s.open().pay(order(1), "final"), /^Cancelled/);
+    await s.paid("9,0,2,0,3");
+  },
+
   async "a released order whose fate is pruned is not paid again"(s) {
     const payment = byNonce(0, order(1));
     await s.enter(payment);

@@ -109,6 +109,14 @@ export const spelling: Stories = {
     await s.paid("1");
   },
 
+  async "a key that paid with a date is refused without, on any device"(s) {
+    await s.open().pay(s.dated(1), "final");
+    await fails(s.wallet.pay(order(1), "final"), /^KeyReused/);
+    await s.states("paid");
+    await s.wallet.pay(s.dated(1), "final");
+    await s.paid("1");
+  },
+
   async "a cancel with a wrong date does not bar the right one"(s) {
     await s.wallet.cancel(order(1, { placed: new Date(s.time.now - 60_000) }));
     same((await s.wallet.cancel(s.dated(1))).state, "cancelled");

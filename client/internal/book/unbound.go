@@ -1,0 +1,35 @@
+package book
+
+import (
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
+
+// UnboundCancels returns the unsigned voids and stops for the cancels that a nonce wallet made, and that the ledger has no record of.
+func (b *Book) UnboundCancels(since uint64) (payments []chain.Payment) {
+	if b.Released == "" {
+		return nil
+	}
+	byPayroll := map[string][]*Entry{}
+	for _, e := range b.entriesAtHand(func(e *Entry) bool { return e.State != Paid && e.Placed == 0 }) {
+		byPayroll[e.Payroll] = append(byPayroll[e.Payroll], e)
+	}
+	isOther := func(e *Entry) bool { return e.State != Cancelled || e.Since != 0 }
+	for name, entries := range byPayroll {
+		if name != "" {
+			if begun, _ := b.HasBegun(name, 0); !begun && !slices.ContainsFunc(entries, isOther) {
+				payments = append(payments, Series(b.Payer, name, 0, 0).Stop(since))
+				continue
+			}
+		}
+		for _, e := range slices.DeleteFunc(entries, isOther) {
+			o := e.Order(b.Payer)
+			_, ended := b.First(o.Key(), 0)
+			if _, stopped := b.First(o.Key().Stop(), 0); !ended && !stopped {
+				payments = append(payments, o.Void(since))
+			}
+		}
+	}
+	return payments
+}
