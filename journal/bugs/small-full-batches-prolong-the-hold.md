@@ -1,17 +1,13 @@
 # Full batches with few fees prolonged the hold for ever
 
-**Found by** a model, by reading the rules of the hold.
+**Found by** a model, by reading the rules of the hold. **Open** for small batches: that fix was undone.
 
 **How it showed.** In a test of the fallback with batches of four, one full batch a second held all other payments back for the whole two minutes.
 
 **Cause.** A full batch that paid cost no time, however small. It had to cost little, since an honest holder can supply no more on such a chain.
 
-**Fix.** With a `max_batch` under 20,000, such a batch takes its unearned time from the allowance, but no more than one `block_interval`. An honest old set needed that long to make it, so its allowance lasts.
+**The fix that was undone.** With a `max_batch` under 20,000, such a batch takes its unearned time from the allowance, but no more than one `block_interval`. An honest old set needed that long to make it, so we thought that its allowance would last. [It did not](lowered-max-batch-ends-the-hold.md). The patch is in `alternatives/small-batches-on-credit.patch`.
 
-**A second cause.** The test still failed after that. Lost time stopped counting at the hold's limit, and the 50 µs that one payment earned then brought the hold back. So on any chain, one fee in each full batch of failing payments held all others back. Earnings now go against the batch's own time first.
+**A second cause.** The test still failed after that. Lost time stopped counting at the hold's limit, and the 50 µs that one payment earned then brought the hold back. So on any chain, one fee in each full batch of failing payments held all others back. Earnings now go against the batch's own time first. That fix stays.
 
-**What it does not cover.** If rounds take longer than the interval, the hold can last that many times the allowance. An honest old set that was quicker than the new one looks the same. `TestOpenSmallFullBatchesOfAQuickChainProlongTheHold`.
-
-**Cost.** Once the allowance is spent, a fallback of small batches leaves some to other payments.
-
-**Tests.** `TestSmallFullBatchesProlongTheHoldOnlyAsFarAsAnHonestSetsCould` was an expected failure. `TestOneFeeInEachFullBatchDoesNotProlongTheHold` failed before.
+**Tests.** `TestOpenSmallFullBatchesProlongTheHold` is expected to fail. `TestOneFeeInEachFullBatchDoesNotProlongTheHold` failed before.

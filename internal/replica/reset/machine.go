@@ -26,10 +26,10 @@ type Config struct {
 	Self chain.Key
 	// MaxBatch is the genesis value.
 	MaxBatch int
-	// IdlePace is the time between blocks that leave the tip alone, and BlockInterval that between others.
-	IdlePace, BlockInterval func() time.Duration
-	Anchor                  view.Anchor
-	Batches                 view.Batches
+	// IdlePace is the time between blocks that leave the tip alone.
+	IdlePace func() time.Duration
+	Anchor   view.Anchor
+	Batches  view.Batches
 	// Peers fetches batches, and draws random numbers.
 	Peers *peers.Table
 	// Latest returns the latest time at which the node has saved a block.
@@ -85,10 +85,7 @@ func New(cfg Config, fork chain.Fork, now chain.Time) *Machine {
 	m.Carry = carry.New(carry.Config{
 		View: v, Book: m.Book, Roster: m.roster, Credit: &m.credits.Present, Latest: cfg.Latest, IdlePace: cfg.IdlePace, Told: m.Reports.QuorumTold,
 	})
-	m.Fallback = fallback.New(fallback.Config{
-		View: v, Book: m.Book, Roster: m.roster, Credits: &m.credits, Peers: cfg.Peers, MaxBatch: cfg.MaxBatch, Owes: cfg.Owes,
-		BlockInterval: cfg.BlockInterval,
-	})
+	m.Fallback = fallback.New(fallback.Config{View: v, Book: m.Book, Roster: m.roster, Credits: &m.credits, Peers: cfg.Peers, MaxBatch: cfg.MaxBatch, Owes: cfg.Owes})
 	m.Own = OwnReport{view: v, book: m.Book, carry: m.Carry, fallback: m.Fallback, latest: cfg.Latest}
 	m.Open(fork, now)
 	return m

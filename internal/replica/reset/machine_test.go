@@ -29,8 +29,7 @@ func newRig(t *testing.T) *rig {
 	r, self := &rig{Rig: viewtest.New(), t: t}, viewtest.Key(11)
 	r.Machine = New(Config{
 		Self: self, MaxBatch: viewtest.MaxBatch, Anchor: r.Rig, Batches: r.Rig, Peers: peers.New(self, &alarm.Alarm{}, 1),
-		BlockInterval: func() time.Duration { return time.Second },
-		IdlePace:      func() time.Duration { return time.Second }, Latest: func() chain.Time { return 0 },
+		IdlePace: func() time.Duration { return time.Second }, Latest: func() chain.Time { return 0 },
 	}, 1, r.Now)
 	r.OnCommit, r.OnChange = func() { r.Committed(r.Head, r.Now) }, func() { r.Changed(r.Head) }
 	r.OnStep = func() {

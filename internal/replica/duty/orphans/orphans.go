@@ -60,7 +60,7 @@ type Orphans struct {
 // StartAfresh readies the reset's state, once the anchor's log is loaded.
 func (o *Orphans) StartAfresh() {
 	o.Machine = reset.New(reset.Config{
-		Self: o.Self, MaxBatch: o.Genesis.MaxBatch, IdlePace: o.IdlePace, BlockInterval: o.BlockInterval,
+		Self: o.Self, MaxBatch: o.Genesis.MaxBatch, IdlePace: o.IdlePace,
 		Anchor: o.Anchor, Batches: knownBatches{o.Chain}, Peers: o.Peers, Latest: o.latestTime,
 		Owes: func(orphan chain.Hash) bool { _, open := o.Pool.OwedOf(orphan); return open },
 	}, o.Fork(), o.Now())

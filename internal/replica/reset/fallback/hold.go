@@ -93,14 +93,6 @@ func (h *hold) borrow(c *view.Credit, fed bool) {
 	}
 }
 
-// affordsBatch takes credit for the time that a small full batch makes up for, beyond what its payments earn. That
-// is at most the interval in which an honest old set made it, so a new set that is slower loses no honest hold.
-func (h *hold) affordsBatch(paid int, interval time.Duration) bool {
-	unearned := h.filled + min(h.behind()+h.borrowed+h.advanced, fullBatchWorth) - worth(paid)
-	price := min(unearned, max(interval, time.Millisecond))
-	return price <= 0 || h.lender == nil || h.lender.Lend(price) == price
-}
-
 func (h *hold) behind() time.Duration { return max(h.own, h.all) }
 
 func (h *hold) giveBack(d time.Duration) { h.own, h.all = max(h.own-d, 0), max(h.all-d, 0) }

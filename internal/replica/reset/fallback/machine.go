@@ -33,8 +33,6 @@ type Config struct {
 	Owes func(chain.Hash) bool
 	// MaxBatch is the ledger's rule. The fallback calls a batch full at largestBatch, if that is less.
 	MaxBatch int
-	// BlockInterval is the least time in which an honest old set made a batch.
-	BlockInterval func() time.Duration
 }
 
 // Work is what a Step leaves for the Worker.
@@ -128,9 +126,6 @@ func (m *Machine) Step(in Input, chainWentOnUntil chain.Time) Work {
 	m.Offer.offerUnread()
 	m.Offer.findGaps(m.sources.heardGaps)
 	settled := m.takings.step(m.view, &in, m.full)
-	if settled.isSmallAndFull && !m.hold.affordsBatch(settled.paid, m.cfg.BlockInterval()) {
-		settled = settlement{closed: settled.closed, earned: worth(settled.paid)}
-	}
 	m.countWaits(chainWentOnUntil, settled)
 	m.giveUpHoles()
 	m.limitBlocked()

@@ -39,7 +39,6 @@ func newRig(t *testing.T) *rig {
 	roster := reports.NewRoster(r.View, book, table.Draw)
 	r.exchange = reports.NewExchange(roster, nil)
 	r.Machine = New(Config{View: r.View, Book: book, Roster: roster, Credits: &view.Credits{}, Peers: table, MaxBatch: viewtest.MaxBatch, Owes: r.owes})
-	r.cfg.BlockInterval = func() time.Duration { return time.Second }
 	r.cfg.Credits.Present.Open(r.View)
 	r.OnStep, r.OnCommit = r.step, func() { r.committedAt = r.Now }
 	r.Settle()

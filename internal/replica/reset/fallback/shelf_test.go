@@ -153,7 +153,7 @@ func (f *flood) heldByFullBatches(paid int) (held time.Duration) {
 	for range 120 {
 		f.supplyFor(f.headers)
 		f.include(min(f.in.Owed, f.full), paid)
-		if count := len(f.feed) * f.full; count > 0 {
+		if count := len(f.feed) * int(f.headers[0].Count); count > 0 {
 			f.feed, f.in.Owed = nil, f.in.Owed+count
 			f.Fed(count)
 		}
@@ -165,19 +165,8 @@ func (f *flood) heldByFullBatches(paid int) (held time.Duration) {
 	return held
 }
 
-func TestSmallFullBatchesProlongTheHoldOnlyAsFarAsAnHonestSetsCould(t *testing.T) {
-	for _, interval := range []time.Duration{time.Second, 200 * time.Millisecond} {
-		f := newFlood(t, 400, viewtest.MaxBatch)
-		f.cfg.BlockInterval = func() time.Duration { return interval }
-		if held, honest := f.heldByFullBatches(f.full), time.Duration(int(floodCredit/interval))*time.Second; held < honest || held > honest+holdBack+time.Second {
-			t.Errorf("other payments were held back for %s, and an honest set's batches would take %s", held, honest)
-		}
-	}
-}
-
-func TestOpenSmallFullBatchesOfAQuickChainProlongTheHold(t *testing.T) {
+func TestOpenSmallFullBatchesProlongTheHold(t *testing.T) {
 	f := newFlood(t, 400, viewtest.MaxBatch)
-	f.cfg.BlockInterval = func() time.Duration { return 100 * time.Millisecond }
 	var wrong error
 	if held := f.heldByFullBatches(f.full); held > floodCredit+35*time.Second {
 		wrong = fmt.Errorf("other payments were held back for %s", held)
@@ -188,5 +177,14 @@ func TestOpenSmallFullBatchesOfAQuickChainProlongTheHold(t *testing.T) {
 func TestOneFeeInEachFullBatchDoesNotProlongTheHold(t *testing.T) {
 	if held := newFlood(t, 400, largestBatch).heldByFullBatches(1); held > holdBack+floodCredit+time.Second {
 		t.Errorf("other payments were held back for %s", held)
+	}
+}
+
+// One orphan fills many batches once max_batch has been lowered, and all of them take longer than the old fork did.
+func TestLargeOrphansKeepTheHoldInSmallBatches(t *testing.T) {
+	f := newFlood(t, 20, 20*viewtest.MaxBatch)
+	f.SetMaxBatch(viewtest.MaxBatch)
+	if held := f.heldByFullBatches(f.full); held < 2*time.Minute {
+		t.Errorf("other payments were held back for only %s", held)
 	}
 }

@@ -25,9 +25,7 @@ type takings struct {
 
 // A settlement is some owed payments that have just left the pool.
 type settlement struct {
-	closed, paid int
-	// isSmallAndFull says that they count for more than their number only because batches hold no more.
-	isSmallAndFull bool
+	closed int
 	// pays says that at least half have paid, or half a full batch, and keepsUp that they also were worth a round.
 	pays, keepsUp bool
 	earned        time.Duration
@@ -55,7 +53,6 @@ func (t *takings) step(v *view.View, in *Input, full int) (s settlement) {
 		if paid >= full {
 			s.earned = max(s.earned, fullBatchWorth)
 		}
-		s.paid, s.isSmallAndFull = paid, (t.full || paid >= full) && s.pays && worth(full) < fullBatchWorth
 		s.keepsUp = (t.full && s.pays) || s.earned >= refusalCost
 		t.closed, t.paid, t.full = in.Closed, t.paid-paid, false
 	}
