@@ -52,8 +52,8 @@ type owed struct {
 	// leading is the last batch that was found to be the first owed payments, just as they stand.
 	leading chain.BatchHeader
 	shelved shelved
-	// failuresDue has the payers whose orders that had failed need wait for no other owed payment.
-	failuresDue map[chain.Key]bool
+	// solvent has the payers that may spend more than they had, on an order that had failed or on an opening fee.
+	solvent map[chain.Key]bool
 	// These are read without a lock.
 	closed  atomic.Int64
 	allRead atomic.Bool
@@ -94,7 +94,7 @@ func (p *Pool) Reinclude(now chain.Time, orphans ...Orphan) (open int) {
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
 	before, anyBlocked := p.owed.count, p.OwedBlocked() > 0
-	p.owed.failuresDue = map[chain.Key]bool{}
+	p.owed.solvent = map[chain.Key]bool{}
 	for _, orphan := range orphans {
 		p.owe(now, orphan)
 	}
@@ -171,7 +171,7 @@ func (p *Pool) pruneOwed(now chain.Time) {
 	if !p.owed.passLeading(p.headRef()) {
 		p.oweAfresh(now, p.owed.orphans)
 	}
-	if p.owed.line != nil && p.owed.allRead.Load() && p.owed.line.freeFailures(p.owed.failuresDue) {
+	if p.owed.line != nil && p.owed.allRead.Load() && p.owed.line.addSolvent(p.owed.solvent) {
 		p.oweAfresh(now, p.owed.orphans)
 	}
 	p.owed.closed.Add(int64(before - p.owed.count))

@@ -3,6 +3,7 @@ package pool
 import (
 	"math"
 	"slices"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/hashtable"
@@ -11,6 +12,9 @@ import (
 
 // sendersWarmed are looked up together, so that their cache misses overlap.
 const sendersWarmed = 64
+
+// lastCall is how long before its expiry a payment stops waiting for the sake of others.
+const lastCall = 30 * time.Second
 
 // An owedLine is a lineup with no ration. It also admits a sender whose account an earlier pick would open:
 // putting that one off for a batch could leave its payees short, and void their receipts.
@@ -77,18 +81,18 @@ func (l *owedLine) extend(orphan *Orphan, prospects []prospect) (added extension
 
 // withholds reports that a payment, or one of its sender's, might not end as it did, and that waiting may mend that.
 func (l *owedLine) withholds(payment *chain.Payment, seq uint64) bool {
-	from := payment.From
-	stuck := l.isStuck(from, seq)
+	from, urgent := payment.From, payment.ExpiredAt(l.at.Add(lastCall))
+	stuck := !urgent && l.isStuck(from, seq)
 	switch {
 	case stuck && isMovable(payment):
 		return true
 	case l.failed[payment]:
-		return isMovable(payment) && !l.pool.owed.failuresDue[from] && l.covers(payment)
+		return isMovable(payment) && !l.pool.owed.solvent[from] && (!urgent || !isCancel(payment)) && l.covers(payment)
 	case l.isUnpaid(from, seq) && (stuck || l.needsUnpaid(payment, seq)):
 		return true
 	}
-	// It would pay the opening fee that a blocked payment had paid.
-	return l.purses.rules.OpeningFee > 0 && l.isUnpaid(payment.To, seq) && !l.purses.after(l.picked).exists(payment.To)
+	takesOpeningFee := l.purses.rules.OpeningFee > 0 && l.isUnpaid(payment.To, seq) && !l.purses.after(l.picked).exists(payment.To)
+	return takesOpeningFee && !l.pool.owed.solvent[from] && (!urgent || !l.covers(payment))
 }
 
 // isMovable reports that the ledger gives a payment no place among its sender's.
@@ -160,12 +164,26 @@ func (l *owedLine) barredBy(payment *chain.Payment) []clash {
 	return slices.DeleteFunc(against, func(group clash) bool { return group.class == byNonces && !l.firstOrders[payment] })
 }
 
-// freeFailures adds the payers whose withheld orders had failed, and can take no money that an owed payment needs. It reports any new one.
-func (l *owedLine) freeFailures(payers map[chain.Key]bool) bool {
-	before := len(payers)
+// addSolvent adds the payers whose withheld payments can take no money that another of theirs needs. Either
+// only orders that had failed are left, or the balance covers all at the highest fee. It reports any new payer.
+func (l *owedLine) addSolvent(payers map[chain.Key]bool) bool {
+	before, needs := len(payers), map[chain.Key]uint64{}
 	for payment := range l.withheld {
-		if l.failed[payment] && !l.isStuck(payment.From, math.MaxUint64) && l.accounts.Get(payment.From) == nil {
-			payers[payment.From] = true
+		if l.accounts.Get(payment.From) == nil && !l.pool.owed.shelved.hasBefore(stuckOf, payment.From, math.MaxUint64, l.at) {
+			needs[payment.From] = 0
+		}
+	}
+	if len(needs) == 0 {
+		return false
+	}
+	for _, payment := range l.blocked {
+		if need, withholds := needs[payment.From]; withholds {
+			needs[payment.From] = cappedSum(need, cappedSum(payment.Amount, l.purses.rules.Charge(chain.PaidOpening)))
+		}
+	}
+	for payer, need := range needs {
+		if account, _, _ := l.pool.head.Head(payer); !l.stuck[payer] || need <= account.Balance {
+			payers[payer] = true
 		}
 	}
 	return len(payers) > before

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
@@ -166,4 +167,29 @@ func TestOnlyThePaymentThatHadOpenedAnAccountPaysForThat(t *testing.T) {
 	r = newStoryRig(t, withOpeningFee)
 	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(r.Pay(0, newcomer, 5, 2), r.Pay(1, newcomer, 290, 1))})
 	expect(t, r.selected())
+}
+
+func TestAPayerThatCanAffordAnOpeningFeeWaitsForNoStranger(t *testing.T) {
+	const withOpeningFee, newcomer = 1, bank + 1
+	r := newStoryRig(t, withOpeningFee)
+	wage := r.Pay(bank, newcomer, 10, 0)
+	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(r.Pay(0, newcomer, 5, 2), wage)})
+	r.pool.NoteAllRead(true)
+	r.block()
+	expect(t, r.selected(), wage)
+}
+
+func TestNoCoveredOrderOrCancelExpiresBehindAWithheldOne(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	wage, void := r.Pay(2, 0, 1000, 1), r.Signed(r.Order(0, "", "car").Void(r.Now.Seconds()))
+	wage.Expires = r.Now.Add(chain.MaxExpiry).Seconds()
+	rent, goods := r.PayOrder(r.Order(0, "", "rent"), historytest.Balance+500), r.PayOrder(r.Order(0, "", "goods"), 900)
+	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(r.Signed(wage), rent, goods, void), Failed: Failures{void.Signature: true}})
+	expect(t, r.selected())
+	r.Now = r.Now.Add(chain.OrderLife - 20*time.Second)
+	r.block()
+	expect(t, r.selected(), goods, void)
+	if r.refuses(goods, void) {
+		t.Error("a voter refuses them")
+	}
 }
