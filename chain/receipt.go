@@ -35,13 +35,17 @@ const (
 
 // These say why a payment is still pending at the node that it was posted to.
 const (
-	ReasonOverdraft  Reason = "overdraft"   // the balance does not cover it, so it waits for a ration
-	ReasonNewAccount Reason = "new_account" // it opens an account while those are rationed
-	ReasonGivenUp    Reason = "given_up"    // the node let it go, though a copy elsewhere may still pay; post it again
+	ReasonOverdraft       Reason = "overdraft"        // the balance does not cover it, so it waits for a ration
+	ReasonNewAccount      Reason = "new_account"      // it opens an account while those are rationed
+	ReasonGivenUp         Reason = "given_up"         // the node let it go, though a copy elsewhere may still pay; post it again
+	ReasonNeedsConversion Reason = "needs_conversion" // it names an order, and its key has paid by nonce since it was posted
 	// A conversion, or a first order, waits for its key's revoked payments, which it would end.
 	ReasonRevokedFirst Reason = "revoked_first" // only time can help
 	ReasonRevokedGap   Reason = "revoked_gap"   // they wait for the account's next nonce, so a void of that nonce frees them
 )
+
+// MaxGap bounds a receipt's Gap.
+const MaxGap = 1000
 
 // Paid reports whether money moved.
 func (s Status) Paid() bool { return s == StatusCommitted || s == StatusFinal }
@@ -80,6 +84,8 @@ type Receipt struct {
 	// Time is that batch's.
 	Time   Time   `json:"time"`
 	Reason Reason `json:"reason"`
+	// Gap is how many nonces are missing, up to MaxGap, if the reason is ReasonRevokedGap.
+	Gap uint32 `json:"gap"`
 	// Fee is all that a payment which paid was charged besides its amount. It is a node's word, so a proven receipt has none.
 	Fee uint64 `json:"fee,string"`
 }
@@ -104,6 +110,9 @@ func (r *Receipt) AppendJSON(buf []byte) []byte {
 	}
 	if r.Reason != "" {
 		buf = strconv.AppendQuote(append(buf, `,"reason":`...), string(r.Reason))
+	}
+	if r.Gap != 0 {
+		buf = strconv.AppendUint(append(buf, `,"gap":`...), uint64(r.Gap), 10)
 	}
 	return append(buf, '}')
 }

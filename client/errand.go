@@ -151,6 +151,8 @@ func (e *errand) post(ctx context.Context, node string) error {
 		return errEnded
 	case err != nil:
 		return err
+	case r.waitsFor(chain.ReasonNeedsConversion):
+		return errEnded
 	case r.waitsFor(chain.ReasonRevokedGap):
 		return cmp.Or(e.client.closeGap(ctx, node, p, e.key), errRevokedFirst)
 	}

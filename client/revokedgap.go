@@ -14,35 +14,39 @@ func (r *report) waitsFor(reason chain.Reason) bool {
 	return r.Posted != nil && r.Posted.Reason == reason
 }
 
-// closeGap voids the nonce at which a payment would convert its key, if enough nodes say that revoked payments wait for it.
-// One liar could otherwise spend the key's fees, or release a payment that was left behind a gap on purpose.
+// closeGap voids the nonces from that at which a payment would convert its key, as far as enough nodes say that revoked
+// payments wait for them. One liar could otherwise spend the key's fees, or release a payment that was left behind a gap on purpose.
 func (c *Client) closeGap(ctx context.Context, node string, conversion *chain.Payment, key chain.Signer) error {
-	set := c.nodes
-	seesGap := func(node string) bool {
-		r, err := c.postOrder(ctx, node, conversion, Final, 0)
-		return err == nil && r.waitsFor(chain.ReasonRevokedGap)
+	type word struct {
+		node string
+		gap  uint32
 	}
-	if !seesGap(node) {
+	ask := func(node string) word {
+		if r, err := c.postOrder(ctx, node, conversion, Final, 0); err == nil && r.waitsFor(chain.ReasonRevokedGap) {
+			return word{node, r.Posted.Gap}
+		}
+		return word{}
+	}
+	gap := min(ask(node).gap, chain.MaxGap)
+	if gap == 0 {
 		return nil
 	}
 	var witnesses []string
-	enough := func() bool { return set.Enough(witnesses) }
-	for witness := range nodes.AskAll(set, 0, enough, func(node string) string {
-		if seesGap(node) {
-			return node
-		}
-		return ""
-	}) {
-		if witness != "" {
-			witnesses = append(witnesses, witness)
+	enough := func() bool { return c.nodes.Enough(witnesses) }
+	for its := range nodes.AskAll(c.nodes, 0, enough, ask) {
+		if its.gap > 0 {
+			witnesses, gap = append(witnesses, its.node), min(gap, its.gap)
 		}
 	}
 	if !enough() {
 		return nil
 	}
-	void := chain.NonceVoid(conversion.From, conversion.EndsNoncesAt(), conversion.Since())
-	void.Sign(c.ChainID(), key)
-	answers, err := set.PostAll(ctx, node, []*chain.Payment{&void})
+	voids := make([]*chain.Payment, gap)
+	for i := range voids {
+		voids[i] = new(chain.NonceVoid(conversion.From, conversion.EndsNoncesAt()+uint64(i), conversion.Since()))
+		voids[i].Sign(c.ChainID(), key)
+	}
+	answers, err := c.nodes.PostAll(ctx, node, voids)
 	if err == nil && answers[0].Error != nil {
 		err = answers[0].Error
 	}

@@ -18,9 +18,9 @@ func (s story) hasRevoked(nonce uint64) {
 }
 
 func TestAWalletClosesTheGapBeforeARevokedPayment(t *testing.T) {
-	tell(t, "of two nonces", func(s story) {
+	tell(t, "of 100 nonces", func(s story) {
 		s.paysByNonce(1)
-		s.hasRevoked(3)
+		s.hasRevoked(101)
 		s.pays(s.wallet(), invoice(3))
 		s.hasPaid(1, 2, 3)
 	})

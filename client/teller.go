@@ -190,6 +190,9 @@ func (t *teller) postFinal(ctx context.Context, node string, p *chain.Payment, p
 	defer pace.Waited(time.Now())
 	if err := t.client.hearFirm(ctx, node, p.ID(t.client.ChainID()), Final, pace.Hold); err != nil && !nodes.Lacks(err) {
 		if account := t.glanced.Load(); account != nil && account.Nonce == 0 {
+			if r, err := t.client.postOrder(ctx, node, p, Final, 0); err == nil && r.waitsFor(chain.ReasonNeedsConversion) {
+				return nil, nil
+			}
 			err = cmp.Or(t.client.closeGap(ctx, node, p, t.key), err)
 		}
 		return nil, nodes.Holding{Cause: nodes.Plain(err)}

@@ -107,7 +107,7 @@ func (n toyNode) post(p chain.Payment) (o api.Outcome) {
 	case p.Kind().NamesOrder() && !converts && !account.TakesOrders():
 		o.Error = api.Refuse(api.CodeNeedsConversion, "convert")
 	case p.Kind().NamesOrder() && !account.Converted() && (slices.Contains(n.pool, n.revoked) || n.name == n.gapper):
-		o.Status, o.Reason = chain.StatusPending, chain.ReasonRevokedGap
+		o.Status, o.Reason, o.Gap = chain.StatusPending, chain.ReasonRevokedGap, uint32(n.revoked.Nonce-p.EndsNoncesAt())
 	default:
 		if o.Status = chain.StatusPending; !n.deaf && !slices.Contains(n.pool, p) {
 			n.pool = append(n.pool, p)

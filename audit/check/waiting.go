@@ -37,6 +37,10 @@ func (a *audit) falseReason(r record.Receipt, p spec.Payment) string {
 		if _, opened := a.Opening.Accounts[p.To]; opened {
 			return "its payee has had an account from the start"
 		}
+	case spec.Unconverted:
+		if !p.NamesOrder() {
+			return "it is a nonce payment"
+		}
 	case spec.RevokedFirst, spec.RevokedGap:
 		if !p.NamesOrder() || len(a.resets) == 0 || r.Answered < a.resets[0].Absent {
 			return "it is a nonce payment, or no reset had come"

@@ -105,9 +105,10 @@ func Settled(status string) bool { return status == Final || status == Dropped }
 
 // The reasons of a pending receipt.
 const (
-	GivenUp    = "given_up"
-	Overdraft  = "overdraft"
-	NewAccount = "new_account"
+	GivenUp     = "given_up"
+	Overdraft   = "overdraft"
+	NewAccount  = "new_account"
+	Unconverted = "needs_conversion"
 	// Only a payment that would convert its key has these.
 	RevokedFirst = "revoked_first"
 	RevokedGap   = "revoked_gap"

@@ -10,6 +10,8 @@
 
 Reading for the same mistake showed another. A blocked *conversion* did not keep out a new one at an earlier nonce, which would have ended the revoked orders behind it. It does now.
 
-**Cost.** One fee and a few seconds for each missing nonce.
+**Cost.** One fee for each missing nonce.
+
+**What it missed.** [Nonce 0](first-nonce-gap-locks-wallet-out.md) and [long gaps](long-gap-locks-wallet-out.md).
 
 **Tests.** `TestAWalletClosesTheGapBeforeARevokedPayment`, its twin in the TypeScript model, `TestAConversionSaysWhatItsKeysRevokedPaymentsWaitFor` and `TestNoConversionEndsTheOrdersBehindABlockedOne`.

@@ -6,7 +6,7 @@
 
 **Cause.** That fix knew only conversions. A key at nonce 0 converts with its first order.
 
-**Fix.** Nodes name the gap for any payment that would convert a key. Both wallets act on that for an order and for a payroll's seal.
+**Fix.** Nodes name the gap for any payment that would convert a key. Both wallets act on that for an order and for a payroll's seal. The script still failed in one of three runs: every node then held the order, so none refused it as `needs_conversion` once the gap was closed. A pending order now has that reason, and both wallets convert on it.
 
 **Cost.** A payroll that closes such a gap must be run again, since its key has then paid by nonce.
 

@@ -25,6 +25,9 @@ export interface Signed {
   payment: Payment;
 }
 
+/** Each is posted and followed by itself. */
+const voidsAtOnce = 100;
+
 /** A Desk is what the calls of one wallet share. */
 export class Desk {
   readonly book: Book;
@@ -60,14 +63,16 @@ export class Desk {
     };
   }
 
-  /** Is a wait's round. If enough nodes say that revoked payments wait for a nonce, and so keep the payment out, it voids that nonce before it fails. */
+  /** Is a wait's round. If enough nodes say that revoked payments wait for some nonces, and so keep the payment out, it voids those before it fails. */
   round(wait: Wait, payment: Unsigned, signal: AbortSignal, isWanted?: () => Promise<boolean>): Promise<Proven | undefined> {
     return wait.round(isWanted).catch(async (error: unknown) => {
       // One liar could otherwise spend the key's fees, or release a payment that was left behind a gap on purpose.
-      if (this.chain.nodes.enough(wait.sawGap)) {
-        const gap = nonceVoidOf(this.address, isConversion(payment) ? payment.reference : 0n, sinceOf(payment));
-        const [signed] = await this.signMany([gap], signal);
-        await new Wait(this.chain, { ...(signed as Signed), want: "final" }, signal).round().catch(() => {});
+      if (this.chain.nodes.enough(wait.sawGap.keys())) {
+        const [first, length] = [isConversion(payment) ? payment.reference : 0n, Math.min(...wait.sawGap.values(), voidsAtOnce)];
+        const voids = Array.from({ length }, (_, i) => nonceVoidOf(this.address, first + BigInt(i), sinceOf(payment)));
+        const signed: Signed[] = [];
+        for (const each of voids) signed.push(...(await this.signMany([each], signal)));
+        await Promise.allSettled(signed.map((each) => new Wait(this.chain, { ...each, want: "final" }, signal).round()));
       }
       throw error;
     });

@@ -98,8 +98,8 @@ export class Wait {
   #stayMs: number;
   /** Whether some node, in the last round, said that the payment can enter no block as things stand. */
   wasTurnedAway = false;
-  /** The nodes that said, in the last round, that revoked payments wait for a conversion's nonce. */
-  readonly sawGap = new Set<Node>();
+  /** The nodes that said, in the last round, that revoked payments wait for so many nonces. */
+  readonly sawGap = new Map<Node, number>();
   readonly id: Hex;
   /** The nodes whose history begins after the payment's nonce or order was used. */
   readonly #tooYoung = new Set<Node>();
@@ -182,7 +182,9 @@ export class Wait {
       ensure(!covers.cutOff, cutOff);
       if (onChange) await this.#showProgress(node, said);
       ensure(said.reason !== "given_up", "it is overloaded, and has given the payment up");
-      if (said.reason === "revoked_gap") this.sawGap.add(node);
+      if (said.reason === "revoked_gap") this.sawGap.set(node, Number(said.gap || 1));
+      this.wasTurnedAway ||= said.reason === "needs_conversion";
+      ensure(said.reason !== "needs_conversion", "the key has paid by nonce, and must be converted first");
       ensure(
         said.reason !== "revoked_gap" && said.reason !== "revoked_first",
         "the key's conversion waits until the payments that a reset has revoked are included again, or have expired",

@@ -175,6 +175,7 @@ export const Receipt = v.object({
   status: Status,
   fork: v.optional(Uint),
   reason: v.optional(v.string()),
+  gap: v.optional(Uint),
   waits_for_nonce: v.optional(Uint),
 });
 export type Receipt = v.InferOutput<typeof Receipt>;

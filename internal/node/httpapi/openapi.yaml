@@ -976,7 +976,8 @@ components:
         height: {type: integer, description: Only if a block holds the payment.}
         batch: {$ref: "#/components/schemas/Hex32"}
         index: {type: integer, description: The payment's place in the batch.}
-        reason: {type: string, enum: [insufficient_funds, replaced, expired, already_paid, cancelled, stopped, converted, too_old, overdraft, new_account, given_up, revoked_first, revoked_gap]}
+        reason: {type: string, enum: [insufficient_funds, replaced, expired, already_paid, cancelled, stopped, converted, too_old, overdraft, new_account, given_up, needs_conversion, revoked_first, revoked_gap]}
+        gap: {type: integer, maximum: 1000, description: "With revoked_gap, how many of the sender's next nonces are missing."}
         time: {type: integer, format: int64, description: "The batch's, in Unix milliseconds."}
         fee: {type: string, description: "All that a payment which paid was charged besides its amount, unless that is 0."}
         waits_for_nonce: {type: integer, format: int64, description: "In a lookup by ID: the sender's next nonce, if that is below this payment's."}

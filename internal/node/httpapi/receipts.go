@@ -107,6 +107,9 @@ func (s *server) addReason(record *history.Record) {
 	if _, postedHere := s.History.Remembered(record.Receipt.ID); postedHere {
 		record.Receipt.Reason = s.Pool.Why(s.Now(), &record.Payment, record.Receipt.ID)
 	}
+	if record.Receipt.Reason == chain.ReasonRevokedGap {
+		record.Receipt.Gap = s.Pool.Gap(s.Now(), &record.Payment)
+	}
 }
 
 func (s *server) getDetails(c *call) error {

@@ -227,6 +227,9 @@ func (p *Pool) whyOrder(now chain.Time, payment *chain.Payment) chain.Reason {
 		return chain.ReasonGivenUp
 	}
 	account, _, _ := p.head.Head(payment.From)
+	if isMovable(payment) && !account.TakesOrders() {
+		return chain.ReasonNeedsConversion
+	}
 	if !account.Converted() && p.rivalsOwed(payment) {
 		if payment.EndsNoncesAt() == account.Nonce && p.isGap(payment.From, account.Nonce, now) {
 			return chain.ReasonRevokedGap

@@ -206,6 +206,9 @@ func TestAConversionSaysWhatItsKeysRevokedPaymentsWaitFor(t *testing.T) {
 	says("while orphans are coming", chain.ReasonRevokedFirst)
 	r.pool.NoteAllRead(true)
 	says("once all are read", chain.ReasonRevokedGap)
+	if gap := r.pool.Gap(r.Now, &conversion); gap != 2 {
+		t.Errorf("the gap is of %d nonces", gap)
+	}
 	r.pool.Reinclude(r.Now, Orphan{ID: chain.Hash{1}, Lot: r.lot(r.Pay(4, 1, 5, 1))})
 	says("if its own nonce is owed", chain.ReasonRevokedFirst)
 }
@@ -278,5 +281,9 @@ func TestAFirstOrderNamesAGapAtNonce0(t *testing.T) {
 	r.pool.NoteAllRead(true)
 	if got := r.pool.Why(r.Now, &order, order.ID(r.ChainID)); got != chain.ReasonRevokedGap {
 		t.Errorf("it says %q", got)
+	}
+	r.block(r.Pay(4, 4, 0, 0))
+	if got := r.pool.Why(r.Now, &order, order.ID(r.ChainID)); got != chain.ReasonNeedsConversion {
+		t.Errorf("after nonce 0 it says %q", got)
 	}
 }

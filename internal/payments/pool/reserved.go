@@ -193,3 +193,12 @@ func (p *Pool) isGap(sender chain.Key, nonce uint64, now chain.Time) bool {
 	}
 	return stuck
 }
+
+// Gap counts the nonces that no owed payment holds, from that at which a payment would convert its key.
+func (p *Pool) Gap(now chain.Time, payment *chain.Payment) (missing uint32) {
+	void := chain.NonceVoid(payment.From, payment.EndsNoncesAt(), now.Seconds())
+	for ; missing < chain.MaxGap && !p.rivalsReserved(&void, 0, p.BatchTime(now)); void.Nonce++ {
+		missing++
+	}
+	return missing
+}

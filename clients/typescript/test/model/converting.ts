@@ -61,6 +61,16 @@ export const converting: Stories = {
     await s.paid("1,0,2,0,3");
   },
 
+  async "a long one is closed at once"(s) {
+    await s.enter(byNonce(0, order(1)));
+    s.cluster.replay([byNonce(41, order(2))]);
+    for (const node of s.cluster.nodes) node.revokedNonce = 41n;
+    const began = s.time.now;
+    await s.wallet.pay(order(3), "final");
+    same(s.time.now - began < 20_000, "true");
+    await s.paid(`1,${"0,".repeat(40)}2,0,3`);
+  },
+
   async "also at nonce 0"(s) {
     s.cluster.replay([byNonce(1, order(2))]);
     for (const node of s.cluster.nodes) node.revokedNonce = 1n;

@@ -127,7 +127,16 @@ export class ModelNode {
     if (!payment) return refusal(404, "not_found");
     if (part) return decided ? [200, decided.proof] : refusal(409, "no_proof");
     if (decided) return [200, { id, status: decided.status, fork: this.ledger.fork }];
-    if (this.#endsRevoked(payment)) return [200, { id, status: "pending", reason: "revoked_gap" }];
+    if (this.#endsRevoked(payment))
+      return [
+        200,
+        {
+          id,
+          status: "pending",
+          reason: "revoked_gap",
+          gap: this.revokedNonce - (isConversion(payment) ? payment.reference : 0n),
+        },
+      ];
     return [200, { id, status: "pending", reason: this.pool.has(id) && !this.#isClosed(payment) ? undefined : "given_up" }];
   }
 

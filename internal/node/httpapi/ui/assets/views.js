@@ -15,6 +15,7 @@ const reasons = {
   expired: "It expired before any block took it.",
   overdraft: "The payer's balance does not cover it, and such payments wait their turn.",
   new_account: "It opens an account while many are being opened, and such payments go in order of age.",
+  needs_conversion: "The payer's key has since paid by nonce, so it must be converted first.",
   revoked_first: "It would end payments that a reset has revoked, so it waits for those.",
   revoked_gap: "It would end payments that a reset has revoked. They wait for the payer's next nonce, so a void of that nonce frees them.",
   given_up: "This node has let it go, as for lack of room or for a rival or cancel. A copy may still pay. Send it again only if you still want that.",
