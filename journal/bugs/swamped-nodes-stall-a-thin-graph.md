@@ -32,6 +32,6 @@
 
 Anyone can say that it is swamped. So an owner gets a respite only while payments queue or a round has failed, and for 2 s at a time. Our first H counted each held payment against the node's pace at every beat. By reading, one liar could then have used up the pace of all. Not counting them gave the others too much (waits of 3.5 to 8.1 s), so each counts once.
 
-**Cost.** The status has one more field, which the release before ignores. In overload, a lying owner can add 2 s to its senders' wait.
+**Cost.** The status has one more field, which the release before ignores. In overload, a lying owner can add 2 s to its senders' wait. [Measured](../what-the-fixes-cost.md) with the other fixes, an overload pays at the same rate.
 
 **Test.** `TestABurstAndAFloodDoNotStallAThinGraph` runs all 12 variations. It was an expected failure, and all pass now, with at most 6.6 s between blocks. `respite_test.go`, `TestASwampedRelayIsSparedOnlyLargeOffers` and `TestARestingOwnerLosesNoPaymentAndHoldsUpNoOther` cover the parts.
