@@ -10,4 +10,4 @@
 
 **Cost.** A sender that holds as many as each of the crowd is still refused for the few seconds until those are set aside.
 
-**Test.** `TestAccountsBehindGapsKeepOutNoSenderThatTakesLessRoom` was an expected failure. `TestChainsBehindGapsSoonKeepOutNoOtherThatIsOutOfOrder` took this bug as its sign of a crowd, and now looks for a refusal among the first tenth of its chain.
+**Test.** `TestAccountsBehindGapsKeepOutNoSenderThatTakesLessRoom` was an expected failure. `TestChainsBehindGapsSoonKeepOutNoOtherThatIsOutOfOrder` took this bug as its sign of a crowd, and now looks for a refusal among the first tenth of its chain. `TestARefusalNamesTheNonceToSendFirstAndAReceiptSaysWhyItWaits` needs one more payment to get its refusal.

@@ -164,8 +164,8 @@ func TestAFullPoolRefusesBeforeCheckingSignatures(t *testing.T) {
 func TestARefusalNamesTheNonceToSendFirstAndAReceiptSaysWhyItWaits(t *testing.T) {
 	n := newTestNode(t, func(cfg *Config) { cfg.Pool = pool.New(cfg.Genesis.ChainID(), cfg.Store, 4, time.Second) })
 	overdraft, gapped := n.Pay(0, 1, 1<<62, 0), n.Pay(1, 0, 1, 1)
-	outcomes := decode[[]api.Outcome](t, n.post([]chain.Payment{overdraft, gapped, n.Pay(0, 1, 1, 9)}))
-	if e := outcomes[2].Error; e == nil || e.SendFirst == nil || *e.SendFirst != 1 || e.RetryAfterMS <= 0 {
+	outcomes := decode[[]api.Outcome](t, n.post([]chain.Payment{overdraft, gapped, n.Pay(0, 1, 1, 8), n.Pay(0, 1, 1, 9)}))
+	if e := outcomes[3].Error; e == nil || e.SendFirst == nil || *e.SendFirst != 1 || e.RetryAfterMS <= 0 {
 		t.Fatalf("got %+v", outcomes)
 	}
 	reason := func(p chain.Payment, query string) chain.Reason {
