@@ -76,3 +76,7 @@ The two in bold were in the first draft of the rule. They were found by reading 
 - A founder also needs a majority of any newer roster in its log's tail. Without that, the search found a loss while voters changed together with the roster. Since they change in a later entry, it finds none in 155,848 states. The rule stays, since it costs nothing and the search is small.
 - The first version counted a validator's answer twice, because sorting the validators to save states moved them under the leader's tally. It showed as a false counterexample.
 - The first version took entries that a validator hands back for new signatures, which gave another.
+
+## A second look at one excuse
+
+The group's simulation lets a founding on good disks undo an earlier one on old disks, if that had missed a roster (`missedRoster`). A model that had not written the excuse judged it sound. The earlier group was a restore, which keeps only what validators have copied, and the excuse is spent by one founding. With it taken out, 150 seeds still pass, so it hides nothing in those.

@@ -23,11 +23,14 @@ With both, the founder waits for no missing member, and the roll call ends at a 
 
 Our first build took any roll call that did not outrank the log's as no later. A test with two calls in one millisecond showed that wrong.
 
+## A regression, and the third condition
+
+A tester, a model, [broke that rule](bugs/wiped-quorum-proves-old-log-whole.md) within minutes. So the roll call must also end too soon after the last command for any copy to have posted a reset.
+
 ## What it costs, and leaves
 
 - One more small write for each of Raft's, with a sync if `witness` is set.
-- A copy that was started with `--alone` elsewhere asks nobody, so it leaves no evidence. If the old home then starts again beside its trace, and only the old set is in reach, it no longer waits for a set whose deadline has passed.
-- A reboot with no `witness`, a second restart or a change of leader during the roll call each bring the full one.
+- A stop of over 18 s, a reboot with no `witness`, a second restart or a change of leader during the roll call each bring the full one.
 - The required set's quorum is still needed. So the simulator still draws no dead old set together with "all members killed", which `babb51e` survived at the price of [signing from an old log](bugs/moved-group-revives-without-roll-call.md).
 - The group's exhaustive model has no traces. `TestNoGroupCommitsPastWhatItsTracesShow` checks the first row in random runs with moves, and fails if the comparison of logs is taken out.
 

@@ -75,6 +75,14 @@ func TestATraceVouchesForNoHomeThatLacksAFinalBlock(t *testing.T) {
 			r.nameRoll(r.roll(), all[:4]...)
 			return r.roll()
 		},
+		"and the founders have lost their answers to it": func(r *restart, all []*validator) chain.Hash {
+			before := r.roll()
+			r.end()
+			r.reboot()
+			r.launch()
+			r.nameRoll(r.roll(), all[:4]...)
+			return before
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
