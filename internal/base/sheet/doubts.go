@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -23,6 +25,12 @@ type amounts struct {
 	suspects []suspect
 	// commaGroups and decimalCommas count the amounts that can only be written in that style.
 	commaGroups, decimalCommas int
+	// following counts the numbers up to 1,000 in the next column, and unnumbered says that some row has none there.
+	following  [1001]int
+	unnumbered bool
+	// sizes counts the amounts under 1,000.
+	sizes   [1000]int
+	largest uint64
 }
 
 // A suspect has the next cells only if it may have run on into them.
@@ -38,6 +46,16 @@ func (a *amounts) see(r record, delimiter rune) {
 	amount, next := r.cell(a.place), r.groupsAfter(a.place)
 	runsOn := delimiter == ',' && firstGroup.MatchString(amount) && next != "" &&
 		(bytes.Contains(r.text, []byte(amount+","+r.cell(a.place+1))) || bytes.Contains(r.text, []byte(","+amount+", "+r.cell(a.place+1))))
+	if n, err := strconv.Atoi(r.cell(a.place + 1)); err != nil || n < 0 {
+		a.unnumbered = true
+	} else if n < len(a.following) {
+		a.following[n]++
+	}
+	if n, err := Number(amount); err == nil {
+		if a.largest = max(a.largest, n); n < uint64(len(a.sizes)) {
+			a.sizes[n]++
+		}
+	}
 	switch {
 	case runsOn:
 		a.suspects = append(a.suspects, suspect{r.line, amount, next})
@@ -84,7 +102,7 @@ func (a *amounts) doubt(s suspect, delimiter rune) string {
 	decimalLocale := delimiter == ';' && a.commaGroups == 0
 	before, after, _ := strings.Cut(s.amount, ",")
 	switch {
-	case s.next != "":
+	case s.next != "" && (!a.isRunningNumber(s.next) || a.isOddAmount(s.amount)):
 		return fmt.Sprintf(`the amount is read as %[1]s, but may be %[1]s,%[2]s; put quotes around the one that is meant: "%[1]s" or "%[1]s,%[2]s"`, s.amount, s.next)
 	case len(after) == 3 && (decimalLocale || a.decimalCommas > 0):
 		return fmt.Sprintf("%q is read as %s, but in this file a comma may mark decimals; write it with digits alone", s.amount, before+after)
@@ -92,4 +110,22 @@ func (a *amounts) doubt(s suspect, delimiter rune) string {
 		return fmt.Sprintf("%q is read as %s, but may lack a digit; write it with digits alone", s.amount, before)
 	}
 	return ""
+}
+
+// isRunningNumber reports whether a cell numbers its row, in a sheet whose rows all count up from 1.
+// A few neighbours show nothing: beside a reference of 199, 1,200 is still a likely amount.
+func (a *amounts) isRunningNumber(cell string) bool {
+	n, err := strconv.Atoi(cell)
+	return err == nil && cell[0] != '0' && !a.unnumbered && a.following[n] == 1 && !slices.Contains(a.following[1:n], 0)
+}
+
+// isOddAmount reports whether an amount looks like a count of thousands: it is under
+// half of every other, or so many thousands are within five times the largest.
+func (a *amounts) isOddAmount(cell string) bool {
+	amount, _ := strconv.Atoi(cell) // it has been matched as digits
+	upToDouble := 0
+	for _, rows := range a.sizes[:min(2*amount+1, len(a.sizes))] {
+		upToDouble += rows
+	}
+	return upToDouble == 1 || uint64(amount)*1000/5 < a.largest
 }

@@ -200,13 +200,38 @@ func numbered(amount, rows int) string {
 	return strings.Join(lines, "")
 }
 
-// Row 200 of such a sheet is byte for byte an unquoted 5,200.
-func TestSmallAmountsThatAreNumberedPastNinetyNineAreReadAndDoubted(t *testing.T) {
-	if got, err := read(numbered(5, 1100)); err == nil || !strings.Contains(got, "@:5:99 @:5:100 @:5:101 ") {
+func TestSmallAmountsMayBeNumberedPastNinetyNine(t *testing.T) {
+	if got, err := read(numbered(5, 1100)); err != nil || !strings.Contains(got, "@:5:99 @:5:100 @:5:101 ") {
 		t.Errorf("got %.80q, %v", got, err)
 	}
-	expectRefusals(t, map[string]string{numbered(500, 99) + numbered(5000, 199)[len(numbered(5000, 99)):] + "@,1,200\n@,2,201\n": "may be 1,200"})
-	for _, text := range []string{numbered(5, 99), numbered(5000, 1100), strings.ReplaceAll(numbered(5, 1100), ",", ";")} {
+}
+
+func TestNumberedAmountsMayVary(t *testing.T) {
+	for name, amount := range map[string]func(row int) int{
+		"all 1":          func(int) int { return 1 },
+		"falling to 1":   func(row int) int { return 201 - row },
+		"rising from 1":  func(row int) int { return row },
+		"a 1 in between": func(row int) int { return 1 + max(row-150, 150-row) },
+	} {
+		text := "to,amount,ref\n"
+		for row := 1; row <= 200; row++ {
+			text += fmt.Sprintf("@,%d,%d\n", amount(row), row)
+		}
+		if _, err := read(text); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAnUnquoted1200AmongNumberedRowsIsDoubted(t *testing.T) {
+	expectRefusals(t, map[string]string{
+		numbered(500, 199) + "@,1,200\n@,2,201\n": "may be 1,200",
+		numbered(50, 199) + "@,1,200\n":           "may be 1,200",
+		numbered(5, 250) + "@,5,200\n":            "may be 5,200",
+		numbered(5, 199) + "@,5,200\n@,7\n":       "may be 5,200",
+		numbered(500, 99) + numbered(5000, 199)[len(numbered(5000, 99)):] + "@,1,200\n@,2,201\n": "may be 1,200",
+	})
+	for _, text := range []string{numbered(5, 99), numbered(999, 1100), numbered(5000, 1100), strings.ReplaceAll(numbered(5, 1100), ",", ";")} {
 		if _, err := read(text); err != nil {
 			t.Errorf("%.40q gave %v", text, err)
 		}
