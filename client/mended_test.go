@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -167,5 +168,17 @@ func TestOpenABalanceCheckMissesAnotherBooksWaitingOrders(t *testing.T) {
 			wrong = errors.New("the payroll passes its check, though a waiting order takes the balance first")
 		}
 		openbug.Expect(s, wrong)
+	})
+}
+
+func TestAPayrollSendsNoRowIfAWaitingOrderHasTakenItsBalance(t *testing.T) {
+	tell(t, "in a halt", func(s story) {
+		s.with(func() { s.stalled = true })
+		_, _ = s.bookless().Pay(s.within(time.Second), s.dated(600_000), Committed)
+		time.AfterFunc(5*time.Second, func() { s.with(func() { s.stalled = false }) })
+		if _, err := s.wallet().PayMany(s.soon(), payrollOf("a", 200_000, 300_000), Final); err == nil || !strings.Contains(err.Error(), "none of them was sent") {
+			s.Errorf("it gave %v", err)
+		}
+		s.hasPaid(600_000)
 	})
 }

@@ -42,7 +42,7 @@ type outlook struct {
 func newPlan(b *book.Book, payroll *Payroll, o outlook) *Preview {
 	p := &Preview{
 		Total: new(big.Int), Fees: new(big.Int), Owed: new(big.Int), Balance: o.balance, RepeatedIn: map[string]int{},
-		payroll: payroll, seen: o.seen, asOf: o.asOf, stopping: b.Payrolls[payroll.Name].Stop != nil, adopted: map[int]book.Stranger{},
+		payroll: payroll, seen: o.seen, asOf: o.asOf, tariff: o.fees, stopping: b.Payrolls[payroll.Name].Stop != nil, adopted: map[int]book.Stranger{},
 	}
 	p.findRows(b)
 	p.findRound(b, o)

@@ -89,6 +89,7 @@ type Preview struct {
 
 	payroll *Payroll
 	seen    book.Sight
+	tariff  tariff
 	// sheet is the hash of the rows, and round the one that is to be sealed with it. That takes so many seals and stops.
 	sheet         uint64
 	round, toSeal int

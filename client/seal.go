@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
@@ -26,6 +27,8 @@ type sealing struct {
 	round int
 	// stoppedStray says that it has itself stopped an ended round again.
 	stoppedStray bool
+	// posted says that it has made some payment, so that its sight is later than the plan's balance.
+	posted bool
 }
 
 // sealAndRun seals again if the seal runs out, or the rows' round is stopped, and not by a cancel.
@@ -60,7 +63,7 @@ func (s *sealing) step(ctx context.Context, node string) error {
 			if _, err := s.postFinal(ctx, node, s.signed(*p), &s.Pace); err != nil {
 				return fmt.Errorf("seal the payroll's sheet, which must be final before a row is sent: %w", err)
 			}
-			posted = p
+			posted, s.posted = p, true
 		}
 		if err := cmp.Or(s.lookFrom(ctx, node, s.rows, 0), obstacle); err != nil {
 			return err
@@ -105,7 +108,24 @@ func (s *sealing) next(b *book.Book) (*chain.Payment, error) {
 		return new(rounds.NewSeal(s.round, s.plan.sheet, max(since, seal.Second+1))), s.checkSince(since)
 	}
 	s.sealed, s.since = s.round, seal.Second
-	return nil, nodes.Halt(s.checkWhole(b))
+	return nil, nodes.Halt(cmp.Or(s.checkWhole(b), s.checkBalance()))
+}
+
+// checkBalance looks again before the first row, since other devices' orders that were waiting have entered by now.
+func (s *sealing) checkBalance() error {
+	needed, due, feeFor := new(big.Int), 0, s.plan.tariff.meter()
+	for _, row := range s.rows {
+		if row.made {
+			return nil
+		} else if e := row.entry; !row.over && e.Owed() && !e.State.Live() {
+			due++
+			needed.Add(needed, new(big.Int).SetUint64(e.Amount)).Add(needed, new(big.Int).SetUint64(feeFor(e.To)))
+		}
+	}
+	if s.posted && needed.Cmp(new(big.Int).SetUint64(s.seen.Account.Balance)) > 0 {
+		return fmt.Errorf("the %d payments to be made need %d with their fees, but the wallet now has %d, so none of them was sent", due, needed, s.seen.Account.Balance)
+	}
+	return nil
 }
 
 // checkWhole looks again for paid rows that the sheet lacks. Another sheet's could still pay when the plan was made.

@@ -41,6 +41,9 @@ const Answers = v.array(v.partial(Failure));
 const textOf = (p: Payment) =>
   `{"from":"${p.from}","to":"${p.to}","amount":"${p.amount}","nonce":${p.nonce},"expires":${p.expires},"reference":"${p.reference}","signature":"${p.signature}"}`;
 
+const short = (due: Terms[], needed: bigint, { balance }: Holding) =>
+  new Lasting(`the ${due.length} rows to pay need ${needed} with their fees, but the wallet has ${balance}, so none was sent`);
+
 export class Payrun {
   readonly #series: Series;
   readonly #sealing: Sealing;
@@ -55,6 +58,8 @@ export class Payrun {
   #corrected = new Set<bigint>();
   /** The book's single orders that are like a row, and that the caller has called other debts. */
   #besides: PaidOrder[] = [];
+  /** What the plan found the rows and their seal to cost. */
+  #needed = 0n;
 
   constructor(
     private readonly desk: Desk,
@@ -81,7 +86,10 @@ export class Payrun {
     const tryOnce = async () => {
       if (isStale) sight = await this.#look(false);
       isStale = true;
+      const unsealed = sight;
       sight = await this.#seal(sight);
+      // Other devices' orders that were waiting have entered by now.
+      if (sight !== unsealed && !this.#firstSent) await this.#checkFinalBalance(sight);
       if (this.#sealing.round >= 0) await sealed();
       const node = nodes[turn++ % nodes.length] as Node;
       const trouble = await this.#send(node, sight);
@@ -190,16 +198,21 @@ export class Payrun {
     return this.#open().map(({ terms }) => terms);
   }
 
+  async #checkFinalBalance({ at }: Sight): Promise<void> {
+    const due = this.#due();
+    if (!due.length || at.account.balance >= this.#needed) return;
+    const needed = await checkDue(this.desk.chain, due, 0, this.signal);
+    if (needed > at.account.balance) throw short(due, needed, at.account);
+  }
+
   /** Returns a sight by which a committed balance covers the open rows. */
   async #cover(sight: Sight, committed: Holding): Promise<Sight> {
     const due = this.#due();
     const needed = due.length ? await checkDue(this.desk.chain, due, this.#sealing.begin(sight), this.signal) : 0n;
+    this.#needed = needed;
     if (needed <= committed.balance) return sight;
     const reaches = ({ at }: Sight) => sentBy(at.account) >= sentBy(committed);
-    if (reaches(sight))
-      throw new Lasting(
-        `the ${due.length} rows to pay need ${needed} with their fees, but the wallet has ${committed.balance}, so none was sent`,
-      );
+    if (reaches(sight)) throw short(due, needed, committed);
     // What has committed since the sight may be an earlier run's rows. A reset may also undo it.
     const later = await retry(this.signal, async () => {
       const next = await this.#look(false);

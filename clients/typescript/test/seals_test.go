@@ -16,7 +16,7 @@ import (
 func TestAPayrollAfterOthers(t *testing.T) {
 	t.Parallel()
 	employ(t, employer.followsAPrunedNamesake, employer.doesWithoutANode, employer.needsTheNodeWithALikeOrder, employer.hasNoRows,
-		employer.doubtsAPrunedOrderOfItsBook, employer.doubtsAnOpenOrderOfItsBook, employer.countsItsPayrolls)
+		employer.doubtsAPrunedOrderOfItsBook, employer.doubtsAnOpenOrderOfItsBook, employer.countsItsPayrolls, employer.losesItsBalanceBeforeTheSeal)
 }
 
 func (e employer) followsAPrunedNamesake() {
@@ -105,4 +105,12 @@ func (e employer) countsItsPayrolls() {
 	})(fetch)`
 	e.want(`(async () => { await wallet.pay({key: "one", to: bob, amount: 5n}, "final"); await `+e.call("", toBob("10, 20"))+`; `+pruned+`; `+forgotten+`;
 		return (await wallet.pay({key: "two", to: bob, amount: 6n}, "final")).status })()`, "final")
+}
+
+func (e employer) losesItsBalanceBeforeTheSeal() {
+	spends := fmt.Sprintf(`((real) => globalThis.fetch = async (url, how) => {
+		if (url.endsWith("/v1/payments")) await (globalThis.fetch = real, %s);
+		return real(url, how);
+	})(fetch)`, e.elsewhere(fmt.Sprintf(`wallet.pay({to: bob, amount: %dn}, "committed")`, e.net.Manifest.Balance-27)))
+	e.want("("+spends+", "+e.call("", toBob("10, 20"))+")", "need 32 with their fees, but the wallet has 25")
 }
