@@ -39,4 +39,4 @@ The first closes the case, but a spreadsheet can't easily be told to quote a num
 
 **Cost.** A sheet with commas, unquoted amounts under 1,000 and references of three digits needs `--as-read`.
 
-**Test.** `TestSmallAmountsThatAreNumberedPastNinetyNineAreReadAndDoubted`.
+**Test.** `TestAnUnquoted1200AmongNumberedRowsIsDoubted`. That cost was too high, so [the rule is narrower now](numbered-rows-need-as-read.md).

@@ -3,9 +3,11 @@ package load
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 )
@@ -53,22 +55,15 @@ func (p *purse) asOrder(payment *chain.Payment, t ticket) (toPayee bool) {
 	plan, i, reference := &p.record.Plan, int(t.number&^Respent), payment.Reference
 	ordinary := !plan.Overdraft(i) && !plan.isGift(i) && plan.Opener(i) == NoOpener
 	switch {
-	case ordinary && i%cycle == stopAt && !plan.stopsWouldCollide(i, t.sender):
+	case ordinary && i%cycle == stopAt:
 		*payment = o.Stop(since)
-	case ordinary && (i%cycle == voidAt || i%cycle == stopAt || (t.number&Respent != 0 && i%4 < 2)):
+	case ordinary && (i%cycle == voidAt || (t.number&Respent != 0 && i%4 < 2)):
 		*payment = o.Void(since)
 	default:
 		*payment = o.Pay(payment.To, payment.Amount, reference, since)
 	}
 	payment.Reference = reference
 	return payment.Kind() == chain.KindOrder
-}
-
-// stopsWouldCollide holds for a busy sender at a high rate. A series has a short hash, so among dozens of
-// stops a second one would soon end another series by chance, and the ledger would rightly refuse its payments.
-func (p *Plan) stopsWouldCollide(i int, sender uint32) bool {
-	_, phase := p.Due(i)
-	return p.Phases[phase].Rate > 20_000 && int(sender) < busyWallets*p.parts()
 }
 
 // A Renewal is a payment that could enter no more, and whose order was signed again from an anchored proof.
@@ -87,6 +82,7 @@ func (r *run) renewAll(ctx context.Context) {
 			continue
 		}
 		lapsed := max(status.OrderFloor, uint64(time.Now().Add(-chain.OrderLife).Unix()))
+		r.passStops(ctx)
 		if !r.mayHaveLapsed(lapsed) {
 			continue
 		}
@@ -120,8 +116,7 @@ func (r *run) mayHaveLapsed(second uint64) (may bool) {
 
 func (r *run) renew(ctx context.Context, p *signed) bool {
 	from, key, since := p.payment.From, p.payment.OrderKey(), p.payment.Since()
-	url := fmt.Sprintf("%s/v1/accounts/%s/orders/%d-%d?since=%d", r.roster.urls[r.roster.pickEvenly()], from, key.Series, key.Number, since)
-	report, err := callJSON[receiptproof.OrderReport](ctx, r.client, quickCall, url, nil)
+	report, err := r.reportOn(ctx, &p.payment)
 	if err == nil && report.Final {
 		r.with(func() { r.slot(p.number).taken = true })
 	}
@@ -138,10 +133,48 @@ func (r *run) renew(ctx context.Context, p *signed) bool {
 	if record, err := view.Find(key, since); err != nil || record.Outcome != chain.OrderOpen {
 		return false
 	}
-	r.purse.renewed.Store(p.number, view.Second)
+	r.signFrom(p, view.Second)
+	return true
+}
+
+func (r *run) reportOn(ctx context.Context, p *chain.Payment) (receiptproof.OrderReport, error) {
+	key := p.OrderKey()
+	url := fmt.Sprintf("%s/v1/accounts/%s/orders/%d-%d?since=%d", r.roster.urls[r.roster.pickEvenly()], p.From, key.Series, key.Number, p.Since())
+	return callJSON[receiptproof.OrderReport](ctx, r.client, quickCall, url, nil)
+}
+
+func (r *run) signFrom(p *signed, since uint64) {
+	r.purse.renewed.Store(p.number, since)
 	r.with(func() {
-		r.record.Renewals = append(r.record.Renewals, Renewal{p.number, p.id, view.Second})
+		r.record.Renewals = append(r.record.Renewals, Renewal{p.number, p.id, since})
 		r.unsee(p.number)
 	})
-	return true
+}
+
+// noteClosed needs the lock. A node that once held the payment answers with a receipt, and any other with a refusal.
+func (r *run) noteClosed(p *signed, answer *api.Outcome) {
+	closed := answer.Status == chain.StatusDropped || (answer.Error != nil && answer.Error.Code == api.CodeOrderClosed)
+	if closed && p.payment.Kind().NamesOrder() && p.payment.OrderKey().InSeries() && p.number&Respent == 0 && !r.slot(p.number).seen {
+		r.closedInSeries = append(r.closedInSeries, p.number)
+	}
+}
+
+// passStops signs again what was refused for the stop of another series with the same short hash. A busy sender has many such pairs.
+func (r *run) passStops(ctx context.Context) {
+	var numbers []uint32
+	r.with(func() {
+		numbers, r.closedInSeries = slices.Compact(slices.Sorted(slices.Values(r.closedInSeries))), nil
+	})
+	for _, p := range r.signAgain(numbers) {
+		report, err := r.reportOn(ctx, &p.payment)
+		if err != nil || !report.Final || report.Outcome != chain.OrderStopped || report.Proof == nil {
+			continue
+		}
+		if stop := report.Proof.Payment.Reference; stop != p.payment.Reference && stop != r.record.reference(r.Plan.Part, p.number|Respent) {
+			r.signFrom(&p, report.Receipt.Time.Seconds()+1)
+			again := r.signAgain([]uint32{p.number})
+			r.expect(again)
+			r.deliver(ctx, again)
+		}
+	}
 }

@@ -234,6 +234,7 @@ func (r *run) takeAnswer(ctx context.Context, node int, payments []signed, outco
 					s.held, s.holder, s.holds = true, s.node, min(s.holds+1, 2*maxDoublings)
 				}
 			}
+			r.noteClosed(p, outcome)
 			if outcome.Error != nil {
 				r.record.Traffic.Refusals[string(outcome.Error.Code)]++
 			} else if outcome.Status != chain.StatusPending && r.answers < maxAnswers && r.sampled() {

@@ -43,6 +43,8 @@ type tracker struct {
 	mu     sync.Mutex
 	record *Record
 	pages  []*[pageSize]slot
+	// closedInSeries are the rows and stops that a node has lately called closed.
+	closedInSeries []uint32
 	// numbers finds a respend by its fingerprint, and any payment on a plain system, whose results have no references.
 	// Among 11 million, two share one in about one run of 300,000, and the check then fails loudly.
 	numbers map[uint64]uint32
