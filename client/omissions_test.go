@@ -223,3 +223,40 @@ func TestOpenANodeThatGivesNoNameOrTwoIsTwoWitnesses(t *testing.T) {
 	}
 	openbug.Expect(t, wrong)
 }
+
+func TestAScanNeedsNoLaterBlock(t *testing.T) {
+	t.Parallel()
+	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{100}})
+	ctx, c, bob := net.Context, net.Client(), keys.Generate().Public()
+	must.Get(c.Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{To: bob, Amount: 7}, client.Final))
+	end, _ := api.ParseCursor(must.Get(c.FinalCursor(ctx)))
+	must.Get(c.Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{To: bob, Amount: 8}, client.Final))
+	withAGap := through(t, net.URLs[0], func(path string, body []byte) []byte {
+		var page api.Headers
+		if !strings.HasSuffix(path, "/headers") || json.Unmarshal(body, &page) != nil || page.Headers[0].Seq <= end.Seq {
+			return body
+		}
+		return []byte(`{"headers": []}`)
+	})
+	rows := 0
+	err := net.Client(withAGap).Scan(ctx, bob, "", end.String(), func(page client.Page) error { rows += len(page.Outcomes); return nil })
+	if err != nil || rows != 1 {
+		t.Errorf("it found %d rows: %v", rows, err)
+	}
+}
+
+func TestACursorFromTheFutureDoesNotSilenceASubscription(t *testing.T) {
+	t.Parallel()
+	net := devnettest.Start(t, time.Minute)
+	bob, errDone := keys.Generate().Public(), errors.New("a page has come")
+	must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: bob, Amount: 7}, client.Final))
+	future := api.Cursor{Seq: 1 << 40}.String()
+	liar := changingPages(t, net.URLs[0], func(page *api.AccountHistory) { page.Next = future })
+	var list client.Watchlist
+	must.Pass(t, list.Add(bob))
+	var next string
+	err := net.Client(liar, net.URLs[1]).Subscribe(net.Context, &list, "", func(page client.Page) error { next = page.Next; return errDone })
+	if !errors.Is(err, errDone) || next == future {
+		t.Errorf("it went on to %s: %v", next, err)
+	}
+}

@@ -44,7 +44,7 @@ func (c *Client) scan(ctx context.Context, wanted sieve, after, through string, 
 		return fmt.Errorf("batch %d is not anchored", last.Seq)
 	}
 	var headers []chain.BatchHeader
-	for next := terms.Checkpoint.Tip; next.Seq > 0 && api.EndOf(next).Compare(first) > 0; headers = headers[1:] {
+	for next := c.trust.FirstTip(ctx, last.Seq, terms.Checkpoint.Tip); next.Seq > 0 && api.EndOf(next).Compare(first) > 0; headers = headers[1:] {
 		var page Page
 		err := c.nodes.Sweep(ctx, func(node string) (err error) {
 			if len(headers) == 0 {

@@ -64,6 +64,16 @@ func (c *Checker) losesNothing(ctx context.Context, last, next *anchor.Terms) bo
 	return err == nil && c.LeadsTo(ctx, final.Tip, proved.Proof.Tip)
 }
 
+// FirstTip returns the first batch from a seq on that the anchor has signed for. If it does not say, a later one will do.
+func (c *Checker) FirstTip(ctx context.Context, seq uint64, later chain.BatchRef) chain.BatchRef {
+	if seq < later.Seq {
+		if entry, err := c.firstProof(ctx, 0, seq); err == nil && entry.Proof.Tip.Seq >= seq {
+			return entry.Proof.Tip
+		}
+	}
+	return later
+}
+
 // firstProof returns the anchor's entry for the first block that it accepted at or past both a height and a batch's seq.
 func (c *Checker) firstProof(ctx context.Context, height chain.Height, seq uint64) (*anchor.Entry, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.nodes.Patience)

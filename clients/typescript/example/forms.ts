@@ -2,7 +2,12 @@
 
 export const element = <T extends HTMLElement>(id: string) => document.getElementById(id) as T;
 export const part = (parent: ParentNode, name: string) => parent.querySelector(`.${name}`) as HTMLElement;
-export const messageOf = (error: unknown) => (error instanceof Error ? error.message : String(error));
+/** Leaves out the nodes' codes, such as not_ready, which the words after them explain. */
+export const messageOf = (error: unknown) =>
+  (error instanceof Error ? error.message : String(error)).replace(
+    /(?<=^|: )(?:[a-z]+(?:_[a-z]+)+|gone|overloaded|internal): /gm,
+    "",
+  );
 export const amountText = (amount: bigint) => amount.toLocaleString("en");
 
 /** Reads a whole number as people type it. Groups must be of three, so that 2,50 is never taken for 250. */

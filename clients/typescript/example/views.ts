@@ -107,7 +107,7 @@ export function remarksOn(entry: Entry, error: unknown, reused: boolean): { wait
   if (!(error instanceof GaveUp) || (state !== "sent" && state !== "cancelling"))
     return { waiting: "", problem: messageOf(error) };
   if (certifiedFork(entry) !== undefined) return { waiting: "Still waiting for the anchor to make it final.", problem: "" };
-  const answers = error.message.split("\n").slice(1).join("\n");
+  const answers = messageOf(error).split("\n").slice(1).join("\n");
   const waiting = state === "sent" ? "Still waiting for its payment." : "Still waiting for the cancel, a payment of 0.";
   return { waiting: answers ? `${waiting} The nodes' last word on that:\n${answers}` : waiting, problem: "" };
 }

@@ -10,7 +10,7 @@ import {
   Unknown,
   Wallet,
 } from "../src/index.js";
-import { amountText, element, messageOf, onSubmit, parseWhole } from "./forms.js";
+import { amountText, element, messageOf, onSubmit, parseWhole, part } from "./forms.js";
 import { History } from "./history.js";
 import { Orders } from "./orders.js";
 import { lock, setUp } from "./setup.js";
@@ -58,6 +58,16 @@ const hasAccount = (client: Client, address: string) =>
     () => undefined,
   );
 
+const equalIsOpen = "An equal order is still open below. Let it end or cancel it, or give both a reference of their own.";
+let refused: Parameters<typeof alike>[0] | undefined;
+
+/** Takes that refusal away once the other order has closed. */
+async function reviewRefusal(wallet: Wallet): Promise<void> {
+  const [terms, problem] = [refused, part(element("pay"), "problem")];
+  if (!terms || problem.textContent !== equalIsOpen || (await wallet.pending()).some((open) => alike(open, terms))) return;
+  if (terms === refused && problem.textContent === equalIsOpen) problem.textContent = "";
+}
+
 /** Returns once the book has the order. From then on the list answers for it. */
 async function enter(
   wallet: Wallet,
@@ -65,8 +75,10 @@ async function enter(
   key: string,
   terms: { to: string; amount: bigint; reference: bigint },
 ): Promise<void> {
-  if ((await wallet.pending()).some((open) => alike(open, terms)))
-    throw new Error("An equal order is still open below. Let it end or cancel it, or give both a reference of their own.");
+  if ((await wallet.pending()).some((open) => alike(open, terms))) {
+    refused = terms;
+    throw new Error(equalIsOpen);
+  }
   const known = await wallet.order(key);
   if (known)
     throw new Error(`There is already an order of this name, for ${amountText(known.amount)}, and it is ${known.state}.`);
@@ -165,5 +177,10 @@ element("opened").hidden = false;
 void followFees(client, orders);
 void followBalance(client, wallet.address, history);
 void (async () => {
-  for (; ; await pause(refreshMs)) await watched("book", "The orders can't be read", orders.refresh());
+  for (; ; await pause(refreshMs))
+    await watched(
+      "book",
+      "The orders can't be read",
+      orders.refresh().then(() => reviewRefusal(wallet)),
+    );
 })();

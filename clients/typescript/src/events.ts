@@ -126,7 +126,7 @@ async function* messagesOf(response: Response, signal: AbortSignal) {
 
 /** All the payments that one event dropped outside a block come under one ID. */
 function mayShareID(type: string, data: string): boolean {
-  return type === "payment" && ["replaced", "expired"].includes(fromJSON(Receipt, data).reason ?? "");
+  return type === "payment" && fromJSON(Receipt, data).status === "dropped";
 }
 
 function eventOf(type: string, data: string): ChainEvent | undefined {

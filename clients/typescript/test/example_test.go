@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
@@ -130,7 +131,18 @@ func TestTheExample(t *testing.T) {
 		d.press("Send")
 		d.lists("2,500 PAID")
 		d.spent(2500, 1)
-		d.await(`trouble.textContent === ""`)
+		d.await(`trouble.textContent === "" && pay.querySelector(".problem").textContent === ""`)
+		d.node.set(func(w http.ResponseWriter, r *http.Request) bool {
+			if r.Method != http.MethodOptions {
+				w.Header().Set("Access-Control-Allow-Origin", "*")
+				w.Header().Set("Access-Control-Expose-Headers", api.CoverageHeader)
+				w.Header().Set(api.CoverageHeader, api.Coverage{ChainID: net.Genesis.ChainID()}.String())
+				api.Refuse(api.CodeNotReady, "this node has not caught up").Send(w, http.StatusServiceUnavailable)
+			}
+			return r.Method != http.MethodOptions
+		})
+		d.says("#trouble", "has not caught up")
+		d.want(`trouble.textContent.includes("not_ready")`, "false")
 	})
 
 	run("a reload shows the order that a second tab has seen through", func(d desk) {

@@ -122,6 +122,21 @@ export const cases: Record<string, (signal: AbortSignal) => Promise<void>> = {
     for await (const event of events(chain, hash(7), signal)) if (event.type === "block") return;
     throw new Error("the block never came");
   },
+
+  async "a visit does not end after the first of a stop's receipts"(signal) {
+    const dropped = [0, 1].map(
+      (i) => `id: 1\nevent: payment\ndata: ${toJSON({ id: hash(i), status: "dropped", reason: "stopped" })}\n\n`,
+    );
+    const block = `id: 2\nevent: block\ndata: ${toJSON({ fork: 0n, height: 2n })}\n\n`;
+    const node = mockNode((url) => (url.searchParams.has("last_event_id") ? [block] : [...dropped, block]), 100, true);
+    const chain = { genesis: { blockIntervalMs: 250 }, nodes: { all: [node] }, patienceMs } as Chain;
+    let receipts = 0;
+    for await (const { type } of events(chain, hash(7), signal)) {
+      if (type === "block") break;
+      if (type === "payment") receipts++;
+    }
+    ensure(receipts === 2, `${receipts} receipts came`);
+  },
 };
 
 const askOnce = (url: string, path: string) =>

@@ -144,6 +144,7 @@ func TestAMovementThatAResetMadeAgainNeverTurnsReverted(t *testing.T) {
 	}
 	n.Move(escrow)
 	n.settle()
+	get[api.AccountHistory](n, "/v1/accounts/"+chain.ExitOf(to).String()+"/payments") // a claim pays no fee, and that is no change of fees
 	plain := n.mux
 	n.withAndWithoutArchive(func() {
 		for _, entry := range entries {
