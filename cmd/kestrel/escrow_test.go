@@ -58,6 +58,7 @@ func TestANewWalletTakesADepositAndWithdraws(t *testing.T) {
 	refuse(t, "20 stays in the exit", wallet("withdraw", "50", "--id=second")...)
 	shows(wallet("history", "--csv", "--timeout=1m"), ",42,500,0,0,500,", ",0,0,70,1,429,", ",0,0,50,1,378,")
 	shows([]string{"escrow", "--devnet", net.Dir, "--timeout=1m"}, "deposited 500 claimed 100", "0 of 100 an hour", "which agrees")
+	shows([]string{"escrow", "--anchor", net.Manifest.Anchor.API}, "not compared")
 
 	net.ChangeRules(chain.Settings{"max_outflow": "0"})
 	shows(wallet("withdraw", "70", "--id=first", "--no-record", "--no-claim"), "FINAL")

@@ -129,6 +129,8 @@ func (c *escrowCommand) print(e shownEscrow) error {
 	}
 	if l := e.Ledger; l != nil && l.Movements > 0 {
 		rows.add("final ledger", fmt.Sprintf("%s after %s, proven, which agrees", number(l.Total), count(l.Movements, "movement")))
+	} else if l == nil {
+		rows.add("final ledger", "not compared; give --genesis and --node to prove it")
 	}
 	return rows.Flush()
 }
