@@ -11,7 +11,7 @@ Two pure functions decide everything. No threshold has moved.
 - `budget` in `internal/replica/upkeep` turns the free room into what the node gives up, and into a `Room` for the store. Snapshots have the lowest line, so nothing that a node stops can block one.
 - `plan` in `internal/payments/store` picks every write of a snapshot, from the `Room` and the files' sizes. Damage comes first. Then comes what frees more than it writes. A node is *stalled* if it would refuse payments even with all final, and then any write will do that fits and frees something.
 
-A stalled node can't go round in circles, since it takes no payments and each step uses up its own reason. A new base leaves no account outside it. A merge leaves nothing stale, and nor do two cycles of ordinary snapshots. Any snapshot leaves no history unsaved. What remains is a base, each changed account once, and the room for the next snapshot, which is [the room that the manual asks for](../docs/storage.md#when-room-runs-short).
+While no payments commit, a stalled node can't go round in circles, since each step uses up its own reason. A new base leaves no account outside it. A merge leaves nothing stale, and nor do two cycles of ordinary snapshots. Any snapshot leaves no history unsaved. What remains is a base, each changed account once, and the room for the next snapshot, which is [the room that the manual asks for](../docs/storage.md#when-room-runs-short).
 
 One step is still refused: a first base, while the history that it frees is less than the room that it makes the node keep. It would turn a node that votes into one that is full. Such a disk is under the documented size.
 
@@ -36,3 +36,9 @@ The first sweep of disk sizes failed at its small end. The ledger's files were a
 ## What remains
 
 A base that is deleted or mostly unreadable can be mended only with room for a whole file. Without that, the node warns and keeps what it has. A restart then goes by the copy, or fetches.
+
+These come from a tester's reading, and were not run:
+
+- A node that stays stalled while its peers take payments keeps finding reasons to write, up to once a second.
+- Shedding does not ask for the room that a mend lacks.
+- Shedding ignores a joiner's pin, so a slow joiner may never finish if all its peers are short of room.

@@ -157,7 +157,11 @@ func (w *changeWriter) writeBody(out io.Writer) (*changeList, error) {
 func (w *changeWriter) writeSpans(out io.Writer, list *changeList) error {
 	list.Spans = make([]byte, len(w.runs.Spans()))
 	for i, span := range w.runs.Spans() {
-		if w.cycle == 1 || !slices.ContainsFunc(w.under, func(f *snapshotFile) bool { return f.holds(span) }) {
+		holds, trusted := func(f *snapshotFile) bool { return f.holds(span) }, w.under
+		if slices.ContainsFunc(w.dropped, holds) {
+			trusted = w.under[1:] // the dropped file may have stood in for a damaged base
+		}
+		if w.cycle == 1 || !slices.ContainsFunc(trusted, holds) {
 			list.Spans[i] = 1
 		}
 	}

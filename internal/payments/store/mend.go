@@ -45,7 +45,29 @@ func (b *Store) noteUnmended(damage error) {
 
 // mend saves a state so that it rests on nothing that is damaged. Snapshots share
 // their files, so that must be done while the state is in memory. A start would have to fetch it.
-func (b *Store) mend(s *Still, room Room) error {
+func (b *Store) mend(s *Still, room Room) (err error) {
+	// A whole file comes first only with ample room. If it left the logs none, the node would start afresh without the state.
+	whole := b.SnapshotBytes()
+	tries := []Room{{Free: min(room.Free, whole)}}
+	if whole < room.Ample {
+		tries = []Room{room, tries[0]}
+	} else if whole < room.Free {
+		tries = append(tries, room)
+	}
+	for _, room := range tries {
+		err = b.mendWithin(s, room)
+		if !isTheDisksFault(err) {
+			break
+		}
+	}
+	return err
+}
+
+func isTheDisksFault(err error) bool {
+	return errors.Is(err, ErrNoRoom) || disk.IsFull(err) || isDamage(err)
+}
+
+func (b *Store) mendWithin(s *Still, room Room) error {
 	next := plan(ForRestarts, b.sizesAt(s.block), room)
 	if next == writeChanges {
 		if err := b.write(s, next, ForRestarts, room); err != nil {

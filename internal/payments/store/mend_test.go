@@ -1,6 +1,7 @@
 package store
 
 import (
+	"maps"
 	"slices"
 	"syscall"
 	"testing"
@@ -84,4 +85,47 @@ func TestAFetchedSnapshotTakesTheRoomOfADamagedOne(t *testing.T) {
 		}
 		w.wantState(t, b.Final, tip)
 	}
+}
+
+func TestAMendOutlastsTheFileThatMadeIt(t *testing.T) {
+	w, whole := orderWorld(t, 60, 3), disk.NewMemory()
+	w.changes = true
+	tip := w.line(w.root, 12)[12]
+	base := w.snapshotted(t, whole, tip).snapshots.newest()
+	if len(base.spansAt) == 0 {
+		t.Fatal("the base has no orders")
+	}
+	for _, at := range append(slices.Collect(maps.Values(base.spansAt)), 0, accountBytes-1) {
+		dir, mends := whole.Clone(), 0
+		b := w.open(t, dir)
+		disktest.Rewrite(t, dir, base.name.String(), flip(int(at)))
+		// With no batch, the base's spans stay in the table.
+		for block := tip.block(); block.Height < tip.block().Height+2*longestCycle; {
+			block.Height++
+			must.Pass(t, b.Finalize(block))
+			if err := b.SaveSnapshot(b.StillFinal(), ForPeers, Room{Free: b.SnapshotBytes()}); err != nil {
+				wantMessage(t, err, "written again")
+				mends++
+			}
+		}
+		if w.wantState(t, w.open(t, dir).Final, tip); mends != 1 {
+			t.Errorf("byte %d was mended %d times", at, mends)
+		}
+	}
+}
+
+func TestAMendTakesTheSmallerWayIfAQuotaRefusesAWholeFile(t *testing.T) {
+	w := orderWorld(t, 300, 3)
+	b, dir, line := w.aged(t, 6)
+	disktest.Rewrite(t, dir, snapshotFiles(dir)[0], flip(0))
+	_, _ = b.Piece(uint64(line[6].block().Height), 0) // it notes the damage
+	dir.SetHook(func(op disk.Op, _ string) error {
+		if op != disk.Write {
+			return nil
+		}
+		dir.SetHook(nil)
+		return syscall.EDQUOT
+	})
+	wantMessage(t, b.Snapshot(), "written again")
+	w.wantSoundStart(t, dir, line[6])
 }

@@ -90,7 +90,7 @@ func (b *Store) SaveSnapshot(s *Still, purpose Purpose, room Room) error {
 	}
 	var flaw error
 	if damage := b.unmended.Load(); damage != nil {
-		if err := b.mend(s, room); errors.Is(err, ErrNoRoom) || disk.IsFull(err) || isDamage(err) {
+		if err := b.mend(s, room); isTheDisksFault(err) {
 			return errors.Join(fmt.Errorf("%w, and could not be mended (%w): %w", ErrFlawed, err, *damage), b.snapshots.keepServed(math.MaxInt))
 		} else if err != nil {
 			return err
