@@ -93,6 +93,8 @@ func (p *Pool) yields(now chain.Time, held *entry, rival *chain.Payment) bool {
 		return true
 	case held.Kind() != rival.Kind():
 		return rival.Kind() == chain.KindVoid
+	case isCancel(rival) && ledger.Early(rival, p.BatchTime(now)) != ledger.Early(&held.Payment, p.BatchTime(now)):
+		return rival.Since() < held.Since() // a cancel that can enter now must not wait for another's date
 	}
 	return rival.Since() > held.Since() && held.stage != inRun
 }

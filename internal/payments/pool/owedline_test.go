@@ -287,3 +287,12 @@ func TestAFirstOrderNamesAGapAtNonce0(t *testing.T) {
 		t.Errorf("after nonce 0 it says %q", got)
 	}
 }
+
+func TestOpenANewOrderSpendsWhatAWithheldOneNeeds(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	gap, wage, rent := r.Pay(2, 7, 1, 0), r.Pay(2, 0, 1000, 1), r.PayOrder(r.Order(0, "", "rent"), historytest.Balance+500)
+	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(wage, rent)})
+	r.block(r.selected(r.PayOrder(r.Order(0, "", "new"), 900))...)
+	r.block(gap)
+	r.expectOpenFailure(r.selected(), rent)
+}
