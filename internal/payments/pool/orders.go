@@ -233,7 +233,7 @@ func (p *Pool) whyOrder(now chain.Time, payment *chain.Payment) chain.Reason {
 		return chain.ReasonNeedsConversion
 	}
 	if !account.Converted() && p.rivalsOwed(payment) {
-		if payment.EndsNoncesAt() == account.Nonce && p.isGap(payment.From, account.Nonce, now) {
+		if payment.EndsNoncesAt() == account.Nonce && p.isGap(payment, now) {
 			return chain.ReasonRevokedGap
 		}
 		return chain.ReasonRevokedFirst

@@ -17,6 +17,12 @@ const expiredKept = 10 * time.Second
 // sendersKept bounds a line's memory, for each payment that is still owed.
 const sendersKept = 4
 
+// restEach is how long a line with nothing ready stands, for each of its payments. That is some eight times what lining one up takes.
+const restEach = 40 * time.Microsecond
+
+// restsFrom is how many payments it takes for that to be worth a delay.
+const restsFrom = 1 << 15
+
 // An Orphan is the checked payments of a batch that a reset has discarded, or those of them that are not settled.
 type Orphan struct {
 	ID chain.Hash
@@ -163,7 +169,7 @@ func (p *Pool) pruneOwed(now chain.Time) {
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
 	p.owed.shelved.forget(now, p.owed.count > 0)
-	if p.owed.count+len(p.early) == 0 {
+	if len(p.early) == 0 && (p.owed.count == 0 || p.owed.rests(now) || p.restsOn(now)) {
 		return
 	}
 	p.settleEarly(now)
@@ -176,6 +182,30 @@ func (p *Pool) pruneOwed(now chain.Time) {
 	}
 	p.owed.closed.Add(int64(before - p.owed.count))
 	p.listOwed(now)
+}
+
+// rests reports that many payments were all found blocked a short while ago. They can last an hour, and must not slow every block.
+func (o *owed) rests(now chain.Time) bool {
+	return o.count >= restsFrom && len(o.line.picked) == 0 && now.Sub(o.line.began) < time.Duration(o.count)*restEach
+}
+
+// restsOn begins another rest, if many payments wait only for nonces, and none of those has come. That is far cheaper to find out.
+func (p *Pool) restsOn(now chain.Time) bool {
+	o, line := &p.owed, p.owed.line
+	if o.count < restsFrom || len(line.picked)+len(line.withheld) > 0 || o.shelved.any() {
+		return false
+	}
+	for _, orphan := range o.orphans {
+		for i, its := range p.prospects(orphan.Lot) {
+			payment := &orphan.Payments[i]
+			isNext := slotOf(payment).nonce <= its.Nonce || (isMovable(payment) && its.TakesOrders())
+			if its.settles(p.BatchTime(now), payment) || (isNext && its.Nonce != ledger.NoAccount) {
+				return false
+			}
+		}
+	}
+	line.began = now
+	return true
 }
 
 func (p *Pool) headRef() chain.BatchRef {
@@ -226,7 +256,7 @@ func (p *Pool) owe(now chain.Time, orphan Orphan) {
 	}
 	if o.line == nil {
 		o.line = p.newOwedLine(now, math.MaxInt)
-		o.line.head = p.headRef()
+		o.line.head, o.line.began = p.headRef(), now
 	}
 	o.line.at = now
 	added := o.line.extend(&orphan, prospects)

@@ -24,6 +24,7 @@ const lastCall = 30 * time.Second
 type owedLine struct {
 	*Lineup
 	head   chain.BatchRef
+	began  chain.Time
 	purses purses
 	// failed are the payments that had failed in their orphans, and revived those of them that may now pay.
 	failed, revived map[*chain.Payment]bool
@@ -192,6 +193,9 @@ func (l *owedLine) addSolvent(payers map[chain.Key]bool) bool {
 // owedFirst starts a lineup on the present head with the owed payments. It needs owedMu.
 func (p *Pool) owedFirst(now chain.Time, limit int) *Lineup {
 	line := p.newOwedLine(now, limit)
+	if p.owed.rests(now) {
+		return line.Lineup
+	}
 	for i := 0; i < len(p.owed.orphans) && !line.Full(); i++ {
 		orphan := &p.owed.orphans[i].Orphan
 		line.extend(orphan, p.prospects(orphan.Lot))

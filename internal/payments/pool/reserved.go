@@ -179,19 +179,25 @@ func (p *Pool) rivalsReserved(payment *chain.Payment, ending uint32, at chain.Ti
 	return (blocked.added.Load() > 0 && blocked.rival(*payment, at, false)) || (early.added.Load() > 0 && early.rival(*payment, at, ending == 0)) || p.owed.shelved.rival(payment, ending, at)
 }
 
-// isGap reports that a sender's owed payments wait for a nonce, which no orphan that can be had could still take.
-func (p *Pool) isGap(sender chain.Key, nonce uint64, now chain.Time) bool {
+// isGap reports that a key's owed payments wait for the nonce at which it would convert, which no orphan that can be had could still take.
+func (p *Pool) isGap(conversion *chain.Payment, now chain.Time) bool {
+	sender, nonce := conversion.From, conversion.EndsNoncesAt()
 	void, at := chain.NonceVoid(sender, nonce, now.Seconds()), p.BatchTime(now)
 	if !p.owed.allRead.Load() || p.rivalsReserved(&void, 0, at) {
 		return false
 	}
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
-	stuck := p.owed.shelved.hasBefore(stuckOf, sender, math.MaxUint64, at)
-	if line := p.owed.line; line != nil {
-		return (stuck || line.stuck[sender]) && !slices.ContainsFunc(line.picked, func(ready *chain.Payment) bool { return ready.From == sender })
+	shelved := p.owed.shelved.rival(conversion, 0, at) && p.owed.shelved.hasBefore(stuckOf, sender, math.MaxUint64, at)
+	line := p.owed.line
+	if line == nil {
+		return shelved
 	}
-	return stuck
+	follows := func(owed *chain.Payment) bool {
+		return owed.From == sender && !isMovable(owed) && slotOf(owed).nonce > nonce && !owed.ExpiredAt(at)
+	}
+	return (shelved || slices.ContainsFunc(line.blocked, follows)) &&
+		!slices.ContainsFunc(line.picked, func(ready *chain.Payment) bool { return ready.From == sender })
 }
 
 // Gap counts the nonces that no owed payment holds, from that at which a payment would convert its key.

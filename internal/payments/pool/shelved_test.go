@@ -110,3 +110,29 @@ func TestOpenAKeyWithNoAccountPastBothLimitsHasNoGuard(t *testing.T) {
 	}
 	openbug.Expect(t, wrong)
 }
+
+func TestManyBlockedPaymentsAreNotLinedUpForEveryBlock(t *testing.T) {
+	const count, blocks = 1 << 17, 20
+	r, linings := newRig(t, roomy), 0
+	r.Reinclude(0, run(1, 1, count))
+	block := func(second int) {
+		line, now := r.owed.line, chain.Time(1000*second)
+		r.Prune(now, now)
+		if r.owed.line != line {
+			linings++
+		}
+	}
+	for second := range blocks {
+		block(second)
+	}
+	if linings > 0 || !r.isWronging(rival(pay(1, 1))) {
+		t.Errorf("they were lined up %d times in %d blocks, or have no guard", linings, blocks)
+	}
+	r.commit(run(1, 0, 1))
+	for second := range 6 {
+		block(blocks + second)
+	}
+	if r.Owed() != count {
+		t.Errorf("%d are ready 6 s after the gap was closed", r.Owed())
+	}
+}
