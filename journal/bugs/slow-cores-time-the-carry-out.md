@@ -13,3 +13,5 @@
 **What lost.** [Taking checks out of the time that the old fork had](../alternatives/checks-on-credit.patch) cut such a hold to 24 s. But joiners that check more slowly than the old fork paid then revoked an honest set's receipts again. They see the same in both cases, and a delay is the lesser harm. `TestOpenAnOldSetKeepsSlowVotersChecking` is expected to fail, and is listed among the limits: in its run the old set sends nothing that an honest one could not.
 
 **Test.** `TestAJoinersOwnSlowCoresRevokeNoReceipt`, `TestALongCheckStopsTheCarrysClockOnlyIfTheOrphanIsGood`.
+
+**A second attempt.** A review, by a model, judged that the lost patch should win. We built it again on the present code. The hostile hold fell to 24.1 s, and joiners that were slower than the load again revoked an honest set's receipts. The delay needs a hostile old set and machines below the stated speed, and the loss needs only the machines, so it was taken out again.
