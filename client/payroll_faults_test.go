@@ -92,7 +92,7 @@ func TestRowsThatWaitOutAHaltLoseToTheirCancel(t *testing.T) {
 
 // A slow link carries the headers once, but not once for each row.
 func TestAPayrollThatAResetCarriedIsFinishedWithFewHeaders(t *testing.T) {
-	const rows, depth = 150, 800
+	const rows, depth, bytesPerSecond = 150, 800, 20_000_000 / 8
 	net, book := devnettest.StartWith(t, devnettest.Setup{Epoch: 2 * time.Second, BlockInterval: 50 * time.Millisecond}), t.TempDir()
 	ctx, cancel := context.WithTimeout(t.Context(), 4*devnettest.Limit)
 	defer cancel()
@@ -106,13 +106,19 @@ func TestAPayrollThatAResetCarriedIsFinishedWithFewHeaders(t *testing.T) {
 	must.Get(net.Client(net.URLs[0]).Wallet(devnettest.Wallet(1)).Pay(ctx, client.Order{To: devnettest.Wallet(2).Public()}, client.Final))
 
 	var headers atomic.Int64
+	var link sync.Mutex
 	node := through(t, net.URLs[0], func(_ string, body []byte) []byte {
 		headers.Add(int64(bytes.Count(body, []byte(`"body_hash"`))))
+		link.Lock()
+		defer link.Unlock()
+		time.Sleep(time.Duration(len(body)) * time.Second / bytesPerSecond)
 		return body
 	})
 	payroll.Sending = nil
 	for _, book := range []string{book, t.TempDir()} {
 		headers.Store(0)
+		ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+		defer cancel()
 		outcomes := must.Get(must.Get(net.Client(node).OpenWallet(devnettest.Wallet(0), book)).PayMany(ctx, payroll, client.Final))
 		unpaid := slices.ContainsFunc(outcomes, func(o client.PayrollOutcome) bool { return o.State != client.Paid })
 		if t.Log(headers.Load(), "headers"); unpaid || headers.Load() == 0 || headers.Load() > rows*depth/10 {

@@ -49,6 +49,7 @@ func newPlan(b *book.Book, payroll *Payroll, o outlook) *Preview {
 	p.findMissing(b)
 	p.findReuse(b, o.now)
 	p.reopen(b)
+	p.countNewRound(b, o)
 	p.Clashing = clashing(b.Payer, p.entries, p.missing)
 	p.findDuplicates()
 	p.findRepeated(b)
@@ -66,6 +67,16 @@ func (p *Preview) findRound(b *book.Book, o outlook) {
 	p.toSeal = max(p.toSeal-o.prepaid, 0)
 	p.waivedGap, p.stoppedAgain = rounds.HaveWaivedGap(p.seen), rounds.StoppedAgain()
 	p.replaces = len(p.entries) > 0 && p.round > rounds.Open()
+}
+
+// countNewRound allows for the seal and the stop that a retried row may need.
+func (p *Preview) countNewRound(b *book.Book, o outlook) {
+	rounds := b.Rounds(p.payroll.Name, book.Seconds(p.payroll.Placed))
+	seal, sealed := rounds.LastSeal(p.round)
+	lasts := o.lasts(seal)
+	if sealed && slices.ContainsFunc(p.entries, func(e *book.Entry) bool { return e.Owed() && e.Round == p.round && rounds.HidesTry(e, lasts) }) {
+		p.toSeal = max(p.toSeal, 2-o.prepaid)
+	}
 }
 
 // findRows gives each row its entry, as the sight leaves it. Equal rows can't be told apart, so those that have come furthest go first.
@@ -164,6 +175,9 @@ func (p *Preview) reopen(b *book.Book) {
 		}
 		if (e.State == Dropped && !e.Displaced()) || (e.State == Cancelled && p.uncancels(b, e)) {
 			p.entries[i] = e.Reopened(b.OpenAttempt(e, p.seen))
+			if void, found := b.StrayVoid(p.entries[i], p.seen); found {
+				p.entries[i].Since = void.Second
+			}
 			p.entries[i].Number = 0 // it raised no doubt while it was closed, so it is compared with all orders again
 			p.anew = append(p.anew, i)
 		} else if e.Number == 0 && e.State == Recorded {

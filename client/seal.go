@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
@@ -25,8 +26,6 @@ type sealing struct {
 	plan *Preview
 	// round is the one that it is trying to seal.
 	round int
-	// stoppedStray says that it has itself stopped an ended round again.
-	stoppedStray bool
 	// posted says that it has made some payment, so that its sight is later than the plan's balance.
 	posted bool
 }
@@ -97,13 +96,17 @@ func (s *sealing) next(b *book.Book) (*chain.Payment, error) {
 		return nil, errors.New("it does not show which sheet has sealed the payroll")
 	case sheet != s.plan.sheet:
 		return nil, nodes.Halt(fmt.Errorf("%w, and has sealed that", ErrOtherSheet))
-	case rounds.StoppedAgain() && !s.stoppedStray && s.plan.payroll.IfCancelled != PayAnyway:
+	case rounds.StoppedAgain() && s.plan.payroll.IfCancelled != PayAnyway:
 		return nil, nodes.Halt(errStoppedAgain)
+	case strays && !rounds.SealedSince(s.round, stray): // or the stop would pass for a cancel
+		return new(rounds.NewSeal(s.round, s.plan.sheet, max(since, seal.Second+1))), s.checkSince(since)
 	case strays:
-		s.stoppedStray = true
-		return new(rounds.NewStop(stray, since)), s.checkSince(since)
+		return new(rounds.NewStop(stray, max(since, seal.Second+1))), s.checkSince(since)
 	case open < s.round: // a stop of the seal's own second would pass for a cancel
 		return new(rounds.NewStop(open, max(since, seal.Second+1))), s.checkSince(since)
+	case slices.ContainsFunc(s.open(s.rows), func(r *row) bool { return r.entry.Try > 0 && rounds.HidesTry(r.entry, s.lasts(seal.Second, *s.seen)) }):
+		s.round++
+		return s.next(b)
 	case !s.lasts(seal.Second, *s.seen) && len(s.open(s.rows)) > 0:
 		return new(rounds.NewSeal(s.round, s.plan.sheet, max(since, seal.Second+1))), s.checkSince(since)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/openbug"
 )
@@ -155,6 +156,85 @@ func TestOpenAPrunedStopOfANamesakeThatNeverBeganPassesForACancel(t *testing.T) 
 		s.cancels(s.bookless(), one)
 		s.prune()
 		_, wrong := s.bookless().PayMany(s.soon(), payrollOf(other, 2), Final)
+		openbug.Expect(s, wrong)
+	})
+}
+
+func TestAWaivedBookPaysNoRetriedRowAgain(t *testing.T) {
+	p := payrollOf("a", 600_000)
+	overdraws := func(s story) *Wallet {
+		s.loses(p)
+		s.pays(s.wallet(), s.dated(500_000))
+		s.lets(600_000)
+		must.Pass(s, s.wallet().Refresh(s.soon()))
+		defer s.isRefunded()
+		return s.waivesAll()
+	}
+	for name, first := range map[string]func(story, *Wallet){
+		"that has paid": func(s story, w *Wallet) { s.runs(w, p, nil) }, "that is on its way": func(s story, w *Wallet) { s.losesRows(w, p) },
+	} {
+		tell(t, name, func(s story) {
+			laptop := overdraws(s)
+			first(s, s.wallet())
+			_, _ = laptop.PayMany(s.soon(), p, Final)
+			s.hasPaid(500_000, 600_000)
+		})
+		tell(t, "nor does another book, behind one "+name, func(s story) {
+			first(s, overdraws(s))
+			s.runs(s.wallet(), p, nil)
+			s.hasPaid(500_000, 600_000)
+		})
+	}
+}
+
+func TestAWaivedBooksCancelOfARow(t *testing.T) {
+	row := book.NewRow("a", 0, book.Terms{To: payee, Amount: 2}, 0).Key
+	tell(t, "binds a book that is in a later round", func(s story) {
+		laptop, p := s.waivesAChange()
+		s.losesRows(laptop, p)
+		must.Get(laptop.Cancel(s.soon(), row))
+		s.runs(s.wallet(), p.but(skipping), nil)
+		s.hasPaid(1)
+		s.runs(s.wallet(), p.but(uncancelled), nil)
+		s.hasPaid(1, 2)
+	})
+	tell(t, "follows that book once it has sent the row", func(s story) {
+		laptop, p := s.waivesAChange()
+		s.losesRows(laptop, p)
+		s.loses(p)
+		must.Get(laptop.Cancel(s.soon(), row))
+		s.hasPaid(1)
+	})
+	tell(t, "or fails, if it can't", func(s story) {
+		s.losesElsewhere(payrollOf("a", 9))
+		laptop, p := s.waivesAChange()
+		s.losesRows(laptop, p)
+		s.loses(p)
+		if _, err := laptop.Cancel(s.soon(), row); !errors.Is(err, ErrRoundsWaived) {
+			s.Errorf("it gave %v", err)
+		}
+	})
+}
+
+func TestARunsStopOfAnEndedRoundIsNoCancel(t *testing.T) {
+	tell(t, "to its repeat", func(s story) {
+		laptop, p := s.waivesAChange()
+		s.losesRows(laptop, p)
+		s.loses(p)
+		s.runs(s.wallet(), p, nil)
+		s.hasPaid(1, 2)
+	})
+}
+
+func TestOpenASealThatRunsOutDuringARunCostsAFeeBeyondThePreview(t *testing.T) {
+	charging := usualWorld()
+	charging.genesis.Fee = 1
+	tellIn(t, "and drops a row", charging, func(s story) {
+		p := payrollOf("a", s.balance-2).but(meanwhile(func() { s.passes(time.Hour) }))
+		outcomes, wrong := s.wallet().PayMany(s.soon(), p, Final)
+		if wrong == nil && outcomes[0].State != Paid {
+			wrong = fmt.Errorf("the row is %s", outcomes[0].State)
+		}
 		openbug.Expect(s, wrong)
 	})
 }

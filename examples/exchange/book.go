@@ -24,6 +24,8 @@ const bookVersion = 1
 type book struct {
 	mu   sync.Mutex
 	path string
+	// held are the uncredited payments that were found within Earlier.
+	held []heldCredit
 	// leadsTo has the name on each URL's last page.
 	leadsTo map[string]string
 	// Any of these may be nil.
@@ -52,10 +54,8 @@ type book struct {
 	// Judged is how far the blocks that may hold deposits have either come from two nodes or been put in Doubts.
 	Judged string `json:"judged"`
 	// Doubts are kept until no one node can have hidden a deposit in them.
-	Doubts []gap `json:"doubts"`
-	// Held are the uncredited payments that were found within Earlier.
+	Doubts  []gap          `json:"doubts"`
 	Earlier earlierReading `json:"earlier,omitzero"`
-	Held    []heldCredit   `json:"held,omitempty"`
 	// Outbox has the credits that the webhook has yet to accept.
 	Outbox []credit `json:"outbox,omitempty"`
 }
@@ -146,23 +146,24 @@ func (b *book) creditGap(from string, page client.Page) error {
 func (b *book) take(page client.Page, moveOn func(), fresh ...credit) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	held := len(b.Held)
 	for _, outcome := range page.Outcomes {
 		// A page also has the exchange's own payments, and overdrafts, which are anchored but did not pay.
 		p, id := outcome.Payment, outcome.Receipt.ID
 		if customer, isDeposit := b.customerOf(p); isDeposit && outcome.Receipt.Status == chain.StatusFinal && !b.Credited[id] {
-			b.Credited[id] = true
-			if c := (credit{id, customer, p.Amount}); b.Earlier.includes(outcome.Cursor()) {
-				b.Held = append(b.Held, heldCredit{credit: c})
-				b.Held[len(b.Held)-1].warn()
-			} else {
+			if c := (credit{id, customer, p.Amount}); !b.Earlier.includes(outcome.Cursor()) {
 				fresh = append(fresh, c)
+			} else if err := b.hold(c); err != nil {
+				return err
 			}
 		}
 	}
-	for _, c := range fresh {
-		b.Balances[c.Customer] += c.Amount
-	}
+	fresh = slices.DeleteFunc(fresh, func(c credit) (repeated bool) {
+		if repeated = b.Credited[c.Payment]; !repeated {
+			b.Credited[c.Payment] = true
+			b.Balances[c.Customer] += c.Amount
+		}
+		return repeated
+	})
 	if b.hook != nil && fresh != nil {
 		b.Outbox = append(b.Outbox, fresh...)
 		hint(b.hook.due)
@@ -171,7 +172,7 @@ func (b *book) take(page client.Page, moveOn func(), fresh ...credit) error {
 	moveOn()
 	b.narrowGaps()
 	b.narrowDoubts()
-	if fresh == nil && held == len(b.Held) && maps.Equal(cursors, b.Cursors) && slices.Equal(gaps, b.Gaps) && slices.Equal(doubts, b.Doubts) && judged == b.Judged {
+	if fresh == nil && maps.Equal(cursors, b.Cursors) && slices.Equal(gaps, b.Gaps) && slices.Equal(doubts, b.Doubts) && judged == b.Judged {
 		return nil
 	}
 	if err := b.save(); err != nil {

@@ -186,13 +186,16 @@ func TestWhatAnEarlierReleasePassedOverWaitsForTheOperator(t *testing.T) {
 	old.Judged = must.Get(c.FinalCursor(net.Context))
 	old.Cursors[net.URLs[0]] = old.Judged
 	must.Pass(t, old.save(), listed.remember(path+".addresses"))
-	edit := func(old, with string) {
+	edit := func(path, old, with string) {
 		must.Pass(t, os.WriteFile(path, []byte(strings.Replace(string(must.Get(os.ReadFile(path))), old, with, 1)), 0o600))
 	}
-	edit(`"named": {},`, "")
+	edit(path, `"named": {},`, "")
 	for run, want := range []uint64{20, 40, 5060, 5080} {
 		if run == 2 {
-			edit(`"owed": false`, `"owed": true`)
+			for _, field := range []string{"named", "earlier", "held"} { // as a run of the release before drops them
+				edit(path, `"`+field+`"`, `"dropped"`)
+			}
+			edit(path+".held", `"owed": false`, `"owed": true`)
 		}
 		pay(20)
 		var got uint64

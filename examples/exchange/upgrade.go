@@ -3,9 +3,14 @@ package main
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"log"
 	"maps"
+	"os"
 	"slices"
+
+	"github.com/google/renameio/v2"
 
 	"harbor.example/kestrel/client"
 )
@@ -43,19 +48,45 @@ func (r earlierReading) includes(place string) bool {
 	})
 }
 
-// reviewHeld credits what the operator has marked, and warns of the rest.
-func (b *book) reviewHeld() error {
-	var owed []credit
-	for _, h := range b.Held {
-		if h.Owed {
-			owed = append(owed, h.credit)
-		} else {
-			h.warn()
-		}
+// hold uses a file of its own, since a run of the release before would drop a new part of the book.
+func (b *book) hold(c credit) error {
+	if slices.ContainsFunc(b.held, func(h heldCredit) bool { return h.Payment == c.Payment }) {
+		return nil
 	}
-	return b.take(client.Page{}, func() { b.Held = slices.DeleteFunc(b.Held, func(h heldCredit) bool { return h.Owed }) }, owed...)
+	held := append(slices.Clip(b.held), heldCredit{credit: c})
+	text, err := json.MarshalIndent(held, "", "  ")
+	if err != nil {
+		return err
+	} else if err := renameio.WriteFile(b.path+".held", text, 0o600); err != nil {
+		return err
+	}
+	b.held = held
+	b.warnOf(c)
+	return nil
 }
 
-func (h heldCredit) warn() {
-	log.Printf(`the release before passed over payment %s, of %d for customer %d; stop the exchange, and under "held" in the book set "owed" or delete it`, h.Payment, h.Amount, h.Customer)
+// reviewHeld credits what the operator has marked, and warns of the rest.
+func (b *book) reviewHeld() error {
+	text, err := os.ReadFile(b.path + ".held")
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err = cmp.Or(err, json.Unmarshal(text, &b.held)); err != nil {
+		return fmt.Errorf("%s.held: %w", b.path, err)
+	}
+	var owed []credit
+	for _, h := range b.held {
+		switch {
+		case b.Credited[h.Payment]:
+		case h.Owed:
+			owed = append(owed, h.credit)
+		default:
+			b.warnOf(h.credit)
+		}
+	}
+	return b.take(client.Page{}, func() {}, owed...)
+}
+
+func (b *book) warnOf(c credit) {
+	log.Printf(`the release before passed over payment %s, of %d for customer %d; stop the exchange, and set its "owed" in %s.held, or add it to "credited" if it is settled`,
+		c.Payment, c.Amount, c.Customer, b.path)
 }

@@ -220,6 +220,7 @@ func (b *Book) follow(e *Entry, s Sight) (last Record, at, open Attempt, found b
 			return r, at, open, true
 		}
 	}
+	last, found = b.StrayVoid(e, s)
 	for next := *e; ; {
 		r, ended := b.deciding(next.Order(b.Payer), s)
 		if ended && (r.Outcome != chain.OrderStopped || b.Rounds(e.Payroll, e.Placed).Cancelled(next.Round)) {

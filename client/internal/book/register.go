@@ -153,6 +153,11 @@ func (r *register) deciding(o chain.Order, s Sight) (Record, bool) {
 	if own, found := r.First(key, o.Placed); !key.InSeries() {
 		return own, found
 	} else if found {
+		for _, again := range r.of(key) { // a book with a waiver may have used the key once more
+			if own.Outcome != chain.OrderPaid && again.Second > own.Second {
+				own = again
+			}
+		}
 		_, lookedUp := r.paidOn[own.OrderRecord]
 		return own, lookedUp || own.Outcome != chain.OrderPaid || s.Includes(own.Moment())
 	}

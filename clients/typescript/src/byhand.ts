@@ -24,7 +24,12 @@ const Page = v.object({
 const hasPaid = (status: string) => status === "committed" || status === "final";
 
 /** What payrolls have seen of a key's first payments: how many, and a hint of each single order's payee and amount. */
-export const Compared = v.object({ sent: Uint, hints: v.array(v.string()) });
+export const Compared = v.object({
+  sent: Uint,
+  hints: v.array(v.string()),
+  /** If no node listed some of them, these are the nodes that were asked. Any other may have those. */
+  pruners: v.optional(v.array(v.string())),
+});
 export type Compared = v.InferOutput<typeof Compared>;
 export const nothingCompared: Compared = { sent: 0n, hints: [] };
 
@@ -32,7 +37,7 @@ const hintOf = ({ to, amount }: Terms) => `${to.slice(0, 8)}/${amount}`;
 
 /**
  * Throws if a single order's payment is like a row, and no like row of a payroll has followed it.
- * The key has sent so many payments. It returns the hints for them all.
+ * The key has sent so many payments. It returns what it has seen of them all.
  */
 export async function checkNotPaidByHand(
   search: Search,
@@ -40,8 +45,8 @@ export async function checkNotPaidByHand(
   besides: string[],
   sent: bigint,
   before: Compared,
-): Promise<string[]> {
-  if (!sent) return [];
+): Promise<Omit<Compared, "sent">> {
+  if (!sent) return { hints: [] };
   const hints = new Set(before.hints);
   let joinsUp = false;
   const found = await search.seek(async (node) => {
@@ -58,7 +63,8 @@ export async function checkNotPaidByHand(
     return { id };
   });
   const [silent] = search.silent;
-  if (silent && (!joinsUp || due.some((row) => hints.has(hintOf(row))))) {
+  const wasAsked = ({ url }: Node) => before.pruners?.includes(url) ?? true;
+  if (silent && (!joinsUp || ![...search.silent].every(wasAsked) || due.some((row) => hints.has(hintOf(row))))) {
     search.conclude();
     throw new NeedsArchive(
       `${silent.url} is silent, and may have payments that the others have pruned; run the payroll again once it answers, or without it`,
@@ -68,7 +74,8 @@ export async function checkNotPaidByHand(
     throw new Lasting(
       `a row may have been paid by hand, as payment ${found.id}; take the row out, or list that ID in besides if it was another debt`,
     );
-  return [...hints].slice(-1000 * recentPages);
+  const pruners = joinsUp ? before.pruners : search.chain.nodes.all.map(({ url }) => url);
+  return { hints: [...hints].slice(-1000 * recentPages), pruners: found ? undefined : pruners };
 }
 
 /** Returns a node's word of the key's last 10,000 payments, as far as they have paid orders, newest first. */

@@ -112,7 +112,7 @@ export class Payrun {
   /** Returns a sight by which every open row may be signed. */
   async #seal(from: Sight): Promise<Sight> {
     for (let sight = from, last: Unsigned | undefined; ; sight = await this.#look(false)) {
-      const next = this.#sealing.next(sight, this.#open().length > 0);
+      const next = this.#sealing.next(sight, this.#open());
       if (!next) return sight;
       ensure(!last || keyOf(last) !== keyOf(next), "no node shows that the payroll's sheet is sealed");
       const [signed] = await this.desk.signMany([next], this.signal);
@@ -143,7 +143,7 @@ export class Payrun {
     const covered = await this.#cover(sight, committed);
     await this.#checkBook();
     const before = (await this.desk.compared.read(signal)) ?? nothingCompared;
-    const hints = await retry(signal, async () =>
+    const compared = await retry(signal, async () =>
       checkNotPaidByHand(
         await Search.begin(chain, address, signal, this.#began),
         this.#due(),
@@ -152,7 +152,7 @@ export class Payrun {
         before,
       ),
     );
-    await this.desk.compared.change(signal, () => ({ sent: sentBy(covered.at.account), hints }));
+    await this.desk.compared.change(signal, () => ({ sent: sentBy(covered.at.account), ...compared }));
     return covered;
   }
 

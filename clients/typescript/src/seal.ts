@@ -5,7 +5,7 @@ import { digest } from "./digest.js";
 import { ensure, Lasting } from "./errors.js";
 import type { Terms } from "./identity.js";
 import type { Unsigned } from "./kinds.js";
-import { isCancelled, type Round, type Series, type Sight } from "./series.js";
+import { type Attempt, isCancelled, type Round, type Series, type Sight } from "./series.js";
 import { max } from "./shapes.js";
 
 export const otherSheet = "another run has a different sheet under the payroll's name";
@@ -64,7 +64,7 @@ export class Sealing {
   }
 
   /** Returns the payment that must enter next, or nothing once the rows may be signed. */
-  next(sight: Sight, hasOpenRows: boolean): Unsigned | undefined {
+  next(sight: Sight, rows: { terms: Terms; attempt: Attempt }[]): Unsigned | undefined {
     const [open, since] = [openRound(sight), max(sight.at.second, this.series.placed)];
     while (this.round >= 0 && this.round < open) this.round = isCancelled(sight.rounds, this.round) ? -1 : this.round + 1;
     if (this.round < 0) return undefined;
@@ -76,6 +76,14 @@ export class Sealing {
     // A stop of the seal's own second would pass for a cancel.
     const after = max(since, seal.second + 1n);
     if (open < this.round) return this.series.stop(open, after);
-    return hasOpenRows && !this.lasts(seal.second, sight) ? this.series.seal(this.round, this.#sheet, after) : undefined;
+    const lasts = this.lasts(seal.second, sight);
+    const isRenewed = seal.second !== sight.rounds[this.round]?.seal?.second;
+    const firstTried = (terms: Terms) => sight.records.get(this.series.attempt(terms, this.round).order.key)?.second ?? 0n;
+    // A Go book with a waiver could see a renewed seal and not a row's earlier try, so that row needs a new round.
+    if (rows.some(({ terms, attempt }) => attempt.tries && (!lasts || (isRenewed && firstTried(terms) < seal.second)))) {
+      this.round++;
+      return this.next(sight, rows);
+    }
+    return rows.length && !lasts ? this.series.seal(this.round, this.#sheet, after) : undefined;
   }
 }

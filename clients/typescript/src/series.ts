@@ -176,7 +176,9 @@ export class Series {
       sealsAndStops.push(
         ...records.filter(({ key, verdict }) => verdict === "stopped" || (verdict === "voided" && key % numbers >= sealMark)),
       );
-      for (const record of records.reverse()) sight.records.set(record.key, record);
+      // A Go book with a waiver may have paid a key that had failed.
+      for (const record of records.reverse())
+        if (sight.records.get(record.key)?.verdict !== "paid") sight.records.set(record.key, record);
     };
     for (let round = 0; ; round++) {
       const key = this.#order("seal", round).key | sealMark;

@@ -16,7 +16,7 @@ import (
 func TestAPayrollAfterOthers(t *testing.T) {
 	t.Parallel()
 	employ(t, employer.followsAPrunedNamesake, employer.doesWithoutANode, employer.needsTheNodeWithALikeOrder, employer.hasNoRows,
-		employer.doubtsAPrunedOrderOfItsBook, employer.doubtsAnOpenOrderOfItsBook, employer.countsItsPayrolls, employer.losesItsBalanceBeforeTheSeal)
+		employer.doubtsAPrunedOrderOfItsBook, employer.doubtsAnOpenOrderOfItsBook, employer.countsItsPayrolls, employer.losesItsBalanceBeforeTheSeal, employer.needsANodeThatItLeftOut)
 }
 
 func (e employer) followsAPrunedNamesake() {
@@ -113,4 +113,13 @@ func (e employer) losesItsBalanceBeforeTheSeal() {
 		return real(url, how);
 	})(fetch)`, e.elsewhere(fmt.Sprintf(`wallet.pay({to: bob, amount: %dn}, "committed")`, e.net.Manifest.Balance-27)))
 	e.want("("+spends+", "+e.call("", toBob("10, 20"))+")", "need 32 with their fees, but the wallet has 25")
+}
+
+func (e employer) needsANodeThatItLeftOut() {
+	must.Get(e.net.Client().Wallet(e.key).Pay(e.net.Context, client.Order{To: devnettest.Wallet(9).Public(), Amount: 7}, client.Final))
+	among := func(nodes, script string) string {
+		return fmt.Sprintf(`((wallet) => %s)(new kestrel.Wallet(new kestrel.Client({genesis: client.genesis, anchor: %s, nodes: %s}), kestrel.signerOf(%q), globalThis.kept ??= kestrel.memoryStore()))`,
+			script, text(e.net.Manifest.Anchor.API), nodes, seedOf(e.number))
+	}
+	e.want("("+pruned+", "+e.thenPrunedAndSilent(among(text(e.net.URLs[2:]), e.call("", toBob("10"))), among(text(e.net.URLs), e.call(`name: "b"`, toBob("7"))))+")", "NeedsArchive")
 }
