@@ -77,12 +77,7 @@ func (w *Wallet) void(ctx context.Context, entries []*book.Entry) ([]Outcome, er
 		} else if e.entry.State == Paid {
 			return nil
 		}
-		namesake, err := e.voidNamesake(ctx)
-		if err == nil { // the book's row ends last, so a cancel that is cut short stays pending
-			err = e.voidRow(ctx, e.present())
-		}
-		e.entry = append(namesake, e.entry).leading()
-		return err
+		return e.voidEveryNaming(ctx)
 	})
 }
 

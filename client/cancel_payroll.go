@@ -44,9 +44,9 @@ func (w *Wallet) stopEverySpelling(ctx context.Context, given string, placed uin
 		more, err = stops[i].run(ctx)
 		if outcomes = append(more, outcomes...); err == nil && i == 0 {
 			var all namings
-			all, err = w.namings(ctx, given, placed)
+			all, err = w.namings(ctx, given, placed, 0)
 			for _, n := range all {
-				if err == nil && n.begun {
+				if err == nil && n.began != 0 {
 					err = w.shelf.Try(ctx, func(b *book.Book) error { return begin(b, n.name) })
 				}
 			}

@@ -112,7 +112,7 @@ func (w *Wallet) refreshOrder(ctx context.Context, _ int, e *errand) error {
 }
 
 func (w *Wallet) refreshRows(ctx context.Context, name string, rows []*book.Entry) error {
-	if _, err := w.namings(ctx, name, rows[0].Placed); err != nil {
+	if _, err := w.namings(ctx, name, rows[0].Placed, 0); err != nil {
 		return err
 	}
 	return newPayrun(&w.teller, rows, toRead, Final).run(ctx)
@@ -223,9 +223,9 @@ func (w *Wallet) resendOrder(ctx context.Context, _ int, e *errand) error {
 }
 
 func (w *Wallet) resendRows(ctx context.Context, name string, rows []*book.Entry, want Firmness) ([]Outcome, error) {
-	if all, err := w.namings(ctx, name, rows[0].Placed); err != nil {
+	if all, err := w.namings(ctx, name, rows[0].Placed, 0); err != nil {
 		return nil, err
-	} else if all.chosen() != name { // the rows under that name have the outcomes
+	} else if all.chosen().name != name { // the rows under that name have the outcomes
 		_, err := w.newStopping(name, rows[0].Placed).run(ctx)
 		return nil, err
 	}

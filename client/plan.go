@@ -64,7 +64,7 @@ func newPlan(b *book.Book, payroll *Payroll, o outlook) *Preview {
 func (p *Preview) findRound(b *book.Book, o outlook) {
 	rounds := b.Rounds(p.payroll.Name, book.Seconds(p.payroll.Placed))
 	p.round, p.toSeal = rounds.For(p.sheet, o.lasts)
-	p.toSeal = max(p.toSeal-o.prepaid, 0)
+	p.toSeal = max(p.toSeal-o.prepaid, 0) + len(p.payroll.rivals)
 	p.waivedGap, p.stoppedAgain = rounds.HaveWaivedGap(p.seen), rounds.StoppedAgain()
 	p.replaces = len(p.entries) > 0 && p.round > rounds.Open()
 }

@@ -75,7 +75,7 @@ func (e *errand) bySight(b *book.Book, s book.Sight) ruling {
 	case v == verdict.Held && entry.GivenUp() && !e.entry.State.Closed():
 		return ruling{entry: e.entry, obstacle: whyHeld(b, entry, facts, salted)}
 	case entry.State == Unverified:
-		return ruling{entry: entry, obstacle: keeper.NeedsArchive("the ledger has paid the order %q, but on what terms is not known", entry.Key)}
+		return ruling{entry: entry, obstacle: whyUnverified(entry)}
 	case entry.Stuck(s):
 		return ruling{entry: entry, obstacle: keeper.NeedsArchive("the order %q was sent, and may have paid", entry.Key)}
 	case entry.State.Closed() || (e.aim == toRead && (v != verdict.Held || entry.State != Lapsed)):
@@ -91,6 +91,13 @@ func (e *errand) bySight(b *book.Book, s book.Sight) ruling {
 		return ruling{entry: entry, obstacle: err}
 	}
 	return ruling{entry: entry, since: since}
+}
+
+func whyUnverified(e *book.Entry) error {
+	if e.Key != book.Plain(e.Key) {
+		return keeper.NeedsArchive("the order may or may not have paid, since the ledger's record of its spelling %+q could be a payment or only a forward", e.Key)
+	}
+	return keeper.NeedsArchive("the ledger has paid the order %q, but on what terms is not known", e.Key)
 }
 
 var recordOf = map[State]verdict.Verdict{Paid: verdict.Paid, Unverified: verdict.Paid, Dropped: verdict.Dropped, Cancelled: verdict.Cancelled}

@@ -36,7 +36,7 @@ func sealAndRun(ctx context.Context, run *payrun, plan *Preview) error {
 	for len(run.open(run.rows)) > 0 || plan.replaces {
 		err := run.client.nodes.Persist(ctx, func(node string) error { return s.step(ctx, node) })
 		if err == nil && run.sealed != noRound {
-			err = run.stopOtherNames(ctx, plan.payroll)
+			err = run.stopOtherNames(ctx, plan.payroll, *run.seen)
 		}
 		if err == nil {
 			err = run.run(ctx)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/text/unicode/norm"
 
 	"harbor.example/kestrel/chain"
@@ -83,25 +84,40 @@ func (e *errand) identify(ctx context.Context, id identity) error {
 			return err
 		}
 	}
-	for i, entry := range id {
-		step := errand{teller: e.teller, aim: toForward, want: Final, ifHeld: e.ifHeld, entry: entry}
-		switch isPlain := i == len(id)-1; {
-		case entry.State.Closed(), isPlain && !slices.ContainsFunc(id[:i], hasEnded):
-			continue
-		case entry.Number == 0 && id.leading().State == Paid:
-			continue
-		case entry.Number == 0 && id.leading().State == Unverified: // that may be a forward
-			step.aim = toRead
-		case isPlain || e.aim == toCancel:
-			step.aim = toCancel
-		}
+	end := func(i int, aim aim) error {
+		step := errand{teller: e.teller, aim: aim, want: Final, ifHeld: e.ifHeld, entry: id[i]}
 		err := step.start(ctx)
-		if id[i] = step.entry; err != nil && step.entry.State != Unverified {
+		if id[i] = step.entry; step.entry.State == Unverified { // another spelling may yet speak for the order
+			return nil
+		}
+		return err
+	}
+	if e.aim == toCancel && len(id) > 1 && id.leading().State != Paid { // each void is racing a payment
+		var voids errgroup.Group
+		for i := range id {
+			voids.Go(func() error { return end(i, toCancel) })
+		}
+		return voids.Wait()
+	}
+	for i, entry := range id {
+		aim := toForward
+		switch isPlain := i == len(id)-1; {
+		case entry.Number == 0 && id.leading().State == Paid, isPlain && !slices.ContainsFunc(id[:i], hasEnded):
+			continue
+		case isPlain && slices.ContainsFunc(id[:i], mayBeForwarded):
+			aim = toRead
+		case isPlain:
+			aim = toCancel
+		}
+		if err := end(i, aim); err != nil {
 			return err
 		}
 	}
 	return nil
 }
+
+// mayBeForwarded reports whether only a pruned block can say if a former spelling has paid.
+func mayBeForwarded(e *book.Entry) bool { return e.State == Unverified && e.Key != book.Plain(e.Key) }
 
 // findEnded returns an order under those of some spellings that the ledger has decided it by. It signs nothing.
 func (t *teller) findEnded(ctx context.Context, order *book.Entry, keys []string) (found identity, err error) {
@@ -127,6 +143,9 @@ func (t *teller) findEnded(ctx context.Context, order *book.Entry, keys []string
 // endedElsewhere reports whether the ledger has decided one of the book's single orders under another spelling.
 func (t *teller) endedElsewhere(ctx context.Context, e *book.Entry) (bool, error) {
 	found, err := t.findEnded(ctx, e, slices.DeleteFunc(spellings(e.Key), identity{e}.has))
+	if i := slices.IndexFunc(found, mayBeForwarded); i >= 0 {
+		return false, whyUnverified(found[i])
+	}
 	return found != nil, err
 }
 

@@ -3,10 +3,13 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/internal/base/must"
 )
@@ -154,7 +157,7 @@ func TestAnOrderOfTheLastReleasePaysOnceUnderItsPlainSpelling(t *testing.T) {
 			s.lostAsGiven(book.NewRow(given, 0, book.Terms{To: payee, Amount: 2}, 0))
 			s.losesRows(s.bookless(), payrollOf(given, 2))
 			must.Pass(s, s.wallet().Refresh(s.soon()))
-			s.pendingIs(s.wallet(), Lapsed, Lapsed)
+			s.pendingIs(s.wallet(), Lapsed, map[string]State{decomposed: Sent, "a ": Lapsed}[given])
 			s.pays(s.wallet(), order)
 			s.runs(s.wallet(), payrollOf(given, 2), nil)
 			s.hasPaid(1, 2)
@@ -174,7 +177,12 @@ func TestACancelEndsEverySpelling(t *testing.T) {
 		s.lostAsGiven(order.entry())
 		s.signsAsGiven(new(order.as(composed)).entry())
 		s.unheard(func() { _, _ = s.wallet().Cancel(s.soon(), decomposed) })
-		s.lets(0)
+		s.with(func() { // only one void arrives
+			s.pool = slices.DeleteFunc(slices.Clone(s.posted), func(p chain.Payment) bool {
+				return p.Amount != 0 || p.OrderKey() != order.entry().Order(p.From).Key()
+			})
+		})
+		time.Sleep(3 * time.Second)
 		must.Pass(s, s.wallet().Refresh(s.soon()))
 		s.pendingIs(s.wallet(), Cancelling)
 		must.Get(s.wallet().Resume(s.soon(), Final))
@@ -196,6 +204,64 @@ func TestACancelEndsEverySpelling(t *testing.T) {
 		}
 		s.hasPaid(2)
 	})
+}
+
+func TestAPrunedForwardIsNoOutcome(t *testing.T) {
+	tell(t, "so it cancels nothing", func(s story) {
+		order := s.dated(1).as(decomposed)
+		s.losesOrder(order.as(composed))
+		mac := s.open(s.TempDir())
+		must.Get(mac.Sign(s.soon(), order))
+		s.prune()
+		s.fails(s.wallet(), order.as(composed), ErrNeedsArchive)
+		s.pays(mac, order)
+		s.pays(s.wallet(), order.as(composed))
+		s.hasPaid(1)
+	})
+}
+
+func TestTheVoidsOfAllSpellingsLeaveTogether(t *testing.T) {
+	tell(t, "while nothing becomes final", func(s story) {
+		order := s.dated(1).as(composed)
+		s.losesOrder(order)
+		s.with(func() { s.unanchored = true })
+		_, _ = s.bookless().CancelOrder(s.soon(), order.as(decomposed))
+		s.hasPaid()
+	})
+}
+
+func TestAPayrollKeepsTheFormOfItsAccents(t *testing.T) {
+	tell(t, "so that the last release finds it, at no more cost", func(s story) {
+		fees := must.Get(s.wallet().Preview(s.soon(), payrollOf(decomposed, 1))).toSeal
+		paid := s.runs(s.wallet(), payrollOf(decomposed, 1), nil)[0].Payment
+		if paid.OrderKey() != book.NewRow(decomposed, 0, book.TermsOf(paid), 0).Order(paid.From).Key() {
+			s.Error("it was paid under another name")
+		}
+		if padded := must.Get(s.wallet().Preview(s.soon(), payrollOf("a ", 2))).toSeal; fees != 1 || padded != 2 {
+			s.Errorf("with the stop of its padding, a payroll is to cost %d fees, and without it %d", padded, fees)
+		}
+	})
+	for _, gap := range []time.Duration{0, 2 * time.Second} {
+		for _, names := range [][]string{{composed, decomposed}, {decomposed, composed}, {decomposed, decomposed}, {"a ", "a "}} {
+			tell(t, "and two runs that seal at once agree on one", func(s story) {
+				s.lostAsGiven(book.NewRow(names[0], 0, book.Terms{To: payee, Amount: 1}, 0))
+				s.with(func() { s.unanchored = true })
+				var runs sync.WaitGroup
+				for i, w := range []*Wallet{s.wallet(), s.bookless()} {
+					runs.Go(func() {
+						if outcomes, err := w.PayMany(s.soon(), payrollOf(names[i], 1), Final); err != nil || outcomes[0].State != Paid {
+							s.Errorf("%+q, %s apart: run %d gave %+v, %v", names, gap, i, outcomes, err)
+						}
+					})
+					time.Sleep(gap)
+				}
+				time.Sleep(2 * time.Second)
+				s.with(func() { s.unanchored = false })
+				runs.Wait()
+				s.hasPaid(1)
+			})
+		}
+	}
 }
 
 func TestAPayersOwnIDIsNotTakenForAMadeUpOne(t *testing.T) {

@@ -24,12 +24,16 @@ An order is its plain spelling. Any other that the caller gives, or the book has
 
 One function does this for every aim: `errand.identify` in Go, and `Wallet.#identify` in TypeScript. A cancel first notes every spelling in the book, so one that is cut short stays pending.
 
-A payroll has the same shape already, in [its rounds](sealed-payrolls.md). It seals one name, stops the other spellings as it would earlier rounds, and checks that they paid no row. A name that has paid or begun goes first, so a half-paid payroll goes on where it is.
+A payroll needs no forward, since it waits for [its seal](sealed-payrolls.md) anyway. It seals the name in the form that it was given, and then looks both forms up. The first to be begun wins, and a later run moves over with no stop. Only padding, which nobody can look up, is trimmed and stopped.
+
+The first version sealed the plain name and always stopped the given one. A tester, a model, broke that in five ways within ten minutes. The worst was that the last release took the stop for a cancel, and its advice paid every row again. Keeping the given form removes the stop from ordinary use, and equal bytes are one series again.
 
 ## Costs and limits
 
-- An ID or a name that is not plain costs one more fee, and one more wait for finality. A payroll pays that on each run that has rows to sign. The command trims IDs, as its last release did, so padding costs nothing there.
+- An ID that is not plain, or a payroll's name with padding, costs one more fee, and one more wait for finality. A payroll pays that on each run that has rows to sign. The command trims IDs, as its last release did, so padding costs nothing there.
 - A plain ID with an accent is still only looked up in NFD. Forwarding that too would charge every such order. To the last release those were two orders.
+- A pruned forward looks like a pruned payment, so a device without its book needs an archive.
+- The last release takes the stop of a padded name for a cancel.
 - Padding that only the last release was given can't be guessed without its book.
 - If the last release's rows pay between the seal and the stop, the run fails, and the next takes that stop for a cancel.
 

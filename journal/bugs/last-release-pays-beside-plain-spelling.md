@@ -6,7 +6,7 @@
 
 **Cause.** They signed under two order keys, and no lookup shows a payment that has not entered.
 
-**Fix.** An order has [one identity](../one-identity-for-an-order.md): the given spelling is forwarded first, and a payroll's is stopped.
+**Fix.** An order has [one identity](../one-identity-for-an-order.md): the given spelling is forwarded first, and a payroll keeps the form of its accents.
 
 **Cost.** One fee and one wait for finality, if the ID or name is not plain.
 

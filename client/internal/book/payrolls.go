@@ -68,14 +68,16 @@ func (b *Book) PaidOnUnknownTerms(name string, placed uint64) (unknown []chain.O
 	return slices.DeleteFunc(unknown, func(r chain.OrderRecord) bool { _, known := b.paidOn[r]; return known })
 }
 
-// HasBegun reports whether the book has any record of a payroll, and whether one is of a payment.
-func (b *Book) HasBegun(name string, placed uint64) (begun, paid bool) {
+// Began returns the second of a payroll's first record, or 0, and whether any is of a payment.
+func (b *Book) Began(name string, placed uint64) (second uint64, paid bool) {
 	for round := range b.Rounds(name, placed).Open() + 1 {
 		for _, records := range b.InSeries(Series(b.Payer, name, placed, round).Key().Series) {
 			for _, r := range records {
-				begun, paid = begun || r.Meets(placed), paid || (r.Meets(placed) && r.Outcome == chain.OrderPaid)
+				if r.Meets(placed) {
+					second, paid = min(cmp.Or(second, r.Second), r.Second), paid || r.Outcome == chain.OrderPaid
+				}
 			}
 		}
 	}
-	return begun, paid
+	return second, paid
 }

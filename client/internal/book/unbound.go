@@ -18,7 +18,7 @@ func (b *Book) UnboundCancels(since uint64) (payments []chain.Payment) {
 	isOther := func(e *Entry) bool { return e.State != Cancelled || e.Since != 0 }
 	for name, entries := range byPayroll {
 		if name != "" {
-			if begun, _ := b.HasBegun(name, 0); !begun && !slices.ContainsFunc(entries, isOther) {
+			if began, _ := b.Began(name, 0); began == 0 && !slices.ContainsFunc(entries, isOther) {
 				payments = append(payments, Series(b.Payer, name, 0, 0).Stop(since))
 				continue
 			}

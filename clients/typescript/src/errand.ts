@@ -2,7 +2,7 @@
 
 import type { Ruling } from "./compare.js";
 import type { Desk } from "./desk.js";
-import { type Entry, isClosed, secondOf } from "./entry.js";
+import { type Entry, isClosed, plain, secondOf } from "./entry.js";
 import { Held, Lasting, Refusal } from "./errors.js";
 import { retry } from "./failover.js";
 import { paymentID } from "./hashes.js";
@@ -171,6 +171,10 @@ export class Errand {
         return this.#change(() => ({ state: "dropped", outcome: this.#dropped("insufficient_funds", finding.at) }));
       case "paid":
         search.conclude();
+        if (this.entry.key !== plain(this.entry.key))
+          search.lacks(
+            "the order may or may not have paid, since the ledger's record of a former spelling could be a payment or only a forward",
+          );
         await this.#change(() => ({ state: "unverified" }));
         return search.lacks("the ledger has paid this order, but no node still shows on what terms");
       case "clear": {

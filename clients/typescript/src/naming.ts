@@ -1,4 +1,4 @@
-// The spellings of a payroll's name. One is sealed, and the others are then stopped, as earlier rounds are.
+// The spellings of a payroll's name. The first to be sealed wins, and stops its rivals as it would earlier rounds.
 
 import type { Desk } from "./desk.js";
 import { plain, spellings } from "./entry.js";
@@ -9,7 +9,38 @@ import { Wait } from "./receipts.js";
 import { otherSheet } from "./seal.js";
 import { Search } from "./search.js";
 import { Series } from "./series.js";
-import { max } from "./shapes.js";
+import { max, maxUint64 } from "./shapes.js";
+
+/** Ends a run whose seal has lost to that of another spelling. */
+export class Respelled extends Lasting {}
+
+interface Spelled {
+  name: string;
+  given: boolean;
+  booked: boolean;
+  paid: boolean;
+  /** The second of its first record. */
+  began: bigint;
+}
+
+const never = maxUint64;
+
+/** The plain one is last. The given one will do only if every device looks it up. */
+const chosenOf = <S extends Spelled>(all: S[]): S | undefined =>
+  all.findLast(({ paid }) => paid) ??
+  all.findLast(({ began }) => began < never && all.every((other) => began <= other.began)) ??
+  all.findLast(({ booked }) => booked) ??
+  all.findLast(({ given, name }) => given && spellings(plain(name)).includes(name)) ??
+  all.at(-1);
+
+/** Returns the others that may have rows on their way. A run that sealed later than the chosen one gives way by itself. */
+const rivalsIn = <S extends Spelled>(all: S[], chosen = chosenOf(all)): S[] =>
+  all.filter(
+    ({ name, given, booked, paid, began }) =>
+      chosen &&
+      name !== chosen.name &&
+      ((name !== plain(name) && (booked || given)) || paid || (began < never && began <= chosen.began)),
+  );
 
 export class Naming {
   readonly #began = performance.now();
@@ -23,18 +54,22 @@ export class Naming {
     private readonly signal: AbortSignal,
   ) {}
 
-  /** Returns the name under which the ledger has paid or else begun the payroll, or else the store's, or else the plain one. */
-  async choose(): Promise<string> {
-    const all = (await this.#see()).reverse();
-    return (all.find((n) => n.paid) ?? all.find((n) => n.begun) ?? all.find((n) => n.booked))?.name ?? plain(this.given);
+  /** Returns the name that the payroll goes on under, and how many others a run must stop. */
+  async choose(): Promise<{ name: string; rivals: number }> {
+    const all = await this.#see();
+    return { name: chosenOf(all)?.name ?? this.given, rivals: rivalsIn(all).length };
   }
 
   /** Follows the seal of the chosen name. */
   async stopOthers(chosen: string): Promise<void> {
     const { desk, signal } = this;
     for (let last: string | undefined; ; ) {
-      const others = (await this.#see()).filter(
-        ({ name, begun, booked }) => name !== chosen && (begun || (name !== plain(name) && (booked || name === this.given))),
+      const all = await this.#see();
+      if ((chosenOf(all)?.name ?? chosen) !== chosen && !this.#stopping.size)
+        throw new Respelled("another device has begun the payroll under another spelling of its name");
+      const others = rivalsIn(
+        all,
+        all.find(({ name }) => name === chosen),
       );
       const next = others.find(({ name, open }) => open <= (this.#stopping.get(name) ?? open));
       if (!next) {
@@ -50,7 +85,7 @@ export class Naming {
     }
   }
 
-  /** Asks no node if the name has only one spelling. It reads the plain one last, since that is sealed before the others are stopped. */
+  /** Asks no node if the name has only one spelling. */
   async #see() {
     const [{ desk, signal }, placed, names] = [this, this.placed, spellings(this.given)];
     if (names.length === 1) return [];
@@ -65,7 +100,11 @@ export class Naming {
         open,
         stop: series.stop(open, max(at.second, placed)),
         paid: [...records.values()].some(({ verdict }) => verdict === "paid"),
-        begun: records.size > Number(records.has(conversionKey)),
+        began: [...records].reduce(
+          (first, [key, { second }]) => (key !== conversionKey && second < first ? second : first),
+          never,
+        ),
+        given: name === this.given,
         booked: await desk.hasSentRows(name, placed, signal),
       });
     }

@@ -51,6 +51,7 @@ export class Payrun {
   readonly #began = performance.now();
   /** It shrinks if the link, or a gateway, won't carry so many. */
   #postSize = largestPost;
+  #otherStops = 0;
   /** The first payment that may have left, and the last that a node has taken since the last look. */
   #firstSent: Payment | undefined;
   #lastTaken: Hex | undefined;
@@ -72,8 +73,9 @@ export class Payrun {
     this.#rows = rows.map((terms) => ({ terms, attempt: this.#series.attempt(terms) }));
   }
 
-  /** Calls sealed whenever it is about to sign rows. */
-  async run(sealed: () => Promise<void>): Promise<PayrollResult[]> {
+  /** Calls sealed whenever it is about to sign rows, which may send so many stops. */
+  async run(stops: number, sealed: () => Promise<void>): Promise<PayrollResult[]> {
+    this.#otherStops = stops;
     const planned = await this.#plan();
     let sight = planned;
     // Each try posts to the next node, since one that proves the truth may still lose what it is given.
@@ -208,7 +210,9 @@ export class Payrun {
   /** Returns a sight by which a committed balance covers the open rows. */
   async #cover(sight: Sight, committed: Holding): Promise<Sight> {
     const due = this.#due();
-    const needed = due.length ? await checkDue(this.desk.chain, due, this.#sealing.begin(sight), this.signal) : 0n;
+    const needed = due.length
+      ? await checkDue(this.desk.chain, due, this.#sealing.begin(sight) + this.#otherStops, this.signal)
+      : 0n;
     this.#needed = needed;
     if (needed <= committed.balance) return sight;
     const reaches = ({ at }: Sight) => sentBy(at.account) >= sentBy(committed);

@@ -25,7 +25,7 @@ import { retry } from "./failover.js";
 import { samePayment, sameTerms, type Terms } from "./identity.js";
 import { type Signer, signed } from "./key.js";
 import { conversionKey, isConverted, namesOrder, orderLifeSeconds, usedNonces } from "./kinds.js";
-import { Naming } from "./naming.js";
+import { Naming, Respelled } from "./naming.js";
 import { checkPayees } from "./payee.js";
 import type { Payroll, PayrollResult } from "./payroll.js";
 import { Payrun } from "./payrun.js";
@@ -101,7 +101,7 @@ export class Wallet {
    */
   async payMany(payroll: Payroll, options: CallOptions = {}): Promise<PayrollResult[]> {
     const signal = options.signal ?? AbortSignal.timeout(60_000 + 10 * (payroll.rows?.length ?? 0));
-    const run = new Payrun(this.#desk, payroll, signal);
+    const asGiven = new Payrun(this.#desk, payroll, signal);
     await this.#glance(signal);
     await this.#checkPast(payroll.placed, signal);
     await checkPayees(
@@ -110,10 +110,13 @@ export class Wallet {
       signal,
     );
     const naming = new Naming(this.#desk, payroll.name, secondOf(payroll.placed), signal);
-    const name = await retry(signal, () => naming.choose());
-    return (name === payroll.name ? run : new Payrun(this.#desk, { ...payroll, name }, signal)).run(() =>
-      naming.stopOthers(name),
-    );
+    const run = async () => {
+      const { name, rivals } = await retry(signal, () => naming.choose());
+      return (name === payroll.name ? asGiven : new Payrun(this.#desk, { ...payroll, name }, signal)).run(rivals, () =>
+        naming.stopOthers(name),
+      );
+    };
+    return run().catch((error: unknown) => (error instanceof Respelled ? run() : Promise.reject(error)));
   }
 
   /**
@@ -360,8 +363,7 @@ export class Wallet {
       entries.set(key, await this.#desk.book.change(entries.get(key) ?? as(key), signal, () => ({ state: "cancelling" })));
     const unsettled = (error: unknown) =>
       Promise.reject(booked && !(error instanceof Unsettled) ? failureOf(booked, error) : error);
-    if (![...entries.values()].some(hasEnded))
-      former.unshift(...(await this.#findEnded(asked, guesses, signal).catch(unsettled)));
+    const found = [...entries.values()].some(hasEnded) ? [] : await this.#findEnded(asked, guesses, signal).catch(unsettled);
     const end = async (key: string, goal: "cancel" | "forward") => {
       if (!entries.has(key) && lead()?.state === "paid") return;
       const step: Task = { ...task, goal, want: "final", onChange: undefined };
@@ -371,7 +373,13 @@ export class Wallet {
         await (goal === "cancel" ? this.#cancel(as(key), step) : this.#run(await this.#enter(as(key), signal), step)),
       );
     };
-    for (const key of former) await end(key, goal === "cancel" ? goal : "forward").catch(unsettled);
+    if (goal === "cancel" && lead()?.state !== "paid" && !found.length) {
+      const voids = [...former, own].map((key) => end(key, goal).catch(unsettled)); // each is racing a payment
+      await Promise.allSettled(voids);
+      await Promise.all(voids);
+      return as(lead()?.key ?? own);
+    }
+    for (const key of [...found, ...former]) await end(key, goal === "cancel" ? goal : "forward").catch(unsettled);
     if (![...entries.values()].some((entry) => entry.key !== own && hasEnded(entry))) return as(own);
     await end(own, "cancel");
     return as(lead()?.key ?? own);

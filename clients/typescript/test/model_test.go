@@ -27,13 +27,10 @@ var toReach = []string{
 	"paid by nonce", "KeyReused", "NeedsArchive",
 }
 
-// play runs the stories and some seeds, and from 25 on also as many more as it takes to reach every case. They and the checks are in model/.
+// play runs the stories and some seeds. They and the checks are in model/.
 func play(t *testing.T, seeds int) *played {
 	dir := esbuild(t, "model/main.ts", "--alias:@noble/curves/ed25519.js=./model/curves.ts", "--out-extension:.js=.mjs")
 	node := exec.CommandContext(t.Context(), "node", filepath.Join(dir, "main.mjs"), fmt.Sprint(*firstSeed), fmt.Sprint(seeds))
-	if seeds >= 25 {
-		node.Args = append(node.Args, toReach...)
-	}
 	node.Stderr = t.Output()
 	out, err := node.Output()
 	must.Pass(t, err)

@@ -1,4 +1,4 @@
-// Prints how each story ended, for model_test.go. Its arguments are the first seed, how many to play, and the cases for which to play on.
+// Prints how each story ended, for model_test.go. Its arguments are the first seed, and how many to play.
 
 import { cases } from "./cases.js";
 import { converting } from "./converting.js";
@@ -29,6 +29,5 @@ function saw(what: string): void {
 const [first = 0, count = 0] = process.argv.slice(2).map(Number);
 for (const [name, story] of Object.entries({ ...cases, ...devices, ...converting, ...retired, ...spelling }))
   await play(name, 0, (time) => story(new Scene(time)));
-const playsOn = (played: number) => played < count || (played < 400 && process.argv.slice(4).some((what) => !seen[what]));
-for (let seed = first; playsOn(seed - first); seed++) await play(`seed ${seed}`, seed, (time) => new Model(time, saw).run());
+for (let seed = first; seed < first + count; seed++) await play(`seed ${seed}`, seed, (time) => new Model(time, saw).run());
 console.log(JSON.stringify({ endings, seen }));

@@ -46,7 +46,7 @@ export const spelling: Stories = {
       await s.open().pay(s.dated(1, { key }), "final");
       same((await s.open().cancel(s.dated(1, { key }))).state, "paid");
     }
-    await s.paid("1,1");
+    await s.paid("1,1,0,0");
   },
 
   async "so is a nonce payment with the salt of another spelling"(s) {
