@@ -1,5 +1,7 @@
 # A short roll call after a plain restart
 
+**This was undone,** and is kept in [a patch](alternatives/short-roll-call.patch) with its tests. The halt that it mended is open again.
+
 ## The problem
 
 Once [votes ended with the process](votes-end-with-the-process.md), a group that was restarted whole held the roll call of a restore. That cost 3 to 8 s, and [halted the chain](bugs/restarted-anchor-waits-for-absent-set.md) if an absent joiner's deadline had passed. A single anchor always had that fault.
@@ -27,7 +29,11 @@ Our first build took any roll call that did not outrank the log's as no later. A
 
 A tester, a model, [broke that rule](bugs/wiped-quorum-proves-old-log-whole.md) within minutes. So the roll call must also end too soon after the last command for any copy to have posted a reset.
 
-## What it costs, and leaves
+## Why it was undone
+
+The same tester [broke that too](bugs/brief-stop-hides-a-hand-over.md): a set can hand over within seconds, with no reset. Both times the fault was the second row of the table. Only the old set can say that no copy has signed, and a retired set need not keep its answers. A window of 3 s would be sound, but hardly any real restart fits in it. A halt that the operator can end is better than a second history.
+
+## What it cost, and left
 
 - One more small write for each of Raft's, with a sync if `witness` is set.
 - A stop of over 18 s, a reboot with no `witness`, a second restart or a change of leader during the roll call each bring the full one.

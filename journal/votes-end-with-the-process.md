@@ -25,8 +25,6 @@ The chosen rule is the one that a reboot always took, so it adds no path. It del
 
 ## What it costs
 
-[Traces](traces.md) have since won most of this back.
-
 - A restarted member needs a swap of tickets, which takes a few round trips.
 - Restarting a majority at once forms a new group, with a roll call of 3 s, after 5 s more if a member is missing. The setting `witness` no longer spares the anchor that after a power cut, so `TestLastingWitnessesSpareAPowerCutItsReset` counts its 4 s from the end of the roll call.
 - That roll call needs a quorum of validators. So a group that is restarted whole while a set is absent now waits for `--alone`, as a single anchor or a rebooted group always did. One case of `TestAGroupWaitsForNoAbsentSet` became `TestOpenARestartedGroupWaitsForAnAbsentSet`. The simulator now allows a roll call after "all members killed", and no longer draws that fault together with a dead old set. We judged a halt that the operator can end to be better than a signature from an old log.

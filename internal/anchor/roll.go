@@ -23,11 +23,8 @@ func NameRoll(chainID chain.Hash, key chain.Signer, number, nonce uint64) (name 
 
 // IsRollOf reports that NameRoll gave a name, so that nobody else can claim to have heard a later roll call.
 func IsRollOf(name, chainID chain.Hash, key chain.Signer) bool {
-	return name == NameRoll(chainID, key, RollNumber(name), RollNonce(name))
+	return name == NameRoll(chainID, key, RollNumber(name), binary.BigEndian.Uint64(name[8:]))
 }
-
-// RollNonce is that of the group which held the roll call.
-func RollNonce(name chain.Hash) uint64 { return binary.BigEndian.Uint64(name[8:]) }
 
 // RollNumber is 0 for a name that an earlier release picked.
 func RollNumber(name chain.Hash) uint64 {

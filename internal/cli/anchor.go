@@ -47,9 +47,6 @@ func (c *anchorCommand) serve(ctx context.Context, h *home.Anchor) error {
 	}
 	log, flush := logqueue.Open(os.Stderr, h.Config.Log.Logger)
 	defer flush()
-	if member.Witness, err = h.Config.Witness.Open(h.Path(home.DataDir)); err != nil {
-		log.Warn("this member goes on without its witness", "cause", err)
-	}
 	door, err := h.OpenDoor(ctx, log)
 	if err != nil {
 		return err

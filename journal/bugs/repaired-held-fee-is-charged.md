@@ -1,6 +1,6 @@
 # A held-up mistake charged its fee after its repair
 
-**Found by** a tester, a model, on the real programs. Another showed it with a third change between the two, as `third-change-lets-mistake-charge`.
+**Found by** a tester, a model, on the real programs.
 
 **How it showed.** A wrong fee and fee account were held up past their date, and then overruled. With the anchor's clock 5 s ahead of the validators', about 400 final payments paid that fee.
 

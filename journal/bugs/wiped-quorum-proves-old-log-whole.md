@@ -13,3 +13,5 @@
 **Cost.** A longer stop brings the full roll call again.
 
 **Test.** The third case of `TestATraceVouchesForNoHomeThatLacksAFinalBlock`.
+
+That fix [was not enough](brief-stop-hides-a-hand-over.md), and went with the short roll call, as did its test.

@@ -64,12 +64,8 @@ func (a *Authority) Restart() {
 func (a *Authority) TakeOver(now chain.Time) {
 	ends := a.log.Epoch().Ends
 	due := min(max(a.timing.due, ends), now.Add(a.log.EpochLength()))
-	a.timing = timing{due: due, overrun: max(due.Sub(ends), 0), graceEnds: now.Add(a.GraceLeft()), led: now, inherited: a.agreed.Overtime, otherClock: now >= due}
-}
-
-// GraceLeft is the least time from a TakeOver to a missed deadline.
-func (a *Authority) GraceLeft() time.Duration {
-	return min(a.log.EpochLength(), grace, mostOvertime-a.agreed.Overtime)
+	left := min(a.log.EpochLength(), grace, mostOvertime-a.agreed.Overtime)
+	a.timing = timing{due: due, overrun: max(due.Sub(ends), 0), graceEnds: now.Add(left), led: now, inherited: a.agreed.Overtime, otherClock: now >= due}
 }
 
 func (a *Authority) overtimeAt(now chain.Time) time.Duration {

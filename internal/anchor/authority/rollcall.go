@@ -153,15 +153,14 @@ func (c *RollCall) HasDiffered(key chain.Key) bool { return c.differ[key] }
 // Complete reports whether the anchor may sign, given how long it has listened since it started or last
 // got an entry back. A quorum of the required set saved the first notice that the log could lack, and one of the pending block's
 // set the next, unless a reset came first. So no less will do, and no quorum outweighs a final block that was shown.
-// A log that is proved whole can lack only notices.
-func (c *RollCall) Complete(listened time.Duration, whole bool) bool {
-	return !c.isPast(c.owed, c.owedLineage) && !slices.ContainsFunc(c.needed(whole), func(set *chain.Set) bool {
+func (c *RollCall) Complete(listened time.Duration) bool {
+	return !c.isPast(c.owed, c.owedLineage) && !slices.ContainsFunc(c.needed(), func(set *chain.Set) bool {
 		agreed := set.StakeOf(c.HasAgreed)
-		return !set.IsQuorum(agreed) || (!whole && listened < RollCallTime && (agreed < set.Total() || c.Lacks()))
+		return !set.IsQuorum(agreed) || (listened < RollCallTime && (agreed < set.Total() || c.Lacks()))
 	})
 }
 
-func (c *RollCall) needed(whole bool) Sets {
+func (c *RollCall) needed() Sets {
 	sets := Sets{c.log.SetAt(c.log.Required())}
 	if pending := c.authority.Pending(); pending != nil {
 		sets = append(sets, c.log.SetAt(pending.Block.Cursor))
@@ -171,7 +170,7 @@ func (c *RollCall) needed(whole bool) Sets {
 	}
 	// A deadline that has passed may have brought a reset, of which only the new set need know.
 	for _, cursor := range []uint64{c.log.RequiredNext(), c.log.Registrations()} {
-		if !whole && cursor > c.log.Required() && c.log.Deadline(cursor-1) <= c.began {
+		if cursor > c.log.Required() && c.log.Deadline(cursor-1) <= c.began {
 			sets = append(sets, c.log.SetAt(cursor))
 		}
 	}
@@ -190,7 +189,7 @@ func (c *RollCall) OverAThird(has func(chain.Key) bool) bool {
 
 // Known returns each set of the log that can be signing now, or after a reset.
 func (c *RollCall) Known() Sets {
-	return append(c.needed(false), c.log.SetAt(c.log.Checkpoint().Cursor), c.log.SetAt(c.log.Registrations()))
+	return append(c.needed(), c.log.SetAt(c.log.Checkpoint().Cursor), c.log.SetAt(c.log.Registrations()))
 }
 
 // sets adds the newest lost proof's, since an old copy of the log may know none of the present validators.

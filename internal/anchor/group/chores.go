@@ -23,10 +23,7 @@ type chores struct {
 }
 
 func (m *Member) write(w Write) {
-	if !w.Retire {
-		m.trace = trace{m.ticket, m.log.Group, m.log.termAt(m.log.last()), m.log.last()}
-	}
-	w.Promised, w.trace = m.promised, m.trace
+	w.Promised = m.promised
 	m.out.Writes = append(m.out.Writes, w)
 	m.chores.writes = append(m.chores.writes, chore{began: m.now, ticket: m.ticket})
 }

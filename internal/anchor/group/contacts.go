@@ -124,7 +124,7 @@ func (m *Member) greet() {
 func (m *Member) hello() hello {
 	h := hello{
 		Stamp: m.contacts.stampAt(m.now), URL: m.urlOf(m.cfg.Name), Known: m.known, Phase: m.phase, Ticket: m.ticket, Group: m.group, Promised: m.promised,
-		Rank: m.rank(), Trace: m.trace, MayFound: m.mayFound(), Votes: m.lineup.votes(m.ticket), Leader: m.leader(), Health: m.health(), Token: m.tokenMark(),
+		Rank: m.rank(), MayFound: m.mayFound(), Votes: m.lineup.votes(m.ticket), Leader: m.leader(), Health: m.health(), Token: m.tokenMark(),
 		Build: m.cfg.Build, Condition: m.condition(),
 	}
 	if m.cfg.Keys != nil {

@@ -17,8 +17,9 @@ type Machine interface {
 	// Apply carries out a committed command.
 	Apply(command []byte) error
 	// Begin says that a new group starts here, formed from disks that may all be old, so nothing may be signed until
-	// the roll call has ended. Only the founder gets this call, so all of it belongs in the state.
-	Begin(f Founding) error
+	// the roll call has ended. The last group may have committed the unsure commands, or rivals of them: they
+	// count only if they still fit after the roll call. Only the founder gets this call, so all of it belongs in the state.
+	Begin(id ID, unsure [][]byte) error
 	// Seat gives the roster, after Begin and Restore and whenever it changes.
 	Seat(roster Roster) error
 
@@ -42,15 +43,6 @@ type Machine interface {
 	// WantGap returns a request for the next piece that the log has skipped, or nil. FillGap saves the answer.
 	WantGap() (request []byte)
 	FillGap(piece []byte) error
-}
-
-// A Founding is the start of a group.
-type Founding struct {
-	ID ID
-	// Unsure are commands that the last group may have committed, or rivals of. They count only if they still fit after the roll call.
-	Unsure [][]byte
-	// After is the last group, if that surely committed nothing more. Otherwise it is zero.
-	After ID
 }
 
 // A Turn is one unbroken time for which this process leads. It is never 0.

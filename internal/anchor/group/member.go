@@ -23,8 +23,6 @@ type Config struct {
 	Roster Roster
 	// Dir holds Raft's log and nothing else.
 	Dir disk.Dir
-	// Witness, if set, is a folder that no restored disk takes back.
-	Witness disk.Dir
 	// Token is a hash of the operator's token. Members only compare it, so that one with another can be named.
 	Token chain.Hash
 	// Build is this process's, unless a test names another.
@@ -70,7 +68,6 @@ type Member struct {
 	// log is what the disk holds once all writes are saved.
 	log      *raftLog
 	promised uint64
-	trace    trace
 	// known is the newest roster that any group is known to have committed, and copied the newest that a roll call would find.
 	known  Roster
 	copied uint64
@@ -124,11 +121,11 @@ func Open(cfg Config, machine Machine, now time.Time) (*Member, *Store, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	m := &Member{cfg: cfg, now: now, log: &found.log, promised: found.promised, trace: found.trace, known: newer(found.log.agreed(), cfg.Roster)}
+	m := &Member{cfg: cfg, now: now, log: &found.log, promised: found.promised, known: newer(found.log.agreed(), cfg.Roster)}
 	m.contacts = contacts{life: m.draw(), born: now, peers: map[string]*peer{}}
 	m.stint = stint{ticket: m.draw(), since: now}
 	// A single anchor has acknowledged nothing that its published log lacks, and that log may have been restored.
-	if m.log.Unshared && !m.holdsAllOfLastGroup() {
+	if m.log.Unshared {
 		m.log = &raftLog{}
 	}
 	m.surveyed(surveyOf(machine, m.log.Base))

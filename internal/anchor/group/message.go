@@ -55,7 +55,6 @@ type hello struct {
 	Group    ID     `json:"group"`
 	Promised uint64 `json:"promised"`
 	Rank     rank   `json:"rank"`
-	Trace    trace  `json:"trace"`
 	// MayFound says that the sender has a vote, at least in a roster that may be committed.
 	MayFound bool `json:"may_found"`
 	// Votes says that the sender holds a voter's ticket, which no longer waits for a swap to end.

@@ -24,20 +24,17 @@ type Write struct {
 	Update   *update  `json:"update,omitempty"`
 	// Retire marks a promise. Format 5 kept a ticket on disk, which a downgrade must not take up again.
 	Retire bool `json:"retire,omitempty"`
-	trace  trace
 }
 
 // A Store keeps a member's Raft log on disk.
 type Store struct {
 	records *reclog.Log
-	witness *witness
 }
 
 // stored is what a start finds.
 type stored struct {
 	log      raftLog
 	promised uint64
-	trace    trace
 }
 
 func openStore(cfg Config) (*Store, stored, error) {
@@ -52,7 +49,6 @@ func openStore(cfg Config) (*Store, stored, error) {
 	if err != nil {
 		return nil, stored{}, fmt.Errorf("open the group's log: %w", err)
 	}
-	s.witness, found.trace = openWitness(cfg)
 	return s, found, nil
 }
 
@@ -129,9 +125,8 @@ func (s *Store) save(writes []Write) error {
 	if err := s.records.Sync(); err != nil {
 		return err
 	}
-	s.witness.tell(writes[len(writes)-1].trace)
 	return s.records.DropBefore(needed)
 }
 
 // Close releases the files.
-func (s *Store) Close() error { return errors.Join(s.records.Close(), s.witness.close()) }
+func (s *Store) Close() error { return s.records.Close() }

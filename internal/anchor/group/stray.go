@@ -85,7 +85,7 @@ func (m *Member) mayCall() bool {
 			return false
 		}
 	}
-	return pending.count(m.isStray) == pending.voters() || m.isStuck() || m.holdsAllOfLastGroup()
+	return pending.count(m.isStray) == pending.voters() || m.isStuck()
 }
 
 func (m *Member) call() {
@@ -137,10 +137,7 @@ func (m *Member) countPromises() {
 		}
 	}
 	committed, unsure := m.log.split()
-	task := applyTask{restore: true, from: m.log.Base.State, begin: &Founding{ID: m.group, Unsure: commandsOf(unsure)}}
-	if m.holdsAllOfLastGroup() {
-		task.begin.After = m.log.Group
-	}
+	task := applyTask{restore: true, from: m.log.Base.State, begin: new(m.group), unsure: commandsOf(unsure)}
 	if m.log.isEmpty() {
 		task.from = m.survey.state
 	}
@@ -166,7 +163,7 @@ func (m *Member) found(first base) {
 	}
 	m.log = &raftLog{
 		Group: m.group, Hard: hardState{Term: first.Term, Commit: first.Index}, Base: first,
-		Unshared: (m.log.isEmpty() || m.log.Unshared) && len(m.lineup.Roster.Seats) == 1,
+		Unshared: m.log.isEmpty() && len(m.lineup.Roster.Seats) == 1,
 	}
 	m.write(Write{Whole: new(*m.log)})
 	m.startRaft(m.log)

@@ -23,7 +23,8 @@ type applyTask struct {
 	from    []byte
 	// commands come after any restore, and before the beginning of any new group.
 	commands [][]byte
-	begin    *Founding
+	begin    *ID
+	unsure   [][]byte
 	reseats  bool
 	reaches  base
 }
@@ -40,7 +41,7 @@ func (t applyTask) Do(machine Machine) (Result, error) {
 		}
 	}
 	if t.begin != nil {
-		if err := machine.Begin(*t.begin); err != nil {
+		if err := machine.Begin(*t.begin, t.unsure); err != nil {
 			return Result{}, err
 		}
 	}

@@ -98,16 +98,12 @@ func (t *toy) Apply(command []byte) error {
 	return t.world.applied(t.Group, l)
 }
 
-func (t *toy) Begin(f Founding) error {
-	id, unsure := f.ID, f.Unsure
+func (t *toy) Begin(id ID, unsure [][]byte) error {
 	t.Group, t.Owed = id, true
 	for _, command := range unsure {
 		if l := decoded[line](command); l.Value != 0 {
 			t.Unsure = append(t.Unsure, l)
 		}
-	}
-	if f.After != (ID{}) {
-		t.world.ends = append(t.world.ends, groupEnd{f.After, slices.Concat(t.lines[:t.Len], t.Unsure)})
 	}
 	return nil
 }

@@ -45,7 +45,6 @@ type world struct {
 	// copied is the roster that a roll call would bring back.
 	copied        Roster
 	copiesNothing bool
-	ends          []groupEnd
 	// longestPause is between two new lines.
 	grew         time.Time
 	longestPause time.Duration
@@ -64,8 +63,6 @@ type host struct {
 	// backups holds earlier copies of the disks, and old says that one is in use.
 	backups []disks
 	old     bool
-
-	witness disk.Dir
 
 	process *process
 	// Each lasts until the world heals it.
@@ -180,7 +177,7 @@ func (w *world) start(h *host) {
 	}
 	p := &process{toy: &toy{world: w, host: h, lines: h.lines}}
 	p.toy.Len, p.toy.Hash = len(h.lines), p.toy.hashAt(len(h.lines))
-	cfg := Config{Name: h.name, Roster: h.roster, Dir: h.dir, Witness: h.witness, Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 2)), Log: w.logOf(h), Keep: 20}
+	cfg := Config{Name: h.name, Roster: h.roster, Dir: h.dir, Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 2)), Log: w.logOf(h), Keep: 20}
 	var err error
 	if p.member, p.store, err = Open(cfg, p.toy, w.now); err != nil {
 		w.failf("%s: %v", h.name, err)

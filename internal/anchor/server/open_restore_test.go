@@ -45,11 +45,31 @@ func TestOpenASecondHistorysQuorumThatIsHeardFirstSpoilsARestore(t *testing.T) {
 	})
 }
 
-// A reboot leaves no trace of where the log ended. And after the reset, only the joiner could say that no copy has signed since.
-func TestOpenAnAnchorWaitsForAnAbsentSetAfterARebootOrAReset(t *testing.T) {
+// A joiner with nearly all the stake never starts, and leaves an epoch later. An anchor that runs on gives the founders
+// the chain back with a second reset. This one is down for 2 s at the first deadline, and keeps its disk.
+func TestOpenARestartedAnchorWaitsForAnAbsentSet(t *testing.T) {
 	slow.Test(t)
+	foundersResume := func(restarts bool) (resumed bool) {
+		synctest.Test(t, func(t *testing.T) {
+			r, dir, all := running(t, 10_000)
+			founders := all[:4]
+			r.keepPolling(90*time.Second, founders...)
+			must.Get(r.register([]chain.Registration{r.Registration(4, 0, 1)}))
+			if r.keepPolling(29*time.Second, founders...); restarts {
+				r.end()
+				time.Sleep(2 * time.Second)
+				r = startOn(t, r.Chain, dir, nil)
+			}
+			r.keepPolling(5*time.Minute, founders...)
+			resumed = founders[0].log.Required() == 2
+		})
+		return resumed
+	}
+	if !foundersResume(false) {
+		t.Fatal("the founders did not get the chain back, though the anchor ran on")
+	}
 	var wrong error
-	if !foundersResume(t, 29*time.Second, (*restart).reboot) || !foundersResume(t, 35*time.Second, func(*restart) {}) {
+	if !foundersResume(true) {
 		wrong = errors.New("the anchor waits for the joiner, or for --alone")
 	}
 	openbug.Expect(t, wrong)

@@ -160,8 +160,8 @@ func (m machine) Apply(command []byte) error {
 	return m.do(func(s *service.Service) error { return s.Apply(command) })
 }
 
-func (m machine) Begin(f group.Founding) error {
-	return m.do(func(s *service.Service) error { return s.Begin(f) })
+func (m machine) Begin(id group.ID, unsure [][]byte) error {
+	return m.do(func(s *service.Service) error { return s.Begin(id, unsure) })
 }
 
 func (m machine) Seat(roster group.Roster) error {

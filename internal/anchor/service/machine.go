@@ -42,10 +42,6 @@ type state struct {
 	// Carried holds the changes that an earlier group may or may not have committed. They stay unsigned until the
 	// roll call has shown that nothing else took their place.
 	Carried []authority.Change `json:"carried,omitempty"`
-	// LastSigned dates the last command of a group that signs.
-	LastSigned chain.Time `json:"last_signed,omitempty"`
-	// Resumes is set if the founder's log lacked nothing that was signed under its last start.
-	Resumes resumption `json:"resumes,omitzero"`
 	// Heeding is what heeding last gave, so that the next leader knows it of a member that is absent.
 	Heeding []string `json:"heeding,omitempty"`
 }
@@ -102,12 +98,11 @@ func (s *Service) Restore(data []byte) error {
 }
 
 // Begin implements group.Machine.
-func (s *Service) Begin(f group.Founding) error {
-	signed, until := s.state.Stage.Signs(), s.state.LastSigned
+func (s *Service) Begin(id group.ID, tail [][]byte) error {
 	// A lag stands for a reader's network, which a power cut does not mend.
-	s.state = state{Group: f.ID, Roll: s.state.Roll, Carried: s.state.Carried, Heeding: s.state.Heeding, Faults: &remote.Faults{Lag: s.faults().Lag}}
+	s.state = state{Group: id, Roll: s.state.Roll, Carried: s.state.Carried, Heeding: s.state.Heeding, Faults: &remote.Faults{Lag: s.faults().Lag}}
 	s.authority.Restart()
-	for _, data := range f.Unsure {
+	for _, data := range tail {
 		c, err := decode[command](data)
 		if err != nil {
 			return err
@@ -115,17 +110,10 @@ func (s *Service) Begin(f group.Founding) error {
 		if c.Faults != nil {
 			s.state.Faults.Lag = c.Faults.Lag
 		}
-		if signed {
-			until = c.Change.Time
-		}
 		if len(c.Change.Entries) > 0 {
 			s.state.Carried = append(s.state.Carried, *c.Change)
 		}
 	}
-	if s.publishedRoster().Version == 0 { // a single anchor's restart ends them, whether or not it has kept its state
-		s.state.Faults.Lag = nil
-	}
-	s.state.Resumes = s.resumptionAfter(f.After, until)
 	return nil
 }
 
@@ -158,9 +146,6 @@ func (s *Service) Apply(data []byte) error {
 	}
 	if c.Stage != Founded {
 		s.enter(c.Stage, c.Roll)
-	}
-	if s.state.Stage.Signs() {
-		s.state.LastSigned = c.Change.Time
 	}
 	s.rememberReset()
 	if s.turn != nil && s.state.Stage.Signs() { // only then is the log known to be the newest

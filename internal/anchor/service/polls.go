@@ -18,7 +18,6 @@ func (s *Service) Hear(h *remote.Holding) (_ Poll, roll *chain.Hash, err error) 
 	}
 	defer s.advance()
 	s.turn.call.Matches(h.Reader)
-	s.noteLastAnswer(h)
 	switch stage := s.state.Stage; {
 	case s.isOutranked(h) || stage == Founded || (stage == Calling && s.lacksMembers()):
 		return 0, nil, errCalling

@@ -31,15 +31,13 @@ type call struct {
 	shown map[chain.Key]history
 	// wentOn holds those whose history went on without the end of this log, with where the two part.
 	wentOn map[chain.Key]parting
-	// uncalled holds those that had answered no roll call since the log's last start.
-	uncalled map[chain.Key]bool
 }
 
 func (s *Service) newCall() *call {
 	now := s.clock.Steady()
 	return &call{
 		RollCall: authority.NewRollCall(s.authority, s.now()), began: now, listening: now,
-		offers: map[chain.Key]offer{}, shown: map[chain.Key]history{}, wentOn: map[chain.Key]parting{}, uncalled: map[chain.Key]bool{},
+		offers: map[chain.Key]offer{}, shown: map[chain.Key]history{}, wentOn: map[chain.Key]parting{},
 	}
 }
 
@@ -156,12 +154,12 @@ func (s *Service) goOnCalling() *command {
 
 func (s *Service) stageAfterCall() Stage {
 	call := s.turn.call
-	listened, whole := s.clock.since(call.listening), s.isProvedWhole()
+	listened := s.clock.since(call.listening)
 	lacks := call.Lacks() || call.LacksReset() || s.isHandingBack(anyReader)
 	switch {
-	case call.ahead != nil || s.isEarly() || (s.clock.since(call.began) < s.cfg.ListenFor && !whole) || (lacks && s.isArriving()):
+	case call.ahead != nil || s.isEarly() || s.clock.since(call.began) < s.cfg.ListenFor || (lacks && s.isArriving()):
 		return Calling
-	case call.Complete(listened, whole) && !s.lacksMembers() && !s.lacksHandover():
+	case call.Complete(listened) && !s.lacksMembers() && !s.lacksHandover():
 		return Signing
 	case s.isAlone() && listened >= s.cfg.ListenFor && !call.MissesRecalled():
 		return Alone

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/anchor/service"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 // playWithGroup is play with so many members, once they sign.
@@ -232,12 +234,7 @@ func (g *anchorGroup) outlastsAnAbsentSet(harm func()) bool {
 }
 
 func TestAGroupWaitsForNoAbsentSet(t *testing.T) {
-	for name, harm := range map[string]func(*anchorMember){
-		"the leader reboots":        (*anchorMember).cutPower,
-		"the leader is restarted":   (*anchorMember).kill,
-		"two members are restarted": func(m *anchorMember) { m.g.checks.mayCall = true; m.g.follower().kill(); m.kill() },
-		"every member is restarted": func(m *anchorMember) { m.g.killAll() },
-	} {
+	for name, harm := range map[string]func(*anchorMember){"the leader reboots": (*anchorMember).cutPower, "the leader is restarted": (*anchorMember).kill} {
 		t.Run(name, func(t *testing.T) {
 			playWithGroup(t, 2, 3, nil, func(w *world, g *anchorGroup) {
 				w.expect(g.outlastsAnAbsentSet(func() { harm(g.leader()) }), "no second reset came")
@@ -246,6 +243,22 @@ func TestAGroupWaitsForNoAbsentSet(t *testing.T) {
 			})
 		})
 	}
+}
+
+// It can't tell this from a restore that lost the joiner's final blocks, and nor can a single anchor.
+func TestOpenARestartedGroupWaitsForAnAbsentSet(t *testing.T) {
+	var wrong error
+	playWithGroup(t, 1, 3, nil, func(w *world, g *anchorGroup) {
+		if !g.outlastsAnAbsentSet(g.killAll) {
+			wrong = errors.New("the group waits for the joiner, or for --alone")
+			g.killAll()
+			g.each(func(m *anchorMember) { m.alone = true; m.start() })
+			w.within(5*w.plan.epoch, "the second reset", func() bool { return w.model.fork() == 2 })
+		}
+		w.endFaults()
+		w.finalizeBlock()
+	})
+	openbug.Expect(t, wrong)
 }
 
 // Members are a round trip of up to 140 ms apart, so a command for each start would take seconds.

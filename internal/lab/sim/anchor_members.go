@@ -27,9 +27,7 @@ type anchorGroup struct {
 	loss    float64
 	// spared keeps further faults off the members. Each outage gives a due proof more time, so they could put a reset off for good.
 	spared bool
-	// promptRolls keeps nodes' lags off refusals and the name of a roll call, as the real anchor's simulated lags do.
-	promptRolls bool
-	checks      groupChecks
+	checks groupChecks
 	// laterKeys are in every member's home, and rings are those of the mirror and of each process so far.
 	laterKeys []chain.Signer
 	rings     []*keyring.Ring
@@ -178,7 +176,7 @@ func (m *anchorMember) start() {
 	})
 	w.must(err)
 	life.raft, err = group.OpenInline(group.Config{
-		Chain: w.chainID, Name: m.name, Roster: m.roster, Dir: m.disks.raft, Witness: m.memory,
+		Chain: w.chainID, Name: m.name, Roster: m.roster, Dir: m.disks.raft,
 		Rand: rand.New(rand.NewPCG(w.dice.Uint64(), 0)), Log: log, Keep: pick[uint64](w.dice, 4, 64),
 		Keys: ring.Publics, Condition: func() group.Condition {
 			if m.ofLastRelease {

@@ -21,21 +21,3 @@ func TestAResetThatOnlyAFollowersMachineKeepsIsWaitedFor(t *testing.T) {
 		w.expect(!w.runUntil(30*time.Second, g.signs) && g.leader() == g.members[0], "it signs without the reset, or another member leads")
 	})
 }
-
-func TestAGroupThatIsRestartedWholePausesNoLongerThanForAFaultOfItsLeader(t *testing.T) {
-	for _, anchors := range []int{1, 3, 5} {
-		playWithGroup(t, 2, anchors, nil, func(w *world, g *anchorGroup) {
-			w.nodes[3].kill()
-			for range 4 {
-				w.runFor(w.dice.span(time.Second, 2*time.Second))
-				g.killAll()
-				for _, m := range g.members[anchors/2:] {
-					m.start()
-				}
-				w.within(2*time.Second, "a bare majority signs", g.signs)
-				g.each((*anchorMember).start)
-				w.within(commitLimit, "the group is whole", g.isWhole)
-			}
-		})
-	}
-}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 // enact returns once a change is enacted, or at once if it would change nothing.
@@ -83,22 +85,37 @@ func TestAMinorityOfWildClocksDatesNothingThatBindsMoney(t *testing.T) {
 	}
 }
 
+func resetComesThoughLeadersFail(t *testing.T, anchors int) bool {
+	came := true
+	playWithGroup(t, 2, anchors, func(p *plan) { p.epoch, p.paymentGap = 20*time.Second, time.Second }, func(w *world, g *anchorGroup) {
+		w.untilHealed(w.holdProofs())
+		w.expect(w.nudgeStake(), "the anchor refused a registration")
+		for giveUp := w.now.Add(2*w.plan.epoch + time.Minute); w.model.fork() == 0 && w.now < giveUp; w.runFor(4 * time.Second) {
+			w.within(commitLimit, "the group is whole", g.isWhole)
+			leader := g.leader()
+			g.checks.mayCall = anchors == 1
+			leader.kill()
+			leader.start()
+		}
+		came = came && w.model.fork() > 0
+	})
+	return came
+}
+
 func TestLeadersThatKeepFailingPutNoResetOffForGood(t *testing.T) {
 	t.Parallel()
-	for _, anchors := range []int{1, 3} {
-		playWithGroup(t, 2, anchors, func(p *plan) { p.epoch, p.paymentGap = 20*time.Second, time.Second }, func(w *world, g *anchorGroup) {
-			w.untilHealed(w.holdProofs())
-			w.expect(w.nudgeStake(), "the anchor refused a registration")
-			for giveUp := w.now.Add(2*w.plan.epoch + time.Minute); w.model.fork() == 0; w.runFor(4 * time.Second) {
-				w.expect(w.now < giveUp, "no reset has come")
-				w.within(commitLimit, "the group is whole", g.isWhole)
-				leader := g.leader()
-				g.checks.mayCall = anchors == 1
-				leader.kill()
-				leader.start()
-			}
-		})
+	if !resetComesThoughLeadersFail(t, 3) {
+		t.Error("no reset has come")
 	}
+}
+
+func TestOpenASingleAnchorThatKeepsRestartingPutsAResetOff(t *testing.T) {
+	t.Parallel()
+	var wrong error
+	if !resetComesThoughLeadersFail(t, 1) {
+		wrong = errors.New("no reset has come")
+	}
+	openbug.Expect(t, wrong)
 }
 
 func TestLosingALeaderAndAFifthOfAllMessagesBringsNoRollCall(t *testing.T) {

@@ -56,12 +56,8 @@ func (r *anchorReader) poll() {
 	r.call(func(m *anchorMember, reply func(func())) {
 		life := m.life
 		m.servePoll(read, func(page remote.Page, err error) {
-			lag := r.lag
-			if r.g.promptRolls && (page.Roll != nil || err != nil) && len(page.Entries) == 0 {
-				lag = 0
-			}
 			reply(func() {
-				r.onLoop(lag, func() {
+				r.onLoop(r.lag, func() {
 					if m.life != life { // the anchor holds a lagged answer back, and so it dies with the process
 						err = errAnchorUnreachable
 					}

@@ -8,14 +8,6 @@ import (
 
 // One validator and one member stay off, and only one node reads the anchor promptly.
 func TestLastingWitnessesSpareAPowerCutItsReset(t *testing.T) {
-	playWitnessedPowerCut(t, func(w *world) { w.within(10*time.Second, "a bare majority has held its roll call", w.group.signs) })
-}
-
-func TestLastingWitnessesMakeABatchFinalWithin4sOfThePowersReturn(t *testing.T) {
-	playWitnessedPowerCut(t, func(w *world) { w.group.promptRolls = true })
-}
-
-func playWitnessedPowerCut(t *testing.T, atReturn func(*world)) {
 	t.Parallel()
 	for validators, seeds := range map[int]int{7: 4, 150: 1} {
 		t.Run(fmt.Sprint(validators), func(t *testing.T) {
@@ -37,7 +29,7 @@ func playWitnessedPowerCut(t *testing.T, atReturn func(*world)) {
 				}
 				w.untilHealed(g.members[0].start)
 				was, began := w.model.head().Tip.Seq, w.now
-				atReturn(w)
+				w.within(10*time.Second, "a bare majority has held its roll call", g.signs)
 				w.within(4*time.Second, "a fresh batch is final", func() bool { return w.model.checkpoint().Tip.Seq > was })
 				t.Log("final after", w.now.Sub(began))
 				w.expect(w.model.fork() == 0, "there was a reset")

@@ -45,7 +45,7 @@ func number(text []byte) int { return must.Get(strconv.Atoi(string(text))) }
 
 func (t *tape) State() []byte                        { return []byte(strconv.Itoa(t.at)) }
 func (t *tape) Restore(state []byte) error           { return t.with(func() { t.at = number(state) }) }
-func (t *tape) Begin(group.Founding) error           { return nil }
+func (t *tape) Begin(group.ID, [][]byte) error       { return nil }
 func (t *tape) Seat(r group.Roster) error            { t.port.Copied(r.Version); return nil }
 func (t *tape) Lead(turn group.Turn) error           { return t.with(func() { t.turn = turn }) }
 func (t *tape) Follow() error                        { return t.Lead(0) }
