@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -35,14 +33,6 @@ func (f apikeyFlags) Validate() error {
 	return nil
 }
 
-func (f apikeyFlags) read() (*apikey.List, error) {
-	text, err := tomlfile.ReadFile(f.path())
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	return apikey.Parse(f.path(), text)
-}
-
 // edit holds a lock, or one of two commands at once could bring back a key that the other has revoked.
 func (f apikeyFlags) edit(change func(*apikey.List) error) error {
 	lock := flock.New(f.path() + ".lock")
@@ -50,7 +40,7 @@ func (f apikeyFlags) edit(change func(*apikey.List) error) error {
 		return err
 	}
 	defer lock.Close()
-	list, err := f.read()
+	list, err := home.ReadAPIKeys(f.Home)
 	if err != nil {
 		return err
 	} else if err := change(list); err != nil {
@@ -102,7 +92,7 @@ func (c *apikeyRemoveCommand) Run() error {
 type apikeyListCommand struct{ apikeyFlags }
 
 func (c *apikeyListCommand) Run() error {
-	list, err := c.read()
+	list, err := home.ReadAPIKeys(c.Home)
 	if err != nil {
 		return err
 	}

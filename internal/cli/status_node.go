@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"strings"
 	"time"
 
@@ -52,7 +53,8 @@ func (c *statusCommand) node() (asked askedNode, err error) {
 		if address = h.Config.API.Listen; strings.HasPrefix(address, ":") {
 			address = "localhost" + address
 		}
-		if h.Config.API.NeedsKey != "" {
+		at, err := netip.ParseAddrPort(address)
+		if h.Config.API.NeedsKey != "" || (err == nil && !at.Addr().IsUnspecified() && !dial.IsPrivate(at.Addr())) {
 			address = "home:" + h.OwnAPIKey() + "@" + address
 		}
 	case len(nodes) > 0:

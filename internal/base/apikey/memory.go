@@ -45,3 +45,12 @@ func (m Memory) Recall(marks []chain.Hash) (all []chain.Hash, failures error) {
 	}
 	return marks, failures
 }
+
+// RemoveNamed removes the keys whose marks are among the names in one of a Memory's places.
+func (l *List) RemoveNamed(names []string) {
+	for _, key := range slices.Clone(l.Keys) {
+		if slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, key.mark().Hash.String()) }) {
+			l.Remove(key.Name)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 )
 
@@ -74,7 +75,7 @@ func privately(dial dialFunc) dialFunc {
 			return nil, err
 		}
 		ip := ipOf(conn.RemoteAddr())
-		if ctx.Value(ownMachine{}) != nil && ip == ipOf(conn.LocalAddr()) {
+		if ctx.Value(ownMachine{}) != nil && (ip == ipOf(conn.LocalAddr()) || isOwn(ip)) {
 			return conn, nil
 		}
 		if err := checkPrivate(ip); err != nil {
@@ -83,6 +84,12 @@ func privately(dial dialFunc) dialFunc {
 		}
 		return conn, nil
 	}
+}
+
+// isOwn is for a machine's second address, which a call reaches from its first.
+func isOwn(ip netip.Addr) bool {
+	own, _ := net.InterfaceAddrs() // with none, the call is refused
+	return slices.ContainsFunc(own, func(network net.Addr) bool { return strings.HasPrefix(network.String(), ip.String()+"/") })
 }
 
 func ipOf(address net.Addr) netip.Addr { return address.(*net.TCPAddr).AddrPort().Addr().Unmap() }

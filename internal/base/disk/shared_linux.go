@@ -35,6 +35,14 @@ func apart(parent, other string, statfs func(string, *unix.Statfs_t) error) (Dir
 	if system.Type == unix.OVERLAYFS_SUPER_MAGIC {
 		return nil, fmt.Errorf("%s is on an overlay, as a container's own files are, which may write to the volume of %s; mount another volume there", parent, other)
 	}
+	var otherSystem unix.Statfs_t
+	if err := statfs(other, &otherSystem); err != nil {
+		return nil, fmt.Errorf("examine %s: %w", other, err)
+	}
+	// It also gives the size of the volume that it writes to.
+	if otherSystem.Type == unix.OVERLAYFS_SUPER_MAGIC && otherSystem.Blocks == system.Blocks {
+		return nil, fmt.Errorf("%s is on an overlay that seems to write to the volume of %s; give the home a volume of its own", other, parent)
+	}
 	return OS(path)
 }
 

@@ -33,3 +33,18 @@ func TestAnOverlayIsNoVolumeApart(t *testing.T) {
 		}
 	}
 }
+
+func TestTheVolumeThatAHomesOverlayWritesToIsNotApart(t *testing.T) {
+	for blocks, same := range map[uint64]bool{1000: true, 2000: false} {
+		_, err := apart(t.TempDir(), "/proc", func(path string, found *unix.Statfs_t) error {
+			*found = unix.Statfs_t{Type: unix.EXT4_SUPER_MAGIC, Blocks: blocks}
+			if path == "/proc" {
+				*found = unix.Statfs_t{Type: unix.OVERLAYFS_SUPER_MAGIC, Blocks: 1000}
+			}
+			return nil
+		})
+		if (err != nil) != same {
+			t.Errorf("a volume of %d blocks gave %v", blocks, err)
+		}
+	}
+}

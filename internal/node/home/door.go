@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -62,12 +63,30 @@ func (n *Node) OwnAPIKey() string {
 	return apikey.Prefix + chain.Digest("kestrel/own-api-key/v1", []chain.Hash{n.Key.Seed()}).String()
 }
 
+// ReadAPIKeys returns a home's list, less the keys that its server remembers as revoked.
+func ReadAPIKeys(dir string) (*apikey.List, error) {
+	path := filepath.Join(dir, APIKeysFile)
+	text, err := tomlfile.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	list, err := apikey.Parse(path, text)
+	if err != nil {
+		return nil, err
+	}
+	marks, err := fs.Glob(os.DirFS(dir), revokedKeysDir+"/*")
+	list.RemoveNamed(marks)
+	return list, err
+}
+
 // CopyAPIKeys gives another member's home this one's keys, if it has any.
 func (a *Anchor) CopyAPIKeys(dir string) error {
-	text, err := os.ReadFile(a.Path(APIKeysFile))
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	list, err := ReadAPIKeys(a.Dir)
+	if err != nil || len(list.Keys) == 0 {
+		return err
+	}
+	text, err := tomlfile.Marshal(a.Path(APIKeysFile), list)
+	if err != nil {
 		return err
 	}
 	return wholefile.WriteBytes(filepath.Join(dir, APIKeysFile), 0o644, text)

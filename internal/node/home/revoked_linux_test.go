@@ -86,3 +86,11 @@ func TestOpenAnOldBackupOnANewMachineBringsARevokedAPIKeyBack(t *testing.T) {
 	h.reboot()
 	openbug.Expect(t, h.start())
 }
+
+func TestANewMemberGetsNoKeyThatItsSourceKnowsToBeRevoked(t *testing.T) {
+	h, made := restoreHome(t), t.TempDir()
+	must.Pass(t, h.start(), (&Anchor{Home: h.node.Home}).CopyAPIKeys(made))
+	h.reboot()
+	h.node.Dir = made
+	must.Pass(t, h.start())
+}
