@@ -66,6 +66,9 @@ func (b *Store) Restore(d *Download, short Shortfall) error {
 	if d.block.Height <= b.finalBlock.Height {
 		return fmt.Errorf("snapshot at height %d: %w", d.block.Height, ErrSettled)
 	}
+	if !b.MayReplaceFiles(d.block.Tip) {
+		return fmt.Errorf("%w: the one at height %d is older than this node's own", ErrFlawed, d.block.Height)
+	}
 	loader, err := d.useUp()
 	if err != nil {
 		return err

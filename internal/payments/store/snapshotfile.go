@@ -98,6 +98,9 @@ func parseSnapshotName(text string) (name snapshotName, ok bool) {
 }
 
 func (s *snapshotFile) damaged(cause any) error {
+	if err, _ := cause.(error); disk.IsUnreadable(err) {
+		return fmt.Errorf("%s is %w: %w", s.name, reclog.ErrDamaged, err)
+	}
 	return fmt.Errorf("%s is %w: %v", s.name, reclog.ErrDamaged, cause)
 }
 

@@ -68,7 +68,7 @@ func (b *Store) SaveSnapshot(s *Still, purpose Purpose, room Room) error {
 		s.state.Release()
 		s.state = nil
 	}()
-	if s.block.Height < b.NewestSnapshot() {
+	if s.block.Height < b.NewestSnapshot() || !b.MayReplaceFiles(s.block.Tip) {
 		return nil
 	}
 	if files := b.sizesAt(s.block); !files.damaged {

@@ -55,7 +55,9 @@ type Store struct {
 	base    chain.Header
 	opening opening
 	repairs []error
-	damage  chan error
+	// unread is the last batch of the snapshots that an I/O error kept the start from loading, or 0.
+	unread uint64
+	damage chan error
 
 	batches   *batchStore
 	snapshots *snapshotStore

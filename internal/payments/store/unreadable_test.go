@@ -126,3 +126,26 @@ func TestADamagedFirstSnapshotNeedsNoAccountsFile(t *testing.T) {
 		w.wantState(t, b.Final, tip)
 	}
 }
+
+func TestNoStaleStateReplacesSnapshotsThatCouldNotBeRead(t *testing.T) {
+	w := orderWorld(t, 60, 3)
+	current, whole, line := w.aged(t, 12)
+	stale := w.snapshotted(t, disk.NewMemory(), line[2])
+	for way, replace := range []func(*Store) error{
+		func(b *Store) error { return b.Restore(fetch(t, b, stale, line[2].block()), Shortfall{}) },
+		func(b *Store) error { return b.Restore(fetch(t, b, stale, line[2].block()), Shortfall{Bytes: 1}) },
+		func(b *Store) error { return advance(b, line[1]) },
+		func(b *Store) error {
+			must.Pass(t, b.Restore(fetch(t, b, current, line[9].block()), Shortfall{})) // the stored batches lead on from it
+			return nil
+		},
+	} {
+		dir := whole.Clone()
+		must.Pass(t, unlessFlawed(replace(w.open(t, &badSector{dir, snapshotFiles(dir)[0], 0}))))
+		b := must.Get(w.openBare(dir))
+		if err := b.Finalize(line[12].block()); err != nil {
+			t.Fatalf("way %d lost the ledger: %v", way, err)
+		}
+		w.wantState(t, b.Final, line[12])
+	}
+}

@@ -75,6 +75,8 @@ type Goal struct {
 	NoRoomForBlocks   bool
 	// JumpReplacesLedger says that a snapshot fits only in the place of the node's own, which a crash would then leave with neither.
 	JumpReplacesLedger bool
+	// Stale, if set, reports that the state after a batch is too old to replace the node's own files.
+	Stale func(chain.BatchRef) bool
 	// Room is how many more bytes make the disk full, or 0 if that is unknown.
 	Room int64
 	// Partial is the block whose snapshot was being fetched when the node last stopped, or 0.

@@ -203,7 +203,7 @@ func (m *Machine) bestListed(goal Goal) (best chain.Header, byValidator bool) {
 	support := map[chain.Height]uint64{}
 	worthwhile := func(height chain.Height) bool {
 		i, ok := m.Anchor.AnchoredAt(height)
-		return ok && height > 0 && (m.Anchor.Anchored()[i].Tip.Seq > beyond || m.Chain.Bare())
+		return ok && height > 0 && (m.Anchor.Anchored()[i].Tip.Seq > beyond || m.Chain.Bare()) && (goal.Stale == nil || !goal.Stale(m.Anchor.Anchored()[i].Tip))
 	}
 	count := func(p *peers.Peer) {
 		for k, height := range p.Status.Snapshots {

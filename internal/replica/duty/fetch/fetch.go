@@ -80,6 +80,7 @@ func (f *Fetcher) Step() {
 		NoRoomForSnapshot: !f.Upkeep.HasRoomToJump(), Archive: f.Archive.Kept(), Unarchived: f.unarchived(),
 		Starting: !f.Ready.State().Ready && !f.Ready.State().Voting, Needed: f.Links.StillNeeded(), Room: f.Upkeep.UntilFull(), Lacking: f.Tree.Lacking(),
 		Partial: f.Store.PartialSnapshot(), JumpReplacesLedger: f.Upkeep.JumpReplacesLedger(),
+		Stale: func(tip chain.BatchRef) bool { return !f.Store.MayReplaceFiles(tip) },
 	})
 	if work.Commits != nil {
 		f.verifyCommits(work.Commits)
