@@ -8,6 +8,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/client/internal/nodes"
 	"harbor.example/kestrel/keys"
 )
@@ -41,6 +42,12 @@ func (w *Wallet) whyNotWithdraw(ctx context.Context, order Order) (reason, err e
 		return nil, err
 	}
 	account, err := w.client.Account(ctx, w.payer)
+	if !account.Committed.TakesOrders() {
+		fees.withOpening += fees.fee
+	}
+	if order.Key != book.Plain(order.Key) {
+		fees.withOpening += fees.fee
+	}
 	if balance := account.Committed.Balance; order.Amount > balance || balance-order.Amount < fees.withOpening {
 		reason = fmt.Errorf("the first withdrawal to an address costs %d with the opening fee, so the balance covers at most %d", fees.withOpening, balance-min(balance, fees.withOpening))
 	}

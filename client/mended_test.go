@@ -95,14 +95,24 @@ func TestACancelByNonceIsPutOnTheLedgerAtTheConversion(t *testing.T) {
 		whole.Payroll, part.Payroll, owed.Payroll = "a", "b", "b"
 		s.inherits(order, whole, part, owed)
 		s.pays(s.wallet(), invoice(8))
+		s.fails(s.bookless(), invoice(1), ErrCancelled)
 		s.pays(s.wallet(), invoice(7))
 		if sent := must.Get(s.wallet().client.Account(s.soon(), s.payer.Public())).Committed.Sent(); sent != 7 {
 			s.Errorf("three payments, a conversion and three cancels took %d fees", sent)
 		}
-		s.fails(s.bookless(), invoice(1), ErrCancelled)
 		s.runs(s.bookless(), payrollOf("a", 2), ErrCancelled)
+		s.runs(s.bookless(), payrollOf("a", 5), nil)
 		s.runs(s.bookless(), payrollOf("b", 3, 4).but(func(p *Payroll) { p.IfCancelled = Skip }), nil)
-		s.hasPaid(4, 7, 8, 9)
+		s.hasPaid(4, 5, 7, 8, 9)
+	})
+	tell(t, "but not by a call that waits for no finality", func(s story) {
+		s.inherits(s.leftOpen(Cancelled, 1, 0, 0))
+		s.pays(s.bookless(), invoice(8))
+		s.with(func() { s.unanchored = true })
+		began := time.Now()
+		if s.commits(s.wallet(), s.dated(7)); time.Since(began) > 5*time.Second {
+			s.Errorf("it took %s", time.Since(began))
+		}
 	})
 }
 

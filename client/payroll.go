@@ -132,7 +132,7 @@ func (w *Wallet) payMany(ctx context.Context, payroll Payroll, want Firmness) ([
 	if err == nil && payroll.Source != "" && !slices.ContainsFunc(all, PayrollOutcome.owed) {
 		err = w.shelf.LastUse(ctx, func(b *book.Book) { noteSource(b, &payroll, finishedSource) })
 	}
-	if err == nil {
+	if err == nil && want == Final {
 		w.bindFormerCancels(ctx)
 	}
 	return all, err

@@ -171,6 +171,8 @@ func (t *teller) seeConverted(ctx context.Context, node string, see func() (book
 	}
 	if s, err = see(); err == nil && !s.Account.TakesOrders() {
 		return s, errors.New("the key's conversion is not final yet; it can't enter while another program goes on paying by nonce")
+	} else if err == nil {
+		t.glanced.Store(&s.Account)
 	}
 	return s, err
 }

@@ -52,7 +52,7 @@ func (w *Wallet) Pay(ctx context.Context, order Order, want Firmness) (Outcome, 
 		return Outcome{}, err
 	}
 	outcome, err := w.place(ctx, order, &errand{teller: &w.teller, aim: toPay, want: want, sending: w.Sending})
-	if err == nil {
+	if err == nil && want == Final {
 		w.bindFormerCancels(ctx)
 	}
 	return outcome, err

@@ -6,8 +6,8 @@
 
 **Cause.** A nonce's void names no order.
 
-**Fix.** After its first payment, a wallet voids each such order, and Go stops a payroll whose unpaid rows are all cancelled. It goes by the ledger, so a kill only leaves the rest to the next call.
+**Fix.** After its first final payment, a wallet voids each such order or row. Go stops a payroll instead if over 100 rows are cancelled and no other is unpaid. A tester, a model, broke the first version in four ways: the converting call bound nothing, one row's cancel became a stop, committed payments waited for the voids, and TypeScript missed payrolls and shelved orders. It goes by the ledger, so a kill only leaves the rest to the next call.
 
-**Cost.** A fee for each, once. TypeScript covers only the orders that the old book lists. Until a wallet with that book has paid, nobody else can know of them.
+**Cost.** A fee for each, once. TypeScript needs a store with `names` for an old book of over 100 orders. Until a wallet with that book has paid, nobody else can know of them.
 
 **Test.** `TestACancelByNonceIsPutOnTheLedgerAtTheConversion`, and "so does the first payment" in `TestTheBookOfOrders`.

@@ -11,3 +11,5 @@
 **Cost.** A withdrawal reads the rules first.
 
 **Test.** `TestAFirstWithdrawalThatLacksTheOpeningFeeKeepsItsID`, `TestMoneyComesInAndGoesOut`.
+
+A tester then found that the check left out the fee of a conversion or a forward. It counts those now, which only that tester's script shows.

@@ -11,3 +11,5 @@
 **Cost.** The first order with a key looks up the account's earlier payments, and is held if they are pruned.
 
 **Test.** `TestReleasedRecordsOpenWhole`.
+
+**Since the rewrite for orders,** its story is in `TestARecordFromBeforeBooksConverts`.

@@ -6,6 +6,9 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
+// mostRowVoids is more rows than anyone cancels one by one. A stop is cheaper, but also ends the rows that are added later.
+const mostRowVoids = 100
+
 // UnboundCancels returns the unsigned voids and stops for the cancels that a nonce wallet made, and that the ledger has no record of.
 func (b *Book) UnboundCancels(since uint64) (payments []chain.Payment) {
 	if b.Released == "" {
@@ -17,7 +20,7 @@ func (b *Book) UnboundCancels(since uint64) (payments []chain.Payment) {
 	}
 	isOther := func(e *Entry) bool { return e.State != Cancelled || e.Since != 0 }
 	for name, entries := range byPayroll {
-		if name != "" {
+		if name != "" && len(entries) > mostRowVoids {
 			if began, _ := b.Began(name, 0); began == 0 && !slices.ContainsFunc(entries, isOther) {
 				payments = append(payments, Series(b.Payer, name, 0, 0).Stop(since))
 				continue

@@ -66,16 +66,18 @@ export class Released {
     return orders.find((entry) => entry.key === key) ?? this.#shelved(`${this.name}.${digest(key)}`, signal);
   }
 
+  async cancelled(signal: AbortSignal): Promise<Entry[]> {
+    const orders = await this.orders(signal);
+    return [...orders, ...(orders.length ? await this.#allShelved(signal) : [])].filter(({ state }) => state === "cancelled");
+  }
+
   /** Returns what the book knew of the key's nonce payments. */
   async knowledge(signal: AbortSignal) {
     const book = await this.#book(signal);
     const { version, claims, orders, strangers, taken, unlisted, forgotten } = book;
     const entries = [...claims, ...orders];
     // Version 3 kept no true list of the nonces that it knew, so only its orders can show them.
-    if ((version === "3" || unlisted) && this.store.names) {
-      const names = await orGiveUp(this.store.names(`${this.name}.`), signal, "the wallet's store");
-      entries.push(...(await Promise.all(names.map((name) => this.#shelved(name, signal)))).filter((entry) => !!entry));
-    }
+    if (version === "3" || unlisted) entries.push(...(await this.#allShelved(signal)));
     const outcomes = [...entries.flatMap(({ outcome }) => outcome ?? []), ...book.certifiedVoids];
     const shown = outcomes.filter(({ status, place, rival }) => (place ? isSettled(status) : rival && !rival.amount));
     const met = strangers.filter(({ nonce }) => nonce < book.compared);
@@ -92,6 +94,11 @@ export class Released {
 
   async #book(signal: AbortSignal) {
     return (await new Text(this.store, this.name, OldBook).read(signal)) ?? v.parse(OldBook, {});
+  }
+
+  async #allShelved(signal: AbortSignal): Promise<Entry[]> {
+    const names = this.store.names ? await orGiveUp(this.store.names(`${this.name}.`), signal, "the wallet's store") : [];
+    return (await Promise.all(names.map((name) => this.#shelved(name, AbortSignal.any([signal]))))).filter((entry) => !!entry);
   }
 
   #shelved(name: string, signal: AbortSignal): Promise<Entry | undefined> {

@@ -24,7 +24,7 @@ import { Cancelled, ensure, Held, hasCode, KeyReused, Lasting, Refusal, Unsettle
 import { retry } from "./failover.js";
 import { samePayment, sameTerms, type Terms } from "./identity.js";
 import { type Signer, signed } from "./key.js";
-import { conversionKey, isConverted, namesOrder, orderLifeSeconds, usedNonces } from "./kinds.js";
+import { conversionKey, isConverted, namesOrder, needsConversion, orderLifeSeconds, usedNonces } from "./kinds.js";
 import { Naming, Respelled } from "./naming.js";
 import { checkPayees } from "./payee.js";
 import type { Payroll, PayrollResult } from "./payroll.js";
@@ -91,7 +91,7 @@ export class Wallet {
     checkFirmness(want);
     const signal = signalOf(options);
     const result = resultOf(await this.#ask(order, { ...options, goal: "pay", want, signal }));
-    if (namesOrder(result.payment)) await this.#bindFormerCancels(signal);
+    if (want === "final" && namesOrder(result.payment)) await this.#bindFormerCancels(signal);
     return result;
   }
 
@@ -116,7 +116,9 @@ export class Wallet {
         naming.stopOthers(name),
       );
     };
-    return run().catch((error: unknown) => (error instanceof Respelled ? run() : Promise.reject(error)));
+    const results = await run().catch((error: unknown) => (error instanceof Respelled ? run() : Promise.reject(error)));
+    await this.#bindFormerCancels(signal);
+    return results;
   }
 
   /**
@@ -128,7 +130,7 @@ export class Wallet {
     const booked = order.key === undefined ? undefined : await this.order(order.key, { signal });
     if (!booked || booked.state === "recorded" || booked.state === "lapsed") {
       if (!booked && order.to !== undefined) await this.#checkPayee(order.to, signal);
-      const refusal = await this.#whyNotWithdraw(termsOf({ ...order, to }), signal);
+      const refusal = await this.#whyNotWithdraw(termsOf({ ...order, to }), order.key ?? "", signal);
       const isRepeat = async ({ key }: { key?: string }) =>
         key !== undefined &&
         this.#findEnded(recordOf({ ...order, key, to }), spellings(key), signal).then(
@@ -252,7 +254,7 @@ export class Wallet {
   }
 
   /** A new withdrawal that overdraws would use its key up. */
-  async #whyNotWithdraw({ to, amount }: Terms, signal: AbortSignal): Promise<Error | undefined> {
+  async #whyNotWithdraw({ to, amount }: Terms, key: string, signal: AbortSignal): Promise<Error | undefined> {
     const { client } = this;
     const { on, max_outflow } = await client.escrow({ signal });
     if (!on || !max_outflow) return new Refusal("escrow_closed", "the anchor pays no claims, so this call has sent nothing");
@@ -260,9 +262,11 @@ export class Wallet {
       await client.rules({ signal }),
       new Date(1000 * Number(client.chain.nodes.now() + orderLifeSeconds)),
     ];
-    const fee = mostFee(rules, expiry, true);
-    if (fee === mostFee(rules, expiry) || !(await unopenedAmong(client.chain, [to], signal)).length) return undefined;
-    const { balance } = (await client.account(this.address, { signal })).committed;
+    const opening = mostFee(rules, expiry, true);
+    if (opening === mostFee(rules, expiry) || !(await unopenedAmong(client.chain, [to], signal)).length) return undefined;
+    const { committed } = await client.account(this.address, { signal });
+    const before = BigInt(needsConversion(committed)) + BigInt(key !== plain(key));
+    const [{ balance }, fee] = [committed, opening + before * mostFee(rules, expiry)];
     if (amount + fee <= balance) return undefined;
     return new RangeError(
       `the first withdrawal to an address costs ${fee} with the opening fee, and the wallet has ${balance}, so this call has sent nothing`,
@@ -274,9 +278,7 @@ export class Wallet {
     if (this.#boundCancels) return;
     this.#boundCancels = true;
     try {
-      const cancelled = (await this.#desk.released.orders(signal)).filter(
-        ({ key, state }) => state === "cancelled" && !isReleasedKey(key),
-      );
+      const cancelled = (await this.#desk.released.cancelled(signal)).filter(({ key }) => !isReleasedKey(key));
       for (const entry of cancelled)
         await this.#cancel(respelled(entry, entry.key), { goal: "cancel", want: "final", ifHeld: "pay", signal });
     } catch {

@@ -245,9 +245,11 @@ export const converting: Stories = {
   async "so does the first payment"(s) {
     await s.enter(byNonce(0, order(9)));
     release(s, { orders: [entry(1, "cancelled")] });
+    s.texts.set(`${nameIn(s)}.${digest("k4")}`, kestrel.toJSON(entry(4, "cancelled")));
     for (const n of [2, 3]) await s.open(s.texts).pay(order(n), "final");
     await fails(s.open().pay(order(1), "final"), /^Cancelled/);
-    await s.paid("9,0,2,0,3");
+    await fails(s.open().pay(order(4), "final"), /^Cancelled/);
+    await s.paid("9,0,2,0,0,3");
   },
 
   async "a released order whose fate is pruned is not paid again"(s) {
