@@ -108,7 +108,7 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 	})
 	for name, flags := range map[string]string{"text": "", "JSON": " --json"} {
 		run("a command that could print no outcome is repeated, in "+name, func(t *testing.T, s shell, payee string) {
-			cmd := s.command(strings.Fields("wallet pay " + payee + " 5 --wait committed" + flags)...)
+			cmd := s.command(strings.Fields("wallet pay " + payee + " 5" + flags)...)
 			must.Pass(t, must.Get(cmd.StdoutPipe()).Close())
 			if cmd.Run() == nil {
 				t.Error("the command succeeded with no reader")

@@ -106,7 +106,7 @@ func (c *walletPayCommand) carryOut(ctx context.Context, nodes *client.Client, w
 	}
 	signal.Ignore(syscall.SIGPIPE) // a reader that has seen enough must not leave the order untold
 	if err = kind.report(order.To, outcome); errors.Is(err, errUnwritten) {
-		return err
+		return errors.Join(err, earlier.keep())
 	}
 	return errors.Join(err, earlier.tell(outcome.Key))
 }

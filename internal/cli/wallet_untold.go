@@ -46,6 +46,14 @@ func (u *untold) mark(key string) error {
 	return wholefile.SyncFolder(u.dir)
 }
 
+// keep notes that the command itself saw its order end, and could not say so. Its repeat then does.
+func (u *untold) keep() error {
+	if u.key == "" {
+		return nil
+	}
+	return os.Truncate(u.path(u.key), 1)
+}
+
 // takeOver returns the ID of an equal order whose command was cut short, if there is one.
 func (u *untold) takeOver(ctx context.Context, wallet *client.Wallet) (string, error) {
 	if u.dir == "" {
@@ -76,7 +84,7 @@ func (u *untold) try(ctx context.Context, wallet *client.Wallet, key string) err
 		return u.release()
 	case state == "" || state == client.Cancelled || state == client.Dropped:
 		return u.tell(key)
-	case state == client.Sent && recent:
+	case (state == client.Sent || marked.Size() > 0) && recent:
 		u.key = key
 		return nil
 	}

@@ -11,3 +11,5 @@
 **Cost.** The command waits for the anchor, unless it is given `--wait committed`.
 
 **Test.** `TestWalletAndStatusThroughAReset`, while proofs are held.
+
+The new default first made the repeat of a command that could print nothing stop and ask, since its order was closed by then. That command now says so in its marker.
