@@ -62,7 +62,7 @@ func (l *owedLine) extend(orphan *Orphan, prospects []prospect) (added extension
 		if orphan.Failed[payment.Signature] {
 			l.failed[payment] = true
 		}
-		if l.withholds(payment, orphan.Seq) && !l.isTaken(payment) {
+		if l.withholds(payment, its, orphan.Seq) && !l.isTaken(payment) {
 			l.withheld[payment], added.withholds = true, true
 		} else {
 			if l.failed[payment] && l.covers(payment) {
@@ -81,9 +81,10 @@ func (l *owedLine) extend(orphan *Orphan, prospects []prospect) (added extension
 }
 
 // withholds reports that a payment, or one of its sender's, might not end as it did, and that waiting may mend that.
-func (l *owedLine) withholds(payment *chain.Payment, seq uint64) bool {
+func (l *owedLine) withholds(payment *chain.Payment, its prospect, seq uint64) bool {
 	from, urgent := payment.From, payment.ExpiredAt(l.at.Add(lastCall))
-	stuck := !urgent && l.isStuck(from, seq)
+	// The next nonce is behind nothing, though another fork's later nonces may come first in the line.
+	stuck := !urgent && l.isStuck(from, seq) && (isMovable(payment) || slotOf(payment).nonce != l.accountOf(from, its).Nonce)
 	switch {
 	case stuck && isMovable(payment):
 		return true

@@ -193,3 +193,13 @@ func TestNoCoveredOrderOrCancelExpiresBehindAWithheldOne(t *testing.T) {
 		t.Error("a voter refuses them")
 	}
 }
+
+func TestNoNonceWaitsBehindItsSendersLaterOneFromAnotherFork(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	tip, next, later := r.Pay(2, 0, 1, 1), r.Pay(0, 3, 1, 0), r.Pay(0, 4, 100, 1)
+	r.pool.Reinclude(r.Now, Orphan{Seq: 1, Lot: r.lot(tip, later)}, Orphan{ID: chain.Hash{1}, Fork: 1, Seq: 2, Lot: r.lot(next, later)})
+	expect(t, r.selected(), next, later)
+	if r.refuses(next, later) {
+		t.Error("a voter refuses them")
+	}
+}
