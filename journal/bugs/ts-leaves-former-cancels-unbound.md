@@ -8,6 +8,6 @@
 
 **Fix.** It reads the shelved ones too, and also after a payroll.
 
-**Cost.** Each wallet reads an old book once.
+**Cost.** Each wallet reads an old book once. A store with no `names` can't list its shelved orders, so the bug remains there, as in the tester's script.
 
 **Test.** "so does the first payment" in `TestTheBookOfOrders`, which does not cover the payroll.
