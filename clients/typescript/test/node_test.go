@@ -91,9 +91,9 @@ func TestGoAndTypeScriptRepeatEachOthersOrders(t *testing.T) {
 	var stories together
 	stories.Go(func() { samePayment(client.Order{To: bob, Amount: 1}, false) })
 	stories.Go(func() { samePayment(client.Order{Key: w.get(`wallet.newKey()`), To: bob, Amount: 1}, true) })
-	for _, date := range []time.Time{{}, placed} {
+	for i, date := range []time.Time{{}, placed} {
 		order := func(key string, amount uint64) client.Order {
-			return client.Order{Key: key, Placed: date, To: bob, Amount: amount}
+			return client.Order{Key: fmt.Sprint(key, "/", i), Placed: date, To: bob, Amount: amount}
 		}
 		stories.Go(func() {
 			samePayment(order("façture 1", 1), true)
