@@ -1,0 +1,20 @@
+import crypto from 'node:crypto';
+import fs from 'node:fs';
+import { repro, cluster, control, sign, wallet, keyOf, say } from '../lib/cluster.mjs';
+import { send } from '../lib/revoke.mjs';
+import { enact } from '../lib/rules.mjs';
+repro(async () => {
+  const c = cluster({ nodes: 4, members: 1, epoch: '3s' }), [node] = c.nodes;
+  await c.up();
+  const made = await c.cli('wallet', 'new', '--key', 'payer.toml'), address = /[0-9a-f]{64}/i.exec(made.text)?.[0].toLowerCase();
+  if (!address) throw new Error(made.text);
+  await enact(c, '10m', 'fee=90');
+  if (!control) await enact(c, '10m', 'new_accounts=2000');
+  await enact(c, '0s', 'fee=1');
+  await send(node, sign(c.chain, wallet(0), { address }, 500), 'final');
+  fs.writeFileSync(c.dir + '/wages.csv', 'to,amount\n' + Array.from({ length: 10 }, (_, i) => `${wallet(i + 1).address},10\n`).join(''));
+  const run = await c.cli('wallet', 'pay', '--file', 'wages.csv', '--key', 'payer.toml', '--yes', '--genesis', node.home + '/genesis.toml', '--anchor', c.anchor.api, '--node', c.nodes.map(n => n.api).join());
+  say(`the payroll exits ${run.code}: ${run.text}`);
+  if (run.code && !/500/.test(run.text)) throw new Error('the payroll failed for another reason');
+  if (run.code) return 'a payroll that costs about 110 of 500 is refused for a fee that can never apply';
+});
