@@ -257,11 +257,10 @@ func (l *Log) NewestRules() chain.Rules { return l.book.rules(l.genesis, len(l.b
 // A fresh batch may make only one that has begun. Older batches are checked against them all, since a restore may
 // lose the entry that began a change, but then never the enactment.
 func (l *Log) LedgerChanges() (enacted []chain.LedgerChange, begun int) {
-	all := l.book.ofLedger(l.genesis)
-	for i, e := range all {
+	for i, e := range l.book.ofLedger(l.genesis) {
 		enacted = append(enacted, chain.LedgerChange{Number: e.Number, Date: e.Date, Rules: e.Rules.LedgerRules})
 		// A change that was mended in time begins together with its repair, so that no payment comes between them.
-		if mended := i+1 < len(all) && all[i+1].Date == e.Date && all[i+1].Index < e.Begun; e.Begun > 0 && !mended {
+		if e.Begun > 0 && !l.IsPassedOver(e.Number) {
 			begun = i + 1
 		}
 	}

@@ -173,3 +173,14 @@ func TestASummaryUndoesNoChangeThatALogHolds(t *testing.T) {
 		t.Errorf("got %v, and the rules %+v", err, reader.Rules())
 	}
 }
+
+func TestAChangeWaitsForNoLaterOneThatSetsOtherRules(t *testing.T) {
+	c := anchortest.New(3, 3, epoch)
+	log := begunLog(c)
+	first := c.Enact(log, start, chain.Settings{"fee": "5000"}, time.Hour)
+	c.Enact(log, start, chain.Settings{"new_accounts": "2000"}, 0)
+	c.Write(log, start.Add(time.Hour), anchor.RuleStep{ID: first}.Entry(anchor.RulesBegun))
+	if _, begun := log.LedgerChanges(); begun != 1 {
+		t.Errorf("%d of the ledger's changes have begun", begun)
+	}
+}

@@ -38,7 +38,7 @@ type turn struct {
 
 	// inFlight is the task whose command waits to be committed.
 	inFlight *task
-	proposed time.Time
+	landedAt time.Time
 	// proofsYield gives other work one turn after each final block, since the next may be due whenever a command lands.
 	proofsYield bool
 	tasks       []*task
@@ -149,7 +149,7 @@ func (s *Service) run(task *task) {
 }
 
 func (s *Service) propose(c *command, of *task) {
-	s.turn.inFlight, s.turn.proposed = of, s.clock.Steady()
+	s.turn.inFlight = of
 	if heeding := s.heeding(); !slices.Equal(heeding, s.state.Heeding) {
 		c.Heeding = heeding
 	}
@@ -169,7 +169,7 @@ func (s *Service) landed(c *command) {
 	s.recountSavers()
 	s.tellConfirmed()
 	task := t.inFlight
-	t.inFlight = nil
+	t.inFlight, t.landedAt = nil, s.clock.Steady()
 	s.run(task)
 	s.advance()
 }
@@ -225,7 +225,7 @@ func (s *Service) goOnSigning() *command {
 	}
 	s.watchCopying()
 	// Members learn how far the epoch has got only from commands, and a halted chain brings none.
-	if a.Log().Registrations() > a.Log().Required() && s.clock.since(s.turn.proposed) >= idleTick {
+	if a.Log().Registrations() > a.Log().Required() && s.clock.since(s.turn.landedAt) >= idleTick {
 		return commandFor(a.Draft(now))
 	}
 	return commandFor(s.draftRoster())
