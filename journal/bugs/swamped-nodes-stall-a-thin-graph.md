@@ -35,3 +35,5 @@ Anyone can say that it is swamped. So an owner gets a respite only while payment
 **Cost.** The status has one more field, which the release before ignores. In overload, a lying owner can add 2 s to its senders' wait. [Measured](../what-the-fixes-cost.md) with the other fixes, an overload pays at the same rate.
 
 **Test.** `TestABurstAndAFloodDoNotStallAThinGraph` runs all 12 variations. It was an expected failure, and all pass now, with at most 6.6 s between blocks. `respite_test.go`, `TestASwampedRelayIsSparedOnlyLargeOffers` and `TestARestingOwnerLosesNoPaymentAndHoldsUpNoOther` cover the parts.
+
+**Still open.** A tester, a model, then showed on real processes that [a ring of seven does not drain a burst from 64 wallets](../../internal/lab/openbug/testdata/repairs/few-links-never-drain-a-burst/README.md), though blocks keep coming. `babb51e` collapsed too, but less, in one run. We have not checked whether this fix adds to that.

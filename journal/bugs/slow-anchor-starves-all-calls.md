@@ -1,0 +1,13 @@
+# A slow anchor took no call while a registration waited
+
+**Found by** a model that tested the real programs.
+
+**How it showed.** With syncs of 1.1 s, the second of three removals timed out.
+
+**Cause.** The bound on failing leaders added an empty command a second after the last was proposed. On such a disk another was due whenever one landed.
+
+**Fix.** The second counts from the landing, so calls go first.
+
+**Cost.** None.
+
+**Test.** `TestASlowAnchorTakesARegistrationWhileAnotherWaits`. The script failed before the fix and passes; its control was not run again, and no tester has tried the fix.
