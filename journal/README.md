@@ -188,3 +188,20 @@ These tell of designs that are gone, in whole or in part. Their measurements and
 - [cost-of-the-group-and-orders](cost-of-the-group-and-orders.md): `bench-reset` before and after both, in turn.
 - [cost-of-the-fixes](cost-of-the-fixes.md): the last release against the code since, in turn.
 - [baseline](baseline.md): the first build that was measured.
+
+## Later fixes and their leads
+
+- [disk-plan](disk-plan.md): one plan for the disk.
+- [failed-nonce-payments](failed-nonce-payments.md): a revoked nonce payment that had failed.
+- [leads-about-the-wallets](leads-about-the-wallets.md): leads about the wallets.
+- [leads-on-payrolls-and-answers](leads-on-payrolls-and-answers.md): leads on payrolls and on nodes' answers.
+- [one-identity-for-an-order](one-identity-for-an-order.md): one identity for an order.
+- [owed-in-sequence](owed-in-sequence.md): each sender's owed payments keep their sequence.
+- [reset-leads](reset-leads.md): leads on resets.
+- [seals-that-run-out](seals-that-run-out.md): a seal lasts as long as a payment.
+- [secrets-and-disk-leads](secrets-and-disk-leads.md): leads on secrets and disks that led to no change.
+- [shelf-notes](shelf-notes.md): the shelf keeps notes by account.
+- [traces](traces.md): a short roll call after a plain restart.
+- [what-a-wallet-cannot-tell](what-a-wallet-cannot-tell.md): what a wallet can't tell.
+- [what-the-fixes-cost](what-the-fixes-cost.md): what the round of fixes costs.
+- [second-readings](second-readings.md): tests that a second reader found weaker.

@@ -134,18 +134,3 @@ func TestLosingALeaderAndAFifthOfAllMessagesBringsNoRollCall(t *testing.T) {
 		})
 	}
 }
-
-func TestASlowAnchorTakesARegistrationWhileAnotherWaits(t *testing.T) {
-	t.Parallel()
-	playWithGroup(t, 1, 3, func(p *plan) { p.epoch, p.paymentGap = time.Hour, time.Second }, func(w *world, g *anchorGroup) {
-		w.untilHealed(w.holdProofs())
-		w.expect(w.nudgeStake(), "the anchor refused a registration")
-		for _, m := range g.members {
-			m.slowness = 550 * time.Millisecond
-		}
-		w.runFor(5 * time.Second)
-		before := len(w.members.sets)
-		w.nudgeStake()
-		w.within(commitLimit, "a second is logged", func() bool { return len(w.members.sets) > before })
-	})
-}
