@@ -4,6 +4,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/replica/anchorcopy"
+	"harbor.example/kestrel/internal/replica/archives"
 	"harbor.example/kestrel/internal/replica/blocklog"
 	"harbor.example/kestrel/internal/replica/catchup"
 	"harbor.example/kestrel/internal/replica/checker"
@@ -47,6 +48,8 @@ type machines struct {
 	Upkeep  *upkeep.Machine
 	disk    *jobs.Gauge
 	backlog *jobs.Backlog
+
+	archives *archives.Marks
 }
 
 // openMachines hands some machines the methods of duties, which must not be called before joinDuties.
@@ -67,6 +70,7 @@ func (r *Replica) openMachines() (err error) {
 	r.sources = anchorcopy.NewSources(r.basis.Clock, r.Peers, r.cfg.Seed)
 	r.openProposals()
 	r.openLedger()
+	r.openArchives()
 	r.openUpkeep()
 	r.signer, err = signer.Open(r.cfg.SignerDir, r.cfg.Memory, r.basis.ChainID, r.basis.Key)
 	if err != nil {
@@ -178,9 +182,21 @@ func (r *Replica) openLedger() {
 	})
 }
 
+func (r *Replica) openArchives() {
+	cfg := archives.Config{
+		ChainID: r.basis.ChainID, Key: r.basis.Key, Verifier: r.basis.Verifier, Clock: r.basis.Clock, Jobs: r.basis.Jobs, Dir: r.cfg.Data, Log: r.basis.Log,
+		Kept: func() (after, through uint64) { return r.basis.Chain.Oldest().Tip.Seq, r.basis.Chain.Head().Tip.Seq },
+		Tell: r.net.SendToLinks,
+	}
+	if own := r.cfg.archive(); own.Kept() {
+		cfg.Taken = own.Taken
+	}
+	r.archives = archives.Open(cfg)
+}
+
 func (r *Replica) openUpkeep() {
 	r.Upkeep = upkeep.New(upkeep.Config{
-		SnapshotEvery: r.cfg.SnapshotEvery, RetainBytes: r.cfg.RetainBytes, RetainFor: r.cfg.RetainFor, MayPrune: r.cfg.firstNeeded,
+		SnapshotEvery: r.cfg.SnapshotEvery, RetainBytes: r.cfg.RetainBytes, RetainFor: r.cfg.RetainFor, MayPrune: r.cfg.firstNeeded, Archived: r.archives.Least,
 		Clock: r.basis.Clock, Jobs: r.basis.Jobs, Chain: r.basis.Chain, Anchor: r.basis.Anchor, Store: r.cfg.Store, Log: r.basis.Log,
 		Spared:       func() map[chain.Hash]bool { return r.Orphans.Fallback.Keeper.Spared() },
 		SettledAfter: func(height chain.Height) map[chain.Hash]bool { return r.Orphans.Fallback.Keeper.SettledAfter(height) },

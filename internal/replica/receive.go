@@ -81,6 +81,8 @@ func (r *Replica) onSubject(p *network.Peer, subject wire.Subject) {
 		r.net.Complain(p, r.Tree.Receive(p.Peer, m))
 	case *wire.Report:
 		r.Orphans.OnReport(p, *m)
+	case wire.Archives:
+		r.archives.Hear(p.Key, m)
 	case wire.Commits:
 		r.catchUp.OnCommits(p.Peer, m, r.Tree.IsUpstream(p.Key))
 	case wire.Round:

@@ -8,6 +8,6 @@
 
 **Fix.** If an I/O error cost the start its state, no state is fetched or saved unless the stored batches lead from it to the newest unread snapshot.
 
-**Cost.** Such a node may wait for its peers' next snapshot, and on a halted chain for a restart or an emptied `data/`. Files that were read and failed a checksum still give way to any snapshot, since no start can load them.
+**Cost.** Such a node may wait for its peers' next snapshot, and on a halted chain for a restart or an emptied `data/`. Files that were read and failed a checksum still give way to any snapshot, since no start can load them. [Both were mended later](stale-snapshot-replaces-damaged-ledger.md).
 
 **Test.** `TestNoStaleStateReplacesSnapshotsThatCouldNotBeRead`.

@@ -39,7 +39,9 @@ type plan struct {
 	// gatherFrom of 1 makes even the smallest set send its votes by way of collectors.
 	gatherFrom int
 	// mayPrune stands in for an archive behind every node.
-	mayPrune      func() uint64
+	mayPrune func() uint64
+	// lastArchives has the last node say that it keeps an archive of all its final blocks.
+	lastArchives  bool
 	snapshotEvery uint64
 	// summaries is the zero Period unless the anchor is to summarize within a run.
 	summaries      anchor.Period

@@ -116,10 +116,20 @@ func (p *process) assemble() (err error) {
 	p.replica, err = replica.Open(replica.Config{
 		Genesis: w.genesis, Key: watchedKey{p.node}, Verifier: p.verifier(), Challenge: p.challenge, Seed: binary.BigEndian.Uint64(p.challenge[:]),
 		Tree:  follow.Settings{Address: peerAddress, Hidden: len(p.sentries) > 0, SourceOf: w.sourceOf, Secret: p.challenge},
-		Relay: w.plan.relay, SnapshotEvery: w.plan.snapshotEvery, MayPrune: w.plan.mayPrune, SegmentBytes: 4096, DirectBytes: w.plan.directBytes, AlwaysBusy: w.plan.alwaysBusy, GatherFrom: w.plan.gatherFrom,
+		Relay: w.plan.relay, SnapshotEvery: w.plan.snapshotEvery, MayPrune: p.archived(), SegmentBytes: 4096, DirectBytes: w.plan.directBytes, AlwaysBusy: w.plan.alwaysBusy, GatherFrom: w.plan.gatherFrom,
 		Data: p.data, SignerDir: p.signerDisk, Memory: p.memory, Store: p.store, Pool: p.pool, Env: p, Observer: p.watch, Log: p.logger(),
 	}, p.localTime())
 	return err
+}
+
+func (p *process) archived() func() uint64 {
+	if !p.w.plan.lastArchives || p.index != p.w.plan.validators+p.w.plan.spares-1 {
+		return p.w.plan.mayPrune
+	}
+	return func() uint64 {
+		_, _, at := p.store.Final(chain.Key{})
+		return at.Seq
+	}
 }
 
 // survives ends the process if its disk failed. Any other error is a violation.

@@ -134,9 +134,7 @@ func (b *Store) loadFinal(names []string, borrowed bool, g *chain.Genesis) error
 			return errors.Join(append(b.repairs, err)...)
 		}
 		if lost || (b.Bare() && newest > 0) {
-			if slices.ContainsFunc(b.repairs, disk.IsUnreadable) {
-				b.unread = max(newest, newestCopy)
-			}
+			b.unread = max(newest, newestCopy)
 			b.repairs = append(b.repairs, errStateLost)
 			b.noteUnmended(errStateLost) // the files may be the last, and may yet be read
 			if err := disk.Replace(b.snapshots.dir, borrowedMark, disk.Bytes(nil)); err != nil {
@@ -151,7 +149,7 @@ func (b *Store) loadFinal(names []string, borrowed bool, g *chain.Genesis) error
 }
 
 // MayReplaceFiles reports whether the state after a batch can take the place of the snapshots. If the
-// start could not read those, they may be sound and the last, so the stored batches must lead as far as they did.
+// start could not load those, they may be sound and the last, so the stored batches must lead as far as they did.
 func (b *Store) MayReplaceFiles(tip chain.BatchRef) bool {
 	return tip.Seq >= b.unread || !b.Damaged() || b.batches.leadsOn(tip, b.unread)
 }

@@ -55,7 +55,7 @@ type Store struct {
 	base    chain.Header
 	opening opening
 	repairs []error
-	// unread is the last batch of the snapshots that an I/O error kept the start from loading, or 0.
+	// unread is the last batch of the snapshots that the start could not load, or 0. A disk can give wrong bytes once, so they may be sound.
 	unread uint64
 	damage chan error
 

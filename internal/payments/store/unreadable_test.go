@@ -149,3 +149,20 @@ func TestNoStaleStateReplacesSnapshotsThatCouldNotBeRead(t *testing.T) {
 		w.wantState(t, b.Final, line[12])
 	}
 }
+
+// A cable or a controller can give wrong bytes once, with no error.
+func TestNoStaleStateReplacesSnapshotsThatFailedTheirChecksum(t *testing.T) {
+	w := orderWorld(t, 60, 3)
+	_, whole, line := w.aged(t, 12)
+	stale, base := w.snapshotted(t, disk.NewMemory(), line[2]), snapshotFiles(whole)[0]
+	for _, at := range []int{0, int(must.Get(disk.SizeOf(whole, base))) - 1} {
+		dir := whole.Clone()
+		disktest.Rewrite(t, dir, base, flip(at))
+		b := w.open(t, dir)
+		disktest.Rewrite(t, dir, base, flip(at))
+		wantError(t, b.Restore(fetch(t, b, stale, line[2].block()), Shortfall{}), ErrFlawed)
+		b = must.Get(w.openBare(dir))
+		must.Pass(t, b.Finalize(line[12].block()))
+		w.wantState(t, b.Final, line[12])
+	}
+}

@@ -63,6 +63,8 @@ type Message struct {
 	AnchorNotice *anchor.Notice `json:"anchor_notice,omitempty"`
 	// Handovers are those of the anchor's key in the sender's log. They go to each new link, and to all at a change.
 	Handovers []chain.Handover `json:"handovers,omitempty"`
+	// Archives go to every link now and then.
+	Archives []ArchiveMark `json:"archives,omitempty"`
 
 	// The rest answer a Want. Valid also goes unasked to a coming proposer, and Entries go where AnchorNotice does.
 	Summary      *anchor.Summary      `json:"summary,omitempty"`

@@ -66,6 +66,7 @@ func (s Handed) fill(m *Message)       { m.Handed, m.Notice = s.Payments, s.Noti
 func (s Offered) fill(m *Message)      { m.Payments = s }
 func (s Pulled) fill(m *Message)       { m.Pulled = s }
 func (s Lacks) fill(m *Message)        { m.Lacks = s }
+func (s Archives) fill(m *Message)     { m.Archives = s }
 func (s Withdrawn) fill(m *Message)    { m.Withdrawn = s }
 func (s WantRuns) fill(m *Message)     { m.WantRuns = s }
 func (s Batch) fill(m *Message)        { m.Batch = s.Whole }

@@ -32,6 +32,7 @@ var samples = map[string]*Message{
 	"offered":       About(Offered(full[[]byte]())),
 	"pulled":        About(Pulled(full[[][]byte]())),
 	"lacks":         About(Lacks(full[[]RunName]())),
+	"archives":      About(Archives(full[[]ArchiveMark]())),
 	"withdrawn":     About(Withdrawn(full[[]RunName]())),
 	"wantruns":      About(WantRuns(full[[]RunName]())),
 	"commits":       About(Commits(full[[]chain.Certificate]())),

@@ -67,6 +67,8 @@ type (
 	Pulled [][]byte
 	// Lacks are runs that did not come from their origins.
 	Lacks []RunName
+	// Archives say how far each archive has got.
+	Archives []ArchiveMark
 	// Withdrawn are runs that hold cancelled payments.
 	Withdrawn []RunName
 	// WantRuns asks for runs.
@@ -109,6 +111,7 @@ func (m *Message) Subjects() (all []Subject) {
 	all = addIf(all, len(m.Payments) > 0, Offered(m.Payments))
 	all = addIf(all, len(m.Pulled) > 0, Pulled(m.Pulled))
 	all = addIf(all, len(m.Lacks) > 0, Lacks(m.Lacks))
+	all = addIf(all, len(m.Archives) > 0, Archives(m.Archives))
 	all = addIf(all, len(m.WantRuns) > 0, WantRuns(m.WantRuns))
 	all = addIf(all, m.Batch != nil && m.Proposal == nil, Batch{m.Batch})
 	all = addIf(all, len(m.Headers) > 0, Headers(m.Headers))

@@ -59,7 +59,7 @@ func (m *Message) Life() time.Duration {
 // Weight estimates a message's size without encoding it.
 func (m *Message) Weight() int {
 	const gap, item, piece = 56, 400, 1 << 20
-	size := len(m.Payments) + len(m.Handed) + len(m.Checked) + len(m.Run) + item*(1+len(m.Votes)+len(m.Entries)+len(m.Handovers)+len(m.Headers)+len(m.BatchHeaders))
+	size := len(m.Payments) + len(m.Handed) + len(m.Checked) + len(m.Run) + item*(1+len(m.Votes)+len(m.Entries)+len(m.Handovers)+len(m.Archives)+len(m.Headers)+len(m.BatchHeaders))
 	size += (len(m.WantRuns) + len(m.Lacks) + len(m.Withdrawn)) * len(RunName{})
 	for _, run := range m.Pulled {
 		size += len(run)

@@ -103,3 +103,12 @@ func TestAFollowerSpendsNoPatienceBesideAPeerThatIsCutOffToo(t *testing.T) {
 		t.Error("it never jumped")
 	}
 }
+
+func TestANodeThatCanUseNoListedSnapshotAsksForANewOne(t *testing.T) {
+	r := newRig(100, 4)
+	r.goal.Stale = func(tip chain.BatchRef) bool { return tip.Seq < 98 }
+	r.net.Say(1, listsOnly(95))
+	if asks := r.step(considerEvery, wire.WantPiece); len(asks) != 1 || r.Downloading() {
+		t.Errorf("it asks %v (downloading: %t)", asks, r.Downloading())
+	}
+}

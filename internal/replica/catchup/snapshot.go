@@ -163,7 +163,7 @@ func (m *Machine) consider(goal Goal) {
 	if i, ok := m.Anchor.AnchoredAt(goal.Partial); ok && d.began == 0 && block.Height > 0 && m.mayResume(goal.Partial) {
 		block = m.Anchor.Anchored()[i]
 	}
-	if block.Height == 0 && m.Chain.Bare() {
+	if block.Height == 0 && !goal.NoRoomForSnapshot && (m.Chain.Bare() || goal.isStale(m.Chain.Published().Tip)) {
 		m.askForSnapshot()
 	}
 	if block.Height == 0 || block.Height == d.height {
@@ -182,14 +182,16 @@ func (m *Machine) consider(goal Goal) {
 	}
 }
 
+func (g *Goal) isStale(tip chain.BatchRef) bool { return g.Stale != nil && g.Stale(tip) }
+
 func (m *Machine) mayResume(height chain.Height) bool {
 	return height > m.Chain.Published().Height && m.Peers.Pick(listing(height)) != nil
 }
 
-// askForSnapshot is for a young chain, whose nodes take their first when a peer asks for a piece of any.
+// askForSnapshot has a peer take one, by asking for a piece of it. A young chain has none, and a halted one may have only stale ones.
 func (m *Machine) askForSnapshot() {
 	checkpoint := m.Anchor.Checkpoint()
-	if p := m.Peers.Pick(func(p *peers.Peer) bool { return len(p.Status.Snapshots) == 0 }); p != nil && checkpoint.Height > 0 {
+	if p := m.Peers.Pick(func(p *peers.Peer) bool { return !listing(checkpoint.Height)(p) }); p != nil && checkpoint.Height > 0 {
 		m.Peers.Ask(p, wire.Want{Kind: wire.WantPiece, From: uint64(checkpoint.Height), ID: checkpoint.Tip.ID})
 	}
 }
@@ -203,7 +205,7 @@ func (m *Machine) bestListed(goal Goal) (best chain.Header, byValidator bool) {
 	support := map[chain.Height]uint64{}
 	worthwhile := func(height chain.Height) bool {
 		i, ok := m.Anchor.AnchoredAt(height)
-		return ok && height > 0 && (m.Anchor.Anchored()[i].Tip.Seq > beyond || m.Chain.Bare()) && (goal.Stale == nil || !goal.Stale(m.Anchor.Anchored()[i].Tip))
+		return ok && height > 0 && (m.Anchor.Anchored()[i].Tip.Seq > beyond || m.Chain.Bare()) && !goal.isStale(m.Anchor.Anchored()[i].Tip)
 	}
 	count := func(p *peers.Peer) {
 		for k, height := range p.Status.Snapshots {

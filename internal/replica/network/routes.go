@@ -41,6 +41,17 @@ func (n *Network) Broadcast(m *wire.Message) {
 	n.sendHops(n.overlay.Broadcast(n.now(), m))
 }
 
+// SendToLinks reaches followers too, and no peer that is heard through others.
+func (n *Network) SendToLinks(m *wire.Message) {
+	var links []chain.Key
+	for _, p := range n.connected {
+		if !p.Indirect {
+			links = append(links, p.Key)
+		}
+	}
+	n.cfg.Links.SendAll(links, m)
+}
+
 // SendAsks sends the requests that the table has made.
 func (n *Network) SendAsks() {
 	for _, ask := range n.cfg.Table.TakeAsks() {

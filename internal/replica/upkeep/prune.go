@@ -29,7 +29,7 @@ func (n newlyFinal) asOf(now chain.Time) newlyFinal {
 }
 
 // retains reports whether a block must stay although RetainBytes would let it go.
-// Only what an archive has yet to take stays even when the disk is short.
+// Only what the node's own archive has yet to take stays even when the disk is short.
 func (m *Machine) retains(block chain.Header) bool {
 	if block.Tip.Seq >= m.mayPrune() {
 		return true
@@ -40,7 +40,15 @@ func (m *Machine) retains(block chain.Header) bool {
 	if steps := m.newlyFinal.asOf(m.now()); len(steps) > 0 && block.Height >= steps[0].first {
 		return true
 	}
-	return m.cfg.RetainFor > 0 && m.now().Sub(m.cfg.Chain.Batch(block.Tip.ID).Header.Time) < m.cfg.RetainFor
+	return m.holdsForArchives(block) || (m.cfg.RetainFor > 0 && m.now().Sub(m.cfg.Chain.Batch(block.Tip.ID).Header.Time) < m.cfg.RetainFor)
+}
+
+// holdsForArchives has bounds, since history costs memory too, and any peer can claim to be an archive.
+func (m *Machine) holdsForArchives(block chain.Header) bool {
+	const mostBlocks, mostPayments = 100_000, 250_000_000
+	final := m.cfg.Chain.Final().Height
+	hasRoom := m.budget().room().Ample > 2*m.cfg.Store.SnapshotBytes()+m.disk.Size/8 // a new base and its copy come first
+	return block.Tip.Seq > m.cfg.Archived() && hasRoom && final-block.Height < mostBlocks && m.paymentsBetween(block.Height, final) < mostPayments
 }
 
 func (m *Machine) mayPrune() uint64 {

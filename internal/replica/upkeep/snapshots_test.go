@@ -3,6 +3,7 @@ package upkeep
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/chain"
 )
@@ -36,5 +37,22 @@ func TestSnapshotsComeByBytesAtTheSameBatchesForAJoiner(t *testing.T) {
 	}
 	if joiners := stretchEnds(200_000, 67); !slices.Equal(joiners, ends[2:]) {
 		t.Errorf("a joiner took snapshots at %v", joiners)
+	}
+}
+
+func TestAPeerCanHaveANewerSnapshotButNotOften(t *testing.T) {
+	r := newRig(t)
+	r.anchor(5, 0)
+	for _, ask := range []struct {
+		anchored int
+		after    time.Duration
+		height   chain.Height
+		newest   chain.Height
+	}{{5, 0, 4, 4}, {5, 0, 5, 5}, {6, time.Second, 6, 5}, {7, askedEvery, 7, 7}} {
+		r.anchor(ask.anchored, ask.after)
+		r.m.AskedForSnapshot(ask.height)
+		if r.queue.Drain(); r.newest != ask.newest {
+			t.Errorf("after %+v the newest is %d", ask, r.newest)
+		}
 	}
 }

@@ -53,6 +53,8 @@ type Config struct {
 	RetainBytes   int64
 	RetainFor     time.Duration
 	MayPrune      func() uint64
+	// Archived returns the newest batch that all of the chain's archives have taken.
+	Archived func() uint64
 
 	Clock  *alarm.Alarm
 	Jobs   *jobs.Runner
@@ -106,6 +108,8 @@ type Machine struct {
 	unsaved *store.Still
 	// savedAt is when the last snapshot was begun, and flawedAt when a write last met a flaw.
 	savedAt, flawedAt chain.Time
+	// askedAt is when a peer last had one taken.
+	askedAt chain.Time
 	// finalSince is when the anchored state last moved, and weighed the last block considered for a resting snapshot.
 	finalSince chain.Time
 	weighed    chain.Height

@@ -144,6 +144,6 @@ func (s *Server) servePiece(p *network.Peer, want wire.Want) {
 	if !p.Guest() {
 		lent = s.Lender.Read(want.ID)
 	}
-	s.Upkeep.AskedForSnapshot()
+	s.Upkeep.AskedForSnapshot(chain.Height(want.From))
 	s.Answers.Piece(p.Peer, want, lent)
 }

@@ -1,0 +1,167 @@
+// Package archives knows how far each of the chain's archives has got, so that a node can keep what one has yet to take.
+// An archive may come back anywhere in the tree, so every node passes the marks on. journal/archives-hold-pruning.md has the design.
+package archives
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"math"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/alarm"
+	"harbor.example/kestrel/internal/replica/jobs"
+)
+
+const (
+	fileName = "archives"
+	// tellEvery is how often marks are sent on and saved. A stale one only keeps more.
+	tellEvery = 5 * time.Second
+	mostMarks = 32
+)
+
+// Config is all that the package may touch.
+type Config struct {
+	ChainID  chain.Hash
+	Key      chain.Signer
+	Verifier chain.Verifier
+	Clock    *alarm.Alarm
+	Jobs     *jobs.Runner
+	Dir      disk.Dir
+	Log      *slog.Logger
+	// Taken is nil unless this node keeps an archive.
+	Taken func() uint64
+	// Kept returns the newest batch that this node has let go, and the newest that it knows of.
+	Kept func() (after, through uint64)
+	// Tell sends to every linked peer.
+	Tell func(*wire.Message)
+}
+
+// Marks has the highest mark of each archive whose next batch this node could serve.
+type Marks struct {
+	cfg         Config
+	list, saved []wire.ArchiveMark
+	// heard are the peers whose marks have been checked since toldAt.
+	heard  map[chain.Key]bool
+	toldAt chain.Time
+	saving bool
+}
+
+// Open goes on without the saved marks if those are damaged, since peers repeat theirs.
+func Open(cfg Config) *Marks {
+	m := &Marks{cfg: cfg, heard: map[chain.Key]bool{}}
+	if err := m.load(); err != nil {
+		cfg.Log.Warn("could not read how far the archives have got", "cause", err)
+	}
+	return m
+}
+
+func (m *Marks) load() error {
+	if names, err := m.cfg.Dir.List(); !slices.Contains(names, fileName) {
+		return err
+	}
+	data, err := disk.ReadAll(m.cfg.Dir, fileName)
+	marks := make([]wire.ArchiveMark, min(len(data)/binary.Size(wire.ArchiveMark{}), mostMarks))
+	must.Get(binary.Decode(data, binary.BigEndian, marks))
+	m.list = m.sound(marks)
+	m.saved = slices.Clone(m.list)
+	return err
+}
+
+func (m *Marks) sound(marks []wire.ArchiveMark) []wire.ArchiveMark {
+	return slices.DeleteFunc(marks, func(mark wire.ArchiveMark) bool { return !m.cfg.Verifier.Verify(mark.Claim(m.cfg.ChainID)) })
+}
+
+// Least returns the newest batch that every archive has taken. Keys are free, so a full list may have shut a true one out.
+func (m *Marks) Least() uint64 {
+	if len(m.list) == mostMarks {
+		return 0
+	}
+	least := uint64(math.MaxUint64)
+	for _, mark := range m.list {
+		least = min(least, mark.Taken)
+	}
+	return least
+}
+
+// Hear takes a peer's marks, but checks no more than an honest peer sends.
+func (m *Marks) Hear(from chain.Key, marks []wire.ArchiveMark) {
+	if len(marks) == 0 || len(marks) > mostMarks || m.heard[from] {
+		return
+	}
+	m.heard[from] = true
+	news := slices.DeleteFunc(slices.Clone(marks), m.isStale)
+	if len(news) == 0 {
+		return
+	}
+	m.cfg.Jobs.Beside(func() func() {
+		news = m.sound(news)
+		return func() {
+			for _, mark := range news {
+				m.add(mark)
+			}
+		}
+	})
+}
+
+// isOutside is true of a mark from the future too, which would keep its place in the list for good.
+func (m *Marks) isOutside(mark wire.ArchiveMark) bool {
+	after, through := m.cfg.Kept()
+	return mark.Taken < after || mark.Taken > through
+}
+
+func (m *Marks) isStale(mark wire.ArchiveMark) bool {
+	return m.isOutside(mark) || slices.ContainsFunc(m.list, func(known wire.ArchiveMark) bool { return known.Key == mark.Key && known.Taken >= mark.Taken })
+}
+
+func (m *Marks) add(mark wire.ArchiveMark) {
+	switch i := slices.IndexFunc(m.list, func(known wire.ArchiveMark) bool { return known.Key == mark.Key }); {
+	case m.isStale(mark):
+	case i >= 0:
+		m.list[i] = mark
+	case len(m.list) < mostMarks:
+		m.list, m.toldAt = append(m.list, mark), 0 // or pruning could outrun it on its way
+	}
+}
+
+// Step sends and saves the marks when that is due.
+func (m *Marks) Step() {
+	if (m.cfg.Taken == nil && len(m.list)+len(m.heard) == 0) || !m.cfg.Clock.Every(&m.toldAt, tellEvery) {
+		return
+	}
+	clear(m.heard)
+	m.list = slices.DeleteFunc(m.list, m.isOutside)
+	if m.cfg.Taken != nil {
+		own := wire.ArchiveMark{Key: m.cfg.Key.Public(), Taken: m.cfg.Taken()}
+		own.Signature = m.cfg.Key.Sign(own.Claim(m.cfg.ChainID).Digest)
+		m.add(own)
+	}
+	if len(m.list) > 0 {
+		m.cfg.Tell(wire.About(wire.Archives(slices.Clone(m.list))))
+	}
+	m.save()
+}
+
+func (m *Marks) save() {
+	if m.saving || slices.Equal(m.list, m.saved) {
+		return
+	}
+	m.saving = true
+	marks := slices.Clone(m.list)
+	var failure error
+	m.cfg.Jobs.Run(jobs.Saving, "save the archives' marks", func() error {
+		failure = disk.Replace(m.cfg.Dir, fileName, disk.Bytes(must.Get(binary.Append(nil, binary.BigEndian, marks))))
+		return nil
+	}, func() {
+		m.saving = false
+		if failure == nil {
+			m.saved = marks
+		} else {
+			m.cfg.Log.Warn("could not save how far the archives have got", "cause", failure)
+		}
+	})
+}

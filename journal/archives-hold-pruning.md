@@ -1,0 +1,27 @@
+# Archives hold pruning back
+
+## The problem
+
+An archive is to keep every final payment, but [an outage longer than its peers' history left a gap for good](bugs/peers-prune-what-an-archive-lacks.md).
+
+## The design
+
+An archive signs a *mark*: the newest batch that it has taken. Every node keeps each archive's highest mark, saves the list, and sends it to all its links every 5 s. It prunes no block past the lowest, within bounds on blocks, payments and room. Once it has pruned past a mark it forgets that archive, so a retired one needs no command.
+
+## Options
+
+None of the losers was built.
+
+| Option | Why not |
+|---|---|
+| Go by the status of linked peers | An archive that comes back may link elsewhere, and skips once a quorum lacks its block. An upstream that it had left would hold for nothing. |
+| Pass the lowest mark up the tree | A node that is gone can't raise its word, and words can go round in circles. |
+| Unsigned marks | Anyone could let a true archive's history go. |
+| A list of archives in each node's settings | The default would still lose blocks. |
+| Hold until the node sheds | Any guest could then keep every disk at its warning, with no room for the snapshots' copies. |
+
+## Cost
+
+Keys are free, so any peer can have every node keep as much as the bounds allow, which is about 45 GB. With an archive on the chain, each node syncs one small file and sends one small message on each link every 5 s. The release before ignores the message, and holds nothing.
+
+An outage past the bounds still leaves a gap, since the only other choice is to stop the chain.
