@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"time"
 )
 
@@ -104,6 +105,18 @@ func Conversion(payer Key, next, since uint64) Payment {
 	p := orderPayment(KindStop, payer, ConversionKey, since)
 	p.Reference = next
 	return p
+}
+
+// Memo returns an unsigned payment whose only effect is its record. No balance covers it, so it fails, and costs no fee.
+func Memo(payer Key, key OrderKey, reference, since uint64) Payment {
+	p := orderPayment(KindOrder, payer, key, since)
+	p.Amount, p.Reference = math.MaxUint64, reference
+	return p
+}
+
+// IsMemo reports whether the payment is a Memo.
+func (p *Payment) IsMemo() bool {
+	return p.Kind() == KindOrder && p.To == p.From && p.Amount == math.MaxUint64
 }
 
 func orderPayment(kind PaymentKind, payer Key, key OrderKey, since uint64) Payment {

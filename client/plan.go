@@ -63,7 +63,7 @@ func newPlan(b *book.Book, payroll *Payroll, o outlook) *Preview {
 
 func (p *Preview) findRound(b *book.Book, o outlook) {
 	rounds := b.Rounds(p.payroll.Name, book.Seconds(p.payroll.Placed))
-	p.round, p.toSeal = rounds.For(p.sheet, o.lasts)
+	p.round, p.toSeal = rounds.For(p.sheet)
 	p.toSeal = max(p.toSeal-o.prepaid, 0) + len(p.payroll.rivals)
 	p.waivedGap, p.stoppedAgain = rounds.HaveWaivedGap(p.seen), rounds.StoppedAgain()
 	p.replaces = len(p.entries) > 0 && p.round > rounds.Open()
@@ -73,9 +73,13 @@ func (p *Preview) findRound(b *book.Book, o outlook) {
 func (p *Preview) countNewRound(b *book.Book, o outlook) {
 	rounds := b.Rounds(p.payroll.Name, book.Seconds(p.payroll.Placed))
 	seal, sealed := rounds.LastSeal(p.round)
-	lasts := o.lasts(seal)
-	if sealed && slices.ContainsFunc(p.entries, func(e *book.Entry) bool { return e.Owed() && e.Round == p.round && rounds.HidesTry(e, lasts) }) {
+	needsOne := func(lasts bool) bool {
+		return sealed && slices.ContainsFunc(p.entries, func(e *book.Entry) bool { return e.Owed() && e.Round == p.round && rounds.HidesTry(e, lasts) })
+	}
+	if needsOne(o.lasts(seal)) {
 		p.toSeal = max(p.toSeal, 2-o.prepaid)
+	} else if needsOne(false) {
+		p.maySeal = 2
 	}
 }
 
@@ -228,6 +232,7 @@ func (p *Preview) count(b *book.Book, feeFor func(payee chain.Key) uint64) {
 		(p.Open == 0 || unanchored.Add(unanchored, needed).Cmp(anchored) > 0) {
 		p.short = fmt.Errorf("the %d payments to be made need %d with their fees%s, but the wallet has %d, so none of them was sent", p.Due, needed, p.owedText(), p.Balance)
 	}
+	add(p.Fees, uint64(p.maySeal)*feeFor(b.Payer))
 }
 
 // record writes the plan into the book.

@@ -91,8 +91,9 @@ type Preview struct {
 	seen    book.Sight
 	tariff  tariff
 	// sheet is the hash of the rows, and round the one that is to be sealed with it. That takes so many seals and stops.
-	sheet         uint64
-	round, toSeal int
+	// maySeal more are needed only if the seal runs out during the run.
+	sheet                  uint64
+	round, toSeal, maySeal int
 	// entries has each row's order, and anew lists the rows whose order is new.
 	entries   []*book.Entry
 	anew      []int

@@ -179,14 +179,15 @@ func TestWhatASealCosts(t *testing.T) {
 		s.hasPaid(1, 2)
 		s.hasEntered(chain.KindStop, 1)
 	})
-	tellIn(t, "one more, if its rows have expired", charging, func(s story) {
+	tellIn(t, "nothing more, if its rows have expired", charging, func(s story) {
 		s.loses(payrollOf("a", 1))
 		s.passes(time.Hour)
-		if fees := must.Get(s.wallet().Preview(s.soon(), payrollOf("a", 1))).Fees; fees.Uint64() != 2*s.genesis.Fee {
+		if fees := must.Get(s.wallet().Preview(s.soon(), payrollOf("a", 1))).Fees; fees.Uint64() != s.genesis.Fee {
 			s.Errorf("the preview has fees of %s", fees)
 		}
 		s.runs(s.wallet(), payrollOf("a", 1), nil)
-		s.hasEntered(chain.KindVoid, 2)
+		s.hasEntered(chain.KindVoid, 1)
+		s.hasEntered(chain.KindOrder, 2)
 		s.hasEntered(chain.KindStop, 0)
 	})
 	for spare, want := range []bool{false, true} {

@@ -24,6 +24,9 @@ func (s *stopping) run(ctx context.Context) ([]Outcome, error) {
 	if err == nil {
 		err = s.client.nodes.Persist(ctx, func(node string) error { return s.step(ctx, node) })
 	}
+	if s.binds {
+		s.label(ctx)
+	}
 	outcomes := []Outcome{}
 	unread := s.shelf.LastUse(ctx, func(b *book.Book) {
 		for _, row := range append(b.Entries(func(e *book.Entry) bool { return e.In(s.name) }), s.paidElsewhere...) {
@@ -122,6 +125,19 @@ func (s *stopping) review(ctx context.Context, node string, key chain.OrderKey, 
 		return err
 	}
 	return s.keeper.Try(ctx, func(b *book.Book) error { return s.settle(b, key, proof, seen) })
+}
+
+// label keeps the stop from passing for the cancel of a payroll that shares its series. The stop binds even if this fails.
+func (s *stopping) label(ctx context.Context) {
+	label, _ := keeper.Consult(ctx, s.keeper, func(b *book.Book) (*chain.Payment, error) {
+		return b.Rounds(s.name, s.placed).NewLabel(s.stop.Round), nil
+	})
+	if label != nil {
+		_ = s.client.nodes.Sweep(ctx, func(node string) error {
+			_, err := s.postFinal(ctx, node, s.signed(*label), &s.Pace)
+			return err
+		})
+	}
 }
 
 // stopStray is an error if a waiver has put rows in another round than the book's, which it then stops.

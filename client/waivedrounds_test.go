@@ -150,10 +150,22 @@ func TestOpenAnUnsealedRowPaysBesideItsCorrection(t *testing.T) {
 	})
 }
 
-func TestOpenAPrunedStopOfANamesakeThatNeverBeganPassesForACancel(t *testing.T) {
+func TestAPrunedStopOfANamesakeThatNeverBeganIsNoCancel(t *testing.T) {
 	tell(t, "with no book", func(s story) {
 		one, other := s.namesakes()
 		s.cancels(s.bookless(), one)
+		s.prune()
+		s.runs(s.bookless(), payrollOf(other, 2), nil)
+		s.runs(s.bookless(), payrollOf(one, 1), ErrCancelled)
+		s.hasPaid(2)
+	})
+}
+
+func TestOpenAPrunedStopOfANamesakeByTheLastReleasePassesForACancel(t *testing.T) {
+	tell(t, "with no book", func(s story) {
+		one, other := s.namesakes()
+		stop := s.wallet().signed(book.Series(s.payer.Public(), one, 0, 0).Stop(book.Seconds(s.clock())))
+		s.with(func() { s.pool = append(s.pool, *stop) })
 		s.prune()
 		_, wrong := s.bookless().PayMany(s.soon(), payrollOf(other, 2), Final)
 		openbug.Expect(s, wrong)
@@ -226,15 +238,30 @@ func TestARunsStopOfAnEndedRoundIsNoCancel(t *testing.T) {
 	})
 }
 
-func TestOpenASealThatRunsOutDuringARunCostsAFeeBeyondThePreview(t *testing.T) {
+func TestASealThatRunsOutCostsNothingBeyondThePreview(t *testing.T) {
 	charging := usualWorld()
 	charging.genesis.Fee = 1
-	tellIn(t, "and drops a row", charging, func(s story) {
-		p := payrollOf("a", s.balance-2).but(meanwhile(func() { s.passes(time.Hour) }))
-		outcomes, wrong := s.wallet().PayMany(s.soon(), p, Final)
-		if wrong == nil && outcomes[0].State != Paid {
-			wrong = fmt.Errorf("the row is %s", outcomes[0].State)
+	tellIn(t, "during a run", charging, func(s story) {
+		s.runs(s.wallet(), payrollOf("a", s.balance-2).but(meanwhile(func() { s.passes(time.Hour) })), nil)
+	})
+	tellIn(t, "between runs, and another book reads the renewal", charging, func(s story) {
+		p := payrollOf("a", s.balance-2)
+		for range 2 {
+			s.loses(p)
+			s.passes(time.Hour)
 		}
-		openbug.Expect(s, wrong)
+		s.runs(s.bookless(), p, nil)
+	})
+	tellIn(t, "while a dropped row is retried", charging, func(s story) {
+		p := payrollOf("a", 600_000)
+		s.loses(p)
+		s.pays(s.wallet(), s.dated(500_000))
+		s.lets(600_000)
+		s.isRefunded()
+		before := must.Get(s.wallet().Preview(s.soon(), p))
+		s.runs(s.wallet(), p.but(meanwhile(func() { s.passes(time.Hour) })), nil)
+		if fees := before.Balance - 600_000 - must.Get(s.wallet().Preview(s.soon(), p)).Balance; fees > before.Fees.Uint64() {
+			s.Errorf("the fees were %d, and the preview had %d", fees, before.Fees)
+		}
 	})
 }

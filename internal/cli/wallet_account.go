@@ -161,6 +161,8 @@ func historyCells(address chain.Key, outcome client.Outcome) (amount, other stri
 	p := outcome.Payment
 	sign, other := "-", fmt.Sprintf("to %.12s", p.To)
 	switch _, converts := p.Converts(); {
+	case p.IsMemo():
+		return "0", "itself: a payroll's memo"
 	case converts:
 		sign, other = "", "itself: converts the key to orders"
 	case p.Kind() == chain.KindStop:

@@ -52,10 +52,14 @@ func (r Rounds) SealKey(round int) chain.OrderKey {
 	return key
 }
 
-// NewSeal returns the unsigned void that gives a round to a sheet. Records have only seconds, so it enters in a later one than the round before began.
+// NewSeal returns the unsigned payment that gives a round to a sheet. Records have only seconds, so it enters in a later one than the round before began.
+// No preview can know how often a seal will run out, so only the first costs a fee.
 func (r Rounds) NewSeal(round int, sheet, since uint64) chain.Payment {
 	if round > 0 {
 		since = max(since, r.began(round-1)+1)
+	}
+	if _, renews := r.Seal(round); renews {
+		return chain.Memo(r.b.Payer, r.SealKey(round), sheet, since)
 	}
 	p := r.sealOrder(round).Void(since)
 	p.Nonce, p.Reference = p.Nonce|sealMark, sheet
@@ -63,6 +67,42 @@ func (r Rounds) NewSeal(round int, sheet, since uint64) chain.Payment {
 }
 
 func (r Rounds) NewStop(round int, since uint64) chain.Payment { return r.sealOrder(round).Stop(since) }
+
+// labelMark is to the label of a stop what sealMark is to a seal.
+const labelMark = sealMark - 1<<25
+
+func (r Rounds) labelKey(round int) chain.OrderKey {
+	key := r.SealKey(round)
+	key.Number -= sealMark - labelMark
+	return key
+}
+
+// NewLabel returns the unsigned payment that shows whose stop has ended a round, if that is this payroll's and no seal shows it.
+func (r Rounds) NewLabel(round int) *chain.Payment {
+	stop, _ := r.Stop(round)
+	_, sealed := r.Seal(round)
+	_, labelled := r.b.First(r.labelKey(round), r.placed)
+	if sealed || labelled || r.b.references[stop.OrderRecord] != r.NewStop(round, 0).Reference {
+		return nil
+	}
+	return new(chain.Memo(r.b.Payer, r.labelKey(round), 0, stop.Second+1))
+}
+
+// isNamesakesStop reports whether the records show that a round's stop is another payroll's.
+func (r Rounds) isNamesakesStop(round int) bool {
+	key := r.labelKey(round)
+	stop, _ := r.Stop(round)
+	_, sealed := r.Seal(round)
+	if _, labelled := r.b.First(key, r.placed); labelled || sealed {
+		return !labelled && r.IsNamesakes(round, stop.Second)
+	}
+	for number, records := range r.b.InSeries(key.Series) {
+		if number&sealMark == labelMark && records[0].Since == stop.Second+1 {
+			return true
+		}
+	}
+	return r.IsNamesakes(round, stop.Second)
+}
 
 func (r Rounds) Seal(round int) (Record, bool) { return r.b.First(r.SealKey(round), r.placed) }
 
@@ -138,16 +178,13 @@ func (r Rounds) Free() (round int) {
 	}
 }
 
-// For returns the round in which a sheet is to be paid, and how many seals and stops must enter first.
-func (r Rounds) For(sheet uint64, lasts func(seal Record) bool) (round, payments int) {
+// For returns the round in which a sheet is to be paid, and how many seals and stops must be paid for first.
+func (r Rounds) For(sheet uint64) (round, fees int) {
 	round = r.Free()
 	if round > r.Open() {
 		_, stopped := r.Stop(round - 1)
 		if newest, known := r.Sheet(round - 1); known && newest == sheet && !stopped {
-			round--
-			if seal, _ := r.LastSeal(round); lasts(seal) {
-				return round, round - r.Open()
-			}
+			return round - 1, round - 1 - r.Open()
 		}
 	}
 	return round, round + 1 - r.Open()
@@ -157,7 +194,7 @@ func (r Rounds) For(sheet uint64, lasts func(seal Record) bool) (round, payments
 // on if the next round was sealed in an earlier second, or if it is another payroll's.
 func (r Rounds) Cancelled(round int) bool {
 	stop, stopped := r.Stop(round)
-	if check, known := r.b.references[stop.OrderRecord]; !stopped || (known && check != r.NewStop(round, 0).Reference) || (!known && r.IsNamesakes(round, stop.Second)) {
+	if check, known := r.b.references[stop.OrderRecord]; !stopped || (known && check != r.NewStop(round, 0).Reference) || (!known && r.isNamesakesStop(round)) {
 		return false
 	}
 	for next := round + 1; ; next++ {
@@ -176,7 +213,7 @@ func (r Rounds) Unread() (records []chain.OrderRecord) {
 		if !stopped {
 			record, _ = r.LastSeal(round)
 		}
-		if _, known := r.b.references[record.OrderRecord]; !known && (!stopped || r.Cancelled(round) || r.IsNamesakes(round, record.Second)) {
+		if _, known := r.b.references[record.OrderRecord]; !known && (!stopped || r.Cancelled(round) || r.isNamesakesStop(round)) {
 			records = append(records, record.OrderRecord)
 		}
 	}

@@ -11,7 +11,7 @@ import {
   stopKeyOf,
   type Unsigned,
 } from "./kinds.js";
-import { type Hex, max, type Payment } from "./shapes.js";
+import { type Hex, max, maxUint64, type Payment } from "./shapes.js";
 
 export type Terms = Pick<Payment, "to" | "amount" | "reference">;
 
@@ -67,6 +67,13 @@ export class Identity {
 export const stopOf = (payer: Hex, seriesHash: Hex, key: OrderKey, since: bigint): Unsigned => ({
   ...toSelf(payer, bytesAt(seriesHash, 16, 8)),
   ...naming("stop", stopKeyOf(key), since),
+});
+
+/** Returns a payment whose only effect is its record. No balance covers it, so it fails, and costs no fee. */
+export const memoOf = (payer: Hex, key: OrderKey, reference: bigint, since: bigint): Unsigned => ({
+  ...toSelf(payer, reference),
+  amount: maxUint64,
+  ...naming("order", key, since),
 });
 
 /** Returns the stop that converts a key whose next nonce is given. It bars the orders that are dated up to since. */

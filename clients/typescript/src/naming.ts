@@ -4,7 +4,7 @@ import type { Desk } from "./desk.js";
 import { plain, spellings } from "./entry.js";
 import { ensure, Lasting } from "./errors.js";
 import { paymentID } from "./hashes.js";
-import { conversionKey } from "./kinds.js";
+import { conversionKey, type Unsigned } from "./kinds.js";
 import { Wait } from "./receipts.js";
 import { otherSheet } from "./seal.js";
 import { Search } from "./search.js";
@@ -62,7 +62,6 @@ export class Naming {
 
   /** Follows the seal of the chosen name. */
   async stopOthers(chosen: string): Promise<void> {
-    const { desk, signal } = this;
     for (let last: string | undefined; ; ) {
       const all = await this.#see();
       if ((chosenOf(all)?.name ?? chosen) !== chosen && !this.#stopping.size)
@@ -73,6 +72,8 @@ export class Naming {
       );
       const next = others.find(({ name, open }) => open <= (this.#stopping.get(name) ?? open));
       if (!next) {
+        const labels = all.flatMap(({ name, labelOf }) => labelOf(this.#stopping.get(name) ?? -1) ?? []);
+        await Promise.allSettled(labels.map((label) => this.#post(label))); // the stops bind without them
         const paid = others.find((n) => n.paid);
         if (paid) throw new Lasting(`${otherSheet}, which it spells ${JSON.stringify(paid.name)}, and has paid rows`);
         return;
@@ -80,9 +81,14 @@ export class Naming {
       ensure(next.name !== last, "no node shows that another spelling of the payroll's name is stopped");
       last = next.name;
       this.#stopping.set(last, this.#stopping.get(last) ?? next.open);
-      const payment = await desk.sign(next.stop, signal);
-      await new Wait(desk.chain, { id: paymentID(desk.chain.genesis.chainID, payment), payment, want: "final" }, signal).round();
+      await this.#post(next.stop);
     }
+  }
+
+  async #post(unsigned: Unsigned): Promise<void> {
+    const { desk, signal } = this;
+    const payment = await desk.sign(unsigned, signal);
+    await new Wait(desk.chain, { id: paymentID(desk.chain.genesis.chainID, payment), payment, want: "final" }, signal).round();
   }
 
   /** Asks no node if the name has only one spelling. */
@@ -99,6 +105,10 @@ export class Naming {
         name,
         open,
         stop: series.stop(open, max(at.second, placed)),
+        labelOf: (round: number) => {
+          const { seal, stop, labelled, isForeign } = rounds[round] ?? {};
+          return stop && !seal && !labelled && !isForeign ? series.label(round, stop.second) : undefined;
+        },
         paid: [...records.values()].some(({ verdict }) => verdict === "paid"),
         began: [...records].reduce(
           (first, [key, { second }]) => (key !== conversionKey && second < first ? second : first),

@@ -139,7 +139,7 @@ export class Payrun {
   async #plan(): Promise<Sight> {
     const [{ chain, address }, { signal }] = [this.desk, this];
     const sight = await retry(signal, () => this.#look(true));
-    this.#sealing.begin(sight);
+    this.#sealing.begin(sight, this.#open());
     if (!this.#open().length) return sight;
     const { committed } = await sightAccount(chain, address, signal);
     const covered = await this.#cover(sight, committed);
@@ -211,7 +211,7 @@ export class Payrun {
   async #cover(sight: Sight, committed: Holding): Promise<Sight> {
     const due = this.#due();
     const needed = due.length
-      ? await checkDue(this.desk.chain, due, this.#sealing.begin(sight) + this.#otherStops, this.signal)
+      ? await checkDue(this.desk.chain, due, this.#sealing.begin(sight, this.#open()) + this.#otherStops, this.signal)
       : 0n;
     this.#needed = needed;
     if (needed <= committed.balance) return sight;

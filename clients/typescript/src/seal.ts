@@ -16,6 +16,8 @@ function hashOf(rows: Terms[]): bigint {
   return BigInt(`0x${digest(lines.sort().join("\n")).slice(0, 16)}`);
 }
 
+type OpenRow = { terms: Terms; attempt: Attempt };
+
 const openRound = ({ rounds }: Sight) => rounds.findIndex(({ stop }) => !stop);
 
 /** Records have only seconds, so a seal must enter in a later one than this of the round before. */
@@ -49,13 +51,13 @@ export class Sealing {
     return round?.sheet === this.#sheet;
   }
 
-  /** Picks the round, and returns how many seals and stops must enter first. */
-  begin(sight: Sight): number {
+  /** Picks the round, and returns how many seals and stops must be paid for first. */
+  begin(sight: Sight, rows: OpenRow[]): number {
     const [free, newest] = [sight.rounds.length - 1, sight.rounds.at(-2)];
     const isSealed = this.holds(newest);
     this.round = isSealed ? free - 1 : free;
     this.replaces = this.round > openRound(sight);
-    return this.round - openRound(sight) + (isSealed && this.lasts(this.since(sight), sight) ? 0 : 1);
+    return this.round - openRound(sight) + (!isSealed ? 1 : this.#hidesTry(sight, rows) ? 2 : 0);
   }
 
   /** Rows are signed from their seal's second, so none can enter once the ledger has forgotten that seal. */
@@ -64,7 +66,7 @@ export class Sealing {
   }
 
   /** Returns the payment that must enter next, or nothing once the rows may be signed. */
-  next(sight: Sight, rows: { terms: Terms; attempt: Attempt }[]): Unsigned | undefined {
+  next(sight: Sight, rows: OpenRow[]): Unsigned | undefined {
     const [open, since] = [openRound(sight), max(sight.at.second, this.series.placed)];
     while (this.round >= 0 && this.round < open) this.round = isCancelled(sight.rounds, this.round) ? -1 : this.round + 1;
     if (this.round < 0) return undefined;
@@ -76,14 +78,18 @@ export class Sealing {
     // A stop of the seal's own second would pass for a cancel.
     const after = max(since, seal.second + 1n);
     if (open < this.round) return this.series.stop(open, after);
-    const lasts = this.lasts(seal.second, sight);
-    const isRenewed = seal.second !== sight.rounds[this.round]?.seal?.second;
-    const firstTried = (terms: Terms) => sight.records.get(this.series.attempt(terms, this.round).order.key)?.second ?? 0n;
-    // A Go book with a waiver could see a renewed seal and not a row's earlier try, so that row needs a new round.
-    if (rows.some(({ terms, attempt }) => attempt.tries && (!lasts || (isRenewed && firstTried(terms) < seal.second)))) {
+    if (this.#hidesTry(sight, rows)) {
       this.round++;
       return this.next(sight, rows);
     }
-    return rows.length && !lasts ? this.series.seal(this.round, this.#sheet, after) : undefined;
+    return rows.length && !this.lasts(seal.second, sight) ? this.series.renewal(this.round, this.#sheet, after) : undefined;
+  }
+
+  /** A Go book with a waiver could see a renewed seal and not a row's earlier try, so that row needs a new round. */
+  #hidesTry(sight: Sight, rows: OpenRow[]): boolean {
+    const since = this.since(sight);
+    const [lasts, isRenewed] = [this.lasts(since, sight), since !== sight.rounds[this.round]?.seal?.second];
+    const firstTried = (terms: Terms) => sight.records.get(this.series.attempt(terms, this.round).order.key)?.second ?? 0n;
+    return rows.some(({ terms, attempt }) => attempt.tries && (!lasts || (isRenewed && firstTried(terms) < since)));
   }
 }

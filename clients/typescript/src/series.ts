@@ -1,7 +1,7 @@
 // What the ledger's table shows of a payroll. The names of its orders are the Go wallet's, so either can go on with the other's run.
 
 import { ensure, isTooLarge, Lasting } from "./errors.js";
-import { Identity, seriesHashOf, stopOf, type Terms } from "./identity.js";
+import { Identity, memoOf, seriesHashOf, stopOf, type Terms } from "./identity.js";
 import { conversionKey, needsConversion, numbers, type OrderKey, sentBy, sinceOf, stopKeyOf, type Unsigned } from "./kinds.js";
 import type { Node } from "./node.js";
 import type { Moment, Search } from "./search.js";
@@ -24,14 +24,19 @@ export interface Round {
   lastStop: OrderRecord | undefined;
   /** The first second in which any payroll sealed its series. */
   firstSealed: bigint | undefined;
+  /** Whose its stop is, if a label shows that. */
+  labelled: "own" | "foreign" | undefined;
   /** The hash of the sheet that has sealed a round which is not stopped, if a node shows that. */
   sheet?: bigint | undefined;
   /** Says that the stop is proven to be another payroll's, whose series has the same short hash. */
   isForeign?: boolean;
 }
 
+const ownBits = 1n << 25n;
 /** The top 24 bits of a seal's number. They show that a record is some payroll's seal, and the other bits show whose. */
-const sealMark = numbers - (1n << 25n);
+const sealMark = numbers - ownBits;
+/** The same for the label of a stop. */
+const labelMark = sealMark - ownBits;
 
 /** Reports whether only another payroll had sealed a round's series by some second. */
 const isNamesakes = (round: Round | undefined, second: bigint) =>
@@ -90,6 +95,16 @@ export class Series {
     return { ...plain, nonce: plain.nonce | sealMark, reference: sheet };
   }
 
+  /** No plan can know how often a seal will run out, so only the first costs a fee. */
+  renewal(round: number, sheet: bigint, since: bigint): Unsigned {
+    return memoOf(this.payer, this.#sealKey(round), sheet, since);
+  }
+
+  /** Shows whose stop has ended a round that has no seal. */
+  label(round: number, stopped: bigint): Unsigned {
+    return memoOf(this.payer, this.#sealKey(round) - ownBits, 0n, stopped + 1n);
+  }
+
   stop(round: number, since: bigint): Unsigned {
     const { key } = this.#order("seal", round);
     return stopOf(this.payer, this.#rounds[round] as Hex, key, since);
@@ -139,7 +154,8 @@ export class Series {
     for (const [i, round] of sight.rounds.entries()) {
       if (round.stop && isCancelled(sight.rounds, i)) {
         const stop = await this.#paymentOf(search, round.stop);
-        round.isForeign = stop ? stop.reference !== this.stop(i, 0n).reference : isNamesakes(round, round.stop.second);
+        const byRecords = round.labelled ? round.labelled === "foreign" : isNamesakes(round, round.stop.second);
+        round.isForeign = stop ? stop.reference !== this.stop(i, 0n).reference : byRecords;
       } else if (round.lastSeal && !round.stop) {
         round.sheet = (await this.#paymentOf(search, round.lastSeal))?.reference;
       }
@@ -173,24 +189,29 @@ export class Series {
       const conversion = view.find(conversionKey, this.placed);
       if (conversion.verdict !== "open") sight.records.set(conversionKey, conversion);
       const records = view.records(this.placed, first, last);
-      sealsAndStops.push(
-        ...records.filter(({ key, verdict }) => verdict === "stopped" || (verdict === "voided" && key % numbers >= sealMark)),
-      );
+      sealsAndStops.push(...records.filter(({ key, verdict }) => verdict === "stopped" || key % numbers >= labelMark));
       // A Go book with a waiver may have paid a key that had failed.
       for (const record of records.reverse())
         if (sight.records.get(record.key)?.verdict !== "paid") sight.records.set(record.key, record);
     };
     for (let round = 0; ; round++) {
-      const key = this.#order("seal", round).key | sealMark;
+      const key = this.#sealKey(round);
       sealsAndStops = [];
       await read(stopKeyOf(key), stopKeyOf(key) + numbers - 1n);
       const [seal, stop] = [sight?.records.get(key), sight?.records.get(stopKeyOf(key))];
       sealsAndStops.sort((a, b) => Number(a.second - b.second));
       const [lastSeal, lastStop] = [key, stopKeyOf(key)].map((key) => sealsAndStops.findLast((record) => record.key === key));
-      const firstSealed = sealsAndStops.find(({ verdict }) => verdict === "voided")?.second;
-      sight?.rounds.push({ seal, stop, lastSeal, lastStop, firstSealed });
+      const firstSealed = sealsAndStops.find(({ key, verdict }) => verdict === "voided" && key % numbers >= sealMark)?.second;
+      const hasLabel =
+        stop && !seal && sealsAndStops.some(({ key, since }) => (key & sealMark) === labelMark && since === stop.second + 1n);
+      const labelled = sight?.records.has(key - ownBits) ? "own" : hasLabel ? "foreign" : undefined;
+      sight?.rounds.push({ seal, stop, lastSeal, lastStop, firstSealed, labelled });
       if (!seal && !stop) return sight;
     }
+  }
+
+  #sealKey(round: number): OrderKey {
+    return this.#order("seal", round).key | sealMark;
   }
 
   #order(id: string, round: number): Identity {

@@ -329,6 +329,12 @@ func (e employer) doubtsAPaymentByHand() {
 
 // paysANamesake pays a payroll from Go, and returns another name whose series has the same 20 bits.
 func (e employer) paysANamesake() (paid client.Payroll, naming string) {
+	paid, naming = e.namesakes()
+	must.Get(e.net.Client().Wallet(e.key).PayMany(e.net.Context, paid, client.Final))
+	return paid, naming
+}
+
+func (e employer) namesakes() (paid client.Payroll, naming string) {
 	named, paid := map[uint32]string{}, e.sheet(10)
 	var series uint32
 	for paid.Name = ""; paid.Name == ""; {
@@ -336,7 +342,6 @@ func (e employer) paysANamesake() (paid client.Payroll, naming string) {
 		series = chain.Order{Payer: e.key.Public(), Series: name, Placed: uint64(e.placed.Unix())}.Key().Series
 		paid.Name, named[series] = named[series], name
 	}
-	must.Get(e.net.Client().Wallet(e.key).PayMany(e.net.Context, paid, client.Final))
 	return paid, "name: " + text(named[series])
 }
 

@@ -15,12 +15,14 @@ import (
 
 func TestAPayrollAfterOthers(t *testing.T) {
 	t.Parallel()
-	employ(t, employer.followsAPrunedNamesake, employer.doesWithoutANode, employer.needsTheNodeWithALikeOrder, employer.hasNoRows,
+	employ(t, employer.followsAPrunedNamesake, employer.followsOneThatNeverBegan, employer.doesWithoutANode, employer.needsTheNodeWithALikeOrder, employer.hasNoRows,
 		employer.doubtsAPrunedOrderOfItsBook, employer.doubtsAnOpenOrderOfItsBook, employer.countsItsPayrolls, employer.losesItsBalanceBeforeTheSeal, employer.needsANodeThatItLeftOut)
 }
 
-func (e employer) followsAPrunedNamesake() {
-	other, naming := e.paysANamesake()
+func (e employer) followsAPrunedNamesake()   { e.followsThePrunedCancelOf(e.paysANamesake()) }
+func (e employer) followsOneThatNeverBegan() { e.followsThePrunedCancelOf(e.namesakes()) }
+
+func (e employer) followsThePrunedCancelOf(other client.Payroll, naming string) {
 	must.Get(e.net.Client().Wallet(e.key).CancelPayroll(e.net.Context, other.Name, e.placed))
 	forgotten := fmt.Sprintf(`((real) => globalThis.fetch = async (url, how) => {
 		const answer = await real(url, how);
@@ -55,7 +57,7 @@ func TestASealThatTheLedgerHasForgottenIsRenewed(t *testing.T) {
 		e.want(e.until(held, "10")+".catch((error) => error.name)", "Unsettled")
 		e.crowdsOut(70)
 		e.want(e.call("", toBob("10")), "paid")
-		e.hasSpent(13)
+		e.hasSpent(12)
 
 		wallet, payroll, cut := net.Client().Wallet(e.key), e.sheet(20), errors.New("cut short")
 		payroll.Name, payroll.Sending = "b", func([]client.PayrollOutcome) error { return cut }
@@ -65,7 +67,7 @@ func TestASealThatTheLedgerHasForgottenIsRenewed(t *testing.T) {
 		e.crowdsOut(70)
 		payroll.Sending = nil
 		must.Get(wallet.PayMany(net.Context, payroll, client.Final))
-		e.hasSpent(13 + 23)
+		e.hasSpent(12 + 22)
 	})
 }
 
