@@ -146,11 +146,12 @@ func (a *audit) stateAfter(id spec.Hash) *spec.Ledger {
 		a.states[id] = a.move(state, batch)
 		return a.states[id]
 	}
+	yields := spec.Yields{}
 	for _, result := range batch.Payments {
 		if result.Digest(a.chain) != result.ID || a.sent[result.ID] != result.Payment && !spec.Verify(result.From, result.ID, result.Signature) {
 			a.violate(Ledger, "batch %v holds payment %v, which its sender did not sign", id, result.ID)
 		}
-		switch want, err := state.Apply(&a.Genesis, result.Payment, time/1000); {
+		switch want, err := state.Apply(&a.Genesis, result, time/1000, yields); {
 		case errors.Is(err, spec.ErrNonceUsed) || errors.Is(err, spec.ErrOrderOver):
 			a.violate(AtMostOnce, "batch %v holds payment %v, but %v", id, result.ID, err)
 		case err != nil:
@@ -158,6 +159,9 @@ func (a *audit) stateAfter(id spec.Hash) *spec.Ledger {
 		case want.Paid != result.Paid || want.Opened != result.Opened:
 			a.violate(Ledger, "batch %v says paid=%t of payment %v, and the audit's ledger says otherwise", id, result.Paid, result.ID)
 		}
+	}
+	for sender := range yields {
+		a.violate(Ledger, "batch %v says paid=false of a payment that %v could spare the money for", id, sender)
 	}
 	state.Table.EndBatch(state.Rules(&a.Genesis).OrderTable)
 	a.states[id] = state

@@ -31,8 +31,14 @@ func (l *Ledger) Clone() *Ledger {
 	return &Ledger{slices.Clip(l.Order), maps.Clone(l.Accounts), l.Table, l.Supply, l.amended}
 }
 
-// Apply executes p in a batch of some second, and returns its result, with no ID. An error means that no batch may hold it here.
-func (l *Ledger) Apply(g *Genesis, p Payment, second uint64) (result Result, err error) {
+// Yields has the least cost of each sender's covered payments that have failed in a batch. A later payment
+// of that sender's must pay and leave less, so a valid batch ends with none.
+type Yields map[Hash]uint64
+
+// Apply executes a payment in a batch of some second, and returns its result, with no ID. An error means that no batch may hold it here.
+// It believes a claim that a covered payment failed, and notes that in yields.
+func (l *Ledger) Apply(g *Genesis, claimed Result, second uint64, yields Yields) (result Result, err error) {
+	p := claimed.Payment
 	from, ok := l.Accounts[p.From]
 	switch {
 	case !ok:
@@ -56,9 +62,16 @@ func (l *Ledger) Apply(g *Genesis, p Payment, second uint64) (result Result, err
 	_, known := l.Accounts[p.To]
 	result = Result{Payment: p, Paid: true, Opened: !known && rules.OpeningFee > 0}
 	fee := rules.Charge(result)
-	if from.Balance >= fee && from.Balance-fee >= p.Amount {
-		from.Balance -= p.Amount + fee
+	covered := from.Balance >= fee && from.Balance-fee >= p.Amount
+	least, yielded := yields[p.From]
+	if covered && claimed.Paid {
+		if from.Balance -= p.Amount + fee; from.Balance < least {
+			delete(yields, p.From)
+		}
 	} else {
+		if covered && (!yielded || p.Amount+fee < least) {
+			yields[p.From] = p.Amount + fee
+		}
 		result = Result{Payment: p}
 	}
 	l.Accounts[p.From] = from

@@ -15,7 +15,7 @@ func TestAChangeOfRulesHasTheChainsHashAndItsFees(t *testing.T) {
 		t.Errorf("its hash is %s", got)
 	}
 	for nonce, want := range []uint64{105, 110, 110} {
-		if _, err := l.Apply(g, Payment{From: payer, To: Hash{3}, Nonce: uint64(nonce)}, 2); err != nil || l.Accounts[collector].Balance != want {
+		if _, err := l.Apply(g, Result{Payment: Payment{From: payer, To: Hash{3}, Nonce: uint64(nonce)}, Paid: true}, 2, Yields{}); err != nil || l.Accounts[collector].Balance != want {
 			t.Errorf("after payment %d the fees are %d, want %d: %v", nonce, l.Accounts[collector].Balance, want, err)
 		}
 	}

@@ -28,8 +28,10 @@ const (
 	PackedArchiveIndex Protocol = 6
 	// NoVoidsMark lets a signing record say that its node holds no void.
 	NoVoidsMark Protocol = 6
+	// Yielding lets a covered payment fail, if a later one of its sender's in the batch needs the money.
+	Yielding Protocol = 7
 
-	newest Protocol = 6
+	newest Protocol = 7
 )
 
 // ahead lets the linker make a stand-in for the next release, to rehearse an upgrade with.
@@ -41,17 +43,22 @@ var spoken = newest + Protocol(must.Get(strconv.ParseUint(ahead, 10, 8)))
 func Newest() Protocol { return spoken }
 
 // Oldest returns the earliest version of a build whose latest is p.
-func (p Protocol) Oldest() Protocol { return max(p-1, FirstProtocol) }
+func (p Protocol) Oldest() Protocol {
+	if p <= newest {
+		return FirstProtocol // released homes are on it, and must open
+	}
+	return p - 1
+}
 
 // Name is what TLS calls the version on one kind of link.
 func (p Protocol) Name(link string) string { return fmt.Sprintf("%s/%d", link, p) }
 
 // Offers names the versions that a build whose latest is p speaks, the latest first.
-func (p Protocol) Offers(link string) []string {
-	if before := p.Oldest(); before < p {
-		return []string{p.Name(link), before.Name(link)}
+func (p Protocol) Offers(link string) (names []string) {
+	for version := p; version >= p.Oldest(); version-- {
+		names = append(names, version.Name(link))
 	}
-	return []string{p.Name(link)}
+	return names
 }
 
 // CheckReaches returns an error if a build whose latest is p no longer has the version that is on.

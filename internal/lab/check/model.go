@@ -35,6 +35,7 @@ type model struct {
 	stops  map[rules.OrderID]uint64
 	seeds  [2]maphash.Seed
 	books  books
+	yields rules.Yields
 }
 
 // An orderMark stands for an order, of which a long run has hundreds of millions. Were two to share one, the check would fail, not pass.
@@ -50,7 +51,7 @@ func newModel(found *violations, r *load.Record, first chain.LedgerRules, openin
 		orders: map[orderMark]bool{}, stops: map[rules.OrderID]uint64{}, byIndex: make([]*chain.Account, r.Plan.Wallets),
 		wallets: sync.OnceValue(r.Plan.WalletTest), seeds: [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}}
 	m.openedWithOthers, m.trusted = func() bool { return false }, map[chain.Key]bool{}
-	m.books = readBooks(found, r.Anchor)
+	m.books, m.yields = readBooks(found, r.Anchor), rules.Yields{}
 	m.feeAccount = &chain.Account{} // a test chain's first is none of its wallets
 	m.accounts[first.FeeAccount] = m.feeAccount
 	return m
@@ -112,6 +113,10 @@ func (m *model) applyAll(batch *load.Contents) {
 		parties := batch.Parties[i]
 		m.execute(entry, m.wallet(parties.Sender, &entry.Payment.From), true, func() *chain.Account { return m.wallet(parties.Payee, &entry.Payment.To) })
 	}
+	for sender, costs := range m.yields {
+		m.add(Ledger, "batch %s has paid=false for a payment that costs %d, but its sender %s could spare that", batch.ID, costs[0], sender)
+	}
+	clear(m.yields)
 }
 
 func (m *model) amend(batch *load.Contents) {
@@ -177,7 +182,7 @@ func (m *model) execute(entry *api.Entry, sender *chain.Account, fromLoad bool, 
 		_, payeeExists = m.account(p.To, fromLoad)
 	}
 	fee, _ := rules.Fee(m.rules, payeeExists)
-	pays := rules.Charge(sender, p, fee)
+	pays := m.yields.Charge(sender, p, fee, entry.Paid)
 	if pays != entry.Paid {
 		m.add(Ledger, "payment %s of %d has paid=%t, but its sender held %d", entry.ID, p.Amount, entry.Paid, before.Balance)
 	}

@@ -2,7 +2,11 @@
 // rigs that judge the nodes. It shares no logic with the nodes, so that a mistake of theirs is not repeated here.
 package rules
 
-import "harbor.example/kestrel/chain"
+import (
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
 
 // Charge uses a payment's nonce or counts its order, and takes its amount and the fee if the sender has both.
 // It reports whether the payment paid. The caller then credits the payee and the fee account.
@@ -16,6 +20,26 @@ func Charge(sender *chain.Account, p *chain.Payment, fee uint64) (paid bool) {
 		return false
 	}
 	sender.Balance -= p.Amount + fee
+	return true
+}
+
+// Yields are the costs of each sender's payments that a batch fails though they are covered. A valid batch leaves none.
+type Yields map[chain.Key][]uint64
+
+// Charge is the function of that name, for a payment whose batch says whether it paid. A covered payment may fail
+// if a later one of its sender's pays in the batch, and leaves less than the first would have cost.
+func (y Yields) Charge(sender *chain.Account, p *chain.Payment, fee uint64, saysPaid bool) (paid bool) {
+	before := sender.Balance
+	if !Charge(sender, p, fee) {
+		return false
+	}
+	if !saysPaid {
+		y[p.From], sender.Balance = append(y[p.From], p.Amount+fee), before
+		return false
+	}
+	if costs, waits := y[p.From]; waits && sender.Balance < slices.Min(costs) {
+		delete(y, p.From)
+	}
 	return true
 }
 

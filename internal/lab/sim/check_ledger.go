@@ -52,8 +52,12 @@ func (m *model) batch(id chain.Hash) *batchState {
 			m.move(state, i)
 		}
 	} else {
+		yields := rules.Yields{}
 		for i := range body.Len() {
-			m.apply(state, i)
+			m.apply(state, i, yields)
+		}
+		if len(yields) > 0 {
+			m.w.fail("batches are valid", "batch %d fails a payment whose sender could spare the money", body.Header.Seq)
 		}
 	}
 	state.orders.EndBatch()
@@ -89,7 +93,7 @@ func (m *model) findBody(id chain.Hash) *chain.Batch {
 	return nil
 }
 
-func (m *model) apply(state *batchState, index int) {
+func (m *model) apply(state *batchState, index int, yields rules.Yields) {
 	entry := state.body.Payment(index)
 	pay := m.w.wallets.byID[entry.ID(m.w.chainID)]
 	if pay == nil || pay.Payment != entry {
@@ -107,7 +111,7 @@ func (m *model) apply(state *batchState, index int) {
 	next, second := sender.Nonce, state.header.Time.Seconds()
 	_, isOrder := rules.ReadOrder(&pay.Payment)
 	refusal := state.orders.Refusal(sender, &pay.Payment, second)
-	paid := rules.Charge(&sender, &pay.Payment, fee)
+	paid := yields.Charge(&sender, &pay.Payment, fee, state.body.Paid(index))
 	switch {
 	case !exists || (!isOrder && pay.Nonce != next):
 		m.w.fail(checkAppliedOnce, "payment %s has nonce %d, and its sender's next is %d", short(pay.id), pay.Nonce, next)

@@ -48,6 +48,29 @@ func TestADepositThatAResetDiscardsComesBackBeforeThePaymentThatSpentIt(t *testi
 	playDiscardedDeposits(t, func(*world) {})
 }
 
+func TestAPaymentThatHadFailedTakesNoLaterDepositAfterAReset(t *testing.T) {
+	t.Parallel()
+	playWithEscrow(t, 3, func(p *plan) { p.spares = 4; noWallets(p) }, func(w *world, _ *anchorGroup) {
+		w.wallets.stopped = true
+		release := w.holdProofs()
+		w.commitBlocks(2)
+		each(w.nodes[4:], (*node).kill)
+		w.commitDeposit(0, 1)
+		w.commitWithdrawal(0, 500, 0)
+		w.commitDeposit(0, 1000)
+		pay := w.commitWithdrawal(0, 900, 1)
+		w.commitBlocks(1)
+		old := w.resetWithoutHolders(func() {})
+		release()
+		w.within(anchoringLimit, "a fresh batch anchors", w.freshBatchIsAnchored)
+		w.expect(!w.hasCommitted(pay), "the withdrawal was carried")
+		each(old, (*node).start)
+		w.within(anchoringLimit, "the withdrawal is back", func() bool { return w.hasCommitted(pay) })
+		at, _ := pay.placeIn(w.model.batch(w.model.head().Tip.ID))
+		w.expect(at.paid(), "the withdrawal that had paid has failed")
+	})
+}
+
 // Honest proposers put the deposits first anyway, so their turns are lost until the liar has had its own.
 func TestNoProposerPassesTheDepositsThatAResetDiscarded(t *testing.T) {
 	t.Parallel()

@@ -8,8 +8,9 @@ import (
 
 // A Change is what one batch does to the ledger. It never changes once made.
 type Change struct {
-	deltas []delta // by rising index
-	opened []chain.Key
+	deltas  []delta // by rising index
+	opened  []chain.Key
+	yielded []chain.Payment
 	// These are the tables before and after it. Both are nil if the batch has no orders.
 	ordersBefore, orders *OrderTable
 	// copiedRecords counts those of the span that it extended, which the next batch may copy again.
@@ -20,7 +21,7 @@ type Change struct {
 
 // Bytes returns about how much memory the change holds.
 func (c *Change) Bytes() int {
-	return 128 + 16*cap(c.deltas) + 32*cap(c.opened) + recordBytes*c.copiedRecords
+	return 128 + 16*cap(c.deltas) + 32*cap(c.opened) + chain.PaymentSize*cap(c.yielded) + recordBytes*c.copiedRecords
 }
 
 // Apply makes a change that was worked out on the same accounts. If the change

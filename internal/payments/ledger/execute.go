@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"math/bits"
@@ -37,6 +38,7 @@ func (s *State) Execute(batch *chain.Batch) (*Change, error) {
 		return s.Move(batch)
 	}
 	e := s.Begin(batch.Header.Time)
+	e.yields.asked = func(i int, _ *chain.Payment) bool { return !batch.Paid(i) }
 	var err error
 	e.enterAll(s.sightBatch(batch), make([]Portion, 1), func(_, i int, result chain.Result, refusal string) bool {
 		if refusal != "" {
@@ -46,6 +48,9 @@ func (s *State) Execute(batch *chain.Batch) (*Change, error) {
 		}
 		return err == nil
 	})
+	if err == nil && !e.IsExcused() {
+		err = errors.New("a covered payment claims to have failed, and no later one of its sender's needed the money")
+	}
 	if err != nil {
 		e.Abandon()
 		return nil, err
@@ -65,7 +70,8 @@ type Execution struct {
 	opened    []chain.Key
 	feeIndex  int
 	// fees is what the fee account has gained and own does not yet show.
-	fees uint64
+	fees   uint64
+	yields yields
 }
 
 // Begin starts a batch dated at, which follows the state.
@@ -115,7 +121,7 @@ func (e *Execution) enterAll(stretches iter.Seq[*stretch], portions []Portion, r
 // which may differ from the time that it began with if all that entered are Timely at both.
 func (e *Execution) End(at chain.Time) *Change {
 	e.creditFees()
-	change := &Change{opened: e.opened}
+	change := &Change{opened: e.opened, yielded: e.yields.made}
 	if e.orders.fresh == nil {
 		change.deltas = e.own.drain()
 		return change
@@ -167,6 +173,9 @@ func (e *Execution) enter(w *sighting, i int, ration *Ration) (result chain.Resu
 	pays := overflow == 0 && account.Balance >= cost && (to != absent || e.size < mostOpened)
 	if !ration.Admits(pays, to == absent) {
 		return chain.Failed, "it is beyond its source's ration"
+	}
+	if pays && e.yields.asked != nil {
+		pays = !e.yields.takes(w.first+i, p, account.Balance, cost)
 	}
 	sender := e.own.touch(uint32(from))
 	sender.nonce++

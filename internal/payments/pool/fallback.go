@@ -1,21 +1,33 @@
 package pool
 
 import (
-	"slices"
+	"math"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 // Select returns up to limit owed payments for a batch on the present head, and then up to most from some checked lots.
-func (p *Pool) Select(now chain.Time, limit, most int, ration ledger.Ration, lots []ledger.Lot) (owed, others []chain.Payment) {
+// The owed ones that yield must fail though they are covered, and it passes the limit to reach those that they yield to.
+func (p *Pool) Select(now chain.Time, limit, most int, ration ledger.Ration, lots []ledger.Lot) (owed, others []chain.Payment, yields Failures) {
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
-	lineup := p.owedFirst(now, limit)
+	var lineup *Lineup
+	if p.owed.replays() {
+		line := p.lineUpOwed(now, math.MaxInt)
+		var count int
+		count, yields = line.replay().cut(limit)
+		if count < len(line.picked) {
+			return line.Take()[:count], nil, yields
+		}
+		lineup = line.Lineup
+	} else {
+		lineup = p.owedFirst(now, limit)
+	}
 	owed = lineup.Take()
 	lineup.limit, lineup.ration = len(owed)+most, &ration
 	lineup.Add(lots...)
-	return owed, lineup.Take()
+	return owed, lineup.Take(), yields
 }
 
 // settles reports that a payment can no longer enter a batch.
@@ -25,7 +37,7 @@ func (its prospect) settles(now chain.Time, payment *chain.Payment) bool {
 
 // CompareWithOwed reports whether a batch on the present head wrongs an owed payment, by taking
 // its nonce or order, by passing it with a stop, by failing it ahead of its money, or by giving that money
-// to one that had failed. It also reports whether the batch holds any payment that is not owed, or not yet.
+// to a new order or to one that had failed. It also reports whether the batch holds any payment that is not owed, or not yet.
 func (p *Pool) CompareWithOwed(batch *chain.Batch) (wrongs, others bool) {
 	if p.Owed() == 0 && !p.owed.shelved.any() && !p.reserved.Load().touches(batch) && !p.reservedEarly.Load().touches(batch) {
 		return false, batch.Len() > 0 // blocked payments can last an hour, and must cost a busy chain little
@@ -49,42 +61,8 @@ func (p *Pool) CompareWithOwed(batch *chain.Batch) (wrongs, others bool) {
 			wrongs = wrongs || p.reserved.Load().short[slotOf(new(batch.Payment(i)))]
 		}
 	}
-	revives, robs := p.revivesFailure(batch)
+	revives, robs := p.spendsOutOfTurn(batch, owed)
 	return wrongs || robs || p.passesBlocked(batch) || p.passesOwed(batch) || (failed > 0 && p.failsAheadOfItsMoney(batch, failed)), others || revives
-}
-
-// revivesFailure reports that a payment which had failed pays in a batch, where Select would not have had it pay.
-// It robs if that leaves out or fails another of its sender's, which had paid. Otherwise it can harm only unread orphans.
-func (p *Pool) revivesFailure(batch *chain.Batch) (revives, robs bool) {
-	p.owedMu.Lock()
-	defer p.owedMu.Unlock()
-	line := p.owed.line
-	if line == nil || len(line.failed) == 0 {
-		return false, false
-	}
-	inLine, indexes := 0, indexesBySlot(batch)
-	for inLine < min(batch.Len(), len(line.picked)) && batch.Payment(inLine) == *line.picked[inLine] {
-		inLine++
-	}
-	paidAt := func(payment *chain.Payment) (int, bool) {
-		i, included := indexes[slotOf(payment)]
-		return i, included && batch.Paid(i) && sameID(batch.Payment(i), payment)
-	}
-	senders := map[chain.Key]bool{}
-	for payment := range line.failed {
-		if i, paid := paidAt(payment); paid && i >= inLine && !line.revived[payment] {
-			senders[payment.From] = true
-		}
-	}
-	isRobbed := func(payment *chain.Payment) bool {
-		if !senders[payment.From] || line.failed[payment] || payment.ExpiredAt(batch.Header.Time) {
-			return false
-		}
-		_, paid := paidAt(payment)
-		return !paid
-	}
-	return len(senders) > 0, slices.ContainsFunc(line.picked, isRobbed) ||
-		slices.ContainsFunc(line.blocked, func(payment *chain.Payment) bool { return line.withheld[payment] && isRobbed(payment) })
 }
 
 // failsAheadOfItsMoney reports that one of so many owed payments fails in a batch, and that one which
@@ -191,7 +169,7 @@ func (o *owed) sharedStart(batch *chain.Batch) (same int) {
 func (p *Pool) beginsOwed(batch *chain.Batch) bool {
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
-	begins := p.owed.sharedStart(batch) == batch.Len()
+	begins := !p.owed.replays() && p.owed.sharedStart(batch) == batch.Len()
 	if begins {
 		p.owed.leading = batch.Header
 	}

@@ -64,8 +64,8 @@ func TestOwedPaymentsAreSelectedByNonceWhateverOrderTheyCameIn(t *testing.T) {
 		for _, i := range order {
 			r.Reinclude(0, want[i:i+1])
 		}
-		got, _ := r.Select(0, 10, 0, usualRation, nil)
-		two, _ := r.Select(0, 2, 0, usualRation, nil)
+		got, _, _ := r.Select(0, 10, 0, usualRation, nil)
+		two, _, _ := r.Select(0, 2, 0, usualRation, nil)
 		if !slices.Equal(got, want) || r.Owed() != len(want) || len(two) != 2 {
 			t.Errorf("from order %v it selects %d, and owes %d", order, len(got), r.Owed())
 		}
@@ -76,7 +76,7 @@ func TestOwedPaymentsWinTheirNoncesAndOthersFollowThem(t *testing.T) {
 	r := newRig(t, roomy)
 	r.Reinclude(0, run(1, 0, 2))
 	offered := []chain.Payment{pay(1, 3), rival(pay(1, 1)), pay(2, 1), pay(1, 2)}
-	owed, others := r.Select(0, 10, 10, usualRation, []ledger.Lot{{Payments: offered}})
+	owed, others, _ := r.Select(0, 10, 10, usualRation, []ledger.Lot{{Payments: offered}})
 	expect(t, owed, run(1, 0, 2)...)
 	expect(t, others, run(1, 2, 2)...)
 }
@@ -87,7 +87,7 @@ func TestAnOwedPaymentMayComeFromAnAccountThatAnEarlierOneOpens(t *testing.T) {
 	opening := pay(1, 0)
 	opening.To = key(2)
 	r.Reinclude(0, []chain.Payment{opening, pay(2, 0)})
-	owed, _ := r.Select(0, 10, 0, usualRation, nil)
+	owed, _, _ := r.Select(0, 10, 0, usualRation, nil)
 	expect(t, owed, opening, pay(2, 0))
 }
 

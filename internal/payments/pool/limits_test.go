@@ -16,7 +16,7 @@ func TestNeitherARunNorAnOrderTakesWhatTheLedgerWouldFindUntimely(t *testing.T) 
 	payments := []chain.Payment{expired, distant, pay(1, 1), pay(2, 0)}
 	r.hand(0, payments...)
 	expect(t, r.cut(20_000, 10), pay(2, 0))
-	_, offered := r.Select(20_000, 10, 10, usualRation, []ledger.Lot{{Payments: payments}})
+	_, offered, _ := r.Select(20_000, 10, 10, usualRation, []ledger.Lot{{Payments: payments}})
 	expect(t, offered, pay(2, 0))
 }
 
@@ -52,7 +52,7 @@ func TestTheFallbackIsNeitherRationedNorPausedButSkipsSendersWithNoAccount(t *te
 	r.balances[key(1)], r.closed[key(4)] = 0, true
 	r.Pause(true)
 	r.Reinclude(0, append(run(4, 0, 1), owed...))
-	got, _ := r.Select(0, 1000, 0, usualRation, nil)
+	got, _, _ := r.Select(0, 1000, 0, usualRation, nil)
 	expect(t, got, owed...)
 }
 

@@ -232,8 +232,8 @@ func (p *Pool) whyOrder(now chain.Time, payment *chain.Payment) chain.Reason {
 	if isMovable(payment) && !account.TakesOrders() {
 		return chain.ReasonNeedsConversion
 	}
-	if !account.Converted() && p.rivalsOwed(payment) {
-		if payment.EndsNoncesAt() == account.Nonce && p.isGap(payment, now) {
+	if p.rivalsOwed(payment) {
+		if !account.Converted() && payment.EndsNoncesAt() == account.Nonce && p.isGap(payment, now) {
 			return chain.ReasonRevokedGap
 		}
 		return chain.ReasonRevokedFirst

@@ -271,7 +271,7 @@ func TestNothingPassesWhatTheFallbackOwes(t *testing.T) {
 			t.Errorf("%s passed what is owed", name)
 		}
 		must.Do(r.Store.MoveTo(r.Head().Tip))
-		owed, others := pool.Select(r.Now, roomy, roomy, usualRation, []ledger.Lot{r.lot(c.rivals...), r.lot(r.Pay(6, 1, 5, 0))})
+		owed, others, _ := pool.Select(r.Now, roomy, roomy, usualRation, []ledger.Lot{r.lot(c.rivals...), r.lot(r.Pay(6, 1, 5, 0))})
 		expect(t, owed, c.owed...)
 		// Another's payment in front takes the comparison off its short cut.
 		for _, honest := range []list{append(owed, others...), slices.Concat(list{r.Pay(7, 1, 5, 0)}, owed, others), owed[:1]} {

@@ -60,10 +60,13 @@ type owed struct {
 	shelved shelved
 	// solvent has the payers that may spend more than they had, on an order that had failed or on an opening fee.
 	solvent map[chain.Key]bool
+	// freed are the nonce payments and conversions that had failed, and are no longer withheld for that.
+	freed Failures
 	// These are read without a lock.
-	closed  atomic.Int64
-	allRead atomic.Bool
-	listed  atomic.Pointer[listedOrphans]
+	closed   atomic.Int64
+	allRead  atomic.Bool
+	mayYield atomic.Bool
+	listed   atomic.Pointer[listedOrphans]
 }
 
 type owedOrphan struct {
@@ -180,6 +183,9 @@ func (p *Pool) pruneOwed(now chain.Time) {
 	if p.owed.line != nil && p.owed.allRead.Load() && p.owed.line.addSolvent(p.owed.solvent) {
 		p.oweAfresh(now, p.owed.orphans)
 	}
+	if p.freeFailures(now) {
+		p.oweAfresh(now, p.owed.orphans)
+	}
 	p.owed.closed.Add(int64(before - p.owed.count))
 	p.listOwed(now)
 }
@@ -226,7 +232,7 @@ func (o *owed) passLeading(head chain.BatchRef) bool {
 	if taken == 0 || o.leading.Ref() != head || o.leading.ParentRef() != line.head {
 		return false
 	}
-	if line.purses.noted+len(line.withheld) > 0 || line.accounts.Len() > sendersKept*(o.count-taken) {
+	if line.purses.noted+len(line.withheld)+len(o.freed) > 0 || line.accounts.Len() > sendersKept*(o.count-taken) {
 		return false // an opening may have failed, or the line is mostly of senders that have left it
 	}
 	rest, left := o.orphans, taken
@@ -265,7 +271,7 @@ func (p *Pool) owe(now chain.Time, orphan Orphan) {
 
 // listOwed publishes what is read without a lock.
 func (p *Pool) listOwed(now chain.Time) {
-	listed, ready, reordered := &listedOrphans{byID: make(map[chain.Hash]ledger.Lot, len(p.owed.orphans))}, 0, false
+	listed, ready, reordered := &listedOrphans{byID: make(map[chain.Hash]ledger.Lot, len(p.owed.orphans))}, 0, p.owed.replays()
 	for _, orphan := range p.owed.orphans {
 		listed.byID[orphan.ID], ready, reordered = orphan.Lot, ready+orphan.ready, reordered || orphan.reordered || (orphan.withholds && orphan.ready > 0)
 		if orphan.ready > 0 && !reordered {

@@ -36,7 +36,7 @@ func TestALineThatIsKeptOwesWhatAFreshOneDoes(t *testing.T) {
 				fresh.Pool.Reinclude(0, orphan)
 				keeping.Reinclude(0, orphan)
 			}
-			payments, _ := fresh.Select(0, 3+dice.IntN(4), 0, usualRation, nil)
+			payments, _, _ := fresh.Select(0, 3+dice.IntN(4), 0, usualRation, nil)
 			var body []byte
 			for i := range payments {
 				body = chain.AppendEntry(body, &payments[i], chain.Paid)

@@ -46,6 +46,9 @@ func (p *Pool) newOwedLine(now chain.Time, limit int) *owedLine {
 		withheld: map[*chain.Payment]bool{}, firstOrders: map[*chain.Payment]bool{},
 	}
 	line.ration = nil
+	if p.owed.replays() {
+		line.purses.failing = line.failed
+	}
 	return line
 }
 
@@ -82,19 +85,25 @@ func (l *owedLine) extend(orphan *Orphan, prospects []prospect) (added extension
 
 // withholds reports that a payment, or one of its sender's, might not end as it did, and that waiting may mend that.
 func (l *owedLine) withholds(payment *chain.Payment, its prospect, seq uint64) bool {
-	from, urgent := payment.From, payment.ExpiredAt(l.at.Add(lastCall))
+	from, urgent := payment.From, l.isUrgent(payment)
 	// The next nonce is behind nothing, though another fork's later nonces may come first in the line.
 	stuck := !urgent && l.isStuck(from, seq) && (isMovable(payment) || slotOf(payment).nonce != l.accountOf(from, its).Nonce)
 	switch {
 	case stuck && isMovable(payment):
 		return true
+	case l.failed[payment] && !isMovable(payment):
+		return l.pool.owed.mayYield.Load() && !l.pool.owed.freed[payment.Signature] && (l.pool.owed.replays() || l.covers(payment))
 	case l.failed[payment]:
-		return isMovable(payment) && !l.pool.owed.solvent[from] && (!urgent || !isCancel(payment)) && l.covers(payment)
+		return !l.pool.owed.solvent[from] && (!urgent || !isCancel(payment)) && l.covers(payment)
 	case l.isUnpaid(from, seq) && (stuck || l.needsUnpaid(payment, seq)):
 		return true
 	}
 	takesOpeningFee := l.purses.rules.OpeningFee > 0 && l.isUnpaid(payment.To, seq) && !l.purses.after(l.picked).exists(payment.To)
 	return takesOpeningFee && !l.pool.owed.solvent[from] && (!urgent || !l.covers(payment))
+}
+
+func (l *owedLine) isUrgent(payment *chain.Payment) bool {
+	return payment.ExpiredAt(l.at.Add(lastCall))
 }
 
 // isMovable reports that the ledger gives a payment no place among its sender's.
@@ -163,6 +172,9 @@ func (l *owedLine) barredBy(payment *chain.Payment) []clash {
 		return []clash{{from: payment.From, class: byOrders}}
 	}
 	_, against := clashesOf(payment)
+	if l.withheld[payment] && l.funds(payment) { // its payer's money is spoken for
+		against = append(against, clash{from: payment.From, class: byOrders})
+	}
 	return slices.DeleteFunc(against, func(group clash) bool { return group.class == byNonces && !l.firstOrders[payment] })
 }
 
@@ -193,13 +205,17 @@ func (l *owedLine) addSolvent(payers map[chain.Key]bool) bool {
 
 // owedFirst starts a lineup on the present head with the owed payments. It needs owedMu.
 func (p *Pool) owedFirst(now chain.Time, limit int) *Lineup {
-	line := p.newOwedLine(now, limit)
 	if p.owed.rests(now) {
-		return line.Lineup
+		return p.newOwedLine(now, limit).Lineup
 	}
+	return p.lineUpOwed(now, limit).Lineup
+}
+
+func (p *Pool) lineUpOwed(now chain.Time, limit int) *owedLine {
+	line := p.newOwedLine(now, limit)
 	for i := 0; i < len(p.owed.orphans) && !line.Full(); i++ {
 		orphan := &p.owed.orphans[i].Orphan
 		line.extend(orphan, p.prospects(orphan.Lot))
 	}
-	return line.Lineup
+	return line
 }

@@ -14,7 +14,7 @@ import (
 
 // selected returns what a proposer would take, if it were also offered some payments.
 func (r *orderRig) selected(offered ...chain.Payment) []chain.Payment {
-	owed, others := r.pool.Select(r.Now, roomy, roomy, usualRation, []ledger.Lot{r.lot(offered...)})
+	owed, others, _ := r.pool.Select(r.Now, roomy, roomy, usualRation, []ledger.Lot{r.lot(offered...)})
 	return append(owed, others...)
 }
 
@@ -109,13 +109,6 @@ func (r *orderRig) expectOpenFailure(batch []chain.Payment, hadPaid chain.Paymen
 		wrong = errors.New("a revoked payment that had paid has failed")
 	}
 	openbug.Expect(r.t, wrong)
-}
-
-func TestOpenANoncePaymentThatHadFailedTakesALaterDeposit(t *testing.T) {
-	r := newOrderRig(t, roomy)
-	failed, paid := r.Pay(0, 1, historytest.Balance/2, 0), r.Pay(0, 2, historytest.Balance/10*9, 1)
-	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(failed, paid), Failed: Failures{failed.Signature: true}})
-	r.expectOpenFailure(r.selected(), paid)
 }
 
 func TestNoProposerPutsAnOrderThatHadFailedFirst(t *testing.T) {
@@ -288,11 +281,40 @@ func TestAFirstOrderNamesAGapAtNonce0(t *testing.T) {
 	}
 }
 
-func TestOpenANewOrderSpendsWhatAWithheldOneNeeds(t *testing.T) {
+func TestNoNewOrderSpendsWhatAWithheldOneNeeds(t *testing.T) {
+	for name, room := range map[string]int{"in the pool": roomy, "shelved": 0} {
+		r := newOrderRig(t, roomy)
+		gap, wage, rent := r.Pay(2, 7, 1, 0), r.Pay(2, 0, 1000, 1), r.PayOrder(r.Order(0, "", "rent"), historytest.Balance+500)
+		orphan, fresh := Orphan{Lot: r.lot(wage, rent)}, r.PayOrder(r.Order(0, "", "new"), 900)
+		r.pool.Reinclude(r.Now, orphan)
+		gone, _ := r.pool.Shelve(r.Now, room)
+		r.submit(fresh)
+		if why := r.pool.Why(r.Now, &fresh, fresh.ID(r.ChainID)); !r.refuses(fresh) || why != chain.ReasonRevokedFirst {
+			t.Errorf("%s: a voter lets it pass, or it says %q", name, why)
+		}
+		r.block(r.selected(fresh)...)
+		r.block(gap)
+		if len(gone) > 0 {
+			r.pool.Reinclude(r.Now, orphan)
+		}
+		if paid := r.proposeFor(3); !paid[rent] {
+			t.Errorf("%s: the rent has not paid", name)
+		}
+		expect(t, r.selected(fresh), fresh)
+	}
+}
+
+func TestNoProposerLetsANewOrderSpendWhatAnOwedOneNeeds(t *testing.T) {
 	r := newOrderRig(t, roomy)
-	gap, wage, rent := r.Pay(2, 7, 1, 0), r.Pay(2, 0, 1000, 1), r.PayOrder(r.Order(0, "", "rent"), historytest.Balance+500)
-	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(wage, rent)})
-	r.block(r.selected(r.PayOrder(r.Order(0, "", "new"), 900))...)
-	r.block(gap)
-	r.expectOpenFailure(r.selected(), rent)
+	rent, car, tip := r.PayOrder(r.Order(0, "", "rent"), mostOfIt), r.PayOrder(r.Order(0, "", "car"), mostOfIt), r.PayOrder(r.Order(0, "", "tip"), 5)
+	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(rent)})
+	if !r.refuses(car) || !r.refuses(car, rent) || r.refuses(rent, car) || r.refuses(tip) {
+		t.Error("a voter lets it take the rent's money, or refuses a batch that takes none")
+	}
+}
+
+func TestNoNewOrderPassesOneThatWaitsForAHole(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	r.pool.Reserve(r.Now, chain.Hash{1}, []chain.Payment{r.PayOrder(r.Order(0, "", "rent"), mostOfIt)}, nil)
+	expect(t, r.selected(r.PayOrder(r.Order(0, "", "car"), mostOfIt)))
 }

@@ -14,6 +14,8 @@ type purses struct {
 	byKey map[chain.Key]*uint64
 	// noted counts the picks.
 	noted int
+	// failing are the picks that move no money even if they are covered.
+	failing map[*chain.Payment]bool
 }
 
 func newPurses(head Head) purses {
@@ -23,14 +25,19 @@ func newPurses(head Head) purses {
 // after takes all the picks so far.
 func (p *purses) after(picks []*chain.Payment) *purses {
 	for ; p.noted < len(picks); p.noted++ {
-		if pick := picks[p.noted]; p.covers(pick) {
-			fee := p.feeOf(pick)
-			*p.of(pick.From) -= pick.Amount + fee
-			p.credit(pick.To, pick.Amount)
-			p.credit(p.rules.FeeAccount, fee)
+		if pick := picks[p.noted]; !p.failing[pick] && p.covers(pick) {
+			p.pay(pick)
 		}
 	}
 	return p
+}
+
+// pay takes a payment that is covered.
+func (p *purses) pay(payment *chain.Payment) {
+	fee := p.feeOf(payment)
+	*p.of(payment.From) -= payment.Amount + fee
+	p.credit(payment.To, payment.Amount)
+	p.credit(p.rules.FeeAccount, fee)
 }
 
 func (p *purses) of(address chain.Key) *uint64 {
@@ -60,13 +67,17 @@ func (p *purses) feeOf(payment *chain.Payment) uint64 {
 	return p.rules.Charge(chain.Paid)
 }
 
+func (p *purses) costOf(payment *chain.Payment) uint64 {
+	return cappedSum(payment.Amount, p.feeOf(payment))
+}
+
 func (p *purses) covers(payment *chain.Payment) bool {
 	return p.exists(payment.From) && p.lack(payment) == 0
 }
 
 // lack returns how much more a payment's sender needs.
 func (p *purses) lack(payment *chain.Payment) uint64 {
-	cost := cappedSum(payment.Amount, p.feeOf(payment))
+	cost := p.costOf(payment)
 	if balance := p.of(payment.From); balance != nil {
 		return cost - min(cost, *balance)
 	}

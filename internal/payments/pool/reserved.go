@@ -142,18 +142,22 @@ func (r *reservations) add(payment chain.Payment, bars ...clash) {
 	}
 }
 
-// rival reports that a payment would keep out another, which a batch of some time could still hold. A copy may count as one.
-func (r *reservations) rival(payment chain.Payment, at chain.Time, evenACopy bool) bool {
+// rival reports that a payment would keep out another, which a batch of some time could still hold.
+// To one who is wary, so would a copy, and any order that could spend that one's money.
+func (r *reservations) rival(payment chain.Payment, at chain.Time, wary bool) bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	if !r.senders[payment.From] {
 		return false
 	}
+	if wary && isOrder(&payment) {
+		return true
+	}
 	its := slotOf(&payment)
 	kept, found := r.bySlot[its]
 	payment.Signature = chain.Signature{} // a payment's ID leaves its signature out
 	in, _ := clashesOf(&payment)
-	return (found && (evenACopy || kept != payment || r.withheld[its]) && !kept.ExpiredAt(at)) || slices.ContainsFunc(in, func(group clash) bool { return r.barred[group] })
+	return (found && (wary || kept != payment || r.withheld[its]) && !kept.ExpiredAt(at)) || slices.ContainsFunc(in, func(group clash) bool { return r.barred[group] })
 }
 
 // touches reports that a batch holds a payment of a sender that has a reservation.

@@ -49,7 +49,7 @@ func TestAReservedPaymentEntersOnlyOnceItIsReleased(t *testing.T) {
 	}
 	released, _ := r.Release(chain.Hash{1})
 	r.Reinclude(0, released)
-	owed, _ := r.Select(0, 10, 0, usualRation, nil)
+	owed, _, _ := r.Select(0, 10, 0, usualRation, nil)
 	expect(t, owed, pay(2, 0))
 }
 
@@ -77,7 +77,7 @@ func TestNothingPassesAnOrderOrStopThatWaitsForAHole(t *testing.T) {
 		}
 		must.Do(r.Store.MoveTo(r.Head().Tip))
 		other := r.PayOrder(r.Order(6, "", "other"), 5)
-		_, selected := r.pool.Select(r.Now, roomy, roomy, usualRation, []ledger.Lot{r.lot(c.passing, other)})
+		_, selected, _ := r.pool.Select(r.Now, roomy, roomy, usualRation, []ledger.Lot{r.lot(c.passing, other)})
 		expect(t, selected, other)
 		r.hand(c.passing, other)
 		expect(t, r.cut(roomy, 1), other)

@@ -36,7 +36,7 @@ func TestAVoidBeatsItsPaymentInAnyOrderOfArrival(t *testing.T) {
 			steps[step](r, chain.Time(now))
 			r.checkBooks()
 		}
-		_, spelled := r.Select(9, 10, 10, usualRation, []ledger.Lot{{Payments: []chain.Payment{pay(1, 0), old}}})
+		_, spelled, _ := r.Select(9, 10, 10, usualRation, []ledger.Lot{{Payments: []chain.Payment{pay(1, 0), old}}})
 		expect(t, spelled, pay(1, 0), void(old))
 		r.hand(9, pay(1, 0))
 		expect(t, r.cut(9, 10), pay(1, 0), void(old))
@@ -128,7 +128,7 @@ func TestOfOffersBehindAGapAVoidWinsAndThenTheLast(t *testing.T) {
 	offers := []chain.Payment{pay(1, 1), void(pay(1, 1)), rival(pay(1, 1)), pay(1, 2), rival(pay(1, 2)), pay(1, 3), pay(1, 0)}
 	r, owed := newRig(t, roomy), rival(pay(1, 3))
 	r.Reinclude(0, []chain.Payment{owed})
-	_, spelled := r.Select(0, 10, 10, usualRation, []ledger.Lot{{Payments: offers}})
+	_, spelled, _ := r.Select(0, 10, 10, usualRation, []ledger.Lot{{Payments: offers}})
 	expect(t, spelled, pay(1, 0), void(pay(1, 1)), rival(pay(1, 2)), owed)
 }
 
@@ -194,7 +194,7 @@ func (w *web) run(seconds int) {
 		var block []chain.Payment
 		for _, i := range w.dice.Perm(len(w.nodes)) {
 			n := w.nodes[i]
-			_, offered := n.Select(w.now, roomy, roomy, usualRation, []ledger.Lot{{Payments: n.offers(false)}})
+			_, offered, _ := n.Select(w.now, roomy, roomy, usualRation, []ledger.Lot{{Payments: n.offers(false)}})
 			for _, payments := range [][]chain.Payment{n.cut(w.now, roomy), offered} {
 				if w.spread = append(w.spread, payments...); block == nil && len(payments) > 0 {
 					block = payments

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/payments/history/historytest"
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/keys"
@@ -27,6 +26,8 @@ type story struct {
 	orphans []Orphan
 	// gaps are left out of the orphans, as if they had expired, and their payers sign them again.
 	deposits, gaps, paid []chain.Payment
+	// overdrawn have had a payment fail, which could yield to none beyond a gap.
+	overdrawn []chain.Key
 }
 
 func newStoryRig(t *testing.T, seed uint64) *orderRig {
@@ -41,7 +42,7 @@ func newStoryRig(t *testing.T, seed uint64) *orderRig {
 	return &orderRig{Chain: c, pool: New(c.ChainID, c.Store, roomy, 0), t: t}
 }
 
-// draw returns a payment that a random wallet might make. A nonce payment or a conversion is always covered.
+// draw returns a payment that a random wallet might make.
 func (s *story) draw() (p chain.Payment, ok bool) {
 	from, to := s.dice.IntN(storyWallets), s.Wallets[s.dice.IntN(storyWallets)].Public()
 	account, exists, _ := s.Store.Head(s.Wallets[from].Public())
@@ -56,9 +57,9 @@ func (s *story) draw() (p chain.Payment, ok bool) {
 	case !exists || from == bank:
 		return p, false
 	case !account.TakesOrders() && kind == 0:
-		return chain.Conversion(p.From, account.Nonce, s.Now.Seconds()-1), account.Balance > 0
+		return chain.Conversion(p.From, account.Nonce, s.Now.Seconds()-1), true
 	case !account.TakesOrders() || (account.Nonce == 0 && kind > 5):
-		return p, p.Amount+fee <= account.Balance
+		return p, true
 	case kind == 0:
 		return order.Stop(s.Now.Seconds()), true
 	case kind == 1:
@@ -80,13 +81,14 @@ func tellStory(t *testing.T, seed uint64) *story {
 			p = s.Signed(p)
 			switch batch := s.Commit(p); {
 			case batch.Len() == 0:
-			case !isOrder(&p) && s.dice.IntN(4) == 0:
+			case batch.Paid(0) && !isOrder(&p) && !slices.Contains(s.overdrawn, p.From) && s.dice.IntN(4) == 0:
 				s.addGap(p.From)
 				fallthrough
 			case batch.Paid(0):
 				payments, s.paid = append(payments, p), append(s.paid, p)
 			default:
 				payments, orphan.Failed[p.Signature] = append(payments, p), true
+				s.overdrawn = append(s.overdrawn, p.From)
 			}
 		}
 		orphan.Lot = s.lot(payments...)
@@ -113,6 +115,7 @@ func TestEveryRevokedPaymentThatHadPaidPaysAgain(t *testing.T) {
 	t.Parallel()
 	for seed := range *storySeeds {
 		s, r := tellStory(t, seed), newStoryRig(t, seed)
+		r.allowYielding()
 		r.block(s.deposits...)
 		unread, paid := s.orphans, map[chain.Payment]bool{}
 		var shelf []Orphan
@@ -127,17 +130,9 @@ func TestEveryRevokedPaymentThatHadPaidPaysAgain(t *testing.T) {
 			if round > 15 && len(unread) == 0 {
 				offered = append(offered, r.lot(slices.Concat(s.gaps, s.paid)...).Only(func(int) bool { return s.dice.IntN(2) == 0 }))
 			}
-			limit := 1 + s.dice.IntN(30)
-			owed, others := r.pool.Select(r.Now, limit, roomy, usualRation, offered)
-			picks := slices.Concat(owed, others[:min(len(others), limit-len(owed))])
-			batch := must.Get(r.Store.Build(r.Head().Tip, r.Now, picks, roomy))
-			if r.refuses(picks...) {
+			if r.propose(1+s.dice.IntN(30), paid, offered...) {
 				t.Errorf("seed %d: a voter refuses its own batch in round %d", seed, round)
 			}
-			for i := range batch.Len() {
-				paid[batch.Payment(i)] = batch.Paid(i)
-			}
-			r.block(picks...)
 			if seed%3 == 0 && r.pool.Owed() == 0 && round < 40 {
 				gone, _ := r.pool.Shelve(r.Now, s.dice.IntN(10))
 				for _, id := range gone {

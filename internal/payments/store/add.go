@@ -119,6 +119,9 @@ func (b *Store) check(state *ledger.State, batch *chain.Batch) (child, error) {
 	if err != nil {
 		return child{}, invalid(batch, "%v", err)
 	}
+	if err := b.rules.admitYields(batch, change); err != nil {
+		return child{}, err
+	}
 	preview := state.Preview(change)
 	if preview.Root != batch.Header.LedgerRoot {
 		return child{}, invalid(batch, "its payments don't lead to its ledger root")

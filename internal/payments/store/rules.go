@@ -5,17 +5,19 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 )
 
-// ErrNotEnacted comes with ErrInvalid for a change of the rules, or a movement, that the anchor's log does not have. It may yet.
+// ErrNotEnacted comes with ErrInvalid for a change of the rules, a movement or a version of the protocol that the anchor's log does not have. It may yet.
 var ErrNotEnacted = errors.New("the anchor's log has not enacted its change of the rules, or confirmed its movements")
 
 // rules is what the store knows of changes, besides those that its states have made. Its slices are replaced, and never changed.
 type rules struct {
-	first chain.LedgerRules
+	first    chain.LedgerRules
+	yielding atomic.Bool
 
 	mu      sync.RWMutex
 	enacted []chain.LedgerChange

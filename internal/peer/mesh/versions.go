@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"crypto/tls"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,8 +16,8 @@ const linkName = "kestrel"
 // agreedOn returns the latest version that both ends of a connection speak.
 func (m *Mesh) agreedOn(conn *tls.Conn) release.Protocol {
 	own := m.config.protocol
-	if conn.ConnectionState().NegotiatedProtocol == own.Name(linkName) {
-		return own
+	if rank := slices.Index(own.Offers(linkName), conn.ConnectionState().NegotiatedProtocol); rank >= 0 {
+		return own - release.Protocol(rank)
 	}
 	return own.Oldest()
 }

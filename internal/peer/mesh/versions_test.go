@@ -11,7 +11,7 @@ import (
 
 func TestBuildsAgreeOnAVersionAndOneLeftBehindGetsOnlyTheLog(t *testing.T) {
 	t.Parallel()
-	const first = release.FirstProtocol
+	first := release.Newest()
 	build := func(latest release.Protocol) *testNode {
 		return startNode(t, keys.Generate(), func(c *Config) { c.protocol = latest })
 	}

@@ -75,7 +75,7 @@ func TestOfRivalOffersAVoidWinsAndThenTheLast(t *testing.T) {
 	r.offerFrom(t, 2, pay(1, 0), void)
 	r.offerFrom(t, 2, newer, pay(2, 0))
 	lots, _ := r.Tray.read(r.Present(), maxBatch)()
-	_, spelled := r.cfg.Pool.Select(r.Clock.Now(), maxBatch, maxBatch, ledger.Ration{}, lots)
+	_, spelled, _ := r.cfg.Pool.Select(r.Clock.Now(), maxBatch, maxBatch, ledger.Ration{}, lots)
 	if !slices.Equal(spelled, []chain.Payment{void, newer}) {
 		t.Errorf("the turn took %+v", spelled)
 	}

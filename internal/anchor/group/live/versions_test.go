@@ -35,7 +35,7 @@ func commit(t *testing.T, text string, members ...*member) {
 
 func TestTwoBuildsShareAGroupUntilTheLaterVersionIsOn(t *testing.T) {
 	t.Parallel()
-	const old = release.FirstProtocol
+	old := release.Newest()
 	key := keys.Generate()
 	var switches atomic.Uint64
 	speaking := func(latest release.Protocol) func(*group.Config) {

@@ -142,7 +142,7 @@ func (c *Chain) child() chain.Header { return c.Anchor.Log().Child(c.Head(), c.H
 
 // Commit commits a fresh batch of those payments that may enter it, which ends any carry.
 func (c *Chain) Commit(payments ...chain.Payment) *chain.Batch {
-	return c.commitFresh(must.Get(c.Store.Build(c.Head().Tip, c.Now, payments, c.Genesis.MaxBatch)))
+	return c.CommitBuilt(must.Get(c.Store.Build(c.Head().Tip, c.Now, payments, c.Genesis.MaxBatch)))
 }
 
 // Amend commits a batch that changes the ledger's rules. The anchor's log knows nothing of it.
@@ -151,16 +151,17 @@ func (c *Chain) Amend(set func(*chain.LedgerRules)) *chain.Batch {
 	set(&change.Rules)
 	c.enacted = append(c.enacted, change)
 	c.Store.Enact(c.enacted)
-	return c.commitFresh(must.Get(c.Store.Amend(c.Head().Tip, change)))
+	return c.CommitBuilt(must.Get(c.Store.Amend(c.Head().Tip, change)))
 }
 
 // Move commits a batch of the movements that an escrow has confirmed. The anchor's log knows nothing of them.
 func (c *Chain) Move(escrow anchor.Escrow) *chain.Batch {
 	c.Store.FollowEscrow(escrow)
-	return c.commitFresh(must.Get(c.Store.BuildMovements(c.Head().Tip, c.Now)))
+	return c.CommitBuilt(must.Get(c.Store.BuildMovements(c.Head().Tip, c.Now)))
 }
 
-func (c *Chain) commitFresh(batch *chain.Batch) *chain.Batch {
+// CommitBuilt commits a stored child of the head's batch.
+func (c *Chain) CommitBuilt(batch *chain.Batch) *chain.Batch {
 	c.announce(func(h *history.History) { h.Stored(batch) })
 	block := c.child()
 	block.Tip, block.Carrying, c.Orphans = batch.Header.Ref(), false, nil

@@ -25,7 +25,7 @@ func (j *Judge) Welcome(round chain.Round) consensus.Verdict {
 		return verdict
 	}
 	b := j.Chain.Batch(block.Tip.ID)
-	if !b.Known() {
+	if !b.Known() || (!block.Carrying && j.Orphans.YieldsNeedlessly(block.Tip)) {
 		return consensus.Refuse
 	}
 	if !block.Carrying && j.Mandates.TooEarly(&b.Header) {

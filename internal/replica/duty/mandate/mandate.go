@@ -7,6 +7,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica/basis"
@@ -55,7 +56,8 @@ func (m *Mandates) Step() {
 	if changed {
 		m.Store.Enact(c.enacted)
 	}
-	if m.followEscrow() || changed {
+	switched := m.Store.AllowYielding(m.Anchor.Allows(release.Yielding))
+	if m.followEscrow() || changed || switched {
 		m.doubts.retries++
 		m.Jobs.Run(jobs.Ledger, "let the checks against an older log end", func() error { return nil }, m.retryDoubted)
 	}

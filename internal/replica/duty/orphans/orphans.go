@@ -4,6 +4,7 @@ package orphans
 
 import (
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/wire"
@@ -65,7 +66,7 @@ func (o *Orphans) StartAfresh() {
 		Owes: func(orphan chain.Hash) bool { _, open := o.Pool.OwedOf(orphan); return open },
 	}, o.Fork(), o.Now())
 	o.worker = fallback.NewWorker(fallback.WorkerConfig{
-		ChainID: o.ChainID, Jobs: o.Jobs, Pool: o.Pool, Read: o.Store.Batch,
+		ChainID: o.ChainID, Jobs: o.Jobs, Pool: o.Pool, Read: o.Store.Batch, Yielded: o.Store.Yielded,
 		ForkOf: o.Fallback.ForkOf, Fed: o.Fallback.Fed, Shelved: o.Fallback.Shelved,
 	}, o.Fork())
 }
@@ -106,6 +107,7 @@ func (o *Orphans) Step() {
 	})
 	o.Clock.Reached(out.Wake)
 	o.Pool.NoteAllRead(o.Fallback.HasFedAll())
+	o.Pool.AllowYielding(o.mayYield())
 	if out.Report != nil {
 		o.Net.Broadcast(wire.About(out.Report)) // it must not put off the heartbeat, which re-sends votes
 	}
@@ -137,6 +139,16 @@ func (o *Orphans) Step() {
 		o.untold = true
 	}
 	o.announceParted()
+}
+
+// mayYield reports that a covered payment may fail in a fresh batch. Only the fallback has a reason for that.
+func (o *Orphans) mayYield() bool {
+	return o.Anchor.Allows(release.Yielding) && o.Fork() > 0 && !o.Book.Expired(o.Fork()-1)
+}
+
+// YieldsNeedlessly reports that a covered payment fails in a fresh batch, though no payment can be owed.
+func (o *Orphans) YieldsNeedlessly(batch chain.BatchRef) bool {
+	return !o.mayYield() && len(o.Store.Yielded(batch)) > 0
 }
 
 // announceParted gives receipts to what was committed on a loan, and so never announced here. It waits until

@@ -28,8 +28,8 @@ func (p *Proposer) buildFresh(owedOnly bool) {
 		if err != nil {
 			return headstate.UnlessSettled(err)
 		}
-		owed, rest := p.Pool.Select(now, limit, most, ration, lots)
-		built, err = p.Store.BuildFrom(parent, now, limit,
+		owed, rest, yields := p.Pool.Select(now, limit, most, ration, lots)
+		built, err = p.Store.BuildFrom(parent, now, max(limit, len(owed)), yields,
 			&store.Serving{Lot: ledger.NewLot(p.ChainID, owed, nil)},
 			&store.Serving{Lot: ledger.NewLot(p.ChainID, rest, nil), Ration: &ration})
 		if err != nil {

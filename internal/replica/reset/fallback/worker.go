@@ -18,6 +18,7 @@ type Pool interface {
 	Release(orphan chain.Hash) ([]chain.Payment, pool.Failures)
 	ForgetEarly(now chain.Time)
 	CompareWithOwed(*chain.Batch) (wrongs, others bool)
+	HadFailed([]chain.Payment) bool
 }
 
 // WorkerConfig is all that a Worker may touch.
@@ -27,6 +28,8 @@ type WorkerConfig struct {
 	Pool    Pool
 	// Read returns a stored batch, off the loop.
 	Read func(id chain.Hash) (*chain.Batch, error)
+	// Yielded is the store's.
+	Yielded func(chain.BatchRef) []chain.Payment
 	// ForkOf, Fed and Shelved are the Machine's.
 	ForkOf  func(orphan chain.Hash) chain.Fork
 	Fed     func(open int)
@@ -196,6 +199,7 @@ func (w *Worker) startComparing(ref chain.BatchRef) {
 		}
 		if err == nil && !whole.ByAnchor() { // movements and changes of the rules go ahead of owed payments
 			result.Wrongs, result.Others = cfg.Pool.CompareWithOwed(whole)
+			result.Wrongs = result.Wrongs || !cfg.Pool.HadFailed(cfg.Yielded(ref))
 		} else if errors.Is(err, store.ErrNotFound) {
 			return nil
 		}

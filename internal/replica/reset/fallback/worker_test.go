@@ -27,6 +27,8 @@ func batchOf(nonce uint64) chain.Batch {
 
 func (r *workerRig) CompareWithOwed(*chain.Batch) (respends, others bool) { return true, false }
 
+func (r *workerRig) HadFailed([]chain.Payment) bool { return true }
+
 func (r *workerRig) Reinclude(_ chain.Time, orphans ...pool.Orphan) (taken int) {
 	for _, orphan := range orphans {
 		for _, p := range orphan.Payments {
@@ -52,8 +54,9 @@ func (r *workerRig) ForgetEarly(chain.Time) { clear(r.early) }
 func newWorkerRig() *workerRig {
 	r := &workerRig{queue: jobstest.New(), early: map[chain.Hash][]chain.Payment{}}
 	r.Worker = NewWorker(WorkerConfig{
-		ForkOf: func(chain.Hash) chain.Fork { return 0 },
-		Jobs:   r.queue.Runner, Pool: r, Fed: func(owed int) { r.fed = append(r.fed, owed) },
+		Yielded: func(chain.BatchRef) []chain.Payment { return nil },
+		ForkOf:  func(chain.Hash) chain.Fork { return 0 },
+		Jobs:    r.queue.Runner, Pool: r, Fed: func(owed int) { r.fed = append(r.fed, owed) },
 		Read: func(id chain.Hash) (*chain.Batch, error) {
 			if id != stored.Header.ID() {
 				return nil, store.ErrNotFound

@@ -1,0 +1,44 @@
+package ledger
+
+import "harbor.example/kestrel/chain"
+
+// A covered payment may yield: it fails, so that a later one of its sender's in the same batch can have the money.
+// The fallback needs that for a payment which had failed, since no later nonce can pass it.
+type yields struct {
+	// asked may be nil.
+	asked func(index int, p *chain.Payment) bool
+	made  []chain.Payment
+	// unexcused has the least cost of each sender's that no later payment has needed yet.
+	unexcused map[chain.Key]uint64
+}
+
+// Yield has some payments fail even if they are covered. The batch is then valid only if it IsExcused.
+func (e *Execution) Yield(payments map[chain.Signature]bool) {
+	if len(payments) > 0 {
+		e.yields.asked = func(_ int, p *chain.Payment) bool { return payments[p.Signature] }
+	}
+}
+
+// IsExcused reports that each payment which has yielded would have left too little for a later one that paid.
+func (e *Execution) IsExcused() bool { return len(e.yields.unexcused) == 0 }
+
+// takes reports whether a covered payment yields.
+func (y *yields) takes(index int, p *chain.Payment, balance, cost uint64) bool {
+	if !y.asked(index, p) {
+		if len(y.unexcused) > 0 && balance-cost < y.unexcused[p.From] {
+			delete(y.unexcused, p.From)
+		}
+		return false
+	}
+	if y.unexcused == nil {
+		y.unexcused = map[chain.Key]uint64{}
+	}
+	if least, waits := y.unexcused[p.From]; !waits || cost < least {
+		y.unexcused[p.From] = cost
+	}
+	y.made = append(y.made, *p)
+	return true
+}
+
+// Yielded returns the batch's payments that were covered, and failed.
+func (c *Change) Yielded() []chain.Payment { return c.yielded }

@@ -1,0 +1,128 @@
+package pool
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/openbug"
+	"harbor.example/kestrel/internal/payments/history/historytest"
+	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/internal/payments/store"
+)
+
+func (r *orderRig) allowYielding() {
+	r.Store.AllowYielding(true)
+	r.pool.AllowYielding(true)
+}
+
+// propose commits the batch that a proposer would build, and notes whether each of its payments paid.
+func (r *orderRig) propose(limit int, paid map[chain.Payment]bool, offered ...ledger.Lot) (refused bool) {
+	owed, others, yields := r.pool.Select(r.Now, limit, roomy, usualRation, offered)
+	batch := must.Get(r.Store.BuildFrom(r.Head().Tip, r.Now, max(limit, len(owed)), yields, &store.Serving{Lot: r.lot(slices.Concat(owed, others)...)}))
+	wrongs, _ := r.pool.CompareWithOwed(batch)
+	refused = wrongs || !r.pool.HadFailed(r.Store.Yielded(batch.Header.Ref()))
+	for i := range batch.Len() {
+		paid[batch.Payment(i)] = batch.Paid(i)
+	}
+	r.CommitBuilt(batch)
+	r.Now = r.Now.Add(time.Second)
+	r.pool.Reached(r.Now, true)
+	r.pool.Prune(r.Now, r.Now)
+	return refused
+}
+
+// proposeFor returns what came of the payments in some batches, of one payment each if that can be.
+func (r *orderRig) proposeFor(batches int) map[chain.Payment]bool {
+	paid := map[chain.Payment]bool{}
+	for range batches {
+		if r.propose(1, paid) {
+			r.t.Error("a voter refuses its own batch")
+		}
+	}
+	return paid
+}
+
+// oweAfterFailure revokes a payment of half of wallet 0's balance, which had failed, and then some that had paid.
+// The balance stands for a deposit that came between.
+func (r *orderRig) oweAfterFailure(paid ...chain.Payment) (failed chain.Payment) {
+	r.allowYielding()
+	failed = r.Pay(0, 1, historytest.Balance/2, 0)
+	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(append([]chain.Payment{failed}, paid...)...), Failed: Failures{failed.Signature: true}})
+	return failed
+}
+
+const mostOfIt = historytest.Balance / 10 * 9
+
+func TestANoncePaymentThatHadFailedTakesNoLaterDeposit(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	failed, rent := r.oweAfterFailure(), r.Pay(0, 2, mostOfIt, 1)
+	if entered := r.proposeFor(3); len(entered) > 0 {
+		t.Error("it enters while orphans are unread")
+	}
+	r.pool.Reinclude(r.Now, Orphan{ID: chain.Hash{1}, Lot: r.lot(rent)})
+	for _, allRead := range []bool{false, true} {
+		r.pool.NoteAllRead(allRead)
+		if r.block(); !r.refuses(failed) || !r.refuses(failed, rent) || len(r.pool.NextOrphans()) > 0 {
+			t.Errorf("a proposer may have it pay (all read: %t)", allRead)
+		}
+	}
+	if paid := r.proposeFor(1); !paid[rent] || r.pool.HadFailed([]chain.Payment{rent}) {
+		t.Error("the payment that had paid has failed, or may yield")
+	}
+}
+
+func TestANoncePaymentThatHadFailedPaysIfNoOtherNeedsTheMoney(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	loan, repaid, rent := r.Pay(0, 2, 1000, 1), r.Pay(2, 0, historytest.Balance+900, 0), r.Pay(0, 3, mostOfIt, 2)
+	failed := r.oweAfterFailure(loan, repaid, rent)
+	r.pool.NoteAllRead(true)
+	if paid := r.proposeFor(5); !paid[failed] || !paid[rent] {
+		t.Errorf("it paid: %t, and the rent: %t", paid[failed], paid[rent])
+	}
+}
+
+func TestNoPaymentExpiresBehindOneThatHadFailed(t *testing.T) {
+	for _, allRead := range []bool{false, true} {
+		r := newOrderRig(t, roomy)
+		tip := r.Pay(0, 2, 5, 1)
+		tip.Expires -= 20
+		tip = r.Signed(tip)
+		r.oweAfterFailure(tip, r.Pay(0, 3, mostOfIt, 3))
+		r.pool.NoteAllRead(allRead)
+		if early, paid := r.proposeFor(5), r.proposeFor(15); len(early) > 0 || !paid[tip] {
+			t.Errorf("%d entered at once, and the tip paid: %t (all read: %t)", len(early), paid[tip], allRead)
+		}
+	}
+}
+
+func TestNothingYieldsBeforeThatIsAllowed(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	rent := r.Pay(0, 2, mostOfIt, 1)
+	failed := r.oweAfterFailure(rent)
+	r.pool.AllowYielding(false)
+	r.block()
+	if paid := r.proposeFor(2); !paid[failed] || len(paid) != 2 {
+		t.Errorf("%d entered, and the first paid: %t", len(paid), paid[failed])
+	}
+}
+
+func TestOpenAPaymentCannotYieldToOneThatNoBatchReaches(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	r.Amend(func(rules *chain.LedgerRules) { rules.MaxBatch = 2 })
+	rent := r.Pay(0, 3, mostOfIt, 2)
+	r.oweAfterFailure(r.Pay(0, 2, 5, 1), rent)
+	r.pool.NoteAllRead(true)
+	paid, entered := r.proposeFor(5)[rent]
+	if !entered {
+		t.Fatal("the rent never entered")
+	}
+	var wrong error
+	if !paid {
+		wrong = errors.New("a revoked payment that had paid has failed")
+	}
+	openbug.Expect(t, wrong)
+}
