@@ -87,12 +87,13 @@ func (l *owedLine) extend(orphan *Orphan, prospects []prospect) (added extension
 func (l *owedLine) withholds(payment *chain.Payment, its prospect, seq uint64) bool {
 	from, urgent := payment.From, l.isUrgent(payment)
 	// The next nonce is behind nothing, though another fork's later nonces may come first in the line.
-	stuck := !urgent && l.isStuck(from, seq) && (isMovable(payment) || slotOf(payment).nonce != l.accountOf(from, its).Nonce)
+	stuck := !urgent && l.isStuck(from, seq) && (isMovable(payment) || !l.isNext(payment, its))
 	switch {
 	case stuck && isMovable(payment):
 		return true
 	case l.failed[payment] && !isMovable(payment):
-		return l.pool.owed.mayYield.Load() && !l.pool.owed.freed[payment.Signature] && (l.pool.owed.replays() || l.covers(payment))
+		o := &l.pool.owed
+		return o.mayYield.Load() && !o.freed[payment.Signature] && (o.replays() || !l.isNext(payment, its) || l.covers(payment))
 	case l.failed[payment]:
 		return !l.pool.owed.solvent[from] && (!urgent || !isCancel(payment)) && l.covers(payment)
 	case l.isUnpaid(from, seq) && (stuck || l.needsUnpaid(payment, seq)):
@@ -100,6 +101,10 @@ func (l *owedLine) withholds(payment *chain.Payment, its prospect, seq uint64) b
 	}
 	takesOpeningFee := l.purses.rules.OpeningFee > 0 && l.isUnpaid(payment.To, seq) && !l.purses.after(l.picked).exists(payment.To)
 	return takesOpeningFee && !l.pool.owed.solvent[from] && (!urgent || !l.covers(payment))
+}
+
+func (l *owedLine) isNext(payment *chain.Payment, its prospect) bool {
+	return slotOf(payment).nonce == l.accountOf(payment.From, its).Nonce
 }
 
 func (l *owedLine) isUrgent(payment *chain.Payment) bool {

@@ -43,7 +43,10 @@ func (l *owedLine) replay() *replay {
 
 // needs returns what the sender of each pick that does not pay must have left after it.
 func (r *replay) needs() map[int]uint64 {
-	l, later, needs := r.line, r.line.blockedCosts(), map[int]uint64{}
+	l, later, needs := r.line, reserves{}, map[int]uint64{}
+	for _, payment := range slices.Backward(l.awaited()) {
+		later.precede(payment, l.purses.costOf(payment), l.purses.rules.FeeAccount)
+	}
 	for i, pick := range slices.Backward(l.picked) {
 		switch {
 		case r.pays[i]:
@@ -57,25 +60,24 @@ func (r *replay) needs() map[int]uint64 {
 	return needs
 }
 
-// blockedCosts adds up what the picks' senders had paid in their blocked payments. It leaves out
-// those beyond a gap in the nonces, which nobody can close until the picks have entered.
-func (l *owedLine) blockedCosts() reserves {
-	costs, passed, gapped := reserves{}, map[chain.Key]uint64{}, map[chain.Key]bool{}
+// awaited returns the blocked payments that had paid. It leaves out those beyond
+// a gap in the nonces of a pick's sender, which nobody can close until the pick has entered.
+func (l *owedLine) awaited() (payments []*chain.Payment) {
+	passed, gapped := map[chain.Key]uint64{}, map[chain.Key]bool{}
 	for _, payment := range l.blocked {
 		from := payment.From
-		lined := l.accounts.Get(from)
-		if lined == nil || gapped[from] || !l.awaits(payment) {
+		if gapped[from] || !l.awaits(payment) {
 			continue
 		}
-		if !isMovable(payment) {
+		if lined := l.accounts.Get(from); lined != nil && !isMovable(payment) {
 			gapped[from] = slotOf(payment).nonce > lined.Nonce+passed[from]
 			passed[from]++
 		}
 		if !gapped[from] && !l.failed[payment] {
-			costs[from] = cappedSum(costs[from], l.purses.costOf(payment))
+			payments = append(payments, payment)
 		}
 	}
-	return costs
+	return payments
 }
 
 // pass executes the picks, and lets each pay that leaves its sender's need. It reports whether any more do.
