@@ -25,4 +25,4 @@ Reading for copies showed one more loss. A resent copy of a payment that waited 
 
 ## What is left
 
-The stories hold no nonce payment or conversion that had failed, since [those can't be moved](failed-nonce-payments.md).
+A nonce payment or a conversion that had failed can't be moved, and [needed a rule of the ledger](failed-nonce-payments.md).

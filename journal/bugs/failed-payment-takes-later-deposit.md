@@ -8,7 +8,7 @@
 
 **Fix.** The pool knows which owed payments had failed. If such an order would now pay, it is withheld until all orphans are fed and no other owed payment is ready.
 
-**What it does not cover.** A nonce payment that had failed still takes the money. The deposit is made before anyone has seen the orphans, and the sender's next nonce can't enter before the failed one. [Three fixes were weighed](../failed-nonce-payments.md).
+**What it does not cover.** A nonce payment that had failed still took the money. The deposit is made before anyone has seen the orphans, and the sender's next nonce can't enter before the failed one. [That has its own fix](failed-nonce-payment-takes-later-deposit.md).
 
 **A hostile proposer** could at first still put the order first, or move any payment that had failed behind later money. Voters now refuse a batch in which such a payment pays out of its turn, while one of its sender's that had paid does not. Refusing every such batch was not built: a liar that keeps some voters waiting for orphans could then have them refuse honest batches. `TestNoProposerPutsAnOrderThatHadFailedFirst` and `TestNoProposerPutsAPaymentThatHadFailedAfterLaterMoney` failed before.
 

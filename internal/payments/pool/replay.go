@@ -41,20 +41,31 @@ func (l *owedLine) replay() *replay {
 	return r
 }
 
-// needs returns what the sender of each pick that does not pay must have left after it.
+// needs returns what the sender of each pick that does not pay must have left after it. That must do
+// both for the picks alone, and for the old sequence with the blocked payments in their places.
 func (r *replay) needs() map[int]uint64 {
-	l, later, needs := r.line, reserves{}, map[int]uint64{}
-	for _, payment := range slices.Backward(l.awaited()) {
-		later.precede(payment, l.purses.costOf(payment), l.purses.rules.FeeAccount)
-	}
+	l, awaited, needs := r.line, r.line.awaited(), map[int]uint64{}
+	feeAccount, indexes := l.purses.rules.FeeAccount, make(map[*chain.Payment]int, len(l.picked))
+	later := reserves{}
 	for i, pick := range slices.Backward(l.picked) {
+		indexes[pick] = i
 		switch {
 		case r.pays[i]:
-			later.precede(pick, r.costs[i], l.purses.rules.FeeAccount)
+			later.precede(pick, r.costs[i], feeAccount)
 		case l.pool.owed.shelved.hasBefore(stuckOf, pick.From, math.MaxUint64, l.at):
 			needs[i] = math.MaxUint64
 		default:
 			needs[i] = later[pick.From]
+		}
+	}
+	clear(later)
+	for _, payment := range slices.Backward(slices.Collect(l.pool.owed.payments)) {
+		if i, picked := indexes[payment]; picked && r.pays[i] {
+			later.precede(payment, r.costs[i], feeAccount)
+		} else if picked {
+			needs[i] = max(needs[i], later[payment.From])
+		} else if awaited[payment] {
+			later.precede(payment, l.purses.costOf(payment), feeAccount)
 		}
 	}
 	return needs
@@ -62,8 +73,8 @@ func (r *replay) needs() map[int]uint64 {
 
 // awaited returns the blocked payments that had paid. It leaves out those beyond
 // a gap in the nonces of a pick's sender, which nobody can close until the pick has entered.
-func (l *owedLine) awaited() (payments []*chain.Payment) {
-	passed, gapped := map[chain.Key]uint64{}, map[chain.Key]bool{}
+func (l *owedLine) awaited() map[*chain.Payment]bool {
+	payments, passed, gapped := map[*chain.Payment]bool{}, map[chain.Key]uint64{}, map[chain.Key]bool{}
 	for _, payment := range l.blocked {
 		from := payment.From
 		if gapped[from] || !l.awaits(payment) {
@@ -74,7 +85,7 @@ func (l *owedLine) awaited() (payments []*chain.Payment) {
 			passed[from]++
 		}
 		if !gapped[from] && !l.failed[payment] {
-			payments = append(payments, payment)
+			payments[payment] = true
 		}
 	}
 	return payments

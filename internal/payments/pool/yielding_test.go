@@ -91,7 +91,7 @@ func TestNoPaymentExpiresBehindOneThatHadFailed(t *testing.T) {
 		tip := r.Pay(0, 2, 5, 1)
 		tip.Expires -= 20
 		tip = r.Signed(tip)
-		r.oweAfterFailure(tip, r.Pay(0, 3, mostOfIt, 3))
+		r.oweAfterFailure(tip, r.Pay(4, 0, 1000, 1), r.Pay(0, 3, historytest.Balance+500, 2))
 		r.pool.NoteAllRead(allRead)
 		if early, paid := r.proposeFor(5), r.proposeFor(15); len(early) > 0 || !paid[tip] {
 			t.Errorf("%d entered at once, and the tip paid: %t (all read: %t)", len(early), paid[tip], allRead)
