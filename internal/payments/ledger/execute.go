@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"errors"
 	"fmt"
 	"iter"
 	"math/bits"
@@ -48,8 +47,8 @@ func (s *State) Execute(batch *chain.Batch) (*Change, error) {
 		}
 		return err == nil
 	})
-	if err == nil && !e.IsExcused() {
-		err = errors.New("a covered payment claims to have failed, and no later one of its sender's needed the money")
+	if err == nil {
+		err = e.yields.check()
 	}
 	if err != nil {
 		e.Abandon()
