@@ -26,7 +26,7 @@ The objections were met so:
 
 - **A hostile proposer's choice.** Voters take a fresh batch with a yield only within 70 minutes of a reset. While they guard owed payments, they take only yields of payments that had failed. Otherwise such a proposer can, in that time, choose which of an overdrawn sender's nonces fails.
 - **One batch.** The payment is withheld until all orphans are read and nothing else is ready, so only what waits for it lies between. A batch is never cut between a yield and its reason, and may pass the proposer's own limit for that, up to 20,000.
-- **The wait.** It ends 30 s before a payment behind it expires, or once its sender has 20,000 behind it.
+- **The wait.** It ends 30 s before a payment behind it expires, once its sender has 20,000 behind it, or after a minute if a gap is the cause.
 
 The build still speaks protocol 5, since released homes are on it. That makes three versions, where the rule was two.
 
@@ -41,10 +41,12 @@ The random stories now hold nonce payments and conversions that fail. They showe
 | Never hold back a sender that has a gap | Shelved orphans look like gaps. Over a hundred of 3,000 seeds lost a payment. |
 | Count blocked payments after all the ready ones | Money that came later was counted for one that came earlier (seed 2642). |
 
+The simulator showed two more. Liars that offered orphans and sent none kept a payment withheld, so such offers now count for 16 s. And a gap from a hole never closed, which kept a key waiting until its payments were about to expire.
+
 Matching a batch's failures by signature was dropped before it ran: a forgeable key can sign two payments alike, and a stored batch must always replay.
 
 ## What is left
 
 - No batch can hold both payments if a gap, or over 20,000 waiting payments or `max_batch`, lies between them. `TestOpenAPaymentCannotYieldToOneThatNoBatchReaches`. The ledger would have to keep a debt of each yield from batch to batch, or take the first option.
-- In 6 of 3,000 stories (the first is seed 666) payments still wait when the story ends, and none has failed. In those that we traced, the withheld payment waits for money behind another sender's gap, and that sender waits for it. Only the last call ends that.
+- In 6 of 3,000 stories (the first is seed 666) the wait for a gap runs out. In those that we traced, the withheld payment waits for money behind another sender's gap, and that sender waits for it.
 - Nothing was timed. Execution makes one more call for each payment.

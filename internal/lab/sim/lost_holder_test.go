@@ -8,6 +8,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -35,7 +36,7 @@ func (w *world) loneHolder() (c *coldThird, holder *node, heal func()) {
 // The honest holders come back with empty data, so all but the liars are sound, and none can get the orphans.
 func TestACarryThatNobodyCanSupplyBringsARenewal(t *testing.T) {
 	t.Parallel()
-	play(t, 2, slowToReplay, func(w *world) {
+	play(t, 2, func(p *plan) { slowToReplay(p); p.protocol = release.Yielding }, func(w *world) {
 		c, holder, heal := w.loneHolder()
 		began := w.now
 		holder.kill()

@@ -50,7 +50,7 @@ func TestADepositThatAResetDiscardsComesBackBeforeThePaymentThatSpentIt(t *testi
 
 func TestAPaymentThatHadFailedTakesNoLaterDepositAfterAReset(t *testing.T) {
 	t.Parallel()
-	playWithEscrow(t, 3, func(p *plan) { p.spares = 4; noWallets(p) }, func(w *world, _ *anchorGroup) {
+	playWithEscrow(t, 3, func(p *plan) { p.spares, p.protocol = 4, release.Yielding; noWallets(p) }, func(w *world, _ *anchorGroup) {
 		w.wallets.stopped = true
 		release := w.holdProofs()
 		w.commitBlocks(2)

@@ -93,7 +93,7 @@ type plan struct {
 // quietPlan has four honest validators, and no fault until a script causes one.
 func quietPlan(seed uint64) plan {
 	return plan{
-		seed: seed, protocol: release.Newest(), validators: 4, maxValidators: 16,
+		seed: seed, protocol: scriptsProtocol, validators: 4, maxValidators: 16,
 		epoch: 6 * time.Second, blockInterval: time.Second, maxBatch: 16, snapshotEvery: 8, relay: true,
 		latency: 40 * time.Millisecond, jobTime: 5 * time.Millisecond, paymentGap: 400 * time.Millisecond,
 	}
@@ -107,9 +107,13 @@ func (p *plan) limitMachines(limit int) {
 	p.messageTime, p.uplinkRate = 8*time.Microsecond, limit*625
 }
 
+// scriptsProtocol keeps the draws that the scripts were written for, since the anchor's first entry names the version and seeds the turns.
+const scriptsProtocol release.Protocol = 6
+
 func drawPlan(seed uint64, validators int) plan {
 	d := newDice(seed, 0)
 	p := quietPlan(seed)
+	p.protocol = release.Newest()
 	if seed%4 == 0 { // a build also runs chains that have not switched yet
 		p.protocol = p.protocol.Oldest()
 	}

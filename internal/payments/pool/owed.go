@@ -62,6 +62,8 @@ type owed struct {
 	solvent map[chain.Key]bool
 	// freed are the nonce payments and conversions that had failed, and are no longer withheld for that.
 	freed Failures
+	// readAt is when an orphan last came.
+	readAt chain.Time
 	// These are read without a lock.
 	closed   atomic.Int64
 	allRead  atomic.Bool
@@ -103,7 +105,7 @@ func (p *Pool) Reinclude(now chain.Time, orphans ...Orphan) (open int) {
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
 	before, anyBlocked := p.owed.count, p.OwedBlocked() > 0
-	p.owed.solvent = map[chain.Key]bool{}
+	p.owed.solvent, p.owed.readAt = map[chain.Key]bool{}, now
 	for _, orphan := range orphans {
 		p.owe(now, orphan)
 	}

@@ -4,12 +4,16 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"harbor.example/kestrel/chain"
 )
 
 // A nonce payment or a conversion that had failed may be covered in the new fork, which makes deposits first. Nothing of
 // its sender's can pass it. So it is withheld until it is known to take no money that those need, or can yield to them.
+
+// gapWait is how long it then waits for a blocked payment, since its sender's others wait too, and the gap may never close.
+const gapWait = time.Minute
 
 // AllowYielding says whether voters would take a batch in which a covered payment fails.
 func (p *Pool) AllowYielding(allowed bool) { p.owed.mayYield.Store(allowed) }
@@ -77,7 +81,7 @@ func (p *Pool) freeDecided(now chain.Time) {
 	}
 	for range passesOver(o.count) {
 		undecided := line.replay().undecided()
-		if len(undecided) == 0 {
+		if len(undecided) == 0 || (now.Sub(o.readAt) >= gapWait && !o.shelved.any()) {
 			break
 		}
 		for _, payment := range undecided {

@@ -99,6 +99,21 @@ func TestNoPaymentExpiresBehindOneThatHadFailed(t *testing.T) {
 	}
 }
 
+func TestAPaymentThatHadFailedWaitsForNoGapForLong(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	r.allowYielding()
+	payments := []chain.Payment{r.Pay(0, 1, 900, 0), r.Pay(0, 2, 5, 1), r.Pay(4, 0, 1000, 1), r.Pay(0, 3, historytest.Balance+500, 2)}
+	for i, payment := range payments {
+		payment.Expires = r.Now.Add(chain.MaxExpiry).Seconds()
+		payments[i] = r.Signed(payment)
+	}
+	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(payments...), Failed: Failures{payments[0].Signature: true}})
+	r.pool.NoteAllRead(true)
+	if early, paid := r.proposeFor(55), r.proposeFor(10); len(early) > 0 || !paid[payments[1]] {
+		t.Errorf("%d entered at once, and %d after the wait", len(early), len(paid))
+	}
+}
+
 func TestNothingYieldsBeforeThatIsAllowed(t *testing.T) {
 	r := newOrderRig(t, roomy)
 	rent := r.Pay(0, 2, mostOfIt, 1)
