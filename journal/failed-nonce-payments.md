@@ -24,7 +24,7 @@ A covered payment may *yield*: it fails, if a later one of its sender's pays in 
 
 The objections were met so:
 
-- **A hostile proposer's choice.** Voters take a fresh batch with a yield only within 70 minutes of a reset. While they guard owed payments, they take only yields of payments that had failed. Otherwise such a proposer can, in that time, choose which of an overdrawn sender's nonces fails.
+- **A hostile proposer's choice.** Voters take a fresh batch with a yield only within 70 minutes of a reset. They refuse the yield of an owed payment that had paid. Otherwise such a proposer can, in that time, choose which of an overdrawn sender's nonces fails.
 - **One batch.** The payment is withheld until all orphans are read and nothing else is ready, so only what waits for it lies between. A batch is never cut between a yield and its reason, and may pass the proposer's own limit for that, up to 20,000.
 - **The wait.** It ends 30 s before a payment behind it expires, once its sender has 20,000 behind it, or after a minute if a gap is the cause.
 
@@ -41,7 +41,7 @@ The random stories now hold nonce payments and conversions that fail. They showe
 | Never hold back a sender that has a gap | Shelved orphans look like gaps. Over a hundred of 3,000 seeds lost a payment. |
 | Count blocked payments after all the ready ones | Money that came later was counted for one that came earlier (seed 2642). |
 
-The simulator showed two more. Liars that offered orphans and sent none kept a payment withheld, so such offers now count for 16 s. And a gap from a hole never closed, which kept a key waiting until its payments were about to expire.
+The simulator showed three more. Voters at first took only yields that they knew to have failed, and so refused a proposer that had read further. Liars that offered orphans and sent none kept a payment withheld, so such offers now count for 16 s. And a gap from a hole never closed, which kept a key waiting until its payments were about to expire.
 
 Matching a batch's failures by signature was dropped before it ran: a forgeable key can sign two payments alike, and a stored batch must always replay.
 

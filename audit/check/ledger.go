@@ -161,7 +161,7 @@ func (a *audit) stateAfter(id spec.Hash) *spec.Ledger {
 		}
 	}
 	for sender := range yields {
-		a.violate(Ledger, "batch %v says paid=false of a payment that %v could spare the money for", id, sender)
+		a.violate(Ledger, "batch %v says that %v could not spare a payment's money, and the audit's ledger says otherwise", id, sender)
 	}
 	state.Table.EndBatch(state.Rules(&a.Genesis).OrderTable)
 	a.states[id] = state

@@ -101,16 +101,20 @@ func (p *Pool) freeDecided(now chain.Time) {
 	}
 }
 
-// HadFailed reports that some payments are all owed, and had failed in their orphans. No others may yield in a fallback.
-func (p *Pool) HadFailed(payments []chain.Payment) bool {
+// AnyHadPaid reports that one of some payments is owed or reserved, and had paid in its orphan. Such a one must not yield.
+func (p *Pool) AnyHadPaid(payments []chain.Payment) bool {
 	if len(payments) == 0 {
-		return true
+		return false
+	}
+	slots := map[slot]bool{}
+	for i := range payments {
+		slots[slotOf(&payments[i])] = true
+	}
+	anyOf := func(revoked []chain.Payment, failed Failures) bool {
+		return slices.ContainsFunc(revoked, func(payment chain.Payment) bool { return slots[slotOf(&payment)] && !failed[payment.Signature] })
 	}
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
-	failed := Failures{}
-	for _, orphan := range p.owed.orphans {
-		maps.Copy(failed, orphan.Failed)
-	}
-	return !slices.ContainsFunc(payments, func(payment chain.Payment) bool { return !failed[payment.Signature] })
+	return slices.ContainsFunc(p.owed.orphans, func(o owedOrphan) bool { return anyOf(o.Payments, o.Failed) }) ||
+		slices.ContainsFunc(p.early, func(o earlyOrphan) bool { return anyOf(o.payments, o.failed) })
 }

@@ -24,7 +24,7 @@ func (r *orderRig) propose(limit int, paid map[chain.Payment]bool, offered ...le
 	owed, others, yields := r.pool.Select(r.Now, limit, roomy, usualRation, offered)
 	batch := must.Get(r.Store.BuildFrom(r.Head().Tip, r.Now, max(limit, len(owed)), yields, &store.Serving{Lot: r.lot(slices.Concat(owed, others)...)}))
 	wrongs, _ := r.pool.CompareWithOwed(batch)
-	refused = wrongs || !r.pool.HadFailed(r.Store.Yielded(batch.Header.Ref()))
+	refused = wrongs || r.pool.AnyHadPaid(r.Store.Yielded(batch.Header.Ref()))
 	for i := range batch.Len() {
 		paid[batch.Payment(i)] = batch.Paid(i)
 	}
@@ -70,8 +70,11 @@ func TestANoncePaymentThatHadFailedTakesNoLaterDeposit(t *testing.T) {
 			t.Errorf("a proposer may have it pay (all read: %t)", allRead)
 		}
 	}
-	if paid := r.proposeFor(1); !paid[rent] || r.pool.HadFailed([]chain.Payment{rent}) {
-		t.Error("the payment that had paid has failed, or may yield")
+	if !r.pool.AnyHadPaid([]chain.Payment{rent}) {
+		t.Error("a voter would let the rent yield")
+	}
+	if paid := r.proposeFor(1); !paid[rent] {
+		t.Error("the payment that had paid has failed")
 	}
 }
 

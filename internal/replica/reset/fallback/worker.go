@@ -18,7 +18,7 @@ type Pool interface {
 	Release(orphan chain.Hash) ([]chain.Payment, pool.Failures)
 	ForgetEarly(now chain.Time)
 	CompareWithOwed(*chain.Batch) (wrongs, others bool)
-	HadFailed([]chain.Payment) bool
+	AnyHadPaid([]chain.Payment) bool
 }
 
 // WorkerConfig is all that a Worker may touch.
@@ -199,7 +199,7 @@ func (w *Worker) startComparing(ref chain.BatchRef) {
 		}
 		if err == nil && !whole.ByAnchor() { // movements and changes of the rules go ahead of owed payments
 			result.Wrongs, result.Others = cfg.Pool.CompareWithOwed(whole)
-			result.Wrongs = result.Wrongs || !cfg.Pool.HadFailed(cfg.Yielded(ref))
+			result.Wrongs = result.Wrongs || cfg.Pool.AnyHadPaid(cfg.Yielded(ref))
 		} else if errors.Is(err, store.ErrNotFound) {
 			return nil
 		}

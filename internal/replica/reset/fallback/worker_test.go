@@ -27,7 +27,7 @@ func batchOf(nonce uint64) chain.Batch {
 
 func (r *workerRig) CompareWithOwed(*chain.Batch) (respends, others bool) { return true, false }
 
-func (r *workerRig) HadFailed([]chain.Payment) bool { return true }
+func (r *workerRig) AnyHadPaid([]chain.Payment) bool { return false }
 
 func (r *workerRig) Reinclude(_ chain.Time, orphans ...pool.Orphan) (taken int) {
 	for _, orphan := range orphans {
