@@ -3,9 +3,11 @@ package cli
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/base/wait"
 )
 
 // operatorFlags are those of the commands that the anchor's operator runs on a key.
@@ -19,7 +21,7 @@ type operatorAccess struct {
 	Token  string `required:"" env:"KESTREL_TOKEN" placeholder:"T" help:"The operator's token, from the anchor's home."`
 }
 
-// reachAnchor returns a client that takes no answer from a member with a retired key, and sends it no token.
+// reachAnchor returns a client that takes no answer from a member with a retired key.
 func reachAnchor(ctx context.Context, urls string) *remote.Client {
 	client := remote.NewClient(urls, chain.Key{})
 	client.Survey(ctx)
@@ -34,11 +36,18 @@ type admitCommand struct {
 func (c *admitCommand) Run(ctx context.Context) error {
 	client := reachAnchor(ctx, c.Anchor)
 	defer client.Close()
-	token, err := client.Admit(ctx, c.Token, remote.Grant{Key: c.Key, MaxStake: c.MaxStake})
+	grant := remote.Grant{Key: c.Key, MaxStake: c.MaxStake}
+	granted, err := client.Grant(ctx, c.Token, grant)
+	for began := time.Now(); err == nil && granted.Uncopied && time.Since(began) < copyPatience && wait.For(ctx, 4*copyPoll) == nil; {
+		granted, err = client.Grant(ctx, c.Token, grant)
+	}
 	if err != nil {
 		return err
 	}
-	fmt.Println(token)
+	fmt.Println(granted.Token)
+	if granted.Uncopied {
+		return fmt.Errorf("the smaller grant is in force, but %w; run this command again until it succeeds", errNotCopied)
+	}
 	return nil
 }
 

@@ -19,6 +19,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/anchor/signedcall"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/lab/slow"
@@ -130,7 +131,10 @@ func TestALeaverWhoseNodeIsDownAsksTheAnchorWhoVotes(t *testing.T) {
 	}
 	routes := http.NewServeMux()
 	routes.Handle("/", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: listener.Addr().String()}))
-	routes.HandleFunc("/v1/candidates", func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(heard) })
+	routes.HandleFunc("/v1/candidates", func(w http.ResponseWriter, r *http.Request) {
+		call, _ := signedcall.Parse(r.Header.Get("Authorization"))
+		_ = json.NewEncoder(w).Encode(signedcall.SecretOf(token).Seal(call, heard, nil))
+	})
 	anchor, node := httptest.NewServer(routes), httptest.NewServer(http.NotFoundHandler())
 	defer anchor.Close()
 	defer node.Close()

@@ -11,6 +11,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/anchor/signedcall"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/slow"
 )
@@ -35,7 +36,10 @@ func TestARemovalSendsSecretsOnlyToTheGivenURLs(t *testing.T) {
 	}))
 	defer listed.Close()
 	given := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodPost {
+		if r.URL.Path == signedcall.ChallengePath {
+			must.Pass(t, json.NewEncoder(w).Encode(signedcall.NewChallenges().Next()))
+			return
+		} else if r.Method == http.MethodPost {
 			calls.Add(1)
 		} else if calls.Load() < 2 {
 			status(w)

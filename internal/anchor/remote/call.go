@@ -28,6 +28,14 @@ var rulings = []api.Code{
 	api.CodeBadDeposit, api.CodeDepositConflict, api.CodeDepositTooOld, api.CodeEscrowClosed,
 }
 
+// IsRuling reports that a refusal is one of those.
+func IsRuling(code api.Code) bool { return slices.Contains(rulings, code) }
+
+// inClear is the client's own refusal to send a call.
+type inClear struct{ error }
+
+func (e inClear) Unwrap() error { return e.error }
+
 // A call is a GET in JSON, unless it says otherwise.
 type call struct {
 	method, path, token string
@@ -42,6 +50,8 @@ type call struct {
 	lookUp bool
 	// once keeps it to one member, for a call that a second copy would spoil.
 	once bool
+	// copies counts the attempts that got a connection.
+	copies *atomic.Int32
 }
 
 func (c *Client) do(ctx context.Context, call call, into any) error {
@@ -54,15 +64,17 @@ func (c *Client) send(ctx context.Context, call call, into any) (copies int, err
 	if err := call.encode(); err != nil {
 		return 0, err
 	}
-	var connected atomic.Int32
-	trace := httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Add(1) }}
+	call.token, call.copies = strings.TrimSpace(call.token), new(atomic.Int32)
 	target := reflect.ValueOf(into).Elem()
 	try := func(ctx context.Context, m *member) (any, error) {
 		if err := c.vet(ctx, m); err != nil {
 			return nil, err
 		}
 		own := reflect.New(target.Type()).Interface() // attempts run side by side
-		return own, c.attempt(httptrace.WithClientTrace(ctx, new(trace)), m, &call, own)
+		if call.isSigned() {
+			return own, c.attemptSigned(ctx, m, call, own)
+		}
+		return own, c.attempt(ctx, m, &call, own)
 	}
 	var answer any
 	if m := c.members.current.Load(); call.once {
@@ -76,7 +88,7 @@ func (c *Client) send(ctx context.Context, call call, into any) (copies int, err
 	if err == nil {
 		target.Set(reflect.ValueOf(answer).Elem())
 	}
-	return int(connected.Load()), err
+	return int(call.copies.Load()), err
 }
 
 func (c *Client) attempt(ctx context.Context, m *member, call *call, into any) error {
@@ -85,13 +97,16 @@ func (c *Client) attempt(ctx context.Context, m *member, call *call, into any) e
 	defer cancel(nil)
 	silence := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
 	defer silence.Stop()
+	if call.copies != nil {
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { call.copies.Add(1) }})
+	}
 	request, err := call.request(ctx, m.url)
 	if err != nil {
 		return api.WithoutURL(err)
 	}
 	answer, err := exchange(c.members.http, request, func() { silence.Reset(timeout); m.hear() })
 	if errors.Is(err, dial.ErrInClear) { // no caller should try that URL again
-		return api.Refuse(api.CodeUnauthorized, "%v", api.WithoutURL(err))
+		return inClear{api.Refuse(api.CodeUnauthorized, "%v", api.WithoutURL(err))}
 	} else if err != nil {
 		return api.WithoutURL(err)
 	}
@@ -102,7 +117,7 @@ func (c *Client) attempt(ctx context.Context, m *member, call *call, into any) e
 	refusal, refused := errors.AsType[*api.Error](err)
 	if refused && strings.HasPrefix(answer.header.Get("WWW-Authenticate"), "Basic") {
 		err = lockedOut{err}
-	} else if refused && (slices.Contains(rulings, refusal.Code) || (call.lookUp && refusal.Code == api.CodeNotFound)) {
+	} else if refused && (IsRuling(refusal.Code) || (call.lookUp && refusal.Code == api.CodeNotFound)) {
 		err = ruling{err}
 	}
 	// A gateway's own page has the gateway's time.
@@ -136,10 +151,10 @@ func (c *call) request(ctx context.Context, url string) (*http.Request, error) {
 	if c.voucher != nil {
 		request.Header.Set(ProverHeader, c.voucher(c.encoded))
 	}
-	if token := strings.TrimSpace(c.token); token != "" && request.URL.User != nil {
-		request.Header.Set(TokenHeader, token)
-	} else if token != "" {
-		request.Header.Set("Authorization", "Bearer "+token)
+	if c.token != "" && request.URL.User != nil {
+		request.Header.Set(TokenHeader, strings.TrimPrefix(c.token, Bearer))
+	} else if c.token != "" {
+		request.Header.Set("Authorization", c.token)
 	}
 	return request, nil
 }

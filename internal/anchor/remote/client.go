@@ -117,9 +117,14 @@ func (c *Client) ProveAs(ctx context.Context, chainID chain.Hash, prover chain.S
 
 // Admit returns a joiner's token. It takes the operator's.
 func (c *Client) Admit(ctx context.Context, token string, grant Grant) (string, error) {
-	var granted Granted
-	err := c.do(ctx, call{method: http.MethodPost, path: "/v1/tokens", token: token, body: grant}, &granted)
+	granted, err := c.Grant(ctx, token, grant)
 	return granted.Token, err
+}
+
+// Grant is Admit with the anchor's whole answer. It may be repeated.
+func (c *Client) Grant(ctx context.Context, token string, grant Grant) (granted Granted, err error) {
+	err = c.do(ctx, call{method: http.MethodPost, path: "/v1/tokens", token: token, body: grant}, &granted)
+	return granted, err
 }
 
 // Candidates returns the coming set and the first key outside it. It takes the operator's token.

@@ -174,6 +174,9 @@ func (s *sweep) tell(ctx context.Context, r report) {
 }
 
 func (g *members) explain(failures map[*member]error) (all error) {
+	if err := g.refusedByMost(failures); err != nil {
+		return err
+	}
 	if first, locked := errors.AsType[lockedOut](failures[g.all[0]]); locked && !slices.ContainsFunc(g.all, func(m *member) bool { return !isLockedOut(failures[m]) }) {
 		return g.all[0].explain(ruling(first))
 	}

@@ -24,7 +24,7 @@ const (
 	// TransferTimeout bounds the reading of a request and the writing of an answer.
 	TransferTimeout = 30 * time.Second
 
-	// TokenHeader holds the token when a proxy's password takes Authorization.
+	// TokenHeader holds the token, or a signature by it, when a proxy's password takes Authorization.
 	TokenHeader = "Kestrel-Token"
 
 	// JSONType and CBORType name the two encodings that the anchor speaks.
@@ -104,6 +104,8 @@ type Grant struct {
 // Granted answers POST /v1/tokens.
 type Granted struct {
 	Token string `json:"token"`
+	// Uncopied says that the grant lowers an earlier one, and that no quorum has saved it yet.
+	Uncopied bool `json:"uncopied,omitempty"`
 }
 
 // A Removal is the body of POST /v1/removals.

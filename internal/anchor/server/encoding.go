@@ -16,6 +16,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/anchor/signedcall"
 	"harbor.example/kestrel/internal/base/ask"
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/intake"
@@ -24,6 +25,7 @@ import (
 // statusOf adds the anchor's own codes to api.StatusOf.
 var statusOf = map[api.Code]int{
 	api.CodeWrongNonce:      http.StatusConflict,
+	signedcall.CodeStale:    http.StatusConflict,
 	api.CodeWrongFork:       http.StatusConflict,
 	api.CodeOtherHistory:    http.StatusConflict,
 	api.CodeAheadOfLog:      http.StatusConflict,

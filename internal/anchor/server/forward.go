@@ -13,6 +13,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/anchor/service"
+	"harbor.example/kestrel/internal/anchor/signedcall"
 	"harbor.example/kestrel/internal/base/intake"
 )
 
@@ -26,6 +27,8 @@ type reign struct {
 	changed <-chan struct{}
 	over    context.Context
 	end     context.CancelFunc
+
+	challenges *signedcall.Challenges
 }
 
 // watchLeader keeps the reign current until ctx ends. It goes on while the disk hangs.
@@ -44,7 +47,7 @@ func (s *server) watchLeader(ctx context.Context) {
 }
 
 func (s *server) newReign() *reign {
-	r := &reign{changed: s.group.Changed()}
+	r := &reign{changed: s.group.Changed(), challenges: signedcall.NewChallenges()}
 	r.Status = s.group.Status()
 	r.over, r.end = context.WithCancel(context.Background())
 	return r

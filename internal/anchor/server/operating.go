@@ -19,15 +19,12 @@ func (s *server) postToken(r *http.Request) (any, error) {
 	if grant.MaxStake == 0 || grant.MaxStake > chain.MaxStake {
 		return nil, api.Refuse(api.CodeBadRequest, "the largest stake is %d, and must be from 1 to %d", grant.MaxStake, chain.MaxStake)
 	}
-	granted := remote.Granted{Token: s.tokenFor(grant)}
-	return lookUp(r.Context(), s.shared, func(s *service.Service) (remote.Granted, error) { return granted, s.CheckAdmission(grant.Key) })
+	uncopied, err := call(r.Context(), s.shared, func(s *service.Service, done func(bool, error)) { s.Grant(grant, done) })
+	return remote.Granted{Token: s.tokenFor(grant), Uncopied: uncopied}, err
 }
 
-// getCandidates is for the operator alone, since it shows which validators are down.
-func (s *server) getCandidates(r *http.Request) (any, error) {
-	if _, err := s.grantOf(r); err != nil {
-		return nil, err
-	}
+// getCandidates needs a token, since it shows which validators are down.
+func (s *server) getCandidates(r *http.Request, _ *remote.Grant) (any, error) {
 	return lookUp(r.Context(), s.shared, (*service.Service).Candidates)
 }
 

@@ -31,7 +31,7 @@ func TestAVoterThatOnlyProofsShowIsUpBetweenSlowBlocks(t *testing.T) {
 			time.Sleep(c.Genesis.BlockInterval + 2*time.Second)
 			must.Get(r.prove(run)) // an old proof shows no new vote
 			up := false
-			for _, v := range must.Get(r.getCandidates(request)).([]remote.Candidate) {
+			for _, v := range must.Get(r.forGrantee(r.getCandidates)(request)).([]remote.Candidate) {
 				up = up || (v.Key == voter && v.Up && v.VoteLapses > 0)
 			}
 			if up != want {

@@ -15,11 +15,7 @@ import (
 
 const maxRegistrationsBytes = remote.MaxRegistrations << 10
 
-func (s *server) postRegistrations(r *http.Request) (any, error) {
-	grant, err := s.grantOf(r)
-	if err != nil {
-		return nil, err
-	}
+func (s *server) postRegistrations(r *http.Request, grant *remote.Grant) (any, error) {
 	body, err := readBody(r.Body, maxRegistrationsBytes)
 	if err != nil {
 		return nil, err
@@ -44,7 +40,11 @@ func (s *server) postRegistrations(r *http.Request) (any, error) {
 			return nil, err
 		}
 	}
-	replies, err := s.register(r.Context(), registrations)
+	register := s.register
+	if grant != nil {
+		register = s.registerGranted
+	}
+	replies, err := register(r.Context(), registrations)
 	switch {
 	case err != nil || isArray:
 		return replies, err
@@ -56,6 +56,10 @@ func (s *server) postRegistrations(r *http.Request) (any, error) {
 
 func (s *server) register(ctx context.Context, registrations []chain.Registration) ([]remote.Reply, error) {
 	return call(ctx, s.shared, func(s *service.Service, done func([]remote.Reply, error)) { s.Register(registrations, done) })
+}
+
+func (s *server) registerGranted(ctx context.Context, registrations []chain.Registration) ([]remote.Reply, error) {
+	return call(ctx, s.shared, func(s *service.Service, done func([]remote.Reply, error)) { s.RegisterGranted(registrations, done) })
 }
 
 func (s *server) getRegistration(r *http.Request) (any, error) {

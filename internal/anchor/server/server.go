@@ -26,6 +26,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/keyring"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/anchor/service"
+	"harbor.example/kestrel/internal/anchor/signedcall"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/base/release"
@@ -53,7 +54,7 @@ type server struct {
 	genesis    *chain.Genesis
 	chainID    chain.Hash
 	key        chain.Signer
-	token      chain.Hash
+	token      string
 	metrics    *metrics
 	requests   *intake.Quota
 	answers    *intake.Quota
@@ -153,7 +154,7 @@ func newServer(cfg Config) (*server, error) {
 	}
 	s = &server{
 		shared: share(decider), log: cfg.Log, quiet: stdlog.New(io.Discard, "", 0),
-		genesis: g, chainID: g.ChainID(), key: cfg.Key, token: service.HashToken(cfg.Token),
+		genesis: g, chainID: g.ChainID(), key: cfg.Key, token: cfg.Token,
 		shelfTurns: intake.NewTurns(shelfReaders),
 		checks:     intake.NewTurns(1),
 		requests:   intake.NewQuota(maxRequests, "requests at once"),
@@ -241,15 +242,16 @@ func (s *server) routes(from origin) http.Handler {
 		handle       handler
 	}{
 		{http.MethodGet, statusPath, s.getStatus},
+		{http.MethodGet, signedcall.ChallengePath, s.getChallenge},
 		{http.MethodGet, "/v1/log", s.onceInTurn(s.getLog)},
 		{http.MethodGet, "/v1/head", s.onceSigning(s.getHead)},
 		{http.MethodGet, termsPath, s.onceCurrent(s.getTerms)},
 		{http.MethodGet, firstProofPath, s.getFirstProof},
 		{http.MethodGet, "/v1/keys/{key}", s.onceSigning(s.getKey)},
 		{http.MethodGet, "/v1/registrations/{seq}", s.onceSigning(s.getRegistration)},
-		{http.MethodPost, "/v1/registrations", s.onceSigning(s.postRegistrations)},
+		{http.MethodPost, "/v1/registrations", s.onceSigning(s.forGrantee(s.postRegistrations))},
 		{http.MethodPost, "/v1/tokens", s.onceSigning(s.forOperator(s.postToken))},
-		{http.MethodGet, "/v1/candidates", s.onceSigning(s.getCandidates)},
+		{http.MethodGet, "/v1/candidates", s.onceSigning(s.forGrantee(s.getCandidates))},
 		{http.MethodPost, "/v1/removals", s.onceSigning(s.forOperator(s.postRemoval))},
 		{http.MethodPost, "/v1/requests", s.onceSigning(s.postRequest)},
 		{http.MethodPost, remote.AcknowledgementsPath, s.onceInTurn(s.postAcknowledgement)},
@@ -336,7 +338,7 @@ func (s *server) reply(w http.ResponseWriter, r *http.Request, value any, err er
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 	}
 	w.Header().Set("Date", s.latest.Load().Now().UTC().Format(http.TimeFormat))
-	if err != nil {
+	if _, sealed := value.(signedcall.Sealed); err != nil && !sealed {
 		writeError(w, err)
 	} else {
 		write(w, r, value)

@@ -10,7 +10,9 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 )
 
@@ -78,4 +80,23 @@ func TestRequestsNeedASignatureButNoToken(t *testing.T) {
 	if s.log.Unstarted(s.Key(0).Public()) || !s.log.Unstarted(s.Key(1).Public()) {
 		t.Error("the log does not show one start")
 	}
+}
+
+func TestASmallerGrantBoundsTheLargerToken(t *testing.T) {
+	c, dir, ctx := anchortest.New(4, 8, time.Minute), disk.NewMemory(), t.Context()
+	s, key := serve(t, c, dir), c.Key(4).Public()
+	larger := must.Get(s.client.Grant(ctx, token, remote.Grant{Key: key, MaxStake: 100}))
+	if smaller := must.Get(s.client.Grant(ctx, token, remote.Grant{Key: key, MaxStake: 10})); larger.Uncopied || !smaller.Uncopied {
+		t.Errorf("with no validator up, the grants are %+v and %+v", larger, smaller)
+	}
+	entries := s.status().Entries
+	if must.Get(s.client.Admit(ctx, token, remote.Grant{Key: key, MaxStake: 10})); s.status().Entries != entries {
+		t.Error("a repeated grant was logged")
+	}
+	s.wantRefusal(api.CodeUnauthorized, "up to 10, not 100")(s.client.Register(ctx, s.Registration(4, 100, 0), larger.Token))
+	s.must(s.stop())
+	s = serve(t, c, dir)
+	s.wantRefusal(api.CodeUnauthorized, "up to 10, not 11")(s.client.Register(ctx, s.Registration(4, 11, 0), remote.Bearer+larger.Token))
+	must.Get(s.client.Register(ctx, s.Registration(4, 10, 0), larger.Token))
+	must.Get(s.client.Register(ctx, s.Registration(4, 100, 1), token))
 }

@@ -45,17 +45,6 @@ func (s *Service) Key(key chain.Key) (record remote.KeyRecord, err error) {
 	return record, nil
 }
 
-// CheckAdmission says why a key may not be given a token, or returns nil.
-func (s *Service) CheckAdmission(key chain.Key) error {
-	if err := s.mustTakeToken(); err != nil {
-		return err
-	}
-	if err := s.authority.CheckEligible(key); err != nil {
-		return asRefusal(err)
-	}
-	return nil
-}
-
 // Candidates returns the coming set and the first key outside it.
 func (s *Service) Candidates() (all []remote.Candidate, err error) {
 	if err := s.mustTakeToken(); err != nil {

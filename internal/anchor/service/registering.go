@@ -10,15 +10,26 @@ import (
 type filing struct {
 	registrations []chain.Registration
 	done          func([]remote.Reply, error)
+	// granted says that they came with a validator's token.
+	granted bool
 }
 
 // Register posts up to remote.MaxRegistrations. Calls that come while a command is in flight share the next.
 func (s *Service) Register(registrations []chain.Registration, done func([]remote.Reply, error)) {
+	s.file(&filing{registrations: registrations, done: done})
+}
+
+// RegisterGranted is Register within each key's newest grant.
+func (s *Service) RegisterGranted(registrations []chain.Registration, done func([]remote.Reply, error)) {
+	s.file(&filing{registrations: registrations, done: done, granted: true})
+}
+
+func (s *Service) file(f *filing) {
 	if s.turn == nil {
-		done(nil, ErrNotLeading)
+		f.done(nil, ErrNotLeading)
 		return
 	}
-	s.turn.filings = append(s.turn.filings, &filing{registrations, done})
+	s.turn.filings = append(s.turn.filings, f)
 	var taken []*filing
 	refuse := func(err error) {
 		for _, f := range taken {
@@ -27,7 +38,7 @@ func (s *Service) Register(registrations []chain.Registration, done func([]remot
 	}
 	s.submit(refuse, func() (*command, step) {
 		var all []chain.Registration
-		if taken, all = s.turn.takeFilings(); len(taken) == 0 { // an earlier task took them all
+		if taken, all = s.takeFilings(); len(taken) == 0 { // an earlier task took them all
 			return nil, nil
 		}
 		if err := s.mustTakeToken(); err != nil {
@@ -59,10 +70,15 @@ func (s *Service) tellRulings(filings []*filing, rulings []authority.Ruling) {
 }
 
 // takeFilings returns the oldest: few enough not to hold up an epoch for long.
-func (t *turn) takeFilings() (taken []*filing, all []chain.Registration) {
-	for len(t.filings) > 0 && (len(all) == 0 || len(all)+len(t.filings[0].registrations) <= remote.MaxRegistrations) {
-		taken, all = append(taken, t.filings[0]), append(all, t.filings[0].registrations...)
+func (s *Service) takeFilings() (taken []*filing, all []chain.Registration) {
+	for t := s.turn; len(t.filings) > 0 && (len(all) == 0 || len(all)+len(t.filings[0].registrations) <= remote.MaxRegistrations); {
+		f := t.filings[0]
 		t.filings[0], t.filings = nil, t.filings[1:]
+		if err := s.checkGrants(f); err != nil {
+			f.done(nil, err)
+		} else {
+			taken, all = append(taken, f), append(all, f.registrations...)
+		}
 	}
 	return taken, all
 }

@@ -1,0 +1,83 @@
+package remote
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/anchor/signedcall"
+)
+
+// Bearer, in front of a token, has calls send the token itself, which is all that the release before takes.
+// No answer can bring that about, since a thief would give it.
+const Bearer = "Bearer "
+
+var errUnsigning = errors.New("it takes no signed call, so it or its leader may run the release before; upgrade the anchor, or make sure that every URL is a member's, and give the token as '" + Bearer + "TOKEN'")
+
+// tokenRefused is a refusal that can't be sealed, so a server that is no member may have made it up.
+type tokenRefused struct{ error }
+
+func (c *call) isSigned() bool { return c.token != "" && !strings.HasPrefix(c.token, Bearer) }
+
+// attemptSigned is attempt for a call with a token. It believes only a sealed answer.
+func (c *Client) attemptSigned(ctx context.Context, m *member, signed call, into any) error {
+	ctx, cancel := context.WithTimeout(ctx, signedcall.ChallengeLife)
+	defer cancel()
+	secret := signedcall.SecretOf(signed.token)
+	for {
+		var challenge signedcall.Challenge
+		if err := c.attempt(ctx, m, &call{path: signedcall.ChallengePath}, &challenge); codeOf(err) == api.CodeNotFound {
+			return errUnsigning
+		} else if err != nil {
+			return unsealed(err)
+		}
+		signature := secret.Sign(challenge.Bytes, cmp.Or(signed.method, http.MethodGet), signed.path, signed.encoded)
+		signed.token = signature.String()
+		var sealed signedcall.Sealed
+		if err := c.attempt(ctx, m, &signed, &sealed); codeOf(err) == signedcall.CodeStale {
+			continue
+		} else if err != nil {
+			return unsealed(err)
+		}
+		refusal, err := secret.Open(signature, sealed, into)
+		if refusal != nil {
+			return ruling{refusal}
+		}
+		return err
+	}
+}
+
+// unsealed keeps one server's word from passing for the anchor's last.
+func unsealed(err error) error {
+	refusal, refused := errors.AsType[*api.Error](err)
+	switch _, unsent := errors.AsType[inClear](err); {
+	case !refused || refusal.Temporary() || unsent:
+		return err
+	case refusal.Code == api.CodeUnauthorized:
+		return tokenRefused{refusal}
+	}
+	return errors.New(refusal.Error())
+}
+
+func codeOf(err error) api.Code {
+	if refusal, refused := errors.AsType[*api.Error](err); refused {
+		return refusal.Code
+	}
+	return ""
+}
+
+// refusedByMost returns the ruling on a token that most of the URLs have refused, or nil.
+func (g *members) refusedByMost(failures map[*member]error) error {
+	count := 0
+	for _, m := range g.all {
+		if refusal, refused := errors.AsType[tokenRefused](failures[m]); refused {
+			if count++; 2*count > len(g.all) {
+				return m.explain(ruling(refusal))
+			}
+		}
+	}
+	return nil
+}

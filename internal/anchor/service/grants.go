@@ -1,0 +1,38 @@
+package service
+
+import (
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/anchor/remote"
+)
+
+// Grant logs the largest stake that a key's tokens allow from now on. It waits for no quorum, since a halted chain needs
+// joiners, but tells whether a restore could still bring a larger grant back.
+func (s *Service) Grant(g remote.Grant, done func(uncopied bool, err error)) {
+	refuse := func(err error) { done(false, err) }
+	tell := func() {
+		logged, _ := s.authority.Grant(g.Key)
+		done(logged.Lowered > 0 && s.turn.readers.saved(s.signers()) <= logged.Lowered, nil)
+	}
+	s.submit(refuse, func() (*command, step) {
+		if err := s.mustTakeToken(); err != nil {
+			refuse(err)
+			return nil, nil
+		}
+		if err := s.authority.CheckEligible(g.Key); err != nil {
+			return s.onceFresh(refuse, func() { refuse(asRefusal(err)) })
+		}
+		if change := s.authority.DraftGrant(s.now(), g.Key, g.MaxStake); change != nil {
+			return commandFor(change), last(tell)
+		}
+		return s.onceFresh(refuse, tell)
+	})
+}
+
+func (s *Service) checkGrants(f *filing) error {
+	for _, r := range f.registrations {
+		if g, found := s.authority.Grant(r.Key); f.granted && found && r.Stake > g.MaxStake {
+			return api.Refuse(api.CodeUnauthorized, "this key's newest grant is for a stake of up to %d, not %d; ask the anchor's operator for another", g.MaxStake, r.Stake)
+		}
+	}
+	return nil
+}

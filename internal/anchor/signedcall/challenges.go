@@ -1,0 +1,57 @@
+package signedcall
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"encoding/binary"
+	"sync/atomic"
+	"time"
+
+	"harbor.example/kestrel/api"
+)
+
+const (
+	// ChallengePath answers with a Challenge.
+	ChallengePath = "/v1/challenge"
+	// ChallengeLife outlasts the slowest upload that the anchor takes.
+	ChallengeLife = time.Minute
+	// CodeStale asks the caller to sign again, with a new challenge.
+	CodeStale api.Code = "stale_challenge"
+
+	stampBytes = 16
+)
+
+// A Challenge is what a caller must sign.
+type Challenge struct {
+	Bytes []byte `json:"challenge"`
+}
+
+// Challenges are those of one leader's reign, and end with it. So nothing is stored, and no restore brings one back.
+type Challenges struct {
+	key   []byte
+	began time.Time
+	spent atomic.Uint64
+}
+
+func NewChallenges() *Challenges { return &Challenges{key: []byte(rand.Text()), began: time.Now()} }
+
+// Next returns a challenge that nobody could have foreseen.
+func (c *Challenges) Next() Challenge {
+	stamp := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(time.Since(c.began))), c.spent.Load())
+	return Challenge{append(stamp, mac(c.key, stamp)...)}
+}
+
+// IsFresh is enough for a call whose late copy changes nothing.
+func (c *Challenges) IsFresh(challenge []byte) bool {
+	return len(challenge) > stampBytes && hmac.Equal(challenge[stampBytes:], mac(c.key, challenge[:stampBytes])) &&
+		time.Since(c.began)-time.Duration(binary.BigEndian.Uint64(challenge)) < ChallengeLife
+}
+
+// Spend is IsFresh for a call that could undo a later one. No challenge from before it can be spent again.
+func (c *Challenges) Spend(challenge []byte) bool {
+	if !c.IsFresh(challenge) {
+		return false
+	}
+	spent := binary.BigEndian.Uint64(challenge[8:])
+	return c.spent.CompareAndSwap(spent, spent+1)
+}
