@@ -52,6 +52,7 @@ func TestAWordToSignAloneHoldsOnlyForTheLogThatItWasGivenOn(t *testing.T) {
 			w.untilHealed(cutFromAnchor(n))
 		}
 		w.within(time.Second, "the third member is no old copy", func() bool { return g.members[2].life.Length() == w.model.entries })
+		signed := w.model.entries
 		g.checks.mayLoseFrom, _ = w.copiedEntries()
 		g.killAll()
 		for _, m := range g.members[:2] {
@@ -61,8 +62,9 @@ func TestAWordToSignAloneHoldsOnlyForTheLogThatItWasGivenOn(t *testing.T) {
 		w.within(time.Minute, "the old copies form a group", func() bool { return g.leader() != nil })
 		g.members[2].alone = true
 		g.members[2].start()
-		given := g.members[2].life.Authority().Log().Whole()
-		signsWithout := func() bool { return g.signs() && !g.leader().life.Authority().IsKnownToHold(given) }
+		signsWithout := func() bool {
+			return g.signs() && (len(g.checks.lost) > 0 || g.leader().life.Length() < signed)
+		}
 		w.expect(!w.runUntil(20*time.Second, signsWithout), "it signs from an old copy")
 		w.expect(g.signs(), "it has not taken the sound member's log")
 	})

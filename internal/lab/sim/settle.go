@@ -63,39 +63,57 @@ func (w *world) await(check string, lacking func() string) {
 	}
 }
 
-// owedPayment finds one that could enter the next batch, and that an honest node
-// still holds for a client or once gave a receipt for.
+// owedPayment finds one that could enter the next batch, and that the cluster owes.
 func (w *world) owedPayment() *payment {
 	tip := w.model.batch(w.model.head().Tip.ID)
 	for _, pay := range w.wallets.payments {
-		sender, exists := tip.accounts[pay.From]
-		if exists && tip.orders.Refusal(sender, &pay.Payment, w.now.Seconds()) == "" && !pay.ExpiredAt(w.now.Add(time.Minute)) &&
-			(w.model.waiting(pay) || w.model.witnessed(pay)) && !w.awaitsItsMoney(pay, tip) {
+		if w.mayEnter(pay, tip) && !pay.ExpiredAt(w.now.Add(time.Minute)) && w.model.owes(pay) && !w.awaitsItsMoney(pay, tip) {
 			return pay
 		}
 	}
 	return nil
 }
 
+func (w *world) mayEnter(pay *payment, tip *batchState) bool {
+	sender, exists := tip.accounts[pay.From]
+	return exists && tip.orders.Refusal(sender, &pay.Payment, w.now.Seconds()) == ""
+}
+
+// mayYetEnter allows for a sender that has still to get its account, its earlier nonces or its conversion.
+func (w *world) mayYetEnter(pay *payment, tip *batchState) bool {
+	sender := tip.accounts[pay.From]
+	if _, isOrder := rules.ReadOrder(&pay.Payment); isOrder {
+		sender = chain.Account{}
+	} else {
+		sender.Nonce = max(sender.Nonce, pay.Nonce)
+	}
+	_, hasEntered := pay.placeIn(tip)
+	return !hasEntered && tip.orders.Refusal(sender, &pay.Payment, w.now.Seconds()) == ""
+}
+
 // awaitsItsMoney reports that a revoked payment had paid, and would now fail for want of what earlier revoked payments
-// brought its sender. Each of those is owed itself, once its nonce is next.
+// brought its sender. Only those count that the cluster owes, and that may yet enter.
 func (w *world) awaitsItsMoney(pay *payment, tip *batchState) bool {
-	balance, cost := tip.accounts[pay.From].Balance, pay.Amount+w.genesis.Fee
+	_, payeeExists := tip.accounts[pay.To]
+	fee, _ := rules.Fee(tip.rules, payeeExists)
+	balance, cost := tip.accounts[pay.From].Balance, pay.Amount+fee
 	return balance < cost && slices.ContainsFunc(pay.places, func(at place) bool {
+		paidBefore := func(before place) bool {
+			return at.batch.extends(before.batch) && (before.batch != at.batch || before.index < at.index) && before.batch.body.Paid(before.index)
+		}
 		coming := balance
 		for _, funder := range w.wallets.payments {
-			if funder.To != pay.From || funder.From == pay.From || funder.ExpiredAt(w.now) || funder.Nonce < tip.accounts[funder.From].Nonce {
-				continue
-			}
-			if slices.ContainsFunc(funder.places, func(before place) bool {
-				return at.batch.extends(before.batch) && (before.batch != at.batch || before.index < at.index) && before.batch.body.Paid(before.index)
-			}) {
+			if funder.To == pay.From && funder.From != pay.From && slices.ContainsFunc(funder.places, paidBefore) &&
+				w.mayYetEnter(funder, tip) && w.model.owes(funder) {
 				coming += funder.Amount
 			}
 		}
 		return at.batch.body.Paid(at.index) && coming >= cost
 	})
 }
+
+// owes reports that an honest node still holds the payment for a client, or once gave a receipt for it.
+func (m *model) owes(pay *payment) bool { return m.waiting(pay) || m.witnessed(pay) }
 
 // waiting reports whether a node must still forward the payment.
 func (m *model) waiting(pay *payment) bool {

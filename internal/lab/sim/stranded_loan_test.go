@@ -29,21 +29,25 @@ func TestPaymentsOnAStrandedLoanPayOrHaveAReceipt(t *testing.T) {
 		w.runFor(5 * time.Second)
 
 		asked, accounts := 0, w.model.batch(w.model.head().Tip.ID).accounts
+		var justFreed []*payment // their wallets closed the gap in the last 5 s
 		for _, pay := range w.wallets.payments {
 			_, committed := pay.placeIn(onLoan)
 			if _, inHole := pay.placeIn(w.model.batch(c.tip.ID)); !committed || inHole {
 				continue
 			}
 			asked++
-			wasNext := accounts[pay.From].Nonce == pay.Nonce
-			if wasNext && earlier[pay.From].Nonce < pay.Nonce { // its wallet has only just closed the gap
-				wasNext = !w.runUntil(commitLimit, func() bool { return w.headAccount(pay.From).Nonce > pay.Nonce })
+			if accounts[pay.From].Nonce == pay.Nonce && !pay.ExpiredAt(w.now) {
+				w.expect(earlier[pay.From].Nonce < pay.Nonce, "payment %s was left out", short(pay.id))
+				justFreed = append(justFreed, pay)
 			}
-			w.expect(!wasNext || pay.ExpiredAt(w.now), "payment %s was left out", short(pay.id))
 			_, known := c.joiners[0].process.askReceipt(pay)
 			w.expect(known, "a holder of payment %s has no receipt", short(pay.id))
 		}
 		w.expect(asked > 0, "no payment was committed on the loan")
+		w.runFor(5 * time.Second)
+		for _, pay := range justFreed {
+			w.expect(w.headAccount(pay.From).Nonce > pay.Nonce, "payment %s was left out once its gap had closed", short(pay.id))
+		}
 	})
 }
 

@@ -87,11 +87,21 @@ func TestASnapshotThatNeedsTheBatchesRoomIsFetchedOnceAMinute(t *testing.T) {
 }
 
 func TestASnapshotOnOfferStopsNoBatchBlockOrPayment(t *testing.T) {
-	r := newRig(t)
-	r.m.SetDisk(Disk{Free: diskSize / 2, Size: diskSize})
-	r.m.Offered(diskSize)
-	if r.anchor(0, shedEvery); r.m.Disk().Full || r.m.Disk().Paused || !r.m.HasRoomForBlocks() {
-		t.Errorf("it has %+v, though it could replay", r.m.Disk())
+	type stops struct{ batches, payments, blocks bool }
+	stopsWith := func(free, offered int64) stops {
+		r := newRig(t)
+		r.m.SetDisk(Disk{Free: free, Size: diskSize})
+		r.m.Offered(offered)
+		r.anchor(0, shedEvery)
+		return stops{r.m.Disk().Full, r.m.Disk().Paused, !r.m.HasRoomForBlocks()}
+	}
+	if tight, roomy := stopsWith(0, 0), stopsWith(diskSize/2, 0); tight == (stops{}) || roomy != (stops{}) {
+		t.Fatalf("with no offer, a full disk stops %+v, and a half-empty one %+v", tight, roomy)
+	}
+	for free := int64(0); free <= diskSize/2; free += margin / 8 {
+		if got, want := stopsWith(free, diskSize), stopsWith(free, 0); got != want {
+			t.Errorf("with %d bytes free it stops %+v, and without the offer %+v", free, got, want)
+		}
 	}
 }
 
