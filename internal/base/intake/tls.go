@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"time"
 )
 
@@ -44,10 +45,12 @@ func parseCertificate(files reading, inForce *tls.Certificate) (*tls.Certificate
 		return &pair, err
 	case isCutShort(files.contents[0]):
 		return nil, errors.New("the file ends within a certificate")
-	case isCurrent(inForce.Leaf) && !isCurrent(pair.Leaf):
-		return nil, fmt.Errorf("the certificate is valid only from %s until %s", pair.Leaf.NotBefore.Format(time.RFC3339), pair.Leaf.NotAfter.Format(time.RFC3339))
+	case checkDates(inForce) != nil:
+		return &pair, nil
+	case !sharesAHost(&pair, inForce):
+		return nil, fmt.Errorf("the certificate is for none of the hosts %q; if this server's name has changed, restart it", hostsOf(inForce))
 	}
-	return &pair, nil
+	return &pair, checkDates(&pair)
 }
 
 // isCutShort finds a block that never ends, which package tls passes over.
@@ -58,8 +61,31 @@ func isCutShort(text []byte) bool {
 	return bytes.HasPrefix(text, []byte("-")) || bytes.Contains(text, []byte("\n-"))
 }
 
-func isCurrent(c *x509.Certificate) bool {
-	return time.Now().After(c.NotBefore) && time.Now().Before(c.NotAfter)
+// checkDates stops at the leaf's issuer, since a chain may end with an expired link that only old clients need.
+func checkDates(pair *tls.Certificate) error {
+	chain, err := x509.ParseCertificates(slices.Concat(pair.Certificate[:min(2, len(pair.Certificate))]...))
+	for i, c := range chain {
+		if now := time.Now(); now.Before(c.NotBefore) || now.After(c.NotAfter) {
+			return fmt.Errorf("certificate %d is valid only from %s until %s", i+1, c.NotBefore.Format(time.RFC3339), c.NotAfter.Format(time.RFC3339))
+		}
+	}
+	return err
+}
+
+// sharesAHost asks both ways, since either may have only a wildcard.
+func sharesAHost(next, inForce *tls.Certificate) bool {
+	serves := func(pair *tls.Certificate, hosts []string) bool {
+		return slices.ContainsFunc(hosts, func(host string) bool { return pair.Leaf.VerifyHostname(host) == nil })
+	}
+	return len(hostsOf(inForce)) == 0 || serves(next, hostsOf(inForce)) || serves(inForce, hostsOf(next))
+}
+
+func hostsOf(pair *tls.Certificate) []string {
+	hosts := slices.Clone(pair.Leaf.DNSNames)
+	for _, ip := range pair.Leaf.IPAddresses {
+		hosts = append(hosts, ip.String())
+	}
+	return hosts
 }
 
 type tlsListener struct {

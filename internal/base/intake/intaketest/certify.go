@@ -22,8 +22,12 @@ func Certify(dir string, names ...string) (certificate, key string, roots *x509.
 
 // CertifyFrom is Certify for the two hours from any time.
 func CertifyFrom(from time.Time, dir string, names ...string) (certificate, key string, roots *x509.CertPool) {
+	return CertifyAs(&x509.Certificate{DNSNames: names, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotBefore: from, NotAfter: from.Add(2 * time.Hour)}, dir)
+}
+
+// CertifyAs is Certify with any names and dates.
+func CertifyAs(template *x509.Certificate, dir string) (certificate, key string, roots *x509.CertPool) {
 	private := must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
-	template := &x509.Certificate{DNSNames: names, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotBefore: from, NotAfter: from.Add(2 * time.Hour)}
 	signed := must.Get(x509.CreateCertificate(rand.Reader, template, template, private.Public(), private))
 	write := func(name, kind string, der []byte) (path string) {
 		path = filepath.Join(dir, name)
