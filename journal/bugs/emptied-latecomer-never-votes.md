@@ -13,3 +13,5 @@
 **What we thought no rule could mend.** If `signer/` was lost too, the key signed for the lower fork. [That was wrong](signer-of-a-lost-reset-signs-lower.md).
 
 **Tests.** `TestASignerOfALostResetVotesAgainThoughItsDataIsLost`.
+
+**Since then,** nobody signs for a fork before a quorum has saved its reset, so this case and its test are gone. `TestAHolderOfALostResetGoesBackToTheAnchorsFork` has a node that only read the reset.

@@ -1,6 +1,6 @@
 # A notice from before a start, and a latecomer's waiver, wait for each other
 
-**Found by** a tester, a model, on real processes. **Open.**
+**Found by** a tester, a model, on real processes.
 
 **How it shows.** One validator of four holds a reset that a restore lost, and another is down. The anchor restarts with a notice pending. The roll call ends, and the chain stays halted. Nothing is lost.
 
@@ -22,3 +22,5 @@ That breaks promise 1 to end a halt that an operator can end. Our first runs mis
 Logging the block without the latecomer would bring back [a rollback](second-restore-revives-a-lost-reset.md). The runbook has the tester's way out, which worked in both runs.
 
 **Test.** `TestOpenAPendingNoticeAndALostResetWaitForEachOther`.
+
+**Mended** in 527145c2, since a waiver no longer waits for the anchor to pass a lost fork. The test is now `TestAPendingNoticeHoldsUpNoWaiver`.

@@ -9,3 +9,5 @@
 **Fix.** A member notes its witness's place in `data/`, and erases the witness at the last place, and any in memory, before it writes under a new one. It does not start if that fails. It can't know of a place that its restored home does not name, so [the manual](../../docs/operating.md#quicker-reboots) leaves those cases to the operator.
 
 **Test.** `TestAMemberLeavesNoWitnessBehind`.
+
+**Since [votes end with the process](../votes-end-with-the-process.md),** no witness brings a vote back. `TestNoDiskBringsAVoteWithIt` took the place of that test.
