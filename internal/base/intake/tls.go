@@ -45,7 +45,7 @@ func parseCertificate(files reading, inForce *tls.Certificate) (*tls.Certificate
 		return &pair, err
 	case isCutShort(files.contents[0]):
 		return nil, errors.New("the file ends within a certificate")
-	case checkDates(inForce) != nil:
+	case !isCurrent(inForce):
 		return &pair, nil
 	case !sharesAHost(&pair, inForce):
 		return nil, fmt.Errorf("the certificate is for none of the hosts %q; if this server's name has changed, restart it", hostsOf(inForce))
@@ -60,6 +60,8 @@ func isCutShort(text []byte) bool {
 	}
 	return bytes.HasPrefix(text, []byte("-")) || bytes.Contains(text, []byte("\n-"))
 }
+
+func isCurrent(pair *tls.Certificate) bool { return checkDates(pair) == nil }
 
 // checkDates stops at the leaf's issuer, since a chain may end with an expired link that only old clients need.
 func checkDates(pair *tls.Certificate) error {
