@@ -12,6 +12,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/url"
 	"slices"
 	"strings"
@@ -43,6 +44,8 @@ type Config struct {
 	Patience time.Duration
 	// RootCAs are the authorities that may vouch for an https URL. The default is the system's.
 	RootCAs *x509.CertPool
+	// Log is warned while Subscribe gets no page. The default is slog's.
+	Log *slog.Logger
 }
 
 // A Client is safe for concurrent use. Its calls retry until their context ends, so give each a deadline.
@@ -51,6 +54,7 @@ type Client struct {
 	trust  *trust.Checker
 	escrow *remote.Client
 	rows   *provedRows
+	log    *slog.Logger
 	// trustsOne says that one witness was asked for, and is not just all that there is.
 	trustsOne bool
 }
@@ -87,7 +91,7 @@ func New(cfg Config) (*Client, error) {
 	set := nodes.New(cfg.Genesis, urls, witnesses, cmp.Or(cfg.Patience, 3*time.Second), web)
 	set.Insists = cfg.Witnesses != 0
 	checker := trust.New(set, members, cmp.Or(cfg.AnchorKey, cfg.Genesis.Anchor))
-	return &Client{nodes: set, trust: checker, escrow: members, rows: &provedRows{most: rowsKept}, trustsOne: cfg.Witnesses == 1}, nil
+	return &Client{nodes: set, trust: checker, escrow: members, rows: &provedRows{most: rowsKept}, log: cfg.Log, trustsOne: cfg.Witnesses == 1}, nil
 }
 
 // Close drops the idle connections.
@@ -103,13 +107,12 @@ func (c *Client) ChainID() chain.Hash { return c.nodes.ChainID() }
 // remember a hand-over by saving it for Config.AnchorKey.
 func (c *Client) AnchorKey() chain.Key { return c.trust.AnchorKey() }
 
-// Each returns a client for every node alone, by its URL. A proof can't show
-// that a node left a payment out, so whoever must see all of them reads each node.
+// Each returns a client for every node alone, by its URL. Its pages are that node's word that no payment is missing.
 func (c *Client) Each() map[string]*Client {
 	each := map[string]*Client{}
 	for _, node := range c.nodes.URLs {
 		alone := c.nodes.Only(node)
-		each[node] = &Client{nodes: alone, trust: c.trust.Through(alone), escrow: c.escrow, rows: c.rows, trustsOne: true}
+		each[node] = &Client{nodes: alone, trust: c.trust.Through(alone), escrow: c.escrow, rows: c.rows, log: c.log, trustsOne: true}
 	}
 	return each
 }

@@ -181,6 +181,17 @@ func TestOpenABalanceCheckMissesAnotherBooksWaitingOrders(t *testing.T) {
 	})
 }
 
+func TestOpenAnOrderOnALinkPassesBothBalanceChecks(t *testing.T) {
+	tell(t, "and arrives just before the rows", func(s story) {
+		s.unheard(func() { _, _ = s.bookless().Pay(s.within(time.Second), s.dated(600_000), Committed) })
+		outcomes, wrong := s.wallet().PayMany(s.soon(), payrollOf("a", 500_000).but(meanwhile(func() { s.lets(600_000) })), Final)
+		if must.Pass(s, wrong); outcomes[0].State == Dropped {
+			wrong = errors.New("the row was sent, and is dropped")
+		}
+		openbug.Expect(s, wrong)
+	})
+}
+
 func TestAPayrollSendsNoRowIfAWaitingOrderHasTakenItsBalance(t *testing.T) {
 	tell(t, "in a halt", func(s story) {
 		s.with(func() { s.stalled = true })

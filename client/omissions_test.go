@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -121,6 +122,20 @@ func TestWhatNodesLeaveOutOfTheirLists(t *testing.T) {
 			}
 		}
 		must.Get(pruned.Statement(ctx, chain.ExitOf(keys.Generate().Public()), 0, math.MaxInt64))
+	})
+	t.Run("a first block with no time is not taken for old", func(t *testing.T) {
+		undated := net.Client(through(t, prunedThrough(t, net.URLs[0], overdraft.Block.Height), func(path string, body []byte) []byte {
+			var block api.Block
+			if path != fmt.Sprint("/v1/blocks/", overdraft.Block.Height+1) || json.Unmarshal(body, &block) != nil {
+				return body
+			}
+			block.Time = 0
+			return must.Get(json.Marshal(block))
+		}))
+		devnettest.Eventually(t, "two more blocks", func() bool { return must.Get(c.ProvenAccount(ctx, owner)).Block.Height > overdraft.Block.Height+1 })
+		if s, err := undated.Statement(ctx, owner, overdraft.Receipt.Time.Add(-time.Hour), math.MaxInt64); err == nil || !strings.Contains(err.Error(), "keep no payments from before") {
+			t.Errorf("it has %d lines: %v", len(s.Lines), err)
+		}
 	})
 	t.Run("a subscription does not begin past deposits", func(t *testing.T) {
 		var list client.Watchlist

@@ -42,6 +42,8 @@ type Payroll struct {
 	Repeats                         bool
 	// Answering is the Preview that IfCancelled answers, if any. PayAnyway undoes only the cancels from before that, or else from before the call.
 	Answering *Preview
+	// Shown is the Preview that IfRepeated and IfHeld answer, if any. PayAnyway then covers only the like payments that it had.
+	Shown *Preview
 	// Besides has the keys or payment IDs of single orders that are like rows, but were for other debts. IfRepeated does not
 	// answer for a new one, since a program that pays the same rows each month always sets it.
 	Besides []string

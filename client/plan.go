@@ -48,6 +48,7 @@ func newPlan(b *book.Book, payroll *Payroll, o outlook) *Preview {
 	p.findRound(b, o)
 	p.findMissing(b)
 	p.findReuse(b, o.now)
+	p.findResumed(b)
 	p.reopen(b)
 	p.countNewRound(b, o)
 	p.Clashing = clashing(b.Payer, p.entries, p.missing)
@@ -165,6 +166,16 @@ func (p *Preview) findReuse(b *book.Book, now chain.Time) {
 		grown := slices.ContainsFunc(p.entries, func(e *book.Entry) bool { return e.Number == 0 })
 		p.Reused = p.Reused || grown || (*source != "" && *source != p.payroll.Source)
 	}
+}
+
+func (p *Preview) findResumed(b *book.Book) {
+	rounds := b.Rounds(p.payroll.Name, book.Seconds(p.payroll.Placed))
+	seal, sealed := rounds.LastSeal(p.round)
+	p.resumed = sealed && p.round > 0 && rounds.Cancelled(p.round-1) && !p.seen.Outlasts(seal.Second) &&
+		slices.ContainsFunc(p.entries, func(e *book.Entry) bool {
+			last, found := b.LastOutcome(e, p.seen)
+			return e.State == Cancelled && found && last.Outcome == chain.OrderStopped
+		})
 }
 
 // reopen gives a new order to each row that is still owed.

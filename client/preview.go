@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/big"
@@ -24,6 +25,8 @@ var (
 	ErrRowsClash = errors.New("the ledger would take two different rows for one order, and pay only one of them")
 	// ErrPayrollStopped means that rows were added to a cancelled payroll. Skipping what is cancelled would skip them too.
 	ErrPayrollStopped = errors.New("the payroll has new rows, which its cancel covers too")
+	// ErrResumed means that rows which were to be skipped as cancelled may pay.
+	ErrResumed = errors.New("another device has resumed the payroll since its cancel, so its rows may yet pay; cancel it again, or let that run finish")
 	// ErrRoundsWaived is settled by a book that has no waiver.
 	ErrRoundsWaived = errors.New("the payroll has changed or been resumed among the payments that this book has waived; use the book that began it, or a new book and an archive")
 	// ErrUncompared is settled once the silent node answers, or is left out of the nodes.
@@ -104,6 +107,8 @@ type Preview struct {
 	// stuck counts the rows whose own payments may have paid unseen.
 	stuck    int
 	stopping bool
+	// resumed says that this sheet has been sealed since the stop that cancelled some row, and that its rows may still enter.
+	resumed bool
 	// asOf says which cancels IfCancelled answers.
 	asOf asOf
 	// addedSinceStop counts the rows in Cancelled that no earlier run from this book had.
@@ -123,7 +128,7 @@ type Preview struct {
 
 // Err returns the first reason why PayMany would refuse the payroll.
 func (p *Preview) Err() error {
-	payroll, rows := p.payroll, len(p.entries)
+	payroll, rows, shown := p.payroll, len(p.entries), cmp.Or(p.payroll.Shown, p)
 	open := slices.IndexFunc(p.missing, func(e *book.Entry) bool { return !e.HasPaid() })
 	switch {
 	case len(p.Clashing) > 0:
@@ -143,7 +148,7 @@ func (p *Preview) Err() error {
 		return fmt.Errorf("%w: the ledger has paid %d more rows under its name", ErrPayrollChanged, p.MissingElsewhere)
 	case p.Reused && payroll.IfRepeated != Skip:
 		return fmt.Errorf("%w: %d of its %d orders were paid as %q, by an earlier run", ErrPayrollReused, p.PaidEarlier, rows, payroll.Name)
-	case len(p.Repeated) > 0 && payroll.IfRepeated != PayAnyway:
+	case len(p.Repeated) > 0 && (payroll.IfRepeated != PayAnyway || !slices.Equal(shown.Places(), p.Places())):
 		return fmt.Errorf("%d of its %d %w, %s", len(p.Repeated), rows, ErrPayrollRepeated, p.Elsewhere())
 	case p.unfinished != "": // Whoever pays the same rows each month always says so, even with a slip in the name.
 		return fmt.Errorf("%w: %q, which has %d of these %d orders", ErrUnfinished, p.unfinished, p.RepeatedIn[p.unfinished], rows)
@@ -153,12 +158,14 @@ func (p *Preview) Err() error {
 		return fmt.Errorf("%d of its %d orders were sent, and may have paid: %w", p.stuck, rows, ErrNeedsArchive)
 	case p.Unseen && payroll.IfHeld != PayAnyway:
 		return fmt.Errorf("for %d of its %d orders, %w", rows-p.PaidEarlier, rows, ErrHeldPruned)
-	case len(p.Held) > 0 && payroll.IfHeld != PayAnyway && len(p.adopted) == 0:
+	case len(p.Held) > 0 && (payroll.IfHeld != PayAnyway || shown.HeldUntil < p.HeldUntil) && len(p.adopted) == 0:
 		return fmt.Errorf("for %d of its %d orders, %w: the book lacks equal payments of %s to %s", len(p.Held), rows, ErrHeld, book.Dated(p.HeldFrom), book.Dated(p.HeldUntil))
 	case p.Skipped != nil && payroll.Accept != p.Token:
 		return fmt.Errorf("for %d of its %d orders, %w; its token is %s", len(p.Skipped), rows, ErrSkipUnaccepted, p.Token)
 	case len(p.Cancelled) > 0 && payroll.IfCancelled == "":
 		return fmt.Errorf("for %d of its %d orders, %w", len(p.Cancelled), rows, ErrCancelled)
+	case p.resumed && payroll.IfCancelled == Skip:
+		return ErrResumed
 	case p.addedSinceStop > 0 && payroll.IfCancelled == Skip:
 		return fmt.Errorf("%w: %d of its %d orders", ErrPayrollStopped, p.addedSinceStop, rows)
 	case p.uncompared != nil && p.Due+p.Open > 0:

@@ -185,8 +185,8 @@ func TestANodeThatDripsDoesNotUseUpAShortCall(t *testing.T) {
 			_ = http.NewResponseController(w).Flush()
 		}
 	}})
-	working := mock(t, map[string]any{"": api.AccountHistory{Next: api.Cursor{}.String(), FromHeight: 1}})
-	c := must.Get(client.New(client.Config{Genesis: newStage(t).genesis, Anchor: downNode(), Nodes: []string{dripping, working}, Patience: patience}))
+	working := map[string]any{"": api.AccountHistory{Next: api.Cursor{}.String(), FromHeight: 1}}
+	c := must.Get(client.New(client.Config{Genesis: newStage(t).genesis, Anchor: downNode(), Nodes: []string{dripping, mock(t, working), mock(t, working)}, Patience: patience}))
 	ctx, cancel := context.WithTimeout(t.Context(), 9*patience)
 	defer cancel()
 	if _, err := c.History(ctx, client.Query{}); err != nil {

@@ -15,12 +15,12 @@ import (
 // batches of that span, newest first, and gives take a page for each. To go on after an error, pass the last Next as through.
 // It includes the whole of each cursor's own batch, unless after is that batch's end. An empty after is the chain's start.
 func (c *Client) Scan(ctx context.Context, account chain.Key, after, through string, take func(Page) error) error {
-	return c.scan(ctx, Query{Account: account}.lists, after, through, take)
+	return c.scan(ctx, Query{Account: account}.lists, period{}, after, through, take)
 }
 
 // ScanDeposits is Scan for what Subscribe gives.
 func (c *Client) ScanDeposits(ctx context.Context, list *Watchlist, after, through string, take func(Page) error) error {
-	return c.scan(ctx, func(p *chain.Payment, paid bool) bool { return paid && list.isPaidBy(p) }, after, through, take)
+	return c.scan(ctx, list.lists, period{}, after, through, take)
 }
 
 // A sieve picks entries of a batch, by the payment and whether it paid.
@@ -31,7 +31,7 @@ func (q Query) lists(p *chain.Payment, paid bool) bool {
 	return q.wants(p) && (paid || p.From == q.Account)
 }
 
-func (c *Client) scan(ctx context.Context, wanted sieve, after, through string, take func(Page) error) error {
+func (c *Client) scan(ctx context.Context, wanted sieve, dated period, after, through string, take func(Page) error) error {
 	first, isFirst := api.ParseCursor(after)
 	last, isLast := api.ParseCursor(through)
 	if (!isFirst && after != "") || !isLast {
@@ -50,7 +50,7 @@ func (c *Client) scan(ctx context.Context, wanted sieve, after, through string, 
 			if len(headers) == 0 {
 				headers, err = c.trust.Headers(ctx, node, next, int(min(max(next.Seq-first.Seq, 1), trust.HeadersAtOnce)))
 			}
-			if err == nil && next.Seq <= last.Seq {
+			if err == nil && next.Seq <= last.Seq && dated.has(headers[0].Time) {
 				page.Outcomes, err = c.outcomesIn(ctx, node, &headers[0], wanted)
 			}
 			return err
@@ -61,6 +61,8 @@ func (c *Client) scan(ctx context.Context, wanted sieve, after, through string, 
 		}
 		if err != nil {
 			return fmt.Errorf("batch %d: %w", next.Seq, err)
+		} else if headers[0].Time < dated.since {
+			break
 		}
 		next = headers[0].ParentRef()
 	}

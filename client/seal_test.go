@@ -278,3 +278,30 @@ func TestASecondDevicePaysNothingAgainWhileAResetWaitsForItsCarry(t *testing.T) 
 		s.hasPaid(1, 2, 3)
 	})
 }
+
+func TestASkipCallsNoRowCancelledThatAnotherDeviceHasResumed(t *testing.T) {
+	tell(t, "while it is on its way", func(s story) {
+		p := payrollOf("a", 1)
+		s.loses(p)
+		s.cancels(s.wallet(), "a")
+		s.losesElsewhere(p.but(uncancelled))
+		s.runs(s.wallet(), p.but(func(p *Payroll) { p.IfCancelled = Skip }), ErrResumed)
+		s.cancels(s.wallet(), "a")
+		s.runs(s.wallet(), p.but(func(p *Payroll) { p.IfCancelled = Skip }), nil)
+		s.hasPaid()
+	})
+}
+
+func TestAnAnswerCoversOnlyTheRepeatsThatItsPreviewShowed(t *testing.T) {
+	tell(t, "and not a payroll that is paid meanwhile", func(s story) {
+		s.runs(s.wallet(), payrollOf("january", 5), nil)
+		p, copied := payrollOf("february", 5), payrollOf("feb", 5)
+		p.Shown = must.Get(s.wallet().Preview(s.soon(), p))
+		p.IfRepeated, copied.IfRepeated = PayAnyway, PayAnyway
+		s.runs(s.wallet(), copied, nil)
+		s.runs(s.wallet(), p, ErrPayrollRepeated)
+		s.hasPaid(5, 5)
+		p.Shown = must.Get(s.wallet().Preview(s.soon(), p))
+		s.runs(s.wallet(), p, nil)
+	})
+}

@@ -152,8 +152,9 @@ func TestHistoryComesFromAFreshNodeThatKeepsTheMost(t *testing.T) {
 		return s.saying(api.Coverage{FinalHeight: last, Height: last}, api.AccountHistory{FromHeight: first, Next: api.Cursor{}.String()})
 	}
 	for _, newestFirst := range []bool{false, true} {
-		c := s.client(900, keeping(800, 900), keeping(1, 500), keeping(300, 900), keeping(700, 900))
-		if page, err := c.History(t.Context(), client.Query{NewestFirst: newestFirst}); err != nil || page.FromHeight != 300 {
+		most := keeping(300, 900)
+		c := s.client(900, keeping(800, 900), keeping(1, 500), most, keeping(700, 900))
+		if page, err := c.History(t.Context(), client.Query{NewestFirst: newestFirst}); err != nil || page.Node != c.NodeName(most) || page.FromHeight != 700 {
 			t.Errorf("got %+v, %v", page, err)
 		}
 	}
@@ -189,14 +190,18 @@ func TestShortCallsGetPastFrozenNodes(t *testing.T) {
 	const patience = 300 * time.Millisecond
 	s := newStage(t)
 	frozen := map[string]any{"": func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }}
-	working := mock(t, map[string]any{"": api.AccountHistory{Next: api.Cursor{}.String(), FromHeight: 1}})
-	c := must.Get(client.New(client.Config{Genesis: s.genesis, Anchor: downNode(), Nodes: []string{mock(t, frozen), mock(t, frozen), working}, Patience: patience}))
-	for range 20 {
-		ctx, cancel := context.WithTimeout(t.Context(), 2*patience-patience/10)
-		_, err := c.History(ctx, client.Query{})
-		if cancel(); err == nil {
-			return
+	urls := []string{mock(t, frozen), mock(t, frozen)}
+	for witnesses := 1; witnesses <= 2; witnesses++ {
+		urls = append(urls, mock(t, map[string]any{"": api.AccountHistory{Next: api.Cursor{}.String(), FromHeight: 1}}))
+		c := must.Get(client.New(client.Config{Genesis: s.genesis, Anchor: downNode(), Nodes: urls, Witnesses: witnesses, Patience: patience}))
+		err := errors.New("not asked yet")
+		for calls := 0; calls < 20 && err != nil; calls++ {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*patience-patience/10)
+			_, err = c.History(ctx, client.Query{})
+			cancel()
+		}
+		if err != nil {
+			t.Errorf("no call reached the %d nodes that work: %v", witnesses, err)
 		}
 	}
-	t.Error("no call reached the node that works")
 }

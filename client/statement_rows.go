@@ -14,8 +14,6 @@ import (
 	"harbor.example/kestrel/client/internal/nodes"
 )
 
-const firstPage, largestPage = 100, 1000
-
 var (
 	errLeftOut      = errors.New("the only node that keeps the span has left a payment out of its list")
 	errStillReading = errors.New("its list is still being read")
@@ -184,13 +182,13 @@ func (g *gathering) shortfall(ctx context.Context, node string, first chain.Heig
 	if first <= 1 {
 		return nil, nil
 	}
-	block := api.Block{Time: g.since} // a node with no block yet has nothing earlier
+	dated := g.since // a node with no block yet has nothing earlier
 	if first <= g.block.Height {
-		err = g.nodes.Call(ctx, fmt.Sprintf("%s/v1/blocks/%d?batches=1", node, first), 0, nil, &block)
+		dated, err = g.timeFrom(ctx, node, first)
 	}
-	if block.Time >= g.since {
+	if dated >= g.since {
 		short = fmt.Errorf("the nodes that answered keep no payments from before block %d, of %s; start after that, or name a node that keeps more",
-			first, book.Dated(block.Time))
+			first, book.Dated(dated))
 	}
 	return short, err
 }

@@ -1,10 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
+	"log/slog"
 	"net/url"
 	"slices"
 	"strconv"
@@ -18,109 +19,66 @@ import (
 // Save each page's Next together with what it credits, and no deposit is credited twice, whichever node gives it.
 // Begin at FinalCursor, or with an empty cursor at the chain's start. If no node has the blocks since then, it fails with a Refusal.
 //
-// Every payment is proven. No one node can leave any out, unless Config.Witnesses is 1.
+// Every payment is proven. No one node can leave any out, unless Config.Witnesses is 1. While no page comes, it warns Config.Log.
 func (c *Client) Subscribe(ctx context.Context, list *Watchlist, cursor string, take func(Page) error) error {
-	if err := checkCursor(cursor); err != nil {
-		return err
-	}
-	for s := (subscription{c, list, slices.Clone(c.nodes.URLs)}); ; {
-		var page Page
-		err := nodes.Retry(ctx, func() (err error) {
-			page, err = s.next(ctx, cursor)
+	for l := c.depositsTo(list, Query{Cursor: cursor}, c.nodes.Patience); ; {
+		page, err := l.readAloud(ctx)
+		switch {
+		case err != nil:
 			return err
-		})
-		if err == nil && page.Next != cursor {
-			cursor, err = page.Next, take(page)
+		case l.q.Cursor == "" && page.FromHeight > 1:
+			return fmt.Errorf("%w: %w", nodes.ErrRefused, api.Refuse(api.CodeGone, "the nodes keep no payments from before block %d; "+
+				"name an archive, or begin at a FinalCursor from before the addresses were given out", page.FromHeight))
+		case page.Next != l.q.Cursor:
+			if err := take(page); err != nil {
+				return err
+			}
+			l.q.Cursor = page.Next
 		}
-		if err != nil {
-			return err
+	}
+}
+
+// readAloud is read, with a warning each time that the nodes have had long enough.
+func (l *listing) readAloud(ctx context.Context) (page Page, err error) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		page, err = l.read(ctx)
+	}()
+	for began := time.Now(); ; {
+		select {
+		case <-done:
+			return page, err
+		case <-time.After(l.nodes.Absence()):
+			cmp.Or(l.log, slog.Default()).Warn("a subscription to deposits is held up",
+				"for", time.Since(began).Round(time.Second), "cause", *cmp.Or(l.trouble.Load(), &errStillReading))
 		}
 	}
 }
 
-type subscription struct {
-	*Client
-	list *Watchlist
-	// seconds are the nodes in the order in which they are asked to bear a page out. One that fails goes last.
-	seconds []string
-}
-
-func (s *subscription) next(ctx context.Context, cursor string) (Page, error) {
-	page, err := s.deposits(ctx, s.list, Query{Cursor: cursor}, s.nodes.Patience)
-	switch {
-	case err != nil || page.Next == cursor:
-		return page, err
-	case cursor == "" && page.FromHeight > 1:
-		return page, fmt.Errorf("%w: %w", nodes.ErrRefused, api.Refuse(api.CodeGone, "the nodes keep no payments from before block %d; "+
-			"name an archive, or begin at a FinalCursor from before the addresses were given out", page.FromHeight))
-	case s.joinWitnesses(ctx, cursor, &page):
-		return page, nil
-	}
-	// Only the batches can bear out a node that is alone in having the span.
-	err = s.ScanDeposits(ctx, s.list, cursor, page.Next, func(batch Page) error {
-		page.Outcomes = append(page.Outcomes, batch.Outcomes...)
-		return nil
-	})
-	if err != nil {
-		s.nodes.PassOver([]string{page.url})
-		return page, nodes.Plain(err)
-	}
-	end, _ := api.ParseCursor(page.Next)
-	end.Index = math.MaxUint32 // the scan has all of that batch
-	page.Next = end.String()
-	page.keep(cursor, page.Next)
-	return page, nil
-}
-
-// joinWitnesses adds other nodes' lists to a page, which then ends where the shortest does. It reports whether there were enough.
-func (s *subscription) joinWitnesses(ctx context.Context, cursor string, page *Page) bool {
-	heard := []string{page.url}
-	for _, node := range slices.Clone(s.seconds) {
-		if node == page.url || s.nodes.Count(heard) >= s.nodes.Witnesses {
-			continue
-		}
-		other, err := s.depositsAt(ctx, node, s.list, Query{Cursor: cursor, FinalOnly: true}, nodes.Floor{}, s.nodes.Grace())
-		if err != nil || other.Next == cursor || (cursor == "" && other.FromHeight > 1) {
-			s.seconds = append(slices.DeleteFunc(s.seconds, func(url string) bool { return url == node }), node)
-			continue
-		}
-		heard, page.Outcomes = append(heard, node), append(page.Outcomes, other.Outcomes...)
-		page.keep(cursor, other.Next)
-	}
-	return s.nodes.Count(heard) >= s.nodes.Witnesses
-}
-
-// keep leaves a page with each payment between two cursors once, and in order.
-func (p *Page) keep(after, through string) {
-	first, started := api.ParseCursor(after)
-	last, _ := api.ParseCursor(p.Next)
-	if end, _ := api.ParseCursor(through); end.Compare(last) < 0 {
-		last, p.Next, p.More = end, through, true
-	}
-	p.Outcomes = slices.DeleteFunc(p.Outcomes, func(o Outcome) bool { return (started && o.place.Compare(first) <= 0) || o.place.Compare(last) > 0 })
-	slices.SortFunc(p.Outcomes, func(a, b Outcome) int { return a.place.Compare(b.place) })
-	p.Outcomes = slices.CompactFunc(p.Outcomes, func(a, b Outcome) bool { return a.place == b.place })
-}
-
-// Deposits returns one node's page of what Subscribe gives, with up to limit payments. It does not wait for any.
+// Deposits returns a page of what Subscribe gives, with up to limit payments. It does not wait for any.
 func (c *Client) Deposits(ctx context.Context, list *Watchlist, cursor string, limit int) (Page, error) {
-	return c.deposits(ctx, list, Query{Cursor: cursor, Limit: limit}, 0)
+	return c.depositsTo(list, Query{Cursor: cursor, Limit: limit}, 0).read(ctx)
 }
 
-func (c *Client) deposits(ctx context.Context, list *Watchlist, q Query, wait time.Duration) (Page, error) {
+func (c *Client) depositsTo(list *Watchlist, q Query, wait time.Duration) *listing {
 	q.FinalOnly = true
-	return c.bestPage(ctx, q, func(node string, known nodes.Floor) (Page, error) {
+	l := &listing{search: search{Client: c, q: q, wanted: list.lists}, wait: wait}
+	l.pageAt = func(ctx context.Context, node string, q Query, wait time.Duration) (Page, error) {
 		size := len(list.all())
-		first, err := c.depositsAt(ctx, node, list, q, known, wait)
+		first, err := c.depositsAt(ctx, node, list, q, l.known, wait)
 		if err != nil || size == len(list.all()) {
 			return first, err
 		}
 		// The page may have passed a deposit to a new address, so it is read again. An address that is added
 		// during this second reading is paid only after all that the first one passed, so the page ends there.
-		page, err := c.depositsAt(ctx, node, list, q, known, 0)
-		page.keep(q.Cursor, first.Next)
-		return page, err
-	})
+		page, err := c.depositsAt(ctx, node, list, q, l.known, 0)
+		if q.isBefore(first.Next, page.Next) {
+			page.Next, page.More = first.Next, true
+		}
+		return q.merge(page, nil), err
+	}
+	return l
 }
 
 func (c *Client) depositsAt(ctx context.Context, node string, list *Watchlist, q Query, known nodes.Floor, wait time.Duration) (Page, error) {

@@ -119,3 +119,5 @@ func (c *Client) sendWatchlist(ctx context.Context, node string, w *Watchlist, f
 }
 
 func (w *Watchlist) isPaidBy(p *chain.Payment) bool { return p.Kind().Credits() && w.Has(p.To) }
+
+func (w *Watchlist) lists(p *chain.Payment, paid bool) bool { return paid && w.isPaidBy(p) }

@@ -39,7 +39,7 @@ function uint64(value) {
 async function call(path, body) {
   for (let tries = 1; ; tries++, await sleep(1000)) {
     try {
-      const response = await fetch(new URL(path, url), body && { method: "POST", body: JSON.stringify(body) });
+      const response = await fetch(url.replace(/\/+$/, "") + path, body && { method: "POST", body: JSON.stringify(body) });
       const answer = await response.json();
       if (response.ok) return answer;
       throw Object.assign(new Error(answer.error.message), { lasts: !response.headers.has("Retry-After") });

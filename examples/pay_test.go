@@ -23,19 +23,19 @@ import (
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
 
-// restarting stands for a node that dies as it takes a payment.
+// restarting stands for a node that dies as it takes a payment, behind a gateway's path.
 func restarting(t *testing.T, node string) string {
 	forward := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(node)))
 	var died atomic.Bool
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := httptest.NewServer(http.StripPrefix("/gateway", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPost && !died.Swap(true) {
 			forward.ServeHTTP(httptest.NewRecorder(), r)
 			panic(http.ErrAbortHandler)
 		}
 		forward.ServeHTTP(w, r)
-	}))
+	})))
 	t.Cleanup(server.Close)
-	return server.URL
+	return server.URL + "/gateway/"
 }
 
 // A payer runs the script, always with the same terms.

@@ -56,6 +56,10 @@ type book struct {
 	// Doubts are kept until no one node can have hidden a deposit in them.
 	Doubts  []gap          `json:"doubts"`
 	Earlier earlierReading `json:"earlier,omitzero"`
+	// Watched stands for the addresses that the cursors have been read for.
+	Watched chain.Hash `json:"watched,omitzero"`
+	// Posts says that some run has had a webhook, so that every credit goes into the Outbox.
+	Posts bool `json:"posts,omitempty"`
 	// Outbox has the credits that the webhook has yet to accept.
 	Outbox []credit `json:"outbox,omitempty"`
 }
@@ -164,8 +168,10 @@ func (b *book) take(page client.Page, moveOn func(), fresh ...credit) error {
 		}
 		return repeated
 	})
-	if b.hook != nil && fresh != nil {
+	if b.Posts = b.Posts || b.hook != nil; b.Posts {
 		b.Outbox = append(b.Outbox, fresh...)
+	}
+	if b.hook != nil && fresh != nil {
 		hint(b.hook.due)
 	}
 	cursors, gaps, doubts, judged := maps.Clone(b.Cursors), slices.Clone(b.Gaps), slices.Clone(b.Doubts), b.Judged

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -100,6 +102,35 @@ func (all *customers) remember(path string) error {
 		now = append(now, address[:]...)
 	}
 	return renameio.WriteFile(path, now, 0o600)
+}
+
+func (b *book) rememberWatched() (err error) {
+	if err := b.customers.remember(b.path + ".addresses"); err != nil {
+		return err
+	} else if b.Watched, err = b.remembered(); err != nil {
+		return err
+	}
+	return b.save()
+}
+
+// remembered hashes the addresses that the file beside the book has.
+func (b *book) remembered() (chain.Hash, error) {
+	addresses, err := readAddresses(b.path + ".addresses")
+	slices.SortFunc(addresses, func(a, b chain.Key) int { return bytes.Compare(a[:], b[:]) })
+	sum := sha256.New()
+	for i := range addresses {
+		sum.Write(addresses[i][:])
+	}
+	return chain.Hash(sum.Sum(nil)), err
+}
+
+// newAmong takes every address for an added one, if the book was restored without that file.
+func (b *book) newAmong(added []chain.Key) ([]chain.Key, error) {
+	remembered, err := b.remembered()
+	if !b.Watched.IsZero() && b.Watched != remembered {
+		return b.addresses(), err
+	}
+	return added, err
 }
 
 func (b *book) addresses() (all []chain.Key) {

@@ -108,11 +108,14 @@ func keepBook(ctx context.Context, c *client.Client, path string, o options) err
 	if err != nil {
 		return err
 	}
+	if added, err = book.newAmong(added); err != nil {
+		return err
+	}
 	if err := begin(ctx, c, book, added, pollEvery); err != nil || ctx.Err() != nil {
 		return err
 	}
 	// The addresses count as new until the book has saved what they need.
-	if err := o.customers.remember(path + ".addresses"); err != nil {
+	if err := book.rememberWatched(); err != nil {
 		return err
 	}
 	return collect(ctx, c, book, pollEvery)

@@ -50,9 +50,24 @@ func TestAnAddedAddressIsCreditedWithWhatItWasPaidBefore(t *testing.T) {
 	}
 	pay(2, 200)
 	runAt(net.URLs[:2]...)
+	backup := must.Get(os.ReadFile(path))
 	sheet, want[2] = sheet+addressOf(2).String()+",2\n", 200
 	runAt(net.URLs[:2]...)
 	runAt(net.URLs[1:3]...)
+	must.Pass(t, os.WriteFile(path, backup, 0o600)) // and not the files beside it
+	runAt(net.URLs[:2]...)
+}
+
+func TestARunWithNoWebhookKeepsItsCreditsForTheNext(t *testing.T) {
+	net := devnettest.Start(t, time.Minute)
+	path, o := filepath.Join(t.TempDir(), "book.json"), options{account: addressOf(1), hook: &webhook{url: net.URLs[0]}}
+	keepBookUntil(t, net.Client(), path, o, "a start", func(b *book) bool { return len(b.Cursors) > 0 })
+	must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: o.account, Amount: 5}, client.Final))
+	o.hook = nil
+	keepBookUntil(t, net.Client(), path, o, "the credit", func(b *book) bool { return b.Balances[0] == 5 })
+	if outbox := must.Get(openBook(path, net.Client().ChainID(), o.account)).Outbox; len(outbox) != 1 {
+		t.Errorf("the outbox has %v", outbox)
+	}
 }
 
 func TestThePastIsInDoubtUnlessTwoNodesSayThatTheAddressIsNew(t *testing.T) {

@@ -109,7 +109,7 @@ func (f *payrollFile) totals(rows []sheet.Row) (doubts []sheet.Note) {
 		amount := f.orders[i].Amount
 		// Two equal wages, or 100, 200 and 300, add up by chance.
 		byChance := amount == 0 || len(rows) < 3 || (len(rows) == 3 && (amount == 2*least || amount == 3*least))
-		if row.SaysTotal || (amount == sum-amount && !byChance) {
+		if row.SaysTotal || (amount == sum-amount && (row.MentionsTotal || !byChance)) {
 			doubts = append(doubts, sheet.Note{Line: row.Line, Text: "it is read as a row, but may be the total of other rows; if so, remove it"})
 		}
 	}

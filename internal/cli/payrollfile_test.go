@@ -47,6 +47,7 @@ func TestARowThatMayBeATotalIsDoubted(t *testing.T) {
 		"@,60\n@,10\n@,20\n@,30\n":                   2,
 		"@,1200,Ann\n@,1200,Total:\n":                3,
 		"@,10\n@,20\n@,30,Subtotal\n@,7,Total Oil\n": 4,
+		"@,1200\n@,1200\n@,2400,Total wages\n":       4,
 		"@,1200\n@,1200\n":                           0,
 		"@,1000\n@,2000\n@,3000\n":                   0,
 		"@,0\n@,0\n@,0\n@,0\n":                       0,

@@ -44,6 +44,8 @@ type payrollFlags struct {
 
 	// answering is the preview that Cancelled answers, or the first if that is a flag.
 	answering *client.Preview
+	// shown is the one that Repeated and Held answer, if they are no flags.
+	shown *client.Preview
 }
 
 // payrollTally sums up a payroll. Unpaid rows are proven so, and open ones are not known yet.
@@ -87,7 +89,7 @@ func (c *walletPayCommand) stem() string { return strings.TrimSuffix(c.File, fil
 func (c *walletPayCommand) payroll(file *payrollFile) client.Payroll {
 	p := client.Payroll{Name: c.Name, Orders: file.orders, IfRepeated: given(c.Repeated), IfHeld: given(c.Held), IfCancelled: given(c.Cancelled)}
 	p.Placed, p.Corrected, p.HeldSince, p.Besides = given(c.Placed).Time, c.Corrected, given(c.HeldSince).start, c.Besides
-	p.HeldUntil, p.Accept, p.Answering = given(c.HeldUntil).end, c.Accept, c.answering
+	p.HeldUntil, p.Accept, p.Answering, p.Shown = given(c.HeldUntil).end, c.Accept, c.answering, c.shown
 	p.PayDuplicates = c.Duplicates != nil // those to skip have been left out
 	if c.Name == "" {
 		p.Name, p.Source = filepath.Base(c.stem()), c.stem()

@@ -53,7 +53,7 @@ var (
 			client.ErrPayrollRepeated, "If all are owed again, add --repeated pay. If a payroll was for the same debts, give that one's --name, which pays only the rest.\n" +
 				"If an order was, take its row out of the sheet",
 			"Pay them again? If any was for the same debt, stop.", []client.Choice{client.PayAnyway},
-			func(c *walletPayCommand, _ *client.Preview, answer client.Choice) { c.Repeated = &answer },
+			func(c *walletPayCommand, p *client.Preview, answer client.Choice) { c.Repeated, c.shown = &answer, p },
 		},
 		{
 			client.ErrPaidByHand, "If that order was for the same debt, take its row out of the sheet. If not, add --besides with its ID",
@@ -95,7 +95,7 @@ var (
 			client.ErrHeld, "Name the wallet's old book with --record. Or, if some of those payments were for these rows, add --held skip, and\n" +
 				"--held-since the time of the first of them; 'kestrel wallet history' has the times. Only if none was, add --held pay.\n" + adviseWaive,
 			"Pay them anyway? If any payment between those dates was for these rows, stop.", []client.Choice{client.PayAnyway},
-			func(c *walletPayCommand, _ *client.Preview, answer client.Choice) { c.Held = &answer },
+			func(c *walletPayCommand, p *client.Preview, answer client.Choice) { c.Held, c.shown = &answer, p },
 		},
 		{
 			client.ErrDuplicates, "To pay each of them, add --duplicates pay. To pay only one, add --duplicates skip",

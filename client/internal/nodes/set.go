@@ -23,6 +23,8 @@ type Set struct {
 	Insists bool
 	// first counts up past nodes that fail, so that later calls start at one that works.
 	first atomic.Uint64
+	// failedAt has when each node last failed to bear another out.
+	failedAt sync.Map
 }
 
 // A link is what a Set has in common with those that Only returns.

@@ -124,3 +124,17 @@ func Pause(ctx context.Context, d time.Duration) {
 	case <-ctx.Done():
 	}
 }
+
+// Seconds returns the nodes that could bear one out, in the order in which to ask them.
+func (s *Set) Seconds(to string) []string {
+	others := slices.DeleteFunc(s.InTurn(), func(node string) bool { return node == to })
+	failed := map[string]time.Time{}
+	for node, at := range s.failedAt.Range {
+		failed[node.(string)] = at.(time.Time)
+	}
+	slices.SortStableFunc(others, func(a, b string) int { return failed[a].Compare(failed[b]) })
+	return others
+}
+
+// AskLast moves a node to the end of Seconds.
+func (s *Set) AskLast(node string) { s.failedAt.Store(node, time.Now()) }

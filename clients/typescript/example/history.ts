@@ -41,6 +41,7 @@ export class History {
     const fee = status === "final" ? `the fee of ${amountText(charged)}` : "nothing";
     if (kindOf(payment) === "deposit") return `received a deposit of ${sum}`;
     if (from !== this.address) return `received ${sum} from ${formatAddress(from)}`;
+    if (to === from && amount === 2n ** 64n - 1n) return "left a payroll's memo, which cost nothing";
     if (kindOf(payment) === "void") return `cancelled an order, which cost ${fee}`;
     if (kindOf(payment) === "stop")
       return `${isConversion(payment) ? "converted this key" : "stopped a payroll"}, which cost ${fee}`;

@@ -58,6 +58,9 @@ export const exitOf = (address: Hex): Hex => keyless(exitMark, digest("kestrel/e
 /** Reports whether a payment to the address is a withdrawal. */
 export const isExit = (address: Hex): boolean => isKeyless(exitMark, address);
 
+/** Reports whether deposits are shown to come from the address. */
+export const isSource = (address: Hex): boolean => isKeyless(sourceMark, address);
+
 function digitsOf(text: string): Hex {
   if (typeof text !== "string") throw new TypeError(`an address is a string, not ${typeof text}`);
   const digits = text.trim().replace(/^0x/i, "");

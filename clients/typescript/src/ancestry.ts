@@ -10,7 +10,7 @@ import { Batch, type Hex } from "./shapes.js";
 /** It reaches a block's tip unless a carry or a lapse of proofs lies between. */
 export const headersInProof = 8;
 /** About 90 KB. */
-const headersAtOnce = 256;
+export const headersAtOnce = 256;
 const mostWalks = 64;
 
 export const notAncestor = "the proof's batches do not lead to the block's tip";

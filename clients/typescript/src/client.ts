@@ -2,15 +2,16 @@ import { type Account, provenBalance, sightAccount } from "./accounts.js";
 import { Ancestry } from "./ancestry.js";
 import { Anchor } from "./anchor.js";
 import { AnchorKeys } from "./anchorkeys.js";
-import { type Chain, Floor, floorNow } from "./chain.js";
+import { type Chain, Floor } from "./chain.js";
 import { messageOf, Unknown } from "./errors.js";
 import { type Claimed, claim, type Escrow, escrowOf } from "./escrow.js";
 import { type ChainEvent, events } from "./events.js";
 import { Nodes, retry } from "./failover.js";
 import type { Genesis } from "./genesis.js";
 import { paymentID } from "./hashes.js";
-import { deepestPage, type HistoryPage, type HistoryQuery, pageAt, placeOfCursor, userAt } from "./history.js";
+import { type HistoryPage, type HistoryQuery, placeOfCursor, userAt } from "./history.js";
 import { serverAt } from "./http.js";
+import { Listing } from "./listing.js";
 import { Members } from "./members.js";
 import { Node } from "./node.js";
 import { Patience } from "./patience.js";
@@ -165,7 +166,7 @@ export class Client {
     return retry(signal, () => chain.nodes.sweep(signal, (node) => userAt(chain, node, address, nonce, signal)));
   }
 
-  /** Returns a page of the anchored payments to and from an account, each with its proof. It throws Unknown if the cursor is pruned. */
+  /** Returns a page of the anchored payments to and from an account, each proven, from enough nodes' lists. It throws Unknown if the cursor is pruned. */
   async history(account: Hex, query: HistoryQuery = {}, options: CallOptions = {}): Promise<HistoryPage> {
     const [{ chain }, address, signal, { cursor, limit = 100 }] = [
       this,
@@ -175,13 +176,8 @@ export class Client {
     ];
     if (cursor) placeOfCursor(cursor);
     if (!Number.isInteger(limit) || limit < 1 || limit > 1000) throw new RangeError(`the limit is ${limit}; want 1 to 1,000`);
-    const floor = floorNow(chain);
-    const read = async (node: Node) => {
-      const { page, covers } = await pageAt(chain, node, address, query, signal);
-      floor.check(covers);
-      return page;
-    };
-    return retry(signal, () => deepestPage(chain, query, read, signal)).catch((error: unknown) => {
+    const listing = new Listing(chain, address, { ...query, limit });
+    return retry(signal, () => listing.read(signal)).catch((error: unknown) => {
       throw error instanceof Unknown
         ? new Unknown("every node has pruned that history, so name an archive", { cause: error })
         : error;

@@ -1,4 +1,4 @@
-// An account's anchored payments. Every row is proven, but that none is missing is one node's word.
+// One node's list of an account's anchored payments. Every row is proven, but not that none is missing.
 
 import * as v from "valibot";
 import type { Chain } from "./chain.js";
@@ -26,7 +26,7 @@ export interface HistoryPage {
   next: string;
   /** Whether it is worth asking again now. A page can be short or empty and still have more behind it. */
   more: boolean;
-  /** The first block that the node keeps. A list with no cursor starts there. */
+  /** The first block that its witnesses keep. Above 1, the list may lack older payments. */
   fromHeight: bigint;
 }
 
@@ -35,12 +35,19 @@ const Listed = v.object({ payment: Payment });
 const Placed = v.object({ payment: Payment, receipt: v.optional(v.object({ batch: Hash, index: Uint })) });
 const Page = v.object({ payments: list(Placed), next: v.string(), more: v.boolean(), from_height: Uint });
 
-const position = (seq: bigint, index: bigint) => (seq << 32n) + index;
+export const position = (seq: bigint, index: bigint) => (seq << 32n) + index;
 
 export function placeOfCursor(cursor: string): { seq: bigint; index: bigint } {
   const [, seq, index] = /^(\d{1,20})-(\d{1,10})-[0-9a-f]{16}$/.exec(cursor) ?? [];
   if (!seq || !index) throw new TypeError("the cursor is not the next of a page");
   return { seq: BigInt(seq), index: BigInt(index) };
+}
+
+export type ListedRow = { id: Hex; payment: Payment; batch?: Hex; index: bigint };
+
+export async function proveListed(chain: Chain, node: Node, listed: ListedRow[], signal: AbortSignal) {
+  const runs = await proveRuns(chain, node, listed, signal);
+  return runs.flatMap(({ first, others }) => [first, ...others.map(({ row, result }) => beside(first, row, result))]);
 }
 
 /** Returns one node's page. The rows whose IDs the caller already knows are left out. */
@@ -60,8 +67,7 @@ export async function pageAt(chain: Chain, node: Node, address: Hex, query: Hist
     ...receipt,
   }));
   const unknown = listed.filter(({ id }) => !known?.has(id));
-  const runs = await proveRuns(chain, node, unknown, signal);
-  const rows = runs.flatMap(({ first, others }) => [first, ...others.map(({ row, result }) => beside(first, row, result))]);
+  const rows = await proveListed(chain, node, unknown, signal);
   ensure(
     rows.every(({ payment, status }) => isSettled(status) && (payment.from === address || (payment.to === address && !sentOnly))),
     "it lists a payment that is not anchored, or is another account's",
@@ -75,23 +81,6 @@ export async function pageAt(chain: Chain, node: Node, address: Hex, query: Hist
     "its page is out of order",
   );
   return { covers, page: { rows, next: said.next, more: said.more, fromHeight: said.from_height } satisfies HistoryPage };
-}
-
-/** Reads nodes in turn. A page that reaches the oldest payments comes from the one that keeps most. */
-export async function deepestPage(
-  chain: Chain,
-  query: HistoryQuery,
-  read: (node: Node) => Promise<HistoryPage>,
-  signal: AbortSignal,
-) {
-  let best: HistoryPage | undefined;
-  const readWhole = async (node: Node) => {
-    const page = await read(node);
-    if (!best || page.fromHeight < best.fromHeight) best = page;
-    ensure(page.fromHeight <= 1n || (query.newestFirst ? page.more : !!query.cursor), "another node may keep more");
-    return page;
-  };
-  return chain.nodes.sweep(signal, readWhole).catch((error: unknown) => best ?? Promise.reject(error));
 }
 
 /** Asks one node for the payment that used a sender's nonce. */

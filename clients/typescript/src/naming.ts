@@ -88,7 +88,9 @@ export class Naming {
   async #post(unsigned: Unsigned): Promise<void> {
     const { desk, signal } = this;
     const payment = await desk.sign(unsigned, signal);
-    await new Wait(desk.chain, { id: paymentID(desk.chain.genesis.chainID, payment), payment, want: "final" }, signal).round();
+    const id = paymentID(desk.chain.genesis.chainID, payment);
+    const outcome = await new Wait(desk.chain, { id, payment, want: "final" }, signal).round();
+    if (outcome?.place) await desk.registrar.learn(outcome, signal);
   }
 
   /** Asks no node if the name has only one spelling. */

@@ -82,6 +82,20 @@ export class Node {
     );
   }
 
+  /** Is ask for an answer that is so many bytes, and no JSON. */
+  download(path: string, size: number, signal: AbortSignal): Promise<Uint8Array> {
+    return within(signal, this.patienceMs, async (signal, silence) => {
+      const [body, reader] = [new Uint8Array(size), (await this.open(path, signal)).response.body?.getReader()];
+      for (let filled = 0; filled < size; silence.allow(this.patienceMs)) {
+        const chunk = (await reader?.read())?.value;
+        ensure(chunk && filled + chunk.length <= size, `its answer is not ${size} bytes long`);
+        body.set(chunk, filled);
+        filled += chunk.length;
+      }
+      return body;
+    });
+  }
+
   /** Returns an answer whose body is unread, if it is a success. */
   async open(path: string, signal: AbortSignal, body?: string): Promise<{ response: Response; covers: Covers }> {
     const busy = this.#busy.get(!!body);

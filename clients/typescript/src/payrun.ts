@@ -119,9 +119,10 @@ export class Payrun {
       ensure(!last || keyOf(last) !== keyOf(next), "no node shows that the payroll's sheet is sealed");
       const [signed] = await this.desk.signMany([next], this.signal);
       const wait = new Wait(this.desk.chain, { ...(signed as Signed), want: "final" }, this.signal);
-      await this.desk.round(wait, next, this.signal).catch((error: unknown) => {
+      const outcome = await this.desk.round(wait, next, this.signal).catch((error: unknown) => {
         throw new Error(`the sheet's seal must be final before a row is sent: ${messageOf(error)}`);
       });
+      if (outcome?.place) await this.desk.registrar.learn(outcome, this.signal);
       last = next;
     }
   }
@@ -244,12 +245,16 @@ export class Payrun {
     const paid: (Claim & { row: Row })[] = [];
     for (const row of this.#open()) {
       const { terms, signed } = row;
-      const { attempt, last } = this.#series.follow(terms, row.attempt, sight);
+      const own = this.#series.follow(terms, row.attempt, sight);
+      const twin = isFirst && this.payroll.corrected && own.last?.verdict !== "paid" && this.#series.paidTwin(terms, sight);
+      const { attempt, last } = twin ? this.#series.follow(terms, twin, sight) : own;
       if (last?.verdict === "paid") {
         const isOwn = signed && attempt === row.attempt && sinceOf(signed.payment) === last.since;
         const id = isOwn ? signed.id : paymentID(chain.genesis.chainID, attempt.order.payment(terms, last.since));
         paid.push({ id, key: last.key, second: last.second, row });
       } else if (last && !(isFirst && last.verdict === "failed")) {
+        if (last.verdict === "stopped" && isFirst && this.#sealing.isResumed(sight))
+          throw new Lasting("another device has resumed the payroll since its cancel, so its rows may yet pay");
         row.result = { state: last.verdict === "failed" ? "dropped" : "cancelled", earlier: isFirst, ...terms };
       }
       if (attempt !== row.attempt) [row.attempt, row.signed] = [attempt, undefined];

@@ -4,7 +4,7 @@
 import { digest } from "./digest.js";
 import { ensure, Lasting } from "./errors.js";
 import type { Terms } from "./identity.js";
-import type { Unsigned } from "./kinds.js";
+import { orderLifeSeconds, type Unsigned } from "./kinds.js";
 import { type Attempt, isCancelled, type Round, type Series, type Sight } from "./series.js";
 import { max } from "./shapes.js";
 
@@ -49,6 +49,17 @@ export class Sealing {
 
   holds(round: Round | undefined): boolean {
     return round?.sheet === this.#sheet;
+  }
+
+  /** Reports whether this sheet was sealed after a cancel, so lately that its rows may still enter. */
+  isResumed({ rounds, floor, at }: Sight): boolean {
+    const since = rounds.at(-2)?.lastSeal?.second ?? 0n;
+    return (
+      this.holds(rounds.at(-2)) &&
+      isCancelled(rounds, rounds.length - 3) &&
+      since > floor &&
+      since + orderLifeSeconds >= at.second
+    );
   }
 
   /** Picks the round, and returns how many seals and stops must be paid for first. */

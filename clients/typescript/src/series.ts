@@ -12,6 +12,8 @@ import type { OrderRecord } from "./table.js";
 export interface Attempt {
   round: number;
   tries: number;
+  /** Numbers equal rows, which only the Go wallet pays. */
+  twin: number;
   order: Identity;
 }
 
@@ -86,7 +88,7 @@ export class Series {
   ) {}
 
   attempt({ to, amount, reference }: Terms, round = 0, tries = 0, twin = 0): Attempt {
-    return { round, tries, order: this.#order(`${to}/${amount}/${reference}/${twin}/${tries}`, round) };
+    return { round, tries, twin, order: this.#order(`${to}/${amount}/${reference}/${twin}/${tries}`, round) };
   }
 
   /** All of a round's seals have one key, so only one of those that are signed from one sight enters. */
@@ -131,11 +133,21 @@ export class Series {
   /** Follows a row to the attempt that paid, or else to the first that is open. It also returns the last record on the way that did more than move it. */
   follow(terms: Terms, from: Attempt, { records, rounds }: Sight): { attempt: Attempt; last: OrderRecord | undefined } {
     for (let attempt = from, last: OrderRecord | undefined; ; ) {
-      const { round, tries, order } = attempt;
+      const { round, tries, twin, order } = attempt;
       const record = records.get(order.key) ?? records.get(stopKeyOf(order.key));
       if (record && (record.verdict !== "stopped" || isCancelled(rounds, round))) last = record;
       if (!record || record.verdict === "paid") return { attempt, last };
-      attempt = record.verdict === "stopped" ? this.attempt(terms, round + 1) : this.attempt(terms, round, tries + 1);
+      attempt =
+        record.verdict === "stopped" ? this.attempt(terms, round + 1, 0, twin) : this.attempt(terms, round, tries + 1, twin);
+    }
+  }
+
+  /** Returns the attempt by which an equal row has paid. Such rows can't be told apart, so that is the one which a sheet has kept. */
+  paidTwin(terms: Terms, sight: Sight): Attempt | undefined {
+    for (let twin = 1; ; twin++) {
+      const { attempt, last } = this.follow(terms, this.attempt(terms, 0, 0, twin), sight);
+      if (last?.verdict === "paid") return attempt;
+      if (!sight.rounds.some((_, round) => sight.records.has(this.attempt(terms, round, 0, twin).order.key))) return undefined;
     }
   }
 

@@ -15,8 +15,18 @@ import (
 
 func TestAPayrollAfterOthers(t *testing.T) {
 	t.Parallel()
-	employ(t, employer.followsAPrunedNamesake, employer.followsOneThatNeverBegan, employer.doesWithoutANode, employer.needsTheNodeWithALikeOrder, employer.hasNoRows,
+	employ(t, employer.followsAPrunedNamesake, employer.doesWithoutANode, employer.needsTheNodeWithALikeOrder, employer.hasNoRows,
 		employer.doubtsAPrunedOrderOfItsBook, employer.doubtsAnOpenOrderOfItsBook, employer.countsItsPayrolls, employer.losesItsBalanceBeforeTheSeal, employer.needsANodeThatItLeftOut)
+}
+
+func TestAPayrollAmongTheGoWalletsRecords(t *testing.T) {
+	t.Parallel()
+	employ(t, employer.followsOneThatNeverBegan, employer.countsAPaidTwin, employer.seesAResumedPayroll)
+}
+
+func TestAPaddedPayrollBlocksNoUndatedOrder(t *testing.T) {
+	t.Parallel()
+	employ(t, employer.countsAPaddedPayroll)
 }
 
 func (e employer) followsAPrunedNamesake()   { e.followsThePrunedCancelOf(e.paysANamesake()) }
@@ -100,12 +110,38 @@ func (e employer) doubtsAnOpenOrderOfItsBook() {
 }
 
 func (e employer) countsItsPayrolls() {
+	e.paysAnUndatedOrderAfter(`wallet.pay({key: "one", to: bob, amount: 5n}, "final"); await ` + e.call("", toBob("10, 20")))
+}
+
+func (e employer) countsAPaddedPayroll() {
+	e.paysAnUndatedOrderAfter(e.call(`name: "a "`, toBob("10, 20")))
+}
+
+// Only the second of two equal rows has paid, and the sheet now has one.
+func (e employer) countsAPaidTwin() {
+	bob := devnettest.Wallet(9).Public()
+	twin := chain.Order{Payer: e.key.Public(), Series: "a", ID: bob.String() + "/10/0/1/0", Placed: uint64(e.placed.Unix())}
+	p := twin.Pay(bob, 10, 0, twin.Placed)
+	p.Sign(e.net.Client().ChainID(), e.key)
+	must.Get(e.net.Client().Settle(e.net.Context, &p, client.Final))
+	e.want(e.call("corrected: true", toBob("10")), "paid*")
+}
+
+func (e employer) seesAResumedPayroll() {
+	wallet, payroll := e.net.Client().Wallet(e.key), e.sheet(10)
+	must.Get(wallet.CancelPayroll(e.net.Context, "a", e.placed))
+	payroll.IfCancelled, payroll.Sending = client.PayAnyway, func([]client.PayrollOutcome) error { return errors.New("cut short") }
+	_, _ = wallet.PayMany(e.net.Context, payroll, client.Final)
+	e.want(e.call("", toBob("10")), "has resumed the payroll")
+}
+
+func (e employer) paysAnUndatedOrderAfter(script string) {
 	const forgotten = `((real) => globalThis.fetch = async (url, how) => {
 		const answer = await real(url, how);
 		if (!url.includes("/accounts/") || !url.includes("/orders")) return answer;
 		return new Response(JSON.stringify({error: {code: "gone", message: "forgotten"}}), {status: 410, headers: {"kestrel-covers": answer.headers.get("kestrel-covers")}});
 	})(fetch)`
-	e.want(`(async () => { await wallet.pay({key: "one", to: bob, amount: 5n}, "final"); await `+e.call("", toBob("10, 20"))+`; `+pruned+`; `+forgotten+`;
+	e.want(`(async () => { await `+script+`; `+pruned+`; `+forgotten+`;
 		return (await wallet.pay({key: "two", to: bob, amount: 6n}, "final")).status })()`, "final")
 }
 

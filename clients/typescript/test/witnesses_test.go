@@ -4,13 +4,16 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/keys"
 )
 
 func pruning(w http.ResponseWriter, r *http.Request, truth func(string) string) {
@@ -41,4 +44,51 @@ func TestWhichNodesAreBelieved(t *testing.T) {
 			site.connect(t, net, 0, liar(pruning), net.URLs[1]).await(`new kestrel.Client(config).history(bob, ` + query + `).then((page) => page.rows.length === 1)`)
 		}
 	})
+}
+
+// hiding leaves the payments of 5,000 out of its lists.
+func hiding(w http.ResponseWriter, r *http.Request, truth func(string) string) {
+	said := truth(r.URL.RequestURI())
+	var page api.AccountHistory
+	if strings.HasSuffix(r.URL.Path, "/payments") && json.Unmarshal([]byte(said), &page) == nil {
+		page.Payments = slices.DeleteFunc(page.Payments, func(row api.AccountPayment) bool { return row.Payment.Amount == 5000 })
+		said = string(must.Get(json.Marshal(page)))
+	}
+	say(w, said)
+}
+
+func TestOneNodeCannotHideAPaymentFromAPage(t *testing.T) {
+	t.Parallel()
+	site, net, shop := openSite(t), devnettest.Start(t, 2*time.Minute), keys.Generate().Public()
+	for _, amount := range []uint64{100, 5000, 7} {
+		must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: shop, Amount: amount}, client.Final))
+	}
+	hides, down := newLiar(t, net.URLs[0], hiding).url, newLiar(t, net.URLs[1], func(http.ResponseWriter, *http.Request, func(string) string) {}).url
+	pruned := newLiar(t, net.URLs[1], func(w http.ResponseWriter, r *http.Request, truth func(string) string) {
+		if !strings.HasSuffix(r.URL.Path, "/payments") && !strings.HasSuffix(r.URL.Path, "/body") {
+			say(w, truth(r.URL.RequestURI()))
+		}
+	}).url
+	sparing := newLiar(t, net.URLs[0], func(w http.ResponseWriter, r *http.Request, truth func(string) string) {
+		if !strings.HasSuffix(r.URL.Path, "/body") {
+			say(w, truth(r.URL.RequestURI()))
+		}
+	}).url
+	for name, urls := range map[string][]string{
+		"the first hides": {hides, net.URLs[1]}, "the second hides": {net.URLs[1], hides}, "the only one up hides": {hides, down},
+		"the only archive hides": {pruned, hides}, "an honest archive needs no batches": {pruned, sparing},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := site.connect(t, net, 0, urls...)
+			p.await(fmt.Sprintf(`client.balance(%q).then(({balance}) => balance === 5107n)`, shop))
+			for query, want := range map[string]string{
+				"limit: 2": "100,5000,7", "limit: 9": "100,5000,7", "limit: 2, newestFirst: true": "7,5000,100", "limit: 9, newestFirst: true": "7,5000,100",
+			} {
+				p.want(fmt.Sprintf(`(async (query, amounts) => {
+					for (let page = {more: true}; page.more; amounts.push(...page.rows.slice(0, query.limit).map(({payment}) => payment.amount)))
+						page = await client.history(%q, {...query, cursor: page.next});
+					return amounts })({%s}, [])`, shop, query), want)
+			}
+		})
+	}
 }

@@ -31,12 +31,36 @@ type amounts struct {
 	// sizes counts the amounts under 1,000.
 	sizes   [1000]int
 	largest uint64
+	// styles has those of the rows that can't have run on.
+	styles map[style]bool
 }
+
+// A style is how a row is written from its amount on.
+type style struct {
+	// joint is what stands between the amount's digits and the next cell, if they are bare.
+	joint string
+	// endsEmpty says that its last cell is.
+	endsEmpty bool
+}
+
+func (r record) styleAt(place int) style {
+	s, amount := style{endsEmpty: r.cells[len(r.cells)-1] == ""}, r.cell(place)
+	for _, joint := range []string{",", ", "} {
+		if !strings.Contains(amount, ".") && bytes.Contains(r.text, []byte(amount+joint+r.cell(place+1))) {
+			s.joint = joint
+		}
+	}
+	return s
+}
+
+// isUsual reports whether other rows are written in a style. A filled last cell is no sign of one too many.
+func (a *amounts) isUsual(s style) bool { return a.styles[s] || a.styles[style{s.joint, true}] }
 
 // A suspect has the next cells only if it may have run on into them.
 type suspect struct {
 	line         int
 	amount, next string
+	style        style
 }
 
 func (a *amounts) see(r record, delimiter rune) {
@@ -56,9 +80,12 @@ func (a *amounts) see(r record, delimiter rune) {
 			a.sizes[n]++
 		}
 	}
+	if !runsOn {
+		a.styles[r.styleAt(a.place)] = true
+	}
 	switch {
 	case runsOn:
-		a.suspects = append(a.suspects, suspect{r.line, amount, next})
+		a.suspects = append(a.suspects, suspect{r.line, amount, next, r.styleAt(a.place)})
 	case oneComma.MatchString(amount) || shortGroup.MatchString(amount):
 		a.suspects = append(a.suspects, suspect{line: r.line, amount: amount})
 	}
@@ -88,7 +115,7 @@ func (r record) groupsAfter(place int) string {
 // Doubts names a row that may be a title or be shifted, and each amount by which a person could mean something else than Number reads,
 // unless the rest of the file settles it. Call it once Rows has ended.
 func (t *Table) Doubts() (doubts []Note) {
-	doubts = append(t.titleDoubts(), t.shiftDoubts()...)
+	doubts = slices.Concat(t.titleDoubts(), t.shiftDoubts(), t.cutOff)
 	for _, s := range t.amounts.suspects {
 		if text := t.amounts.doubt(s, t.delimiter); text != "" {
 			doubts = append(doubts, Note{s.line, text})
@@ -102,7 +129,7 @@ func (a *amounts) doubt(s suspect, delimiter rune) string {
 	decimalLocale := delimiter == ';' && a.commaGroups == 0
 	before, after, _ := strings.Cut(s.amount, ",")
 	switch {
-	case s.next != "" && (!a.isRunningNumber(s.next) || a.isOddAmount(s.amount)):
+	case s.next != "" && (!a.isRunningNumber(s.next) || a.isOddAmount(s.amount) || !a.isUsual(s.style)):
 		return fmt.Sprintf(`the amount is read as %[1]s, but may be %[1]s,%[2]s; put quotes around the one that is meant: "%[1]s" or "%[1]s,%[2]s"`, s.amount, s.next)
 	case len(after) == 3 && (decimalLocale || a.decimalCommas > 0):
 		return fmt.Sprintf("%q is read as %s, but in this file a comma may mark decimals; write it with digits alone", s.amount, before+after)

@@ -2,6 +2,7 @@ package sheet
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -109,11 +110,21 @@ func (t *Table) row(r record) (Row, error) {
 		row.Cells[i] = r.cell(place)
 	}
 	row.SaysTotal = slices.ContainsFunc(r.cells, totalLabel.MatchString)
+	row.MentionsTotal = bytes.Contains(bytes.ToLower(r.text), []byte("total"))
 	t.amounts.see(r, t.delimiter)
 	t.noteShifts(r)
+	t.noteCutOff(r)
 	t.noteOtherAddresses(r)
 	t.lastRow = r.line
 	return row, nil
+}
+
+// noteCutOff doubts an amount at which the file ends with no newline, if all other rows go on after theirs.
+func (t *Table) noteCutOff(r record) {
+	if t.rows > 1 && len(r.cells) < t.narrowest && len(r.cells) == t.amounts.place+1 && !bytes.HasSuffix(r.text, []byte("\n")) {
+		t.cutOff = []Note{{r.line, "the file may be cut off in this amount, since the other rows have more cells; if it is whole, end the line"}}
+	}
+	t.rows, t.narrowest = t.rows+1, min(cmp.Or(t.narrowest, len(r.cells)), len(r.cells))
 }
 
 func (r record) cell(place int) string {

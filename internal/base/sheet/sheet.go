@@ -38,8 +38,8 @@ type Column struct {
 type Row struct {
 	Line  int
 	Cells []string
-	// SaysTotal is set if another of its cells is a word such as "Total".
-	SaysTotal bool
+	// SaysTotal is set if another of its cells is a word such as "Total", and MentionsTotal if one has that word among others.
+	SaysTotal, MentionsTotal bool
 }
 
 // A Note says something about a line.
@@ -71,6 +71,9 @@ type Table struct {
 	// lastRow is the line of the latest row since a header, or 0.
 	lastRow     int
 	laterTitles []Note
+	// narrowest is the fewest cells in any of the rows so far.
+	rows, narrowest int
+	cutOff          []Note
 }
 
 // A part is some of a file's lines.
@@ -116,7 +119,7 @@ func Open(text []byte, columns ...Column) (*Table, error) {
 // withHeader returns nil unless the text starts with a header, whose cells may be wrapped over several lines.
 func withHeader(text []byte, columns []Column) (t *Table, header []byte) {
 	for _, delimiter := range delimiters {
-		t := &Table{delimiter: delimiter}
+		t := &Table{delimiter: delimiter, amounts: amounts{styles: map[style]bool{}}}
 		for r := range t.records(part{text: text[:min(len(text), maxHeaderBytes)]}) {
 			if t.header = r.cells; r.err == nil && r.line == 0 && !hasAddress(r.text) && t.findColumns(columns) {
 				return t, r.text

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 // open writes each @ as an address.
@@ -234,6 +236,38 @@ func TestAnUnquoted1200AmongNumberedRowsIsDoubted(t *testing.T) {
 	for _, text := range []string{numbered(5, 99), numbered(999, 1100), numbered(5000, 1100), strings.ReplaceAll(numbered(5, 1100), ",", ";")} {
 		if _, err := read(text); err != nil {
 			t.Errorf("%.40q gave %v", text, err)
+		}
+	}
+}
+
+func TestANumberedRowThatIsWrittenUnlikeTheOthersIsDoubted(t *testing.T) {
+	expectRefusals(t, map[string]string{
+		numbered(5, 199) + "@,5,200,\n":                                     "may be 5,200",
+		strings.ReplaceAll(numbered(5, 199), ",", ", ") + "@, 5,200\n":      "may be 5,200",
+		strings.ReplaceAll(numbered(5, 199), ",5,", `,"5",`) + "@,5,200\n":  "may be 5,200",
+		strings.ReplaceAll(numbered(5, 199), ",5,", ",5.00,") + "@,5,200\n": "may be 5,200",
+	})
+	for _, text := range []string{numbered(5, 199) + "@,5,200,rent\n", strings.ReplaceAll(numbered(5, 200), "\n", ",\n"), strings.ReplaceAll(numbered(5, 200), ",", ", ")} {
+		if _, err := read(text); err != nil {
+			t.Errorf("%.60q gave %v", text, err)
+		}
+	}
+}
+
+func TestOpenAnUnnumberedRowCanPassForANumberedOne(t *testing.T) {
+	var wrong error
+	if _, err := read(numbered(5, 199) + "@,5,200\n"); err == nil {
+		wrong = errors.New("5,200 with no number is read as 5, in a file that is byte for byte 200 numbered rows of 5")
+	}
+	openbug.Expect(t, wrong)
+}
+
+func TestAFileThatIsCutOffInItsLastAmountIsDoubted(t *testing.T) {
+	const rows = "to,amount,ref\n@,1700,1\n@,1800,2\n"
+	expectRefusals(t, map[string]string{rows + "@,19": "line 4: the file may be cut off"})
+	for _, text := range []string{rows + "@,1900,3", rows + "@,1900\n", rows + "@,1900,", rows + "@,1850\n@,1900"} {
+		if _, err := read(text); err != nil {
+			t.Errorf("%q gave %v", text, err)
 		}
 	}
 }

@@ -158,7 +158,7 @@ func TestAnArchiveSettlesAPaymentThatIsPostedAgain(t *testing.T) {
 		rivals = append(rivals, n.Pay(0, 2, 100+amount, 0))
 	}
 	got := decode[[]api.Outcome](t, n.post(rivals))
-	if first, last := got[0], got[len(got)-1]; first.Status != chain.StatusDropped || last.Error == nil || last.Error.Code != api.CodeOverloaded {
+	if first, last := got[0], got[len(got)-1]; first.Status != chain.StatusDropped || last.Error == nil || last.Error.Code != api.CodeOverloaded || last.Error.RetryAfterMS == 0 {
 		t.Errorf("got %+v", got)
 	}
 }

@@ -45,7 +45,7 @@ func (s *server) explain(err error, route string) *api.Error {
 	case is(history.ErrBadCursor):
 		code = api.CodeBadRequest
 	case is(history.ErrFull):
-		code = api.CodeOverloaded
+		return tryLater(err.Error())
 	case isBusy(err), is(context.Canceled), is(context.DeadlineExceeded):
 		code = api.CodeNotReady
 	default:
@@ -57,6 +57,11 @@ func (s *server) explain(err error, route string) *api.Error {
 		return api.Refuse(code, "this node could not read its own data; its log has the cause")
 	}
 	return api.Refuse(code, "%v", err)
+}
+
+// tryLater refuses a payment for as long as the header Retry-After says, which one among many lacks.
+func tryLater(message string) *api.Error {
+	return &api.Error{Code: api.CodeOverloaded, Message: message, RetryAfterMS: 1000}
 }
 
 func isBusy(err error) bool { return errors.Is(err, history.ErrBusy) || errors.Is(err, store.ErrBusy) }

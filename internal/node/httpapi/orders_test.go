@@ -199,6 +199,37 @@ func TestANodeThatHasPrunedNeverCallsAPaidOrderDropped(t *testing.T) {
 	}
 }
 
+func TestAResumedStreamTellsOfADropOnlyAfterThePaymentsLastBlock(t *testing.T) {
+	n := newOrderNode(t, 8)
+	o := n.Order(0, "", "late")
+	p, query := n.PayOrder(o, 5), "?account="+o.Payer.String()
+	feed := n.events(query, "")
+	n.settle()
+	first := feed().id
+	for range 2 {
+		n.Commit(p)
+		n.Reset()
+		n.settle()
+	}
+	for i := 0; n.Store.FinalFloor() < o.Placed; i++ {
+		n.tick(time.Second)
+		n.settle(n.PayOrder(n.Order(3, "", fmt.Sprint(i)), 1))
+	}
+	var told []chain.Status
+	for feed = n.events(query, first); !slices.Contains(told, chain.StatusDropped); {
+		var receipt chain.Receipt
+		if e := feed(); e.name == "" {
+			t.Fatal("the stream never told of the drop")
+		} else if e.name == api.EventPayment {
+			must.Pass(t, json.Unmarshal([]byte(e.data), &receipt))
+			told = append(told, receipt.Status)
+		}
+	}
+	if got := fmt.Sprint(told); got != "[committed reverted committed reverted dropped]" {
+		t.Errorf("it told of %s", got)
+	}
+}
+
 func TestAnOwedOrderThatTheFloorPassesIsDroppedAndSignedAgain(t *testing.T) {
 	n := newOrderNode(t, 8)
 	o := n.Order(0, "", "late")

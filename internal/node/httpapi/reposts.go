@@ -18,7 +18,7 @@ const (
 
 var closedLongAgo = []api.Code{api.CodeNonceUsed, api.CodeKeyConverted, api.CodeOrderClosed}
 
-var errSearched = api.Refuse(api.CodeOverloaded, "this call has had its share of searches in the archive; send the payment again")
+var errSearched = tryLater("this call has had its share of searches in the archive; send the payment again")
 
 // settleFromArchive gives a receipt to each payment that was refused because its nonce or order was closed before recent history.
 func (s *server) settleFromArchive(payments []chain.Payment, ids []chain.Hash, outcomes []api.Outcome) {

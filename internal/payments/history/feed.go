@@ -200,7 +200,7 @@ func (a *accountFeed) tellReverted(emit func(uint64, chain.Receipt)) error {
 		case err != nil:
 			return err
 		case record.Receipt.Height != 0: // in a block again, whose events tell of it
-		case record.Receipt.Status != chain.StatusDropped || record.settledBy > last:
+		case record.Receipt.Status != chain.StatusDropped || record.settledBy > last || (record.settledBy == 0 && a.precedesAReset()):
 			a.reverted = append(a.reverted, at)
 		case record.settledBy >= first || record.settledBy == 0:
 			emit(a.passed, record.Receipt)
@@ -208,6 +208,12 @@ func (a *accountFeed) tellReverted(emit func(uint64, chain.Receipt)) error {
 		a.unchecked = a.unchecked[1:]
 	}
 	return nil
+}
+
+// precedesAReset reports that the event is a replay, after which a reverted payment may have been in a block again.
+func (a *accountFeed) precedesAReset() bool {
+	final, _ := a.event.data.(api.Final)
+	return final.Fork < a.h.Chain().Fork
 }
 
 func (a *accountFeed) deletedSince(orphan *batch, seq uint64) bool {
