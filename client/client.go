@@ -38,7 +38,7 @@ type Config struct {
 	Nodes []string
 	// Witnesses is how many nodes must agree on what has no proof: a balance,
 	// a nonce or a refusal. The default is 2, or 1 if there is only one node. A node under two URLs counts once.
-	// Set to 1, it also lets Statement believe one node's list.
+	// Set to 1, it also lets pages and statements believe one node's list.
 	Witnesses int
 	// Patience is how long a node may be silent before the next is asked. One answer may take ten times that. The default is 3 s.
 	Patience time.Duration
