@@ -45,10 +45,12 @@ func (j *Judge) Welcome(round chain.Round) consensus.Verdict {
 	return consensus.Accept
 }
 
-// judgeOrphans applies the carry's or the fallback's rule to a first proposal that moves the tip.
+// judgeOrphans applies the carry's and the fallback's rules to a first proposal that moves the tip. The batch that ends a carry must meet both.
 func (j *Judge) judgeOrphans(block chain.Header, round chain.Round) consensus.Verdict {
 	if j.Carrying() {
-		return verdictOf(j.Orphans.Carry.Judge(block), consensus.Undecided)
+		if verdict := j.Orphans.Carry.Judge(block); verdict != view.Accept || block.Carrying {
+			return verdictOf(verdict, consensus.Undecided)
+		}
 	}
 	if !j.Chain.Holds(block.Tip) {
 		return consensus.Accept // the batch is still to be checked, and the question is then put again

@@ -39,7 +39,7 @@ func (g *Guard) Judge(at chain.Position, backs Backers, compare func() (Comparis
 		return g.refuse(at, backs)
 	case !c.Others || !demands.Only || !g.inCompany():
 		return view.Accept // or a hostile old set could have one needed voter after another hold all payments back
-	case g.in.Owed < g.full:
+	case g.in.Owed < g.full && !g.view.Carrying(): // no time ends a hold in a carry, so only refusals can
 		return view.Wait // the proposer may have read further
 	}
 	return g.refuse(at, backs)
@@ -85,6 +85,12 @@ func (g *Guard) givesWay() bool { return g.refusals.givesWay(g.inCompany) }
 func (g *Guard) inCompany() bool {
 	set := g.view.Voters()
 	return set.MeetsEveryQuorum(set.StakeOf(func(key chain.Key) bool { return key == g.view.Self || g.owes(g.roster.Get(key)) }))
+}
+
+// othersGuard reports that some honest validator besides this node is at work on the fallback.
+func (g *Guard) othersGuard() bool {
+	set := g.view.Voters()
+	return set.MeetsEveryQuorum(set.StakeOf(func(key chain.Key) bool { return g.owes(g.roster.Get(key)) }))
 }
 
 // MayBeRefused reports that another validator is at work on the fallback, and so may refuse a batch that this node thinks right.

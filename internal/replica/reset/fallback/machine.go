@@ -112,10 +112,14 @@ func (m *Machine) Expire(firstLive chain.Fork) {
 	m.replan = true
 }
 
-// Step acts on everything handed over so far. There is nothing to do before a carry has ended.
+// Step acts on everything handed over so far. Nothing is read before a carry has ended.
 func (m *Machine) Step(in Input, chainWentOnUntil chain.Time) Work {
 	m.in, m.work = in, Work{}
-	if m.view.Fork == 0 || m.view.Carrying() {
+	if m.view.Fork == 0 {
+		return m.work
+	}
+	if m.view.Carrying() {
+		m.joinPause()
 		return m.work
 	}
 	m.resume()

@@ -31,6 +31,13 @@ func (m *Machine) Open() {
 	clear(m.headers) // their limit is for each reset
 }
 
+// joinPause has a node that has just started hold payments back too, since it can't learn what is owed until the carry ends.
+func (m *Machine) joinPause() {
+	if !m.Demands().Guards && m.Guard.othersGuard() {
+		m.pause.holds = true
+	}
+}
+
 // resume reads all again if the carry has left out a batch that may have settled owed payments.
 func (m *Machine) resume() {
 	p, holds := &m.pause, m.pause.holds
