@@ -59,6 +59,9 @@ func (e *errand) run(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := e.refuseDatedAlias(ctx); err != nil {
+		return err
+	}
 	switch entry := e.entry; {
 	case e.aim == toRead || entry.Former != nil || e.expired(entry.ClearUntil()):
 	case entry.Since != 0 && entry.State.Live():
@@ -238,7 +241,13 @@ func (e *errand) settle(ctx context.Context, node string, s book.Sight) error {
 	if err == nil && r.obstacle == nil && e.entry.State == Lapsed && e.present != nil {
 		r.obstacle = e.present().Check(s)
 	}
-	e.since, e.seenUnpaid = cmp.Or(r.since, e.since), r.obstacle == nil
+	if err == nil && r.obstacle == nil {
+		refusal, unread := e.refuseUndatedAlias(ctx, node, s)
+		r.obstacle = cmp.Or(unread, nodes.Halt(refusal))
+	}
+	if e.seenUnpaid = r.obstacle == nil; e.seenUnpaid {
+		e.since = cmp.Or(r.since, e.since)
+	}
 	if err != nil || e.done() {
 		return err
 	}

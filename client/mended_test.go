@@ -116,19 +116,6 @@ func TestACancelByNonceIsPutOnTheLedgerAtTheConversion(t *testing.T) {
 	})
 }
 
-func TestAnIDThatPaidWithADateIsRefusedWithout(t *testing.T) {
-	tell(t, "by a book that lacks it", func(s story) {
-		daily := invoice(2)
-		daily.Placed = s.clock().Truncate(24 * time.Hour).Add(-week)
-		s.pays(s.bookless(), s.dated(1))
-		s.pays(s.bookless(), daily)
-		s.fails(s.wallet(), invoice(1), ErrKeyReused)
-		s.fails(s.wallet(), invoice(2), ErrKeyReused)
-		s.pays(s.wallet(), daily)
-		s.hasPaid(1, 2)
-	})
-}
-
 // Only books of format 3 counted the payments that an answer to a hold had passed as compared.
 func TestAnOldBookThatOverruledAHoldHidesNoPrunedPayment(t *testing.T) {
 	tell(t, "so their orders are held", func(s story) {

@@ -27,17 +27,25 @@ func (s story) oughtToHaveGot(order Order, want ...uint64) {
 }
 
 func TestOpenAnOrderThatTheLastReleasePaidWithPaddingIsNotGuessed(t *testing.T) {
-	tell(t, "if it is repeated without its padding", func(s story) {
-		s.signsAsGiven(new(invoice(1).as("a ")).entry())
+	tell(t, "if that padding is unusual", func(s story) {
+		s.signsAsGiven(new(invoice(1).as("\u2003a")).entry())
 		s.lets(1)
 		s.oughtToHaveGot(invoice(1).as("a"), 1)
 	})
 }
 
 func TestOpenAnIDPaysAgainWithAnotherDate(t *testing.T) {
-	tell(t, "from a book that lacks it", func(s story) {
+	tell(t, "that is as far off as a recurring debt's", func(s story) {
 		s.pays(s.bookless(), s.dated(1))
-		s.passes(time.Minute)
+		s.passes(time.Hour)
+		s.oughtToHaveGot(s.dated(1), 1)
+	})
+}
+
+func TestOpenAnAliasThatIsOnItsWayPaysToo(t *testing.T) {
+	tell(t, "since no node lists it", func(s story) {
+		s.losesOrder(s.dated(1))
+		s.losesBook()
 		s.oughtToHaveGot(s.dated(1), 1)
 	})
 }
@@ -45,13 +53,40 @@ func TestOpenAnIDPaysAgainWithAnotherDate(t *testing.T) {
 func TestOpenASaltMatchesByChance(t *testing.T) {
 	tell(t, "for one ID in two million", func(s story) {
 		s.paysByNonce(1)
-		var old chain.Payment
-		s.with(func() { old = s.posted[0] })
-		order := invoice(1).as("new")
-		for n := 0; book.ReleasedSalt(&old, order.Key) != old.Expires; n++ {
-			order.Key = fmt.Sprint("new ", n)
+		s.oughtToHaveGot(heldAnyway(s.withTheSaltOf(invoice(1))), 1, 1)
+	})
+}
+
+// withTheSaltOf returns an order with another ID, for which a released wallet's first payment would have had the same bytes.
+func (s story) withTheSaltOf(order Order) Order {
+	first := &chain.Payment{From: s.payer.Public()}
+	salt := book.ReleasedSalt(first, order.Key)
+	for n := 0; ; n++ {
+		if order.Key = fmt.Sprint("new ", n); book.ReleasedSalt(first, order.Key) == salt {
+			return order
 		}
-		s.oughtToHaveGot(heldAnyway(order), 1, 1)
+	}
+}
+
+// To a wallet, each of these is the run of an open test. Here its answer is the right one.
+func TestTheTwinsOfAWalletsLimits(t *testing.T) {
+	tell(t, "an ID whose salt matches has truly paid", func(s story) {
+		order := s.withTheSaltOf(invoice(1))
+		s.with(func() { s.paidByNonce(order.Key, payee, 1) })
+		s.pays(s.wallet(), heldAnyway(order))
+		s.hasPaid(1)
+	})
+	tell(t, "a debt recurs under one ID", func(s story) {
+		s.pays(s.bookless(), s.dated(1))
+		s.passes(time.Hour)
+		s.pays(s.wallet(), s.dated(1))
+		s.hasPaid(1, 1)
+	})
+	tell(t, "a row is like a pruned payment for another debt", func(s story) {
+		s.pays(s.bookless(), invoice(1))
+		s.prune()
+		s.runs(s.wallet(), payrollOf("a", 1), nil)
+		s.hasPaid(1, 1)
 	})
 }
 

@@ -421,7 +421,7 @@ func TestSingleOrders(t *testing.T) {
 	})
 	tell(t, "a 429 is obeyed", func(s story) {
 		s.with(func() { s.busyUntil = time.Now().Add(20 * time.Second) })
-		if s.pays(s.bookless(), s.dated(1)); s.calls > 10 {
+		if s.pays(s.bookless(), s.dated(1)); s.calls-1 > 10 { // one call looks for aliases
 			s.Errorf("it made %d calls", s.calls)
 		}
 	})

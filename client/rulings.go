@@ -83,9 +83,6 @@ func (e *errand) bySight(b *book.Book, s book.Sight) ruling {
 	case v != verdict.Open:
 		return ruling{entry: entry, obstacle: whyHeld(b, entry, facts, salted)}
 	}
-	if err := b.CheckUndated(entry, s); err != nil {
-		return ruling{entry: entry, obstacle: nodes.Halt(err)}
-	}
 	since := b.Since(entry, s)
 	if err := e.checkSince(since); err != nil {
 		return ruling{entry: entry, obstacle: err}

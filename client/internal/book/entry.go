@@ -213,7 +213,7 @@ func (e *Entry) Shown() State {
 
 // Forwarded reports whether a forward has closed the entry, which then says nothing of its order.
 func (e *Entry) Forwarded() bool {
-	return e.State == Paid && e.Payment != nil && isForward(e.Payment) && e.Key != Plain(e.Key)
+	return e.State == Paid && e.Payment != nil && IsForward(e.Payment) && e.Key != Plain(e.Key)
 }
 
 // GivenUp reports whether the order is closed, and paid nothing.

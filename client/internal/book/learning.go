@@ -49,7 +49,7 @@ func (b *Book) AddRecords(records []Record) {
 // ClosedBy returns an order as an anchored payment or void with its key leaves it. It takes the ledger's terms, which may be another device's.
 func (b *Book) ClosedBy(e *Entry, o Proof) *Entry {
 	p, outcome := o.Payment, o.Payment.Outcome(o.Receipt.Status.Paid())
-	if outcome != chain.OrderPaid && (p.Since() > e.unpaidUntil() || e.Former != nil || isForward(p)) {
+	if outcome != chain.OrderPaid && (p.Since() > e.unpaidUntil() || e.Former != nil || IsForward(p)) {
 		return e // only a sight shows that nothing paid it earlier
 	} else if p.Kind() != chain.KindOrder {
 		return b.cancelled(e, outcome)

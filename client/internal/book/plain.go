@@ -14,4 +14,5 @@ func Plain(name string) string { return norm.NFC.String(strings.TrimSpace(name))
 // forwardReference is "forward" in ASCII.
 const forwardReference = 0x666f7277617264
 
-func isForward(p *chain.Payment) bool { return TermsOf(p) == Terms{p.From, 0, forwardReference} }
+// IsForward reports whether a payment only ends a former spelling.
+func IsForward(p *chain.Payment) bool { return TermsOf(p) == Terms{p.From, 0, forwardReference} }

@@ -27,7 +27,7 @@ export class Book {
   }
 
   async find(key: string, signal: AbortSignal): Promise<Entry | undefined> {
-    return (await this.#text(key).read(signal)) ?? this.released.find(key, signal);
+    return present(await this.#text(key).read(signal)) ?? this.released.find(key, signal);
   }
 
   /** Records an order, unless the book has one with its key that is not to be replaced. It returns the book's. */
@@ -38,7 +38,7 @@ export class Book {
         entry.key,
       ),
     );
-    const entered = await this.#text(entry.key).change(signal, (now = entry) => (replaces(now) ? entry : now));
+    const entered = await this.#text(entry.key).change(signal, (now = entry) => (now.withdrawn || replaces(now) ? entry : now));
     return isClosed(entered) ? this.change(entered, signal, () => undefined) : entered;
   }
 
@@ -46,13 +46,22 @@ export class Book {
   async change(entry: Entry, signal: AbortSignal, change: (entry: Entry) => Partial<Entry> | undefined): Promise<Entry> {
     // An order must be listed before its payment can leave, or no later page would see it through.
     await this.#list.change(signal, (lines = []) => withLine(lines, entry.key));
-    const changed = await this.#text(entry.key).change(signal, (now = entry) =>
-      isClosed(now) || !sameDate(now, entry) ? now : { ...now, ...change(now) },
-    );
+    const changed = await this.#text(entry.key).change(signal, (saved) => {
+      const now = present(saved) ?? entry;
+      return isClosed(now) || !sameDate(now, entry) ? now : { ...now, ...change(now) };
+    });
     const { key, outcome } = changed;
     const line = { key, closed: isClosed(changed), height: isClosed(changed) ? undefined : outcome?.block.height };
     if (outcome || line.closed) await this.#list.change(signal, (lines = []) => withLine(lines, key, line));
     return changed;
+  }
+
+  /** Takes an order out, if nothing has been signed for it. Its line stays, since another call may be about to sign. */
+  async withdraw(entry: Entry, signal: AbortSignal): Promise<void> {
+    const isUnsigned = (now: Entry) => (now.state === "recorded" || now.state === "held") && !now.payment && !now.void;
+    await this.#text(entry.key).change(signal, (now = entry) =>
+      isUnsigned(now) && sameDate(now, entry) ? { ...now, withdrawn: true } : now,
+    );
   }
 
   /** Lists the open orders and the latest closed ones, oldest first. */
@@ -82,6 +91,8 @@ export class Book {
     return new Text(this.store, `${this.name}.${digest(key)}`, Entry);
   }
 }
+
+const present = (entry: Entry | undefined) => (entry?.withdrawn ? undefined : entry);
 
 function withLine(lines: Line[], key: string, update?: Line): Line[] {
   const all = lines.some((line) => line.key === key) ? lines : [...lines, { key, closed: false }];

@@ -1,9 +1,10 @@
 // Seeing one order through. A payment or void is signed only from the order's own date, or from an anchored proof that it is open.
 
+import { type Alias, aliasOfDated, aliasOfUndated } from "./aliases.js";
 import type { Ruling } from "./compare.js";
 import type { Desk } from "./desk.js";
-import { type Entry, isClosed, plain, secondOf } from "./entry.js";
-import { Held, Lasting, Refusal } from "./errors.js";
+import { dateInKey, type Entry, isClosed, plain, secondOf } from "./entry.js";
+import { Held, KeyReused, Lasting, Refusal } from "./errors.js";
 import { retry } from "./failover.js";
 import { paymentID } from "./hashes.js";
 import { conversionOf, Identity } from "./identity.js";
@@ -52,8 +53,11 @@ export class Errand {
   }
 
   /** Returns the order once it is closed, or has got as far as the task asks. */
-  run(): Promise<Entry> {
-    return retry(this.task.signal, async () => {
+  async run(): Promise<Entry> {
+    const [{ key, state, placed }, { goal, signal }] = [this.entry, this.task];
+    if (goal === "pay" && state === "recorded" && placed && !dateInKey(key))
+      await this.#refuse(await aliasOfDated(this.desk, this.entry, signal));
+    return retry(signal, async () => {
       while (!(await this.#step()));
       return this.entry;
     });
@@ -156,12 +160,6 @@ export class Errand {
     switch (finding.is) {
       case "decided":
         return this.desk.conclude(this.entry, finding.outcome, signal);
-      case "dated": {
-        // The book takes the ledger's date, as it takes the ledger's terms.
-        await this.#change((now) => (now.state === "recorded" ? { placed: finding.placed, state: "lapsed" } : undefined));
-        if (this.entry.placed) await new Errand(this.desk, this.entry, { ...this.task, goal: "follow" }).run();
-        return;
-      }
       case "unconverted":
         this.#seenUnpaid = goal === "follow" && state === "lapsed";
         return this.#seenUnpaid || this.#convert(finding.at);
@@ -178,18 +176,28 @@ export class Errand {
         await this.#change(() => ({ state: "unverified" }));
         return search.lacks("the ledger has paid this order, but no node still shows on what terms");
       case "clear": {
-        const { at, compared, nonces } = finding;
+        const { at, compared, nonces, register } = finding;
         this.#seenUnpaid = true;
         if (goal === "follow" && state === "lapsed") return;
         // What took a released payment's nonce may have been its cancel, by a later copy of the book.
         const reason =
           payment && (payment.nonce < nonces && !namesOrder(payment) ? "replaced" : at.second > expiryOf(payment) && "expired");
+        if (register && !this.entry.placed && goal !== "follow" && state !== "cancelling" && (!payment || reason))
+          await this.#refuse(await aliasOfUndated(this.desk, search, this.entry, register));
         if (goal !== "follow" || state === "cancelling" || !payment || !reason)
           return this.#sign(max(at.second, this.#order.placed), compared);
         const lapse = { state: "lapsed", outcome: this.#dropped(reason, at) } as const;
         return this.#change((now) => (now.state === state && now.payment?.expires === payment.expires ? lapse : undefined));
       }
     }
+  }
+
+  /** Throws if the order has paid under an alias. A new order leaves the book, so that it can be asked for by that alias. */
+  async #refuse(alias: Alias | undefined): Promise<void> {
+    if (!alias) return;
+    await this.desk.book.withdraw(this.entry, this.task.signal);
+    const date = alias.placed ? { placed: new Date(1000 * Number(alias.placed)) } : {};
+    throw new KeyReused(alias.key, { ...alias.outcome?.payment, ...date });
   }
 
   /** Saves a new payment or void, unless another call has saved a later one or begun to cancel. */

@@ -79,15 +79,16 @@ export class Cancelled extends Error {
   }
 }
 
-/** The key belongs to an order with other terms, or in this book with another date. */
-export class KeyReused extends Error {
+/** The key belongs to an order with other terms, another date or other padding. */
+export class KeyReused extends Lasting {
   override name = "KeyReused";
   constructor(
     readonly key: string,
-    { to, amount, reference, placed }: Pick<Payment, "to" | "amount" | "reference"> & { placed?: Date },
+    { to, amount, reference, placed }: Partial<Pick<Payment, "to" | "amount" | "reference">> & { placed?: Date },
   ) {
     const date = placed ? `placed at ${placed.toISOString()}` : "with no date";
-    super(`the key ${JSON.stringify(key)} is already an order of ${amount} to ${to} with reference ${reference}, ${date}`);
+    const terms = to ? ` of ${amount} to ${to} with reference ${reference},` : "";
+    super(`the key ${JSON.stringify(key)} is already an order${terms} ${date}`);
   }
 }
 

@@ -52,13 +52,8 @@ export function verdictIn({ records }: Register, key: OrderKey): Verdict {
   return (new RegExp(` ${key.toString(36)}=(\\w+)`).exec(records)?.[1] as Verdict | undefined) ?? "open";
 }
 
-/** An order's key hides its date, so only likely ones can be tried: the latest that orders were signed from, and the last midnights. */
-const [datesTried, daysTried, daySeconds] = [256, 62, 86_400n];
-
-export function likelyDates({ sinces, through }: WholeRegister): bigint[] {
-  const midnights = Array.from({ length: daysTried }, (_, day) => (through.second / daySeconds - BigInt(day)) * daySeconds);
-  return sinces.length ? [...sinces, ...midnights.filter((date) => date > 0n)] : [];
-}
+/** For how many of a key's latest orders a wallet can guess the date. */
+export const sincesKept = 256;
 
 /** Returns the keys that have paid, in base 36. */
 export const paidIn = ({ records }: Register): Set<string> => new Set(records.match(/\w+(?==paid)/g));
@@ -66,7 +61,7 @@ export const paidIn = ({ records }: Register): Set<string> => new Set(records.ma
 function withSinces(register: Register, records: { key: OrderKey; since: bigint; verdict: Verdict }[]): Register {
   const paid = records.filter(({ key, verdict }) => verdict === "paid" && key < seriesFlag * numbers);
   const sinces = new Set([...register.sinces, ...paid.map(({ since }) => since)]);
-  return { ...register, sinces: [...sinces].sort((a, b) => Number(a - b)).slice(-datesTried) };
+  return { ...register, sinces: [...sinces].sort((a, b) => Number(a - b)).slice(-sincesKept) };
 }
 
 function withRows(register: Register, rows: Proven[]): Register {

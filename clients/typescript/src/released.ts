@@ -30,6 +30,8 @@ const OldBook = v.object({
   version: v.optional(v.picklist(["3", "4"])),
   claims: list(Claim),
   orders: list(OldEntry),
+  /** How many closed orders were moved out, each to a text of its own. */
+  shelved: v.optional(Uint, "0"),
   certifiedVoids: list(Proven),
   /** Payments that no order owns, and those that an order was skipped for. */
   strangers: list(Payment),
@@ -64,6 +66,14 @@ export class Released {
     // An order was moved to a text of its own only if later ones stayed.
     if (!orders.length) return undefined;
     return orders.find((entry) => entry.key === key) ?? this.#shelved(`${this.name}.${digest(key)}`, signal);
+  }
+
+  /** Throws if the book may have cancels that can't be found. Other devices would pay those orders. */
+  async checkListable(signal: AbortSignal): Promise<void> {
+    if (!this.store.names && (await this.#book(signal)).shelved)
+      throw new TypeError(
+        "give the wallet's store a names method: it has older orders from a release that paid by nonces, and their cancels must be put on the ledger",
+      );
   }
 
   async cancelled(signal: AbortSignal): Promise<Entry[]> {

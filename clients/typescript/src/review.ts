@@ -4,11 +4,11 @@ import type { Ruling } from "./compare.js";
 import type { Desk } from "./desk.js";
 import { dateInKey, type Entry } from "./entry.js";
 import { ensure, NeedsArchive } from "./errors.js";
-import { Identity } from "./identity.js";
+import type { Identity } from "./identity.js";
 import { conversionKey, isConverted, namesOrder, needsConversion, sinceOf, usedNonces } from "./kinds.js";
 import type { Proven } from "./proof.js";
 import { verdictOf } from "./reasons.js";
-import { likelyDates, paidIn, verdictIn, type WholeRegister } from "./register.js";
+import { verdictIn, type WholeRegister } from "./register.js";
 import type { Moment, Search } from "./search.js";
 import { maxUint64 } from "./shapes.js";
 import type { Verdict, View } from "./table.js";
@@ -18,22 +18,20 @@ export type Finding =
   | { is: "decided"; outcome: Proven }
   /** The ledger has a record of it, but no node still has the payment or void. */
   | { is: "paid" | "failed" | "voided"; at: Moment }
-  /** It has no date, and the ledger has paid its key with this one. */
-  | { is: "dated"; placed: Date }
   /** The key must convert first. */
   | { is: "unconverted"; at: Moment }
   /** Nothing had decided it by then, so it may be signed from that second. The key has used at most so many nonces. */
-  | { is: "clear"; at: Moment; compared: Entry["compared"]; nonces: bigint };
+  | { is: "clear"; at: Moment; compared: Entry["compared"]; nonces: bigint; register: WholeRegister | undefined };
 
 export async function review(desk: Desk, search: Search, entry: Entry, order: Identity, ruling: Ruling): Promise<Finding> {
   const certified = entry.outcome?.place && (await search.settle(entry.outcome));
   if (certified) return { is: "decided", outcome: certified };
   const standing = await standingOf(desk, search, entry, order);
   if ("is" in standing) return standing;
-  const { verdict, at, barredThrough, register } = standing;
+  const { verdict, at, barredThrough, register, mayBePaidByNonce } = standing;
   if (needsConversion(at.account)) return { is: "unconverted", at };
   let compared: boolean | undefined;
-  if (register && verdict !== "paid") {
+  if (register && mayBePaidByNonce && verdict !== "paid") {
     try {
       const record = verdict === "failed" ? "dropped" : verdict === "voided" ? "cancelled" : "open";
       const outcome = await desk.comparison.decide(search, entry, record, register.conversion?.nonces, ruling);
@@ -50,8 +48,9 @@ export async function review(desk: Desk, search: Search, entry: Entry, order: Id
     return outcome ? { is: "decided", outcome } : { is: verdict, at };
   }
   ensure(at.second > (barredThrough ?? -1n), "no batch is anchored yet that is later than the key's conversion");
-  const nonces = usedNonces(at.account) ? (register?.conversion?.nonces ?? maxUint64) : 0n;
-  return { is: "clear", at, compared, nonces };
+  const conversion = mayBePaidByNonce ? register?.conversion : undefined;
+  const nonces = usedNonces(at.account) ? (conversion?.nonces ?? maxUint64) : 0n;
+  return { is: "clear", at, compared, nonces, register };
 }
 
 interface Standing {
@@ -59,8 +58,9 @@ interface Standing {
   at: Moment;
   /** The conversion's since, if the order is dated no later. */
   barredThrough?: bigint | undefined;
-  /** It is here if a nonce payment may have paid the order. */
-  register?: WholeRegister | undefined;
+  /** It is here unless one proof of the table was enough. */
+  register?: WholeRegister;
+  mayBePaidByNonce?: boolean;
 }
 
 async function standingOf(
@@ -95,15 +95,12 @@ async function standingOf(
   }
   const { through: at, conversion, waivedBefore } = register;
   const verdict = verdictIn(register, key);
-  if (!placed && verdict === "open" && entry.state === "recorded" && !entry.compared) {
-    const paid = paidIn(register);
-    const date = likelyDates(register).find((date) => paid.has(new Identity(desk.address, entry.key, date).key.toString(36)));
-    if (date) return { is: "dated", placed: new Date(1000 * Number(date)) };
-  }
   const signedBefore = entry.payment && (namesOrder(entry.payment) ? sinceOf(entry.payment) : 0n) < waivedBefore;
   if (verdict === "open" && signedBefore) return standingOf(desk, search, entry, order, desk.unwaived);
   const barredThrough = isConverted(at.account) && usedNonces(at.account) ? (conversion?.since ?? waivedBefore - 1n) : -1n;
-  return barredThrough < placed ? { verdict, at } : { verdict, at, barredThrough, register: isDoubted ? register : undefined };
+  return barredThrough < placed
+    ? { verdict, at, register }
+    : { verdict, at, barredThrough, register, mayBePaidByNonce: isDoubted };
 }
 
 const unseen = "no node shows all of this key's past orders, and one of them may have been this one";

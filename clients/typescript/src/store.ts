@@ -4,7 +4,7 @@
 export interface Store {
   /** Replaces a text in one step, with no other update in between, and resolves once the new one is saved. */
   update(name: string, change: (text: string | undefined) => string): Promise<void>;
-  /** Lists the names that start with a prefix. Only books from before orders with over 100 orders need it. */
+  /** Lists the names that start with a prefix. A wallet needs it only if a release that paid by nonces left over 100 orders in the store. */
   names?(prefix: string): Promise<string[]>;
 }
 

@@ -102,6 +102,7 @@ export class Wallet {
   async payMany(payroll: Payroll, options: CallOptions = {}): Promise<PayrollResult[]> {
     const signal = options.signal ?? AbortSignal.timeout(60_000 + 10 * (payroll.rows?.length ?? 0));
     const asGiven = new Payrun(this.#desk, payroll, signal);
+    await this.#desk.released.checkListable(signal);
     await this.#glance(signal);
     await this.#checkPast(payroll.placed, signal);
     await checkPayees(
@@ -290,6 +291,7 @@ export class Wallet {
     const ruling = rulingOf(order);
     const { key } = recordOf({ ...order, key: order.key ?? "new" });
     const isRepeat = order.key !== undefined && (await this.order(key, task));
+    if (!isRepeat) await this.#desk.released.checkListable(task.signal);
     if (!isRepeat && !isExit(order.to)) await this.#checkPayee(order.to, task.signal);
     if (order.key === undefined) await this.#glance(task.signal);
     const given = await this.#checkTyping({ ...order, key: order.key ?? this.newKey() }, task.signal);

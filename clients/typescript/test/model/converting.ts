@@ -252,6 +252,16 @@ export const converting: Stories = {
     await s.paid("9,0,2,0,0,3");
   },
 
+  async "a store that can't list the older cancels pays nothing new until it can"(s) {
+    await s.enter(byNonce(0, order(9)));
+    release(s, { orders: [entry(1, "dropped")], shelved: 1n });
+    s.texts.set(`${nameIn(s)}.${digest("k4")}`, kestrel.toJSON(entry(4, "cancelled")));
+    const update: kestrel.Store["update"] = async (name, change) => void s.texts.set(name, change(s.texts.get(name)));
+    await fails(new kestrel.Wallet(s.client(), kestrel.signerOf(payer), { update }).pay(order(2), "final"), /^TypeError.*names/);
+    await s.wallet.pay(order(2), "final");
+    await fails(s.open().pay(order(4), "final"), /^Cancelled/);
+  },
+
   async "a released order whose fate is pruned is not paid again"(s) {
     const payment = byNonce(0, order(1));
     await s.enter(payment);

@@ -110,14 +110,18 @@ export class ModelNode {
     const placeOf = ({ block, index }: Use) => Number(block.batch.seq) * 1000 + index;
     const [seq, index] = (query.get("cursor") ?? "").split("-").map((part) => Number.parseInt(part, 10));
     const after = (use: Use) => !query.has("cursor") || direction * (placeOf(use) - (seq ?? 0) * 1000 - (index ?? 0)) > 0;
-    const uses = this.ledger.uses.filter(this.ledger.isFinal).filter(this.#keeps).filter(after);
+    const isAsked = (use: Use) =>
+      (query.get("status") === "committed" || this.ledger.isFinal(use)) &&
+      use.block.batch.time >= (Number(query.get("since")) || 0);
+    const uses = this.ledger.uses.filter(isAsked).filter(this.#keeps).filter(after);
     // Short pages make every list take several.
     const rows = (direction < 0 ? uses.toReversed() : uses).slice(0, Math.min(Number(query.get("limit")), 5));
     const last = rows.at(-1);
     const next = last
       ? `${last.block.batch.seq}-${last.index}-${"0".repeat(16)}`
       : (query.get("cursor") ?? `0-0-${"0".repeat(16)}`);
-    const payments = rows.map(({ payment }) => ({ payment }));
+    const receiptOf = (use: Use) => (query.get("status") === "committed" ? { status: this.ledger.statusOf(use) } : undefined);
+    const payments = rows.map((use) => ({ payment: use.payment, receipt: receiptOf(use) }));
     return [200, { payments, next, more: rows.length < uses.length, from_height: this.first }];
   }
 

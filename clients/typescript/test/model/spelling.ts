@@ -6,7 +6,7 @@ import { isMistyped, secondOf } from "../../src/entry.js";
 import { Identity } from "../../src/identity.js";
 import { toJSON } from "../../src/shapes.js";
 import { idOf, payer, sign } from "./ledger.js";
-import { byNonce, fails, order, type Scene, type Stories, same, to } from "./scene.js";
+import { byNonce, fails, minute, order, type Scene, type Stories, same, to } from "./scene.js";
 
 const [composed, decomposed] = ["f\u00e9vrier", "fe\u0301vrier"];
 
@@ -112,9 +112,59 @@ export const spelling: Stories = {
   async "a key that paid with a date is refused without, on any device"(s) {
     await s.open().pay(s.dated(1), "final");
     await fails(s.wallet.pay(order(1), "final"), /^KeyReused/);
-    await s.states("paid");
+    await s.states("");
     await s.wallet.pay(s.dated(1), "final");
+    await s.states("paid");
+    s.cluster.prune();
+    await fails(s.open().pay(order(1), "final"), /^KeyReused/);
     await s.paid("1");
+  },
+
+  async "even if that order converted the key"(s) {
+    await s.enter(byNonce(0, order(9)));
+    const placed = new Date(s.time.now);
+    await s.later(15 * minute);
+    await s.open().pay(order(1, { placed }), "final");
+    await fails(s.wallet.pay(order(1), "final"), /^KeyReused/);
+    await s.paid("9,0,1");
+  },
+
+  async "or is only committed"(s) {
+    await s.later(minute);
+    s.cluster.anchorHeld = true;
+    await s.open().pay(order(1, { placed: new Date(s.time.now) }), "committed");
+    await fails(s.wallet.pay(order(1), "committed"), /^KeyReused/);
+    await s.paid("1");
+  },
+
+  async "or was paid in NFD, or after this book's payment expired"(s) {
+    await s.enter(asGiven(s, decomposed, 1n));
+    await fails(s.wallet.pay(order(1, { key: composed }), "final"), /^KeyReused/);
+    await s.lose(order(2));
+    await s.later(21 * minute);
+    await s.open().pay(order(2, { placed: new Date(s.time.now) }), "final");
+    await fails(s.wallet.pay(order(2), "final"), /"k2" is already an order/);
+    await s.paid("1,2");
+  },
+
+  async "a repeat that is dated by the clock is refused, and a debt that recurs is paid"(s) {
+    const now = () => ({ placed: new Date(s.time.now) });
+    for (const first of [order(1, now()), order(2)]) await s.open().pay(first, "final");
+    await s.later(minute);
+    for (const n of [1, 2]) await fails(s.wallet.pay(order(n, now()), "final"), /^KeyReused/);
+    await s.later(60 * minute);
+    await s.wallet.pay(order(1, now()), "final");
+    await s.paid("1,2,1");
+  },
+
+  async "a key that the last release paid with padding is refused without"(s) {
+    const undated = new Identity(payer, "k2".padEnd(32), 0n).payment({ to, amount: 2n, reference: 0n }, secondOf(s.placed));
+    await s.enter(asGiven(s, " k1", 1n));
+    await s.enter({ ...undated, signature: sign(payer, idOf(undated)) });
+    await fails(s.wallet.pay(s.dated(1), "final"), /^KeyReused.*" k1"/);
+    await fails(s.wallet.pay(order(2), "final"), /^KeyReused.*"k2 {30}"/);
+    same((await s.wallet.pay(s.dated(1, { key: " k1" }), "final")).status, "final");
+    await s.paid("1,2");
   },
 
   async "a cancel with a wrong date does not bar the right one"(s) {

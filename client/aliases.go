@@ -1,0 +1,76 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/client/internal/keeper"
+)
+
+// To the ledger, an ID with another date or other padding is another order. Only a wallet can catch such a slip, before it signs.
+
+// refuseDatedAlias asks each node at most once, since a dated order must need no history.
+func (e *errand) refuseDatedAlias(ctx context.Context) (refusal error) {
+	if e.aim == toPay && e.entry.State == Recorded && e.entry.Placed != 0 && book.MadeDate(e.entry.Key) == 0 {
+		_ = e.client.nodes.Sweep(ctx, func(node string) error {
+			recent, err := e.keeper.LatestLike(ctx, node, e.entry.Terms())
+			if err == nil && len(recent) > 0 {
+				refusal, err = e.refuseAlias(ctx, node, recent, 0)
+			}
+			return err
+		})
+	}
+	return refusal
+}
+
+// refuseUndatedAlias is for an order that a sight of all the key's records leaves open.
+func (e *errand) refuseUndatedAlias(ctx context.Context, node string, s book.Sight) (refusal, err error) {
+	if e.aim < toSign || e.entry.Placed != 0 || e.entry.Payroll != "" || (e.entry.State != Recorded && e.entry.State != Lapsed) {
+		return nil, nil
+	}
+	recent, err := e.keeper.PaidSince(ctx, node, s.Second)
+	if err != nil {
+		return nil, err
+	}
+	return e.refuseAlias(ctx, node, recent, s.Second)
+}
+
+// refuseAlias looks among some payments that a node lists, and among the book's records. No node can make a refusal up.
+func (e *errand) refuseAlias(ctx context.Context, node string, recent []chain.Payment, now uint64) (refusal, err error) {
+	var sinces []uint64
+	listed, recorded := map[chain.OrderKey]bool{}, map[chain.Order]bool{}
+	for i := range recent {
+		sinces, listed[recent[i].OrderKey()] = append(sinces, recent[i].Since()), true
+	}
+	suspects, err := keeper.Consult(ctx, e.keeper, func(b *book.Book) ([]chain.Order, error) {
+		return slices.DeleteFunc(b.Aliases(e.entry, sinces, now), func(alias chain.Order) bool {
+			key := alias.Key()
+			if r, found := b.First(key, alias.Placed); found && r.Outcome == chain.OrderPaid {
+				recorded[alias] = true
+			}
+			return !listed[key] && !recorded[alias]
+		}), nil
+	})
+	for _, alias := range suspects {
+		r, err := e.client.getOrder(ctx, node, e.payer, alias.Key(), alias.Placed)
+		if err != nil {
+			return nil, err
+		}
+		paid := recorded[alias]
+		if r.entered != nil {
+			paid = r.entered.Receipt.Status.Paid() && !book.IsForward(r.entered.Payment)
+		}
+		if !paid {
+			continue
+		}
+		// If the order has ended under its own name too, its repeat must say so.
+		own, err := e.client.getOrder(ctx, node, e.payer, e.entry.Order(e.payer).Key(), e.entry.Placed)
+		if err != nil || own.entered != nil {
+			return nil, err
+		}
+		return e.entry.PaidAs(alias), nil
+	}
+	return nil, err
+}

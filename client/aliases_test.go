@@ -1,0 +1,88 @@
+package client
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestAnIDThatPaidWithADateIsRefusedWithout(t *testing.T) {
+	tell(t, "by a book that lacks it", func(s story) {
+		daily := invoice(2)
+		daily.Placed = s.clock().Truncate(24 * time.Hour).Add(-week)
+		s.pays(s.bookless(), s.dated(1))
+		s.pays(s.bookless(), daily)
+		for range 2 {
+			s.fails(s.wallet(), invoice(1), ErrKeyReused)
+			s.fails(s.wallet(), invoice(2), ErrKeyReused)
+			s.pays(s.wallet(), daily)
+			s.prune()
+		}
+		s.hasPaid(1, 2)
+	})
+	tell(t, "though it converted the key", func(s story) {
+		s.paysByNonce(9)
+		s.passes(time.Hour)
+		order := s.dated(1)
+		s.passes(15 * time.Minute)
+		s.pays(s.bookless(), order)
+		s.fails(s.wallet(), invoice(1), ErrKeyReused)
+		s.hasPaid(1, 9)
+	})
+	tell(t, "though it is only committed", func(s story) {
+		s.passes(time.Hour)
+		s.with(func() { s.unanchored = true })
+		s.commits(s.bookless(), s.dated(1))
+		s.fails(s.wallet(), invoice(1), ErrKeyReused)
+		s.hasPaid(1)
+	})
+	tell(t, "though the book has let it lapse", func(s story) {
+		s.lapses(invoice(1))
+		s.pays(s.bookless(), s.dated(1))
+		s.fails(s.wallet(), invoice(1), ErrKeyReused)
+		s.hasPaid(1)
+	})
+	tell(t, "though the last release paid it in NFD", func(s story) {
+		s.signsAsGiven(new(s.dated(1).as(decomposed)).entry())
+		s.lets(1)
+		s.fails(s.wallet(), invoice(1).as(composed), ErrKeyReused)
+		s.hasPaid(1)
+	})
+	tell(t, "but not if it failed or was cancelled", func(s story) {
+		cancelled := s.dated(1)
+		_, _ = s.bookless().CancelOrder(s.soon(), cancelled)
+		_, _ = s.bookless().Pay(s.soon(), s.dated(2*s.balance).as(invoice(2).Key), Final)
+		s.pays(s.wallet(), invoice(1))
+		s.pays(s.wallet(), invoice(2))
+	})
+}
+
+func TestARepeatThatIsDatedByTheClockIsRefused(t *testing.T) {
+	bothKinds(t, "by a book that lacks it", func(s story, order func(uint64) Order) {
+		s.pays(s.bookless(), order(1))
+		s.passes(time.Minute)
+		s.fails(s.wallet(), s.dated(1), ErrKeyReused)
+		s.pays(s.wallet(), order(1))
+		s.hasPaid(1)
+	})
+	tell(t, "unless it has paid too", func(s story) {
+		s.pays(s.bookless(), s.dated(1))
+		second := s.dated(1)
+		s.signsAsGiven(second.entry())
+		s.lets(1)
+		s.pays(s.wallet(), second)
+	})
+}
+
+func TestAnIDThatTheLastReleasePaidWithPaddingIsRefusedWithout(t *testing.T) {
+	for _, padded := range []string{"a ", " a", "  a ", "a\u00a0", fmt.Sprintf("%-32s", "a")} {
+		bothKinds(t, fmt.Sprintf("%+q", padded), func(s story, order func(uint64) Order) {
+			s.signsAsGiven(new(order(1).as(padded)).entry())
+			s.lets(1)
+			s.fails(s.wallet(), order(1).as("a"), ErrKeyReused)
+			s.fails(s.wallet(), order(1).as(" a  "), ErrKeyReused)
+			s.pays(s.wallet(), order(1).as(padded))
+			s.hasPaid(1)
+		})
+	}
+}

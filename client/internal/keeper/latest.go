@@ -1,0 +1,46 @@
+package keeper
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/client/internal/nodes"
+)
+
+// likesTried keeps what each dated order reads to a few kilobytes.
+const likesTried = 10
+
+// PaidSince returns a node's word of the payer's latest single orders that have paid from a second on. They need not be anchored.
+func (k *Keeper) PaidSince(ctx context.Context, node string, second uint64) ([]chain.Payment, error) {
+	paid, _, err := k.latest(ctx, node, k.payer, fmt.Sprintf("sent=true&limit=%d&since=%s", book.SincesTried, book.Dated(chain.Time(1000*second))))
+	return paid, err
+}
+
+// LatestLike returns those with some payee and amount. The list of a busy payer is soon full, and its payee's may not be.
+func (k *Keeper) LatestLike(ctx context.Context, node string, t book.Terms) ([]chain.Payment, error) {
+	paid, more, err := k.latest(ctx, node, k.payer, fmt.Sprint("sent=true&limit=", likesTried))
+	if more {
+		var received []chain.Payment
+		received, _, err = k.latest(ctx, node, t.To, fmt.Sprint("limit=", likesTried))
+		paid = append(paid, received...)
+	}
+	return slices.DeleteFunc(paid, func(p chain.Payment) bool { return book.TermsOf(&p).Bare() != t.Bare() }), err
+}
+
+func (k *Keeper) latest(ctx context.Context, node string, account chain.Key, query string) (paid []chain.Payment, more bool, err error) {
+	var page api.AccountHistory
+	url := fmt.Sprintf("%s/v1/accounts/%s/payments?version=%d&status=committed&order=newest&%s", node, account, api.HistoryVersion, query)
+	if _, err := k.nodes.AskOnce(ctx, url, 0, nil, &page); err != nil && !nodes.Lacks(err) {
+		return nil, false, nodes.Plain(err)
+	}
+	for _, row := range page.Payments {
+		if p := &row.Payment; p.From == k.payer && p.Kind() == chain.KindOrder && !p.OrderKey().InSeries() && row.Receipt.Status.Paid() {
+			paid = append(paid, *p)
+		}
+	}
+	return paid, page.More, nil
+}

@@ -1,0 +1,123 @@
+// To the ledger, a key with another date or other padding is another order. Only a wallet can catch such a slip, before it signs.
+// An order's hash hides both, so the wallet can only try likely ones.
+
+import * as v from "valibot";
+import type { Desk } from "./desk.js";
+import { type Entry, plain, secondOf } from "./entry.js";
+import { hasCode } from "./errors.js";
+import { paymentID } from "./hashes.js";
+import { Identity, isForward } from "./identity.js";
+import { inSeries, keyOf, kindOf, orderLifeSeconds, sinceOf } from "./kinds.js";
+import type { Node } from "./node.js";
+import type { Proven } from "./proof.js";
+import { prove } from "./receipts.js";
+import { paidIn, sincesKept, type WholeRegister } from "./register.js";
+import type { Search } from "./search.js";
+import { type Hex, list, max, min, Payment } from "./shapes.js";
+
+/** A key and a date under which the ledger has paid an order. There is no outcome if the nodes have pruned it. */
+export interface Alias {
+  key: string;
+  placed: bigint;
+  outcome?: Proven | undefined;
+}
+
+const [daysTried, widestTried, daySeconds] = [62, 64, 86_400n];
+/** Keeps what each dated order reads to a few kilobytes. */
+const likesTried = 10;
+
+const Page = v.object({
+  payments: list(v.object({ payment: Payment, receipt: v.object({ status: v.string() }) })),
+  more: v.boolean(),
+});
+
+const hasPaid = ({ status }: { status: string }) => status === "committed" || status === "final";
+
+/** Asks each node at most once, since a dated order must need no history. */
+export function aliasOfDated(desk: Desk, entry: Entry, signal: AbortSignal): Promise<Alias | undefined> {
+  const placed = secondOf(entry.placed);
+  const searchAt = async (node: Node) => {
+    const sent = await latest(desk, node, desk.address, `sent=true&limit=${likesTried}`, signal);
+    // The list of a busy payer is soon full, and its payee's may not be.
+    const received = sent.more ? (await latest(desk, node, entry.to, `limit=${likesTried}`, signal)).paid : [];
+    const like = [...sent.paid, ...received].filter(({ to, amount }) => to === entry.to && amount === entry.amount);
+    // A date that is further off may be that of a debt which recurs.
+    const near = like.map(sinceOf).filter((date) => date !== placed && max(date, placed) - min(date, placed) <= orderLifeSeconds);
+    return like.length ? provenAmong(desk, node, entry, aliasesOf(entry, [...new Set(near), 0n]), like, signal) : undefined;
+  };
+  return desk.chain.nodes.sweep(signal, searchAt).catch(() => undefined);
+}
+
+/** Is for an order that the register leaves open. */
+export async function aliasOfUndated(
+  desk: Desk,
+  search: Search,
+  entry: Entry,
+  register: WholeRegister,
+): Promise<Alias | undefined> {
+  const { signal } = search;
+  const query = `sent=true&limit=${sincesKept}&since=${1000n * register.through.second}`;
+  const unanchored = await search.seek(async (node) => {
+    const { paid } = await latest(desk, node, desk.address, query, signal);
+    const aliases = paid.length ? aliasesOf(entry, likelyDates(paid.map(sinceOf), register)) : [];
+    return { alias: await provenAmong(desk, node, entry, aliases, paid, signal) };
+  });
+  if (unanchored?.alias) return unanchored.alias;
+  const paid = paidIn(register);
+  for (const alias of paid.size ? aliasesOf(entry, likelyDates(register.sinces, register)) : []) {
+    const { key } = new Identity(desk.address, alias.key, alias.placed);
+    if (!paid.has(key.toString(36)) || (!alias.placed && (await desk.book.find(alias.key, signal)))) continue;
+    const outcome = await search.entered(key, alias.placed, hasPaid);
+    if (!outcome || !isForward(outcome.payment)) return { ...alias, outcome };
+  }
+  return undefined;
+}
+
+/** Those of some fresh orders, and the last midnights. A fresh order is signed from its date, unless the key's conversion bars that. */
+function likelyDates(sinces: bigint[], { through, conversion }: WholeRegister): bigint[] {
+  if (!sinces.length) return [];
+  const dates = new Set(sinces);
+  const [oldest, barred] = [sinces.reduce((a, b) => min(a, b)), conversion?.since ?? 0n];
+  for (let date = oldest - orderLifeSeconds; date <= barred; date++) dates.add(date);
+  for (let day = 0n; day < daysTried; day++) dates.add((through.second / daySeconds - day) * daySeconds);
+  return [...dates].filter((date) => date > 0n);
+}
+
+function aliasesOf(entry: Entry, dates: bigint[]): Alias[] {
+  const own = plain(entry.key);
+  const redated = [...new Set([own, entry.key, own.normalize("NFD")])].flatMap((key) => dates.map((placed) => ({ key, placed })));
+  const padded = paddingsOf(own).filter((key) => key !== entry.key);
+  return [...redated, ...padded.map((key) => ({ key, placed: secondOf(entry.placed) }))];
+}
+
+/** Returns those that typing, pasting and columns of a fixed width leave. */
+function paddingsOf(key: string): string[] {
+  const ends = ["", " ", "  ", "\u00a0"];
+  const padded = ends.flatMap((before) => ends.map((after) => before + key + after)).slice(1);
+  for (let spaces = 3; [...key].length + spaces <= widestTried; spaces++) padded.push(key + " ".repeat(spaces));
+  return padded;
+}
+
+/** No node can make a refusal up. If the order has paid under its own name too, its repeat must say so. */
+async function provenAmong(desk: Desk, node: Node, entry: Entry, aliases: Alias[], listed: Payment[], signal: AbortSignal) {
+  const [{ chain, address }, byKey] = [desk, new Map(listed.map((payment) => [keyOf(payment), payment]))];
+  if (byKey.has(new Identity(address, entry.key, secondOf(entry.placed)).key)) return undefined;
+  for (const alias of aliases) {
+    const payment = byKey.get(new Identity(address, alias.key, alias.placed).key);
+    if (!payment || isForward(payment)) continue;
+    const { proven } = await prove(chain, node, paymentID(chain.genesis.chainID, payment), signal);
+    if (hasPaid(proven)) return { ...alias, outcome: proven };
+  }
+  return undefined;
+}
+
+/** Returns a node's word of the payer's single orders that have paid, among an account's latest payments. They need not be anchored. */
+async function latest({ address }: Desk, node: Node, account: Hex, query: string, signal: AbortSignal) {
+  const path = `/v1/accounts/${account}/payments?version=2&status=committed&order=newest&${query}`;
+  const { payments, more } = await node.ask(path, Page, signal).then(
+    ({ said }) => said,
+    (error: unknown) => (hasCode(error, "gone", "not_found") ? { payments: [], more: false } : Promise.reject(error)),
+  );
+  const paid = payments.filter(({ receipt }) => hasPaid(receipt)).map(({ payment }) => payment);
+  return { paid: paid.filter((p) => p.from === address && kindOf(p) === "order" && !inSeries(keyOf(p))), more };
+}
