@@ -3,10 +3,12 @@ package client
 import (
 	"context"
 	"slices"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/client/internal/keeper"
+	"harbor.example/kestrel/client/internal/nodes"
 )
 
 // To the ledger, an ID with another date or other padding is another order. Only a wallet can catch such a slip, before it signs.
@@ -30,11 +32,32 @@ func (e *errand) refuseUndatedAlias(ctx context.Context, node string, s book.Sig
 	if e.aim < toSign || e.entry.Placed != 0 || e.entry.Payroll != "" || (e.entry.State != Recorded && e.entry.State != Lapsed) {
 		return nil, nil
 	}
+	if refusal, err := e.refuseStump(ctx, node); refusal != nil || err != nil {
+		return refusal, err
+	}
 	recent, err := e.keeper.PaidSince(ctx, node, s.Second)
 	if err != nil {
 		return nil, err
 	}
 	return e.refuseAlias(ctx, node, recent, s.Second)
+}
+
+// refuseStump refuses what is left of a made-up ID, if an equal order with that ID's date has paid. Such an order is dated a little before it is signed.
+func (e *errand) refuseStump(ctx context.Context, node string) (refusal, err error) {
+	date := book.StumpDate(e.entry.Key)
+	if date == 0 {
+		return nil, nil
+	}
+	paid, err := e.keeper.PaidAfter(ctx, node, time.Unix(int64(date), 0).Add(nodes.ClockSlack-time.Second))
+	i := slices.IndexFunc(paid, func(p chain.Payment) bool {
+		return p.Since() == date && book.TermsOf(&p) == e.entry.Terms() && p.OrderKey() != e.entry.Order(e.payer).Key()
+	})
+	if i < 0 {
+		return nil, err
+	} else if _, err := e.client.proveEntered(ctx, node, []*chain.Payment{&paid[i]}, Committed); err != nil {
+		return nil, nodes.Plain(err)
+	}
+	return mistyped(e.entry.Key), nil
 }
 
 // refuseAlias looks among some payments that a node lists, and among the book's records. No node can make a refusal up.

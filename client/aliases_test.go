@@ -82,6 +82,7 @@ func TestAnIDThatTheLastReleasePaidWithPaddingIsRefusedWithout(t *testing.T) {
 			s.fails(s.wallet(), order(1).as("a"), ErrKeyReused)
 			s.fails(s.wallet(), order(1).as(" a  "), ErrKeyReused)
 			s.pays(s.wallet(), order(1).as(padded))
+			s.fails(s.bookless(), order(1).as("a"), ErrKeyReused)
 			s.hasPaid(1)
 		})
 	}

@@ -18,6 +18,7 @@ import (
 // since a slip in a key would leave the real order to pay. It returns their outcomes, even with an error.
 func (w *Wallet) Cancel(ctx context.Context, keys ...string) ([]Outcome, error) {
 	entries := make([]*book.Entry, len(keys))
+	var doubted []string
 	err := w.shelf.Try(ctx, func(b *book.Book) error {
 		for i, key := range keys {
 			entries[i] = &book.Entry{Key: key, Placed: book.MadeDate(book.Plain(key))}
@@ -26,7 +27,7 @@ func (w *Wallet) Cancel(ctx context.Context, keys ...string) ([]Outcome, error) 
 			} else if booked != nil {
 				entries[i].Placed = booked.Placed
 			} else if key = book.Plain(key); b.IsMistyped(key) {
-				return fmt.Errorf("nothing was cancelled: %w", mistyped(key))
+				doubted = append(doubted, key)
 			} else if entries[i].Placed == 0 {
 				return fmt.Errorf("%w as %q, so nothing was cancelled", ErrNoOrder, key)
 			}
@@ -36,6 +37,11 @@ func (w *Wallet) Cancel(ctx context.Context, keys ...string) ([]Outcome, error) 
 	if err != nil {
 		return nil, err
 	}
+	for _, key := range doubted {
+		if err := w.checkTyping(ctx, Order{Key: key}, true); err != nil {
+			return nil, fmt.Errorf("nothing was cancelled: %w", err)
+		}
+	}
 	return w.void(ctx, entries)
 }
 
@@ -44,7 +50,7 @@ func (w *Wallet) Cancel(ctx context.Context, keys ...string) ([]Outcome, error) 
 func (w *Wallet) CancelOrder(ctx context.Context, order Order) (Outcome, error) {
 	if err := order.checkName(); err != nil {
 		return Outcome{}, err
-	} else if order.Key == "" || bookKeys.MatchString(book.Plain(order.Key)) {
+	} else if order.Key == "" || isBookKey(book.Plain(order.Key)) {
 		return Outcome{}, fmt.Errorf("%w as %q", ErrNoOrder, order.Key)
 	}
 	var doubted bool

@@ -105,6 +105,15 @@ func TestACancelByNonceIsPutOnTheLedgerAtTheConversion(t *testing.T) {
 		s.runs(s.bookless(), payrollOf("b", 3, 4).but(func(p *Payroll) { p.IfCancelled = Skip }), nil)
 		s.hasPaid(4, 5, 7, 8, 9)
 	})
+	tell(t, "unless no other device can name its order", func(s story) {
+		order := s.leftOpen(Cancelled, 1, 0, 0)
+		order.Key = "auto-abcdefgh234567ab"
+		s.inherits(order)
+		s.pays(s.wallet(), invoice(8))
+		if sent := must.Get(s.wallet().client.Account(s.soon(), s.payer.Public())).Committed.Sent(); sent != 1 {
+			s.Errorf("one payment took %d fees", sent)
+		}
+	})
 	tell(t, "but not by a call that waits for no finality", func(s story) {
 		s.inherits(s.leftOpen(Cancelled, 1, 0, 0))
 		s.pays(s.bookless(), invoice(8))

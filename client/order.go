@@ -30,8 +30,10 @@ var (
 
 const maxKeyBytes = 200
 
-// bookKeys mean something only to the book that has them: a payroll's rows, and what released wallets made up.
-var bookKeys = regexp.MustCompile(`^(auto-([a-z2-7]{16}|[0-9a-f]{32})|row-[0-9a-f]{24})$`)
+var rowKeys = regexp.MustCompile(`^row-[0-9a-f]{24}$`)
+
+// isBookKey reports whether a key means something only to the book that has it.
+func isBookKey(key string) bool { return rowKeys.MatchString(key) || book.IsReleasedKey(key) }
 
 // An Order asks for one payment. The ledger knows it by its payer, Key and Placed, and pays it at most once.
 type Order struct {

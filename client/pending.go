@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -115,7 +116,18 @@ func (w *Wallet) refreshRows(ctx context.Context, name string, rows []*book.Entr
 	if _, err := w.namings(ctx, name, rows[0].Placed, 0); err != nil {
 		return err
 	}
-	return newPayrun(&w.teller, rows, toRead, Final).run(ctx)
+	if err := newPayrun(&w.teller, rows, toRead, Final).run(ctx); err != nil {
+		return err
+	}
+	return w.shelf.Try(ctx, func(b *book.Book) error {
+		for _, row := range rows {
+			e := b.Latest(row)
+			if e.State == Lapsed && e.Payment != nil && e.Payment.Kind() == chain.KindNonce && !b.Dismissed && b.Alike(e.Terms()) != nil {
+				return fmt.Errorf("%w: run the payroll %q again to see which rows", ErrHeld, name)
+			}
+		}
+		return nil
+	})
 }
 
 // Resume sees through every order that may have been sent, and every cancel. It returns their outcomes, even with an error.

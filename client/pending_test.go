@@ -82,6 +82,16 @@ func TestAResumeFinishesOrdersByNonce(t *testing.T) {
 		}
 		s.hasPaid(2)
 	})
+	tell(t, "nor such a row, which is then not called unpaid", func(s story) {
+		row := s.leftOpen(Sent, 2, 1, chain.OrderLife)
+		row.Payroll = "a"
+		w := s.inherits(s.leftOpen(Sent, 1, 0, chain.OrderLife), row)
+		s.with(func() { s.paidByNonce("by hand", payee, 2) })
+		if _, err := w.Resume(s.soon(), Final); !errors.Is(err, ErrHeld) {
+			s.Errorf("got %v", err)
+		}
+		s.hasPaid(2)
+	})
 	tell(t, "and their cancels", func(s story) {
 		s.paysByNonce(9)
 		resumes(s, s.inherits(s.leftOpen(Cancelling, 1, 1, chain.OrderLife), s.leftOpen(Sent, 2, 2, chain.OrderLife)))

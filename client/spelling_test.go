@@ -207,6 +207,16 @@ func TestACancelEndsEverySpelling(t *testing.T) {
 }
 
 func TestAPrunedForwardIsNoOutcome(t *testing.T) {
+	tell(t, "so a cancel still voids the plain spelling", func(s story) {
+		order := s.dated(1).as(decomposed)
+		signed := must.Get(s.bookless().Sign(s.soon(), order))
+		s.with(func() { s.see(*signed) })
+		s.prune()
+		if outcome, err := s.wallet().CancelOrder(s.soon(), order); !errors.Is(err, ErrNeedsArchive) {
+			s.Errorf("the cancel gave %s, %v", outcome.State, err)
+		}
+		s.hasPaid()
+	})
 	tell(t, "so it cancels nothing", func(s story) {
 		order := s.dated(1).as(decomposed)
 		s.losesOrder(order.as(composed))
@@ -287,6 +297,9 @@ func TestAMistypedMadeUpIDIsRefused(t *testing.T) {
 			}
 		}
 		s.pays(s.bookless(), order)
+		for _, cut := range []string{key[:len("auto-1800000000")], key[:19]} {
+			s.fails(s.bookless(), order.as(cut), ErrMistyped)
+		}
 		s.hasPaid(1)
 
 		// The last release made keys with no checksum.
@@ -294,6 +307,9 @@ func TestAMistypedMadeUpIDIsRefused(t *testing.T) {
 		s.pays(s.bookless(), old)
 		old.Placed = time.Time{}
 		s.pays(s.bookless(), old)
+		if outcomes, err := s.bookless().Cancel(s.soon(), old.Key); err != nil || outcomes[0].State != Paid {
+			s.Errorf("its cancel gave %+v, %v", outcomes, err)
+		}
 		s.hasPaid(1, 2)
 	})
 }

@@ -121,7 +121,7 @@ func (t *teller) awaitDate(ctx context.Context, date uint64) error {
 	}
 	now := t.client.nodes.Now()
 	if date > book.Seconds(now.Add(nodes.ClockSlack)) {
-		return fmt.Errorf("%w: it is dated %s, and by the nodes' clocks it is %s", ErrFuture, book.Dated(chain.Time(1000*date)), book.Dated(chain.TimeOf(now)))
+		return fmt.Errorf("%w: it is dated %s, and by the nodes' clocks, or this machine's if too few of them answer, it is %s", ErrFuture, book.Dated(chain.Time(1000*date)), book.Dated(chain.TimeOf(now)))
 	} else if date > book.Seconds(now) {
 		nodes.Pause(ctx, time.Unix(int64(date), 0).Sub(now))
 	}

@@ -90,7 +90,7 @@ func (w *Wallet) place(ctx context.Context, order Order, e *errand) (Outcome, er
 	if err := w.shelf.LastUse(ctx, func(b *book.Book) { id, doubted = identityOf(b, asked), isDoubted(b, order) }); err != nil {
 		return Outcome{Key: order.Key}, err
 	}
-	if e.entry = id.leading(); e.entry.Number == 0 && bookKeys.MatchString(e.entry.Key) {
+	if e.entry = id.leading(); e.entry.Number == 0 && isBookKey(e.entry.Key) {
 		return Outcome{}, fmt.Errorf("%w as %q, and only a wallet makes keys of that shape; choose another", ErrNoOrder, order.Key)
 	} else if e.entry.Payroll != "" {
 		return Outcome{}, fmt.Errorf("%q is a row of the payroll %q; run that again to pay it", order.Key, e.entry.Payroll)

@@ -69,6 +69,11 @@ func (p payer) paysAnOrderOnce() {
 	}
 	workers.Wait()
 	p.expect(true, "\nfinal ", order...)
+	gateway := httptest.NewServer(http.StripPrefix("/harbor", httputil.NewSingleHostReverseProxy(must.Get(url.Parse(p.net.URLs[0])))))
+	defer gateway.Close()
+	if out, err := p.command(p.net.Context, gateway.URL+"/harbor/", order...).CombinedOutput(); err != nil {
+		p.Errorf("at a URL with a path: %v\n%s", err, out)
+	}
 	p.expect(false, "other terms", append([]string{"9"}, order...)...)
 	if out, err := p.command(p.net.Context, p.callingItOpenOnce(), order...).CombinedOutput(); err != nil {
 		p.Errorf("at a node that calls the paid order open: %v\n%s", err, out)

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -78,4 +80,26 @@ func TestAPayrollIsNotRefusedForAFeeThatIsRepaired(t *testing.T) {
 	s.write("wages.csv", sheet)
 	s.says("wallet pay --file wages.csv", "paid, FINAL 10")
 	s.hasFinal(keys.FormatAddress(devnettest.Wallet(0).Public()), 500-10*11-1)
+}
+
+// The last release left no note of a command that was cut short, and nor does a program.
+func TestACommandThatTheLastReleaseLeftCutShortIsNotPaidAgain(t *testing.T) {
+	t.Parallel()
+	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{100}})
+	s, ann := newPayer(t, net, 0)
+	killed := must.Get(net.Client().OpenWallet(devnettest.Wallet(0), filepath.Join(s.dir, "wallet-record")))
+	ctx, kill := context.WithCancel(net.Context)
+	defer kill()
+	killed.Sending = func(p *chain.Payment) {
+		must.Get(net.Client().Settle(ctx, p, client.Final))
+		kill()
+	}
+	outcome, _ := killed.Pay(ctx, client.Order{To: must.Get(keys.ParseAddress(ann)), Amount: 7}, client.Final)
+	s.fails("wallet pay "+ann+" 7", "--id "+outcome.Key)
+	s.says("wallet pay " + ann + " 7 --id " + outcome.Key)
+	s.hasFinal(ann, 7)
+	for range 2 {
+		s.says("wallet pay " + ann + " 7 --wait committed")
+	}
+	s.hasFinal(ann, 21)
 }

@@ -70,16 +70,18 @@ func (c *walletPayCommand) firmness() client.Firmness {
 func given[T any](flag *T) T { return *cmp.Or(flag, new(T)) }
 
 func (c *walletPayCommand) payOne(ctx context.Context, nodes *client.Client, wallet *client.Wallet) error {
-	return c.carryOut(ctx, nodes, wallet, orderKind{"pay", func(ctx context.Context, order client.Order) (client.Outcome, error) {
+	return c.carryOut(ctx, nodes, wallet, orderKind{"pay", func(to chain.Key) chain.Key { return to }, func(ctx context.Context, order client.Order) (client.Outcome, error) {
 		return wallet.Pay(ctx, order, c.firmness())
 	}, func(_ chain.Key, outcome client.Outcome) error { return c.reportOutcome(outcome) }})
 }
 
 // An orderKind is how a command pays or withdraws an order, and how it then prints the outcome.
 type orderKind struct {
-	name   string
-	place  func(context.Context, client.Order) (client.Outcome, error)
-	report func(to chain.Key, outcome client.Outcome) error
+	name string
+	// account is the one that an order for an address pays.
+	account func(to chain.Key) chain.Key
+	place   func(context.Context, client.Order) (client.Outcome, error)
+	report  func(to chain.Key, outcome client.Outcome) error
 }
 
 func (c *walletPayCommand) carryOut(ctx context.Context, nodes *client.Client, wallet *client.Wallet, kind orderKind) error {
@@ -94,7 +96,10 @@ func (c *walletPayCommand) carryOut(ctx context.Context, nodes *client.Client, w
 	earlier := untoldIn(c.dir, nodes.ChainID(), payer, kind.name, order.To, order.Amount, order.Reference)
 	defer earlier.release() //nolint:errcheck // the process is about to end
 	if c.ID == nil {
-		if order.Key, err = earlier.takeOver(ctx, wallet); err != nil {
+		isEqual := func(e client.Entry) bool {
+			return e.To == kind.account(order.To) && e.Amount == order.Amount && e.Reference == order.Reference
+		}
+		if order.Key, err = earlier.takeOver(ctx, wallet, isEqual); err != nil {
 			return err
 		} else if order.Key != "" {
 			fmt.Fprintf(os.Stderr, "Going on with order %q, whose command was cut short. For a second payment, run this again once it has ended.\n", order.Key)
@@ -185,7 +190,7 @@ func (c *walletPayCommand) advise(outcome client.Outcome, err error) error {
 	case errors.Is(err, client.ErrNeedsArchive) && outcome.State == client.Recorded:
 		return fmt.Errorf("%w\nNothing was sent. %s", err, adviseArchive)
 	case errors.Is(err, client.ErrNeedsArchive):
-		return fmt.Errorf("%w\nRun the same command with %s, and with an archive in --node. Don't pay it in another way", err, shellFlag("--id", outcome.Key))
+		return fmt.Errorf("%w\nRun the same command with %s%s, and with an archive in --node. Don't pay it in another way", err, shellFlag("--id", outcome.Key), placed)
 	case outcome.State == client.Sent || outcome.State == client.Cancelling:
 		return fmt.Errorf("%w\nThe payment may still pay. To go on waiting, run the same command with %[2]s%[3]s, which pays at most once.\n"+
 			"Without it, you could pay a second time. To stop it, run: kestrel wallet cancel%[3]s %[4]s", err, shellFlag("--id", outcome.Key), placed, shellOperand(outcome.Key))

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -55,7 +56,7 @@ func (u *untold) keep() error {
 }
 
 // takeOver returns the ID of an equal order whose command was cut short, if there is one.
-func (u *untold) takeOver(ctx context.Context, wallet *client.Wallet) (string, error) {
+func (u *untold) takeOver(ctx context.Context, wallet *client.Wallet, isEqual func(client.Entry) bool) (string, error) {
 	if u.dir == "" {
 		return "", nil
 	}
@@ -63,7 +64,30 @@ func (u *untold) takeOver(ctx context.Context, wallet *client.Wallet) (string, e
 	for i := 0; i < len(names) && err == nil && u.key == ""; i++ {
 		err = u.try(ctx, wallet, strings.TrimPrefix(names[i], u.prefix))
 	}
+	if err == nil && u.key == "" {
+		err = u.refuseUnmarked(ctx, wallet, isEqual)
+	}
 	return u.key, err
+}
+
+// refuseUnmarked finds what a release with no such files left cut short: an equal order that nobody has seen in a block.
+func (u *untold) refuseUnmarked(ctx context.Context, wallet *client.Wallet, isEqual func(client.Entry) bool) error {
+	for suspect := ""; ; { // the book is read again, since a command may have ended between that and the look for its file
+		pending, err := wallet.Pending(ctx)
+		i := slices.IndexFunc(pending, func(e client.Entry) bool {
+			if !strings.HasPrefix(e.Key, fmt.Sprintf("auto-%d-", e.Placed)) || e.State != client.Sent || e.Receipt != nil || !isEqual(e) {
+				return false
+			}
+			_, err := os.Lstat(u.path(e.Key))
+			return errors.Is(err, fs.ErrNotExist)
+		})
+		if i < 0 {
+			return err
+		} else if pending[i].Key == suspect {
+			return cutShort(suspect, client.Sent)
+		}
+		suspect = pending[i].Key
+	}
 }
 
 func (u *untold) try(ctx context.Context, wallet *client.Wallet, key string) error {
@@ -89,6 +113,10 @@ func (u *untold) try(ctx context.Context, wallet *client.Wallet, key string) err
 		return nil
 	}
 	// Its payer may have learned the outcome in another way, and so may mean a second payment.
+	return cutShort(key, state)
+}
+
+func cutShort(key string, state client.State) error {
 	return fmt.Errorf("nothing was sent, since an earlier command for an equal order was cut short, and that order is %s.\n"+
 		"If this is the same debt, add --id %s, which pays at most once. If it is another, give it an --id of its own", state, key)
 }

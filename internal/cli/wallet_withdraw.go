@@ -40,7 +40,7 @@ func (c *walletWithdrawCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return order.useWallet(ctx, true, func(ctx context.Context, nodes *client.Client, wallet *client.Wallet) error {
-		return order.carryOut(ctx, nodes, wallet, orderKind{"withdraw", wallet.Withdraw, func(to chain.Key, outcome client.Outcome) error {
+		return order.carryOut(ctx, nodes, wallet, orderKind{"withdraw", chain.ExitOf, wallet.Withdraw, func(to chain.Key, outcome client.Outcome) error {
 			return c.claim(ctx, nodes, to, outcome)
 		}})
 	})

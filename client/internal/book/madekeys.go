@@ -19,6 +19,10 @@ var (
 	// cutMade is one that has lost or gained a few letters. A word is shorter, and has no digit before a letter.
 	cutMade = regexp.MustCompile(`^auto-[0-9]{10}-([a-z2-7]{8,20})$`)
 	noWord  = regexp.MustCompile(`[2-7][a-z]|.{14}`)
+	// stumps are cut so short that a caller may have chosen them.
+	stumps = regexp.MustCompile(`^auto-([1-9][0-9]{9})(-[a-z2-7]{0,15})?$`)
+	// releasedKeys is the shape of those that nonce wallets made up.
+	releasedKeys = regexp.MustCompile(`^auto-([a-z2-7]{16}|[0-9a-f]{32})$`)
 )
 
 const (
@@ -60,8 +64,16 @@ func (b *Book) IsMistyped(key string) bool {
 }
 
 // MadeDate returns 0 for a key that a caller chose.
-func MadeDate(key string) (date uint64) {
-	if parts := madeKeys.FindStringSubmatch(key); parts != nil {
+func MadeDate(key string) uint64 { return dateIn(madeKeys, key) }
+
+// StumpDate returns the date of the made-up key that a key may be the start of, or 0.
+func StumpDate(key string) uint64 { return dateIn(stumps, key) }
+
+// IsReleasedKey reports whether a key is one that a nonce wallet made up. It means something only to the book that has it.
+func IsReleasedKey(key string) bool { return releasedKeys.MatchString(key) }
+
+func dateIn(shape *regexp.Regexp, key string) (date uint64) {
+	if parts := shape.FindStringSubmatch(key); parts != nil {
 		date, _ = strconv.ParseUint(parts[1], 10, 64) // it matched as digits
 	}
 	return date

@@ -15,7 +15,7 @@ func (b *Book) UnboundCancels(since uint64) (payments []chain.Payment) {
 		return nil
 	}
 	byPayroll := map[string][]*Entry{}
-	for _, e := range b.entriesAtHand(func(e *Entry) bool { return e.State != Paid && e.Placed == 0 }) {
+	for _, e := range b.entriesAtHand(func(e *Entry) bool { return e.State != Paid && e.Placed == 0 && !IsReleasedKey(e.Key) }) {
 		byPayroll[e.Payroll] = append(byPayroll[e.Payroll], e)
 	}
 	isOther := func(e *Entry) bool { return e.State != Cancelled || e.Since != 0 }

@@ -3,10 +3,10 @@
 
 import * as v from "valibot";
 import type { Desk } from "./desk.js";
-import { type Entry, plain, secondOf } from "./entry.js";
+import { clockSlackSeconds, type Entry, plain, secondOf } from "./entry.js";
 import { hasCode } from "./errors.js";
 import { paymentID } from "./hashes.js";
-import { Identity, isForward } from "./identity.js";
+import { Identity, isForward, sameTerms } from "./identity.js";
 import { inSeries, keyOf, kindOf, orderLifeSeconds, sinceOf } from "./kinds.js";
 import type { Node } from "./node.js";
 import type { Proven } from "./proof.js";
@@ -37,9 +37,9 @@ const hasPaid = ({ status }: { status: string }) => status === "committed" || st
 export function aliasOfDated(desk: Desk, entry: Entry, signal: AbortSignal): Promise<Alias | undefined> {
   const placed = secondOf(entry.placed);
   const searchAt = async (node: Node) => {
-    const sent = await latest(desk, node, desk.address, `sent=true&limit=${likesTried}`, signal);
+    const sent = await listPaid(desk, node, desk.address, `order=newest&sent=true&limit=${likesTried}`, signal);
     // The list of a busy payer is soon full, and its payee's may not be.
-    const received = sent.more ? (await latest(desk, node, entry.to, `limit=${likesTried}`, signal)).paid : [];
+    const received = sent.more ? (await listPaid(desk, node, entry.to, `order=newest&limit=${likesTried}`, signal)).paid : [];
     const like = [...sent.paid, ...received].filter(({ to, amount }) => to === entry.to && amount === entry.amount);
     // A date that is further off may be that of a debt which recurs.
     const near = like.map(sinceOf).filter((date) => date !== placed && max(date, placed) - min(date, placed) <= orderLifeSeconds);
@@ -56,9 +56,9 @@ export async function aliasOfUndated(
   register: WholeRegister,
 ): Promise<Alias | undefined> {
   const { signal } = search;
-  const query = `sent=true&limit=${sincesKept}&since=${1000n * register.through.second}`;
+  const query = `order=newest&sent=true&limit=${sincesKept}&since=${1000n * register.through.second}`;
   const unanchored = await search.seek(async (node) => {
-    const { paid } = await latest(desk, node, desk.address, query, signal);
+    const { paid } = await listPaid(desk, node, desk.address, query, signal);
     const aliases = paid.length ? aliasesOf(entry, likelyDates(paid.map(sinceOf), register)) : [];
     return { alias: await provenAmong(desk, node, entry, aliases, paid, signal) };
   });
@@ -71,6 +71,23 @@ export async function aliasOfUndated(
     if (!outcome || !isForward(outcome.payment)) return { ...alias, outcome };
   }
   return undefined;
+}
+
+/**
+ * Reports whether a key is what is left of one that a wallet made, since an equal order with that one's date has paid.
+ * Such an order is dated a little before it is signed.
+ */
+export async function isStump(desk: Desk, search: Search, entry: Entry): Promise<boolean> {
+  const [{ chain, address }, { signal }] = [desk, search];
+  const date = BigInt(/^auto-([1-9]\d{9})(-[a-z2-7]{0,15})?$/.exec(entry.key)?.[1] ?? 0);
+  if (!date) return false;
+  const own = new Identity(address, entry.key, 0n).key;
+  const query = `sent=true&limit=${sincesKept}&since=${1000n * (date + clockSlackSeconds - 1n)}`;
+  return !!(await search.seek(async (node) => {
+    const { paid } = await listPaid(desk, node, address, query, signal);
+    const made = paid.find((payment) => sinceOf(payment) === date && sameTerms(payment, entry) && keyOf(payment) !== own);
+    return !!made && hasPaid((await prove(chain, node, paymentID(chain.genesis.chainID, made), signal)).proven);
+  }));
 }
 
 /** Those of some fresh orders, and the last midnights. A fresh order is signed from its date, unless the key's conversion bars that. */
@@ -111,9 +128,9 @@ async function provenAmong(desk: Desk, node: Node, entry: Entry, aliases: Alias[
   return undefined;
 }
 
-/** Returns a node's word of the payer's single orders that have paid, among an account's latest payments. They need not be anchored. */
-async function latest({ address }: Desk, node: Node, account: Hex, query: string, signal: AbortSignal) {
-  const path = `/v1/accounts/${account}/payments?version=2&status=committed&order=newest&${query}`;
+/** Returns a node's word of the payer's single orders that have paid, in a page of an account's payments. They need not be anchored. */
+async function listPaid({ address }: Desk, node: Node, account: Hex, query: string, signal: AbortSignal) {
+  const path = `/v1/accounts/${account}/payments?version=2&status=committed&${query}`;
   const { payments, more } = await node.ask(path, Page, signal).then(
     ({ said }) => said,
     (error: unknown) => (hasCode(error, "gone", "not_found") ? { payments: [], more: false } : Promise.reject(error)),

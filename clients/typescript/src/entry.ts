@@ -36,6 +36,9 @@ export type Entry = v.InferOutput<typeof Entry>;
 
 export const isClosed = ({ state }: Entry): boolean => closed.some((name) => name === state);
 
+/** Clocks that differ by less than this are not set right. */
+export const clockSlackSeconds = 5n;
+
 const base32 = "abcdefghijklmnopqrstuvwxyz234567";
 
 /** A key that a wallet makes holds its order's date, so that any wallet can repeat the order from the key alone. */

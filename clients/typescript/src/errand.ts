@@ -1,6 +1,6 @@
 // Seeing one order through. A payment or void is signed only from the order's own date, or from an anchored proof that it is open.
 
-import { type Alias, aliasOfDated, aliasOfUndated } from "./aliases.js";
+import { type Alias, aliasOfDated, aliasOfUndated, isStump } from "./aliases.js";
 import type { Ruling } from "./compare.js";
 import type { Desk } from "./desk.js";
 import { dateInKey, type Entry, isClosed, plain, secondOf } from "./entry.js";
@@ -15,6 +15,7 @@ import { type Firmness, Wait } from "./receipts.js";
 import { type Finding, review } from "./review.js";
 import { isWithin, type Moment, Search, settled } from "./search.js";
 import { max, type Payment } from "./shapes.js";
+import { mistyped } from "./spelling.js";
 
 export interface Task extends Ruling {
   /**
@@ -27,6 +28,9 @@ export interface Task extends Ruling {
   onChange?: ((outcome: Outcome) => void) | undefined;
   onConverting?: (() => void) | undefined;
 }
+
+/** Carries an error of any class past the retries. */
+class Refused extends Lasting {}
 
 export class Errand {
   readonly #order: Identity;
@@ -53,10 +57,14 @@ export class Errand {
   }
 
   /** Returns the order once it is closed, or has got as far as the task asks. */
-  async run(): Promise<Entry> {
+  run(): Promise<Entry> {
+    return this.#run().catch((error: unknown) => Promise.reject(error instanceof Refused ? error.cause : error));
+  }
+
+  async #run(): Promise<Entry> {
     const [{ key, state, placed }, { goal, signal }] = [this.entry, this.task];
     if (goal === "pay" && state === "recorded" && placed && !dateInKey(key))
-      await this.#refuse(await aliasOfDated(this.desk, this.entry, signal));
+      await this.#refuseAlias(await aliasOfDated(this.desk, this.entry, signal));
     return retry(signal, async () => {
       while (!(await this.#step()));
       return this.entry;
@@ -182,8 +190,10 @@ export class Errand {
         // What took a released payment's nonce may have been its cancel, by a later copy of the book.
         const reason =
           payment && (payment.nonce < nonces && !namesOrder(payment) ? "replaced" : at.second > expiryOf(payment) && "expired");
-        if (register && !this.entry.placed && goal !== "follow" && state !== "cancelling" && (!payment || reason))
-          await this.#refuse(await aliasOfUndated(this.desk, search, this.entry, register));
+        if (register && !this.entry.placed && goal !== "follow" && state !== "cancelling" && (!payment || reason)) {
+          if (await isStump(this.desk, search, this.entry)) await this.#refuse(mistyped(this.entry.key));
+          await this.#refuseAlias(await aliasOfUndated(this.desk, search, this.entry, register));
+        }
         if (goal !== "follow" || state === "cancelling" || !payment || !reason)
           return this.#sign(max(at.second, this.#order.placed), compared);
         const lapse = { state: "lapsed", outcome: this.#dropped(reason, at) } as const;
@@ -192,12 +202,15 @@ export class Errand {
     }
   }
 
-  /** Throws if the order has paid under an alias. A new order leaves the book, so that it can be asked for by that alias. */
-  async #refuse(alias: Alias | undefined): Promise<void> {
-    if (!alias) return;
+  async #refuseAlias(alias: Alias | undefined): Promise<void> {
+    const date = alias?.placed ? { placed: new Date(1000 * Number(alias.placed)) } : {};
+    if (alias) await this.#refuse(new KeyReused(alias.key, { ...alias.outcome?.payment, ...date }));
+  }
+
+  /** Ends the errand. A new order leaves the book, so that it can be asked for with another date. */
+  async #refuse(refusal: Error): Promise<never> {
     await this.desk.book.withdraw(this.entry, this.task.signal);
-    const date = alias.placed ? { placed: new Date(1000 * Number(alias.placed)) } : {};
-    throw new KeyReused(alias.key, { ...alias.outcome?.payment, ...date });
+    throw new Refused(refusal.message, { cause: refusal });
   }
 
   /** Saves a new payment or void, unless another call has saved a later one or begun to cancel. */

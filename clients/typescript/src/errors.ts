@@ -80,7 +80,7 @@ export class Cancelled extends Error {
 }
 
 /** The key belongs to an order with other terms, another date or other padding. */
-export class KeyReused extends Lasting {
+export class KeyReused extends Error {
   override name = "KeyReused";
   constructor(
     readonly key: string,

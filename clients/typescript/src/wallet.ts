@@ -7,6 +7,7 @@ import {
   checkDate,
   checkKey,
   checkNumbers,
+  clockSlackSeconds,
   dateInKey,
   type Entry,
   isClosed,
@@ -59,9 +60,6 @@ export interface PayOptions extends WaitOptions {
 
 /** What is proven of an order's payment, with the order's key. */
 export type Result = Proven & { key: string };
-
-/** Clocks that differ by less than this are not set right. */
-const clockSlackSeconds = 5n;
 
 /** A Wallet signs with one key. The ledger pays each of its orders once, so losing its store costs time and never money. */
 export class Wallet {

@@ -103,10 +103,17 @@ export const spelling: Stories = {
     for (const [key, want] of Object.entries(shared.mistyped)) same(`${key} ${isMistyped(key)}`, `${key} ${want}`);
     const { key } = await s.wallet.pay({ to, amount: 1n }, "final");
     await s.open().pay(order(1, { key }), "final");
+    for (const length of [15, 19])
+      await fails(s.open().pay(order(1, { key: key.slice(0, length) }), "final"), /^RangeError.*checksum/);
     const slip = order(1, { key: key.slice(0, -1) + (key.endsWith("a") ? "b" : "a") });
     await fails(s.wallet.pay(slip, "final"), /^RangeError.*checksum/);
     await fails(s.wallet.cancel(slip), /^RangeError.*checksum/);
     await s.paid("1");
+  },
+
+  async "a caller's own key may be the first word of one and the time"(s) {
+    for (const _ of [1, 2]) await s.open().pay(order(1, { key: `auto-${Math.floor(s.time.now / 1000)}` }), "final");
+    await s.paid("1,1");
   },
 
   async "a key that paid with a date is refused without, on any device"(s) {
@@ -164,6 +171,7 @@ export const spelling: Stories = {
     await fails(s.wallet.pay(s.dated(1), "final"), /^KeyReused.*" k1"/);
     await fails(s.wallet.pay(order(2), "final"), /^KeyReused.*"k2 {30}"/);
     same((await s.wallet.pay(s.dated(1, { key: " k1" }), "final")).status, "final");
+    await fails(s.open().pay(s.dated(1), "final"), /^KeyReused/);
     await s.paid("1,2");
   },
 
