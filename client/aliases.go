@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/client/internal/keeper"
@@ -49,23 +50,24 @@ func (e *errand) refuseStump(ctx context.Context, node string) (refusal, err err
 		return nil, nil
 	}
 	paid, err := e.keeper.PaidAfter(ctx, node, time.Unix(int64(date), 0).Add(nodes.ClockSlack-time.Second))
-	i := slices.IndexFunc(paid, func(p chain.Payment) bool {
-		return p.Since() == date && book.TermsOf(&p) == e.entry.Terms() && p.OrderKey() != e.entry.Order(e.payer).Key()
+	i := slices.IndexFunc(paid, func(row api.AccountPayment) bool {
+		p := &row.Payment
+		return p.Since() == date && book.TermsOf(p) == e.entry.Terms() && p.OrderKey() != e.entry.Order(e.payer).Key()
 	})
 	if i < 0 {
 		return nil, err
-	} else if _, err := e.client.proveEntered(ctx, node, []*chain.Payment{&paid[i]}, Committed); err != nil {
+	} else if _, err := e.client.proveEntered(ctx, node, []*chain.Payment{&paid[i].Payment}, Committed); err != nil {
 		return nil, nodes.Plain(err)
 	}
 	return mistyped(e.entry.Key), nil
 }
 
-// refuseAlias looks among some payments that a node lists, and among the book's records. No node can make a refusal up.
-func (e *errand) refuseAlias(ctx context.Context, node string, recent []chain.Payment, now uint64) (refusal, err error) {
+// refuseAlias looks among some payments that a node lists, and among the book's records. No node can make such a payment up.
+func (e *errand) refuseAlias(ctx context.Context, node string, recent []api.AccountPayment, now uint64) (refusal, err error) {
 	var sinces []uint64
-	listed, recorded := map[chain.OrderKey]bool{}, map[chain.Order]bool{}
-	for i := range recent {
-		sinces, listed[recent[i].OrderKey()] = append(sinces, recent[i].Since()), true
+	listed, recorded := map[chain.OrderKey]*api.AccountPayment{}, map[chain.Order]bool{}
+	for _, row := range recent {
+		sinces, listed[row.Payment.OrderKey()] = append(sinces, row.Payment.Since()), &row
 	}
 	suspects, err := keeper.Consult(ctx, e.keeper, func(b *book.Book) ([]chain.Order, error) {
 		return slices.DeleteFunc(b.Aliases(e.entry, sinces, now), func(alias chain.Order) bool {
@@ -73,7 +75,7 @@ func (e *errand) refuseAlias(ctx context.Context, node string, recent []chain.Pa
 			if r, found := b.First(key, alias.Placed); found && r.Outcome == chain.OrderPaid {
 				recorded[alias] = true
 			}
-			return !listed[key] && !recorded[alias]
+			return listed[key] == nil && !recorded[alias]
 		}), nil
 	})
 	for _, alias := range suspects {
@@ -81,7 +83,7 @@ func (e *errand) refuseAlias(ctx context.Context, node string, recent []chain.Pa
 		if err != nil {
 			return nil, err
 		}
-		paid := recorded[alias]
+		paid := recorded[alias] || e.isComingBack(listed[alias.Key()])
 		if r.entered != nil {
 			paid = r.entered.Receipt.Status.Paid() && !book.IsForward(r.entered.Payment)
 		}
@@ -89,11 +91,17 @@ func (e *errand) refuseAlias(ctx context.Context, node string, recent []chain.Pa
 			continue
 		}
 		// If the order has ended under its own name too, its repeat must say so.
-		own, err := e.client.getOrder(ctx, node, e.payer, e.entry.Order(e.payer).Key(), e.entry.Placed)
-		if err != nil || own.entered != nil {
+		key := e.entry.Order(e.payer).Key()
+		own, err := e.client.getOrder(ctx, node, e.payer, key, e.entry.Placed)
+		if err != nil || own.entered != nil || e.isComingBack(listed[key]) {
 			return nil, err
 		}
 		return e.entry.PaidAs(alias), nil
 	}
 	return nil, err
+}
+
+// isComingBack reports whether a listed payment is one that a reset has reverted. Such a one has no proof but its signature.
+func (e *errand) isComingBack(row *api.AccountPayment) bool {
+	return row != nil && row.Receipt.Status == chain.StatusReverted && e.client.trust.Signed(&row.Payment)
 }

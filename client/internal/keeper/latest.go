@@ -15,38 +15,39 @@ import (
 // likesTried keeps what each dated order reads to a few kilobytes.
 const likesTried = 10
 
-// PaidSince returns a node's word of the payer's latest single orders that have paid from a second on. They need not be anchored.
-func (k *Keeper) PaidSince(ctx context.Context, node string, second uint64) ([]chain.Payment, error) {
+// PaidSince returns a node's word of the payer's latest single orders that have paid from a second on. They need not be anchored, and a reset may have reverted them.
+func (k *Keeper) PaidSince(ctx context.Context, node string, second uint64) ([]api.AccountPayment, error) {
 	paid, _, err := k.listPaid(ctx, node, k.payer, fmt.Sprintf("order=newest&sent=true&limit=%d&since=%s", book.SincesTried, book.Dated(chain.Time(1000*second))))
 	return paid, err
 }
 
 // PaidAfter returns the first of them from a time on.
-func (k *Keeper) PaidAfter(ctx context.Context, node string, at time.Time) ([]chain.Payment, error) {
+func (k *Keeper) PaidAfter(ctx context.Context, node string, at time.Time) ([]api.AccountPayment, error) {
 	paid, _, err := k.listPaid(ctx, node, k.payer, fmt.Sprintf("sent=true&limit=%d&since=%s", book.SincesTried, book.Dated(chain.TimeOf(at))))
 	return paid, err
 }
 
 // LatestLike returns those with some payee and amount. The list of a busy payer is soon full, and its payee's may not be.
-func (k *Keeper) LatestLike(ctx context.Context, node string, t book.Terms) ([]chain.Payment, error) {
+func (k *Keeper) LatestLike(ctx context.Context, node string, t book.Terms) ([]api.AccountPayment, error) {
 	paid, more, err := k.listPaid(ctx, node, k.payer, fmt.Sprint("order=newest&sent=true&limit=", likesTried))
 	if more {
-		var received []chain.Payment
+		var received []api.AccountPayment
 		received, _, err = k.listPaid(ctx, node, t.To, fmt.Sprint("order=newest&limit=", likesTried))
 		paid = append(paid, received...)
 	}
-	return slices.DeleteFunc(paid, func(p chain.Payment) bool { return book.TermsOf(&p).Bare() != t.Bare() }), err
+	return slices.DeleteFunc(paid, func(row api.AccountPayment) bool { return book.TermsOf(&row.Payment).Bare() != t.Bare() }), err
 }
 
-func (k *Keeper) listPaid(ctx context.Context, node string, account chain.Key, query string) (paid []chain.Payment, more bool, err error) {
+func (k *Keeper) listPaid(ctx context.Context, node string, account chain.Key, query string) (paid []api.AccountPayment, more bool, err error) {
 	var page api.AccountHistory
 	url := fmt.Sprintf("%s/v1/accounts/%s/payments?version=%d&status=committed&%s", node, account, api.HistoryVersion, query)
 	if _, err := k.nodes.AskOnce(ctx, url, 0, nil, &page); err != nil && !nodes.Lacks(err) {
 		return nil, false, nodes.Plain(err)
 	}
-	for _, row := range page.Payments {
-		if p := &row.Payment; p.From == k.payer && p.Kind() == chain.KindOrder && !p.OrderKey().InSeries() && row.Receipt.Status.Paid() {
-			paid = append(paid, *p)
+	for _, row := range slices.Concat(page.Payments, page.Reverted) {
+		p, status := &row.Payment, row.Receipt.Status
+		if p.From == k.payer && p.Kind() == chain.KindOrder && !p.OrderKey().InSeries() && (status.Paid() || status == chain.StatusReverted) {
+			paid = append(paid, row)
 		}
 	}
 	return paid, page.More, nil

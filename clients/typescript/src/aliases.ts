@@ -7,29 +7,30 @@ import { clockSlackSeconds, type Entry, plain, secondOf } from "./entry.js";
 import { hasCode } from "./errors.js";
 import { paymentID } from "./hashes.js";
 import { Identity, isForward, sameTerms } from "./identity.js";
+import { signed } from "./key.js";
 import { inSeries, keyOf, kindOf, orderLifeSeconds, sinceOf } from "./kinds.js";
 import type { Node } from "./node.js";
-import type { Proven } from "./proof.js";
 import { prove } from "./receipts.js";
 import { paidIn, sincesKept, type WholeRegister } from "./register.js";
 import type { Search } from "./search.js";
 import { type Hex, list, max, min, Payment } from "./shapes.js";
 
-/** A key and a date under which the ledger has paid an order. There is no outcome if the nodes have pruned it. */
+/** A key and a date under which the ledger has paid an order. There is no payment if the nodes have pruned it. */
 export interface Alias {
   key: string;
   placed: bigint;
-  outcome?: Proven | undefined;
+  payment?: Payment | undefined;
 }
 
 const [daysTried, widestTried, daySeconds] = [62, 64, 86_400n];
 /** Keeps what each dated order reads to a few kilobytes. */
 const likesTried = 10;
 
-const Page = v.object({
-  payments: list(v.object({ payment: Payment, receipt: v.object({ status: v.string() }) })),
-  more: v.boolean(),
-});
+const Rows = list(v.object({ payment: Payment, receipt: v.object({ status: v.string() }) }));
+const Page = v.object({ payments: Rows, reverted: Rows, more: v.boolean() });
+
+/** A payment that a node lists as paid, or as reverted by a reset. */
+type Listed = Payment & { reverted: boolean };
 
 const hasPaid = ({ status }: { status: string }) => status === "committed" || status === "final";
 
@@ -68,7 +69,7 @@ export async function aliasOfUndated(
     const { key } = new Identity(desk.address, alias.key, alias.placed);
     if (!paid.has(key.toString(36)) || (!alias.placed && (await desk.book.find(alias.key, signal)))) continue;
     const outcome = await search.entered(key, alias.placed, hasPaid);
-    if (!outcome || !isForward(outcome.payment)) return { ...alias, outcome };
+    if (!outcome || !isForward(outcome.payment)) return { ...alias, payment: outcome?.payment };
   }
   return undefined;
 }
@@ -78,7 +79,7 @@ export async function aliasOfUndated(
  * Such an order is dated a little before it is signed.
  */
 export async function isStump(desk: Desk, search: Search, entry: Entry): Promise<boolean> {
-  const [{ chain, address }, { signal }] = [desk, search];
+  const [{ address }, { signal }] = [desk, search];
   const date = BigInt(/^auto-([1-9]\d{9})(-[a-z2-7]{0,15})?$/.exec(entry.key)?.[1] ?? 0);
   if (!date) return false;
   const own = new Identity(address, entry.key, 0n).key;
@@ -86,7 +87,7 @@ export async function isStump(desk: Desk, search: Search, entry: Entry): Promise
   return !!(await search.seek(async (node) => {
     const { paid } = await listPaid(desk, node, address, query, signal);
     const made = paid.find((payment) => sinceOf(payment) === date && sameTerms(payment, entry) && keyOf(payment) !== own);
-    return !!made && hasPaid((await prove(chain, node, paymentID(chain.genesis.chainID, made), signal)).proven);
+    return !!made && isBorneOut(desk, node, made, signal);
   }));
 }
 
@@ -115,15 +116,20 @@ function paddingsOf(key: string): string[] {
   return padded;
 }
 
-/** No node can make a refusal up. If the order has paid under its own name too, its repeat must say so. */
-async function provenAmong(desk: Desk, node: Node, entry: Entry, aliases: Alias[], listed: Payment[], signal: AbortSignal) {
-  const [{ chain, address }, byKey] = [desk, new Map(listed.map((payment) => [keyOf(payment), payment]))];
+/** No node can make a payment up. One that is reverted has no proof but its signature. */
+async function isBorneOut({ chain }: Desk, node: Node, payment: Listed, signal: AbortSignal): Promise<boolean> {
+  const id = paymentID(chain.genesis.chainID, payment);
+  return payment.reverted ? signed(payment.from, id, payment.signature) : hasPaid((await prove(chain, node, id, signal)).proven);
+}
+
+/** If the order has paid under its own name too, its repeat must say so. */
+async function provenAmong(desk: Desk, node: Node, entry: Entry, aliases: Alias[], listed: Listed[], signal: AbortSignal) {
+  const [{ address }, byKey] = [desk, new Map(listed.map((payment) => [keyOf(payment), payment]))];
   if (byKey.has(new Identity(address, entry.key, secondOf(entry.placed)).key)) return undefined;
   for (const alias of aliases) {
     const payment = byKey.get(new Identity(address, alias.key, alias.placed).key);
     if (!payment || isForward(payment)) continue;
-    const { proven } = await prove(chain, node, paymentID(chain.genesis.chainID, payment), signal);
-    if (hasPaid(proven)) return { ...alias, outcome: proven };
+    if (await isBorneOut(desk, node, payment, signal)) return { ...alias, payment };
   }
   return undefined;
 }
@@ -131,10 +137,14 @@ async function provenAmong(desk: Desk, node: Node, entry: Entry, aliases: Alias[
 /** Returns a node's word of the payer's single orders that have paid, in a page of an account's payments. They need not be anchored. */
 async function listPaid({ address }: Desk, node: Node, account: Hex, query: string, signal: AbortSignal) {
   const path = `/v1/accounts/${account}/payments?version=2&status=committed&${query}`;
-  const { payments, more } = await node.ask(path, Page, signal).then(
+  const { payments, reverted, more } = await node.ask(path, Page, signal).then(
     ({ said }) => said,
-    (error: unknown) => (hasCode(error, "gone", "not_found") ? { payments: [], more: false } : Promise.reject(error)),
+    (error: unknown) =>
+      hasCode(error, "gone", "not_found") ? { payments: [], reverted: [], more: false } : Promise.reject(error),
   );
-  const paid = payments.filter(({ receipt }) => hasPaid(receipt)).map(({ payment }) => payment);
+  const paid = [
+    ...payments.filter(({ receipt }) => hasPaid(receipt)).map(({ payment }) => ({ ...payment, reverted: false })),
+    ...reverted.map(({ payment }) => ({ ...payment, reverted: true })),
+  ];
   return { paid: paid.filter((p) => p.from === address && kindOf(p) === "order" && !inSeries(keyOf(p))), more };
 }

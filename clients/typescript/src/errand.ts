@@ -204,7 +204,7 @@ export class Errand {
 
   async #refuseAlias(alias: Alias | undefined): Promise<void> {
     const date = alias?.placed ? { placed: new Date(1000 * Number(alias.placed)) } : {};
-    if (alias) await this.#refuse(new KeyReused(alias.key, { ...alias.outcome?.payment, ...date }));
+    if (alias) await this.#refuse(new KeyReused(alias.key, { ...alias.payment, ...date }));
   }
 
   /** Ends the errand. A new order leaves the book, so that it can be asked for with another date. */

@@ -22,6 +22,7 @@ export class ModelNode {
   /** The most that one proof of the table may be asked for. */
   mostRecords = Infinity;
   handovers: Handover[] = [];
+  reverted: object[] | undefined;
   /** A revoked payment has this nonce, and no conversion may pass it. */
   revokedNonce = -1n;
   /** The first block that it keeps. */
@@ -122,7 +123,7 @@ export class ModelNode {
       : (query.get("cursor") ?? `0-0-${"0".repeat(16)}`);
     const receiptOf = (use: Use) => (query.get("status") === "committed" ? { status: this.ledger.statusOf(use) } : undefined);
     const payments = rows.map((use) => ({ payment: use.payment, receipt: receiptOf(use) }));
-    return [200, { payments, next, more: rows.length < uses.length, from_height: this.first }];
+    return [200, { payments, reverted: this.reverted, next, more: rows.length < uses.length, from_height: this.first }];
   }
 
   #receipt(id: Hex, part: string): Answer {

@@ -144,6 +144,14 @@ export const spelling: Stories = {
     await s.paid("1");
   },
 
+  async "or is reverted by a reset"(s) {
+    const payment = asGiven(s, "k1", 1n);
+    for (const node of s.cluster.nodes) node.reverted = [{ payment, receipt: { status: "reverted" } }];
+    await fails(s.wallet.pay(order(1), "final"), /^KeyReused/);
+    await s.enter(payment);
+    await s.paid("1");
+  },
+
   async "or was paid in NFD, or after this book's payment expired"(s) {
     await s.enter(asGiven(s, decomposed, 1n));
     await fails(s.wallet.pay(order(1, { key: composed }), "final"), /^KeyReused/);
