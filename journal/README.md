@@ -197,6 +197,7 @@ These tell of designs that are gone, in whole or in part. Their measurements and
 - [failed-nonce-payments](failed-nonce-payments.md): a revoked nonce payment that had failed.
 - [leads-about-the-wallets](leads-about-the-wallets.md): leads about the wallets.
 - [leads-on-payrolls-and-answers](leads-on-payrolls-and-answers.md): leads on payrolls and on nodes' answers.
+- [aliases-of-an-order](aliases-of-an-order.md): catching an ID that has paid with another date or padding.
 - [one-identity-for-an-order](one-identity-for-an-order.md): one identity for an order.
 - [owed-in-sequence](owed-in-sequence.md): each sender's owed payments keep their sequence.
 - [reset-leads](reset-leads.md): leads on resets.

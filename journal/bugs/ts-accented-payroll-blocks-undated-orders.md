@@ -8,6 +8,8 @@
 
 **Fix.** A payroll keeps the form of its accents, so no stop is sent.
 
-**Cost.** It remains for a name with padding, if the key has paid no undated order before.
+That left it for a name with padding. The register is now told of such a stop.
 
-**Test.** `TestAPayrollKeepsTheFormOfItsAccents`. It covers Go, and only the tester's script covers TypeScript.
+**Cost.** None.
+
+**Test.** `TestAPayrollKeepsTheFormOfItsAccents`, and TypeScript's `TestAPayrollAfterOthers`.
