@@ -127,3 +127,11 @@ func payeesOf(orders []Order) []chain.Key {
 	}
 	return payees
 }
+
+func mistyped(key string) error {
+	advice := "if it is your own, give the order a date"
+	if date := book.MadeDate(key); date != 0 {
+		advice = "if an earlier release made it up, also give its date, " + book.Dated(chain.Time(1000*date))
+	}
+	return fmt.Errorf("%w: %q; check every letter; %s", ErrMistyped, key, advice)
+}

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/text/unicode/norm"
 
-	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
 )
 
@@ -162,12 +161,4 @@ func (w *Wallet) checkTyping(ctx context.Context, order Order, doubted bool) err
 		return err
 	}
 	return mistyped(book.Plain(order.Key))
-}
-
-func mistyped(key string) error {
-	advice := "if it is your own, give the order a date"
-	if date := book.MadeDate(key); date != 0 {
-		advice = "if an earlier release made it up, also give its date, " + book.Dated(chain.Time(1000*date))
-	}
-	return fmt.Errorf("%w: %q; check every letter; %s", ErrMistyped, key, advice)
 }
