@@ -59,8 +59,7 @@ func (p *Preview) findRepeated(b *book.Book) {
 		rows[p.payroll.Orders[i].terms().Bare()] = true
 	}
 	for _, e := range b.Entries(func(e *book.Entry) bool {
-		counts := !e.In(p.payroll.Name) && !e.GivenUp() && !slices.Contains(p.payroll.Besides, e.Key) &&
-			(e.HasPaid() || !slices.Contains(p.payroll.rivals, e.Payroll))
+		counts := !p.payroll.has(e) && !e.GivenUp() && !slices.Contains(p.payroll.Besides, e.Key)
 		if counts && e.Owed() {
 			unfinished[e.Payroll] = true
 		}

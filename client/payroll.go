@@ -58,9 +58,9 @@ type Payroll struct {
 	// Progress, if set, is told of each order's outcome as it becomes known, one call at a time.
 	Progress func(order int, outcome PayrollOutcome)
 
-	// given is Name as the caller spelled it, and rivals are the other spellings that a run must stop.
-	given  string
-	rivals []string
+	// given is Name as the caller spelled it, and formers are the spellings that an earlier release may have signed.
+	given   string
+	formers []string
 }
 
 // A PayrollOutcome is that of a row's latest payment. Payment is nil if none is known, and has no signature if another
@@ -91,14 +91,6 @@ func (w *Wallet) PayMany(ctx context.Context, payroll Payroll, want Firmness) ([
 	} else if err := w.dateChoice(ctx, &payroll); err != nil {
 		return nil, err
 	}
-	outcomes, err := w.payMany(ctx, payroll, want)
-	if errors.Is(err, errRespelled) {
-		return w.payMany(ctx, payroll, want)
-	}
-	return outcomes, err
-}
-
-func (w *Wallet) payMany(ctx context.Context, payroll Payroll, want Firmness) ([]PayrollOutcome, error) {
 	if err := w.respell(ctx, &payroll); err != nil {
 		return nil, err
 	}

@@ -176,7 +176,7 @@ func (r *payrun) look(ctx context.Context, node string, rows []*row) error {
 }
 
 // lookFrom reads the records from a second on, or from as far back as the rows need.
-func (r *payrun) lookFrom(ctx context.Context, node string, rows []*row, from uint64) error {
+func (r *payrun) lookFrom(ctx context.Context, node string, rows []*row, from uint64, formers ...string) error {
 	open := r.open(r.rows)
 	if len(open) == 0 {
 		open = r.rows[:1]
@@ -186,7 +186,7 @@ func (r *payrun) lookFrom(ctx context.Context, node string, rows []*row, from ui
 	if r.doubt() != nil { // this node may see further back than the last
 		before = &book.Sight{Account: before.Account}
 	}
-	s, err := r.keeper.SeePayroll(ctx, node, first.Payroll, first.Placed, min(max(from, first.Placed), max(since, before.Second)))
+	s, err := r.keeper.SeePayroll(ctx, node, first.Payroll, first.Placed, min(max(from, first.Placed), max(since, before.Second)), formers...)
 	switch {
 	case err != nil:
 		return err

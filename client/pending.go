@@ -47,7 +47,7 @@ func (w *Wallet) StateOf(ctx context.Context, key string) (state State, err erro
 // Rows returns a payroll's orders in any state, oldest first. It reads only the book.
 func (w *Wallet) Rows(ctx context.Context, payroll string) (rows []Entry, err error) {
 	err = w.shelf.Use(ctx, func(b *book.Book) {
-		names := bookedNames(b, payroll)
+		names := b.Names(payroll)
 		for _, e := range b.Entries(func(e *book.Entry) bool { return e.In(payroll) || slices.Contains(names, e.Payroll) }) {
 			rows = append(rows, entryOf(e))
 		}
@@ -113,7 +113,7 @@ func (w *Wallet) refreshOrder(ctx context.Context, _ int, e *errand) error {
 }
 
 func (w *Wallet) refreshRows(ctx context.Context, name string, rows []*book.Entry) error {
-	if _, err := w.namings(ctx, name, rows[0].Placed, 0); err != nil {
+	if _, _, err := w.seeEveryName(ctx, name, rows[0].Placed); err != nil {
 		return err
 	}
 	if err := newPayrun(&w.teller, rows, toRead, Final).run(ctx); err != nil {
@@ -235,13 +235,29 @@ func (w *Wallet) resendOrder(ctx context.Context, _ int, e *errand) error {
 }
 
 func (w *Wallet) resendRows(ctx context.Context, name string, rows []*book.Entry, want Firmness) ([]Outcome, error) {
-	if all, err := w.namings(ctx, name, rows[0].Placed, 0); err != nil {
+	placed, began := rows[0].Placed, uint64(0)
+	if _, _, err := w.seeEveryName(ctx, name, placed); err != nil {
 		return nil, err
-	} else if all.chosen().name != name { // the rows under that name have the outcomes
-		_, err := w.newStopping(name, rows[0].Placed).run(ctx)
-		return nil, err
+	} else if plain := book.Plain(name); name != plain {
+		if err := w.shelf.Use(ctx, func(b *book.Book) { began, _ = b.Began(plain, placed) }); err != nil {
+			return nil, err
+		}
+	}
+	if began != 0 { // the rows under the plain name have the outcomes
+		return nil, w.stopFormer(ctx, name, placed)
 	}
 	run := newPayrun(&w.teller, rows, toResend, want)
 	err := run.run(ctx)
 	return run.outcomes(), err
+}
+
+// stopFormer ends what the book still has on its way under a former name.
+func (w *Wallet) stopFormer(ctx context.Context, name string, placed uint64) error {
+	sent, err := w.keeper.Holds(ctx, func(b *book.Book) bool {
+		return b.OpenEntries(func(e *book.Entry) bool { return e.In(name) && e.State.Live() }) != nil
+	})
+	if sent {
+		_, err = w.newStopping(name, placed).run(ctx)
+	}
+	return err
 }

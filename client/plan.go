@@ -65,7 +65,7 @@ func newPlan(b *book.Book, payroll *Payroll, o outlook) *Preview {
 func (p *Preview) findRound(b *book.Book, o outlook) {
 	rounds := b.Rounds(p.payroll.Name, book.Seconds(p.payroll.Placed))
 	p.round, p.toSeal = rounds.For(p.sheet)
-	p.toSeal = max(p.toSeal-o.prepaid, 0) + len(p.payroll.rivals)
+	p.toSeal = max(p.toSeal-o.prepaid, 0) + len(b.Unstopped(p.payroll.formers, p.payroll.given, book.Seconds(p.payroll.Placed)))
 	p.waivedGap, p.stoppedAgain = rounds.HaveWaivedGap(p.seen), rounds.StoppedAgain()
 	p.replaces = len(p.entries) > 0 && p.round > rounds.Open()
 }
@@ -120,7 +120,7 @@ func (p *Preview) findRows(b *book.Book) {
 func (p *Preview) twins(b *book.Book, t book.Terms, rows int) (found []*book.Entry) {
 	for twin := 0; ; twin++ {
 		e := b.Settled(b.Latest(book.NewRow(p.payroll.Name, book.Seconds(p.payroll.Placed), t, twin)), p.seen)
-		if twin >= rows && e.Number == 0 && e.Payment == nil {
+		if e = b.Across(e, p.payroll.formers, p.seen); twin >= rows && e.Number == 0 && e.Payment == nil {
 			break
 		}
 		if e.Unproven && twin < rows {
@@ -142,19 +142,22 @@ func standing(s State) int {
 // findMissing lists what the payroll has paid, or may yet, for rows that it no longer has.
 func (p *Preview) findMissing(b *book.Book) {
 	name, placed := p.payroll.Name, book.Seconds(p.payroll.Placed)
-	rows, known := make(map[string]bool, len(p.entries)), slices.Clone(p.entries)
+	rows, known := make(map[string]string, len(p.entries)), slices.Clone(p.entries)
 	for _, e := range p.entries {
-		rows[e.Key] = true
+		rows[e.PlainKey()] = e.Key
 	}
-	for _, e := range b.Entries(func(e *book.Entry) bool { return e.In(name) && !rows[e.Key] }) {
+	for _, e := range b.Entries(func(e *book.Entry) bool { return p.payroll.has(e) && rows[e.PlainKey()] != e.Key }) {
 		e = b.Settled(e, p.seen)
-		if known = append(known, e); e.State == Paid || e.State.Live() {
-			p.missing, p.Missing = append(p.missing, e), append(p.Missing, entryOf(e))
-		} else if !e.State.Closed() {
+		switch known = append(known, e); {
+		case !e.State.Closed() && !e.State.Live():
 			p.withdrawn = append(p.withdrawn, e.Key)
+		case !e.GivenUp() && rows[e.PlainKey()] == "":
+			p.missing, p.Missing = append(p.missing, e), append(p.Missing, entryOf(e))
 		}
 	}
-	p.MissingElsewhere = len(b.PaidBesides(name, placed, known, p.seen))
+	for _, name := range append([]string{name}, p.payroll.formers...) {
+		p.MissingElsewhere += len(b.PaidBesides(name, placed, known, p.seen))
+	}
 }
 
 func (p *Preview) findReuse(b *book.Book, now chain.Time) {
@@ -214,7 +217,7 @@ func (p *Preview) count(b *book.Book, feeFor func(payee chain.Key) uint64) {
 	}
 	for i, e := range p.entries {
 		_, skipped := p.adopted[i]
-		switch own[e.Key] = true; {
+		switch own[e.PlainKey()] = true; {
 		case skipped || e.HasPaid():
 			p.PaidEarlier++
 		case e.State.Live():
@@ -231,7 +234,7 @@ func (p *Preview) count(b *book.Book, feeFor func(payee chain.Key) uint64) {
 	if p.Due+p.Open > 0 || p.replaces {
 		add(p.Fees, uint64(p.toSeal)*feeFor(b.Payer))
 	}
-	for _, e := range b.OpenEntries(func(e *book.Entry) bool { return e.State == Sent && !own[e.Key] }) {
+	for _, e := range b.OpenEntries(func(e *book.Entry) bool { return e.State == Sent && !own[e.PlainKey()] }) {
 		if _, entered := b.First(e.Order(b.Payer).Key(), e.Placed); !entered && (e.Since == 0 || !p.seen.Outlasts(e.Since)) {
 			takes(e)
 		}
@@ -252,6 +255,12 @@ func (p *Preview) record(b *book.Book) {
 		b.Write(book.Page{Withdrawn: p.withdrawn})
 	}
 	noteSource(b, p.payroll, p.payroll.Source)
+	for _, name := range p.payroll.formers { // the run takes over what is left of a cancel
+		if note, booked := b.Payrolls[name]; note.Stop != nil || (!booked && name == p.payroll.given) {
+			note.Placed, note.Stop = book.Seconds(p.payroll.Placed), nil
+			b.Write(book.Page{Payrolls: map[string]book.PayrollNote{name: note}})
+		}
+	}
 	if note := b.Payrolls[p.payroll.Name]; p.compared > note.Compared {
 		note.Compared = p.compared
 		b.Write(book.Page{Payrolls: map[string]book.PayrollNote{p.payroll.Name: note}})

@@ -174,6 +174,8 @@ func (p *Preview) Err() error {
 	return p.short
 }
 
+func (p *Payroll) has(e *book.Entry) bool { return e.Of(p.Name, book.Seconds(p.Placed)) }
+
 func (p *Preview) owedText() string {
 	if p.Owed.Sign() == 0 {
 		return ""

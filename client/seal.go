@@ -35,9 +35,6 @@ func sealAndRun(ctx context.Context, run *payrun, plan *Preview) error {
 	s := sealing{payrun: run, plan: plan, round: plan.round}
 	for len(run.open(run.rows)) > 0 || plan.replaces {
 		err := run.client.nodes.Persist(ctx, func(node string) error { return s.step(ctx, node) })
-		if err == nil && run.sealed != noRound {
-			err = run.stopOtherNames(ctx, plan.payroll, *run.seen)
-		}
 		if err == nil {
 			err = run.run(ctx)
 		}
@@ -64,7 +61,7 @@ func (s *sealing) step(ctx context.Context, node string) error {
 			}
 			posted, s.posted = p, true
 		}
-		if err := cmp.Or(s.lookFrom(ctx, node, s.rows, 0), obstacle); err != nil {
+		if err := cmp.Or(s.lookFrom(ctx, node, s.rows, 0, s.plan.payroll.formers...), obstacle); err != nil {
 			return err
 		}
 	}
@@ -89,6 +86,7 @@ func (s *sealing) next(b *book.Book) (*chain.Payment, error) {
 	}
 	seal, sealed := rounds.LastSeal(s.round)
 	stray, strays := rounds.Stray(*s.seen)
+	ending := s.endFormer(b, max(since, seal.Second+1))
 	switch sheet, known := rounds.Sheet(s.round); {
 	case !sealed:
 		return new(rounds.NewSeal(s.round, s.plan.sheet, since)), s.checkSince(since)
@@ -104,14 +102,58 @@ func (s *sealing) next(b *book.Book) (*chain.Payment, error) {
 		return new(rounds.NewStop(stray, max(since, seal.Second+1))), s.checkSince(since)
 	case open < s.round: // a stop of the seal's own second would pass for a cancel
 		return new(rounds.NewStop(open, max(since, seal.Second+1))), s.checkSince(since)
+	case ending != nil:
+		return ending, s.checkSince(since)
 	case slices.ContainsFunc(s.open(s.rows), func(r *row) bool { return r.entry.Try > 0 && rounds.HidesTry(r.entry, s.lasts(seal.Second, *s.seen)) }):
 		s.round++
 		return s.next(b)
 	case !s.lasts(seal.Second, *s.seen) && len(s.open(s.rows)) > 0:
 		return new(rounds.NewSeal(s.round, s.plan.sheet, max(since, seal.Second+1))), s.checkSince(since)
 	}
+	if err := s.takeFormerRows(b); err != nil {
+		return nil, err
+	}
 	s.sealed, s.since = s.round, seal.Second
 	return nil, nodes.Halt(cmp.Or(s.checkWhole(b), s.checkBalance()))
+}
+
+// endFormer returns the next stop or label that a former name needs.
+func (s *sealing) endFormer(b *book.Book, since uint64) *chain.Payment {
+	p, placed := s.plan.payroll, book.Seconds(s.plan.payroll.Placed)
+	if names := b.Unstopped(p.formers, p.given, placed); len(names) > 0 {
+		rounds := b.Rounds(names[0], placed)
+		return new(rounds.NewStop(rounds.Open(), since))
+	}
+	for _, name := range p.formers {
+		if rounds := b.Rounds(name, placed); rounds.Open() > 0 {
+			if label := rounds.NewLabel(rounds.Open() - 1); label != nil && s.lasts(label.Since(), *s.seen) {
+				return label
+			}
+		}
+	}
+	return nil
+}
+
+// takeFormerRows ends the rows that have paid under a former name before its stop.
+func (s *sealing) takeFormerRows(b *book.Book) error {
+	p := s.plan.payroll
+	for _, name := range p.formers {
+		if err := checkStopsSeen(b.Rounds(name, book.Seconds(p.Placed)), *s.seen); err != nil {
+			return err
+		}
+	}
+	for _, row := range s.open(s.rows) {
+		switch e := b.Across(row.entry, p.formers, *s.seen); {
+		case e.In(p.Name):
+		case e.State == Paid:
+			row.entry = b.Put(e)
+		case e.State == Cancelling:
+			return nodes.Halt(ErrStopping)
+		default:
+			return keeper.NeedsArchive("the row %q was sent, and may have paid", e.Key)
+		}
+	}
+	return nil
 }
 
 // checkBalance looks again before the first row, since other devices' orders that were waiting have entered by now.

@@ -12,6 +12,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 const composed, decomposed = "f\u00e9vrier", "fe\u0301vrier"
@@ -157,7 +158,7 @@ func TestAnOrderOfTheLastReleasePaysOnceUnderItsPlainSpelling(t *testing.T) {
 			s.lostAsGiven(book.NewRow(given, 0, book.Terms{To: payee, Amount: 2}, 0))
 			s.losesRows(s.bookless(), payrollOf(given, 2))
 			must.Pass(s, s.wallet().Refresh(s.soon()))
-			s.pendingIs(s.wallet(), Lapsed, map[string]State{decomposed: Sent, "a ": Lapsed}[given])
+			s.pendingIs(s.wallet(), Lapsed, Lapsed)
 			s.pays(s.wallet(), order)
 			s.runs(s.wallet(), payrollOf(given, 2), nil)
 			s.hasPaid(1, 2)
@@ -240,20 +241,110 @@ func TestTheVoidsOfAllSpellingsLeaveTogether(t *testing.T) {
 	})
 }
 
-func TestAPayrollKeepsTheFormOfItsAccents(t *testing.T) {
-	tell(t, "so that the last release finds it, at no more cost", func(s story) {
-		fees := must.Get(s.wallet().Preview(s.soon(), payrollOf(decomposed, 1))).toSeal
-		paid := s.runs(s.wallet(), payrollOf(decomposed, 1), nil)[0].Payment
-		if paid.OrderKey() != book.NewRow(decomposed, 0, book.TermsOf(paid), 0).Order(paid.From).Key() {
-			s.Error("it was paid under another name")
-		}
-		if padded := must.Get(s.wallet().Preview(s.soon(), payrollOf("a ", 2))).toSeal; fees != 1 || padded != 2 {
-			s.Errorf("with the stop of its padding, a payroll is to cost %d fees, and without it %d", padded, fees)
-		}
+func TestOpenTheLastReleaseCallsAPayrollInAnotherSpellingCancelled(t *testing.T) {
+	tell(t, "once this one has paid it", func(s story) {
+		s.runs(s.wallet(), payrollOf(decomposed, 1), nil)
+		again := book.NewRow(decomposed, 0, book.Terms{To: payee, Amount: 1}, 0)
+		again.Round = 1 // as its --cancelled pay signs
+		s.signsAsGiven(again)
+		openbug.Expect(s, s.overpaid(1))
 	})
+}
+
+func TestAPayrollIsSignedOnlyUnderItsPlainName(t *testing.T) {
+	rowOf := func(name string, amount uint64) *book.Entry {
+		return book.NewRow(name, 0, book.Terms{To: payee, Amount: amount}, 0)
+	}
+	for _, former := range []string{decomposed, composed + " "} {
+		tell(t, "whatever its book has", func(s story) {
+			s.lostAsGiven(rowOf(former, 1))
+			s.runs(s.wallet(), payrollOf(composed, 1), nil)
+			s.runs(s.bookless(), payrollOf(composed, 1), nil)
+			s.pendingIs(s.wallet())
+			s.hasPaid(1)
+		})
+		tell(t, "so the last release's plain row is the same order", func(s story) {
+			s.signsAsGiven(rowOf(composed, 1))
+			s.runs(s.bookless(), payrollOf(former, 1), nil)
+			s.hasPaid(1)
+		})
+		tell(t, "so a waived book's cancel binds it", func(s story) {
+			s.loses(payrollOf(former, 1))
+			s.cancels(s.waivesAll(), composed)
+			s.runs(s.wallet(), payrollOf(former, 1), ErrCancelled)
+		})
+		tell(t, "and a waived book's row is its own", func(s story) {
+			s.loses(payrollOf(former, 1))
+			s.losesRows(s.waivesAll(), payrollOf(composed, 1))
+			s.runs(s.wallet(), payrollOf(former, 1), nil)
+			s.hasPaid(1)
+		})
+		tell(t, "and finishes what the last release began", func(s story) {
+			for _, amount := range upTo(4) {
+				s.lostAsGiven(rowOf(former, amount))
+			}
+			s.lets(1, 2)
+			s.runs(s.bookless(), payrollOf(former, 1, 3, 4), ErrPayrollChanged)
+			s.with(func() { s.unanchored = true })
+			time.AfterFunc(5*time.Second, func() { s.lets(3); s.with(func() { s.unanchored = false }) }) // between the seal and the stop
+			for _, w := range []*Wallet{s.wallet(), s.wallet(), s.bookless()} {
+				s.runs(w, payrollOf(former, 1, 2, 3, 4), nil)
+				s.pendingIs(w)
+			}
+			s.hasPaid(1, 2, 3, 4)
+		})
+		tell(t, "and keeps to that release's cancel", func(s story) {
+			must.Get(s.bookless().newStopping(former, 0).run(s.soon()))
+			s.runs(s.wallet(), payrollOf(former, 1), ErrCancelled)
+			s.runs(s.wallet(), payrollOf(former, 1).but(skipping), nil)
+			s.runs(s.wallet(), payrollOf(former, 1), ErrCancelled)
+			s.runs(s.wallet(), payrollOf(former, 1).but(uncancelled), nil)
+			s.hasPaid(1)
+		})
+		tell(t, "and stops another spelling once, for one fee", func(s story) {
+			for _, want := range []int{2, 0} {
+				if p := must.Get(s.bookless().Preview(s.soon(), payrollOf(former, 1))); p.toSeal != want || p.Err() != nil {
+					s.Errorf("it is to cost %d fees: %v", p.toSeal, p.Err())
+				}
+				s.losesElsewhere(payrollOf(former, 1))
+			}
+			s.hasEntered(chain.KindStop, 1)
+		})
+		tell(t, "and a cancel's stops leave together", func(s story) {
+			s.signsAsGiven(rowOf(former, 1))
+			s.losesElsewhere(payrollOf(composed, 1))
+			s.with(func() { s.unanchored = true })
+			_, _ = s.bookless().CancelPayroll(s.soon(), former, time.Time{})
+			s.hasPaid()
+		})
+		tell(t, "and a cancel gives each row one outcome", func(s story) {
+			s.lostAsGiven(rowOf(former, 1))
+			s.lostAsGiven(rowOf(former, 2))
+			s.runs(s.bookless(), payrollOf(composed, 1), nil)
+			if got := s.cancels(s.wallet(), former); !slices.Equal(got, []State{Paid, Cancelled}) {
+				s.Errorf("the rows are %v", got)
+			}
+			s.pendingIs(s.wallet())
+			s.hasEntered(chain.KindStop, 2)
+		})
+		tell(t, "and a cancel that is under way holds it", func(s story) {
+			s.unheard(func() { _, _ = s.wallet().PayMany(s.soon(), payrollOf(composed, 1), Final) })
+			s.losesElsewhere(payrollOf(former, 1))
+			s.unheard(func() { _, _ = s.wallet().CancelPayroll(s.soon(), composed, time.Time{}) })
+			s.runs(s.wallet(), payrollOf(composed, 1).but(skipping), ErrStopping)
+		})
+		tell(t, "and the rest of a cancel that was undone stops nothing", func(s story) {
+			s.loses(payrollOf(former, 1))
+			s.cancels(s.wallet(), former)
+			must.Pass(s, s.wallet().shelf.Try(s.soon(), s.wallet().newStopping(former, 0).begin))
+			s.loses(payrollOf(former, 2).but(uncancelled))
+			must.Get(s.wallet().Resume(s.soon(), Final))
+			s.hasPaid(2)
+		})
+	}
 	for _, gap := range []time.Duration{0, 2 * time.Second} {
 		for _, names := range [][]string{{composed, decomposed}, {decomposed, composed}, {decomposed, decomposed}, {"a ", "a "}} {
-			tell(t, "and two runs that seal at once agree on one", func(s story) {
+			tell(t, "and two runs that seal at once pay once", func(s story) {
 				s.lostAsGiven(book.NewRow(names[0], 0, book.Terms{To: payee, Amount: 1}, 0))
 				s.with(func() { s.unanchored = true })
 				var runs sync.WaitGroup

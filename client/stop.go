@@ -15,8 +15,8 @@ func (t *teller) newStopping(name string, placed uint64) *stopping {
 	return &stopping{teller: t, Pace: t.client.nodes.NewPace(), name: name, placed: placed}
 }
 
-// run returns the outcomes of the payroll's rows. Without begin, the book takes it for no cancel.
-func (s *stopping) run(ctx context.Context) ([]Outcome, error) {
+// run returns the payroll's rows. Without begin, the book takes it for no cancel.
+func (s *stopping) run(ctx context.Context) ([]*book.Entry, error) {
 	ctx, release := context.WithCancel(ctx)
 	defer release()
 	s.present = s.keeper.Present(ctx)
@@ -27,16 +27,16 @@ func (s *stopping) run(ctx context.Context) ([]Outcome, error) {
 	if s.binds {
 		s.label(ctx)
 	}
-	outcomes := []Outcome{}
+	var rows []*book.Entry
 	unread := s.shelf.LastUse(ctx, func(b *book.Book) {
 		for _, row := range append(b.Entries(func(e *book.Entry) bool { return e.In(s.name) }), s.paidElsewhere...) {
 			if row.GivenUp() && !s.binds { // another device may have gone on with it
 				row = row.Reopened(row.Attempt).ToBeCancelled()
 			}
-			outcomes = append(outcomes, outcomeOf(row, s.client.ChainID(), nil))
+			rows = append(rows, row)
 		}
 	})
-	return outcomes, cmp.Or(err, unread)
+	return rows, cmp.Or(err, unread)
 }
 
 // A stopping is one call's work on a payroll's stop. The book has its stop, so a call that was cut short goes on with the same one.
@@ -169,14 +169,19 @@ func (s *stopping) settle(b *book.Book, key chain.OrderKey, proof *Outcome, seen
 			s.note(b, &book.StopNote{Round: s.stop.Round})
 		}
 		return errors.New("it does not show that the stop has entered")
-	case !s.wasOpen || !rounds.Cancelled(s.stop.Round) || rounds.IsNamesakes(s.stop.Round, first.Second): // another device may go on, with rows that no proof shows yet
+	case !s.wasOpen || !rounds.Ended(s.stop.Round) || rounds.IsNamesakes(s.stop.Round, first.Second): // another device may go on, with rows that no proof shows yet
 		s.wasOpen = true
 		s.note(b, &book.StopNote{Round: rounds.Open()})
 		return errNextRound
 	}
 	rows := b.Entries(func(e *book.Entry) bool { return e.In(s.name) })
 	for i, row := range rows {
-		if rows[i] = b.Put(b.Settled(row, seen)); !rows[i].State.Closed() {
+		row = b.Settled(row, seen)
+		moved := !row.State.Closed() && row.Round > s.stop.Round && s.name != book.Plain(s.name) && !row.Doubtful(seen)
+		if moved && row.State == Cancelling {
+			row = row.InState(Cancelled)
+		}
+		if rows[i] = b.Put(row); !rows[i].State.Closed() && !moved {
 			unfinished = keeper.NeedsArchive("the payroll is stopped, but its row %q was sent, and may have paid", row.Key)
 		}
 	}

@@ -110,7 +110,9 @@ func (w *Wallet) countPrepaid(ctx context.Context, payroll *Payroll, s book.Sigh
 // seeRows also compares, if nonce payments may have paid the rows. It has a sight even with errUnseen.
 func (w *Wallet) seeRows(ctx context.Context, node string, payroll *Payroll, purpose purpose) (s book.Sight, err error) {
 	placed := book.Seconds(payroll.Placed)
-	see := func() (book.Sight, error) { return w.keeper.SeePayroll(ctx, node, payroll.Name, placed, placed) }
+	see := func() (book.Sight, error) {
+		return w.keeper.SeePayroll(ctx, node, payroll.Name, placed, placed, payroll.formers...)
+	}
 	if purpose == converting {
 		s, err = w.seeConverted(ctx, node, see)
 	} else {
@@ -128,7 +130,7 @@ func (w *Wallet) seeRows(ctx context.Context, node string, payroll *Payroll, pur
 		}
 	}
 	return s, w.keeper.Try(ctx, func(b *book.Book) error {
-		stuck := b.Entries(func(e *book.Entry) bool { return e.In(payroll.Name) && e.Doubtful(s) && b.Settled(e, s).Stuck(s) })
+		stuck := b.Entries(func(e *book.Entry) bool { return payroll.has(e) && e.Doubtful(s) && b.Settled(e, s).Stuck(s) })
 		if stuck != nil || (compares && b.LacksNonces(s.Account)) {
 			return nodes.Pruned{Cause: errUnseen}
 		}

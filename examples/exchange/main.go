@@ -101,11 +101,11 @@ func keepBook(ctx context.Context, c *client.Client, path string, o options) err
 	}
 	book.customers, book.hook = o.customers, o.hook
 	book.followKey(c)
-	if err := errors.Join(book.rememberOwn(), book.reviewHeld()); err != nil {
-		return err
-	}
 	added, err := o.customers.addedSince(path + ".addresses")
 	if err != nil {
+		return err
+	}
+	if err := errors.Join(book.rememberOwn(), book.reviewHeld()); err != nil {
 		return err
 	}
 	if added, err = book.newAmong(added); err != nil {

@@ -58,6 +58,17 @@ func TestAnAddedAddressIsCreditedWithWhatItWasPaidBefore(t *testing.T) {
 	runAt(net.URLs[:2]...)
 }
 
+func TestARefusedStartMakesNoAddressTheExchangesOwn(t *testing.T) {
+	net := devnettest.Start(t, time.Minute)
+	path, o := filepath.Join(t.TempDir(), "book.json"), options{customers: must.Get(customersIn(t, addressOf(1).String()+",1\n", chain.Key{}))}
+	keepBookUntil(t, net.Client(), path, o, "a start", func(b *book) bool { return len(b.Cursors) > 0 })
+	o.customers = must.Get(customersIn(t, addressOf(2).String()+",1\n", chain.Key{}))
+	err := keepBook(net.Context, net.Client(), path, o)
+	if own := must.Get(readAddresses(path + ".own")); err == nil || slices.Contains(own, addressOf(2)) {
+		t.Errorf("after %v, it has %v", err, own)
+	}
+}
+
 func TestARunWithNoWebhookKeepsItsCreditsForTheNext(t *testing.T) {
 	net := devnettest.Start(t, time.Minute)
 	path, o := filepath.Join(t.TempDir(), "book.json"), options{account: addressOf(1), hook: &webhook{url: net.URLs[0]}}

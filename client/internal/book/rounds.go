@@ -193,6 +193,12 @@ func (r Rounds) For(sheet uint64) (round, fees int) {
 // Cancelled reports whether a round has been stopped by a cancel. A stop only moves the rows
 // on if the next round was sealed in an earlier second, or if it is another payroll's.
 func (r Rounds) Cancelled(round int) bool {
+	stop, _ := r.Stop(round)
+	return r.Ended(round) && !r.yieldsToPlain(stop)
+}
+
+// Ended is Cancelled, but also for a former name whose rows go on under the plain one.
+func (r Rounds) Ended(round int) bool {
 	stop, stopped := r.Stop(round)
 	if check, known := r.b.references[stop.OrderRecord]; !stopped || (known && check != r.NewStop(round, 0).Reference) || (!known && r.isNamesakesStop(round)) {
 		return false

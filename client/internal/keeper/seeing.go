@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
@@ -19,27 +20,38 @@ func (k *Keeper) See(ctx context.Context, node string, keys chain.OrderRange, si
 	return k.CatchUp(ctx, node)
 }
 
-// SeePayroll is see for all the rounds of a payroll.
-func (k *Keeper) SeePayroll(ctx context.Context, node, name string, placed, since uint64) (oldest book.Sight, err error) {
-	for round, free := 0, 0; round <= free; round++ {
-		stop := book.Series(k.payer, name, placed, round).Key().Stop()
-		s, err := k.See(ctx, node, stop.SeriesRanges()[1], since)
-		if err != nil {
-			return s, err
+// SeePayroll is see for all the rounds of a payroll, and of some former spellings of its name.
+// The plain one comes last, since its seal says what another's stop means.
+func (k *Keeper) SeePayroll(ctx context.Context, node, name string, placed, since uint64, formers ...string) (oldest book.Sight, err error) {
+	names := slices.Compact(append(slices.Clone(formers), name, book.Plain(name)))
+	for i, name := range names {
+		if i > 0 && name == book.Plain(name) {
+			since = placed
 		}
-		byRegister, waived := s.ByRegister || oldest.ByRegister, max(s.Waived, oldest.Waived)
-		if round == 0 || s.Seq < oldest.Seq {
-			oldest = s
-		}
-		oldest.ByRegister, oldest.Waived = byRegister, waived
-		if err := k.Save(ctx, func(b *book.Book) { free = b.Rounds(name, placed).Free() }); err != nil {
-			return s, err
+		for round, free := 0, 0; round <= free; round++ {
+			stop := book.Series(k.payer, name, placed, round).Key().Stop()
+			s, err := k.See(ctx, node, stop.SeriesRanges()[1], since)
+			if err != nil {
+				return s, err
+			}
+			byRegister, waived := s.ByRegister || oldest.ByRegister, max(s.Waived, oldest.Waived)
+			if i+round == 0 || s.Seq < oldest.Seq {
+				oldest = s
+			}
+			oldest.ByRegister, oldest.Waived = byRegister, waived
+			if err := k.Save(ctx, func(b *book.Book) { free = b.Rounds(name, placed).Free() }); err != nil {
+				return s, err
+			}
 		}
 	}
-	if err := k.learnReferences(ctx, node, name, placed); err != nil {
-		return oldest, err
+	for _, name := range names {
+		if err := k.learnReferences(ctx, node, name, placed); err != nil {
+			return oldest, err
+		} else if err := k.learnTerms(ctx, name, placed); err != nil {
+			return oldest, err
+		}
 	}
-	return oldest, k.learnTerms(ctx, name, placed)
+	return oldest, nil
 }
 
 // learnReferences gives the book the payments behind a payroll's seals and stops, if the node has them.

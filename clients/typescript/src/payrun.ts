@@ -8,6 +8,7 @@ import type { Desk, Signed } from "./desk.js";
 import { plain, secondOf } from "./entry.js";
 import { ensure, Lasting, messageOf, Refusal, Unsettled } from "./errors.js";
 import { retry } from "./failover.js";
+import { FormerNames } from "./formernames.js";
 import { paymentID } from "./hashes.js";
 import type { Terms } from "./identity.js";
 import { keyOf, orderLifeSeconds, sentBy, sinceOf, type Unsigned } from "./kinds.js";
@@ -25,6 +26,7 @@ interface Row {
   terms: Terms;
   attempt: Attempt;
   signed?: Signed | undefined;
+  paidAs?: bigint;
   result?: PayrollResult;
 }
 
@@ -46,12 +48,12 @@ const short = (due: Terms[], needed: bigint, { balance }: Holding) =>
 
 export class Payrun {
   readonly #series: Series;
+  readonly #formers: FormerNames;
   readonly #sealing: Sealing;
   readonly #rows: Row[];
   readonly #began = performance.now();
   /** It shrinks if the link, or a gateway, won't carry so many. */
   #postSize = largestPost;
-  #otherStops = 0;
   /** The first payment that may have left, and the last that a node has taken since the last look. */
   #firstSent: Payment | undefined;
   #lastTaken: Hex | undefined;
@@ -68,14 +70,13 @@ export class Payrun {
     private readonly signal: AbortSignal,
   ) {
     const rows = rowsOf(payroll);
-    this.#series = new Series(desk.address, payroll.name, secondOf(payroll.placed));
+    this.#series = new Series(desk.address, plain(payroll.name), secondOf(payroll.placed));
+    this.#formers = new FormerNames(desk, payroll.name, secondOf(payroll.placed));
     this.#sealing = new Sealing(this.#series, rows, (since, sight) => this.#lasts(since, sight));
     this.#rows = rows.map((terms) => ({ terms, attempt: this.#series.attempt(terms) }));
   }
 
-  /** Calls sealed whenever it is about to sign rows, which may send so many stops. */
-  async run(stops: number, sealed: () => Promise<void>): Promise<PayrollResult[]> {
-    this.#otherStops = stops;
+  async run(): Promise<PayrollResult[]> {
     const planned = await this.#plan();
     let sight = planned;
     // Each try posts to the next node, since one that proves the truth may still lose what it is given.
@@ -88,11 +89,9 @@ export class Payrun {
     const tryOnce = async () => {
       if (isStale) sight = await this.#look(false);
       isStale = true;
-      const unsealed = sight;
       sight = await this.#seal(sight);
       // Other devices' orders that were waiting have entered by now.
-      if (sight !== unsealed && !this.#firstSent) await this.#checkFinalBalance(sight);
-      if (this.#sealing.round >= 0) await sealed();
+      if (sight !== planned && !this.#firstSent) await this.#checkFinalBalance(sight);
       const node = nodes[turn++ % nodes.length] as Node;
       const trouble = await this.#send(node, sight);
       if (this.#lastTaken) this.desk.chain.nodes.startAt(node);
@@ -114,7 +113,7 @@ export class Payrun {
   /** Returns a sight by which every open row may be signed. */
   async #seal(from: Sight): Promise<Sight> {
     for (let sight = from, last: Unsigned | undefined; ; sight = await this.#look(false)) {
-      const next = this.#sealing.next(sight, this.#open());
+      const next = this.#sealing.next(sight, this.#open()) ?? this.#endFormer(sight);
       if (!next) return sight;
       ensure(!last || keyOf(last) !== keyOf(next), "no node shows that the payroll's sheet is sealed");
       const [signed] = await this.desk.signMany([next], this.signal);
@@ -125,6 +124,11 @@ export class Payrun {
       if (outcome?.place) await this.desk.registrar.learn(outcome, this.signal);
       last = next;
     }
+  }
+
+  #endFormer(sight: Sight): Unsigned | undefined {
+    const since = max(sight.at.second, this.#sealing.since(sight) + 1n);
+    return this.#sealing.round < 0 ? undefined : this.#formers.next(since, (since) => this.#lasts(since, sight));
   }
 
   /** Meanwhile it closes a large payroll's first rows, which are final by now. The next look meets any trouble again. */
@@ -212,7 +216,12 @@ export class Payrun {
   async #cover(sight: Sight, committed: Holding): Promise<Sight> {
     const due = this.#due();
     const needed = due.length
-      ? await checkDue(this.desk.chain, due, this.#sealing.begin(sight, this.#open()) + this.#otherStops, this.signal)
+      ? await checkDue(
+          this.desk.chain,
+          due,
+          this.#sealing.begin(sight, this.#open()) + this.#formers.all.filter(({ isUnstopped }) => isUnstopped).length,
+          this.signal,
+        )
       : 0n;
     this.#needed = needed;
     if (needed <= committed.balance) return sight;
@@ -240,24 +249,25 @@ export class Payrun {
   async #look(isFirst: boolean): Promise<Sight> {
     const { chain, address } = this.desk;
     const search = await Search.begin(chain, address, this.signal, this.#began);
-    const sight = await this.#series.see(search);
+    const sight = await this.#formers.see(search, this.#series);
     checkUnbarred(sight);
-    const paid: (Claim & { row: Row })[] = [];
+    const paid: (Claim & { row: Row; attempt: Attempt })[] = [];
     for (const row of this.#open()) {
       const { terms, signed } = row;
       const own = this.#series.follow(terms, row.attempt, sight);
       const twin = isFirst && this.payroll.corrected && own.last?.verdict !== "paid" && this.#series.paidTwin(terms, sight);
-      const { attempt, last } = twin ? this.#series.follow(terms, twin, sight) : own;
+      const former = own.last?.verdict === "paid" || signed ? undefined : this.#formers.outcomeOf(terms);
+      const { attempt, last } = twin ? this.#series.follow(terms, twin, sight) : (former ?? own);
       if (last?.verdict === "paid") {
         const isOwn = signed && attempt === row.attempt && sinceOf(signed.payment) === last.since;
         const id = isOwn ? signed.id : paymentID(chain.genesis.chainID, attempt.order.payment(terms, last.since));
-        paid.push({ id, key: last.key, second: last.second, row });
+        paid.push({ id, key: last.key, second: last.second, row, attempt });
       } else if (last && !(isFirst && last.verdict === "failed")) {
         if (last.verdict === "stopped" && isFirst && this.#sealing.isResumed(sight))
           throw new Lasting("another device has resumed the payroll since its cancel, so its rows may yet pay");
         row.result = { state: last.verdict === "failed" ? "dropped" : "cancelled", earlier: isFirst, ...terms };
       }
-      if (attempt !== row.attempt) [row.attempt, row.signed] = [attempt, undefined];
+      if (own.attempt !== row.attempt) [row.attempt, row.signed] = [own.attempt, undefined];
     }
     this.#checkKeys();
     const { displaced, unshown } = await checkClaims(search, paid);
@@ -265,22 +275,25 @@ export class Payrun {
       throw new Lasting(
         `the ledger has paid another row in the place of rows[${this.#rows.indexOf(displaced.row)}], since it takes them for one order; take that row out, and pay it alone`,
       );
-    for (const { row, id } of paid) {
+    for (const { row, id, key, attempt } of paid) {
       // No other row could be signed in a round that this sheet has sealed.
-      const isProven = !unshown.has(id) || row.signed || this.#sealing.holds(sight.rounds[row.attempt.round]);
+      const isProven =
+        !unshown.has(id) || row.signed || (attempt === row.attempt && this.#sealing.holds(sight.rounds[attempt.round]));
+      row.paidAs = key;
       row.result = { ...(isProven ? { state: "paid", id } : { state: "unverified" }), earlier: isFirst, ...row.terms };
     }
-    await this.#checkWhole(search, sight, isFirst);
+    for (const name of [{ series: this.#series, sight }, ...this.#formers.all])
+      await this.#checkWhole(search, name.series, name.sight, isFirst);
     return sight;
   }
 
-  async #checkWhole(search: Search, sight: Sight, isFirst: boolean): Promise<void> {
-    const owned = new Set(this.#rows.map(({ attempt }) => attempt.order.key));
+  async #checkWhole(search: Search, series: Series, sight: Sight, isFirst: boolean): Promise<void> {
+    const owned = new Set(this.#rows.map(({ paidAs, attempt }) => paidAs ?? attempt.order.key));
     const missing = [...sight.records.values()].filter(
       ({ key, verdict }) => verdict === "paid" && !owned.has(key) && !this.#corrected.has(key),
     );
-    if (isFirst && this.payroll.corrected) this.#corrected = new Set(missing.map(({ key }) => key));
-    else if (await this.#series.ownsAny(search, missing, sight))
+    if (isFirst && this.payroll.corrected) for (const { key } of missing) this.#corrected.add(key);
+    else if (await series.ownsAny(search, missing, sight))
       throw new Lasting(
         isFirst
           ? `the payroll has lost or changed ${missing.length} rows that have paid; put them back, or say that it is corrected`

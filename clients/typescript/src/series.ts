@@ -32,6 +32,8 @@ export interface Round {
   sheet?: bigint | undefined;
   /** Says that the stop is proven to be another payroll's, whose series has the same short hash. */
   isForeign?: boolean;
+  /** Says that the stop leaves a former name's rows to the plain one. */
+  yields?: boolean;
 }
 
 const ownBits = 1n << 25n;
@@ -46,8 +48,8 @@ const isNamesakes = (round: Round | undefined, second: bigint) =>
 
 /** A stop only moves the rows on if the next round was sealed in an earlier second, or if it is another payroll's. */
 export function isCancelled(rounds: Round[], round: number): boolean {
-  const { stop, isForeign } = rounds[round] ?? {};
-  if (!stop || isForeign) return false;
+  const { stop, isForeign, yields } = rounds[round] ?? {};
+  if (!stop || isForeign || yields) return false;
   const isEarlier = (record: OrderRecord | undefined) => !!record && record.second < stop.second;
   // Another payroll's stop may have spent the round after it.
   const next = rounds.slice(round + 1).find((later) => isEarlier(later.seal) || !isEarlier(later.stop));

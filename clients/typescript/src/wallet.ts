@@ -26,7 +26,6 @@ import { retry } from "./failover.js";
 import { samePayment, sameTerms, type Terms } from "./identity.js";
 import { type Signer, signed } from "./key.js";
 import { conversionKey, isConverted, namesOrder, needsConversion, orderLifeSeconds, usedNonces } from "./kinds.js";
-import { Naming, Respelled } from "./naming.js";
 import { checkPayees } from "./payee.js";
 import type { Payroll, PayrollResult } from "./payroll.js";
 import { Payrun } from "./payrun.js";
@@ -99,7 +98,7 @@ export class Wallet {
    */
   async payMany(payroll: Payroll, options: CallOptions = {}): Promise<PayrollResult[]> {
     const signal = options.signal ?? AbortSignal.timeout(60_000 + 10 * (payroll.rows?.length ?? 0));
-    const asGiven = new Payrun(this.#desk, payroll, signal);
+    const payrun = new Payrun(this.#desk, payroll, signal);
     await this.#desk.released.checkListable(signal);
     await this.#glance(signal);
     await this.#checkPast(payroll.placed, signal);
@@ -108,14 +107,7 @@ export class Wallet {
       payroll.rows.map(({ to }) => to),
       signal,
     );
-    const naming = new Naming(this.#desk, payroll.name, secondOf(payroll.placed), signal);
-    const run = async () => {
-      const { name, rivals } = await retry(signal, () => naming.choose());
-      return (name === payroll.name ? asGiven : new Payrun(this.#desk, { ...payroll, name }, signal)).run(rivals, () =>
-        naming.stopOthers(name),
-      );
-    };
-    const results = await run().catch((error: unknown) => (error instanceof Respelled ? run() : Promise.reject(error)));
+    const results = await payrun.run();
     await this.#bindFormerCancels(signal);
     return results;
   }

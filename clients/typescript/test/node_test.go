@@ -126,22 +126,34 @@ func TestGoAndTypeScriptRepeatEachOthersOrders(t *testing.T) {
 	}
 }
 
-func TestAPayrollThatTheLastReleaseLeftOpenKeepsItsName(t *testing.T) {
+func TestAPayrollThatTheLastReleaseLeftOpenGoesOnUnderItsPlainName(t *testing.T) {
 	t.Parallel()
-	net := devnettest.Start(t, time.Minute)
-	payer, bob, placed := devnettest.Wallet(0).Public(), devnettest.Wallet(9).Public(), uint64(time.Now().Unix())
-	note := fmt.Sprintf("%s/%s-payroll.%s", net.Genesis.ChainID(), payer, chain.Digest("January ", nil, placed))
-	got := newWorker(t, net, 0).get(fmt.Sprintf(`{
-		const store = kestrel.memoryStore();
-		await store.update(%q, () => '{"keys":"1","since":1}');
-		const payroll = {name: "January ", placed: new Date(%d000), rows: [{to: bob, amount: 2n}]};
-		const [{id}] = await new kestrel.Wallet(client, kestrel.signerOf(%q), store).payMany(payroll);
-		return (await client.receipt(id)).payment.nonce;
-	}`, note, placed, seedOf(0)))
-	row := chain.Order{Payer: payer, Series: "January ", Placed: placed, ID: bob.String() + "/2/0/0/0"}
-	if want := fmt.Sprint(row.Pay(bob, 2, 0, placed).Nonce); got != want {
-		t.Errorf("the row was paid as %s, and the last release's as %s", got, want)
+	const plain, decomposed = "f\u00e9vrier", "fe\u0301vrier"
+	story := func(signed, given string) func(employer) {
+		return func(e employer) {
+			bob, placed := devnettest.Wallet(9).Public(), uint64(e.placed.Unix())
+			paysAsSigned := func(amount uint64) bool {
+				p := chain.Order{Payer: e.key.Public(), Series: signed, Placed: placed, ID: fmt.Sprintf("%s/%d/0/0/0", bob, amount)}.Pay(bob, amount, 0, placed)
+				p.Sign(e.net.Genesis.ChainID(), e.key)
+				outcome, _ := e.net.Client().Settle(e.net.Context, &p, "final")
+				return outcome.Receipt.Status.Paid()
+			}
+			paysAsSigned(1)
+			e.want(e.call("name: "+text(given), toBob("2")), "lost or changed")
+			note := fmt.Sprintf("%s/%s-payroll.%s", e.net.Genesis.ChainID(), e.key.Public(), chain.Digest(signed, nil, placed))
+			e.want(fmt.Sprintf(`(async (store) => {
+				await store.update(%q, () => '{"keys":"1","since":1}');
+				const wallet = new kestrel.Wallet(client, kestrel.signerOf(%q), store);
+				return %s })(kestrel.memoryStore())`, note, seedOf(e.number), e.call("name: "+text(given), toBob("1, 2"))), "paid*,paid")
+			if paysAsSigned(2) && signed != plain {
+				e.Error("the row paid under both spellings")
+			}
+			e.want(e.call("name: "+text(given), toBob("1, 2")), "paid*,paid*")
+			e.want(e.call("corrected: true, name: "+text(plain), toBob("2")), "paid*")
+			e.hasSpent(map[bool]uint64{true: 8, false: 9}[signed == plain && given == plain]) // the correction costs 2, and a former name 1
+		}
 	}
+	employ(t, story(plain+" ", plain+" "), story(decomposed, decomposed), story(decomposed, plain), story(plain, decomposed), story(plain, plain))
 }
 
 func TestAPayrollStopsTheSpellingThatItIsGiven(t *testing.T) {

@@ -1,0 +1,109 @@
+package book
+
+import (
+	"math"
+	"slices"
+)
+
+// A payroll is sealed and signed only under its plain name. Earlier releases signed it as it was given, so each
+// other spelling is a former name, which is read, and stopped after the seal as an earlier round is.
+
+// Of reports whether the order is a row of a payroll, under any spelling.
+func (e *Entry) Of(plain string, placed uint64) bool {
+	return e.In(plain) || (e.Payroll != "" && e.Placed == placed && Plain(e.Payroll) == plain)
+}
+
+// Under returns a new entry for a row, under some spelling of its payroll's name.
+func (e *Entry) Under(name string) *Entry { return NewRow(name, e.Placed, e.Terms(), e.Twin) }
+
+// PlainKey is the same for a row under every spelling.
+func (e *Entry) PlainKey() string {
+	if plain := Plain(e.Payroll); plain != e.Payroll && e.HasTerms() {
+		return e.Under(plain).Key
+	}
+	return e.Key
+}
+
+// Names returns the book's spellings of a payroll's name.
+func (b *Book) Names(given string) (names []string) {
+	plain := Plain(given)
+	for name := range b.Payrolls {
+		if Plain(name) == plain {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// NotePlainName gives the plain name what the book has noted under a former one.
+func (b *Book) NotePlainName(given string) {
+	if names, plain := b.Names(given), Plain(given); len(names) > 0 && !slices.Contains(names, plain) {
+		note := b.Payrolls[names[0]]
+		note.Stop = nil
+		b.Write(Page{Payrolls: map[string]PayrollNote{plain: note}})
+	}
+}
+
+// Across returns the entry that speaks for a plain row. That is a former one if it has paid, may have, or is being cancelled.
+func (b *Book) Across(row *Entry, formers []string, s Sight) *Entry {
+	leading := row
+	for _, name := range formers {
+		switch former := b.Settled(b.Latest(row.Under(name)), s); {
+		case leading.State == Paid:
+		case former.State == Paid || former.State == Cancelling || former.Stuck(s):
+			leading = former
+		case former.State == Cancelled && leading == row && row.Number == 0: // once it is recorded, the payer has answered for that
+			leading = row.InState(Cancelled)
+		}
+	}
+	return leading
+}
+
+// MoveRows keeps each of the book's open rows under one name: the one that has paid it, or else the plain one once it can pay under no other.
+func (b *Book) MoveRows(plain string, placed uint64, formers []string, s Sight) {
+	began, _ := b.Began(plain, placed)
+	for _, e := range b.OpenEntries(func(e *Entry) bool { return e.Of(plain, placed) && e.Owed() }) {
+		if e = b.Settled(e, s); !e.Owed() || e.State.Live() {
+			continue
+		}
+		row := b.Across(b.Settled(b.Latest(e.Under(plain).InState(e.State)), s), formers, s)
+		if row.Key != e.Key && (row.State == Paid || (began != 0 && row.In(plain))) {
+			b.Write(Page{Withdrawn: []string{e.Key}})
+			b.Put(row)
+		}
+	}
+}
+
+// yieldsToPlain reports whether a former name's stop came after the plain one's seal, and so is no cancel. A cancel stops that name too.
+func (r Rounds) yieldsToPlain(stop Record) bool {
+	if r.name == Plain(r.name) {
+		return false
+	}
+	plain, first := r.b.Rounds(Plain(r.name), r.placed), uint64(math.MaxUint64)
+	for round := range plain.Free() {
+		if seal, sealed := plain.Seal(round); sealed {
+			first = min(first, seal.Second)
+		}
+	}
+	return first < stop.Second
+}
+
+// Unstopped returns the former names that may have rows on their way: those that were given, booked or begun.
+func (b *Book) Unstopped(formers []string, given string, placed uint64) []string {
+	return slices.DeleteFunc(slices.Clone(formers), func(name string) bool {
+		rounds := b.Rounds(name, placed)
+		open := rounds.Open()
+		_, booked := b.Payrolls[name]
+		for _, records := range b.InSeries(rounds.SealKey(open).Series) {
+			if records[len(records)-1].Meets(placed) {
+				return false
+			}
+		}
+		if open == 0 {
+			return !booked && name != given
+		}
+		stop, _ := rounds.Stop(open - 1)
+		return rounds.yieldsToPlain(stop) && b.OpenEntries(func(e *Entry) bool { return e.In(name) && e.Round >= open && e.State.Live() }) == nil
+	})
+}
