@@ -21,8 +21,14 @@ const otherDevice = "(paid from another device)"
 // The error is ErrUncompared if a node that is silent may keep more than the others.
 func (w *Wallet) paidAlike(ctx context.Context, payroll *Payroll, account chain.Account) (alike []api.AccountPayment, err error) {
 	knowsAll, err := w.keeper.Holds(ctx, func(b *book.Book) bool { return b.HasMadeAll(account) })
-	if err != nil || knowsAll {
+	if err != nil {
 		return nil, err
+	} else if knowsAll { // unless it has counted a later payment of its own
+		now, err := w.client.Account(ctx, w.payer)
+		if err != nil || now.Committed.Sent() == account.Sent() {
+			return nil, err
+		}
+		account = now.Committed
 	}
 	rows := make(map[book.Terms]bool, len(payroll.Orders))
 	for i := range payroll.Orders {

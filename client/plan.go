@@ -149,7 +149,7 @@ func (p *Preview) findMissing(b *book.Book) {
 	for _, e := range b.Entries(func(e *book.Entry) bool { return p.payroll.has(e) && rows[e.PlainKey()] != e.Key }) {
 		e = b.Settled(e, p.seen)
 		switch known = append(known, e); {
-		case !e.State.Closed() && !e.State.Live():
+		case (!e.State.Closed() && !e.State.Live()) || (e.GivenUp() && !e.In(name) && rows[e.PlainKey()] != ""):
 			p.withdrawn = append(p.withdrawn, e.Key)
 		case !e.GivenUp() && rows[e.PlainKey()] == "":
 			p.missing, p.Missing = append(p.missing, e), append(p.Missing, entryOf(e))

@@ -305,3 +305,15 @@ func TestAnAnswerCoversOnlyTheRepeatsThatItsPreviewShowed(t *testing.T) {
 		s.runs(s.wallet(), p, nil)
 	})
 }
+
+func TestAPaymentFromTheSameBookHidesNoneByAnotherDevice(t *testing.T) {
+	tell(t, "between a payroll's looks", func(s story) {
+		w := s.wallet()
+		s.pays(s.bookless(), s.dated(5))
+		account := must.Get(w.client.Account(s.soon(), w.payer))
+		s.pays(w, s.dated(6))
+		if alike := must.Get(w.paidAlike(s.soon(), new(payrollOf("a", 5)), account.Committed)); len(alike) != 1 {
+			s.Errorf("it finds %d like payments", len(alike))
+		}
+	})
+}

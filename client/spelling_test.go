@@ -301,6 +301,16 @@ func TestAPayrollIsSignedOnlyUnderItsPlainName(t *testing.T) {
 			s.runs(s.wallet(), payrollOf(former, 1).but(uncancelled), nil)
 			s.hasPaid(1)
 		})
+		tell(t, "and forgets a cancel in its book once that is undone", func(s story) {
+			s.lostAsGiven(rowOf(former, 1))
+			must.Pass(s, s.wallet().shelf.Use(s.soon(), func(b *book.Book) { b.Put(b.Latest(rowOf(former, 1)).InState(Cancelled)) }))
+			s.runs(s.wallet(), payrollOf(composed, 1), ErrCancelled)
+			s.runs(s.wallet(), payrollOf(composed, 1).but(uncancelled), nil)
+			if must.Get(s.wallet().keeper.Holds(s.soon(), func(b *book.Book) bool { return b.Entries((*book.Entry).GivenUp) != nil })) {
+				s.Error("the book still calls the row cancelled")
+			}
+			s.hasPaid(1)
+		})
 		tell(t, "and stops another spelling once, for one fee", func(s story) {
 			for _, want := range []int{2, 0} {
 				if p := must.Get(s.bookless().Preview(s.soon(), payrollOf(former, 1))); p.toSeal != want || p.Err() != nil {

@@ -202,6 +202,7 @@ These tell of designs that are gone, in whole or in part. Their measurements and
 - [owed-in-sequence](owed-in-sequence.md): each sender's owed payments keep their sequence.
 - [reset-leads](reset-leads.md): leads on resets.
 - [seals-that-run-out](seals-that-run-out.md): a seal lasts as long as a payment.
+- [one-name-for-a-payroll](one-name-for-a-payroll.md): only the plain spelling is signed.
 - [memos](memos.md): records that cost no fee.
 - [secrets-and-disk-leads](secrets-and-disk-leads.md): leads on secrets and disks that led to no change.
 - [shelf-notes](shelf-notes.md): the shelf keeps notes by account.

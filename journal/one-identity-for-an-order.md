@@ -24,7 +24,7 @@ An order is its plain spelling. Any other that the caller gives, or the book has
 
 One function does this for every aim: `errand.identify` in Go, and `Wallet.#identify` in TypeScript. A cancel first notes every spelling in the book, so one that is cut short stays pending.
 
-A payroll needs no forward, since it waits for [its seal](sealed-payrolls.md) anyway. It seals the name in the form that it was given, and then looks both forms up. The first to be begun wins, and a later run moves over with no stop. Only padding, which nobody can look up, is trimmed and stopped.
+The next two paragraphs were [replaced](one-name-for-a-payroll.md). A payroll needs no forward, since it waits for [its seal](sealed-payrolls.md) anyway. It seals the name in the form that it was given, and then looks both forms up. The first to be begun wins, and a later run moves over with no stop. Only padding, which nobody can look up, is trimmed and stopped.
 
 The first version sealed the plain name and always stopped the given one. A tester, a model, broke that in five ways within ten minutes. The worst was that the last release took the stop for a cancel, and its advice paid every row again. Keeping the given form removes the stop from ordinary use, and equal bytes are one series again.
 

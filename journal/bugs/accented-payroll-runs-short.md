@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAPayrollKeepsTheFormOfItsAccents`.
+**Test.** `TestAPayrollIsSignedOnlyUnderItsPlainName`.

@@ -10,4 +10,6 @@
 
 **Cost.** It remains for a name with padding.
 
-**Test.** `TestAPayrollKeepsTheFormOfItsAccents`.
+**Test.** `TestAPayrollIsSignedOnlyUnderItsPlainName`.
+
+**Open again.** That fix caused worse bugs, and [was undone](../one-name-for-a-payroll.md). `TestOpenTheLastReleaseCallsAPayrollInAnotherSpellingCancelled` shows this one.

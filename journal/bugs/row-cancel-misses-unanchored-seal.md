@@ -10,4 +10,4 @@
 
 **Cost.** One more lookup for a name with an accent.
 
-**Test.** `TestAPayrollKeepsTheFormOfItsAccents`. The second look has no test of its own.
+**Test.** `TestAPayrollIsSignedOnlyUnderItsPlainName`. The second look has no test of its own.

@@ -12,4 +12,4 @@ That left it for a name with padding. The register is now told of such a stop.
 
 **Cost.** None.
 
-**Test.** `TestAPayrollKeepsTheFormOfItsAccents`, and TypeScript's `TestAPayrollAfterOthers`.
+**Test.** `TestAPayrollIsSignedOnlyUnderItsPlainName`, and TypeScript's `TestAPayrollAfterOthers`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAPayrollThatTheLastReleaseLeftOpenKeepsItsName`.
+**Test.** `TestAPayrollThatTheLastReleaseLeftOpenGoesOnUnderItsPlainName`.

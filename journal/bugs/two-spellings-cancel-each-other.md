@@ -10,4 +10,4 @@
 
 **Cost.** The loser's seal.
 
-**Test.** `TestAPayrollKeepsTheFormOfItsAccents`.
+**Test.** `TestAPayrollIsSignedOnlyUnderItsPlainName`.

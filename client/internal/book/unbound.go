@@ -16,6 +16,9 @@ func (b *Book) UnboundCancels(since uint64) (payments []chain.Payment) {
 	}
 	byPayroll := map[string][]*Entry{}
 	for _, e := range b.entriesAtHand(func(e *Entry) bool { return e.State != Paid && e.Placed == 0 && !IsReleasedKey(e.Key) }) {
+		if plain := Plain(e.Payroll); plain != e.Payroll { // every device looks there
+			e = e.Under(plain).From(e.State, e.Since)
+		}
 		byPayroll[e.Payroll] = append(byPayroll[e.Payroll], e)
 	}
 	isOther := func(e *Entry) bool { return e.State != Cancelled || e.Since != 0 }

@@ -1,0 +1,13 @@
+# A payroll's cancel reports the book's rows as cancelled, though another device has paid them under the name in NFD
+
+**Found by.** A tester, which was a model, on real processes.
+
+**How it showed.** [Its script](../../internal/lab/openbug/testdata/payers/cancel-calls-paid-rows-cancelled/README.md) has the steps.
+
+**Cause.** The cancel joined each spelling's outcomes, and matched no rows.
+
+**Fix.** A payroll has [one series](../one-name-for-a-payroll.md).
+
+**Cost.** That page has it.
+
+**Test.** `TestAPayrollIsSignedOnlyUnderItsPlainName`, "one outcome", which failed first.

@@ -1,0 +1,13 @@
+# A nonce wallet's half-paid payroll in NFD can't be finished once another device has cancelled it
+
+**Found by.** A tester, which was a model, on real processes.
+
+**How it showed.** [Its script](../../internal/lab/openbug/testdata/payers/nfd-cancel-locks-nonce-payroll/README.md) has the steps.
+
+**Cause.** Paid rows under another spelling ended every run.
+
+**Fix.** A payroll has [one series](../one-name-for-a-payroll.md).
+
+**Cost.** That page has it.
+
+**Test.** `TestAPayrollIsSignedOnlyUnderItsPlainName`, "finishes what the last release began". Only the tester's script has nonce payments, and failed first.

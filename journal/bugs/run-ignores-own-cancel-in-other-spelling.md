@@ -1,0 +1,13 @@
+# A run pays the rows that its own book is cancelling, if another device began the payroll in NFD
+
+**Found by.** A tester, which was a model, on real processes.
+
+**How it showed.** [Its script](../../internal/lab/openbug/testdata/payers/run-ignores-own-cancel-in-other-spelling/README.md) has the steps.
+
+**Cause.** The run moved to another spelling, and left its cancel behind.
+
+**Fix.** A payroll has [one series](../one-name-for-a-payroll.md).
+
+**Cost.** That page has it.
+
+**Test.** `TestAPayrollIsSignedOnlyUnderItsPlainName`, "under way", which failed first.

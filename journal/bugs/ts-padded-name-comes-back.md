@@ -1,0 +1,13 @@
+# TypeScript: an upgraded store signs a payroll under its old padded name, so another upgraded page pays it again
+
+**Found by.** A tester, which was a model, on real processes.
+
+**How it showed.** [Its script](../../internal/lab/openbug/testdata/payers/ts-padded-name-comes-back/README.md) has the steps.
+
+**Cause.** The wallet went on under a booked name that no other device looks up.
+
+**Fix.** A payroll has [one series](../one-name-for-a-payroll.md).
+
+**Cost.** That page has it.
+
+**Test.** `TestAPayrollThatTheLastReleaseLeftOpenGoesOnUnderItsPlainName`, which failed first.

@@ -1,0 +1,13 @@
+# A waived book's cancel of a payroll that began in NFD exits 0, and the next plain run pays it
+
+**Found by.** A tester, which was a model, on real processes.
+
+**How it showed.** [Its script](../../internal/lab/openbug/testdata/payers/waived-cancel-misses-nfd-payroll/README.md) has the steps.
+
+**Cause.** The waiver hid which spelling had begun.
+
+**Fix.** A payroll has [one series](../one-name-for-a-payroll.md).
+
+**Cost.** That page has it.
+
+**Test.** `TestAPayrollIsSignedOnlyUnderItsPlainName`, "cancel binds it", which failed first.
