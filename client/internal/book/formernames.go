@@ -1,7 +1,6 @@
 package book
 
 import (
-	"math"
 	"slices"
 )
 
@@ -73,20 +72,6 @@ func (b *Book) MoveRows(plain string, placed uint64, formers []string, s Sight) 
 			b.Put(row)
 		}
 	}
-}
-
-// yieldsToPlain reports whether a former name's stop came after the plain one's seal, and so is no cancel. A cancel stops that name too.
-func (r Rounds) yieldsToPlain(stop Record) bool {
-	if r.name == Plain(r.name) {
-		return false
-	}
-	plain, first := r.b.Rounds(Plain(r.name), r.placed), uint64(math.MaxUint64)
-	for round := range plain.Free() {
-		if seal, sealed := plain.Seal(round); sealed {
-			first = min(first, seal.Second)
-		}
-	}
-	return first < stop.Second
 }
 
 // Unstopped returns the former names that may have rows on their way: those that were given, booked or begun.

@@ -197,6 +197,20 @@ func (r Rounds) Cancelled(round int) bool {
 	return r.Ended(round) && !r.yieldsToPlain(stop)
 }
 
+// yieldsToPlain reports whether a former name's stop came after the plain one's seal, and so is no cancel. A cancel stops that name too.
+func (r Rounds) yieldsToPlain(stop Record) bool {
+	if r.name == Plain(r.name) {
+		return false
+	}
+	plain, first := r.b.Rounds(Plain(r.name), r.placed), uint64(math.MaxUint64)
+	for round := range plain.Free() {
+		if seal, sealed := plain.Seal(round); sealed {
+			first = min(first, seal.Second)
+		}
+	}
+	return first < stop.Second
+}
+
 // Ended is Cancelled, but also for a former name whose rows go on under the plain one.
 func (r Rounds) Ended(round int) bool {
 	stop, stopped := r.Stop(round)
