@@ -1,7 +1,7 @@
 // fallback.mjs : many small groups of poor accounts make random payments of every kind. All are revoked, and the holder returns.
 // With no rival, expiry or hole, every committed payment must become final, and every failed one must settle.
 import crypto from 'node:crypto';
-import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, exitOf } from '../lib/cluster.mjs';
+import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, call, exitOf } from '../lib/cluster.mjs';
 import { revoke, send, becomes, receipt, openEscrow, deposit, now, told } from '../lib/revoke.mjs';
 // GAP=1 also funds each group from behind a nonce that expires, and is signed again later. FAULTS=1 adds restarts and a second reset.
 // KNOWN=0 leaves out conversions and stops that can't pay their fee. BEFORE and AFTER are rules to enact on either side of the reset.
@@ -28,9 +28,10 @@ repro(async () => {
     if (r.status === 'committed') { k.has -= amount + +(r.fee ?? 0); if (p.body.to === to.address) { to.has = (to.has ?? 0) + amount; to.open = true; } }
     g.steps.push({ what: `${what} ${k.name}>${amount ? to.name : ''} ${amount}`, p, was: r.status });
   }
-  await revoke(c, [old], joiners, () => Promise.all(groups.map(async g => { if (env.GAP) await send(old, sign(c.chain, g.funder, friend, 1, { life: 5 }), 'committed'); for (let i = 0; i < 14; i++) await step(g); })));
+  await revoke(c, [old], joiners, () => Promise.all(groups.map(async g => { if (env.GAP) await send(old, sign(c.chain, g.funder, friend, 1, { life: 5 }), 'committed'); for (let i = 0; i < +(env.STEPS ?? 14); i++) await step(g); })));
   if (env.AFTER) { say(await c.enact(...env.AFTER.split(' '))); await sleep(2000); }
   c.start(old);
+  if (env.RESEND) { await sleep(1500); for (const s of groups.flatMap(g => g.steps).filter(s => s.p && R() < .5)) await call(pick(joiners).api + '/v1/payments', { body: s.p.body }); }
   if (env.FAULTS) {
     await c.faults({ hold_proofs: true }); await c.register([[node, 101]]);
     for (const n of joiners) { await sleep(R() * 3000); await c.stop(n); c.start(n); }
