@@ -1,6 +1,6 @@
 # Another host's certificate, or one with an expired issuer, is loaded over a good one
 
-**Found by** a tester, a model, which saw the first case once and read the second in the code.
+**Found by** a tester, a model, which saw the first case once and read the second in the code. Another showed the second on real processes.
 
 **How it showed.** After a copy of the wrong pair, every client failed its handshake.
 
