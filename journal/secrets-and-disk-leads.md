@@ -15,6 +15,7 @@ Models that read the code and the manual left these. Those that were bugs have t
 
 | Lead | Answer |
 |---|---|
+| An archive whose block log was emptied gives 404 for a final deposit. | It did in three of four runs. In the one that we read, `Kestrel-Covers` began after that block, as it should. Each time the archive had filled its gap within 13 s. |
 | `SSL_CERT_FILE` is read once. | Go does so. A renewal under one authority needs no restart, and the manual now gives the steps for a new authority. |
 | A key in `keys/` that others can read stops a member's start. | The message names the file. An unused key may yet become the anchor's. |
 | `admit --max-stake 0` is refused. | A token for a stake of 1 lets a key leave, and so does `remove`. |
