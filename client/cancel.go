@@ -98,7 +98,7 @@ func beginVoids(b *book.Book, entries []*book.Entry) (orders []identity, err err
 	}
 	for _, id := range orders {
 		for i, e := range id {
-			if e.IsCancelledByNonce() {
+			if e.IsGivenUpByNonce() {
 				e = e.Reopened(e.Attempt)
 			}
 			if id[i] = e.ToBeCancelled(); e.HasTerms() && (e.Number != 0 || id.leading().State != Paid) {

@@ -214,7 +214,7 @@ func (r *payrun) settle(b *book.Book, rows []*row) {
 		} else if e := b.Latest(row.entry); e.Attempt == row.entry.Attempt || e.State == Paid {
 			row.entry, ours[i] = e, true
 		}
-		row.entry = b.Settled(row.entry, *r.seen)
+		row.entry = b.SettledRow(row.entry, *r.seen)
 	})
 	for i, row := range rows {
 		if ours[i] && (row.entry.State == Paid || b.Order(row.entry.Key) != nil) { // another sheet's run may have withdrawn it

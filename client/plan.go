@@ -119,7 +119,7 @@ func (p *Preview) findRows(b *book.Book) {
 // twins returns the entries of so many equal rows.
 func (p *Preview) twins(b *book.Book, t book.Terms, rows int) (found []*book.Entry) {
 	for twin := 0; ; twin++ {
-		e := b.Settled(b.Latest(book.NewRow(p.payroll.Name, book.Seconds(p.payroll.Placed), t, twin)), p.seen)
+		e := b.SettledRow(b.Latest(book.NewRow(p.payroll.Name, book.Seconds(p.payroll.Placed), t, twin)), p.seen)
 		if e = b.Across(e, p.payroll.formers, p.seen); twin >= rows && e.Number == 0 && e.Payment == nil {
 			break
 		}
@@ -135,8 +135,9 @@ func (p *Preview) twins(b *book.Book, t book.Terms, rows int) (found []*book.Ent
 	return found[:rows]
 }
 
+// standing puts cancelled rows last, since those are the ones that a payer takes out of a sheet.
 func standing(s State) int {
-	return slices.Index([]State{Paid, Sent, Signed, Cancelling, Lapsed, Cancelled, Dropped, Recorded}, s)
+	return slices.Index([]State{Paid, Sent, Signed, Lapsed, Dropped, Recorded, Cancelling, Cancelled}, s)
 }
 
 // findMissing lists what the payroll has paid, or may yet, for rows that it no longer has.

@@ -265,7 +265,8 @@ func (e *Entry) mayHavePaidBefore(waived uint64) bool {
 // mayYetPay counts a row that was dropped or cancelled, since any device can try it again.
 func (e *Entry) mayYetPay() bool { return !e.State.Closed() || (e.Payroll != "" && e.State != Paid) }
 
-// IsCancelledByNonce reports whether a single order's cancel may be known only to this book, since no void of its own has ended it.
-func (e *Entry) IsCancelledByNonce() bool {
-	return e.State == Cancelled && e.Payroll == "" && e.Since == 0 && e.Placed == 0
+// IsGivenUpByNonce reports whether a single order's cancel or overdraft may be known only to this book, since nothing with its own key has ended it.
+func (e *Entry) IsGivenUpByNonce() bool {
+	overdrew := e.State == Dropped && e.Payment != nil && e.Payment.Kind() == chain.KindNonce
+	return (e.State == Cancelled || overdrew) && e.Payroll == "" && e.Since == 0 && e.Placed == 0
 }

@@ -111,7 +111,7 @@ func (b *Book) learnFormer(user *chain.Payment, receipt *chain.Receipt) {
 	owned := false
 	for _, key := range slices.Collect(maps.Keys(b.byFormer[user.Nonce])) {
 		e := b.orders[key]
-		if Same(e.Former, user) {
+		if needsVoid := e.State == Cancelling && !e.FormerCancel; Same(e.Former, user) && (receipt.Status.Paid() || !needsVoid) {
 			owned = true
 			b.Put(e.with(map[bool]State{true: Paid, false: Dropped}[receipt.Status.Paid()], user, new(*receipt)))
 		} else {
@@ -201,6 +201,15 @@ func (b *Book) Settled(e *Entry, s Sight) *Entry {
 	}
 	closed.Unproven = closed.State == Paid && b.paidOn[r.OrderRecord] == Terms{} && (e.Unproven || e.Payment == nil || e.Payment.OrderKey() != r.Key)
 	return closed.with(closed.State, p, receipt)
+}
+
+// SettledRow is Settled, but leaves open the cancel of a single row. Another device may have undone any stop or void that a sight shows.
+func (b *Book) SettledRow(e *Entry, s Sight) *Entry {
+	settled := b.Settled(e, s)
+	if e.State == Cancelling && !e.FormerCancel && settled.State == Cancelled && b.Payrolls[e.Payroll].Stop == nil {
+		return e
+	}
+	return settled
 }
 
 // movedTo returns a row whose round has been stopped, though not cancelled.

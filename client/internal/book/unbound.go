@@ -21,7 +21,7 @@ func (b *Book) UnboundCancels(since uint64) (payments []chain.Payment) {
 		}
 		byPayroll[e.Payroll] = append(byPayroll[e.Payroll], e)
 	}
-	isOther := func(e *Entry) bool { return e.State != Cancelled || e.Since != 0 }
+	isOther := func(e *Entry) bool { return (e.State != Cancelled || e.Since != 0) && !e.IsGivenUpByNonce() }
 	for name, entries := range byPayroll {
 		if name != "" && len(entries) > mostRowVoids {
 			if began, _ := b.Began(name, 0); began == 0 && !slices.ContainsFunc(entries, isOther) {

@@ -70,10 +70,12 @@ export class Comparison {
     ruling: Ruling,
   ): Promise<Proven | boolean> {
     const old = await this.released.find(entry.key, search.signal);
-    if (old && isClosed(old) && old.outcome?.place) return old.outcome;
+    // An overdraft by nonce binds no other device, so a cancel goes on.
+    const decides = ({ status }: Proven) => status === "final" || entry.state !== "cancelling";
+    if (old && isClosed(old) && old.outcome?.place && decides(old.outcome)) return old.outcome;
     if (old?.payment && old.outcome?.status !== "dropped" && (nonces === undefined || old.payment.nonce < nonces)) {
       const user = await this.#user(search, old.payment.nonce);
-      if (samePayment(user.payment, old.payment)) return user;
+      if (samePayment(user.payment, old.payment) && decides(user)) return user;
     }
     const { suspects, unseen } = await this.#suspects(search, nonces);
     const keys = [...new Set([entry.key, ...spellings(ruling.key ?? entry.key)])];

@@ -29,6 +29,8 @@ export const Entry = v.object({
   compared: v.optional(v.boolean()),
   /** The book knows it only from a cancel, whose date nothing has borne out. */
   onlyCancelled: v.optional(v.boolean()),
+  /** Its payment by nonce overdrew, and a void has since ended it for other devices too. */
+  bound: v.optional(v.boolean()),
   /** It was refused before anything was signed, and counts as absent. A store can delete no text. */
   withdrawn: v.optional(v.boolean()),
 });

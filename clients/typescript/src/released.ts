@@ -76,9 +76,11 @@ export class Released {
       );
   }
 
-  async cancelled(signal: AbortSignal): Promise<Entry[]> {
+  async givenUp(signal: AbortSignal): Promise<Entry[]> {
     const orders = await this.orders(signal);
-    return [...orders, ...(orders.length ? await this.#allShelved(signal) : [])].filter(({ state }) => state === "cancelled");
+    return [...orders, ...(orders.length ? await this.#allShelved(signal) : [])].filter(
+      ({ state }) => state === "cancelled" || state === "dropped",
+    );
   }
 
   /** Returns what the book knew of the key's nonce payments. */

@@ -264,13 +264,14 @@ export class Wallet {
     );
   }
 
-  /** Puts a nonce wallet's cancels on the ledger, so that they bind other devices. A failure leaves them to the next call. */
+  /** Puts a nonce wallet's cancels and overdrafts on the ledger, so that they bind other devices. A failure leaves them to the next call. */
   async #bindFormerCancels(signal: AbortSignal): Promise<void> {
     if (this.#boundCancels) return;
     this.#boundCancels = true;
     try {
-      const cancelled = (await this.#desk.released.cancelled(signal)).filter(({ key }) => !isReleasedKey(key));
-      for (const entry of cancelled)
+      const [old, listed] = await Promise.all([this.#desk.released.givenUp(signal), this.#desk.released.orders(signal)]);
+      const since = listed.every(isClosed) ? [] : (await this.orders({ signal })).filter(isUnboundOverdraft);
+      for (const entry of [...old, ...since].filter(({ key }) => !isReleasedKey(key)))
         await this.#cancel(respelled(entry, entry.key), { goal: "cancel", want: "final", ifHeld: "pay", signal });
     } catch {
       this.#boundCancels = false;
@@ -313,6 +314,7 @@ export class Wallet {
 
   async #cancel(asked: Entry, task: Task): Promise<Entry> {
     let entry = await this.#enter({ ...asked, onlyCancelled: true }, task.signal);
+    if (isUnboundOverdraft(entry)) return this.#bindOverdraft(entry, task);
     // Only a released book knows of a cancel by nonce. An order that this book has closed stays as it is.
     if (entry.state === "cancelled")
       entry = await this.#desk.book.change(
@@ -323,6 +325,14 @@ export class Wallet {
     // A void from no account would wait, and cost a fee once there is one.
     if (entry.state === "recorded") await this.#glance(task.signal);
     return this.#run(entry, task);
+  }
+
+  /** The ledger has no record of such an order. It stays dropped in this book, once a void has ended it. */
+  async #bindOverdraft(dropped: Entry, task: Task): Promise<Entry> {
+    const [{ book }, { signal }] = [this.#desk, task];
+    const reopened = await book.enter({ ...respelled(dropped, dropped.key), state: "cancelling" }, signal, isUnboundOverdraft);
+    const ended = await this.#run(reopened, task);
+    return ended.state === "cancelled" ? book.enter({ ...dropped, bound: true }, signal, () => true) : ended;
   }
 
   /** Refuses a slip in a key that a wallet made, unless the book or the ledger has such an order. */
@@ -429,6 +439,9 @@ function failureOf({ key, state, payment }: Entry, error: unknown): unknown {
   const mayPay = payment && state !== "signed" && state !== "held" && state !== "lapsed";
   return mayPay ? new Unsettled(payment, error, key) : error;
 }
+
+const isUnboundOverdraft = ({ key, state, payment, bound }: Entry): boolean =>
+  state === "dropped" && !!payment && !namesOrder(payment) && !bound && !isReleasedKey(key);
 
 const recordOf = (order: Order & { key: string }): Entry => ({
   key: order.key,

@@ -252,6 +252,24 @@ export const converting: Stories = {
     await s.paid("9,0,2,0,0,3");
   },
 
+  async "an order that overdrew by nonce is ended for every device, by its cancel or the next payment"(s) {
+    const amounts = [500_001, 500_002, 500_003, 500_004, 500_005];
+    const payments = amounts.map((n, nonce) => byNonce(nonce, order(n)));
+    await s.enter(...payments);
+    const outcomes = await Promise.all(payments.map((payment) => s.client().settle(payment, "final")));
+    const left = (n: number, i: number) =>
+      i < 2 ? entry(n, "dropped", payments[i], { outcome: outcomes[i] }) : entry(n, "sent", payments[i]);
+    release(s, { orders: amounts.map(left) });
+    const isEnded = (n: number) => fails(s.open().pay(order(n), "final"), /^Cancelled/);
+    for (const n of [500_001, 500_003]) await s.wallet.cancel(`k${n}`).then(() => isEnded(n));
+    await s.wallet.resume("final");
+    await s.wallet.cancel("k500004").then(() => isEnded(500_004));
+    for (const n of [1, 2]) await s.open(s.texts).pay(order(n), "final");
+    for (const n of [500_002, 500_005]) await isEnded(n);
+    same((await s.wallet.pay(order(500_002), "final")).status, "dropped");
+    await s.paid("0,0,0,0,1,0,0,2");
+  },
+
   async "a store that can't list the older cancels pays nothing new until it can"(s) {
     await s.enter(byNonce(0, order(9)));
     release(s, { orders: [entry(1, "dropped")], shelved: 1n });
