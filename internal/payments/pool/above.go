@@ -10,15 +10,38 @@ import (
 func (p *Pool) NoteLeft(upstream chain.Key) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	holder := &holders{key: upstream}
+	holder, longer := &holders{key: upstream, given: true}, map[*holders]*holders{}
 	for _, s := range p.all {
 		for e := range s.waiting.between(0, noNonce) {
-			e.holders = e.holders.with(holder)
+			if longer[e.holders] == nil { // entries that shared a list go on sharing it
+				longer[e.holders] = e.holders.with(holder)
+			}
+			e.holders = longer[e.holders]
 			if e.beneath != nil {
-				p.noteMisled(e, upstream)
+				p.oweNotice(e, upstream)
 			}
 		}
 	}
+}
+
+// Holders returns the peers that may have a payment which is here, or a rival of one.
+func (p *Pool) Holders() map[chain.Key]bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	keys, seen := map[chain.Key]bool{}, map[*holders]bool{}
+	for _, s := range p.all {
+		for e := range s.waiting.between(0, noNonce) {
+			for h := e.holders; h != nil && !seen[h]; h = h.rest {
+				keys[h.key], seen[h] = true, true
+			}
+			if e.notice != nil {
+				for _, key := range e.notice.misled {
+					keys[key] = true
+				}
+			}
+		}
+	}
+	return keys
 }
 
 // Corrections has a key for each peer that is owed a notice. It gives each at most so many payments, of those

@@ -20,7 +20,7 @@ const (
 	mostReplaced = 1024
 	// mostRivals is how many payments it holds for one nonce.
 	mostRivals = 8
-	// mostHolders is how many peers are remembered to have a payment, or a rival of it.
+	// mostHolders is how many peers are remembered to have sent a payment, or a rival of it. Anyone can be many of those.
 	mostHolders = 16
 )
 
@@ -30,6 +30,8 @@ type holders struct {
 	rest *holders
 	// below says that it is a follower which passed the payment up, and is told only of a void.
 	below bool
+	// given says that it had the payment from this node. No such holder is forgotten, since only this node can tell it of a newer rival.
+	given bool
 }
 
 func (h *holders) with(added *holders) *holders {
@@ -42,11 +44,11 @@ func (h *holders) with(added *holders) *holders {
 			continue
 		}
 		count++
-		if each.key == added.key || count == mostHolders {
+		if (each.key == added.key && (each.given || !added.given)) || (count == mostHolders && !added.given) {
 			return h
 		}
 	}
-	return &holders{added.key, h, added.below}
+	return &holders{added.key, h, added.below, added.given}
 }
 
 // A notice has a payment sent to those that may have a rival of it.
@@ -148,20 +150,29 @@ func (p *Pool) dropBeneath(top *entry, unwanted func(*entry) bool) {
 
 // succeed has an entry sent to all that may still take another for the one on top.
 func (p *Pool) succeed(e, former *entry) {
-	for h := former.holders; h != nil; h = h.rest {
-		if !h.below {
-			p.noteMisled(e, h.key)
-		}
-	}
 	if former.notice != nil {
 		for _, key := range former.notice.misled {
-			p.noteMisled(e, key)
+			p.oweNotice(e, key)
+		}
+	}
+	for h := former.holders; h != nil; h = h.rest {
+		if h.given {
+			p.oweNotice(e, h.key)
+		} else if !h.below {
+			p.noteMisled(e, h.key)
 		}
 	}
 }
 
+// noteMisled is for a peer that has sent a rival.
 func (p *Pool) noteMisled(e *entry, peer chain.Key) {
-	if e.notice == nil || (!slices.Contains(e.notice.misled, peer) && len(e.notice.misled) < mostHolders) {
+	if e.notice == nil || len(e.notice.misled) < mostHolders {
+		p.oweNotice(e, peer)
+	}
+}
+
+func (p *Pool) oweNotice(e *entry, peer chain.Key) {
+	if e.notice == nil || !slices.Contains(e.notice.misled, peer) {
 		p.announce(e)
 		e.notice.misled = append(e.notice.misled, peer)
 	}

@@ -72,7 +72,7 @@ func (rs *routes) to(now chain.Time, owner chain.Key, laps int8) *route {
 	name := routeName{owner, laps}
 	r := rs.byName[name]
 	if r == nil {
-		r = &route{routeName: name, holder: &holders{key: owner}, ableAt: now}
+		r = &route{routeName: name, holder: &holders{key: owner, given: true}, ableAt: now}
 		rs.all, rs.byName[name] = append(rs.all, r), r
 	}
 	return r

@@ -7,9 +7,6 @@ import (
 	"harbor.example/kestrel/internal/payments/pool"
 )
 
-// mostFormer is how many former upstreams a node remembers the addresses of.
-const mostFormer = 32
-
 // former are the nodes that this one gave payments to, and gives them no more. They go on offering those, so they
 // are owed each newer rival until its nonce is used. The node links to them only for that long.
 type former struct {
@@ -29,7 +26,11 @@ func hasKey(key chain.Key) func(chain.Validator) bool {
 
 func (f *former) add(u *upstream) {
 	f.upstreams = append(slices.DeleteFunc(f.upstreams, hasKey(u.Key)), chain.Validator{Key: u.Key, Address: u.Address})
-	f.upstreams, f.unnoted, f.mark = f.upstreams[max(len(f.upstreams)-mostFormer, 0):], append(f.unnoted, u.Key), 0
+	f.unnoted, f.mark = append(f.unnoted, u.Key), 0
+}
+
+func (f *former) keepOnly(holders map[chain.Key]bool) {
+	f.upstreams = slices.DeleteFunc(f.upstreams, func(v chain.Validator) bool { return !holders[v.Key] && !slices.Contains(f.unnoted, v.Key) })
 }
 
 func (f *former) linked(key chain.Key) {
@@ -56,9 +57,16 @@ func (t *Tree) correctFormer() {
 		for _, key := range left {
 			t.cfg.Pool.NoteLeft(key)
 		}
+		var holders map[chain.Key]bool
+		if len(left) > 0 {
+			holders = t.cfg.Pool.Holders()
+		}
 		owed := t.cfg.Pool.Corrections(after, postsHeld)
 		return func() {
 			f.looking = false
+			if holders != nil {
+				f.keepOnly(holders)
+			}
 			t.sendCorrections(owed)
 		}
 	})
