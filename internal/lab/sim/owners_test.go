@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -96,7 +97,7 @@ func TestABacklogAtEveryNodeDoesNotSwampItsOwner(t *testing.T) {
 	t.Parallel()
 	const limit, length = 2000, 12_000
 	shape := func(p *plan) { loaded(7, limit)(p); p.unevenStake, p.spares = false, 4 }
-	once(t, 0, shape, func(w *world) {
+	script := func(w *world) {
 		w.commitBlocks(2)
 		each(w.nodes[5:7], (*node).kill)
 		owner, crowd := w.nodes[0], w.gatherCrowd()
@@ -109,5 +110,14 @@ func TestABacklogAtEveryNodeDoesNotSwampItsOwner(t *testing.T) {
 		w.runFor(20 * time.Second)
 		p99 := crowd.wait(0.99, began, began.Add(10*time.Second))
 		w.expect(p99 <= commitLimit/2, "the others' p99 is %s", describeWait(p99))
-	})
+	}
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if seed > 1 {
+				needsFaultsTag(t)
+			}
+			once(t, seed, shape, script)
+		})
+	}
 }

@@ -152,6 +152,14 @@ func (p *Pool) FirstOffers(after uint64, way Way, most int) (payments []chain.Pa
 func (p *Pool) offersWithin(distance, after uint64, way Way, most int) (payments []chain.Payment, mark uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	chosen := p.offeredWithin(distance, after, way)
+	for _, e := range chosen[:min(len(chosen), most)] {
+		payments = append(payments, e.Payment)
+	}
+	return payments, p.counts.NewestOffer
+}
+
+func (p *Pool) offeredWithin(distance, after uint64, way Way) []*entry {
 	offered := p.handovers.offered
 	first, _ := slices.BinarySearchFunc(offered, after+1, func(e offer, mark uint64) int { return cmp.Compare(e.mark, mark) })
 	var chosen []*entry
@@ -160,10 +168,7 @@ func (p *Pool) offersWithin(distance, after uint64, way Way, most int) (payments
 			chosen = append(chosen, o.entry)
 		}
 	}
-	for _, e := range byDistance(chosen)[:min(len(chosen), most)] {
-		payments = append(payments, e.Payment)
-	}
-	return payments, p.counts.NewestOffer
+	return byDistance(chosen)
 }
 
 func (p *Pool) isOffered(e *entry, way Way) bool {
@@ -247,6 +252,7 @@ func (p *Pool) moveOn(e *entry) {
 	case e.stop >= 0 && p.isBehindRation(e):
 		e.parked, e.sender.parked = true, true
 	default:
+		p.counts.MovedOn++
 		p.handovers.outbox.add(e, max(e.stop+1, 0))
 	}
 }

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"math"
 	"slices"
 
 	"harbor.example/kestrel/chain"
@@ -51,11 +52,36 @@ func (p *Pool) KeepPace() {
 	p.handovers.outbox.sent = 0
 }
 
-// sendOutbox may send a quarter of a batch more than the last block paid. Each beat leaves half of that for what comes later.
+// pace allows a quarter of a batch more than the last block paid. Each beat sends only until half of that is left for what comes later.
+func (o *outbox) pace(batch int) (growth, until int) {
+	growth = max(batch/4, leastHanded)
+	return growth, (o.sent + growth + o.paid + 1) / 2
+}
+
+// Feed is Offers for a follower's feed, at the pace of hand-overs. The rest leave by the outbox, but no cancel or newer rival waits.
+func (p *Pool) Feed(after uint64, batch int) (payments []chain.Payment, mark uint64) {
+	p.handovers.turn.Lock()
+	defer p.handovers.turn.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	o := &p.handovers.outbox
+	_, until := o.pace(batch)
+	for _, e := range p.offeredWithin(math.MaxUint64, after, ToFeed) {
+		switch {
+		case p.isOffered(e, ToReserve):
+			payments = append(payments, e.Payment)
+		case o.sent < until:
+			payments, o.sent = append(payments, e.Payment), o.sent+1
+		case e.stop == unhanded && !e.queued():
+			o.add(e, 0)
+		}
+	}
+	return payments, p.counts.NewestOffer
+}
+
 func (p *Pool) sendOutbox(now chain.Time, owners Owners) {
 	o := &p.handovers.outbox
-	growth := max(owners.Batch()/4, leastHanded)
-	until := (o.sent + growth + o.paid + 1) / 2
+	growth, until := o.pace(owners.Batch())
 	if len(o.entries) <= until-o.sent {
 		p.send(now, o.entries, until, owners)
 		o.entries = slices.DeleteFunc(o.entries, func(e *entry) bool { return e.gone || !e.queued() })

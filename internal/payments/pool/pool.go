@@ -133,6 +133,8 @@ type Stats struct {
 	// GivenUp counts clients' payments that were let go for lack of room, HandedAgain those that went to a further owner,
 	// and Recalled those that had to be cut into a second run.
 	GivenUp, HandedAgain, Recalled uint64
+	// MovedOn counts those that became due at another stop.
+	MovedOn uint64
 }
 
 // Stats returns the counts as of the last change.

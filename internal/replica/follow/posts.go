@@ -124,7 +124,7 @@ func (t *Tree) lagAbove() time.Duration {
 	return slices.MinFunc(t.upstreams.list, func(a, b *upstream) int { return cmp.Compare(a.place.Lag, b.place.Lag) }).place.Lag
 }
 
-// passPostsUp sends the feed all that is new. The pool then treats the upstreams as it does a
+// passPostsUp sends the feed what is new. The pool then treats the upstreams as it does a
 // sender's owners: at the pace of blocks it hands on what is overdue, and repeats what cancels.
 func (t *Tree) passPostsUp() {
 	p, stats := &t.posts, t.cfg.Pool.Stats()
@@ -156,7 +156,7 @@ func (t *Tree) passPostsUp() {
 				t.sendWinners(key, up.winners)
 				t.sendPosts(key, up.posts[key])
 			}
-			if up.overdue > 0 {
+			if up.handed > 0 && t.cfg.Pool.Stats().MovedOn > stats.MovedOn { // those that only waited for the pace are no fault of the feed's
 				t.FeedFailed()
 			}
 			if censored && t.lagAbove() == 0 {
@@ -186,7 +186,7 @@ type uplinks struct {
 	// winners are the posts that go to every upstream as notices too.
 	winners  []byte
 	maxBatch int
-	overdue  int
+	handed   int
 	// failed are those that every upstream has had. The pool offers them anew, and then waits twice as long.
 	failed []chain.Payment
 }
@@ -197,7 +197,7 @@ func (up *uplinks) offer(from *pool.Pool, after uint64) (mark uint64) {
 	for i := range up.failed {
 		failed[up.failed[i].Signature] = true
 	}
-	all, mark := from.Offers(after, pool.ToFeed, math.MaxInt)
+	all, mark := from.Feed(after, up.maxBatch)
 	urgent, _ := from.Offers(after, pool.ToReserve, math.MaxInt)
 	for i := range urgent {
 		if !failed[urgent[i].Signature] && from.HasWon(&urgent[i]) {
@@ -224,7 +224,7 @@ func (up *uplinks) Hand(payment *chain.Payment, _ chain.Key, rank int) (pool.Own
 		return pool.Owner{}, false
 	}
 	key := up.keys[rank]
-	up.posts[key], up.overdue = payment.Append(up.posts[key]), up.overdue+1
+	up.posts[key], up.handed = payment.Append(up.posts[key]), up.handed+1
 	return pool.Owner{Key: key, Rank: rank}, true
 }
 
