@@ -47,6 +47,9 @@ const FewPayments = 15
 // OffersMany reports that the message offers more than FewPayments.
 func (m *Message) OffersMany() bool { return len(m.Payments) > FewPayments*chain.PaymentSize }
 
+// HandsMany reports that it hands more than FewPayments to their owner.
+func (m *Message) HandsMany() bool { return !m.Notice && len(m.Handed) > FewPayments*chain.PaymentSize }
+
 // Life is how long the message is worth sending, or 0 for ever. An offer is for a turn that is just ahead, and the
 // next turn is offered the same again. So on a slow link offers would pile up, and crowd out the blocks that drain them.
 func (m *Message) Life() time.Duration {

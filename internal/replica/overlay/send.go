@@ -21,12 +21,16 @@ const (
 
 // Send returns the hops that take a message to a validator that is Indirect.
 func (o *Overlay) Send(now chain.Time, to chain.Key, m *wire.Message) (hops []Hop) {
-	if len(m.Payments) == 0 {
+	piece := *m
+	payments := &piece.Payments
+	if len(m.Handed) > 0 {
+		payments = &piece.Handed
+	}
+	if len(*payments) == 0 {
 		return o.seal(now, o.find(to), m)
 	}
-	for payments := range slices.Chunk(m.Payments, paymentsAnEnvelope*chain.PaymentSize) {
-		piece := *m
-		piece.Payments = payments
+	for some := range slices.Chunk(*payments, paymentsAnEnvelope*chain.PaymentSize) {
+		*payments = some
 		hops = append(hops, o.seal(now, o.find(to), &piece)...)
 	}
 	return hops
@@ -58,7 +62,7 @@ func (o *Overlay) seal(now chain.Time, to *validator, m *wire.Message) []Hop {
 		return nil
 	}
 	// Payments end no stall, and the bytes of many may be its cause, so those are never widened.
-	bulky := m.OffersMany()
+	bulky := m.OffersMany() || m.HandsMany()
 	e := &wire.Envelope{From: o.self, Boot: o.cfg.Boot, Wide: o.alarm > 1 && !bulky}
 	var toward []*validator
 	for _, v := range o.unlinked {

@@ -37,11 +37,12 @@ func (o *Owner) newHands(spreads bool) *hands {
 	return h
 }
 
+// healthOf does not go by this node's links, or nodes would split a sender's nonces among owners, and none could spread them.
 func (o *Owner) healthOf(set *chain.Set, owner chain.Key, selfSpreads bool) pool.Health {
 	switch p := o.Peers.Get(owner); {
 	case o.Peers.Silent(set, owner), o.Peers.Excused(set, owner):
 		return pool.Lost
-	case owner == o.Self && selfSpreads, o.Peers.Serves(p) && p.Status.Spreads:
+	case owner == o.Self && selfSpreads, o.Peers.Live(p) && p.Status.Spreads:
 		return pool.Able
 	}
 	return pool.Unable
