@@ -32,6 +32,6 @@ That fix left a case, with only a warning in the manual. An upstream that the fo
 
 The second and third rules lost because nodes that did not know the order corrected each other in circles. With notices, the knowledge flows one way, from the only node that has it.
 
-**Limits.** As with a validator's notices, the follower must reach the holder before the gap closes. It remembers 32 former upstreams, and 16 for one payment. An upstream of an earlier build that is itself a follower ignores all this.
+**Limits.** As with a validator's notices, the follower must reach the holder before the gap closes. It [then remembered](follower-forgets-former-upstreams.md) 32 former upstreams, and 16 for one payment. An upstream of an earlier build that is itself a follower ignores all this.
 
 **Test.** `TestANewerRivalBeatsTheCopyAtAnUpstreamThatWasLeft`.

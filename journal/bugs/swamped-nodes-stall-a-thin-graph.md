@@ -36,4 +36,4 @@ Anyone can say that it is swamped. So an owner gets a respite only while payment
 
 **Test.** `TestABurstAndAFloodDoNotStallAThinGraph` runs all 12 variations. It was an expected failure, and all pass now, with at most 6.6 s between blocks. `respite_test.go`, `TestASwampedRelayIsSparedOnlyLargeOffers` and `TestARestingOwnerLosesNoPaymentAndHoldsUpNoOther` cover the parts.
 
-**Still open.** A tester, a model, then showed on real processes that [a ring of seven does not drain a burst from 64 wallets](../../internal/lab/openbug/testdata/repairs/few-links-never-drain-a-burst/README.md), though blocks keep coming. `babb51e` collapsed too, but less, in one run. We have not checked whether this fix adds to that.
+**Later.** A tester, a model, then showed on real processes that [a ring of seven does not drain a burst from 64 wallets](../../internal/lab/openbug/testdata/repairs/few-links-never-drain-a-burst/README.md), though blocks keep coming. `babb51e` collapsed too, but less, in one run. [That had another cause](ring-splits-senders-among-owners.md).
