@@ -37,8 +37,4 @@ The first sweep of disk sizes failed at its small end. The ledger's files were a
 
 A base that is deleted or mostly unreadable can be mended only with room for a whole file. Without that, the node warns and keeps what it has. A restart then goes by the copy, or fetches.
 
-These come from a tester's reading, and were not run:
-
-- A node that stays stalled while its peers take payments keeps finding reasons to write, up to once a second.
-- Shedding does not ask for the room that a mend lacks.
-- Shedding ignores a joiner's pin, so a slow joiner may never finish if all its peers are short of room.
+[The testers' leads](leads-disks.md) have their own page.

@@ -41,6 +41,7 @@ var (
 
 // Config is all that a Source may touch.
 type Config struct {
+	// Archive may be nil if only bodies are asked for.
 	Archive *archive.Archive
 	Anchor  *remote.Client
 	// Call and Post run a function on the node's loop. Only Call waits for it.

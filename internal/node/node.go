@@ -16,6 +16,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/backfill"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/base/logqueue"
@@ -55,6 +56,7 @@ type node struct {
 	pool     *pool.Pool
 	history  *history.History
 	keeper   *archive.Keeper
+	backfill *backfill.Source
 	env      *env
 	loop     *loop
 	overview func(context.Context) (httpapi.Overview, error)
@@ -153,7 +155,7 @@ func (n *node) start(ctx context.Context) error {
 	if err := n.home.RememberGenesis(); err != nil {
 		return err
 	}
-	n.tasks.Go(func() error { return n.stopOnDamage(ctx) })
+	n.tasks.Go(func() error { return n.mendBatches(ctx) })
 	n.tasks.Go(func() error { return n.watchDisk(ctx) })
 	connections := n.home.Config.Limits.APIConnections
 	door := &opened{stepped: n.loop.lastPass, renew: n.loop.pass}

@@ -133,11 +133,11 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 		contact: httpapi.NewContact(), mesh: links, anchor: anchor.anchor, history: n.history, pool: n.pool, store: n.store,
 		clock: n.clock, host: n.host, woken: make(chan struct{}, 1),
 	}
+	fromPeers := backfill.Config{Anchor: anchor.anchor, Call: n.loop.call, Post: func(f func(*replica.Replica)) { n.loop.post(func() { f(n.loop.replica) }) }}
+	n.backfill = backfill.New(fromPeers)
 	if n.keeper != nil {
-		n.keeper.Others = append(n.keeper.Others, backfill.New(backfill.Config{
-			Archive: n.keeper.Archive, Anchor: anchor.anchor, Call: n.loop.call,
-			Post: func(f func(*replica.Replica)) { n.loop.post(func() { f(n.loop.replica) }) },
-		}))
+		fromPeers.Archive = n.keeper.Archive
+		n.keeper.Others = append(n.keeper.Others, backfill.New(fromPeers))
 	}
 	n.env = &env{Mesh: links, ctx: ctx, chainID: n.chainID, key: n.home.Key, loop: n.loop, peers: config.Peers, lanes: newLanes(),
 		anchor: anchor.anchor}

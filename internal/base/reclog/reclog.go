@@ -210,6 +210,22 @@ func (l *Log) writeInPlace(ref Ref, parts [][]byte) error {
 	return nil
 }
 
+// Rewrite durably puts back a record that was damaged. The parts must be those that were appended.
+func (l *Log) Rewrite(ref Ref, parts ...[]byte) error {
+	return l.write(func() error {
+		err := l.withSegment(ref, func(s *segment) error {
+			if _, err := s.file.WriteAt(append(s.appendFrame(nil, ref, parts...), slices.Concat(parts...)...), ref.Offset); err != nil {
+				return err
+			}
+			return s.file.Sync()
+		})
+		if errors.Is(err, ErrDropped) {
+			return nil
+		}
+		return err
+	})
+}
+
 // EndSegment has the next record begin a new segment if the last has leastBytes, so that it can be dropped sooner.
 func (l *Log) EndSegment(leastBytes int64) {
 	l.writing.Lock()

@@ -159,7 +159,7 @@ func (o *Overview) judgeNode(v verdict) {
 	v.warn(o.Disk.Shedding || o.Disk.Paused || o.Disk.Full, "disk_low",
 		"The disk has only %d MB free. The node deletes old history to make room, and takes no payments below %d MB.", o.Disk.Free/1e6, o.Disk.Needed/1e6)
 	v.warn(o.Disk.Damaged, "ledger_damaged",
-		"The ledger's files are damaged, and the node could not mend them yet. Free some space before you stop it, or it must fetch the ledger again.")
+		"The ledger's files are damaged, and the node could not mend them yet. Free some space before you stop it, or it must fetch the ledger again. If it could not load them, a restart reads them again.")
 	v.warn(o.Memory.low(), "memory_low",
 		"The ledger takes %d MB, and the node may use only %d MB. Give it more memory, since it opens no accounts once that runs short.", o.Memory.Ledger/1e6, o.Memory.Limit/1e6)
 	v.warnUnfit(o.IndexDamaged, true, "index_damaged", "The receipt index is damaged, so some reads fail. Stop the node, delete data/index, and start it.")

@@ -109,15 +109,22 @@ func (s *snapshotFile) rewriteManifest() error {
 	return errors.Join(s.file.Truncate(s.bodyBytes+int64(len(trailer))), s.file.Sync())
 }
 
-func (s *snapshotStore) readBack(written *snapshot, still *Still) error {
+func (s *snapshotStore) checkFiles(of *snapshot) error {
 	names, err := s.dir.List()
 	if err != nil {
 		return err
 	}
-	for _, f := range written.files {
+	for _, f := range of.files {
 		if err := f.check(names); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func (s *snapshotStore) readBack(written *snapshot, still *Still) error {
+	if err := s.checkFiles(written); err != nil {
+		return err
 	}
 	count, first := written.runs().Count(), s.readBackFrom.Load()
 	reader := comparer{snapshot: written, state: still.state}

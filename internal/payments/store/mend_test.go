@@ -3,6 +3,7 @@ package store
 import (
 	"maps"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -69,7 +70,7 @@ func TestAFetchedSnapshotTakesTheRoomOfADamagedOne(t *testing.T) {
 	base, tip := snapshotFiles(whole)[0], line[6]
 	size := must.Get(disk.SizeOf(whole, base))
 	disktest.Rewrite(t, whole, base, flip(int(size-1)))
-	for writes, err := 0, error(syscall.EIO); err != nil; writes++ {
+	for writes, failed := 0, true; failed; writes++ {
 		dir := whole.Clone()
 		b := must.Get(w.openBare(dir))
 		wantError(t, b.Restore(fetch(t, b, peer, tip.block()), Shortfall{Bytes: 3 * size}), ErrNoRoom)
@@ -77,9 +78,11 @@ func TestAFetchedSnapshotTakesTheRoomOfADamagedOne(t *testing.T) {
 			t.Fatal("the damaged base was deleted in vain")
 		}
 		dir.FailAfter(writes, syscall.EIO)
-		if err = b.Restore(fetch(t, b, peer, tip.block()), Shortfall{Bytes: size}); err != nil {
+		err := b.Restore(fetch(t, b, peer, tip.block()), Shortfall{Bytes: size})
+		if err != nil {
 			wantError(t, err, syscall.EIO)
 		}
+		failed = err != nil || b.Damaged()
 		if b = must.Get(w.openBare(dir.Crash(w.rng))); b.Bare() {
 			must.Pass(t, b.Restore(fetch(t, b, peer, tip.block()), Shortfall{}))
 		}
@@ -128,4 +131,38 @@ func TestAMendTakesTheSmallerWayIfAQuotaRefusesAWholeFile(t *testing.T) {
 	})
 	wantMessage(t, b.Snapshot(), "written again")
 	w.wantSoundStart(t, dir, line[6])
+}
+
+func TestSheddingKeepsTheCopyOfADamagedSnapshot(t *testing.T) {
+	w := orderWorld(t, 300, 3)
+	b, dir, line := w.aged(t, 6)
+	tip := w.snapshotChild(t, b, line[6])
+	disktest.Rewrite(t, dir, snapshotFiles(dir)[0], flip(0))
+	must.Pass(t, b.Prune(must.Get(b.Shed(Room{Lacking: 1 << 30})), nil))
+	if must.Get(w.openBare(dir.Clone())).Bare() {
+		t.Fatal("no start can load the ledger")
+	}
+	wantMessage(t, b.SaveSnapshot(b.StillFinal(), ForPeers, Room{Free: b.NextSnapshotBytes()}), "written again")
+	must.Get(b.Shed(Room{Lacking: 1 << 30}))
+	if w.wantSoundStart(t, dir, tip); b.copies.bytes() > 0 {
+		t.Error("the copies stay after the mend")
+	}
+}
+
+func TestAFetchedStateIsKeptIfItsSaveFailsOnceTheOldFilesAreGone(t *testing.T) {
+	w := orderWorld(t, 60, 3)
+	peer, dir, line := w.aged(t, 3)
+	dir = dir.Clone()
+	b, tip := w.open(t, dir), w.snapshotChild(t, peer, line[3])
+	dir.SetHook(func(op disk.Op, name string) error {
+		if op == disk.Write && strings.HasPrefix(name, "snapshot-") {
+			return syscall.EIO
+		}
+		return nil
+	})
+	must.Pass(t, b.Restore(fetch(t, b, peer, tip.block()), Shortfall{Bytes: 1}))
+	w.wantState(t, b.Final, tip)
+	dir.SetHook(nil)
+	wantMessage(t, b.Snapshot(), "written again")
+	w.wantSoundStart(t, dir, tip)
 }

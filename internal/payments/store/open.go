@@ -29,7 +29,7 @@ const (
 func Open(dir disk.Dir, g *chain.Genesis, accounts func() (io.ReadCloser, error), options ...Options) (*Store, error) {
 	b := &Store{chainID: g.ChainID(), rules: rules{first: g.LedgerRules()}}
 	b.opening = opening{genesis: g, open: accounts}
-	b.damage = make(chan error, 1)
+	b.damage = make(chan chain.Hash, 1)
 	b.changes.byBatch = map[chain.BatchRef]*ledger.Change{}
 	b.snapshots = &snapshotStore{dir: dir, chainID: b.chainID}
 	b.copies = &snapshotStore{dir: copyDir{dir}, chainID: b.chainID}

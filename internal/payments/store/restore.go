@@ -74,6 +74,7 @@ func (b *Store) Restore(d *Download, short Shortfall) error {
 		return err
 	}
 	var state *ledger.State
+	var unsaved error
 	save := func() error {
 		return b.snapshots.write(d.block, d.batch, d.runs, func(w io.Writer, m manifest) (err error) {
 			state, err = b.writeAndBuild(d, loader, w, m)
@@ -91,13 +92,21 @@ func (b *Store) Restore(d *Download, short Shortfall) error {
 		if err != nil {
 			return err
 		}
-		err = b.saveOverSettled(d, short, save)
+		err = b.saveOverSettled(d, short, func() error {
+			err := save()
+			if !isDamage(err) {
+				return err
+			}
+			state, unsaved = d.state, err
+			return unlessDamage(b.snapshots.clear()) // the old state has lost its batches, so the new one is mended from memory
+		})
 	}
 	if err != nil {
 		return err
 	}
 	b.install(d.block, d.batch, state)
 	b.unmended.Store(nil)
+	b.noteUnmended(unsaved)
 	b.dropSavedHead()
 	if err := b.checkRoot(b.own); err != nil {
 		return err

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
@@ -50,10 +51,30 @@ func (b *Store) keepOneSnapshot() error {
 	if seq := b.savedHead.Swap(0); seq != 0 {
 		b.removeHead(seq)
 	}
+	if !b.Damaged() {
+		b.noteUnmended(b.checkBeforeSparesGo())
+	}
 	if b.Damaged() {
 		return nil
 	}
 	return flawIfDamage(errors.Join(b.copies.clear(), b.snapshots.keepServed(1)))
+}
+
+// checkBeforeSparesGo reads all of the newest served snapshot, if a copy or another base could still stand in for it.
+func (b *Store) checkBeforeSparesGo() error {
+	served := slices.DeleteFunc(b.snapshots.list(), func(k *keptSnapshot) bool { return !k.served() })
+	if len(served) == 0 {
+		return nil
+	}
+	newest := served[len(served)-1]
+	if b.copies.bytes() == 0 && served[0].files[0] == newest.files[0] {
+		return nil
+	}
+	err := b.snapshots.checkFiles(newest.snapshot)
+	for i := uint64(0); i < newest.runs().Count() && err == nil; i++ {
+		_, err = newest.piece(i)
+	}
+	return err
 }
 
 // A Shortfall is the room that a fetched snapshot lacks, if Bytes is above 0. Below and Spared bound what may go, as they do for Prune.
@@ -81,7 +102,7 @@ func (b *Store) saveOverSettled(d *Download, short Shortfall, save func() error)
 		return flawIfDamage(noRoomIfFull(err))
 	}
 	if err := b.saveSettled(files[:count], short.Spared); err != nil {
-		return noRoomIfFull(err)
+		return flawIfDamage(noRoomIfFull(err))
 	}
 	if err := b.batches.dropAll(files[:count]); err != nil {
 		return err

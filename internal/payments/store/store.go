@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -57,7 +56,7 @@ type Store struct {
 	repairs []error
 	// unread is the last batch of the snapshots that the start could not load, or 0. A disk can give wrong bytes once, so they may be sound.
 	unread uint64
-	damage chan error
+	damage chan chain.Hash
 
 	batches   *batchStore
 	snapshots *snapshotStore
@@ -120,32 +119,19 @@ func (b *Store) HasBody(id chain.Hash) bool {
 // Batch reads a batch, or returns ErrNotFound.
 func (b *Store) Batch(id chain.Hash) (*chain.Batch, error) {
 	batch, err := b.batches.read(id)
-	return batch, b.noteDamage(err)
+	return batch, b.noteDamage(id, err)
 }
 
 // Entry reads one payment of a batch and its result, or returns ErrNotFound.
 func (b *Store) Entry(id chain.Hash, index int) (payment chain.Payment, result chain.Result, err error) {
 	payment, result, err = b.batches.entry(id, index)
-	return payment, result, b.noteDamage(err)
+	return payment, result, b.noteDamage(id, err)
 }
 
 // Entries reads a part of a batch's body, or returns ErrNotFound.
 func (b *Store) Entries(id chain.Hash, first, count int) ([]byte, error) {
 	body, err := b.batches.entries(id, first, count)
-	return body, b.noteDamage(err)
-}
-
-// Damage delivers the first damage that a reader of batches finds, whoever it was reading for.
-func (b *Store) Damage() <-chan error { return b.damage }
-
-func (b *Store) noteDamage(err error) error {
-	if errors.Is(err, reclog.ErrDamaged) {
-		select {
-		case b.damage <- err:
-		default:
-		}
-	}
-	return err
+	return body, b.noteDamage(id, err)
 }
 
 // Head returns an account in the head state, which is the one after batch at.

@@ -9,12 +9,14 @@ type budget struct {
 	// snapshot is kept for the node's next, and unanchored for the fallback, which writes those payments a second time.
 	snapshot, unanchored int64
 	// offered is a peer's snapshot. It may cost history, but never the batches and blocks that would do in its place.
-	offered   int64
+	offered int64
+	// mend is a whole snapshot, if damage could not be mended with less. It too may cost only history.
+	mend      int64
 	wasPaused bool
 }
 
 func (b budget) spare() int64      { return b.Free - b.snapshot }
-func (b budget) lacking() int64    { return max(b.snapshot, b.offered) + 2*b.Margin() - b.Free }
+func (b budget) lacking() int64    { return max(b.snapshot, b.offered, b.mend) + 2*b.Margin() - b.Free }
 func (b budget) untilFull() int64  { return b.spare() - b.Margin()/4 }
 func (b budget) takesBlocks() bool { return b.spare() > b.Margin()/8 }
 

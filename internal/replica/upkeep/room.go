@@ -55,6 +55,8 @@ type room struct {
 	// replaceable is the bytes of batches that a fetched snapshot may settle, and unfitAt when one last settled too few.
 	replaceable int64
 	unfitAt     chain.Time
+	// toMend is as budget.mend.
+	toMend int64
 }
 
 // SetDisk gives the latest measure of the disk.
@@ -67,7 +69,7 @@ func (m *Machine) Wrote(bytes int) { m.disk.Free = max(m.disk.Free-int64(bytes),
 func (m *Machine) Disk() DiskStatus { return m.status }
 
 func (m *Machine) budget() budget {
-	b := budget{Disk: m.disk, snapshot: m.cfg.Store.NextSnapshotBytes(), unanchored: int64(m.UnanchoredPayments()) * chain.EntrySize, wasPaused: m.status.Paused}
+	b := budget{Disk: m.disk, mend: m.toMend, snapshot: m.cfg.Store.NextSnapshotBytes(), unanchored: int64(m.UnanchoredPayments()) * chain.EntrySize, wasPaused: m.status.Paused}
 	if m.cfg.Chain.Final().Height < m.offeredUntil {
 		b.offered = m.offered
 	}
@@ -95,6 +97,18 @@ func (m *Machine) keepRoom(in Input) {
 	case !m.busy && m.saving == idle && !in.Installing && m.cfg.Clock.Every(&m.shedAt, shedEvery):
 		m.replaceable = m.cfg.Store.BytesBelow(m.mayPrune())
 		m.shedHarder(short)
+	}
+}
+
+// weighMend follows each write. History may be a start's last way to the ledger, so none goes unless that lets a mend fit.
+func (m *Machine) weighMend() {
+	m.toMend = 0
+	if !m.cfg.Store.Damaged() {
+		return
+	}
+	whole := m.cfg.Store.SnapshotBytes()
+	if lacking := whole - m.budget().room().Free; lacking >= 0 && lacking < m.cfg.Store.BytesBelow(min(m.cfg.Store.PruneLimit(0), m.mayPrune())) {
+		m.toMend = whole
 	}
 }
 

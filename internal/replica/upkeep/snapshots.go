@@ -167,6 +167,7 @@ func (m *Machine) save(job savingJob, what string, write func() error, done func
 			m.flawedAt = m.now()
 			m.cfg.Log.Warn("found damage in the ledger's files", "cause", flaw)
 		}
+		m.weighMend()
 		done()
 		m.saveNext()
 	})

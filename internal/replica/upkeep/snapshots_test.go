@@ -56,3 +56,23 @@ func TestAPeerCanHaveANewerSnapshotButNotOften(t *testing.T) {
 		}
 	}
 }
+
+func TestHistoryIsShedForAMendOnlyIfThatIsEnough(t *testing.T) {
+	const whole, free = 5 * snapshotBytes, 4 * snapshotBytes
+	for history, sheds := range map[int64]bool{snapshotBytes / 2: false, 2 * snapshotBytes: true} {
+		r := newRig(t)
+		r.m.cfg.Store, r.damaged, r.stored = largeBase{r, whole}, true, history
+		r.m.SetDisk(Disk{Free: free, Size: diskSize})
+		r.anchor(2, 0)
+		if got := r.m.Disk(); got.Shedding != sheds || got.Paused {
+			t.Errorf("with %d bytes of history it has %+v", history, got)
+		}
+	}
+}
+
+type largeBase struct {
+	*rig
+	bytes int64
+}
+
+func (l largeBase) SnapshotBytes() int64 { return l.bytes }
