@@ -37,6 +37,7 @@ These twelve decisions shaped Kestrel most.
 - [replacing-the-anchors-key](replacing-the-anchors-key.md): who signs a hand-over, and how old receipts stay provable.
 - [money-in-and-out](money-in-and-out.md): one sequence of movements, and why a claim proves a balance and not a receipt.
 - [signed-calls](signed-calls.md): showing a token to the anchor through a server that may be a thief's.
+- [overtaking](overtaking.md): how an urgent change of the ledger's rules passes a distant one.
 - [first-protocol](first-protocol.md): the version that a new chain starts on.
 - [restore-and-rules-leads](restore-and-rules-leads.md): three leads, of which two were bugs.
 - [votes-end-with-the-process](votes-end-with-the-process.md): why members keep no witness.

@@ -56,7 +56,7 @@ func (a *audit) checkAmendments() {
 	for _, batch := range a.Batches {
 		if state := a.stateAfter(batch.ID); batch.ChangesRules() && state != nil {
 			a.count("batches that change the rules")
-			if rules, date := a.log.LedgerRules(batch.ChangeNumber()); rules != state.Rules(&a.Genesis) || date != batch.Payments[0].Reference {
+			if !a.log.Enacts(batch.ChangeNumber(), state.Rules(&a.Genesis), batch.Payments[0].Reference) {
 				a.violate(Rules, "batch %v makes a change that the log has not enacted", batch.ID)
 			}
 		}
@@ -66,13 +66,7 @@ func (a *audit) checkAmendments() {
 			a.count("opening fees")
 		}
 	}
-	var begun uint64
-	for _, c := range a.log.Changes {
-		if c.Stage == spec.Begun {
-			begun = c.Number
-		}
-	}
-	want, _ := a.log.LedgerRules(begun)
+	want, _ := a.log.LedgerRules(func(c spec.RuleChange) bool { return c.Stage == spec.Begun })
 	if final := a.stateAfter(a.log.Checkpoint.Tip.ID); final != nil && a.Survey.Finished && final.Rules(&a.Genesis) != want {
 		a.violate(Rules, "at the end the ledger has the rules %+v, and the log %+v", final.Rules(&a.Genesis), want)
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -123,6 +124,7 @@ type Log struct {
 	// Changes are all the proposals, oldest first.
 	Changes       []RuleChange
 	genesis       *Genesis
+	firstProtocol int
 	chain         Hash
 	registrations []Registration
 	cursorHashes  []Hash
@@ -143,6 +145,8 @@ func (l *Log) Add(e Entry) {
 	switch {
 	case e.Handover() != nil:
 		l.Keys = append(l.Keys, e.Handover().Key)
+	case e.Fact != nil && e.Fact.Kind == "first-protocol":
+		l.firstProtocol, _ = strconv.Atoi(string(e.Fact.Body)) // a malformed one allows nothing more
 	case e.Fact != nil:
 		l.addRuleStep(e.RuleStep(), e.Time)
 	case e.Registration != nil:

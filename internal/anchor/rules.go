@@ -40,10 +40,12 @@ type Enactment struct {
 	ID chain.Hash `json:"id"`
 	// Index is that of the enacting entry.
 	Index uint64 `json:"index"`
-	// Date is the earliest that it begins. Among changes of the ledger's rules, dates never fall.
+	// Date is the earliest that it begins.
 	Date chain.Time `json:"date"`
 	// Asked is the date that its own notice gave, if an earlier change of the ledger's rules has put it off.
 	Asked chain.Time `json:"asked,omitempty"`
+	// Overtakes counts the earlier changes of the ledger's rules that it begins ahead of.
+	Overtakes uint64 `json:"overtakes,omitempty"`
 	// Begun is the index of the entry that put it in force, or 0 while it is still to come.
 	Begun uint64 `json:"begun,omitempty"`
 	// MendedBy is the number of the last repair in the ledger's sequence that was due when it began, or 0.
@@ -79,19 +81,13 @@ func (b rulebook) after(e *Entry, g *chain.Genesis) rulebook {
 	case RulesEnacted:
 		next := Enactment{RuleChange: b.Proposed.RuleChange, ID: step.ID, Index: e.Index, Date: e.Time.Add(b.Proposed.Notice())}
 		next.Rules, _ = b.rules(g, len(b.Enacted)).With(next.Set) // readers have refused rules that they don't know
+		b.seat(g, &next)
 		b.Proposed, b.Enacted = nil, append(slices.Clip(b.Enacted), next)
-		if queue := b.ofLedger(g); len(queue) > 1 && queue[len(queue)-1].Date < queue[len(queue)-2].Date {
-			queue[len(queue)-1].Asked, queue[len(queue)-1].Date = next.Date, queue[len(queue)-2].Date
-		}
 	case RulesBegun:
 		b.Enacted = slices.Clone(b.Enacted)
 		begun, queue := &b.Enacted[slices.IndexFunc(b.Enacted, func(e Enactment) bool { return e.ID == step.ID })], b.ofLedger(g)
 		begun.Begun = e.Index
-		for _, repair := range b.repairsOf(begun, e.Time) {
-			if repair.Date <= e.Time && slices.Contains(queue, &b.Enacted[repair.Number-1]) {
-				begun.MendedBy = max(begun.MendedBy, repair.Number)
-			}
-		}
+		begun.MendedBy = queue.lastOf(slices.DeleteFunc(b.repairsOf(begun, e.Time), func(repair Enactment) bool { return repair.Date > e.Time }))
 		b.inForce = new(b.inForceWith(g, step.ID))
 	}
 	return b
@@ -118,16 +114,6 @@ func (b rulebook) inForceWith(g *chain.Genesis, also ...chain.Hash) chain.Rules 
 	}
 	rules, _ := b.rules(g, 0).Overlay(all) // readers have refused rules that they don't know
 	return rules
-}
-
-// ofLedger returns the enactments that change the ledger's rules.
-func (b rulebook) ofLedger(g *chain.Genesis) (all []*Enactment) {
-	for i := range b.Enacted {
-		if e := &b.Enacted[i]; e.Rules.LedgerRules != b.rules(g, i).LedgerRules {
-			all = append(all, e)
-		}
-	}
-	return all
 }
 
 // settleRules completes the rules in a summary's fold. A summary shows no approvals, so it overrules nothing that this log has checked.
@@ -200,7 +186,7 @@ func (b rulebook) repairsOf(mistake *Enactment, now chain.Time) (repairs []Enact
 	return repairs
 }
 
-// BeginsWith returns a change and all that must begin at the same moment, by number: its repairs, the changes of the
+// BeginsWith returns a change and all that must begin at the same moment, in sequence: its repairs, the changes of the
 // ledger's rules that those wait behind, and so on. It also returns the latest of their dates.
 func (l *Log) BeginsWith(e *Enactment, now chain.Time) (run []Enactment, date chain.Time) {
 	queue := l.book.ofLedger(l.genesis)
@@ -210,7 +196,7 @@ func (l *Log) BeginsWith(e *Enactment, now chain.Time) (run []Enactment, date ch
 			return
 		}
 		run, date = append(run, *e), max(date, e.Date)
-		if place := slices.IndexFunc(queue, func(queued *Enactment) bool { return queued.ID == e.ID }); place > 0 {
+		if place := queue.placeOf(e.Number); place > 0 {
 			add(queue[place-1])
 		}
 		for _, repair := range l.RepairsOf(e, now) {
@@ -218,8 +204,16 @@ func (l *Log) BeginsWith(e *Enactment, now chain.Time) (run []Enactment, date ch
 		}
 	}
 	add(e)
-	slices.SortFunc(run, func(a, b Enactment) int { return cmp.Compare(a.Number, b.Number) })
+	slices.SortFunc(run, func(a, b Enactment) int { return cmp.Or(cmp.Compare(a.Date, b.Date), cmp.Compare(a.Number, b.Number)) })
 	return run, date
+}
+
+// IDsOf returns those of some enactments.
+func IDsOf(run []Enactment) (ids []chain.Hash) {
+	for _, e := range run {
+		ids = append(ids, e.ID)
+	}
+	return ids
 }
 
 // AwaitsRepair reports that a rule has the value of a mistake which had to begin first, so nothing should act on it.
@@ -252,26 +246,6 @@ func (l *Log) LastRuleStep() uint64 { return l.book.LastStep }
 
 // NewestRules returns those after every enactment, begun or not.
 func (l *Log) NewestRules() chain.Rules { return l.book.rules(l.genesis, len(l.book.Enacted)) }
-
-// LedgerChanges returns the enactments that change the ledger's rules, and counts those of them that have begun.
-// A fresh batch may make only one that has begun. Older batches are checked against them all, since a restore may
-// lose the entry that began a change, but then never the enactment.
-func (l *Log) LedgerChanges() (enacted []chain.LedgerChange, begun int) {
-	for i, e := range l.book.ofLedger(l.genesis) {
-		enacted = append(enacted, chain.LedgerChange{Number: e.Number, Date: e.Date, Rules: e.Rules.LedgerRules})
-		// A change that was mended in time begins together with its repair, so that no payment comes between them.
-		if e.Begun > 0 && !l.IsPassedOver(e.Number) {
-			begun = i + 1
-		}
-	}
-	return enacted, begun
-}
-
-// IsPassedOver reports that the ledger's rules after a change hold a value which was overruled before it began.
-// No fresh batch may make that change.
-func (l *Log) IsPassedOver(number uint64) bool {
-	return slices.ContainsFunc(l.book.Enacted[:number], func(e Enactment) bool { return e.MendedBy > number })
-}
 
 // NextRuleChange returns an empty change that the log's next entry could propose.
 func (l *Log) NextRuleChange() chain.RuleChange {

@@ -103,7 +103,7 @@ var errBacklog = &api.Error{Code: api.CodeOverloaded, Message: "too many movemen
 
 func (t *teller) mustBeOpen() error {
 	switch {
-	case !t.log.Rules().Escrow && slices.ContainsFunc(t.log.RulesDue(t.now), func(e *anchor.Enactment) bool { return t.log.RulesOnceBegun(e.ID).Escrow }):
+	case !t.log.Rules().Escrow && slices.ContainsFunc(t.log.RulesDue(t.now), t.opensEscrow):
 		return api.Refuse(api.CodeNotReady, "the change of rules that opens the escrow is about to begin")
 	case !t.log.Rules().Escrow:
 		return api.Refuse(api.CodeEscrowClosed, "the rule escrow is false on this chain, so the anchor takes no deposit or claim")
@@ -111,6 +111,12 @@ func (t *teller) mustBeOpen() error {
 		return api.Refuse(api.CodeNotReady, "the escrow opens once a final batch has borne out its first balance, a few seconds after the rule begins")
 	}
 	return nil
+}
+
+// opensEscrow reports that a change which is due would open it now, together with all that must begin with it.
+func (t *teller) opensEscrow(due *anchor.Enactment) bool {
+	run, date := t.log.BeginsWith(due, t.now)
+	return date <= t.now && t.log.RulesOnceBegun(anchor.IDsOf(run)...).Escrow
 }
 
 // deposit looks the ID up first, so that any later refusal means that it has not been credited.

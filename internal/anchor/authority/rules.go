@@ -60,8 +60,8 @@ func (a *Authority) bringForward(change *chain.RuleChange, asked chain.Settings,
 		_, date := a.log.BeginsWith(&last, now)
 		switch inTime := date <= now.Add(change.Notice()); {
 		case last.Begun > 0 || (inTime && isRepeat) || (inTime && date > now && chain.IsLedgerRule(name)):
-		case chain.IsLedgerRule(name):
-			return fmt.Errorf("%s is set by change %d, and the ledger's rules can't be brought forward; leave it out", name, last.Number)
+		case chain.IsLedgerRule(name) && !a.log.Allows(release.Overtaking):
+			return fmt.Errorf("%s is set by change %d, and the ledger's rules can't be brought forward before protocol %d; leave it out", name, last.Number, release.Overtaking)
 		default:
 			change.Set[name] = last.Set[name]
 		}

@@ -2,7 +2,6 @@ package server
 
 import (
 	"encoding/json"
-	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -11,10 +10,12 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/lab/openbug"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 // ruleStep posts a step, and checks that the answer has some words in it.
@@ -292,16 +293,47 @@ func TestAnUrgentChangeKeepsARuleThatAHeldOneSets(t *testing.T) {
 	})
 }
 
-func TestOpenADistantMistakeHoldsBackTheLedgersRules(t *testing.T) {
+// begunOn is begun for a chain that starts on a version.
+func begunOn(t *testing.T, version release.Protocol) *restart {
+	c := withFeeAccount()
+	r := &restart{T: t, Chain: c, held: anchor.NewLog(c.Genesis), cfg: configOf(c, disk.NewMemory())}
+	r.cfg.FirstProtocol = version
+	r.launch()
+	for i := range 4 {
+		r.show(i)
+	}
+	return r
+}
+
+func TestADistantMistakeHoldsBackNoneOfTheLedgersRules(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := begun(t, withFeeAccount())
-		r.enact(chain.Settings{"fee": "50"}, chain.MaxNotice)
-		r.enact(chain.Settings{"fee": "2"}, 0)
-		time.Sleep(time.Minute)
-		var wrong error
-		if r.saveAll(0, 1, 2, 3); !r.rules().Changes[1].Begun {
-			wrong = errors.New("a change with no notice waits for the date of the one that it overrules")
+		r := begunOn(t, release.Overtaking)
+		r.enact(chain.Settings{"fee": "50", "max_batch": "900", "opening_fee": "7"}, chain.MaxNotice)
+		for i, urgent := range []chain.Settings{{"fee": "2"}, {"new_accounts": "2000"}, {"max_batch": "900"}} {
+			r.enact(urgent, 0)
+			time.Sleep(time.Minute)
+			if r.saveAll(0, 1, 2, 3); !r.rules().Changes[1+i].Begun || r.rules().InForce["opening_fee"] != "0" {
+				t.Errorf("after %v with no notice, got %+v", urgent, r.rules())
+			}
 		}
-		openbug.Expect(t, wrong)
+	})
+}
+
+func TestAnOverruledOpeningLeavesTheEscrowClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := begunOn(t, release.Escrow)
+		r.enact(chain.Settings{"fee": "2"}, time.Hour)
+		r.enact(chain.Settings{"escrow": "true", "max_outflow": "1"}, 10*time.Second)
+		r.enact(chain.Settings{"escrow": "false", "fee": "1"}, 0)
+		time.Sleep(time.Minute)
+		answers := make(chan string)
+		go func() {
+			deposit := must.Get(json.Marshal(api.Deposit{ID: "1", To: r.Key(9).Public(), Amount: 1}))
+			answers <- sendTo(t.Context(), r.mux, http.MethodPost, "/v1/deposits?as_read=true", remote.JSONType, deposit).Body.String()
+		}()
+		r.saveAll(0, 1, 2, 3)
+		if answer := <-answers; !strings.Contains(answer, string(api.CodeEscrowClosed)) {
+			t.Errorf("got %s", answer)
+		}
 	})
 }

@@ -60,12 +60,10 @@ func (s *Service) beginningOf(due *anchor.Enactment) (ids []chain.Hash, _ error)
 	switch last := run[len(run)-1]; {
 	case date > s.now():
 		return nil, fmt.Errorf("a part of it is overruled, so it begins together with change %d", last.Number)
-	case s.turn.readers.saved(s.signers()) <= last.Index:
+	case slices.ContainsFunc(run, func(e anchor.Enactment) bool { return s.turn.readers.saved(s.signers()) <= e.Index }):
 		return nil, errors.New("no quorum of validators has saved it, and any change that overrules it")
 	}
-	for _, e := range run {
-		ids = append(ids, e.ID)
-	}
+	ids = anchor.IDsOf(run)
 	return ids, s.checkReadyFor(log.RulesOnceBegun(ids...))
 }
 

@@ -30,6 +30,8 @@ const (
 	NoVoidsMark Protocol = 6
 	// Yielding lets a covered payment fail, if a later one of its sender's in the batch needs the money.
 	Yielding Protocol = 7
+	// Overtaking lets a change of the ledger's rules begin ahead of earlier ones that have later dates.
+	Overtaking Protocol = 7
 
 	newest Protocol = 7
 )

@@ -67,10 +67,11 @@ func (m *model) batch(id chain.Hash) *batchState {
 
 // amend holds a change against what the anchor's log has enacted.
 func (m *model) amend(state *batchState, c chain.LedgerChange) {
-	if c.Number == 0 || c.Number > uint64(len(m.rules.enacted)) || c.Rules != m.rulesAfter(int(c.Number)) {
+	date, enacted := m.dateOf(c)
+	if !enacted {
 		m.w.fail(checkRulesApproved, "batch %d makes a change that was not enacted: %+v", state.header.Seq, c)
 	}
-	if c.Number <= state.change || state.header.Time < m.rules.enacted[c.Number-1].date {
+	if c.Number <= state.change || state.header.Time < date {
 		m.w.fail(checkRulesOnce, "batch %d makes change %d again, or before its date", state.header.Seq, c.Number)
 	}
 	m.w.counts["a batch changed the rules"]++

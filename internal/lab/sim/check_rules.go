@@ -8,6 +8,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 const (
@@ -58,10 +59,26 @@ func (m *model) rulesAt(entries uint64) chain.Rules {
 	return rules
 }
 
-// rulesAfter returns the ledger's after so many enactments.
-func (m *model) rulesAfter(changes int) chain.LedgerRules {
+// dateOf returns the earliest that a batch may make a change, and whether the log has enacted it.
+func (m *model) dateOf(c chain.LedgerChange) (chain.Time, bool) {
+	all := m.rules.enacted
+	for i := range all {
+		due := slices.DeleteFunc(slices.Clone(all[:i+1]), func(e *modelChange) bool { return e.date > c.Date })
+		if m.rulesAt(all[i].index).Protocol >= uint64(release.Overtaking) && c.Rules == m.rulesAfter(due) &&
+			slices.ContainsFunc(due, func(e *modelChange) bool { return e.date == c.Date }) {
+			return c.Date, true
+		}
+	}
+	if c.Number == 0 || c.Number > uint64(len(all)) {
+		return 0, false
+	}
+	return all[c.Number-1].date, c.Rules == m.rulesAfter(all[:c.Number])
+}
+
+// rulesAfter returns the ledger's after some enactments.
+func (m *model) rulesAfter(changes []*modelChange) chain.LedgerRules {
 	set := chain.Settings{}
-	for _, c := range m.rules.enacted[:changes] {
+	for _, c := range changes {
 		maps.Copy(set, c.set)
 	}
 	rules, err := m.w.genesis.Rules().Overlay(set)
@@ -72,7 +89,7 @@ func (m *model) rulesAfter(changes int) chain.LedgerRules {
 // awaitLedgerRules demands that batches make the enacted changes, which must all have begun.
 func (w *world) awaitLedgerRules() {
 	m := w.model
-	if want := m.rulesAfter(len(m.rules.enacted)); !w.runUntil(rulesLimit, func() bool { return m.batch(m.head().Tip.ID).rules == want }) {
+	if want := m.rulesAfter(m.rules.enacted); !w.runUntil(rulesLimit, func() bool { return m.batch(m.head().Tip.ID).rules == want }) {
 		w.fail("an approved change begins", "no batch has brought the rules %+v\n%s", want, w.describeNodes())
 	}
 }

@@ -23,7 +23,7 @@ func (s *server) getRulesProof(c *call) error {
 		if p.Anchored, err = s.entryFor(c, final.Block.Height); err != nil {
 			return err
 		}
-		if err := s.OnLoop(c.r.Context(), func(r Replica) { p.Enacted, _ = r.AnchorLog().LedgerChanges() }); err != nil {
+		if err := s.OnLoop(c.r.Context(), func(r Replica) { p.Enacted = r.AnchorLog().ChangesForWallets() }); err != nil {
 			return errStopping
 		}
 		return c.answer(func() (any, error) { return p, nil })

@@ -11,7 +11,7 @@ type changes struct {
 	// The first begun of the enacted may be made now. No restore of the anchor can lose those.
 	enacted []chain.LedgerChange
 	begun   int
-	// overruled are those of the begun that the ledger must skip.
+	// overruled are those that the ledger must skip.
 	overruled []chain.LedgerChange
 }
 

@@ -50,7 +50,7 @@ func (m *Mandates) Step() {
 	before := c.enacted
 	m.read = m.Anchor.Len()
 	c.enacted, c.begun = m.Anchor.LedgerChanges()
-	c.overruled = slices.DeleteFunc(slices.Clone(c.enacted[:c.begun]), func(change chain.LedgerChange) bool { return !m.Anchor.IsPassedOver(change.Number) })
+	c.overruled = m.Anchor.PassedOver()
 	m.doubts.doubted = slices.DeleteFunc(m.doubts.doubted, func(id chain.Hash) bool { return !m.Chain.Batch(id).Known() })
 	changed := !slices.Equal(before, c.enacted)
 	if changed {
