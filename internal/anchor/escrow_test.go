@@ -14,6 +14,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -33,6 +34,9 @@ func newBank(t *testing.T) *bank {
 	b := &bank{world: newWorld(t, 4, 4)}
 	wallets := []ledger.Wallet{{Address: customer, Balance: 930}, {Address: chain.ExitOf(customer), Balance: 70}}
 	b.ledger = must.Get(ledger.Open(ledger.Wallets(wallets), chain.LedgerRules{FeeAccount: chain.Key{9}}, chain.BatchRef{}))
+	for version := release.Escrow; version <= release.Refusals; version++ {
+		b.setRules(chain.Settings{"protocol": fmt.Sprint(version)})
+	}
 	return b
 }
 

@@ -100,7 +100,8 @@ func (l *Log) ledgerSteps() (steps []ledgerStep) {
 		if !l.book.changesLedger(l.genesis, i) {
 			continue
 		}
-		e, place := &l.book.Enacted[i], 0
+		var place int
+		e := &l.book.Enacted[i]
 		for queue, place = queue.with(e); place < len(queue); place++ {
 			rules := e.Rules.LedgerRules
 			if place+1 < len(queue) {

@@ -105,6 +105,14 @@ func (r *registry) names(key chain.Key) bool { return r.latest[key] > 0 }
 // HasStake reports that a key has some after every registration, with a seat or without.
 func (r *registry) HasStake(key chain.Key) bool { return r.names(key) && !r.LeftSince(key, 0) }
 
+// AddressOf returns the one that a key with stake has after every registration.
+func (r *registry) AddressOf(key chain.Key) string {
+	if i := r.latest[key] - len(r.base.Staked) - 1; i >= 0 {
+		return r.posted[i].Registration.Address
+	}
+	return r.base.Staked[r.latest[key]-1].Address
+}
+
 // LeftSince reports that a key's newest registration is a leave, and is not among the first cursor.
 func (r *registry) LeftSince(key chain.Key, cursor uint64) bool {
 	i := r.latest[key] - len(r.base.Staked) - 1

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -21,7 +20,6 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/anchor/signedcall"
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
@@ -171,19 +169,4 @@ func TestAnAnswerWithChangedDigitsIsRefusedAndAReindentedOneIsNot(t *testing.T) 
 		anchor.Close()
 		gateway.Close()
 	}
-}
-
-func TestOpenARegistrationThatIsAnchoredIsPostedAgain(t *testing.T) {
-	h, token := joiner(t)
-	anchor := remote.NewClient(h.Config.Anchor.URL, chain.Key{})
-	defer anchor.Close()
-	h.Config.Peers.Advertise = "b.example:1"
-	h.Config.Anchor.URL = garbling{http.StatusOK, `{"stake": 5, "next_nonce": 0, "known": true}`}.before(t, h.Config.Anchor.URL, "GET /v1/keys")
-	must.Pass(t, home.WriteConfig(h.Dir, &h.Config))
-	must.Pass(t, unlessPosted((&registerCommand{Home: h.Dir, Stake: 5, Token: token, Fragile: true}).Run(t.Context())))
-	var wrong error
-	if must.Get(anchor.Status(t.Context())).Registrations.Posted > 0 {
-		wrong = errors.New("it posted a stake that the key had already")
-	}
-	openbug.Expect(t, wrong)
 }

@@ -44,6 +44,10 @@ func (c *registerCommand) Run(ctx context.Context) error {
 		fmt.Printf("%s has left already, and that is final.\n", h.Key.Public())
 		return nil
 	}
+	if standing.Pending == nil && standing.NextNonce > 0 && standing.Stake == c.Stake && standing.Address != nil && *standing.Address == registration.Address {
+		fmt.Printf("%s has registered that stake and address already, and that is final.\n", h.Key.Public())
+		return nil
+	}
 	if standing.Pending != nil && !standing.Removed && standing.Stake == c.Stake {
 		earlier, err := client.Registration(ctx, *standing.Pending)
 		if err != nil {

@@ -82,7 +82,7 @@ func (n *node) openStore(ctx context.Context) error {
 	for _, repair := range n.store.Repairs() {
 		n.log.Warn("repaired the ledger's files", "cause", repair)
 	}
-	n.pool = pool.New(n.chainID, n.store, pool.DefaultLimit(n.home.Genesis.MaxBatch), n.home.Genesis.BlockInterval)
+	n.pool = pool.New(n.chainID, n.store, pool.DefaultLimit(n.store.HeadRules().MaxBatch), n.home.Genesis.BlockInterval)
 	memory := intake.MemoryLimit()
 	n.pool.OpenAccountsUntil(func() bool { return httpapi.MemoryStatus{Ledger: n.store.MemoryBytes(), Limit: memory}.Full() })
 	return nil

@@ -8,6 +8,6 @@
 
 **Fix.** While a registration waits, the leader commits an empty change each second. It says how much of the epoch is left, and how long leaders have waited past its end. They wait 30 s in all.
 
-**Cost.** One small write a second, in that state alone. A single anchor drops that count at each start, so its case is open: `TestOpenASingleAnchorThatKeepsRestartingPutsAResetOff`.
+**Cost.** One small write a second, in that state alone. A single anchor [needed more](restarting-anchor-puts-a-reset-off.md).
 
 **Test.** `TestLeadersThatKeepFailingPutNoResetOffForGood`.

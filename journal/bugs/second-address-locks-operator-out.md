@@ -10,4 +10,4 @@
 
 **Cost.** None. An `api.listen` that names such an address by a host name still needs `needs_key` to be set.
 
-**Test.** The script `guards/second-address-locks-operator-out`, since the case needs a network of its own. It is run only by hand.
+**Test.** `TestACommandGivesTheHomesKeyToANodeAtAPublicAddress` and `TestASecretGoesInClearOnlyStraightToAPrivateAddress` each fail with their half of the fix taken out. The script `guards/second-address-locks-operator-out` needs a network of its own, and is run only by hand.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** It has no Go test yet. The simulator has no slow disk for a member, and a test that slowed a group's links failed with the fix too, so we took it out. We guess that such a group has no leader, but did not check. The script failed before the fix and passes; its control was not run again, and no tester has tried the fix.
+**Test.** `TestASlowAnchorTakesCallsWhileARegistrationWaits`, which fails with the fix taken out. It must slow Raft's disk, since an empty command writes nothing to the log. An earlier test that slowed a group's links failed with the fix too, so we took it out.

@@ -64,8 +64,9 @@ func (a *Authority) Restart() {
 func (a *Authority) TakeOver(now chain.Time) {
 	ends := a.log.Epoch().Ends
 	due := min(max(a.timing.due, ends), now.Add(a.log.EpochLength()))
-	left := min(a.log.EpochLength(), grace, mostOvertime-a.agreed.Overtime)
-	a.timing = timing{due: due, overrun: max(due.Sub(ends), 0), graceEnds: now.Add(left), led: now, inherited: a.agreed.Overtime, otherClock: now >= due}
+	waited := max(a.agreed.Overtime, a.loggedOvertime())
+	left := min(a.log.EpochLength(), grace, mostOvertime-waited)
+	a.timing = timing{due: due, overrun: max(due.Sub(ends), 0), graceEnds: now.Add(left), led: now, inherited: waited, otherClock: now >= due}
 }
 
 func (a *Authority) overtimeAt(now chain.Time) time.Duration {

@@ -10,6 +10,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 const (
@@ -175,6 +176,9 @@ func (t *teller) faultOf(m chain.Movement) string {
 }
 
 func (t *teller) refuse(m chain.Movement, code api.Code, why string) Result {
+	if !t.log.Allows(release.Refusals) {
+		return Result{Err: api.Refuse(api.CodeNotReady, "%s; no refusal is final until protocol %d is on, so a copy of this deposit may yet be credited", why, release.Refusals)}
+	}
 	t.entries = append(t.entries, anchor.DepositRefusal{Deposit: m, Code: code}.Entry())
 	t.drafted = append(t.drafted, outcome{Mark: anchor.MarkOf(m), Verdict: verdictOf(code)})
 	return refusedForGood(code, why)

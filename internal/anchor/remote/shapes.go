@@ -138,6 +138,8 @@ type KeyRecord struct {
 	anchor.Standing
 	// Known says that the key has had stake, as far as the anchor's log shows.
 	Known bool `json:"known"`
+	// Address is set while it has stake. It is empty for a hidden validator.
+	Address *string `json:"address,omitempty"`
 	// Removed says that the operator has barred the key.
 	Removed bool `json:"removed,omitempty"`
 	// Pending is the number of its newest registration, unless that is anchored.

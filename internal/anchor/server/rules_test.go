@@ -2,6 +2,7 @@ package server
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -326,6 +327,9 @@ func TestAnOverruledOpeningLeavesTheEscrowClosed(t *testing.T) {
 		r.enact(chain.Settings{"escrow": "true", "max_outflow": "1"}, 10*time.Second)
 		r.enact(chain.Settings{"escrow": "false", "fee": "1"}, 0)
 		time.Sleep(time.Minute)
+		r.enact(chain.Settings{"protocol": fmt.Sprint(release.Refusals)}, 0)
+		r.saveAll(0, 1, 2, 3)
+		synctest.Wait()
 		answers := make(chan string)
 		go func() {
 			deposit := must.Get(json.Marshal(api.Deposit{ID: "1", To: r.Key(9).Public(), Amount: 1}))

@@ -266,7 +266,7 @@ func TestInputAsPeopleTypeIt(t *testing.T) {
 	}
 	registration, _ := json.Marshal(s.Registration(4, 100, 0))
 	s.raw(http.MethodPost, "/v1/registrations", bearer, "\ufeff ["+string(registration)+"]\r\n")
-	if _, answer := s.raw(http.MethodGet, "/v1/keys/0x"+strings.ToUpper(key), "", ""); answer != `{"stake":100,"next_nonce":1,"known":true,"pending":0}`+"\n" {
+	if _, answer := s.raw(http.MethodGet, "/v1/keys/0x"+strings.ToUpper(key), "", ""); answer != `{"stake":100,"next_nonce":1,"known":true,"address":"validator4.example:7000","pending":0}`+"\n" {
 		t.Errorf("got %s", answer)
 	}
 

@@ -57,10 +57,10 @@ func (s *Service) quorumFor(open *anchor.Proposal) ([]chain.Approval, error) {
 func (s *Service) beginningOf(due *anchor.Enactment) (ids []chain.Hash, _ error) {
 	log := s.authority.Log()
 	run, date := log.BeginsWith(due, s.now())
-	switch last := run[len(run)-1]; {
+	switch last := slices.MaxFunc(run, func(a, b anchor.Enactment) int { return cmp.Compare(a.Number, b.Number) }); {
 	case date > s.now():
 		return nil, fmt.Errorf("a part of it is overruled, so it begins together with change %d", last.Number)
-	case slices.ContainsFunc(run, func(e anchor.Enactment) bool { return s.turn.readers.saved(s.signers()) <= e.Index }):
+	case s.turn.readers.saved(s.signers()) <= last.Index:
 		return nil, errors.New("no quorum of validators has saved it, and any change that overrules it")
 	}
 	ids = anchor.IDsOf(run)

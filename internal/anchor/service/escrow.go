@@ -91,9 +91,6 @@ func (s *Service) mayInstruct(i authority.Instruction) error {
 // awaitConfirmation holds a lasting refusal too, since a restore could lose its grounds.
 func (s *Service) awaitConfirmation(calls []*instructed, results []authority.Result, saw chain.Supply) {
 	for i, c := range calls {
-		if refusal, _ := errors.AsType[*api.Error](results[i].Err); results[i].Logged {
-			results[i].Err = cmp.Or(s.checkHeeded(refusal), results[i].Err)
-		}
 		if refusal, refused := errors.AsType[*api.Error](results[i].Err); refused && refusal.Temporary() {
 			c.done(api.Claimed{}, refusal)
 			continue

@@ -37,6 +37,9 @@ func (s *Service) Key(key chain.Key) (record remote.KeyRecord, err error) {
 	}
 	log := s.authority.Log()
 	record.Removed = log.Removed(key)
+	if log.HasStake(key) {
+		record.Address = new(log.AddressOf(key))
+	}
 	for seq := log.Registrations(); seq > log.Checkpoint().Cursor && record.Known && record.Pending == nil; seq-- {
 		if log.Registration(seq-1).Key == key {
 			record.Pending = new(seq - 1)

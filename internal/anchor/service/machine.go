@@ -42,8 +42,6 @@ type state struct {
 	// Carried holds the changes that an earlier group may or may not have committed. They stay unsigned until the
 	// roll call has shown that nothing else took their place.
 	Carried []authority.Change `json:"carried,omitempty"`
-	// Heeding is what heeding last gave, so that the next leader knows it of a member that is absent.
-	Heeding []string `json:"heeding,omitempty"`
 }
 
 type savedState struct {
@@ -58,8 +56,6 @@ type command struct {
 	Stage  Stage          `json:"stage,omitempty"`
 	Roll   chain.Hash     `json:"roll,omitzero"`
 	Faults *remote.Faults `json:"faults,omitempty"`
-	// Heeding is set when it changes.
-	Heeding []string `json:"heeding,omitempty"`
 	// Condemns says that the log is a second history.
 	Condemns bool `json:"condemns,omitempty"`
 }
@@ -100,7 +96,7 @@ func (s *Service) Restore(data []byte) error {
 // Begin implements group.Machine.
 func (s *Service) Begin(id group.ID, tail [][]byte) error {
 	// A lag stands for a reader's network, which a power cut does not mend.
-	s.state = state{Group: id, Roll: s.state.Roll, Carried: s.state.Carried, Heeding: s.state.Heeding, Faults: &remote.Faults{Lag: s.faults().Lag}}
+	s.state = state{Group: id, Roll: s.state.Roll, Carried: s.state.Carried, Faults: &remote.Faults{Lag: s.faults().Lag}}
 	s.authority.Restart()
 	for _, data := range tail {
 		c, err := decode[command](data)
@@ -140,9 +136,6 @@ func (s *Service) Apply(data []byte) error {
 	}
 	if c.Faults != nil {
 		s.state.Faults = c.Faults
-	}
-	if c.Heeding != nil {
-		s.state.Heeding = c.Heeding
 	}
 	if c.Stage != Founded {
 		s.enter(c.Stage, c.Roll)

@@ -7,6 +7,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/base/codec"
 )
@@ -150,9 +151,6 @@ func (s *Service) run(task *task) {
 
 func (s *Service) propose(c *command, of *task) {
 	s.turn.inFlight = of
-	if heeding := s.heeding(); !slices.Equal(heeding, s.state.Heeding) {
-		c.Heeding = heeding
-	}
 	s.turn.proofsYield = s.state.Stage == Signing && slices.ContainsFunc(c.Change.Entries, func(e anchor.Entry) bool { return e.Proof != nil })
 	s.port.Propose(s.turn.id, codec.Encode(c))
 }
@@ -224,11 +222,27 @@ func (s *Service) goOnSigning() *command {
 		return commandFor(change)
 	}
 	s.watchCopying()
+	if change := s.draftOvertime(); change != nil {
+		return commandFor(change)
+	}
 	// Members learn how far the epoch has got only from commands, and a halted chain brings none.
 	if a.Log().Registrations() > a.Log().Required() && s.clock.since(s.turn.landedAt) >= idleTick {
 		return commandFor(a.Draft(now))
 	}
 	return commandFor(s.draftRoster())
+}
+
+// busyOvertimeStep leaves calls their turns, on a disk so slow that another second has passed whenever a command lands.
+const busyOvertimeStep = 4 * time.Second
+
+func (s *Service) draftOvertime() *authority.Change {
+	switch {
+	case len(s.roster.Seats) > 1:
+		return nil
+	case s.clock.since(s.turn.landedAt) < idleTick:
+		return s.authority.DraftOvertime(s.now(), busyOvertimeStep)
+	}
+	return s.authority.DraftOvertime(s.now(), time.Millisecond)
 }
 
 // tell logs what a change did to the rules, the key and the forks.

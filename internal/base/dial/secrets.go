@@ -86,9 +86,11 @@ func privately(dial dialFunc) dialFunc {
 	}
 }
 
+var ownAddresses = net.InterfaceAddrs
+
 // isOwn is for a machine's second address, which a call reaches from its first.
 func isOwn(ip netip.Addr) bool {
-	own, _ := net.InterfaceAddrs() // with none, the call is refused
+	own, _ := ownAddresses() // with none, the call is refused
 	return slices.ContainsFunc(own, func(network net.Addr) bool { return strings.HasPrefix(network.String(), ip.String()+"/") })
 }
 

@@ -22,11 +22,15 @@ func (c farConn) RemoteAddr() net.Addr { return c.far }
 
 func (c farConn) LocalAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(ownAddress)} }
 
-const ownAddress = "203.0.113.9"
+const ownAddress, secondAddress = "203.0.113.9", "203.0.113.10"
 
 // Every address leads to one server on loopback.
 func TestASecretGoesInClearOnlyStraightToAPrivateAddress(t *testing.T) {
 	t.Setenv("KESTREL_PRIVATE_NETWORKS", " 198.51.100.0/24, 2001:db8:1::/48")
+	ownAddresses = func() ([]net.Addr, error) {
+		return []net.Addr{&net.IPNet{IP: net.ParseIP(secondAddress), Mask: net.CIDRMask(24, 32)}}, nil
+	}
+	defer func() { ownAddresses = net.InterfaceAddrs }()
 	var heard, proxied atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		heard.Store(true)
@@ -42,7 +46,7 @@ func TestASecretGoesInClearOnlyStraightToAPrivateAddress(t *testing.T) {
 
 	for host, private := range map[string]bool{
 		"127.0.0.1": true, "10.1.2.3": true, "100.64.0.7": true, "[fd00::1]": true, "198.51.100.7": true, "[2001:db8:1::1]": true,
-		ownAddress: true, "203.0.113.1": false, "[2001:db8::1]": false, "[::ffff:203.0.113.1]": false,
+		ownAddress: true, secondAddress: true, "203.0.113.1": false, "[2001:db8::1]": false, "[::ffff:203.0.113.1]": false,
 	} {
 		for _, secret := range []string{"", "in the URL", "in a header"} {
 			request := must.Get(http.NewRequestWithContext(ToOwnMachine(t.Context()), http.MethodGet, "http://"+host+":7100/", nil))

@@ -32,6 +32,8 @@ const (
 	Yielding Protocol = 7
 	// Overtaking lets a change of the ledger's rules begin ahead of earlier ones that have later dates.
 	Overtaking Protocol = 7
+	// Refusals lets the anchor refuse a deposit for good. An earlier build would credit a late copy.
+	Refusals Protocol = 7
 
 	newest Protocol = 7
 )

@@ -49,8 +49,6 @@ type anchorMember struct {
 	skew time.Duration
 	// clockOff is how far its date has been set wrong, beyond the skew.
 	clockOff time.Duration
-	// ofLastRelease has it tell the others no Condition.
-	ofLastRelease bool
 	// alone is the flag of its next start.
 	alone bool
 	// slowness is added to each message that it sends.
@@ -178,12 +176,7 @@ func (m *anchorMember) start() {
 	life.raft, err = group.OpenInline(group.Config{
 		Chain: w.chainID, Name: m.name, Roster: m.roster, Dir: m.disks.raft,
 		Rand: rand.New(rand.NewPCG(w.dice.Uint64(), 0)), Log: log, Keep: pick[uint64](w.dice, 4, 64),
-		Keys: ring.Publics, Condition: func() group.Condition {
-			if m.ofLastRelease {
-				return group.Condition{}
-			}
-			return life.View().Condition()
-		},
+		Keys: ring.Publics, Condition: func() group.Condition { return life.View().Condition() },
 	}, life.Service, m.now())
 	w.must(err)
 	life.Attach(watchedPort{life.raft, m})

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"testing"
@@ -9,7 +8,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/lab/openbug"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 // enact returns once a change is enacted, or at once if it would change nothing.
@@ -31,7 +30,16 @@ func (w *world) enact(set chain.Settings, notice time.Duration) {
 // Each seed draws several changes that overrule one another, an outage over their dates, and the end of a leader as they begin.
 func TestNoOverruledValueIsInForceAfterAnOutageOverSeveralChanges(t *testing.T) {
 	t.Parallel()
-	playWithGroup(t, 12, 3, nil, func(w *world, g *anchorGroup) {
+	overruleAcrossAnOutage(t, release.Overtaking-1)
+}
+
+func TestNoOverruledValueIsInForceAfterAnOutageOverChangesThatOvertake(t *testing.T) {
+	t.Parallel()
+	overruleAcrossAnOutage(t, release.Overtaking)
+}
+
+func overruleAcrossAnOutage(t *testing.T, version release.Protocol) {
+	playWithGroup(t, 12, 3, func(p *plan) { p.protocol = version }, func(w *world, g *anchorGroup) {
 		d := w.dice
 		for range d.between(3, 6) {
 			set := chain.Settings{}
@@ -109,13 +117,11 @@ func TestLeadersThatKeepFailingPutNoResetOffForGood(t *testing.T) {
 	}
 }
 
-func TestOpenASingleAnchorThatKeepsRestartingPutsAResetOff(t *testing.T) {
+func TestASingleAnchorThatKeepsRestartingPutsNoResetOffForGood(t *testing.T) {
 	t.Parallel()
-	var wrong error
 	if !resetComesThoughLeadersFail(t, 1) {
-		wrong = errors.New("no reset has come")
+		t.Error("no reset has come")
 	}
-	openbug.Expect(t, wrong)
 }
 
 func TestLosingALeaderAndAFifthOfAllMessagesBringsNoRollCall(t *testing.T) {

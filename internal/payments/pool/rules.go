@@ -42,6 +42,10 @@ func (p *Pool) followRules() {
 		return
 	}
 	p.rules.Store(&rules)
+	if rules.MaxBatch != before.MaxBatch && p.leastLimit == DefaultLimit(before.MaxBatch) {
+		p.leastLimit = DefaultLimit(rules.MaxBatch)
+		p.limit = max(p.leastLimit, min(p.limit, blocksHeld*rules.MaxBatch))
+	}
 	if rules.Fee != before.Fee || rules.OpeningFee != before.OpeningFee {
 		p.reprice()
 	}

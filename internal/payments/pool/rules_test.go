@@ -55,3 +55,13 @@ func TestALargerRationMovesTheLine(t *testing.T) {
 		t.Error("20,000 new accounts take over 25 s at 1,000 a second")
 	}
 }
+
+func TestTheRoomFollowsTheLargestBatch(t *testing.T) {
+	r := newRig(t, DefaultLimit(1<<14))
+	for _, largest := range []int{1 << 15, 1} {
+		r.headRules.MaxBatch = largest
+		if r.Prune(1000, 1000); r.Stats().Room != DefaultLimit(largest) {
+			t.Errorf("with batches of %d the room is %d, and %d on a chain that began with them", largest, r.Stats().Room, DefaultLimit(largest))
+		}
+	}
+}

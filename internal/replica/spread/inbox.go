@@ -15,7 +15,7 @@ const guestShare = 0.25
 type inbox struct {
 	Config
 	forgers *forgers
-	limit   int
+	limit   func() int
 	// sources are in the order of their next turns.
 	sources []*source
 	// held counts the payments that take room, and waiting those of them that are yet to be checked.
@@ -51,7 +51,7 @@ func (b *inbox) add(from chain.Key, payments []byte) error {
 	if at >= 0 {
 		s = b.sources[at]
 	}
-	count := min(len(payments)/chain.PaymentSize, max(b.limit-b.held, int(b.shareOf(s)*float64(b.limit))-s.held))
+	count := min(len(payments)/chain.PaymentSize, max(b.limit()-b.held, int(b.shareOf(s)*float64(b.limit()))-s.held))
 	if count <= 0 {
 		return nil
 	}

@@ -116,7 +116,7 @@ func TestAnOwnerSpreadsWithinItsCreditAndSendsALostRunAgain(t *testing.T) {
 
 func TestGuestsThatFillAnInboxLeaveOthersTheirRoomAndTurns(t *testing.T) {
 	r := newEqualRig()
-	b, junk := &r.Owner.handed, make([]byte, r.Owner.handed.limit*chain.PaymentSize)
+	b, junk := &r.Owner.handed, make([]byte, r.Owner.handed.limit()*chain.PaymentSize)
 	for guest := range 18 {
 		_ = b.add(peerstest.Key(100+guest), junk)
 	}
@@ -126,7 +126,7 @@ func TestGuestsThatFillAnInboxLeaveOthersTheirRoomAndTurns(t *testing.T) {
 	for _, p := range b.take(1000) {
 		served[p.from.key] = true
 	}
-	if b.held > 2*b.limit || !served[peerstest.Key(2)] || !served[peerstest.Key(200)] {
+	if b.held > 2*b.limit() || !served[peerstest.Key(2)] || !served[peerstest.Key(200)] {
 		t.Errorf("it holds %d, and one check served %d peers", b.held, len(served))
 	}
 }

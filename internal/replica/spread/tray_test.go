@@ -33,13 +33,13 @@ func TestAForgedOfferBarsItsPeerForAWhileAndHidesNothing(t *testing.T) {
 
 func TestJunkOffersLeaveOthersTheirRoomAndThenGo(t *testing.T) {
 	r := newEqualRig()
-	junk := slices.Repeat([]chain.Payment{pay(1, 5)}, r.Tray.limit)
+	junk := slices.Repeat([]chain.Payment{pay(1, 5)}, r.Tray.limit())
 	for _, peer := range []int{100, 101, 102, 2, 3, 4, 5, 6, 7} {
 		r.offerFrom(t, peer, junk...)
 	}
 	r.offerFrom(t, 10, pay(2, 0))
 	r.offerFrom(t, 200, pay(3, 0))
-	if held, taken := r.Tray.Len(), r.commit(); held > 2*r.Tray.limit || taken != 2 {
+	if held, taken := r.Tray.Len(), r.commit(); held > 2*r.Tray.limit() || taken != 2 {
 		t.Errorf("it held %d, and the batch took %d of the 2 honest payments", held, taken)
 	}
 	r.Wait(10 * time.Second)
