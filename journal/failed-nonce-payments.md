@@ -26,7 +26,7 @@ The objections were met so:
 
 - **A hostile proposer's choice.** Voters take a fresh batch with a yield only within 70 minutes of a reset. They refuse the yield of an owed payment that had paid. Otherwise such a proposer can, in that time, choose which of an overdrawn sender's nonces fails.
 - **One batch.** The payment is withheld until all orphans are read and nothing else is ready, so only what waits for it lies between. A batch is never cut between a yield and its reason, and may pass the proposer's own limit for that, up to 20,000.
-- **The wait.** It ends 30 s before a payment behind it expires, once its sender has 20,000 behind it, or after a minute if a gap is the cause.
+- **The wait.** It ends 5 s and three block intervals before a payment behind it expires, once its sender has 20,000 behind it, or after a minute if a gap is the cause.
 
 The build still speaks protocol 5, since released homes are on it. That makes three versions, where the rule was two.
 

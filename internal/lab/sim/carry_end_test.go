@@ -76,3 +76,27 @@ func TestAProposerThatRestartsInACarryTakesNoPaymentWhileAThirdGuardsOrphans(t *
 		w.within(2*commitLimit, "all are paid", func() bool { return w.hasCommitted(other) && w.hasCommitted(blocked) })
 	})
 }
+
+// Every node forgets the blocked payment at once. The holder's first offers are lost.
+func TestNoRivalEntersBeforeRestartedNodesHaveReadTheOrphansAgain(t *testing.T) {
+	t.Parallel()
+	for name, stop := range map[string]func(*node){"killed": (*node).kill, "power cut": (*node).cutPower} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 3, blockedOrphans, func(w *world) {
+				set, blocked, gap, rival := w.blockInANewSet()
+				running, heardFrom := w.nodesWhere((*node).running), w.model.head().Tip.Seq+2
+				each(running, stop)
+				w.drop(func(from, _ *node, m *wire.Message) bool {
+					return from == w.nodes[0] && m.Report != nil && m.Report.Serves != wire.Span{} && w.model.head().Tip.Seq < heardFrom
+				})
+				each(running, (*node).start)
+				for range 300 {
+					each(set, func(n *node) { n.process.submit(gap); n.process.submit(rival) })
+					w.runFor(100 * time.Millisecond)
+				}
+				_, back := blocked.placeIn(w.model.batch(w.model.head().Tip.ID))
+				w.expect(back, "the revoked payment is not back (its nonce is used: %t)", w.hasCommitted(rival))
+			})
+		})
+	}
+}

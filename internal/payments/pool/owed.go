@@ -2,6 +2,7 @@ package pool
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -62,6 +63,8 @@ type owed struct {
 	solvent map[chain.Key]bool
 	// freed are the nonce payments and conversions that had failed, and are no longer withheld for that.
 	freed Failures
+	// paidElsewhere had failed on one fork and paid on another. Only the copy that had paid is lined up.
+	paidElsewhere Failures
 	// readAt is when an orphan last came.
 	readAt chain.Time
 	// These are read without a lock.
@@ -111,7 +114,7 @@ func (p *Pool) Reinclude(now chain.Time, orphans ...Orphan) (open int) {
 	}
 	open = p.owed.count - before
 	// One that comes late, from a hole or the shelf, may have the money that a blocked payment needs.
-	if bySeq := func(a, b owedOrphan) int { return cmp.Compare(a.Seq, b.Seq) }; anyBlocked && !slices.IsSortedFunc(p.owed.orphans, bySeq) {
+	if bySeq := func(a, b owedOrphan) int { return cmp.Compare(a.Seq, b.Seq) }; p.owed.notePaidElsewhere() || (anyBlocked && !slices.IsSortedFunc(p.owed.orphans, bySeq)) {
 		slices.SortStableFunc(p.owed.orphans, bySeq)
 		p.oweAfresh(now, p.owed.orphans)
 		p.owed.closed.Add(int64(before + open - p.owed.count))
@@ -121,6 +124,25 @@ func (p *Pool) Reinclude(now chain.Time, orphans ...Orphan) (open int) {
 		p.owed.shelved.readAgain(orphan.ID)
 	}
 	return open
+}
+
+// notePaidElsewhere reports any change.
+func (o *owed) notePaidElsewhere() bool {
+	before, failed := o.paidElsewhere, Failures{}
+	o.paidElsewhere = Failures{}
+	if slices.ContainsFunc(o.orphans, func(orphan owedOrphan) bool { return orphan.Fork != o.orphans[0].Fork }) {
+		for _, orphan := range o.orphans {
+			maps.Copy(failed, orphan.Failed)
+		}
+	}
+	for _, orphan := range o.orphans {
+		for signature := range failed.among(orphan.Payments) {
+			if !orphan.Failed[signature] {
+				o.paidElsewhere[signature] = true
+			}
+		}
+	}
+	return !maps.Equal(before, o.paidElsewhere)
 }
 
 // NoteAllRead says whether the fallback has fed all the orphans that it can get.

@@ -63,6 +63,10 @@ func (l *owedLine) extend(orphan *Orphan, prospects []prospect) (added extension
 			its.Nonce = 0
 		}
 		if orphan.Failed[payment.Signature] {
+			if l.pool.owed.paidElsewhere[payment.Signature] {
+				added.withholds = true
+				continue
+			}
 			l.failed[payment] = true
 		}
 		if l.withholds(payment, its, orphan.Seq) && !l.isTaken(payment) {

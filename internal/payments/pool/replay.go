@@ -25,6 +25,8 @@ type replay struct {
 	// yields has the index of each pick that must not pay, with that of the first one which needs its money.
 	// That is the number of picks if only a blocked payment does.
 	yields map[int]int
+	// givenUp are the senders that keep nothing for their blocked payments.
+	givenUp map[chain.Key]bool
 }
 
 func (l *owedLine) replay() *replay {
@@ -33,12 +35,30 @@ func (l *owedLine) replay() *replay {
 		r.pays[i] = !l.failed[pick]
 	}
 	r.pass(nil)
-	for range passesOver(len(l.picked)) { // what a payment brings its payee may let one of the payee's pay too
+	r.revive()
+	return r
+}
+
+// revive repeats its pass, since what a payment brings its payee may let one of the payee's pay too.
+func (r *replay) revive() {
+	for range passesOver(len(r.line.picked)) {
 		if !r.pass(r.needs()) {
 			break
 		}
 	}
-	return r
+}
+
+// giveUpBlocked settles the picks that no other could excuse, so that they still spare the picks.
+func (r *replay) giveUpBlocked() {
+	r.givenUp = map[chain.Key]bool{}
+	for i, until := range r.yields {
+		if until == len(r.line.picked) {
+			r.givenUp[r.line.picked[i].From] = true
+		}
+	}
+	if len(r.givenUp) > 0 {
+		r.revive()
+	}
 }
 
 // needs returns what the sender of each pick that does not pay must have left after it. That must do
@@ -52,7 +72,7 @@ func (r *replay) needs() map[int]uint64 {
 		switch {
 		case r.pays[i]:
 			later.precede(pick, r.costs[i], feeAccount)
-		case l.pool.owed.shelved.hasBefore(stuckOf, pick.From, math.MaxUint64, l.at):
+		case !r.givenUp[pick.From] && l.pool.owed.shelved.hasBefore(stuckOf, pick.From, math.MaxUint64, l.at):
 			needs[i] = math.MaxUint64
 		default:
 			needs[i] = later[pick.From]
@@ -62,7 +82,7 @@ func (r *replay) needs() map[int]uint64 {
 	for _, payment := range slices.Backward(slices.Collect(l.pool.owed.payments)) {
 		if i, picked := indexes[payment]; picked && r.pays[i] {
 			later.precede(payment, r.costs[i], feeAccount)
-		} else if picked {
+		} else if picked && !r.givenUp[payment.From] {
 			needs[i] = max(needs[i], later[payment.From])
 		} else if awaited[payment] {
 			later.precede(payment, l.purses.costOf(payment), feeAccount)
@@ -133,6 +153,7 @@ func (r *replay) undecided() (picks []*chain.Payment) {
 
 // cut returns how many picks make a batch of about some size, and which of them yield. It parts none from the pick that needs its money.
 func (r *replay) cut(size int) (count int, yields Failures) {
+	r.giveUpBlocked()
 	picks, reach := r.line.picked, 0
 	most := min(len(picks), max(size, r.span()))
 	for i := 0; i < most && count < size; i++ {

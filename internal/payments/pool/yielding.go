@@ -54,12 +54,17 @@ func (l *owedLine) failuresOf(senders func(chain.Key) bool) Failures {
 	return failures
 }
 
+// isExpiring leaves a payment only a few turns, since freeing one that had failed too soon can cost another its money.
+func (l *owedLine) isExpiring(payment *chain.Payment) bool {
+	return payment.ExpiredAt(l.at.Add(5*time.Second + 3*l.pool.BlockInterval()))
+}
+
 // pressed matches the senders that have a blocked payment about to expire, or more of them than yielding could span.
 func (l *owedLine) pressed() func(chain.Key) bool {
 	counts := map[chain.Key]int{}
 	for _, payment := range l.blocked {
 		counts[payment.From]++
-		if l.isUrgent(payment) && l.awaits(payment) {
+		if l.isExpiring(payment) && l.awaits(payment) {
 			counts[payment.From] += mostSpanned
 		}
 	}
@@ -75,7 +80,7 @@ func (p *Pool) freeDecided(now chain.Time) {
 	line := p.lineUpOwed(now, math.MaxInt)
 	urgent := map[*chain.Payment]bool{}
 	for _, pick := range line.picked {
-		if line.isUrgent(pick) {
+		if line.isExpiring(pick) {
 			urgent[pick] = true
 		}
 	}

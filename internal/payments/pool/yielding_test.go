@@ -96,7 +96,7 @@ func TestNoPaymentExpiresBehindOneThatHadFailed(t *testing.T) {
 		tip = r.Signed(tip)
 		r.oweAfterFailure(tip, r.Pay(4, 0, 1000, 1), r.Pay(0, 3, historytest.Balance+500, 2))
 		r.pool.NoteAllRead(allRead)
-		if early, paid := r.proposeFor(5), r.proposeFor(15); len(early) > 0 || !paid[tip] {
+		if early, paid := r.proposeFor(5), r.proposeFor(35); len(early) > 0 || !paid[tip] {
 			t.Errorf("%d entered at once, and the tip paid: %t (all read: %t)", len(early), paid[tip], allRead)
 		}
 	}
@@ -105,15 +105,62 @@ func TestNoPaymentExpiresBehindOneThatHadFailed(t *testing.T) {
 func TestAPaymentThatHadFailedWaitsForNoGapForLong(t *testing.T) {
 	r := newOrderRig(t, roomy)
 	r.allowYielding()
-	payments := []chain.Payment{r.Pay(0, 1, 900, 0), r.Pay(0, 2, 5, 1), r.Pay(4, 0, 1000, 1), r.Pay(0, 3, historytest.Balance+500, 2)}
-	for i, payment := range payments {
-		payment.Expires = r.Now.Add(chain.MaxExpiry).Seconds()
-		payments[i] = r.Signed(payment)
-	}
+	payments := []chain.Payment{r.lasting(0, 1, 900, 0), r.lasting(0, 2, 5, 1), r.lasting(4, 0, 1000, 1), r.lasting(0, 3, historytest.Balance+500, 2)}
 	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(payments...), Failed: Failures{payments[0].Signature: true}})
 	r.pool.NoteAllRead(true)
 	if early, paid := r.proposeFor(55), r.proposeFor(10); len(early) > 0 || !paid[payments[1]] {
 		t.Errorf("%d entered at once, and %d after the wait", len(early), len(paid))
+	}
+}
+
+// lasting returns a payment with an hour to live.
+func (r *orderRig) lasting(from, to int, amount, nonce uint64) chain.Payment {
+	payment := r.Pay(from, to, amount, nonce)
+	payment.Expires = r.Now.Add(chain.MaxExpiry).Seconds()
+	return r.Signed(payment)
+}
+
+func TestPaymentsYieldToAReadyOneOnceTheWaitForAGapIsOver(t *testing.T) {
+	const tenth = historytest.Balance / 10
+	r := newOrderRig(t, roomy)
+	r.allowYielding()
+	first, second, ready := r.lasting(0, 1, 4*tenth, 0), r.lasting(0, 1, 4*tenth, 1), r.lasting(0, 2, 3*tenth, 2)
+	r.pool.Reinclude(r.Now, Orphan{
+		Lot: r.lot(first, second, ready, r.lasting(4, 0, 6*tenth, 1), r.lasting(0, 3, 12*tenth, 3)), Failed: Failures{first.Signature: true, second.Signature: true},
+	})
+	r.pool.NoteAllRead(true)
+	paid := map[chain.Payment]bool{}
+	for range 65 {
+		r.propose(roomy, paid)
+	}
+	if !paid[ready] {
+		t.Error("the payment that had paid has failed")
+	}
+}
+
+func TestAPaymentThatHadFailedWaitsForUnreadOrphansUntilItsLastSeconds(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	r.oweAfterFailure()
+	rent := r.lasting(0, 2, mostOfIt, 1)
+	r.proposeFor(45)
+	r.pool.Reinclude(r.Now, Orphan{ID: chain.Hash{1}, Lot: r.lot(rent)})
+	r.pool.NoteAllRead(true)
+	if paid := r.proposeFor(3); !paid[rent] {
+		t.Error("the payment that had paid has failed")
+	}
+}
+
+func TestAPaymentThatFailedOnOneForkAndPaidOnTheNextPays(t *testing.T) {
+	for name, amount := range map[string]uint64{"by a deposit": mostOfIt, "by a wage": historytest.Balance + 500} {
+		r := newOrderRig(t, roomy)
+		r.allowYielding()
+		never, rent := r.Pay(0, 1, historytest.Balance/2, 0), r.Pay(0, 2, amount, 1)
+		r.pool.Reinclude(r.Now, Orphan{Seq: 1, Lot: r.lot(never, rent), Failed: Failures{never.Signature: true, rent.Signature: true}})
+		r.pool.Reinclude(r.Now, Orphan{ID: chain.Hash{1}, Fork: 1, Seq: 2, Lot: r.lot(r.Pay(4, 0, 1000, 0), never, rent), Failed: Failures{never.Signature: true}})
+		r.pool.NoteAllRead(true)
+		if paid := r.proposeFor(5); !paid[rent] || r.pool.Owed()+r.pool.OwedBlocked() > 0 {
+			t.Errorf("funded %s, it has not paid, or a copy is still owed", name)
+		}
 	}
 }
 

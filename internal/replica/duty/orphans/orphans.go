@@ -100,7 +100,7 @@ func (o *Orphans) Step() {
 	out := o.Machine.Step(reset.Input{
 		Now: o.Now(), Head: o.Chain.Head(), Links: min(len(o.Net.Connected()), o.Height.Set.Len()), Partial: o.Start.LostData(), Borrowing: o.CatchUp.Borrowing(),
 		Fallback: fallback.Input{
-			Final: o.Chain.Final(), Oldest: o.Chain.Oldest().Tip.Seq, Settled: o.Store.Settled(), Full: o.Upkeep.Disk().Full,
+			Final: o.Chain.Final(), Oldest: o.Chain.Oldest().Tip.Seq, Settled: o.Store.Settled(), Full: o.Upkeep.Disk().Full, Borrowed: o.Ledger.Borrowed(),
 			Published: published, Level: published && o.Ledger.RestsAt(reach.Tip) && o.Freshness.Fresh(), OutOfReach: o.Chain.Head().Height - reach.Height,
 			Owed: o.Pool.Owed(), Closed: o.Pool.OwedClosed(), Blocked: o.Pool.OwedBlocked(), Early: o.Pool.OwedEarly(),
 		},

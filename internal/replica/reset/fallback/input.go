@@ -10,6 +10,8 @@ type Input struct {
 	Published, Level bool
 	// OutOfReach is how many of the newest blocks those two leave out, because the disk has no room for their batches.
 	OutOfReach chain.Height
+	// Borrowed says that the ledger is a loan.
+	Borrowed bool
 	// Full says that the disk has room for no batch.
 	Full bool
 	// Oldest is the number of the batch that the node's history starts at.

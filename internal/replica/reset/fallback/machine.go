@@ -65,8 +65,9 @@ type Machine struct {
 	takings takings
 	wait    holeClock
 	// counted is the time of the last Step outside a carry.
-	counted chain.Time
-	pause   pause
+	counted   chain.Time
+	pause     pause
+	suspicion suspicion
 	// unpaid says that the last feed brought many open payments, which have not been seen to pay.
 	unpaid bool
 	// fullUntil is the number of the last batch that owed payments were enough to fill.
@@ -119,7 +120,7 @@ func (m *Machine) Step(in Input, chainWentOnUntil chain.Time) Work {
 		return m.work
 	}
 	if m.view.Carrying() {
-		m.joinPause()
+		m.suspectInCarry()
 		return m.work
 	}
 	m.resume()
@@ -140,6 +141,7 @@ func (m *Machine) Step(in Input, chainWentOnUntil chain.Time) Work {
 	if in.Level && m.reading == idle && m.Fetcher.supply != dry {
 		m.readParted()
 	}
+	m.reviewSuspicion()
 	tip := m.view.Head.Tip.Seq
 	if in.Level && in.Owed >= m.full {
 		m.fullUntil = tip + 1
@@ -276,9 +278,10 @@ func (m *Machine) hurries(in *Input) bool {
 
 // Demands returns them as of the last Step. In a carry they are what an earlier fork has left, and bind the batch that ends it.
 func (m *Machine) Demands() Demands {
-	in, only := &m.in, m.holdsBack()
+	in, holds := &m.in, m.holdsBack() || m.suspectsBy(ownCertificate)
+	only := holds || m.suspectsBy(hearsay)
 	return Demands{
 		Active: only || in.Owed > 0, Only: only, Hurry: m.hurries(in) && !m.view.Carrying(),
-		Guards: only || in.unsettled() > 0 || m.Keeper.anyBlocked() || m.reading == reserving,
+		Guards: holds || in.unsettled() > 0 || m.Keeper.anyBlocked() || m.reading == reserving,
 	}
 }

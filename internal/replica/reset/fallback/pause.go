@@ -20,6 +20,7 @@ func (m *Machine) Open() {
 	maps.DeleteFunc(m.onChain, func(ref chain.BatchRef, of chain.Fork) bool {
 		return m.book.Expired(of) || ref.Seq > m.view.Anchor.Base(of+1).Tip.Seq
 	})
+	m.suspicion = suspicion{}
 	if !m.Demands().Guards && m.reading == idle {
 		m.startAfresh()
 		return
@@ -29,13 +30,6 @@ func (m *Machine) Open() {
 	m.Keeper.settledBy, m.Keeper.wasReading = 0, true // the two forks' heights don't compare
 	m.replan = true
 	clear(m.headers) // their limit is for each reset
-}
-
-// joinPause has a node that has just started hold payments back too, since it can't learn what is owed until the carry ends.
-func (m *Machine) joinPause() {
-	if !m.Demands().Guards && m.Guard.othersGuard() {
-		m.pause.holds = true
-	}
 }
 
 // resume reads all again if the carry has left out a batch that may have settled owed payments.

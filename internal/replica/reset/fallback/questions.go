@@ -11,10 +11,11 @@ func (m *Machine) Reincludes() bool {
 	return !m.view.Carrying() && (m.in.Owed > 0 || m.awaits())
 }
 
-// HasFedAll reports that no more orphans are on their way into the pool. Those that are only promised get a hole's wait, since liars can promise for ever.
+// HasFedAll reports that no more orphans are on their way into the pool. Unread ones get a hole's
+// wait, whether or not they are on offer: a holder may be restarting, and liars can promise for ever.
 func (m *Machine) HasFedAll() bool {
 	silent := m.reading == idle && m.view.Now.Sub(m.hold.cameAt) >= holeWait
-	return !m.view.Carrying() && (!m.awaits() || silent) && m.in.Early == 0
+	return !m.view.Carrying() && ((!m.awaits() && !m.anyUnread()) || silent) && m.in.Early == 0
 }
 
 // BatchLimit returns the most payments that the fallback lets the next fresh batch hold.

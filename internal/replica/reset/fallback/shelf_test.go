@@ -188,3 +188,16 @@ func TestLargeOrphansKeepTheHoldInSmallBatches(t *testing.T) {
 		t.Errorf("other payments were held back for only %s", held)
 	}
 }
+
+func TestOrphansWhoseHolderHasGoneGetAHolesWaitBeforeAllCountAsFed(t *testing.T) {
+	f := newFlood(t, 8, 1)
+	for range 3 {
+		f.block(f.headers[:2])
+	}
+	if f.Idle(8); f.read[f.headers[0].ID()] == 0 || f.HasFedAll() {
+		t.Error("none was read, or the rest are given up after 8 s")
+	}
+	if f.Idle(10); !f.HasFedAll() {
+		t.Error("the rest are still awaited")
+	}
+}
