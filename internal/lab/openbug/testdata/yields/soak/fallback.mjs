@@ -1,12 +1,14 @@
 // fallback.mjs : many small groups of poor accounts make random payments of every kind. All are revoked, and the holder returns.
 // With no rival, expiry or hole, every committed payment must become final, and every failed one must settle.
 import crypto from 'node:crypto';
+import { execFileSync } from 'node:child_process';
 import { repro, cluster, sign, wallet, keyOf, order, terms, say, sleep, call, exitOf } from '../lib/cluster.mjs';
-import { revoke, send, becomes, receipt, openEscrow, deposit, now, told } from '../lib/revoke.mjs';
+import { revoke, send, becomes, receipt, openEscrow, deposit, now, told, ready } from '../lib/revoke.mjs';
 // GAP=1 also funds each group from behind a nonce that expires, and is signed again later. FAULTS=1 adds restarts and a second reset.
 // KNOWN=0 leaves out conversions and stops that can't pay their fee. BEFORE and AFTER are rules to enact on either side of the reset.
 const env = process.env, R = Math.random, pick = a => a[Math.floor(R() * a.length)];
 repro(async () => {
+  const fresh = env.KESTREL; env.KESTREL = env.OLD ?? fresh; // OLD begins on that release. It is upgraded after the reset, and with LATE only once the holder is back.
   const c = cluster({ nodes: 5, standby: 4, members: 1, epoch: '3s', wallets: 1000, flags: ['--block-interval', '300ms'] }), [old, ...joiners] = c.nodes, [node] = joiners, friend = wallet(0);
   await c.up(); await openEscrow(c);
   if (env.BEFORE) await c.enact(...env.BEFORE.split(' '));
@@ -30,6 +32,13 @@ repro(async () => {
   }
   await revoke(c, [old], joiners, () => Promise.all(groups.map(async g => { if (env.GAP) await send(old, sign(c.chain, g.funder, friend, 1, { life: 5 }), 'committed'); for (let i = 0; i < +(env.STEPS ?? 14); i++) await step(g); })));
   if (env.AFTER) { say(await c.enact(...env.AFTER.split(' '))); await sleep(2000); }
+  if (env.OLD) {
+    if (env.LATE) { c.start(old); await sleep(3000); }
+    for (const p of [...c.members, ...joiners]) { await c.stop(p, 'SIGTERM'); p.binary = fresh; c.start(p); await ready(p); await sleep(1500); }
+    execFileSync(fresh, ['rules', 'propose', 'protocol=7', '--notice', '0s', ...c.operator]);
+    say(`${execFileSync(fresh, ['rules', 'approve', (await call(c.anchor.api + '/v1/rules')).json.proposal.id, '--devnet', c.dir + '/net'])}`);
+    await sleep(2000); c.start(old); await sleep(5000); await c.stop(old, 'SIGTERM'); old.binary = fresh;
+  }
   c.start(old);
   if (env.RESEND) { await sleep(1500); for (const s of groups.flatMap(g => g.steps).filter(s => s.p && R() < .5)) await call(pick(joiners).api + '/v1/payments', { body: s.p.body }); }
   if (env.FAULTS) {

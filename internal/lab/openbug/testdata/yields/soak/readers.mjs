@@ -5,7 +5,7 @@ import { revoke, send, post, becomes, receipt, openEscrow, deposit, now, told, r
 import fs from 'node:fs'; import { spawnSync } from 'node:child_process';
 repro(async () => {
   const c = cluster({ nodes: 6, standby: 5, members: 1, epoch: '3s', wallets: 200, onExit: (p, x) => say('EXIT', p.i, x), tune: (i, s) => i < 5 ? s : /\[archive\]/.test(s) ? s.replace(/keep = false/, 'keep = true') : s + '\n[archive]\nkeep = true\n' }), [old, ...rest] = c.nodes, set = rest.slice(0, 4), archive = rest[4];
-  const shop = wallet(2), payer = wallet(150), run = (bin, ...a) => { const r = spawnSync(bin, a, { cwd: c.dir, encoding: 'utf8', timeout: 40000, env: { ...process.env, HOME: c.dir, KESTREL_NODE: rest.map(n => n.api).join(), KESTREL_GENESIS: old.home + '/genesis.json', KESTREL_ANCHOR: c.anchor.api } }); say(a.join(' ').slice(0, 40), '=>', r.status, '\n' + (r.stdout + r.stderr).slice(-1100)); };
+  const shop = wallet(2), payer = wallet(150), run = (bin, ...a) => { const r = spawnSync(bin, a, { cwd: c.dir, encoding: 'utf8', timeout: 40000, env: { ...process.env, HOME: c.dir, KESTREL_NODE: rest.map(n => n.api).join(), KESTREL_DEVNET: c.dir + '/net', KESTREL_ANCHOR: c.anchor.api } }); say(a.join(' ').slice(0, 40), '=>', r.status, '\n' + (r.stdout + r.stderr).slice(-1100)); };
   await c.up(); await openEscrow(c);
   const has = BigInt((await call(`${old.api}/v1/accounts/${payer.address}`)).json.final.balance), failed = sign(c.chain, payer, shop, has + 50n), paid = sign(c.chain, payer, shop, 80);
   await revoke(c, [old], set, async () => { await send(old, failed, 'failed'); await becomes(old, await deposit(c, 'x', payer, 100), 'committed'); await send(old, paid, 'committed'); });
