@@ -2,9 +2,12 @@ package node
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/tomlfile"
 	"harbor.example/kestrel/internal/node/httpapi"
@@ -90,4 +93,24 @@ func TestAnArchiveFillsFromALinkedArchiveWhatEveryNodeHasPruned(t *testing.T) {
 			await(c, second, receipt, final)
 		})
 	}
+}
+
+func TestAnArchiveMissesNothingInAnOutageLongerThanItsPeersRetain(t *testing.T) {
+	const follower = 1
+	c := newCluster(t, 1, 1)
+	c.homes[0].Config.Storage.Retain, c.homes[0].Config.Storage.SnapshotEvery = 0, 64
+	c.homes[follower].Config.Archive.Keep = true
+	c.startAnchor()
+	c.background(func(ctx context.Context) error { return RunIn(ctx, c.homes[0], smallBlockFiles{}) })
+	stop := c.background(func(ctx context.Context) error { return RunIn(ctx, c.homes[follower], smallBlockFiles{}) })
+	marks := filepath.Join((&node{home: c.homes[0]}).dataPath("chain"), "archives")
+	await(c, follower, "/v1/overview", func(httpapi.Overview) bool { saved, _ := os.ReadFile(marks); return len(saved) > 0 })
+	stop()
+
+	receipt := c.pay(0, 0)
+	var paid chain.Receipt
+	await(c, 0, receipt, func(r chain.Receipt) bool { paid = r; return final(r) })
+	await(c, 0, "/v1/status", func(s api.Status) bool { return s.FinalHeight > paid.Height+400 })
+	c.start(follower)
+	await(c, follower, "/v1/overview", func(o httpapi.Overview) bool { return o.Archive.Payments == 1 })
 }

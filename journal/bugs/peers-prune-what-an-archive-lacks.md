@@ -10,4 +10,4 @@
 
 **Cost.** As there.
 
-**Tests.** `TestNodesKeepWhatAnAbsentArchiveLacks`, `TestAnAbsentArchiveFillsNoDisk`.
+**Tests.** `TestNodesKeepWhatAnAbsentArchiveLacks`, `TestAnAbsentArchiveFillsNoDisk`, and on real sockets `TestAnArchiveMissesNothingInAnOutageLongerThanItsPeersRetain`.

@@ -12,4 +12,6 @@
 
 **Cost.** Relays carry those hand-overs. A hostile relay can drop them, which costs what a hostile owner does.
 
+**What is left.** Batches are now large, and [rounds can fail on them](../../internal/lab/openbug/testdata/repairs/few-links-fail-rounds-in-a-burst/README.md). We have tried neither smaller batches on such a graph, nor sending runs and parts through others.
+
 **Test.** `TestARingDrainsABurstOfFewSenders`. Without the fix, about 10,000 were unpaid after its minute in each of three seeds. With it, all had paid in 16 to 25 s.
