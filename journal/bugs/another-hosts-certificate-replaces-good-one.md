@@ -6,8 +6,10 @@
 
 **Cause.** [The earlier fix](cut-certificate-replaces-good-one.md) looked only at the leaf's dates.
 
-**Fix.** While the pair in force is current, a new one must share a host with it, and its issuer must be current too. Later links are not judged, since some authorities end a chain with an expired one on purpose.
+**Fix.** A new pair must share a host with the one in force. While that one is current, the new leaf's issuer must be current too, and must be in the file if the old one's was. Other links are not judged, since some authorities send an expired one on purpose.
 
-**Cost.** A server that changes all of its names at once needs a restart, as the log then says.
+**Our first fix** took the second certificate for the issuer. The next tester broke it twice: with the wrong issuer, and with an expired spare link, which switched the whole guard off.
 
-**Test.** Two new cases of `TestABadFileNeverReplacesAGoodOne`, which failed first.
+**Cost.** A server needs a restart if it changes all of its names at once, or stops sending an issuer. Its log then says so.
+
+**Tests.** `TestOnlyAChainThatClientsAcceptReplacesOne`, and a new case of `TestABadFileNeverReplacesAGoodOne`. Both failed first.

@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"io"
 	"log/slog"
-	"math"
 	"net"
 	"net/http"
 	"os"
@@ -139,15 +138,6 @@ func TestKeysAndCertificatesChangeWithNoRestart(t *testing.T) {
 	}
 }
 
-// renewWithChain follows a good certificate with the first bytes of one that is valid from some time.
-func (d *doorway) renewWithChain(from time.Time, length int) {
-	leaf, key, _ := intaketest.Certify(d.TempDir())
-	issuer, _, _ := intaketest.CertifyFrom(from, d.TempDir())
-	rest := must.Get(os.ReadFile(issuer))
-	must.Pass(d, wholefile.WriteBytes(filepath.Join(d.dir, "certificate.pem"), 0o600, append(must.Get(os.ReadFile(leaf)), rest[:min(length, len(rest))]...)))
-	must.Pass(d, os.Rename(key, filepath.Join(d.dir, "key.pem")))
-}
-
 func TestABadFileNeverReplacesAGoodOne(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
@@ -157,9 +147,13 @@ func TestABadFileNeverReplacesAGoodOne(t *testing.T) {
 		"another host's": func(d *doorway) {
 			intaketest.CertifyAs(&x509.Certificate{DNSNames: []string{"other.example"}, NotAfter: time.Now().Add(time.Hour)}, d.dir)
 		},
-		"cut":               func(d *doorway) { d.renewWithChain(time.Now(), 100) },
-		"an expired issuer": func(d *doorway) { d.renewWithChain(time.Now().Add(-3*time.Hour), math.MaxInt) },
-		"no keys":           func(d *doorway) { must.Pass(d, os.Truncate(d.keysPath(), 0)) },
+		"cut": func(d *doorway) {
+			certificate, key, _ := intaketest.Certify(d.TempDir())
+			whole := must.Get(os.ReadFile(certificate))
+			must.Pass(d, wholefile.WriteBytes(filepath.Join(d.dir, "certificate.pem"), 0o600, append(whole, whole[:100]...)))
+			must.Pass(d, os.Rename(key, filepath.Join(d.dir, "key.pem")))
+		},
+		"no keys": func(d *doorway) { must.Pass(d, os.Truncate(d.keysPath(), 0)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

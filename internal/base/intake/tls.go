@@ -45,10 +45,12 @@ func parseCertificate(files reading, inForce *tls.Certificate) (*tls.Certificate
 		return &pair, err
 	case isCutShort(files.contents[0]):
 		return nil, errors.New("the file ends within a certificate")
-	case !isCurrent(inForce):
-		return &pair, nil
 	case !sharesAHost(&pair, inForce):
 		return nil, fmt.Errorf("the certificate is for none of the hosts %q; if this server's name has changed, restart it", hostsOf(inForce))
+	case !isCurrent(inForce):
+		return &pair, nil
+	case len(issuersOf(&pair)) == 0 && len(issuersOf(inForce)) > 0:
+		return nil, errors.New("the file lacks its certificate's issuer; if clients now trust that issuer directly, restart this server")
 	}
 	return &pair, checkDates(&pair)
 }
@@ -63,15 +65,26 @@ func isCutShort(text []byte) bool {
 
 func isCurrent(pair *tls.Certificate) bool { return checkDates(pair) == nil }
 
-// checkDates stops at the leaf's issuer, since a chain may end with an expired link that only old clients need.
+// checkDates stops at the leaf's issuer, since a chain may have an expired link that only old clients need.
 func checkDates(pair *tls.Certificate) error {
-	chain, err := x509.ParseCertificates(slices.Concat(pair.Certificate[:min(2, len(pair.Certificate))]...))
-	for i, c := range chain {
-		if now := time.Now(); now.Before(c.NotBefore) || now.After(c.NotAfter) {
-			return fmt.Errorf("certificate %d is valid only from %s until %s", i+1, c.NotBefore.Format(time.RFC3339), c.NotAfter.Format(time.RFC3339))
+	isValidNow := func(c *x509.Certificate) bool { return time.Now().After(c.NotBefore) && time.Now().Before(c.NotAfter) }
+	name, c := "the certificate", pair.Leaf
+	if issuers := issuersOf(pair); len(issuers) > 0 && !slices.ContainsFunc(issuers, isValidNow) {
+		name, c = "the certificate's issuer", issuers[0]
+	}
+	if isValidNow(c) {
+		return nil
+	}
+	return fmt.Errorf("%s is valid only from %s until %s", name, c.NotBefore.Format(time.RFC3339), c.NotAfter.Format(time.RFC3339))
+}
+
+func issuersOf(pair *tls.Certificate) (issuers []*x509.Certificate) {
+	for _, link := range pair.Certificate[1:] {
+		if c, err := x509.ParseCertificate(link); err == nil && pair.Leaf.CheckSignatureFrom(c) == nil {
+			issuers = append(issuers, c)
 		}
 	}
-	return err
+	return issuers
 }
 
 // sharesAHost asks both ways, since either may have only a wildcard.
