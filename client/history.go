@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -18,11 +19,22 @@ const lastWritable = chain.Time(253_402_300_799_999)
 
 // ReachesBack reports that a page's node had every block from a time on, so that its list since then is whole.
 func (c *Client) ReachesBack(ctx context.Context, page Page, since chain.Time) bool {
-	var first chain.Time
-	return page.FromHeight <= 1 || (since != 0 && c.nodes.Sweep(ctx, func(node string) (err error) {
-		first, err = c.timeFrom(ctx, node, page.FromHeight)
-		return err
-	}) == nil && first < since)
+	var agreeing []string
+	return page.FromHeight <= 1 || slices.ContainsFunc(c.nodes.InTurn(), func(node string) bool {
+		if c.saysOlder(ctx, node, page.FromHeight, since) {
+			agreeing = append(agreeing, node)
+		}
+		return c.nodes.Enough(agreeing)
+	})
+}
+
+// saysOlder reports whether a node dates a block before a time.
+func (c *Client) saysOlder(ctx context.Context, node string, height chain.Height, than chain.Time) bool {
+	if than == 0 {
+		return false
+	}
+	dated, err := c.timeFrom(ctx, node, height)
+	return err == nil && dated < than
 }
 
 // timeFrom returns a block's time, or else a later one's. A node that has skipped to a snapshot knows none until a block has a batch.

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/nodes"
 )
@@ -31,7 +32,7 @@ type listing struct {
 	trouble atomic.Pointer[error]
 }
 
-var errOvertaken = errors.New("its list ends before a payment that another node lists")
+var errOvertaken = errors.New("another node does not bear out where its page ends")
 
 // History returns a page of an account's payments, each checked against its proof and against the cursor.
 // It joins the lists of Config.Witnesses nodes that are up to date. If fewer answer or keep the span, it checks
@@ -103,9 +104,10 @@ func (l *listing) bearOut(ctx context.Context, page Page) (Page, error) {
 	if err == nil || errors.Is(err, errOvertaken) {
 		return joined, err
 	}
+	page = l.q.merge(page, joined.Outcomes) // a pruned node still speaks for what is not final
 	l.trouble.Store(&err)
 	ways := []func(context.Context, Page) (Page, error){l.joinLater, l.byBatches}
-	if l.ofAccount && page.FromHeight <= 1 {
+	if l.ofAccount {
 		ways = append(ways, l.byTotals)
 	}
 	joined, failure := race(ctx, page, ways)
@@ -158,6 +160,7 @@ func (l *listing) join(ctx context.Context, page Page) (Page, error) {
 		if errors.Is(err, errOvertaken) {
 			return page, err
 		} else if err != nil {
+			page = l.q.merge(page, joined.Outcomes)
 			l.nodes.AskLast(node)
 			failed.Add(node, err)
 			continue
@@ -179,7 +182,7 @@ func (l *listing) hear(ctx context.Context, node string, page Page) (Page, error
 		}
 		page = l.q.merge(page, other.Outcomes)
 		reached := !q.isBefore(other.Next, page.Next)
-		if _, oldest := q.reaches(other.More || (reached && page.More)); oldest && other.FromHeight > page.FromHeight && !l.ReachesBack(ctx, other, q.Since) {
+		if _, oldest := q.reaches(other.More || (reached && page.More)); oldest && other.FromHeight > page.FromHeight && !l.saysOlder(ctx, node, other.FromHeight, q.Since) {
 			if page.FromHeight <= 1 {
 				return page, fmt.Errorf("it keeps no payments from before block %d", other.FromHeight)
 			}
@@ -189,16 +192,32 @@ func (l *listing) hear(ctx context.Context, node string, page Page) (Page, error
 		case q.endsBefore(page, other) && len(page.Outcomes) < q.limit() && l.suspect == "":
 			return page, errOvertaken // only once, since on a slow link the later list is always the longer
 		case reached || (q.NewestFirst && !other.More):
-			page.More = page.More || other.More
-			return page, nil
+			page.More = page.More || other.More || q.endsBefore(page, other)
+			if page.Next == other.Next || (q.NewestFirst && !page.More) {
+				return page, nil
+			} else if err = l.checkNext(ctx, node, page); nodes.HasCode(err, api.CodeGone) && other.FromHeight <= l.depths[page.url] && l.suspect == "" {
+				return page, errOvertaken
+			}
+			return page, err
 		case other.More && other.Next != q.Cursor:
 			q.Cursor = other.Next
 		case page.More || other.More || q.endsBefore(other, page):
 			return page, errors.New("it is behind: its list ends before the page does")
 		default:
 			page.Next = other.Next
-			return page, nil
+			return page, l.checkNext(ctx, page.url, page)
 		}
 	}
 	return page, errStillReading
+}
+
+// checkNext has a node take a cursor that another gave, since every node would refuse one that names a false batch.
+func (l *listing) checkNext(ctx context.Context, node string, page Page) error {
+	if rows := page.Outcomes; page.Next == l.q.Cursor || (len(rows) > 0 && page.Next == rows[len(rows)-1].Cursor()) {
+		return nil
+	}
+	q := l.q
+	q.Cursor, q.Limit = page.Next, 1
+	_, err := l.pageAt(ctx, node, q, 0)
+	return err
 }

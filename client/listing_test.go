@@ -4,12 +4,17 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
@@ -58,11 +63,21 @@ func TestOneNodeCannotHideAPaymentFromAPage(t *testing.T) {
 		page.Payments, page.More, page.Next = nil, false, api.EndOf(net.Genesis.Header().Tip).String()
 	})
 	start, _ := api.ParseCursor(must.Get(net.Client().FinalCursor(ctx)))
-	pruned := changingPages(t, prunedThrough(t, net.URLs[1], paid[2].Block.Height), func(page *api.AccountHistory) {
+	trimmed := changingPages(t, prunedThrough(t, net.URLs[1], paid[2].Block.Height), func(page *api.AccountHistory) {
 		if next, _ := api.ParseCursor(page.Next); next.Compare(start) < 0 {
 			page.Next, page.More = start.String(), false
 		}
 	})
+	forward := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(trimmed)))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if cursor, given := api.ParseCursor(r.URL.Query().Get("cursor")); given && cursor.Compare(start) < 0 {
+			w.WriteHeader(http.StatusGone)
+			return
+		}
+		forward.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	pruned := server.URL
 	for name, urls := range map[string][]string{
 		"the first hides": {hides, net.URLs[1]}, "the second hides": {net.URLs[1], hides},
 		"the first stalls": {stalls, net.URLs[1]}, "the second stalls": {net.URLs[1], stalls},
@@ -90,6 +105,41 @@ func TestOneNodeCannotHideAPaymentFromAPage(t *testing.T) {
 	t.Run("the only one up stalls", func(t *testing.T) {
 		if got := amountsIn(must.Get(net.Client(stalls, downNode()).History(ctx, client.Query{Account: bob}))); len(got) != len(paid) {
 			t.Errorf("it gave %v", got)
+		}
+	})
+	t.Run("the only one up picks its own span", func(t *testing.T) {
+		late := changingPages(t, net.URLs[0], func(page *api.AccountHistory) { page.Payments, page.Next, page.FromHeight = nil, start.String(), 2 })
+		for _, account := range []chain.Key{bob, devnettest.Wallet(0).Public()} {
+			for _, newestFirst := range []bool{false, true} {
+				page := must.Get(net.Client(late, downNode()).History(ctx, client.Query{Account: account, NewestFirst: newestFirst}))
+				if len(page.Outcomes) < len(paid) && page.FromHeight <= paid[1].Block.Height {
+					t.Errorf("it has %v from block %d", amountsIn(page), page.FromHeight)
+				}
+			}
+		}
+	})
+	t.Run("a spoilt cursor is not passed on", func(t *testing.T) {
+		spoils := changingPages(t, net.URLs[0], func(page *api.AccountHistory) { page.Next = page.Next[:len(page.Next)-16] + strings.Repeat("f", 16) })
+		for _, urls := range [][]string{{spoils, net.URLs[1]}, {net.URLs[1], spoils}, {spoils, downNode()}} {
+			for _, limit := range []int{2, 100} {
+				next := must.Get(net.Client(urls...).Deposits(ctx, &list, "", limit)).Next
+				if _, err := net.Client(net.URLs[2]).Deposits(ctx, &list, next, limit); err != nil {
+					t.Error(err)
+				}
+			}
+		}
+	})
+	t.Run("the totals need no second node", func(t *testing.T) {
+		sparing := through(t, prunedThrough(t, net.URLs[0], 1), func(path string, body []byte) []byte {
+			if strings.HasSuffix(path, "/body") {
+				return nil
+			}
+			return body
+		})
+		soon, cancel := context.WithTimeout(ctx, 20*time.Second)
+		defer cancel()
+		if page, err := net.Client(sparing, downNode()).History(soon, client.Query{Account: bob}); err != nil || len(page.Outcomes) != len(paid) {
+			t.Errorf("it gave %v, %v", amountsIn(page), err)
 		}
 	})
 	t.Run("a stalled list does not silence a subscription", func(t *testing.T) {
@@ -122,6 +172,23 @@ func TestOneNodeCannotHideAPaymentFromAPage(t *testing.T) {
 			}, 7, 5000, 100)
 		}
 	})
+}
+
+func TestALoneNodesPageDoesNotWaitForFinality(t *testing.T) {
+	t.Parallel()
+	net, bob := devnettest.Start(t, time.Minute), keys.Generate().Public()
+	payer := net.Client().Wallet(devnettest.Wallet(0))
+	must.Get(payer.Pay(net.Context, client.Order{To: bob, Amount: 5}, client.Final))
+	net.Hold()
+	id := must.Get(payer.Pay(net.Context, client.Order{To: bob, Amount: 7}, client.Committed)).Receipt.ID
+	must.Get(net.Client(net.URLs[0]).Wait(net.Context, id, client.Committed))
+	ctx, cancel := context.WithTimeout(net.Context, 20*time.Second)
+	defer cancel()
+	for _, newestFirst := range []bool{false, true} {
+		if page, err := net.Client(net.URLs[0], downNode()).History(ctx, client.Query{Account: bob, NewestFirst: newestFirst}); err != nil || len(page.Outcomes) != 2 {
+			t.Errorf("it gave %v, %v", amountsIn(page), err)
+		}
+	}
 }
 
 type writerFunc func([]byte)

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -21,23 +20,35 @@ type search struct {
 	known  nodes.Floor
 }
 
-// awaitAnchored returns the end of what is final, once that covers a page. A last page is stretched to the true end of its list.
-func (s *search) awaitAnchored(ctx context.Context, page *Page) (final string, err error) {
-	err = nodes.Retry(ctx, func() (err error) {
-		if final, err = s.FinalCursor(ctx); err != nil {
-			return err
+// reachEnd returns the end of what is final. It gives a page a cursor that rests on no node's word, and stretches a last page to the true end of its list.
+func (s *search) reachEnd(ctx context.Context, page *Page) (final string, err error) {
+	err = nodes.Retry(ctx, func() error {
+		terms, err := s.trust.FreshTerms(ctx, 0)
+		if err == nil {
+			s.trust.NoteProven(&terms.Checkpoint, true)
+			final = api.EndOf(terms.Checkpoint.Tip).String()
 		}
-		end := placeOf(final)
-		if placeOf(s.q.Cursor).Compare(end) > 0 || slices.ContainsFunc(page.Outcomes, func(o Outcome) bool { return o.place.Compare(end) > 0 }) {
-			return errors.New("the page's blocks are not anchored yet")
-		}
-		return nil
+		return nodes.Plain(err)
 	})
+	last := s.q.Cursor
+	if len(page.Outcomes) > 0 {
+		last = page.Outcomes[len(page.Outcomes)-1].Cursor()
+	}
 	switch {
-	case !s.q.NewestFirst && (!page.More || s.q.isBefore(final, page.Next)):
-		page.Next = final
+	case err != nil:
+	case page.More && len(page.Outcomes) > 0, !s.q.NewestFirst && s.q.isBefore(final, last):
+		page.Next = last
 	case s.q.NewestFirst && !page.More && page.FromHeight <= 1:
 		page.Next = s.start()
+	case s.q.NewestFirst:
+	case page.More && s.q.isBefore(page.Next, final):
+		block, err := s.trust.FirstBlock(ctx, placeOf(page.Next).Seq)
+		if err != nil {
+			return final, err
+		}
+		page.Next = api.EndOf(block.Tip).String()
+	default:
+		page.Next = final
 	}
 	return final, err
 }
@@ -58,7 +69,7 @@ func (s *search) start() string { return api.EndOf(s.nodes.Genesis.Header().Tip)
 
 // byBatches costs as much as the whole chain's payments in the page's span.
 func (s *search) byBatches(ctx context.Context, page Page) (Page, error) {
-	final, err := s.awaitAnchored(ctx, &page)
+	final, err := s.reachEnd(ctx, &page)
 	if err != nil {
 		return page, err
 	}
@@ -71,6 +82,16 @@ func (s *search) byBatches(ctx context.Context, page Page) (Page, error) {
 			return page, err
 		}
 		after, page.FromHeight = empty.Next, max(page.FromHeight, empty.FromHeight)
+	}
+	if _, oldest := s.q.reaches(page.More); oldest && page.FromHeight > 1 && placeOf(after).Seq > 0 { // the node has chosen where the scan ends
+		block, err := s.trust.FirstBlock(ctx, placeOf(after).Seq)
+		if err != nil {
+			return page, err
+		}
+		page.FromHeight = max(page.FromHeight, block.Height+1)
+	}
+	if placeOf(through).Compare(placeOf(final)) > 0 {
+		through = final
 	}
 	var rows []Outcome
 	progressed := time.Now()
@@ -89,12 +110,17 @@ func (s *search) byBatches(ctx context.Context, page Page) (Page, error) {
 
 // byTotals costs as much as the account's own payments, which must add up to its proven balance and nonce. If they don't, it leaves the page to the batches.
 func (s *search) byTotals(ctx context.Context, page Page) (Page, error) {
-	_, err := s.awaitAnchored(ctx, &page)
-	if err != nil {
+	page.FromHeight = 1
+	if _, err := s.reachEnd(ctx, &page); err != nil {
 		return page, err
 	}
-	statement, err := s.Statement(ctx, s.q.Account, 0, math.MaxInt64)
-	if err != nil {
+	account := s.q.Account
+	statement, err := s.Each()[page.url].Statement(ctx, account, 0, math.MaxInt64)
+	isProven := statement.Closing > 0 || slices.ContainsFunc(statement.Lines, func(l Line) bool { return l.Payment.From == account })
+	if err == nil && !isProven { // that an account is missing takes witnesses
+		statement, err = s.Statement(ctx, account, 0, math.MaxInt64)
+	}
+	if err != nil || statement.Opening != 0 || account.IsExit() || account.IsSource() {
 		<-ctx.Done()
 		return page, context.Cause(ctx)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -72,6 +73,17 @@ func (c *Checker) FirstTip(ctx context.Context, seq uint64, later chain.BatchRef
 		}
 	}
 	return later
+}
+
+// FirstBlock returns the first anchored block that has a batch.
+func (c *Checker) FirstBlock(ctx context.Context, seq uint64) (*chain.Header, error) {
+	entry, err := c.firstProof(ctx, 0, seq)
+	if err != nil {
+		return nil, err
+	} else if entry.Proof.Tip.Seq < seq {
+		return nil, fmt.Errorf("batch %d is not anchored", seq)
+	}
+	return entry.Proof, nil
 }
 
 // firstProof returns the anchor's entry for the first block that it accepted at or past both a height and a batch's seq.

@@ -99,7 +99,7 @@ export class Listing {
     let page = listed;
     for (const node of others) {
       try {
-        page = await this.#hear(node, page, signal);
+        page = await this.#hear(node, lister, page, signal);
         heard.push(node);
       } catch (error) {
         if (error instanceof Overtaken) throw error;
@@ -111,7 +111,7 @@ export class Listing {
   }
 
   /** Adds what a node lists up to a page's end. */
-  async #hear(node: Node, listed: HistoryPage, signal: AbortSignal): Promise<HistoryPage> {
+  async #hear(node: Node, lister: Node, listed: HistoryPage, signal: AbortSignal): Promise<HistoryPage> {
     const [{ newestFirst, limit }, end] = [this.query, performance.now() + staysInPatiences * node.patienceMs];
     for (let page = listed, { cursor } = this.query; ; ) {
       ensure(performance.now() < end, "its list is still being read");
@@ -125,12 +125,22 @@ export class Listing {
       // Only once, since on a slow link the later list is always the longer.
       if (this.#endsBefore(page, other) && page.rows.length < limit && !this.#suspect)
         throw new Overtaken("its list ends before a payment that another node lists");
-      if (reached || (newestFirst && !other.more)) return { ...page, more: page.more || other.more };
+      if (reached || (newestFirst && !other.more)) {
+        page.more ||= other.more || this.#endsBefore(page, other);
+        return page.next === other.next || (newestFirst && !page.more) ? page : this.#checkNext(node, page, signal);
+      }
       const isBehind = other.more ? other.next === cursor : page.more || this.#endsBefore(other, page);
       ensure(!isBehind, "it is behind: its list ends before the page does");
-      if (!other.more) return { ...page, next: other.next };
+      if (!other.more) return this.#checkNext(lister, { ...page, next: other.next }, signal);
       cursor = other.next;
     }
+  }
+
+  /** Has a node take a cursor that another gave, since every node would refuse one that names a false batch. */
+  async #checkNext(node: Node, page: HistoryPage, signal: AbortSignal): Promise<HistoryPage> {
+    if (page.next !== this.query.cursor && !page.rows.slice(-1).some((row) => cursorOf(row) === page.next))
+      await pageAt(this.chain, node, this.address, { ...this.query, cursor: page.next, limit: 1 }, signal);
+    return page;
   }
 
   /** A last page is stretched to the true end of its list. */
@@ -138,7 +148,11 @@ export class Listing {
     const [{ chain, address }, { cursor, newestFirst, sentOnly }, page] = [this, this.query, { ...listed }];
     const { tip } = (await retry(signal, () => chain.anchor.terms(signal))).checkpoint;
     let start = endOf(chain.genesis.block.tip);
-    if (!newestFirst && (!page.more || this.#compare(endOf(tip), page.next) < 0)) page.next = endOf(tip);
+    const [last, genesis] = [page.rows.at(-1), start];
+    const anchoring = (cursor: string) => chain.anchor.firstProof(0n, placeOfCursor(cursor).seq, signal);
+    if (page.more && last) page.next = cursorOf(last);
+    else if (!newestFirst)
+      page.next = endOf(page.more && this.#compare(page.next, endOf(tip)) < 0 ? (await anchoring(page.next)).tip : tip);
     if (newestFirst && !page.more && page.fromHeight <= 1n) page.next = start;
     ensure(!cursor || placeOfCursor(cursor).seq <= tip.seq, "the cursor's batch is not anchored");
     if (!newestFirst && !cursor && page.fromHeight > 1n) {
@@ -148,13 +162,23 @@ export class Listing {
     }
     const [after, through] = newestFirst ? [page.next, cursor || endOf(tip)] : [cursor || start, page.next];
     const { seq, index } = placeOfCursor(after);
-    const scanning = rowsByBatches(chain, address, index === endOfBatch ? seq + 1n : seq, placeOfCursor(through).seq, signal);
-    const summing = page.fromHeight > 1n ? scanning : rowsByTotals(chain, node, address, signal).catch(() => scanning);
-    const rows = await Promise.race([scanning, summing]);
-    return this.#merge(
-      page,
-      rows.filter(({ payment }) => !sentOnly || payment.from === address),
-    );
+    // The node has chosen where the scan ends.
+    if (page.fromHeight > 1n && seq && (newestFirst ? !page.more : !cursor))
+      page.fromHeight = max(page.fromHeight, (await anchoring(after)).height + 1n);
+    const fill = (page: HistoryPage) => (rows: Proven[]) =>
+      this.#merge(
+        page,
+        rows.filter(({ payment }) => !sentOnly || payment.from === address),
+      );
+    const scanning = rowsByBatches(
+      chain,
+      address,
+      index === endOfBatch ? seq + 1n : seq,
+      placeOfCursor(through).seq,
+      signal,
+    ).then(fill(page));
+    const whole = { ...page, fromHeight: 1n, next: newestFirst && !page.more ? genesis : page.next };
+    return Promise.race([scanning, rowsByTotals(chain, node, address, signal).then(fill(whole), () => scanning)]);
   }
 
   /** Orders cursors as the query lists them. */
