@@ -130,7 +130,7 @@ func TestOneNodeCannotHideAPaymentFromAPage(t *testing.T) {
 		}
 	})
 	t.Run("the totals need no second node", func(t *testing.T) {
-		sparing := through(t, prunedThrough(t, net.URLs[0], 1), func(path string, body []byte) []byte {
+		sparing := through(t, changingPages(t, net.URLs[0], func(page *api.AccountHistory) { page.FromHeight = 2 }), func(path string, body []byte) []byte {
 			if strings.HasSuffix(path, "/body") {
 				return nil
 			}

@@ -10,6 +10,6 @@
 
 Marking a lone node's page as unchecked would cost nothing, but programs would go on past the missing payment. So that was not built.
 
-**Cost.** Each page is asked for twice. A lone node's page needs the anchor, and waits until its rows are final. For an account with money from the genesis it downloads the whole span, which on a busy chain can outlast any timeout. `FromHeight` is now the second deepest node's, unless one has every block.
+**Cost.** Each page is asked for twice. A lone node's page needs the anchor. For an account with money from the genesis it downloads the whole span, which on a busy chain can outlast any timeout. `FromHeight` is now the second deepest node's, unless one has every block.
 
 **Test.** `TestOneNodeCannotHideAPaymentFromAPage` in both clients, and `TestASubscriptionSaysThatItsNodesAreDown`, which failed first. Three tests on mocks had relied on one node's page, and now have a second. An address that is added during a page had been mended before.
