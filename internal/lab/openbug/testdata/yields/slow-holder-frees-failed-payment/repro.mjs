@@ -20,8 +20,7 @@ repro(async () => {
   execFileSync('ip', 'link set lo mtu 1500 gso_max_size 1500 gso_max_segs 1'.split(' ')); // the queue holds 100 ms
   for (const line of ['qdisc add dev lo root handle 1: htb', `class add dev lo parent 1: classid 1:1 htb rate ${rate}mbit`, `qdisc add dev lo parent 1:1 bfifo limit ${rate * 12500}`, `filter add dev lo parent 1: protocol ip u32 match ip src ${old.ip} flowid 1:1`]) execFileSync('tc', line.split(' '), { stdio: 'pipe' });
   c.start(old); say('the holder returns');
-  say('the payment that had failed is', told(await becomes(node, failed, 'final|dropped', 90)));
-  const end = await becomes(old, paid, 'final|dropped', 70), first = await becomes(old, failed, 'final|dropped');
-  say('the payment that had failed is', told(first), 'at', first.height, '; the committed one is', told(end), 'at', end.height);
-  if (end.status !== 'final') return `a committed payment is ${told(end)}, since one that had failed took its deposit`;
+  const first = await becomes(node, failed, 'final|dropped', 120); say('the payment that had failed is', told(first));
+  if (first.status === 'final') return 'a payment that had failed took the deposit, and left 19 for a committed one of 80';
+  await becomes(node, paid, 'final', 10);
 });
