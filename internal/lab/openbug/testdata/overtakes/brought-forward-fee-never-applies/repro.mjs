@@ -1,9 +1,10 @@
 import { repro, cluster, control, sign, wallet, say, sleep, until, call } from '../lib/cluster.mjs';
 import { enact, rules, show } from '../lib/rules.mjs';
+const sender = wallet(0);
 repro(async () => {
   const c = cluster({ nodes: 5, members: 1, epoch: '3s' }), [node] = c.nodes;
   await c.up();
-  const fee = async () => { const p = sign(c.chain, wallet(0), wallet(1), 1);
+  const fee = async () => { const p = sign(c.chain, sender, wallet(1), 1);
     return +(await until('a final payment', 30, async () => { await call(node.api + '/v1/payments', { body: p.body }); const r = (await call(`${node.api}/v1/payments/${p.id}`)).json; return r.status === 'final' && r; })).fee; };
   // Without node 3, all five are a quorum (39 of 55), and the four largest are not (30 of 46).
   const k = Math.max(1, Math.round(node.stake / 10));

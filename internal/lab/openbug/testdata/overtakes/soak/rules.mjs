@@ -3,11 +3,12 @@ import { repro, cluster, sign, wallet, say, sleep, until, call } from '../lib/cl
 import { enact, rules, show } from '../lib/rules.mjs';
 import fs from 'node:fs';
 const R = n => Math.floor(Math.random() * n);
+const sender = wallet(0);
 repro(async () => {
   const wrong = [], c = cluster({ nodes: 5, members: 1, epoch: '3s', flags: ['--block-interval', '300ms', '--snapshot-every', 16], onExit: (p, x) => wrong.push(`${p.i} exited ${x} ${fs.readFileSync(`${c.dir}/${p.i}.log`, 'utf8').slice(-400)}`) }), [node] = c.nodes;
   await c.up();
   let going = true, paying = true; const pays = [];
-  const payer = (async () => { while (paying) { const p = sign(c.chain, wallet(0), wallet(1), 1), t0 = Date.now();
+  const payer = (async () => { while (paying) { const p = sign(c.chain, sender, wallet(1), 1), t0 = Date.now();
     const r = await until('final', 50, async () => { await call(node.api + '/v1/payments', { body: p.body }); const r = (await call(`${node.api}/v1/payments/${p.id}`)).json; return r.status === 'final' && r; }); pays.push({ t0, t1: Date.now(), fee: +r.fee, id: p.id }); } })();
   const faults = (async () => { while (going) { await sleep(3000); const n = c.nodes[1 + R(4)], f = R(4);
     if (f < 2) { await c.stop(n); if (f) fs.rmSync(n.home + '/data', { recursive: true }); await sleep(R(3000)); c.start(n); }
