@@ -94,7 +94,7 @@ func (s *sealing) next(b *book.Book) (*chain.Payment, error) {
 		return nil, errors.New("it does not show which sheet has sealed the payroll")
 	case sheet != s.plan.sheet:
 		return nil, nodes.Halt(fmt.Errorf("%w, and has sealed that", ErrOtherSheet))
-	case rounds.StoppedAgain() && s.plan.payroll.IfCancelled != PayAnyway:
+	case b.StoppedAgain(s.plan.payroll.Name, placed, s.plan.payroll.formers) && s.plan.payroll.IfCancelled != PayAnyway:
 		return nil, nodes.Halt(errStoppedAgain)
 	case strays && !rounds.SealedSince(s.round, stray): // or the stop would pass for a cancel
 		return new(rounds.NewSeal(s.round, s.plan.sheet, max(since, seal.Second+1))), s.checkSince(since)

@@ -251,6 +251,21 @@ func TestOpenTheLastReleaseCallsAPayrollInAnotherSpellingCancelled(t *testing.T)
 	})
 }
 
+// cancelsAsGiven stops only one spelling, as the last release does.
+func (s story) cancelsAsGiven(name string) {
+	stop := s.wallet().signed(book.Series(s.payer.Public(), name, 0, 0).Stop(book.Seconds(s.clock())))
+	s.with(func() { s.pool = append(s.pool, *stop) })
+	time.Sleep(3 * time.Second)
+}
+
+func TestOpenTheLastReleasesCancelInAnotherSpellingMissesRowsOnTheirWay(t *testing.T) {
+	tell(t, "from an upgraded device", func(s story) {
+		s.loses(payrollOf(decomposed, 1))
+		s.cancelsAsGiven(decomposed)
+		openbug.Expect(s, s.overpaid())
+	})
+}
+
 func TestAPayrollIsSignedOnlyUnderItsPlainName(t *testing.T) {
 	rowOf := func(name string, amount uint64) *book.Entry {
 		return book.NewRow(name, 0, book.Terms{To: payee, Amount: amount}, 0)
@@ -310,6 +325,12 @@ func TestAPayrollIsSignedOnlyUnderItsPlainName(t *testing.T) {
 				s.Error("the book still calls the row cancelled")
 			}
 			s.hasPaid(1)
+		})
+		tell(t, "and keeps to a cancel that that release makes later", func(s story) {
+			s.loses(payrollOf(former, 1))
+			s.cancelsAsGiven(former)
+			s.runs(s.wallet(), payrollOf(former, 1), ErrCancelled)
+			s.runs(s.wallet(), payrollOf(former, 1).but(uncancelled), nil)
 		})
 		tell(t, "and stops another spelling once, for one fee", func(s story) {
 			for _, want := range []int{2, 0} {

@@ -92,3 +92,22 @@ func (b *Book) Unstopped(formers []string, given string, placed uint64) []string
 		return rounds.yieldsToPlain(stop) && b.OpenEntries(func(e *Entry) bool { return e.In(name) && e.Round >= open && e.State.Live() }) == nil
 	})
 }
+
+// StoppedAgain is that of the plain name's Rounds. It also reports a former name that has yielded, and has been stopped
+// anew since the open round's seal. That is a cancel by the last release, which knows no other name.
+func (b *Book) StoppedAgain(plain string, placed uint64, formers []string) bool {
+	own := b.Rounds(plain, placed)
+	seal, sealed := own.Seal(own.Open())
+	return own.StoppedAgain() || (sealed && slices.ContainsFunc(formers, func(name string) bool {
+		rounds, yielded := b.Rounds(name, placed), false
+		for round := range rounds.Open() {
+			for _, stop := range b.of(rounds.SealKey(round).Stop()) {
+				if yielded && stop.Second > seal.Second {
+					return true
+				}
+				yielded = yielded || rounds.yieldsToPlain(stop)
+			}
+		}
+		return false
+	}))
+}

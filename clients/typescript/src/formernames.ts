@@ -57,6 +57,14 @@ export class FormerNames {
     return ends.find(({ last }) => last?.verdict === "paid") ?? ends.find(({ last }) => last && last.verdict !== "failed");
   }
 
+  /** Reports whether one has yielded, and been stopped anew since a seal. That is a cancel by the last release, which knows no other name. */
+  isStoppedAgain(sealed: bigint): boolean {
+    return this.all.some(({ sight: { rounds } }) => {
+      const yielded = rounds.find(({ yields }) => yields)?.stop;
+      return rounds.some(({ lastStop }) => yielded && lastStop && lastStop.second > yielded.second && lastStop.second > sealed);
+    });
+  }
+
   /** Returns the next stop or label that one of them needs. */
   next(since: bigint, lasts: (since: bigint) => boolean): Unsigned | undefined {
     const unstopped = this.all.find(({ isUnstopped }) => isUnstopped);

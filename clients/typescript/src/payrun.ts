@@ -127,6 +127,9 @@ export class Payrun {
   }
 
   #endFormer(sight: Sight): Unsigned | undefined {
+    const seal = sight.rounds[this.#sealing.round]?.seal;
+    if (seal && this.#formers.isStoppedAgain(seal.second))
+      throw new Lasting("an earlier release has cancelled the payroll, under another spelling of its name");
     const since = max(sight.at.second, this.#sealing.since(sight) + 1n);
     return this.#sealing.round < 0 ? undefined : this.#formers.next(since, (since) => this.#lasts(since, sight));
   }
