@@ -11,6 +11,7 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 func TestAStolenKeyProvesNothingAfterTheHandover(t *testing.T) {
@@ -70,4 +71,18 @@ func TestAStolenKeyProvesNothingAfterTheHandover(t *testing.T) {
 	defer told.Close()
 	proves("a client that was told the key", told, after)
 	refuses("that client", told, before, "the anchor did not confirm it")
+}
+
+func TestOpenAnOldReceiptNeedsTheAnchorAfterAHandover(t *testing.T) {
+	t.Parallel()
+	net := devnettest.Start(t, time.Minute)
+	wallet := must.Get(net.Client(net.URLs[0]).OpenWallet(devnettest.Wallet(0), t.TempDir()))
+	paid := must.Get(wallet.Pay(net.Context, client.Order{To: devnettest.Wallet(1).Public(), Amount: 1}, client.Final))
+	told := must.Get(client.New(client.Config{Genesis: net.Genesis, Anchor: net.Manifest.Anchor.API, AnchorKey: net.ReplaceAnchorKey(), Nodes: net.URLs}))
+	defer told.Close()
+	net.Process(devnet.Anchor).Kill()
+	ctx, cancel := context.WithTimeout(net.Context, 3*time.Second)
+	defer cancel()
+	_, err := told.Receipt(ctx, paid.Receipt.ID)
+	openbug.Expect(t, err)
 }

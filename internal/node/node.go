@@ -71,7 +71,7 @@ func Run(ctx context.Context, h *home.Node) error { return RunIn(ctx, h, alone{}
 func runOn(ctx context.Context, h *home.Node, clock *wallclock.Clock, host Host) error {
 	log, flush := logqueue.Open(os.Stderr, h.Config.Log.Logger)
 	defer flush()
-	retired := new(remote.Retirements)
+	retired := &remote.Retirements{Published: h.Config.Anchor.Key}
 	for {
 		switch err := runOnce(ctx, h, clock, host, retired, log); {
 		case errors.Is(err, errMisled):

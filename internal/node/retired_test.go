@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -32,6 +33,8 @@ import (
 
 // The newcomer is an empty follower that keeps an archive.
 const newcomer = 1
+
+var nextAnchorKey = keys.Generate()
 
 // twoHistories runs, from one genesis, the true chain and one that a thief of the anchor's first key makes.
 type twoHistories struct {
@@ -80,7 +83,7 @@ func (c *twoHistories) startThief() (receipt string, stopValidator func()) {
 
 // startTrueChain replaces the key, and makes a payment final.
 func (c *twoHistories) startTrueChain() (receipt string) {
-	next, listener := keys.Generate(), must.Get(net.Listen("tcp", c.plan.Anchor.Listen))
+	next, listener := nextAnchorKey, must.Get(net.Listen("tcp", c.plan.Anchor.Listen))
 	c.background(func(ctx context.Context) error {
 		return server.Serve(ctx, listener, server.Config{
 			Genesis: c.plan.Genesis, Key: c.plan.AnchorKey, Keys: keyring.New(c.plan.AnchorKey, next), Token: c.plan.Token,
@@ -153,4 +156,24 @@ func TestOpenANodeThatReachesOnlyAThiefBelievesARetiredKey(t *testing.T) {
 		wrong = errors.New("the node gives a receipt from the thief's history")
 	}
 	openbug.Expect(t, wrong)
+}
+
+func TestANodeThatIsGivenTheKeyBelievesNoThief(t *testing.T) {
+	c := newTwoHistories(t)
+	forged, stopValidator := c.startThief()
+	c.homes[newcomer].Config.Anchor.Key = new(nextAnchorKey.Public())
+	c.start(newcomer)
+	await(c.cluster, newcomer, "/v1/overview", func(o struct{ Warnings []struct{ Code string } }) bool {
+		return slices.Contains(o.Warnings, struct{ Code string }{"key_retired"})
+	})
+	for range 30 {
+		if status, body := c.call(newcomer, http.MethodGet, forged, nil); status != http.StatusServiceUnavailable {
+			t.Fatalf("it answers for the thief's payment: %d %s", status, body)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	stopValidator()
+	receipt := c.startTrueChain()
+	c.isOpen.Store(true)
+	await(c.cluster, newcomer, receipt, final)
 }

@@ -21,6 +21,9 @@ const (
 // Retirements are the keys that a reader has seen sign a hand-over. That ends a key even if a thief has named the next.
 // The zero value is empty, and safe for concurrent use.
 type Retirements struct {
+	// Published, if set, is a key that the anchor is known to have had. It retires every line that lacks it.
+	Published *chain.Key
+
 	mu   sync.Mutex
 	keys map[retirement]bool
 }
@@ -50,8 +53,10 @@ func (r *Retirements) Hear(known anchor.Keys, shown []chain.Handover) (anchor.Ke
 func (r *Retirements) Outdate(k anchor.Keys) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.keys[retirement{k.ChainID, k.Current()}]
+	return r.keys[retirement{k.ChainID, k.Current()}] || r.rulesOut(k)
 }
+
+func (r *Retirements) rulesOut(k anchor.Keys) bool { return r.Published != nil && !k.Has(*r.Published) }
 
 // A showing is what a member last said of its key.
 type showing struct {
@@ -154,6 +159,7 @@ func (c *Client) isOutvoted(line anchor.Keys, i int) bool {
 	for _, m := range c.members.all {
 		switch shown := m.shown.Load(); {
 		case shown == nil || shown.ChainID != line.ChainID || shown.First != line.First || i >= len(shown.Handovers):
+		case c.Retired.rulesOut(shown.Keys):
 		case shown.Handovers[i].Key == line.Handovers[i].Key:
 			same++
 		case shown.All()[i] == line.All()[i]: // a line that has lost once has no say in later keys

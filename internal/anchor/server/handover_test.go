@@ -198,3 +198,22 @@ func TestARestoreJustAfterAHandoverFindsTodaysSet(t *testing.T) {
 		r.wantCheckpoint(block)
 	})
 }
+
+func TestAnUndoingThatComesTooLateNamesNoRollCallByTheRetiredKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, dir := anchortest.New(4, 8, time.Hour), disk.NewMemory()
+		r := startHolding(t, c, dir, nextKey)
+		r.keepPolling(4*time.Second, validatorsOf(c, 4)...)
+		for _, key := range []chain.Signer{nextKey, c.Anchor} {
+			r.enact(chain.Settings{"anchor_key": key.Public().String()}, time.Minute)
+			time.Sleep(10 * time.Second)
+		}
+		r.saveAll(0, 1, 2, 3)
+		time.Sleep(time.Minute)
+		r.wantKey(nextKey)
+		r.stop()
+		if r = startHolding(t, c, dir, nextKey); !anchor.IsRollOf(r.roll(), r.ID, nextKey) {
+			t.Error("no earlier group would take this roll call for a true one")
+		}
+	})
+}

@@ -29,7 +29,8 @@ func (s *Service) checkKey(key chain.Key) error {
 // rollKey names roll calls. It is the newest that a quorum has approved, since a group that has made that hand-over may
 // still run, and must be silenced by one whose restore lost it.
 func (s *Service) rollKey() chain.Signer {
-	if key := s.cfg.Keys.Find(s.authority.Log().NewestRules().AnchorKey); key != nil {
+	log := s.authority.Log()
+	if key := s.cfg.Keys.Find(log.NewestRules().AnchorKey); key != nil && !log.Keys().HasRetired(key.Public()) {
 		return key
 	}
 	return s.authority.Key()

@@ -60,8 +60,9 @@ type APIConfig struct {
 
 // AnchorLink is the [anchor] table.
 type AnchorLink struct {
-	URL   string `toml:"url" comment:"The anchor's HTTP API. For a group, list every member's, with commas."`
-	Relay bool   `toml:"relay" comment:"Share the anchor's log with peers, so that all see a reset about as soon as the first does."`
+	URL   string     `toml:"url" comment:"The anchor's HTTP API. For a group, list every member's, with commas."`
+	Relay bool       `toml:"relay" comment:"Share the anchor's log with peers, so that all see a reset about as soon as the first does."`
+	Key   *chain.Key `toml:"key,omitempty" comment:"A key that the anchor has published. The node believes none from before it."`
 }
 
 // StorageConfig is the [storage] table.
