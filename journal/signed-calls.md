@@ -19,6 +19,6 @@ Only the third was built. Signing alone left three holes:
 
 HMAC hashes a key of over 64 bytes, and the last release's members tell one another the token's SHA-256. With the token as the HMAC key, that hash would have signed calls. HKDF avoids it.
 
-Deposits, registrations and removals share a challenge, since they must go side by side, and have IDs or nonces. Every other call spends it.
+Deposits, registrations and removals share a challenge, since they must go side by side, and have IDs or nonces. Every other call spends it, for its own subject.
 
 **What is left.** A relay can deliver a call up to a minute after its caller gave up, unless a later call has spent the challenge. It can try guesses of a weak token against a signature. Tokens that Kestrel makes are too long for that.

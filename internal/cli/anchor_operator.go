@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
@@ -36,19 +35,31 @@ type admitCommand struct {
 func (c *admitCommand) Run(ctx context.Context) error {
 	client := reachAnchor(ctx, c.Anchor)
 	defer client.Close()
-	grant := remote.Grant{Key: c.Key, MaxStake: c.MaxStake}
-	granted, err := client.Grant(ctx, c.Token, grant)
-	for began := time.Now(); err == nil && granted.Uncopied && time.Since(began) < copyPatience && wait.For(ctx, 4*copyPoll) == nil; {
-		granted, err = client.Grant(ctx, c.Token, grant)
-	}
+	granted, err := client.Grant(ctx, c.Token, remote.Grant{Key: c.Key, MaxStake: c.MaxStake})
 	if err != nil {
 		return err
 	}
 	fmt.Println(granted.Token)
 	if granted.Uncopied {
-		return fmt.Errorf("the smaller grant is in force, but %w; run this command again until it succeeds", errNotCopied)
+		return c.awaitCopies(ctx, client)
 	}
 	return nil
+}
+
+// awaitCopies only reads, since a repeat of the grant could undo a newer one.
+func (c *admitCommand) awaitCopies(ctx context.Context, client *remote.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, copyPatience)
+	defer cancel()
+	for pause := copyPoll; wait.For(ctx, pause) == nil; pause += copyPoll {
+		switch record, err := client.Key(ctx, c.Key); {
+		case err != nil:
+		case record.Grant.MaxStake != c.MaxStake:
+			return fmt.Errorf("another grant or a restore has replaced this one; the anchor's log now has %d", record.Grant.MaxStake)
+		case !record.Grant.Uncopied:
+			return nil
+		}
+	}
+	return fmt.Errorf("the token is good, and its grant bounds any larger token, but %w; run this command again until it succeeds", errNotCopied)
 }
 
 type removeCommand struct {

@@ -18,6 +18,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/server"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
@@ -46,7 +47,7 @@ func serveAnchor(t *testing.T, listener net.Listener, chainDir string) (token st
 	go func() {
 		_ = server.Serve(t.Context(), listener, server.Config{ // a failure shows in the calls
 			Genesis: a.Genesis, Key: a.Key, Token: a.Token,
-			Dir: disk.NewMemory(), Alone: true, Log: slog.New(slog.DiscardHandler),
+			Dir: disk.NewMemory(), Alone: true, FirstProtocol: release.Newest(), Log: slog.New(slog.DiscardHandler),
 		})
 	}()
 	return a.Token

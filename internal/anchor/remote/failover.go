@@ -174,7 +174,7 @@ func (s *sweep) tell(ctx context.Context, r report) {
 }
 
 func (g *members) explain(failures map[*member]error) (all error) {
-	if err := g.refusedByMost(failures); err != nil {
+	if err := g.refusedByHalf(failures); err != nil {
 		return err
 	}
 	if first, locked := errors.AsType[lockedOut](failures[g.all[0]]); locked && !slices.ContainsFunc(g.all, func(m *member) bool { return !isLockedOut(failures[m]) }) {

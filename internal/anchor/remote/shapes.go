@@ -104,8 +104,14 @@ type Grant struct {
 // Granted answers POST /v1/tokens.
 type Granted struct {
 	Token string `json:"token"`
-	// Uncopied says that the grant lowers an earlier one, and that no quorum has saved it yet.
+	// Uncopied says that the grant may lower an earlier one, and that no quorum has saved it yet.
 	Uncopied bool `json:"uncopied,omitempty"`
+}
+
+// A LoggedGrant bounds a key's tokens. Uncopied is as in Granted.
+type LoggedGrant struct {
+	MaxStake chain.Stake `json:"max_stake"`
+	Uncopied bool        `json:"uncopied,omitempty"`
 }
 
 // A Removal is the body of POST /v1/removals.
@@ -140,6 +146,8 @@ type KeyRecord struct {
 	Known bool `json:"known"`
 	// Address is set while it has stake. It is empty for a hidden validator.
 	Address *string `json:"address,omitempty"`
+	// Grant is its newest.
+	Grant LoggedGrant `json:"grant,omitzero"`
 	// Removed says that the operator has barred the key.
 	Removed bool `json:"removed,omitempty"`
 	// Pending is the number of its newest registration, unless that is anchored.

@@ -6,16 +6,19 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/anchor/signedcall"
+	"harbor.example/kestrel/internal/base/ask"
+	"harbor.example/kestrel/internal/base/wait"
 )
 
 // Bearer, in front of a token, has calls send the token itself, which is all that the release before takes.
 // No answer can bring that about, since a thief would give it.
 const Bearer = "Bearer "
 
-var errUnsigning = errors.New("it takes no signed call, so it or its leader may run the release before; upgrade the anchor, or make sure that every URL is a member's, and give the token as '" + Bearer + "TOKEN'")
+var errUnsigning = api.Refuse(api.CodeUnauthorized, "it takes no signed call, so it or its leader may run the release before; upgrade the anchor, or make sure that every URL is a member's, and give the token as '"+Bearer+"TOKEN'")
 
 // tokenRefused is a refusal that can't be sealed, so a server that is no member may have made it up.
 type tokenRefused struct{ error }
@@ -30,14 +33,14 @@ func (c *Client) attemptSigned(ctx context.Context, m *member, signed call, into
 	for {
 		var challenge signedcall.Challenge
 		if err := c.attempt(ctx, m, &call{path: signedcall.ChallengePath}, &challenge); codeOf(err) == api.CodeNotFound {
-			return errUnsigning
+			return tokenRefused{errUnsigning}
 		} else if err != nil {
 			return unsealed(err)
 		}
 		signature := secret.Sign(challenge.Bytes, cmp.Or(signed.method, http.MethodGet), signed.path, signed.encoded)
 		signed.token = signature.String()
 		var sealed signedcall.Sealed
-		if err := c.attempt(ctx, m, &signed, &sealed); codeOf(err) == signedcall.CodeStale {
+		if err := c.attemptSpaced(ctx, m, &signed, &sealed); codeOf(err) == signedcall.CodeStale {
 			continue
 		} else if err != nil {
 			return unsealed(err)
@@ -47,6 +50,16 @@ func (c *Client) attemptSigned(ctx context.Context, m *member, signed call, into
 			return ruling{refusal}
 		}
 		return err
+	}
+}
+
+// attemptSpaced outwaits a gateway whose limit on the rate the challenge has used up. nginx says that with a 503.
+func (c *Client) attemptSpaced(ctx context.Context, m *member, call *call, into any) error {
+	for pause := time.Second / 8; ; pause *= 2 {
+		err := c.attempt(ctx, m, call, into)
+		if !errors.Is(err, ask.Status(http.StatusServiceUnavailable)) || pause > time.Second || wait.For(ctx, pause) != nil {
+			return err
+		}
 	}
 }
 
@@ -69,12 +82,12 @@ func codeOf(err error) api.Code {
 	return ""
 }
 
-// refusedByMost returns the ruling on a token that most of the URLs have refused, or nil.
-func (g *members) refusedByMost(failures map[*member]error) error {
+// refusedByHalf returns the ruling on a token that half of the URLs or more have refused, or nil.
+func (g *members) refusedByHalf(failures map[*member]error) error {
 	count := 0
 	for _, m := range g.all {
 		if refusal, refused := errors.AsType[tokenRefused](failures[m]); refused {
-			if count++; 2*count > len(g.all) {
+			if count++; 2*count >= len(g.all) {
 				return m.explain(ruling(refusal))
 			}
 		}

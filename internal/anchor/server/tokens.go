@@ -26,6 +26,19 @@ func (s *server) getChallenge(*http.Request) (any, error) {
 	return s.reign.Load().challenges.Next(), nil
 }
 
+func (s *server) takeChallenge(challenge []byte, path string, body []byte) bool {
+	challenges := s.reign.Load().challenges
+	if slices.Contains(selfGuarded, path) {
+		return challenges.IsFresh(challenge)
+	}
+	var grant remote.Grant
+	subject, _, _ := strings.Cut(strings.TrimPrefix(path, "/v1/"), "/")
+	if subject == "tokens" && decodeJSON(body, &grant) == nil {
+		subject = grant.Key.String()
+	}
+	return challenges.Spend(challenge, subject)
+}
+
 // A credential is a call's signature, or else the token itself, as curl sends it.
 type credential struct {
 	request   *http.Request
@@ -78,12 +91,7 @@ func (s *server) allow(c credential, token string, handle handler) (any, error) 
 	if err != nil || !c.signature.Covers(body) {
 		return nil, cmp.Or[error](err, api.Refuse(api.CodeBadRequest, "the body was changed after it was signed"))
 	}
-	challenges := s.reign.Load().challenges
-	take := challenges.Spend
-	if slices.Contains(selfGuarded, r.URL.Path) {
-		take = challenges.IsFresh
-	}
-	if !take(c.signature.Challenge) {
+	if !s.takeChallenge(c.signature.Challenge, r.URL.Path, body) {
 		return nil, api.Refuse(signedcall.CodeStale, "the challenge is spent or old, or was another leader's; sign the call again")
 	}
 	r.Body = io.NopCloser(bytes.NewReader(body))

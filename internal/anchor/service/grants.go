@@ -2,6 +2,7 @@ package service
 
 import (
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
 )
 
@@ -9,10 +10,7 @@ import (
 // joiners, but tells whether a restore could still bring a larger grant back.
 func (s *Service) Grant(g remote.Grant, done func(uncopied bool, err error)) {
 	refuse := func(err error) { done(false, err) }
-	tell := func() {
-		logged, _ := s.authority.Grant(g.Key)
-		done(logged.Lowered > 0 && s.turn.readers.saved(s.signers()) <= logged.Lowered, nil)
-	}
+	tell := func() { done(s.grantOf(g.Key).Uncopied, nil) }
 	s.submit(refuse, func() (*command, step) {
 		if err := s.mustTakeToken(); err != nil {
 			refuse(err)
@@ -28,7 +26,16 @@ func (s *Service) Grant(g remote.Grant, done func(uncopied bool, err error)) {
 	})
 }
 
+func (s *Service) grantOf(key chain.Key) remote.LoggedGrant {
+	g, _ := s.authority.Grant(key)
+	return remote.LoggedGrant{MaxStake: g.MaxStake, Uncopied: g.Lowered > 0 && s.turn.readers.saved(s.signers()) <= g.Lowered}
+}
+
+// checkGrants waits for the roll call, since a backup's grant may be an old one.
 func (s *Service) checkGrants(f *filing) error {
+	if err := s.mustSign(); err != nil {
+		return err
+	}
 	for _, r := range f.registrations {
 		if g, found := s.authority.Grant(r.Key); f.granted && found && r.Stake > g.MaxStake {
 			return api.Refuse(api.CodeUnauthorized, "this key's newest grant is for a stake of up to %d, not %d; ask the anchor's operator for another", g.MaxStake, r.Stake)

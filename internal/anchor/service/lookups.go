@@ -36,7 +36,7 @@ func (s *Service) Key(key chain.Key) (record remote.KeyRecord, err error) {
 		return record, api.Refuse(api.CodeInternal, "%v", err)
 	}
 	log := s.authority.Log()
-	record.Removed = log.Removed(key)
+	record.Removed, record.Grant = log.Removed(key), s.grantOf(key)
 	if log.HasStake(key) {
 		record.Address = new(log.AddressOf(key))
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"encoding/binary"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,9 +32,15 @@ type Challenges struct {
 	key   []byte
 	began time.Time
 	spent atomic.Uint64
+
+	mu sync.Mutex
+	// spentBy is what spent became with each subject's last call.
+	spentBy map[string]uint64
 }
 
-func NewChallenges() *Challenges { return &Challenges{key: []byte(rand.Text()), began: time.Now()} }
+func NewChallenges() *Challenges {
+	return &Challenges{key: []byte(rand.Text()), began: time.Now(), spentBy: map[string]uint64{}}
+}
 
 // Next returns a challenge that nobody could have foreseen.
 func (c *Challenges) Next() Challenge {
@@ -47,11 +54,13 @@ func (c *Challenges) IsFresh(challenge []byte) bool {
 		time.Since(c.began)-time.Duration(binary.BigEndian.Uint64(challenge)) < ChallengeLife
 }
 
-// Spend is IsFresh for a call that could undo a later one. No challenge from before it can be spent again.
-func (c *Challenges) Spend(challenge []byte) bool {
-	if !c.IsFresh(challenge) {
+// Spend is IsFresh for a call that could undo a later one on its subject. No earlier challenge can be spent on that again.
+func (c *Challenges) Spend(challenge []byte, subject string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.IsFresh(challenge) || binary.BigEndian.Uint64(challenge[8:]) < c.spentBy[subject] {
 		return false
 	}
-	spent := binary.BigEndian.Uint64(challenge[8:])
-	return c.spent.CompareAndSwap(spent, spent+1)
+	c.spentBy[subject] = c.spent.Add(1)
+	return true
 }

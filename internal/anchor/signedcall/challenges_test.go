@@ -20,8 +20,16 @@ func TestAChallengeCannotBeChangedOrKept(t *testing.T) {
 		if time.Sleep(ChallengeLife - 1); !leader.IsFresh(challenge) || NewChallenges().IsFresh(challenge) {
 			t.Error("a challenge must be good at its own leader, and only there")
 		}
-		if time.Sleep(time.Nanosecond); leader.Spend(challenge) {
+		if time.Sleep(time.Nanosecond); leader.Spend(challenge, "rules") {
 			t.Error("an old challenge is taken")
 		}
 	})
+}
+
+func TestACallSpendsOnlyTheChallengesOfItsSubject(t *testing.T) {
+	leader := NewChallenges()
+	distant := leader.Next().Bytes
+	if !leader.Spend(leader.Next().Bytes, "a key") || leader.Spend(distant, "a key") || !leader.Spend(distant, "rules") || leader.Spend(distant, "rules") {
+		t.Error("a challenge must be good once for each subject that no later call has touched")
+	}
 }
