@@ -162,7 +162,7 @@ func TestANodeThatIsGivenTheKeyBelievesNoThief(t *testing.T) {
 	c := newTwoHistories(t)
 	forged, stopValidator := c.startThief()
 	c.homes[newcomer].Config.Anchor.Key = new(nextAnchorKey.Public())
-	c.start(newcomer)
+	stopNewcomer := c.start(newcomer)
 	await(c.cluster, newcomer, "/v1/overview", func(o struct{ Warnings []struct{ Code string } }) bool {
 		return slices.Contains(o.Warnings, struct{ Code string }{"key_retired"})
 	})
@@ -173,7 +173,9 @@ func TestANodeThatIsGivenTheKeyBelievesNoThief(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	stopValidator()
+	stopNewcomer() // the true chain begins only now, under the thief's key and with the same nonces, so they must not meet yet
 	receipt := c.startTrueChain()
 	c.isOpen.Store(true)
+	c.start(newcomer)
 	await(c.cluster, newcomer, receipt, final)
 }

@@ -10,4 +10,4 @@
 
 **Cost.** A wrong key keeps the node unready, with `key_retired`.
 
-**Test.** `TestANodeThatIsGivenTheKeyBelievesNoThief`. Its case without the setting is the open test beside it.
+**Test.** `TestANodeThatIsGivenTheKeyBelievesNoThief`. Its case without the setting is the open test beside it. Its first form kept the node running while the true chain began, and the true chain's payment was then `replaced`. We guess that the node passed on the thief's payment of that nonce, or his entries before the hand-over, and did not trace it.
