@@ -5,6 +5,7 @@ import { receipt, ready } from '../lib/revoke.mjs';
 repro(async () => {
   const c = cluster({ nodes: 5, standby: 1, members: 1, epoch: '3s', flags: ['--block-interval', '100ms', '--snapshot-every', 16], tune: (i, s) => s.replace("'2GiB'", "'1MiB'").replace('keep = false', `keep = ${i == 4}`) }), a = c.nodes[4];
   for (const n of c.nodes) { fs.mkdirSync(n.home + '/data', { recursive: true }); execFileSync('mount', ['-t', 'tmpfs', '-o', 'size=200m,mode=700', 'x', n.home + '/data']); }
+  process.prependListener('exit', () => c.nodes.forEach(n => execFileSync('umount', ['-l', n.home + '/data'])));
   await c.up();
   const ws = Array.from({ length: 50 }, (_, i) => wallet(i)), sample = []; let going = true;
   const load = (async () => { while (going) { const ps = [...ws, ...ws].map(w => sign(c.chain, w, ws[0], 1)); await until('post', 30, async () => (await call(c.nodes[0].api + '/v1/payments', { body: bytes(ps), headers: BULK })).code == 200); sample.push(ps[1]); await sleep(150); } })();
