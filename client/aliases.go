@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -14,17 +15,26 @@ import (
 
 // To the ledger, an ID with another date or other padding is another order. Only a wallet can catch such a slip, before it signs.
 
-// refuseDatedAlias asks each node at most once, since a dated order must need no history.
-func (e *errand) refuseDatedAlias(ctx context.Context) (refusal error) {
-	if e.aim == toPay && e.entry.State == Recorded && e.entry.Placed != 0 && book.MadeDate(e.entry.Key) == 0 {
-		_ = e.client.nodes.Sweep(ctx, func(node string) error {
-			recent, err := e.keeper.LatestLike(ctx, node, e.entry.Terms())
-			if err == nil && len(recent) > 0 {
-				refusal, err = e.refuseAlias(ctx, node, recent, 0)
-			}
-			return err
-		})
+// refuseRecentAlias is for an order that will be posted with no sight. It asks each node at most once, since such a one must need no history.
+func (e *errand) refuseRecentAlias(ctx context.Context) (refusal error) {
+	entry := e.entry
+	if e.aim != toPay || entry.ClearUntil() == 0 || entry.Receipt != nil || entry.State == Cancelling || entry.State == Unverified || book.MadeDate(entry.Key) != 0 {
+		return nil
 	}
+	_ = e.client.nodes.Sweep(ctx, func(node string) error {
+		recent, pruned, err := e.keeper.LatestLike(ctx, node, entry.Terms())
+		if err == nil && len(recent) > 0 {
+			refusal, err = e.refuseAlias(ctx, node, recent, 0)
+		}
+		if err != nil || refusal != nil || !pruned || entry.Placed == 0 {
+			return err
+		}
+		r, err := e.client.getOrder(ctx, node, e.payer, chain.Order{Payer: e.payer, ID: entry.Key}.Key(), 0)
+		if err == nil && r.Outcome == chain.OrderPaid && r.entered == nil {
+			return errors.New("it has pruned the ID's payment")
+		}
+		return err
+	})
 	return refusal
 }
 

@@ -65,6 +65,23 @@ func TestARepeatThatIsDatedByTheClockIsRefused(t *testing.T) {
 		s.pays(s.wallet(), order(1))
 		s.hasPaid(1)
 	})
+	tell(t, "though the first order converted the key", func(s story) {
+		s.paysByNonce(9)
+		first := s.dated(1)
+		s.passes(time.Minute)
+		s.pays(s.bookless(), first)
+		s.fails(s.wallet(), s.dated(1), ErrKeyReused)
+	})
+	tell(t, "though the first node has pruned its undated payment", func(s story) {
+		s.pays(s.bookless(), invoice(1))
+		s.prune()
+		s.fails(s.archived(), s.dated(1), ErrKeyReused)
+	})
+	bothKinds(t, "and so is an order whose first try was lost", func(s story, order func(uint64) Order) {
+		s.losesOrder(order(1))
+		s.pays(s.bookless(), s.dated(1))
+		s.fails(s.wallet(), order(1), ErrKeyReused)
+	})
 	tell(t, "unless it has paid too", func(s story) {
 		s.pays(s.bookless(), s.dated(1))
 		second := s.dated(1)

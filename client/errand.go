@@ -59,7 +59,7 @@ func (e *errand) run(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := e.refuseDatedAlias(ctx); err != nil {
+	if err := e.refuseRecentAlias(ctx); err != nil {
 		return err
 	}
 	switch entry := e.entry; {

@@ -30,3 +30,4 @@ Testers, who are models, left these from reading. This page says what became of 
 | A first order stayed pending after a gap at nonce 0 | Its tester saw that end with a later commit. `TestAWalletClosesTheGapBeforeARevokedPayment` has the case. |
 | `--held-since` compares whole seconds | Fixed earlier. `TestHistoryThatBeginsWithinASecondDoesNotCoverIt` |
 | `sign` gives a signature of zeros; a table of over 131,000 orders; `withdraw` takes a mistyped payee; the 15 s for signing; a withdrawal that `pending --wait` ends with no word of its claim | All fixed earlier, by reading the code. |
+| TypeScript's register keeps only 1,000 of its own dated orders | True, and open. `TestOpenManyDatedOrdersBlockUndatedOnes` |

@@ -11,3 +11,5 @@
 **The lost check.** `TestARowIsNotCalledUnpaidBesideThePaymentThatPaidIt` once expected a first run to be held, because it took the payment that had overdrawn. That payment is no longer a candidate. The test now demands the hold, the refusal with no token, and the right payment.
 
 **Since the rewrite for orders,** its tests are gone. `TestAWalletDoesOnlyWhatItIsAsked` has a clerk's stories, and `TestModel` draws them.
+
+**A second check** undid 23 later fixes of the TypeScript wallet's single orders, one at a time. A story failed for 22. The other is leaving a node that splits the table without end: three new stories passed without that fix too, so none was kept.

@@ -28,10 +28,8 @@ func (b *Book) Aliases(e *Entry, sinces []uint64, now uint64) (aliases []chain.O
 	var dates []uint64
 	if e.Placed == 0 {
 		dates = b.likelyDates(sinces, now)
-	} else { // a date that is further off may be that of a debt which recurs
-		dates = append(slices.DeleteFunc(sinces, func(since uint64) bool {
-			return since == e.Placed || max(since, e.Placed)-min(since, e.Placed) > lifeSeconds
-		}), 0)
+	} else {
+		dates = append(nearDates(e.Placed, sinces), 0)
 	}
 	plain := Plain(e.Key)
 	for _, id := range slices.Compact([]string{plain, e.Key, norm.NFD.String(plain)}) {
@@ -45,6 +43,17 @@ func (b *Book) Aliases(e *Entry, sinces []uint64, now uint64) (aliases []chain.O
 		}
 	}
 	return aliases
+}
+
+// nearDates returns those that fresh orders may have had. One that is further off may be that of a debt which recurs.
+func nearDates(placed uint64, sinces []uint64) (dates []uint64) {
+	last := min(placed+lifeSeconds, slices.Max(sinces))
+	for date := max(placed, slices.Min(sinces), lifeSeconds+1) - lifeSeconds; date <= last; date++ {
+		if date != placed {
+			dates = append(dates, date)
+		}
+	}
+	return dates
 }
 
 // likelyDates returns those of the latest fresh orders, and the last midnights.

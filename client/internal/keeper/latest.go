@@ -28,21 +28,20 @@ func (k *Keeper) PaidAfter(ctx context.Context, node string, at time.Time) ([]ap
 }
 
 // LatestLike returns those with some payee and amount. The list of a busy payer is soon full, and its payee's may not be.
-func (k *Keeper) LatestLike(ctx context.Context, node string, t book.Terms) ([]api.AccountPayment, error) {
-	paid, more, err := k.listPaid(ctx, node, k.payer, fmt.Sprint("order=newest&sent=true&limit=", likesTried))
-	if more {
+func (k *Keeper) LatestLike(ctx context.Context, node string, t book.Terms) (like []api.AccountPayment, pruned bool, err error) {
+	paid, page, err := k.listPaid(ctx, node, k.payer, fmt.Sprint("order=newest&sent=true&limit=", likesTried))
+	if page.More {
 		var received []api.AccountPayment
 		received, _, err = k.listPaid(ctx, node, t.To, fmt.Sprint("order=newest&limit=", likesTried))
 		paid = append(paid, received...)
 	}
-	return slices.DeleteFunc(paid, func(row api.AccountPayment) bool { return book.TermsOf(&row.Payment).Bare() != t.Bare() }), err
+	return slices.DeleteFunc(paid, func(row api.AccountPayment) bool { return book.TermsOf(&row.Payment).Bare() != t.Bare() }), !page.More && page.FromHeight > 1, err
 }
 
-func (k *Keeper) listPaid(ctx context.Context, node string, account chain.Key, query string) (paid []api.AccountPayment, more bool, err error) {
-	var page api.AccountHistory
+func (k *Keeper) listPaid(ctx context.Context, node string, account chain.Key, query string) (paid []api.AccountPayment, page api.AccountHistory, err error) {
 	url := fmt.Sprintf("%s/v1/accounts/%s/payments?version=%d&status=committed&%s", node, account, api.HistoryVersion, query)
 	if _, err := k.nodes.AskOnce(ctx, url, 0, nil, &page); err != nil && !nodes.Lacks(err) {
-		return nil, false, nodes.Plain(err)
+		return nil, page, nodes.Plain(err)
 	}
 	for _, row := range slices.Concat(page.Payments, page.Reverted) {
 		p, status := &row.Payment, row.Receipt.Status
@@ -50,5 +49,5 @@ func (k *Keeper) listPaid(ctx context.Context, node string, account chain.Key, q
 			paid = append(paid, row)
 		}
 	}
-	return paid, page.More, nil
+	return paid, page, nil
 }

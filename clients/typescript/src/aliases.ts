@@ -4,16 +4,16 @@
 import * as v from "valibot";
 import type { Desk } from "./desk.js";
 import { clockSlackSeconds, type Entry, plain, secondOf } from "./entry.js";
-import { hasCode } from "./errors.js";
+import { ensure, hasCode } from "./errors.js";
 import { paymentID } from "./hashes.js";
 import { Identity, isForward, sameTerms } from "./identity.js";
 import { signed } from "./key.js";
-import { inSeries, keyOf, kindOf, orderLifeSeconds, sinceOf } from "./kinds.js";
+import { formatKey, inSeries, keyOf, kindOf, orderLifeSeconds, sinceOf } from "./kinds.js";
 import type { Node } from "./node.js";
 import { prove } from "./receipts.js";
 import { paidIn, sincesKept, type WholeRegister } from "./register.js";
 import type { Search } from "./search.js";
-import { type Hex, list, max, min, Payment } from "./shapes.js";
+import { type Hex, list, max, min, Payment, Uint } from "./shapes.js";
 
 /** A key and a date under which the ledger has paid an order. There is no payment if the nodes have pruned it. */
 export interface Alias {
@@ -27,24 +27,32 @@ const [daysTried, widestTried, daySeconds] = [62, 64, 86_400n];
 const likesTried = 10;
 
 const Rows = list(v.object({ payment: Payment, receipt: v.object({ status: v.string() }) }));
-const Page = v.object({ payments: Rows, reverted: Rows, more: v.boolean() });
+const Page = v.object({ payments: Rows, reverted: Rows, more: v.boolean(), from_height: v.optional(Uint, "1") });
+const Report = v.object({ outcome: v.optional(v.string()), proof: v.optional(v.unknown()) });
 
 /** A payment that a node lists as paid, or as reverted by a reset. */
 type Listed = Payment & { reverted: boolean };
 
 const hasPaid = ({ status }: { status: string }) => status === "committed" || status === "final";
 
-/** Asks each node at most once, since a dated order must need no history. */
-export function aliasOfDated(desk: Desk, entry: Entry, signal: AbortSignal): Promise<Alias | undefined> {
+/** Is for an order that will be posted with no review. It asks each node at most once, since such a one must need no history. */
+export function recentAlias(desk: Desk, entry: Entry, signal: AbortSignal): Promise<Alias | undefined> {
   const placed = secondOf(entry.placed);
   const searchAt = async (node: Node) => {
     const sent = await listPaid(desk, node, desk.address, `order=newest&sent=true&limit=${likesTried}`, signal);
     // The list of a busy payer is soon full, and its payee's may not be.
     const received = sent.more ? (await listPaid(desk, node, entry.to, `order=newest&limit=${likesTried}`, signal)).paid : [];
     const like = [...sent.paid, ...received].filter(({ to, amount }) => to === entry.to && amount === entry.amount);
-    // A date that is further off may be that of a debt which recurs.
-    const near = like.map(sinceOf).filter((date) => date !== placed && max(date, placed) - min(date, placed) <= orderLifeSeconds);
-    return like.length ? provenAmong(desk, node, entry, aliasesOf(entry, [...new Set(near), 0n]), like, signal) : undefined;
+    const sinces = like.map(sinceOf);
+    const aliases = like.length ? aliasesOf(entry, placed ? [...nearDates(placed, sinces), 0n] : sinces) : [];
+    const alias = await provenAmong(desk, node, entry, aliases, like, signal);
+    if (alias || !sent.isPruned || !placed) return alias;
+    const path = `/v1/accounts/${desk.address}/orders/${formatKey(new Identity(desk.address, entry.key, 0n).key)}?since=0`;
+    const report = await node
+      .ask(path, Report, signal)
+      .catch((error) => (hasCode(error, "gone", "not_found") ? undefined : Promise.reject(error)));
+    ensure(report?.said.outcome !== "paid" || report.said.proof, "it has pruned the key's payment");
+    return undefined;
   };
   return desk.chain.nodes.sweep(signal, searchAt).catch(() => undefined);
 }
@@ -101,6 +109,14 @@ function likelyDates(sinces: bigint[], { through, conversion }: WholeRegister): 
   return [...dates].filter((date) => date > 0n);
 }
 
+/** Returns those that fresh orders may have had. One that is further off may be that of a debt which recurs. */
+function nearDates(placed: bigint, sinces: bigint[]): bigint[] {
+  const [oldest, newest, dates] = [sinces.reduce((a, b) => min(a, b)), sinces.reduce((a, b) => max(a, b)), [] as bigint[]];
+  for (let date = max(placed, oldest) - orderLifeSeconds; date <= min(placed + orderLifeSeconds, newest); date++)
+    if (date > 0n && date !== placed) dates.push(date);
+  return dates;
+}
+
 function aliasesOf(entry: Entry, dates: bigint[]): Alias[] {
   const own = plain(entry.key);
   const redated = [...new Set([own, entry.key, own.normalize("NFD")])].flatMap((key) => dates.map((placed) => ({ key, placed })));
@@ -109,7 +125,7 @@ function aliasesOf(entry: Entry, dates: bigint[]): Alias[] {
 }
 
 /** Returns those that typing, pasting and columns of a fixed width leave. */
-function paddingsOf(key: string): string[] {
+export function paddingsOf(key: string): string[] {
   const ends = ["", " ", "  ", "\u00a0"];
   const padded = ends.flatMap((before) => ends.map((after) => before + key + after)).slice(1);
   for (let spaces = 3; [...key].length + spaces <= widestTried; spaces++) padded.push(key + " ".repeat(spaces));
@@ -137,14 +153,18 @@ async function provenAmong(desk: Desk, node: Node, entry: Entry, aliases: Alias[
 /** Returns a node's word of the payer's single orders that have paid, in a page of an account's payments. They need not be anchored. */
 async function listPaid({ address }: Desk, node: Node, account: Hex, query: string, signal: AbortSignal) {
   const path = `/v1/accounts/${account}/payments?version=2&status=committed&${query}`;
-  const { payments, reverted, more } = await node.ask(path, Page, signal).then(
+  const { payments, reverted, more, from_height } = await node.ask(path, Page, signal).then(
     ({ said }) => said,
     (error: unknown) =>
-      hasCode(error, "gone", "not_found") ? { payments: [], reverted: [], more: false } : Promise.reject(error),
+      hasCode(error, "gone", "not_found") ? { payments: [], reverted: [], more: false, from_height: 1n } : Promise.reject(error),
   );
   const paid = [
     ...payments.filter(({ receipt }) => hasPaid(receipt)).map(({ payment }) => ({ ...payment, reverted: false })),
     ...reverted.map(({ payment }) => ({ ...payment, reverted: true })),
   ];
-  return { paid: paid.filter((p) => p.from === address && kindOf(p) === "order" && !inSeries(keyOf(p))), more };
+  return {
+    paid: paid.filter((p) => p.from === address && kindOf(p) === "order" && !inSeries(keyOf(p))),
+    more,
+    isPruned: !more && from_height > 1n,
+  };
 }

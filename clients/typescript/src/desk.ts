@@ -38,8 +38,8 @@ export class Desk {
   readonly comparison: Comparison;
   readonly paid: PaidOrders;
   readonly compared: Text<Compared>;
-  /** Reports whether the last release has left a payroll's rows open in the store. */
-  readonly hasSentRows: (payroll: string, placed: bigint, signal: AbortSignal) => Promise<boolean>;
+  /** Reports whether the last release has left a payroll's rows open in the store. It gives nothing if that never ran it. */
+  readonly hasSentRows: (payroll: string, placed: bigint, signal: AbortSignal) => Promise<boolean | undefined>;
   #signsLots = false;
 
   constructor(
@@ -59,7 +59,8 @@ export class Desk {
     this.comparison = new Comparison(store, `${name}-nonces`, released, this.book);
     this.hasSentRows = async (payroll, placed, signal) => {
       const note = new Text(store, `${name}-payroll.${digest(payroll, [], [placed])}`, v.object({ keys: v.string() }));
-      return !!(await note.read(signal))?.keys;
+      const sent = await note.read(signal);
+      return sent && !!sent.keys;
     };
   }
 

@@ -1,6 +1,6 @@
 // Seeing one order through. A payment or void is signed only from the order's own date, or from an anchored proof that it is open.
 
-import { type Alias, aliasOfDated, aliasOfUndated, isStump } from "./aliases.js";
+import { type Alias, aliasOfUndated, isStump, recentAlias } from "./aliases.js";
 import type { Ruling } from "./compare.js";
 import type { Desk } from "./desk.js";
 import { dateInKey, type Entry, isClosed, plain, secondOf } from "./entry.js";
@@ -62,9 +62,10 @@ export class Errand {
   }
 
   async #run(): Promise<Entry> {
-    const [{ key, state, placed }, { goal, signal }] = [this.entry, this.task];
-    if (goal === "pay" && state === "recorded" && placed && !dateInKey(key))
-      await this.#refuseAlias(await aliasOfDated(this.desk, this.entry, signal));
+    const [{ key, state, placed, payment, outcome }, { goal, signal }] = [this.entry, this.task];
+    const isDue = ["recorded", "lapsed", "signed", "sent"].includes(state) && !outcome?.place;
+    if (goal === "pay" && isDue && (placed || payment) && !dateInKey(key))
+      await this.#refuseAlias(await recentAlias(this.desk, this.entry, signal));
     return retry(signal, async () => {
       while (!(await this.#step()));
       return this.entry;

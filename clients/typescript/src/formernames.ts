@@ -1,6 +1,7 @@
 // A payroll is sealed and signed only under its plain name. Earlier releases signed it as it was given, so each
 // other spelling is a former name, which is read, and stopped after the seal as an earlier round is.
 
+import { paddingsOf } from "./aliases.js";
 import type { Desk } from "./desk.js";
 import { plain, spellings } from "./entry.js";
 import type { Terms } from "./identity.js";
@@ -18,7 +19,7 @@ interface Former {
 }
 
 export class FormerNames {
-  readonly #series: Series[];
+  #series: Series[] | undefined;
   /** As of the last look. */
   all: Former[] = [];
 
@@ -26,13 +27,20 @@ export class FormerNames {
     private readonly desk: Desk,
     private readonly given: string,
     private readonly placed: bigint,
-  ) {
-    this.#series = spellings(given).flatMap((name) => (name === plain(given) ? [] : new Series(desk.address, name, placed)));
+  ) {}
+
+  /** The last release kept only a hash of each name in the store, so its padding must be guessed. */
+  async #findSeries(signal: AbortSignal): Promise<Series[]> {
+    const [{ desk, given, placed }, booked] = [this, [] as string[]];
+    for (const name of paddingsOf(plain(given)))
+      if ((await desk.hasSentRows(name, placed, signal)) !== undefined) booked.push(name);
+    return spellings(given, booked).flatMap((name) => (name === plain(given) ? [] : new Series(desk.address, name, placed)));
   }
 
   /** Returns a sight of the plain name. That comes last, since its seal says what another's stop means. */
   async see(search: Search, own: Series): Promise<Sight> {
     const seen: Omit<Former, "isUnstopped" | "open">[] = [];
+    this.#series ??= await this.#findSeries(search.signal);
     for (const series of this.#series) seen.push({ series, sight: await series.see(search) });
     const [ownSight, all] = [await own.see(search), [] as Former[]];
     for (const { series, sight } of seen) {
@@ -43,7 +51,7 @@ export class FormerNames {
       for (const round of yielded) round.yields = true;
       const open = sight.rounds.findIndex(({ stop }) => !stop);
       const openKey = keyOf(series.stop(open, 0n));
-      const isKnown = series.name === this.given || (await this.desk.hasSentRows(series.name, this.placed, search.signal));
+      const isKnown = series.name === this.given || !!(await this.desk.hasSentRows(series.name, this.placed, search.signal));
       const isBegun = [...sight.records.keys()].some((key) => stopKeyOf(key) === openKey);
       all.push({ series, sight, open, isUnstopped: isBegun || (open ? !sight.rounds[open - 1]?.yields : isKnown) });
     }

@@ -92,7 +92,10 @@ export class ModelNode {
     if (part === "proof") return [200, { account: ledger.accountProof(), ...tip }];
     if (item) {
       const use = ledger.uses.find(({ payment }) => kindOf(payment) !== "nonce" && formatKey(keyOf(payment)) === item);
-      return [200, { proof: use && this.#keeps(use) ? ledger.inclusion(use) : undefined }];
+      return [
+        200,
+        { outcome: use?.paid ? "paid" : undefined, proof: use && this.#keeps(use) ? ledger.inclusion(use) : undefined },
+      ];
     }
     const since = BigInt(query.get("since") ?? 0);
     const [first = 0, last = Infinity] = ["first", "last"].map((name) => Number.parseInt(query.get(name) ?? "", 10) || undefined);

@@ -172,6 +172,28 @@ export const spelling: Stories = {
     await s.paid("1,2,1");
   },
 
+  async "it is refused though the first order converted the key"(s) {
+    await s.enter(byNonce(0, order(9)));
+    await s.later(minute);
+    await s.open().pay(s.dated(1), "final");
+    await fails(s.wallet.pay(order(1, { placed: new Date(s.time.now) }), "final"), /^KeyReused/);
+  },
+
+  async "and though only one node has its undated payment"(s) {
+    await s.open().pay(order(1), "final");
+    for (const archive of s.cluster.nodes) {
+      s.cluster.prune();
+      archive.first = 1;
+      await fails(s.open().pay(s.dated(1), "final"), /^KeyReused/);
+    }
+  },
+
+  async "so is an order whose first try was lost"(s) {
+    for (const lost of [order(1), s.dated(2)]) await s.lose(lost);
+    for (const other of [s.dated(1), order(2)]) await s.open().pay(other, "final");
+    for (const lost of [order(1), s.dated(2)]) await fails(s.wallet.pay(lost, "final"), /^Unsettled.*is already an order/);
+  },
+
   async "a key that the last release paid with padding is refused without"(s) {
     const undated = new Identity(payer, "k2".padEnd(32), 0n).payment({ to, amount: 2n, reference: 0n }, secondOf(s.placed));
     await s.enter(asGiven(s, " k1", 1n));
