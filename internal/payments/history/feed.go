@@ -31,6 +31,8 @@ type accountFeed struct {
 	reverted     []place
 	orphansStale bool
 	wantsOrphans bool
+	// discards is the timeline's count as of the last listing, since orphans can come long after their reset.
+	discards int
 }
 
 func (a *accountFeed) begin(e event, sent uint64) {
@@ -152,7 +154,8 @@ func (a *accountFeed) listOrphans() (err error) {
 	if a.event.batches[0].Seq <= a.h.line.dropsLostThrough {
 		return errDropsForgotten
 	}
-	if a.orphansStale {
+	if a.orphansStale || a.discards != a.h.line.discards {
+		a.discards = a.h.line.discards
 		a.reverted, err = a.inOrphans()
 	}
 	a.unchecked, a.reverted, a.orphansStale, a.wantsOrphans = a.reverted, nil, false, false

@@ -222,6 +222,7 @@ func (h *History) Reset(oldFork, fork chain.Fork, checkpoint chain.Header) {
 			discarded := h.line.discardAbove(checkpoint.Height)
 			for _, b := range discarded {
 				reset.Payments += uint64(b.count)
+				b.rules.Store(new(h.store.RulesOf(b.BatchRef)))
 			}
 			h.line.fork, h.line.firstDoubted = max(h.line.fork, fork), 0
 			h.incidents.addReset(api.PastReset{Reset: reset, Time: at, Partial: !h.state.Ready})

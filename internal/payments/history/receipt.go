@@ -169,6 +169,13 @@ func (h *History) standingOf(b *batch) standing {
 	}
 }
 
+func (h *History) rulesOf(b *batch, s standing) chain.LedgerRules {
+	if noted := b.rules.Load(); noted != nil && s.status != chain.StatusFinal {
+		return *noted
+	}
+	return h.store.RulesOf(b.BatchRef)
+}
+
 func (h *History) receipt(s standing, id chain.Hash, at place, p *chain.Payment, result chain.Result) chain.Receipt {
 	if s.status == chain.StatusPending {
 		return chain.Receipt{ID: id, Status: s.status}
@@ -177,7 +184,7 @@ func (h *History) receipt(s standing, id chain.Hash, at place, p *chain.Payment,
 	switch {
 	case s.status == chain.StatusReverted:
 	case result != chain.Failed:
-		r.Fee = h.store.RulesOf(at.batch.BatchRef).ChargeOf(p, result)
+		r.Fee = h.rulesOf(at.batch, s).ChargeOf(p, result)
 	case s.status == chain.StatusCommitted:
 		r.Status, r.Reason = chain.StatusFailed, chain.ReasonInsufficientFunds
 	case s.status == chain.StatusFinal:

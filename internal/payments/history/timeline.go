@@ -3,6 +3,7 @@ package history
 import (
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -27,6 +28,8 @@ type batch struct {
 	discarded bool
 	// deletedBy is the final batch as of when the store was first seen to have deleted this orphan, or 0.
 	deletedBy uint64
+	// rules are noted when a reset discards it, since the store then goes by the new fork's changes.
+	rules atomic.Pointer[chain.LedgerRules]
 }
 
 func newBatch(header *chain.BatchHeader) *batch {
@@ -63,6 +66,8 @@ type timeline struct {
 	orphanPayments uint64
 	// discardsUnsaved says that the orphans that are discarded have changed.
 	discardsUnsaved bool
+	// discards counts all that have been made.
+	discards int
 	// dropsLostThrough is the last batch that can have dropped a payment of an orphan that is gone.
 	dropsLostThrough uint64
 }
@@ -209,6 +214,7 @@ func (t *timeline) unsettled(b *batch) bool {
 func (t *timeline) discard(b *batch) {
 	t.discardsUnsaved = t.discardsUnsaved || (!b.discarded && b.indexed())
 	b.discarded = true
+	t.discards++
 	t.orphan(b)
 }
 

@@ -318,3 +318,23 @@ func TestNoNewOrderPassesOneThatWaitsForAHole(t *testing.T) {
 	r.pool.Reserve(r.Now, chain.Hash{1}, []chain.Payment{r.PayOrder(r.Order(0, "", "rent"), mostOfIt)}, nil)
 	expect(t, r.selected(r.PayOrder(r.Order(0, "", "car"), mostOfIt)))
 }
+
+func TestOpenARiseOfTheFeeFailsARevokedPayment(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	all := r.Pay(0, 1, historytest.Balance-1, 0)
+	r.Amend(func(rules *chain.LedgerRules) { rules.Fee++ })
+	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(all)})
+	r.expectOpenFailure(r.selected(), all)
+}
+
+func TestOpenANewConversionBarsTheOrdersOfAnExpiredOne(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	r.block(r.Pay(4, 1, 5, 0))
+	order := r.PayOrder(r.Order(4, "", "first"), 5)
+	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(order)})
+	var wrong error
+	if conversion := r.Signed(chain.Conversion(order.From, 1, r.Now.Seconds())); !r.refuses(conversion) && slices.Contains(r.selected(conversion), conversion) {
+		wrong = errors.New("a conversion may end the revoked order")
+	}
+	openbug.Expect(t, wrong)
+}
