@@ -195,6 +195,7 @@ These tell of designs that are gone, in whole or in part. Their measurements and
 ## Later fixes and their leads
 
 - [archives-hold-pruning](archives-hold-pruning.md): every node keeps what an archive lacks.
+- [leads-resets](leads-resets.md): more verdicts on leads about resets, and on their limits.
 - [leads-disks](leads-disks.md): verdicts on leads about disks, snapshots and archives.
 - [disk-plan](disk-plan.md): one plan for the disk.
 - [failed-nonce-payments](failed-nonce-payments.md): a revoked nonce payment that had failed.

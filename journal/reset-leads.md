@@ -1,6 +1,6 @@
 # Leads on resets
 
-Testers and reviewers, all models, left these leads. Only those that name a test were run.
+Testers and reviewers, all models, left these leads. Only those that name a test were run. [Later verdicts](leads-resets.md) replace the last two sections.
 
 ## Mended
 

@@ -1,11 +1,13 @@
 package anchor_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 func TestOnlyTheFirstMoveInASpanDrawsTheFirstTurnsAgain(t *testing.T) {
@@ -33,4 +35,22 @@ func TestOnlyTheFirstMoveInASpanDrawsTheFirstTurnsAgain(t *testing.T) {
 			t.Errorf("height %d has the wrong later turns for a node with no blocks; sure: %t", height, sure)
 		}
 	}
+}
+
+func TestOpenANodeWithNoneOfASpansHeadersGuessesOtherProposers(t *testing.T) {
+	w := newWorld(t, 6, 8)
+	w.register(0, 101)
+	w.register(1, 102)
+	blocks := []chain.Header{w.log.Checkpoint()}
+	var wrong error
+	for height := range uint64(anchor.DrawSpan - 1) {
+		parent := w.log.Child(blocks[height], min(height, 2))
+		blocks = append(blocks, parent)
+		known, _ := w.log.Turns(parent, parent.Height+1, func(at chain.Height) (chain.Header, bool) { return blocks[at], true })
+		guess, _ := w.log.Turns(parent, parent.Height+1, func(chain.Height) (chain.Header, bool) { return chain.Header{}, false })
+		if guess[0] != known[0] {
+			wrong = fmt.Errorf("it awaits another proposer at height %d", parent.Height+1)
+		}
+	}
+	openbug.Expect(t, wrong)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 // comingProposers returns those with the next turns, as many as the quorum can do without.
@@ -94,4 +95,22 @@ func TestTheTurnsOfSlowValidatorsCostNoTimeAndComeBack(t *testing.T) {
 		w.commitBlocks(6)
 		w.expect(extraRoundsOfItsNextTurn() == 0, "it is still passed over")
 	})
+}
+
+func TestOpenADiskThatTurnsSlowCostsItsNodesNextTurn(t *testing.T) {
+	t.Parallel()
+	openbug.Expect(t, firstMiss(t, 2, "", func(p *plan) { p.epoch = 2 * time.Minute }, func(w *world) error {
+		slow := w.nodes[0]
+		for w.commitBlocks(1); w.rota(0, w.model.head().Height+1)[0] != slow.id; {
+			w.commitBlocks(1)
+		}
+		began := w.now
+		w.runFor(500 * time.Millisecond)
+		slow.syncTime = time.Second
+		w.commitBlocks(1)
+		if took := w.now.Sub(began); took > 2*time.Second {
+			return fmt.Errorf("the block took %s", took)
+		}
+		return nil
+	}))
 }
