@@ -10,6 +10,6 @@
 
 **Cost.** If no peer has the batch, the node claims it for 15 s more before it stops.
 
-**What is left.** Damage that a start or an execution meets still stops the node.
+**What is left.** Damage that a start or an execution meets still stops the node. A tester, a model, showed the same for the fallback.
 
 **Tests.** `TestADamagedBatchIsMendedFromAPeer`, `TestOpenAStartStopsAtDamageInTheNewestFileOfBatches`.
