@@ -28,7 +28,7 @@ func (q ledgerQueue) lastOf(changes []Enactment) (number uint64) {
 }
 
 func (b rulebook) changesLedger(g *chain.Genesis, i int) bool {
-	return b.Enacted[i].Overtakes > 0 || b.Enacted[i].Rules.LedgerRules != b.rules(g, i).LedgerRules
+	return b.Enacted[i].Restates || b.Enacted[i].Rules.LedgerRules != b.rules(g, i).LedgerRules
 }
 
 func (b rulebook) ofLedger(g *chain.Genesis) (queue ledgerQueue) {
@@ -60,17 +60,19 @@ func (b rulebook) seat(g *chain.Genesis, next *Enactment) {
 	queue := b.ofLedger(g)
 	place := slices.IndexFunc(queue, func(e *Enactment) bool { return e.Date > next.Date })
 	differs := next.Rules.LedgerRules != b.rules(g, len(b.Enacted)).LedgerRules
+	isOn := release.Protocol(b.inForceWith(g).Protocol) >= release.Overtaking
+	next.Restates = isOn && !differs && slices.ContainsFunc(slices.Collect(maps.Keys(next.Set)), chain.IsLedgerRule)
 	switch {
-	case place < 0:
-	case (differs || slices.ContainsFunc(slices.Collect(maps.Keys(next.Set)), chain.IsLedgerRule)) && b.mayOvertake(g, next, queue, place):
+	case place < 0 || (!differs && !next.Restates):
+	case isOn && b.mayOvertake(g, next, queue, place):
 		next.Overtakes = uint64(len(queue) - place)
-	case differs:
+	default:
 		next.Asked, next.Date = next.Date, queue[len(queue)-1].Date
 	}
 }
 
 func (b rulebook) mayOvertake(g *chain.Genesis, next *Enactment, queue ledgerQueue, place int) bool {
-	if release.Protocol(b.inForceWith(g).Protocol) < release.Overtaking || queue[place].Begun > 0 {
+	if queue[place].Begun > 0 {
 		return false
 	}
 	queue = slices.Insert(slices.Clone(queue), place, next)

@@ -83,3 +83,12 @@ func TestAnOvertakingOutlivesASummary(t *testing.T) {
 		t.Errorf("got %+v, of which %d have begun; want %+v", got, begun, want)
 	}
 }
+
+func TestAFeeThatIsBroughtForwardTooLateWaitsWithTheLedger(t *testing.T) {
+	c, log := overtakingLog()
+	held := c.Enact(log, start, chain.Settings{"fee": "2", "max_validators": "4"}, 0)
+	c.Enact(log, start.Add(time.Minute), chain.Settings{"fee": "2"}, 0)
+	if due := log.RulesDue(start.Add(time.Minute)); len(due) != 1 || due[0].ID != held {
+		t.Errorf("%d changes are due, so a fee could begin that no batch makes", len(due))
+	}
+}

@@ -46,6 +46,8 @@ type Enactment struct {
 	Asked chain.Time `json:"asked,omitempty"`
 	// Overtakes counts the earlier changes of the ledger's rules that it begins ahead of.
 	Overtakes uint64 `json:"overtakes,omitempty"`
+	// Restates says that it sets the ledger's rules only to values that are enacted already, to bring those forward.
+	Restates bool `json:"restates,omitempty"`
 	// Begun is the index of the entry that put it in force, or 0 while it is still to come.
 	Begun uint64 `json:"begun,omitempty"`
 	// MendedBy is the number of the last repair in the ledger's sequence that was due when it began, or 0.
