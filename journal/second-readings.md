@@ -10,3 +10,17 @@ Models that had not made the changes read these.
 | `TestASlowHonestDownloadRevokesNoReceipt` | Under a third of holders drip faster than before, since slower ones are now given up. | Nothing. Such holders may all be liars, and promise 5 needs a bound on their drip. |
 | The test of an offered snapshot | Its disk is no longer tight. | It tries every size from a full disk up, and the offer must change nothing. |
 | `TestChainsBehindGapsSoonKeepOutNoOtherThatIsOutOfOrder` | Its precondition is looser, as its fix requires. | |
+
+## A later reading
+
+Another model read every test that changed after `de412ac3`, the changes above, and [the adapted scripts](outdated-scripts/README.md). It found most as strict, or the old test wrong. That includes `TestAGroupWaitsForNoAbsentSet` and the simulator's checks of roll calls, since a group in which no voter has run throughout must hold one. These it found weaker:
+
+| Test | Finding | What was done |
+|---|---|---|
+| Scripted simulations | They stay on protocol 6 to keep their draws, and two fail on 7. | Those two cases are open bugs. The rest stay on 6. |
+| The checkers' yields | All three accept one before protocol 7, before any reset, or of a payment that had paid. | The simulator refuses the first two. The other checkers are unchanged. |
+| `dateOf`, and the audit's `Enacts` | The first takes any rising number, and the second goes by the last protocol. | Nothing yet. |
+| `TestLastingWitnessesSpareAPowerCutItsReset` | Its 4 s became up to 14, and nothing asserts the roll call. | Nothing yet. |
+| `TestEveryRevokedPaymentThatHadPaidPaysAgain` | It runs only with yielding, and gives overdrawn senders no gaps. | Nothing yet. |
+| `TestANodeThatDripsDoesNotUseUpAShortCall`, `TestShortCallsGetPastFrozenNodes` | Neither has one working node with the default witnesses. | Nothing yet. |
+| The adapted `stolen-member-learns-new-token` | It does not try the overheard tokens before the second replacement. | Nothing yet. |

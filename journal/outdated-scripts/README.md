@@ -11,6 +11,7 @@ The round began with 256 scripts by models that had tested `babb51e` and earlier
 | A fee account has no checksum. | The stand-in adds `--as-read`. |
 | A deposit's or a Go program's address has none. | The patch reads it as it is. |
 | A payroll sends no row until its seal is final. | The patch holds proofs, or halts the chain, as the first row is posted. |
+| A node keeps what an absent archive lacks, so no gap comes. | The patch deletes the node's note of that archive. |
 | A seal costs a fee. | The patch expects a balance that is 1 less. |
 | A repeated `register` posts nothing, and so forces no reset. | The patch alternates between two stakes. |
 | A new key is refused while a removed member may hold the token. | The patch expects that, and replaces the token. |

@@ -4,6 +4,7 @@ import (
 	"maps"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/lab/rules"
 )
 
@@ -112,8 +113,11 @@ func (m *model) apply(state *batchState, index int, yields rules.Yields) {
 	next, second := sender.Nonce, state.header.Time.Seconds()
 	_, isOrder := rules.ReadOrder(&pay.Payment)
 	refusal := state.orders.Refusal(sender, &pay.Payment, second)
+	yielded := len(yields[pay.From])
 	paid := yields.Charge(&sender, &pay.Payment, fee, state.body.Paid(index))
 	switch {
+	case len(yields[pay.From]) > yielded && (m.fork() == 0 || m.w.anchor.authority.Log().Protocol() < release.Yielding):
+		m.w.fail("batches are valid", "payment %s yields before any reset, or before its protocol", short(pay.id))
 	case !exists || (!isOrder && pay.Nonce != next):
 		m.w.fail(checkAppliedOnce, "payment %s has nonce %d, and its sender's next is %d", short(pay.id), pay.Nonce, next)
 	case state.header.Time.Seconds() > pay.Expiry() || paid != state.body.Paid(index) || (paid && state.body.Result(index) != ifPaid):

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/internal/base/release"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -11,50 +13,60 @@ import (
 // orphans a second, and no body of 10,000 payments in time.
 func TestAHolderOnASlowLinkStopsProposingWhatItCannotSend(t *testing.T) {
 	t.Parallel()
-	const payments, each = 30_000, 1000
-	shape := func(p *plan) {
-		noWallets(p)
-		p.validators, p.spares, p.lateSpares, p.snapshotEvery, p.bulky = 1, 3, 3, 1024, true
-		p.maxBatch, p.rich, p.extraWallets = payments, true, 1
-	}
-	once(t, 0, shape, func(w *world) {
-		holder, release := w.nodes[0], w.holdProofs()
-		w.commitBlocks(2)
-		for i := range uint64(payments) {
-			holder.process.submit(w.smallPayment(payingWallets, i))
-			if (i+1)%each == 0 {
-				w.commitBlocks(1)
-			}
-		}
-		w.commitBlocks(2)
-		holder.kill()
-		for _, joiner := range w.nodes[1:] {
-			w.post(joiner.key, usualStake)
-			joiner.start()
-		}
-		release()
-		w.awaitReset()
-		w.within(anchoringLimit, "the new fork goes on", func() bool { return w.model.checkpoint().Fork == 1 && !w.model.checkpoint().Carrying })
+	once(t, 0, withASlowHolder, returnOnASlowLink)
+}
 
-		tooLarge, free := map[*wire.Proposal]bool{}, w.now
-		w.drop(func(from, _ *node, m *wire.Message) bool {
-			switch p := m.Proposal; {
-			case from != holder:
-			case p != nil && p.Batch != nil && p.Batch.Count >= payments/3:
-				tooLarge[p] = true
+func TestOpenAHolderOnASlowLinkLosesATurnToALargeBatch(t *testing.T) {
+	t.Parallel()
+	shape := func(p *plan) { withASlowHolder(p); p.protocol = release.Yielding }
+	openbug.Expect(t, firstMiss(t, 1, "the script", shape, func(w *world) error { returnOnASlowLink(w); return nil }))
+}
+
+const slowHoldersPayments = 30_000
+
+func withASlowHolder(p *plan) {
+	noWallets(p)
+	p.validators, p.spares, p.lateSpares, p.snapshotEvery, p.bulky = 1, 3, 3, 1024, true
+	p.maxBatch, p.rich, p.extraWallets = slowHoldersPayments, true, 1
+}
+
+func returnOnASlowLink(w *world) {
+	const payments, each = slowHoldersPayments, 1000
+	holder, release := w.nodes[0], w.holdProofs()
+	w.commitBlocks(2)
+	for i := range uint64(payments) {
+		holder.process.submit(w.smallPayment(payingWallets, i))
+		if (i+1)%each == 0 {
+			w.commitBlocks(1)
+		}
+	}
+	w.commitBlocks(2)
+	holder.kill()
+	for _, joiner := range w.nodes[1:] {
+		w.post(joiner.key, usualStake)
+		joiner.start()
+	}
+	release()
+	w.awaitReset()
+	w.within(anchoringLimit, "the new fork goes on", func() bool { return w.model.checkpoint().Fork == 1 && !w.model.checkpoint().Carrying })
+
+	tooLarge, free := map[*wire.Proposal]bool{}, w.now
+	w.drop(func(from, _ *node, m *wire.Message) bool {
+		switch p := m.Proposal; {
+		case from != holder:
+		case p != nil && p.Batch != nil && p.Batch.Count >= payments/3:
+			tooLarge[p] = true
+			return true
+		case p == nil && m.Batch != nil:
+			if w.now < free {
 				return true
-			case p == nil && m.Batch != nil:
-				if w.now < free {
-					return true
-				}
-				free = w.now.Add(time.Second)
 			}
-			return false
-		})
-		holder.start()
-		began, payer := w.now, w.wallets.keys[payingWallets].Public()
-		w.within(3*time.Minute, "all are re-included", func() bool { return w.model.batch(w.model.head().Tip.ID).accounts[payer].Nonce == payments })
-		t.Logf("it took %s, and %d bodies were too large", w.now.Sub(began), len(tooLarge))
-		w.expect(len(tooLarge) == 0, "it proposed %d batches that its link can't carry", len(tooLarge))
+			free = w.now.Add(time.Second)
+		}
+		return false
 	})
+	holder.start()
+	payer := w.wallets.keys[payingWallets].Public()
+	w.within(3*time.Minute, "all are re-included", func() bool { return w.model.batch(w.model.head().Tip.ID).accounts[payer].Nonce == payments })
+	w.expect(len(tooLarge) == 0, "it proposed %d batches that its link can't carry", len(tooLarge))
 }
