@@ -1,9 +1,11 @@
 package group
 
 import (
+	"errors"
 	"testing"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 func TestAMemberThatTellsNoDateSettlesNoDisputeOfClocks(t *testing.T) {
@@ -25,4 +27,16 @@ func TestAMemberThatTellsNoDateSettlesNoDisputeOfClocks(t *testing.T) {
 			t.Errorf("%v: got %t", c.dates, got)
 		}
 	}
+}
+
+func TestOpenTheOnlyMemberThatTellsADateIsBelieved(t *testing.T) {
+	const fast chain.Time = 1_800_007_200_000
+	silent := MemberStatus{Seat: Seat{Votes: true}, Role: Follower}
+	upgraded := silent
+	upgraded.Date = fast
+	var wrong error
+	if MostClocksShow([]MemberStatus{upgraded, silent, silent}, fast) {
+		wrong = errors.New("one clock of three passes for most")
+	}
+	openbug.Expect(t, wrong)
 }
