@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 
 	"harbor.example/kestrel/chain"
@@ -108,8 +109,10 @@ func (r *run) inGo(key *keys.Private, payees []chain.Key) {
 		}
 	})
 	r.time("Go: `Statement`", 1, func(int) {
-		if lines := must.Get(c.Statement(r.ctx, key.Public(), 0, math.MaxInt64)).Lines; len(lines) != len(payees) {
-			log.Panicf("the statement has %d lines", len(lines))
+		lines := must.Get(c.Statement(r.ctx, key.Public(), 0, math.MaxInt64)).Lines
+		// The payroll's seal has a line too, for its fee.
+		if wages := slices.DeleteFunc(lines, func(l client.Line) bool { return l.Sent == 0 }); len(wages) != len(payees) {
+			log.Panicf("the statement has %d wages, for %d rows", len(wages), len(payees))
 		}
 	})
 }

@@ -13,7 +13,9 @@ if (sheet) {
   const results = await wallet.payMany({ name: "wages", placed: statSync(sheet).mtime, rows });
   paid = results.filter(({ state }) => state === "paid").length;
 } else {
-  for (let page = { more: true }; page.more; paid += page.rows.filter(({ status }) => status === "final").length)
+  // The payroll's seal is listed too, and moves nothing.
+  const isWage = ({ status, payment }) => status === "final" && payment.amount > 0n;
+  for (let page = { more: true }; page.more; paid += page.rows.filter(isWage).length)
     page = await client.history(wallet.address, { cursor: page.next, limit: 1000 });
 }
 console.log(paid);
