@@ -10,7 +10,7 @@ An archive signs a *mark*: the newest batch that it has taken. Every node keeps 
 
 ## Options
 
-None of the losers was built.
+Only the eighth was built.
 
 | Option | Why not |
 |---|---|
@@ -18,10 +18,11 @@ None of the losers was built.
 | Pass the lowest mark up the tree | A node that is gone can't raise its word, and words can go round in circles. |
 | Unsigned marks | Anyone could let a true archive's history go. |
 | A list of archives in each node's settings | The default would still lose blocks. |
+| Leave an eighth of the disk free | [It lost an archive's blocks on a disk with 33 GB to spare.](bugs/archive-given-up-beside-ample-room.md) |
 | Hold until the node sheds | Any guest could then keep every disk at its warning, with no room for the snapshots' copies. |
 
 ## Cost
 
-Keys are free, so any peer can have every node keep as much as the bounds allow, which is about 45 GB. With an archive on the chain, each node syncs one small file and sends one small message on each link every 5 s. The release before ignores the message, and holds nothing.
+Keys are free, so any peer can have every node keep as much as the bounds allow, which is about 45 GB. That is only spare room: the hold ends a margin and two snapshots before the node would shed (`TestAGuestThatClaimsToBeAnArchiveCostsNoNodeItsRoom`). With an archive on the chain, each node syncs one small file and sends one small message on each link every 5 s. The release before ignores the message, and holds nothing.
 
 An outage past the bounds still leaves a gap, since the only other choice is to stop the chain.

@@ -1,9 +1,13 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 func withArchive(p *plan) {
@@ -51,5 +55,35 @@ func TestAnAbsentArchiveFillsNoDisk(t *testing.T) {
 			w.expect(!w.nodes[0].process.replica.Status().Disk.Shedding, "the disk is short")
 			return firstKept(w.nodes[0]) > taken
 		})
+	})
+}
+
+func TestAGuestThatClaimsToBeAnArchiveCostsNoNodeItsRoom(t *testing.T) {
+	t.Parallel()
+	play(t, 1, func(p *plan) {
+		p.validators, p.spares, p.snapshotEvery, p.maxBatch, p.paymentGap, p.rich = 4, 0, 4, 200, 24*time.Hour, true
+	}, func(w *world) {
+		w.loadDisks(func(*node) int64 { return 4 << 20 })
+		w.commitBlocks(5)
+		leastFree := int64(math.MaxInt64)
+		claimant, claimed, renewals := w.nodes[0].key, uint64(0), 0
+		each(w.nodes, func(n *node) { asGuest(n, 0, nil) })
+		for range 600 {
+			for _, n := range w.nodes {
+				disk := n.process.replica.Status().Disk
+				w.expect(!disk.Shedding && !disk.Paused, "%s is short of room: %+v", n, disk)
+				if firstKept(n) > claimed {
+					_, _, final := n.process.store.Final(chain.Key{})
+					claimed = final.Seq
+					renewals++
+				}
+				leastFree = min(leastFree, disk.Free)
+				mark := wire.ArchiveMark{Key: claimant.Public(), Taken: claimed}
+				mark.Signature = claimant.Sign(mark.Claim(w.genesis.ChainID()).Digest)
+				asGuest(n, 0, &wire.Message{Archives: []wire.ArchiveMark{mark}})
+			}
+			w.runFor(500 * time.Millisecond)
+		}
+		w.expect(leastFree < 2<<20 && renewals >= 2, "the claims never met the bound: %d bytes stayed free, with %d renewals", leastFree, renewals)
 	})
 }

@@ -47,8 +47,9 @@ func (m *Machine) retains(block chain.Header) bool {
 func (m *Machine) holdsForArchives(block chain.Header) bool {
 	const mostBlocks, mostPayments = 100_000, 250_000_000
 	final := m.cfg.Chain.Final().Height
-	hasRoom := m.budget().room().Ample > 2*m.cfg.Store.SnapshotBytes()+m.disk.Size/8 // a new base and its copy come first
-	return block.Tip.Seq > m.cfg.Archived() && hasRoom && final-block.Height < mostBlocks && m.paymentsBetween(block.Height, final) < mostPayments
+	hasRoom := m.budget().room().Ample > 2*m.cfg.Store.SnapshotBytes()+m.disk.Margin() // a new base and its copy come first
+	// A later block may end at the very batch that the archive has reached.
+	return block.Tip.Seq >= m.cfg.Archived() && hasRoom && final-block.Height < mostBlocks && m.paymentsBetween(block.Height, final) < mostPayments
 }
 
 func (m *Machine) mayPrune() uint64 {
