@@ -1,9 +1,11 @@
 package peers
 
 import (
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 const (
@@ -55,14 +57,26 @@ func (t *Table) Arriving(from chain.Key, bytes int) {
 	if p == nil {
 		return
 	}
-	earned := time.Duration(bytes/slowestBytesPerMs) * time.Millisecond
-	p.silentAt = min(max(p.silentAt, now).Add(earned), now.Add(RetryBulk))
+	p.silentAt = min(max(p.silentAt, now).Add(SlowestTransfer(bytes)), now.Add(RetryBulk))
 	if now.Sub(g.since) >= RetryBulk {
 		g.since, g.bytes, g.best = now, 0, g.best*7/8
 	}
 	g.bytes, g.total, g.idleAt = g.bytes+bytes, g.total+int64(bytes), max(g.idleAt, p.silentAt)
 	p.sentAtTotal = g.total
 	g.best = max(g.best, g.bytes)
+}
+
+// IsComing reports that some peer which was asked for a thing, and has not answered, is sending more than a trickle.
+// A refusal does not count, since it may be of a second request.
+func (t *Table) IsComing(want wire.Want) bool {
+	return slices.ContainsFunc(t.connected, func(p *Peer) bool {
+		return t.clock.Now() < p.silentAt && p.asked[QuestionOf(want)].number > 0
+	})
+}
+
+// SlowestTransfer is the longest that so many bytes can take, if their source never falls silent.
+func SlowestTransfer(bytes int) time.Duration {
+	return time.Duration(bytes/slowestBytesPerMs) * time.Millisecond
 }
 
 // linkNeeds is the time within which the link would have carried so many bytes, if their sources kept up.

@@ -50,6 +50,8 @@ type parted struct {
 	request
 }
 
+func (b *parted) bytes() int { return int(b.header.Count) * chain.EntrySize }
+
 // A request is the pull of one parted batch.
 type request struct {
 	peers.Request

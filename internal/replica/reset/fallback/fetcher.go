@@ -43,7 +43,8 @@ type Fetcher struct {
 	// place is this node's turn in the fan-out, as a random number.
 	place uint64
 	// arrived counts the batches that have come from peers.
-	arrived int
+	arrived  int
+	transfer transfer
 }
 
 // A supply is what can be had of the backlog, here or from peers.
@@ -72,6 +73,7 @@ func (f *Fetcher) step() {
 		f.sure = f.sure || len(servers) > 0
 		f.fetchHeaders(servers)
 		f.sources.markGaps(&f.backlog, servers)
+		f.watchTransfer()
 		f.fetchInOrder(servers)
 		if (f.supply != flowing || f.hold.ebbs()) && f.in.Owed < f.full {
 			f.fetchAhead(servers)
@@ -166,7 +168,7 @@ func (f *Fetcher) fetchBatch(b *parted, from []*reports.Reporter, paymentsAhead 
 		return
 	}
 	retry := retryBatch + time.Duration(paymentsAhead+int(b.header.Count))*retryPerPayment
-	sources := peers.Sources{Claims: f.table.Serves, Bytes: int(b.header.Count) * chain.EntrySize, Draw: func(willing func(*peers.Peer) bool) []*peers.Peer {
+	sources := peers.Sources{Claims: f.table.Serves, Bytes: b.bytes(), Draw: func(willing func(*peers.Peer) bool) []*peers.Peer {
 		return f.drawSources(b, slices.DeleteFunc(from, func(p *reports.Reporter) bool { return !willing(f.table.Get(p.Key)) }), retry)
 	}}
 	if f.hold.lasts() {
@@ -247,5 +249,5 @@ func (f *Fetcher) BatchChecked(from chain.Key, batch *chain.Batch, err error) {
 	}
 	// A batch that is invalid in itself is fed with no body, so nothing in it is owed.
 	b.stage, b.request = inHand, request{}
-	f.arrived++
+	f.arrived, f.transfer.began = f.arrived+1, 0
 }

@@ -15,7 +15,7 @@ const holeTick = 250 * time.Millisecond
 // A holeClock runs while the chain goes on, and the queue has no batch to feed.
 type holeClock struct {
 	now, lookAt time.Duration
-	// starved is how long it has run since a batch was fed, or a hole passed.
+	// starved is how long it has run since a batch was fed or was seen to be coming, or a hole passed.
 	starved time.Duration
 }
 

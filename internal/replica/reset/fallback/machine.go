@@ -206,6 +206,7 @@ func (m *Machine) countWaits(chainWentOnUntil chain.Time, settled settlement) {
 		m.wait.starved = 0
 	} else if m.in.Level {
 		m.wait.run(chainWentOn)
+		m.wait.starved = min(m.wait.starved, now.Sub(m.Fetcher.transfer.flowedAt))
 	}
 	m.counted = now
 }

@@ -14,7 +14,7 @@ func (m *Machine) Reincludes() bool {
 // HasFedAll reports that no more orphans are on their way into the pool. Unread ones get a hole's
 // wait, whether or not they are on offer: a holder may be restarting, and liars can promise for ever.
 func (m *Machine) HasFedAll() bool {
-	silent := m.reading == idle && m.view.Now.Sub(m.hold.cameAt) >= holeWait
+	silent := m.reading == idle && m.view.Now.Sub(max(m.hold.cameAt, m.Fetcher.transfer.flowedAt)) >= holeWait
 	return !m.view.Carrying() && ((!m.awaits() && !m.anyUnread()) || silent) && m.in.Early == 0
 }
 
