@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/release"
-	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -13,13 +13,9 @@ import (
 // orphans a second, and no body of 10,000 payments in time.
 func TestAHolderOnASlowLinkStopsProposingWhatItCannotSend(t *testing.T) {
 	t.Parallel()
-	once(t, 0, withASlowHolder, returnOnASlowLink)
-}
-
-func TestOpenAHolderOnASlowLinkLosesATurnToALargeBatch(t *testing.T) {
-	t.Parallel()
-	shape := func(p *plan) { withASlowHolder(p); p.protocol = release.Yielding }
-	openbug.Expect(t, firstMiss(t, 1, "the script", shape, func(w *world) error { returnOnASlowLink(w); return nil }))
+	for protocol := release.NamedOrphans; protocol <= release.Newest(); protocol++ {
+		once(t, 0, func(p *plan) { withASlowHolder(p); p.protocol = protocol }, returnOnASlowLink)
+	}
 }
 
 const slowHoldersPayments = 30_000
@@ -51,11 +47,17 @@ func returnOnASlowLink(w *world) {
 	w.within(anchoringLimit, "the new fork goes on", func() bool { return w.model.checkpoint().Fork == 1 && !w.model.checkpoint().Carrying })
 
 	tooLarge, free := map[*wire.Proposal]bool{}, w.now
+	proposers := map[chain.Signature]*node{} // all pass a proposal on with their shares of its batch
 	w.drop(func(from, _ *node, m *wire.Message) bool {
+		if p := m.Proposal; p != nil && proposers[p.Signature] == nil {
+			proposers[p.Signature] = from
+		}
 		switch p := m.Proposal; {
 		case from != holder:
 		case p != nil && p.Batch != nil && p.Batch.Count >= payments/3:
-			tooLarge[p] = true
+			if proposers[p.Signature] == holder {
+				tooLarge[p] = true
+			}
 			return true
 		case p == nil && m.Batch != nil:
 			if w.now < free {
