@@ -12,6 +12,6 @@
 
 **Fix.** A validator asks for a renewal once it has lacked a carry for 95 s, during which those who claim custody had a third of the stake or less. With more, one of them is honest, and the wait has no limit. This is a cap and no pace, since liars can keep any pace for 800 orphans. The renewal's own carry still takes the orphans from a holder that gives one a second.
 
-**Cost.** Honest holders with under a third of the stake, which need over 95 s and give under one batch a second, now have their receipts revoked. The fallback takes the payments up. The test that forbade this, with an orphan every 15 s, could not stand beside the promise. It now has one every 5 s, and its old case is `TestTheFallbackTakesUpADownloadThatIsTooSlowToAnchor`.
+**Cost.** Honest holders with under a third of the stake, which need over 95 s and give under one batch a second, now have their receipts revoked. The fallback takes the payments up. The test that forbade this, with an orphan every 15 s, could not stand beside the promise. It now has one every 5 s, and its old case is [expected to fail](slow-download-from-few-holders-revokes-receipts.md). `TestTheFallbackTakesUpADownloadThatIsTooSlowToAnchor` follows its payments.
 
 **Tests.** `TestDrippedOrphansDoNotPutOffFinality` was an expected failure. `TestASlowHonestDownloadRevokesNoReceipt`, `TestALoanCountsAsSupply`.

@@ -1,11 +1,15 @@
-# A slow holder frees a payment that had failed
+# A slow holder freed a payment that had failed
 
-**Found by** a tester, a model, on real processes. **Open.**
+**Found by** a tester, a model, on real processes.
 
-**How it shows.** The holder sends at 5 Mbit/s. A nonce that had failed pays 27 s after the holder's return, with the payment that needs its money still unread. It showed again after [the wait for unread orphans](holder-restart-frees-failed-payment.md) was mended.
+**How it showed.** The holder sent at 5 Mbit/s. A nonce that had failed paid 30 s after the holder's return, with the payment that needed its money still unread.
 
-**Cause,** probably: that wait is 16 s from the last whole orphan, and one of 24,000 payments takes longer to reach four validators. It was not traced.
+**Cause.** [The wait for unread orphans](holder-restart-frees-failed-payment.md) was 16 s from the last whole one. A trace showed it running out while an orphan of 21,000 payments was on its way to four validators. The tester's guess, a moment with no supply, was not seen.
 
-**A fix** should count the bytes that arrive, or scale the wait by the next orphan's size. None was tried.
+A hole's wait had the same fault. A small orphan that came ahead of its large parent was fed after 16 s, so its payments could fail ahead of their money.
 
-**Test.** Its script, which `TestOpenScripts` expects to fail.
+**Fix.** Both waits begin again while a peer that owes an orphan is sending. That lasts for as long as the orphan takes at 12 kB/s, and five minutes at most, unless a whole orphan comes.
+
+**Cost.** A liar that sends other bytes can lengthen those waits by as much, for each orphan that it then gives. The hold on other payments is no longer than it was.
+
+**Tests.** `TestAnOrphanThatIsStillArrivingIsAwaited` and `TestAnOrphanThatIsStillArrivingIsNoHole` failed before. `TestBytesThatMakeNoOrphanAreNotAwaitedForEver` holds the limit.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/release"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -74,24 +76,43 @@ func TestASlowHonestDownloadRevokesNoReceipt(t *testing.T) {
 	}{
 		"a reset comes":           {15 * time.Second, func(c *coldThird) { c.runFor(100 * time.Second); c.resetNow() }},
 		"over a third hold them":  {15 * time.Second, func(*coldThird) {}},
-		"under a third hold them": {5 * time.Second, func(c *coldThird) { each(c.warm[2:], loseData) }},
+		"under a third hold them": {5 * time.Second, leaveFewHolders},
 	} {
 		t.Run(name, func(t *testing.T) {
 			once(t, 0, slowToReplay, func(w *world) {
-				c := w.coldThirdAfter(10, 2*usualStake)
-				w.wallets.stopped = true
-				end := w.now.Add(time.Duration(c.tip.Seq-w.model.checkpoint().Tip.Seq)*its.gap + time.Minute)
-				c.dripOrphans(its.gap)
-				each(c.joiners, (*node).start)
-				c.awaitFreshBatch(commitLimit)
-				its.trouble(c)
-				fork := w.model.fork()
-				w.within(end.Sub(w.now), "a fresh batch anchors", w.freshBatchIsAnchored)
-				w.expect(w.model.fork() == fork, "a renewal was posted")
+				w.expect(!w.renewsInDownload(its.gap, its.trouble), "a renewal was posted")
 				w.expectNoneRevoked()
 			})
 		})
 	}
+}
+
+func TestOpenASlowDownloadFromFewHoldersRevokesReceipts(t *testing.T) {
+	t.Parallel()
+	needsFaultsTag(t)
+	var wrong error
+	once(t, 0, slowToReplay, func(w *world) {
+		if w.renewsInDownload(15*time.Second, leaveFewHolders); w.anyRevoked() {
+			wrong = errors.New("receipts were revoked")
+		}
+	})
+	openbug.Expect(t, wrong)
+}
+
+func leaveFewHolders(c *coldThird) { each(c.warm[2:], loseData) }
+
+// renewsInDownload gives joiners an orphan after each gap, until a fresh batch is anchored.
+func (w *world) renewsInDownload(gap time.Duration, trouble func(*coldThird)) bool {
+	c := w.coldThirdAfter(10, 2*usualStake)
+	w.wallets.stopped = true
+	end := w.now.Add(time.Duration(c.tip.Seq-w.model.checkpoint().Tip.Seq)*gap + time.Minute)
+	c.dripOrphans(gap)
+	each(c.joiners, (*node).start)
+	c.awaitFreshBatch(commitLimit)
+	trouble(c)
+	fork := w.model.fork()
+	w.within(end.Sub(w.now), "a fresh batch anchors", w.freshBatchIsAnchored)
+	return w.model.fork() != fork
 }
 
 // Few honest holders on a slow link look like liars that drip, so the chain anchors without their orphans.

@@ -109,12 +109,17 @@ func (w *world) certificates(n *node, through chain.Height) (run []chain.Certifi
 	return run
 }
 
-func (w *world) expectNoneRevoked() {
+func (w *world) expectNoneRevoked() { w.expect(!w.anyRevoked(), "receipts were revoked") }
+
+func (w *world) anyRevoked() bool {
 	for _, fork := range w.model.forks {
-		w.expect(!slices.ContainsFunc(fork.blocks, func(b *committedBlock) bool {
+		if slices.ContainsFunc(fork.blocks, func(b *committedBlock) bool {
 			return b != nil && b.revoked && w.model.batch(b.Tip.ID).header.Count > 0
-		}), "receipts were revoked")
+		}) {
+			return true
+		}
 	}
+	return false
 }
 
 func each(nodes []*node, do func(*node)) {
