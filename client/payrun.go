@@ -48,6 +48,8 @@ type payrun struct {
 	// sealed is the only round in which it may sign, and since the second of that round's seal. So no row can enter once the ledger has forgotten its seal.
 	sealed int
 	since  uint64
+	// formers are the spellings under which the last release's cancel would show.
+	formers []string
 }
 
 type row struct {
@@ -112,6 +114,8 @@ func (r *payrun) step(ctx context.Context, node string) error {
 	}
 	if err := r.look(ctx, node, r.rows); err != nil || r.aim == toRead {
 		return cmp.Or(err, r.doubt())
+	} else if err := r.checkFormers(ctx, node); err != nil {
+		return err
 	}
 	var posted []*row
 	var last *chain.Payment
@@ -319,4 +323,21 @@ func (r *payrun) proveCommitted(ctx context.Context, node string, rows []*row) e
 			row.entry, row.proof = b.Latest(row.entry), proof
 		}
 	}), err)
+}
+
+// checkFormers ends a run that the last release has cancelled, since that release's stop does not reach the plain name's rows.
+func (r *payrun) checkFormers(ctx context.Context, node string) error {
+	if len(r.formers) == 0 || len(r.open(r.rows)) == 0 {
+		return nil
+	}
+	name, placed := book.Plain(r.formers[0]), r.rows[0].entry.Placed
+	if _, err := r.keeper.SeePayroll(ctx, node, name, placed, placed, r.formers...); err != nil {
+		return err
+	}
+	return r.keeper.Try(ctx, func(b *book.Book) error {
+		if b.StoppedAgain(name, placed, r.formers) {
+			return nodes.Halt(errStoppedAgain)
+		}
+		return nil
+	})
 }

@@ -236,7 +236,8 @@ func (w *Wallet) resendOrder(ctx context.Context, _ int, e *errand) error {
 
 func (w *Wallet) resendRows(ctx context.Context, name string, rows []*book.Entry, want Firmness) ([]Outcome, error) {
 	placed, began := rows[0].Placed, uint64(0)
-	if _, _, err := w.seeEveryName(ctx, name, placed); err != nil {
+	formers, _, err := w.seeEveryName(ctx, name, placed)
+	if err != nil {
 		return nil, err
 	} else if plain := book.Plain(name); name != plain {
 		if err := w.shelf.Use(ctx, func(b *book.Book) { began, _ = b.Began(plain, placed) }); err != nil {
@@ -247,7 +248,12 @@ func (w *Wallet) resendRows(ctx context.Context, name string, rows []*book.Entry
 		return nil, w.stopFormer(ctx, name, placed)
 	}
 	run := newPayrun(&w.teller, rows, toResend, want)
-	err := run.run(ctx)
+	if name == book.Plain(name) {
+		if err := w.shelf.Use(ctx, func(b *book.Book) { run.formers = b.Stopped(formers, placed) }); err != nil {
+			return nil, err
+		}
+	}
+	err = run.run(ctx)
 	return run.outcomes(), err
 }
 

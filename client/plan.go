@@ -65,7 +65,7 @@ func newPlan(b *book.Book, payroll *Payroll, o outlook) *Preview {
 func (p *Preview) findRound(b *book.Book, o outlook) {
 	rounds := b.Rounds(p.payroll.Name, book.Seconds(p.payroll.Placed))
 	p.round, p.toSeal = rounds.For(p.sheet)
-	p.toSeal = max(p.toSeal-o.prepaid, 0) + len(b.Unstopped(p.payroll.formers, p.payroll.given, book.Seconds(p.payroll.Placed)))
+	p.toSeal = max(p.toSeal-o.prepaid, 0) + b.FeesToEnd(p.payroll.formers, p.payroll.given, book.Seconds(p.payroll.Placed))
 	p.waivedGap, p.stoppedAgain = rounds.HaveWaivedGap(p.seen), b.StoppedAgain(p.payroll.Name, book.Seconds(p.payroll.Placed), p.payroll.formers)
 	p.replaces = len(p.entries) > 0 && p.round > rounds.Open()
 }

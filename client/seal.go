@@ -113,22 +113,26 @@ func (s *sealing) next(b *book.Book) (*chain.Payment, error) {
 	if err := s.takeFormerRows(b); err != nil {
 		return nil, err
 	}
-	s.sealed, s.since = s.round, seal.Second
+	s.sealed, s.since, s.formers = s.round, seal.Second, nil
+	if p := s.plan.payroll; !b.StoppedAgain(p.Name, placed, p.formers) { // or else the payer has answered for that
+		s.formers = b.Stopped(p.formers, placed)
+	}
 	return nil, nodes.Halt(cmp.Or(s.checkWhole(b), s.checkBalance()))
 }
 
-// endFormer returns the next stop or label that a former name needs.
+// endFormer returns the next stop, label or forward that a former name needs.
 func (s *sealing) endFormer(b *book.Book, since uint64) *chain.Payment {
 	p, placed := s.plan.payroll, book.Seconds(s.plan.payroll.Placed)
 	if names := b.Unstopped(p.formers, p.given, placed); len(names) > 0 {
 		rounds := b.Rounds(names[0], placed)
 		return new(rounds.NewStop(rounds.Open(), since))
 	}
-	for _, name := range p.formers {
-		if rounds := b.Rounds(name, placed); rounds.Open() > 0 {
-			if label := rounds.NewLabel(rounds.Open() - 1); label != nil && s.lasts(label.Since(), *s.seen) {
-				return label
-			}
+	for _, name := range b.Stopped(p.formers, placed) {
+		rounds := b.Rounds(name, placed)
+		if label := rounds.NewLabel(rounds.Open() - 1); label != nil && s.lasts(label.Since(), *s.seen) {
+			return label
+		} else if forward := rounds.NewForward(since); forward != nil {
+			return forward
 		}
 	}
 	return nil

@@ -241,11 +241,54 @@ func TestTheVoidsOfAllSpellingsLeaveTogether(t *testing.T) {
 	})
 }
 
-func TestOpenTheLastReleaseCallsAPayrollInAnotherSpellingCancelled(t *testing.T) {
+// paidUnder counts the records of payment in the first series of a spelling. The last release refuses a sheet that owns too few of those.
+func (s story) paidUnder(name string) (records int) {
+	series := book.Series(s.payer.Public(), name, 0, 0).Key().Series
+	s.with(func() {
+		for _, b := range s.blocks {
+			for i, p := range b.payments {
+				if b.paid[i] && p.Kind() == chain.KindOrder && p.OrderKey().Series == series {
+					records++
+				}
+			}
+		}
+	})
+	return records
+}
+
+func TestTheLastReleaseSeesThatAPayrollInAnotherSpellingHasPaid(t *testing.T) {
+	for _, former := range []string{decomposed, "a "} {
+		tell(t, "before any row is sent", func(s story) {
+			s.loses(payrollOf(former, 1))
+			if got := s.paidUnder(former); got != 1 {
+				s.Errorf("its spelling has %d payments", got)
+			}
+		})
+		tell(t, "and this one takes the forward for no row", func(s story) {
+			s.runs(s.wallet(), payrollOf(former, 1), nil)
+			s.runs(s.bookless(), payrollOf(former, 1, 2), nil)
+			if got := s.cancels(s.bookless(), former); !slices.Equal(got, []State{Paid, Paid}) || s.paidUnder(former) != 1 {
+				s.Errorf("the rows are %v, beside %d forwards", got, s.paidUnder(former))
+			}
+		})
+		tell(t, "even once it is pruned", func(s story) {
+			s.runs(s.wallet(), payrollOf(former, 1), nil)
+			s.prune()
+			account := must.Get(s.wallet().client.Account(s.soon(), s.payer.Public())).Final
+			if !must.Get(s.wallet().keeper.Holds(s.soon(), func(b *book.Book) bool { return b.HasMadeAll(account) })) {
+				s.Error("the book takes it for another device's payment")
+			}
+			s.runs(s.wallet(), payrollOf(former, 1, 2), nil)
+			s.hasPaid(1, 2)
+		})
+	}
+}
+
+func TestOpenTheLastReleasePaysAPayrollInAnotherSpellingAgainAsCorrected(t *testing.T) {
 	tell(t, "once this one has paid it", func(s story) {
 		s.runs(s.wallet(), payrollOf(decomposed, 1), nil)
 		again := book.NewRow(decomposed, 0, book.Terms{To: payee, Amount: 1}, 0)
-		again.Round = 1 // as its --cancelled pay signs
+		again.Round = 1 // as its --corrected --cancelled pay signs
 		s.signsAsGiven(again)
 		openbug.Expect(s, s.overpaid(1))
 	})
@@ -256,6 +299,40 @@ func (s story) cancelsAsGiven(name string) {
 	stop := s.wallet().signed(book.Series(s.payer.Public(), name, 0, 0).Stop(book.Seconds(s.clock())))
 	s.with(func() { s.pool = append(s.pool, *stop) })
 	time.Sleep(3 * time.Second)
+}
+
+func TestNoRowIsSentAgainAfterTheLastReleasesCancelInAnotherSpelling(t *testing.T) {
+	forgetsPosts := func(s story) { s.with(func() { s.posted = nil; clear(s.seen) }) }
+	tell(t, "by a run that is under way", func(s story) {
+		p, sending, ended := payrollOf(decomposed, 1), make(chan bool), make(chan error)
+		p.Sending = func([]PayrollOutcome) error {
+			s.with(func() { s.deaf = true })
+			close(sending)
+			return nil
+		}
+		go func() {
+			_, err := s.wallet().PayMany(s.within(time.Minute), p, Final)
+			ended <- err
+		}()
+		<-sending
+		s.cancelsAsGiven(decomposed)
+		time.Sleep(15 * time.Second)
+		forgetsPosts(s)
+		s.with(func() { s.deaf = false })
+		if err := <-ended; !errors.Is(err, ErrCancelled) {
+			s.Errorf("the run gave %v", err)
+		}
+		s.hasPaid()
+	})
+	tell(t, "by a resume", func(s story) {
+		s.loses(payrollOf(decomposed, 1))
+		forgetsPosts(s)
+		s.cancelsAsGiven(decomposed)
+		if _, err := s.wallet().Resume(s.soon(), Final); !errors.Is(err, ErrCancelled) {
+			s.Errorf("the resume gave %v", err)
+		}
+		s.hasPaid()
+	})
 }
 
 func TestOpenTheLastReleasesCancelInAnotherSpellingMissesRowsOnTheirWay(t *testing.T) {
@@ -332,8 +409,8 @@ func TestAPayrollIsSignedOnlyUnderItsPlainName(t *testing.T) {
 			s.runs(s.wallet(), payrollOf(former, 1), ErrCancelled)
 			s.runs(s.wallet(), payrollOf(former, 1).but(uncancelled), nil)
 		})
-		tell(t, "and stops another spelling once, for one fee", func(s story) {
-			for _, want := range []int{2, 0} {
+		tell(t, "and stops another spelling once, and forwards it", func(s story) {
+			for _, want := range []int{3, 0} {
 				if p := must.Get(s.bookless().Preview(s.soon(), payrollOf(former, 1))); p.toSeal != want || p.Err() != nil {
 					s.Errorf("it is to cost %d fees: %v", p.toSeal, p.Err())
 				}

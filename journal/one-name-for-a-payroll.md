@@ -26,4 +26,17 @@ The first version of one identity also signed the plain name. It lacked the firs
 
 A name in NFD or with padding costs one more fee and two more waits for finality, once. The second wait is for the stop's [label](memos.md).
 
-[One bug](bugs/last-release-calls-paid-payroll-cancelled.md) is back. The last release takes that stop for a cancel, and pays again if its user adds `--cancelled pay`. That needs a device which was not upgraded and a flag, and most of the eleven needed neither.
+[One bug](bugs/last-release-calls-paid-payroll-cancelled.md) came back. The last release takes that stop for a cancel, and pays again if its user adds `--cancelled pay`. That needs a device which was not upgraded and a flag, and most of the eleven needed neither.
+
+## A forward for the last release
+
+That release reads only the given spelling's series, and goes on to the next round after any stop. So no number of stops ends it. These ways were checked against its code, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Sign under the given spelling until the plain one has begun | It is a choice again, which a waiver can hide. The last release's rows in NFC would then pay beside these. |
+| Forward each row | It takes each for a clash of keys, and advises paying that row alone. |
+| Close each row with a payment whose terms are all zero, which it takes for pruned, and so for paid | It doubles the fees for ever. Done before the rows, it calls unpaid rows paid. Done after, it leaves a gap. |
+| One forward for the whole payroll | Chosen. It counts a paid row that its sheet lacks, and refuses the sheet before it looks at cancels. |
+
+The forward follows the stop and its label, and precedes the rows. It costs one more fee and wait. It is made once, so one that fails because the balance was spent in that second leaves no guard. `--corrected` overrules the refusal, so the bug is narrower, and not gone.

@@ -12,4 +12,8 @@
 
 **Test.** `TestAPayrollIsSignedOnlyUnderItsPlainName`.
 
-**Open again.** That fix caused worse bugs, and [was undone](../one-name-for-a-payroll.md). `TestOpenTheLastReleaseCallsAPayrollInAnotherSpellingCancelled` shows this one.
+**Open again.** That fix caused worse bugs, and [was undone](../one-name-for-a-payroll.md).
+
+**Third attempt.** A run now pays [one forward](../one-name-for-a-payroll.md#a-forward-for-the-last-release) under the stopped spelling, in both wallets. The last release then refuses the sheet, also with `--cancelled pay`, and the tester's script passes. It costs such a payroll a fee and a wait, once. `TestTheLastReleaseSeesThatAPayrollInAnotherSpellingHasPaid` and `TestAPaddedPayrollBesideTheLastRelease` failed first.
+
+**Still open.** A user who also adds `--corrected`, for a sheet that nobody has changed, pays twice: `TestOpenTheLastReleasePaysAPayrollInAnotherSpellingAgainAsCorrected`.

@@ -2,6 +2,8 @@ package book
 
 import (
 	"slices"
+
+	"harbor.example/kestrel/chain"
 )
 
 // A payroll is sealed and signed only under its plain name. Earlier releases signed it as it was given, so each
@@ -91,6 +93,33 @@ func (b *Book) Unstopped(formers []string, given string, placed uint64) []string
 		stop, _ := rounds.Stop(open - 1)
 		return rounds.yieldsToPlain(stop) && b.OpenEntries(func(e *Entry) bool { return e.In(name) && e.Round >= open && e.State.Live() }) == nil
 	})
+}
+
+// Stopped returns the former names that have a stop.
+func (b *Book) Stopped(formers []string, placed uint64) []string {
+	return slices.DeleteFunc(slices.Clone(formers), func(name string) bool { return b.Rounds(name, placed).Open() == 0 })
+}
+
+// NewForward returns the unsigned payment that follows a former name's stop, unless that name has one or no stop.
+// The last release takes the stop for a cancel, and the forward for a paid row that its sheet lacks, so it refuses the sheet.
+func (r Rounds) NewForward(since uint64) *chain.Payment {
+	stop, stopped := r.LastStop(0)
+	if _, forwarded := r.b.First(r.forwardOrder().Key(), r.placed); forwarded || !stopped {
+		return nil
+	}
+	return new(r.forwardOrder().Pay(r.b.Payer, 0, forwardReference, max(since, stop.Second+1)))
+}
+
+// FeesToEnd counts the stops and forwards that a run must pay for under former names.
+func (b *Book) FeesToEnd(formers []string, given string, placed uint64) int {
+	unstopped := b.Unstopped(formers, given, placed)
+	fees := len(unstopped)
+	for _, name := range formers {
+		if rounds := b.Rounds(name, placed); rounds.NewForward(0) != nil || (rounds.Open() == 0 && slices.Contains(unstopped, name)) {
+			fees++
+		}
+	}
+	return fees
 }
 
 // StoppedAgain is that of the plain name's Rounds. It also reports a former name that has yielded, and has been stopped

@@ -28,7 +28,7 @@ func (b *Book) Learn(o Proof) {
 	default:
 		r := Record{chain.OrderRecord{Key: p.OrderKey(), Second: receipt.Time.Seconds(), Since: p.Since(), Outcome: p.Outcome(receipt.Status.Paid())}, o.Seq}
 		b.AddRecords([]Record{r})
-		if _, known := b.references[r.OrderRecord]; !known && r.Key.InSeries() && (p.Kind() != chain.KindOrder || p.IsMemo()) {
+		if _, known := b.references[r.OrderRecord]; !known && r.Key.InSeries() && (p.Kind() != chain.KindOrder || p.IsMemo() || IsForward(p)) {
 			b.Write(Page{References: []Reference{{r.OrderRecord, p.Reference}}})
 		}
 		if nonces, converts := p.Converts(); converts && b.nonces == nil {

@@ -61,7 +61,7 @@ func (b *Book) PaidBesides(name string, placed uint64, known []*Entry, s Sight) 
 func (b *Book) HasMadeAll(account chain.Account) bool {
 	known, _ := b.used(account)
 	for _, r := range b.all() {
-		if r.Outcome != chain.OrderPaid || b.open[r.Key] != "" {
+		if r.Outcome != chain.OrderPaid || b.open[r.Key] != "" || b.references[r.OrderRecord] == forwardReference {
 			known++
 		}
 	}

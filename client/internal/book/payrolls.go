@@ -34,13 +34,14 @@ func (b *Book) CheckPayrollDate(name string, placed uint64) error {
 	return nil
 }
 
-// paidRecords yields the records of payment in the series of a payroll's rounds, each with its round.
+// paidRecords yields the records of payment in the series of a payroll's rounds, each with its round. A forward is no row.
 func (b *Book) paidRecords(name string, placed uint64) iter.Seq2[chain.OrderRecord, int] {
 	return func(yield func(chain.OrderRecord, int) bool) {
+		forward := b.Rounds(name, placed).forwardOrder().Key()
 		for round := range b.Rounds(name, placed).Open() + 1 {
 			for _, records := range b.InSeries(Series(b.Payer, name, placed, round).Key().Series) {
 				for _, r := range records {
-					if r.Outcome == chain.OrderPaid && r.Meets(placed) && !yield(r.OrderRecord, round) {
+					if r.Outcome == chain.OrderPaid && r.Meets(placed) && r.Key != forward && !yield(r.OrderRecord, round) {
 						return
 					}
 				}

@@ -252,3 +252,9 @@ func (r Rounds) CancelsOf(second uint64) (cancels []chain.OrderRecord) {
 	}
 	return cancels
 }
+
+func (r Rounds) forwardOrder() chain.Order {
+	o := Series(r.b.Payer, r.name, r.placed, 0)
+	o.ID = "forward"
+	return o
+}

@@ -8,6 +8,7 @@ import type { Terms } from "./identity.js";
 import { keyOf, stopKeyOf, type Unsigned } from "./kinds.js";
 import type { Search } from "./search.js";
 import { Series, type Sight } from "./series.js";
+import { max } from "./shapes.js";
 
 interface Former {
   series: Series;
@@ -17,6 +18,8 @@ interface Former {
   /** The first round with no stop. */
   open: number;
 }
+
+const isForwarded = ({ series, sight }: Pick<Former, "series" | "sight">) => sight.records.has(series.forwarding.key);
 
 export class FormerNames {
   #series: Series[] | undefined;
@@ -73,13 +76,21 @@ export class FormerNames {
     });
   }
 
-  /** Returns the next stop or label that one of them needs. */
+  /** Counts the stops and forwards that a run must pay for. */
+  feesToEnd(): number {
+    const toForward = this.all.filter((former) => (former.isUnstopped || former.open) && !isForwarded(former));
+    return this.all.filter(({ isUnstopped }) => isUnstopped).length + toForward.length;
+  }
+
+  /** Returns the next stop, label or forward that one of them needs. */
   next(since: bigint, lasts: (since: bigint) => boolean): Unsigned | undefined {
     const unstopped = this.all.find(({ isUnstopped }) => isUnstopped);
     if (unstopped) return unstopped.series.stop(unstopped.open, since);
     for (const { series, sight, open } of this.all) {
       const { seal, stop, labelled, isForeign } = sight.rounds[open - 1] ?? {};
       if (stop && !seal && !labelled && !isForeign && lasts(stop.second + 1n)) return series.label(open - 1, stop.second);
+      const stopped = sight.rounds[0]?.lastStop?.second;
+      if (stopped && !isForwarded({ series, sight })) return series.forwarding.forward(max(since, stopped + 1n));
     }
     return undefined;
   }

@@ -219,12 +219,7 @@ export class Payrun {
   async #cover(sight: Sight, committed: Holding): Promise<Sight> {
     const due = this.#due();
     const needed = due.length
-      ? await checkDue(
-          this.desk.chain,
-          due,
-          this.#sealing.begin(sight, this.#open()) + this.#formers.all.filter(({ isUnstopped }) => isUnstopped).length,
-          this.signal,
-        )
+      ? await checkDue(this.desk.chain, due, this.#sealing.begin(sight, this.#open()) + this.#formers.feesToEnd(), this.signal)
       : 0n;
     this.#needed = needed;
     if (needed <= committed.balance) return sight;
@@ -291,7 +286,7 @@ export class Payrun {
   }
 
   async #checkWhole(search: Search, series: Series, sight: Sight, isFirst: boolean): Promise<void> {
-    const owned = new Set(this.#rows.map(({ paidAs, attempt }) => paidAs ?? attempt.order.key));
+    const owned = new Set(this.#rows.map(({ paidAs, attempt }) => paidAs ?? attempt.order.key)).add(series.forwarding.key);
     const missing = [...sight.records.values()].filter(
       ({ key, verdict }) => verdict === "paid" && !owned.has(key) && !this.#corrected.has(key),
     );

@@ -109,6 +109,11 @@ export class Series {
     return memoOf(this.payer, this.#sealKey(round) - ownBits, 0n, stopped + 1n);
   }
 
+  /** The last release takes a former name's stop for a cancel, and this for a paid row that its sheet lacks, so it refuses the sheet. */
+  get forwarding(): Identity {
+    return this.#order("forward", 0);
+  }
+
   stop(round: number, since: bigint): Unsigned {
     const { key } = this.#order("seal", round);
     return stopOf(this.payer, this.#rounds[round] as Hex, key, since);

@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"harbor.example/kestrel/chain"
@@ -24,4 +25,36 @@ func TestAStoreKnowsThePayrollThatTheLastReleasePaidWithPadding(t *testing.T) {
 			const wallet = new kestrel.Wallet(client, kestrel.signerOf(%q), store);
 			return %s })(kestrel.memoryStore())`, note, seedOf(e.number), e.call("", toBob("10"))), "paid*")
 	})
+}
+
+func TestAPaddedPayrollBesideTheLastRelease(t *testing.T) {
+	t.Parallel()
+	employ(t, employer.forwardsItsSpelling, employer.takesGosForwardForNoRow, employer.keepsToALaterCancelInItsSpelling)
+}
+
+// The fees are those of a seal, a stop, a forward and the rows.
+func (e employer) forwardsItsSpelling() {
+	e.want(e.call(`name: "a "`, toBob("10")), "paid")
+	e.hasSpent(14)
+	payroll := e.sheet(10)
+	payroll.Name = "a "
+	must.Get(e.net.Client().Wallet(e.key).PayMany(e.net.Context, payroll, client.Final))
+	e.hasSpent(14)
+}
+
+func (e employer) takesGosForwardForNoRow() {
+	payroll := e.sheet(10)
+	payroll.Name = "a "
+	must.Get(e.net.Client().Wallet(e.key).PayMany(e.net.Context, payroll, client.Final))
+	e.want("("+pruned+", "+e.call(`name: "a "`, toBob("10, 20"))+").then((states) => states[1])", "paid")
+	e.hasSpent(14 + 23)
+}
+
+func (e employer) keepsToALaterCancelInItsSpelling() {
+	e.want(strings.Replace(e.until(held, "10"), `name: "a"`, `name: "a "`, 1)+".catch((error) => error.name)", "Unsettled")
+	stop := chain.Order{Payer: e.key.Public(), Series: "a \x001", Placed: uint64(e.placed.Unix())}.Stop(0)
+	stop.Sign(e.net.Genesis.ChainID(), e.key)
+	must.Get(e.net.Client().Settle(e.net.Context, &stop, client.Final))
+	e.want(e.call(`name: "a "`, toBob("10")), "an earlier release has cancelled the payroll")
+	e.hasSpent(4)
 }
