@@ -21,4 +21,4 @@ None of these was built.
 
 ## What it costs
 
-Those four kinds of entry wait while one member is down and the other two disagree. A member of the last release sends no date, and counts as agreeing unless another disputes the date. A single anchor still trusts its clock.
+Those four kinds of entry wait while one member is down and the other two disagree. A member of the last release sends no date, so [its HTTP answers stand in](bugs/only-upgraded-member-has-fast-clock.md). A single anchor still trusts its clock.

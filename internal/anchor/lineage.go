@@ -43,6 +43,11 @@ func (l Lineage) Parting(other Lineage) (index uint64, found bool) {
 	return 0, false
 }
 
+// HasStartedSince reports that the anchor has started, and so may have been restored, after it wrote an entry.
+func (l *Log) HasStartedSince(index uint64) bool {
+	return len(l.lineage.Within(index)) < len(l.lineage)
+}
+
 // LineageWith returns what Lineage would be after a run of entries.
 func (l *Log) LineageWith(entries []Entry) Lineage {
 	lineage := l.Lineage()

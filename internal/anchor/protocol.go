@@ -43,11 +43,6 @@ func (l *Log) Protocol() release.Protocol { return release.Protocol(l.Rules().Pr
 // Allows reports that the version which brings a change is on. It is the one gate for all that an earlier build would misread.
 func (l *Log) Allows(change release.Protocol) bool { return l.Protocol() >= change }
 
-// BeganOn reports that no build which lacks a change has ever run the chain.
-func (l *Log) BeganOn(change release.Protocol) bool {
-	return release.Protocol(l.book.FirstProtocol) >= change
-}
-
 // CheckSpoken returns ErrTooOld if the version that is on is past the latest of a build.
 func CheckSpoken(on, latest release.Protocol) error {
 	if on > latest {

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -46,5 +48,30 @@ func TestAnAdmitThatWaitsUndoesNoNewerGrant(t *testing.T) {
 func TestASignedCallOutwaitsTheRateThatItsChallengeUsedUp(t *testing.T) {
 	h, token := joiner(t)
 	gateway := atFirstPost(t, h.Config.Anchor.URL, func(w http.ResponseWriter, _ func()) { w.WriteHeader(http.StatusServiceUnavailable) })
-	must.Pass(t, (&admitCommand{operatorFlags{h.Key.Public(), operatorAccess{gateway, token}}, 1}).Run(t.Context()))
+	must.Pass(t, unlessPosted((&admitCommand{operatorFlags{h.Key.Public(), operatorAccess{gateway, token}}, 1}).Run(t.Context())))
+}
+
+// A restore may have lost a larger grant, so not even a key's first is known to lower nothing.
+func TestNoAdmitSucceedsBeforeAQuorumHasSavedItsGrant(t *testing.T) {
+	h, token := joiner(t)
+	for _, stake := range []chain.Stake{200, 500, 10} {
+		if err := (&admitCommand{operatorFlags{h.Key.Public(), operatorAccess{h.Config.Anchor.URL, token}}, stake}).Run(t.Context()); !errors.Is(err, errNotCopied) {
+			t.Errorf("with no validator up, a grant of %d gave %v", stake, err)
+		}
+	}
+}
+
+func TestAnAdmitThatTheReleaseBeforeAnswersMustBeRepeated(t *testing.T) {
+	earlier := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", remote.JSONType)
+		if r.Method == http.MethodPost {
+			fmt.Fprint(w, `{"token":"unlogged"}`)
+		} else {
+			fmt.Fprint(w, `{"stake":0,"next_nonce":0,"known":false}`)
+		}
+	}))
+	defer earlier.Close()
+	if err := (&admitCommand{operatorFlags{chain.Key{1}, operatorAccess{earlier.URL, remote.Bearer + "t"}}, 500}).Run(t.Context()); !errors.Is(err, errNotCopied) {
+		t.Errorf("a token whose grant is in no log gave %v", err)
+	}
 }

@@ -40,10 +40,10 @@ func (c *admitCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Println(granted.Token)
-	if granted.Uncopied {
-		return c.awaitCopies(ctx, client)
+	if granted.Copied {
+		return nil
 	}
-	return nil
+	return c.awaitCopies(ctx, client)
 }
 
 // awaitCopies only reads, since a repeat of the grant could undo a newer one.
@@ -52,14 +52,14 @@ func (c *admitCommand) awaitCopies(ctx context.Context, client *remote.Client) e
 	defer cancel()
 	for pause := copyPoll; wait.For(ctx, pause) == nil; pause += copyPoll {
 		switch record, err := client.Key(ctx, c.Key); {
-		case err != nil:
+		case err != nil || record.Grant.MaxStake == 0: // a leader of the release before logs and shows no grant
 		case record.Grant.MaxStake != c.MaxStake:
-			return fmt.Errorf("another grant or a restore has replaced this one; the anchor's log now has %d", record.Grant.MaxStake)
-		case !record.Grant.Uncopied:
+			return fmt.Errorf("the anchor's log has a grant of %d in place of this one, after another admit, a restore or a change of leader in an upgrade", record.Grant.MaxStake)
+		case record.Grant.Copied:
 			return nil
 		}
 	}
-	return fmt.Errorf("the token is good, and its grant bounds any larger token, but %w; run this command again until it succeeds", errNotCopied)
+	return fmt.Errorf("the token is made, but as for its grant, %w; run this command again until it succeeds, which needs a leader of this release", errNotCopied)
 }
 
 type removeCommand struct {

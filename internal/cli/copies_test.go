@@ -61,12 +61,12 @@ func TestTheOperatorsCommandsPassAProxyWithAPassword(t *testing.T) {
 	}))
 	defer proxy.Close()
 	flags := operatorFlags{Key: h.Key.Public(), operatorAccess: operatorAccess{strings.Replace(proxy.URL, "//", "//op:secret@", 1), token}}
-	must.Pass(t, (&admitCommand{flags, 1}).Run(t.Context()))
+	must.Pass(t, unlessPosted((&admitCommand{flags, 1}).Run(t.Context())))
 	if err := unlessPosted((&removeCommand{operatorFlags: flags}).Run(t.Context())); err == nil || !strings.Contains(err.Error(), "never had stake") {
 		t.Errorf("removing an unknown key gave %v", err)
 	}
 	must.Pass(t, unlessPosted((&removeCommand{operatorFlags: flags, Unstaked: true}).Run(t.Context())))
-	if flags.Token = "wrong"; (&admitCommand{flags, 1}).Run(t.Context()) == nil {
+	if flags.Token = "wrong"; unlessPosted((&admitCommand{flags, 1}).Run(t.Context())) == nil {
 		t.Error("the proxy's password stood in for the token")
 	}
 }

@@ -100,7 +100,7 @@ func TestTheOperatorsCommandsTakeNoGarbledAnswerForTheAnchors(t *testing.T) {
 		flags := func(call string) operatorFlags {
 			return operatorFlags{Key: h.Key.Public(), operatorAccess: operatorAccess{g.before(t, direct, call), token}}
 		}
-		if (&admitCommand{flags("POST /v1/tokens"), 1}).Run(t.Context()) == nil {
+		if unlessPosted((&admitCommand{flags("POST /v1/tokens"), 1}).Run(t.Context())) == nil {
 			t.Errorf("%v passed for a token", g)
 		}
 		if err := unlessPosted((&removeCommand{operatorFlags: flags("GET /v1/keys")}).Run(t.Context())); err == nil || strings.Contains(err.Error(), "never had stake") {

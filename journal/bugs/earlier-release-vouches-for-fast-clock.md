@@ -10,4 +10,4 @@
 
 **Cost.** Money waits while the only two upgraded members disagree. While just one member in touch is upgraded, there is no second date to compare, so the group trusts its leader as that release always did. Refusing then would stop deposits in every upgrade.
 
-**Test.** `TestAMemberThatTellsNoDateSettlesNoDisputeOfClocks`.
+**Test.** `TestAMemberWithNoDateVouchesForNoClock`. [A later fix](only-upgraded-member-has-fast-clock.md) ended both costs.

@@ -8,6 +8,6 @@
 
 **Fix.** `admit` polls by reading. A grant keeps the largest stake ever granted, which is unknown on an older chain. Each subject spends its own challenges. A post outwaits a gateway's 503 for 2 s. Half of the URLs end a call that none has taken. The roll call comes first.
 
-**Cost.** On a halted chain that began before protocol 7, a key's first `admit` exits 3. A token whose grant a restore lost is unknown to the log, so lowering it waits for no quorum.
+**Cost.** On a halted chain that began before protocol 7, a key's first `admit` exits 3. A token whose grant a restore lost is unknown to the log, so lowering it waited for no quorum, until [every grant did](lost-grant-is-lowered-with-no-quorum.md).
 
 **Test.** `TestAnAdmitThatWaitsUndoesNoNewerGrant`, `TestASmallerGrantBoundsTheLargerToken`, `TestAFirstGrantOnAnOlderChainWaitsForAQuorum`, `TestACallSpendsOnlyTheChallengesOfItsSubject`, `TestASignedCallOutwaitsTheRateThatItsChallengeUsedUp`, `TestOnlyTheUserHasATokenSentToTheReleaseBefore` and `TestNoGrantRefusesDuringARollCall`. They were written after the fixes. The scripts had failed before.

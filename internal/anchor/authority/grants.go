@@ -6,7 +6,6 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/base/release"
 )
 
 // grantKind is the fact whose body is a Grant in JSON. Each key has a kind of its own, so that the summaries of
@@ -16,10 +15,8 @@ func grantKind(key chain.Key) anchor.Kind { return anchor.Kind("grant-" + key.St
 // A Grant bounds all of a key's tokens.
 type Grant struct {
 	MaxStake chain.Stake `json:"max_stake"`
-	// Most is the largest stake of any token that the key may hold.
-	Most chain.Stake `json:"most"`
-	// Lowered is the index of its entry, if it is below that.
-	Lowered uint64 `json:"lowered,omitempty"`
+	// Index is that of its entry.
+	Index uint64 `json:"index"`
 }
 
 // Grant returns a key's newest. The tokens of earlier releases have none.
@@ -29,18 +26,12 @@ func (a *Authority) Grant(key chain.Key) (g Grant, found bool) {
 	return g, found
 }
 
-// DraftGrant returns nil if the log shows that grant already.
+// DraftGrant returns nil if the log shows that grant already. One from before the last start is logged again, since
+// a restore may have lost a larger one, which could come back until a quorum has saved that start.
 func (a *Authority) DraftGrant(now chain.Time, key chain.Key, maxStake chain.Stake) *Change {
-	was, found := a.Grant(key)
-	if was.MaxStake == maxStake {
+	if was, _ := a.Grant(key); was.MaxStake == maxStake && !a.log.HasStartedSince(was.Index) {
 		return nil
 	}
-	if !found && !a.log.BeganOn(release.Grants) {
-		was.Most = chain.MaxStake
-	}
-	next := Grant{MaxStake: maxStake, Most: max(was.Most, maxStake)}
-	if maxStake < next.Most {
-		next.Lowered = a.log.Len()
-	}
-	return a.Draft(now, anchor.Entry{Fact: &anchor.Fact{Kind: grantKind(key), Body: must.Get(json.Marshal(next))}})
+	body := must.Get(json.Marshal(Grant{MaxStake: maxStake, Index: a.log.Len()}))
+	return a.Draft(now, anchor.Entry{Fact: &anchor.Fact{Kind: grantKind(key), Body: body}})
 }

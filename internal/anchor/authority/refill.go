@@ -223,18 +223,27 @@ func (a *Authority) fitGap(entries []anchor.Entry) (*refillRecord, error) {
 
 // fillGap passes over entries that do not fit, since this member's gap need not be the leader's.
 func (a *Authority) fillGap(entries []anchor.Entry) error {
-	if record, _ := a.fitGap(entries); record != nil {
-		return errors.Join(a.shelf.refill.save(record), a.deposits.noteRefill(record.Entries, a.log.Len()))
+	record, _ := a.fitGap(entries)
+	if record == nil {
+		return nil
 	}
-	return nil
+	if err := errors.Join(a.shelf.refill.save(record), a.deposits.noteRefill(record.Entries, a.log.Len())); err != nil {
+		return err
+	}
+	// A gap fills from its end, so the later movements have waited for these.
+	if filled, err := a.movements.noteRefill(record.Entries); err != nil || !filled {
+		return err
+	}
+	return a.noteRefills()
 }
 
-// noteRefills follows a start, which keeps only the rows up to its summary.
+// noteRefills reads all that has been refilled, in the log's order. A start keeps only the rows up to its summary.
 func (a *Authority) noteRefills() error {
-	for _, run := range a.shelf.refill.runs {
+	for _, run := range slices.SortedFunc(slices.Values(a.shelf.refill.runs), func(a, b storedRun) int { return cmp.Compare(a.first, b.first) }) {
 		// The shelf leaves out what the log has dropped since, and its check names any damage.
 		entries, _ := a.shelf.Entries(run.first, int(run.end-run.first), a.log.Len())
-		if err := a.deposits.noteRefill(entries, a.log.Len()); err != nil {
+		_, err := a.movements.noteRefill(entries)
+		if err := errors.Join(err, a.deposits.noteRefill(entries, a.log.Len())); err != nil {
 			return err
 		}
 	}

@@ -1,7 +1,7 @@
 package group
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -33,8 +33,20 @@ func (m *Member) condition() Condition {
 	return m.cfg.Condition()
 }
 
-// IsOfEarlierRelease reports that a member is in touch, and tells no Condition.
-func (m MemberStatus) IsOfEarlierRelease() bool { return m.Role != Absent && m.Date == 0 }
+// HearDate takes a reading of a member's clock, which counts for a while if its hellos tell no date.
+func (m *Member) HearDate(now time.Time, name string, date chain.Time) {
+	if p := m.contacts.peers[name]; p != nil {
+		p.date, p.dated = date, now
+	}
+}
+
+// readDate is 0 unless a reading is recent.
+func (m *Member) readDate(name string) chain.Time {
+	if p := m.contacts.peers[name]; p != nil && m.now.Sub(p.dated) < helloLife {
+		return p.date
+	}
+	return 0
+}
 
 // ClockAheadOf is 0 unless the member has told a date that is too far from this one.
 func (c Condition) ClockAheadOf(date chain.Time) time.Duration {
@@ -45,14 +57,12 @@ func (c Condition) ClockAheadOf(date chain.Time) time.Duration {
 }
 
 // MostClocksShow reports that a majority of the members is in touch, and has about this date.
-// One that tells no date can't settle a dispute, so it counts only while there is none.
 func MostClocksShow(members []MemberStatus, date chain.Time) bool {
-	disputed := slices.ContainsFunc(members, func(m MemberStatus) bool { return m.ClockAheadOf(date) != 0 })
 	balance := 0
 	for _, m := range members {
 		switch {
 		case !m.Votes:
-		case m.Role == Absent || m.ClockAheadOf(date) != 0 || (disputed && m.IsOfEarlierRelease()):
+		case m.Date == 0 || m.ClockAheadOf(date) != 0:
 			balance--
 		default:
 			balance++
@@ -66,11 +76,15 @@ func (m *Member) yieldIfMistimed() bool {
 	own := m.condition().Date
 	isFit := func(t ticket) bool {
 		h := m.helloUnder(t)
-		if h == nil || h.Condition.ClockAheadOf(own) == 0 || !m.mayInherit(t) {
+		if h == nil || own == 0 {
+			return false
+		}
+		theirs := Condition{Date: cmp.Or(h.Condition.Date, m.readDate(m.lineup.nameOf(t)))}
+		if theirs.ClockAheadOf(own) == 0 || !m.mayInherit(t) {
 			return false
 		}
 		members := m.Status().Members
-		return !MostClocksShow(members, own) && MostClocksShow(members, h.Condition.Date)
+		return !MostClocksShow(members, own) && MostClocksShow(members, theirs.Date)
 	}
 	return m.handTo(m.heirAmong(isFit))
 }

@@ -31,6 +31,9 @@ type peer struct {
 	roundTrip time.Duration
 	// moved is this process's age when the seat got another URL, or 0. An echo from before may be of the process at the old one.
 	moved time.Duration
+	// date is the last reading of its clock from outside its hellos, which came at dated.
+	date  chain.Time
+	dated time.Time
 }
 
 func (c *contacts) stampAt(now time.Time) stamp { return stamp{c.life, now.Sub(c.born)} }

@@ -77,6 +77,8 @@ type Member struct {
 	// stuckSince is since when a majority has been in touch with no leader, or zero.
 	stuckSince time.Time
 	resigned   bool
+	// soughtSince is when it came to know the roster, until it first hears a majority of that.
+	soughtSince time.Time
 
 	stint
 	contacts contacts
@@ -121,7 +123,7 @@ func Open(cfg Config, machine Machine, now time.Time) (*Member, *Store, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	m := &Member{cfg: cfg, now: now, log: &found.log, promised: found.promised, known: newer(found.log.agreed(), cfg.Roster)}
+	m := &Member{cfg: cfg, now: now, log: &found.log, promised: found.promised, known: newer(found.log.agreed(), cfg.Roster), soughtSince: now}
 	m.contacts = contacts{life: m.draw(), born: now, peers: map[string]*peer{}}
 	m.stint = stint{ticket: m.draw(), since: now}
 	// A single anchor has acknowledged nothing that its published log lacks, and that log may have been restored.
@@ -179,6 +181,9 @@ func (m *Member) Learn(roster Roster) {
 			p.moved = m.contacts.stampAt(m.now).Age
 		}
 	}
+	if roster.Version != m.known.Version {
+		m.soughtSince = m.now
+	}
 	m.known = roster
 }
 
@@ -189,6 +194,9 @@ func (m *Member) Copied(version uint64) { m.copied = max(m.copied, version) }
 func (m *Member) Output(now time.Time) Output {
 	m.now = now
 	m.noteStuck()
+	if m.known.isMajority(m.isInTouch) {
+		m.soughtSince = time.Time{}
+	}
 	if why := m.reasonToLeave(); why != "" {
 		m.leave(why)
 	}

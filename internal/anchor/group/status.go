@@ -46,6 +46,8 @@ type Status struct {
 	Members []MemberStatus
 	// Changing means that a member is yet to gain or lose its vote.
 	Changing bool
+	// Forsaken means that this process has long sought a majority of the roster, and never heard one, as a backup would whose members are gone.
+	Forsaken bool
 	// Waiting says what keeps the member from voting under a leader, or is "".
 	Waiting string
 }
@@ -63,6 +65,8 @@ type MemberStatus struct {
 	// Keys are the anchor's that it could sign with.
 	Keys []chain.Key
 	Condition
+	// TellsNoDate says that it is of the release before, so that any Date came by HearDate.
+	TellsNoDate bool
 }
 
 // Status describes the group.
@@ -72,6 +76,7 @@ func (m *Member) Status() Status {
 		own.Leader = ""
 	}
 	s := Status{Name: m.cfg.Name, Role: m.roleOf(m.cfg.Name, &own), Group: m.group, Date: own.Condition.Date, Roster: m.known}
+	s.Forsaken = !m.soughtSince.IsZero() && m.now.Sub(m.soughtSince) >= patience
 	if m.node != nil {
 		s.Term = m.node.BasicStatus().GetTerm()
 		s.Changing = !m.lineup.followsRoster() || len(m.lineup.Outgoing) > 0
@@ -89,6 +94,9 @@ func (m *Member) Status() Status {
 		if h != nil {
 			row.Role, row.Delay, row.OtherToken = m.roleOf(seat.Name, h), h.Health.delay(), h.Token != own.Token && h.Token != m.cfg.Token
 			row.Build, row.Keys, row.Condition = h.Build, h.Keys, h.Condition
+			if row.TellsNoDate = row.Date == 0; row.TellsNoDate {
+				row.Date = m.readDate(seat.Name)
+			}
 		}
 		s.Members = append(s.Members, row)
 	}
@@ -120,9 +128,6 @@ func (s Status) votersInTouch() []MemberStatus {
 	return slices.DeleteFunc(slices.Clone(s.Members), func(m MemberStatus) bool { return !m.Votes || m.Role == Absent || m.Role == Stalled })
 }
 
-// HearsMajority reports that enough members are in touch to have a leader.
-func (s Status) HearsMajority() bool { return 2*len(s.votersInTouch()) > s.Roster.voters() }
-
 func (s Status) waiting() string {
 	there := s.votersInTouch()
 	switch {
@@ -136,7 +141,7 @@ func (s Status) waiting() string {
 		return ""
 	case s.Leader != Seat{} || slices.ContainsFunc(s.Members, func(m MemberStatus) bool { return m.Role == Leader }):
 		return "its vote, which it gets once it has caught up with the leader"
-	case !s.HearsMajority():
+	case 2*len(there) <= s.Roster.voters():
 		return fmt.Sprintf("a majority of the group's members, of which it hears %d of %d, itself included", len(there), s.Roster.voters())
 	case s.Role == Stray && len(there) < s.Roster.voters():
 		return "the other members, for a few seconds, since their disks may be newer"

@@ -104,14 +104,14 @@ type Grant struct {
 // Granted answers POST /v1/tokens.
 type Granted struct {
 	Token string `json:"token"`
-	// Uncopied says that the grant may lower an earlier one, and that no quorum has saved it yet.
-	Uncopied bool `json:"uncopied,omitempty"`
+	// Copied says that a quorum has saved the grant, so that no restore can lose it.
+	Copied bool `json:"copied,omitempty"`
 }
 
-// A LoggedGrant bounds a key's tokens. Uncopied is as in Granted.
+// A LoggedGrant bounds a key's tokens. Copied is as in Granted.
 type LoggedGrant struct {
 	MaxStake chain.Stake `json:"max_stake"`
-	Uncopied bool        `json:"uncopied,omitempty"`
+	Copied   bool        `json:"copied,omitempty"`
 }
 
 // A Removal is the body of POST /v1/removals.

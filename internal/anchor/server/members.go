@@ -29,9 +29,10 @@ func (s *server) postMemberRemoval(r *http.Request) (any, error) {
 	return s.changeMembers(r, func(ctx context.Context, seat remote.Seat) error { return s.group.Remove(ctx, seat.Name) })
 }
 
+// postRoster heeds nobody at a member that has run with its group, since the home of a removed one can sign lists too.
 func (s *server) postRoster(r *http.Request) (any, error) {
 	body, err := readBody(r.Body, group.MaxSeats*maxRequestBytes)
-	if err != nil || s.group.Status().HearsMajority() {
+	if err != nil || !s.group.Status().Forsaken {
 		return struct{}{}, err
 	}
 	if s.checks.Enter(r.Context(), intake.ClientOf(r)) != nil {

@@ -7,9 +7,12 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/anchortest"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/lab/slow"
+	"harbor.example/kestrel/keys"
 )
 
 // The founders are cut off before a joiner registers for nearly all the stake, and the backup is as old. After the restore only they are in reach.
@@ -73,4 +76,25 @@ func TestOpenARestartedAnchorWaitsForAnAbsentSet(t *testing.T) {
 		wrong = errors.New("the anchor waits for the joiner, or for --alone")
 	}
 	openbug.Expect(t, wrong)
+}
+
+// The thief holds the anchor's key, which has not been replaced yet, and no validator's key or token.
+func TestOpenAThiefOfTheKeyAddsEntriesInARollCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := anchortest.New(4, 8, time.Hour)
+		held, _, whole := lived(c)
+		stolen := must.Get(authority.Load(c.Genesis, c.Anchor, keys.Verifier{}, whole.Clone()))
+		must.Get(stolen.Register(chain.TimeOf(time.Now()), c.Registration(outsider, 10_000, 0)))
+		r := startOn(t, c, whole, held)
+		for i := range 3 {
+			r.show(i)
+		}
+		r.held = stolen.Log()
+		r.handOver(outsider, 1)
+		var wrong error
+		if r.latest.Load().Log().HasStake(c.Key(outsider).Public()) {
+			wrong = errors.New("the anchor took the thief's entry for one that it had lost")
+		}
+		openbug.Expect(t, wrong)
+	})
 }

@@ -19,8 +19,8 @@ func (s *server) postToken(r *http.Request) (any, error) {
 	if grant.MaxStake == 0 || grant.MaxStake > chain.MaxStake {
 		return nil, api.Refuse(api.CodeBadRequest, "the largest stake is %d, and must be from 1 to %d", grant.MaxStake, chain.MaxStake)
 	}
-	uncopied, err := call(r.Context(), s.shared, func(s *service.Service, done func(bool, error)) { s.Grant(grant, done) })
-	return remote.Granted{Token: s.tokenFor(grant), Uncopied: uncopied}, err
+	copied, err := call(r.Context(), s.shared, func(s *service.Service, done func(bool, error)) { s.Grant(grant, done) })
+	return remote.Granted{Token: s.tokenFor(grant), Copied: copied}, err
 }
 
 // getCandidates needs a token, since it shows which validators are down.

@@ -12,10 +12,8 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/anchor/remote"
-	"harbor.example/kestrel/internal/anchor/server"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/base/release"
 )
 
 func (s *site) wantRefusal(code api.Code, cause string) func(any, error) {
@@ -86,10 +84,10 @@ func TestRequestsNeedASignatureButNoToken(t *testing.T) {
 
 func TestASmallerGrantBoundsTheLargerToken(t *testing.T) {
 	c, dir, ctx := anchortest.New(4, 8, time.Minute), disk.NewMemory(), t.Context()
-	s, key := serve(t, c, dir, func(cfg *server.Config) { cfg.FirstProtocol = release.Grants }), c.Key(4).Public()
+	s, key := serve(t, c, dir), c.Key(4).Public()
 	larger := must.Get(s.client.Grant(ctx, token, remote.Grant{Key: key, MaxStake: 100}))
 	must.Get(s.client.Admit(ctx, token, remote.Grant{Key: key, MaxStake: 1}))
-	if smaller := must.Get(s.client.Grant(ctx, token, remote.Grant{Key: key, MaxStake: 10})); larger.Uncopied || !smaller.Uncopied {
+	if smaller := must.Get(s.client.Grant(ctx, token, remote.Grant{Key: key, MaxStake: 10})); larger.Copied || smaller.Copied {
 		t.Errorf("with no validator up, the grants are %+v and %+v", larger, smaller)
 	}
 	entries := s.status().Entries
@@ -106,7 +104,7 @@ func TestASmallerGrantBoundsTheLargerToken(t *testing.T) {
 
 func TestAFirstGrantOnAnOlderChainWaitsForAQuorum(t *testing.T) {
 	s := newSite(t, time.Minute)
-	if !must.Get(s.client.Grant(t.Context(), token, remote.Grant{Key: s.Key(4).Public(), MaxStake: 1})).Uncopied {
+	if must.Get(s.client.Grant(t.Context(), token, remote.Grant{Key: s.Key(4).Public(), MaxStake: 1})).Copied {
 		t.Error("it passed for safe, though the last release may have made a larger token")
 	}
 }

@@ -134,7 +134,7 @@ func (s *Service) Escrow() (api.Escrow, error) {
 	log := s.authority.Log()
 	escrow, rules := log.Escrow(), log.Rules()
 	// A restore may have lost the entry that confirmed a movement from before the last start, and the books must not go back.
-	if waiting := escrow.Between(escrow.Confirmed, escrow.Confirmed+1); len(waiting) > 0 && len(log.Lineage().Within(waiting[0].Index)) < len(log.Lineage()) {
+	if waiting := escrow.Between(escrow.Confirmed, escrow.Confirmed+1); len(waiting) > 0 && log.HasStartedSince(waiting[0].Index) {
 		return api.Escrow{}, errUnconfirmed
 	}
 	deposited, claimed := escrow.Totals()

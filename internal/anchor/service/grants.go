@@ -7,10 +7,10 @@ import (
 )
 
 // Grant logs the largest stake that a key's tokens allow from now on. It waits for no quorum, since a halted chain needs
-// joiners, but tells whether a restore could still bring a larger grant back.
-func (s *Service) Grant(g remote.Grant, done func(uncopied bool, err error)) {
+// joiners, but tells whether one has saved the grant.
+func (s *Service) Grant(g remote.Grant, done func(copied bool, err error)) {
 	refuse := func(err error) { done(false, err) }
-	tell := func() { done(s.grantOf(g.Key).Uncopied, nil) }
+	tell := func() { done(s.grantOf(g.Key).Copied, nil) }
 	s.submit(refuse, func() (*command, step) {
 		if err := s.mustTakeToken(); err != nil {
 			refuse(err)
@@ -27,8 +27,8 @@ func (s *Service) Grant(g remote.Grant, done func(uncopied bool, err error)) {
 }
 
 func (s *Service) grantOf(key chain.Key) remote.LoggedGrant {
-	g, _ := s.authority.Grant(key)
-	return remote.LoggedGrant{MaxStake: g.MaxStake, Uncopied: g.Lowered > 0 && s.turn.readers.saved(s.signers()) <= g.Lowered}
+	g, found := s.authority.Grant(key)
+	return remote.LoggedGrant{MaxStake: g.MaxStake, Copied: found && s.turn.readers.saved(s.signers()) > g.Index}
 }
 
 // checkGrants waits for the roll call, since a backup's grant may be an old one.

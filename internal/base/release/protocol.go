@@ -34,8 +34,6 @@ const (
 	Overtaking Protocol = 7
 	// Refusals lets the anchor refuse a deposit for good. An earlier build would credit a late copy.
 	Refusals Protocol = 7
-	// Grants are in the log for every token of a chain that began on it.
-	Grants Protocol = 7
 
 	newest Protocol = 7
 )
