@@ -13,6 +13,28 @@ We ran four of `bench/scenarios/` at `babb51e` and at `3d1ea5b`, in turn, three 
 
 The wait in overload is about 1 s longer. We did not look for the cause of the 2.03. The other figures differ by less than one run does from the next.
 
-A large payroll, the fallback and the highest rates were not measured, nor any fix after `3d1ea5b`.
-
 `audit/run` passed at `3d1ea5b` with the new seed 239470040, on four busy cores.
+
+## At `1684337`
+
+The method was the same, with the fallback and a payroll in place of the power cut and the overload.
+
+| Scenario | Figure | `babb51e` | `1684337` |
+|---|---|---|---|
+| `calm-day` | Worst final wait | 1.35, 1.35, 1.39 | 1.33, 1.37, 1.38 |
+| `bad-day-reset-short` | Worst final wait | 1.48, 1.41, 2.00 | 1.47, 2.02, 1.38 |
+| | Reset wait | About 1.17 | About 1.17 |
+| `reset-fallback-small` | The replay, from the holder's return | 18.8, 18.3, 16.6 | **42.3, 29.0, 35.2** |
+| | Reset wait | 29.3, 29.0, 31.3 | **53.4, 39.9, 59.7** |
+
+So the run of 2 s in a short reset is not new. The payroll gave no figure, since `bench/timings` counted its seal as a row, and panicked.
+
+## Why the fallback takes twice as long
+
+On four cores of a busy machine the gap was wider: 80 and 94 s, against 24 in one run of `babb51e`. We profiled the three nodes in the run of 94 s. `Pool.owe` had 45% of their CPU, and the line's `purses` 32%, against 14% for signatures.
+
+The cause is the fix that [keeps each sender's sequence](owed-in-sequence.md). The line must know whether a payment that had failed would now be covered. To tell, it works out the balances after all earlier picks. A line that has done so can't be kept for the next block, so every block lines up all the owed payments again. One overdraft among them is enough, and the scenario's load has many.
+
+We kept the fix, since without it a failed payment takes the money of one that had paid. The hold is not at risk, since time in which the owed payments fill a batch does not count against it.
+
+Not built: most overdrafts exceed their sender's balance plus all that the picks bring it. A small table of sums by payee could rule those out with no purses, and the line could then be kept, unless the block had a deposit.
