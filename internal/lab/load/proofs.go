@@ -67,9 +67,12 @@ func (r *run) awaitSettled(ctx context.Context, number uint32, node int) FinalRe
 	return final
 }
 
-func (r *run) fetchProof(ctx context.Context, node string, id chain.Hash) *receiptproof.Proof {
+// fetchProof holds only the node that said final to that word. Another may not have read the anchor's entry yet.
+func (r *run) fetchProof(ctx context.Context, saidFinal string, id chain.Hash) *receiptproof.Proof {
+	node := saidFinal
 	for range proofTries {
-		if proof, err := callJSON[receiptproof.Proof](ctx, r.client, quickCall, node+"/v1/payments/"+id.String()+"/proof", nil); err == nil {
+		proof, err := callJSON[receiptproof.Proof](ctx, r.client, quickCall, node+"/v1/payments/"+id.String()+"/proof", nil)
+		if err == nil && (node == saidFinal || proof.Anchored != nil) {
 			return &proof
 		}
 		node = r.roster.urls[r.roster.pickEvenly()]
