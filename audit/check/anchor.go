@@ -14,7 +14,8 @@ type moment struct {
 	Absent, Seen record.Time
 	interval     record.Time
 	// epochs are the present one's length and the rule's value, which differ just after a change.
-	epochs [2]record.Time
+	epochs   [2]record.Time
+	protocol int
 }
 
 type anchorView struct {
@@ -51,7 +52,7 @@ func (a *audit) checkAnchor() {
 		}
 		stillUnstarted := entry.Registration != nil && a.log.Unstarted[entry.Registration.Key]
 		a.log.Add(entry.Entry)
-		now := moment{a.log.Terms, entry.Absent, entry.Seen, millis(a.log.IntervalInForce()), [2]record.Time{millis(a.log.EpochLength()), millis(a.log.EpochInForce())}}
+		now := moment{a.log.Terms, entry.Absent, entry.Seen, millis(a.log.IntervalInForce()), [2]record.Time{millis(a.log.EpochLength()), millis(a.log.EpochInForce())}, a.log.Protocol()}
 		a.moments = append(a.moments, now)
 		switch {
 		case entry.Registration != nil:

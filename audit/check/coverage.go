@@ -57,6 +57,10 @@ func (a *audit) checkCoverage(options Options) {
 			wanted = append(wanted, memberFaultName(kind, true), memberFaultName(kind, false))
 		}
 	}
+	if a.Version > 7 {
+		wanted = append(wanted, "lookups of orders", "late repeats of orders", "rows of payrolls listed", "receipts dropped", "receipts of deposits",
+			"movements listed", "payments in a history of orders", "payments in an exit's history")
+	}
 	if a.Counts["faults: "+record.Surge] > 0 && a.Version > 2 {
 		wanted = append(wanted, "refusals with advice", "pending receipts with the reason given_up", "surges that had to be worked off")
 	}

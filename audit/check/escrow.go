@@ -11,15 +11,15 @@ type escrowView struct {
 	movements []spec.Movement
 	// supplies[n] is that after n movements.
 	supplies []spec.Supply
-	// confirmedAfter has, for each confirmed movement, a time when it was not yet.
-	confirmedAfter []record.Time
-	deposits       map[string]uint64 // each one's number, by its ID
-	depositEntries map[spec.Hash]bool
+	// For each confirmed movement, confirmedAfter has a time when it was not yet, and confirmedBy one when it was.
+	confirmedAfter, confirmedBy []record.Time
+	deposits                    map[string]uint64 // each one's number, by its ID
+	movementEntries             map[spec.Hash]bool
 }
 
 // checkMovements holds the log to the escrow's rules that need no ledger.
 func (a *audit) checkMovements() {
-	a.escrowView = escrowView{supplies: []spec.Supply{{}}, deposits: map[string]uint64{}, depositEntries: map[spec.Hash]bool{}}
+	a.escrowView = escrowView{supplies: []spec.Supply{{}}, deposits: map[string]uint64{}, movementEntries: map[spec.Hash]bool{}}
 	log := spec.NewLog(&a.Genesis)
 	var claims []record.Entry
 	var outflow uint64
@@ -27,7 +27,7 @@ func (a *audit) checkMovements() {
 		log.Add(entry.Entry)
 		step, number := entry.EscrowStep(), uint64(len(a.movements))
 		for uint64(len(a.confirmedAfter)) < min(step.Confirmed, number) {
-			a.confirmedAfter = append(a.confirmedAfter, entry.Absent)
+			a.confirmedAfter, a.confirmedBy = append(a.confirmedAfter, entry.Absent), append(a.confirmedBy, entry.Seen)
 		}
 		m := step.Movement
 		if m == nil {
@@ -40,12 +40,13 @@ func (a *audit) checkMovements() {
 			a.violate(Escrow, "entry %d is not movement %d, or the rules allow none", i, number)
 		}
 		a.movements, a.supplies = append(a.movements, *m), append(a.supplies, supply)
+		a.movementEntries[m.Entry(number).Digest(a.chain)] = true
 		switch m.Kind {
 		case spec.Deposit:
 			if first, again := a.deposits[m.ID]; again {
 				a.violate(Escrow, "deposit %q is both movement %d and %d", m.ID, first, number)
 			}
-			a.deposits[m.ID], a.depositEntries[m.Entry(number).Digest(a.chain)] = number, true
+			a.deposits[m.ID] = number
 		case spec.Claim:
 			claims, outflow = append(claims, entry), outflow+m.Amount
 			for ; claims[0].Time+uint64(time.Hour.Milliseconds()) <= entry.Time; claims = claims[1:] {
@@ -88,6 +89,16 @@ func (a *audit) checkEscrow() {
 	}
 	a.checkTellers()
 	a.checkBooks()
+	for _, page := range a.MovementPages {
+		if untruth := a.falseMovements(page); untruth != "" {
+			a.violate(Escrow, "the anchor listed %d movements from number %d at %s, but %s", len(page.Movements), page.From, a.at(page.Answered), untruth)
+		}
+	}
+	for _, r := range a.Receipts {
+		if a.movementEntries[r.ID] && r.Status != "" {
+			a.count("receipts of deposits")
+		}
+	}
 }
 
 func (a *audit) checkSupply(index int, final *spec.Ledger) {
@@ -159,4 +170,26 @@ func (a *audit) checkBooks() {
 			a.violate(Escrow, "the anchor showed the books %+v, which its log does not give", b)
 		}
 	}
+}
+
+// falseMovements wants the confirmed movements and no others, since real money is paid out by them. The audit's log has no gap to hide one.
+func (a *audit) falseMovements(page record.MovementPage) string {
+	if page.Code != "" {
+		return "it refused the call with " + page.Code
+	}
+	next := page.From
+	for _, m := range page.Movements {
+		if m.Number != next || !a.wasConfirmed(m.Movement, next, page.Answered) || m.Balance != a.supplies[next+1].Total {
+			return "one is not the confirmed movement of its place"
+		}
+		next++
+		a.count("movements listed")
+	}
+	switch {
+	case page.From >= uint64(len(a.supplies)) || page.Before != a.supplies[page.From]:
+		return "the supply before them is not the log's"
+	case next < min(page.From+page.Limit, uint64(len(a.confirmedBy))) && a.confirmedBy[next] < page.Asked:
+		return "it left out one that was confirmed"
+	}
+	return ""
 }

@@ -30,6 +30,13 @@ func (a *audit) checkPages() {
 	a.checkListing("account", a.Pages, "payments paged", func(r spec.Result) bool {
 		return r.From == a.Pages[0].Address || r.To == a.Pages[0].Address && (r.Paid || a.Version < 5) // older nodes listed those too
 	})
+	for _, h := range a.Histories {
+		counted := "payments in an exit's history"
+		if h.Sent {
+			counted = "payments in a history of orders"
+		}
+		a.checkListing("history", h.Pages, counted, func(r spec.Result) bool { return r.From == h.Address || r.To == h.Address && r.Paid && !h.Sent })
+	}
 	a.checkListing("watchlist", a.WatchedPages, "payments to a watchlist", func(r spec.Result) bool { return r.Paid && slices.Contains(a.Watched, r.To) })
 }
 

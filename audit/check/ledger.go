@@ -33,6 +33,7 @@ type ledgerView struct {
 	outcomes        map[spec.Hash]outcome
 	usedBy          map[slot]outcome
 	sent            map[spec.Hash]spec.Payment // those that are validly signed
+	yielded         []outcome                  // in any batch, and with no height
 }
 
 // checkLedger replays every batch, discarded ones too, on the audit's own ledger.
@@ -150,6 +151,9 @@ func (a *audit) stateAfter(id spec.Hash) *spec.Ledger {
 	for _, result := range batch.Payments {
 		if result.Digest(a.chain) != result.ID || a.sent[result.ID] != result.Payment && !spec.Verify(result.From, result.ID, result.Signature) {
 			a.violate(Ledger, "batch %v holds payment %v, which its sender did not sign", id, result.ID)
+		}
+		if !result.Paid && state.Covers(&a.Genesis, result.Payment) {
+			a.yielded = append(a.yielded, outcome{Result: result, batch: id})
 		}
 		switch want, err := state.Apply(&a.Genesis, result, time/1000, yields); {
 		case errors.Is(err, spec.ErrNonceUsed) || errors.Is(err, spec.ErrOrderOver):

@@ -7,6 +7,9 @@ import (
 	"harbor.example/audit/spec"
 )
 
+// lateRepeat is longer than a clerk's first workers take to start.
+const lateRepeat = 10 * record.Second
+
 // orderView is the orders on the final chain, by payer and in the chain's order.
 type orderView struct {
 	entered map[spec.Hash][]outcome
@@ -41,6 +44,11 @@ func (a *audit) checkOrders() {
 	}
 	for _, report := range a.OrderReports {
 		a.count("reports of orders")
+		if report.Lookup {
+			a.count("lookups of orders")
+		} else if said, by := a.decision(report.Payment); said != spec.OrderOpen && a.anchoredBy(by.height, report.Asked-lateRepeat) {
+			a.count("late repeats of orders")
+		}
 		if untruth := a.falseReport(report); untruth != "" {
 			a.violate(Orders, "%s said %s%s (final %t, lapsed %t) of payment %v, but %s",
 				a.who(report.Call), report.Outcome, report.Code, report.Final, report.Lapsed, report.Payment.Digest(a.chain), untruth)
@@ -61,6 +69,8 @@ func (a *audit) falseReport(r record.OrderReport) string {
 		return "that is no answer to a valid order"
 	case r.Final && (said != r.Outcome || !a.anchoredBy(by.height, r.Answered)):
 		return "the chain that was anchored by then does not show that"
+	case r.Lookup && !r.Final && said != spec.OrderOpen && r.Covers != nil && by.height <= r.Covers.Final:
+		return "its order was " + said + " in a final block that the answer covers"
 	case r.Lapsed && !a.lapsedBy(r.Payment, r.Answered):
 		return "it could still enter"
 	case r.Lapsed && r.Table != nil:
@@ -74,6 +84,28 @@ func (a *audit) falseReport(r record.OrderReport) string {
 		}
 	}
 	return ""
+}
+
+// checkOrderLists wants each list of a payroll to have all that had entered by the batch of its proof, and no more.
+func (a *audit) checkOrderLists() {
+	for _, list := range a.OrderLists {
+		height, anchored := a.anchoredHeights[list.Table.Batch.ID()]
+		if !anchored || !a.anchoredBy(height, list.Answered) {
+			a.violate(Orders, "%s listed series %d of %v from a batch that was not anchored", a.who(list.Call), list.Series, list.Payer)
+			continue
+		}
+		var want []record.OrderRecord
+		for _, entry := range a.entered[list.Payer] {
+			r := record.OrderRecord{Second: a.batchTimes[entry.batch] / 1000, Since: entry.Since(), Outcome: entry.Outcome()}
+			if r.Key.Series, r.Key.Number = entry.Key().Series, entry.Key().Number; r.Key.Series == list.Series && r.Second >= list.Since && entry.height <= height {
+				want = append(want, r)
+				a.count("rows of payrolls listed")
+			}
+		}
+		if len(list.Records) != len(want) || slices.ContainsFunc(want, func(r record.OrderRecord) bool { return !slices.Contains(list.Records, r) }) {
+			a.violate(Orders, "%s listed %v for series %d of %v, and the final chain has %v", a.who(list.Call), list.Records, list.Series, list.Payer, want)
+		}
+	}
 }
 
 // lacksConversion says whether an answer covers only blocks below the one that converted the payer's key.

@@ -106,7 +106,7 @@ func (a *audit) untruth(r record.Receipt) (Promise, string) {
 	result, included := a.outcomes[r.ID]
 	payment, valid := a.sent[r.ID]
 	order, isOrder := a.signed[r.ID]
-	if !valid && !isOrder && !a.depositEntries[r.ID] {
+	if !valid && !isOrder && !a.movementEntries[r.ID] {
 		return Receipts, "the payment is forged"
 	}
 	switch r.Status {

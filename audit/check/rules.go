@@ -53,11 +53,15 @@ func (a *audit) checkProposal(index int, entry record.Entry, step spec.RuleStep)
 
 // checkAmendments wants the ledger to make the log's changes, and no others.
 func (a *audit) checkAmendments() {
+	enacted := a.log.LedgerChanges()
 	for _, batch := range a.Batches {
 		if state := a.stateAfter(batch.ID); batch.ChangesRules() && state != nil {
 			a.count("batches that change the rules")
-			if !a.log.Enacts(batch.ChangeNumber(), state.Rules(&a.Genesis), batch.Payments[0].Reference) {
+			change := spec.LedgerChange{Number: batch.ChangeNumber(), Date: batch.Payments[0].Reference, Rules: state.Rules(&a.Genesis)}
+			if i := slices.Index(enacted, change); i < 0 {
 				a.violate(Rules, "batch %v makes a change that the log has not enacted", batch.ID)
+			} else if i > 0 && change.Date < enacted[i-1].Date {
+				a.count("batches whose change overtook another")
 			}
 		}
 	}
@@ -66,7 +70,7 @@ func (a *audit) checkAmendments() {
 			a.count("opening fees")
 		}
 	}
-	want, _ := a.log.LedgerRules(func(c spec.RuleChange) bool { return c.Stage == spec.Begun })
+	want := a.log.LedgerRules(func(c spec.RuleChange) bool { return c.Stage == spec.Begun })
 	if final := a.stateAfter(a.log.Checkpoint.Tip.ID); final != nil && a.Survey.Finished && final.Rules(&a.Genesis) != want {
 		a.violate(Rules, "at the end the ledger has the rules %+v, and the log %+v", final.Rules(&a.Genesis), want)
 	}

@@ -38,6 +38,10 @@ func TestDoctoredChangesOfRulesFail(t *testing.T) {
 	failEach(t, withGroup, []doctoring{
 		{"a proposal that is not its ID's", Rules, "false ID", otherFee},
 		{"a batch with another fee than the log's", Rules, "has not enacted", otherFee},
+		{"a batch with a number that no change has", Rules, "has not enacted", func(r *record.Record) {
+			find(r.Log, func(e record.Entry) bool { return e.Fact != nil && e.Fact.Kind == "first-protocol" }).Fact.Body = []byte("7")
+			find(r.Batches, spec.Batch.ChangesRules).Payments[0].Nonce += 50
+		}},
 		{"a change that the ledger never makes", Rules, "at the end", rewriteStep("anchor_key", spec.Proposed, func(s step) { s.Change.Set["max_batch"] = "77" })},
 		{"two open proposals", Rules, "another is open", func(r *record.Record) { stepOf(r, "fee", "50", spec.Withdrawn).Fact.Kind = "other" }},
 		{"an enactment of no proposal", Rules, "not open", rewriteStep("epoch", spec.Enacted, func(s step) { s.ID[0]++ })},

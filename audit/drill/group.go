@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -91,7 +92,7 @@ func (s *saboteur) killAnchor(ctx context.Context) error {
 	return s.startMembers()
 }
 
-// wipeAnchor empties every member's disk, but only if a validator holds all that the audit has read, as the promises assume.
+// wipeAnchor empties every member's disk or puts an old copy back, but only if a validator holds all that the audit has read, as the promises assume.
 func (s *saboteur) wipeAnchor(ctx context.Context) (err error) {
 	s.groupMu.Lock()
 	defer s.groupMu.Unlock()
@@ -101,10 +102,11 @@ func (s *saboteur) wipeAnchor(ctx context.Context) (err error) {
 		s.killMembers()
 		recorder.Sleep(ctx, time.Second)
 		if s.logIsHeld() {
-			s.r.Say("the whole anchor is wiped")
 			s.r.Fault(record.AnchorWiped, -1, from)
-			for _, member := range s.members {
-				err = errors.Join(err, member.replace(record.Wiped, "data"))
+			mix := [][]string{{record.Wiped}, {record.Restored}, {record.Wiped, record.Restored}}[s.random.IntN(3)]
+			s.r.Say("the whole anchor is %s", strings.Join(mix, " or "))
+			for i, member := range s.members {
+				err = errors.Join(err, member.replace(mix[i%len(mix)], "data"))
 			}
 			return errors.Join(err, s.startMembers())
 		}

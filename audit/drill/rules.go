@@ -14,6 +14,7 @@ import (
 )
 
 // Amend changes the rules and the anchor's key in random order, over about half of a time, and then undoes some changes.
+// Last, one change overtakes another.
 func (c *Cluster) Amend(ctx context.Context, r *recorder.Recorder, within time.Duration) error {
 	key, err := c.newAnchorKey()
 	if err != nil {
@@ -42,7 +43,11 @@ func (c *Cluster) Amend(ctx context.Context, r *recorder.Recorder, within time.D
 		r.Say("%v is proposed, with a notice of %v", set, notice)
 		err = r.ChangeRules(ctx, set, notice)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	r.Say("a distant change of the fees is proposed, and an urgent one overtakes it")
+	return r.OvertakeRules(ctx, map[string]string{"fee": "5", "opening_fee": "25"}, map[string]string{"fee": "1"})
 }
 
 // newAnchorKey makes one at the first member, and gives its secret to the others.

@@ -27,3 +27,16 @@ type Books struct {
 	Claimed   uint64      `json:"claimed,string"`
 	Settled   uint64      `json:"settled"`
 }
+
+// MovementPage is the anchor's list of its movements, from one that it had shown as confirmed.
+type MovementPage struct {
+	Asked, Answered Time
+	From, Limit     uint64
+	Code            string      `json:",omitempty"`
+	Before          spec.Supply `json:"before"`
+	Movements       []struct {
+		spec.Movement
+		Number  uint64 `json:"number"`
+		Balance uint64 `json:"balance,string"`
+	} `json:"movements"`
+}

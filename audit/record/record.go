@@ -15,7 +15,8 @@ import (
 // Version is that of the file format. Version 1 lacks what answers cover, who was posted to, and liars.
 // Version 2 lacks attempts, vigils and a refusal's advice. Version 3 lacks words of custody, and how much ballast was refused.
 // Version 4 lacks orders, version 5 the escrow, and version 6 the anchor's group, timings and the followers' tree.
-const Version = 7
+// Version 7 lacks lookups and lists of orders, pages of movements, and histories.
+const Version = 8
 
 // Time is Unix milliseconds on the recorder's clock. No other machine's clock orders anything.
 type Time int64
@@ -72,14 +73,19 @@ type Record struct {
 	// Orders are the payments that name an order. They are not in Sent.
 	Orders       []spec.Payment
 	OrderReports []OrderReport
+	OrderLists   []OrderList
 
 	// Watched are the addresses of a watchlist.
 	Watched      []spec.Hash
 	WatchedPages []Page
 
-	Deposits []Deposit
-	Claims   []Claim
-	Books    []Books
+	// Histories are the pages of a key that pays by orders, and of an exit, from the chain's first block.
+	Histories [2]History
+
+	Deposits      []Deposit
+	Claims        []Claim
+	Books         []Books
+	MovementPages []MovementPage
 
 	Polls    []Poll
 	Blocks   []Block
@@ -317,6 +323,13 @@ type Page struct {
 	} `json:"payments"`
 }
 
+// History is an account's pages. With Sent, they were to list only its own payments.
+type History struct {
+	Address spec.Hash
+	Sent    bool
+	Pages   []Page
+}
+
 // Block is a block that a node served or announced. A final event has only the first three fields.
 type Block struct {
 	Call
@@ -343,19 +356,6 @@ type Receipt struct {
 	spec.Receipt
 	Code   string  `json:",omitempty"`
 	Advice *Advice `json:",omitempty"` // of a refusal that was for this payment alone
-}
-
-// OrderReport is a node's answer to a worker that posted a payment and waited for its order's outcome.
-type OrderReport struct {
-	Call
-	Payment spec.Payment
-	Code    string `json:",omitempty"`
-	Outcome string `json:"outcome"`
-	Final   bool   `json:"final"`
-	Lapsed  bool   `json:"lapsed"`
-	Table   *struct {
-		Batch spec.BatchHeader `json:"batch"`
-	} `json:"table,omitempty"`
 }
 
 // Advice is what a node tells a client that it refuses as overloaded.

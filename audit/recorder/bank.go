@@ -15,9 +15,9 @@ import (
 
 const claimants = 12
 
-func claimant(random *rand.Rand) spec.Hash {
-	return spec.Wallet("audit-claimant", random.IntN(claimants)).Key()
-}
+func claimant(random *rand.Rand) spec.Hash { return claimantAt(random.IntN(claimants)) }
+
+func claimantAt(i int) spec.Hash { return spec.Wallet("audit-claimant", i).Key() }
 
 // OpenEscrow has the validators switch it on, and waits until it takes deposits.
 func (r *Recorder) OpenEscrow(ctx context.Context, maxOutflow uint64) error {
@@ -45,6 +45,41 @@ func (r *Recorder) Bank(ctx context.Context) {
 		r.every(ctx, 500*time.Millisecond, r.claimer(ctx, r.Random(2001+rival)))
 	}
 	r.every(ctx, 2*time.Second, func() { r.readBooks(ctx) })
+	r.every(ctx, time.Second, r.movementReader(ctx, r.Random(2003)))
+	r.every(ctx, 100*time.Millisecond, r.depositAsker(ctx, r.Random(2004)))
+}
+
+// movementReader plays one who pays claims out, and now and then reads old movements again, from any member.
+func (r *Recorder) movementReader(ctx context.Context, random *rand.Rand) func() {
+	var shown uint64
+	return func() {
+		page := record.MovementPage{Asked: record.Now(), From: max(shown, 1) - 1, Limit: 1 + random.Uint64N(20)}
+		if random.IntN(3) == 0 {
+			page.From = random.Uint64N(page.From + 1)
+		}
+		err := r.callMember(ctx, random.IntN(len(r.Net.Anchors)), http.MethodGet, fmt.Sprintf("/v1/movements?from=%d&limit=%d", page.From, page.Limit), "", nil, &page)
+		if page.Answered, page.Code = record.Now(), codeOf(err); answered(err) {
+			shown = max(shown, page.From+uint64(len(page.Movements)))
+			add(r, &r.record.MovementPages, page)
+		}
+	}
+}
+
+// depositAsker asks for the receipts of deposits, new and old, as their blocks become final and are pruned.
+func (r *Recorder) depositAsker(ctx context.Context, random *rand.Rand) func() {
+	return func() {
+		r.mu.Lock()
+		made := r.record.Deposits
+		r.mu.Unlock()
+		if len(made) == 0 {
+			return
+		}
+		window := []int{5, len(made)}[random.IntN(2)]
+		if d := made[len(made)-1-random.IntN(min(window, len(made)))]; d.Code == "" {
+			d.Kind = spec.Deposit
+			_, _ = r.askReceipt(ctx, r.anyNode(random), d.Entry(0).Digest(r.Chain), "") // a sample may go unanswered
+		}
+	}
 }
 
 func (r *Recorder) depositor(ctx context.Context, random *rand.Rand) func() {

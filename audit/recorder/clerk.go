@@ -23,17 +23,23 @@ const (
 // A clerk pays by orders. It gives each to workers that share no book, and that renew it when a node shows that it has lapsed.
 type clerk struct {
 	*Recorder
-	random  *rand.Rand
-	secret  spec.Secret
-	payee   spec.Hash
-	orders  int
+	random *rand.Rand
+	secret spec.Secret
+	payee  spec.Hash
+	orders int
+	// placed has the payments of each order and each payroll so far.
+	placed  [][]spec.Payment
 	workers chan struct{}
+}
+
+func (r *Recorder) clerks() []spec.Secret {
+	end := len(r.wallets) - 1 - ballastWallets - patientWallets
+	return r.wallets[end-clerkWallets : end]
 }
 
 // startClerks has every second clerk pay by a nonce first, so that it must convert.
 func (r *Recorder) startClerks(ctx, after context.Context, p *payer) {
-	end := len(r.wallets) - 1 - ballastWallets - patientWallets
-	wallets := r.wallets[end-clerkWallets : end]
+	wallets := r.clerks()
 	for i, wallet := range wallets {
 		c := &clerk{Recorder: r, random: r.Random(300 + uint64(i)), secret: wallet, payee: wallets[(i+1)%len(wallets)].Key(), workers: make(chan struct{}, mostWorkers)}
 		var converting sync.Once
@@ -42,6 +48,7 @@ func (r *Recorder) startClerks(ctx, after context.Context, p *payer) {
 				converting.Do(func() { c.convert(after, p.next[wallet.Key()]) })
 			}
 			c.place(after)
+			c.review(ctx)
 		})
 	}
 }
@@ -71,7 +78,7 @@ func (c *clerk) place(ctx context.Context) {
 	c.orders++
 	order := spec.Order{Payer: c.secret.Key(), ID: fmt.Sprint("order-", c.orders), Placed: uint64(time.Now().Unix())}
 	amount, rival := 1+c.random.Uint64N(1000), uint64(spec.Pays)
-	switch c.random.IntN(10) {
+	switch c.random.IntN(12) {
 	case 0:
 		order.Placed -= 25 * 60 // its first payment has expired, or is from before the conversion
 	case 1:
@@ -83,7 +90,11 @@ func (c *clerk) place(ctx context.Context) {
 	case 5:
 		c.runPayroll(ctx, order)
 		return
+	case 6, 7:
+		c.repeat(ctx)
+		return
 	}
+	c.placed = append(c.placed, []spec.Payment{c.pay(order, amount)})
 	c.hire(ctx, 500, c.pay(order, amount))
 	if rival == spec.Voids {
 		c.hire(ctx, 500, order.Key().Payment(spec.Voids, order.Placed))
@@ -92,14 +103,62 @@ func (c *clerk) place(ctx context.Context) {
 	}
 }
 
-// runPayroll stops a series while its rows are being sent.
+// runPayroll stops most series while their rows are being sent.
 func (c *clerk) runPayroll(ctx context.Context, row spec.Order) {
 	row.Series = row.ID
+	var rows []spec.Payment
 	for i := range payrollRows {
 		row.ID = fmt.Sprint("row-", i)
-		c.hire(ctx, 4000, c.pay(row, 1))
+		rows = append(rows, c.pay(row, 1))
+		c.hire(ctx, 4000, rows[i])
 	}
-	c.hire(ctx, 3000, spec.OrderKey{Payer: row.Payer, Series: row.Key().Series}.Payment(spec.Stops, row.Placed))
+	if c.placed = append(c.placed, rows); c.random.IntN(3) > 0 {
+		c.hire(ctx, 3000, spec.OrderKey{Payer: row.Payer, Series: row.Key().Series}.Payment(spec.Stops, row.Placed))
+	}
+}
+
+// old picks the payments of an order or a payroll, which the ledger's table may have forgotten.
+func (c *clerk) old() []spec.Payment {
+	if len(c.placed) == 0 {
+		return nil
+	}
+	window := []int{10, len(c.placed)}[c.random.IntN(2)]
+	return c.placed[len(c.placed)-1-c.random.IntN(min(window, len(c.placed)))]
+}
+
+// repeat plays a device with no book, which sends some rows as they were, corrects some and cancels some.
+func (c *clerk) repeat(ctx context.Context) {
+	for _, p := range c.old() {
+		if p.Amount += c.random.Uint64N(2); c.random.IntN(4) == 0 {
+			p = p.Key().Payment(spec.Voids, p.Since())
+		}
+		c.hire(ctx, 500, p)
+	}
+}
+
+// review asks what became of an order or a payroll, and posts nothing.
+func (c *clerk) review(ctx context.Context) {
+	rows := c.old()
+	if len(rows) == 0 {
+		return
+	}
+	p, node := rows[c.random.IntN(len(rows))], c.anyNode(c.random)
+	key := p.Key()
+	c.tasks.Go(func() {
+		var err error
+		report := record.OrderReport{Payment: p, Lookup: true}
+		report.Call, err = c.ask(ctx, node, fmt.Sprintf("/v1/accounts/%v/orders/%d-%d?since=%d", p.From, key.Series, key.Number, p.Since()), nil, &report)
+		if report.Code = codeOf(err); answered(err) {
+			add(c.Recorder, &c.record.OrderReports, report)
+		}
+		_, _ = c.askReceipt(ctx, node, p.Digest(c.Chain), "") // a sample may go unanswered
+		if len(rows) > 1 {
+			list := record.OrderList{Payer: p.From, Series: key.Series, Since: p.Since()}
+			if list.Call, err = c.ask(ctx, node, fmt.Sprintf("/v1/accounts/%v/orders?series=%d&since=%d", p.From, key.Series, p.Since()), nil, &list); err == nil {
+				add(c.Recorder, &c.record.OrderLists, list)
+			}
+		}
+	})
 }
 
 func (c *clerk) pay(order spec.Order, amount uint64) spec.Payment {

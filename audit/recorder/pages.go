@@ -28,6 +28,14 @@ func (r *Recorder) accountPager() *pager {
 	}}
 }
 
+// historyPager reads an account's payments as a wallet does for a statement, from the chain's first block.
+func (r *Recorder) historyPager(h *record.History) *pager {
+	return &pager{cursor: "start", address: h.Address, pages: &h.Pages, fetch: func(ctx context.Context, node int, query url.Values, page any) (record.Call, error) {
+		query.Set("limit", "10")
+		return r.ask(ctx, node, fmt.Sprintf("/v1/accounts/%v/payments?status=final&version=2&sent=%t&%s", h.Address, h.Sent, query.Encode()), nil, page)
+	}}
+}
+
 // turnPage says whether it reached the end of what this node has.
 func (r *Recorder) turnPage(ctx context.Context, p *pager, node int) (last bool) {
 	if !r.LastPoll(node).Ready {

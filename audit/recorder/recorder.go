@@ -87,7 +87,9 @@ func Start(ctx context.Context, net *testnet.Net, seed uint64, liars []int) (*Re
 		r.every(ctx, 200*time.Millisecond, r.eventFollower(ctx, i))
 		r.every(ctx, 50*time.Millisecond, r.meshListener(ctx, listener, i))
 	}
-	r.pagers = []*pager{r.accountPager(), r.watchlistPager()}
+	histories := &r.record.Histories
+	*histories = [2]record.History{{Address: r.clerks()[1].Key(), Sent: true}, {Address: spec.ExitOf(claimantAt(0))}}
+	r.pagers = []*pager{r.accountPager(), r.watchlistPager(), r.historyPager(&histories[0]), r.historyPager(&histories[1])}
 	for i, p := range r.pagers {
 		paging := r.Random(5 + 3000*uint64(i))
 		r.every(ctx, 100*time.Millisecond, func() { r.turnPage(ctx, p, r.anyNode(paging)) })

@@ -17,11 +17,29 @@ type object = map[string]any
 
 // ChangeRules proposes a change, has every node approve it, and waits until it has begun.
 func (r *Recorder) ChangeRules(ctx context.Context, set map[string]string, notice time.Duration) error {
-	return r.steer(ctx, set, notice, spec.Begun, func(id spec.Hash) {
-		for _, node := range r.Net.Nodes { // The anchor refuses those with no stake.
-			r.tellAnchor(ctx, "/v1/rules/approvals", object{"id": id, "key": node.Key, "signature": node.Secret.Sign(spec.ApprovalDigest(id))})
-		}
-	})
+	return r.steer(ctx, set, notice, spec.Begun, func(id spec.Hash) { r.approve(ctx, id) })
+}
+
+// OvertakeRules has a change enacted with a notice and then one with none, and waits until both have begun.
+func (r *Recorder) OvertakeRules(ctx context.Context, distant, urgent map[string]string) error {
+	const notice = 15 * time.Second
+	place := len(r.changes())
+	if err := r.steer(ctx, distant, notice, spec.Enacted, func(id spec.Hash) { r.approve(ctx, id) }); err != nil {
+		return err
+	}
+	if err := r.ChangeRules(ctx, urgent, 0); err != nil {
+		return err
+	}
+	if !Await(ctx, ruleStepLimit+notice, func() bool { return r.changes()[place].Stage == spec.Begun }) {
+		return fmt.Errorf("the log has no %s for %v", spec.Begun, distant)
+	}
+	return nil
+}
+
+func (r *Recorder) approve(ctx context.Context, id spec.Hash) {
+	for _, node := range r.Net.Nodes { // The anchor refuses those with no stake.
+		r.tellAnchor(ctx, "/v1/rules/approvals", object{"id": id, "key": node.Key, "signature": node.Secret.Sign(spec.ApprovalDigest(id))})
+	}
 }
 
 // AbandonRules proposes a change, has one node approve it again and again, and withdraws it.
@@ -43,7 +61,7 @@ func (r *Recorder) steer(ctx context.Context, set map[string]string, notice time
 		switch ours := r.changes()[earlier:]; {
 		case len(ours) == 0:
 			r.tellAnchor(ctx, "/v1/rules/proposals", object{"set": set, "notice_ms": notice.Milliseconds()})
-		case ours[0].Stage == goal:
+		case ours[0].Stage == goal || ours[0].Stage == spec.Begun && goal == spec.Enacted:
 			return true
 		case ours[0].Stage == spec.Proposed:
 			push(ours[0].ID)

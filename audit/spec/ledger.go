@@ -62,7 +62,7 @@ func (l *Ledger) Apply(g *Genesis, claimed Result, second uint64, yields Yields)
 	_, known := l.Accounts[p.To]
 	result = Result{Payment: p, Paid: true, Opened: !known && rules.OpeningFee > 0}
 	fee := rules.Charge(result)
-	covered := from.Balance >= fee && from.Balance-fee >= p.Amount
+	covered := l.Covers(g, p)
 	least, yielded := yields[p.From]
 	if covered && claimed.Paid {
 		if from.Balance -= p.Amount + fee; from.Balance < least {
@@ -83,6 +83,13 @@ func (l *Ledger) Apply(g *Genesis, claimed Result, second uint64, yields Yields)
 		l.Credit(rules.FeeAccount, fee)
 	}
 	return result, nil
+}
+
+// Covers says whether a payment's sender can afford it now.
+func (l *Ledger) Covers(g *Genesis, p Payment) bool {
+	_, known := l.Accounts[p.To]
+	balance, fee := l.Accounts[p.From].Balance, l.Rules(g).Charge(Result{Paid: true, Opened: !known})
+	return balance >= fee && balance-fee >= p.Amount
 }
 
 // Credit opens the account if it is new.

@@ -64,12 +64,13 @@ func (e Entry) RuleStep() (step RuleStep) {
 	return step
 }
 
-// RuleChange is a proposal, and how far it has come. Its enactment sets its Date.
+// RuleChange is a proposal, and how far it has come. Its enactment sets its Date, and the protocol that was on then.
 type RuleChange struct {
 	RuleProposal
-	ID    Hash
-	Stage Stage
-	Date  uint64
+	ID       Hash
+	Stage    Stage
+	Date     uint64
+	protocol int
 }
 
 func (l *Log) addRuleStep(step RuleStep, millis uint64) {
@@ -78,7 +79,7 @@ func (l *Log) addRuleStep(step RuleStep, millis uint64) {
 	}
 	if c := l.Change(step.ID); c != nil && step.Stage != "" {
 		if c.Stage = step.Stage; c.Stage == Enacted {
-			c.Date = millis + c.Notice
+			c.Date, c.protocol = millis+c.Notice, l.Protocol()
 		}
 	}
 }
@@ -121,33 +122,5 @@ func (l *Log) EpochLength() time.Duration { return l.epochLengths[max(len(l.epoc
 // LastEpochLength is the least that the epoch before the present one had to last.
 func (l *Log) LastEpochLength() time.Duration { return l.epochLengths[max(len(l.epochLengths)-3, 0)] }
 
-// Enacts reports that the log lets a batch change the ledger's rules to these, with this number and date.
-// From protocol 7 on a change can overtake others, and the ledger's numbers then run ahead of the log's.
-func (l *Log) Enacts(number uint64, rules Rules, date uint64) bool {
-	mayOvertake := l.Protocol() >= 7
-	return slices.ContainsFunc(l.Changes, func(c RuleChange) bool {
-		want, from := l.LedgerRules(func(e RuleChange) bool { return e.Number <= c.Number && e.Date <= date })
-		return (c.Number == number || mayOvertake && c.Number < number) && want == rules && from == date
-	})
-}
-
 // Protocol is the version that is on.
 func (l *Log) Protocol() int { return inForce(l, "protocol", l.firstProtocol, strconv.Atoi) }
-
-// LedgerRules are those after the enacted changes that count, and the latest of their dates.
-func (l *Log) LedgerRules(counts func(RuleChange) bool) (rules Rules, date uint64) {
-	rules = new(Ledger).Rules(l.genesis)
-	for _, c := range l.Changes {
-		if c.Date == 0 || !counts(c) {
-			continue
-		}
-		for name, rule := range map[string]*uint64{"fee": &rules.Fee, "opening_fee": &rules.OpeningFee, "max_batch": &rules.MaxBatch, "order_table": &rules.OrderTable} {
-			if value, err := strconv.ParseUint(c.Set[name], 10, 64); err == nil {
-				*rule = value
-			}
-		}
-		_ = rules.FeeAccount.UnmarshalText([]byte(c.Set["fee_account"])) // it stays if the change has none
-		date = max(date, c.Date)
-	}
-	return rules, date
-}
