@@ -182,6 +182,7 @@ func (s *inspector) onBatch(batch *load.Contents) {
 	}
 	s.batch, s.lastBatch = s.batch+1, batch.ID
 	s.model.applyAll(batch)
+	s.checkYields(batch.ID, block.Fork)
 	var own load.Batch
 	for i := range batch.Payments {
 		entry := &batch.Payments[i]

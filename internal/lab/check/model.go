@@ -36,6 +36,8 @@ type model struct {
 	seeds  [2]maphash.Seed
 	books  books
 	yields rules.Yields
+	// yielded has the last batch's payments that were covered, and failed.
+	yielded []*api.Entry
 }
 
 // An orderMark stands for an order, of which a long run has hundreds of millions. Were two to share one, the check would fail, not pass.
@@ -91,7 +93,7 @@ func (m *model) wallet(index uint32, address *chain.Key) *chain.Account {
 
 // applyAll executes a batch that the chain holds, and checks its results.
 func (m *model) applyAll(batch *load.Contents) {
-	m.charged = m.charged[:0]
+	m.charged, m.yielded = m.charged[:0], nil
 	m.books.seq++
 	if batch.Change != nil {
 		m.amend(batch)
@@ -182,7 +184,11 @@ func (m *model) execute(entry *api.Entry, sender *chain.Account, fromLoad bool, 
 		_, payeeExists = m.account(p.To, fromLoad)
 	}
 	fee, _ := rules.Fee(m.rules, payeeExists)
+	yields := len(m.yields[p.From])
 	pays := m.yields.Charge(sender, p, fee, entry.Paid)
+	if len(m.yields[p.From]) > yields {
+		m.yielded = append(m.yielded, entry)
+	}
 	if pays != entry.Paid {
 		m.add(Ledger, "payment %s of %d has paid=%t, but its sender held %d", entry.ID, p.Amount, entry.Paid, before.Balance)
 	}

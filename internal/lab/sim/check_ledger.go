@@ -2,11 +2,14 @@ package sim
 
 import (
 	"maps"
+	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/lab/rules"
 )
+
+const checkYields = "only a revoked payment that had failed yields"
 
 // A batchState is a batch and the accounts after it, but for the idle ones.
 type batchState struct {
@@ -68,11 +71,10 @@ func (m *model) batch(id chain.Hash) *batchState {
 
 // amend holds a change against what the anchor's log has enacted.
 func (m *model) amend(state *batchState, c chain.LedgerChange) {
-	date, enacted := m.dateOf(c)
-	if !enacted {
+	if !slices.Contains(m.ledgerChanges(), c) {
 		m.w.fail(checkRulesApproved, "batch %d makes a change that was not enacted: %+v", state.header.Seq, c)
 	}
-	if c.Number <= state.change || state.header.Time < date {
+	if c.Number <= state.change || state.header.Time < c.Date {
 		m.w.fail(checkRulesOnce, "batch %d makes change %d again, or before its date", state.header.Seq, c.Number)
 	}
 	m.w.counts["a batch changed the rules"]++
@@ -115,9 +117,10 @@ func (m *model) apply(state *batchState, index int, yields rules.Yields) {
 	refusal := state.orders.Refusal(sender, &pay.Payment, second)
 	yielded := len(yields[pay.From])
 	paid := yields.Charge(&sender, &pay.Payment, fee, state.body.Paid(index))
+	if len(yields[pay.From]) > yielded {
+		m.checkYield(pay, state.body)
+	}
 	switch {
-	case len(yields[pay.From]) > yielded && (m.fork() == 0 || m.w.anchor.authority.Log().Protocol() < release.Yielding):
-		m.w.fail("batches are valid", "payment %s yields before any reset, or before its protocol", short(pay.id))
 	case !exists || (!isOrder && pay.Nonce != next):
 		m.w.fail(checkAppliedOnce, "payment %s has nonce %d, and its sender's next is %d", short(pay.id), pay.Nonce, next)
 	case state.header.Time.Seconds() > pay.Expiry() || paid != state.body.Paid(index) || (paid && state.body.Result(index) != ifPaid):
@@ -133,6 +136,22 @@ func (m *model) apply(state *batchState, index int, yields rules.Yields) {
 		state.credit(pay.To, pay.Amount)
 		state.credit(state.rules.FeeAccount, fee)
 	}
+}
+
+// checkYield judges a payment that fails in a batch though it is covered.
+func (m *model) checkYield(pay *payment, in *chain.Batch) {
+	if m.fork() == 0 || m.w.anchor.authority.Log().Protocol() < release.Yielding {
+		m.w.fail(checkYields, "payment %s yields before any reset, or before its protocol", short(pay.id))
+	}
+	for id, body := range m.bodies {
+		for i := range body.Len() {
+			if !body.Paid(i) && body.Payment(i) == pay.Payment && id != in.Header.ID() {
+				m.w.counts["payment yielded"]++
+				return
+			}
+		}
+	}
+	m.w.fail(checkYields, "payment %s yields, and had never failed", short(pay.id))
 }
 
 func (b *batchState) credit(to chain.Key, amount uint64) {

@@ -59,20 +59,33 @@ func (m *model) rulesAt(entries uint64) chain.Rules {
 	return rules
 }
 
-// dateOf returns the earliest that a batch may make a change, and whether the log has enacted it.
-func (m *model) dateOf(c chain.LedgerChange) (chain.Time, bool) {
+// ledgerChanges lists all that the log lets a batch make. A change that is overtaken comes again, with a new number.
+func (m *model) ledgerChanges() (changes []chain.LedgerChange) {
 	all := m.rules.enacted
-	for i := range all {
-		due := slices.DeleteFunc(slices.Clone(all[:i+1]), func(e *modelChange) bool { return e.date > c.Date })
-		if m.rulesAt(all[i].index).Protocol >= uint64(release.Overtaking) && c.Rules == m.rulesAfter(due) &&
-			slices.ContainsFunc(due, func(e *modelChange) bool { return e.date == c.Date }) {
-			return c.Date, true
+	var queue []*modelChange // in the sequence in which they begin
+	var number uint64
+	dates := map[*modelChange]chain.Time{}
+	for i, c := range all {
+		overtakes := m.rulesAt(c.index).Protocol >= uint64(release.Overtaking)
+		restates := overtakes && slices.ContainsFunc(slices.Collect(maps.Keys(c.set)), chain.IsLedgerRule)
+		if !restates && m.rulesAfter(all[:i+1]) == m.rulesAfter(all[:i]) {
+			continue
+		}
+		dates[c] = c.date
+		if !overtakes && len(queue) > 0 {
+			dates[c] = max(c.date, dates[queue[len(queue)-1]])
+		}
+		place := len(queue)
+		for place > 0 && dates[queue[place-1]] > dates[c] {
+			place--
+		}
+		for queue = slices.Insert(queue, place, c); place < len(queue); place++ {
+			come := slices.DeleteFunc(slices.Clone(all), func(e *modelChange) bool { return !slices.Contains(queue[:place+1], e) })
+			number = max(number+1, uint64(i+1))
+			changes = append(changes, chain.LedgerChange{Number: number, Date: dates[queue[place]], Rules: m.rulesAfter(come)})
 		}
 	}
-	if c.Number == 0 || c.Number > uint64(len(all)) {
-		return 0, false
-	}
-	return all[c.Number-1].date, c.Rules == m.rulesAfter(all[:c.Number])
+	return changes
 }
 
 // rulesAfter returns the ledger's after some enactments.
