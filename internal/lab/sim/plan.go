@@ -93,7 +93,7 @@ type plan struct {
 // quietPlan has four honest validators, and no fault until a script causes one.
 func quietPlan(seed uint64) plan {
 	return plan{
-		seed: seed, protocol: scriptsProtocol, validators: 4, maxValidators: 16,
+		seed: seed, protocol: release.Newest(), validators: 4, maxValidators: 16,
 		epoch: 6 * time.Second, blockInterval: time.Second, maxBatch: 16, snapshotEvery: 8, relay: true,
 		latency: 40 * time.Millisecond, jobTime: 5 * time.Millisecond, paymentGap: 400 * time.Millisecond,
 	}

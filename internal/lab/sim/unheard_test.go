@@ -11,7 +11,7 @@ import (
 
 func TestNodeThatIsNotHeardNoticesAsFastAsOneThatHearsNothing(t *testing.T) {
 	t.Parallel()
-	play(t, 10, func(p *plan) { p.validators, p.spares = 7, 2 }, cutARegionOneWay)
+	play(t, 10, func(p *plan) { p.validators, p.spares, p.protocol = 7, 2, release.Yielding-1 }, cutARegionOneWay)
 }
 
 func TestOpenAFollowerOfUnheardNodesNoticesLate(t *testing.T) {
