@@ -11,28 +11,41 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/release"
+	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 func TestOrphansMakeRoomForAGrownLedger(t *testing.T) {
 	t.Parallel()
 	for _, cut := range []bool{false, true} {
 		t.Run(fmt.Sprint("power cut ", cut), func(t *testing.T) {
-			play(t, 1, longOutage, func(w *world) {
-				small, release := w.nodes[0], w.holdProofs()
-				w.shrinkDisks(w.nodes[:1])
-				w.runFor(8 * time.Minute) // some of the payments open accounts
-				w.resetNow()
-				release()
-				if cut {
-					w.cutPowerOnceOrphansAreGone(small)
-				}
-				w.within(40*time.Second, "it has room", func() bool { return !statusOf(small).Disk.Full })
-				w.awaitRoom(w.nodes)
-				w.wallets.stopped = true
-				w.awaitLevel(small, time.Minute)
-			})
+			shape := longOutage
+			if cut {
+				shape = func(p *plan) { longOutage(p); p.protocol = release.Yielding - 1 }
+			}
+			play(t, 1, shape, func(w *world) { outgrowASmallDisk(w, cut) })
 		})
 	}
+}
+
+func TestOpenASnapshotAfterAPowerCutFillsASmallDisk(t *testing.T) {
+	t.Parallel()
+	openbug.Expect(t, firstMiss(t, 1, "the script", longOutage, func(w *world) error { outgrowASmallDisk(w, true); return nil }))
+}
+
+func outgrowASmallDisk(w *world, cut bool) {
+	small, release := w.nodes[0], w.holdProofs()
+	w.shrinkDisks(w.nodes[:1])
+	w.runFor(8 * time.Minute) // some of the payments open accounts
+	w.resetNow()
+	release()
+	if cut {
+		w.cutPowerOnceOrphansAreGone(small)
+	}
+	w.within(40*time.Second, "it has room", func() bool { return !statusOf(small).Disk.Full })
+	w.awaitRoom(w.nodes)
+	w.wallets.stopped = true
+	w.awaitLevel(small, time.Minute)
 }
 
 // cutPowerOnceOrphansAreGone strikes before the snapshot that replaces them is saved.
