@@ -107,13 +107,9 @@ func (p *plan) limitMachines(limit int) {
 	p.messageTime, p.uplinkRate = 8*time.Microsecond, limit*625
 }
 
-// scriptsProtocol keeps the draws that the scripts were written for, since the anchor's first entry names the version and seeds the turns.
-const scriptsProtocol release.Protocol = 6
-
 func drawPlan(seed uint64, validators int) plan {
 	d := newDice(seed, 0)
 	p := quietPlan(seed)
-	p.protocol = release.Newest()
 	if seed%4 == 0 { // a build also runs chains that have not switched yet
 		p.protocol = p.protocol.Oldest()
 	}
