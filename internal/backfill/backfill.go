@@ -75,19 +75,27 @@ func (s *Source) Ancestors(ctx context.Context, of chain.BatchRef) (page []chain
 }
 
 // Body implements archive.Source.
-func (s *Source) Body(ctx context.Context, header *chain.BatchHeader) (body []byte, err error) {
+func (s *Source) Body(ctx context.Context, header *chain.BatchHeader) ([]byte, error) {
+	return s.body(ctx, header, header.Seq, func(p *peers.Peer) bool {
+		return header.Seq <= p.Status.Archived || (p.Status.Oldest <= header.Seq && header.Seq <= p.Status.Held)
+	})
+}
+
+// BodyFromAny is Body for a batch that may be an orphan, of which no status tells. It gives no number, so a peer that lacks the batch says so at once.
+func (s *Source) BodyFromAny(ctx context.Context, header *chain.BatchHeader) ([]byte, error) {
+	return s.body(ctx, header, 0, func(*peers.Peer) bool { return true })
+}
+
+func (s *Source) body(ctx context.Context, header *chain.BatchHeader, seq uint64, keeps func(*peers.Peer) bool) (body []byte, err error) {
 	bytes := int64(header.Count) * chain.EntrySize
 	if err := s.inFlight.Acquire(ctx, min(bytes, bodyBytesAtOnce)); err != nil {
 		return nil, err
 	}
 	defer s.inFlight.Release(min(bytes, bodyBytesAtOnce))
-	keeps := func(p *peers.Peer) bool {
-		return header.Seq <= p.Status.Archived || (p.Status.Oldest <= header.Seq && header.Seq <= p.Status.Held)
-	}
 	for range bodyTries {
 		var m *wire.Message
 		m, err = s.run(ctx, &peers.Errand{
-			Want: wire.Want{Kind: wire.WantBatch, ID: header.ID(), From: header.Seq}, From: peers.Sources{Claims: keeps, Bytes: int(bytes)}, Tries: bodyTries,
+			Want: wire.Want{Kind: wire.WantBatch, ID: header.ID(), From: seq}, From: peers.Sources{Claims: keeps, Bytes: int(bytes)}, Tries: bodyTries,
 			Answers: func(m *wire.Message) bool { return m.Batch != nil && m.Batch.Header == *header },
 		}, func(m *wire.Message) bool { return sha256.Sum256(m.Batch.Body) == header.BodyHash })
 		if err == nil {

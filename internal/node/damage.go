@@ -17,12 +17,28 @@ const (
 	scrubEvery          = 24 * time.Hour
 	// mendWithin is how long a node may claim to hold a batch that a reset's carry could not get from it.
 	mendWithin = 15 * time.Second
+	// askAgainAfter spaces out the requests for a batch that no peer has supplied.
+	askAgainAfter = time.Minute
 )
 
-// mendBatches returns an error once a stored batch is damaged, and no peer has it.
+var errBatchLeftOut = errors.New("the node needs a batch that is damaged")
+
+// leaveOutDamage has the next start do without a damaged batch that has ended this one. The node then gets it as it would any that it lacks.
+func (n *node) leaveOutDamage(failure error) error {
+	if failure == nil || n.store == nil {
+		return failure
+	}
+	if leftOut, err := n.store.LeaveOut(failure); !leftOut {
+		return errors.Join(failure, err)
+	}
+	return fmt.Errorf("%w: %w", errBatchLeftOut, failure)
+}
+
+// mendBatches returns an error once an unanchored batch is damaged, and no peer has it.
 // Start-up reads only the newest log file, so this slowly reads all the batches.
 func (n *node) mendBatches(ctx context.Context) error {
 	var unread []chain.BatchHeader
+	askedInVain := map[chain.Hash]time.Time{}
 	for scrub := time.After(0); ; {
 		var id chain.Hash
 		select {
@@ -39,15 +55,22 @@ func (n *node) mendBatches(ctx context.Context) error {
 			}
 		}
 		damage := n.damageIn(id)
-		if damage == nil {
+		if damage == nil || time.Since(askedInVain[id]) < askAgainAfter {
 			continue
 		}
 		n.log.Warn("a stored batch is damaged, so this node asks its peers for it", "cause", damage)
 		failure := n.mendBatch(ctx, id)
-		if damage := n.damageIn(id); damage != nil && ctx.Err() == nil {
-			return fmt.Errorf("read a stored batch in %s: %w; empty the data folder, leave the signer's alone, and start again to sync from peers",
-				n.dataPath(storeDir), errors.Join(damage, failure))
+		if damage = n.damageIn(id); damage == nil || ctx.Err() != nil {
+			continue
 		}
+		damage = fmt.Errorf("read a stored batch in %s: %w", n.dataPath(storeDir), errors.Join(damage, failure))
+		header, _ := n.store.BatchHeader(id)
+		if _, _, final := n.store.Final(chain.Key{}); header.Seq > final.Seq {
+			return damage
+		}
+		// The ledger in memory has what the batch did, and may be the last that has.
+		n.log.Error("a stored batch stays damaged, so this node can't show its payments", "cause", damage)
+		askedInVain[id] = time.Now()
 	}
 }
 
@@ -63,7 +86,7 @@ func (n *node) mendBatch(ctx context.Context, id chain.Hash) error {
 	defer cancel()
 	header, _ := n.store.BatchHeader(id)
 	for {
-		body, err := n.backfill.Body(ctx, &header)
+		body, err := n.backfill.BodyFromAny(ctx, &header)
 		if err == nil {
 			return n.store.MendBatch(id, body)
 		}

@@ -81,10 +81,15 @@ func runOn(ctx context.Context, h *home.Node, clock *wallclock.Clock, host Host)
 			clock.Rewind()
 		case errors.Is(err, anchorcopy.ErrWaived):
 			log.Warn("starting afresh", "cause", anchorcopy.ErrWaived)
+		case errors.Is(err, errBatchLeftOut):
+			log.Error("starting afresh; check this machine's disk", "cause", err)
+			if wait.For(ctx, restAfterFailure) != nil {
+				return nil
+			}
 		case disk.IsFull(err):
 			// Any program can take room between a measure and a write. Only a start knows what a failed write has left, and it waits for room.
 			log.Error("starting afresh, since the disk had no room for a write", "cause", err)
-			if wait.For(ctx, restAfterFull) != nil {
+			if wait.For(ctx, restAfterFailure) != nil {
 				return nil
 			}
 		default:
@@ -104,7 +109,7 @@ func runOnce(ctx context.Context, h *home.Node, clock *wallclock.Clock, host Hos
 		}
 		return nil
 	})
-	err := tasks.Wait()
+	err := n.leaveOutDamage(tasks.Wait())
 	for i := len(n.closers) - 1; i >= 0; i-- {
 		if failure := n.closers[i](); err == nil {
 			err = failure

@@ -26,7 +26,6 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
-	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/keys"
 )
 
@@ -240,26 +239,4 @@ func TestStartUpErrorsNameTheirCause(t *testing.T) {
 	expect("elsewhere.csv: no such file")
 	must.Do(os.WriteFile(h.Path("elsewhere.csv"), []byte(chain.Key{1}.String()+",5\n"), 0o600))
 	expect("genesis")
-}
-
-func TestDamageInASealedBatchStopsTheNode(t *testing.T) {
-	c := newCluster(t, 1, 0)
-	n := &node{home: c.homes[0]}
-	opening := func() (io.ReadCloser, error) { return n.home.OpenAccounts() }
-	n.store = must.Get(store.Open(must.Get(disk.OS(n.dataPath(storeDir))), n.home.Genesis, opening, store.Options{SegmentBytes: 1}))
-	for tip := n.store.Base().Tip; tip.Seq < 3; {
-		tip = must.Get(n.store.Build(tip, 0, nil, 0)).Header.Ref()
-	}
-	must.Do(n.store.Close())
-	path := filepath.Join(n.dataPath(storeDir), "batches-000001.log")
-	data := must.Get(os.ReadFile(path))
-	data[len(data)-1] ^= 1
-	must.Do(os.WriteFile(path, data, 0o600))
-
-	// With no anchor nothing commits, so nobody asks for the batch.
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	if err := Run(ctx, n.home); err == nil || !strings.Contains(err.Error(), "batches-000001.log is damaged") {
-		t.Errorf("got %v", err)
-	}
 }

@@ -22,8 +22,8 @@ const (
 	leastRoom = 1 << 20
 	// shedEveryTries is a minute, in which discarded payments may have expired.
 	shedEveryTries = 240
-	// restAfterFull spaces out the starts on a disk that refuses writes though it claims room, as under a quota.
-	restAfterFull = 2 * time.Second
+	// restAfterFailure spaces out the starts on a disk that keeps failing, as under a quota.
+	restAfterFailure = 2 * time.Second
 	// vastRoom is more than any node fills. Sums of it can't overflow, and JavaScript reads it exactly.
 	vastRoom = 1 << 52
 )

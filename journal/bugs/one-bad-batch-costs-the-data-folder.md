@@ -8,8 +8,8 @@
 
 **Fix.** The node asks its peers, checks the body against its hash, and writes the record again in its place. A read error that passes needs no more.
 
-**Cost.** If no peer has the batch, the node claims it for 15 s more before it stops.
+**Cost.** If no peer has the batch, the node claims it for 15 s more.
 
-**What is left.** Damage that a start or an execution meets still stops the node. A tester, a model, showed the same for the fallback.
+Damage that a start, an execution or the fallback meets has [a fix of its own](damaged-batch-stops-a-start.md).
 
-**Tests.** `TestADamagedBatchIsMendedFromAPeer`, `TestOpenAStartStopsAtDamageInTheNewestFileOfBatches`.
+**Tests.** `TestADamagedBatchIsMendedFromAPeer`.

@@ -48,6 +48,7 @@ type Log struct {
 	dir          disk.Dir
 	name         Name
 	segmentBytes int64
+	salvage      *Salvage
 
 	writing sync.Mutex
 	last    *segment
@@ -65,13 +66,13 @@ type Log struct {
 // Open visits every record, cuts off a torn tail and syncs the rest. A segment
 // is closed once it has reached segmentBytes.
 func Open(dir disk.Dir, name Name, segmentBytes int64, visit Visitor) (*Log, error) {
-	return OpenSkipping(dir, name, segmentBytes, skipNone, visit)
+	return OpenSkipping(dir, name, segmentBytes, skipNone, nil, visit)
 }
 
 // OpenSkipping is Open for a caller that already knows what some segments hold.
-// It asks skip about each segment but the last.
-func OpenSkipping(dir disk.Dir, name Name, segmentBytes int64, skip func(segment uint32) bool, visit Visitor) (*Log, error) {
-	l := &Log{dir: dir, name: name, segmentBytes: segmentBytes}
+// It asks skip about each segment but the last. With no salvage, it refuses damage.
+func OpenSkipping(dir disk.Dir, name Name, segmentBytes int64, skip func(segment uint32) bool, salvage *Salvage, visit Visitor) (*Log, error) {
+	l := &Log{dir: dir, name: name, segmentBytes: segmentBytes, salvage: salvage}
 	if err := l.load(skip, visit); err != nil {
 		l.Close()
 		return nil, err
@@ -144,6 +145,7 @@ func (l *Log) openSegment(number uint32, suffix string) error {
 	if err != nil {
 		return err
 	}
+	s.salvage = l.salvage
 	l.listing.Lock()
 	defer l.listing.Unlock()
 	l.last, l.segments = s, append(l.segments, s)

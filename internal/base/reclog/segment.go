@@ -38,6 +38,7 @@ type segment struct {
 	file           disk.File
 	size           int64
 	mark           int64
+	salvage        *Salvage
 }
 
 // openSegment creates the file if it is missing, and reads nothing.
@@ -138,12 +139,12 @@ func (s *segment) seal() error {
 
 // scan visits records up to the first that is not sound, and returns where that
 // starts. It reports whether the file ends before that record does.
-func (s *segment) scan(visit Visitor) (end int64, short bool, err error) {
-	reader := bufio.NewReaderSize(io.NewSectionReader(s.file, headerBytes, s.size-headerBytes), int(min(s.size, 64<<10)))
+func (s *segment) scan(from int64, visit Visitor) (end int64, short bool, err error) {
+	reader := bufio.NewReaderSize(io.NewSectionReader(s.file, from, s.size-from), int(min(s.size, 64<<10)))
 	var frame [frameBytes]byte
-	for end = headerBytes; end+frameBytes <= s.size; {
+	for end = from; end+frameBytes <= s.size; {
 		if _, err := io.ReadFull(reader, frame[:]); err != nil {
-			return 0, false, fmt.Errorf("read %s: %w", s.name, err)
+			return end, false, fmt.Errorf("read %s: %w", s.name, err)
 		}
 		ref := Ref{Segment: s.number, Offset: end, Length: binary.BigEndian.Uint32(frame[:])}
 		if ref.end() > s.size {
@@ -151,13 +152,13 @@ func (s *segment) scan(visit Visitor) (end int64, short bool, err error) {
 		}
 		record := make([]byte, ref.Length)
 		if _, err := io.ReadFull(reader, record); err != nil {
-			return 0, false, fmt.Errorf("read %s: %w", s.name, err)
+			return end, false, fmt.Errorf("read %s: %w", s.name, err)
 		}
 		if binary.BigEndian.Uint32(frame[4:]) != s.checksum(ref, record) {
 			return end, false, nil
 		}
 		if err := visit(ref, record); err != nil {
-			return 0, false, fmt.Errorf("%s, record at byte %d: %w", s.name, end, err)
+			return end, false, fmt.Errorf("%s, record at byte %d: %w", s.name, end, err)
 		}
 		end = ref.end()
 	}
@@ -175,10 +176,7 @@ func (s *segment) loadSealed(skip bool, visit Visitor) error {
 	if skip {
 		return nil
 	}
-	end, _, err := s.scan(visit)
-	if err == nil && end != s.size {
-		return s.badRecord(end)
-	}
+	_, err := s.scanSynced(visit)
 	return err
 }
 
@@ -189,7 +187,7 @@ func (s *segment) loadLast(visit Visitor) error {
 	} else if err != nil {
 		return err
 	}
-	end, short, err := s.scan(func(ref Ref, record []byte) error {
+	end, err := s.scanSynced(func(ref Ref, record []byte) error {
 		// After a failed fsync the system may keep bytes in its cache that it will
 		// never write, and no later fsync says so. Writing them again makes it try.
 		if ref.end() > s.mark {
@@ -201,10 +199,6 @@ func (s *segment) loadLast(visit Visitor) error {
 	})
 	if err != nil {
 		return err
-	}
-	// A file that merely stops early is an older copy, and the rest is fetched again.
-	if olderCopy := short && s.size < s.mark; end < s.mark && !olderCopy {
-		return s.badRecord(end)
 	}
 	if end < s.size {
 		if err := s.file.Truncate(end); err != nil {

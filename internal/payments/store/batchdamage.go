@@ -3,9 +3,34 @@ package store
 import (
 	"crypto/sha256"
 	"errors"
+	"io/fs"
 
 	"harbor.example/kestrel/chain"
 )
+
+// A damagedBatch is the failure of a read.
+type damagedBatch struct {
+	error
+	segment uint32
+}
+
+func (d damagedBatch) Unwrap() error { return d.error }
+
+// LeaveOut reports whether a failure came from a damaged batch. If so, the next Open does without that batch.
+func (b *Store) LeaveOut(failure error) (bool, error) {
+	var damaged damagedBatch
+	if !errors.As(failure, &damaged) {
+		return false, nil
+	}
+	s := b.batches
+	s.indexing.Lock()
+	defer s.indexing.Unlock()
+	s.damagedFiles[damaged.segment] = true
+	if err := s.dir.Remove(indexName(damaged.segment)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	return true, nil
+}
 
 // Damage delivers a batch that a reader has found damaged, whoever it was reading for.
 func (b *Store) Damage() <-chan chain.Hash { return b.damage }

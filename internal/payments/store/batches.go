@@ -37,6 +37,10 @@ type batchStore struct {
 	fileBytes int64
 	// indexing keeps an index from being written for a segment that is being dropped.
 	indexing sync.Mutex
+	// damagedFiles get no index, so that each start reads them. That takes indexing.
+	damagedFiles map[uint32]bool
+	// passedOver is the damage that the start met.
+	passedOver []error
 	// filling is the segment of the last batch saved, or else the newest. It is the Ledger lane's.
 	filling uint32
 	// unlistedFrom is the first segment that may hold batches which are written and not yet published, or 0.
@@ -52,6 +56,11 @@ type batchStore struct {
 
 func openBatches(dir disk.Dir, chainID chain.Hash, names []string, segmentBytes int64) (*batchStore, error) {
 	s := &batchStore{dir: dir, chainID: chainID, fileBytes: segmentBytes, byID: map[chain.Hash]storedBatch{}, bySegment: map[uint32][]chain.Hash{}}
+	s.damagedFiles = map[uint32]bool{}
+	salvage := &reclog.Salvage{LengthOf: recordLength, Lost: func(segment uint32, damage error) {
+		s.damagedFiles[segment] = true
+		s.passedOver = append(s.passedOver, fmt.Errorf("%w, so this node does without what was there, or fetches it from its peers", damage))
+	}}
 	var unindexed []uint32
 	skip := func(segment uint32) bool {
 		indexed := slices.Contains(names, indexName(segment)) && s.readIndex(segment)
@@ -61,7 +70,7 @@ func openBatches(dir disk.Dir, chainID chain.Hash, names []string, segmentBytes 
 		return indexed
 	}
 	var err error
-	s.log, err = reclog.OpenSkipping(dir, reclog.Name{Chain: chainID, Log: batchLog}, segmentBytes, skip, func(ref reclog.Ref, record []byte) error {
+	s.log, err = reclog.OpenSkipping(dir, reclog.Name{Chain: chainID, Log: batchLog}, segmentBytes, skip, salvage, func(ref reclog.Ref, record []byte) error {
 		batch, err := decodeRecord(record)
 		if err == nil {
 			s.put(storedBatch{batch.Header, ref})
@@ -190,6 +199,8 @@ func (s *batchStore) locate(id chain.Hash) (storedBatch, error) {
 func (b *storedBatch) readFailed(err error) error {
 	if errors.Is(err, reclog.ErrDropped) {
 		err = ErrNotFound
+	} else if isDamage(err) {
+		err = damagedBatch{err, b.record.Segment}
 	}
 	return fmt.Errorf("batch %d: %w", b.header.Seq, err)
 }

@@ -69,6 +69,9 @@ func neverWrong(t must.Test, w *world, dir disk.Dir, line []*made, name string) 
 			}
 		}
 	}
+	if len(b.batches.passedOver) > 0 {
+		refill(t, b, line)
+	}
 	if tip := line[len(line)-1]; ok(b.MoveTo(tip.ref())) {
 		w.wantState(t, b.Head, tip)
 	}

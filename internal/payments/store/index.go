@@ -30,6 +30,9 @@ func (s *batchStore) indexSum(segment uint32, index []byte) uint32 {
 func (s *batchStore) writeIndex(segment uint32) error {
 	s.indexing.Lock()
 	defer s.indexing.Unlock()
+	if s.damagedFiles[segment] {
+		return nil
+	}
 	s.mu.RLock()
 	index := []byte{indexVersion}
 	for _, id := range s.bySegment[segment] {

@@ -55,6 +55,7 @@ func Open(dir disk.Dir, g *chain.Genesis, accounts func() (io.ReadCloser, error)
 	if err != nil {
 		return nil, err
 	}
+	b.repairs = slices.Clone(b.batches.passedOver)
 	if err := b.load(names, g); err != nil {
 		return nil, errors.Join(err, b.Close())
 	}
@@ -214,7 +215,7 @@ func (b *Store) loadAtStart(s *snapshot) (*ledger.State, error) {
 // loadGenesis takes hadState if the node has had a snapshot or a loan, and so need not have the first batches or the accounts file.
 func (b *Store) loadGenesis(g *chain.Genesis, hadState bool) error {
 	genesis := g.Batch()
-	if !hadState && len(b.batches.byID) > 0 && !b.batches.leadsOn(genesis.Ref(), 1) {
+	if !hadState && len(b.batches.byID) > 0 && len(b.batches.passedOver) == 0 && !b.batches.leadsOn(genesis.Ref(), 1) {
 		return errors.New("the stored batches start at neither a snapshot nor this genesis. If the genesis file was edited, " +
 			"put the original back. Otherwise a snapshot is missing or the data is another chain's; empty the data folder to sync from peers")
 	}

@@ -61,6 +61,15 @@ func encodeRecord(batch *chain.Batch) (start, body, sums []byte) {
 	return appendHeader([]byte{recordVersion}, &batch.Header), batch.Body, sums
 }
 
+// recordLength is as reclog.Salvage.LengthOf.
+func recordLength(start []byte) int {
+	if len(start) < bodyOffset || start[0] != recordVersion {
+		return 0
+	}
+	count := int(decodeHeader(start[1:]).Count)
+	return bodyOffset + count*chain.EntrySize + 4*((count+groupEntries-1)/groupEntries)
+}
+
 // decodeRecord returns a batch whose body is part of record.
 func decodeRecord(record []byte) (*chain.Batch, error) {
 	if len(record) < bodyOffset {
@@ -70,10 +79,9 @@ func decodeRecord(record []byte) (*chain.Batch, error) {
 		return nil, unknownVersion(int(record[0]), recordVersion)
 	}
 	header := decodeHeader(record[1:])
-	count := int(header.Count)
-	end := bodyOffset + count*chain.EntrySize
-	if len(record) != end+4*((count+groupEntries-1)/groupEntries) {
-		return nil, fmt.Errorf("it has %d bytes for %d payments", len(record), count)
+	if len(record) != recordLength(record) {
+		return nil, fmt.Errorf("it has %d bytes for %d payments", len(record), header.Count)
 	}
+	end := bodyOffset + int(header.Count)*chain.EntrySize
 	return &chain.Batch{Header: header, Body: record[bodyOffset:end:end]}, nil
 }

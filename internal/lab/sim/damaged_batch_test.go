@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+// spoil flips a bit of a payment on a stopped node's disk. With no index, its next start meets that.
+func spoil(n *node, p chain.Payment) {
+	for _, name := range must.Get(n.data.List()) {
+		data := must.Get(disk.ReadAll(n.data, name))
+		if at := bytes.Index(data, p.Signature[:]); at >= 0 && strings.HasPrefix(name, "batches-") {
+			data[at] ^= 1
+			must.Do(disk.Replace(n.data, name, disk.Bytes(data)))
+			_ = n.data.Remove(strings.TrimSuffix(name, ".log") + ".index") // the newest file has none
+			return
+		}
+	}
+	n.w.expect(false, "%s has not stored the payment", n)
+}
+
+// payOneByOne gives each payment a batch of its own, and returns them.
+func (w *world) payOneByOne(firstNonce, count uint64) (paid []chain.Payment) {
+	for nonce := firstNonce; nonce < firstNonce+count; nonce++ {
+		pay := w.smallPayment(1, nonce)
+		w.nodes[0].process.submit(pay)
+		w.within(commitLimit, "the payment commits", func() bool { return w.hasCommitted(pay) })
+		paid = append(paid, w.committedPayments()[0])
+	}
+	return paid
+}
+
+func TestAStartFetchesADamagedBatchAgain(t *testing.T) {
+	t.Parallel()
+	for _, snapshotEvery := range []uint64{4, 1000} {
+		play(t, 6, func(p *plan) { noWallets(p); p.snapshotEvery = snapshotEvery }, func(w *world) {
+			w.wallets.stopped = true
+			w.commitBlocks(2)
+			n, paid := w.nodes[1], w.payOneByOne(0, 6)
+			w.awaitLevel(n, commitLimit)
+			n.kill()
+			spoil(n, paid[w.plan.seed])
+			n.start()
+			w.nodes[2].kill() // so that the quorum needs it
+			w.payOneByOne(6, 2)
+			w.nodes[2].start()
+		})
+	}
+}
+
+// One holder has all the orphans but a damaged one, and the other stopped just after it had that one.
+func TestTwoHoldersMakeUpForADamagedOrphan(t *testing.T) {
+	t.Parallel()
+	play(t, 9, func(p *plan) { p.spares, p.lateSpares = 4, 4; noWallets(p) }, func(w *world) {
+		w.wallets.stopped = true
+		release, damaged, early := w.holdProofs(), w.nodes[1], w.nodes[2]
+		w.commitBlocks(2)
+		paid := w.payOneByOne(0, 3)
+		w.awaitLevel(early, commitLimit)
+		early.kill()
+		w.payOneByOne(3, 3)
+		w.awaitLevel(damaged, commitLimit)
+		before := w.committedPayments()
+		old := w.resetWithoutHolders(release)
+		w.demandProgress(payments)
+
+		spoil(damaged, paid[w.plan.seed%3])
+		holders := []*node{damaged, early}
+		if w.plan.seed >= 6 {
+			slices.Reverse(holders)
+		}
+		holders[0].start()
+		if w.plan.seed >= 3 {
+			w.commitBlocks(30)
+		}
+		holders[1].start()
+		w.within(settlementLimit, "all are re-included", func() bool { return len(w.committedPayments()) == len(before) })
+		w.expect(slices.Equal(w.committedPayments(), before), "they came back in another order")
+		each(old, (*node).start)
+	})
+}
