@@ -103,6 +103,7 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		r.Heart.Step(stalled)
 		r.net.FollowSets()
 		r.Ready.Conclude()
+		r.Links.TellFollowers()
 	}
 	r.net.SendAsks()
 	return r.basis.Clock.Take(), r.basis.Jobs.Err()

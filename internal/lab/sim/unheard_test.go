@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/internal/base/release"
-	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 func TestNodeThatIsNotHeardNoticesAsFastAsOneThatHearsNothing(t *testing.T) {
@@ -14,10 +13,10 @@ func TestNodeThatIsNotHeardNoticesAsFastAsOneThatHearsNothing(t *testing.T) {
 	play(t, 10, func(p *plan) { p.validators, p.spares, p.protocol = 7, 2, release.Yielding-1 }, cutARegionOneWay)
 }
 
-func TestOpenAFollowerOfUnheardNodesNoticesLate(t *testing.T) {
+func TestAFollowerOfUnheardNodesNoticesAsSoonAsThey(t *testing.T) {
 	t.Parallel()
 	shape := func(p *plan) { p.validators, p.spares, p.protocol = 7, 2, release.Yielding }
-	openbug.Expect(t, firstMiss(t, 10, "the script", shape, func(w *world) error { cutARegionOneWay(w); return nil }))
+	play(t, 10, shape, cutARegionOneWay)
 }
 
 func cutARegionOneWay(w *world) {

@@ -135,8 +135,9 @@ func (t *Tree) answer(d *downstream, room wire.Room) {
 	}
 }
 
-// tellOfChange lets a whole branch know at once that it is cut off, or no longer is.
-func (t *Tree) tellOfChange() {
+// SetServing lets a whole branch know at once that it is cut off, or no longer is.
+func (t *Tree) SetServing(serving bool) {
+	t.view.Serving = serving
 	for _, d := range t.downstreams {
 		if d.serving != t.view.Serving {
 			t.answer(d, t.roomFor(d))

@@ -240,7 +240,6 @@ func (t *Tree) Step() {
 		t.dropSilentDownstreams()
 		t.challenge()
 	}
-	t.tellOfChange()
 	if t.role == Member {
 		return
 	}

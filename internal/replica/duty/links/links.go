@@ -67,8 +67,16 @@ func (k *Keeper) StillNeeded() bool {
 	return slices.ContainsFunc(linked[1:], wasIn) || (k.Orphans.Fallback.Keeper.KeepsOrphans() && slices.ContainsFunc(k.Orphans.Book.Holders(), wasIn))
 }
 
+// TellFollowers comes after a step has concluded whether the node is cut off, since the next may be a while.
+func (k *Keeper) TellFollowers() { k.Tree.SetServing(k.serving()) }
+
+func (k *Keeper) serving() bool {
+	state := k.Ready.State()
+	return state.Ready && !state.CutOff
+}
+
 func (k *Keeper) lookAtTree() {
-	state, published := k.Ready.State(), k.Chain.Published()
+	published := k.Chain.Published()
 	// A new fork's set decides its fork block.
 	nextSet := published.Cursor
 	forkBlock := k.ForkBlock()
@@ -76,7 +84,7 @@ func (k *Keeper) lookAtTree() {
 		nextSet = forkBlock.SetCursor
 	}
 	k.Tree.Look(follow.View{
-		Member: k.Net.Member() || k.StillNeeded(), Guards: k.Net.Guards(), NextInLine: k.isNextInLine(), Serving: state.Ready && !state.CutOff,
+		Member: k.Net.Member() || k.StillNeeded(), Guards: k.Net.Guards(), NextInLine: k.isNextInLine(), Serving: k.serving(),
 		Fork: k.Fork(), Head: k.Chain.Head(), Published: published, CarryEnd: k.Orphans.CarryEnd().Seq,
 		Set: k.Height.Set, SameSet: nextSet == k.Height.SetCursor && published.Height+1 >= forkBlock.Height,
 		Reach: k.Permit.Precommitted(), Vouches: k.Permit.FreeToSign(), WantsWords: k.Start.WantsWords(),
