@@ -3,6 +3,7 @@ package anchor
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"harbor.example/kestrel/chain"
@@ -94,7 +95,8 @@ type ledgerStep struct {
 
 // ledgerSteps only ever grows with the log, since batches are checked against it. The ledger takes only rising numbers,
 // so an enactment that is overtaken gets a second step, after that of the one which overtook it.
-func (l *Log) ledgerSteps() (steps []ledgerStep) {
+// So many of the first enactments count as repairs of nothing.
+func (l *Log) ledgerSteps(ignored uint64) (steps []ledgerStep) {
 	var queue ledgerQueue
 	var number uint64
 	newest := map[*Enactment]int{}
@@ -117,9 +119,9 @@ func (l *Log) ledgerSteps() (steps []ledgerStep) {
 	for place, e := range queue {
 		repair := e.MendedBy
 		if e.Begun == 0 {
-			repair = queue.lastOf(l.RepairsOf(e, l.Time()))
+			repair = queue.lastOf(slices.DeleteFunc(l.RepairsOf(e, l.Time()), func(r Enactment) bool { return r.Number <= ignored }))
 		}
-		if repair > 0 {
+		if repair > ignored {
 			mendedAt = max(mendedAt, queue.placeOf(repair))
 		}
 		steps[newest[e]].passedOver = place < mendedAt
@@ -131,7 +133,7 @@ func (l *Log) ledgerSteps() (steps []ledgerStep) {
 // A fresh batch may make only one that has begun. Older batches are checked against them all, since a restore may
 // lose the entry that began a change, but then never the enactment.
 func (l *Log) LedgerChanges() (enacted []chain.LedgerChange, begun int) {
-	for i, step := range l.ledgerSteps() {
+	for i, step := range l.ledgerSteps(0) {
 		enacted = append(enacted, step.LedgerChange)
 		// A change that was mended in time begins together with its repair, so that no payment comes between them.
 		if step.of.Begun > 0 && !step.passedOver {
@@ -143,7 +145,7 @@ func (l *Log) LedgerChanges() (enacted []chain.LedgerChange, begun int) {
 
 // PassedOver returns those of the LedgerChanges that no fresh batch may make.
 func (l *Log) PassedOver() (changes []chain.LedgerChange) {
-	for _, step := range l.ledgerSteps() {
+	for _, step := range l.ledgerSteps(0) {
 		if step.passedOver {
 			changes = append(changes, step.LedgerChange)
 		}
@@ -151,13 +153,45 @@ func (l *Log) PassedOver() (changes []chain.LedgerChange) {
 	return changes
 }
 
-// ChangesForWallets returns those of the LedgerChanges that can apply. Wallets want two nodes to give the same list,
-// so it has them all for as long as a node of the release before can run.
+// ChangesForWallets returns those of the LedgerChanges that may apply. Wallets want two nodes to give the same list,
+// so it heeds no repair that the release before may have read or summarized.
 func (l *Log) ChangesForWallets() (changes []chain.LedgerChange) {
-	for _, step := range l.ledgerSteps() {
-		if !step.passedOver || !l.Allows(release.Overtaking) {
+	for _, step := range l.ledgerSteps(l.book.enactedBeforeOvertaking()) {
+		if !step.passedOver {
 			changes = append(changes, step.LedgerChange)
 		}
 	}
 	return changes
+}
+
+// enactedBeforeOvertaking counts the changes that were enacted before that protocol was on.
+func (b rulebook) enactedBeforeOvertaking() (count uint64) {
+	if release.Protocol(b.FirstProtocol) >= release.Overtaking {
+		return 0
+	}
+	switchedAt := uint64(math.MaxUint64)
+	for _, e := range b.Enacted {
+		if e.Index > switchedAt {
+			break
+		}
+		if count++; e.Begun > 0 && e.Set["protocol"] != "" && release.Protocol(e.Rules.Protocol) >= release.Overtaking {
+			switchedAt = min(switchedAt, e.Begun)
+		}
+	}
+	return count
+}
+
+// boundAsked completes a summary of the release before, which keeps neither Asked nor the time of an enactment that
+// was put off. It takes the earliest time possible, so that a repair which came in time is never missed.
+func (b rulebook) boundAsked(g *chain.Genesis) {
+	var enactedAt, lastOfLedger chain.Time
+	for i := range b.enactedBeforeOvertaking() {
+		e, ofLedger := &b.Enacted[i], b.changesLedger(g, int(i))
+		if earliest := enactedAt.Add(e.Notice()); ofLedger && e.Date == lastOfLedger && e.Asked == 0 && earliest < e.Date {
+			e.Asked = earliest
+		}
+		if enactedAt = cmp.Or(e.Asked, e.Date).Add(-e.Notice()); ofLedger {
+			lastOfLedger = e.Date
+		}
+	}
 }

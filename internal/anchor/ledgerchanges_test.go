@@ -1,11 +1,14 @@
 package anchor_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
@@ -90,5 +93,95 @@ func TestAFeeThatIsBroughtForwardTooLateWaitsWithTheLedger(t *testing.T) {
 	c.Enact(log, start.Add(time.Minute), chain.Settings{"fee": "2"}, 0)
 	if due := log.RulesDue(start.Add(time.Minute)); len(due) != 1 || due[0].ID != held {
 		t.Errorf("%d changes are due, so a fee could begin that no batch makes", len(due))
+	}
+}
+
+// summarizedByTheReleaseBefore returns a log that starts from a summary without the fields which that release lacks.
+func summarizedByTheReleaseBefore(t *testing.T, c *anchortest.Chain, log *anchor.Log, now chain.Time) *anchor.Log {
+	for range 20 {
+		c.Write(log, now, anchor.Entry{Proof: &c.Run(log, log.Checkpoint(), 0, 1)[0].Header})
+	}
+	summary := log.Summarize(c.Anchor, tiny)
+	var fold map[string]cbor.RawMessage
+	var enacted []map[string]cbor.RawMessage
+	must.Pass(t, cbor.Unmarshal(summary.Fold, &fold))
+	must.Pass(t, cbor.Unmarshal(fold["enacted"], &enacted))
+	for _, e := range enacted {
+		delete(e, "asked")
+		delete(e, "mended_by")
+	}
+	fold["enacted"] = must.Get(cbor.Marshal(enacted))
+	summary.Fold = must.Get(cbor.Marshal(fold))
+	joiner := anchor.NewLog(c.Genesis)
+	must.Pass(t, joiner.StartFrom(summary))
+	must.Get(joiner.Extend(verifier, log.Entries(joiner.Len(), 1000)))
+	return joiner
+}
+
+func logBeforeOvertaking() (*anchortest.Chain, *anchor.Log) {
+	c, _ := overtakingLog()
+	log := begunLog(c)
+	c.Write(log, start, anchor.Founding(release.Overtaking-1))
+	return c, log
+}
+
+func TestAMistakeWaitsForItsRepairAfterASummaryOfTheReleaseBefore(t *testing.T) {
+	for repairsNotice, waits := range map[time.Duration]bool{0: true, 2 * time.Hour: true, 4 * time.Hour: false} {
+		c, log := logBeforeOvertaking()
+		c.Enact(log, start, chain.Settings{"fee": "50"}, 3*time.Hour)
+		c.Enact(log, start.Add(time.Minute), chain.Settings{"max_batch": "900"}, 24*time.Hour)
+		c.Enact(log, start.Add(2*time.Minute), chain.Settings{"fee": "1"}, repairsNotice)
+		joiner, now := summarizedByTheReleaseBefore(t, c, log, start.Add(2*time.Hour)), start.Add(3*time.Hour)
+		for name, reader := range map[string]*anchor.Log{"the entries": log, "the summary": joiner} {
+			if _, date := reader.BeginsWith(reader.RulesDue(now)[0], now); (date > now) != waits {
+				t.Errorf("with a repair's notice of %s, by %s the mistake begins after %s", repairsNotice, name, date.Sub(start))
+			}
+		}
+	}
+}
+
+// Each seed enacts changes before that summary, and more after the switch. In every other, the leader has started from the summary.
+func TestASummaryOfTheReleaseBeforeGivesWalletsTheSameChanges(t *testing.T) {
+	for seed := range uint64(60) {
+		c, log := logBeforeOvertaking()
+		dice := rand.New(rand.NewPCG(seed, 0))
+		var joiner *anchor.Log
+		for minute := range 30 {
+			now := start.Add(time.Duration(minute) * time.Minute)
+			if minute == 8 {
+				joiner = summarizedByTheReleaseBefore(t, c, log, now)
+			} else if minute == 9 {
+				c.ChangeRules(log, now, chain.Settings{"protocol": fmt.Sprint(release.Overtaking)})
+			} else if minute < 14 {
+				name := []string{"fee", "opening_fee", "max_batch"}[dice.IntN(3)]
+				c.Enact(log, now, chain.Settings{name: fmt.Sprint(1 + dice.IntN(3))}, time.Duration(dice.IntN(4)*dice.IntN(5))*time.Minute)
+			}
+			told := log.ChangesForWallets()
+			for due := log.RulesDue(now); len(due) > 0; due = log.RulesDue(now) {
+				leader := []*anchor.Log{log, cmp.Or(joiner, log)}[seed%2]
+				must.Get(leader.Extend(verifier, log.Entries(leader.Len(), 1000)))
+				run, date := leader.BeginsWith(due[0], now)
+				if date > now {
+					break
+				}
+				for _, e := range run {
+					c.Write(log, now, anchor.RuleStep{ID: e.ID}.Entry(anchor.RulesBegun))
+				}
+			}
+			if changes, begun := log.LedgerChanges(); begun > 0 && !slices.Contains(told, changes[begun-1]) {
+				t.Fatalf("seed %d, minute %d: wallets were not told of %+v", seed, minute, changes[begun-1])
+			}
+			if joiner == nil {
+				continue
+			}
+			must.Get(joiner.Extend(verifier, log.Entries(joiner.Len(), 1000)))
+			if got, want := joiner.ChangesForWallets(), log.ChangesForWallets(); !slices.Equal(got, want) {
+				t.Fatalf("seed %d, minute %d: by the summary %+v, and by the entries %+v", seed, minute, got, want)
+			}
+			_, got := joiner.LedgerChanges()
+			if _, want := log.LedgerChanges(); got != want {
+				t.Fatalf("seed %d, minute %d: by the summary %d have begun, and by the entries %d", seed, minute, got, want)
+			}
+		}
 	}
 }

@@ -138,6 +138,7 @@ func (l *Log) settleRules(s *Summary, f *fold) (err error) {
 			return fmt.Errorf("%w (%w)", ErrTooOld, err)
 		}
 	}
+	f.boundAsked(l.genesis)
 	f.inForce = new(f.inForceWith(l.genesis))
 	return checkSpeaks(*f.inForce)
 }
