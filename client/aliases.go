@@ -18,16 +18,19 @@ import (
 // refuseRecentAlias is for an order that will be posted with no sight. It asks each node at most once, since such a one must need no history.
 func (e *errand) refuseRecentAlias(ctx context.Context) (refusal error) {
 	entry := e.entry
-	if e.aim != toPay || entry.ClearUntil() == 0 || entry.Receipt != nil || entry.State == Cancelling || entry.State == Unverified || book.MadeDate(entry.Key) != 0 {
+	posts := e.aim == toPay || (e.aim == toResend && !e.expired(entry.Since))
+	if !posts || entry.ClearUntil() == 0 || entry.Receipt != nil || entry.State == Cancelling || entry.State == Unverified || book.MadeDate(entry.Key) != 0 {
 		return nil
 	}
 	_ = e.client.nodes.Sweep(ctx, func(node string) error {
-		recent, pruned, err := e.keeper.LatestLike(ctx, node, entry.Terms())
-		if err == nil && len(recent) > 0 {
-			refusal, err = e.refuseAlias(ctx, node, recent, 0)
+		recent, pruned, err := e.latestLike(ctx, node)
+		if err == nil {
+			refusal, err = e.refuseListedAlias(ctx, node, recent)
 		}
-		if err != nil || refusal != nil || !pruned || entry.Placed == 0 {
+		if err != nil || refusal != nil || !pruned {
 			return err
+		} else if refusal = e.refuseAliasKeptByOthers(ctx, node); refusal != nil || entry.Placed == 0 {
+			return nil
 		}
 		r, err := e.client.getOrder(ctx, node, e.payer, chain.Order{Payer: e.payer, ID: entry.Key}.Key(), 0)
 		if err == nil && r.Outcome == chain.OrderPaid && r.entered == nil {
@@ -36,6 +39,38 @@ func (e *errand) refuseRecentAlias(ctx context.Context) (refusal error) {
 		return err
 	})
 	return refusal
+}
+
+// latestLike adds, for an undated order, what has paid since the sight that it was signed from.
+func (e *errand) latestLike(ctx context.Context, node string) (recent []api.AccountPayment, pruned bool, err error) {
+	recent, pruned, err = e.keeper.LatestLike(ctx, node, e.entry.Terms())
+	if err != nil || e.entry.Placed != 0 {
+		return recent, pruned, err
+	}
+	since, err := e.keeper.PaidSince(ctx, node, e.entry.Since)
+	return append(recent, since...), pruned, err
+}
+
+func (e *errand) refuseListedAlias(ctx context.Context, node string, recent []api.AccountPayment) (refusal, err error) {
+	if len(recent) == 0 {
+		return nil, nil
+	}
+	return e.refuseAlias(ctx, node, recent, book.Seconds(e.client.nodes.Now()))
+}
+
+// refuseAliasKeptByOthers waits only briefly for each list, since on an old chain every node has pruned a quiet payer's.
+func (e *errand) refuseAliasKeptByOthers(ctx context.Context, pruner string) error {
+	for _, node := range e.client.nodes.Seconds(pruner) {
+		briefly, cancel := context.WithTimeout(ctx, 2*e.client.nodes.Grace())
+		recent, pruned, err := e.latestLike(briefly, node)
+		cancel()
+		if err != nil {
+			continue
+		} else if refusal, err := e.refuseListedAlias(ctx, node, recent); refusal != nil || (err == nil && !pruned) {
+			return refusal
+		}
+	}
+	return nil
 }
 
 // refuseUndatedAlias is for an order that a sight of all the key's records leaves open.

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
+
+	"harbor.example/kestrel/internal/base/must"
 )
 
 func TestAnIDThatPaidWithADateIsRefusedWithout(t *testing.T) {
@@ -103,4 +106,46 @@ func TestAnIDThatTheLastReleasePaidWithPaddingIsRefusedWithout(t *testing.T) {
 			s.hasPaid(1)
 		})
 	}
+}
+
+func TestNoPathGoesPastTheCheckOfDates(t *testing.T) {
+	isRefused := func(s story, err error) {
+		if !errors.Is(err, ErrKeyReused) {
+			s.Errorf("got %v", err)
+		}
+	}
+	bothKinds(t, "not a resume", func(s story, order func(uint64) Order) {
+		s.losesOrder(order(1))
+		s.pays(s.bookless(), s.dated(1))
+		_, err := s.wallet().Resume(s.soon(), Final)
+		isRefused(s, err)
+		s.passes(time.Hour)
+		must.Get(s.wallet().Resume(s.soon(), Final))
+		s.pendingIs(s.wallet(), Lapsed)
+		s.hasPaid(1)
+	})
+	tell(t, "not the repeat of an undated order that has paid under a midnight", func(s story) {
+		s.passes(time.Hour)
+		s.losesOrder(invoice(1))
+		daily := invoice(1)
+		daily.Placed = s.clock().Truncate(24 * time.Hour)
+		s.pays(s.bookless(), daily)
+		s.fails(s.wallet(), invoice(1), ErrKeyReused)
+	})
+	tell(t, "not a first node that is cut off", func(s story) {
+		s.passes(time.Hour)
+		s.with(func() { s.unanchored = true })
+		s.commits(s.bookless(), s.dated(1))
+		time.Sleep(5 * time.Second)
+		s.with(func() { s.cutOff = "a" })
+		s.fails(s.wallet(), s.dated(1), ErrKeyReused)
+		s.fails(s.wallet(), invoice(1), ErrKeyReused)
+		s.hasPaid(1)
+	})
+	tell(t, "not a first node that has pruned a near date", func(s story) {
+		s.pays(s.bookless(), s.dated(1))
+		s.prune()
+		s.fails(s.archived(), s.dated(1), ErrKeyReused)
+		s.hasPaid(1)
+	})
 }

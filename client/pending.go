@@ -235,35 +235,56 @@ func (w *Wallet) resendOrder(ctx context.Context, _ int, e *errand) error {
 }
 
 func (w *Wallet) resendRows(ctx context.Context, name string, rows []*book.Entry, want Firmness) ([]Outcome, error) {
-	placed, began := rows[0].Placed, uint64(0)
-	formers, _, err := w.seeEveryName(ctx, name, placed)
+	formers, seen, err := w.seeEveryName(ctx, name, rows[0].Placed)
 	if err != nil {
 		return nil, err
-	} else if plain := book.Plain(name); name != plain {
-		if err := w.shelf.Use(ctx, func(b *book.Book) { began, _ = b.Began(plain, placed) }); err != nil {
-			return nil, err
-		}
-	}
-	if began != 0 { // the rows under the plain name have the outcomes
-		return nil, w.stopFormer(ctx, name, placed)
+	} else if name != book.Plain(name) {
+		return w.resendFormerRows(ctx, rows, seen, want)
 	}
 	run := newPayrun(&w.teller, rows, toResend, want)
-	if name == book.Plain(name) {
-		if err := w.shelf.Use(ctx, func(b *book.Book) { run.formers = b.Stopped(formers, placed) }); err != nil {
-			return nil, err
-		}
+	if err := w.shelf.Use(ctx, func(b *book.Book) { run.formers = b.Stopped(formers, rows[0].Placed) }); err != nil {
+		return nil, err
 	}
 	err = run.run(ctx)
 	return run.outcomes(), err
 }
 
-// stopFormer ends what the book still has on its way under a former name.
-func (w *Wallet) stopFormer(ctx context.Context, name string, placed uint64) error {
-	sent, err := w.keeper.Holds(ctx, func(b *book.Book) bool {
-		return b.OpenEntries(func(e *book.Entry) bool { return e.In(name) && e.State.Live() }) != nil
-	})
-	if sent {
-		_, err = w.newStopping(name, placed).run(ctx)
+// resendFormerRows sends only the rows that the plain name has left to their former one.
+func (w *Wallet) resendFormerRows(ctx context.Context, rows []*book.Entry, seen book.Sight, want Firmness) ([]Outcome, error) {
+	name, plain, placed := rows[0].Payroll, book.Plain(rows[0].Payroll), rows[0].Placed
+	var left []*book.Entry
+	var isTakenOver bool
+	if err := w.shelf.Use(ctx, func(b *book.Book) {
+		isTakenOver = b.Rounds(plain, placed).Free() > 0
+		if _, paid := b.Began(plain, placed); !paid { // or else the last release is running both spellings
+			left = slices.DeleteFunc(slices.Clone(rows), func(e *book.Entry) bool { return b.Settled(e.Under(plain), seen).State.Closed() })
+		}
+	}); err != nil {
+		return nil, err
+	} else if isTakenOver { // the rows under the plain name have the outcomes
+		return nil, w.stopFormer(ctx, rows, seen)
 	}
+	run := newPayrun(&w.teller, left, toResend, want)
+	err := run.run(ctx)
+	if err == nil && len(left) < len(rows) {
+		err = fmt.Errorf("%d rows of the payroll %q were not sent, since another spelling of its name has outcomes; run it again", len(rows)-len(left), name)
+	}
+	return run.outcomes(), err
+}
+
+// stopFormer ends what the book still has on its way under a former name. A stop beyond the one that is needed would pass for a cancel.
+func (w *Wallet) stopFormer(ctx context.Context, rows []*book.Entry, seen book.Sight) error {
+	s, sent := w.newStopping(rows[0].Payroll, rows[0].Placed), false
+	if err := w.shelf.Use(ctx, func(b *book.Book) {
+		plain := b.Rounds(book.Plain(s.name), s.placed)
+		seal, _ := plain.Seal(plain.Free() - 1)
+		s.wasOpen, s.stop = true, book.StopNote{Round: b.Rounds(s.name, s.placed).Open(), Since: max(seen.Second, seal.Second+1)}
+		sent = slices.ContainsFunc(rows, func(e *book.Entry) bool { return b.Settled(b.Latest(e), seen).State.Live() })
+	}); err != nil {
+		return err
+	} else if !sent {
+		return newPayrun(&w.teller, rows, toRead, Final).run(ctx)
+	}
+	_, err := s.run(ctx)
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"sync"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -131,13 +132,29 @@ func (p *Preview) twins(b *book.Book, t book.Terms, rows int) (found []*book.Ent
 		}
 		found = append(found, e)
 	}
-	slices.SortStableFunc(found, func(a, b *book.Entry) int { return cmp.Compare(standing(a.State), standing(b.State)) })
+	if len(found) == 1 {
+		return found
+	}
+	sealed := b.SealBeforeLastVoid(found, p.seen)
+	slices.SortStableFunc(found, func(a, b *book.Entry) int { return cmp.Compare(standing(a, sealed), standing(b, sealed)) })
+	// A row that no run has had must be the one that is doubted as a duplicate.
+	isNew := func(e *book.Entry) int { return map[bool]int{true: 1}[e.Number == 0 && e.State == Recorded] }
+	slices.SortStableFunc(found[:rows], func(a, b *book.Entry) int { return cmp.Compare(isNew(a), isNew(b)) })
 	return found[:rows]
 }
 
-// standing puts cancelled rows last, since those are the ones that a payer takes out of a sheet.
-func standing(s State) int {
-	return slices.Index([]State{Paid, Sent, Signed, Lapsed, Dropped, Recorded, Cancelling, Cancelled}, s)
+// standing puts cancelled rows late, since those are the ones that a payer takes out of a sheet. But a cancelled row must not pay as a twin that had
+// left the sheet before. Such a one is out of the book, or was last signed before the seal under which the row was voided.
+func standing(e *book.Entry, sealed uint64) int {
+	states := []State{Paid, Sent, Signed, Lapsed, Dropped, Recorded, Cancelling, Cancelled}
+	rank := slices.Index(states, e.State)
+	switch {
+	case (e.State == Lapsed || e.State == Dropped) && e.Payment != nil && e.Payment.Since() < sealed:
+		return rank + 2*len(states)
+	case e.State != Paid && e.Number == 0:
+		return rank + len(states)
+	}
+	return rank
 }
 
 // findMissing lists what the payroll has paid, or may yet, for rows that it no longer has.
@@ -147,10 +164,17 @@ func (p *Preview) findMissing(b *book.Book) {
 	for _, e := range p.entries {
 		rows[e.PlainKey()] = e.Key
 	}
+	listed := sync.OnceValue(func() map[book.Terms]bool {
+		terms := make(map[book.Terms]bool, len(p.entries))
+		for _, e := range p.entries {
+			terms[e.Terms()] = true
+		}
+		return terms
+	})
 	for _, e := range b.Entries(func(e *book.Entry) bool { return p.payroll.has(e) && rows[e.PlainKey()] != e.Key }) {
 		e = b.Settled(e, p.seen)
 		switch known = append(known, e); {
-		case (!e.State.Closed() && !e.State.Live()) || (e.GivenUp() && !e.In(name) && rows[e.PlainKey()] != ""):
+		case (!e.State.Closed() && !e.State.Live()) || (e.GivenUp() && !e.In(name) && rows[e.PlainKey()] != "") || (e.State == Dropped && !e.Displaced() && listed()[e.Terms()]):
 			p.withdrawn = append(p.withdrawn, e.Key)
 		case !e.GivenUp() && rows[e.PlainKey()] == "":
 			p.missing, p.Missing = append(p.missing, e), append(p.Missing, entryOf(e))
@@ -175,11 +199,19 @@ func (p *Preview) findReuse(b *book.Book, now chain.Time) {
 func (p *Preview) findResumed(b *book.Book) {
 	rounds := b.Rounds(p.payroll.Name, book.Seconds(p.payroll.Placed))
 	seal, sealed := rounds.LastSeal(p.round)
-	p.resumed = sealed && p.round > 0 && rounds.Cancelled(p.round-1) && !p.seen.Outlasts(seal.Second) &&
-		slices.ContainsFunc(p.entries, func(e *book.Entry) bool {
-			last, found := b.LastOutcome(e, p.seen)
-			return e.State == Cancelled && found && last.Outcome == chain.OrderStopped
-		})
+	isStopped := func(e *book.Entry) bool {
+		last, found := b.LastOutcome(e, p.seen)
+		return found && last.Outcome == chain.OrderStopped
+	}
+	followsCancel := p.round > 0 && rounds.Cancelled(p.round-1)
+	p.resumed = sealed && !p.seen.Outlasts(seal.Second) && slices.ContainsFunc(p.entries, func(e *book.Entry) bool {
+		if e.State != Cancelled {
+			return false
+		} else if _, ended := b.LastOutcome(e, p.seen); ended {
+			return followsCancel && isStopped(e)
+		}
+		return slices.ContainsFunc(p.payroll.formers, func(name string) bool { return isStopped(e.Under(name)) })
+	})
 }
 
 // reopen gives a new order to each row that is still owed.

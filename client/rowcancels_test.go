@@ -74,6 +74,54 @@ func TestARowThatHadATwinPaysOnce(t *testing.T) {
 	})
 }
 
+func TestACancelledRowDoesNotPayAsItsTwin(t *testing.T) {
+	staysCancelled := func(s story, p Payroll, wallets ...*Wallet) {
+		for _, w := range wallets {
+			if outcomes := must.Get(w.PayMany(s.soon(), p.but(skipping), Final)); outcomes[0].State != Cancelled {
+				s.Errorf("the row is %s", outcomes[0].State)
+			}
+		}
+	}
+	one := payrollOf("a", 400_000)
+	dropsBoth := func(s story) {
+		s.loses(payrollOf("a", 400_000, 400_000))
+		s.pays(s.bookless(), s.dated(900_000))
+		s.lets(400_000)
+		must.Pass(s, s.wallet().Refresh(s.soon()))
+		s.isRefunded()
+	}
+	tell(t, "that no run has had", func(s story) {
+		s.loses(payrollOf("a", 1))
+		s.cancelsRow("a", 1, Cancelled)
+		for _, w := range []*Wallet{s.wallet(), s.bookless()} {
+			s.runs(w, payrollOf("a", 1, 1).but(func(p *Payroll) { p.PayDuplicates, p.IfCancelled = false, Skip }), ErrDuplicates)
+		}
+		s.hasPaid()
+	})
+	tell(t, "that was dropped and taken out", func(s story) {
+		dropsBoth(s)
+		s.loses(one)
+		s.cancelsRow("a", 400_000, Cancelled)
+		staysCancelled(s, one, s.wallet(), s.bookless())
+		s.hasPaid(900_000)
+	})
+	tell(t, "though no seal shows that", func(s story) {
+		dropsBoth(s)
+		s.unheard(func() { _, _ = s.wallet().PayMany(s.soon(), one, Final) })
+		s.cancelsRow("a", 400_000, Cancelled)
+		staysCancelled(s, one, s.wallet())
+		s.hasPaid(900_000)
+	})
+	tell(t, "that another device has taken out", func(s story) {
+		office := s.open(s.TempDir())
+		s.losesRows(office, payrollOf("a", 400_000, 400_000))
+		s.loses(one)
+		s.cancelsRow("a", 400_000, Cancelled)
+		staysCancelled(s, one, office)
+		s.hasPaid()
+	})
+}
+
 func TestARowsUnfinishedCancelOutlastsItsOverdraft(t *testing.T) {
 	tell(t, "though the row is looked up", func(s story) {
 		p := payrollOf("a", 600_000)

@@ -344,19 +344,16 @@ func TestOpenTheLastReleasesCancelInAnotherSpellingMissesRowsOnTheirWay(t *testi
 }
 
 func TestAPayrollIsSignedOnlyUnderItsPlainName(t *testing.T) {
-	rowOf := func(name string, amount uint64) *book.Entry {
-		return book.NewRow(name, 0, book.Terms{To: payee, Amount: amount}, 0)
-	}
 	for _, former := range []string{decomposed, composed + " "} {
 		tell(t, "whatever its book has", func(s story) {
-			s.lostAsGiven(rowOf(former, 1))
+			s.lostAsGiven(formerRow(former, 1))
 			s.runs(s.wallet(), payrollOf(composed, 1), nil)
 			s.runs(s.bookless(), payrollOf(composed, 1), nil)
 			s.pendingIs(s.wallet())
 			s.hasPaid(1)
 		})
 		tell(t, "so the last release's plain row is the same order", func(s story) {
-			s.signsAsGiven(rowOf(composed, 1))
+			s.signsAsGiven(formerRow(composed, 1))
 			s.runs(s.bookless(), payrollOf(former, 1), nil)
 			s.hasPaid(1)
 		})
@@ -373,7 +370,7 @@ func TestAPayrollIsSignedOnlyUnderItsPlainName(t *testing.T) {
 		})
 		tell(t, "and finishes what the last release began", func(s story) {
 			for _, amount := range upTo(4) {
-				s.lostAsGiven(rowOf(former, amount))
+				s.lostAsGiven(formerRow(former, amount))
 			}
 			s.lets(1, 2)
 			s.runs(s.bookless(), payrollOf(former, 1, 3, 4), ErrPayrollChanged)
@@ -394,8 +391,8 @@ func TestAPayrollIsSignedOnlyUnderItsPlainName(t *testing.T) {
 			s.hasPaid(1)
 		})
 		tell(t, "and forgets a cancel in its book once that is undone", func(s story) {
-			s.lostAsGiven(rowOf(former, 1))
-			must.Pass(s, s.wallet().shelf.Use(s.soon(), func(b *book.Book) { b.Put(b.Latest(rowOf(former, 1)).InState(Cancelled)) }))
+			s.lostAsGiven(formerRow(former, 1))
+			must.Pass(s, s.wallet().shelf.Use(s.soon(), func(b *book.Book) { b.Put(b.Latest(formerRow(former, 1)).InState(Cancelled)) }))
 			s.runs(s.wallet(), payrollOf(composed, 1), ErrCancelled)
 			s.runs(s.wallet(), payrollOf(composed, 1).but(uncancelled), nil)
 			if must.Get(s.wallet().keeper.Holds(s.soon(), func(b *book.Book) bool { return b.Entries((*book.Entry).GivenUp) != nil })) {
@@ -419,15 +416,15 @@ func TestAPayrollIsSignedOnlyUnderItsPlainName(t *testing.T) {
 			s.hasEntered(chain.KindStop, 1)
 		})
 		tell(t, "and a cancel's stops leave together", func(s story) {
-			s.signsAsGiven(rowOf(former, 1))
+			s.signsAsGiven(formerRow(former, 1))
 			s.losesElsewhere(payrollOf(composed, 1))
 			s.with(func() { s.unanchored = true })
 			_, _ = s.bookless().CancelPayroll(s.soon(), former, time.Time{})
 			s.hasPaid()
 		})
 		tell(t, "and a cancel gives each row one outcome", func(s story) {
-			s.lostAsGiven(rowOf(former, 1))
-			s.lostAsGiven(rowOf(former, 2))
+			s.lostAsGiven(formerRow(former, 1))
+			s.lostAsGiven(formerRow(former, 2))
 			s.runs(s.bookless(), payrollOf(composed, 1), nil)
 			if got := s.cancels(s.wallet(), former); !slices.Equal(got, []State{Paid, Cancelled}) {
 				s.Errorf("the rows are %v", got)

@@ -72,6 +72,8 @@ type toyFaults struct {
 	misdated time.Duration
 	// deaf nodes keep a payment to themselves, until replay.
 	down, stalled, unanchored, deaf bool
+	// cutOff is a node that says so, lists no payments and takes none.
+	cutOff string
 	// splitter is a node that calls every range of the table too large.
 	splitter string
 	// gapper is a node that says of every conversion that a revoked payment waits for its nonce.

@@ -201,6 +201,10 @@ func (n toyNode) account(path []string) any {
 // answer returns the body for a call, or a *api.Error.
 func (n toyNode) answer(path []string, payments []chain.Payment, bulk bool) any {
 	switch {
+	case n.cutOff == n.name && payments != nil:
+		return api.Refuse(api.CodeCutOff, "alone")
+	case n.cutOff == n.name && len(path) == 3 && path[2] == "payments":
+		return api.AccountHistory{FromHeight: 1}
 	case n.unopened && payments != nil:
 		return api.Refuse(api.CodeUnknownSender, "who?")
 	case n.unopened && path[0] == "accounts" && len(path) == 2:
@@ -320,7 +324,7 @@ func (c *toyChain) RoundTrip(r *http.Request) (*http.Response, error) {
 			if answer = n.answer(strings.Split(r.URL.Path, "/")[2:], payments, bulk); c.liar == n.name {
 				answer, date = n.lie(answer), date.Add(time.Hour)
 			}
-			covers := api.Coverage{ChainID: c.id, Fork: c.fork, FirstHeight: 1, FinalHeight: chain.Height(c.final), Height: c.head().header.Height}
+			covers := api.Coverage{ChainID: c.id, Fork: c.fork, FirstHeight: 1, FinalHeight: chain.Height(c.final), Height: c.head().header.Height, CutOff: c.cutOff == n.name}
 			w.Header().Set(api.CoverageHeader, covers.String())
 			w.Header().Set("Date", date.UTC().Format(http.TimeFormat))
 		})

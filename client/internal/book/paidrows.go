@@ -72,3 +72,20 @@ func (b *Book) HasMadeAll(account chain.Account) bool {
 	}
 	return known == account.Sent()
 }
+
+// SealBeforeLastVoid returns the second in which the payroll's sheet had last changed when one of some rows was last voided, or 0.
+func (b *Book) SealBeforeLastVoid(rows []*Entry, s Sight) (sealed uint64) {
+	for _, e := range rows {
+		if e.State != Cancelled {
+			continue
+		}
+		rounds := b.Rounds(e.Payroll, e.Placed)
+		void, _ := b.LastOutcome(e, s)
+		for round := range rounds.Free() {
+			if seal, found := rounds.Seal(round); found && void.Outcome == chain.OrderVoided && seal.Second <= void.Second {
+				sealed = max(sealed, seal.Second)
+			}
+		}
+	}
+	return sealed
+}

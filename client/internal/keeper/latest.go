@@ -40,8 +40,13 @@ func (k *Keeper) LatestLike(ctx context.Context, node string, t book.Terms) (lik
 
 func (k *Keeper) listPaid(ctx context.Context, node string, account chain.Key, query string) (paid []api.AccountPayment, page api.AccountHistory, err error) {
 	url := fmt.Sprintf("%s/v1/accounts/%s/payments?version=%d&status=committed&%s", node, account, api.HistoryVersion, query)
-	if _, err := k.nodes.AskOnce(ctx, url, 0, nil, &page); err != nil && !nodes.Lacks(err) {
-		return nil, page, nodes.Plain(err)
+	known := k.trust.ProvenFloor()
+	covers, err := k.nodes.AskOnce(ctx, url, 0, nil, &page)
+	if err == nil {
+		err = known.Check(covers)
+	}
+	if err != nil && !nodes.Lacks(err) {
+		return nil, api.AccountHistory{}, nodes.Plain(err)
 	}
 	for _, row := range slices.Concat(page.Payments, page.Reverted) {
 		p, status := &row.Payment, row.Receipt.Status

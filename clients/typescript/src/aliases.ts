@@ -6,10 +6,11 @@ import type { Desk } from "./desk.js";
 import { clockSlackSeconds, type Entry, plain, secondOf } from "./entry.js";
 import { ensure, hasCode } from "./errors.js";
 import { paymentID } from "./hashes.js";
+import { within } from "./http.js";
 import { Identity, isForward, sameTerms } from "./identity.js";
 import { signed } from "./key.js";
-import { formatKey, inSeries, keyOf, kindOf, orderLifeSeconds, sinceOf } from "./kinds.js";
-import type { Node } from "./node.js";
+import { formatKey, inSeries, keyOf, kindOf, namesOrder, orderLifeSeconds, sinceOf } from "./kinds.js";
+import { cutOff, type Node } from "./node.js";
 import { prove } from "./receipts.js";
 import { paidIn, sincesKept, type WholeRegister } from "./register.js";
 import type { Search } from "./search.js";
@@ -37,16 +38,27 @@ const hasPaid = ({ status }: { status: string }) => status === "committed" || st
 
 /** Is for an order that will be posted with no review. It asks each node at most once, since such a one must need no history. */
 export function recentAlias(desk: Desk, entry: Entry, signal: AbortSignal): Promise<Alias | undefined> {
+  const { nodes, patienceMs } = desk.chain;
   const placed = secondOf(entry.placed);
+  const among = (node: Node, listed: Listed[]) => {
+    const sinces = listed.map(sinceOf);
+    const dates = !listed.length ? undefined : placed ? [...nearDates(placed, sinces), 0n] : likelyDates(sinces, nodes.now());
+    return provenAmong(desk, node, entry, dates ? aliasesOf(entry, dates) : [], listed, signal);
+  };
+  // It waits only briefly for each list, since on an old chain every node has pruned a quiet payer's.
+  const keptByOthers = async (pruner: Node) => {
+    for (const node of nodes.all.filter((node) => node !== pruner)) {
+      const kept = await within(signal, patienceMs / 3, (briefly) => latestLike(desk, node, entry, briefly))
+        .then(async ({ listed, isPruned }) => ({ alias: await among(node, listed), isPruned }))
+        .catch(() => undefined);
+      if (kept && (kept.alias || !kept.isPruned)) return kept.alias;
+    }
+    return undefined;
+  };
   const searchAt = async (node: Node) => {
-    const sent = await listPaid(desk, node, desk.address, `order=newest&sent=true&limit=${likesTried}`, signal);
-    // The list of a busy payer is soon full, and its payee's may not be.
-    const received = sent.more ? (await listPaid(desk, node, entry.to, `order=newest&limit=${likesTried}`, signal)).paid : [];
-    const like = [...sent.paid, ...received].filter(({ to, amount }) => to === entry.to && amount === entry.amount);
-    const sinces = like.map(sinceOf);
-    const aliases = like.length ? aliasesOf(entry, placed ? [...nearDates(placed, sinces), 0n] : sinces) : [];
-    const alias = await provenAmong(desk, node, entry, aliases, like, signal);
-    if (alias || !sent.isPruned || !placed) return alias;
+    const { listed, isPruned } = await latestLike(desk, node, entry, signal);
+    const alias = (await among(node, listed)) ?? (isPruned ? await keptByOthers(node) : undefined);
+    if (alias || !isPruned || !placed) return alias;
     const path = `/v1/accounts/${desk.address}/orders/${formatKey(new Identity(desk.address, entry.key, 0n).key)}?since=0`;
     const report = await node
       .ask(path, Report, signal)
@@ -54,8 +66,21 @@ export function recentAlias(desk: Desk, entry: Entry, signal: AbortSignal): Prom
     ensure(report?.said.outcome !== "paid" || report.said.proof, "it has pruned the key's payment");
     return undefined;
   };
-  return desk.chain.nodes.sweep(signal, searchAt).catch(() => undefined);
+  return nodes.sweep(signal, searchAt).catch(() => undefined);
 }
+
+/** Returns the latest payments like an order. For an undated one, it adds what has paid since the review that it was signed from. */
+async function latestLike(desk: Desk, node: Node, { to, amount, placed, payment }: Entry, signal: AbortSignal) {
+  const sent = await listPaid(desk, node, desk.address, `order=newest&sent=true&limit=${likesTried}`, signal);
+  // The list of a busy payer is soon full, and its payee's may not be.
+  const received = sent.more ? (await listPaid(desk, node, to, `order=newest&limit=${likesTried}`, signal)).paid : [];
+  const like = [...sent.paid, ...received].filter((paid) => paid.to === to && paid.amount === amount);
+  const later = !placed && payment && namesOrder(payment) ? await paidSince(desk, node, sinceOf(payment), signal) : [];
+  return { listed: [...like, ...later], isPruned: sent.isPruned };
+}
+
+const paidSince = async (desk: Desk, node: Node, second: bigint, signal: AbortSignal) =>
+  (await listPaid(desk, node, desk.address, `order=newest&sent=true&limit=${sincesKept}&since=${1000n * second}`, signal)).paid;
 
 /** Is for an order that the register leaves open. */
 export async function aliasOfUndated(
@@ -65,15 +90,15 @@ export async function aliasOfUndated(
   register: WholeRegister,
 ): Promise<Alias | undefined> {
   const { signal } = search;
-  const query = `order=newest&sent=true&limit=${sincesKept}&since=${1000n * register.through.second}`;
+  const datesOf = (sinces: bigint[]) => likelyDates(sinces, register.through.second, register.conversion?.since);
   const unanchored = await search.seek(async (node) => {
-    const { paid } = await listPaid(desk, node, desk.address, query, signal);
-    const aliases = paid.length ? aliasesOf(entry, likelyDates(paid.map(sinceOf), register)) : [];
+    const paid = await paidSince(desk, node, register.through.second, signal);
+    const aliases = paid.length ? aliasesOf(entry, datesOf(paid.map(sinceOf))) : [];
     return { alias: await provenAmong(desk, node, entry, aliases, paid, signal) };
   });
   if (unanchored?.alias) return unanchored.alias;
   const paid = paidIn(register);
-  for (const alias of paid.size ? aliasesOf(entry, likelyDates(register.sinces, register)) : []) {
+  for (const alias of paid.size ? aliasesOf(entry, datesOf(register.sinces)) : []) {
     const { key } = new Identity(desk.address, alias.key, alias.placed);
     if (!paid.has(key.toString(36)) || (!alias.placed && (await desk.book.find(alias.key, signal)))) continue;
     const outcome = await search.entered(key, alias.placed, hasPaid);
@@ -100,12 +125,12 @@ export async function isStump(desk: Desk, search: Search, entry: Entry): Promise
 }
 
 /** Those of some fresh orders, and the last midnights. A fresh order is signed from its date, unless the key's conversion bars that. */
-function likelyDates(sinces: bigint[], { through, conversion }: WholeRegister): bigint[] {
+function likelyDates(sinces: bigint[], now: bigint, barred = 0n): bigint[] {
   if (!sinces.length) return [];
   const dates = new Set(sinces);
-  const [oldest, barred] = [sinces.reduce((a, b) => min(a, b)), conversion?.since ?? 0n];
+  const oldest = sinces.reduce((a, b) => min(a, b));
   for (let date = oldest - orderLifeSeconds; date <= barred; date++) dates.add(date);
-  for (let day = 0n; day < daysTried; day++) dates.add((through.second / daySeconds - day) * daySeconds);
+  for (let day = 0n; day < daysTried; day++) dates.add((now / daySeconds - day) * daySeconds);
   return [...dates].filter((date) => date > 0n);
 }
 
@@ -154,7 +179,7 @@ async function provenAmong(desk: Desk, node: Node, entry: Entry, aliases: Alias[
 async function listPaid({ address }: Desk, node: Node, account: Hex, query: string, signal: AbortSignal) {
   const path = `/v1/accounts/${account}/payments?version=2&status=committed&${query}`;
   const { payments, reverted, more, from_height } = await node.ask(path, Page, signal).then(
-    ({ said }) => said,
+    ({ said, covers }) => (covers.cutOff ? Promise.reject(new Error(cutOff)) : said),
     (error: unknown) =>
       hasCode(error, "gone", "not_found") ? { payments: [], reverted: [], more: false, from_height: 1n } : Promise.reject(error),
   );

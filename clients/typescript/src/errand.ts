@@ -64,7 +64,8 @@ export class Errand {
   async #run(): Promise<Entry> {
     const [{ key, state, placed, payment, outcome }, { goal, signal }] = [this.entry, this.task];
     const isDue = ["recorded", "lapsed", "signed", "sent"].includes(state) && !outcome?.place;
-    if (goal === "pay" && isDue && (placed || payment) && !dateInKey(key))
+    const resends = goal === "follow" && state === "sent" && !!payment && expiryOf(payment) >= this.desk.chain.nodes.now();
+    if ((goal === "pay" || resends) && isDue && (placed || payment) && !dateInKey(key))
       await this.#refuseAlias(await recentAlias(this.desk, this.entry, signal));
     return retry(signal, async () => {
       while (!(await this.#step()));

@@ -51,12 +51,12 @@ export class Sealing {
     return round?.sheet === this.#sheet;
   }
 
-  /** Reports whether this sheet was sealed after a cancel, so lately that its rows may still enter. */
-  isResumed({ rounds, floor, at }: Sight): boolean {
+  /** Reports whether this sheet was sealed after a cancel, so lately that its rows may still enter. A former name's cancel precedes every seal. */
+  isResumed({ rounds, floor, at }: Sight, isFormers: boolean): boolean {
     const since = rounds.at(-2)?.lastSeal?.second ?? 0n;
     return (
       this.holds(rounds.at(-2)) &&
-      isCancelled(rounds, rounds.length - 3) &&
+      (isFormers || isCancelled(rounds, rounds.length - 3)) &&
       since > floor &&
       since + orderLifeSeconds >= at.second
     );

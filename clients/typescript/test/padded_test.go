@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -29,7 +30,7 @@ func TestAStoreKnowsThePayrollThatTheLastReleasePaidWithPadding(t *testing.T) {
 
 func TestAPaddedPayrollBesideTheLastRelease(t *testing.T) {
 	t.Parallel()
-	employ(t, employer.forwardsItsSpelling, employer.takesGosForwardForNoRow, employer.keepsToALaterCancelInItsSpelling)
+	employ(t, employer.forwardsItsSpelling, employer.takesGosForwardForNoRow, employer.keepsToALaterCancelInItsSpelling, employer.seesThatItsCancelWasUndone)
 }
 
 // The fees are those of a seal, a stop, a forward and the rows.
@@ -52,9 +53,23 @@ func (e employer) takesGosForwardForNoRow() {
 
 func (e employer) keepsToALaterCancelInItsSpelling() {
 	e.want(strings.Replace(e.until(held, "10"), `name: "a"`, `name: "a "`, 1)+".catch((error) => error.name)", "Unsettled")
-	stop := chain.Order{Payer: e.key.Public(), Series: "a \x001", Placed: uint64(e.placed.Unix())}.Stop(0)
-	stop.Sign(e.net.Genesis.ChainID(), e.key)
-	must.Get(e.net.Client().Settle(e.net.Context, &stop, client.Final))
+	e.stops("a \x001")
 	e.want(e.call(`name: "a "`, toBob("10")), "an earlier release has cancelled the payroll")
 	e.hasSpent(4)
+}
+
+// stops ends one series, as the last release's cancel does.
+func (e employer) stops(series string) {
+	stop := chain.Order{Payer: e.key.Public(), Series: series, Placed: uint64(e.placed.Unix())}.Stop(0)
+	stop.Sign(e.net.Genesis.ChainID(), e.key)
+	must.Get(e.net.Client().Settle(e.net.Context, &stop, client.Final))
+}
+
+func (e employer) seesThatItsCancelWasUndone() {
+	e.stops("a ")
+	e.want(e.call(`name: "a "`, toBob("10")), "cancelled*")
+	payroll := e.sheet(10)
+	payroll.Name, payroll.IfCancelled, payroll.Sending = "a ", client.PayAnyway, func([]client.PayrollOutcome) error { return errors.New("cut short") }
+	_, _ = e.net.Client().Wallet(e.key).PayMany(e.net.Context, payroll, client.Final)
+	e.want(e.call(`name: "a "`, toBob("10")), "has resumed the payroll")
 }

@@ -6,7 +6,7 @@ import { isMistyped, secondOf } from "../../src/entry.js";
 import { Identity } from "../../src/identity.js";
 import { toJSON } from "../../src/shapes.js";
 import { idOf, payer, sign } from "./ledger.js";
-import { byNonce, fails, minute, order, type Scene, type Stories, same, to } from "./scene.js";
+import { byNonce, day, fails, minute, order, type Scene, type Stories, same, to } from "./scene.js";
 
 const [composed, decomposed] = ["f\u00e9vrier", "fe\u0301vrier"];
 
@@ -192,6 +192,32 @@ export const spelling: Stories = {
     for (const lost of [order(1), s.dated(2)]) await s.lose(lost);
     for (const other of [s.dated(1), order(2)]) await s.open().pay(other, "final");
     for (const lost of [order(1), s.dated(2)]) await fails(s.wallet.pay(lost, "final"), /^Unsettled.*is already an order/);
+  },
+
+  async "nor is it sent by a resume"(s) {
+    await s.lose(s.dated(1));
+    await s.open().pay(order(1), "final");
+    await fails(s.wallet.resume("final"), /^Unsettled.*is already an order/);
+    await s.later(21 * minute);
+    same((await s.wallet.resume("final"))[0]?.state, "lapsed");
+    await s.paid("1");
+  },
+
+  async "nor repeated with no date, once it has paid under a midnight"(s) {
+    await s.later(60 * minute);
+    await s.lose(order(1));
+    await s.open().pay(order(1, { placed: new Date(s.time.now - (s.time.now % day)) }), "final");
+    await fails(s.wallet.pay(order(1), "final"), /^Unsettled.*is already an order/);
+  },
+
+  async "a near date is refused though only one node has its payment"(s) {
+    await s.open().pay(s.dated(1), "final");
+    await s.later(minute);
+    for (const archive of s.cluster.nodes) {
+      s.cluster.prune();
+      archive.first = 1;
+      await fails(s.open().pay(order(1, { placed: new Date(s.time.now) }), "final"), /^KeyReused/);
+    }
   },
 
   async "a key that the last release paid with padding is refused without"(s) {

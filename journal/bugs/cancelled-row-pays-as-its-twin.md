@@ -1,0 +1,13 @@
+# A cancelled row paid as its twin
+
+**Found by** a tester, a model, on real processes.
+
+**How it showed.** A row's cancel exited 0, and a run with `--cancelled skip` paid it, if the sheet had or once had an equal row.
+
+**Cause.** [Our own fix](cancelled-duplicate-takes-the-real-row.md) put cancelled rows last. So a dropped twin that had left the sheet took the row's place, and a twin that no run had had escaped the doubt about duplicates.
+
+**Fix.** A twin that had left the sheet now goes after a cancelled one. The book forgets a dropped twin when it leaves, and the ledger shows other devices that it was last signed before the void's seal. A new twin is always the one that is doubted.
+
+**Cost.** A device may call the row cancelled that another takes for the twin which is left. That is a refusal, and `--cancelled pay` ends it.
+
+**Test.** `TestACancelledRowDoesNotPayAsItsTwin`, whose four cases failed first.
