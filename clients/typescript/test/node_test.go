@@ -150,7 +150,7 @@ func TestAPayrollThatTheLastReleaseLeftOpenGoesOnUnderItsPlainName(t *testing.T)
 			}
 			e.want(e.call("name: "+text(given), toBob("1, 2")), "paid*,paid*")
 			e.want(e.call("corrected: true, name: "+text(plain), toBob("2")), "paid*")
-			e.hasSpent(map[bool]uint64{true: 8, false: 9}[signed == plain && given == plain]) // the correction costs 2, and a former name 1
+			e.hasSpent(map[bool]uint64{true: 8, false: 10}[signed == plain && given == plain]) // the correction costs 2, and a former name 2
 		}
 	}
 	employ(t, story(plain+" ", plain+" "), story(decomposed, decomposed), story(decomposed, plain), story(plain, decomposed), story(plain, plain))
