@@ -68,3 +68,46 @@ func TestASkipSeesThatTheLastReleasesCancelWasUndone(t *testing.T) {
 		})
 	}
 }
+
+func TestTheLastReleasesCancelBindsRowsThatAreOnlyRecorded(t *testing.T) {
+	for _, former := range []string{decomposed, composed + " "} {
+		tell(t, "until the payer answers for it", func(s story) {
+			p := payrollOf(former, 1)
+			s.unheard(func() { _, _ = s.wallet().PayMany(s.soon(), p, Final) })
+			s.with(func() { s.posted = nil; clear(s.seen) })
+			s.cancelsAsGiven(former)
+			s.runs(s.wallet(), p, ErrCancelled)
+			s.hasPaid()
+			s.unheard(func() { _, _ = s.wallet().PayMany(s.soon(), p.but(uncancelled), Final) })
+			s.runs(s.wallet(), p, nil)
+			s.hasPaid(1)
+		})
+	}
+}
+
+func TestARowKeepsItsPastUnderItsPlainName(t *testing.T) {
+	tell(t, "so a later payment by hand is doubted", func(s story) {
+		s.lostAsGiven(formerRow(decomposed, 1))
+		s.lostAsGiven(formerRow(decomposed, 2))
+		s.passes(time.Hour)
+		s.pays(s.wallet(), invoice(1))
+		s.cancelsRow(decomposed, 2, Cancelled)
+		must.Pass(s, s.wallet().Refresh(s.soon()))
+		s.runs(s.wallet(), payrollOf(decomposed, 1, 2).but(skipping), ErrPayrollRepeated)
+		s.hasPaid(1)
+	})
+	tell(t, "so it is not called new", func(s story) {
+		p := payrollOf(decomposed, 1, 2, 3)
+		p.Source, p.IfCancelled = "a.csv", Skip
+		for _, amount := range upTo(3) {
+			s.lostAsGiven(formerRow(decomposed, amount))
+		}
+		s.lets(1)
+		must.Pass(s, s.wallet().shelf.Use(s.soon(), func(b *book.Book) {
+			b.Put(b.Latest(formerRow(decomposed, 2)).InState(Cancelled))
+			noteSource(b, &p, p.Source)
+		}))
+		s.runs(s.wallet(), p, nil)
+		s.hasPaid(1, 3)
+	})
+}

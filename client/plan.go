@@ -191,7 +191,7 @@ func (p *Preview) findReuse(b *book.Book, now chain.Time) {
 	}
 	p.Reused = slices.ContainsFunc(p.entries, func(e *book.Entry) bool { return e.HasPaid() && now.Sub(e.Receipt.Time) > reuseSpan })
 	if source := b.Payrolls[p.payroll.Name].Source; source != nil {
-		grown := slices.ContainsFunc(p.entries, func(e *book.Entry) bool { return e.Number == 0 })
+		grown := slices.ContainsFunc(p.entries, func(e *book.Entry) bool { return p.isAdded(b, e) })
 		p.Reused = p.Reused || grown || (*source != "" && *source != p.payroll.Source)
 	}
 }
@@ -199,19 +199,20 @@ func (p *Preview) findReuse(b *book.Book, now chain.Time) {
 func (p *Preview) findResumed(b *book.Book) {
 	rounds := b.Rounds(p.payroll.Name, book.Seconds(p.payroll.Placed))
 	seal, sealed := rounds.LastSeal(p.round)
-	isStopped := func(e *book.Entry) bool {
-		last, found := b.LastOutcome(e, p.seen)
-		return found && last.Outcome == chain.OrderStopped
-	}
 	followsCancel := p.round > 0 && rounds.Cancelled(p.round-1)
 	p.resumed = sealed && !p.seen.Outlasts(seal.Second) && slices.ContainsFunc(p.entries, func(e *book.Entry) bool {
 		if e.State != Cancelled {
 			return false
-		} else if _, ended := b.LastOutcome(e, p.seen); ended {
-			return followsCancel && isStopped(e)
+		} else if last, _ := b.LastOutcome(e, p.seen); last.Outcome == chain.OrderStopped {
+			return followsCancel
 		}
-		return slices.ContainsFunc(p.payroll.formers, func(name string) bool { return isStopped(e.Under(name)) })
+		return rounds.IsUndone(b.LastUnsealedCancel(e, p.payroll.formers, p.seen))
 	})
+}
+
+// isAdded reports whether the book lacks a row under every spelling.
+func (p *Preview) isAdded(b *book.Book, e *book.Entry) bool {
+	return e.Number == 0 && !slices.ContainsFunc(p.payroll.formers, func(name string) bool { return b.Order(e.Under(name).Key) != nil })
 }
 
 // reopen gives a new order to each row that is still owed.
@@ -219,13 +220,14 @@ func (p *Preview) reopen(b *book.Book) {
 	for i, e := range p.entries {
 		if e.State == Cancelled || e.State == Cancelling {
 			p.Cancelled = append(p.Cancelled, i)
-			if e.Number == 0 && b.Payrolls[p.payroll.Name].Source != nil {
+			if p.isAdded(b, e) && b.Payrolls[p.payroll.Name].Source != nil {
 				p.addedSinceStop++
 			}
 			p.stopping = p.stopping || e.State == Cancelling
 		}
 		if (e.State == Dropped && !e.Displaced()) || (e.State == Cancelled && p.uncancels(b, e)) {
 			p.entries[i] = e.Reopened(b.OpenAttempt(e, p.seen))
+			p.entries[i].Undone = max(e.Undone, b.LastUnsealedCancel(e, p.payroll.formers, p.seen))
 			if void, found := b.StrayVoid(p.entries[i], p.seen); found {
 				p.entries[i].Since = void.Second
 			}

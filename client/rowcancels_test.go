@@ -122,6 +122,26 @@ func TestACancelledRowDoesNotPayAsItsTwin(t *testing.T) {
 	})
 }
 
+func TestASkipSeesThatARowsCancelWasUndone(t *testing.T) {
+	for _, name := range []string{"a", "a "} {
+		tell(t, "while it is on its way", func(s story) {
+			p := payrollOf(name, 1, 2)
+			s.loses(p)
+			for range 2 {
+				s.cancelsRow("a", 1, Cancelled)
+				s.passes(time.Minute)
+				s.runs(s.bookless(), p.but(skipping), nil)
+				s.losesElsewhere(p.but(uncancelled))
+				s.runs(s.bookless(), p.but(skipping), ErrResumed)
+				s.runs(s.wallet(), p.but(skipping), ErrResumed)
+			}
+			s.passes(time.Hour)
+			s.runs(s.bookless(), p.but(skipping), nil)
+			s.hasPaid(2)
+		})
+	}
+}
+
 func TestARowsUnfinishedCancelOutlastsItsOverdraft(t *testing.T) {
 	tell(t, "though the row is looked up", func(s story) {
 		p := payrollOf("a", 600_000)

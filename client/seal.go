@@ -113,6 +113,13 @@ func (s *sealing) next(b *book.Book) (*chain.Payment, error) {
 	if err := s.takeFormerRows(b); err != nil {
 		return nil, err
 	}
+	var undone uint64
+	for _, row := range s.open(s.rows) {
+		undone = max(undone, row.entry.Undone)
+	}
+	if undone != 0 && !rounds.IsUndone(undone) {
+		return new(rounds.NewNote(undone, since)), s.checkSince(since)
+	}
 	s.sealed, s.since, s.formers = s.round, seal.Second, nil
 	if p := s.plan.payroll; !b.StoppedAgain(p.Name, placed, p.formers) { // or else the payer has answered for that
 		s.formers = b.Stopped(p.formers, placed)
@@ -138,7 +145,7 @@ func (s *sealing) endFormer(b *book.Book, since uint64) *chain.Payment {
 	return nil
 }
 
-// takeFormerRows ends the rows that have paid under a former name before its stop.
+// takeFormerRows ends the rows that have paid under a former name before its stop, or were cancelled there before the seal.
 func (s *sealing) takeFormerRows(b *book.Book) error {
 	p := s.plan.payroll
 	for _, name := range p.formers {
@@ -148,8 +155,8 @@ func (s *sealing) takeFormerRows(b *book.Book) error {
 	}
 	for _, row := range s.open(s.rows) {
 		switch e := b.Across(row.entry, p.formers, *s.seen); {
-		case e.In(p.Name):
-		case e.State == Paid:
+		case e.In(p.Name) && e.State != Cancelled:
+		case e.State == Paid || e.State == Cancelled:
 			row.entry = b.Put(e)
 		case e.State == Cancelling:
 			return nodes.Halt(ErrStopping)

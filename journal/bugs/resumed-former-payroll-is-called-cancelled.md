@@ -6,8 +6,8 @@
 
 **Cause.** [The check](resumed-rows-are-called-cancelled.md) looked for a cancel only among the plain name's rounds.
 
-**Fix.** Both wallets also take a seal for a resume if a former name's stop has cancelled the row.
+**Fix.** The resumed run leaves [a note](resumed-row-is-called-cancelled.md), which both wallets read.
 
-**Cost.** None.
+**Cost.** One wait for finality.
 
 **Test.** `TestASkipSeesThatTheLastReleasesCancelWasUndone` and `seesThatItsCancelWasUndone`, which failed first.

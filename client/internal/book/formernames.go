@@ -54,8 +54,11 @@ func (b *Book) Across(row *Entry, formers []string, s Sight) *Entry {
 		case leading.State == Paid:
 		case former.State == Paid || former.State == Cancelling || former.Stuck(s):
 			leading = former
-		case former.State == Cancelled && leading == row && row.Number == 0: // once it is recorded, the payer has answered for that
-			leading = row.InState(Cancelled)
+		case former.State == Cancelled && leading == row:
+			// If only the book has the cancel, the payer has answered for it once the row is recorded.
+			if cancel, _ := b.LastOutcome(row.Under(name), s); row.Number == 0 || (cancel.Second > row.Undone && !row.State.Live()) {
+				leading = row.InState(Cancelled)
+			}
 		}
 	}
 	return leading
@@ -71,6 +74,10 @@ func (b *Book) MoveRows(plain string, placed uint64, formers []string, s Sight) 
 		row := b.Across(b.Settled(b.Latest(e.Under(plain).InState(e.State)), s), formers, s)
 		if row.Key != e.Key && (row.State == Paid || (began != 0 && row.In(plain))) {
 			b.Write(Page{Withdrawn: []string{e.Key}})
+			if row.Number == 0 { // later orders must still raise a doubt
+				row = row.InState(row.State)
+				row.Number = e.Number
+			}
 			b.Put(row)
 		}
 	}

@@ -261,7 +261,7 @@ export class Payrun {
         const id = isOwn ? signed.id : paymentID(chain.genesis.chainID, attempt.order.payment(terms, last.since));
         paid.push({ id, key: last.key, second: last.second, row, attempt });
       } else if (last && !(isFirst && last.verdict === "failed")) {
-        if (last.verdict === "stopped" && isFirst && this.#sealing.isResumed(sight, !!former))
+        if (isFirst && this.#sealing.isResumed(sight, own.last, former?.last))
           throw new Lasting("another device has resumed the payroll since its cancel, so its rows may yet pay");
         row.result = { state: last.verdict === "failed" ? "dropped" : "cancelled", earlier: isFirst, ...terms };
       }

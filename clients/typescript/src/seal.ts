@@ -7,6 +7,7 @@ import type { Terms } from "./identity.js";
 import { orderLifeSeconds, type Unsigned } from "./kinds.js";
 import { type Attempt, isCancelled, type Round, type Series, type Sight } from "./series.js";
 import { max } from "./shapes.js";
+import type { OrderRecord } from "./table.js";
 
 export const otherSheet = "another run has a different sheet under the payroll's name";
 
@@ -51,15 +52,12 @@ export class Sealing {
     return round?.sheet === this.#sheet;
   }
 
-  /** Reports whether this sheet was sealed after a cancel, so lately that its rows may still enter. A former name's cancel precedes every seal. */
-  isResumed({ rounds, floor, at }: Sight, isFormers: boolean): boolean {
+  /** Reports whether this sheet has gone on after a row's cancels, so lately that its rows may still enter. */
+  isResumed({ rounds, floor, at, undoneBefore }: Sight, own: OrderRecord | undefined, former: OrderRecord | undefined): boolean {
+    const cancelled = max(own?.verdict === "voided" ? own.second : 0n, former?.second ?? 0n);
+    const isUndone = own?.verdict === "stopped" ? isCancelled(rounds, rounds.length - 3) : undoneBefore > cancelled;
     const since = rounds.at(-2)?.lastSeal?.second ?? 0n;
-    return (
-      this.holds(rounds.at(-2)) &&
-      (isFormers || isCancelled(rounds, rounds.length - 3)) &&
-      since > floor &&
-      since + orderLifeSeconds >= at.second
-    );
+    return this.holds(rounds.at(-2)) && isUndone && since > floor && since + orderLifeSeconds >= at.second;
   }
 
   /** Picks the round, and returns how many seals and stops must be paid for first. */

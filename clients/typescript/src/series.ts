@@ -5,7 +5,7 @@ import { Identity, memoOf, seriesHashOf, stopOf, type Terms } from "./identity.j
 import { conversionKey, needsConversion, numbers, type OrderKey, sentBy, sinceOf, stopKeyOf, type Unsigned } from "./kinds.js";
 import type { Node } from "./node.js";
 import type { Moment, Search } from "./search.js";
-import type { Hex } from "./shapes.js";
+import { type Hex, max } from "./shapes.js";
 import type { OrderRecord } from "./table.js";
 
 /** One of the orders that can pay a row. round counts the payroll's stops, and tries the row's orders that paid nothing in that round. */
@@ -65,6 +65,8 @@ export interface Sight {
   records: Map<OrderKey, OrderRecord>;
   /** The last is neither sealed nor stopped. */
   rounds: Round[];
+  /** The second of the Go wallet's last note that it undoes the earlier voids of rows, and cancels under former names. */
+  undoneBefore: bigint;
 }
 
 /** A range is cut into at most 64 proofs. The largest payroll needs 4. */
@@ -193,6 +195,7 @@ export class Series {
   async #seeAt(search: Search, node: Node): Promise<Sight | undefined> {
     let sight: Sight | undefined;
     let newest = 0n;
+    const noteKey = this.#order("resumed", 0).key;
     let sealsAndStops: OrderRecord[] = [];
     const read = async (first: OrderKey, last: OrderKey): Promise<void> => {
       const part = await search
@@ -203,12 +206,13 @@ export class Series {
       // A stop comes first in its series. An older part could lack a row that paid before it.
       ensure(moment.block.tip.seq >= newest, "its proofs of the payroll go back in time");
       newest = moment.block.tip.seq;
-      sight ??= { at: moment, floor: view.floor, sentAtMost: 0n, records: new Map(), rounds: [] };
+      sight ??= { at: moment, floor: view.floor, sentAtMost: 0n, records: new Map(), rounds: [], undoneBefore: 0n };
       sight.sentAtMost = sentBy(moment.account);
       const conversion = view.find(conversionKey, this.placed);
       if (conversion.verdict !== "open") sight.records.set(conversionKey, conversion);
       const records = view.records(this.placed, first, last);
       sealsAndStops.push(...records.filter(({ key, verdict }) => verdict === "stopped" || key % numbers >= labelMark));
+      for (const { key, second } of records) if (key === noteKey) sight.undoneBefore = max(sight.undoneBefore, second);
       // A Go book with a waiver may have paid a key that had failed.
       for (const record of records.reverse())
         if (sight.records.get(record.key)?.verdict !== "paid") sight.records.set(record.key, record);

@@ -21,7 +21,7 @@ func TestAPayrollAfterOthers(t *testing.T) {
 
 func TestAPayrollAmongTheGoWalletsRecords(t *testing.T) {
 	t.Parallel()
-	employ(t, employer.followsOneThatNeverBegan, employer.countsAPaidTwin, employer.seesAResumedPayroll)
+	employ(t, employer.followsOneThatNeverBegan, employer.countsAPaidTwin, employer.seesAResumedPayroll, employer.seesAResumedRow)
 }
 
 func TestAPaddedPayrollBlocksNoUndatedOrder(t *testing.T) {
@@ -133,6 +133,19 @@ func (e employer) seesAResumedPayroll() {
 	payroll.IfCancelled, payroll.Sending = client.PayAnyway, func([]client.PayrollOutcome) error { return errors.New("cut short") }
 	_, _ = wallet.PayMany(e.net.Context, payroll, client.Final)
 	e.want(e.call("", toBob("10")), "has resumed the payroll")
+}
+
+func (e employer) seesAResumedRow() {
+	wallet, payroll := e.net.Client().Wallet(e.key), e.sheet(10)
+	payroll.Sending = func([]client.PayrollOutcome) error { return errors.New("cut short") }
+	outcomes, _ := wallet.PayMany(e.net.Context, payroll, client.Final)
+	payroll.IfCancelled = client.PayAnyway
+	for range 2 {
+		must.Get(wallet.Cancel(e.net.Context, outcomes[0].Key))
+		e.want(e.call("", toBob("10")), "cancelled*")
+		_, _ = wallet.PayMany(e.net.Context, payroll, client.Final)
+		e.want(e.call("", toBob("10")), "has resumed the payroll")
+	}
 }
 
 func (e employer) paysAnUndatedOrderAfter(script string) {

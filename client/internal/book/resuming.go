@@ -1,0 +1,36 @@
+package book
+
+import "harbor.example/kestrel/chain"
+
+// A row goes on after its void with no new seal. So a run first leaves a note in the ledger, or other devices would call the row cancelled while it is on its way.
+
+func (r Rounds) noteKey() chain.OrderKey {
+	o := Series(r.b.Payer, r.name, r.placed, 0)
+	o.ID = "resumed"
+	return o.Key()
+}
+
+// IsUndone reports whether a run has noted that it undoes the cancels up to some second.
+func (r Rounds) IsUndone(cancelled uint64) bool {
+	note, _ := r.last(r.noteKey())
+	return cancelled != 0 && note.Second > cancelled
+}
+
+// NewNote returns the unsigned payment that says so.
+func (r Rounds) NewNote(cancelled, since uint64) chain.Payment {
+	stop, _ := r.LastStop(0)
+	return chain.Memo(r.b.Payer, r.noteKey(), 0, max(since, cancelled+1, stop.Second+1))
+}
+
+// LastUnsealedCancel returns the second of a plain row's last void, or of its last cancel under a former name, or 0.
+func (b *Book) LastUnsealedCancel(row *Entry, formers []string, s Sight) (second uint64) {
+	if last, _ := b.LastOutcome(row.Under(row.Payroll), s); last.Outcome == chain.OrderVoided {
+		second = last.Second
+	}
+	for _, name := range formers {
+		if last, _ := b.LastOutcome(row.Under(name), s); closedBy[last.Outcome] == Cancelled {
+			second = max(second, last.Second)
+		}
+	}
+	return second
+}

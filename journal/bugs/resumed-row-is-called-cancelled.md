@@ -1,0 +1,13 @@
+# A resumed row was called cancelled, if its own void had ended it
+
+**Found by** a tester, a model, on real processes.
+
+**How it showed.** One device went on with `--cancelled pay`. Another called the row cancelled, and it then paid.
+
+**Cause.** Such a row goes on in the same round, so nothing in the ledger showed the resume.
+
+**Fix.** A run first waits for a note, which is a memo that is later than the void. While the sheet's seal lasts, both wallets refuse to call the row cancelled. Renewing the seal would need no new record, but ordinary runs do that too, and would then be refused.
+
+**Cost.** One wait for finality, and no fee. The book's rows have a new field, `undone`.
+
+**Test.** `TestASkipSeesThatARowsCancelWasUndone` and `seesAResumedRow`, which failed first.
