@@ -27,10 +27,11 @@ func (e *errand) refuseRecentAlias(ctx context.Context) (refusal error) {
 		if err == nil {
 			refusal, err = e.refuseListedAlias(ctx, node, recent)
 		}
-		if err != nil || refusal != nil || !pruned {
+		if err == nil && refusal == nil && pruned {
+			refusal = e.refuseAliasKeptByOthers(ctx, node)
+		}
+		if err != nil || refusal != nil || !pruned || entry.Placed == 0 {
 			return err
-		} else if refusal = e.refuseAliasKeptByOthers(ctx, node); refusal != nil || entry.Placed == 0 {
-			return nil
 		}
 		r, err := e.client.getOrder(ctx, node, e.payer, chain.Order{Payer: e.payer, ID: entry.Key}.Key(), 0)
 		if err == nil && r.Outcome == chain.OrderPaid && r.entered == nil {
