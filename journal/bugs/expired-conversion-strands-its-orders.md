@@ -1,0 +1,20 @@
+# An expired conversion strands its revoked orders
+
+**Found by** a tester, a model, by reading. **Open.**
+
+**How it shows.** A key's conversion and its first orders are revoked together. The holder returns after the conversion has expired, and before the orders do. They can't enter without a conversion, and a new one bars them.
+
+The supplied wallets never get there, since they sign no order until the conversion is final. `docs/orders.md` now says that other wallets must wait too.
+
+**An attempt that failed.** [A patch](../alternatives/conversions-wait-for-owed-orders.patch) has voters and proposers keep out a conversion that would bar an owed order. The open test then passes, but the order is no better off:
+
+| The payer's new conversion is dated | The key converts | The order |
+|---|---|---|
+| Just before the order | At once | Pays, as it would without the patch |
+| Now, as any wallet would date it | After 22 minutes | Expires |
+
+The second row also hits the supplied wallets, when a key's first order is revoked and a nonce payment gets in before it. Today they convert at once, and renew the order. They must not date back there, since that nonce payment may have paid the same debt.
+
+**Not built.** If an expired conversion could enter, a proof that it was `dropped` would be false.
+
+**Test.** `TestOpenANewConversionBarsTheOrdersOfAnExpiredOne` is expected to fail.

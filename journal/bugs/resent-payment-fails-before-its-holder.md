@@ -1,0 +1,17 @@
+# A resent payment fails before its holder returns
+
+**Found by** a model, by reading. **Open.**
+
+**How it shows.** A wage and the rent that spent it are both revoked, and no node in reach has their orphans. The tenant's wallet posts the rent again. It is not covered, so it fails for good, and the wage comes back later.
+
+**Cause.** To the new set it is an overdraft like any other.
+
+**An attempt that failed.** [A patch](../alternatives/uncovered-orders-wait-for-holders.patch) has owners and proposers keep out an uncovered order that is dated before the reset, while a quorum of the old set has not reported, or a certified orphan is unread. In a test of the pool the order then waits.
+
+But 3 of 200 simulated seeds with orders (10, 117 and 123) failed: an overdrawn order was still pending three minutes after every node was back. After a carry, a node with no orphans sends no report, and a validator that has left is linked to few. So a node can't learn that nothing is owed, and such orders would wait until they expire. The check would have needed an excuse for that.
+
+It would also have mended only a part. A nonce payment shows no date and holds up its sender's later ones, so it can't wait. And voters would still take the batch from a hostile proposer.
+
+**Not built.** A resend could show its old receipt's certificate, which needs a new call and a new message. A wallet could post a payment that it saw paid only while its balance covers that, which would not stop a payee or a second device.
+
+**Test.** `TestOpenAResentPaymentFailsBeforeItsHolderReturns` is expected to fail.
