@@ -19,6 +19,11 @@ Testers and reviewers, all models, left these. Only those that name a test or a 
 | A node that starts after a restore is ready below a final height. | No bug. Any node's final height may trail the anchor's. |
 | Restarted validators have no link to a holder. A proposer's failed batch trickles the fallback. | Mended earlier: [nodes serve what they read](bugs/restarts-lose-guard-of-blocked-payment.md), and [any proposer names orphans](bugs/holders-trickle-the-fallback.md). |
 | Only linked peers count as custodians, so a download of over 95 s on a thin graph may bring a renewal. | Probably real, and not run. Holders would carry the orphans again. |
+| A failed order that only a revived payment covers is not withheld. | [Mended](bugs/revived-payment-funds-failed-order.md) |
+| A holder of only the earlier orphans returns first, so a failed payment is decided at once. | Real, by reading, and in the known issues. Nodes [can't learn that no more is owed](bugs/resent-payment-fails-before-its-holder.md). |
+| Two passes leave two yields unexcused, above 21,845 picks. | Possible, if four failed payments fund one another in turn. It was not run. The known issues have the limit of 20,000 waiting payments. |
+| Each validator fetches its own copy from a slow holder. | True: each waits a second for a peer to have it, and then asks the holder. That [no longer frees a failed payment](bugs/slow-holder-frees-failed-payment.md). |
+| A payer's voids wait behind its withheld order. | As designed, since a void pays a fee from the same money. So do its other orders, so none passes the void. |
 | An order is `given_up` as a carry ends. Posts went unanswered for 5 s under ballast. | Not traced. |
 
 ## A fallback with an escrow

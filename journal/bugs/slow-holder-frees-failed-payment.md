@@ -12,4 +12,4 @@ A hole's wait had the same fault. A small orphan that came ahead of its large pa
 
 **Cost.** A liar that sends other bytes can lengthen those waits by as much, for each orphan that it then gives. The hold on other payments is no longer than it was.
 
-**Tests.** `TestAnOrphanThatIsStillArrivingIsAwaited` and `TestAnOrphanThatIsStillArrivingIsNoHole` failed before. `TestBytesThatMakeNoOrphanAreNotAwaitedForEver` holds the limit.
+**Tests.** `TestAnOrphanThatIsStillArrivingIsAwaited` and `TestAnOrphanThatIsStillArrivingIsNoHole` failed before. `TestBytesThatMakeNoOrphanAreNotAwaitedForEver` holds the limit. The script did right in its one run at 5 Mbit/s, after 102 s. At 2 Mbit/s the failed payment was still withheld when the script's 120 s ran out.

@@ -116,14 +116,24 @@ func (p *Pool) Reinclude(now chain.Time, orphans ...Orphan) (open int) {
 	// One that comes late, from a hole or the shelf, may have the money that a blocked payment needs.
 	if bySeq := func(a, b owedOrphan) int { return cmp.Compare(a.Seq, b.Seq) }; p.owed.notePaidElsewhere() || (anyBlocked && !slices.IsSortedFunc(p.owed.orphans, bySeq)) {
 		slices.SortStableFunc(p.owed.orphans, bySeq)
-		p.oweAfresh(now, p.owed.orphans)
-		p.owed.closed.Add(int64(before + open - p.owed.count))
+		p.lineUpAgain(now)
 	}
 	p.listOwed(now)
+	dropsNotes := false
 	for _, orphan := range orphans {
-		p.owed.shelved.readAgain(orphan.ID)
+		dropsNotes = p.owed.shelved.readAgain(orphan.ID) || dropsNotes
+	}
+	if dropsNotes { // or a voter would go on withholding what a proposer now selects
+		p.lineUpAgain(now)
+		p.listOwed(now)
 	}
 	return open
+}
+
+func (p *Pool) lineUpAgain(now chain.Time) {
+	before := p.owed.count
+	p.oweAfresh(now, p.owed.orphans)
+	p.owed.closed.Add(int64(before - p.owed.count))
 }
 
 // notePaidElsewhere reports any change.

@@ -160,8 +160,8 @@ func (s *shelved) isNoted(kind func(*shelfNotes) notes, key uint64, at chain.Tim
 	})
 }
 
-// readAgain takes an orphan whose payments are back in the pool.
-func (s *shelved) readAgain(orphan chain.Hash) {
+// readAgain takes an orphan whose payments are back in the pool. It reports that the notes of some orphans have gone with it.
+func (s *shelved) readAgain(orphan chain.Hash) (dropsNotes bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.fresh.orphans[orphan] {
@@ -171,9 +171,10 @@ func (s *shelved) readAgain(orphan chain.Hash) {
 	if s.fading.orphans[orphan] {
 		delete(s.fading.orphans, orphan)
 		if len(s.fading.orphans) == 0 {
-			s.fading = newShelfNotes()
+			s.fading, dropsNotes = newShelfNotes(), true
 		}
 	}
+	return dropsNotes
 }
 
 // forget frees the hashes once all have expired, or all have been read again and settled.

@@ -19,9 +19,21 @@ var storySeeds = flag.Uint64("story-seeds", 150, "how many seeds TestEveryRevoke
 // The bank's payments stand for deposits. Wallets from it on have no account at first.
 const bank, storyWallets = 3, 7
 
+// A genre says what a story may hold.
+type genre uint8
+
+const (
+	// covered has no nonce payment or conversion that fails, and so needs no yielding.
+	covered genre = iota
+	overdrawing
+	// gapsBehindFailures may leave a payment that had failed with none to yield to.
+	gapsBehindFailures
+)
+
 // A story is what an old fork has committed.
 type story struct {
 	*orderRig
+	genre   genre
 	dice    *rand.Rand
 	orphans []Orphan
 	// gaps are left out of the orphans, as if they had expired, and their payers sign them again.
@@ -57,9 +69,9 @@ func (s *story) draw() (p chain.Payment, ok bool) {
 	case !exists || from == bank:
 		return p, false
 	case !account.TakesOrders() && kind == 0:
-		return chain.Conversion(p.From, account.Nonce, s.Now.Seconds()-1), true
+		return chain.Conversion(p.From, account.Nonce, s.Now.Seconds()-1), s.genre != covered || account.Balance > 0
 	case !account.TakesOrders() || (account.Nonce == 0 && kind > 5):
-		return p, true
+		return p, s.genre != covered || p.Amount+fee <= account.Balance
 	case kind == 0:
 		return order.Stop(s.Now.Seconds()), true
 	case kind == 1:
@@ -68,8 +80,8 @@ func (s *story) draw() (p chain.Payment, ok bool) {
 	return order.Pay(to, p.Amount, 0, s.Now.Seconds()), true
 }
 
-func tellStory(t *testing.T, seed uint64) *story {
-	s := &story{orderRig: newStoryRig(t, seed), dice: rand.New(rand.NewPCG(seed, 0))}
+func tellStory(t *testing.T, seed uint64, its genre) *story {
+	s := &story{orderRig: newStoryRig(t, seed), genre: its, dice: rand.New(rand.NewPCG(seed, 0))}
 	for seq := range uint64(8) {
 		orphan := Orphan{ID: chain.Hash{byte(seq)}, Seq: seq + 1, Failed: Failures{}}
 		var payments []chain.Payment
@@ -81,7 +93,7 @@ func tellStory(t *testing.T, seed uint64) *story {
 			p = s.Signed(p)
 			switch batch := s.Commit(p); {
 			case batch.Len() == 0:
-			case batch.Paid(0) && !isOrder(&p) && !slices.Contains(s.overdrawn, p.From) && s.dice.IntN(4) == 0:
+			case batch.Paid(0) && !isOrder(&p) && (its != overdrawing || !slices.Contains(s.overdrawn, p.From)) && s.dice.IntN(4) == 0:
 				s.addGap(p.From)
 				fallthrough
 			case batch.Paid(0):
@@ -110,43 +122,73 @@ func (s *story) addGap(from chain.Key) {
 	}
 }
 
-// The new fork makes the deposits first. It reads the orphans a few at a time, with batches of any size, and may shelve them.
-func TestEveryRevokedPaymentThatHadPaidPaysAgain(t *testing.T) {
-	t.Parallel()
-	for seed := range *storySeeds {
-		s, r := tellStory(t, seed), newStoryRig(t, seed)
-		r.allowYielding()
-		r.block(s.deposits...)
-		unread, paid := s.orphans, map[chain.Payment]bool{}
-		var shelf []Orphan
-		for round := range 90 {
-			reads := min(s.dice.IntN(4), len(unread))
-			if reads > 0 {
-				r.pool.Reinclude(r.Now, unread[:reads]...)
-			}
-			unread = unread[reads:]
-			r.pool.NoteAllRead(len(unread) == 0)
-			var offered []ledger.Lot
-			if round > 15 && len(unread) == 0 {
-				offered = append(offered, r.lot(slices.Concat(s.gaps, s.paid)...).Only(func(int) bool { return s.dice.IntN(2) == 0 }))
-			}
-			if r.propose(1+s.dice.IntN(30), paid, offered...) {
-				t.Errorf("seed %d: a voter refuses its own batch in round %d", seed, round)
-			}
-			if seed%3 == 0 && r.pool.Owed() == 0 && round < 40 {
-				gone, _ := r.pool.Shelve(r.Now, s.dice.IntN(10))
-				for _, id := range gone {
-					shelf = append(shelf, s.orphans[id[0]])
-				}
-			}
-			if len(unread) == 0 && round%5 == 0 {
-				slices.SortFunc(shelf, func(a, b Orphan) int { return int(a.Seq) - int(b.Seq) })
-				unread, shelf = shelf, nil
+// replayOn has a new fork make the deposits first. It reads the orphans a few at a time, with batches of any size, and may shelve them.
+func (s *story) replayOn(r *orderRig, seed uint64) map[chain.Payment]bool {
+	r.block(s.deposits...)
+	unread, paid := s.orphans, map[chain.Payment]bool{}
+	var shelf []Orphan
+	for round := range 90 {
+		reads := min(s.dice.IntN(4), len(unread))
+		if reads > 0 {
+			r.pool.Reinclude(r.Now, unread[:reads]...)
+		}
+		unread = unread[reads:]
+		r.pool.NoteAllRead(len(unread) == 0)
+		var offered []ledger.Lot
+		if round > 15 && len(unread) == 0 {
+			offered = append(offered, r.lot(slices.Concat(s.gaps, s.paid)...).Only(func(int) bool { return s.dice.IntN(2) == 0 }))
+		}
+		if r.propose(1+s.dice.IntN(30), paid, offered...) {
+			r.t.Errorf("seed %d: a voter refuses its own batch in round %d", seed, round)
+		}
+		if seed%3 == 0 && r.pool.Owed() == 0 && round < 40 {
+			gone, _ := r.pool.Shelve(r.Now, s.dice.IntN(10))
+			for _, id := range gone {
+				shelf = append(shelf, s.orphans[id[0]])
 			}
 		}
-		if i := slices.IndexFunc(s.paid, func(p chain.Payment) bool { return !paid[p] }); i >= 0 {
-			_, entered := paid[s.paid[i]]
-			t.Errorf("seed %d: payment %d of %d, of the kind %v, did not pay again (entered: %t)", seed, i, len(s.paid), s.paid[i].Kind(), entered)
+		if len(unread) == 0 && round%5 == 0 {
+			slices.SortFunc(shelf, func(a, b Orphan) int { return int(a.Seq) - int(b.Seq) })
+			unread, shelf = shelf, nil
+		}
+	}
+	return paid
+}
+
+func TestEveryRevokedPaymentThatHadPaidPaysAgain(t *testing.T) {
+	t.Parallel()
+	for name, its := range map[string]genre{"before protocol 7": covered, "with yielding": overdrawing} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range *storySeeds {
+				s, r := tellStory(t, seed, its), newStoryRig(t, seed)
+				if its != covered {
+					r.allowYielding()
+				}
+				paid := s.replayOn(r, seed)
+				if i := slices.IndexFunc(s.paid, func(p chain.Payment) bool { return !paid[p] }); i >= 0 {
+					_, entered := paid[s.paid[i]]
+					t.Errorf("seed %d: payment %d of %d, of the kind %v, did not pay again (entered: %t)", seed, i, len(s.paid), s.paid[i].Kind(), entered)
+				}
+			}
+		})
+	}
+}
+
+// Some of them fail, as TestOpenAPaymentCannotYieldToOneThatNoBatchReaches shows, and so open no account.
+func TestAGapBehindAFailureStallsNoRevokedPayment(t *testing.T) {
+	t.Parallel()
+	for seed := range *storySeeds {
+		s, r := tellStory(t, seed, gapsBehindFailures), newStoryRig(t, seed)
+		r.allowYielding()
+		paid := s.replayOn(r, seed)
+		stalled := func(p chain.Payment) bool {
+			_, entered := paid[p]
+			_, hasAccount, _ := r.Store.Head(p.From)
+			return hasAccount && !entered
+		}
+		if i := slices.IndexFunc(s.paid, stalled); i >= 0 {
+			t.Errorf("seed %d: payment %d of %d, of the kind %v, never entered", seed, i, len(s.paid), s.paid[i].Kind())
 		}
 	}
 }

@@ -164,6 +164,27 @@ func TestAPaymentThatFailedOnOneForkAndPaidOnTheNextPays(t *testing.T) {
 	}
 }
 
+// The loan had failed, and now pays. The car waits behind the tip, and so is freed with the loan. The wage waits behind a gap.
+func TestAnOrderThatHadFailedTakesNoMoneyByWayOfARevivedPayment(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	r.allowYielding()
+	loan, gap, wage := r.lasting(0, 3, 500, 0), r.lasting(4, 2, 5, 0), r.lasting(4, 3, 1000, 1)
+	car, rent := r.PayOrder(r.Order(3, "", "car"), historytest.Balance+400), r.PayOrder(r.Order(3, "", "rent"), historytest.Balance+900)
+	tip := r.lasting(3, 2, 1, 0)
+	conversion := r.Signed(chain.Conversion(tip.From, 1, car.Since()-1))
+	r.pool.Reinclude(r.Now, Orphan{
+		Lot: r.lot(tip, conversion, loan, car, wage, rent), Failed: Failures{tip.Signature: true, loan.Signature: true, car.Signature: true},
+	})
+	r.pool.NoteAllRead(true)
+	for range 5 {
+		r.propose(roomy, map[chain.Payment]bool{})
+	}
+	r.block(gap)
+	if paid := r.proposeFor(5); !paid[rent] {
+		t.Error("the payment that had paid has failed")
+	}
+}
+
 func TestNothingYieldsBeforeThatIsAllowed(t *testing.T) {
 	r := newOrderRig(t, roomy)
 	rent := r.Pay(0, 2, mostOfIt, 1)
