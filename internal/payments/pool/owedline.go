@@ -96,7 +96,8 @@ func (l *owedLine) extend(orphan *Orphan, prospects []prospect) (added extension
 func (l *owedLine) withholds(payment *chain.Payment, its prospect, seq uint64) bool {
 	from, urgent := payment.From, l.isUrgent(payment)
 	// The next nonce is behind nothing, though another fork's later nonces may come first in the line.
-	stuck := !urgent && l.isStuck(from, seq) && (isMovable(payment) || !l.isNext(payment, its))
+	// Any other is behind something, if only a gap, and what closes that will spend too.
+	stuck := !urgent && ((isMovable(payment) && l.isStuck(from, seq)) || (!isMovable(payment) && !l.isNext(payment, its)))
 	switch {
 	case stuck && isMovable(payment):
 		return true
@@ -193,7 +194,8 @@ func (l *owedLine) barredBy(payment *chain.Payment) []clash {
 }
 
 // addSolvent adds the payers whose withheld payments can take no money that another of theirs needs. Either
-// only orders that had failed are left, or the balance covers all at the highest fee. It reports any new payer.
+// only orders that had failed are left, or the balance covers all at the highest fee, with no gap whose closing will spend too.
+// It reports any new payer.
 func (l *owedLine) addSolvent(payers map[chain.Key]bool) bool {
 	before, needs := len(payers), map[chain.Key]uint64{}
 	for payment := range l.withheld {
@@ -204,10 +206,19 @@ func (l *owedLine) addSolvent(payers map[chain.Key]bool) bool {
 	if len(needs) == 0 {
 		return false
 	}
+	passed := map[chain.Key]uint64{}
 	for _, payment := range l.blocked {
-		if need, withholds := needs[payment.From]; withholds {
-			needs[payment.From] = cappedSum(need, cappedSum(payment.Amount, l.purses.rules.Charge(chain.PaidOpening)))
+		need, withholds := needs[payment.From]
+		if !withholds {
+			continue
 		}
+		if !isMovable(payment) && l.awaits(payment) {
+			if account, _, _ := l.pool.head.Head(payment.From); slotOf(payment).nonce > account.Nonce+passed[payment.From] {
+				need = math.MaxUint64
+			}
+			passed[payment.From]++
+		}
+		needs[payment.From] = cappedSum(need, cappedSum(payment.Amount, l.purses.rules.Charge(chain.PaidOpening)))
 	}
 	for payer, need := range needs {
 		if account, _, _ := l.pool.head.Head(payer); !l.stuck[payer] || need <= account.Balance {
