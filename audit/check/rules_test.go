@@ -3,6 +3,7 @@
 package check
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"strings"
@@ -40,7 +41,8 @@ func TestDoctoredChangesOfRulesFail(t *testing.T) {
 		{"a batch with another fee than the log's", Rules, "has not enacted", otherFee},
 		{"a batch with a number that no change has", Rules, "has not enacted", func(r *record.Record) {
 			find(r.Log, func(e record.Entry) bool { return e.Fact != nil && e.Fact.Kind == "first-protocol" }).Fact.Body = []byte("7")
-			find(r.Batches, spec.Batch.ChangesRules).Payments[0].Nonce += 50
+			changes := slices.DeleteFunc(slices.Clone(r.Batches), func(b spec.Batch) bool { return !b.ChangesRules() })
+			slices.MaxFunc(changes, func(x, y spec.Batch) int { return cmp.Compare(x.ChangeNumber(), y.ChangeNumber()) }).Payments[0].Nonce += 50
 		}},
 		{"a change that the ledger never makes", Rules, "at the end", rewriteStep("anchor_key", spec.Proposed, func(s step) { s.Change.Set["max_batch"] = "77" })},
 		{"two open proposals", Rules, "another is open", func(r *record.Record) { stepOf(r, "fee", "50", spec.Withdrawn).Fact.Kind = "other" }},
