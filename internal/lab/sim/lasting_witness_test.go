@@ -61,3 +61,54 @@ func TestOpenAWitnessedPowerCutStopsFinalityForOverFourSeconds(t *testing.T) {
 		openbug.Expect(t, wrong)
 	})
 }
+
+func TestALastingWitnessLetsNoOldDiskCommitASecondBlock(t *testing.T) {
+	t.Parallel()
+	shape := func(p *plan) { withTwins(4, 1)(p); p.lastingWitness = true }
+	for name, goBack := range map[string]func(*world){
+		"the disk goes back": func(w *world) {
+			restored, _ := w.voteOutOfSight(nil)
+			restored.cutPower()
+			restored.replaceDisks(restored.backup.data, restored.backup.signerDisk)
+			restored.start()
+		},
+		// That is also a backup from when the setting was last changed, whose witness was left behind.
+		"both go back to before the node used another witness": func(w *world) {
+			var moveBack func()
+			moved, _ := w.voteOutOfSight(func(n *node) {
+				moveBack = n.moveToNewMachine(true)
+				w.within(commitLimit, "it votes again", func() bool { return statusOf(n).Voting })
+			})
+			moved.cutPower()
+			moved.lag = 4 * time.Second
+			moveBack()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(6) {
+				once(t, seed, shape, func(w *world) {
+					goBack(w)
+					w.runFor(30 * time.Second)
+					w.anchor.renewsNothing = false
+					w.within(2*commitLimit, "the other side goes on, on a new fork", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
+				})
+			}
+		})
+	}
+}
+
+func TestARestartedValidatorDoesNotWaitOutItsLagIfAPeerIsPrompt(t *testing.T) {
+	t.Parallel()
+	play(t, 3, func(p *plan) { p.epoch = 10 * time.Minute }, func(w *world) {
+		w.commitBlocks(3)
+		n := w.nodes[0]
+		w.nodes[3].kill()
+		n.lag = 4 * time.Second
+		n.kill()
+		w.runFor(5 * time.Second)
+		n.start()
+		w.within(2*time.Second, "it votes", func() bool { return statusOf(n).Voting })
+		w.commitBlocks(2)
+		w.expect(w.model.fork() == 0, "there was a reset")
+	})
+}
