@@ -11,26 +11,15 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
-	"harbor.example/kestrel/internal/base/release"
-	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 func TestOrphansMakeRoomForAGrownLedger(t *testing.T) {
 	t.Parallel()
 	for _, cut := range []bool{false, true} {
 		t.Run(fmt.Sprint("power cut ", cut), func(t *testing.T) {
-			shape := longOutage
-			if cut {
-				shape = func(p *plan) { longOutage(p); p.protocol = release.Yielding - 1 }
-			}
-			play(t, 1, shape, func(w *world) { outgrowASmallDisk(w, cut) })
+			play(t, 1, longOutage, func(w *world) { outgrowASmallDisk(w, cut) })
 		})
 	}
-}
-
-func TestOpenASnapshotAfterAPowerCutFillsASmallDisk(t *testing.T) {
-	t.Parallel()
-	openbug.Expect(t, firstMiss(t, 1, "the script", longOutage, func(w *world) error { outgrowASmallDisk(w, true); return nil }))
 }
 
 func outgrowASmallDisk(w *world, cut bool) {

@@ -11,13 +11,15 @@ type budget struct {
 	// offered is a peer's snapshot. It may cost history, but never the batches and blocks that would do in its place.
 	offered int64
 	// mend is a whole snapshot, if damage could not be mended with less. It too may cost only history.
-	mend      int64
-	wasPaused bool
+	mend int64
+	// unmeasured is a fetched snapshot that Free may not show yet. It may show it, so that costs no history.
+	unmeasured int64
+	wasPaused  bool
 }
 
 func (b budget) spare() int64      { return b.Free - b.snapshot }
 func (b budget) lacking() int64    { return max(b.snapshot, b.offered, b.mend) + 2*b.Margin() - b.Free }
-func (b budget) untilFull() int64  { return b.spare() - b.Margin()/4 }
+func (b budget) untilFull() int64  { return b.spare() - b.unmeasured - b.Margin()/4 }
 func (b budget) takesBlocks() bool { return b.spare() > b.Margin()/8 }
 
 // pauses asks more of a node that is paused, which keeps it from flapping.

@@ -55,12 +55,20 @@ type room struct {
 	// replaceable is the bytes of batches that a fetched snapshot may settle, and unfitAt when one last settled too few.
 	replaceable int64
 	unfitAt     chain.Time
-	// toMend is as budget.mend.
-	toMend int64
+	// toMend and unmeasured are as in budget.
+	toMend, unmeasured int64
 }
 
 // SetDisk gives the latest measure of the disk.
-func (m *Machine) SetDisk(disk Disk) { m.disk = disk }
+func (m *Machine) SetDisk(disk Disk) { m.disk, m.unmeasured = disk, 0 }
+
+// Installed counts a fetched snapshot until the next measure, since the batches after it may be at hand already.
+func (m *Machine) Installed() {
+	if m.disk.Size > 0 {
+		m.unmeasured = m.cfg.Store.SnapshotBytes()
+		m.status.Full = m.budget().status().Full
+	}
+}
 
 // Wrote counts bytes against that measure, since a fallback can write more than a margin before the next.
 func (m *Machine) Wrote(bytes int) { m.disk.Free = max(m.disk.Free-int64(bytes), 0) }
@@ -69,7 +77,10 @@ func (m *Machine) Wrote(bytes int) { m.disk.Free = max(m.disk.Free-int64(bytes),
 func (m *Machine) Disk() DiskStatus { return m.status }
 
 func (m *Machine) budget() budget {
-	b := budget{Disk: m.disk, mend: m.toMend, snapshot: m.cfg.Store.NextSnapshotBytes(), unanchored: int64(m.UnanchoredPayments()) * chain.EntrySize, wasPaused: m.status.Paused}
+	b := budget{
+		Disk: m.disk, mend: m.toMend, unmeasured: m.unmeasured,
+		snapshot: m.cfg.Store.NextSnapshotBytes(), unanchored: int64(m.UnanchoredPayments()) * chain.EntrySize, wasPaused: m.status.Paused,
+	}
 	if m.cfg.Chain.Final().Height < m.offeredUntil {
 		b.offered = m.offered
 	}

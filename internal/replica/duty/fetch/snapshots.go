@@ -54,6 +54,7 @@ func (f *Fetcher) install(snapshot *store.Download) {
 			}
 			f.Log.Info("installed a snapshot", "height", snapshot.Block().Height)
 			f.Publish.Rebase(snapshot.Block())
+			f.Upkeep.Installed()
 		})
 	})
 }
