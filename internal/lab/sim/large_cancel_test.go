@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -192,4 +193,36 @@ func TestAValidatorThatComesBackSpreadsNothingCancelled(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Nor can a newer rival, so all owners together must keep to a few batches.
+func TestANewerRivalSoonWinsInABacklogOfSmallBatches(t *testing.T) {
+	t.Parallel()
+	const batch, senders, rows, mostBatches = 100, 100, 30, 4
+	shape := func(p *plan) {
+		noWallets(p)
+		p.maxBatch, p.extraWallets, p.rich, p.bulky, p.epoch, p.alwaysBusy = batch, senders, true, true, time.Minute, true
+	}
+	play(t, 3, shape, func(w *world) {
+		w.commitBlocks(2)
+		door := w.nodes[0].process
+		postAll := func(amount uint64) {
+			for nonce := range uint64(rows) {
+				for sender := payingWallets; sender < payingWallets+senders; sender++ {
+					if nonce >= w.headAccount(w.wallets.keys[sender].Public()).Nonce {
+						door.post(w.signFeePayment(sender, nonce, amount, longLife))
+					}
+				}
+			}
+		}
+		countOlder := func() int {
+			return len(slices.DeleteFunc(w.committedPayments(), func(p chain.Payment) bool { return p.Amount != 1 }))
+		}
+		postAll(1)
+		w.commitBlocks(rows - 10) // a node takes 1,024 rivals between blocks
+		before := countOlder()
+		postAll(2)
+		w.within(time.Minute, "all commit", func() bool { return len(w.committedPayments()) == senders*rows })
+		w.expect(countOlder()-before <= mostBatches*batch, "%d payments paid after their rivals came", countOlder()-before)
+	})
 }

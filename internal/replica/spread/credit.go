@@ -2,6 +2,7 @@ package spread
 
 import (
 	"maps"
+	"math"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -19,6 +20,8 @@ const (
 	leeway = 2
 	// Credit for payments that never entered a batch comes back slowly: the stake's part of a batch in debtLife.
 	debtLife = 2 * pool.Patience
+	// leastAhead spares each owner runs that are too small to be worth their packets.
+	leastAhead = 64
 	// mostRuns is how many runs a batch's credit pays for, however small they are.
 	mostRuns = 8192
 )
@@ -126,13 +129,23 @@ func (c *credit) room(owner chain.Key) int {
 	if c.claims(owner) {
 		most += c.extra(owner)
 	}
-	return max(0, min(int(most+1-a.debt), c.mostAhead())-a.held)
+	return max(0, min(int(most+1-a.debt), c.mostAhead(owner))-a.held)
 }
 
-// mostAhead is what blocks take in a run's life, and at least two batches. It binds only where max_batch is small,
-// and so is not the unit of credit. More would be of no use, and no void can stop a payment that is in a run.
-func (c *credit) mostAhead() int {
-	return c.maxBatch() * max(2, int(runLife/max(c.Turns.Interval(), time.Millisecond)))
+// mostAhead binds where max_batch is small, and so is not the unit of credit. All owners together then keep to what
+// blocks take in a few seconds. More would be of no use, and no newer rival can stop a payment that is in a run.
+func (c *credit) mostAhead(owner chain.Key) int {
+	if float64(c.maxBatch()) == c.batch() {
+		return math.MaxInt
+	}
+	all := c.takenIn(pool.Patience)
+	unused, share := all-(c.held-c.of(owner).held), int(c.owners.present().shares[owner]*float64(all))
+	return max(unused, share, min(leastAhead, c.takenIn(runLife)))
+}
+
+// takenIn is what blocks can take in some time, and at least two batches.
+func (c *credit) takenIn(span time.Duration) int {
+	return c.maxBatch() * max(2, int(span/max(c.Turns.Interval(), time.Millisecond)))
 }
 
 // spare is what an owner can waste and hardly feel.
