@@ -8,6 +8,7 @@ Testers, who are models, left these from reading the code.
 - [Shedding never asked for the room that a mend lacked](bugs/mend-waits-beside-spare-history.md).
 - [An I/O error in a fetched snapshot's last save ended the node](bugs/failed-save-over-old-files-ends-node.md).
 - An archive with an emptied `data/` lost what peers pruned while it waited. [They now keep that](archives-hold-pruning.md).
+- [The index and the fallback ended the node for a damaged batch, and so did the daily check for one that no peer had](bugs/damaged-batch-stops-a-start.md).
 - `ledger_damaged` did not say that a restart reads the files again. It does now.
 
 ## Mended before

@@ -61,9 +61,13 @@ func (r *Replica) openMachines() (err error) {
 	if err != nil {
 		return err
 	}
+	for _, damage := range r.anchorLog.PassedOver() {
+		r.basis.Log.Warn("passed over damage in the copy of the anchor's log; check this machine's disk", "cause", damage)
+	}
 	r.basis.Anchor = r.anchorLog.Log()
 	r.blockLog = blocklog.New(blocklog.Config{
 		ChainID: r.basis.ChainID, Dir: r.cfg.Data, SegmentBytes: r.cfg.SegmentBytes, Jobs: r.basis.Jobs, Chain: r.basis.Chain, Now: r.borneOutTime,
+		Log: r.basis.Log,
 	})
 	r.openFeed()
 	r.openTransfers()

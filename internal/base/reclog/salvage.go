@@ -15,6 +15,15 @@ type Salvage struct {
 	Lost func(segment uint32, damage error)
 }
 
+// OpenPastDamage is Open for records of any form. It also returns the damage that it has passed over.
+func OpenPastDamage(dir disk.Dir, name Name, segmentBytes int64, visit Visitor) (l *Log, passedOver []error, err error) {
+	l, err = OpenSkipping(dir, name, segmentBytes, skipNone, &Salvage{
+		LengthOf: func(start []byte) int { return len(start) },
+		Lost:     func(_ uint32, damage error) { passedOver = append(passedOver, damage) },
+	}, visit)
+	return l, passedOver, err
+}
+
 // scanSynced is scan from the start, for a file whose records must be sound up to its mark. It returns where they end.
 func (s *segment) scanSynced(visit Visitor) (end int64, err error) {
 	for end = headerBytes; ; {

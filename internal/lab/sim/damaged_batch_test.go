@@ -85,3 +85,38 @@ func TestTwoHoldersMakeUpForADamagedOrphan(t *testing.T) {
 		each(old, (*node).start)
 	})
 }
+
+func TestAStartGoesOnPastADamagedRecordOfAnyLog(t *testing.T) {
+	t.Parallel()
+	const fileHeader = 28
+	for _, log := range []string{"blocks-", "anchor-", "batches-"} {
+		t.Run(log, func(t *testing.T) {
+			play(t, 8, nil, func(w *world) {
+				n := w.nodes[1]
+				w.commitBlocks(3 + w.dice.IntN(20))
+				if w.dice.chance(0.5) {
+					w.resetNow()
+				}
+				release := w.holdProofs()
+				w.commitBlocks(1 + w.dice.IntN(4))
+				for range 2 { // the second start meets the first's damage, and what was fetched in its place
+					n.kill()
+					name := pick(w.dice, slices.DeleteFunc(must.Get(n.data.List()), func(name string) bool {
+						return !strings.HasPrefix(name, log) || !strings.HasSuffix(name, ".log") || len(must.Get(disk.ReadAll(n.data, name))) == fileHeader
+					})...)
+					data := must.Get(disk.ReadAll(n.data, name))
+					data[fileHeader+w.dice.IntN(len(data)-fileHeader)] ^= 1
+					must.Do(disk.Replace(n.data, name, disk.Bytes(data)))
+					_ = n.data.Remove(strings.TrimSuffix(name, ".log") + ".index")
+					n.start()
+					w.awaitLevel(n, commitLimit)
+				}
+				release()
+				w.within(commitLimit, "it votes", func() bool { return statusOf(n).Voting })
+				w.nodes[2].kill() // so that the quorum needs it
+				w.commitBlocks(3)
+				w.nodes[2].start()
+			})
+		})
+	}
+}

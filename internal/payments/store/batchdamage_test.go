@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/internal/base/disk/disktest"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/reclog"
+	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 // oneFile returns a folder with no snapshot, whose batches share a file.
@@ -83,4 +84,14 @@ func TestAStartDoesWithoutTheBatchThatAnExecutionFoundDamaged(t *testing.T) {
 	}
 	must.Pass(t, b.MoveTo(line[8].ref()))
 	w.wantState(t, b.Head, line[8])
+}
+
+func TestOpenAStartRefusesALogWithADamagedHeader(t *testing.T) {
+	w, dir, _ := sample(t)
+	disktest.Rewrite(t, dir, reclog.FileName(batchLog, must.Get(reclog.Numbers(dir, batchLog))[0]), flip(0))
+	_, err := w.openBare(dir)
+	if err != nil && !errors.Is(err, reclog.ErrDamaged) {
+		t.Fatal(err)
+	}
+	openbug.Expect(t, err)
 }

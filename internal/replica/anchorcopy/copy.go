@@ -34,6 +34,8 @@ type Copy struct {
 	// promised is what the file of promises held at the start.
 	promises promisesFile
 	promised Promises
+	// passedOver is the damage that Open met. It breaks the run of entries.
+	passedOver []error
 
 	// Only jobs use these. starts has the first entry of each file, for the present run of entries.
 	store  *reclog.Log
@@ -50,7 +52,7 @@ func Open(g *chain.Genesis, v chain.Verifier, dir disk.Dir, segmentBytes int64) 
 	c = &Copy{log: anchor.NewLog(g), verifier: v}
 	var run []anchor.Entry
 	var next uint64
-	c.store, err = reclog.Open(dir, reclog.Name{Chain: g.ChainID(), Log: "anchor"}, min(segmentBytes, maxSegmentBytes), func(ref reclog.Ref, record []byte) error {
+	c.store, c.passedOver, err = reclog.OpenPastDamage(dir, reclog.Name{Chain: g.ChainID(), Log: "anchor"}, min(segmentBytes, maxSegmentBytes), func(ref reclog.Ref, record []byte) error {
 		e, summary, err := anchor.DecodeRecord(record)
 		switch {
 		case err != nil:
@@ -101,6 +103,9 @@ func (c *Copy) fold(run []anchor.Entry) error {
 	_, err := c.log.Extend(c.verifier, run)
 	return err
 }
+
+// PassedOver lists the damage that Open got round, for the operator's log.
+func (c *Copy) PassedOver() []error { return c.passedOver }
 
 // Log returns the live log, for reading only.
 func (c *Copy) Log() *anchor.Log { return c.log }

@@ -3,6 +3,7 @@ package blocklog
 
 import (
 	"encoding/binary"
+	"log/slog"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/codec"
@@ -25,6 +26,7 @@ type Config struct {
 	SegmentBytes int64
 	Jobs         *jobs.Runner
 	Chain        *chainstate.State
+	Log          *slog.Logger
 	// Now returns the time, or 0 until the anchor has borne it out.
 	Now func() chain.Time
 }
@@ -45,9 +47,9 @@ func New(cfg Config) *Log { return &Log{cfg: cfg} }
 // IsOpen reports that Open has succeeded. Until then the node has no chain but the genesis block.
 func (l *Log) IsOpen() bool { return l.files != nil }
 
-// Open passes each saved record to visit, oldest first.
+// Open passes each sound record to visit, oldest first. A damaged one leaves a gap, as a snapshot does.
 func (l *Log) Open(visit func(reclog.Ref, *Record)) error {
-	files, err := reclog.Open(l.cfg.Dir, reclog.Name{Chain: l.cfg.ChainID, Log: "blocks"}, l.cfg.SegmentBytes, func(ref reclog.Ref, data []byte) error {
+	files, passedOver, err := reclog.OpenPastDamage(l.cfg.Dir, reclog.Name{Chain: l.cfg.ChainID, Log: "blocks"}, l.cfg.SegmentBytes, func(ref reclog.Ref, data []byte) error {
 		if len(data) == readingSize {
 			l.latest = max(l.latest, chain.Time(binary.BigEndian.Uint64(data)))
 			return nil
@@ -60,6 +62,9 @@ func (l *Log) Open(visit func(reclog.Ref, *Record)) error {
 		visit(ref, &record)
 		return nil
 	})
+	for _, damage := range passedOver {
+		l.cfg.Log.Warn("passed over damaged blocks; check this machine's disk", "cause", damage)
+	}
 	if err == nil {
 		l.files = files
 	}
