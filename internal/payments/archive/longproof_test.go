@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/disk/disktest"
 	"harbor.example/kestrel/internal/base/must"
 )
 
@@ -115,5 +116,21 @@ func TestASourcesWordOnALongProofWaitsForEveryOther(t *testing.T) {
 		if row := must.Get(readRow[blockRow](&a.blocks, 1)); a.Missing() > 0 || row.AnchoredAt != 1 {
 			t.Errorf("it lacks %d blocks, and proves the first by block %d", a.Missing(), row.AnchoredAt)
 		}
+	})
+}
+
+func TestDamageUnderALongProofThatTheAnchorHasLostIsMendedFromASource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, dir := chainWithALongProof(), disk.NewMemory()
+		whole, harmed := m.openWithAnchor(), m.open(dir)
+		harmed.cfg.NextProof = m.nextProof
+		takeWhatItGives(t, whole, m)
+		takeWhatItGives(t, harmed, m)
+		for _, name := range filesOfRows(dir) {
+			disktest.Rewrite(t, dir, name, func(b []byte) []byte { b[len(b)/4] ^= 1; return b })
+		}
+		harmed = m.open(dir)
+		keepFor(t, 10*restFor, harmed, m, whole)
+		wantMended(t, harmed, m, whole.Size())
 	})
 }

@@ -12,6 +12,7 @@ import (
 )
 
 // mend repairs the damage that is known: the tables from the sources, and then the index from the tables.
+// The others are asked a second time, as a last resort.
 func (k *Keeper) mend(ctx context.Context) (again bool, err error) {
 	a := k.Archive
 	if !a.Damaged() {
@@ -19,8 +20,8 @@ func (k *Keeper) mend(ctx context.Context) (again bool, err error) {
 	}
 	sections := a.damagedSections()
 	damaged := len(sections)
-	for _, source := range append([]Source{k.Node}, k.Others...) {
-		err := a.mendFrom(ctx, source, sections)
+	for i, source := range slices.Concat([]Source{k.Node}, k.Others, k.Others) {
+		err := a.mendFrom(ctx, source, sections, terms{slack: mostSlack, lastResort: i > len(k.Others)})
 		if _, theirs := errors.AsType[SourceError](err); isAtFault(err) {
 			k.Log.Warn("a source did not mend the archive", "source", fmt.Sprint(source), "cause", err)
 		} else if err != nil && !theirs && !errors.Is(err, ErrNoRoom) {
@@ -56,11 +57,11 @@ func (a *Archive) clearIfSound(section chain.Height) bool {
 }
 
 // mendFrom takes what a source has of some sections, which are in order. A fault of the source's in one stretch does not keep it from the next.
-func (a *Archive) mendFrom(ctx context.Context, source Source, sections []chain.Height) (fault error) {
+func (a *Archive) mendFrom(ctx context.Context, source Source, sections []chain.Height, allowed terms) (fault error) {
 	var after chain.Height
 	for _, section := range sections {
 		for after = a.pastGap(max(after, section)); after < min(section+sectionBlocks, a.Top()); {
-			o, err := a.outlineFrom(ctx, source, after, terms{slack: mostSlack})
+			o, err := a.outlineFrom(ctx, source, after, allowed)
 			if errors.Is(err, history.ErrUnknown) {
 				span, _ := a.spanAt(after + 1)
 				after = a.pastGap(span.Through.Height) // peers say nothing of a later span until they are asked about that
