@@ -17,29 +17,39 @@ import (
 
 // refuseRecentAlias is for an order that will be posted with no sight. It asks each node at most once, since such a one must need no history.
 func (e *errand) refuseRecentAlias(ctx context.Context) (refusal error) {
+	if e.unchecked = e.needsCheck(); e.unchecked {
+		_ = e.client.nodes.Sweep(ctx, func(node string) (err error) {
+			refusal, err = e.refuseAliasAt(ctx, node)
+			return err
+		})
+	}
+	return refusal
+}
+
+func (e *errand) needsCheck() bool {
 	entry := e.entry
 	posts := e.aim == toPay || (e.aim == toResend && !e.expired(entry.Since))
-	if !posts || entry.ClearUntil() == 0 || entry.Receipt != nil || entry.State == Cancelling || entry.State == Unverified || book.MadeDate(entry.Key) != 0 {
-		return nil
+	return posts && entry.ClearUntil() != 0 && entry.Receipt == nil && entry.State != Cancelling && entry.State != Unverified && book.MadeDate(entry.Key) == 0
+}
+
+// refuseAliasAt fails if another node should be asked.
+func (e *errand) refuseAliasAt(ctx context.Context, node string) (refusal, err error) {
+	recent, pruned, err := e.latestLike(ctx, node)
+	if err == nil {
+		refusal, err = e.refuseListedAlias(ctx, node, recent)
 	}
-	_ = e.client.nodes.Sweep(ctx, func(node string) error {
-		recent, pruned, err := e.latestLike(ctx, node)
-		if err == nil {
-			refusal, err = e.refuseListedAlias(ctx, node, recent)
-		}
-		if err == nil && refusal == nil && pruned {
-			refusal = e.refuseAliasKeptByOthers(ctx, node)
-		}
-		if err != nil || refusal != nil || !pruned || entry.Placed == 0 {
-			return err
-		}
-		r, err := e.client.getOrder(ctx, node, e.payer, chain.Order{Payer: e.payer, ID: entry.Key}.Key(), 0)
-		if err == nil && r.Outcome == chain.OrderPaid && r.entered == nil {
-			return errors.New("it has pruned the ID's payment")
-		}
-		return err
-	})
-	return refusal
+	e.unchecked = e.unchecked && err != nil
+	if err == nil && refusal == nil && pruned {
+		refusal = e.refuseAliasKeptByOthers(ctx, node)
+	}
+	if err != nil || refusal != nil || !pruned || e.entry.Placed == 0 {
+		return refusal, err
+	}
+	r, err := e.client.getOrder(ctx, node, e.payer, chain.Order{Payer: e.payer, ID: e.entry.Key}.Key(), 0)
+	if err == nil && r.Outcome == chain.OrderPaid && r.entered == nil {
+		return nil, errors.New("it has pruned the ID's payment")
+	}
+	return nil, err
 }
 
 // latestLike adds, for an undated order, what has paid since the sight that it was signed from.
@@ -126,7 +136,10 @@ func (e *errand) refuseAlias(ctx context.Context, node string, recent []api.Acco
 	})
 	for _, alias := range suspects {
 		r, err := e.client.getOrder(ctx, node, e.payer, alias.Key(), alias.Placed)
-		if err != nil {
+		key := e.entry.Order(e.payer).Key()
+		if row := listed[alias.Key()]; err != nil && row != nil && listed[key] == nil && !book.IsForward(&row.Payment) && e.client.trust.Signed(&row.Payment) {
+			return e.entry.PaidAs(alias), nil // no commit can be proved while the anchor is down
+		} else if err != nil {
 			return nil, err
 		}
 		paid := recorded[alias] || e.isComingBack(listed[alias.Key()])
@@ -137,7 +150,6 @@ func (e *errand) refuseAlias(ctx context.Context, node string, recent []api.Acco
 			continue
 		}
 		// If the order has ended under its own name too, its repeat must say so.
-		key := e.entry.Order(e.payer).Key()
 		own, err := e.client.getOrder(ctx, node, e.payer, key, e.entry.Placed)
 		if err != nil || own.entered != nil || e.isComingBack(listed[key]) {
 			return nil, err

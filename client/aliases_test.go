@@ -142,6 +142,23 @@ func TestNoPathGoesPastTheCheckOfDates(t *testing.T) {
 		s.fails(s.wallet(), invoice(1), ErrKeyReused)
 		s.hasPaid(1)
 	})
+	tell(t, "not an anchor that is down", func(s story) {
+		s.passes(time.Hour)
+		s.with(func() { s.unanchored = true })
+		s.commits(s.bookless(), invoice(1))
+		s.with(func() { s.anchorDown = true })
+		s.fails(s.wallet(), s.dated(1), ErrKeyReused)
+		s.hasPaid(1)
+	})
+	tell(t, "not an outage that ends during the call", func(s story) {
+		w := s.wallet()
+		s.pays(w, s.dated(2))
+		s.pays(s.bookless(), invoice(1))
+		s.with(func() { s.down = true })
+		time.AfterFunc(5*time.Second, func() { s.with(func() { s.down = false }) })
+		s.fails(w, s.dated(1), ErrKeyReused)
+		s.hasPaid(1, 2)
+	})
 	tell(t, "not a first node that has pruned a near date", func(s story) {
 		s.pays(s.bookless(), s.dated(1))
 		s.prune()

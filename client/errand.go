@@ -36,6 +36,8 @@ type errand struct {
 	made bool
 	// seenUnpaid says that this call's last sight left no doubt. The book can't say that an order is unpaid, since another device may pay it.
 	seenUnpaid bool
+	// unchecked says that no node has answered the check for the order's aliases.
+	unchecked bool
 }
 
 // errEnded is a node's word that the posted payment can't decide its order. Only a sight can bear that out.
@@ -76,6 +78,11 @@ func (e *errand) run(ctx context.Context) error {
 func (e *errand) step(ctx context.Context, node string) (err error) {
 	if err := e.reread(ctx); err != nil || e.done() {
 		return err
+	}
+	if e.unchecked && e.needsCheck() {
+		if refusal, _ := e.refuseAliasAt(ctx, node); refusal != nil {
+			return nodes.Halt(refusal)
+		}
 	}
 	if e.since != 0 && e.entry.State != Unverified {
 		if err := e.post(ctx, node); !errors.Is(err, errEnded) {

@@ -36,7 +36,7 @@ type Listed = Payment & { reverted: boolean };
 
 const hasPaid = ({ status }: { status: string }) => status === "committed" || status === "final";
 
-/** Is for an order that will be posted with no review. It asks each node at most once, since such a one must need no history. */
+/** Is for an order that will be posted with no review. It asks each node at most once, since such a one must need no history. It fails if none answers. */
 export function recentAlias(desk: Desk, entry: Entry, signal: AbortSignal): Promise<Alias | undefined> {
   const { nodes, patienceMs } = desk.chain;
   const placed = secondOf(entry.placed);
@@ -66,7 +66,7 @@ export function recentAlias(desk: Desk, entry: Entry, signal: AbortSignal): Prom
     ensure(report?.said.outcome !== "paid" || report.said.proof, "it has pruned the key's payment");
     return undefined;
   };
-  return nodes.sweep(signal, searchAt).catch(() => undefined);
+  return nodes.sweep(signal, searchAt);
 }
 
 /** Returns the latest payments like an order. For an undated one, it adds what has paid since the review that it was signed from. */
@@ -157,10 +157,15 @@ export function paddingsOf(key: string): string[] {
   return padded;
 }
 
-/** No node can make a payment up. One that is reverted has no proof but its signature. */
+/** No node can make a payment up. One that is reverted has no proof but its signature, and nor has a commit while the anchor is down. */
 async function isBorneOut({ chain }: Desk, node: Node, payment: Listed, signal: AbortSignal): Promise<boolean> {
   const id = paymentID(chain.genesis.chainID, payment);
-  return payment.reverted ? signed(payment.from, id, payment.signature) : hasPaid((await prove(chain, node, id, signal)).proven);
+  const isSigned = () => signed(payment.from, id, payment.signature);
+  if (payment.reverted) return isSigned();
+  return prove(chain, node, id, signal).then(
+    ({ proven }) => hasPaid(proven),
+    (error: unknown) => isSigned() || Promise.reject(error),
+  );
 }
 
 /** If the order has paid under its own name too, its repeat must say so. */

@@ -43,6 +43,7 @@ export class Errand {
   #seenUnpaid = false;
   #forward: Payment | undefined;
   #toldOfConversion = false;
+  #isChecked = false;
 
   constructor(
     private readonly desk: Desk,
@@ -61,16 +62,29 @@ export class Errand {
     return this.#run().catch((error: unknown) => Promise.reject(error instanceof Refused ? error.cause : error));
   }
 
-  async #run(): Promise<Entry> {
-    const [{ key, state, placed, payment, outcome }, { goal, signal }] = [this.entry, this.task];
-    const isDue = ["recorded", "lapsed", "signed", "sent"].includes(state) && !outcome?.place;
-    const resends = goal === "follow" && state === "sent" && !!payment && expiryOf(payment) >= this.desk.chain.nodes.now();
-    if ((goal === "pay" || resends) && isDue && (placed || payment) && !dateInKey(key))
-      await this.#refuseAlias(await recentAlias(this.desk, this.entry, signal));
-    return retry(signal, async () => {
+  #run(): Promise<Entry> {
+    return retry(this.task.signal, async () => {
+      await this.#checkAliases();
       while (!(await this.#step()));
       return this.entry;
     });
+  }
+
+  /** Goes on if no node answers, and then asks again at the next try. */
+  async #checkAliases(): Promise<void> {
+    const [{ key, state, placed, payment, outcome }, { goal, signal }] = [this.entry, this.task];
+    const isDue = ["recorded", "lapsed", "signed", "sent"].includes(state) && !outcome?.place;
+    const resends = goal === "follow" && state === "sent" && !!payment && expiryOf(payment) >= this.desk.chain.nodes.now();
+    if (this.#isChecked || !((goal === "pay" || resends) && isDue && (placed || payment) && !dateInKey(key))) {
+      this.#isChecked = true;
+      return;
+    }
+    const found = await recentAlias(this.desk, this.entry, signal).then(
+      (alias) => ({ alias }),
+      () => undefined,
+    );
+    this.#isChecked = !!found;
+    await this.#refuseAlias(found?.alias);
   }
 
   /** Reports whether the errand is done. */

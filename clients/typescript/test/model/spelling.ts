@@ -210,6 +210,25 @@ export const spelling: Stories = {
     await fails(s.wallet.pay(order(1), "final"), /^Unsettled.*is already an order/);
   },
 
+  async "a date is refused while the anchor is down"(s) {
+    s.cluster.anchorHeld = true;
+    await s.open().pay(order(1), "committed");
+    s.cluster.anchorDown = true;
+    await fails(s.wallet.pay(s.dated(1), "committed"), /^KeyReused/);
+    await s.paid("1");
+  },
+
+  async "and after an outage that ends during the call"(s) {
+    await s.wallet.pay(s.dated(2), "final");
+    await s.open().pay(order(1), "final");
+    for (const node of s.cluster.nodes) node.down = true;
+    const refused = fails(s.wallet.pay(s.dated(1), "final"), /is already an order/);
+    await s.time.pass(5000);
+    for (const node of s.cluster.nodes) node.down = false;
+    await refused;
+    await s.paid("2,1");
+  },
+
   async "a near date is refused though only one node has its payment"(s) {
     await s.open().pay(s.dated(1), "final");
     await s.later(minute);
