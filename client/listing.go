@@ -79,8 +79,10 @@ func (l *listing) deepest(ctx context.Context) (best Page, err error) {
 		if node == l.suspect {
 			return errors.New("its page was not borne out")
 		}
+		asked := time.Now()
 		page, err := l.pageAt(ctx, node, l.q, l.wait)
 		if err != nil {
+			l.nodes.NoteFailure(node, asked)
 			return err
 		}
 		page.Node, page.url, l.depths[node] = l.NodeName(node), node, page.FromHeight
@@ -100,7 +102,7 @@ func (l *listing) deepest(ctx context.Context) (best Page, err error) {
 
 // bearOut makes a page whole. If its witnesses are too few, it goes on asking them while it proves the page without them.
 func (l *listing) bearOut(ctx context.Context, page Page) (Page, error) {
-	joined, err := l.join(ctx, page)
+	joined, err := l.join(ctx, page, l.nodes.Hangs) // waiting for those again would use up a short call
 	if err == nil || errors.Is(err, errOvertaken) {
 		return joined, err
 	}
@@ -137,7 +139,7 @@ func race(ctx context.Context, page Page, ways []func(context.Context, Page) (Pa
 
 func (l *listing) joinLater(ctx context.Context, page Page) (joined Page, err error) {
 	gaveUp := nodes.Retry(ctx, func() error {
-		if joined, err = l.join(ctx, page); errors.Is(err, errOvertaken) {
+		if joined, err = l.join(ctx, page, func(string) bool { return false }); errors.Is(err, errOvertaken) {
 			return nil
 		}
 		return err
@@ -149,19 +151,25 @@ func (l *listing) joinLater(ctx context.Context, page Page) (joined Page, err er
 }
 
 // join asks the other nodes once, those that keep most first, until enough have listed a page's span.
-func (l *listing) join(ctx context.Context, page Page) (Page, error) {
+func (l *listing) join(ctx context.Context, page Page, skips func(node string) bool) (Page, error) {
 	heard, others := []string{page.url}, l.nodes.Seconds(page.url)
 	slices.SortStableFunc(others, func(a, b string) int {
 		return cmp.Compare(cmp.Or(l.depths[a], math.MaxInt64), cmp.Or(l.depths[b], math.MaxInt64))
 	})
 	var failed nodes.Failures
 	for _, node := range others {
+		if skips(node) {
+			failed.Add(node, errors.New("it has just failed to answer"))
+			continue
+		}
+		asked := time.Now()
 		joined, err := l.hear(ctx, node, page)
 		if errors.Is(err, errOvertaken) {
 			return page, err
 		} else if err != nil {
 			page = l.q.merge(page, joined.Outcomes)
 			l.nodes.AskLast(node)
+			l.nodes.NoteFailure(node, asked)
 			failed.Add(node, err)
 			continue
 		}

@@ -22,5 +22,5 @@ Another model read every test that changed after `de412ac3`, the changes above, 
 | `dateOf`, and the audit's `Enacts` | The first takes any rising number, and the second goes by the last protocol. | Nothing yet. |
 | `TestLastingWitnessesSpareAPowerCutItsReset` | Its 4 s became up to 14, and nothing asserts the roll call. | It asserts exactly one roll call. The old 4 s is an open bug, `TestOpenAWitnessedPowerCutStopsFinalityForOverFourSeconds`. |
 | `TestEveryRevokedPaymentThatHadPaidPaysAgain` | It runs only with yielding, and gives overdrawn senders no gaps. | It also runs its former stories with no yielding. `TestAGapBehindAFailureStallsNoRevokedPayment` has those gaps, and found [a stale line](bugs/voter-keeps-shelf-notes-too-long.md). It can't demand that all pay, because of [an open bug](bugs/no-batch-reaches-the-payment-to-yield-to.md). |
-| `TestANodeThatDripsDoesNotUseUpAShortCall`, `TestShortCallsGetPastFrozenNodes` | Neither has one working node with the default witnesses. | Nothing yet. |
+| `TestANodeThatDripsDoesNotUseUpAShortCall`, `TestShortCallsGetPastFrozenNodes` | Neither has one working node with the default witnesses. | `TestOneWorkingNodeServesShortCallsWithTheDefaultWitnesses` has both cases, with the old limits, on a simulated clock. Its anchor is up, since a lone page now needs that. The frozen case showed [a bug](bugs/short-page-waits-for-frozen-witnesses.md). |
 | The adapted `stolen-member-learns-new-token` | It does not try the overheard tokens before the second replacement. | It does now, and demands that some were overheard. It shows the bug on `babb51e`, and passes today. |

@@ -25,6 +25,8 @@ type Set struct {
 	first atomic.Uint64
 	// failedAt has when each node last failed to bear another out.
 	failedAt sync.Map
+	// hungAt has when each node last failed after a long wait.
+	hungAt sync.Map
 }
 
 // A link is what a Set has in common with those that Only returns.
