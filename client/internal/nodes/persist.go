@@ -110,3 +110,16 @@ func (p *Pace) Waited(began time.Time) {
 		p.Hold = max(p.Hold, min(p.Hold*3/2, LongestHold))
 	}
 }
+
+// NoteFailure remembers a node that has failed long after it was asked.
+func (s *Set) NoteFailure(node string, asked time.Time) {
+	if time.Since(asked) >= s.Patience/2 {
+		s.hungAt.Store(node, time.Now())
+	}
+}
+
+// Hangs reports whether a node has lately done so.
+func (s *Set) Hangs(node string) bool {
+	at, hung := s.hungAt.Load(node)
+	return hung && time.Since(at.(time.Time)) < s.Absence()
+}

@@ -138,16 +138,3 @@ func (s *Set) Seconds(to string) []string {
 
 // AskLast moves a node to the end of Seconds.
 func (s *Set) AskLast(node string) { s.failedAt.Store(node, time.Now()) }
-
-// NoteFailure remembers a node that has failed long after it was asked.
-func (s *Set) NoteFailure(node string, asked time.Time) {
-	if time.Since(asked) >= s.Patience/2 {
-		s.hungAt.Store(node, time.Now())
-	}
-}
-
-// Hangs reports whether a node has lately done so.
-func (s *Set) Hangs(node string) bool {
-	at, hung := s.hungAt.Load(node)
-	return hung && time.Since(at.(time.Time)) < s.Absence()
-}
