@@ -39,6 +39,7 @@ func (n *node) leaveOutDamage(failure error) error {
 func (n *node) mendBatches(ctx context.Context) error {
 	var unread []chain.BatchHeader
 	askedInVain := map[chain.Hash]time.Time{}
+	rest := scrubEvery
 	for scrub := time.After(0); ; {
 		var id chain.Hash
 		select {
@@ -47,11 +48,11 @@ func (n *node) mendBatches(ctx context.Context) error {
 		case id = <-n.store.Damage():
 		case <-scrub:
 			if len(unread) == 0 {
-				unread = n.store.Stored()
+				unread, rest = n.store.Stored(), scrubEvery
 			}
 			id, scrub = unread[0].ID(), time.After(time.Duration(max(unread[0].Count, 64))*chain.EntrySize*time.Second/scrubBytesPerSecond)
 			if unread = unread[1:]; len(unread) == 0 {
-				unread, scrub = nil, time.After(scrubEvery)
+				unread, scrub = nil, time.After(rest)
 			}
 		}
 		damage := n.damageIn(id)
@@ -61,6 +62,9 @@ func (n *node) mendBatches(ctx context.Context) error {
 		n.log.Warn("a stored batch is damaged, so this node asks its peers for it", "cause", damage)
 		failure := n.mendBatch(ctx, id)
 		if damage = n.damageIn(id); damage == nil || ctx.Err() != nil {
+			if rest = 0; len(unread) == 0 { // a bad sector spans several batches
+				scrub = time.After(0)
+			}
 			continue
 		}
 		damage = fmt.Errorf("read a stored batch in %s: %w", n.dataPath(storeDir), errors.Join(damage, failure))
@@ -82,6 +86,11 @@ func (n *node) damageIn(id chain.Hash) error {
 }
 
 func (n *node) mendBatch(ctx context.Context, id chain.Hash) error {
+	if n.keeper != nil {
+		if archived, err := n.keeper.Archive.Batch(id); err == nil {
+			return n.store.MendBatch(id, archived.Body)
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, mendWithin)
 	defer cancel()
 	header, _ := n.store.BatchHeader(id)

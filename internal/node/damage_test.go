@@ -16,13 +16,14 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/node/httpapi"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica"
 )
 
 func (c *cluster) storePath(i int) string { return (&node{home: c.homes[i]}).dataPath(storeDir) }
 
-// spoil damages a node's first payment, and returns the path of its file.
+// spoil damages a node's first sound payment, and returns the path of its file.
 func (c *cluster) spoil(i int) string {
 	path := filepath.Join(c.storePath(i), "batches-000001.log")
 	file := must.Get(os.OpenFile(path, os.O_WRONLY, 0))
@@ -69,6 +70,37 @@ func TestADamagedBatchIsMendedFromAPeer(t *testing.T) {
 		return final(r) && bytes.Contains(must.Get(os.ReadFile(path)), c.plan.Genesis.FeeAccount[:])
 	})
 	await(c, 0, c.pay(0, 1), final)
+}
+
+func TestAMendHasTheOtherBatchesChecked(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.startAnchor()
+	c.start(0)
+	c.start(1)
+	await(c, 0, "/v1/status", voting)
+	await(c, 1, "/v1/status", ready)
+	first := c.pay(0, 0)
+	await(c, 1, first, final)
+	await(c, 1, c.pay(0, 1), final)
+	c.spoil(0)
+	path := c.spoil(0)
+	await(c, 0, first, func(chain.Receipt) bool {
+		return bytes.Count(must.Get(os.ReadFile(path)), c.plan.Genesis.FeeAccount[:]) == 2
+	})
+}
+
+func TestADamagedBatchIsMendedFromTheNodesOwnArchive(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	c.homes[0].Config.Archive.Keep = true
+	c.startAnchor()
+	c.start(0)
+	await(c, 0, "/v1/status", voting)
+	receipt := c.pay(0, 0)
+	await(c, 0, "/v1/overview", func(o httpapi.Overview) bool { return o.Archive.Payments == 1 })
+	path := c.spoil(0)
+	await(c, 0, receipt, func(chain.Receipt) bool {
+		return bytes.Contains(must.Get(os.ReadFile(path)), c.plan.Genesis.FeeAccount[:])
+	})
 }
 
 func TestANodeStartsOnADamagedBatchAndGetsItFromAPeer(t *testing.T) {

@@ -8,7 +8,9 @@
 
 **Fix.** A start passes over a damaged or unreadable record, and finds the next by its checksum. It deletes nothing, and such a file gets no index, so bytes that read wrongly once are there at the next start. The replica already copes with a batch whose parent it lacks, since a loan leaves those, and fetches the hole or a snapshot. A job that meets damage has the file's index deleted, and the node starts afresh in the same process. So does an unanchored batch that no peer supplies, which the node must stop claiming. For a final one it goes on, since its ledger in memory may be the last.
 
-The mend in place also asked only peers whose status covered the batch's number, which says nothing of an orphan. It now asks any.
+The mend in place also asked only peers whose status covered the batch's number, which says nothing of an orphan. It now asks any, and first its own archive. After a mend it reads every batch again, since a bad sector spans several. Both were a tester's leads.
+
+**Our first fix gave up the rest of a file at a sector that could not be read.** A tester, a model, showed that this hid a sole holder's sound orphans (`patches/bad-sector-hides-sound-batches`). Such a sector now counts as zeros. `TestABadSectorCostsAStartOnlyTheBatchesInIt` failed first. So did `TestALogGoesOnAfterABadSectorRefusesARewrite`: a mend that such a sector refused had ended all writes to the log.
 
 **Options that were not built.**
 

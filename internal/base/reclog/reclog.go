@@ -213,12 +213,12 @@ func (l *Log) writeInPlace(ref Ref, parts [][]byte) error {
 }
 
 // Rewrite durably puts back a record that was damaged. The parts must be those that were appended.
+// A bad sector refuses a write to a part of it. That leaves the file's end as it was, so the log goes on.
 func (l *Log) Rewrite(ref Ref, parts ...[]byte) error {
-	return l.write(func() error {
+	var refused error
+	failure := l.write(func() error {
 		err := l.withSegment(ref, func(s *segment) error {
-			if _, err := s.file.WriteAt(append(s.appendFrame(nil, ref, parts...), slices.Concat(parts...)...), ref.Offset); err != nil {
-				return err
-			}
+			_, refused = s.file.WriteAt(append(s.appendFrame(nil, ref, parts...), slices.Concat(parts...)...), ref.Offset)
 			return s.file.Sync()
 		})
 		if errors.Is(err, ErrDropped) {
@@ -226,6 +226,7 @@ func (l *Log) Rewrite(ref Ref, parts ...[]byte) error {
 		}
 		return err
 	})
+	return cmp.Or(failure, refused)
 }
 
 // EndSegment has the next record begin a new segment if the last has leastBytes, so that it can be dropped sooner.

@@ -2,10 +2,12 @@ package reclog
 
 import (
 	"encoding/binary"
-	"errors"
+	"fmt"
 
 	"harbor.example/kestrel/internal/base/disk"
 )
+
+const sectorBytes = 4096
 
 // A Salvage lets a log open past damaged records, for a caller that can get those again. They stay in the file.
 type Salvage struct {
@@ -30,26 +32,46 @@ func (s *segment) scanSynced(visit Visitor) (end int64, err error) {
 		var short bool
 		end, short, err = s.scan(end, visit)
 		// A file that merely stops early is an older copy, and the rest is fetched again.
-		if olderCopy := short && s.size < s.mark; end >= s.mark || olderCopy {
+		if olderCopy := short && s.size < s.mark; err != nil || end >= s.mark || olderCopy {
 			return end, err
 		}
-		if err == nil {
-			err = s.badRecord(end)
+		if s.salvage == nil {
+			return 0, s.badRecord(end)
 		}
-		if s.salvage == nil || (!errors.Is(err, ErrDamaged) && !disk.IsUnreadable(err)) {
+		s.salvage.Lost(s.number, s.badRecord(end))
+		if end, err = s.nextSound(end + 1); err != nil {
 			return 0, err
 		}
-		s.salvage.Lost(s.number, err)
-		end = s.nextSound(end + 1)
 	}
 }
 
+// ReadAt is the file's, except that a salvage reads a bad sector below the mark as zeros. That costs only the records in it.
+func (s *segment) ReadAt(buf []byte, at int64) (n int, err error) {
+	if n, err = s.file.ReadAt(buf, at); s.salvage == nil || !disk.IsUnreadable(err) {
+		return n, err
+	}
+	for n = 0; n < len(buf) && at < s.mark; {
+		piece := buf[n:][:min(int64(len(buf)-n), sectorBytes-at%sectorBytes, s.mark-at)]
+		if _, err := s.file.ReadAt(piece, at); disk.IsUnreadable(err) {
+			clear(piece)
+		} else if err != nil {
+			return n, err
+		}
+		n, at = n+len(piece), at+int64(len(piece))
+	}
+	if n == len(buf) {
+		return n, nil
+	}
+	tail, err := s.file.ReadAt(buf[n:], at)
+	return n + tail, err
+}
+
 // nextSound looks for a record at every byte, since the length of the one before may be what is damaged.
-func (s *segment) nextSound(from int64) int64 {
+func (s *segment) nextSound(from int64) (int64, error) {
 	synced := min(s.mark, s.size)
 	rest := make([]byte, max(synced-from, 0))
-	if s.read(rest, from) != nil {
-		return synced
+	if _, err := s.ReadAt(rest, from); err != nil && len(rest) > 0 {
+		return 0, fmt.Errorf("read %s: %w", s.name, err)
 	}
 	for ref := (Ref{Offset: from}); len(rest) > frameBytes; rest, ref.Offset = rest[1:], ref.Offset+1 {
 		ref.Length = binary.BigEndian.Uint32(rest)
@@ -58,8 +80,8 @@ func (s *segment) nextSound(from int64) int64 {
 		}
 		record := rest[frameBytes:][:ref.Length]
 		if s.salvage.LengthOf(record) == len(record) && binary.BigEndian.Uint32(rest[4:]) == s.checksum(ref, record) {
-			return ref.Offset
+			return ref.Offset, nil
 		}
 	}
-	return synced
+	return synced, nil
 }

@@ -140,11 +140,11 @@ func (s *segment) seal() error {
 // scan visits records up to the first that is not sound, and returns where that
 // starts. It reports whether the file ends before that record does.
 func (s *segment) scan(from int64, visit Visitor) (end int64, short bool, err error) {
-	reader := bufio.NewReaderSize(io.NewSectionReader(s.file, from, s.size-from), int(min(s.size, 64<<10)))
+	reader := bufio.NewReaderSize(io.NewSectionReader(s, from, s.size-from), int(min(s.size, 64<<10)))
 	var frame [frameBytes]byte
 	for end = from; end+frameBytes <= s.size; {
 		if _, err := io.ReadFull(reader, frame[:]); err != nil {
-			return end, false, fmt.Errorf("read %s: %w", s.name, err)
+			return 0, false, fmt.Errorf("read %s: %w", s.name, err)
 		}
 		ref := Ref{Segment: s.number, Offset: end, Length: binary.BigEndian.Uint32(frame[:])}
 		if ref.end() > s.size {
@@ -152,13 +152,13 @@ func (s *segment) scan(from int64, visit Visitor) (end int64, short bool, err er
 		}
 		record := make([]byte, ref.Length)
 		if _, err := io.ReadFull(reader, record); err != nil {
-			return end, false, fmt.Errorf("read %s: %w", s.name, err)
+			return 0, false, fmt.Errorf("read %s: %w", s.name, err)
 		}
 		if binary.BigEndian.Uint32(frame[4:]) != s.checksum(ref, record) {
 			return end, false, nil
 		}
 		if err := visit(ref, record); err != nil {
-			return end, false, fmt.Errorf("%s, record at byte %d: %w", s.name, end, err)
+			return 0, false, fmt.Errorf("%s, record at byte %d: %w", s.name, end, err)
 		}
 		end = ref.end()
 	}

@@ -55,6 +55,27 @@ func TestAStartLosesOnlyTheBatchThatIsDamaged(t *testing.T) {
 	}
 }
 
+func TestABadSectorCostsAStartOnlyTheBatchesInIt(t *testing.T) {
+	const sector = 4096
+	w, dir := newWorld(t, 20, 1), disk.NewMemory()
+	line, written := w.line(w.root, 40), must.Get(Open(dir, w.genesis, w.opening))
+	addAll(t, written, line)
+	b := w.open(t, &badSector{dir, reclog.FileName(batchLog, 1), 2*sector + 1})
+	after := 0
+	for _, m := range line[1:] {
+		record := must.Get(written.batches.locate(m.ref().ID)).record
+		if record.Offset >= 3*sector {
+			after++
+		}
+		if sound := record.Offset >= 3*sector || record.Offset+8+int64(record.Length) <= 2*sector; b.HasBody(m.ref().ID) != sound {
+			t.Errorf("batch %d, at byte %d, is sound: %t", m.Header.Seq, record.Offset, sound)
+		}
+	}
+	if after == 0 {
+		t.Error("no batch follows the sector")
+	}
+}
+
 func TestBatchesThatOneStartCouldNotReadAreThereAtTheNext(t *testing.T) {
 	w, dir, line, written := oneFile(t)
 	at := must.Get(written.batches.locate(line[2].ref().ID)).record.Offset
