@@ -97,3 +97,23 @@ The product's code is the same from `d4dc1e1` on. All these runs shared the mach
 A tester, a model, also recorded clients under faults on `d4dc1e1`, with another tester's checker, which caught 15 of 15 falsified answers. Six seeds had 67 resets and 54,755 payments. Five passed. **In seed 1612 a cancelled payment paid.** Its void was posted 0.2 s after a partition began, and a reset gave the quorum to the side that had only the payment. No node that could commit had heard of the void, which is [a stated limit](../docs/payments.md#rivals-and-cancels).
 
 `scenarios/burst.toml` failed once, on `d2ff9a1`, while the machine's load average was near 80: its p99 stayed above 2 s. It passed on `2cafbeb`, and recovered in 26 s.
+
+## The requests behind the last bugs
+
+The audit already raced orders, voids and stops, deposited and claimed, checked every `dropped`, and failed single members. We set it beside the bugs that testers had found, and added what it lacked:
+
+| It now | Since a tester had seen |
+|---|---|
+| Repeats, corrects and cancels old orders and whole payrolls, also past a table of 40 | A lapsed order that paid twice, and a corrected row that paid beside the old one |
+| Looks orders up without posting, and lists payrolls | A node that called a paid order open, and a payroll that was planned from an old table |
+| Asks for the receipts of deposits, new and old | A final deposit that turned `reverted` |
+| Reads `/v1/movements` at any member | Movements that were `gone` after a gap was filled |
+| Pages one key's orders and one exit from `cursor=start` | Statements that left out withdrawals and claims |
+| Restores the whole group from old copies, or some members while it wipes the rest | Restored groups that signed from an old log |
+| Has an urgent change of the fees overtake a distant one | An urgent change that lost a rule |
+
+`TestDoctoredLookupsAndHistoriesFail` has a false answer for each new rule. The audit still runs no wallet of the product's, so the wallets' own bugs are beyond it. Nor does it change the group's members, or make a gap in the log.
+
+| Nodes of commit | Seed | Verdict |
+|---|---|---|
+| `16843372` | 650101 | Passed: 13 resets, 263 late repeats, 1,455 lookups and 1,739 movements listed. No payment yielded. |

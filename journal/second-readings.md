@@ -17,10 +17,40 @@ Another model read every test that changed after `de412ac3`, the changes above, 
 
 | Test | Finding | What was done |
 |---|---|---|
-| Scripted simulations | They stay on protocol 6 to keep their draws, and two fail on 7. | Those two cases are open bugs. The rest stay on 6. |
-| The checkers' yields | All three accept one before protocol 7, before any reset, or of a payment that had paid. | The simulator refuses the first two. The other checkers are unchanged. |
-| `dateOf`, and the audit's `Enacts` | The first takes any rising number, and the second goes by the last protocol. | Nothing yet. |
+| Scripted simulations | They stay on protocol 6 to keep their draws, and two fail on 7. | They run on the newest protocol again. Of those two, one was a wrong test and one is fixed. [A third](bugs/snapshot-after-a-power-cut-fills-a-small-disk.md) failed on 7. |
+| The checkers' yields | All three accept one before protocol 7, before any reset, or of a payment that had paid. | Each refuses all three, and has a test for each: `TestTheModelRefusesAYieldThatNoFallbackMayMake`, `TestOnlyARevokedPaymentThatHadFailedMayYield` and `TestYieldsThatNoFallbackMayMakeFail`. `kestrel check` knows the past results only of its load's payments. |
+| `dateOf`, and the audit's `Enacts` | The first takes any rising number, and the second goes by the last protocol. | Both are replaced by a list of the exact numbers, dates and rules, by the protocol at each enactment. `TestTheModelTakesAChangeOnlyWithItsOwnNumberAndDate` and a doctored number in `TestDoctoredChangesOfRulesFail` fail with the old ones. `dateOf` had also taken a distant change's rule at an urgent one's date. |
 | `TestLastingWitnessesSpareAPowerCutItsReset` | Its 4 s became up to 14, and nothing asserts the roll call. | It asserts exactly one roll call. The old 4 s is an open bug, `TestOpenAWitnessedPowerCutStopsFinalityForOverFourSeconds`. |
 | `TestEveryRevokedPaymentThatHadPaidPaysAgain` | It runs only with yielding, and gives overdrawn senders no gaps. | It also runs its former stories with no yielding. `TestAGapBehindAFailureStallsNoRevokedPayment` has those gaps, and found [a stale line](bugs/voter-keeps-shelf-notes-too-long.md). It can't demand that all pay, because of [an open bug](bugs/no-batch-reaches-the-payment-to-yield-to.md). |
 | `TestANodeThatDripsDoesNotUseUpAShortCall`, `TestShortCallsGetPastFrozenNodes` | Neither has one working node with the default witnesses. | `TestOneWorkingNodeServesShortCallsWithTheDefaultWitnesses` has both cases, with the old limits, on a simulated clock. Its anchor is up, since a lone page now needs that. The frozen case showed [a bug](bugs/short-page-waits-for-frozen-witnesses.md). |
 | The adapted `stolen-member-learns-new-token` | It does not try the overheard tokens before the second replacement. | It does now, and demands that some were overheard. It shows the bug on `babb51e`, and passes today. |
+
+## The last reading
+
+A model that had written none of these compared each with what it replaced.
+
+| Test | Finding |
+|---|---|
+| `TestNoDiskBringsAVoteWithIt` | Stricter. The old test let a witness vouch for the newest disk, which was the bug. Now no disk starts as a voter, and the damaged, old and newest logs are still told apart. |
+| `TestAMemberNeedsNoWitnessVolume` | The old one tested the moves of a member's witness, and members have none now. |
+| `TestOnlyPaymentsThatCanEnterCountAsOwed` | It keeps the open and owed counts. It lost the forecast of which will pay, since the hold now counts what has paid. The fallback's `shelf_test.go` holds that, with full batches of which one payment pays. |
+| `rulesAfter`, in `awaitLedgerRules` | The same demand. It takes the changes in place of their count. The weaker line beside it was `dateOf`. |
+| `TestABacklogAtEveryNodeDoesNotSwampItsOwner` | Stricter: eight seeds in place of one, which is still among them. |
+| `TestAMovementOutlivesARestoreAtEachStep` | Not restored, since the old one passed by luck. It slept 3 s and asked one node at random. On `babb51e` too, a node with a lag of 0.8 s or more is not final by then in seeds 1, 3 and 4, and the old test fails on seed 4. The new one asks every node. |
+| `TestNoPaymentExpiresBehindOneThatHadFailed` | It looks for 35 batches, not 15, since a yield now waits longer. The payment must still pay before it expires. |
+| "a 429 is obeyed", in `TestSingleOrders` | It allows 11 calls, not 10. The check of aliases makes the other one. |
+| `TestANodeThatDripsDoesNotUseUpAShortCall` | Its old form can't be restored: with one working node and the default witnesses, the page now times out. That is the cost of reading history from two nodes. |
+| `TestAPayrollKeepsTheFormOfItsAccents` | It went with that design. What it guarded is among the open bugs, as the last release's payrolls in another spelling. |
+
+The other changes in the 60 commits before `16843372` are as strict, move a test, or make an expected failure an ordinary test.
+
+After `16843372`:
+
+| Test | Finding |
+|---|---|
+| `TestALastingWitnessLetsNoOldDiskCommitASecondBlock`, `TestARestartedValidatorDoesNotWaitOutItsLagIfAPeerIsPrompt` | **Deleted by mistake,** with the rewrite of the test above them. Both are back, unchanged. |
+| `TestAHolderOnASlowLinkStopsProposingWhatItCannotSend` | The old count was wrong: it blamed the holder for a proposal that it had only passed on. The link still drops those. |
+| `TestDamageInASealedBatchStopsTheNode` | It demanded the stop that was the bug. Its successor demands that the node lets the batch go, and says so. |
+| `neverWrong`, in the store's tests of damage | It refills the batches that a start passed over, and so checks more states than before. |
+| The fees of a payroll's former name, in both wallets | One more fee, for the new forward. The figures are still exact. |
+| `admit`, in the tests of proxies and gateways | They have no validators, so they now pass over the wait for a quorum. `TestNoAdmitSucceedsBeforeAQuorumHasSavedItsGrant` holds that. |
