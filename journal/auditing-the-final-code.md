@@ -117,3 +117,4 @@ The audit already raced orders, voids and stops, deposited and claimed, checked 
 | Nodes of commit | Seed | Verdict |
 |---|---|---|
 | `16843372` | 650101 | Passed: 13 resets, 263 late repeats, 1,455 lookups and 1,739 movements listed. No payment yielded. |
+| `39b28d68` | 650202 | Passed: 15 resets and 252 late repeats. No payment yielded. |

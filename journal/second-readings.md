@@ -17,7 +17,7 @@ Another model read every test that changed after `de412ac3`, the changes above, 
 
 | Test | Finding | What was done |
 |---|---|---|
-| Scripted simulations | They stay on protocol 6 to keep their draws, and two fail on 7. | They run on the newest protocol again. Of those two, one was a wrong test and one is fixed. [A third](bugs/snapshot-after-a-power-cut-fills-a-small-disk.md) failed on 7. |
+| Scripted simulations | They stay on protocol 6 to keep their draws, and two fail on 7. | They run on the newest protocol again. Of those two, one was a wrong test and one is fixed. Two more failed on 7: [a small disk](bugs/snapshot-after-a-power-cut-fills-a-small-disk.md) and [a silent site](bugs/silent-site-misses-its-bound.md). |
 | The checkers' yields | All three accept one before protocol 7, before any reset, or of a payment that had paid. | Each refuses all three, and has a test for each: `TestTheModelRefusesAYieldThatNoFallbackMayMake`, `TestOnlyARevokedPaymentThatHadFailedMayYield` and `TestYieldsThatNoFallbackMayMakeFail`. `kestrel check` knows the past results only of its load's payments. |
 | `dateOf`, and the audit's `Enacts` | The first takes any rising number, and the second goes by the last protocol. | Both are replaced by a list of the exact numbers, dates and rules, by the protocol at each enactment. `TestTheModelTakesAChangeOnlyWithItsOwnNumberAndDate` and a doctored number in `TestDoctoredChangesOfRulesFail` fail with the old ones. `dateOf` had also taken a distant change's rule at an urgent one's date. |
 | `TestLastingWitnessesSpareAPowerCutItsReset` | Its 4 s became up to 14, and nothing asserts the roll call. | It asserts exactly one roll call. The old 4 s is an open bug, `TestOpenAWitnessedPowerCutStopsFinalityForOverFourSeconds`. |
