@@ -38,7 +38,7 @@ export function call(url, { body, method = body ? 'POST' : 'GET', headers = {}, 
         let json = {};
         try { json = raw ? Buffer.concat(parts) : JSON.parse(Buffer.concat(parts)); } catch {}
         const m = /fork=(\d+) first=(\d+) final=(\d+) height=(\d+) cut_off=(\w+)/.exec(res.headers['kestrel-covers'] ?? '');
-        done({ code: res.statusCode, json, t0, t1: Date.now(), retry: res.headers['retry-after'], cov: m ? { fork: +m[1], first: +m[2], final: +m[3], height: +m[4], cut: m[5] === 'true' } : undefined });
+        done({ code: res.statusCode, json, t0, t1: Date.now(), retry: res.headers['retry-after'], name: res.headers['kestrel-node'], cov: m ? { fork: +m[1], first: +m[2], final: +m[3], height: +m[4], cut: m[5] === 'true' } : undefined });
       });
     }).on('error', fail);
     const timer = setTimeout(() => { req.destroy(); fail(); }, ms);
@@ -76,8 +76,8 @@ export function isolate() {
   process.exit(spawnSync('unshare', [flags, process.execPath, ...process.execArgv, ...process.argv.slice(1)], { stdio: 'inherit', env: { ...env, IN_OWN_NET: '1' } }).status ?? 2);
 }
 // cluster makes a chain. Every process is a "machine" with an address and a /dev/shm of its own.
-export function cluster({ nodes: count, standby = 0, members: size = 3, epoch = '4s', wallets = 60, flags = [], dir, tune = () => {}, onExit = () => {} }) {
-  const keep = !!dir || process.env.KEEP, binary = process.env.KESTREL, commands = new Set();
+export function cluster({ nodes: count, standby = 0, members: size = 3, epoch = '4s', wallets = 60, flags = [], first, dir, tune = () => {}, onExit = () => {} }) {
+  const keep = !!dir || process.env.KEEP, binary = first ?? process.env.KESTREL, commands = new Set();
   dir ??= fs.mkdtempSync(path.join(os.tmpdir(), 'kestrel-'));
   fs.mkdirSync(dir + '/net', { recursive: true });
   if (process.env.IN_MEMORY) execFileSync('mount', ['-t', 'tmpfs', 'none', dir + '/net']); // keeps other users of the disk out of the timings
@@ -99,24 +99,26 @@ export function cluster({ nodes: count, standby = 0, members: size = 3, epoch = 
   // anchor stands for the whole group. Its api is that of a member in reach.
   const anchor = { i: 'a', token: net.anchor.token, get api() { const up = members.filter(m => m.child && !m.paused && !m.apart); return (up[Math.floor(Math.random() * up.length)] ?? members[0]).api; } };
   const c = {
-    dir, binary, anchor, members, nodes, edit, auth, operator: ['--anchor', members.map(m => m.api).join(), '--token', anchor.token],
+    dir, binary, tool: binary, walletTool: binary, anchor, members, nodes, edit, auth, operator: ['--anchor', members.map(m => m.api).join(), '--token', anchor.token],
     start(p) {
       if (p.child) return;
       const log = fs.openSync(`${dir}/${p.i}.log`, 'a'), line = [p.binary ?? binary, p.member ? 'anchor' : 'node', '--home', p.home];
       if (p.slow) line.unshift('strace', '-D', '-f', '-qq', '--seccomp-bpf', '-o', '/dev/null', '-e', 'trace=fsync,fdatasync', '-e', `inject=fsync,fdatasync:delay_enter=${p.slow * 1000}`);
       fs.mkdirSync(shm(p), { recursive: true });
-      const child = p.child = spawn('unshare', ['-m', 'sh', '-c', 'mount --bind "$0" /dev/shm && exec "$@"', shm(p), ...line], { gid: root ? p.gid : undefined, stdio: ['ignore', log, log], env: { GOMAXPROCS: '2', ...process.env, XDG_CACHE_HOME: `${dir}/cache-${p.i}` } });
+      const child = p.child = spawn('unshare', ['-m', 'sh', '-c', 'mount --bind "$0" /dev/shm && exec "$@"', shm(p), ...line], { gid: root ? p.gid : undefined, stdio: ['ignore', log, log], env: { GOMAXPROCS: '2', ...process.env, ...p.env, XDG_CACHE_HOME: `${dir}/cache-${p.i}` } });
       fs.closeSync(log); p.inc++; p.asked = p.paused = false;
       p.gone = new Promise(r => child.on('exit', (code, signal) => { p.child = null; if (!p.asked) onExit(p, code ?? signal); r(); }));
     },
     async stop(p, signal = 'SIGKILL') { if (!p.child) return; p.asked = true; p.child.kill(signal); p.child.kill('SIGCONT'); await p.gone; },
     // pass lets so many seconds go by at once, for this script and for all that it starts later. Every process should be down.
-    pass(seconds) {
-      const source = new URL('clock.c', import.meta.url).pathname, vdso = `${dir}/vdso${ahead += seconds}.so`;
-      delete process.env.LD_PRELOAD; fs.writeFileSync(dir + '/clock.map', 'LINUX_2.6 { global: __vdso_clock_gettime; local: *; };');
-      execFileSync('cc', ['-O2', '-shared', '-fPIC', '-nostdlib', '-fno-stack-protector', `-DOFFSET=${ahead}`, `-Wl,--hash-style=both,--version-script=${dir}/clock.map`, '-o', vdso, source]);
+    pass(seconds) { delete process.env.LD_PRELOAD; Object.assign(process.env, c.clock(ahead += seconds)); },
+    // clock returns the variables that put a process's clock so many seconds ahead.
+    clock(offset) {
+      const source = new URL('clock.c', import.meta.url).pathname, vdso = `${dir}/vdso${offset}.so`;
+      fs.writeFileSync(dir + '/clock.map', 'LINUX_2.6 { global: __vdso_clock_gettime; local: *; };');
+      execFileSync('cc', ['-O2', '-shared', '-fPIC', '-nostdlib', '-fno-stack-protector', `-DOFFSET=${offset}`, `-Wl,--hash-style=both,--version-script=${dir}/clock.map`, '-o', vdso, source]);
       if (!fs.existsSync(dir + '/loader.so')) execFileSync('cc', ['-O2', '-shared', '-fPIC', '-o', dir + '/loader.so', source]);
-      Object.assign(process.env, { LD_PRELOAD: dir + '/loader.so', WRONG_CLOCK: vdso });
+      return { LD_PRELOAD: dir + '/loader.so', WRONG_CLOCK: vdso };
     },
     // forget deletes what a reboot does: the witness.
     forget(p) { if (!p.child) fs.rmSync(shm(p), { recursive: true, force: true }); },
@@ -132,10 +134,10 @@ export function cluster({ nodes: count, standby = 0, members: size = 3, epoch = 
     cutAnchor: g => c.cut(g, members),
     faults: body => call(anchor.api + '/v1/faults', { method: 'PUT', body, headers: auth }),
     status: async p => (await call(p.api + '/v1/status', { ms: 1500 })).json,
-    cli: (...args) => new Promise(done => { const x = execFile(binary, args.map(String), { cwd: dir, maxBuffer: 1 << 26 }, (_, out, err) => { commands.delete(x); done({ code: x.exitCode, text: out + err }); }); commands.add(x); }),
+    cli: (...args) => new Promise(done => { const x = execFile(args[0] === 'wallet' ? c.walletTool : c.tool, args.map(String), { cwd: dir, maxBuffer: 1 << 26 }, (_, out, err) => { commands.delete(x); done({ code: x.exitCode, text: out + err }); }); commands.add(x); }),
     // enact proposes a change of rules with no notice, and approves it for every validator.
     async enact(...settings) {
-      const r = await c.cli('rules', 'propose', ...settings, '--notice', '0s', '--drastic', ...c.operator), id = (await call(anchor.api + '/v1/rules')).json.proposal?.id;
+      const r = await c.cli('rules', 'propose', ...settings, .../fee_account/.test(settings) && c.tool !== first ? ['--as-read'] : [], '--notice', '0s', '--drastic', ...c.operator), id = (await call(anchor.api + '/v1/rules')).json.proposal?.id;
       return id ? c.cli('rules', 'approve', id, '--devnet', dir + '/net', '--short-notice', '--drastic') : r;
     },
     async register(changes) {

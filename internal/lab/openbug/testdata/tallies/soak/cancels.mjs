@@ -1,5 +1,6 @@
 // cancels.mjs [SECONDS] : P7 and P8 under faults. Payments wait behind a gap, and get a void or a newer rival while all is well.
 // Seconds later come the faults, and each gap closes at a random moment. The loser must not pay, nor the account stick.
+import fs from 'node:fs';
 import { repro, cluster, sign, wallet, say, sleep, call, until } from '../lib/cluster.mjs';
 import { post, receipt, ready, told } from '../lib/revoke.mjs';
 const env = process.env, R = Math.random, pick = a => a[Math.floor(R() * a.length)], shuffled = a => [...a].sort(() => R() - .5);
@@ -38,5 +39,6 @@ repro(async () => {
     say(name, `set ${was}:`, log.join(', '), '=>', bad.length); bad.slice(0, 8).forEach(b => say('    ', b)); wrong += bad.length; cases += all.length;
   }
   say(cases, 'cases');
+  if (env.TALLY) fs.appendFileSync(env.TALLY, JSON.stringify({ summary: {}, counts: { 'P7 P8 a void or a newer rival wins': cases }, broken: wrong ? { 'P7 P8 cancels': wrong } : {} }) + '\n');
   if (wrong) return `${wrong} cases went wrong`;
 });

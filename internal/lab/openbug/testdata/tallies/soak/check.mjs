@@ -9,11 +9,11 @@ export function check(record) {
   const by = {}, broken = new Map(), counts = {};
   for (const r of record) (by[r.k] ??= []).push(r);
   const of = k => by[k] ?? [], t00 = of('genesis')[0].t;
-  const must = (rule, holds, ...why) => { if (process.env.MORE_RULES && /^(N3 no deadline|N5 set|V6 proof verifies)/.test(rule)) return holds; counts[rule] = (counts[rule] ?? 0) + 1; if (!holds) add(broken, rule, why); return holds; };
+  const must = (rule, holds, ...why) => { if (process.env.MORE_RULES && /^(N3 no deadline|N5 set|V6 proof verifies)/.test(rule)) return holds; counts[rule] = (counts[rule] ?? 0) + 1; if (!holds) add(broken, why.some(x => x?.old) ? `KNOWN (the last release answered) ${rule}` : rule, why); return holds; };
   // known is for a rule that a known bug breaks. Only a case with that bug's own signs is put down to it.
   const known = (folder, signs, rule) => signs ? `${rule} (as in ${folder}, which is said to be mended)` : rule;
   const add = (m, k, v) => m.has(k) ? m.get(k).push(v) : m.set(k, [v]);
-  const { genesis: g, accounts, set: settings, cap, books = [] } = of('genesis')[0], ballast = new Set(of('genesis')[0].ballast), archive = n => (settings.archives ?? [8]).includes(n), chain = g.chain_id, signed = new Map(of('signed').map(r => [r.id, r.p]));
+  const { genesis: g, accounts, set: settings, cap, books = [], skew = 0 } = of('genesis')[0], ballast = new Set(of('genesis')[0].ballast), archive = n => (settings.archives ?? [8]).includes(n), chain = g.chain_id, signed = new Map(of('signed').map(r => [r.id, r.p]));
   const faults = of('fault'), kinds = new Map(), did = (what, n, from, to) => (kinds.get(what) ?? kinds.set(what, faults.filter(f => f.what === what)).get(what)).some(f => (n === undefined || f.n === n) && f.t >= from && f.t <= to);
   const verified = new Map(), keys = new Map();
   const verify = (key, hash, sig) => { const k = key + hash + sig; if (!keys.has(key)) keys.set(key, crypto.createPublicKey({ key: Buffer.from('302a300506032b6570032100' + key, 'hex'), format: 'der', type: 'spki' })); if (!verified.has(k)) verified.set(k, crypto.verify(null, Buffer.from(hash, 'hex'), keys.get(key), Buffer.from(sig, 'hex'))); return verified.get(k); };
@@ -106,10 +106,11 @@ export function check(record) {
     b.at = new Map(b.payments.map(p => [p.index, p]));
     for (const p of b.payments) if (['claim', 'opening', 'change'].includes(kindOf(p)) || (books.includes(p.from) && verify(p.from, p.id, p.signature))) signed.set(p.id, p);
   }
+  let yields = 0; const switchedAt = faults.some(f => f.what === 'roll begins') ? faults.find(f => f.what === 'switch begins')?.t ?? Infinity : 0;
   function stateAfter(id) {
     if (states.has(id)) return states.get(id);
     const b = batches.get(id), before = b && stateAfter(b.parent), s = before && (b.head.count ? Object.assign(new Map(before), { rules: before.rules }) : before);
-    const credit = (a, x) => s.set(a, { nonce: s.get(a)?.nonce ?? 0, balance: (s.get(a)?.balance ?? 0n) + x });
+    const yielded = new Map(), credit = (a, x) => s.set(a, { nonce: s.get(a)?.nonce ?? 0, balance: (s.get(a)?.balance ?? 0n) + x });
     if (s && b.head.count) credit(s.rules.to, BigInt(b.ballast[1] + b.ballast[2]) * s.rules.fee + BigInt(b.ballast[2]) * s.rules.opening);
     if (s) for (const p of b.payments) {
       const kind = kindOf(p), from = s.get(p.from), amount = BigInt(p.amount); p.fee = 0;
@@ -121,11 +122,14 @@ export function check(record) {
       const converts = kind === 'stop' && !seriesOf(p);
       if (!must('P1 Q4 nonce in order, used once', converts ? from?.nonce === +p.reference : isOrder(p) ? from?.nonce === 0 || from?.nonce >= CONVERTED : from?.nonce === p.nonce, p, id)) continue;
       const opens = !s.has(p.to) && s.rules.opening > 0n, fee = s.rules.fee + (opens ? s.rules.opening : 0n);
-      must('P1 F4 funds decide', p.paid === from.balance >= amount + fee && (!p.paid || p.result === 1 + opens), p);
+      const left = from.balance - amount - fee, cheapest = yielded.get(p.from);
+      if (!p.paid && left >= 0n) { yields++; must('P1 U2 a payment yields only on protocol 7, after a reset', b.head.time + 1000 * skew >= Math.max(switchedAt - 5000, forkAt[1]), p); if (!(cheapest <= amount + fee)) yielded.set(p.from, amount + fee); } else if (p.paid && left < cheapest) yielded.delete(p.from);
+      must('P1 F4 funds decide', (!p.paid || left >= 0n) && (!p.paid || p.result === 1 + opens), p);
       s.set(p.from, { nonce: from.nonce + 1 + (converts ? CONVERTED + 2 ** 51 : isOrder(p) && !from.nonce ? CONVERTED : 0), balance: from.balance - (p.paid ? amount + fee : 0n) });
       must('P1 not after expiry', second(b.head.time) <= expiry(p) && !(isOrder(p) && second(b.head.time) < sinceOf(p)), p);
       if (p.paid) { credit(p.to, amount); credit(s.rules.to, fee); p.fee = Number(fee); }
     }
+    if (s) must('P1 F4 a covered payment fails only for a later one of its sender', !yielded.size, id, [...yielded.keys()]);
     states.set(id, s); return s;
   }
   for (const b of [...batches.values()].sort((x, y) => x.head.seq - y.head.seq)) stateAfter(b.id);
@@ -220,7 +224,7 @@ export function check(record) {
       if (!code) { must('A6 outcomes in order', x.id === id, r); if (x.status === 'pending') accepted.push({ id, r }); return receipt(x, r); }
       if (r.code === 429 || r.code === 503 || ['overloaded', 'not_ready'].includes(code)) return must('P4 no 429 at a light load', code !== 'overloaded' || archive(r.n) || settings.ballast, short);
       must('A14 refusal fits', ['nonce_used', 'expired', 'unknown_sender', 'gone', 'order_closed', 'key_converted', 'needs_conversion'].includes(code), short);
-      if (code === 'expired') must('A14 expired by the clock', second(r.t1) > expiry(p), short);
+      if (code === 'expired') must('A14 expired by the clock', second(r.t1) + skew > expiry(p), short);
       if (['nonce_used', 'gone', 'order_closed'].includes(code)) must(known('receiving/archive-cannot-drop-stopped-row', archive(r.n) && isOrder(p) && !f.row, `A5 ${code} only without the history`), r.cov.first > 1 && (isOrder(p) ? !(second(final[r.cov.first - 1]?.time) < sinceOf(p)) && !(f.row?.height >= r.cov.first) : !(used.get(`${p.from}/${p.nonce}`)?.height >= r.cov.first)), short, f);
       if (code === 'key_converted') must('A5 a payment in a block gets its receipt', !(f.row?.height >= r.cov.first && f.row.height <= r.cov.final), short, f);
       if (code === 'unknown_sender') must('A14 unknown_sender', !finalState(Math.min(top, r.cov.final))?.has(p.from), short);
@@ -268,7 +272,7 @@ export function check(record) {
   }
 
   // ---- Pages
-  const walkers = new Map(), posOf = text => text.split('-').slice(0, 2).map(Number), cmp = (row, [seq, index]) => row.seq - seq || row.index - index;
+  const walkers = new Map(), posOf = text => text === 'start' ? [0, 0] : text.split('-').slice(0, 2).map(Number), cmp = (row, [seq, index]) => row.seq - seq || row.index - index;
   const listed = (a, q) => (rowsOf.get(a) ?? []).filter(x => (x.p.from === a || (!q.sent && (x.paid || q.failed))) && (!q.reference || x.p.reference === q.reference));
   for (const r of of('page')) {
     const q = r.q, short = { ...r, json: { ...r.json, payments: r.json.payments?.map(x => [x.receipt.height, x.receipt.index, x.receipt.status]) } };
@@ -300,6 +304,8 @@ export function check(record) {
       must(known('receiving/watchlist-wait-hides-cut-off', r.cov.cut, 'A7 a watchlist waits'), got.length || r.json.more || r.t1 - r.t0 >= r.timeout - 20, short);
     }
   }
+
+  for (const r of of('added')) if (r.code === 200 && !late(r)) must('V1 an added address gets its payment', `${(rowsOf.get(r.a) ?? []).filter(x => x.paid && cmp(x, posOf(r.cursor)) > 0 && cmp(x, posOf(r.json.next)) <= 0).map(x => x.id)}` === `${r.json.payments.map(x => x.receipt.id)}`, r);
 
   // ---- Orders
   const debts = new Map();
@@ -365,7 +371,8 @@ export function check(record) {
   for (const r of of('deposit')) {
     const m = credited.get(r.d.id), fits = m?.to === r.d.to && m.amount === r.d.amount && m.reference === r.d.reference;
     if (r.code === 200 && (m || ended)) { must('E3 a confirmed deposit is kept', fits && r.json.payment === idOf(chain, depositEntry(r.d)), r, m); if (m) confirmed.push({ t: r.t1, count: m.number + 1 }); }
-    else if (r.code !== 200 && r.code !== 503) must('E2 a refusal of a deposit is true', r.json.error.code === 'deposit_conflict' ? m ? !fits : !ended : r.json.error.code === 'escrow_closed' && !(m?.t < r.t0) && (closed(r) || !(movements[0]?.t < r.t0)), r, m);
+    else if (r.json.error?.code === 'bad_deposit') must('E2 a refused deposit is never credited', !m && r.d.placed > second(r.t0) + 200, r, m);
+    else if (r.code !== 200 && r.code !== 503) must('E2 a refusal of a deposit is true', r.json.error.code === 'deposit_conflict' ? m ? !fits : !ended : r.json.error.code === 'escrow_closed' && !(m?.t < r.t0) && (closed(r) || of('deposit').some(x => x.d.id === r.d.id && (!(movements[0]?.t < x.t0) || closed({ ...r, t: x.t })))), r, m);
   }
   for (const r of of('claim')) if (r.code === 200) {
     const x = r.json, m = movements[x.movement];
@@ -381,7 +388,7 @@ export function check(record) {
   }
   for (const m of movements) if (m?.kind === 'deposit' && moved[m.number]) {
     let b = batches.get(moved[m.number].batch); while (b && (!b.head.count || b.payments.some(p => !isOrder(p) && kindOf(p) !== 'nonce'))) b = batches.get(b.parent);
-    must('E4 no payments pass a deposit after an epoch', !(b?.head.time > m.t + g.epoch_ns / 1e6 + 2000 + settings.lag) || ['outage', 'notice', 'missed', 'needed'].some(x => did(x, undefined, m.t - 3000, b.head.time)), m, b?.head);
+    must('E4 no payments pass a deposit after an epoch', !(b?.head.time > m.t + g.epoch_ns / 1e6 + 2000 + settings.lag + 1000 * skew) || ['outage', 'notice', 'missed', 'needed'].some(x => did(x, undefined, m.t - 3000, b.head.time)), m, b?.head);
   }
   confirmed.sort((a, b) => a.t - b.t); let heardOf = 0, most = 0;
   for (const r of [...of('escrow'), ...of('movements')].filter(r => r.code === 200).sort((a, b) => a.t0 - b.t0)) {
@@ -432,6 +439,7 @@ export function check(record) {
       if (did('lost', n, a.r.t1 - 500, b.r.t1)) continue;
       const f = fate(a.x.id), pruned = (archive(n) && !f.row) || b.r.cov?.first > 1 && !(f.height >= b.r.cov.first && (f.row || !isOrder(signed.get(a.x.id)) || second(final[b.r.cov.first - 1]?.time) < sinceOf(signed.get(a.x.id)))), absent = ['404', '410', 'refused'].includes(to), tag = did('index deleted', n, a.r.t1 - 500, b.r.t1) ? ' (index deleted)' : b.r.cov?.first > (a.r.cov?.first ?? 1) ? ' (history moved on)' : restarted ? ' (restart)' : '';
       if (absent && (pruned || (restarted && (from === 'pending' || (from === 'dropped' && !a.x.height))))) continue;
+      if (absent && a.x.reason === 'expired' && !finalState(Math.min(top, a.r.cov?.final ?? top))?.has(signed.get(a.x.id).from)) continue; // docs/api.md: such a drop is not kept
       if (absent) must(`A1 B4 a receipt is not forgotten${tag}`, false, a.r, b.r, f);
       else if (firm(from)) must('A1 firm receipt never changes' + tag, to === from && (a.x.reason === b.x.reason || isOrder(signed.get(a.x.id))), a.r, b.r);
       else if (from !== 'pending') must('A1 never pending again' + tag, to !== 'pending', a.r, b.r);
@@ -462,10 +470,11 @@ export function check(record) {
     if (rs.length > 1 && rs[0].inc === rs.at(-1).inc && rs[0].cov.fork === rs.at(-1).cov.fork) for (const a of [p.from, p.to]) for (const r of heads.get(`${rs[0].n}/${a}`) ?? []) if (r.t0 > rs[0].t1 && r.t1 < rs.at(-1).t0) must('A10 reverted payment is listed', r.json.reverted?.some(x => x.receipt.id === rs[0].json.id), rs[0], r.route, r.t, r.cov, r.json.reverted?.length, p);
   }
   // A13: a node that answers, and is not cut off, is not far behind blocks that others showed 4 s before.
+  // With blocks under a second apart, docs/starting.md lets its newest batch be 10 s old.
   const bySeen = [...blocks.values()].sort((a, b) => a.seen - b.seen); let passed = 0, best;
   for (const r of of('account').filter(r => r.code === 200).sort((a, b) => a.t0 - b.t0)) {
     for (; bySeen[passed]?.seen < r.t0 - 4000; passed++) if (!best || bySeen[passed].fork > best.fork || (bySeen[passed].fork === best.fork && bySeen[passed].height > best.height)) best = bySeen[passed];
-    if (best && !r.cov.cut && !(forkAt[best.fork + 1] < r.t1)) must('A13 not far behind', r.cov.fork >= best.fork && r.json.committed.height >= best.height - 8, r, best.fork, best.height);
+    if (best && !r.cov.cut && !(forkAt[best.fork + 1] < r.t1)) must('A13 not far behind', r.cov.fork >= best.fork && (r.json.committed.height >= best.height - 8 || r.t0 - blocks.get(`${r.cov.fork}/${r.json.committed.height}`)?.time < 10000 + 1000 * skew), r, best.fork, best.height);
   }
   for (const list of streams.values()) list.forEach((r, i) => { const a = list[i - 1]; if (a && !r.open && a.open !== 503) must('A11 a comment every 5 s', r.t - a.t < 7000 || did('pause', r.n, a.t - 1000, r.t), a, r); });
 
@@ -530,15 +539,30 @@ export function check(record) {
     must('N6 one member\'s fault pauses finality for 3 s', gap < 5000, gap, faults.filter(x => x.t >= f.t && x.t <= end)); if (process.env.COUNTS) console.log(gap, JSON.stringify([f, faults[i + 1]]));
   });
   for (const r of of('silence')) must(settings.ballast && r.route === '/v1/payments' ? 'NOTE a post took over 5 s, under ballast' : 'X8 a running node answers', r.inc < 0 || ['SIGKILL', 'SIGTERM'].some(s => did(s, r.n, r.t0, r.t1)) || did('resume', r.n, r.t0 - 1000, r.t1 + 25000) && did('pause', r.n, r.t0 - 25000, r.t1), r);
+  // U1, U3: the roll.
+  for (const f of faults) {
+    if (f.what === 'rolled') must('U1 O8 a rolled process is ready again', f.ready, f);
+    if (f.what === 'switch held') must('U2 the switch waits for every member', !f.rc && f.on === '6', f);
+    if (f.what === 'left behind') must('U3 a build left behind says too_old', f.answers.every(([code, said]) => code === 503 && said), f);
+    if (f.what === 'roll ends' && !f.rough) { const from = faults.find(x => x.what === 'roll begins').t; moments.forEach((t, j) => j && t > from && t < f.t && must('U1 finality never pauses 5 s in a roll', t - moments[j - 1] < 5000, t - moments[j - 1], { t })); }
+  }
+  must('C1 the guest heard votes after the last start', of('vote').at(-1)?.t > faults.findLast(f => f.what === 'start' || f.what === 'escrow').t);
+  const names = new Map();
+  for (const r of of('status')) if (!r.old && r.json.ready) { if (!names.has(r.name)) names.set(r.name, r.n); must('A4 Kestrel-Node names one node', !!r.name && names.get(r.name) === r.n, r); }
+  // R6: a revoked payment that had paid pays again. L8 has exceptions, so this is judged only for money.mjs's payers in need, which live on deposits,
+  // and only if nothing of theirs was sent again or had a rival.
+  for (const b of batches.values()) if (!seqOf.has(b.id)) for (const p of b.payments) if (p.paid && kindOf(p) === 'nonce' && p.amount === '70' && place.has(p.id) && rowsOf.get(p.from).some(x => kindOf(x.p) === 'deposit' && x.p.reference === '7') && b.head.time > switchedAt && !of('post').some(r => r.t > b.head.time && r.ids.some(id => signed.get(id).from === p.from && r.t > signedAt.get(id) + 300)) && rowsOf.get(p.from).every(x => x.p.from !== p.from || ['60', '70'].includes(x.p.amount)))
+    must('R6 E4 a failed payment takes no later deposit', place.get(p.id).paid, place.get(p.id), rowsOf.get(p.from).map(x => [x.height, x.fork, x.p.amount, x.paid]), { t: b.head.time });
   // C10: a follower that is ready, and not cut off, has what was committed on its fork 5 s ago.
   for (const r of of('status')) if (r.n >= 7 && r.json.ready && !r.json.cut_off) must('C10 a follower is current', !(blocks.get(`${r.json.fork}/${r.json.height + 1}`)?.seen < r.t0 - 5000), r);
-  return { broken, counts, t00, summary: { lostEntries: lost.length, lostResets: lostResets.length, renewals: log.filter(e => e.renewal).length, votes: of('vote').length, orders: debts.size, deposits: credited.size, claims: movements.filter(m => m.kind === 'claim').length, ballast: [...seqOf.keys()].reduce((n, id) => n + (batches.get(id)?.ballast[1] ?? 0), 0), ...Object.fromEntries(['SIGKILL', 'SIGTERM', 'pause', 'cut', 'reboot', 'power cut', 'lost', 'member lost', 'anchor restored', 'waiver'].map(w => [w, faults.filter(f => f.what === w).length])), lines: record.length, forks: fork, top, payments: place.size, revoked, faults: faults.filter(f => /^(SIG|pause|cut|split|no anchor|missed|needed|notice|outage)/.test(f.what)).length } };
+  return { broken, counts, t00, summary: { yields, refusals: of('deposit').filter(r => r.code === 422).length, rolled: faults.filter(f => f.what === 'rolled').length, lostEntries: lost.length, lostResets: lostResets.length, renewals: log.filter(e => e.renewal).length, votes: of('vote').length, orders: debts.size, deposits: credited.size, claims: movements.filter(m => m.kind === 'claim').length, ballast: [...seqOf.keys()].reduce((n, id) => n + (batches.get(id)?.ballast[1] ?? 0), 0), ...Object.fromEntries(['SIGKILL', 'SIGTERM', 'pause', 'cut', 'reboot', 'power cut', 'lost', 'member lost', 'anchor restored', 'waiver'].map(w => [w, faults.filter(f => f.what === w).length])), lines: record.length, forks: fork, top, payments: place.size, revoked, faults: faults.filter(f => /^(SIG|pause|cut|split|no anchor|missed|needed|notice|outage)/.test(f.what)).length } };
 }
 if (process.argv[1].endsWith('check.mjs')) {
   const { broken, counts, summary, t00 } = check(await read(process.argv[2])), show = +(process.argv[3] ?? 2);
   console.log(JSON.stringify(summary), `${Object.keys(counts).length} rules, ${Object.values(counts).reduce((a, b) => a + b)} checks`);
   if (process.env.COUNTS) console.log(counts);
-  const brief = (k, v) => typeof v === 'string' ? v.replace(/([0-9a-f]{10})[0-9a-f]{54,}/g, '$1') : /^t[01]?$/.test(k) && v > 1e12 ? (v - t00) / 1000 : v;
+  if (process.env.TALLY) fs.appendFileSync(process.env.TALLY, JSON.stringify({ summary, counts, broken: Object.fromEntries([...broken].map(([rule, cases]) => [rule, cases.length])) }) + '\n');
+  const brief = (k, v) => typeof v === 'bigint' ? `${v}` : typeof v === 'string' ? v.replace(/([0-9a-f]{10})[0-9a-f]{54,}/g, '$1') : /^t[01]?$/.test(k) && v > 1e12 ? (v - t00) / 1000 : v;
   const fresh = [...broken.keys()].filter(rule => !/^(KNOWN|NOTE)/.test(rule));
   for (const [rule, cases] of broken) {
     const shown = Math.min(fresh.includes(rule) || process.env.ALL ? show : 0, cases.length); console.log(`${fresh.includes(rule) ? 'BROKEN ' : ''}${rule}: ${cases.length}`);

@@ -1,7 +1,7 @@
 // soak.mjs DIR SECONDS SEED [RATE] : runs an anchor of three members and ten nodes under load and faults, and writes DIR/record.jsonl.
 import fs from 'node:fs';
 import crypto from 'node:crypto';
-import { execFileSync } from 'node:child_process';
+import { execFileSync, spawn } from 'node:child_process';
 import { cluster, isolate, call, stream, sleep, sign, wallet, keyOf, until, idOf, sha, bytes, BULK } from '../lib/cluster.mjs';
 import { tap } from '../lib/tap.mjs';
 import { wallets } from './wallets.mjs';
@@ -13,13 +13,17 @@ const fr = () => { state = state + 0x6D2B79F5 | 0; let t = Math.imul(state ^ sta
 const R = Math.random, pick = (a, r = R) => a[Math.floor(r() * a.length)], between = (a, b, r = fr) => a + r() * (b - a);
 fs.rmSync(dir, { recursive: true, force: true }); fs.mkdirSync(dir, { recursive: true });
 const fd = fs.openSync(dir + '/record.jsonl', 'w'); let lines = [];
-const flush = () => { fs.writeSync(fd, lines.join('')); lines = []; }, rec = o => { lines.push(JSON.stringify({ t: Date.now(), ...o }) + '\n'); if (lines.length > 500) flush(); };
+const flush = () => { fs.writeSync(fd, lines.join('')); lines = []; }, rec = o => { lines.push(JSON.stringify({ t: Date.now(), ...o, old: isOld(o) }) + '\n'); if (lines.length > 500) flush(); };
+// A line is marked old if the last release may have given the answer.
+// Members pass calls on to their leader.
+const oldUntil = new Map(), authors = o => o.k === 'cli' ? ['wallets'] : o.member ? ['a1', 'a2', 'a3'] : o.k === 'fault' || o.n === undefined ? [] : [o.n];
+const isOld = o => env.UPGRADE && authors(o).some(i => !(oldUntil.get(i) < (o.t0 ?? Date.now()))) || undefined;
 const began = Date.now(), note = (what, n, more) => { rec({ k: 'fault', what, n, ...more }); console.log(process.uptime().toFixed(1), what, n ?? '', more ? JSON.stringify(more).slice(0, 1500) : ''); };
 // The seed draws the chain's settings too. Ballast is bulk load among wallets 0-63, so that nodes seal indexes and delete files.
 const draw = (name, ...choices) => { const x = pick(choices, fr); return env[name] ?? x; };
 const set = { epoch: draw('EPOCH', '3s', '4s'), interval: draw('INTERVAL', '200ms', '500ms'), snap: draw('SNAP', 16, 32), table: draw('TABLE', 256, 1024, 8192), lag: +draw('LAG', 0, 0, 1500), ballast: +draw('BALLAST', 0, 0, 5000), pruning: draw('PRUNING', '2,4,7', '0,2,3,4,6,7').split(',').map(Number), archives: (env.ARCHIVES ?? '8').split(',').map(Number) };
 // Nodes 0-6 validate, leave and join. 7 and 9 follow, and 8 is an archive. Nodes 1 and 5 keep their disks.
-const c = cluster({ wallets: 256, nodes: 10, standby: 3, dir, epoch: set.epoch, flags: ['--uneven', '--block-interval', set.interval, '--snapshot-every', set.snap, '--order-table', set.table, ...(env.FLAGS?.split(' ') ?? [])],
+const c = cluster({ wallets: 256, nodes: 10, standby: 3, first: env.UPGRADE && env.OLD, dir, epoch: set.epoch, flags: ['--uneven', '--block-interval', set.interval, '--snapshot-every', set.snap, '--order-table', set.table, ...(env.FLAGS?.split(' ') ?? [])],
   tune: (i, s) => set.pruning.includes(i) ? s.replace("'2GiB'", "'64KiB'") : set.archives.includes(i) ? s.replace("'2GiB'", "'64KiB'").replace('keep = false', `keep = true\nsources = [${[1, 5, ...set.archives.filter(j => j !== i)].map(j => `'http://127.0.1.${j + 1}:7101'`)}]`) : s,
   onExit: (p, code) => { note('EXIT', p.i, { code, last: fs.readFileSync(`${dir}/${p.i}.log`, 'utf8').slice(-600) }); setTimeout(() => p.busy || start(p), 2000); } });
 const { nodes, anchor, members } = c;
@@ -29,6 +33,8 @@ if (env.MIXED) for (const n of nodes) c.edit(n, s => s.replace(/snapshot_every =
 if (env.LOSS) execFileSync('nft', ['-f', '-'], { input: `table ip l { chain c { type filter hook input priority 1;\nip saddr 127.0.1.0-127.0.2.255 ip daddr 127.0.1.0-127.0.2.255 numgen random mod 1000 < ${+env.LOSS} drop\n}\n}\n` });
 // With SENTRIES, validators 0 and 3 hide behind nodes 7 and 9.
 if (env.SENTRIES) for (const n of [nodes[0], nodes[3]]) { c.edit(n, s => s.replace('hidden = false', 'hidden = true').replace(/^extra = \[\]/m, '').replace(/^advertise = .*/m, "advertise = ''") + [7, 9].map(i => '\n[[peers.extra]]\nkey = "' + nodes[i].key + '"\naddress = "' + nodes[i].address + '"\n').join('')); }
+// With SKEW, each node's clock is up to so many seconds off.
+if (env.SKEW) for (const n of nodes) n.env = c.clock(Math.round(between(-env.SKEW, +env.SKEW)));
 await c.up();
 if (env.SENTRIES) await c.register([0, 3].map(i => [Object.assign(nodes[i], { listed: '' }), nodes[i].stake]));
 // With FLOOD, so many absent keys register a tiny stake every 10 s, and fill the set.
@@ -37,7 +43,7 @@ if (env.FLOOD) (async () => { for (; process.uptime() < seconds - 10; await slee
 if (env.THIN) for (let i = 0; i < 7; i++) c.cut([nodes[i]], [nodes[(i + 3) % 7]]);
 const genesis = (await call(nodes[0].api + '/v1/genesis')).json, funded = Array.from({ length: 256 }, (_, i) => wallet(i));
 const ballast = new Set(funded.slice(0, 64).map(w => w.address)), rich = funded.slice(64, 124), poor = [], cap = pick([60000, 1e9], fr);
-rec({ k: 'genesis', genesis, accounts: funded.map(w => w.address), ballast: [...ballast], books: funded.slice(252).map(w => w.address), keys: nodes.map(n => n.key), set, cap }); console.log(JSON.stringify(set));
+rec({ k: 'genesis', genesis, accounts: funded.map(w => w.address), ballast: [...ballast], books: funded.slice(252).map(w => w.address), keys: nodes.map(n => n.key), set, cap, skew: +(env.SKEW ?? 0) }); console.log(JSON.stringify(set));
 let loading = true, reading = true;
 const heard = new Set(); tap(c, (n, v) => { if (!heard.has(v.signature)) { heard.add(v.signature); rec({ k: 'vote', n: n.i, inc: n.inc, v }); } });
 c.enact('escrow=true', `max_outflow=${cap}`).then(r => note('escrow', undefined, r.code ? r : {}));
@@ -128,7 +134,7 @@ every(80, () => { const { from, nonce } = subject().body; return ask('nonce', an
 every(200, () => { const a = R() < .1 ? genesis.fee_account : subject().body.to; return Promise.all([ask('account', any(), `/v1/accounts/${a}`, { a }), ask('aproof', any(), `/v1/accounts/${a}/proof`, { a })]); });
 const page = (n, a, q, more) => ask('page', n, `/v1/accounts/${a}/payments?${new URLSearchParams(Object.entries({ version: 2, ...q }).filter(([, v]) => v !== undefined))}`, { a, q, ...more });
 for (const [walker, a] of [1, 5, 20, 40].map(i => rich[i].address).entries()) for (const status of ['final', 'committed']) {
-  let cursor;
+  let cursor = walker === 1 && !env.UPGRADE ? 'start' : undefined;
   every(walker === 3 ? 6000 : 250, async () => { const r = await page(any(), a, { status, cursor, failed: walker % 2 === 0, limit: pick([1, 7, 50]) }, { walker: status + walker }); if (r.code === 200) cursor = r.json.next; else if (r.code === 410 && status !== 'final' && /reset/.test(r.json.error.message)) cursor = undefined; });
 }
 every(150, async () => {
@@ -191,7 +197,7 @@ const lag = set.lag ? Object.fromEntries(nodes.map(n => [n.key, `${Math.floor(be
 let held = false; const hold = async on => { held = on; note('hold', undefined, { on }); await c.faults({ hold_proofs: on, lag }); };
 every(700, () => c.faults({ hold_proofs: held, lag })); // a restart of the anchor clears its faults
 const stakeOf = g => g.reduce((s, n) => s + n.stake, 0), others = g => nodes.filter(n => !g.includes(n));
-let lastLoss = 0, stuck;
+let lastLoss = 0, stuck, switching;
 const kinds = {
   async kill(p) { await stop(p); await sleep(between(0, 4000)); start(p); },
   async term(p) { await stop(p, 'SIGTERM'); await sleep(between(0, 3000)); start(p); },
@@ -205,6 +211,12 @@ const kinds = {
   async reboot(p) { await stop(p, pick(['SIGKILL', 'SIGTERM'], fr)); await cutPower(p); note('reboot', p.i); await sleep(between(0, 5000)); start(p); },
   async bounce(p) { await stop(p); await cutPower(p); note('reboot', p.i); start(p); await sleep(between(100, 2500)); await stop(p); if (fr() < .5) await cutPower(p); start(p); },
   async slow(p) { await stop(p); p.slow = Math.floor(between(50, 600)); note('slow', p.i, { ms: p.slow }); start(p); await sleep(between(6000, 14000)); await stop(p); p.slow = p.usual; start(p); },
+  // A running process has all its syncs, or only some, stall for seconds.
+  async stall(p) {
+    if (!p.child || p.slow) return; const ms = Math.floor(between(2500, 7000)), when = pick(['1+', '2+5', '3+9', '1'], fr); note('stall', p.i, { ms, when });
+    const tracer = spawn('strace', ['-f', '-qq', '-p', p.child.pid, '-o', '/dev/null', '-e', 'trace=fsync,fdatasync', '-e', `inject=fsync,fdatasync:delay_enter=${ms * 1000}:when=${when}`], { stdio: 'ignore' }), gone = new Promise(r => tracer.on('exit', r));
+    await sleep(ms + between(500, 5000)); tracer.kill('SIGKILL'); await gone; note('unstall', p.i);
+  },
   // The whole disk goes back to a snapshot, with or without a reboot.
   async rollback(p) { if (!mayLose(p)) return; await stop(p); fs.cpSync(p.home, p.home + '.old', { recursive: true }); start(p); await sleep(between(3000, 12000)); await stop(p); fs.rmSync(p.home, { recursive: true }); fs.renameSync(p.home + '.old', p.home); if (fr() < .7) c.forget(p); note('lost', p.i, { restored: true, whole: true }); start(p); },
   async empty(p) { if (!mayLose(p)) return; await stop(p); rm(p, 'data'); note('lost', p.i); if (fr() < .5) await cutPower(p); start(p); },
@@ -213,7 +225,7 @@ const kinds = {
 // Nodes 1 and 5 keep their disks, so that a holder of every batch survives.
 const mayLose = p => p.i !== 1 && p.i !== 5 && Date.now() - lastLoss > 15000 && (lastLoss = Date.now());
 const memberKinds = {
-  kill: kinds.kill, pause: kinds.pause, reboot: kinds.reboot, twice: kinds.twice, term: kinds.term, bounce: kinds.bounce, slow: kinds.slow,
+  kill: kinds.kill, pause: kinds.pause, reboot: kinds.reboot, twice: kinds.twice, term: kinds.term, bounce: kinds.bounce, slow: kinds.slow, stall: kinds.stall,
   async cut(p) { const rest = [...members.filter(m => m !== p).slice(pick([0, 0, 0, 1, 2], fr)), ...fr() < .6 ? nodes : []], way = pick(['both', 'both', 'in', 'out'], fr), heal = way === 'in' ? c.cut(rest, [p], true) : c.cut([p], rest, way === 'out'); p.apart = true; note('cut', p.i, { way, from: rest.length }); await sleep(between(2000, 9000)); note('heal', p.i); heal(); p.apart = false; },
   async wipe(p) { await stop(p); rm(p, 'data'); if (fr() < .5) cutPower(p); note('member lost', p.i); await sleep(between(0, 3000)); start(p); await rejoined(p); },
   async restore(p) { if (!copyData(p, 'mine')) return; await sleep(between(2000, 8000)); await stop(p); rm(p, 'data'); fs.renameSync(p.home + '/mine', p.home + '/data'); if (fr() < .5) cutPower(p); note('member lost', p.i, { restored: true }); start(p); await rejoined(p); },
@@ -229,14 +241,14 @@ const shuffled = a => a.map(x => [fr(), x]).sort((x, y) => x[0] - y[0]).map(x =>
 const under = share => { const g = []; for (const n of shuffled(nodes.filter(n => n.stake))) if (!n.dead && stakeOf([...g, n, ...nodes.filter(m => m.dead)]) < (env.DEAD ? share + .03 : share) * stakeOf(nodes)) g.push(n); return g; };
 const even = async () => { await Promise.all(running); await resync(); if (!under(.3).length || nodes.filter(n => n.stake).length < 5) { await enrol(nodes.slice(0, 7).map(n => [n, Math.floor(between(4000, 7000))])); await calm(60); } };
 const signing = (s = 40) => until('signing', s, async () => (await call(anchor.api + '/readyz')).code === 200).catch(() => note('anchor still waits'));
-const menu = (env.KINDS ?? 'kill,kill,term,twice,away,pause,pause,cut,cut,deaf,wipe,restore,index,reboot,reboot,reboot,bounce,slow,rollback').split(','), running = new Set();
+const menu = (env.KINDS ?? 'kill,kill,term,twice,away,pause,pause,cut,cut,deaf,wipe,restore,index,reboot,reboot,reboot,bounce,slow,stall,stall,rollback').split(','), running = new Set();
 function hurt(p, f) { if (p.busy) return; p.busy = true; const job = p.job = f(p).finally(() => { p.busy = false; start(p); running.delete(job); }); running.add(job); }
 // One member is hurt at a time, and most often the leader.
 const hurtMember = () => { const m = pick([leader, leader, ...members], fr), kind = pick(Object.keys(memberKinds), fr); if (m && !members.some(m => m.busy)) hurt(m, memberKinds[kind]); };
 const trouble = () => menu[0] && (fr() < +(env.ANCHOR ?? .35) ? hurtMember() : hurt(pick([...nodes, nodes[7], nodes[8]], fr), kinds[pick(menu, fr)]));
 // Rules change now and then. With RULES=all, more of them do, and more often.
 const wild = env.RULES === 'all' ? () => [`max_batch=${pick([40, 150, 524288])}`, `max_batch=${pick([40, 150, 524288])}`, `block_interval=${pick([100, 300, 700])}ms`, `fee_account=${pick([funded[130], funded[250]]).address}`, 'escrow=false', ...env.MORE_RULES ? [0, 1].flatMap(() => [`epoch=${pick([2, 3, 5])}s`, `max_validators=${pick([4, 5, 7, 150])}`, `max_validators=${pick([3, 6, 150])}`, `new_accounts=${pick([1, 1000])}`]) : []] : undefined;
-if (env.RULES !== '0') every(wild ? 6000 : 25000, async () => { if (loading && Date.now() - began > 20000) { const what = pick([`fee=${pick([0, 1, 2, 7])}`, `opening_fee=${pick([0, 5, 11])}`, `order_table=${pick([256, 1024, 4096])}`, ...wild?.() ?? []]); if (what === 'escrow=false') note('closing'); const r = await c.enact(what, ...wild && what !== 'escrow=false' ? ['escrow=true'] : []); note('rules', undefined, { set: what, rc: r.code, text: r.code ? r.text.slice(-200) : undefined }); } });
+if (env.RULES !== '0') every(wild ? 6000 : 25000, async () => { if (loading && !switching && Date.now() - began > 20000) { const what = pick([`fee=${pick([0, 1, 2, 7])}`, `opening_fee=${pick([0, 5, 11])}`, `order_table=${pick([256, 1024, 4096])}`, ...wild?.() ?? []]); if (what === 'escrow=false') note('closing'); const r = await c.enact(what, ...wild && what !== 'escrow=false' ? ['escrow=true'] : []); note('rules', undefined, { set: what, rc: r.code, text: r.code ? r.text.slice(-200) : undefined }); } });
 
 const forkNow = async () => (await until('anchor', 60, async () => { const s = await c.status(anchor); return s.fork !== undefined && s; })).fork;
 const enrol = changes => until('register', 60, async () => (await c.register(changes)).code === 200).then(() => note('register', undefined, { stakes: nodes.map(n => n.stake) }));
@@ -391,6 +403,39 @@ const episodes = {
 };
 const plan = (env.EPISODES ?? 'plain,plain,single,members,members,reset,reset,thin,cold,fallback,fallback,fallback,blackout,power,reboots,missed,notice,outage').split(',');
 await sleep(2000);
+// UPGRADE rolls from $OLD by CHANGELOG.md's steps. With calm nothing else fails until the switch, and with rough an episode comes between some steps.
+async function upgrade() {
+  const rough = env.UPGRADE === 'rough', episode = async name => { note('== ' + name); await episodes[name](); await calm(60); await resync(); };
+  const beside = async odds => { if (rough && fr() < odds) await episode(pick((env.MIXED_EPISODES ?? 'plain,members,reset,reset,fallback,thin,reboots,power,cold').split(','), fr)); };
+  const roll = async (p, binary, check = true) => {
+    await p.job; p.busy = true; await stop(p, 'SIGTERM'); p.binary = binary; binary === env.OLD ? oldUntil.delete(p.i) : oldUntil.set(p.i, Date.now()); start(p);
+    if (check) note('rolled', p.i, { back: binary === env.OLD, ready: await until('readyz', 40, async () => (await call(p.api + '/readyz')).code === 200).catch(() => false) });
+    p.busy = false;
+  };
+  await sleep(8000); await beside(.7); note('roll begins');
+  c.tool = env.KESTREL; c.operator[3] = 'Bearer ' + anchor.token;
+  for (const m of shuffled(members)) { await roll(m, env.KESTREL); await sleep(1500); await beside(.3); }
+  const back = pick(members, fr); await roll(back, env.OLD); await sleep(1500); await roll(back, env.KESTREL); c.operator[3] = anchor.token;
+  const late = nodes[9];
+  for (const n of shuffled(nodes.filter(n => n !== late))) { await roll(n, env.KESTREL); await sleep(700); await beside(.25); }
+  for (const n of [pick(nodes.slice(0, 7), fr), nodes[8]]) { await roll(n, env.OLD); await sleep(2000); await roll(n, env.KESTREL); }
+  switching = late.busy = true; await sleep(1500);
+  if (!rough) { // The switch must wait for a member that has gone back.
+    c.operator[3] = 'Bearer ' + anchor.token; await roll(back, env.OLD); await sleep(2000); note('switch begins'); const { code } = await c.enact('protocol=7'); await sleep(5000);
+    note('switch held', undefined, { rc: code, on: await until('rules', 10, async () => (await call(anchor.api + '/v1/rules')).json.in_force?.protocol) }); await roll(back, env.KESTREL); c.operator[3] = anchor.token;
+  }
+  const restores = rough && fr() < .6 && await backup();
+  const meanwhile = rough && fr() < .7 && episode(pick(['reset', 'fallback', 'members', 'thin'], fr)); if (meanwhile) await sleep(between(0, 9000));
+  note('switch begins');
+  await until('protocol 7', 90, async () => { const { in_force, changes } = (await call(anchor.api + '/v1/rules')).json; if (in_force?.protocol === '7') return true; if (in_force && !/"protocol":"7"/.test(JSON.stringify(changes ?? []))) { const r = await c.enact('protocol=7'); note('rules', undefined, { set: 'protocol=7', rc: r.code, text: r.code ? r.text.slice(-200) : undefined }); } await sleep(500); });
+  note('switched');
+  if (restores) { await sleep(between(0, 1500)); await stop(anchor); putBack(); start(anchor); await signing(); } // to a backup from before the switch
+  await meanwhile; await calm(60); switching = false; await sleep(3000);
+  note('left behind', late.i, { answers: await Promise.all(['/readyz', '/v1/blocks/1', '/v1/accounts/' + rich[0].address].map(async route => { const r = await call(late.api + route); return [r.code, /too_old/.test(JSON.stringify(r.json))]; })) });
+  await roll(late, env.KESTREL); note('roll ends', undefined, { rough }); c.walletTool = env.KESTREL; oldUntil.set('wallets', Date.now());
+  await episode('reset'); await episode('fallback');
+}
+if (env.UPGRADE) await upgrade().catch(async e => note('EPISODE FAILED', undefined, { why: e.message, anchor: await c.status(anchor) }));
 // With DEAD, one validator of seven is down throughout.
 if (env.DEAD) { await even(); nodes[6].dead = true; await stop(nodes[6]); }
 while (process.uptime() < seconds) { const name = pick(plan, fr); note('== ' + name); try { await episodes[name](); } catch (e) { note('EPISODE FAILED', undefined, { why: e.message, anchor: await c.status(anchor) }); break; } if (fr() < .7 || !['plain', 'reset', 'reboots'].includes(name)) { await calm(60); await resync(); if (stuck) break; } }
