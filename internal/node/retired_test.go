@@ -81,7 +81,8 @@ func (c *twoHistories) startThief() (receipt string, stopValidator func()) {
 	return receipt, stopValidator
 }
 
-// startTrueChain replaces the key, and makes a payment final.
+// startTrueChain replaces the key, makes a payment final, and stops the validator. It must come before the thief, who
+// uses that validator's key too, so that an empty validator would take his blocks from the newcomer for its own.
 func (c *twoHistories) startTrueChain() (receipt string) {
 	next, listener := nextAnchorKey, must.Get(net.Listen("tcp", c.plan.Anchor.Listen))
 	c.background(func(ctx context.Context) error {
@@ -90,7 +91,7 @@ func (c *twoHistories) startTrueChain() (receipt string) {
 			Dir: disk.NewMemory(), Log: slog.New(slog.DiscardHandler),
 		})
 	})
-	c.start(0)
+	defer c.start(0)()
 	await(c.cluster, 0, "/v1/status", voting)
 	operator := remote.NewClient(c.plan.AnchorURL(), chain.Key{})
 	defer operator.Close()
@@ -108,9 +109,10 @@ func (c *twoHistories) setAside() []string {
 
 func TestAnEmptyNodeAsksEveryMemberBeforeItBelievesOne(t *testing.T) {
 	c := newTwoHistories(t)
+	receipt := c.startTrueChain()
 	_, stopValidator := c.startThief()
 	stopValidator()
-	receipt := c.startTrueChain()
+	c.start(0)
 	c.isOpen.Store(true)
 	c.homes[newcomer].Config.Anchor.Relay = false
 	c.start(newcomer)
@@ -119,13 +121,14 @@ func TestAnEmptyNodeAsksEveryMemberBeforeItBelievesOne(t *testing.T) {
 
 func TestAMisledNodeStopsAnsweringAtAPeersWordAndRecovers(t *testing.T) {
 	c := newTwoHistories(t)
+	receipt := c.startTrueChain()
 	forged, stopValidator := c.startThief()
 	c.start(newcomer)
 	await(c.cluster, newcomer, forged, final)
 	await(c.cluster, newcomer, "/v1/outlines/0", func(archive.Outline) bool { return true })
 	stopValidator()
 
-	receipt := c.startTrueChain()
+	c.start(0)
 	await(c.cluster, newcomer, "/v1/overview", func(o struct{ Warnings []struct{ Code string } }) bool {
 		return slices.Contains(o.Warnings, struct{ Code string }{"key_retired"})
 	})
@@ -160,9 +163,10 @@ func TestOpenANodeThatReachesOnlyAThiefBelievesARetiredKey(t *testing.T) {
 
 func TestANodeThatIsGivenTheKeyBelievesNoThief(t *testing.T) {
 	c := newTwoHistories(t)
+	receipt := c.startTrueChain()
 	forged, stopValidator := c.startThief()
 	c.homes[newcomer].Config.Anchor.Key = new(nextAnchorKey.Public())
-	stopNewcomer := c.start(newcomer)
+	c.start(newcomer)
 	await(c.cluster, newcomer, "/v1/overview", func(o struct{ Warnings []struct{ Code string } }) bool {
 		return slices.Contains(o.Warnings, struct{ Code string }{"key_retired"})
 	})
@@ -173,9 +177,7 @@ func TestANodeThatIsGivenTheKeyBelievesNoThief(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	stopValidator()
-	stopNewcomer() // the true chain begins only now, under the thief's key and with the same nonces, so they must not meet yet
-	receipt := c.startTrueChain()
+	c.start(0)
 	c.isOpen.Store(true)
-	c.start(newcomer)
 	await(c.cluster, newcomer, receipt, final)
 }

@@ -90,3 +90,18 @@ func TestASilentMemberHoldsUpOnlyTheWholeSurvey(t *testing.T) {
 		}
 	})
 }
+
+func TestThePublishedKeyOutweighsAnyNumberOfThieves(t *testing.T) {
+	key := keys.Generate()
+	next := handedOver(key.Public(), key)
+	for name, thief := range map[string]*Status{"the old key": {FirstKey: key.Public()}, "a false hand-over": handedOver(key.Public(), key)} {
+		synctest.Test(t, func(t *testing.T) {
+			client := statuses{thief, thief, next}.client()
+			client.Retired.Published = &next.Handovers[0].Key
+			client.Survey(t.Context())
+			if status, err := client.Status(t.Context()); err != nil || status.Epoch != 2 {
+				t.Errorf("against %s, member %d answered, with %v", name, status.Epoch, err)
+			}
+		})
+	}
+}

@@ -132,6 +132,30 @@ func TestAWrongTokenIsRefusedThoughOneMemberIsDown(t *testing.T) {
 	wantCode(t, client.SetFaults(t.Context(), "wrong", remote.Faults{}), api.CodeUnauthorized)
 }
 
+// A command repeats a call that has no lasting refusal.
+func TestAWrongTokenIsRefusedForGoodByOneURLOfTwo(t *testing.T) {
+	s, down := newSite(t, time.Minute), httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	defer down.Close()
+	client := remote.NewClient(down.URL+","+s.url, chain.Key{})
+	defer client.Close()
+	wantCode(t, client.SetFaults(t.Context(), "wrong", remote.Faults{}), api.CodeUnauthorized)
+}
+
+func TestAGrantSpendsOnlyTheChallengesOfItsOwnKey(t *testing.T) {
+	s := newSite(t, time.Minute)
+	_, answer := s.raw(http.MethodGet, signedcall.ChallengePath, "", "")
+	var early signedcall.Challenge
+	must.Pass(t, json.Unmarshal([]byte(answer), &early))
+	must.Get(s.client.Admit(t.Context(), token, remote.Grant{Key: s.Key(4).Public(), MaxStake: 1}))
+	for i, want := range map[int]int{4: http.StatusConflict, 5: http.StatusOK} {
+		body := must.Get(json.Marshal(remote.Grant{Key: s.Key(i).Public(), MaxStake: 9}))
+		signature := signedcall.SecretOf(token).Sign(early.Bytes, http.MethodPost, "/v1/tokens", body)
+		if code, said := s.raw(http.MethodPost, "/v1/tokens", signature.String(), string(body)); code != want {
+			t.Errorf("after a grant to key 4, an earlier challenge for key %d got %d %s", i, code, said)
+		}
+	}
+}
+
 func TestSignedCallsGoSideBySide(t *testing.T) {
 	s := newSite(t, time.Minute)
 	var calls sync.WaitGroup
