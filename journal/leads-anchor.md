@@ -16,3 +16,19 @@ A model settled these by reading, but for those with a link or a test.
 | `group reform` ignores the log's version, and checks no list | It does both now. |
 | A last lag is lost in a power cut | `Begin` now keeps it. |
 | A leader never forgets that a validator differed | `RollCall.Matches` now does. |
+| `group status --check` passes just after a member stops | [Fixed](bugs/group-check-passes-a-stopped-member.md). |
+| `register` and `rules approve` ignore `anchor.key` | They go by it now: `TestAHomesCommandsGoByItsAnchorKey`. The warning `key_retired` names that setting too. |
+| A node with `anchor.key` can't go back to `babb51e` | True of any new setting. The changelog gives the step. |
+| A repeated `rules propose` exits 1 after the enactment | It changes nothing, and says so. The manual now does too. |
+| A certificate's file that ends between two intermediates is taken | True. It is byte for byte a chain whose authority has dropped a link, as authorities do, so refusing it would refuse renewals. |
+| Thousands of grants break a summary | False. A summary is handed back in parts, and its decoder takes arrays of any length. |
+| Of two `admit` commands on a halted chain, the larger exits 0 | No longer so. [Neither does](bugs/lost-grant-is-lowered-with-no-quorum.md). |
+| The refusal of a token advises `Authorization: Bearer` | That still works, and is what `curl` needs. |
+| A stolen key's list is taken through the proxy, and the steps restart a group of two | [Fixed](bugs/stolen-home-reseats-the-group.md), but for a roll call. |
+| A member of `babb51e` agrees with any clock | [Fixed](bugs/only-upgraded-member-has-fast-clock.md). |
+| An overruled `escrow=true` is called "about to begin" | No longer so. `opensEscrow` asks what would begin now. |
+| `MostFee` counts a mistake behind a third change | Only if its repair was enacted before protocol 7. It then counts too much, which is safe, and proposing the repair again ends that. |
+| A pod's note of the last reset ends with a reboot | The manifest now keeps one on its volume. It has never run. |
+| A member that was down keeps a reset that a roll call gave up | False. `HasLost` passes over one whose history has parted from the log's. |
+| Only the leader's note of a reset counts | No longer so. `recallLostResets` takes every member's. |
+| A full `/dev/shm` stops a member | No longer so. `rememberReset` only warns. |

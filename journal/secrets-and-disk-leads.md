@@ -6,9 +6,6 @@ Models that read the code and the manual left these. Those that were bugs have t
 
 | Lead | Why it stays |
 |---|---|
-| A command sends its token to any listed URL, so a thief's server that is still listed gets it. | The proposed cure was to check a signed head first. But the thief can fetch that from a true member. Only signing each call, in place of a token, would end it, which changes the anchor's API. |
-| A validator's token can't be revoked alone. | A stolen one registers nothing without the validator's key (`TestRegistrationMustBeSignedForThisChain`), and removing that key revokes it (`TestRemovalRevokesTheToken`). It can still read `/v1/candidates`. Lowering a grant takes a new operator's token, since a mark for each grant needs a new kind of entry. |
-| A node can't be given the anchor's present key, as a wallet can. | An operator who knows that key also knows a true member's URL, and one such URL ends the deceit unless the thief has shown a hand-over too. A setting would cover that last case. It was not built. |
 | An archive with an emptied `data/` waits two minutes for batches that `archive/` already has. | It costs only that time. Skipping sooner is safe only to a snapshot that the archive has reached, and peers mostly offer later ones. |
 
 ## As it should be
@@ -22,6 +19,6 @@ Models that read the code and the manual left these. Those that were bugs have t
 | A node may prune rows that its archive has yet to mend. | The archive asks its own node first, at its next poll. Holding pruning back for damage that nobody can mend would fill the disk. |
 | An archive skips before it has taken its own node's final blocks. | That case is reached only when the node lacks the anchor's entries for those blocks, and the archive can take none without them. |
 
-## Mended before
+## Mended
 
-The token's hash at a stolen member, an empty `api-keys.toml`, and a launch's addresses with no checksum.
+A token that went to any listed URL, a grant that could not be lowered, a node that could not be given the anchor's key, the token's hash at a stolen member, an empty `api-keys.toml`, and a launch's addresses with no checksum.

@@ -52,6 +52,8 @@ spec:
         - name: anchor
           image: kestrel
           args: [anchor, --home, /volume/home]
+          # The note of the last reset, where a reboot leaves it.
+          env: [{name: XDG_CACHE_HOME, value: /volume/cache}]
           resources: {requests: {cpu: 1, memory: 2Gi}, limits: {memory: 2Gi}}
           readinessProbe: {httpGet: {path: /readyz, port: 7100}, periodSeconds: 2}
           # Never /readyz, which fails for causes that a restart makes worse.

@@ -7,6 +7,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/wait"
+	"harbor.example/kestrel/internal/node/home"
 )
 
 // operatorFlags are those of the commands that the anchor's operator runs on a key.
@@ -22,7 +23,12 @@ type operatorAccess struct {
 
 // reachAnchor returns a client that takes no answer from a member with a retired key.
 func reachAnchor(ctx context.Context, urls string) *remote.Client {
-	client := remote.NewClient(urls, chain.Key{})
+	return reachAnchorOf(ctx, home.AnchorLink{URL: urls})
+}
+
+func reachAnchorOf(ctx context.Context, link home.AnchorLink) *remote.Client {
+	client := remote.NewClient(link.URL, chain.Key{})
+	client.Retired.Published = link.Key
 	client.Survey(ctx)
 	return client
 }

@@ -15,6 +15,8 @@ import (
 	"harbor.example/kestrel/internal/anchor/keyring"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/release"
+	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/launch"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/keys"
@@ -53,7 +55,7 @@ func (c *groupStatus) Run(ctx context.Context) error {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	status, err := client.GroupStatus(ctx)
+	status, err := c.ask(ctx, client)
 	if err != nil {
 		return printable(err)
 	}
@@ -74,9 +76,25 @@ func (c *groupStatus) Run(ctx context.Context) error {
 	return err
 }
 
-// logsDiffer passes a gap that all the members have, since none can mend that.
+// ask gives a check only what the members have said since it began, since one that has just stopped seems to vote for a while.
+func (c *groupStatus) ask(ctx context.Context, client *remote.Client) (remote.Status, error) {
+	const viewLag = 2 * group.TickEvery
+	for began := time.Now(); ; {
+		waited := time.Since(began)
+		status, err := client.GroupStatus(ctx)
+		if heard := time.Duration(status.HeardMS) * time.Millisecond; err != nil || !c.Check || heard == 0 || heard+viewLag <= waited {
+			return status, err
+		}
+		if err := wait.For(ctx, viewLag); err != nil {
+			return status, err
+		}
+	}
+}
+
+// logsDiffer passes a gap that all the members have, since none can mend that. One of the release before tells of none.
 func logsDiffer(g *api.AnchorGroup) bool {
-	return slices.ContainsFunc(g.Members, func(m api.AnchorMember) bool { return m.Damaged || m.LostBefore != g.Members[0].LostBefore })
+	told := slices.DeleteFunc(slices.Clone(g.Members), func(m api.AnchorMember) bool { return release.Protocol(m.Protocol) < release.Conditions })
+	return slices.ContainsFunc(told, func(m api.AnchorMember) bool { return m.Damaged || m.LostBefore != told[0].LostBefore })
 }
 
 func printGroup(g *api.AnchorGroup, waiting string) error {

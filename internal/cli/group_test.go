@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/keys"
 )
@@ -32,6 +34,39 @@ func TestTheGroupsCheckFailsOnAWrongClock(t *testing.T) {
 			t.Errorf("with a clock %d ms ahead: got %v", ahead, err)
 		}
 		anchor.Close()
+	}
+}
+
+func TestTheGroupsCheckComparesOnlyTheGapsThatMembersTellOf(t *testing.T) {
+	for protocol, differs := range map[release.Protocol]bool{release.Conditions - 1: false, release.Conditions: true} {
+		members := []api.AnchorMember{{Protocol: uint64(protocol)}, {Protocol: uint64(release.Conditions), LostBefore: 9}}
+		if logsDiffer(&api.AnchorGroup{Members: members}) != differs {
+			t.Errorf("beside a gap, a member of protocol %d that tells of none differs: %t", protocol, !differs)
+		}
+	}
+}
+
+// The member has just stopped, and the leader's last word of it counts a little longer.
+func TestTheGroupsCheckTakesNoWordFromBeforeItBegan(t *testing.T) {
+	var calls atomic.Int64
+	anchor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		status := remote.Status{HeardMS: 60_000, Group: &api.AnchorGroup{Leader: "a", Members: []api.AnchorMember{{Name: "a", Voting: true}, {Name: "b", Voting: true}}}}
+		if calls.Add(1) > 2 {
+			status.HeardMS, status.Group.Members[1].Voting = 0, false
+		}
+		_ = json.NewEncoder(w).Encode(status)
+	}))
+	defer anchor.Close()
+	if err := (&groupStatus{Anchor: anchor.URL, Check: true}).Run(t.Context()); err == nil {
+		t.Error("the group passed for whole")
+	}
+}
+
+func TestAHomesCommandsGoByItsAnchorKey(t *testing.T) {
+	client := reachAnchorOf(t.Context(), home.AnchorLink{URL: "http://anchor.invalid", Key: &chain.Key{2}})
+	defer client.Close()
+	if !client.Retired.Outdate(anchor.Keys{First: chain.Key{1}}) {
+		t.Error("a key from before the published one is believed")
 	}
 }
 

@@ -33,7 +33,7 @@ func (c *registerCommand) Run(ctx context.Context) error {
 	// A member that answers only its probes uses up a whole timeout before the next is asked.
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(len(api.SplitURLs(h.Config.Anchor.URL)))*remote.TransferTimeout)
 	defer cancel()
-	client := reachAnchor(ctx, h.Config.Anchor.URL)
+	client := reachAnchorOf(ctx, h.Config.Anchor)
 	defer client.Close()
 	registration := chain.Registration{Stake: c.Stake, Address: h.Config.Peers.Address()}
 	standing, err := client.Key(ctx, h.Key.Public())

@@ -126,7 +126,7 @@ func (c *rulesApprove) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	client := reachAnchor(ctx, homes[0].Config.Anchor.URL)
+	client := reachAnchorOf(ctx, homes[0].Config.Anchor)
 	defer client.Close()
 	rules, err := client.Rules(ctx)
 	if err == nil && rules.Enactment(c.ID) == nil {

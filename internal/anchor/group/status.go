@@ -39,6 +39,8 @@ type Status struct {
 	Term  uint64
 	// Date is by this member's clock.
 	Date chain.Time
+	// Heard is the age of the oldest hello that counts, from when the stamp that it echoes was made.
+	Heard time.Duration
 	// Leader is zero while this member hears none.
 	Leader Seat
 	Roster Roster
@@ -90,6 +92,8 @@ func (m *Member) Status() Status {
 			h = &own
 		} else if h != nil && h.Echo.Age <= m.contacts.peers[seat.Name].moved {
 			h = nil
+		} else if h != nil {
+			s.Heard = max(s.Heard, m.contacts.stampAt(m.now).Age-h.Echo.Age)
 		}
 		if h != nil {
 			row.Role, row.Delay, row.OtherToken = m.roleOf(seat.Name, h), h.Health.delay(), h.Token != own.Token && h.Token != m.cfg.Token

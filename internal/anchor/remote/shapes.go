@@ -61,6 +61,8 @@ type Status struct {
 	// Handovers lead from FirstKey, which is that of genesis, to Key.
 	FirstKey  chain.Key        `json:"first_key,omitzero"`
 	Handovers []chain.Handover `json:"handovers,omitempty"`
+	// HeardMS is the age of the oldest word that Group has of a member in touch.
+	HeardMS int64 `json:"heard_ms,omitempty"`
 	// Group is missing from a release that has no members.
 	Group *api.AnchorGroup `json:"group,omitempty"`
 }

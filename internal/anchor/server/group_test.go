@@ -202,3 +202,21 @@ func TestAClientMovesFromAMemberThatForwardsToTheLeader(t *testing.T) {
 		return ask(stays) && (forwarded.Load() || others[0].hasMetric("kestrel_anchor_leader 1"))
 	})
 }
+
+func TestTheStatusSaysHowOldItsWordOfAStoppedMemberIs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for real elections")
+	}
+	t.Parallel()
+	members := startGroup(t)
+	members[0].register(4)
+	leader, others := leaderOf(members, "POST /v1/registrations")
+	others[0].must(others[0].stop())
+	leader.eventually("showed an old word of the stopped member, or none", func() bool {
+		status := leader.status()
+		if status.Group.Voting() == 3 && status.HeardMS == 0 {
+			t.Fatal("its word of three members has no age")
+		}
+		return status.Group.Voting() < 3 || status.HeardMS > 500
+	})
+}

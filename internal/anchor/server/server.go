@@ -378,6 +378,6 @@ func (s *server) status() remote.Status {
 	status.Waiting, status.Release, status.Group = cmp.Or(member.Waiting, status.Waiting), release.Version(), describeGroup(member)
 	status.Group.Protocol = uint64(s.protocol())
 	status.Group.Builds, _ = s.builds.Load().([]api.Build)
-	status.Damage = damageOf(member)
+	status.Damage, status.HeardMS = damageOf(member), (member.Heard + time.Millisecond - 1).Milliseconds()
 	return status
 }

@@ -34,6 +34,8 @@ const (
 	Overtaking Protocol = 7
 	// Refusals lets the anchor refuse a deposit for good. An earlier build would credit a late copy.
 	Refusals Protocol = 7
+	// Conditions are what a member whose build speaks it tells the others of its clock and its log.
+	Conditions Protocol = 7
 
 	newest Protocol = 7
 )

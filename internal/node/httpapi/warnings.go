@@ -142,7 +142,7 @@ func (o *Overview) judgeAnchoring(v verdict) {
 
 func (o *Overview) judgeNode(v verdict) {
 	v.warn(o.KeyRetired, "key_retired",
-		"The anchor's key has been replaced, and this node's log lacks the hand-over. It answers again once a URL in its anchor.url leads to a member with the new key.")
+		"The anchor's key has been replaced, and this node's log lacks the hand-over. It answers again once a URL in its anchor.url leads to a member with the new key. If anchor.key is set, check it too.")
 	v.warnUnfit(o.Waiting != "" || !o.Ready, !o.Ready || o.Rejoining, "waiting", "The node is waiting for %s.", o.waitingFor())
 	// One peer may lie, so its word only explains why a node has too few links.
 	v.warn(o.KeyInUse && (!o.Ready || o.CutOff), "key_in_use",
