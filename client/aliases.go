@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -34,13 +35,15 @@ func (e *errand) needsCheck() bool {
 
 // refuseAliasAt fails if another node should be asked.
 func (e *errand) refuseAliasAt(ctx context.Context, node string) (refusal, err error) {
-	recent, pruned, err := e.latestLike(ctx, node)
-	if err == nil {
-		refusal, err = e.refuseListedAlias(ctx, node, recent)
+	asked := time.Now()
+	recent, pruned, unlisted := e.latestLike(ctx, node)
+	took := time.Since(asked)
+	if refusal, err = e.refuseListedAlias(ctx, node, recent); refusal == nil {
+		err = cmp.Or(unlisted, err)
 	}
 	e.unchecked = e.unchecked && err != nil
 	if err == nil && refusal == nil && pruned {
-		refusal = e.refuseAliasKeptByOthers(ctx, node)
+		refusal = e.refuseAliasKeptByOthers(ctx, node, took)
 	}
 	if err != nil || refusal != nil || !pruned || e.entry.Placed == 0 {
 		return refusal, err
@@ -69,15 +72,17 @@ func (e *errand) refuseListedAlias(ctx context.Context, node string, recent []ap
 	return e.refuseAlias(ctx, node, recent, book.Seconds(e.client.nodes.Now()))
 }
 
-// refuseAliasKeptByOthers waits only briefly for each list, since on an old chain every node has pruned a quiet payer's.
-func (e *errand) refuseAliasKeptByOthers(ctx context.Context, pruner string) error {
-	for _, node := range e.client.nodes.Seconds(pruner) {
-		briefly, cancel := context.WithTimeout(ctx, 2*e.client.nodes.Grace())
-		recent, pruned, err := e.latestLike(briefly, node)
-		cancel()
-		if err != nil {
-			continue
-		} else if refusal, err := e.refuseListedAlias(ctx, node, recent); refusal != nil || (err == nil && !pruned) {
+// refuseAliasKeptByOthers waits for each list only a little longer than the pruner's took, since on an old chain every node has pruned a quiet account's.
+func (e *errand) refuseAliasKeptByOthers(ctx context.Context, pruner string, took time.Duration) error {
+	others := e.client.nodes
+	for _, node := range slices.DeleteFunc(others.Seconds(pruner), others.Hangs) {
+		asked := time.Now()
+		briefly, cancel := context.WithTimeout(ctx, others.Patience/2+3*took)
+		recent, pruned, unlisted := e.latestLike(briefly, node)
+		if cancel(); unlisted != nil {
+			others.NoteFailure(node, asked)
+		}
+		if refusal, err := e.refuseListedAlias(ctx, node, recent); refusal != nil || (cmp.Or(unlisted, err) == nil && !pruned) {
 			return refusal
 		}
 	}

@@ -142,6 +142,30 @@ func TestNoPathGoesPastTheCheckOfDates(t *testing.T) {
 		s.fails(s.wallet(), invoice(1), ErrKeyReused)
 		s.hasPaid(1)
 	})
+	tell(t, "not nodes that are all cut off", func(s story) {
+		s.pays(s.bookless(), invoice(1))
+		s.with(func() { s.stale = true })
+		s.fails(s.wallet(), s.dated(1), ErrKeyReused)
+	})
+	tell(t, "not a slow link", func(s story) {
+		s.pays(s.bookless(), s.dated(1))
+		s.prune()
+		s.with(func() { s.slow = map[string]time.Duration{"a": 2 * time.Second, "archive": 2 * time.Second} })
+		s.fails(s.open("", "a", "archive"), s.dated(1), ErrKeyReused)
+	})
+	tell(t, "not a payer whose list is full", func(s story) {
+		other := Order{To: neighbour.Public(), Amount: 7}
+		busy := func() {
+			for range 7 {
+				s.pays(s.bookless(), other)
+			}
+		}
+		busy()
+		s.pays(s.bookless(), s.dated(1))
+		s.prune()
+		busy()
+		s.fails(s.archived(), s.dated(1), ErrKeyReused)
+	})
 	tell(t, "not an anchor that is down", func(s story) {
 		s.passes(time.Hour)
 		s.with(func() { s.unanchored = true })

@@ -115,6 +115,14 @@ func (p *Preview) findRows(b *book.Book) {
 			}
 		}
 	}
+	for _, rows := range equals {
+		for _, i := range rows {
+			if e := p.entries[i]; len(rows) > 1 && e.State != Paid && e.Sheet != p.sheet {
+				p.entries[i] = e.InState(e.State)
+				p.entries[i].Sheet = p.sheet
+			}
+		}
+	}
 }
 
 // twins returns the entries of so many equal rows.
@@ -135,8 +143,8 @@ func (p *Preview) twins(b *book.Book, t book.Terms, rows int) (found []*book.Ent
 	if len(found) == 1 {
 		return found
 	}
-	sealed := b.SealBeforeLastVoid(found, p.seen)
-	slices.SortStableFunc(found, func(a, b *book.Entry) int { return cmp.Compare(standing(a, sealed), standing(b, sealed)) })
+	sealed, sheet := b.SealBeforeLastVoid(found, p.seen)
+	slices.SortStableFunc(found, func(a, b *book.Entry) int { return cmp.Compare(standing(a, sealed, sheet), standing(b, sealed, sheet)) })
 	// A row that no run has had must be the one that is doubted as a duplicate.
 	isNew := func(e *book.Entry) int { return map[bool]int{true: 1}[e.Number == 0 && e.State == Recorded] }
 	slices.SortStableFunc(found[:rows], func(a, b *book.Entry) int { return cmp.Compare(isNew(a), isNew(b)) })
@@ -144,12 +152,13 @@ func (p *Preview) twins(b *book.Book, t book.Terms, rows int) (found []*book.Ent
 }
 
 // standing puts cancelled rows late, since those are the ones that a payer takes out of a sheet. But a cancelled row must not pay as a twin that had
-// left the sheet before. Such a one is out of the book, or was last signed before the seal under which the row was voided.
-func standing(e *book.Entry, sealed uint64) int {
+// left the sheet before. Such a one is out of the book, or was last signed before the seal under which the row was voided, or recorded for another sheet.
+func standing(e *book.Entry, sealed, sheet uint64) int {
 	states := []State{Paid, Sent, Signed, Lapsed, Dropped, Recorded, Cancelling, Cancelled}
 	rank := slices.Index(states, e.State)
 	switch {
-	case (e.State == Lapsed || e.State == Dropped) && e.Payment != nil && e.Payment.Since() < sealed:
+	case (e.State == Lapsed || e.State == Dropped) && e.Payment != nil && e.Payment.Since() < sealed,
+		e.State == Recorded && e.Number != 0 && sealed != 0 && e.Sheet != sheet:
 		return rank + 2*len(states)
 	case e.State != Paid && e.Number == 0:
 		return rank + len(states)
@@ -206,7 +215,7 @@ func (p *Preview) findResumed(b *book.Book) {
 		} else if last, _ := b.LastOutcome(e, p.seen); last.Outcome == chain.OrderStopped {
 			return followsCancel
 		}
-		return rounds.IsUndone(b.LastUnsealedCancel(e, p.payroll.formers, p.seen))
+		return rounds.IsUndone(p.round, b.LastUnsealedCancel(e, p.payroll.formers, p.seen))
 	})
 }
 

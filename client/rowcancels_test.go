@@ -112,6 +112,15 @@ func TestACancelledRowDoesNotPayAsItsTwin(t *testing.T) {
 		staysCancelled(s, one, s.wallet())
 		s.hasPaid(900_000)
 	})
+	tell(t, "that another device has only recorded", func(s story) {
+		laptop := s.open(s.TempDir())
+		s.unheard(func() { _, _ = laptop.PayMany(s.soon(), payrollOf("a", 1, 1), Final) })
+		s.with(func() { s.posted = nil; clear(s.seen) })
+		s.loses(payrollOf("a", 1))
+		s.cancelsRow("a", 1, Cancelled)
+		staysCancelled(s, payrollOf("a", 1, 2), laptop)
+		s.hasPaid(2)
+	})
 	tell(t, "that another device has taken out", func(s story) {
 		office := s.open(s.TempDir())
 		s.losesRows(office, payrollOf("a", 400_000, 400_000))
@@ -140,6 +149,42 @@ func TestASkipSeesThatARowsCancelWasUndone(t *testing.T) {
 			s.hasPaid(2)
 		})
 	}
+}
+
+func TestASkipWithAnotherSheet(t *testing.T) {
+	tell(t, "reports a resumed row that wins its race with the stop", func(s story) {
+		s.loses(payrollOf("a", 1))
+		s.cancelsRow("a", 1, Cancelled)
+		s.losesElsewhere(payrollOf("a", 1).but(uncancelled))
+		s.with(func() { s.unanchored = true })
+		s.lets(1)
+		time.AfterFunc(5*time.Second, func() { s.with(func() { s.unanchored = false }) })
+		if outcomes := s.runs(s.bookless(), payrollOf("a", 1, 2).but(skipping), nil); outcomes[0].State != Paid {
+			s.Errorf("the row is %s", outcomes[0].State)
+		}
+		s.hasPaid(1, 2)
+	})
+	tell(t, "can be repeated, though an earlier sheet has resumed a row", func(s story) {
+		s.loses(payrollOf("a", 1, 2))
+		s.cancelsRow("a", 1, Cancelled)
+		s.cancelsRow("a", 2, Cancelled)
+		s.runs(s.wallet(), payrollOf("a", 2).but(uncancelled), nil)
+		s.loses(payrollOf("a", 1, 2, 3).but(skipping))
+		s.runs(s.wallet(), payrollOf("a", 1, 2, 3).but(skipping), nil)
+		s.hasPaid(2, 3)
+	})
+}
+
+func TestADuplicateThatIsCancelledAfterItsSealLeavesTheOtherRow(t *testing.T) {
+	tell(t, "however often the run is cut short", func(s story) {
+		s.with(func() { s.unanchored = true })
+		_, _ = s.wallet().PayMany(s.soon(), payrollOf("a", 1, 1), Final)
+		s.with(func() { s.unanchored = false })
+		s.cancelsRow("a", 1, Cancelled)
+		s.unheard(func() { _, _ = s.wallet().PayMany(s.soon(), payrollOf("a", 1), Final) })
+		s.runs(s.wallet(), payrollOf("a", 1), nil)
+		s.hasPaid(1)
+	})
 }
 
 func TestARowsUnfinishedCancelOutlastsItsOverdraft(t *testing.T) {

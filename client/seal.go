@@ -113,12 +113,13 @@ func (s *sealing) next(b *book.Book) (*chain.Payment, error) {
 	if err := s.takeFormerRows(b); err != nil {
 		return nil, err
 	}
+	s.takeResumedRows(b)
 	var undone uint64
 	for _, row := range s.open(s.rows) {
 		undone = max(undone, row.entry.Undone)
 	}
-	if undone != 0 && !rounds.IsUndone(undone) {
-		return new(rounds.NewNote(undone, since)), s.checkSince(since)
+	if undone != 0 && !rounds.IsUndone(s.round, undone) {
+		return new(rounds.NewNote(undone, max(since, seal.Second+1))), s.checkSince(since)
 	}
 	s.sealed, s.since, s.formers = s.round, seal.Second, nil
 	if p := s.plan.payroll; !b.StoppedAgain(p.Name, placed, p.formers) { // or else the payer has answered for that
@@ -165,6 +166,17 @@ func (s *sealing) takeFormerRows(b *book.Book) error {
 		}
 	}
 	return nil
+}
+
+// takeResumedRows corrects the cancelled rows that another sheet's run has paid before its stop.
+func (s *sealing) takeResumedRows(b *book.Book) {
+	for _, row := range s.rows {
+		if row.entry.State != Cancelled {
+			continue
+		} else if e := b.Settled(row.entry, *s.seen); e.State == Paid {
+			row.entry, row.over = b.Put(e), false
+		}
+	}
 }
 
 // checkBalance looks again before the first row, since other devices' orders that were waiting have entered by now.

@@ -74,6 +74,8 @@ type toyFaults struct {
 	down, stalled, unanchored, deaf bool
 	// cutOff is a node that says so, lists no payments and takes none.
 	cutOff string
+	// stale nodes all say that they are cut off.
+	stale bool
 	// splitter is a node that calls every range of the table too large.
 	splitter string
 	// gapper is a node that says of every conversion that a revoked payment waits for its nonce.

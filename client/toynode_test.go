@@ -152,7 +152,8 @@ func (n toyNode) report(key chain.OrderKey, since uint64) any {
 	return r
 }
 
-func (n toyNode) sent() (page api.AccountHistory) {
+// sent lists the payer's payments to an address, or to all.
+func (n toyNode) sent(to string) (page api.AccountHistory) {
 	const limit = 5
 	since, _ := time.Parse(time.RFC3339, n.query.Get("since"))
 	last := map[bool]int{true: len(n.blocks) - 1, false: n.final}[n.query.Get("status") == "committed"]
@@ -161,7 +162,7 @@ func (n toyNode) sent() (page api.AccountHistory) {
 			break
 		}
 		for i, p := range n.blocks[height].payments {
-			if p.From == n.payer.Public() && n.blocks[height].batch.Time.Seconds() >= book.Seconds(since) {
+			if p.From == n.payer.Public() && (to == "" || to == p.To.String()) && n.blocks[height].batch.Time.Seconds() >= book.Seconds(since) {
 				page.Payments = append(page.Payments, api.AccountPayment{Payment: p, Receipt: n.receipt(toyPlace{height, i})})
 			}
 		}
@@ -184,7 +185,7 @@ func (n toyNode) account(path []string) any {
 		account, _ := n.finalState.Prove(n.payer.Public())
 		return receiptproof.Balance{Account: account, Batch: b.batch, Anchored: n.anchored(b)}
 	case path[0] == "payments":
-		return n.sent()
+		return n.sent("")
 	case len(path) == 2:
 		return n.report(parseKey(path[1]), n.number("since"))
 	}
@@ -227,6 +228,8 @@ func (n toyNode) answer(path []string, payments []chain.Payment, bulk bool) any 
 		return n.report(payments[0].OrderKey(), payments[0].Since())
 	case payments != nil:
 		return outcomes[0].Receipt
+	case path[0] == "accounts" && path[1] != n.payer.Public().String() && len(path) == 3 && path[2] == "payments":
+		return n.sent(path[1])
 	case path[0] == "accounts" && path[1] != n.payer.Public().String():
 		return api.Account{Committed: api.AccountState{Height: n.head().header.Height}}
 	case path[0] == "accounts":
@@ -324,7 +327,7 @@ func (c *toyChain) RoundTrip(r *http.Request) (*http.Response, error) {
 			if answer = n.answer(strings.Split(r.URL.Path, "/")[2:], payments, bulk); c.liar == n.name {
 				answer, date = n.lie(answer), date.Add(time.Hour)
 			}
-			covers := api.Coverage{ChainID: c.id, Fork: c.fork, FirstHeight: 1, FinalHeight: chain.Height(c.final), Height: c.head().header.Height, CutOff: c.cutOff == n.name}
+			covers := api.Coverage{ChainID: c.id, Fork: c.fork, FirstHeight: 1, FinalHeight: chain.Height(c.final), Height: c.head().header.Height, CutOff: c.cutOff == n.name || c.stale}
 			w.Header().Set(api.CoverageHeader, covers.String())
 			w.Header().Set("Date", date.UTC().Format(http.TimeFormat))
 		})

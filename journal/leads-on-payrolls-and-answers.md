@@ -28,7 +28,6 @@ TypeScript now also checks the balance if its seal turns final between two tries
 
 - Readers lose their floor if the anchor takes over 500 ms, since reads must go on without it. Balances and pages still need two nodes.
 - Some sound sheets need `--as-read`, TypeScript doubts an order that a Go payroll has followed, and `--besides` may need a payment's ID. Each refusal names its way on.
-- The exchange does not read the past of an address that the last release added. Deleting `book.json.addresses` makes it do so. Doing that at each upgrade would leave lasting doubts wherever there is no archive.
 - `pay.mjs` gives up if its one node lags a conversion. Its repeat is safe.
 - A page with no cursor starts at the node's first block, and says so. A refusal would stop the last release's wallet and exchange.
 - An archive does not hold back its peers' pruning.

@@ -26,6 +26,8 @@ type book struct {
 	path string
 	// held are the uncredited payments that were found within Earlier.
 	held []heldCredit
+	// upgraded says that the release before has last saved the book.
+	upgraded bool
 	// leadsTo has the name on each URL's last page.
 	leadsTo map[string]string
 	// Any of these may be nil.

@@ -101,6 +101,7 @@ func keepBook(ctx context.Context, c *client.Client, path string, o options) err
 	}
 	book.customers, book.hook = o.customers, o.hook
 	book.followKey(c)
+	book.seekPassedOver()
 	added, err := o.customers.addedSince(path + ".addresses")
 	if err != nil {
 		return err

@@ -265,3 +265,22 @@ func TestTwoURLsThatSwapNodesStayWitnesses(t *testing.T) {
 		t.Errorf("the doubts are %+v", b.Doubts)
 	}
 }
+
+func TestAnUpgradeFindsWhatAnEarlierReleasePassedOver(t *testing.T) {
+	net := devnettest.Start(t, time.Minute)
+	c, path := net.Client(net.URLs[0]), filepath.Join(t.TempDir(), "book.json")
+	pay := func(amount uint64) {
+		must.Get(c.Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: addressOf(8), Amount: amount}, client.Final))
+	}
+	pay(5000)
+	old, listed := must.Get(openBook(path, c.ChainID(), chain.Key{})), must.Get(customersIn(t, addressOf(8).String()+",8", chain.Key{}))
+	old.Judged = must.Get(c.FinalCursor(net.Context))
+	old.Cursors[net.URLs[0]] = old.Judged
+	must.Pass(t, old.save(), listed.remember(path+".addresses"))
+	must.Pass(t, os.WriteFile(path, []byte(strings.Replace(string(must.Get(os.ReadFile(path))), `"named": {},`, "", 1)), 0o600))
+	pay(20)
+	keepBookUntil(t, c, path, options{customers: listed}, "the new deposit", func(b *book) bool { return b.Balances[8] == 20 })
+	if held, _ := os.ReadFile(path + ".held"); !strings.Contains(string(held), `"amount": "5000"`) {
+		t.Errorf("the operator is shown %q", held)
+	}
+}

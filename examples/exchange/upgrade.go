@@ -38,8 +38,18 @@ func (b *book) noteUpgrade(text []byte) error {
 	}
 	cursors := slices.Collect(maps.Values(b.Cursors))
 	through := slices.MinFunc([]string{cmp.Or(b.Judged, reachedBy(witnesses, cursors)), reachedBy(1, cursors)}, compare)
-	b.Earlier = earlierReading{through, slices.Concat(b.Gaps, b.Doubts)}
+	b.Earlier, b.upgraded = earlierReading{through, slices.Concat(b.Gaps, b.Doubts)}, true
 	return nil
+}
+
+// seekPassedOver reads all that the nodes keep, since that release kept no note of when each address was added.
+// It puts no old block in doubt, since only an archive could end that.
+func (b *book) seekPassedOver() {
+	if b.upgraded && b.customers != nil && b.Judged != "" {
+		log.Print("the release before may have passed over an added address's payments, so the nodes are read from their start")
+		clear(b.Cursors)
+		clear(b.Unbroken)
+	}
 }
 
 func (r earlierReading) includes(place string) bool {

@@ -11,3 +11,5 @@
 **Cost.** A device may call the row cancelled that another takes for the twin which is left. That is a refusal, and `--cancelled pay` ends it.
 
 **Test.** `TestACancelledRowDoesNotPayAsItsTwin`, whose four cases failed first.
+
+**What that missed.** A second tester, a model, showed a twin that another device had only recorded. The book now keeps the hash of the sheet that had equal rows, and such a twin goes last if the void was under another sheet's seal. Putting every recorded twin last would undo the earlier fix, which `TestADuplicateThatIsCancelledAfterItsSealLeavesTheOtherRow` guards.

@@ -11,3 +11,5 @@
 **Cost.** One wait for finality, and no fee. The book's rows have a new field, `undone`.
 
 **Test.** `TestASkipSeesThatARowsCancelWasUndone` and `seesAResumedRow`, which failed first.
+
+**What that missed.** A second tester, a model, showed two more. A run with another sheet called a row cancelled that paid before its stop, so both wallets now look at cancelled rows again. The note also refused later sheets, so it now counts only for the round that was sealed before it. `TestASkipWithAnotherSheet` and its two TypeScript twins failed first. The note still names no row. So while a sheet with a resumed row is sealed, a skip of its other cancelled rows is refused too.

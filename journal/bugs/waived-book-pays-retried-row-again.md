@@ -10,4 +10,4 @@
 
 **Cost.** One more fee and wait, to retry a row after its seal has run out.
 
-**Test.** `TestAWaivedBookPaysNoRetriedRowAgain`. TypeScript has the same rule, and no test of it.
+**Test.** `TestAWaivedBookPaysNoRetriedRowAgain`. TypeScript's is `retriesInANewRoundAfterARenewal`, which fails with the rule taken out.

@@ -66,6 +66,8 @@ type Entry struct {
 	Former *chain.Payment `json:"former,omitempty"`
 	// FormerCancel says that such a wallet began its cancel, which is over once Former can't pay.
 	FormerCancel bool `json:"former_cancel,omitempty"`
+	// Sheet is the hash of the last sheet that had the row beside an equal one.
+	Sheet uint64 `json:"sheet,omitempty,string"`
 	// Undone is the second of the row's last cancel that the payer has undone, if no seal shows that.
 	Undone uint64 `json:"undone,omitempty"`
 	// Spared says that the book had it at a waiver, which so does not cover it.

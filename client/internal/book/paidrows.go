@@ -73,8 +73,8 @@ func (b *Book) HasMadeAll(account chain.Account) bool {
 	return known == account.Sent()
 }
 
-// SealBeforeLastVoid returns the second in which the payroll's sheet had last changed when one of some rows was last voided, or 0.
-func (b *Book) SealBeforeLastVoid(rows []*Entry, s Sight) (sealed uint64) {
+// SealBeforeLastVoid returns the second in which the payroll's sheet had last changed when one of some rows was last voided, or 0, and that sheet's hash if it is known.
+func (b *Book) SealBeforeLastVoid(rows []*Entry, s Sight) (sealed, sheet uint64) {
 	for _, e := range rows {
 		if e.State != Cancelled {
 			continue
@@ -82,10 +82,11 @@ func (b *Book) SealBeforeLastVoid(rows []*Entry, s Sight) (sealed uint64) {
 		rounds := b.Rounds(e.Payroll, e.Placed)
 		void, _ := b.LastOutcome(e, s)
 		for round := range rounds.Free() {
-			if seal, found := rounds.Seal(round); found && void.Outcome == chain.OrderVoided && seal.Second <= void.Second {
-				sealed = max(sealed, seal.Second)
+			if seal, found := rounds.Seal(round); found && void.Outcome == chain.OrderVoided && sealed <= seal.Second && seal.Second <= void.Second {
+				sealed = seal.Second
+				sheet, _ = rounds.Sheet(round)
 			}
 		}
 	}
-	return sealed
+	return sealed, sheet
 }

@@ -10,10 +10,11 @@ func (r Rounds) noteKey() chain.OrderKey {
 	return o.Key()
 }
 
-// IsUndone reports whether a run has noted that it undoes the cancels up to some second.
-func (r Rounds) IsUndone(cancelled uint64) bool {
+// IsUndone reports whether a run has noted since a round's first seal that it undoes the cancels up to some second.
+func (r Rounds) IsUndone(round int, cancelled uint64) bool {
 	note, _ := r.last(r.noteKey())
-	return cancelled != 0 && note.Second > cancelled
+	seal, _ := r.Seal(round)
+	return cancelled != 0 && note.Second > max(cancelled, seal.Second)
 }
 
 // NewNote returns the unsigned payment that says so.

@@ -32,20 +32,20 @@ func (k *Keeper) LatestLike(ctx context.Context, node string, t book.Terms) (lik
 	paid, page, err := k.listPaid(ctx, node, k.payer, fmt.Sprint("order=newest&sent=true&limit=", likesTried))
 	if page.More {
 		var received []api.AccountPayment
-		received, _, err = k.listPaid(ctx, node, t.To, fmt.Sprint("order=newest&limit=", likesTried))
+		received, page, err = k.listPaid(ctx, node, t.To, fmt.Sprint("order=newest&limit=", likesTried))
 		paid = append(paid, received...)
 	}
 	return slices.DeleteFunc(paid, func(row api.AccountPayment) bool { return book.TermsOf(&row.Payment).Bare() != t.Bare() }), !page.More && page.FromHeight > 1, err
 }
 
+// listPaid gives a stale node's list with an error, since that shows what has paid, but not that nothing else has.
 func (k *Keeper) listPaid(ctx context.Context, node string, account chain.Key, query string) (paid []api.AccountPayment, page api.AccountHistory, err error) {
 	url := fmt.Sprintf("%s/v1/accounts/%s/payments?version=%d&status=committed&%s", node, account, api.HistoryVersion, query)
 	known := k.trust.ProvenFloor()
 	covers, err := k.nodes.AskOnce(ctx, url, 0, nil, &page)
-	if err == nil {
-		err = known.Check(covers)
-	}
-	if err != nil && !nodes.Lacks(err) {
+	if nodes.Lacks(err) {
+		return nil, api.AccountHistory{}, nil
+	} else if err != nil {
 		return nil, api.AccountHistory{}, nodes.Plain(err)
 	}
 	for _, row := range slices.Concat(page.Payments, page.Reverted) {
@@ -54,5 +54,5 @@ func (k *Keeper) listPaid(ctx context.Context, node string, account chain.Key, q
 			paid = append(paid, row)
 		}
 	}
-	return paid, page, nil
+	return paid, page, known.Check(covers)
 }

@@ -45,19 +45,23 @@ export function recentAlias(desk: Desk, entry: Entry, signal: AbortSignal): Prom
     const dates = !listed.length ? undefined : placed ? [...nearDates(placed, sinces), 0n] : likelyDates(sinces, nodes.now());
     return provenAmong(desk, node, entry, dates ? aliasesOf(entry, dates) : [], listed, signal);
   };
-  // It waits only briefly for each list, since on an old chain every node has pruned a quiet payer's.
-  const keptByOthers = async (pruner: Node) => {
+  // It waits for each list only a little longer than the pruner's took, since on an old chain every node has pruned a quiet account's.
+  const keptByOthers = async (pruner: Node, tookMs: number) => {
     for (const node of nodes.all.filter((node) => node !== pruner)) {
-      const kept = await within(signal, patienceMs / 3, (briefly) => latestLike(desk, node, entry, briefly))
-        .then(async ({ listed, isPruned }) => ({ alias: await among(node, listed), isPruned }))
+      const kept = await within(signal, patienceMs / 3 + 3 * tookMs, (briefly) => latestLike(desk, node, entry, briefly))
+        .then(async ({ listed, isPruned, isStale }) => ({ alias: await among(node, listed), isWhole: !isPruned && !isStale }))
         .catch(() => undefined);
-      if (kept && (kept.alias || !kept.isPruned)) return kept.alias;
+      if (kept && (kept.alias || kept.isWhole)) return kept.alias;
     }
     return undefined;
   };
   const searchAt = async (node: Node) => {
-    const { listed, isPruned } = await latestLike(desk, node, entry, signal);
-    const alias = (await among(node, listed)) ?? (isPruned ? await keptByOthers(node) : undefined);
+    const asked = performance.now();
+    const { listed, isPruned, isStale } = await latestLike(desk, node, entry, signal);
+    const tookMs = performance.now() - asked;
+    const shown = await among(node, listed);
+    ensure(shown || !isStale, cutOff);
+    const alias = shown ?? (isPruned ? await keptByOthers(node, tookMs) : undefined);
     if (alias || !isPruned || !placed) return alias;
     const path = `/v1/accounts/${desk.address}/orders/${formatKey(new Identity(desk.address, entry.key, 0n).key)}?since=0`;
     const report = await node
@@ -73,14 +77,14 @@ export function recentAlias(desk: Desk, entry: Entry, signal: AbortSignal): Prom
 async function latestLike(desk: Desk, node: Node, { to, amount, placed, payment }: Entry, signal: AbortSignal) {
   const sent = await listPaid(desk, node, desk.address, `order=newest&sent=true&limit=${likesTried}`, signal);
   // The list of a busy payer is soon full, and its payee's may not be.
-  const received = sent.more ? (await listPaid(desk, node, to, `order=newest&limit=${likesTried}`, signal)).paid : [];
-  const like = [...sent.paid, ...received].filter((paid) => paid.to === to && paid.amount === amount);
-  const later = !placed && payment && namesOrder(payment) ? await paidSince(desk, node, sinceOf(payment), signal) : [];
-  return { listed: [...like, ...later], isPruned: sent.isPruned };
+  const received = sent.more ? await listPaid(desk, node, to, `order=newest&limit=${likesTried}`, signal) : { ...sent, paid: [] };
+  const like = [...sent.paid, ...received.paid].filter((paid) => paid.to === to && paid.amount === amount);
+  const later = !placed && payment && namesOrder(payment) ? (await paidSince(desk, node, sinceOf(payment), signal)).paid : [];
+  return { listed: [...like, ...later], isPruned: received.isPruned, isStale: sent.isStale };
 }
 
-const paidSince = async (desk: Desk, node: Node, second: bigint, signal: AbortSignal) =>
-  (await listPaid(desk, node, desk.address, `order=newest&sent=true&limit=${sincesKept}&since=${1000n * second}`, signal)).paid;
+const paidSince = (desk: Desk, node: Node, second: bigint, signal: AbortSignal) =>
+  listPaid(desk, node, desk.address, `order=newest&sent=true&limit=${sincesKept}&since=${1000n * second}`, signal);
 
 /** Is for an order that the register leaves open. */
 export async function aliasOfUndated(
@@ -92,7 +96,8 @@ export async function aliasOfUndated(
   const { signal } = search;
   const datesOf = (sinces: bigint[]) => likelyDates(sinces, register.through.second, register.conversion?.since);
   const unanchored = await search.seek(async (node) => {
-    const paid = await paidSince(desk, node, register.through.second, signal);
+    const { paid, isStale } = await paidSince(desk, node, register.through.second, signal);
+    ensure(!isStale, cutOff);
     const aliases = paid.length ? aliasesOf(entry, datesOf(paid.map(sinceOf))) : [];
     return { alias: await provenAmong(desk, node, entry, aliases, paid, signal) };
   });
@@ -118,7 +123,8 @@ export async function isStump(desk: Desk, search: Search, entry: Entry): Promise
   const own = new Identity(address, entry.key, 0n).key;
   const query = `sent=true&limit=${sincesKept}&since=${1000n * (date + clockSlackSeconds - 1n)}`;
   return !!(await search.seek(async (node) => {
-    const { paid } = await listPaid(desk, node, address, query, signal);
+    const { paid, isStale } = await listPaid(desk, node, address, query, signal);
+    ensure(!isStale, cutOff);
     const made = paid.find((payment) => sinceOf(payment) === date && sameTerms(payment, entry) && keyOf(payment) !== own);
     return !!made && isBorneOut(desk, node, made, signal);
   }));
@@ -183,10 +189,12 @@ async function provenAmong(desk: Desk, node: Node, entry: Entry, aliases: Alias[
 /** Returns a node's word of the payer's single orders that have paid, in a page of an account's payments. They need not be anchored. */
 async function listPaid({ address }: Desk, node: Node, account: Hex, query: string, signal: AbortSignal) {
   const path = `/v1/accounts/${account}/payments?version=2&status=committed&${query}`;
-  const { payments, reverted, more, from_height } = await node.ask(path, Page, signal).then(
-    ({ said, covers }) => (covers.cutOff ? Promise.reject(new Error(cutOff)) : said),
+  const { payments, reverted, more, from_height, isStale } = await node.ask(path, Page, signal).then(
+    ({ said, covers }) => ({ ...said, isStale: covers.cutOff }),
     (error: unknown) =>
-      hasCode(error, "gone", "not_found") ? { payments: [], reverted: [], more: false, from_height: 1n } : Promise.reject(error),
+      hasCode(error, "gone", "not_found")
+        ? { payments: [], reverted: [], more: false, from_height: 1n, isStale: false }
+        : Promise.reject(error),
   );
   const paid = [
     ...payments.filter(({ receipt }) => hasPaid(receipt)).map(({ payment }) => ({ ...payment, reverted: false })),
@@ -195,6 +203,7 @@ async function listPaid({ address }: Desk, node: Node, account: Hex, query: stri
   return {
     paid: paid.filter((p) => p.from === address && kindOf(p) === "order" && !inSeries(keyOf(p))),
     more,
+    isStale,
     isPruned: !more && from_height > 1n,
   };
 }

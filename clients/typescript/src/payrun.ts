@@ -250,9 +250,11 @@ export class Payrun {
     const sight = await this.#formers.see(search, this.#series);
     checkUnbarred(sight);
     const paid: (Claim & { row: Row; attempt: Attempt })[] = [];
-    for (const row of this.#open()) {
+    for (const row of this.#rows.filter(({ result }) => !result || result.state === "cancelled")) {
       const { terms, signed } = row;
       const own = this.#series.follow(terms, row.attempt, sight);
+      // Another sheet's run may have resumed a cancelled row, and paid it before its stop.
+      if (row.result && own.last?.verdict !== "paid") continue;
       const twin = isFirst && this.payroll.corrected && own.last?.verdict !== "paid" && this.#series.paidTwin(terms, sight);
       const former = own.last?.verdict === "paid" || signed ? undefined : this.#formers.outcomeOf(terms);
       const { attempt, last } = twin ? this.#series.follow(terms, twin, sight) : (former ?? own);
@@ -278,7 +280,11 @@ export class Payrun {
       const isProven =
         !unshown.has(id) || row.signed || (attempt === row.attempt && this.#sealing.holds(sight.rounds[attempt.round]));
       row.paidAs = key;
-      row.result = { ...(isProven ? { state: "paid", id } : { state: "unverified" }), earlier: isFirst, ...row.terms };
+      row.result = {
+        ...(isProven ? { state: "paid", id } : { state: "unverified" }),
+        earlier: isFirst || !!row.result,
+        ...row.terms,
+      };
     }
     for (const name of [{ series: this.#series, sight }, ...this.#formers.all])
       await this.#checkWhole(search, name.series, name.sight, isFirst);

@@ -21,7 +21,8 @@ func TestAPayrollAfterOthers(t *testing.T) {
 
 func TestAPayrollAmongTheGoWalletsRecords(t *testing.T) {
 	t.Parallel()
-	employ(t, employer.followsOneThatNeverBegan, employer.countsAPaidTwin, employer.seesAResumedPayroll, employer.seesAResumedRow)
+	employ(t, employer.followsOneThatNeverBegan, employer.countsAPaidTwin, employer.seesAResumedPayroll, employer.seesAResumedRow,
+		employer.reportsAResumedRowThatBeatsItsStop, employer.goesOnAfterAnotherSheetsResume, employer.retriesInANewRoundAfterARenewal)
 }
 
 func TestAPaddedPayrollBlocksNoUndatedOrder(t *testing.T) {
@@ -146,6 +147,50 @@ func (e employer) seesAResumedRow() {
 		_, _ = wallet.PayMany(e.net.Context, payroll, client.Final)
 		e.want(e.call("", toBob("10")), "has resumed the payroll")
 	}
+}
+
+// cancelsRows leaves a sealed sheet whose rows are all voided.
+func (e employer) cancelsRows(amounts ...uint64) {
+	wallet, payroll := e.net.Client().Wallet(e.key), e.sheet(amounts...)
+	payroll.Sending = func([]client.PayrollOutcome) error { return errors.New("cut short") }
+	outcomes, _ := wallet.PayMany(e.net.Context, payroll, client.Final)
+	for _, row := range outcomes {
+		must.Get(wallet.Cancel(e.net.Context, row.Key))
+	}
+}
+
+func (e employer) reportsAResumedRowThatBeatsItsStop() {
+	e.cancelsRows(10)
+	bob, placed := devnettest.Wallet(9).Public(), uint64(e.placed.Unix())
+	resumed := chain.Order{Payer: e.key.Public(), Series: "a", ID: bob.String() + "/10/0/0/1", Placed: placed}.Pay(bob, 10, 0, placed)
+	resumed.Sign(e.net.Genesis.ChainID(), e.key)
+	beforeTheSeal := fmt.Sprintf(`((real) => globalThis.fetch = async (url, how) => {
+		if (url.endsWith("/v1/payments")) await (globalThis.fetch = real, client.settle(kestrel.parsePayment(%q), "final"));
+		return real(url, how);
+	})(fetch)`, text(resumed))
+	e.want("("+beforeTheSeal+", "+e.call("", toBob("10, 20"))+")", "paid*,paid")
+}
+
+func (e employer) goesOnAfterAnotherSheetsResume() {
+	e.cancelsRows(10, 20)
+	e.inGo(client.PayAnyway, 20)
+	e.want(e.until(held, "10, 20, 30")+".catch(() => "+e.call("", toBob("10, 20, 30"))+")", "cancelled*,paid*,paid")
+}
+
+// A Go book with a waiver could see the renewal, and not the row's failure.
+func (e employer) retriesInANewRoundAfterARenewal() {
+	c, payer := e.net.Client(), e.key.Public()
+	fails := func(key chain.OrderKey, reference uint64, after client.Outcome) client.Outcome {
+		memo := chain.Memo(payer, key, reference, after.Receipt.Time.Seconds()+1)
+		memo.Sign(c.ChainID(), e.key)
+		return must.Get(c.Settle(e.net.Context, &memo, client.Final))
+	}
+	e.want(e.until(held, "10")+".catch((error) => error.name)", "Unsettled")
+	seal := must.Get(c.History(e.net.Context, client.Query{Account: payer, NewestFirst: true})).Outcomes[0]
+	row := chain.Order{Payer: payer, Series: "a", ID: devnettest.Wallet(9).Public().String() + "/10/0/0/0", Placed: uint64(e.placed.Unix())}
+	fails(seal.Payment.OrderKey(), seal.Payment.Reference, fails(row.Key(), 0, seal))
+	e.want(e.call("", toBob("10")), "paid")
+	e.hasSpent(14) // two seals and a stop
 }
 
 func (e employer) paysAnUndatedOrderAfter(script string) {

@@ -210,6 +210,17 @@ export const spelling: Stories = {
     await fails(s.wallet.pay(order(1), "final"), /^Unsettled.*is already an order/);
   },
 
+  async "and though the link is slow"(s) {
+    await s.open().pay(s.dated(1), "final");
+    await s.later(minute);
+    for (const node of s.cluster.nodes) node.delayMs = 2000;
+    for (const archive of s.cluster.nodes) {
+      s.cluster.prune();
+      archive.first = 1;
+      await fails(s.open().pay(order(1, { placed: new Date(s.time.now) }), "final"), /^KeyReused/);
+    }
+  },
+
   async "a date is refused while the anchor is down"(s) {
     s.cluster.anchorHeld = true;
     await s.open().pay(order(1), "committed");
