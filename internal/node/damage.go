@@ -60,6 +60,8 @@ func (n *node) mendBatches(ctx context.Context) error {
 			continue
 		}
 		n.log.Warn("a stored batch is damaged, so this node asks its peers for it", "cause", damage)
+		header, _ := n.store.BatchHeader(id)
+		n.loop.post(func() { n.loop.replica.Upkeep.NoteDamagedBatch(header.Seq) })
 		failure := n.mendBatch(ctx, id)
 		if damage = n.damageIn(id); damage == nil || ctx.Err() != nil {
 			if rest = 0; len(unread) == 0 { // a bad sector spans several batches
@@ -68,7 +70,6 @@ func (n *node) mendBatches(ctx context.Context) error {
 			continue
 		}
 		damage = fmt.Errorf("read a stored batch in %s: %w", n.dataPath(storeDir), errors.Join(damage, failure))
-		header, _ := n.store.BatchHeader(id)
 		if _, _, final := n.store.Final(chain.Key{}); header.Seq > final.Seq {
 			return damage
 		}

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,18 +42,13 @@ func (c *cluster) buildAside(i int) {
 	must.Do(books.Close())
 }
 
-// A countingHost passes on the store of each start.
-type countingHost struct {
+// A storeHost passes on the store of each start.
+type storeHost struct {
 	alone
-	starts atomic.Int32
 	stores chan *store.Store
 }
 
-func (h *countingHost) Wrap(cfg *replica.Config) {
-	if h.starts.Add(1); h.stores != nil {
-		h.stores <- cfg.Store
-	}
-}
+func (h *storeHost) Wrap(cfg *replica.Config) { h.stores <- cfg.Store }
 
 func TestADamagedBatchIsMendedFromAPeer(t *testing.T) {
 	c := newCluster(t, 1, 1)
@@ -128,7 +122,7 @@ func TestANodeStartsOnADamagedBatchAndGetsItFromAPeer(t *testing.T) {
 
 func TestANodeStopsClaimingAnUnanchoredBatchThatStaysDamaged(t *testing.T) {
 	t.Parallel()
-	c, host := newCluster(t, 1, 0), &countingHost{stores: make(chan *store.Store, 2)}
+	c, host := newCluster(t, 1, 0), &storeHost{stores: make(chan *store.Store, 2)}
 	c.buildAside(0)
 	path := filepath.Join(c.storePath(0), "batches-000001.log")
 	data := must.Get(os.ReadFile(path))
@@ -151,19 +145,25 @@ func TestANodeStopsClaimingAnUnanchoredBatchThatStaysDamaged(t *testing.T) {
 
 func TestALoneNodeKeepsItsLedgerThoughAFinalBatchStaysDamaged(t *testing.T) {
 	t.Parallel()
-	c, host := newCluster(t, 1, 0), &countingHost{}
+	c, host := newCluster(t, 1, 0), &storeHost{stores: make(chan *store.Store, 2)}
 	c.startAnchor()
-	c.background(func(ctx context.Context) error { return RunIn(ctx, c.homes[0], host) })
+	stop := c.background(func(ctx context.Context) error { return RunIn(ctx, c.homes[0], host) })
 	await(c, 0, "/v1/status", voting)
 	receipt := c.pay(0, 0)
 	await(c, 0, receipt, final)
+	books := <-host.stores
 	c.spoil(0)
 	if status, body := c.call(0, http.MethodGet, receipt, nil); status != http.StatusInternalServerError {
 		t.Errorf("the damaged receipt got %d %s", status, body)
 	}
 	givesUp := time.Now().Add(mendWithin + time.Second)
 	await(c, 0, "/v1/status", func(api.Status) bool { return time.Now().After(givesUp) })
-	if await(c, 0, c.pay(0, 1), final); host.starts.Load() != 1 {
+	if await(c, 0, c.pay(0, 1), final); len(host.stores) > 0 {
 		t.Error("it started afresh")
 	}
+	await(c, 0, "/v1/status", func(api.Status) bool { return len(books.Snapshots()) > 0 })
+	stop()
+	c.start(0)
+	await(c, 0, "/v1/status", voting)
+	await(c, 0, c.pay(0, 2), final)
 }

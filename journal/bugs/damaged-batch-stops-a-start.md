@@ -12,6 +12,8 @@ The mend in place also asked only peers whose status covered the batch's number,
 
 **Our first fix gave up the rest of a file at a sector that could not be read.** A tester, a model, showed that this hid a sole holder's sound orphans (`patches/bad-sector-hides-sound-batches`). Such a sector now counts as zeros. `TestABadSectorCostsAStartOnlyTheBatchesInIt` failed first. So did `TestALogGoesOnAfterABadSectorRefusesARewrite`: a mend that such a sector refused had ended all writes to the log.
 
+**Going on was not enough.** The same tester restarted a lone node whose final batch had stayed damaged, and it never came back (`patches/known-damage-loses-ledger-at-restart`). A node now takes a snapshot past any batch that it finds damaged. Damage that the only holder first meets at a start still costs it the ledger, as [a batch that is gone](../../docs/known-issues.md#limits-of-the-design) does.
+
 **Options that were not built.**
 
 | Option | Why not |

@@ -30,7 +30,21 @@ const (
 const retryAfter = 10 * time.Second
 
 func (m *Machine) mendDue() bool {
-	return m.cfg.Store.Damaged() && m.cfg.Clock.Every(&m.flawedAt, retryAfter)
+	return (m.cfg.Store.Damaged() || m.startNeedsDamagedBatch()) && m.cfg.Clock.Every(&m.flawedAt, retryAfter)
+}
+
+// NoteDamagedBatch has a snapshot taken past a batch, since no peer may have that when a start would execute it.
+func (m *Machine) NoteDamagedBatch(seq uint64) { m.damagedSeq = max(m.damagedSeq, seq) }
+
+func (m *Machine) startNeedsDamagedBatch() bool {
+	if m.damagedSeq == 0 || m.cfg.Chain.Final().Tip.Seq < m.damagedSeq {
+		return false
+	}
+	newest, _ := m.cfg.Chain.Block(m.cfg.Store.NewestSnapshot())
+	if newest.Header.Tip.Seq >= m.damagedSeq {
+		m.damagedSeq = 0
+	}
+	return m.damagedSeq > 0
 }
 
 func (m *Machine) savesChanges() bool { return m.cfg.Anchor.Allows(release.SnapshotsOfChanges) }

@@ -108,6 +108,8 @@ type Machine struct {
 	unsaved *store.Still
 	// savedAt is when the last snapshot was begun, and flawedAt when a write last met a flaw.
 	savedAt, flawedAt chain.Time
+	// damagedSeq is the newest batch that was found damaged, until a snapshot has passed it.
+	damagedSeq uint64
 	// askedAt is when a peer last had one taken.
 	askedAt chain.Time
 	// finalSince is when the anchored state last moved, and weighed the last block considered for a resting snapshot.
