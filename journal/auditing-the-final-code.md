@@ -118,3 +118,4 @@ The audit already raced orders, voids and stops, deposited and claimed, checked 
 |---|---|---|
 | `16843372` | 650101 | Passed: 13 resets, 263 late repeats, 1,455 lookups and 1,739 movements listed. No payment yielded. |
 | `39b28d68` | 650202 | Passed: 15 resets and 252 late repeats. No payment yielded. |
+| `69f72b72` | 650303 | Passed: 18 resets and 321 late repeats, with a surge. No batch overtook another, and no payment yielded. |
