@@ -13,3 +13,5 @@
 - Passing over every member that lacks the hand-over would keep readers from a restore's roll call.
 
 **Tests.** `TestAnEmptyNodeAsksEveryMemberBeforeItBelievesOne` and `TestAMisledNodeStopsAnsweringAtAPeersWordAndRecovers` both failed before the fix.
+
+**What is left.** A node that reaches only a thief's members and peers, and has not been [given the key](node-cannot-be-given-the-key.md), sees a chain whose key was never replaced. That is a limit of the design: `TestOpenANodeThatReachesOnlyAThiefBelievesARetiredKey`.

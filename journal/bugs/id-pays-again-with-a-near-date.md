@@ -11,3 +11,5 @@
 **Cost.** One or two calls before each new dated order.
 
 **Test.** `TestARepeatThatIsDatedByTheClockIsRefused`, `TestAnIDThatTheLastReleasePaidWithPaddingIsRefusedWithout`, and their stories in `model/spelling.ts`, all seen to fail first.
+
+**What is left,** as limits of the design. A date that is over 20 minutes from the first looks like a debt that recurs: `TestOpenAnIDPaysAgainWithAnotherDate`. Unusual padding can't be guessed from a hash: `TestOpenAnOrderThatTheLastReleasePaidWithPaddingIsNotGuessed`. [An alias that is on its way](alias-on-its-way-pays-too.md) is an open bug.

@@ -15,3 +15,5 @@
 **Later.** A Go run that was retrying its posts, and `pending --wait`, still sent the rows after that cancel had exited 0. Each now reads the stopped spellings before it posts to a node, as TypeScript did. Both cases of `TestNoRowIsSentAgainAfterTheLastReleasesCancelInAnotherSpelling` failed first.
 
 **Still open.** Only a stop of the plain series can end a row that a node holds, and the last release never signs one. Nor can a run tell that release's stop from its own first one, since they can be the same bytes. Signing the rows under the given spelling would mend both, and is [the design that failed](../one-name-for-a-payroll.md).
+
+`TestOpenTheLastReleasesCancelInAnotherSpellingMissesRowsOnTheirWay` shows what is open.

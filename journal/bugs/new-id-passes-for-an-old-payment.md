@@ -11,3 +11,5 @@
 **Cost.** A true repeat among many equal payments needs an answer. Among few, a salt still matches by chance for up to one new ID in 100,000.
 
 **Test.** `TestASaltAmongManyEqualPaymentsMayBeChance`, its namesake in `TestTheBookOfOrders`, and `TestSharedVerdicts`.
+
+**What is left.** `TestOpenASaltMatchesByChance` shows such a match, which is a limit of the design.

@@ -11,3 +11,5 @@
 **Cost.** Row 200 is still misread if its author left out just that row's number and meant 5,200, among amounts near 5. That sheet is byte for byte an ordinary one.
 
 **Test.** `TestSmallAmountsMayBeNumberedPastNinetyNine`, `TestNumberedAmountsMayVary`, `TestAnUnquoted1200AmongNumberedRowsIsDoubted`.
+
+**What is left.** `TestOpenAnUnnumberedRowCanPassForANumberedOne` shows row 200, which is a limit of the design.

@@ -13,3 +13,5 @@
 **Test.** `TestANodeUnderTwoURLsIsOneWitness`, `TestWhichNodesAreBelieved` and `TestANodeUnderTwoURLsIsNotItsOwnSecondWitness`.
 
 **What is left.** Nodes of the release before give no name. A dishonest node can give two. A signature would not help, since anyone can make keys for followers, so that is the case of one operator with two nodes. It is now listed as a limit of the design. Only a dishonest node gains by it, and that can leave its name out whatever its release. Counting all nameless nodes as one would stop clients of a cluster that is not yet upgraded, and going by IP address would merge honest nodes behind one gateway.
+
+`TestOpenANodeThatGivesNoNameOrTwoIsTwoWitnesses` shows that limit.

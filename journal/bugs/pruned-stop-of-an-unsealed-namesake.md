@@ -11,3 +11,5 @@
 **Cost.** Such a cancel waits for finality once more. Stops of the last release have no label, and still pass for the payroll's own.
 
 **Test.** `TestAPrunedStopOfANamesakeThatNeverBeganIsNoCancel`, which failed first, and `followsOneThatNeverBegan` for TypeScript.
+
+**What is left.** `TestOpenAPrunedStopOfANamesakeByTheLastReleasePassesForACancel` shows a stop with no label, which is a limit of the design.
