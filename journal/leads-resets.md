@@ -18,7 +18,7 @@ Testers and reviewers, all models, left these. Only those that name a test or a 
 | A revoked deposit keeps its orphan for good. | No bug. History dates a batch of movements an hour on. |
 | A node that starts after a restore is ready below a final height. | No bug. Any node's final height may trail the anchor's. |
 | Restarted validators have no link to a holder. A proposer's failed batch trickles the fallback. | Mended earlier: [nodes serve what they read](bugs/restarts-lose-guard-of-blocked-payment.md), and [any proposer names orphans](bugs/holders-trickle-the-fallback.md). |
-| Only linked peers count as custodians, so a download of over 95 s on a thin graph may bring a renewal. | Probably real, and not run. Holders would carry the orphans again. |
+| Only linked peers count as custodians, so a download of over 95 s on a thin graph may bring a renewal. | No bug: relayed statuses count too. `TestASlowHonestDownloadRevokesNoReceipt` has the case. |
 | A failed order that only a revived payment covers is not withheld. | [Mended](bugs/revived-payment-funds-failed-order.md) |
 | A holder of only the earlier orphans returns first, so a failed payment is decided at once. | Real, by reading, and in the known issues. Nodes [can't learn that no more is owed](bugs/resent-payment-fails-before-its-holder.md). |
 | Two passes leave two yields unexcused, above 21,845 picks. | Possible, if four failed payments fund one another in turn. It was not run. The known issues have the limit of 20,000 waiting payments. |

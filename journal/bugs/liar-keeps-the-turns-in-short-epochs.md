@@ -24,4 +24,4 @@ A header field for the draw's cursor would spare the guess. It would change bloc
 | A seed that no registration changes | Keys and stakes can then be chosen to fit it. |
 | A forced move must go exactly to its epoch's end | The liar stops registering when it likes the seed. That wins about three turns, of the four in such an epoch. |
 
-**Tests.** `TestALiarDoesNotKeepTheTurnsWhenEpochsAreShort`, `TestOnlyTheFirstMoveInASpanDrawsTheFirstTurnsAgain`.
+**Tests.** `TestALiarDoesNotKeepTheTurnsWhenEpochsAreShort`, `TestOnlyTheFirstMoveInASpanDrawsTheFirstTurnsAgain`. The guess that is left is **open**: `TestOpenANodeWithNoneOfASpansHeadersGuessesOtherProposers`.

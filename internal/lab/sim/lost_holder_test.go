@@ -74,8 +74,11 @@ func TestASlowHonestDownloadRevokesNoReceipt(t *testing.T) {
 		gap     time.Duration
 		trouble func(*coldThird)
 	}{
-		"a reset comes":           {15 * time.Second, func(c *coldThird) { c.runFor(100 * time.Second); c.resetNow() }},
-		"over a third hold them":  {15 * time.Second, func(*coldThird) {}},
+		"a reset comes":          {15 * time.Second, func(c *coldThird) { c.runFor(100 * time.Second); c.resetNow() }},
+		"over a third hold them": {15 * time.Second, func(*coldThird) {}},
+		"most holders have no link": {15 * time.Second, func(c *coldThird) {
+			each(c.joiners, func(joiner *node) { each(c.warm[1:], func(holder *node) { c.sever(joiner, holder) }) })
+		}},
 		"under a third hold them": {5 * time.Second, leaveFewHolders},
 	} {
 		t.Run(name, func(t *testing.T) {
