@@ -187,7 +187,7 @@ func (l *owedLine) barredBy(payment *chain.Payment) []clash {
 		return []clash{{from: payment.From, class: byOrders}}
 	}
 	_, against := clashesOf(payment)
-	if l.withheld[payment] && l.funds(payment) { // its payer's money is spoken for
+	if l.withheld[payment] && !l.failed[payment] && !isCancel(payment) { // its payer's money is spoken for
 		against = append(against, clash{from: payment.From, class: byOrders})
 	}
 	return slices.DeleteFunc(against, func(group clash) bool { return group.class == byNonces && !l.firstOrders[payment] })

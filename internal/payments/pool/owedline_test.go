@@ -281,6 +281,16 @@ func TestAFirstOrderNamesAGapAtNonce0(t *testing.T) {
 	}
 }
 
+func TestNoNewOrderPassesAWithheldOneToItsOwnPayer(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	r.block(r.PayOrder(r.Order(0, "", "first"), 1))
+	own := r.Signed(r.Order(0, "", "own").Pay(r.Wallets[0].Public(), historytest.Balance+500, 0, r.Now.Seconds()))
+	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(r.Pay(2, 0, 1000, 1), own)})
+	if fresh := r.PayOrder(r.Order(0, "", "new"), 900); len(r.selected(fresh)) > 0 || !r.refuses(fresh) {
+		t.Error("a proposer or a voter lets it take the money")
+	}
+}
+
 func TestNoNewOrderSpendsWhatAWithheldOneNeeds(t *testing.T) {
 	for name, room := range map[string]int{"in the pool": roomy, "shelved": 0} {
 		r := newOrderRig(t, roomy)
