@@ -108,6 +108,8 @@ func (l *owedLine) withholds(payment *chain.Payment, its prospect, seq uint64) b
 		return !l.pool.owed.solvent[from] && (!urgent || !isCancel(payment)) && (l.covers(payment) || l.mayGain[from])
 	case l.isUnpaid(from, seq) && (stuck || l.needsUnpaid(payment, seq)):
 		return true
+	case !urgent && l.purses.rules.PaysFeesTo(from) && !l.covers(payment):
+		return true // this fork may have charged less than that one, and new fees will make it up
 	}
 	takesOpeningFee := l.purses.rules.OpeningFee > 0 && l.isUnpaid(payment.To, seq) && !l.purses.after(l.picked).exists(payment.To)
 	return takesOpeningFee && !l.pool.owed.solvent[from] && (!urgent || !l.covers(payment))

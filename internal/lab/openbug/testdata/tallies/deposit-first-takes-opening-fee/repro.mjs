@@ -18,6 +18,7 @@ repro(async () => {
   });
   c.start(old);
   say('in the new fork it pays', (await becomes(old, opens, 'final')).fee);
+  await sleep(3000); await send(set[0], sign(c.chain, friend, fresh(), 1), 'final'); // the chain goes on earning
   const end = await becomes(old, sweep, 'final|dropped'); say("the fee account's committed payment is", told(end));
   if (end.status !== 'final') return `a committed payment is ${told(end)}, with no rival, expiry, hole or change of the rules`;
 });
