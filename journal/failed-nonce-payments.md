@@ -48,5 +48,5 @@ Matching a batch's failures by signature was dropped before it ran: a forgeable 
 ## What is left
 
 - No batch can hold both payments if a gap, or over 20,000 waiting payments or `max_batch`, lies between them. `TestOpenAPaymentCannotYieldToOneThatNoBatchReaches`. The ledger would have to keep a debt of each yield from batch to batch, or take the first option, [which was tried](bugs/no-batch-reaches-the-payment-to-yield-to.md).
-- In 6 of 3,000 stories (the first is seed 666) the wait for a gap runs out. In those that we traced, the withheld payment waits for money behind another sender's gap, and that sender waits for it.
+- In 5 of 3,000 stories (the first is seed 666) the wait for a gap runs out. In those that we traced, the withheld payment waits for money behind another sender's gap, and that sender waits for it.
 - Nothing was timed. Execution makes one more call for each payment.

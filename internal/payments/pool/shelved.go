@@ -120,6 +120,9 @@ func (s *shelved) hashOfKey(key chain.Key) uint64 { return maphash.Comparable(s.
 
 func (s *shelved) any() bool { return s.until.Load() > 0 }
 
+// anyUnread is false once all have been read again, though their hashes stay. It needs owedMu.
+func (s *shelved) anyUnread() bool { return len(s.fresh.orphans)+len(s.fading.orphans) > 0 }
+
 // rival reports that a payment would keep out another, which a batch of some time could still hold.
 // A copy of a withheld one does so too, unless it is known to have the ending that it must.
 func (s *shelved) rival(payment *chain.Payment, ending uint32, at chain.Time) bool {
@@ -179,7 +182,7 @@ func (s *shelved) readAgain(orphan chain.Hash) (dropsNotes bool) {
 
 // forget frees the hashes once all have expired, or all have been read again and settled.
 func (s *shelved) forget(now chain.Time, anyOwed bool) {
-	if s.any() && (s.until.Load() < now.Seconds() || (len(s.fresh.orphans)+len(s.fading.orphans) == 0 && !anyOwed)) {
+	if s.any() && (s.until.Load() < now.Seconds() || (!s.anyUnread() && !anyOwed)) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.until.Store(0)

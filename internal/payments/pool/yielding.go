@@ -86,7 +86,7 @@ func (p *Pool) freeDecided(now chain.Time) {
 	}
 	for range passesOver(o.count) {
 		undecided := line.replay().undecided()
-		if len(undecided) == 0 || (now.Sub(o.readAt) >= gapWait && !o.shelved.any()) {
+		if len(undecided) == 0 || (now.Sub(o.readAt) >= gapWait && !o.shelved.anyUnread()) {
 			break
 		}
 		for _, payment := range undecided {

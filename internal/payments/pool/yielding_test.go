@@ -103,13 +103,20 @@ func TestNoPaymentExpiresBehindOneThatHadFailed(t *testing.T) {
 }
 
 func TestAPaymentThatHadFailedWaitsForNoGapForLong(t *testing.T) {
-	r := newOrderRig(t, roomy)
-	r.allowYielding()
-	payments := []chain.Payment{r.lasting(0, 1, 900, 0), r.lasting(0, 2, 5, 1), r.lasting(4, 0, 1000, 1), r.lasting(0, 3, historytest.Balance+500, 2)}
-	r.pool.Reinclude(r.Now, Orphan{Lot: r.lot(payments...), Failed: Failures{payments[0].Signature: true}})
-	r.pool.NoteAllRead(true)
-	if early, paid := r.proposeFor(55), r.proposeFor(10); len(early) > 0 || !paid[payments[1]] {
-		t.Errorf("%d entered at once, and %d after the wait", len(early), len(paid))
+	for _, wasShelved := range []bool{false, true} {
+		r := newOrderRig(t, roomy)
+		r.allowYielding()
+		payments := []chain.Payment{r.lasting(0, 1, 900, 0), r.lasting(0, 2, 5, 1), r.lasting(4, 0, 1000, 1), r.lasting(0, 3, historytest.Balance+500, 2)}
+		orphan := Orphan{Lot: r.lot(payments...), Failed: Failures{payments[0].Signature: true}}
+		r.pool.Reinclude(r.Now, orphan)
+		if wasShelved {
+			r.pool.Shelve(r.Now, 0)
+			r.pool.Reinclude(r.Now, orphan)
+		}
+		r.pool.NoteAllRead(true)
+		if early, paid := r.proposeFor(55), r.proposeFor(10); len(early) > 0 || !paid[payments[1]] {
+			t.Errorf("%d entered at once, and %d after the wait (shelved: %t)", len(early), len(paid), wasShelved)
+		}
 	}
 }
 
