@@ -111,12 +111,15 @@ func (p *Pool) AnyHadPaid(payments []chain.Payment) bool {
 	if len(payments) == 0 {
 		return false
 	}
-	slots := map[slot]bool{}
+	bySlot := map[slot]*chain.Payment{}
 	for i := range payments {
-		slots[slotOf(&payments[i])] = true
+		bySlot[slotOf(&payments[i])] = &payments[i]
 	}
 	anyOf := func(revoked []chain.Payment, failed Failures) bool {
-		return slices.ContainsFunc(revoked, func(payment chain.Payment) bool { return slots[slotOf(&payment)] && !failed[payment.Signature] })
+		return slices.ContainsFunc(revoked, func(payment chain.Payment) bool {
+			its := bySlot[slotOf(&payment)]
+			return its != nil && sameID(payment, its) && !failed[payment.Signature]
+		})
 	}
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()

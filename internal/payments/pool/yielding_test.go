@@ -192,6 +192,18 @@ func TestAnOrderThatHadFailedTakesNoMoneyByWayOfARevivedPayment(t *testing.T) {
 	}
 }
 
+func TestAPaymentYieldsThoughItsRivalHadPaidOnAnotherFork(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	rent := r.Pay(0, 2, mostOfIt, 1)
+	r.oweAfterFailure(rent)
+	r.pool.NoteAllRead(true)
+	r.block()
+	r.pool.Reinclude(r.Now, Orphan{ID: chain.Hash{1}, Fork: 1, Seq: 1, Lot: r.lot(r.Pay(0, 0, 0, 0))})
+	if paid := r.proposeFor(3); !paid[rent] {
+		t.Error("the payment that had paid has failed")
+	}
+}
+
 func TestNothingYieldsBeforeThatIsAllowed(t *testing.T) {
 	r := newOrderRig(t, roomy)
 	rent := r.Pay(0, 2, mostOfIt, 1)

@@ -104,6 +104,21 @@ func TestAHoleIsFilledInOrderWhenItsHolderReturns(t *testing.T) {
 	r.expectFed(headers[:2], "once the holder was back")
 }
 
+// A status can be asked for between the end of a reading and the next Step, which learns what is owed.
+func TestOrphansAreKeptUntilAReadingsResultIsKnown(t *testing.T) {
+	r := newRig(t)
+	r.EndCarry()
+	r.in.Final = r.Head
+	headers, cert := r.Run(1, 1)
+	r.Learn(headers, true)
+	r.keep(cert)
+	r.step()
+	r.expectFed(headers, "at once")
+	if r.Fed(1); !r.Keeper.KeepsOrphans() {
+		t.Error("their holder may stop")
+	}
+}
+
 func TestTheFallbacksQueueExpires(t *testing.T) {
 	r := newRig(t)
 	r.partOnALoan(true)

@@ -12,7 +12,7 @@ import (
 type Keeper struct {
 	*plan
 	shelf *shelf
-	// open is how many were unsettled at the last step, and wasReading that more were being read.
+	// open is how many were unsettled at the last step, and wasReading that more were being read. What those hold is known only at the next.
 	open       int
 	wasReading bool
 	// settledBy is the last block that may have settled any.
@@ -34,7 +34,7 @@ func (k *Keeper) KeepsOrphans() bool {
 	if !slices.ContainsFunc(k.book.Certs(), func(o *orphan.Cert) bool { return o.Stage != orphan.Done }) {
 		return false
 	}
-	return !k.outcomesAnchored() || k.replan || k.in.Owed > 0 || k.reading != idle || k.owesFromDisk()
+	return !k.outcomesAnchored() || k.replan || k.in.Owed > 0 || k.wasReading || k.owesFromDisk()
 }
 
 // owesFromDisk reports that this node holds orphans which it has yet to read, or whose payments may yet become ready.
@@ -69,7 +69,7 @@ func (k *Keeper) rest() {
 // OnlyBlocked reports that the orphans are kept only for payments that wait behind a missing nonce.
 // Until then a peer that restarts must be able to read them all, in order and with no wait.
 func (k *Keeper) OnlyBlocked() bool {
-	return k.anyBlocked() && k.in.Owed == 0 && k.reading == idle && !k.replan && !k.queuesStored() && k.outcomesAnchored()
+	return k.anyBlocked() && k.in.Owed == 0 && !k.wasReading && !k.replan && !k.queuesStored() && k.outcomesAnchored()
 }
 
 // Spared returns the batches that pruning must leave: the orphans, and the batch at which each run of them meets the chain.
