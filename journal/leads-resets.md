@@ -24,6 +24,8 @@ Testers and reviewers, all models, left these. Only those that name a test or a 
 | Two passes leave two yields unexcused, above 21,845 picks. | Possible, if four failed payments fund one another in turn. It was not run. The known issues have the limit of 20,000 waiting payments. |
 | Each validator fetches its own copy from a slow holder. | True: each waits a second for a peer to have it, and then asks the holder. That [no longer frees a failed payment](bugs/slow-holder-frees-failed-payment.md). |
 | A payer's voids wait behind its withheld order. | As designed, since a void pays a fee from the same money. So do its other orders, so none passes the void. |
+| A needed holder says `may_stop`. A paid rival makes voters refuse a yield. | Both [were](bugs/holder-may-stop-as-a-reading-ends.md) [real](bugs/paid-rival-makes-voters-refuse-a-yield.md). |
+| A lowered fee fails the fee account's revoked payment. | It now [waits for new fees](bugs/deposit-first-takes-opening-fee.md). Only a missing opening fee was run. |
 | An order is `given_up` as a carry ends. Posts went unanswered for 5 s under ballast. | Not traced. |
 
 ## A fallback with an escrow
@@ -35,7 +37,7 @@ Testers and reviewers, all models, left these. Only those that name a test or a 
 - **No proof that an old order lapsed.** [One patch](alternatives/forgotten-spans-of-any-age.patch) keeps 512 spans whatever their age, which would give a quiet chain three weeks. It ends nothing on a busy chain or after a restart. It also broke a test that relies on a day's wait to make the table forget, and was not landed.
 - **Keys with no account, past both limits.** A filter of fixed size was weighed again. Voters' false matches differ, so they would refuse honest batches until they gave up every guard. For proposers alone it would not stop a liar. Nothing was built.
 - **Small full batches.** An honest fork whose `max_batch` was lowered looks the same. A fix must read all orphans at once, and share each batch with other senders. That was not tried.
-- **Liars that vote nil, and false company.** Nothing new was tried.
+- **Liars that vote nil, and false company.** Nothing new was tried. Each design in [their](bugs/nil-voters-put-off-a-renewal.md) [files](bugs/late-orphans-hold-payments-up.md) that could work needs a new message.
 
 ## The limits
 
