@@ -32,3 +32,5 @@ A model settled these by reading, but for those with a link or a test.
 | A member that was down keeps a reset that a roll call gave up | False. `HasLost` passes over one whose history has parted from the log's. |
 | Only the leader's note of a reset counts | No longer so. `recallLostResets` takes every member's. |
 | A full `/dev/shm` stops a member | No longer so. `rememberReset` only warns. |
+| Movements in a gap that is only partly refilled stay `gone` | True. Each row needs the hash of all before it. They are in `/v1/log`. |
+| A member that once heard a majority takes no list until it restarts | True, and meant. A restart is all that it needs. |
