@@ -35,6 +35,17 @@ func TestAResumeCancelsNoPayrollInAnotherSpelling(t *testing.T) {
 			s.hasPaid(1, 2)
 		})
 	}
+	tell(t, "whose stop another process learns after its look", func(s story) {
+		w, row := s.wallet(), formerRow(decomposed, 1)
+		s.lostAsGiven(row)
+		_, seen, err := w.seeEveryName(s.soon(), decomposed, 0)
+		must.Pass(s, err, w.shelf.Use(s.soon(), func(b *book.Book) { row = b.Latest(row) }))
+		s.losesElsewhere(payrollOf(decomposed, 1))
+		_, _, err = w.seeEveryName(s.soon(), decomposed, 0)
+		must.Pass(s, err, w.stopFormer(s.soon(), []*book.Entry{row}, seen))
+		s.runs(w, payrollOf(decomposed, 1), nil)
+		s.hasPaid(1)
+	})
 	tell(t, "and sends no row that is cancelled under the plain name", func(s story) {
 		laptop := s.open(s.TempDir())
 		s.lostAsGiven(formerRow("a ", 1))

@@ -234,7 +234,36 @@ func (w *Wallet) resendOrder(ctx context.Context, _ int, e *errand) error {
 	return e.finish(ctx)
 }
 
+// resendRows leaves out those that are like a later single order. Only a run can ask whether that was the same debt.
 func (w *Wallet) resendRows(ctx context.Context, name string, rows []*book.Entry, want Firmness) ([]Outcome, error) {
+	singles := map[book.Terms][]*book.Entry{}
+	if err := w.shelf.Use(ctx, func(b *book.Book) {
+		for _, e := range b.Entries(func(e *book.Entry) bool { return e.Payroll == "" && !e.GivenUp() && e.Number > rows[0].Number }) {
+			singles[e.Terms().Bare()] = append(singles[e.Terms().Bare()], e)
+		}
+	}); err != nil {
+		return nil, err
+	}
+	var doubted []*book.Entry
+	rows = slices.DeleteFunc(rows, func(row *book.Entry) bool {
+		isLike := slices.ContainsFunc(singles[row.Terms().Bare()], func(e *book.Entry) bool { return e.Number > row.Number && row.Terms().Like(e.Reference) })
+		if isLike {
+			doubted = append(doubted, row)
+		}
+		return isLike
+	})
+	outcomes, err := w.resendUndoubted(ctx, name, rows, want)
+	read := newPayrun(&w.teller, doubted, toRead, Final)
+	if err = cmp.Or(err, read.run(ctx)); err == nil && slices.ContainsFunc(read.rows, func(r *row) bool { return r.entry.State == Sent }) {
+		err = fmt.Errorf("%w, so it was not sent again; run the payroll %q again to see which, or cancel the row", ErrPaidByHand, name)
+	}
+	return append(outcomes, read.outcomes()...), err
+}
+
+func (w *Wallet) resendUndoubted(ctx context.Context, name string, rows []*book.Entry, want Firmness) ([]Outcome, error) {
+	if len(rows) == 0 {
+		return nil, nil
+	}
 	formers, seen, err := w.seeEveryName(ctx, name, rows[0].Placed)
 	if err != nil {
 		return nil, err
@@ -279,7 +308,10 @@ func (w *Wallet) stopFormer(ctx context.Context, rows []*book.Entry, seen book.S
 		plain := b.Rounds(book.Plain(s.name), s.placed)
 		seal, _ := plain.Seal(plain.Free() - 1)
 		s.wasOpen, s.stop = true, book.StopNote{Round: b.Rounds(s.name, s.placed).Open(), Since: max(seen.Second, seal.Second+1)}
-		sent = slices.ContainsFunc(rows, func(e *book.Entry) bool { return b.Settled(b.Latest(e), seen).State.Live() })
+		sent = slices.ContainsFunc(rows, func(e *book.Entry) bool {
+			e = b.Settled(b.Latest(e), seen)
+			return e.State.Live() && e.Round >= s.stop.Round // another process may have given the book a stop since the sight
+		})
 	}); err != nil {
 		return err
 	} else if !sent {

@@ -129,7 +129,7 @@ func (p *Preview) findRows(b *book.Book) {
 func (p *Preview) twins(b *book.Book, t book.Terms, rows int) (found []*book.Entry) {
 	for twin := 0; ; twin++ {
 		e := b.SettledRow(b.Latest(book.NewRow(p.payroll.Name, book.Seconds(p.payroll.Placed), t, twin)), p.seen)
-		if e = b.Across(e, p.payroll.formers, p.seen); twin >= rows && e.Number == 0 && e.Payment == nil {
+		if e = b.Across(e, p.payroll.formers, p.seen); twin >= rows && e.Number == 0 && e.Payment == nil && !b.IsVoided(e, p.seen) {
 			break
 		}
 		if e.Unproven && twin < rows {
@@ -212,10 +212,9 @@ func (p *Preview) findResumed(b *book.Book) {
 	p.resumed = sealed && !p.seen.Outlasts(seal.Second) && slices.ContainsFunc(p.entries, func(e *book.Entry) bool {
 		if e.State != Cancelled {
 			return false
-		} else if last, _ := b.LastOutcome(e, p.seen); last.Outcome == chain.OrderStopped {
-			return followsCancel
 		}
-		return rounds.IsUndone(p.round, b.LastUnsealedCancel(e, p.payroll.formers, p.seen))
+		last, _ := b.LastOutcome(e, p.seen)
+		return (followsCancel && last.Outcome == chain.OrderStopped) || rounds.IsUndone(p.round, b.LastCancel(e, p.payroll.formers, p.seen))
 	})
 }
 
@@ -236,7 +235,7 @@ func (p *Preview) reopen(b *book.Book) {
 		}
 		if (e.State == Dropped && !e.Displaced()) || (e.State == Cancelled && p.uncancels(b, e)) {
 			p.entries[i] = e.Reopened(b.OpenAttempt(e, p.seen))
-			p.entries[i].Undone = max(e.Undone, b.LastUnsealedCancel(e, p.payroll.formers, p.seen))
+			p.entries[i].Undone = max(e.Undone, b.LastCancel(e, p.payroll.formers, p.seen))
 			if void, found := b.StrayVoid(p.entries[i], p.seen); found {
 				p.entries[i].Since = void.Second
 			}

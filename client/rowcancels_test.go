@@ -1,6 +1,8 @@
 package client
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -112,6 +114,19 @@ func TestACancelledRowDoesNotPayAsItsTwin(t *testing.T) {
 		staysCancelled(s, one, s.wallet())
 		s.hasPaid(900_000)
 	})
+	tell(t, "that was dropped, though the cancelled row is the second", func(s story) {
+		s.loses(payrollOf("a", 400_000, 400_000))
+		s.pays(s.bookless(), s.dated(900_000))
+		s.with(func() {
+			s.pool = []chain.Payment{s.posted[slices.IndexFunc(s.posted, func(p chain.Payment) bool { return p.Amount == 400_000 })]}
+		})
+		time.Sleep(3 * time.Second)
+		s.isRefunded()
+		s.loses(one)
+		must.Get(s.wallet().Cancel(s.soon(), book.NewRow("a", 0, one.Orders[0].terms(), 1).Key))
+		staysCancelled(s, one, s.bookless())
+		s.hasPaid(900_000)
+	})
 	tell(t, "that another device has only recorded", func(s story) {
 		laptop := s.open(s.TempDir())
 		s.unheard(func() { _, _ = laptop.PayMany(s.soon(), payrollOf("a", 1, 1), Final) })
@@ -164,6 +179,12 @@ func TestASkipWithAnotherSheet(t *testing.T) {
 		}
 		s.hasPaid(1, 2)
 	})
+	tell(t, "is refused if a resumed payroll has changed again", func(s story) {
+		s.cancels(s.bookless(), "a")
+		s.loses(payrollOf("a", 1).but(uncancelled))
+		s.loses(payrollOf("a", 1, 2).but(uncancelled))
+		s.runs(s.bookless(), payrollOf("a", 1, 2).but(skipping), ErrResumed)
+	})
 	tell(t, "can be repeated, though an earlier sheet has resumed a row", func(s story) {
 		s.loses(payrollOf("a", 1, 2))
 		s.cancelsRow("a", 1, Cancelled)
@@ -202,5 +223,17 @@ func TestARowsUnfinishedCancelOutlastsItsOverdraft(t *testing.T) {
 		s.isRefunded()
 		s.runs(s.bookless(), p, ErrCancelled)
 		s.hasPaid(500_000)
+	})
+}
+
+func TestAResumeSendsNoRowThatWasPaidByHandSince(t *testing.T) {
+	tell(t, "and sends the others", func(s story) {
+		s.loses(payrollOf("a", 1, 2))
+		s.with(func() { s.posted = nil; clear(s.seen) })
+		s.pays(s.wallet(), invoice(1))
+		if _, err := s.wallet().Resume(s.soon(), Final); !errors.Is(err, ErrPaidByHand) {
+			s.Errorf("the resume gave %v", err)
+		}
+		s.hasPaid(1, 2)
 	})
 }

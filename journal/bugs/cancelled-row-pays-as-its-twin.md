@@ -13,3 +13,5 @@
 **Test.** `TestACancelledRowDoesNotPayAsItsTwin`, whose four cases failed first.
 
 **What that missed.** A second tester, a model, showed a twin that another device had only recorded. The book now keeps the hash of the sheet that had equal rows, and such a twin goes last if the void was under another sheet's seal. Putting every recorded twin last would undo the earlier fix, which `TestADuplicateThatIsCancelledAfterItsSealLeavesTheOtherRow` guards.
+
+That tester also showed that other devices never looked at a voided twin beyond their sheet's count, and retried the dropped first one. Both wallets now do. The new case and `keepsToTheCancelOfALaterTwin` failed first. Equal rows remain ambiguous where nothing orders a cancel and a change of sheet: one device may then call the row cancelled, and another pay its twin.

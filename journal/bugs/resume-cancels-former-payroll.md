@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAResumeCancelsNoPayrollInAnotherSpelling`, whose cases all failed first. TypeScript resumes no rows.
+
+**What that missed.** A second tester, a model, ran it beside the payroll. The other process gave the book its stop after this one's look, so this one stopped the next round. It now stops only a round that has the row. The test has that case, which failed first.

@@ -13,3 +13,5 @@
 **Test.** `TestASkipSeesThatARowsCancelWasUndone` and `seesAResumedRow`, which failed first.
 
 **What that missed.** A second tester, a model, showed two more. A run with another sheet called a row cancelled that paid before its stop, so both wallets now look at cancelled rows again. The note also refused later sheets, so it now counts only for the round that was sealed before it. `TestASkipWithAnotherSheet` and its two TypeScript twins failed first. The note still names no row. So while a sheet with a resumed row is sealed, a skip of its other cancelled rows is refused too.
+
+A payroll that had changed again since its resume was missed too, since only the round before was looked at. A resume now leaves the note after a stop as well, at the cost of one more wait. That case and `seesAResumedPayrollThatHasChanged` failed first.

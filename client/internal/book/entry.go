@@ -68,7 +68,7 @@ type Entry struct {
 	FormerCancel bool `json:"former_cancel,omitempty"`
 	// Sheet is the hash of the last sheet that had the row beside an equal one.
 	Sheet uint64 `json:"sheet,omitempty,string"`
-	// Undone is the second of the row's last cancel that the payer has undone, if no seal shows that.
+	// Undone is the second of the row's last cancel that the payer has undone.
 	Undone uint64 `json:"undone,omitempty"`
 	// Spared says that the book had it at a waiver, which so does not cover it.
 	Spared bool `json:"spared,omitempty"`

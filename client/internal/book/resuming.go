@@ -2,7 +2,7 @@ package book
 
 import "harbor.example/kestrel/chain"
 
-// A row goes on after its void with no new seal. So a run first leaves a note in the ledger, or other devices would call the row cancelled while it is on its way.
+// No seal shows that a row's void is undone, nor what a later sheet does with cancelled rows. So a run first leaves a note in the ledger, or other devices would call the row cancelled while it is on its way.
 
 func (r Rounds) noteKey() chain.OrderKey {
 	o := Series(r.b.Payer, r.name, r.placed, 0)
@@ -23,15 +23,21 @@ func (r Rounds) NewNote(cancelled, since uint64) chain.Payment {
 	return chain.Memo(r.b.Payer, r.noteKey(), 0, max(since, cancelled+1, stop.Second+1))
 }
 
-// LastUnsealedCancel returns the second of a plain row's last void, or of its last cancel under a former name, or 0.
-func (b *Book) LastUnsealedCancel(row *Entry, formers []string, s Sight) (second uint64) {
-	if last, _ := b.LastOutcome(row.Under(row.Payroll), s); last.Outcome == chain.OrderVoided {
-		second = last.Second
-	}
-	for _, name := range formers {
+// LastCancel returns the second of a plain row's last cancel under any name, or 0.
+func (b *Book) LastCancel(row *Entry, formers []string, s Sight) (second uint64) {
+	for _, name := range append([]string{row.Payroll}, formers...) {
 		if last, _ := b.LastOutcome(row.Under(name), s); closedBy[last.Outcome] == Cancelled {
 			second = max(second, last.Second)
 		}
 	}
 	return second
+}
+
+// IsVoided reports whether a row's own void has cancelled it.
+func (b *Book) IsVoided(row *Entry, s Sight) bool {
+	if row.State != Cancelled {
+		return false
+	}
+	last, _ := b.LastOutcome(row, s)
+	return last.Outcome == chain.OrderVoided
 }

@@ -255,7 +255,10 @@ export class Payrun {
       const own = this.#series.follow(terms, row.attempt, sight);
       // Another sheet's run may have resumed a cancelled row, and paid it before its stop.
       if (row.result && own.last?.verdict !== "paid") continue;
-      const twin = isFirst && this.payroll.corrected && own.last?.verdict !== "paid" && this.#series.paidTwin(terms, sight);
+      const twin =
+        isFirst &&
+        ((this.payroll.corrected && own.last?.verdict !== "paid" && this.#series.paidTwin(terms, sight)) ||
+          (own.last?.verdict === "failed" && this.#series.voidedTwin(terms, own.last, sight)));
       const former = own.last?.verdict === "paid" || signed ? undefined : this.#formers.outcomeOf(terms);
       const { attempt, last } = twin ? this.#series.follow(terms, twin, sight) : (former ?? own);
       if (last?.verdict === "paid") {
@@ -263,7 +266,7 @@ export class Payrun {
         const id = isOwn ? signed.id : paymentID(chain.genesis.chainID, attempt.order.payment(terms, last.since));
         paid.push({ id, key: last.key, second: last.second, row, attempt });
       } else if (last && !(isFirst && last.verdict === "failed")) {
-        if (isFirst && this.#sealing.isResumed(sight, own.last, former?.last))
+        if (isFirst && this.#sealing.isResumed(sight, twin ? last : own.last, former?.last))
           throw new Lasting("another device has resumed the payroll since its cancel, so its rows may yet pay");
         row.result = { state: last.verdict === "failed" ? "dropped" : "cancelled", earlier: isFirst, ...terms };
       }

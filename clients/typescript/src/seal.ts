@@ -54,11 +54,10 @@ export class Sealing {
 
   /** Reports whether this sheet has gone on after a row's cancels, so lately that its rows may still enter. */
   isResumed({ rounds, floor, at, undoneBefore }: Sight, own: OrderRecord | undefined, former: OrderRecord | undefined): boolean {
-    const cancelled = max(own?.verdict === "voided" ? own.second : 0n, former?.second ?? 0n);
+    const cancelled = max(own && own.verdict !== "failed" ? own.second : 0n, former?.second ?? 0n);
     const isUndone =
-      own?.verdict === "stopped"
-        ? isCancelled(rounds, rounds.length - 3)
-        : undoneBefore > max(cancelled, rounds.at(-2)?.seal?.second ?? 0n);
+      (own?.verdict === "stopped" && isCancelled(rounds, rounds.length - 3)) ||
+      undoneBefore > max(cancelled, rounds.at(-2)?.seal?.second ?? 0n);
     const since = rounds.at(-2)?.lastSeal?.second ?? 0n;
     return this.holds(rounds.at(-2)) && isUndone && since > floor && since + orderLifeSeconds >= at.second;
   }

@@ -65,7 +65,7 @@ export interface Sight {
   records: Map<OrderKey, OrderRecord>;
   /** The last is neither sealed nor stopped. */
   rounds: Round[];
-  /** The second of the Go wallet's last note that it undoes the earlier voids of rows, and cancels under former names. */
+  /** The second of the Go wallet's last note that it undoes the earlier cancels. */
   undoneBefore: bigint;
 }
 
@@ -157,6 +157,17 @@ export class Series {
       const { attempt, last } = this.follow(terms, this.attempt(terms, 0, 0, twin), sight);
       if (last?.verdict === "paid") return attempt;
       if (!sight.rounds.some((_, round) => sight.records.has(this.attempt(terms, round, 0, twin).order.key))) return undefined;
+    }
+  }
+
+  /** Returns an equal row that was voided under a later seal than a dropped one was signed from. That is the one which the sheet had kept. */
+  voidedTwin(terms: Terms, dropped: OrderRecord, sight: Sight): Attempt | undefined {
+    for (let twin = 1; ; twin++) {
+      const first = this.attempt(terms, 0, 0, twin);
+      const { last } = this.follow(terms, first, sight);
+      if (!last || last.verdict === "stopped") return undefined;
+      const isLater = sight.rounds.some(({ seal }) => seal && dropped.since < seal.second && seal.second <= last.second);
+      if (last.verdict === "voided" && isLater) return first;
     }
   }
 

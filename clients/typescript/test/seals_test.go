@@ -25,6 +25,11 @@ func TestAPayrollAmongTheGoWalletsRecords(t *testing.T) {
 		employer.reportsAResumedRowThatBeatsItsStop, employer.goesOnAfterAnotherSheetsResume, employer.retriesInANewRoundAfterARenewal)
 }
 
+func TestAPayrollAfterTheGoWalletsCancels(t *testing.T) {
+	t.Parallel()
+	employ(t, employer.seesAResumedPayrollThatHasChanged, employer.keepsToTheCancelOfALaterTwin)
+}
+
 func TestAPaddedPayrollBlocksNoUndatedOrder(t *testing.T) {
 	t.Parallel()
 	employ(t, employer.countsAPaddedPayroll)
@@ -191,6 +196,32 @@ func (e employer) retriesInANewRoundAfterARenewal() {
 	fails(seal.Payment.OrderKey(), seal.Payment.Reference, fails(row.Key(), 0, seal))
 	e.want(e.call("", toBob("10")), "paid")
 	e.hasSpent(14) // two seals and a stop
+}
+
+func (e employer) seesAResumedPayrollThatHasChanged() {
+	wallet := e.net.Client().Wallet(e.key)
+	must.Get(wallet.CancelPayroll(e.net.Context, "a", e.placed))
+	for _, payroll := range []client.Payroll{e.sheet(10), e.sheet(10, 20)} {
+		payroll.IfCancelled, payroll.Sending = client.PayAnyway, func([]client.PayrollOutcome) error { return errors.New("cut short") }
+		_, _ = wallet.PayMany(e.net.Context, payroll, client.Final)
+	}
+	e.want(e.call("", toBob("10, 20")), "has resumed the payroll")
+}
+
+// The first of two equal rows is dropped, so the second is the one that the Go wallet keeps.
+func (e employer) keepsToTheCancelOfALaterTwin() {
+	c, wallet := e.net.Client(), e.net.Client().Wallet(e.key)
+	cutShort := func(payroll client.Payroll) client.PayrollOutcome {
+		payroll.PayDuplicates, payroll.Sending = true, func([]client.PayrollOutcome) error { return errors.New("cut short") }
+		outcomes, _ := wallet.PayMany(e.net.Context, payroll, client.Final)
+		return outcomes[0]
+	}
+	first := cutShort(e.sheet(10, 10)).Payment
+	overdraft := chain.Memo(first.From, first.OrderKey(), 0, first.Since())
+	overdraft.Sign(c.ChainID(), e.key)
+	must.Get(c.Settle(e.net.Context, &overdraft, client.Final))
+	must.Get(wallet.Cancel(e.net.Context, cutShort(e.sheet(10)).Key))
+	e.want(e.call("", toBob("10")), "cancelled*")
 }
 
 func (e employer) paysAnUndatedOrderAfter(script string) {
