@@ -307,7 +307,8 @@ func (w *Wallet) stopFormer(ctx context.Context, rows []*book.Entry, seen book.S
 	if err := w.shelf.Use(ctx, func(b *book.Book) {
 		plain := b.Rounds(book.Plain(s.name), s.placed)
 		seal, _ := plain.Seal(plain.Free() - 1)
-		s.wasOpen, s.stop = true, book.StopNote{Round: b.Rounds(s.name, s.placed).Open(), Since: max(seen.Second, seal.Second+1)}
+		s.wasOpen, s.afterSeal = true, seal.Second+1
+		s.stop = book.StopNote{Round: b.Rounds(s.name, s.placed).Open(), Since: max(seen.Second, s.afterSeal)}
 		sent = slices.ContainsFunc(rows, func(e *book.Entry) bool {
 			e = b.Settled(b.Latest(e), seen)
 			return e.State.Live() && e.Round >= s.stop.Round // another process may have given the book a stop since the sight

@@ -49,6 +49,8 @@ type stopping struct {
 	// booked says that the book has the payroll. If not, it keeps nothing of a cancel, whose name or date may be wrong.
 	booked bool
 	stop   book.StopNote
+	// afterSeal is the first second in which a former name's stop does not pass for a cancel, or 0 if it is one.
+	afterSeal uint64
 	// wasOpen says that the stop's round was open at the present checkpoint, and binds that such a round is proven cancelled.
 	wasOpen, binds bool
 	paidElsewhere  []*book.Entry
@@ -77,9 +79,9 @@ func (s *stopping) note(b *book.Book, stop *book.StopNote) {
 
 // step posts the stop before it reads anything, since the rows are racing it.
 func (s *stopping) step(ctx context.Context, node string) error {
-	if s.stop.Since == 0 || s.stop.Since > book.Seconds(s.client.nodes.Now()) { // a wrong clock may have dated the saved one
+	if s.stop.Since == 0 || s.stop.Since > max(book.Seconds(s.client.nodes.Now()), s.afterSeal) { // a wrong clock may have dated the saved one
 		if err := s.keeper.Save(ctx, func(b *book.Book) {
-			s.note(b, &book.StopNote{Round: s.stop.Round, Since: max(s.recently(), s.placed)})
+			s.note(b, &book.StopNote{Round: s.stop.Round, Since: max(s.recently(), s.placed, s.afterSeal)})
 		}); err != nil {
 			return err
 		}

@@ -12,4 +12,4 @@
 
 **Test.** `TestAResumeCancelsNoPayrollInAnotherSpelling`, whose cases all failed first. TypeScript resumes no rows.
 
-**What that missed.** A second tester, a model, ran it beside the payroll. The other process gave the book its stop after this one's look, so this one stopped the next round. It now stops only a round that has the row. The test has that case, which failed first.
+**What that missed.** A second tester, a model, ran it beside the payroll. The other process gave the book its stop after this one's look, so this one stopped the next round. It now stops only a round that has the row. The test has that case, which failed first. The script then still failed for 1 payroll of 168. By reading, a stop that was dated the second after the seal passed for one from a wrong clock, and was dated back. It now keeps its date, which only the script tests.
