@@ -31,3 +31,12 @@ Testers, who are models, left these from reading. This page says what became of 
 | `--held-since` compares whole seconds | Fixed earlier. `TestHistoryThatBeginsWithinASecondDoesNotCoverIt` |
 | `sign` gives a signature of zeros; a table of over 131,000 orders; `withdraw` takes a mistyped payee; the 15 s for signing; a withdrawal that `pending --wait` ends with no word of its claim | All fixed earlier, by reading the code. |
 | TypeScript's register keeps only 1,000 of its own dated orders | True, and open. `TestOpenManyDatedOrdersBlockUndatedOnes` |
+
+## Later leads
+
+| Lead | Outcome |
+|---|---|
+| A check of dates that fails is never made again | [Fixed](bugs/anchor-outage-skips-check-of-dates.md). An order is still posted if no node answers the check just before. |
+| A busy payer's pruned node hides an alias, and a cut-off one does | [Fixed](bugs/paths-past-the-check-of-dates.md). |
+| A worker whose nodes are all behind its floor posts unchecked | Their lists now count as far as they show a payment. |
+| A paused witness delays each page | [Fixed in Go](bugs/short-page-waits-for-frozen-witnesses.md). The soak's stalled subscriber remains, and was not traced. |
