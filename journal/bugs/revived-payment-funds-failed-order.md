@@ -6,8 +6,8 @@
 
 **Cause.** An order that had failed is withheld only if it is covered. While a replay decides which failed payments pay, the line counts none of their money, so the order looked uncovered.
 
-**Fix.** The line also withholds such an order if an earlier pick that had failed would pay its payer.
+**Fix.** The line withholds such an order after any pick that had failed, until the replay has decided that. A first fix did so only if the pick would pay the order's payer. Another tester then showed on real processes that its fee, or an account that it opens, can cover the order too.
 
 **Cost.** That order waits behind its payer's others, though it may fail again.
 
-**Test.** `TestAnOrderThatHadFailedTakesNoMoneyByWayOfARevivedPayment` failed before.
+**Tests.** `TestAnOrderThatHadFailedTakesNoMoneyByWayOfARevivedPayment` and `TestAnOrderThatHadFailedTakesNoMoneyOnceARevivedPaymentOpensItsPayee` failed before. The script `sums/revived-opening-covers-failed-order` does right in both its modes.

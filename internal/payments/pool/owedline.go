@@ -28,8 +28,9 @@ type owedLine struct {
 	purses purses
 	// failed are the payments that had failed in their orphans, and revived those of them that may now pay.
 	failed, revived map[*chain.Payment]bool
-	// mayGain are the payees of the picks that had failed, while only a replay can tell which of those pay.
-	mayGain map[chain.Key]bool
+	// inDoubt says that a pick had failed, and that only a replay can tell if it pays. Its amount, its fee or
+	// the account that it opens may then cover a payment that the purses do not.
+	inDoubt bool
 	// blocked were not picked in their turn. stuck are the senders of those that are awaited, and unpaid has what they would bring each payee.
 	blocked []*chain.Payment
 	stuck   map[chain.Key]bool
@@ -43,7 +44,7 @@ type owedLine struct {
 func (p *Pool) newOwedLine(now chain.Time, limit int) *owedLine {
 	line := &owedLine{
 		Lineup: p.NewLineup(now, limit, ledger.Ration{}), purses: newPurses(p.head),
-		failed: map[*chain.Payment]bool{}, revived: map[*chain.Payment]bool{}, mayGain: map[chain.Key]bool{},
+		failed: map[*chain.Payment]bool{}, revived: map[*chain.Payment]bool{},
 		stuck: map[chain.Key]bool{}, unpaid: map[chain.Key]uint64{},
 		withheld: map[*chain.Payment]bool{}, firstOrders: map[*chain.Payment]bool{},
 	}
@@ -84,9 +85,7 @@ func (l *owedLine) extend(orphan *Orphan, prospects []prospect) (added extension
 		}
 		for _, pick := range l.picked[before:] {
 			added.ready, added.reordered = added.ready+1, added.reordered || pick != payment
-			if l.purses.failing[pick] && pick.To != pick.From {
-				l.mayGain[pick.To] = true
-			}
+			l.inDoubt = l.inDoubt || l.purses.failing[pick]
 		}
 	}
 	return added
@@ -105,7 +104,7 @@ func (l *owedLine) withholds(payment *chain.Payment, its prospect, seq uint64) b
 		o := &l.pool.owed
 		return o.mayYield.Load() && !o.freed[payment.Signature] && (o.replays() || !l.isNext(payment, its) || l.covers(payment))
 	case l.failed[payment]:
-		return !l.pool.owed.solvent[from] && (!urgent || !isCancel(payment)) && (l.covers(payment) || l.mayGain[from])
+		return !l.pool.owed.solvent[from] && (!urgent || !isCancel(payment)) && (l.covers(payment) || l.inDoubt)
 	case l.isUnpaid(from, seq) && (stuck || l.needsUnpaid(payment, seq)):
 		return true
 	case !urgent && l.purses.rules.PaysFeesTo(from) && !l.covers(payment):

@@ -192,6 +192,29 @@ func TestAnOrderThatHadFailedTakesNoMoneyByWayOfARevivedPayment(t *testing.T) {
 	}
 }
 
+// The loan had failed, and now opens the account that the gift could not afford to. The wage waits behind a gap.
+func TestAnOrderThatHadFailedTakesNoMoneyOnceARevivedPaymentOpensItsPayee(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	r.allowYielding()
+	r.Amend(func(rules *chain.LedgerRules) { rules.OpeningFee = 50 })
+	tip, loan, gap, wage := r.lasting(3, 2, 1, 0), r.lasting(0, 1, 500, 0), r.lasting(4, 2, 5, 0), r.lasting(4, 3, 1000, 1)
+	loan.To = key(1)
+	loan = r.Signed(loan)
+	gift, rent := r.Signed(r.Order(3, "", "gift").Pay(loan.To, historytest.Balance-20, 0, r.Now.Seconds())), r.PayOrder(r.Order(3, "", "rent"), historytest.Balance+900)
+	conversion := r.Signed(chain.Conversion(tip.From, 1, gift.Since()-1))
+	r.pool.Reinclude(r.Now, Orphan{
+		Lot: r.lot(tip, conversion, loan, gift, wage, rent), Failed: Failures{tip.Signature: true, loan.Signature: true, gift.Signature: true},
+	})
+	r.pool.NoteAllRead(true)
+	for range 5 {
+		r.propose(roomy, map[chain.Payment]bool{})
+	}
+	r.block(gap)
+	if paid := r.proposeFor(5); !paid[rent] {
+		t.Error("the payment that had paid has failed")
+	}
+}
+
 func TestAPaymentYieldsThoughItsRivalHadPaidOnAnotherFork(t *testing.T) {
 	r := newOrderRig(t, roomy)
 	rent := r.Pay(0, 2, mostOfIt, 1)
