@@ -198,6 +198,7 @@ These tell of designs that are gone, in whole or in part. Their measurements and
 - [leads-resets](leads-resets.md): more verdicts on leads about resets, and on their limits.
 - [leads-disks](leads-disks.md): verdicts on leads about disks, snapshots and archives.
 - [disk-plan](disk-plan.md): one plan for the disk.
+- [disks-item-by-item](disks-item-by-item.md): what a small or failing disk costs a node.
 - [failed-nonce-payments](failed-nonce-payments.md): a revoked nonce payment that had failed.
 - [leads-about-the-wallets](leads-about-the-wallets.md): leads about the wallets.
 - [leads-on-payrolls-and-answers](leads-on-payrolls-and-answers.md): leads on payrolls and on nodes' answers.
