@@ -119,3 +119,4 @@ The audit already raced orders, voids and stops, deposited and claimed, checked 
 | `16843372` | 650101 | Passed: 13 resets, 263 late repeats, 1,455 lookups and 1,739 movements listed. No payment yielded. |
 | `39b28d68` | 650202 | Passed: 15 resets and 252 late repeats. No payment yielded. |
 | `69f72b72` | 650303 | Passed: 18 resets and 321 late repeats, with a surge. No batch overtook another, and no payment yielded. |
+| `548bb9ef` | 650404 | Passed beside a full CI: 14 resets and 268 late repeats, with a surge and the default table. No payment yielded. |

@@ -54,3 +54,6 @@ After `16843372`:
 | `neverWrong`, in the store's tests of damage | It refills the batches that a start passed over, and so checks more states than before. |
 | The fees of a payroll's former name, in both wallets | One more fee, for the new forward. The figures are still exact. |
 | `admit`, in the tests of proxies and gateways | They have no validators, so they now pass over the wait for a quorum. `TestNoAdmitSucceedsBeforeAQuorumHasSavedItsGrant` holds that. |
+| The tests of a thief's history, in `retired_test.go` | The true chain now comes first, and the demands are the same. The old sequence let an empty validator fetch blocks that its own key had certified for the thief, which no assumption allows. |
+| `TestEveryRevokedPaymentThatHadPaidPaysAgain` | Its stories with yielding are the same, and it has more. |
+| `TestOrphansMakeRoomForAGrownLedger` | Its bug is fixed, so it runs on the newest protocol with its old limits. |
