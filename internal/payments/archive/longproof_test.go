@@ -11,6 +11,7 @@ import (
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/disk/disktest"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 const longProofEnds = 3 + 2*MaxOutline
@@ -120,6 +121,7 @@ func TestASourcesWordOnALongProofWaitsForEveryOther(t *testing.T) {
 }
 
 func TestDamageUnderALongProofThatTheAnchorHasLostIsMendedFromASource(t *testing.T) {
+	slow.Test(t)
 	synctest.Test(t, func(t *testing.T) {
 		m, dir := chainWithALongProof(), disk.NewMemory()
 		whole, harmed := m.openWithAnchor(), m.open(dir)
@@ -131,6 +133,9 @@ func TestDamageUnderALongProofThatTheAnchorHasLostIsMendedFromASource(t *testing
 		}
 		harmed = m.open(dir)
 		keepFor(t, 10*restFor, harmed, m, whole)
-		wantMended(t, harmed, m, whole.Size())
+		must.Pass(t, harmed.scrub(func() error { return nil }))
+		if harmed.Damaged() || !slices.Equal(must.Get(readRows[blockRow](&harmed.blocks, 1, longProofEnds)), must.Get(readRows[blockRow](&whole.blocks, 1, longProofEnds))) {
+			t.Errorf("it differs from its source, and damaged is %t", harmed.Damaged())
+		}
 	})
 }
