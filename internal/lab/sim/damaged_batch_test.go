@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 // spoil flips a bit of a payment on a stopped node's disk. With no index, its next start meets that.
@@ -84,6 +85,36 @@ func TestTwoHoldersMakeUpForADamagedOrphan(t *testing.T) {
 		w.expect(slices.Equal(w.committedPayments(), before), "they came back in another order")
 		each(old, (*node).start)
 	})
+}
+
+func loneValidator(p *plan) { p.validators, p.spares, p.snapshotEvery = 1, 0, 1000 }
+
+// restartAloneOnDamage spoils some bytes of a file, after a registration, and demands that the only node serves again.
+func restartAloneOnDamage(w *world, name string, from, to int) {
+	n := w.nodes[0]
+	w.expect(w.nudgeStake(), "the anchor refused a registration")
+	w.commitBlocks(25)
+	n.kill()
+	data := must.Get(disk.ReadAll(n.data, name))
+	for i := from; i < to; i++ {
+		data[i] ^= 1
+	}
+	must.Do(disk.Replace(n.data, name, disk.Bytes(data)))
+	n.start()
+	w.awaitLevel(n, commitLimit)
+}
+
+func TestOpenALoneValidatorNeverServesAgainAfterADamagedBlock(t *testing.T) {
+	t.Parallel()
+	openbug.Expect(t, firstMiss(t, 1, "the script", loneValidator, func(w *world) error {
+		restartAloneOnDamage(w, "blocks-000001.log", 1000, 3000)
+		return nil
+	}))
+}
+
+func TestALoneValidatorWithADamagedEntryReadsItsOwnBlocks(t *testing.T) {
+	t.Parallel()
+	play(t, 3, loneValidator, func(w *world) { restartAloneOnDamage(w, "anchor-000001.log", 40, 41) })
 }
 
 func TestAStartGoesOnPastADamagedRecordOfAnyLog(t *testing.T) {

@@ -35,7 +35,8 @@ type Copy struct {
 	promises promisesFile
 	promised Promises
 	// passedOver is the damage that Open met. It breaks the run of entries.
-	passedOver []error
+	passedOver   []error
+	lostToDamage bool
 
 	// Only jobs use these. starts has the first entry of each file, for the present run of entries.
 	store  *reclog.Log
@@ -84,6 +85,7 @@ func Open(g *chain.Genesis, v chain.Verifier, dir disk.Dir, segmentBytes int64) 
 		return nil, errors.Join(fmt.Errorf("open the anchor's saved notice: %w", err), c.store.Close())
 	}
 	c.saved.Store(c.log.Len())
+	c.lostToDamage = len(c.passedOver) > 0 && c.log.Len() == 0
 	return c, nil
 }
 
@@ -106,6 +108,9 @@ func (c *Copy) fold(run []anchor.Entry) error {
 
 // PassedOver lists the damage that Open got round, for the operator's log.
 func (c *Copy) PassedOver() []error { return c.passedOver }
+
+// LostToDamage reports that the damage left Open no entry.
+func (c *Copy) LostToDamage() bool { return c.lostToDamage }
 
 // Log returns the live log, for reading only.
 func (c *Copy) Log() *anchor.Log { return c.log }

@@ -12,7 +12,8 @@ import (
 // OpenChain restores the chain, unless the anchor's log has yet to reach the ledger's snapshot.
 func (s *Switch) OpenChain() error {
 	base := s.Store.Base()
-	if base.Height > s.Anchor.Checkpoint().Height && !s.Freshness.Fresh() {
+	// With too short a log, loadBlocks would skip every block that follows a registration.
+	if (s.Copy.LostToDamage() || base.Height > s.Anchor.Checkpoint().Height) && !s.Freshness.Fresh() {
 		return nil
 	}
 	// A ledger from before the summary was checked against the log that the summary extends.
@@ -54,7 +55,7 @@ func (s *Switch) OpenChain() error {
 // StandAtGenesis is for a node whose copy of the anchor's log ends before the ledger's snapshot. It can't
 // tell which of its blocks were abandoned, so it takes only the anchor's entries until the chain opens.
 func (s *Switch) StandAtGenesis() {
-	s.Log.Warn("the copy of the anchor's log is older than the ledger, so the node waits for the anchor", "ledger_height", s.Store.Base().Height)
+	s.Log.Warn("the copy of the anchor's log is older than the ledger, or damaged, so the node waits for the anchor", "ledger_height", s.Store.Base().Height)
 	s.SetFork(0)
 	s.Chain.Keep(chainstate.Block{Header: s.Genesis.Header()})
 	s.Chain.JumpTo(s.Genesis.Header())
@@ -116,6 +117,9 @@ func (s *Switch) findHead() {
 	for _, anchored := range []chain.Header{s.Chain.Head(), s.Store.Base()} {
 		if _, ok := s.Chain.Block(anchored.Height); !ok {
 			s.Chain.Keep(chainstate.Block{Header: anchored, Saved: true})
+			if anchored.Height > s.Store.Base().Height && len(s.Copy.PassedOver()) > 0 {
+				s.BlockLog.SaveAside(&blocklog.Record{Header: anchored}) // a log that was fetched again ends at a block that the node never had
+			}
 		}
 	}
 	for b, _ := s.Chain.Block(s.Chain.Head().Height + 1); b.Certified && s.CheckNext(b.Header) == nil; b, _ = s.Chain.Block(b.Header.Height + 1) {
