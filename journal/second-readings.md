@@ -57,3 +57,4 @@ After `16843372`:
 | The tests of a thief's history, in `retired_test.go` | The true chain now comes first, and the demands are the same. The old sequence let an empty validator fetch blocks that its own key had certified for the thief, which no assumption allows. |
 | `TestEveryRevokedPaymentThatHadPaidPaysAgain` | Its stories with yielding are the same, and it has more. |
 | `TestOrphansMakeRoomForAGrownLedger` | Its bug is fixed, so it runs on the newest protocol with its old limits. |
+| `TestDamageUnderALongProofThatTheAnchorHasLostIsMendedFromASource` | **Weaker:** to save minutes under the race detector, it compared only the rows of blocks. It checks the count and every proof again, except with `-short`. |

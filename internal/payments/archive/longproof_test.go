@@ -137,5 +137,8 @@ func TestDamageUnderALongProofThatTheAnchorHasLostIsMendedFromASource(t *testing
 		if harmed.Damaged() || !slices.Equal(must.Get(readRows[blockRow](&harmed.blocks, 1, longProofEnds)), must.Get(readRows[blockRow](&whole.blocks, 1, longProofEnds))) {
 			t.Errorf("it differs from its source, and damaged is %t", harmed.Damaged())
 		}
+		if !testing.Short() { // every proof, which takes minutes in the race detector's pass
+			wantMended(t, harmed, m, whole.Size())
+		}
 	})
 }
