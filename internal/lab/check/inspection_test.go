@@ -41,7 +41,7 @@ func lie[T any](liar int, change func(*T)) func(int, any) {
 
 // loadInParts runs both parts of a load for a second.
 func loadInParts(t *testing.T, cluster *loadtest.Cluster) (parts [2]Part) {
-	start := time.Now().Add(5 * time.Second) // under the race detector, a part can take over a second to get ready
+	start := time.Now().Add(20 * time.Second) // under the race detector on busy cores, a part can take 10 s to get ready
 	var running errgroup.Group
 	for i := range parts {
 		running.Go(func() (err error) {
