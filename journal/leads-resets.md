@@ -32,6 +32,10 @@ Testers and reviewers, all models, left these. Only those that name a test or a 
 
 `bench/scenarios/reset-fallback-escrow.toml` was cut to 540,000 revoked payments, with all processes on four cores. The replay ended 13.8 and 14.4 s after the holders' start, and 13.6 s in one run with no escrow. Another run with the escrow took 50.3 s, while six packages' tests shared those cores, and kept no logs. So the gap did not show at this size, and the entry has left the known issues. The full size was not run.
 
+## A returning site on starved cores
+
+The script for [holders that trickle the fallback](bugs/holders-trickle-the-fallback.md) missed its bound in one of five runs: a new payment waited 70 s, against 66. The other runs waited 9, 46, 57 and 70 s, within theirs. The machine's load average was over 100 when read during the miss and the 46 s. In the slow runs, 20 or more blocks of 1,000 to 2,250 payments came before a large one. The cause was not traced, and a run beside an earlier build did not finish.
+
 ## Left open
 
 - **No proof that an old order lapsed.** [One patch](alternatives/forgotten-spans-of-any-age.patch) keeps 512 spans whatever their age, which would give a quiet chain three weeks. It ends nothing on a busy chain or after a restart. It also broke a test that relies on a day's wait to make the table forget, and was not landed.
