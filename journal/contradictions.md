@@ -32,4 +32,4 @@ The five promises and the README's limits are word for word the same. `docs/prom
 | An open bug breaks the hold's bound with a small `max_batch`. | The bound is the same, and the bug is listed. |
 | A download of over 95 s from holders with a third of the stake or less brings a renewal. | **Weaker for a slow honest holder,** whose `committed` receipts it revokes. It ends the liars' 53 s for each orphan, which broke promise 5. [Its file](bugs/slow-download-from-few-holders-revokes-receipts.md) has the argument. |
 
-One promise elsewhere is **weaker**. At `babb51e`, `docs/payments.md` said that a newer rival beats the older ones that were posted to the same node. It now excepts those that a proposer has taken, or that are in a run. [The old build did not keep it either](bugs/older-rival-wins-in-a-backlog.md), and the fix only shortens that race. What remains is an open bug, with no expected failure of its own.
+`docs/payments.md` says that a newer rival beats the older ones that were posted to the same node. A fix had added an exception to that, and we took it out again. [The old build did not keep it either](bugs/older-rival-wins-in-a-backlog.md), and the fix only shortens that race. What remains is an open bug, with its own expected failure.

@@ -59,6 +59,6 @@ After `16843372`:
 | `TestOrphansMakeRoomForAGrownLedger` | Its bug is fixed, so it runs on the newest protocol with its old limits. |
 | `TestDamageUnderALongProofThatTheAnchorHasLostIsMendedFromASource` | **Weaker:** to save minutes under the race detector, it compared only the rows of blocks. It checks the count and every proof again, except with `-short`. |
 | `loadInParts` | It gives the load 20 s to get ready, not 5. No check depends on that. |
-| The script `deposit-first-takes-opening-fee` | **Weaker.** It passes only with a new fee that the tester's script did not pay. On an idle chain the committed payment is still dropped. The known issues say so, but the test that they name is that of a risen fee. |
+| The script `deposit-first-takes-opening-fee` | **Weaker.** It passes only with a new fee that the tester's script did not pay. On an idle chain the committed payment is still dropped. `TestOpenTheFeeAccountsRevokedPaymentFailsIfNoFeesCome` now keeps that case. |
 | The scripts `raised-grant-is-lost-in-upgrade` and `waiting-admit-undoes-newer-grant` | They accept `admit`'s new refusals, and the first repeats the command as it advises. What each demands of the token is the same. |
 | `TestAMemberWithNoDateVouchesForNoClock` | Its last row is reversed, since believing a lone clock was the bug. |

@@ -12,4 +12,4 @@
 
 **What is left.** The payment still fails if the chain earns too little by then, or if the fees go elsewhere. That is part of [the open bug about fees](changed-fee-fails-revoked-payment.md). The tester's script had no traffic, and now opens one more account.
 
-**Tests.** `TestTheFeeAccountsRevokedPaymentWaitsForNewFees` failed before. `TestTheFeeAccountsRevokedPaymentLeavesNoGapIfNoFeesCome` holds the limit.
+**Tests.** `TestTheFeeAccountsRevokedPaymentWaitsForNewFees` failed before. `TestTheFeeAccountsRevokedPaymentLeavesNoGapIfNoFeesCome` holds the limit, and `TestOpenTheFeeAccountsRevokedPaymentFailsIfNoFeesCome` shows what is left.

@@ -10,6 +10,6 @@
 
 **Options that were not built.** Withdrawing a run for a rival would let a client spoil every run for nothing. Letting any rival stand in needs an order among rivals that every proposer can check, and payments carry no date of signing.
 
-**Cost.** None at a `max_batch` of 4,096 or more. A payment that is already in a run still beats a rival that is no void, and the manual now says so.
+**Cost.** None at a `max_batch` of 4,096 or more. A payment that is already in a run still beats a rival that is no void. At first we wrote that into the promise, which is no fix. It is an open bug, and `TestOpenAnOlderRivalInARunBeatsANewerOne` shows it.
 
 **Test.** `TestANewerRivalSoonWinsInABacklogOfSmallBatches`. Before the fix 861 payments paid after their rivals came, where it allows 400. The script passed twice.

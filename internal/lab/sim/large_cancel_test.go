@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/replica/spread"
 )
 
@@ -198,31 +199,52 @@ func TestAValidatorThatComesBackSpreadsNothingCancelled(t *testing.T) {
 // Nor can a newer rival, so all owners together must keep to a few batches.
 func TestANewerRivalSoonWinsInABacklogOfSmallBatches(t *testing.T) {
 	t.Parallel()
-	const batch, senders, rows, mostBatches = 100, 100, 30, 4
-	shape := func(p *plan) {
-		noWallets(p)
-		p.maxBatch, p.extraWallets, p.rich, p.bulky, p.epoch, p.alwaysBusy = batch, senders, true, true, time.Minute, true
-	}
-	play(t, 3, shape, func(w *world) {
-		w.commitBlocks(2)
-		door := w.nodes[0].process
-		postAll := func(amount uint64) {
-			for nonce := range uint64(rows) {
-				for sender := payingWallets; sender < payingWallets+senders; sender++ {
-					if nonce >= w.headAccount(w.wallets.keys[sender].Public()).Nonce {
-						door.post(w.signFeePayment(sender, nonce, amount, longLife))
-					}
+	const mostBatches = 4
+	play(t, 3, backlogOfRivals, func(w *world) {
+		late := w.countOlderRivalsThatPayLate()
+		w.expect(late <= mostBatches*rivalsBatch, "%d payments paid after their rivals came", late)
+	})
+}
+
+// A proposer may have taken one batch before the rivals came.
+func TestOpenAnOlderRivalInARunBeatsANewerOne(t *testing.T) {
+	t.Parallel()
+	var wrong error
+	once(t, 0, backlogOfRivals, func(w *world) {
+		if late := w.countOlderRivalsThatPayLate(); late > rivalsBatch {
+			wrong = fmt.Errorf("%d payments paid after their rivals came", late)
+		}
+	})
+	openbug.Expect(t, wrong)
+}
+
+const rivalsBatch, rivalSenders = 100, 100
+
+func backlogOfRivals(p *plan) {
+	noWallets(p)
+	p.maxBatch, p.extraWallets, p.rich, p.bulky, p.epoch, p.alwaysBusy = rivalsBatch, rivalSenders, true, true, time.Minute, true
+}
+
+func (w *world) countOlderRivalsThatPayLate() int {
+	const rows = 30
+	w.commitBlocks(2)
+	door := w.nodes[0].process
+	postAll := func(amount uint64) {
+		for nonce := range uint64(rows) {
+			for sender := payingWallets; sender < payingWallets+rivalSenders; sender++ {
+				if nonce >= w.headAccount(w.wallets.keys[sender].Public()).Nonce {
+					door.post(w.signFeePayment(sender, nonce, amount, longLife))
 				}
 			}
 		}
-		countOlder := func() int {
-			return len(slices.DeleteFunc(w.committedPayments(), func(p chain.Payment) bool { return p.Amount != 1 }))
-		}
-		postAll(1)
-		w.commitBlocks(rows - 10) // a node takes 1,024 rivals between blocks
-		before := countOlder()
-		postAll(2)
-		w.within(time.Minute, "all commit", func() bool { return len(w.committedPayments()) == senders*rows })
-		w.expect(countOlder()-before <= mostBatches*batch, "%d payments paid after their rivals came", countOlder()-before)
-	})
+	}
+	countOlder := func() int {
+		return len(slices.DeleteFunc(w.committedPayments(), func(p chain.Payment) bool { return p.Amount != 1 }))
+	}
+	postAll(1)
+	w.commitBlocks(rows - 10) // a node takes 1,024 rivals between blocks
+	before := countOlder()
+	postAll(2)
+	w.within(time.Minute, "all commit", func() bool { return len(w.committedPayments()) == rivalSenders*rows })
+	return countOlder() - before
 }

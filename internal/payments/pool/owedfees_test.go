@@ -1,9 +1,11 @@
 package pool
 
 import (
+	"errors"
 	"testing"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/payments/history/historytest"
 )
 
@@ -36,4 +38,14 @@ func TestTheFeeAccountsRevokedPaymentLeavesNoGapIfNoFeesCome(t *testing.T) {
 	if _, entered := r.proposeFor(55)[sweep]; !entered {
 		t.Error("it never entered")
 	}
+}
+
+func TestOpenTheFeeAccountsRevokedPaymentFailsIfNoFeesCome(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	sweep := r.oweSweep()
+	var wrong error
+	if !r.proposeFor(55)[sweep] {
+		wrong = errors.New("a revoked payment that had paid has not paid again")
+	}
+	openbug.Expect(t, wrong)
 }
