@@ -4,6 +4,7 @@ Testers, who are models, left these from reading the code.
 
 ## Real, and mended
 
+- [A kill between saving a proof and its block left a hole in the blocks](bugs/kill-between-a-proof-and-its-block.md).
 - [Shedding deleted the copies without checking the originals](bugs/shedding-deletes-the-sound-copy.md).
 - [Shedding never asked for the room that a mend lacked](bugs/mend-waits-beside-spare-history.md).
 - [An I/O error in a fetched snapshot's last save ended the node](bugs/failed-save-over-old-files-ends-node.md).

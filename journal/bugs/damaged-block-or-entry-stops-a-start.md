@@ -8,7 +8,7 @@
 
 **Fix.** They pass over it, and delete nothing. Their readers already cope with gaps. Blocks beyond a gap above the checkpoint are fetched again, and the signing record shows whether a lost certificate matters. The copy keeps its last unbroken run of entries if a summary leads into that, and otherwise fetches the log again.
 
-**Our first fix had two faults,** which a tester, a model, showed on real processes. With its copy emptied, a lone validator skipped its own blocks from after a registration, and served nobody (`seams/bad-entry-strands-young-chain`). It now waits for the anchor before it reads its blocks, and `TestALoneValidatorWithADamagedEntryReadsItsOwnBlocks` failed first. And the checkpoint that it then started from was never saved, so a later restart cut its history there (`seams/bad-entry-loses-history-later`). It is saved now, which only that script checks. By reading, a kill between saving a proof and its block leaves the same hole with no damage. 75 kills did not hit that, and it is not mended.
+**Our first fix had two faults,** which a tester, a model, showed on real processes. With its copy emptied, a lone validator skipped its own blocks from after a registration, and served nobody (`seams/bad-entry-strands-young-chain`). It now waits for the anchor before it reads its blocks, and `TestALoneValidatorWithADamagedEntryReadsItsOwnBlocks` failed first. And the checkpoint that it then started from was never saved, so a later restart cut its history there (`seams/bad-entry-loses-history-later`). It is saved now. [A plain kill left the same hole](kill-between-a-proof-and-its-block.md).
 
 [More is left.](damaged-block-is-never-fetched.md)
 

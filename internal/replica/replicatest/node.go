@@ -34,6 +34,8 @@ type Node struct {
 	Sent   []*wire.Message
 	Told   []string
 	Proofs [][]chain.Certificate
+	// Killed, if set, says that the node's jobs no longer run. Restart clears it.
+	Killed func() bool
 
 	c                           *Cluster
 	key                         *keys.Private
@@ -46,7 +48,7 @@ func (n *Node) challenge() chain.Hash { return sha256.Sum256(append([]byte{n.sta
 func (n *Node) open() {
 	c := n.c
 	n.starts++
-	n.Sent, n.Told, n.Proofs = nil, nil, nil
+	n.Sent, n.Told, n.Proofs, n.Killed = nil, nil, nil, nil
 	n.Store = must.Get(store.Open(n.books, c.Genesis, func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(c.opening)), nil }))
 	n.Pool = pool.New(c.ID, n.Store, pool.DefaultLimit(c.Genesis.MaxBatch), c.Genesis.BlockInterval)
 	n.Replica = must.Get(replica.Open(replica.Config{
@@ -97,6 +99,9 @@ func (e env) Send(to chain.Key, m *wire.Message) { e.SendAll([]chain.Key{to}, m)
 func (e env) Broadcast(m *wire.Message)          { e.send(m, func(chain.Key) bool { return true }) }
 func (e env) Run(_ jobs.Lane, job jobs.Job) {
 	e.n.c.queue.Beside(func() func() {
+		if e.n.Killed != nil && e.n.Killed() {
+			return func() {}
+		}
 		if done := job(); done != nil {
 			return done
 		}

@@ -40,3 +40,35 @@ func TestAnAnchoredBlockThatContradictsTheChainStopsTheNode(t *testing.T) {
 		t.Error("it goes on")
 	}
 }
+
+func TestAKillBetweenSavingAProofAndItsBlockLeavesNoHole(t *testing.T) {
+	for name, killed := range map[string]bool{"killed": true, "stopped": false} {
+		t.Run(name, func(t *testing.T) {
+			c := replicatest.Running(t)
+			ahead, n := c.Nodes[0], c.Nodes[1]
+			c.Loses = func(_, to *replicatest.Node, _ *wire.Message) bool { return to == n }
+			c.AwaitBlocks(2)
+			missed := ahead.Chain.Head()
+			c.Write(c.Log, c.Now, anchor.Entry{Proof: &missed})
+			n.Killed = func() bool { return killed && n.Poll.Copy.Saved() == c.Log.Len() }
+			n.ReadAnchor()
+			c.Settle()
+			if b, _ := n.Chain.Block(missed.Height); b.Saved == killed || n.Poll.Copy.Saved() != c.Log.Len() {
+				t.Fatalf("it ended at another point: the block is saved: %v", b.Saved)
+			}
+			n.Restart()
+			c.Loses = nil
+			n.ShowHead()
+			c.Until("it to catch up", func() bool { return n.Status().Height > missed.Height+2 })
+			later := n.Chain.Head()
+			c.Write(c.Log, c.Now, anchor.Entry{Proof: &later})
+			c.ReadAnchor()
+			n.Restart()
+			for height := later.Height; height > 0; height-- {
+				if _, kept := n.Chain.Block(height); !kept {
+					t.Errorf("block %d is not on its disk; the proof was of block %d", height, missed.Height)
+				}
+			}
+		})
+	}
+}

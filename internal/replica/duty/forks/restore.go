@@ -117,8 +117,8 @@ func (s *Switch) findHead() {
 	for _, anchored := range []chain.Header{s.Chain.Head(), s.Store.Base()} {
 		if _, ok := s.Chain.Block(anchored.Height); !ok {
 			s.Chain.Keep(chainstate.Block{Header: anchored, Saved: true})
-			if anchored.Height > s.Store.Base().Height && len(s.Copy.PassedOver()) > 0 {
-				s.BlockLog.SaveAside(&blocklog.Record{Header: anchored}) // a log that was fetched again ends at a block that the node never had
+			if anchored.Height > s.Store.Base().Height {
+				s.BlockLog.SaveAside(&blocklog.Record{Header: anchored}) // a proof can reach the disk without its block, which nothing would fetch later
 			}
 		}
 	}
