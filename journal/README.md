@@ -214,6 +214,7 @@ These tell of designs that are gone, in whole or in part. Their measurements and
 - [traces](traces.md): a short roll call after a plain restart.
 - [what-a-wallet-cannot-tell](what-a-wallet-cannot-tell.md): what a wallet can't tell.
 - [what-the-fixes-cost](what-the-fixes-cost.md): what the round of fixes costs.
+- [closing-audit](closing-audit.md): the checks after the last fixes.
 - [contradictions](contradictions.md): where two documents disagreed, and whether any promise got weaker.
 - [second-readings](second-readings.md): tests that a second reader found weaker.
 - [outdated-scripts](outdated-scripts/README.md): how to run testers' scripts that new defaults stop.

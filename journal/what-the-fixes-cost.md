@@ -29,6 +29,23 @@ The method was the same, with the fallback and a payroll in place of the power c
 
 So the run of 2 s in a short reset is not new. The payroll gave no figure, since `bench/timings` counted its seal as a row, and panicked.
 
+## A payroll, at `199434d`
+
+`bench/timings -payroll 100000` ran at both commits in turn, three times each, alone on eight cores of an AMD EPYC.
+
+| Seconds | `babb51e` | `199434d` |
+|---|---|---|
+| `wallet pay --file` | 7.1, 7.7, 8.0 | 8.9, 9.0, 7.7 |
+| The next month's | 8.7, 6.9, 8.5 | 10.7, 9.8, 8.5 |
+| Until `committed` | 5.9, 7.0, 6.0 | 9.4, 7.7, 7.7 |
+| `wallet history --csv` | 3.6, 3.6, 4.2 | 4.4, 4.4, 3.5 |
+| Go's `PayMany` | 5.2, 4.7, 5.9 | 6.3, 6.9, 6.0 |
+| TypeScript's `payMany` | 9.8, 8.8, 9.4 | 13.0, 11.4, 11.7 |
+| Its repeat | 4.6, 4.8, 4.2 | 5.8, 6.3, 5.9 |
+| TypeScript's pages of `history` | 3.1, 3.3, 3.2 | **6.5, 6.5, 7.3** |
+
+A payroll takes 1 to 2 s longer, which fits the wait for its seal. TypeScript's history takes twice as long, and now reads two nodes where it read one. We profiled neither.
+
 ## Why the fallback takes twice as long
 
 On four cores of a busy machine the gap was wider: 80 and 94 s, against 24 in one run of `babb51e`. We profiled the three nodes in the run of 94 s. `Pool.owe` had 45% of their CPU, and the line's `purses` 32%, against 14% for signatures.
