@@ -37,7 +37,7 @@ const (
 	// Conditions are what a member whose build speaks it tells the others of its clock and its log.
 	Conditions Protocol = 7
 
-	newest Protocol = 7
+	newest Protocol = 8
 )
 
 // ahead lets the linker make a stand-in for the next release, to rehearse an upgrade with.
