@@ -11,7 +11,7 @@ const (
 	KindOrder                      // pays an order
 	KindVoid                       // takes an order's place, so that it never pays
 	KindStop                       // ends a series of orders, or converts a key
-	KindSpare                      // kept for another kind of order
+	KindSpare                      // an entry that nobody signs: see SpareType
 	KindChange                     // the entry of a change of the ledger's rules
 	KindDeposit                    // the entry of a Movement
 	KindClaim                      // the same
@@ -43,7 +43,7 @@ func (p *Payment) Kind() PaymentKind {
 }
 
 // NamesOrder reports whether such a payment has an OrderKey and a Since in place of a nonce.
-func (k PaymentKind) NamesOrder() bool { return k >= KindOrder && k <= KindSpare }
+func (k PaymentKind) NamesOrder() bool { return k >= KindOrder && k <= KindStop }
 
 // Credits reports whether such a payment, if it pays, gives its amount to its payee.
 func (k PaymentKind) Credits() bool { return k == KindNonce || k == KindOrder || k == KindDeposit }
