@@ -60,6 +60,8 @@ func (h *BatchHeader) ParentRef() BatchRef { return BatchRef{ID: h.Parent, Seq: 
 type Batch struct {
 	Header BatchHeader `json:"header"`
 	Body   []byte      `json:"body"`
+	// Attached has the bytes of its transactions, whose hashes are in their entries.
+	Attached []byte `json:"attached,omitempty"`
 	// These are kept from building or verifying the batch, so that a node hashes each payment once.
 	ids, groups []Hash
 }

@@ -133,7 +133,12 @@ func (p *Payment) OrderKey() OrderKey {
 }
 
 // Since is the first Unix second in which a payment whose kind NamesOrder may enter a batch.
-func (p *Payment) Since() uint64 { return max(p.Expiry(), orderLifeSeconds) - orderLifeSeconds }
+func (p *Payment) Since() uint64 {
+	if p.Attached != nil {
+		return p.Attached.Since
+	}
+	return max(p.Expiry(), orderLifeSeconds) - orderLifeSeconds
+}
 
 // Converts reports whether the payment is a Conversion, and how many nonce payments come before it.
 func (p *Payment) Converts() (next uint64, ok bool) {

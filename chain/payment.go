@@ -24,6 +24,9 @@ const (
 
 // A Payment moves Amount between two wallets. It is bound to a chain, not a fork.
 type Payment struct {
+	// Attached is nil but in a node's handle for a transaction. It comes first, since the collector reads only as far as the last pointer.
+	Attached *Attachment `cbor:"-"`
+
 	From, To  Key
 	Amount    uint64
 	Nonce     uint64 // or an order's kind and number: see Kind
@@ -34,6 +37,9 @@ type Payment struct {
 
 // ID names the payment and is what its sender signs.
 func (p *Payment) ID(chainID Hash) Hash {
+	if p.Attached != nil {
+		return p.Attached.ID
+	}
 	return Digest(paymentTag, []Hash{chainID, Hash(p.From), Hash(p.To)},
 		p.Amount, p.Nonce, p.Expires, p.Reference)
 }
@@ -41,6 +47,11 @@ func (p *Payment) ID(chainID Hash) Hash {
 // PaymentIDs sets into[i] to the ID of payments[i], several times as fast as ID would. It uses one core.
 func PaymentIDs(chainID Hash, payments []Payment, into []Hash) {
 	hashPayments(chainID, into[:len(payments)], func(i int, signed []byte) { payments[i].putSigned(signed) })
+	for i := range payments {
+		if attached := payments[i].Attached; attached != nil {
+			into[i] = attached.ID
+		}
+	}
 }
 
 func hashPayments(chainID Hash, ids []Hash, fill func(i int, signed []byte)) {
@@ -112,7 +123,7 @@ func DecodePayment(buf []byte) (p Payment) {
 
 // Decode is DecodePayment in place, which saves a copy.
 func (p *Payment) Decode(buf []byte) {
-	p.Signature = Signature(buf[signedSize:PaymentSize])
+	p.Attached, p.Signature = nil, Signature(buf[signedSize:PaymentSize])
 	p.From, p.To = Key(buf), Key(buf[32:])
 	p.Amount, p.Nonce = binary.BigEndian.Uint64(buf[64:]), binary.BigEndian.Uint64(buf[72:])
 	p.Expires, p.Reference = binary.BigEndian.Uint64(buf[80:]), binary.BigEndian.Uint64(buf[88:])

@@ -41,12 +41,13 @@ var samples = map[string]*Message{
 	"refused":       About((*Refused)(full[*Want]())),
 	"collection":    About(Collection{full[[]Bulletin](), 3}),
 	"echo":          About(Echo{Ping: 4, Pong: 5}),
-	"pushed":        About(Pushed{full[*chain.Batch]()}),
-	"batch":         About(Batch{full[*chain.Batch]()}),
+	"pushed":        About(Pushed{plainBatch()}),
+	"batch":         About(Batch{plainBatch()}),
+	"attached":      About(Batch{full[*chain.Batch]()}),
 	"piece":         About(Piece{full[*store.SnapshotPiece]()}),
 	"run":           About(Run{full[[]byte](), full[*RunName](), 6}),
 	"handed":        About(Handed{full[[]byte](), true}),
-	"round":         About(Round{Valid: full[*chain.Certificate](), Proposal: full[*Proposal](), Batch: full[*chain.Batch]()}),
+	"round":         About(Round{Valid: full[*chain.Certificate](), Proposal: full[*Proposal](), Batch: plainBatch()}),
 	"proposalshare": About(full[*Proposal]().Over(Share{full[*shard.Shard](), true})),
 	"partshare":     About(full[*Part]().Over(Share{full[*shard.Shard](), true})),
 	"bundleshare":   About(full[*Bundle]().Over(Share{full[*shard.Shard](), true})),
@@ -92,6 +93,12 @@ func TestAHandlerGetsTheSubjectThatWasSent(t *testing.T) {
 func withoutSavedStart(s *Survey) *Survey {
 	s.SavedStart = nil
 	return s
+}
+
+func plainBatch() *chain.Batch {
+	b := full[*chain.Batch]()
+	b.Attached = nil
+	return b
 }
 
 // full returns a value with every field set, each by its own name.
