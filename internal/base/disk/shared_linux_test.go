@@ -3,8 +3,10 @@ package disk
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"harbor.example/kestrel/internal/base/must"
@@ -46,5 +48,31 @@ func TestTheVolumeThatAHomesOverlayWritesToIsNotApart(t *testing.T) {
 		if (err != nil) != same {
 			t.Errorf("a volume of %d blocks gave %v", blocks, err)
 		}
+	}
+}
+
+func TestOnlyTheTopOfAMountedVolumeIsApart(t *testing.T) {
+	// Any folder that is not in memory will do, since the list of mounts is given.
+	const folder = "/proc/sys"
+	link := filepath.Join(t.TempDir(), "link")
+	must.Pass(t, os.Symlink(folder, link))
+	whole, part := &procfs.MountInfo{MountPoint: folder, Root: "/"}, &procfs.MountInfo{MountPoint: folder, Root: "/mnt/local"}
+	for name, c := range map[string]struct {
+		path   string
+		mounts []*procfs.MountInfo
+		taken  bool
+	}{
+		"a mounted volume":                   {folder, []*procfs.MountInfo{whole}, true},
+		"a link to it":                       {link, []*procfs.MountInfo{whole}, true},
+		"a bare mount point":                 {folder, []*procfs.MountInfo{{MountPoint: "/proc", Root: "/"}}, false},
+		"one that is handed to a container":  {folder, []*procfs.MountInfo{whole, part}, false},
+		"a folder that went with its volume": {folder + "/gone", []*procfs.MountInfo{whole}, false},
+	} {
+		if err := checkMounted(c.path, c.mounts); (err == nil) != c.taken {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+	if _, err := Apart(folder, t.TempDir()); err == nil || !strings.Contains(err.Error(), "no volume of its own") {
+		t.Errorf("a folder within a volume gave %v", err)
 	}
 }

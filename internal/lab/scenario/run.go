@@ -111,7 +111,12 @@ func Run(ctx context.Context, s *Scenario, options Options) (*Report, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	defer os.RemoveAll(string(r.witnessFolder(dir)))
+	if folder := string(r.witnessFolder(dir)); folder != "" {
+		if err := os.Mkdir(folder, 0o700); err != nil {
+			return nil, err
+		}
+		defer os.RemoveAll(folder)
+	}
 	if err := r.prepare(dir); err != nil {
 		return nil, err
 	}
