@@ -11,9 +11,11 @@ import (
 
 // Batch answers GET /v1/batches/{id}.
 type Batch struct {
-	ID       chain.Hash `json:"id"`
-	Parent   chain.Hash `json:"parent"`
-	Payments []Entry    `json:"payments"`
+	ID     chain.Hash `json:"id"`
+	Parent chain.Hash `json:"parent"`
+	// FeeAccount was paid the entries' fees.
+	FeeAccount chain.Key `json:"fee_account,omitzero"`
+	Payments   []Entry   `json:"payments"`
 	// Change is the one that the batch makes to the ledger's rules. Its one entry is then no payment.
 	Change *chain.LedgerChange `json:"change,omitempty"`
 }
@@ -26,10 +28,13 @@ type Result struct {
 	Opened bool `json:"opened,omitempty"`
 }
 
-// An Entry is a payment and its result, as one flat JSON object.
+// An Entry is a payment and its result, as one flat JSON object. That also names its kind, since not every entry pays its payee.
 type Entry struct {
-	Payment chain.Payment
+	Payment chain.Payment `json:"-"`
 	Result
+	// Time is the batch's, and Fee is all that the sender was charged besides the amount.
+	Time chain.Time `json:"time"`
+	Fee  uint64     `json:"fee,string"`
 }
 
 // AppendJSON adds the entry's JSON object to buf.
@@ -40,7 +45,10 @@ func (e *Entry) AppendJSON(buf []byte) []byte {
 	if e.Opened {
 		buf = append(buf, `,"opened":true`...)
 	}
-	return append(buf, '}')
+	buf = append(append(buf, `,"kind":"`...), e.Payment.Kind().String()...)
+	buf = strconv.AppendInt(append(buf, `","time":`...), int64(e.Time), 10)
+	buf = strconv.AppendUint(append(buf, `,"fee":"`...), e.Fee, 10)
+	return append(buf, `"}`...)
 }
 
 // MarshalJSON writes one flat object.
@@ -51,7 +59,8 @@ func (e *Entry) UnmarshalJSON(data []byte) error {
 	if err := e.Payment.UnmarshalJSON(data); err != nil {
 		return err
 	}
-	return json.Unmarshal(data, &e.Result)
+	type plain Entry
+	return json.Unmarshal(data, (*plain)(e))
 }
 
 // ResultSize is the length of one result in GET /v1/batches/{id}/ids: the ID, then 1 if it paid or 0.

@@ -13,12 +13,20 @@ func (h AccountHistory) JSON() ([]byte, error) {
 	}
 	h.Payments = nil
 	rest, err := json.Marshal(h)
-	text := append(make([]byte, 0, 700*len(rows)+len(rest)), `{"payments":[`...)
+	text := append(make([]byte, 0, 720*len(rows)+len(rest)), `{"payments":[`...)
 	for i := range rows {
-		text = rows[i].Payment.AppendJSON(append(text, `{"payment":`...))
-		text = rows[i].Receipt.AppendJSON(append(text, `,"receipt":`...))
-		text = append(text, "},"...)
+		text = append(rows[i].appendJSON(text), ',')
 	}
 	text[len(text)-1] = ']'
 	return append(text, bytes.TrimPrefix(rest, []byte(`{"payments":null`))...), err
+}
+
+// MarshalJSON adds the payment's kind, since not every entry pays its payee.
+func (p AccountPayment) MarshalJSON() ([]byte, error) { return p.appendJSON(nil), nil }
+
+func (p *AccountPayment) appendJSON(buf []byte) []byte {
+	buf = append(append(buf, `{"kind":"`...), p.Payment.Kind().String()...)
+	buf = p.Payment.AppendJSON(append(buf, `","payment":`...))
+	buf = p.Receipt.AppendJSON(append(buf, `,"receipt":`...))
+	return append(buf, '}')
 }

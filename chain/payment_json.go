@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 )
 
 // paymentFields are a payment's JSON names. Only the last may be left out.
@@ -27,8 +28,29 @@ func (p *Payment) AppendJSON(buf []byte) []byte {
 // MarshalJSON writes bytes as hex, and the amount and reference as decimal strings.
 func (p Payment) MarshalJSON() ([]byte, error) { return p.AppendJSON(make([]byte, 0, 400)), nil }
 
-// UnmarshalJSON takes numbers as numbers or decimal strings, and ignores unknown fields. Each error names its field.
+// UnmarshalJSON reads a payment in an answer, to which a later release may have added fields.
 func (p *Payment) UnmarshalJSON(data []byte) error {
+	return p.readJSON(data, json.Unmarshal, func(text string) (address Key, err error) {
+		err = address.UnmarshalText([]byte(text))
+		return address, err
+	})
+}
+
+// ReadPosted reads a payment that a client has sent, as one JSON value. It refuses unknown fields, since their author
+// expects something of them, and leaves the addresses to a function that knows their checksum.
+func (p *Payment) ReadPosted(data []byte, readAddress func(string) (Key, error)) error {
+	return p.readJSON(data, func(data []byte, fields any) error {
+		decoder := json.NewDecoder(bytes.NewReader(data))
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(fields); err != nil {
+			return fmt.Errorf("%.80s; a payment has only %s", strings.TrimPrefix(err.Error(), "json: "), strings.Join(paymentFields[:], ", "))
+		}
+		return nil
+	}, readAddress)
+}
+
+// readJSON takes numbers as numbers or decimal strings. Each error names its field.
+func (p *Payment) readJSON(data []byte, decode func([]byte, any) error, readAddress func(string) (Key, error)) error {
 	if parsed, isOwn := parseOwnJSON(data); isOwn {
 		*p = parsed
 		return nil
@@ -37,20 +59,26 @@ func (p *Payment) UnmarshalJSON(data []byte) error {
 		return errors.New("a payment must be a JSON object")
 	}
 	var fields struct{ From, To, Amount, Nonce, Expires, Signature, Reference jsonField }
-	if err := json.Unmarshal(data, &fields); err != nil {
+	if err := decode(data, &fields); err != nil {
 		return err
 	}
 	var parsed Payment
 	for i, field := range [...]jsonField{fields.From, fields.To, fields.Amount, fields.Nonce, fields.Expires, fields.Signature, fields.Reference} {
+		var err error
 		switch name := paymentFields[i]; {
 		case field.given > 1:
 			return fmt.Errorf("%q is given twice", name)
-		case field.given == 1:
-			if err := parsed.setField(name, field.text); err != nil {
-				return fmt.Errorf("%q: %w", name, err)
-			}
-		case i < len(paymentFields)-1:
+		case field.given == 0 && i < len(paymentFields)-1:
 			return fmt.Errorf("%q is missing", name)
+		case name == "from":
+			parsed.From, err = readAddress(string(field.text))
+		case name == "to":
+			parsed.To, err = readAddress(string(field.text))
+		case field.given == 1:
+			err = parsed.setField(name, field.text)
+		}
+		if err != nil {
+			return fmt.Errorf("%q: %w", paymentFields[i], err)
 		}
 	}
 	*p = parsed

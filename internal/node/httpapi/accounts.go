@@ -19,7 +19,7 @@ const (
 
 func (s *server) getAccount(c *call) error {
 	var address chain.Key
-	if err := c.pathValue("address", &address); err != nil {
+	if err := c.address(&address); err != nil {
 		return err
 	}
 	return s.whenSteady(c, func() error {
@@ -29,7 +29,7 @@ func (s *server) getAccount(c *call) error {
 
 func (s *server) getNonce(c *call) error {
 	var sender chain.Key
-	if err := c.pathValue("address", &sender); err != nil {
+	if err := c.address(&sender); err != nil {
 		return err
 	}
 	nonce, err := strconv.ParseUint(c.r.PathValue("nonce"), 10, 64)
@@ -46,7 +46,7 @@ func (s *server) getNonce(c *call) error {
 
 func (s *server) getAccountPayments(c *call) error {
 	q := history.Query{Cursor: s.cursorOf(c), Limit: defaultPage}
-	if err := c.pathValue("address", &q.Account); err != nil {
+	if err := c.address(&q.Account); err != nil {
 		return err
 	}
 	status, err := c.choice("status", string(chain.StatusCommitted), string(chain.StatusFinal))

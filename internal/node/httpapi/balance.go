@@ -11,7 +11,7 @@ import (
 
 func (s *server) getAccountProof(c *call) error {
 	var address chain.Key
-	if err := c.pathValue("address", &address); err != nil {
+	if err := c.address(&address); err != nil {
 		return err
 	}
 	return s.whenSteady(c, func() error {

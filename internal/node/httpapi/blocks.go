@@ -101,16 +101,19 @@ func (s *server) sendBatch(c *call, form form, contentType string, encode func(*
 }
 
 // entryJSONBytes is a little over the usual length of an entry.
-const entryJSONBytes = 480
+const entryJSONBytes = 528
 
-// encodeBatch writes a view.Batch by hand, since encoding/json would scan each entry again.
+// encodeBatch writes an api.Batch by hand, since encoding/json would scan each entry again.
 func (s *server) encodeBatch(b *chain.Batch) []byte {
-	body := fmt.Appendf(make([]byte, 0, (b.Len()+1)*entryJSONBytes), `{"id":"%s","parent":"%s","payments":[`, b.Header.ID(), b.Header.Parent)
+	rules := s.Store.RulesOf(b.Header.Ref())
+	body := fmt.Appendf(make([]byte, 0, (b.Len()+1)*entryJSONBytes), `{"id":"%s","parent":"%s","fee_account":"%s","payments":[`,
+		b.Header.ID(), b.Header.Parent, rules.FeeAccount)
 	for i := range b.Len() {
 		if i > 0 {
 			body = append(body, ',')
 		}
 		entry := s.entry(b, i)
+		entry.Time, entry.Fee = b.Header.Time, rules.ChargeOf(&entry.Payment, b.Result(i))
 		body = entry.AppendJSON(body)
 	}
 	body = append(body, ']')

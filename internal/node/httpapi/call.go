@@ -10,9 +10,11 @@ import (
 	"strings"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/ask"
 	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/keys"
 )
 
 const jsonType = "application/json"
@@ -88,6 +90,9 @@ func parseParameter(name, text string, into encoding.TextUnmarshaler) error {
 func (c *call) pathValue(name string, into encoding.TextUnmarshaler) error {
 	return parseParameter(name, c.r.PathValue(name), into)
 }
+
+// address reads the path's. One with a wrong checksum is refused, since it would pass for an empty account.
+func (c *call) address(into *chain.Key) error { return c.pathValue("address", (*keys.Address)(into)) }
 
 func (c *call) query(name string) string { return strings.TrimSpace(c.parameters.Get(name)) }
 

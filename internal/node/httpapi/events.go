@@ -11,6 +11,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/keys"
 )
 
 // heartbeat is how often a quiet stream gets a comment, so that both ends notice a dead link.
@@ -24,7 +25,7 @@ func (s *server) getEvents(c *call) error {
 	var account *history.Party
 	if c.parameters.Has("account") {
 		account = &history.Party{Failed: failed}
-		if err := parseParameter("account", c.query("account"), &account.Account); err != nil {
+		if err := parseParameter("account", c.query("account"), (*keys.Address)(&account.Account)); err != nil {
 			return err
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 func (s *server) getExitProof(c *call) error {
 	var to chain.Key
-	if err := c.pathValue("address", &to); err != nil {
+	if err := c.address(&to); err != nil {
 		return err
 	}
 	return s.whenSteady(c, func() error {

@@ -12,7 +12,8 @@ info:
 
     Every answer has the header `Kestrel-Covers`, such as `chain=ID fork=0 first=1 final=9 height=12 cut_off=false`, which says
     what the node knew. A request with the header `Kestrel-Chain: ID` gets 421 from a node of another chain.
-    A call that takes query parameters answers 400 to one that it doesn't know.
+    A call that takes query parameters answers 400 to one that it doesn't know. A posted object with an unknown field is
+    refused, and so is an address in letters of both cases whose checksum is wrong.
 servers:
   - url: /
 security: [{}, {apiKey: []}]
@@ -114,12 +115,7 @@ paths:
           description: The payment and its receipt.
           content:
             application/json:
-              schema:
-                type: object
-                required: [payment, receipt]
-                properties:
-                  payment: {$ref: "#/components/schemas/Payment"}
-                  receipt: {$ref: "#/components/schemas/Receipt"}
+              schema: {$ref: "#/components/schemas/AccountPayment"}
         default: {$ref: "#/components/responses/Failure"}
   /v1/accounts/{address}:
     get:
@@ -626,7 +622,7 @@ paths:
     get:
       operationId: getBatch
       summary: A batch's payments and their results
-      description: A batch never changes. Its results count only while a block lists it. One with a `change` has a single entry, which is no payment.
+      description: A batch never changes. Its results count only while a block lists it. Each entry's `kind` says what it moved, and `fee_account` was paid the fees.
       parameters: [{$ref: "#/components/parameters/ID"}]
       responses:
         "200":
@@ -635,10 +631,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [id, parent, payments]
+                required: [id, parent, fee_account, payments]
                 properties:
                   id: {$ref: "#/components/schemas/Hex32"}
                   parent: {$ref: "#/components/schemas/Hex32"}
+                  fee_account: {$ref: "#/components/schemas/Hex32"}
                   payments: {type: array, items: {$ref: "#/components/schemas/Entry"}}
                   change: {$ref: "#/components/schemas/LedgerChange"}
         default: {$ref: "#/components/responses/Failure"}
@@ -659,7 +656,7 @@ paths:
       parameters: [{$ref: "#/components/parameters/ID"}]
       responses:
         "200":
-          description: 161 bytes for each payment, in order. They are the payment, then 1 if it paid or 0.
+          description: 161 bytes for each payment, in order. They are the payment, then 0 if it failed, 1 if it paid, or 2 if it paid the opening fee too.
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Failure"}
   /v1/outlines/{after}:
@@ -943,6 +940,7 @@ components:
         id = SHA-256("kestrel/payment/v1" ‖ chain_id ‖ from ‖ to ‖ amount ‖ nonce ‖ expires ‖ reference), with each
         number as 8 bytes, big-endian. The signature is the sender's Ed25519 signature of id.
       required: [from, to, amount, nonce, expires, signature]
+      additionalProperties: false
       properties:
         from: {$ref: "#/components/schemas/Hex32"}
         to: {$ref: "#/components/schemas/Hex32"}
@@ -954,7 +952,7 @@ components:
     Entry:
       type: object
       description: A Payment, its ID and its result.
-      required: [from, to, amount, nonce, expires, reference, signature, id, paid]
+      required: [from, to, amount, nonce, expires, reference, signature, id, paid, kind, time, fee]
       properties:
         from: {$ref: "#/components/schemas/Hex32"}
         to: {$ref: "#/components/schemas/Hex32"}
@@ -966,6 +964,15 @@ components:
         id: {$ref: "#/components/schemas/Hex32"}
         paid: {type: boolean}
         opened: {type: boolean, description: It also paid the fee for opening its payee's account.}
+        kind: {$ref: "#/components/schemas/Kind"}
+        time: {$ref: "#/components/schemas/Millis"}
+        fee: {$ref: "#/components/schemas/Decimal"}
+    Kind:
+      type: string
+      enum: [nonce, order, void, stop, change, deposit, claim, opening]
+      description: |
+        If it paid, a `nonce` or an `order` moved its amount from `from` to `to`. A `deposit` only credited `to`, and a `claim`
+        only debited `from`. The other kinds moved no amount.
     Receipt:
       type: object
       required: [id, status]
@@ -1007,8 +1014,9 @@ components:
         total: {$ref: "#/components/schemas/Decimal"}
     AccountPayment:
       type: object
-      required: [payment, receipt]
+      required: [kind, payment, receipt]
       properties:
+        kind: {$ref: "#/components/schemas/Kind"}
         payment: {$ref: "#/components/schemas/Payment"}
         receipt: {$ref: "#/components/schemas/Receipt"}
     AccountState:

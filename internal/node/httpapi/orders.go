@@ -51,7 +51,7 @@ func (s *server) getOrder(c *call) error {
 		return err
 	}
 	w := &orderWatch{server: s, wish: wish}
-	if err := c.pathValue("address", &w.query.Payer); err != nil {
+	if err := c.address(&w.query.Payer); err != nil {
 		return err
 	}
 	if w.query.Key, err = parseOrderKey("key", c.r.PathValue("key")); err != nil {
@@ -66,7 +66,7 @@ func (s *server) getOrder(c *call) error {
 // getOrders proves all of a payer's final records in a range of keys, and what else decides those orders.
 func (s *server) getOrders(c *call) error {
 	var payer chain.Key
-	if err := c.pathValue("address", &payer); err != nil {
+	if err := c.address(&payer); err != nil {
 		return err
 	}
 	since, err := c.second("since", 0)

@@ -12,6 +12,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/intake"
+	"harbor.example/kestrel/keys"
 )
 
 const (
@@ -95,7 +96,7 @@ func parseJSON(body []byte) (*post, error) {
 	p := newPost(len(texts), answer)
 	p.single = body[0] != '['
 	for i, text := range texts {
-		if err := p.payments[i].UnmarshalJSON(text); err != nil {
+		if err := p.payments[i].ReadPosted(text, keys.ReadAddress); err != nil {
 			p.outcomes[i].Error = api.Refuse(api.CodeMalformedPayment, "%v", err)
 		}
 	}

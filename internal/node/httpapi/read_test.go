@@ -82,10 +82,11 @@ func TestBlocksBatchesAndAccountsThroughAReset(t *testing.T) {
 	}
 
 	results := []api.Result{{ID: paid.ID(n.ChainID), Paid: true}, {ID: overdraft.ID(n.ChainID)}}
+	at := get[chain.Receipt](n, n.path(paid)).Time
 	for range 2 { // the second is from the cache
 		batch := get[api.Batch](n, "/v1/batches/"+id.String())
 		if batch.ID != id || batch.Parent != n.Blocks[1].Header.Tip.ID ||
-			!slices.Equal(batch.Payments, []api.Entry{{Payment: paid, Result: results[0]}, {Payment: overdraft, Result: results[1]}}) {
+			!slices.Equal(batch.Payments, []api.Entry{{Payment: paid, Result: results[0], Time: at, Fee: 1}, {Payment: overdraft, Result: results[1], Time: at}}) {
 			t.Errorf("the batch is %+v", batch)
 		}
 		if got, err := api.DecodeResults(n.do(http.MethodGet, "/v1/batches/"+id.String()+"/ids", nil).body); err != nil || !slices.Equal(got, results) {

@@ -14,7 +14,7 @@ const noncesListed = 256
 // getUnanchored lets a wallet see what another with its key has sent, and that may yet pay.
 func (s *server) getUnanchored(c *call) error {
 	var sender chain.Key
-	if err := c.pathValue("address", &sender); err != nil {
+	if err := c.address(&sender); err != nil {
 		return err
 	}
 	from, err := strconv.ParseUint(cmp.Or(c.query("from"), "0"), 10, 64)
