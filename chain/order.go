@@ -61,18 +61,25 @@ func (o Order) seriesHash() orderHash {
 	return orderHash(Digest("kestrel/series/v1", []Hash{Hash(o.Payer), sha256.Sum256([]byte(o.Series))}, o.Placed))
 }
 
-func (o Order) hashIn(series orderHash) orderHash {
-	return orderHash(Digest("kestrel/order/v1", []Hash{Hash(series), sha256.Sum256([]byte(o.ID))}))
+func (o Order) hashIn(series orderHash) orderHash { return series.with(sha256.Sum256([]byte(o.ID))) }
+
+func (h orderHash) with(id Hash) orderHash {
+	return orderHash(Digest("kestrel/order/v1", []Hash{Hash(h), id}))
+}
+
+// SingleOrderKey returns the Key of an order in no series, given the SHA-256 of its ID.
+func SingleOrderKey(payer Key, id Hash, placed uint64) OrderKey {
+	hash := Order{Payer: payer, Placed: placed}.seriesHash().with(id)
+	return OrderKey{hash.series(), hash.number()}
 }
 
 // Key returns the order's short hash.
 func (o Order) Key() OrderKey {
-	series := o.seriesHash()
-	hash := o.hashIn(series)
 	if o.Series == "" {
-		return OrderKey{hash.series(), hash.number()}
+		return SingleOrderKey(o.Payer, sha256.Sum256([]byte(o.ID)), o.Placed)
 	}
-	return OrderKey{seriesFlag | series.series(), hash.number()}
+	series := o.seriesHash()
+	return OrderKey{seriesFlag | series.series(), o.hashIn(series).number()}
 }
 
 // Pay returns the unsigned payment of the order. since is the signer's word that the ledger has no earlier

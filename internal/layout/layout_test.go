@@ -18,7 +18,7 @@ const module = "harbor.example/kestrel/"
 // layers runs from the bottom up. A package belongs to the longest entry that
 // its path starts with, and imports only its own layer and those before it.
 var layers = []string{
-	"internal/base/cores", "internal/base/manyhash", "chain", "keys", "api", "internal/base", "internal/genesis", "internal/keyfile",
+	"internal/base/cores", "internal/base/manyhash", "chain", "keys", "tx", "api", "internal/base", "internal/genesis", "internal/keyfile",
 	"internal/anchor", "internal/anchor/remote", "internal/payments/receiptproof", "client",
 	"internal/anchor/group", "internal/anchor/authority", "internal/anchor/service", "internal/anchor/server", "internal/payments", "internal/peer",
 	"internal/replica", "internal/backfill", "internal/node", "internal/launch", "scenarios", "internal/lab", "internal/cli",
@@ -26,7 +26,7 @@ var layers = []string{
 }
 
 // public is what outside programs import.
-var public = []string{"api", "chain", "client", "keys"}
+var public = []string{"api", "chain", "client", "keys", "tx"}
 
 func under(pkg, folder string) bool { return strings.HasPrefix(pkg+"/", folder+"/") }
 

@@ -1,0 +1,164 @@
+package tx
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
+
+// This file alone knows how a batch holds a transaction: as a lead, a posting for the payer, one for a sponsor, and an
+// entry for each transfer. All have the result Paid. Only a transfer names an account as its sender or payee, so a
+// reader that knows no transactions sees deposits and nothing else.
+
+// A Posting is what a transaction did to one account's balance, besides its transfers.
+// The balance changes by Freed, less Fee, Held and the transfers that it sent, and by those that it was paid.
+type Posting struct {
+	Transaction chain.Hash `json:"transaction"`
+	Account     chain.Key  `json:"account"`
+	// Fee is 0 for a payer that has a sponsor.
+	Fee uint64 `json:"fee,string"`
+	// Held and Freed are the rise and the fall of all the account's holds together. One of them is 0.
+	Held  uint64 `json:"held,string"`
+	Freed uint64 `json:"freed,string"`
+	// Counted is the rise of the account's count, with that for its transfers.
+	Counted int `json:"counted"`
+}
+
+// An Effect is the part of a transaction's entries that the ledger decides. It need not fill in a posting's names.
+type Effect struct {
+	Payer, Sponsor Posting
+	// Count is the payer's afterwards. Its last numbers are the transfers'.
+	Count uint64
+}
+
+// Entries counts those that the transaction has in a batch.
+func (t *Signed) Entries() int { return 2 + count(t.envelope.Sponsor != nil) + len(t.step.Transfers) }
+
+// AppendEntries adds the entries to a batch's body, and their IDs to ids.
+func (t *Signed) AppendEntries(body []byte, ids []chain.Hash, effect Effect) ([]byte, []chain.Hash) {
+	first := len(body)
+	body = t.AppendBody(body, effect)
+	ids = append(ids, t.id)
+	return body, append(ids, (&chain.Batch{Body: body[first+chain.EntrySize:]}).IDs(t.envelope.Chain)...)
+}
+
+// AppendBody is AppendEntries without the IDs.
+func (t *Signed) AppendBody(body []byte, effect Effect) []byte {
+	body = slices.Grow(body, t.Entries()*chain.EntrySize)
+	add := func(entry chain.Payment) { body = chain.AppendEntry(body, &entry, chain.Paid) }
+	add(t.Lead())
+	add(t.posting(t.Payer(), effect.Payer))
+	if sponsor, has := t.Sponsor(); has {
+		add(t.posting(sponsor, effect.Sponsor))
+	}
+	for i, transfer := range t.step.Transfers {
+		add(Paid{t.id, t.Payer(), effect.Count - uint64(len(t.step.Transfers)-1-i), transfer}.entry())
+	}
+	return body
+}
+
+func leadOf(envelope chain.Hash, step int, expiry uint64) chain.Payment {
+	return chain.Payment{To: chain.Key(envelope), Nonce: chain.SpareNonce(chain.SpareLead, uint64(step)), Expires: expiry}
+}
+
+func (t *Signed) unsignedLead() chain.Payment { return leadOf(t.hash, t.number, t.envelope.Expiry) }
+
+// Lead returns the first entry. Its ID is the transaction's, so a receipt for one is a receipt for the other.
+func (t *Signed) Lead() chain.Payment {
+	lead := t.unsignedLead()
+	lead.Signature = pair(sha256.Sum256(t.bytes), t.Payer())
+	return lead
+}
+
+func pair(first, second [32]byte) (both chain.Signature) {
+	copy(both[copy(both[:], first[:]):], second[:])
+	return both
+}
+
+// A Lead is what a transaction's first entry says of it. The entry's ID covers neither Payer nor Digest.
+type Lead struct {
+	Payer chain.Key
+	// Digest is the SHA-256 of the transaction's bytes.
+	Digest chain.Hash
+	Step   int
+	Expiry uint64
+}
+
+// ReadLead reads an entry, if it is a lead.
+func ReadLead(entry *chain.Payment) (Lead, bool) {
+	kind, step := entry.Spare()
+	if kind != chain.SpareLead {
+		return Lead{}, false
+	}
+	return Lead{chain.Key(entry.Signature[32:]), chain.Hash(entry.Signature[:]), int(step), entry.Expiry()}, true
+}
+
+func (t *Signed) posting(account chain.Key, p Posting) chain.Payment {
+	p.Transaction, p.Account = t.id, account
+	return p.entry(t.envelope.Expiry)
+}
+
+func (p Posting) entry(expiry uint64) chain.Payment {
+	return chain.Payment{
+		To:     chain.Key(chain.Digest("kestrel/posting/v1", []chain.Hash{p.Transaction, chain.Hash(p.Account)})),
+		Amount: p.Held + p.Freed, Nonce: chain.SpareNonce(chain.SparePosting, uint64(2*p.Counted+count(p.Freed > 0))),
+		Expires: expiry, Reference: p.Fee, Signature: pair(p.Account, p.Transaction),
+	}
+}
+
+// ReadPosting reads an entry, if it is a posting. The entry's ID covers all that it returns.
+func ReadPosting(entry *chain.Payment) (Posting, bool) {
+	kind, number := entry.Spare()
+	if kind != chain.SparePosting {
+		return Posting{}, false
+	}
+	p := Posting{Transaction: chain.Hash(entry.Signature[32:]), Account: chain.Key(entry.Signature[:]), Fee: entry.Reference, Counted: int(number / 2)}
+	if number%2 == 1 {
+		p.Freed = entry.Amount
+	} else {
+		p.Held = entry.Amount
+	}
+	return p, p.entry(entry.Expires) == *entry
+}
+
+// Paid is a transfer that a batch holds.
+type Paid struct {
+	Transaction chain.Hash
+	Payer       chain.Key
+	// Count is the payer's, which each transfer raises. So no two in a chain have the same ID.
+	Count uint64
+	Transfer
+}
+
+// A transfer's Expires has no other use, so it holds a check. These bits keep it decades ahead, and within a JSON double.
+const (
+	checkBits = 1<<53 - 1
+	farAhead  = 3 << 30
+)
+
+func (p Paid) entry() chain.Payment {
+	short, _ := p.Reference.Short()
+	check := chain.Digest("kestrel/transfer/v1", []chain.Hash{p.Transaction, chain.Hash(p.Reference)})
+	return chain.Payment{
+		From: p.Payer, To: p.To, Amount: p.Amount, Nonce: chain.TransferNonce(p.Count),
+		Expires: binary.BigEndian.Uint64(check[:])&checkBits | farAhead, Reference: short, Signature: pair(p.Reference, p.Transaction),
+	}
+}
+
+// ReadTransfer reads an entry, if it is a transfer. The entry's ID covers a long reference and the transaction's ID with
+// only 51 bits. Whoever distrusts a node that much asks for the transaction and its receipt, and calls Made.
+func ReadTransfer(entry *chain.Payment) (Paid, bool) {
+	if !entry.IsTransfer() {
+		return Paid{}, false
+	}
+	p := Paid{chain.Hash(entry.Signature[32:]), entry.From, entry.Nonce - chain.TransferNonce(0), Transfer{entry.To, entry.Amount, Reference(entry.Signature[:])}}
+	return p, p.entry() == *entry
+}
+
+// Made reports whether the entry that lies so many places after the transaction's lead holds a transfer.
+func (t *Signed) Made(p Paid, afterLead int) bool {
+	i := afterLead - (t.Entries() - len(t.step.Transfers))
+	return i >= 0 && i < len(t.step.Transfers) && p.Transaction == t.id && p.Payer == t.Payer() && p.Transfer == t.step.Transfers[i]
+}

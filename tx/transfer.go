@@ -1,0 +1,82 @@
+package tx
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
+
+// A Transfer pays an amount to an address, and opens its account if it has none.
+type Transfer struct {
+	To        chain.Key `json:"to"`
+	Amount    uint64    `json:"amount,string"`
+	Reference Reference `json:"reference"`
+}
+
+const transferSize = 72
+
+// A Reference tells a payee what a transfer is for. It is a big-endian number, or any 32 bytes.
+type Reference [32]byte
+
+// ShortReference returns the reference that a plain payment would carry as a number.
+func ShortReference(n uint64) (r Reference) {
+	binary.BigEndian.PutUint64(r[24:], n)
+	return r
+}
+
+// Short returns the reference as a number. That is 0 if it does not fit, and never a part of it.
+func (r Reference) Short() (n uint64, fits bool) {
+	if [24]byte(r[:]) != [24]byte{} {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(r[24:]), true
+}
+
+// MarshalText writes hex.
+func (r Reference) MarshalText() ([]byte, error) { return chain.Hash(r).MarshalText() }
+
+// UnmarshalText reads hex.
+func (r *Reference) UnmarshalText(text []byte) error { return (*chain.Hash)(r).UnmarshalText(text) }
+
+// PayrollSteps sorts a payroll's rows and cuts them into steps, so that a sheet has the same terms in any order.
+func PayrollSteps(rows []Transfer) (steps []Step) {
+	sorted := slices.SortedFunc(slices.Values(rows), func(a, b Transfer) int {
+		return cmp.Or(a.To.Compare(b.To), cmp.Compare(a.Amount, b.Amount), bytes.Compare(a.Reference[:], b.Reference[:]))
+	})
+	for some := range slices.Chunk(sorted, MaxOperations) {
+		steps = append(steps, Step{Transfers: some})
+	}
+	return steps
+}
+
+var errTotal = errors.New("its transfers add up to more than 2^64-1")
+
+func addUp(sum uint64, transfers []Transfer) (uint64, error) {
+	for i := range transfers {
+		var carry uint64
+		if sum, carry = bits.Add64(sum, transfers[i].Amount, 0); carry != 0 {
+			return 0, errTotal
+		}
+	}
+	return sum, nil
+}
+
+func (s *Step) checkTotal(e *Envelope) error {
+	sum, err := addUp(0, s.Transfers)
+	if err == nil && (sum > e.Total || e.Steps == 1 && sum != e.Total) {
+		return fmt.Errorf("its step transfers %d, and its order's total is %d", sum, e.Total)
+	}
+	return err
+}
+
+func (t *Transfer) append(buf []byte) []byte {
+	return append(appendU64(append(buf, t.To[:]...), t.Amount), t.Reference[:]...)
+}
+
+func (r *reader) transfer() Transfer { return Transfer{r.key(), r.u64(), Reference(r.hash())} }
