@@ -1,7 +1,9 @@
 package chain
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"iter"
 	"slices"
 )
@@ -19,6 +21,8 @@ type Attachment struct {
 	Since uint64
 	// Room is as Payment.Room.
 	Room int
+	// Fees is how many times the fee of a payment it takes from its payer's balance.
+	Fees uint16
 	// Step tells apart the transactions of one order that may all enter.
 	Step uint16
 	// Parsed is for the ledger alone.
@@ -65,6 +69,50 @@ func (b *Batch) Transactions() iter.Seq[[]byte] {
 		}
 	}
 }
+
+// IsLead reports that an entry is a transaction's first. It has the transaction's ID, and commits to its bytes.
+func (p *Payment) IsLead() bool {
+	kind, _ := p.Spare()
+	return kind == SpareLead
+}
+
+// Commits reports that a lead is that of these bytes.
+func (p *Payment) Commits(transaction []byte) bool {
+	return sha256.Sum256(transaction) == Hash(p.Signature[:])
+}
+
+// Leads yields the index of each lead.
+func (b *Batch) Leads() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i := range b.Len() {
+			p := Payment{Nonce: binary.BigEndian.Uint64(b.Body[i*EntrySize+nonceAt:])}
+			if p.IsLead() && !yield(i) {
+				return
+			}
+		}
+	}
+}
+
+// VerifyContent returns ErrWrongBody unless a batch has the body that its header names, and just the transactions that the body names.
+func (b *Batch) VerifyContent() error {
+	if sha256.Sum256(b.Body) != b.Header.BodyHash {
+		return ErrWrongBody
+	}
+	rest := b.Attached
+	for i := range b.Leads() {
+		var transaction []byte
+		if transaction, rest = CutAttached(rest); transaction == nil || !new(b.Payment(i)).Commits(transaction) {
+			return fmt.Errorf("%w: the transaction of entry %d is missing or another", ErrWrongBody, i)
+		}
+	}
+	if len(rest) > 0 {
+		return fmt.Errorf("%w: %d bytes follow its last transaction", ErrWrongBody, len(rest))
+	}
+	return nil
+}
+
+// MostContent is the largest Size of a batch whose payments take so much Room.
+func MostContent(room int) int { return room * (EntrySize + PaymentSize) }
 
 // Size is the bytes of a batch's Content.
 func (b *Batch) Size() int { return len(b.Body) + len(b.Attached) }

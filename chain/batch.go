@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -160,8 +159,8 @@ func (b *Batch) Verify(chainID Hash, v Verifier) error {
 
 // VerifyHashes is Verify without the signatures.
 func (b *Batch) VerifyHashes(chainID Hash) error {
-	if sha256.Sum256(b.Body) != b.Header.BodyHash {
-		return ErrWrongBody
+	if err := b.VerifyContent(); err != nil {
+		return err
 	}
 	if len(b.Body) != int(b.Header.Count)*EntrySize {
 		return fmt.Errorf("body has %d bytes for %d payments", len(b.Body), b.Header.Count)

@@ -85,14 +85,14 @@ func (o Order) Key() OrderKey {
 // Pay returns the unsigned payment of the order. since is the signer's word that the ledger has no earlier
 // outcome for it: either the order's date, or a time that an anchored proof gives, as OrderView.Renew does.
 func (o Order) Pay(to Key, amount, reference, since uint64) Payment {
-	p := orderPayment(KindOrder, o.Payer, o.Key(), since)
+	p := OrderPayment(KindOrder, o.Payer, o.Key(), since)
 	p.To, p.Amount, p.Reference = to, amount, reference
 	return p
 }
 
 // Void returns the unsigned payment that cancels the order. since is as for Pay.
 func (o Order) Void(since uint64) Payment {
-	p := orderPayment(KindVoid, o.Payer, o.Key(), since)
+	p := OrderPayment(KindVoid, o.Payer, o.Key(), since)
 	p.Reference = o.hashIn(o.seriesHash()).check()
 	return p
 }
@@ -100,7 +100,7 @@ func (o Order) Void(since uint64) Payment {
 // Stop returns the unsigned payment that ends the order's whole series, whatever its ID. Any recent time
 // will do for since. It is raised to the series' date, or the stop could enter before the orders that it ends.
 func (o Order) Stop(since uint64) Payment {
-	p := orderPayment(KindStop, o.Payer, o.Key().Stop(), max(since, o.Placed))
+	p := OrderPayment(KindStop, o.Payer, o.Key().Stop(), max(since, o.Placed))
 	p.Reference = o.seriesHash().check()
 	return p
 }
@@ -109,14 +109,14 @@ func (o Order) Stop(since uint64) Payment {
 // nonce is next, so it overtakes no payment that its signer knew of. It bars the orders dated up to since,
 // which must be no earlier than the batch after which next was read. OrderView.Convert takes both from one proof.
 func Conversion(payer Key, next, since uint64) Payment {
-	p := orderPayment(KindStop, payer, ConversionKey, since)
+	p := OrderPayment(KindStop, payer, ConversionKey, since)
 	p.Reference = next
 	return p
 }
 
 // Memo returns an unsigned payment whose only effect is its record. No balance covers it, so it fails, and costs no fee.
 func Memo(payer Key, key OrderKey, reference, since uint64) Payment {
-	p := orderPayment(KindOrder, payer, key, since)
+	p := OrderPayment(KindOrder, payer, key, since)
 	p.Amount, p.Reference = math.MaxUint64, reference
 	return p
 }
@@ -126,7 +126,8 @@ func (p *Payment) IsMemo() bool {
 	return p.Kind() == KindOrder && p.To == p.From && p.Amount == math.MaxUint64
 }
 
-func orderPayment(kind PaymentKind, payer Key, key OrderKey, since uint64) Payment {
+// OrderPayment returns an unsigned order, void or stop of nothing, to its own payer.
+func OrderPayment(kind PaymentKind, payer Key, key OrderKey, since uint64) Payment {
 	return Payment{
 		From: payer, To: payer,
 		Nonce:   orderNonces | uint64(kind-KindOrder)<<numberBits | key.Number,

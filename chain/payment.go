@@ -97,8 +97,11 @@ func NonceVoid(sender Key, nonce, since uint64) Payment {
 	return Payment{From: sender, To: sender, Nonce: nonce, Expires: since + uint64(OrderLife/time.Second)}
 }
 
-// Append adds the binary form to buf.
+// Append adds the binary form to buf. A handle's has its transaction, and is longer: see FirstListed.
 func (p *Payment) Append(buf []byte) []byte {
+	if p.Attached != nil {
+		return p.Attached.appendListed(buf)
+	}
 	buf = slices.Grow(buf, PaymentSize)[:len(buf)+PaymentSize]
 	form := buf[len(buf)-PaymentSize:]
 	p.putSigned(form)

@@ -39,6 +39,7 @@ const (
 	ReasonNewAccount      Reason = "new_account"      // it opens an account while those are rationed
 	ReasonGivenUp         Reason = "given_up"         // the node let it go, though a copy elsewhere may still pay; post it again
 	ReasonNeedsConversion Reason = "needs_conversion" // it names an order, and its key has paid by nonce since it was posted
+	ReasonNotYet          Reason = "not_yet"          // a transaction that the ledger would now refuse, as for lack of money; post it again to hear why
 	// A conversion, or a first order, waits for its key's revoked payments, which it would end.
 	ReasonRevokedFirst Reason = "revoked_first" // only time can help
 	ReasonRevokedGap   Reason = "revoked_gap"   // they wait for the account's next nonce, so a void of that nonce frees them

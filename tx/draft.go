@@ -65,7 +65,7 @@ func (d *Draft) Hash() chain.Hash { return tagged(envelopeTag, d.encoded) }
 
 // ID returns that of a step's transaction, which needs no signature.
 func (d *Draft) ID(step int) chain.Hash {
-	return new(leadOf(d.Hash(), step, d.envelope.Expiry)).ID(d.envelope.Chain)
+	return new(leadOf(&d.envelope, d.Hash(), d.envelope.Key(), step)).ID(d.envelope.Chain)
 }
 
 // Weight returns that of a step's transaction.

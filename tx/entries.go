@@ -59,11 +59,18 @@ func (t *Signed) AppendBody(body []byte, effect Effect) []byte {
 	return body
 }
 
-func leadOf(envelope chain.Hash, step int, expiry uint64) chain.Payment {
-	return chain.Payment{To: chain.Key(envelope), Nonce: chain.SpareNonce(chain.SpareLead, uint64(step)), Expires: expiry}
+// leadOf takes the envelope's hash and key. A dated order's lead has that key, so that an index finds it as it does a plain order.
+func leadOf(e *Envelope, hash chain.Hash, key chain.OrderKey, step int) chain.Payment {
+	if e.Lasting() {
+		key = chain.OrderKey{}
+	}
+	return chain.Payment{
+		To: chain.Key(hash), Nonce: chain.SpareNonce(chain.SpareLead, uint64(step)),
+		Expires: chain.Salted(e.Expiry, uint64(key.Series)), Reference: key.Number,
+	}
 }
 
-func (t *Signed) unsignedLead() chain.Payment { return leadOf(t.hash, t.number, t.envelope.Expiry) }
+func (t *Signed) unsignedLead() chain.Payment { return leadOf(&t.envelope, t.hash, t.key, t.number) }
 
 // Lead returns the first entry. Its ID is the transaction's, so a receipt for one is a receipt for the other.
 func (t *Signed) Lead() chain.Payment {
@@ -84,6 +91,8 @@ type Lead struct {
 	Digest chain.Hash
 	Step   int
 	Expiry uint64
+	// Order is the key of a dated order, and zero for a lasting one.
+	Order chain.OrderKey
 }
 
 // ReadLead reads an entry, if it is a lead.
@@ -92,7 +101,8 @@ func ReadLead(entry *chain.Payment) (Lead, bool) {
 	if kind != chain.SpareLead {
 		return Lead{}, false
 	}
-	return Lead{chain.Key(entry.Signature[32:]), chain.Hash(entry.Signature[:]), int(step), entry.Expiry()}, true
+	order := chain.OrderKey{Series: entry.OrderKey().Series, Number: entry.Reference}
+	return Lead{chain.Key(entry.Signature[32:]), chain.Hash(entry.Signature[:]), int(step), entry.Expiry(), order}, true
 }
 
 func (t *Signed) posting(account chain.Key, p Posting) chain.Payment {

@@ -49,8 +49,9 @@ func Parse(bytes []byte) (*Signed, error) {
 	if err := t.read(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	e, lead := &t.envelope, t.unsignedLead()
-	t.id, t.key = lead.ID(e.Chain), e.Key()
+	e := &t.envelope
+	t.key = e.Key()
+	t.id = new(t.unsignedLead()).ID(e.Chain)
 	if t.slot = t.key; !e.Made && !e.Lasting() {
 		t.slot = e.UndatedKey()
 	}

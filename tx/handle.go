@@ -1,0 +1,70 @@
+package tx
+
+import (
+	"fmt"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
+
+// Handle returns what stands for the transaction among a node's plain payments: see chain.Attachment. It has all that
+// a pool needs to give it a place, and says nothing else of what it does.
+func (t *Signed) Handle() chain.Payment {
+	e := &t.envelope
+	p := t.asOrder(t.slot)
+	p.Signature = t.Lead().Signature // so two that differ in any byte differ here, as plain payments do
+	if len(t.step.Transfers) > 0 {
+		p.To = t.step.Transfers[0].To
+	}
+	// A grant or a payroll may pay from a hold, so only the rest is sure to come from the balance.
+	if !e.Payer.HasGrant() && e.Steps == 1 {
+		p.Amount = e.Total
+	}
+	if !e.Payer.HasGrant() && e.Sponsor == nil {
+		p.Attached.Fees = uint16(t.Weight())
+	}
+	return p
+}
+
+// AsOrder returns the unsigned plain payment that has the same place in the ledger's table as a dated transaction.
+// Only its ID and its since are the transaction's own.
+func (t *Signed) AsOrder() chain.Payment { return t.asOrder(t.key) }
+
+func (t *Signed) asOrder(key chain.OrderKey) chain.Payment {
+	kind := chain.KindOrder
+	if t.step.Cancel {
+		kind = chain.KindVoid // of step 0, so that it takes the place of what it cancels
+	}
+	p := chain.OrderPayment(kind, t.Payer(), key, 0)
+	p.Expires = chain.Salted(t.Expiry(), uint64(key.Series))
+	p.Attached = &chain.Attachment{Bytes: t.bytes, ID: t.id, Since: t.NotBefore(), Room: t.Room(), Step: uint16(t.number), Parsed: t}
+	return p
+}
+
+// Of returns the transaction of a handle.
+func Of(handle *chain.Payment) *Signed { return handle.Attached.Parsed.(*Signed) }
+
+// HasPasskeys reports that VerifyPasskeys has any signature to check.
+func (t *Signed) HasPasskeys() bool {
+	return slices.ContainsFunc(t.signatures, func(s Signature) bool { return s.By.Scheme != Ed25519 })
+}
+
+// FromBatch returns a transaction for each lead of a batch that has passed VerifyContent. An error means that it is invalid.
+func FromBatch(chainID chain.Hash, batch *chain.Batch) (all []*Signed, err error) {
+	rest := batch.Attached
+	for i := range batch.Leads() {
+		var bytes []byte
+		if bytes, rest = chain.CutAttached(rest); bytes == nil {
+			return nil, fmt.Errorf("%w: entry %d has no transaction", chain.ErrWrongBody, i)
+		}
+		t, err := Decode(chainID, bytes)
+		if err != nil {
+			return nil, fmt.Errorf("entry %d: %w", i, err)
+		}
+		if t.Lead() != batch.Payment(i) {
+			return nil, fmt.Errorf("entry %d is not the lead of its transaction", i)
+		}
+		all = append(all, t)
+	}
+	return all, nil
+}
