@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/statement"
 )
 
 // A Custody is a validator's signed word that it has on disk every unanchored batch of one fork, up to a block.
@@ -19,19 +20,19 @@ type Custodian struct {
 	Custody
 }
 
-// custodyDigest needs no block hash, because a fork has one block at each height.
-func custodyDigest(chainID chain.Hash, fork chain.Fork, height chain.Height) chain.Hash {
-	return chain.Digest("kestrel/custody/v1", []chain.Hash{chainID}, uint64(fork), uint64(height))
+// CustodyOf returns what a custodian signs. It needs no block hash, because a fork has one block at each height.
+func CustodyOf(chainID chain.Hash, fork chain.Fork, height chain.Height) statement.Statement {
+	return statement.Of("kestrel/custody/v1", []chain.Hash{chainID}, uint64(fork), uint64(height))
 }
 
 // SignCustody gives a key's word for a block and those before it.
 func SignCustody(chainID chain.Hash, key chain.Signer, block chain.Header) Custody {
-	return Custody{Height: block.Height, Signature: key.Sign(custodyDigest(chainID, block.Fork, block.Height))}
+	return Custody{Height: block.Height, Signature: key.Sign(CustodyOf(chainID, block.Fork, block.Height).Digest())}
 }
 
 // Claim returns the check that the custodian gave its word on a fork.
 func (c *Custodian) Claim(chainID chain.Hash, fork chain.Fork) chain.Claim {
-	return chain.Claim{Key: c.Key, Digest: custodyDigest(chainID, fork, c.Height), Signature: c.Signature}
+	return chain.Claim{Key: c.Key, Digest: CustodyOf(chainID, fork, c.Height).Digest(), Signature: c.Signature}
 }
 
 // LastCarry returns the index of the last block in a run that carries orphans, or -1.

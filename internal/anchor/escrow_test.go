@@ -64,7 +64,7 @@ func (b *bank) setRules(set chain.Settings) {
 
 func (b *bank) tell(supply chain.Supply, validators ...int) {
 	for _, i := range validators {
-		request := must.Get(authority.CheckRequest(b.ID, verifier, b.log.TellSupply(b.Key(i), supply)))
+		request := must.Get(authority.CheckRequest(b.ID, verifier, anchortest.Signed(b.ID, b.Key(i), anchor.TellSupply(b.Key(i).Public(), supply))))
 		b.apply(b.authority.DraftRequests(b.now, request))
 	}
 }

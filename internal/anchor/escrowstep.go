@@ -59,9 +59,7 @@ func (l *Log) checkEscrowSteps(run []Entry) error {
 	return nil
 }
 
-// TellSupply returns a validator's signed word on its final ledger. Before the first movement, only the supply's Total is set.
-func (l *Log) TellSupply(key chain.Signer, supply chain.Supply) Request {
-	r := Request{Need: NeedSupply, Key: key.Public(), Supply: supply}
-	r.Signature = key.Sign(r.Claim(l.chainID).Digest)
-	return r
+// TellSupply returns a validator's word on its final ledger, unsigned. Before the first movement, only the supply's Total is set.
+func TellSupply(key chain.Key, supply chain.Supply) Request {
+	return Request{Need: NeedSupply, Key: key, Supply: supply}
 }

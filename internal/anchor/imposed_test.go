@@ -7,6 +7,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
@@ -49,7 +50,7 @@ func TestRequestsForAForkLapseWhenTheLogMoves(t *testing.T) {
 			w := newWorld(t, 6, 6)
 			var saved []anchor.Request
 			for i := range 6 {
-				saved = append(saved, w.log.Request(anchor.NeedFork, w.Key(i), chain.Hash{}, 0))
+				saved = append(saved, anchortest.Request(w.log, anchor.NeedFork, w.Key(i), chain.Hash{}, 0))
 			}
 			w.ask(anchor.NeedFork, 0, 1)
 			move(w)
@@ -73,7 +74,7 @@ func TestRequestsForAForkOutlastOnlyTheBlocksThatTheirAskersHadSeen(t *testing.T
 		w := newWorld(t, 6, 6)
 		var late []authority.Request
 		for i := range 3 {
-			late = append(late, must.Get(authority.CheckRequest(w.ID, verifier, w.log.Request(anchor.NeedFork, w.Key(i), chain.Hash{}, 2))))
+			late = append(late, must.Get(authority.CheckRequest(w.ID, verifier, anchortest.Request(w.log, anchor.NeedFork, w.Key(i), chain.Hash{}, 2))))
 		}
 		w.must(w.authority.Consider(w.now, late[0]))
 		w.accepts(w.next(anchored)...)

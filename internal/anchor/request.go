@@ -1,6 +1,9 @@
 package anchor
 
-import "harbor.example/kestrel/chain"
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/statement"
+)
 
 // A Need is what a node can ask the anchor for.
 type Need string
@@ -41,20 +44,23 @@ func (l *Log) Outdates(p Progress) bool {
 	return l.Fork() != p.Fork || l.Checkpoint().Height > p.Height
 }
 
-// Claim returns what the key signs.
+// Claim returns the check that the key made the request.
 func (r *Request) Claim(chainID chain.Hash) chain.Claim {
-	digest := chain.Digest("kestrel/need-"+string(r.Need)+"/v2", []chain.Hash{chainID, chain.Hash(r.Key), r.Record, r.Listed}, uint64(r.Fork), uint64(r.Height))
-	if r.Need == NeedSupply {
-		digest = chain.Digest("kestrel/told-supply/v1", []chain.Hash{digest, r.Supply.Root()})
-	}
-	return chain.Claim{Key: r.Key, Digest: digest, Signature: r.Signature}
+	return chain.Claim{Key: r.Key, Digest: r.Statement(chainID).Digest(), Signature: r.Signature}
 }
 
-// Request returns the signed request of a node with a head. It counts the fork block as seen, since nodes that sit out sign that too.
-func (l *Log) Request(need Need, key chain.Signer, record chain.Hash, head chain.Height) Request {
+// Statement returns what the key signs.
+func (r *Request) Statement(chainID chain.Hash) statement.Statement {
+	said := statement.Of("kestrel/need-"+string(r.Need)+"/v2", []chain.Hash{chainID, chain.Hash(r.Key), r.Record, r.Listed}, uint64(r.Fork), uint64(r.Height))
+	if r.Need == NeedSupply {
+		return statement.Of("kestrel/told-supply/v1", []chain.Hash{said.Digest(), r.Supply.Root()})
+	}
+	return said
+}
+
+// Request returns that of a node with a head, unsigned. It counts the fork block as seen, since nodes that sit out sign that too.
+func (l *Log) Request(need Need, key chain.Key, record chain.Hash, head chain.Height) Request {
 	forkBlock, _ := l.ForkBlock(l.Fork())
 	seen := Progress{l.Fork(), max(head, l.Checkpoint().Height, forkBlock.Height)}
-	r := Request{Need: need, Key: key.Public(), Record: record, Listed: l.ListedRecord(key.Public()), Progress: seen}
-	r.Signature = key.Sign(r.Claim(l.chainID).Digest)
-	return r
+	return Request{Need: need, Key: key, Record: record, Listed: l.ListedRecord(key), Progress: seen}
 }

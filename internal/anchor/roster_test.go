@@ -5,6 +5,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
@@ -13,7 +14,7 @@ import (
 func (w *world) ask(need anchor.Need, validators ...int) {
 	w.Helper()
 	for _, i := range validators {
-		request, err := authority.CheckRequest(w.ID, verifier, w.log.Request(need, w.Key(i), chain.Hash{1}, 0))
+		request, err := authority.CheckRequest(w.ID, verifier, anchortest.Request(w.log, need, w.Key(i), chain.Hash{1}, 0))
 		w.must(err)
 		w.must(w.authority.Consider(w.now, request))
 	}
@@ -52,13 +53,13 @@ func TestAKeyIsUnstartedOnlyOnce(t *testing.T) {
 
 func TestOnlyItsKeyCanSignARequest(t *testing.T) {
 	w := newWorld(t, 2, 8)
-	request := w.log.Request(anchor.NeedStart, w.Key(0), chain.Hash{1}, 0)
+	request := anchortest.Request(w.log, anchor.NeedStart, w.Key(0), chain.Hash{1}, 0)
 	_, err := authority.CheckRequest(chain.Hash{1}, verifier, request)
 	wantError(t, err, "not signed")
 	request.Key = w.Key(1).Public()
 	_, err = authority.CheckRequest(w.ID, verifier, request)
 	wantError(t, err, "not signed")
-	_, err = authority.CheckRequest(w.ID, verifier, w.log.Request("more", w.Key(0), chain.Hash{1}, 0))
+	_, err = authority.CheckRequest(w.ID, verifier, anchortest.Request(w.log, "more", w.Key(0), chain.Hash{1}, 0))
 	wantError(t, err, `need is "more"`)
 }
 
@@ -143,7 +144,7 @@ func TestAfterAGapOnlyKeysThatTheLogDoesNotNameAreMarked(t *testing.T) {
 }
 
 func (w *world) startWith(validator int, record byte) authority.Request {
-	request := must.Get(authority.CheckRequest(w.ID, verifier, w.log.Request(anchor.NeedStart, w.Key(validator), chain.Hash{record}, 0)))
+	request := must.Get(authority.CheckRequest(w.ID, verifier, anchortest.Request(w.log, anchor.NeedStart, w.Key(validator), chain.Hash{record}, 0)))
 	w.must(w.authority.Consider(w.now, request))
 	return request
 }

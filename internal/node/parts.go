@@ -16,6 +16,7 @@ import (
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/base/release"
+	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/node/httpapi"
 	"harbor.example/kestrel/internal/payments/history"
@@ -44,7 +45,7 @@ func (n *node) challengeAnchor(ctx context.Context, challenge chain.Hash) *reade
 	client := remote.NewClient(n.home.Config.Anchor.URL, n.home.Key.Public())
 	client.Dated, client.Retired = n.clock.Confirm, n.retired
 	n.closers = append(n.closers, func() error { client.Close(); return nil })
-	anchor := &reader{anchor: client, genesis: n.home.Genesis, chainID: n.chainID, key: n.home.Key, loaded: n.loaded, log: n.log}
+	anchor := &reader{anchor: client, genesis: n.home.Genesis, chainID: n.chainID, key: statement.Local(n.home.Key), loaded: n.loaded, log: n.log}
 	anchor.surveyed, anchor.allSurveyed = client.StartSurvey(ctx)
 	n.tasks.Go(func() error { anchor.challenge(ctx, challenge); return nil })
 	return anchor
@@ -123,7 +124,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 		return err
 	}
 	links, err := mesh.Start(mesh.Config{
-		Key: n.home.Key, ChainID: n.chainID, MaxBatch: n.home.Genesis.MaxBatch,
+		Key: mesh.Identity(n.home.Key), ChainID: n.chainID, MaxBatch: n.home.Genesis.MaxBatch,
 		Listener: n.peers, DialFrom: n.dialFrom, Guests: config.Limits.Guests, Congestion: config.Peers.Congestion, Log: n.log,
 	})
 	if err != nil {
@@ -139,7 +140,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 		fromPeers.Archive = n.keeper.Archive
 		n.keeper.Others = append(n.keeper.Others, backfill.New(fromPeers))
 	}
-	n.env = &env{Mesh: links, ctx: ctx, chainID: n.chainID, key: n.home.Key, loop: n.loop, peers: config.Peers, lanes: newLanes(),
+	n.env = &env{Mesh: links, ctx: ctx, chainID: n.chainID, key: statement.Local(n.home.Key), loop: n.loop, peers: config.Peers, lanes: newLanes(),
 		anchor: anchor.anchor}
 	n.closers = append(n.closers, n.env.stop)
 

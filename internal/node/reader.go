@@ -15,6 +15,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/genesis"
 	"harbor.example/kestrel/internal/replica"
@@ -40,7 +41,7 @@ type reader struct {
 	anchor  *remote.Client
 	genesis *chain.Genesis
 	chainID chain.Hash
-	key     chain.Signer
+	key     statement.Signer
 	// surveyed is closed once enough members have been asked for their keys: half, or all if the log is empty.
 	surveyed, allSurveyed <-chan struct{}
 	// loop and surveyed may be used once loaded is closed.
@@ -105,7 +106,11 @@ func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
 		return err
 	}
 	r.doubtClock()
-	held, unwanted := held.SignedBy(r.chainID, r.key), uint64(math.MaxUint64)
+	held, err := held.SignedThrough(r.chainID, r.key)
+	if err != nil {
+		return err
+	}
+	unwanted := uint64(math.MaxUint64)
 	if held.Len == 0 {
 		unwanted = summarized
 	}

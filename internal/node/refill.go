@@ -35,7 +35,11 @@ func (r *reader) refillPage(ctx context.Context, before uint64, body *poll.BodyS
 	}); err != nil || len(page.Entries) == 0 {
 		return 0, err
 	}
-	back, err := r.send(ctx, held.SignedBy(r.chainID, r.key), page, body)
+	held, err := held.SignedThrough(r.chainID, r.key)
+	if err != nil {
+		return before, err
+	}
+	back, err := r.send(ctx, held, page, body)
 	if err != nil {
 		return before, err
 	}

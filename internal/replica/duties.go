@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/replica/duty/admit"
 	"harbor.example/kestrel/internal/replica/duty/anchornews"
 	"harbor.example/kestrel/internal/replica/duty/courier"
@@ -69,7 +71,7 @@ func (r *Replica) joinDuties() {
 	}
 	r.Admit.Config = admit.Config{Basis: r.basis, Peers: r.Peers, Net: r.net, Height: &r.Height, Progress: &r.Progress}
 	r.Mandates.Config = mandate.Config{
-		Basis: r.basis, Store: cfg.Store, Pool: cfg.Pool, Ledger: r.ledger, Request: cfg.Env.Request,
+		Basis: r.basis, Store: cfg.Store, Pool: cfg.Pool, Ledger: r.ledger, Request: r.request,
 		Hurries: func() bool { return r.Orphans.Fallback.Demands().Hurry }, Pardoned: r.batchesChanged,
 	}
 	r.Prove.Config = prove.Config{
@@ -83,7 +85,7 @@ func (r *Replica) joinDuties() {
 	r.Ready.Config = ready.Config{
 		Basis: r.basis, Store: cfg.Store, BlockLog: r.blockLog, Signing: r.signing, Start: r.start, Freshness: r.freshness,
 		Peers: r.Peers, Net: r.net, Tree: r.Tree, Spread: r.spread, CatchUp: r.catchUp, Ledger: r.ledger, Height: &r.Height,
-		Progress: &r.Progress, Publish: &r.Publish, Challenge: cfg.Challenge, Request: cfg.Env.Request,
+		Progress: &r.Progress, Publish: &r.Publish, Challenge: cfg.Challenge, Request: r.request,
 	}
 	r.News.Config = anchornews.Config{
 		Basis: r.basis, Feed: r.feed, Sources: r.sources, Freshness: r.freshness, Net: r.net, Sockets: cfg.Env, Relays: cfg.Relay,
@@ -144,4 +146,11 @@ func (r *Replica) joinDuties() {
 		Orphans: &r.Orphans, Progress: &r.Progress, Prove: &r.Prove, Publish: &r.Publish, Ready: &r.Ready, Links: &r.Links,
 		Vote: &r.Vote, Forks: &r.Forks, Fetch: &r.Fetch, RunsPulled: func() uint64 { return r.runsPulled },
 	}
+}
+
+func (r *Replica) request(request anchor.Request) {
+	r.basis.Key.Later(request.Statement(r.basis.ChainID), func(signature chain.Signature) {
+		request.Signature = signature
+		r.cfg.Env.Request(request)
+	})
 }

@@ -76,7 +76,7 @@ func (r *Replica) openMachines() (err error) {
 	r.openLedger()
 	r.openArchives()
 	r.openUpkeep()
-	r.signer, err = signer.Open(r.cfg.SignerDir, r.cfg.Memory, r.basis.ChainID, r.basis.Key)
+	r.signer, err = signer.Open(r.cfg.SignerDir, r.cfg.Memory, r.basis.ChainID, r.cfg.Key)
 	if err != nil {
 		return err
 	}

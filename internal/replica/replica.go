@@ -7,6 +7,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/release"
+	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/replica/alarm"
 	"harbor.example/kestrel/internal/replica/bars"
 	"harbor.example/kestrel/internal/replica/basis"
@@ -33,7 +34,7 @@ type Replica struct {
 // the anchor's log says is abandoned is simply not replayed.
 func Open(cfg Config, now chain.Time) (*Replica, error) {
 	b := &basis.Basis{
-		ChainID: cfg.Genesis.ChainID(), Self: cfg.Key.Public(), Key: cfg.Key, Verifier: cfg.Verifier, Log: cfg.Log,
+		ChainID: cfg.Genesis.ChainID(), Self: cfg.Key.Public(), Key: statement.Local(cfg.Key), Verifier: cfg.Verifier, Log: cfg.Log,
 		Clock: new(alarm.Alarm), Chain: chainstate.New(),
 	}
 	b.Clock.Set(now)

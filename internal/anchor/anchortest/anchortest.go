@@ -90,3 +90,14 @@ func (c *Chain) Run(log *anchor.Log, parent chain.Header, cursor uint64, count i
 	}
 	return run
 }
+
+// Request returns a node's request, signed.
+func Request(log *anchor.Log, need anchor.Need, key chain.Signer, record chain.Hash, head chain.Height) anchor.Request {
+	return Signed(log.ChainID(), key, log.Request(need, key.Public(), record, head))
+}
+
+// Signed returns a request with its key's signature.
+func Signed(chainID chain.Hash, key chain.Signer, r anchor.Request) anchor.Request {
+	r.Signature = key.Sign(r.Claim(chainID).Digest)
+	return r
+}

@@ -33,7 +33,7 @@ func TestOnlyAValidatorGetsEchoesAndOnlyOneASecond(t *testing.T) {
 	} {
 		now = now.Add(step.after)
 		before, challenge := a.Log().Len(), chain.Hash{step.challenge}
-		request := a.Log().Request(anchor.NeedEcho, step.key, challenge, 0)
+		request := anchortest.Request(a.Log(), anchor.NeedEcho, step.key, challenge, 0)
 		must.Pass(t, a.Consider(now, must.Get(authority.CheckRequest(c.ID, keys.Verifier{}, request))))
 		added := a.Log().Entries(before, 2)
 		if (len(added) > 0) != step.logged || (step.logged && !added[0].Repeats(step.key.Public(), challenge)) {

@@ -11,6 +11,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/dial"
+	"harbor.example/kestrel/internal/base/statement"
 )
 
 // PollWait is short so that a reader soon notices a link that died in silence.
@@ -110,7 +111,7 @@ func (c *Client) Prove(ctx context.Context, run []chain.Certificate, custodians 
 }
 
 // ProveAs is Prove under a key's name. A validator's proof waits behind no outsider's.
-func (c *Client) ProveAs(ctx context.Context, chainID chain.Hash, prover chain.Signer, run []chain.Certificate, custodians ...anchor.Custodian) error {
+func (c *Client) ProveAs(ctx context.Context, chainID chain.Hash, prover statement.Signer, run []chain.Certificate, custodians ...anchor.Custodian) error {
 	voucher := func(body []byte) string { return Vouch(chainID, prover, body) }
 	return c.do(ctx, call{method: http.MethodPost, path: "/v1/proofs", body: proofBody(run, custodians), cbor: true, voucher: voucher}, new(Checkpoint))
 }

@@ -11,7 +11,9 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/release"
+	"harbor.example/kestrel/internal/base/statement"
 )
 
 // A Holding is a node's signed word that its copy of the log has Len entries, the last with this Hash.
@@ -37,20 +39,30 @@ func Hold(chainID chain.Hash, reader chain.Signer, length uint64, hash chain.Has
 	return Holding{Len: length, Hash: hash}.SignedBy(chainID, reader)
 }
 
-// SignedBy fills in the reader, its signature, and this build unless another is named.
+// SignedBy is SignedThrough for a key of this process.
 func (h Holding) SignedBy(chainID chain.Hash, reader chain.Signer) Holding {
-	h.Reader, h.Build = reader.Public(), cmp.Or(h.Build, release.Running())
-	h.Signature = reader.Sign(h.Claim(chainID).Digest)
-	return h
+	return must.Get(h.SignedThrough(chainID, statement.Local(reader)))
 }
 
-// Claim returns what the reader signed.
+// SignedThrough fills in the reader, its signature, and this build unless another is named.
+func (h Holding) SignedThrough(chainID chain.Hash, reader statement.Signer) (_ Holding, err error) {
+	h.Reader, h.Build = reader.Public(), cmp.Or(h.Build, release.Running())
+	h.Signature, err = reader.Sign(h.Statement(chainID))
+	return h, err
+}
+
+// Claim returns the check that the reader gave its word.
 func (h Holding) Claim(chainID chain.Hash) chain.Claim {
-	digest := chain.Digest("kestrel/reader/v2", []chain.Hash{chainID, h.Hash, h.Roll}, h.Len, h.Saved, uint64(h.Noted), h.able())
+	return chain.Claim{Key: h.Reader, Digest: h.Statement(chainID).Digest(), Signature: h.Signature}
+}
+
+// Statement returns what the reader signs.
+func (h Holding) Statement(chainID chain.Hash) statement.Statement {
+	said := statement.Of("kestrel/reader/v2", []chain.Hash{chainID, h.Hash, h.Roll}, h.Len, h.Saved, uint64(h.Noted), h.able())
 	if h.Build != (release.Build{}) {
-		digest = chain.Digest("kestrel/build/v1", []chain.Hash{digest, sha256.Sum256([]byte(h.Build.Release))}, uint64(h.Build.Protocol))
+		return statement.Of("kestrel/build/v1", []chain.Hash{said.Digest(), sha256.Sum256([]byte(h.Build.Release))}, uint64(h.Build.Protocol))
 	}
-	return chain.Claim{Key: h.Reader, Signature: h.Signature, Digest: digest}
+	return said
 }
 
 func (h Holding) able() uint64 {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/statement"
 )
 
 // ProverHeader holds a Voucher: a key, the SHA-256 of the body and a signature, in hex.
@@ -17,13 +18,21 @@ type Voucher struct {
 	Signature chain.Signature
 }
 
-// Claim returns what the prover signed.
+// Claim returns the check that the prover sent the body.
 func (v *Voucher) Claim(chainID chain.Hash) chain.Claim {
-	return chain.Claim{Key: v.Prover, Signature: v.Signature, Digest: chain.Digest("kestrel/prover/v1", []chain.Hash{chainID, v.Body})}
+	return chain.Claim{Key: v.Prover, Signature: v.Signature, Digest: v.statement(chainID).Digest()}
 }
 
-// Vouch returns the text of ProverHeader for a body.
-func Vouch(chainID chain.Hash, prover chain.Signer, body []byte) string {
+func (v *Voucher) statement(chainID chain.Hash) statement.Statement {
+	return statement.Of("kestrel/prover/v1", []chain.Hash{chainID, v.Body})
+}
+
+// Vouch returns the text of ProverHeader for a body. That is empty if it can't be signed, since a proof is good without it.
+func Vouch(chainID chain.Hash, prover statement.Signer, body []byte) string {
 	v := Voucher{Prover: prover.Public(), Body: sha256.Sum256(body)}
-	return fmt.Sprintf("%s %s %x", v.Prover, v.Body, prover.Sign(v.Claim(chainID).Digest))
+	signature, err := prover.Sign(v.statement(chainID))
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprintf("%s %s %x", v.Prover, v.Body, signature)
 }

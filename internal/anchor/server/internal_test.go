@@ -27,6 +27,7 @@ import (
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/keys"
 )
 
@@ -146,8 +147,8 @@ func TestBadProofsDoNotHoldUpAValidator(t *testing.T) {
 		bad := codec.Encode(run)
 		post := func(voucher string, body []byte) int { return s.postAs(t, voucher, bytes.NewReader(body)) }
 		// Nobody can take validator 0's seat with its name alone.
-		outsider, faulty := remote.Vouch(c.ID, c.Key(9), bad), remote.Vouch(c.ID, c.Key(1), bad)
-		for _, forged := range []string{"junk", c.Key(0).Public().String() + outsider[64:], remote.Vouch(chain.Hash{}, c.Key(0), bad)} {
+		outsider, faulty := remote.Vouch(c.ID, statement.Local(c.Key(9)), bad), remote.Vouch(c.ID, statement.Local(c.Key(1)), bad)
+		for _, forged := range []string{"junk", c.Key(0).Public().String() + outsider[64:], remote.Vouch(chain.Hash{}, statement.Local(c.Key(0)), bad)} {
 			if code := post(forged, bad); code != http.StatusBadRequest {
 				t.Fatalf("the voucher %q got %d", forged, code)
 			}
@@ -158,14 +159,14 @@ func TestBadProofsDoNotHoldUpAValidator(t *testing.T) {
 		var flood sync.WaitGroup
 		defer flood.Wait()
 		for range 5 {
-			for _, voucher := range []string{"", outsider, faulty, remote.Vouch(c.ID, c.Key(2), bad)} {
+			for _, voucher := range []string{"", outsider, faulty, remote.Vouch(c.ID, statement.Local(c.Key(2)), bad)} {
 				flood.Go(func() { post(voucher, bad) })
 			}
 		}
 		synctest.Wait()
 		// Each check takes a minute. Only validator 2's first bad proof is ahead.
 		began := time.Now()
-		if code := post(remote.Vouch(c.ID, c.Key(0), good), good); code != http.StatusOK || time.Since(began) != 2*time.Minute {
+		if code := post(remote.Vouch(c.ID, statement.Local(c.Key(0)), good), good); code != http.StatusOK || time.Since(began) != 2*time.Minute {
 			t.Errorf("a good proof got %d after %s", code, time.Since(began))
 		}
 	})
@@ -177,12 +178,12 @@ func TestABrokenUploadDoesNotCostAValidatorItsSeat(t *testing.T) {
 	good := codec.Encode(c.Run(log, log.Checkpoint(), 0, 1))
 	cut := io.MultiReader(bytes.NewReader(good[:100]), iotest.ErrReader(io.ErrUnexpectedEOF))
 	for _, body := range []io.Reader{cut, strings.NewReader("another body")} {
-		if code := s.postAs(t, remote.Vouch(c.ID, c.Key(0), good), body); code != http.StatusBadRequest {
+		if code := s.postAs(t, remote.Vouch(c.ID, statement.Local(c.Key(0)), good), body); code != http.StatusBadRequest {
 			t.Fatalf("got %d", code)
 		}
 	}
 	must.Get(s.public.waiting.Take(sameSource, maxWaitingBytes))
-	if code := s.postAs(t, remote.Vouch(c.ID, c.Key(0), good), bytes.NewReader(good)); code != http.StatusOK {
+	if code := s.postAs(t, remote.Vouch(c.ID, statement.Local(c.Key(0)), good), bytes.NewReader(good)); code != http.StatusOK {
 		t.Errorf("with the public desk full, the validator's next proof got %d", code)
 	}
 }
@@ -197,7 +198,7 @@ func TestSeatsWithSlowUploadsLeaveRoomForAProof(t *testing.T) {
 	for seat := range seats {
 		body, slow := io.Pipe()
 		defer slow.Close()
-		uploads.Go(func() { s.postAs(t, remote.Vouch(c.ID, c.Key(1+seat), nil), body) })
+		uploads.Go(func() { s.postAs(t, remote.Vouch(c.ID, statement.Local(c.Key(1+seat)), nil), body) })
 		must.Get(slow.Write(make([]byte, each)))
 		must.Get(slow.Write(nil)) // it returns once the bytes before it are counted
 	}
@@ -205,7 +206,7 @@ func TestSeatsWithSlowUploadsLeaveRoomForAProof(t *testing.T) {
 		t.Fatalf("the seats hold %d bytes", used)
 	}
 	good := codec.Encode(c.Run(log, log.Checkpoint(), 0, 1))
-	if code := s.postAs(t, remote.Vouch(c.ID, c.Key(0), good), bytes.NewReader(good)); code != http.StatusOK {
+	if code := s.postAs(t, remote.Vouch(c.ID, statement.Local(c.Key(0)), good), bytes.NewReader(good)); code != http.StatusOK {
 		t.Errorf("the proof got %d", code)
 	}
 }

@@ -72,7 +72,7 @@ func TestRemovalRevokesTheToken(t *testing.T) {
 
 func TestRequestsNeedASignatureButNoToken(t *testing.T) {
 	s := newSite(t, time.Minute)
-	request := s.log.Request(anchor.NeedStart, s.Key(0), chain.Hash{1}, 0)
+	request := anchortest.Request(s.log, anchor.NeedStart, s.Key(0), chain.Hash{1}, 0)
 	s.must(s.client.Request(t.Context(), request))
 	request.Key = s.Key(1).Public()
 	s.wantRefusal(api.CodeBadRequest, "not signed")(nil, s.client.Request(t.Context(), request))

@@ -44,7 +44,7 @@ type sighting struct {
 
 func newEavesdropper(plan *testnet.Plan) (*eavesdropper, error) {
 	m, err := mesh.Start(mesh.Config{
-		Key: keys.Generate(), ChainID: plan.Genesis.ChainID(), MaxBatch: plan.MaxBatch, Log: slog.New(slog.DiscardHandler),
+		Key: mesh.Identity(keys.Generate()), ChainID: plan.Genesis.ChainID(), MaxBatch: plan.MaxBatch, Log: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		return nil, err

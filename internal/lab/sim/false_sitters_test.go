@@ -7,6 +7,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -33,7 +34,7 @@ func (w *world) claimToSitOut(liars []*node) {
 func (w *world) askForForks(liars []*node, d time.Duration) {
 	for range d / time.Second {
 		each(liars, func(n *node) {
-			n.process.Request(w.anchor.authority.Log().Request(anchor.NeedFork, n.key, chain.Hash{}, neverAnchored))
+			n.process.Request(anchortest.Request(w.anchor.authority.Log(), anchor.NeedFork, n.key, chain.Hash{}, neverAnchored))
 		})
 		w.runFor(time.Second)
 	}

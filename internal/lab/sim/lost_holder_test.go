@@ -8,6 +8,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/lab/openbug"
@@ -198,7 +199,7 @@ func TestNoRenewalWhileACarryIsOnlySlow(t *testing.T) {
 				fork := w.model.fork()
 				for range 90 {
 					each(c.warm[:2], func(n *node) {
-						n.process.Request(w.anchor.authority.Log().Request(anchor.NeedFork, n.key, chain.Hash{}, neverAnchored))
+						n.process.Request(anchortest.Request(w.anchor.authority.Log(), anchor.NeedFork, n.key, chain.Hash{}, neverAnchored))
 					})
 					w.runFor(time.Second)
 				}

@@ -43,7 +43,7 @@ var wakes atomic.Int64
 // playValidator sends what a validator does at 200,000 payments a second: each
 // second five runs, and two votes that reach a node spread over 70 ms.
 func playValidator(key *keys.Private, listener net.Listener, peers int) *Mesh {
-	m, err := Start(Config{Key: key, Listener: listener, MaxBatch: 10_000, Guests: peers, Log: slog.New(slog.DiscardHandler)})
+	m, err := Start(Config{Key: Identity(key), Listener: listener, MaxBatch: 10_000, Guests: peers, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		panic(err)
 	}

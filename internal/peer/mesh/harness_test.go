@@ -72,7 +72,7 @@ func eitherOrder(t *testing.T, test func(t *testing.T, a, b *keys.Private)) {
 
 func startNode(t *testing.T, key *keys.Private, change ...func(*Config)) *testNode {
 	n := &testNode{t: t, logged: &logBuffer{}}
-	config := Config{Key: key, ChainID: chain.Hash{1}, MaxBatch: 100_000, Guests: 4, Listener: listen(t, "127.0.0.1:0"),
+	config := Config{Key: Identity(key), ChainID: chain.Hash{1}, MaxBatch: 100_000, Guests: 4, Listener: listen(t, "127.0.0.1:0"),
 		Log: slog.New(slog.NewTextHandler(n.logged, &slog.HandlerOptions{Level: slog.LevelDebug}))}
 	for _, f := range change {
 		f(&config)

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -12,14 +13,19 @@ import (
 	"harbor.example/kestrel/keys"
 )
 
+// Identity returns a key of this process in the form that TLS takes.
+func Identity(key *keys.Private) crypto.Signer {
+	seed := key.Seed()
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
 // tlsConfig proves this node's key and demands one of the peer. A certificate
 // is only a key's wrapper: no authority, name or date is involved. What TLS
 // signs is never 32 bytes long, so it can't pass for a vote's digest.
-func tlsConfig(key *keys.Private) (*tls.Config, error) {
-	seed := key.Seed()
-	private := ed25519.NewKeyFromSeed(seed[:])
+func tlsConfig(private crypto.Signer) (*tls.Config, error) {
+	// Nobody checks a wrapper's own signature, and a signer would not make one.
 	blank := &x509.Certificate{}
-	der, err := x509.CreateCertificate(rand.Reader, blank, blank, private.Public(), private)
+	der, err := x509.CreateCertificate(rand.Reader, blank, blank, private.Public(), Identity(keys.Generate()))
 	if err != nil {
 		return nil, fmt.Errorf("make the node's certificate: %w", err)
 	}

@@ -14,7 +14,7 @@ func TestTheFirstReleaseIsRefusedBeforeItsHello(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, keys.Generate())
 	n.want()
-	config := must.Get(tlsConfig(keys.Generate()))
+	config := must.Get(tlsConfig(Identity(keys.Generate())))
 	config.NextProtos = []string{"kestrel/1"}
 	conn, err := (&tls.Dialer{Config: config}).DialContext(t.Context(), "tcp", n.address())
 	if err == nil {

@@ -6,6 +6,8 @@ package mesh
 import (
 	"cmp"
 	"context"
+	"crypto"
+	"crypto/ed25519"
 	"crypto/tls"
 	"log/slog"
 	"math/rand/v2"
@@ -19,12 +21,12 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/peer/wire"
-	"harbor.example/kestrel/keys"
 )
 
 // Config is what a mesh is built from.
 type Config struct {
-	Key     *keys.Private
+	// Key is Ed25519. It signs only in handshakes, and may wait for another process.
+	Key     crypto.Signer
 	ChainID chain.Hash
 	// MaxBatch is the genesis value, which sets the largest message until AllowBatches does.
 	MaxBatch int
@@ -84,7 +86,7 @@ func Start(config Config) (*Mesh, error) {
 	config.protocol = cmp.Or(config.protocol, release.Newest())
 	identity.NextProtos = config.protocol.Offers(linkName)
 	m := &Mesh{
-		config: config, self: config.Key.Public(), tls: identity,
+		config: config, self: chain.Key(config.Key.Public().(ed25519.PublicKey)), tls: identity,
 		inbox:      inbox{ready: make(chan struct{}, 1)},
 		firstDials: rate.NewLimiter(firstDialsPerSecond, dialBurst), redials: rate.NewLimiter(redialsPerSecond, dialBurst),
 		links: map[chain.Key]*link{}, wanted: map[chain.Key]*dialer{},

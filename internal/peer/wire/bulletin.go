@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/statement"
 )
 
 // A Bulletin is a small message for all validators, signed so that collectors can pass it on in bundles.
@@ -19,8 +20,12 @@ type Bulletin struct {
 
 // Claim returns the check that the validator with this key sent the bulletin.
 func (b *Bulletin) Claim(chainID chain.Hash, sender chain.Key) chain.Claim {
-	digest := chain.Digest("kestrel/bulletin/v1", []chain.Hash{chainID, sha256.Sum256(b.Content)}, uint64(b.Stamp))
-	return chain.Claim{Key: sender, Digest: digest, Signature: b.Signature}
+	return chain.Claim{Key: sender, Digest: b.Statement(chainID).Digest(), Signature: b.Signature}
+}
+
+// Statement returns what the sender signs.
+func (b *Bulletin) Statement(chainID chain.Hash) statement.Statement {
+	return statement.Of("kestrel/bulletin/v1", []chain.Hash{chainID, sha256.Sum256(b.Content)}, uint64(b.Stamp))
 }
 
 // Weight is about its encoded size.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/statement"
 )
 
 // An Envelope carries a message through other nodes, to validators that its sender has no link to.
@@ -54,10 +55,15 @@ func (e *Envelope) forHash() chain.Hash {
 
 // Claim returns the check that From sent the envelope.
 func (e *Envelope) Claim(chainID chain.Hash) chain.Claim {
+	return chain.Claim{Key: e.From, Digest: e.Statement(chainID).Digest(), Signature: e.Signature}
+}
+
+// Statement returns what From signs.
+func (e *Envelope) Statement(chainID chain.Hash) statement.Statement {
 	var wide uint64
 	if e.Wide {
 		wide = 1
 	}
 	hashes := []chain.Hash{chainID, chain.Hash(e.To), e.forHash(), sha256.Sum256(e.Content)}
-	return chain.Claim{Key: e.From, Digest: chain.Digest("kestrel/envelope/v1", hashes, uint64(e.Stamp), wide, e.Boot), Signature: e.Signature}
+	return statement.Of("kestrel/envelope/v1", hashes, uint64(e.Stamp), wide, e.Boot)
 }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/peer/shard"
 )
 
@@ -25,14 +26,18 @@ type Bundle struct {
 
 // Claim returns the check that the origin announced the bundle.
 func (b *Bundle) Claim(chainID chain.Hash) chain.Claim {
+	return chain.Claim{Key: b.Origin, Digest: b.Statement(chainID).Digest(), Signature: b.Signature}
+}
+
+// Statement returns what the origin signs.
+func (b *Bundle) Statement(chainID chain.Hash) statement.Statement {
 	var resent uint64
 	if b.Resent {
 		resent = 1
 	}
 	var after chain.Hash
 	copy(after[:], b.After[:])
-	digest := chain.Digest("kestrel/bundle/v2", []chain.Hash{chainID, layoutHash(after, b.Shards)}, uint64(b.Fork), uint64(b.Height), uint64(b.Round), resent)
-	return chain.Claim{Key: b.Origin, Digest: digest, Signature: b.Signature}
+	return statement.Of("kestrel/bundle/v2", []chain.Hash{chainID, layoutHash(after, b.Shards)}, uint64(b.Fork), uint64(b.Height), uint64(b.Round), resent)
 }
 
 // A Part announces one step of a batch, which its proposer sends ahead of the proposal.
@@ -54,7 +59,11 @@ func (p *Part) Position() chain.Position {
 
 // Claim returns the check that the streamer announced the part.
 func (p *Part) Claim(chainID chain.Hash) chain.Claim {
-	digest := chain.Digest("kestrel/part/v2", []chain.Hash{chainID, layoutHash(chain.Hash{}, p.Shards)},
+	return chain.Claim{Key: p.Streamer, Digest: p.Statement(chainID).Digest(), Signature: p.Signature}
+}
+
+// Statement returns what the streamer signs.
+func (p *Part) Statement(chainID chain.Hash) statement.Statement {
+	return statement.Of("kestrel/part/v2", []chain.Hash{chainID, layoutHash(chain.Hash{}, p.Shards)},
 		uint64(p.Fork), uint64(p.Height), uint64(p.Round), uint64(p.Index))
-	return chain.Claim{Key: p.Streamer, Digest: digest, Signature: p.Signature}
 }

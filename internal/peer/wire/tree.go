@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/statement"
 )
 
 // A Plea asks a node for a place below it in the tree of followers, or keeps one. The answer is a Place.
@@ -89,8 +90,12 @@ type Word struct {
 
 // Claim returns the check that the word answers a root of challenges.
 func (w *Word) Claim(chainID, root chain.Hash) chain.Claim {
-	digest := chain.Digest("kestrel/word/v1", []chain.Hash{chainID, root}, uint64(w.Fork), uint64(w.Reach), w.Entries)
-	return chain.Claim{Key: w.Key, Digest: digest, Signature: w.Signature}
+	return chain.Claim{Key: w.Key, Digest: w.Statement(chainID, root).Digest(), Signature: w.Signature}
+}
+
+// Statement returns what the validator signs.
+func (w *Word) Statement(chainID, root chain.Hash) statement.Statement {
+	return statement.Of("kestrel/word/v1", []chain.Hash{chainID, root}, uint64(w.Fork), uint64(w.Reach), w.Entries)
 }
 
 // treeWeight is the part of Weight for the fields that the tree uses.

@@ -12,6 +12,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/alarm"
 	"harbor.example/kestrel/internal/replica/jobs"
@@ -27,7 +28,7 @@ const (
 // Config is all that the package may touch.
 type Config struct {
 	ChainID  chain.Hash
-	Key      chain.Signer
+	Key      statement.Key
 	Verifier chain.Verifier
 	Clock    *alarm.Alarm
 	Jobs     *jobs.Runner
@@ -135,11 +136,19 @@ func (m *Marks) Step() {
 	}
 	clear(m.heard)
 	m.list = slices.DeleteFunc(m.list, m.isOutside)
-	if m.cfg.Taken != nil {
-		own := wire.ArchiveMark{Key: m.cfg.Key.Public(), Taken: m.cfg.Taken()}
-		own.Signature = m.cfg.Key.Sign(own.Claim(m.cfg.ChainID).Digest)
-		m.add(own)
+	if m.cfg.Taken == nil {
+		m.tell()
+		return
 	}
+	own := wire.ArchiveMark{Key: m.cfg.Key.Public(), Taken: m.cfg.Taken()}
+	m.cfg.Key.Later(own.Statement(m.cfg.ChainID), func(signature chain.Signature) {
+		own.Signature = signature
+		m.add(own)
+	})
+	m.cfg.Key.AfterSigning(m.tell)
+}
+
+func (m *Marks) tell() {
 	if len(m.list) > 0 {
 		m.cfg.Tell(wire.About(wire.Archives(slices.Clone(m.list))))
 	}

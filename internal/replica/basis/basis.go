@@ -10,6 +10,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/replica/alarm"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/jobs"
@@ -20,7 +21,7 @@ import (
 type Basis struct {
 	ChainID  chain.Hash
 	Self     chain.Key
-	Key      chain.Signer
+	Key      statement.Key
 	Verifier chain.Verifier
 	Log      *slog.Logger
 	Clock    *alarm.Alarm

@@ -110,7 +110,7 @@ func (t *Tree) challenge() {
 	r.bundle = newBundle(leaves)
 	t.lease.rounds = append(slices.DeleteFunc(t.lease.rounds, func(old *round) bool { return t.now().Sub(old.at) >= Lease }), r)
 	if t.role == Member && t.view.Vouches {
-		t.gather(r, t.sign(r.root()))
+		t.sign(r.root(), func(word wire.Word) { t.gather(r, word) })
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/alarm"
@@ -60,7 +61,7 @@ type Settings struct {
 type Config struct {
 	Settings
 	ChainID  chain.Hash
-	Key      chain.Signer
+	Key      statement.Key
 	Verifier chain.Verifier
 	// MaxBatch returns the most payments that a batch may hold.
 	MaxBatch func() int

@@ -63,18 +63,21 @@ func (t *Tree) signWords() {
 	if len(a.askers) == 0 || !t.view.Vouches || !t.cfg.Clock.Reached(a.signedAt.Add(signGap)) {
 		return
 	}
-	all := newBundle(a.challenges)
-	word := t.sign(all.root())
-	for i, asker := range a.askers {
-		word.Path = all.path(i)
-		t.cfg.Node.Send(asker, wire.About(&wire.Assurance{Challenge: a.challenges[i], Words: []wire.Word{word}}))
-	}
+	all, askers, challenges := newBundle(a.challenges), a.askers, a.challenges
+	t.sign(all.root(), func(word wire.Word) {
+		for i, asker := range askers {
+			word.Path = all.path(i)
+			t.cfg.Node.Send(asker, wire.About(&wire.Assurance{Challenge: challenges[i], Words: []wire.Word{word}}))
+		}
+	})
 	a.askers, a.challenges, a.signedAt = nil, nil, t.now()
 	maps.DeleteFunc(a.askedAt, func(_ chain.Key, at chain.Time) bool { return t.now().Sub(at) >= answerGap })
 }
 
-func (t *Tree) sign(root chain.Hash) wire.Word {
+func (t *Tree) sign(root chain.Hash, done func(wire.Word)) {
 	word := wire.Word{Key: t.self, Fork: t.view.Fork, Reach: t.view.Reach, Entries: t.view.Entries}
-	word.Signature = t.cfg.Key.Sign(word.Claim(t.cfg.ChainID, root).Digest)
-	return word
+	t.cfg.Key.Later(word.Statement(t.cfg.ChainID, root), func(signature chain.Signature) {
+		word.Signature = signature
+		done(word)
+	})
 }

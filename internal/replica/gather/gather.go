@@ -16,6 +16,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/bars"
 )
@@ -39,7 +40,7 @@ const (
 // Config is what a Gatherer is built from.
 type Config struct {
 	ChainID  chain.Hash
-	Key      chain.Signer
+	Key      statement.Key
 	Verifier chain.Verifier
 	// Serves reports that a validator is linked and has lately been heard.
 	Serves func(chain.Key) bool
@@ -99,25 +100,28 @@ func Carries(m *wire.Message) bool {
 	return m.Proposal == nil && m.Ping == 0 && (m.Status != nil || m.Report != nil) && m.Weight() <= maxContent
 }
 
-// Post returns the sends that take a message to all validators, or none if too few collectors are
+// Post gives send what takes a message to all validators, once that is signed. It reports false if too few collectors are
 // up. Senders with the same set, seed and height pick the same collectors, which keeps bundles full.
-func (g *Gatherer) Post(now chain.Time, m *wire.Message, set *chain.Set, seed chain.Hash, height chain.Height) []Send {
+func (g *Gatherer) Post(now chain.Time, m *wire.Message, set *chain.Set, seed chain.Hash, height chain.Height, send func([]Send)) bool {
 	collectors, serve := g.collectors(set, seed, height)
 	if collectors == nil {
-		return nil
+		return false
 	}
 	g.stamp = g.stamp.Next(now)
 	b := wire.Bulletin{From: wire.TagOf(g.self), Stamp: g.stamp, Content: codec.Encode(m)}
-	b.Signature = g.cfg.Key.Sign(b.Claim(g.cfg.ChainID, g.self).Digest)
-	sends := []Send{}
-	for i, key := range collectors {
-		if key == g.self {
-			g.collect(now, b, serve[i])
-		} else {
-			sends = append(sends, Send{[]chain.Key{key}, wire.About(wire.Collection{Bulletins: []wire.Bulletin{b}, Audiences: serve[i]})})
+	g.cfg.Key.Later(b.Statement(g.cfg.ChainID), func(signature chain.Signature) {
+		b.Signature = signature
+		var sends []Send
+		for i, key := range collectors {
+			if key == g.self {
+				g.collect(now, b, serve[i])
+			} else {
+				sends = append(sends, Send{[]chain.Key{key}, wire.About(wire.Collection{Bulletins: []wire.Bulletin{b}, Audiences: serve[i]})})
+			}
 		}
-	}
-	return sends
+		send(sends)
+	})
+	return true
 }
 
 // collectors draws copies of them for each audience, and gives each a bit for every audience that it serves.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/keys"
 )
@@ -27,7 +28,7 @@ func newHall(size int) *hall {
 	for i := range size {
 		key := keys.FromSeed(chain.Hash{byte(i), byte(i >> 8)})
 		members = append(members, chain.Validator{Key: key.Public(), Stake: chain.Stake(size - i)})
-		h.nodes[key.Public()] = New(Config{Key: key, Verifier: keys.Verifier{}, Serves: func(key chain.Key) bool { return !h.down[key] }})
+		h.nodes[key.Public()] = New(Config{Key: statement.Local(key), Verifier: keys.Verifier{}, Serves: func(key chain.Key) bool { return !h.down[key] }})
 	}
 	h.set = chain.NewSet(members, size)
 	for i, v := range members {
@@ -59,7 +60,9 @@ func (h *hall) check() {
 }
 
 func (h *hall) post(sender int, height chain.Height) []Send {
-	return h.nodes[h.key(sender)].Post(h.now, &wire.Message{Status: &wire.Status{Height: height}}, h.set, chain.Hash{}, 1)
+	var sends []Send
+	h.nodes[h.key(sender)].Post(h.now, &wire.Message{Status: &wire.Status{Height: height}}, h.set, chain.Hash{}, 1, func(all []Send) { sends = all })
+	return sends
 }
 
 // settle has the collectors send on what they have, and everyone open it.

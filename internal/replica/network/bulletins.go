@@ -36,8 +36,7 @@ func (n *Network) postBulletin(m *wire.Message) bool {
 		return false
 	}
 	round := n.cfg.Round()
-	sends := n.gatherer.Post(n.now(), m, round.Set, n.cfg.Seed(), round.Height)
-	if sends == nil {
+	if !n.gatherer.Post(n.now(), m, round.Set, n.cfg.Seed(), round.Height, n.sendGathered) {
 		return false
 	}
 	n.gathered = true
@@ -47,7 +46,7 @@ func (n *Network) postBulletin(m *wire.Message) bool {
 			guests.To = append(guests.To, p.Key)
 		}
 	}
-	n.sendGathered(append(sends, guests))
+	n.sendGathered([]gather.Send{guests})
 	return true
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/alarm"
 	"harbor.example/kestrel/internal/replica/gather"
@@ -38,7 +39,7 @@ type Links interface {
 // Config is all that the network may touch.
 type Config struct {
 	ChainID  chain.Hash
-	Key      chain.Signer
+	Key      statement.Key
 	Verifier chain.Verifier
 	// GatherFrom and Boot are as in replica.Config.
 	GatherFrom int

@@ -10,6 +10,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
+	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/alarm"
 	"harbor.example/kestrel/internal/replica/bars"
@@ -69,7 +70,7 @@ func newCluster(links ...[2]int) *cluster {
 	for i := range 4 {
 		n := &node{c: c, heard: map[chain.Key]int{}, boots: map[chain.Key]uint64{}}
 		n.Network = New(Config{
-			ChainID: world.ID, Key: world.Key(i), Verifier: keys.Verifier{}, Links: sockets{n}, Clock: &c.clock, Jobs: c.Runner,
+			ChainID: world.ID, Key: statement.Local(world.Key(i)), Verifier: keys.Verifier{}, Links: sockets{n}, Clock: &c.clock, Jobs: c.Runner,
 			Table: peers.New(world.Key(i).Public(), &c.clock, uint64(i)), Log: slog.New(slog.DiscardHandler),
 			SetAt: func(uint64) *chain.Set { return set }, Round: func() Round { return Round{Set: set} },
 			Greet: func(*Peer) {}, Deliver: n.receive, Boot: uint64(70 + i),

@@ -17,7 +17,7 @@ const showsLife = 5 * time.Second
 // Send goes through others to a peer that has no link.
 func (n *Network) Send(to chain.Key, m *wire.Message) {
 	if n.overlay.Indirect(to) {
-		n.sendHops(n.overlay.Send(n.now(), to, m))
+		n.sendOnceSigned(n.overlay.Send(n.now(), to, m))
 	} else {
 		n.cfg.Links.Send(to, m)
 	}
@@ -38,7 +38,7 @@ func (n *Network) Broadcast(m *wire.Message) {
 		}
 		n.cfg.Links.SendAll(links, m)
 	}
-	n.sendHops(n.overlay.Broadcast(n.now(), m))
+	n.sendOnceSigned(n.overlay.Broadcast(n.now(), m))
 }
 
 // SendToLinks reaches followers too, and no peer that is heard through others.
@@ -60,6 +60,13 @@ func (n *Network) SendAsks() {
 }
 
 // sendHops has each envelope encoded once, however many links take it.
+func (n *Network) sendOnceSigned(hops []overlay.Hop) {
+	if len(hops) > 0 {
+		unsigned := func(hop overlay.Hop) bool { return hop.Envelope.Signature == chain.Signature{} }
+		n.cfg.Key.AfterSigning(func() { n.sendHops(slices.DeleteFunc(hops, unsigned)) })
+	}
+}
+
 func (n *Network) sendHops(hops []overlay.Hop) {
 	var links []chain.Key
 	for i, hop := range hops {

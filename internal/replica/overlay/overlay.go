@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/bars"
 )
@@ -38,7 +39,7 @@ const (
 // Config is what an overlay is built from.
 type Config struct {
 	ChainID  chain.Hash
-	Key      chain.Signer
+	Key      statement.Key
 	Verifier chain.Verifier
 	Dice     *rand.Rand
 	// Boot is as in wire.Envelope.

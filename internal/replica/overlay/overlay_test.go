@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/keys"
@@ -31,7 +32,7 @@ func newGraph(t *testing.T, validators, guests int) *graph {
 	for i := range validators + guests {
 		key := keys.FromSeed(chain.Hash{byte(i)})
 		g.keys = append(g.keys, key.Public())
-		g.nodes[key.Public()] = New(Config{Key: key, Verifier: keys.Verifier{}, Dice: rand.New(rand.NewPCG(uint64(i), 0))})
+		g.nodes[key.Public()] = New(Config{Key: statement.Local(key), Verifier: keys.Verifier{}, Dice: rand.New(rand.NewPCG(uint64(i), 0))})
 	}
 	for i, key := range g.keys {
 		var peers []chain.Validator

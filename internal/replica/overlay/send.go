@@ -19,7 +19,8 @@ const (
 	fewLinks = 4
 )
 
-// Send returns the hops that take a message to a validator that is Indirect.
+// Send returns the hops that take a message to a validator that is Indirect. As with Broadcast,
+// their envelopes get their signatures when the key answers.
 func (o *Overlay) Send(now chain.Time, to chain.Key, m *wire.Message) (hops []Hop) {
 	piece := *m
 	payments := &piece.Payments
@@ -81,7 +82,7 @@ func (o *Overlay) seal(now chain.Time, to *validator, m *wire.Message) []Hop {
 	}
 	o.stamp = o.stamp.Next(now)
 	e.Stamp, e.Content = o.stamp, codec.Encode(m)
-	e.Signature = o.cfg.Key.Sign(e.Claim(o.cfg.ChainID).Digest)
+	o.cfg.Key.Later(e.Statement(o.cfg.ChainID), func(signature chain.Signature) { e.Signature = signature })
 
 	var hops []Hop
 	links := o.narrowWay(now, toward, bulky)

@@ -5,12 +5,14 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/statement"
 )
 
 // Custody is this node's word, on one fork, that it holds what the carry brought. Its zero value gives none.
 type Custody struct {
 	carry  chain.Header
 	signed *anchor.Custody
+	asked  bool
 }
 
 // Published takes each block of the fork once all its batches are on disk, with the number that it adds.
@@ -20,13 +22,19 @@ func (c *Custody) Published(block chain.Header, added int) {
 	}
 }
 
-// Word returns what to tell peers, or nil if the anchor needs nothing.
-func (c *Custody) Word(chainID chain.Hash, key chain.Signer, checkpoint chain.Height) *anchor.Custody {
+// Word returns what to tell peers, or nil if the anchor needs nothing or the word is not yet signed.
+func (c *Custody) Word(chainID chain.Hash, key statement.Key, checkpoint chain.Height) *anchor.Custody {
 	if c.carry.Height <= checkpoint {
 		return nil
 	}
-	if c.signed == nil {
-		c.signed = new(anchor.SignCustody(chainID, key, c.carry))
+	if carry := c.carry; c.signed == nil && !c.asked {
+		c.asked = true
+		key.Later(anchor.CustodyOf(chainID, carry.Fork, carry.Height), func(signature chain.Signature) {
+			if c.carry == carry {
+				c.signed = &anchor.Custody{Height: carry.Height, Signature: signature}
+			}
+		})
+		key.AfterSigning(func() { c.asked = false })
 	}
 	return c.signed
 }

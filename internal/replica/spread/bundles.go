@@ -115,10 +115,14 @@ func (r *Runs) dropOldBundles() {
 	})
 }
 
-// bundled cuts runs into shards for relays. It may be called off the loop.
+// bundled cuts runs into shards for relays. It runs off the loop, and gives nothing if they can't be signed for.
 func (c *Config) bundled(planner Planner, announced wire.Bundle, runs ...[]byte) Outgoing {
 	plan := planner.forRelays(codec.Encode(runs), partBytesPerRelay(len(planner.Relays)))
 	announced.Origin, announced.Shards = c.Self, plan.layout
-	announced.Signature = c.Key.Sign(announced.Claim(c.ChainID).Digest)
+	signature, err := c.Key.Sign(announced.Statement(c.ChainID))
+	if err != nil {
+		return Outgoing{}
+	}
+	announced.Signature = signature
 	return plan.shardsUnder(&announced)
 }

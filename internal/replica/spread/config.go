@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/replica/alarm"
@@ -41,7 +42,7 @@ type Config struct {
 	Peers    *peers.Table
 	Chain    chainstate.Reader
 	Turns    Turns
-	Key      chain.Signer
+	Key      statement.Signer
 	Pool     *pool.Pool
 	Packer   Packer
 	Log      *slog.Logger

@@ -21,9 +21,9 @@ func (s *Streamer) NameOrphans(batch Batch, orphans []pool.Orphan, plans Planner
 	}
 	announced := s.nextAnnouncement()
 	return func() func() Outgoing {
-		plan := s.announce(announced, step, plans)
+		plan, err := s.announce(announced, step, plans)
 		return func() Outgoing {
-			if s.present().at != announced.Position() {
+			if err != nil || s.present().at != announced.Position() {
 				return Outgoing{}
 			}
 			t.layouts = append(t.layouts, plan.layout)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/wire"
@@ -39,7 +40,7 @@ func newRigOf(key chain.Key, batch int, stakes ...chain.Stake) *rig {
 	r := &rig{Net: peerstest.New(stakes...), nonces: map[chain.Key]uint64{}}
 	_, r.state = chainstatetest.New(0)
 	r.cfg = Config{
-		Genesis: &chain.Genesis{MaxBatch: batch, BlockInterval: time.Second}, Self: key, Key: r, Log: slog.New(slog.DiscardHandler),
+		Genesis: &chain.Genesis{MaxBatch: batch, BlockInterval: time.Second}, Self: key, Key: statement.Local(r), Log: slog.New(slog.DiscardHandler),
 		Verifier: r, Clock: r.Clock, Peers: r.Table, Chain: r.state, Turns: r, Packer: r,
 	}
 	r.cfg.Pool = pool.New(chain.Hash{}, r, pool.DefaultLimit(batch), time.Second)

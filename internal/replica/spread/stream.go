@@ -187,11 +187,11 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 		if spelled.Len() > 0 {
 			step.Spelled, spelled.Places = s.Packer.Pack(nil, spelled.Payments, known)
 		}
-		plan := s.announce(announced, step, plans)
+		plan, err := s.announce(announced, step, plans)
 		return func() Outgoing {
 			s.busy = false
 			done()
-			if s.present().at != announced.Position() || (spelled.Len() == 0 && len(named) == 0 && !last) {
+			if err != nil || s.present().at != announced.Position() || (spelled.Len() == 0 && len(named) == 0 && !last) {
 				return Outgoing{}
 			}
 			t.spelled, t.granted, t.layouts = t.spelled+spelled.Len()-voids, len(t.grants), append(t.layouts, plan.layout)
@@ -226,11 +226,11 @@ func (s *Streamer) nextAnnouncement() *wire.Part {
 }
 
 // announce cuts a step into shards and signs for them, off the loop.
-func (s *Streamer) announce(announced *wire.Part, step *pack.Step, plans Planner) Plan {
-	plan := plans.part(step.Encode())
+func (s *Streamer) announce(announced *wire.Part, step *pack.Step, plans Planner) (plan Plan, err error) {
+	plan = plans.part(step.Encode())
 	announced.Shards = plan.layout
-	announced.Signature = s.Key.Sign(announced.Claim(s.ChainID).Digest)
-	return plan
+	announced.Signature, err = s.Key.Sign(announced.Statement(s.ChainID))
+	return plan, err
 }
 
 // OfferedRation returns what a batch takes of the payments that this node sends itself.

@@ -41,7 +41,7 @@ func TestAStartsEntryProvesTheLogFreshOnlyOnTheFootingOfTheDisk(t *testing.T) {
 		if test.another {
 			listed = chain.Hash{8}
 		}
-		must.Pass(t, a.Consider(now, must.Get(authority.CheckRequest(c.ID, keys.Verifier{}, log.Request(anchor.NeedStart, c.Key(0), listed, 0)))))
+		must.Pass(t, a.Consider(now, must.Get(authority.CheckRequest(c.ID, keys.Verifier{}, anchortest.Request(log, anchor.NeedStart, c.Key(0), listed, 0)))))
 		read(log, f, a)
 		if f.ReadStart(now.Add(test.clockAhead)); log.ListedRecord(c.Key(0).Public()) != listed || f.Fresh() != test.want || f.NewFork() {
 			t.Errorf("%s: fresh %t, on a new fork %t", title, f.Fresh(), f.NewFork())

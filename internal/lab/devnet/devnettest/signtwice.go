@@ -12,7 +12,7 @@ import (
 // SignTwice links to node 0 as a validator that is not running, and sends it conflicting votes until noticed reports true.
 func (n *Net) SignTwice(validator int, noticed func() bool) {
 	key, chainID, witness := n.plan.Nodes[validator].Key, n.Genesis.ChainID(), n.plan.Nodes[0]
-	links, err := mesh.Start(mesh.Config{Key: key, ChainID: chainID, MaxBatch: n.Genesis.MaxBatch, Log: slog.New(slog.DiscardHandler)})
+	links, err := mesh.Start(mesh.Config{Key: mesh.Identity(key), ChainID: chainID, MaxBatch: n.Genesis.MaxBatch, Log: slog.New(slog.DiscardHandler)})
 	must.Pass(n.t, err)
 	defer links.Close()
 	links.Connect([]chain.Validator{{Key: witness.Key.Public(), Address: witness.Peers.Public}})

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/replica/jobs"
 )
 
@@ -38,7 +39,7 @@ func (m *Mandates) TellSupply() {
 		final = m.openingSupply()
 	}
 	if final != nil && m.Clock.Every(&m.supply.told, supplyEvery) {
-		m.Request(m.Anchor.TellSupply(m.Key, *final))
+		m.Request(anchor.TellSupply(m.Self, *final))
 	}
 }
 

@@ -43,7 +43,7 @@ type Config struct {
 
 	// Challenge is as in replica.Config.
 	Challenge chain.Hash
-	// Request is as in replica.Env.
+	// Request signs a request and sends it to the anchor, and may lose it.
 	Request func(anchor.Request)
 }
 
@@ -80,7 +80,7 @@ func (w *Watch) request(need anchor.Need) {
 	if need != anchor.NeedFork {
 		w.Freshness.AwaitStart(w.Self, sent)
 	}
-	w.Request(w.Anchor.Request(need, w.Key, sent, w.Chain.Head().Height))
+	w.Request(w.Anchor.Request(need, w.Self, sent, w.Chain.Head().Height))
 }
 
 // Conclude comes last in a Step, so that clients are told of a state that agrees with all that it did.
