@@ -49,6 +49,8 @@ type AnchorMember struct {
 	LostBefore uint64 `json:"lost_before,omitempty"`
 	// ClockAheadMS compares its clock with that of the member which answered. It is 0 unless they are too far apart.
 	ClockAheadMS int64 `json:"clock_ahead_ms,omitempty"`
+	// Warnings are by the member's own word.
+	Warnings []MemberWarning `json:"warnings,omitempty"`
 	// Release is its build, and Protocol the latest version which that speaks.
 	Release  string `json:"release,omitempty"`
 	Protocol uint64 `json:"protocol,omitempty"`
@@ -75,6 +77,11 @@ func (g *AnchorGroup) TokensDiffer() bool {
 // ClocksDiffer reports that some member's clock would not count towards a majority for a deposit, a claim or a change of rules.
 func (g *AnchorGroup) ClocksDiffer() bool {
 	return slices.ContainsFunc(g.Members, func(m AnchorMember) bool { return m.ClockAheadMS != 0 })
+}
+
+// Warns reports that some member has a warning.
+func (g *AnchorGroup) Warns() bool {
+	return slices.ContainsFunc(g.Members, func(m AnchorMember) bool { return len(m.Warnings) > 0 })
 }
 
 // Spare is how many more members may fail. It is negative while there is no majority.

@@ -88,6 +88,13 @@ groups:
         annotations:
           summary: The members' clocks differ, so deposits, claims and changes of rules may stop if another member fails.
           runbook: docs/runbook.md#a-member-of-the-anchor-is-down
+      - alert: KestrelAnchorAloneSpent
+        expr: kestrel_anchor_warning{code="alone_spent"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A member still runs with --alone, which no longer counts.
+          runbook: docs/runbook.md#a-member-of-the-anchor-warns
       - alert: KestrelAnchorListShort
         expr: kestrel_warning{code="anchor_list_short"} == 1
         for: 5m

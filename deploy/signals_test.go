@@ -28,6 +28,7 @@ func TestTheAnchorOutlivesItsTerminalAndItsLogsReader(t *testing.T) {
 	}
 	args := strings.Fields(find(t, "kestrel-anchor.service", `ExecStart=\S+ (.+)`)[0])
 	args[len(args)-1] = testnet.AnchorHome(dir)
+	devnettest.AllowAlone(t, testnet.AnchorHome(dir))
 	command := devnettest.Command(t, append(args, "--alone")...)
 	log := must.Get(command.StderrPipe())
 	must.Pass(t, command.Start())

@@ -38,6 +38,7 @@ These twelve decisions shaped Kestrel most.
 - [money-in-and-out](money-in-and-out.md): one sequence of movements, and why a claim proves a balance and not a receipt.
 - [signed-calls](signed-calls.md): showing a token to the anchor through a server that may be a thief's.
 - [overtaking](overtaking.md): how an urgent change of the ledger's rules passes a distant one.
+- [alone-as-one-act](alone-as-one-act.md): telling an operator's `--alone` from one that was left in a unit.
 - [leads-anchor](leads-anchor.md): verdicts on testers' leads about the anchor.
 - [first-protocol](first-protocol.md): the version that a new chain starts on.
 - [restore-and-rules-leads](restore-and-rules-leads.md): three leads, of which two were bugs.

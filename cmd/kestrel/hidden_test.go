@@ -33,6 +33,7 @@ func TestAValidatorAndItsFollowerSayThatAHiddenOneIsNotVoting(t *testing.T) {
 		succeed(t, "launch", "join", in("bundle"), "--home", in(name), "--chain-id", hexID.FindString(terms))
 	}
 	succeed(t, at(follower, "init", "--genesis", in("bundle/genesis.toml"), "--anchor", "http://"+anchor.Listen, "--seeds", places[validator].Peers.Listen)...)
+	devnettest.AllowAlone(t, in("anchor"))
 	background(t, "anchor", "--home", in("anchor"), "--alone")
 	background(t, "node", "--home", in(validator))
 	background(t, "node", "--home", in(follower))

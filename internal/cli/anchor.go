@@ -4,8 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"sync"
+	"time"
 
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/keyring"
@@ -14,12 +14,13 @@ import (
 	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/base/logqueue"
 	"harbor.example/kestrel/internal/base/release"
+	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/node/home"
 )
 
 type anchorCommand struct {
 	Home  string `required:"" type:"path" placeholder:"DIR" help:"The member's folder, made by launch, group init, testnet or devnet."`
-	Alone bool   `help:"Sign without the validators' word that the log is whole. Only for a chain on which a third of the stake or more is gone for good."`
+	Alone bool   `help:"Sign without the validators' word that the log is whole. Only for a chain on which a third of the stake or more is gone for good. It counts once, at a start that follows a run without it on this machine."`
 }
 
 func (c *anchorCommand) Run(ctx context.Context) error {
@@ -65,30 +66,32 @@ func (c *anchorCommand) serve(ctx context.Context, h *home.Anchor) error {
 	serving, served := context.WithCancel(context.WithoutCancel(ctx))
 	defer served()
 	watcher.Go(func() { watchKeys(serving, h, ring, log) })
+	notes, err := home.OpenNotes()
+	if err != nil {
+		log.Warn("a folder is missing for the last reset, and for the note that --alone needs", "cause", err)
+	}
+	if !c.Alone {
+		watcher.Go(noteRuns(serving, h, notes, log))
+	}
 	return h.BlameGenesis(server.Serve(ctx, listener, server.Config{
 		Genesis: h.Genesis, Key: h.Key, Keys: ring, Token: h.Token,
-		Door: door, Dir: data, Memory: openMemory(log), Group: member, Alone: c.Alone, ListenFor: authority.RollCallTime,
+		Door: door, Dir: data, Memory: notes, Group: member, ListenFor: authority.RollCallTime,
+		Alone: c.Alone && notes.SpendRun(h, time.Now()), AloneFlag: c.Alone,
 		FirstProtocol: release.Newest(), Log: log, Loaded: h.RememberGenesis, Resigns: true,
 	}))
 }
 
-// openMemory does without a folder that it can't have, since each holds only a spare copy.
-func openMemory(log *slog.Logger) (dirs []disk.Dir) {
-	for _, open := range []func() (disk.Dir, error){disk.SharedMemory, openUsersCache} {
-		if dir, err := open(); err != nil {
-			log.Warn("one folder for spare copies of the last reset is missing", "cause", err)
-		} else {
-			dirs = append(dirs, dir)
+// noteRuns lets the next start have --alone, until ctx ends.
+func noteRuns(ctx context.Context, h *home.Anchor, notes home.Notes, log *slog.Logger) (noting func()) {
+	note := func() {
+		if err := notes.NoteRun(h, time.Now()); err != nil {
+			log.Warn("could not note this run outside the home, so --alone may not count at the next start", "cause", err)
 		}
 	}
-	return dirs
-}
-
-// openUsersCache gives a folder that outlasts a reboot, and is in no home's backup.
-func openUsersCache() (disk.Dir, error) {
-	cache, err := os.UserCacheDir()
-	if err != nil {
-		return nil, err
+	note()
+	return func() {
+		for wait.For(ctx, home.NoteRunEvery) == nil {
+			note()
+		}
 	}
-	return disk.OS(filepath.Join(cache, "kestrel"))
 }

@@ -47,7 +47,7 @@ func (s *seatArgument) UnmarshalText(text []byte) error {
 type groupStatus struct {
 	Anchor string `required:"" env:"KESTREL_ANCHOR" placeholder:"URL" help:"Any member's HTTP API, or several with commas."`
 	JSON   bool   `help:"Print JSON."`
-	Check  bool   `help:"Exit with status 1 unless every member votes and has the same token, time and log, none is damaged, and the anchor signs."`
+	Check  bool   `help:"Exit with status 1 unless every member votes and has the same token, time and log, none is damaged or warns, and the anchor signs."`
 }
 
 func (c *groupStatus) Run(ctx context.Context) error {
@@ -72,6 +72,9 @@ func (c *groupStatus) Run(ctx context.Context) error {
 	}
 	if err == nil && c.Check && (status.Waiting != "" || status.Group.TokensDiffer() || status.Group.ClocksDiffer() || logsDiffer(status.Group) || status.Group.Voting() < len(status.Group.Members)) {
 		return errors.New("the group is not whole")
+	}
+	if err == nil && c.Check && status.Group.Warns() {
+		return errors.New("a member has a warning")
 	}
 	return err
 }
@@ -111,6 +114,9 @@ func printGroup(g *api.AnchorGroup, waiting string) error {
 		if m.ClockAheadMS != 0 {
 			fmt.Printf("WARNING: The clock of %s is %+d s from that of %s. Deposits, claims and changes of rules wait unless most members' clocks agree.\n",
 				plainText(m.Name), m.ClockAheadMS/1000, plainText(g.SeenBy))
+		}
+		for _, warning := range m.Warnings {
+			fmt.Printf("WARNING: %s %s.\n", plainText(m.Name), plainText(warning.Meaning()))
 		}
 		if m.OtherToken {
 			fmt.Printf("WARNING: %s has another operator's token than %s. A new token revokes all others once its member leads, so give every home the same.\n",

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 )
@@ -24,6 +25,12 @@ type Condition struct {
 	WantsLead bool `json:"wants_lead,omitempty"`
 	// LostReset is one that its machine has kept, and its log lacks.
 	LostReset *anchor.KeptReset `json:"lost_reset,omitempty"`
+	Upkeep
+}
+
+// Upkeep is what a member tells only for its operator's sake.
+type Upkeep struct {
+	Warnings []api.MemberWarning `json:"warnings,omitempty"`
 }
 
 func (m *Member) condition() Condition {

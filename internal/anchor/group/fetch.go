@@ -75,7 +75,7 @@ func (m *Member) supplier(f *fetch) (name string, whole bool) {
 	}
 	for name, h := range m.hellos {
 		// One of an earlier release would not say that it lacks the piece.
-		if h.Condition != (Condition{}) && !slices.Contains(f.lacking, name) {
+		if h.Condition.Date != 0 && !slices.Contains(f.lacking, name) {
 			return name, true
 		}
 	}

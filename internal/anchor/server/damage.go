@@ -48,6 +48,7 @@ func (s *server) watchFiles(ctx context.Context) {
 func (s *server) condition() group.Condition {
 	c := s.latest.Load().Condition()
 	c.Damage, _ = s.damage.Load().(string)
+	c.Upkeep = *s.machine.Load()
 	return c
 }
 

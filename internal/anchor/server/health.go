@@ -2,6 +2,7 @@ package server
 
 import (
 	"net/http"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -58,6 +59,10 @@ func (s scrape) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), prometheus.GaugeValue, value)
 	}
 	one := map[bool]float64{true: 1}
+	warning, own := prometheus.NewDesc(metricPrefix+"warning", "1 while this member has the warning.", []string{"code"}, nil), s.machine.Load()
+	for _, code := range api.MemberWarnings() {
+		out <- prometheus.MustNewConstMetric(warning, prometheus.GaugeValue, one[slices.Contains(own.Warnings, code)], string(code))
+	}
 	gauge("ready", "1 while this member votes in a group that signs.", one[status.Waiting == ""])
 	groupGauges(s.group.Status(), gauge)
 	gauge("protocol", "The version of the protocol that is on.", float64(s.protocol()))

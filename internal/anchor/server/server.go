@@ -64,6 +64,9 @@ type server struct {
 	uploads *uploads
 	// damage is a string that says what the last check of the files found.
 	damage atomic.Value
+	// machine is the last report of watchMachine.
+	machine atomic.Pointer[group.Upkeep]
+	cfg     *Config
 	// builds is what the service's Builds last gave.
 	builds atomic.Value
 
@@ -91,6 +94,8 @@ type Config struct {
 	FirstProtocol release.Protocol
 	Alone         bool
 	ListenFor     time.Duration
+	// AloneFlag says that the process was given --alone, whether or not that counts.
+	AloneFlag bool
 	// Period is for tests. The zero value is anchor.DefaultPeriod.
 	Period anchor.Period
 	Log    *slog.Logger
@@ -153,7 +158,7 @@ func newServer(cfg Config) (*server, error) {
 		return nil, err
 	}
 	s = &server{
-		shared: share(decider), log: cfg.Log, quiet: stdlog.New(io.Discard, "", 0),
+		cfg: &cfg, shared: share(decider), log: cfg.Log, quiet: stdlog.New(io.Discard, "", 0),
 		genesis: g, chainID: g.ChainID(), key: cfg.Key, token: cfg.Token,
 		shelfTurns: intake.NewTurns(shelfReaders),
 		checks:     intake.NewTurns(1),
@@ -163,6 +168,7 @@ func newServer(cfg Config) (*server, error) {
 		validators: newProofDesk(), public: newProofDesk(),
 		seats: seats{taken: map[chain.Key]bool{}, barred: map[chain.Key]time.Time{}},
 	}
+	s.machine.Store(new(group.Upkeep))
 	if cfg.Loaded != nil {
 		err = cfg.Loaded()
 	}
@@ -203,7 +209,7 @@ func (s *server) work(ctx context.Context, more ...func(context.Context) error) 
 	for _, worker := range more {
 		workers.Go(func() error { return worker(running) })
 	}
-	for _, worker := range []func(context.Context){s.keepTime, s.watchLeader, s.watchFiles} {
+	for _, worker := range []func(context.Context){s.keepTime, s.watchLeader, s.watchFiles, s.watchMachine} {
 		workers.Go(func() error { worker(running); return nil })
 	}
 	err := workers.Wait()

@@ -140,6 +140,7 @@ func (s *Service) Apply(data []byte) error {
 	if c.Stage != Founded {
 		s.enter(c.Stage, c.Roll)
 	}
+	s.spendWord()
 	s.rememberReset()
 	if s.turn != nil && s.state.Stage.Signs() { // only then is the log known to be the newest
 		if err := release.Newest().CheckReaches(s.authority.Log().Protocol()); err != nil {

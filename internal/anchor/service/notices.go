@@ -149,7 +149,7 @@ func (s *Service) stalled() string {
 	why := fmt.Sprintf("block %d is not final until over two-thirds of the stake has saved its notice, and %d of %d has; the rest may not reach the anchor",
 		p.Block.Height, saved, set.Total())
 	if p.Inherited {
-		why += ". The notice is from before the roll call, so no epoch ends meanwhile. If the rest is gone for good, start the anchor once with --alone"
+		why += ". The notice is from before the roll call, so no epoch ends meanwhile. If the rest is gone for good, restart the anchor, or any one member, once with --alone"
 	}
 	return why
 }

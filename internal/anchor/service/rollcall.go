@@ -7,7 +7,6 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
-	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/anchor/remote"
 )
 
@@ -62,25 +61,6 @@ func (s *Service) isOutranked(h *remote.Holding) bool {
 		s.turn.outranked = h.Roll
 	}
 	return true
-}
-
-// isAlone reports that the operator's word stands in for the validators'.
-func (s *Service) isAlone() bool {
-	return s.state.Stage == Alone || (!s.state.Stage.Signs() && s.isToldAlone())
-}
-
-// isToldAlone takes that word from any member, since the operator can't know which will lead.
-// It counts only if this log has all that the operator vouched for.
-func (s *Service) isToldAlone() bool {
-	holds := s.authority.IsKnownToHold
-	return holds(s.aloneOn) || s.membersThat(func(m group.MemberStatus) bool { return m.Role != group.Leader && holds(m.AloneOn) }) != ""
-}
-
-// spendAlone lets the operator's word hold for one roll call. A state that was only just restored may be an earlier group's.
-func (s *Service) spendAlone() {
-	if s.state.Stage == Signing && (s.turn != nil || s.clock.since(s.restored) > CallPatience) {
-		s.aloneOn = anchor.Prefix{}
-	}
 }
 
 // waiting says why the group signs nothing, or returns "".
@@ -171,7 +151,7 @@ func (s *Service) stageAfterCall() Stage {
 func (s *Service) beginSigning() {
 	log := s.authority.Log()
 	s.authority.TakeOver(s.now())
-	s.spendAlone()
+	s.spendWord()
 	s.log.Info("anchor is signing", "entries", log.Len(), "fork", log.Fork(), "checkpoint", log.Checkpoint().Height)
 	if s.token().RevokedBy(log) {
 		s.log.Error("no token is accepted: " + revokedAdvice)

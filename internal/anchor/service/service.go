@@ -35,8 +35,8 @@ type Config struct {
 	// Dir holds the published log.
 	Dir    disk.Dir
 	Memory Memory
-	// Alone skips the roll call and the wait for notices, until a quorum is in touch. It is off because an
-	// old copy of the log would then become a second history: see journal/ordinary-mistakes.md.
+	// Alone skips one roll call, and the wait for notices until a quorum is in touch. It is off because an old copy
+	// of the log would then become a second history. Turn it on only as an operator's act: see journal/alone-as-one-act.md.
 	Alone bool
 	// ListenFor is how long a roll call listens for lost entries, though the anchor is alone or all the stake has
 	// answered. The only set that an old copy knows may have gone back with it.
@@ -66,8 +66,7 @@ type Service struct {
 	// remembered is the reset that the Memory has, and rememberedFork the opening of the last that this process wrote there.
 	remembered     *anchor.KeptReset
 	rememberedFork chain.Hash
-	// aloneOn is the log that the operator has vouched for with Alone, until that word is spent.
-	aloneOn anchor.Prefix
+	word           word
 	// restored is when the group last set the state.
 	restored time.Time
 	counts   Counts
@@ -97,7 +96,7 @@ func Open(cfg Config) (*Service, error) {
 	s := &Service{cfg: cfg, log: cfg.Log, clock: newSteadyClock(cfg.Clock), authority: a, operator: operator, listed: listing{signedRoster: signedRoster{Roster: group.Alone()}}}
 	s.recallReset()
 	if cfg.Alone {
-		s.aloneOn = a.Log().Whole()
+		s.word.on = a.Log().Whole()
 	}
 	return s, nil
 }
@@ -128,7 +127,7 @@ const (
 
 // Tick does whatever time has made due, and returns the longest wait until the next. A new View may shorten that.
 func (s *Service) Tick() time.Duration {
-	s.spendAlone()
+	s.spendWord()
 	t := s.turn
 	// A command in flight is dated by the clock as it is.
 	if step := s.clock.dueStep(); step != 0 && (t == nil || t.inFlight == nil) {

@@ -55,8 +55,8 @@ func (s *Service) View() *View {
 	now := standing{
 		Leads: s.turn != nil, Stage: s.state.Stage, Waiting: s.waiting(), Stalled: s.stalled(), Revoked: s.token().RevokedBy(log),
 		Faults: s.faults(), Counts: s.counts, whole: log.Whole(), agreed: a.Agreed().Log, roll: s.state.Roll,
-		shelf: a.Shelf(), summary: a.Summary(), pending: a.Pending(), lostBefore: a.LostBefore(), aloneOn: s.aloneOn,
-		wantsLead: s.state.Stage == Calling && s.aloneOn.Len > a.Agreed().Log.Len && a.IsKnownToHold(s.aloneOn),
+		shelf: a.Shelf(), summary: a.Summary(), pending: a.Pending(), lostBefore: a.LostBefore(), aloneOn: s.word.on,
+		wantsLead: s.state.Stage == Calling && s.word.on.Len > a.Agreed().Log.Len && a.IsKnownToHold(s.word.on),
 		lostReset: s.lostReset(), calendar: s.clock.calendar,
 	}
 	notices := a.Notices()

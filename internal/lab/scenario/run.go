@@ -26,6 +26,7 @@ import (
 	"harbor.example/kestrel/internal/lab/process"
 	"harbor.example/kestrel/internal/lab/proxy"
 	"harbor.example/kestrel/internal/lab/testnet"
+	"harbor.example/kestrel/internal/node/home"
 )
 
 const (
@@ -120,6 +121,12 @@ func Run(ctx context.Context, s *Scenario, options Options) (*Report, error) {
 	if err := r.prepare(dir); err != nil {
 		return nil, err
 	}
+	// A seed gives the same chain each time, whose members would wait for the set of an earlier run's reset.
+	notes, _ := home.OpenNotes() // the members do without a missing folder too
+	if err := notes.Forget(r.chainID); err != nil {
+		return nil, err
+	}
+	defer func() { _ = notes.Forget(r.chainID) }() // the next run of this seed tries again
 	defer r.cluster.Kill()
 	defer func() { r.hostile.Kill() }()
 	if s.needsProxies() {

@@ -42,6 +42,43 @@ func TestAnyMembersWordToSignAloneCounts(t *testing.T) {
 	}
 }
 
+// The next leader needs 15 s of its own to find that the notice has stalled.
+func TestAWordToSignAloneCountsAtTheMemberThatLed(t *testing.T) {
+	playWithGroup(t, 2, 3, func(p *plan) { p.epoch = time.Hour }, func(w *world, g *anchorGroup) {
+		for _, n := range w.nodes[2:] {
+			w.untilHealed(cutFromAnchor(n))
+		}
+		w.within(time.Minute, "a notice has long waited", func() bool { return g.leader().life.View().Stalled != "" })
+		told := g.leader()
+		told.kill()
+		told.alone = true
+		told.start()
+		was := w.model.checkpoint()
+		w.within(time.Minute, "a block becomes final", func() bool { return w.model.checkpoint() != was })
+	})
+}
+
+func TestAWordToSignAloneEndsOneRollCall(t *testing.T) {
+	playWithGroup(t, 2, 3, nil, func(w *world, g *anchorGroup) {
+		for _, n := range w.nodes {
+			w.untilHealed(cutFromAnchor(n))
+		}
+		g.killAll()
+		g.members[0].alone = true
+		g.each((*anchorMember).start)
+		w.within(time.Minute, "the group signs alone", g.signs)
+		w.runFor(10 * time.Second)
+
+		g.checks.mayCall = true
+		for _, m := range g.members[1:] {
+			m.kill()
+			m.start()
+		}
+		w.within(time.Minute, "another roll call begins or ends", func() bool { return !g.signs() })
+		w.expect(!w.runUntil(time.Minute, g.signs), "the word has ended a second roll call")
+	})
+}
+
 func TestAWordToSignAloneHoldsOnlyForTheLogThatItWasGivenOn(t *testing.T) {
 	playWithGroup(t, 2, 3, nil, func(w *world, g *anchorGroup) {
 		g.backUpSome()

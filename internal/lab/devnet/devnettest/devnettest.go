@@ -44,6 +44,12 @@ func Command(t *testing.T, args ...string) *exec.Cmd {
 	return exec.CommandContext(t.Context(), self, args...)
 }
 
+// AllowAlone stands in for the run without --alone that must come before a member's start with it.
+func AllowAlone(t *testing.T, dir string) {
+	notes, _ := home.OpenNotes() // one folder is enough
+	must.Pass(t, notes.NoteRun(must.Get(home.LoadAnchor(dir)), time.Now()))
+}
+
 // Eventually waits until done reports true.
 func Eventually(t testing.TB, what string, done func() bool) {
 	t.Helper()

@@ -12,7 +12,7 @@ main(async () => {
   for (const m of [a, b]) { wipe(m.home + '/data'); await copy(m.home + '.old', m.home + '/data'); m.start(); }
   await net.leader();
   const allVote = () => until('three votes', 60, async () => (await all(net.members, m => m.ready())).every(Boolean));
-  sound.start('--alone');
+  sound.start();
   await allVote();
   let s;
   for (let tries = 1; tries <= 2; tries++) {

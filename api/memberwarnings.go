@@ -1,0 +1,25 @@
+package api
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// A MemberWarning names something that a member's operator must mend, though the member may still vote.
+type MemberWarning string
+
+// The warnings. The member's own log has each one's cause.
+const (
+	AloneSpent MemberWarning = "alone_spent"
+)
+
+var memberWarnings = map[MemberWarning]string{
+	AloneSpent: "runs with --alone, which no longer counts; take the flag away, and restart it",
+}
+
+// MemberWarnings lists them all.
+func MemberWarnings() []MemberWarning { return slices.Sorted(maps.Keys(memberWarnings)) }
+
+// Meaning completes a sentence that begins with the member's name.
+func (w MemberWarning) Meaning() string { return cmp.Or(memberWarnings[w], "warns of "+string(w)) }
