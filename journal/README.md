@@ -172,6 +172,7 @@ These twelve decisions shaped Kestrel most.
 - [third-hunt-for-false-answers](third-hunt-for-false-answers.md): where neither had looked.
 - [fourth-hunt-for-false-answers](fourth-hunt-for-false-answers.md): full disks, thin quorums and what `register` checks.
 - [wallet-hunt](wallet-hunt.md): a hunt through the book of orders for money paid twice, unasked or not at all.
+- [attacks-on-protocol-8](attacks-on-protocol-8.md): the replay, transactions and the signer, attacked before they were built.
 
 ## Outdated
 
