@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"math"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/hashtable"
 	"harbor.example/kestrel/internal/payments/ledger"
@@ -138,7 +140,7 @@ func (p *Pool) insertOrder(now chain.Time, a *arrival) *entry {
 }
 
 func (e *entry) standInFor(other *chain.Payment) {
-	if other.Since() > e.Since() {
+	if other.Since() > e.Since() && e.outlivedBy < math.MaxUint8 {
 		e.outlivedBy++
 	}
 }

@@ -29,11 +29,15 @@ type orderState struct {
 	// number counts its payer's orders that came before it.
 	number   uint32
 	slotHash hashtable.Hash
+}
+
+// orderMarks are the rest, apart so that they leave no gap.
+type orderMarks struct {
 	// outlivedBy counts the clients' signings that it stands in for, and that have a later since. They are lost when it goes.
-	outlivedBy uint32
+	outlivedBy uint8
+	stage      stage
 	// readyAt is the head at which it was last seen to be ledger.Ready, so that a cut need not ask again.
 	readyAt headNumber
-	stage   stage
 }
 
 // noteStanding takes an order's standing at the head that was last noted.

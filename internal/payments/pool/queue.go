@@ -98,18 +98,22 @@ type entry struct {
 	// beneath is a client's older rival, which comes back if this one leaves with the nonce unused.
 	beneath *entry
 	orderState
+	chain.Payment
+	id chain.Hash
 
 	arrived chain.Time
 	// ticket is its place in line, while its sender does not hold that.
 	ticket chain.Time
-	// since is when it came to its stop, and nonceThen where its sender was.
-	since     chain.Time
-	nonceThen uint64
+	// since is when it came to its stop.
+	since chain.Time
 	// mark is that of its newest offer.
 	mark uint64
 	// run is the number of the run that it is in, and cost its part of the sender's spent.
 	cost uint64
 	run  uint32
+	// nonceThen is the low half of its sender's nonce when it came to its stop.
+	nonceThen uint32
+	orderMarks
 	handing
 	// aside says that it takes no room as posted or owned.
 	aside bool
@@ -121,9 +125,6 @@ type entry struct {
 	guards bool
 	// awaited says that its sender's later ones are not spread until it has committed.
 	awaited bool
-
-	chain.Payment
-	id chain.Hash
 }
 
 // at returns nil if the nonce is not here, or if s is nil.

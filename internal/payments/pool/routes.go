@@ -88,7 +88,7 @@ func (rs *routes) dropEmpty() {
 }
 
 func (r *route) add(now chain.Time, e *entry) {
-	e.since, e.nonceThen = now, e.sender.account.Nonce
+	e.since, e.nonceThen = now, uint32(e.sender.account.Nonce)
 	r.entries.push(e)
 }
 
@@ -113,7 +113,7 @@ func (p *Pool) takeOverdue(now chain.Time, r *route, owners Owners) (due []*entr
 		case e.gone:
 		case lost:
 			p.handovers.outbox.add(e, e.stop)
-		case s.account.Nonce > e.nonceThen+uint64(share) && (!isOrder(&e.Payment) || e.ahead() > 0):
+		case int(int32(uint32(s.account.Nonce)-e.nonceThen)) > share && (!isOrder(&e.Payment) || e.ahead() > 0):
 			r.add(now, e)
 		case !isOrder(&e.Payment) && e.Nonce > s.account.Nonce && s.movedAt <= e.since:
 			e.parked, s.parked = true, true
