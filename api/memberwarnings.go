@@ -12,10 +12,12 @@ type MemberWarning string
 // The warnings. The member's own log has each one's cause.
 const (
 	AloneSpent MemberWarning = "alone_spent"
+	LogUnsaved MemberWarning = "log_unsaved"
 )
 
 var memberWarnings = map[MemberWarning]string{
 	AloneSpent: "runs with --alone, which no longer counts; take the flag away, and restart it",
+	LogUnsaved: "has a file of its log open that is no longer on its disk, so it must not be stopped",
 }
 
 // MemberWarnings lists them all.

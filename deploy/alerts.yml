@@ -95,6 +95,12 @@ groups:
         annotations:
           summary: A member still runs with --alone, which no longer counts.
           runbook: docs/runbook.md#a-member-of-the-anchor-warns
+      - alert: KestrelAnchorLogUnsaved
+        expr: kestrel_anchor_warning{code="log_unsaved"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A file of a member's log was deleted while it was open, and the member can't write it again.
+          runbook: docs/runbook.md#a-member-of-the-anchor-warns
       - alert: KestrelAnchorListShort
         expr: kestrel_warning{code="anchor_list_short"} == 1
         for: 5m

@@ -2,12 +2,14 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"sync"
 	"time"
 
 	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/anchor/keyring"
 	"harbor.example/kestrel/internal/anchor/server"
 	"harbor.example/kestrel/internal/base/disk"
@@ -38,16 +40,21 @@ func (c *anchorCommand) serve(ctx context.Context, h *home.Anchor) error {
 		return err
 	}
 	defer lock.Close()
-	data, err := disk.OS(h.Path(home.DataDir))
-	if err != nil {
-		return err
-	}
-	member, err := h.Member()
-	if err != nil {
-		return err
-	}
 	log, flush := logqueue.Open(os.Stderr, h.Config.Log.Logger)
 	defer flush()
+	rewritten := func(path string) {
+		log.Error("another program deleted or replaced a file that the anchor had open, so the anchor wrote it again; keep such jobs out of the home", "file", path)
+	}
+	data, err := disk.Keep(h.Path(home.DataDir), rewritten)
+	if err != nil {
+		return err
+	}
+	raft, err := disk.Keep(h.Path(home.GroupDir), rewritten)
+	if err != nil {
+		return err
+	}
+	member := group.Config{Dir: raft}
+	member.Name, member.Roster = h.Config.Seat()
 	door, err := h.OpenDoor(ctx, log)
 	if err != nil {
 		return err
@@ -76,6 +83,7 @@ func (c *anchorCommand) serve(ctx context.Context, h *home.Anchor) error {
 	return h.BlameGenesis(server.Serve(ctx, listener, server.Config{
 		Genesis: h.Genesis, Key: h.Key, Keys: ring, Token: h.Token,
 		Door: door, Dir: data, Memory: notes, Group: member, ListenFor: authority.RollCallTime,
+		Mend:  func() error { return errors.Join(data.Mend(), raft.Mend()) },
 		Alone: c.Alone && notes.SpendRun(h, time.Now()), AloneFlag: c.Alone,
 		FirstProtocol: release.Newest(), Log: log, Loaded: h.RememberGenesis, Resigns: true,
 	}))

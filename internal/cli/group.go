@@ -10,16 +10,12 @@ import (
 	"time"
 
 	"harbor.example/kestrel/api"
-	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/group"
-	"harbor.example/kestrel/internal/anchor/keyring"
 	"harbor.example/kestrel/internal/anchor/remote"
-	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/launch"
 	"harbor.example/kestrel/internal/node/home"
-	"harbor.example/kestrel/keys"
 )
 
 type groupCommand struct {
@@ -28,6 +24,7 @@ type groupCommand struct {
 	Add     groupAdd     `cmd:"" help:"Add running members to the group, or to a single anchor, and wait until they vote."`
 	Replace groupReplace `cmd:"" help:"Add a member, and then remove another."`
 	Remove  groupRemove  `cmd:"" help:"Remove a member."`
+	Backup  groupBackup  `cmd:"" help:"Copy the home of a member, which may be running, and check that the copy restores."`
 	NewKey  groupNewKey  `cmd:"" help:"Make a key that can replace the anchor's, in a member's home."`
 	Reform  groupReform  `cmd:"" help:"As a last resort, name new members in a stopped one's home, when most of the old are gone for good."`
 }
@@ -215,15 +212,7 @@ func newestRosterIn(h *home.Anchor) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	data, err := disk.OS(h.Path(home.DataDir))
-	if err != nil {
-		return 0, err
-	}
-	ring := keyring.New(h.Key)
-	if _, err := h.SyncKeys(ring); err != nil {
-		return 0, err
-	}
-	published, err := authority.LoadWith(h.Genesis, ring, keys.Verifier{}, data)
+	published, err := h.LoadLog()
 	if err != nil {
 		return 0, err
 	}

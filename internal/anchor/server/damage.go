@@ -3,11 +3,13 @@ package server
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
 	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/anchor/service"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/wait"
 )
 
@@ -17,12 +19,14 @@ const (
 	checkEvery = time.Hour
 	// recheckEvery soon shows that a file has been put back.
 	recheckEvery = time.Minute
+	listEvery    = 5 * time.Second
 )
 
 // watchFiles reports old files of the log that are missing or damaged, until they are put back. The
 // anchor signs on, since it needs none of them for that, and a stop would end finality and mend nothing.
 func (s *server) watchFiles(ctx context.Context) {
 	for {
+		names, _ := s.cfg.Dir.List() // the check fails too
 		var checkTables func() error
 		if s.with(ctx, func(s *service.Service) error { checkTables = s.Authority().TableCheck(); return nil }) != nil {
 			return
@@ -41,7 +45,20 @@ func (s *server) watchFiles(ctx context.Context) {
 			s.log.Error("a file is not whole, and only the anchor keeps the whole log", "cause", err)
 		}
 		s.damage.Store(damage)
-		_ = wait.For(ctx, rest)
+		s.awaitLoss(ctx, names, rest)
+	}
+}
+
+// awaitLoss returns early if any of some files goes.
+func (s *server) awaitLoss(ctx context.Context, names []string, longest time.Duration) {
+	for began := time.Now(); time.Since(began) < longest && wait.For(ctx, listEvery) == nil; {
+		now, _ := s.cfg.Dir.List() // a folder that can't be listed has lost them all
+		for _, name := range names {
+			if _, found := slices.BinarySearch(now, name); !found && !strings.HasSuffix(name, disk.TempSuffix) {
+				return
+			}
+		}
+		names = now
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 func TestAnAnchorNamesAnOldFileThatIsLostOrDamaged(t *testing.T) {
@@ -27,5 +28,20 @@ func TestAnAnchorNamesAnOldFileThatIsLostOrDamaged(t *testing.T) {
 		}
 		_, err := s.client.Terms(t.Context(), anchor.Question{Since: anchor.Prefix{Len: 400}})
 		wantCode(t, err, api.CodeGone)
+	}
+}
+
+func TestARunningAnchorSoonNamesAnOldFileThatIsDeleted(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	c := anchortest.New(4, 4, time.Minute)
+	dir, _ := agedDisk(c)
+	s := serveUnread(t, c, dir)
+	time.Sleep(time.Second) // its first check has passed that file
+	must.Pass(t, dir.Remove(firstFile))
+	for began := time.Now(); !strings.Contains(s.status().Damage, firstFile); time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > 30*time.Second {
+			t.Fatalf("it says %+v", s.status())
+		}
 	}
 }

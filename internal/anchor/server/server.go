@@ -85,6 +85,8 @@ type Config struct {
 	Door  intake.Door
 	// Dir holds the published log.
 	Dir disk.Dir
+	// Mend, unless it is nil, puts back the open files of both logs that have been deleted.
+	Mend func() error
 	// Memory has folders that no restored home takes back, the least likely to be an old copy first.
 	Memory []disk.Dir
 	// Group is this member's place in the group, but for its Chain and Log. With no Name the anchor is alone.
