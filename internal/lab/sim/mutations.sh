@@ -6,9 +6,10 @@ set -euo pipefail
 cd "$(dirname "$0")/../../.."
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
-missed=0
 patterns_only=false
 [[ ${1-} != --patterns ]] || patterns_only=true
+mutants=0 trials=0
+at_once=$(($(nproc) / 4 + 1))
 
 # mutate FILE OLD NEW has the next builds replace OLD.
 mutate() {
@@ -18,165 +19,179 @@ mutate() {
 		echo "$1 no longer holds: $2" >&2
 		exit 2
 	fi
-	printf '%s\n' "${text/"$2"/"$3"}" >"$scratch/mutant.go"
-	printf '{"Replace": {"%s": "%s"}}' "$PWD/$1" "$scratch/mutant.go" >"$scratch/overlay.json"
+	mutant="$1, without $2" overlay=$scratch/$((++mutants)).json
+	printf '%s\n' "${text/"$2"/"$3"}" >"$overlay.go"
+	printf '{"Replace": {"%s": "%s"}}' "$PWD/$1" "$overlay.go" >"$overlay"
+}
+
+# trial COMMAND... runs beside a few others, with a folder of its own. It passes only if it reports a catch.
+trial() {
+	! $patterns_only || return 0
+	while (($(jobs -rp | wc -l) >= at_once)); do wait -n || true; done
+	folder=$scratch/trial-$((++trials))
+	mkdir "$folder"
+	echo "MISSED, since its trial did not end: $mutant" >"$folder/verdict"
+	"$@" &
 }
 
 report() {
 	if [[ -n $2 ]]; then
-		echo "  caught by $1: ${2:0:150}"
+		echo "caught by $1: ${2:0:150}"
 	else
-		echo "  MISSED by $1"
-		missed=1
-	fi
+		echo "MISSED by $1: $mutant"
+	fi >"$folder/verdict"
 }
 
-# random CHECK [FLAG...] demands that CHECK fails on some of the first seeds.
-random() {
-	! $patterns_only || return 0
+try_seeds() {
 	local step=100 most=4000 first found=
-	go build -overlay "$scratch/overlay.json" -o "$scratch/simulate" ./internal/lab/sim/simulate
+	go build -overlay "$overlay" -o "$folder/simulate" ./internal/lab/sim/simulate
 	# Some mutants show in only one seed of 200, and any change to the code changes which.
 	for ((first = 1; first < most; first += step)); do
-		"$scratch/simulate" -seed $first -count $step "${@:2}" >"$scratch/output" 2>&1 || true
-		found=$(grep -m 1 -oE "seed [0-9]+: ($1) at .*" "$scratch/output") && break
+		GOMAXPROCS=8 "$folder/simulate" -seed $first -count $step "${@:2}" >"$folder/output" 2>&1 || true
+		found=$(grep -m 1 -oE "seed [0-9]+: ($1) at .*" "$folder/output") && break
 	done
 	report "random seeds" "$found"
 }
 
-# directed TEST CHECK demands that TEST fails on CHECK.
-directed() {
-	! $patterns_only || return 0
-	go test -tags faults -vet=off -overlay "$scratch/overlay.json" -run "^$1\$" ./internal/lab/sim >"$scratch/output" 2>&1 || true
-	report "$1" "$(grep -m 1 -oE "seed [0-9]+: ($2) at .*" "$scratch/output")"
+try_test() {
+	go test -tags faults -vet=off -overlay "$overlay" -run "^$1\$" ./internal/lab/sim >"$folder/output" 2>&1 || true
+	report "$1" "$(grep -m 1 -oE "seed [0-9]+: ($2) at .*" "$folder/output")"
 }
 
-echo "without the lock rule"
+# random CHECK [FLAG...] demands that CHECK fails on some of the first seeds.
+random() { trial try_seeds "$@"; }
+
+# directed TEST CHECK demands that TEST fails on CHECK.
+directed() { trial try_test "$@"; }
+
+# Without the lock rule.
 mutate internal/replica/consensus/machine.go 'locked := !m.lock.Value.IsZero()' 'locked := false'
 random 'the lock rule|one block a height' -coalition
 directed TestLockHoldsAgainstARivalProposalAfterAHiddenCommit 'one block a height'
 
-echo "without the signer's fork guard"
+# Without the signer's fork guard.
 mutate internal/replica/signer/signer.go 'if b.Fork < last.Fork {' 'if false {'
 directed TestSignerRefusesALowerForkThatAStaleAnchorAsksFor 'no signature for a lower fork'
 
-echo "without the wait for a quorum to save a reset"
+# Without the wait for a quorum to save a reset.
 mutate internal/replica/duty/publish/resets.go 'p.Permit.QuorumHasSavedReset() {' 'p.Permit.Freshness.Fresh() {'
 directed TestClientsHearOfNoResetThatNoQuorumHasSaved 'no client hears of a reset that a restore can lose'
 
 mutate internal/replica/duty/vote/cast.go 'v.Permit.QuorumHasSavedReset() {' 'v.Freshness.Fresh() {'
 directed TestNobodySignsForAResetThatNoQuorumHasSaved 'no signature for a reset that a restore can lose'
 
-echo "without a follower's wait for the blocks that words reach"
+# Without a follower's wait for the blocks that words reach.
 mutate internal/replica/follow/lease.go ' && w.Reach <= v.Published.Height' ''
 directed TestAFollowerAmongLiarsSaysThatItIsCutOff 'a follower is current or says so'
 
-echo "without the check of a word's signature"
+# Without the check of a word's signature.
 mutate internal/replica/follow/lease.go 'case len(forged) == 0:' 'case true:'
 directed TestAFollowerAmongLiarsSaysThatItIsCutOff 'a follower is current or says so'
 
-echo "without the nonce check"
+# Without the nonce check.
 mutate internal/payments/ledger/standing.go 'case nonce == sender.Nonce:' 'case true:'
 random 'a payment applies once'
 
-echo "without the table of orders"
+# Without the table of orders.
 mutate internal/payments/ledger/standing.go 'case r.known[i].met&ownRecord != 0 || r.fresh.has(own):' 'case r.fresh.has(own):'
 random 'an order enters once|a payment applies once' -orders
 
-echo "without the table's floor"
+# Without the table's floor.
 mutate internal/payments/ledger/standing.go 'if since <= r.table.Floor() {' 'if false {'
 random 'an order enters once|a payment applies once' -orders
 
-echo "without stops"
+# Without stops.
 mutate internal/payments/ledger/standing.go 'case r.known[i].met&stopRecord != 0 || key.InSeries() && r.fresh.hasStop(stop):' 'case r.fresh.hasStop(stop) && false:'
 random 'no row follows its stop' -orders
 
-echo "without the anchor's overdue check"
+# Without the anchor's overdue check.
 mutate internal/anchor/reset.go '(e.Epoch != nil && l.RequiredNext' '(false && l.RequiredNext'
 random 'proofs include overdue registrations'
 
-echo "without the voters' defence of the carry"
+# Without the voters' defence of the carry.
 mutate internal/replica/duty/judge/welcome.go 'verdict := j.judgeOrphans(block, round)' 'verdict := consensus.Accept'
 random 'no receipt is revoked'
 
-echo "without sitting out after a lost signing record"
+# Without sitting out after a lost signing record.
 mutate internal/replica/startup/guard.go 'm.marks = m.marks.WithFloor(g.fork, g.bound)' 'g.bound = 0'
 directed TestWipedValidatorSitsOutTheHeightThatItVotedAt 'no double signing'
 
-echo "without the signing record's witness"
+# Without the signing record's witness.
 mutate internal/replica/signer/signer.go 'if said != vouched {' 'if said != vouched && false {'
 directed TestADiskSnapshotCommitsNoSecondBlock 'no double signing|one block a height'
 
-echo "without the anchor's listing of signing records"
+# Without the anchor's listing of signing records.
 mutate internal/replica/startup/listing.go 'if !m.marks.Name.IsZero() {' 'if false {'
 directed TestAKeyThatReturnsToItsOldMachineCommitsNoSecondBlock 'no double signing|one block a height'
 
-echo "without the signer's sync"
+# Without the signer's sync.
 mutate internal/replica/signer/record.go 'file.Sync()' 'error(nil)'
 directed TestAPowerCutTakesNoSignatureFromTheRecord 'the script'
 
-echo "without a steady pace of blocks"
+# Without a steady pace of blocks.
 mutate internal/replica/pace/due.go 'grid := chain.Time(' 'grid := 3 * chain.Time('
 random 'fresh payments wait as long as ever'
 
-echo "without history's doubt about orders from before it begins"
+# Without history's doubt about orders from before it begins.
 mutate internal/payments/history/orderfate.go 'if !h.line.startsBefore(q.Since) {' 'if false {'
 random 'the receipt table' -orders
 
-echo "without the group's check that its leader still leads"
+# Without the group's check that its leader still leads.
 mutate internal/anchor/service/fresh.go 's.port.Read(s.turn.id, r.number)' '_ = s.Confirm(r.number)'
 directed TestADeposedLeaderSignsNothing 'the script'
 
-echo "without the changes that an earlier group may have committed"
+# Without the changes that an earlier group may have committed.
 mutate internal/anchor/service/machine.go 'if len(c.Change.Entries) > 0 {' 'if false {'
 directed TestAGroupKeepsASetThatOnlyItHasHeardOf 'the members sign one history'
 
-echo "without the hand-back of notices"
+# Without the hand-back of notices.
 mutate internal/anchor/service/rollcall.go 'if h.Noted > call.Noted() &&' 'if false &&'
 directed TestRestoresThatLoseEntriesKeepEveryFinalBlock 'anchored blocks stay'
 
-echo "without the withdrawal of a late notice"
+# Without the withdrawal of a late notice.
 mutate internal/anchor/authority/epochs.go 'return now.Add(a.timing.overrun)' 'return false && now.Add(a.timing.overrun)'
 directed TestNoChangeOfLeaderUndoesADeadline 'no deadline is undone'
 
-echo "without the wait for a quorum to save a change of rules"
+# Without the wait for a quorum to save a change of rules.
 mutate internal/anchor/service/enacting.go 'case s.turn.readers.saved(s.signers()) <= last.Index:' 'case false:'
 directed TestAChangeOfRulesOutlivesARestoreAtEachStep 'a change of rules takes effect once'
 
-echo "without the promise of the next epoch's length"
+# Without the promise of the next epoch's length.
 mutate internal/anchor/authority/epochs.go '(now).Add(a.log.NextEpochLength())' '(now).Add(a.log.Rules().Epoch)'
 random 'no deadline moves earlier' -rules
 
-echo "without the group's agreement on a notice that changes the set"
+# Without the group's agreement on a notice that changes the set.
 mutate internal/anchor/authority/pending.go 'block == nil || block.Cursor != a.log.Required() || a.announced != nil ||' 'block == nil ||'
 directed TestRestoresWithSeveralNoticesOutKeepEveryFinalBlock 'what the anchor acknowledged stays'
 
-echo "without the check that a batch's change of rules was enacted"
+# Without the check that a batch's change of rules was enacted.
 mutate internal/payments/store/rules.go 'amends && !slices.Contains(enacted, change) {' 'amends && false && !slices.Contains(enacted, change) {'
 random 'only a quorum changes the rules' -rules
 
-echo "without the wait for a quorum to save a movement"
+# Without the wait for a quorum to save a movement.
 mutate internal/anchor/service/escrow.go 's.turn.readers.saved(s.signers()))' 's.authority.Log().Len())'
 directed TestAMovementOutlivesARestoreAtEachStep 'no restore loses a confirmed movement'
 
-echo "without the memory of deposits' IDs"
+# Without the memory of deposits' IDs.
 mutate internal/anchor/authority/deposits.go 'd.newest[list] = d.Rows' ''
 random 'a deposit is credited once' -money
 
-echo "without the claims that a proof's ledger had yet to make"
+# Without the claims that a proof's ledger had yet to make.
 mutate internal/anchor/authority/escrow.go 'if m.Exit == exit {' 'if false {'
 random 'only what is final leaves, and once' -money
 
-echo "without the memory of the hour's claims"
+# Without the memory of the hour's claims.
 mutate internal/anchor/escrow.go 'e.Outflow.With(m.Amount, entry.Time)' 'nil'
 random 'the outflow is capped' -money
 
-echo "without the check that a batch's movements are the log's"
+# Without the check that a batch's movements are the log's.
 mutate internal/payments/store/escrow.go 'admitSupply(supply chain.Supply) error {' $'admitSupply(supply chain.Supply) error {\nsupply = chain.Supply{}'
 random "the supply is the escrow's" -money
 
-echo "without the movements that are due after a reset"
+# Without the movements that are due after a reset.
 mutate internal/anchor/escrow.go 'return min(e.Due, e.Confirmed)' 'return 0'
 directed TestNoProposerPassesTheDepositsThatAResetDiscarded 'movements go before the payments of a new fork'
 
-exit "$missed"
+wait
+$patterns_only || cat "$scratch"/trial-*/verdict
+! grep -rq --include=verdict ^MISSED "$scratch"
