@@ -13,7 +13,8 @@ type listing struct {
 	compared             bool
 	askedAt, askedEchoAt chain.Time
 	// saved is the name whose entry a quorum has saved.
-	saved chain.Hash
+	saved  chain.Hash
+	savers savers
 }
 
 func (m *Machine) awaitsStart() bool { return m.cfg.AwaitsStart(m.marks.Name) }

@@ -21,17 +21,42 @@ func (m *Machine) countSavers(v *View) {
 		return
 	}
 	set := m.cfg.SetAt(v.Required)
-	savers := set.StakeOf(func(key chain.Key) bool {
-		p := m.peers[key]
-		return (key == m.cfg.Self && m.cfg.SavedStart(key) == m.marks.Name) || (p != nil && m.hasSavedStart(p.answer))
-	})
-	if set.IsQuorum(savers) || m.hasSignedByName(v) {
+	s := &m.listing.savers
+	if s.set != set || s.name != m.marks.Name {
+		*s = savers{set: set, self: m.cfg.Self, name: m.marks.Name}
+		for key, p := range m.peers {
+			s.stake += s.partOf(key, p.answer)
+		}
+	}
+	stake := s.stake
+	if i, member := set.Index(m.cfg.Self); member && m.cfg.SavedStart(m.cfg.Self) == m.marks.Name {
+		stake += set.At(i).Stake
+	}
+	if set.IsQuorum(stake) || m.hasSignedByName(v) {
 		m.listing.saved = m.marks.Name
 	}
 }
 
-func (m *Machine) hasSavedStart(a *wire.Survey) bool {
-	return a != nil && (a.SavedStart == nil || *a.SavedStart == m.marks.Name)
+// savers is the stake of the peers that say they have saved a name's entry. It is a running sum, since every step asks for it.
+type savers struct {
+	set   *chain.Set
+	self  chain.Key
+	name  chain.Hash
+	stake chain.Stake
+}
+
+func (s *savers) partOf(key chain.Key, a *wire.Survey) chain.Stake {
+	if s.set == nil || key == s.self || !hasSavedStart(a, s.name) {
+		return 0
+	}
+	if i, member := s.set.Index(key); member {
+		return s.set.At(i).Stake
+	}
+	return 0
+}
+
+func hasSavedStart(a *wire.Survey, name chain.Hash) bool {
+	return a != nil && (a.SavedStart == nil || *a.SavedStart == name)
 }
 
 // hasSignedByName spares a restart the wait. A new name brings a floor over all earlier signatures, and only a fork block needs no name.

@@ -118,7 +118,7 @@ func (m *Machine) askPeers(v *View) {
 	}
 	m.out.Question = m.question()
 	for key := range m.cfg.Linked {
-		if a := m.peer(key).answer; a == nil || a.Fork != v.Fork || !isFirm(a) || (awaitsSavers && !m.hasSavedStart(a)) {
+		if a := m.peer(key).answer; a == nil || a.Fork != v.Fork || !isFirm(a) || (awaitsSavers && !hasSavedStart(a, m.marks.Name)) {
 			m.out.Ask = append(m.out.Ask, key)
 		}
 	}

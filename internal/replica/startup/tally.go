@@ -23,7 +23,9 @@ func (m *Machine) tallyOf(set *chain.Set) tally {
 func (m *Machine) keepAnswer(key chain.Key, answer *wire.Survey) {
 	t := &m.survey.tally
 	wasAnswered, wasFirm := m.partInTally(key)
-	m.peer(key).answer = answer
+	p, s := m.peer(key), &m.listing.savers
+	s.stake += s.partOf(key, answer) - s.partOf(key, p.answer)
+	p.answer = answer
 	answered, firm := m.partInTally(key)
 	t.answered, t.firm = t.answered+answered-wasAnswered, t.firm+firm-wasFirm
 }
