@@ -13,10 +13,12 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/keys"
 )
 
 func TestASecondDevicePaysNothingAgainWhileRealNodesWaitForTheirCarry(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	net, key, payee := devnettest.Start(t, 3*time.Second), devnettest.Wallet(0), keys.Generate().Public()
 	ctx, history := net.Context, "/v1/accounts/"+key.Public().String()+"/payments"

@@ -18,12 +18,14 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/keys"
 )
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
 
 func TestThroughAReset(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	net := devnettest.Start(t, 2*time.Second)
 	ctx, c, payee := net.Context, net.Client(net.URLs[3], net.URLs[0], net.URLs[1]), keys.Generate().Public()
@@ -97,6 +99,7 @@ func byNonce(net *devnettest.Net, wallet int, to chain.Key, amount, nonce uint64
 }
 
 func TestNoncesAndUnhappyOutcomes(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	net := devnettest.Start(t, 10*time.Second)
 	ctx, c := net.Context, net.Client()

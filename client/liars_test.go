@@ -17,6 +17,7 @@ import (
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 	"harbor.example/kestrel/keys"
 )
@@ -97,6 +98,7 @@ func quick(t *testing.T, net *devnettest.Net, urls ...string) *client.Client {
 }
 
 func TestLyingNodes(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	net := devnettest.Start(t, 10*time.Second)
 	ctx, payee := net.Context, keys.Generate().Public()

@@ -17,6 +17,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 var modelSeeds = flag.Uint64("model.seeds", 24, "how many seeds TestModel runs")
@@ -48,6 +49,7 @@ type model struct {
 
 // TestModel holds the wallet to its invariant: whatever is lost, replayed or lied about, nothing is paid twice, unasked, or not at all.
 func TestModel(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	var mu sync.Mutex
 	met, ran := map[string]int{}, uint64(0)
 	t.Run("seed", func(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/client/internal/book"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 // namesakes returns two names of undated payrolls whose series share their 20 bits.
@@ -20,6 +21,7 @@ func (s story) namesakes() (one, other string) {
 }
 
 func TestPayrollsThatShareTheirSeriesKeepTheirOwnRows(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	tell(t, "with no book", func(s story) {
 		one, other := s.namesakes()
 		s.runs(s.bookless(), payrollOf(one, 1, 1), nil)

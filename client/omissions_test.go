@@ -22,6 +22,7 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/internal/lab/openbug"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/keys"
 )
 
@@ -100,6 +101,7 @@ func TestAStatementDoesNotEndWhereAStaleNodeStopped(t *testing.T) {
 }
 
 func TestWhatNodesLeaveOutOfTheirLists(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{100}})
 	ctx, c, owner := net.Context, net.Client(), devnettest.Wallet(0).Public()

@@ -108,6 +108,7 @@ func TestAStatementIsWholeOrRefused(t *testing.T) {
 }
 
 func TestACarrysHeadersAreFetchedOnce(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	const deposits, depth = 20, 24
 	net := devnettest.Start(t, 2*time.Second)
 	ctx, c, bob := net.Context, net.Client(), keys.Generate().Public()

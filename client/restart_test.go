@@ -12,10 +12,12 @@ import (
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/keys"
 )
 
 func TestReceiptsOutlastRestartsAndASnapshot(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	net := devnettest.Start(t, time.Minute)
 	ctx, payee := net.Context, keys.Generate().Public()

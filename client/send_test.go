@@ -44,6 +44,7 @@ func TestAPaymentIsNotRefusedIfANodeMayHoldIt(t *testing.T) {
 }
 
 func TestANodeThatStallsItsHandshakeKeepsNoSocket(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	if testing.Short() {
 		t.Skip("it waits for a real timeout")
 	}

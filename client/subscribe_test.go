@@ -15,11 +15,13 @@ import (
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/keys"
 )
 
 // Each time that a page is asked for, a new address is watched and paid before the node sees the request.
 func TestASubscriptionMissesNoAddressThatIsAddedWhileItReads(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	const deposits = 5
 	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{100}})

@@ -18,6 +18,7 @@ import (
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/keys"
 )
@@ -73,6 +74,7 @@ func stopDevnet(t *testing.T, cmd *exec.Cmd, m *testnet.Manifest, signal syscall
 func alive(pid int) bool { return syscall.Kill(pid, 0) == nil }
 
 func TestDevnet(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	cluster(t)
 	dir := t.TempDir()
 	cmd, m := startDevnet(t, dir)

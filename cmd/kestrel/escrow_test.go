@@ -13,10 +13,12 @@ import (
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/keys"
 )
 
 func TestANewWalletTakesADepositAndWithdraws(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	cluster(t)
 	net, key := devnettest.Start(t, time.Minute), filepath.Join(t.TempDir(), "wallet.toml")
 	succeed(t, "wallet", "new", "--key", key)

@@ -20,16 +20,25 @@ func TestFaultScenarios(t *testing.T) {
 	t.Run("rolling-upgrade", playRollingUpgrade)
 	for _, path := range paths {
 		name := strings.TrimSuffix(filepath.Base(path), ".toml")
-		if slices.Contains([]string{"demo", "brief", "query-storm", "rolling-upgrade"}, name) || strings.HasPrefix(name, "bench-") || slices.Contains(smallScenarios, name) {
+		if slices.Contains([]string{"demo", "brief", "query-storm", "rolling-upgrade"}, name) || strings.HasPrefix(name, "bench-") || slices.Contains(slices.Concat(smallScenarios, heavyScenarios), name) {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {
-			// These two load 30,000 payments a second, which leaves no cores to share.
-			if name != "fallback" && name != "deep-restart" {
-				t.Parallel()
-			}
+			t.Parallel()
 			playShipped(t, name)
 		})
+	}
+}
+
+// heavyScenarios load 30,000 payments a second, which leaves no cores to share.
+var heavyScenarios = []string{"fallback", "deep-restart"}
+
+func TestHeavyScenarios(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs a cluster")
+	}
+	for _, name := range heavyScenarios {
+		t.Run(name, func(t *testing.T) { playShipped(t, name) })
 	}
 }
 

@@ -25,6 +25,7 @@ import (
 	"harbor.example/kestrel/internal/base/intake/intaketest"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 func loneValidator(t *testing.T) *devnettest.Net {
@@ -85,6 +86,7 @@ func TestAPayrollKeepsToAGatewaysLimitOnBodies(t *testing.T) {
 }
 
 func TestAPayrollKeepsToAGatewaysLimitOnCalls(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	cluster(t)
 	kestrels := loneValidator(t)
 	// Some gateways refuse with 503, as nginx does by default.

@@ -13,6 +13,7 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
 )
@@ -24,6 +25,7 @@ func awaitFinality(t *testing.T, node string) {
 }
 
 func TestASingleAnchorGrowsAndItsMembersChange(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	cluster(t)
 	net := devnettest.Start(t, time.Minute)
 	first, node, dir := net.Manifest.Anchor, net.URLs[0], t.TempDir()
@@ -126,6 +128,7 @@ func TestADevnetsGroupIsReformedFromItsLastMember(t *testing.T) {
 }
 
 func TestABackupWhoseOtherMembersAreGoneLearnsTodaysFromTheNodes(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	cluster(t)
 	dir, backup := t.TempDir(), filepath.Join(t.TempDir(), "backup")
 	background(t, "devnet", "--dir", dir, "--anchors", "3", "--validators", "1", "--standby", "0", "--wallets", "10")

@@ -15,6 +15,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
 )
@@ -23,6 +24,7 @@ var hexID = regexp.MustCompile(`[0-9a-fA-F]{64}`)
 
 // The third validator hides behind a sentry, and no block commits without it.
 func TestLaunchWithAHiddenValidatorAndPayThroughAReset(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	cluster(t)
 	const validators, hidden, sentry = 3, 2, 3
 	dir := t.TempDir()

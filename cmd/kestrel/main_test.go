@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
@@ -96,6 +97,7 @@ func TestDemo(t *testing.T) {
 var smallScenarios = []string{"cluster-crash", "second-deadline", "last-instant-proof"}
 
 func TestSmallScenarios(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	cluster(t)
 	for _, name := range smallScenarios {
 		t.Run(name, func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 	"harbor.example/kestrel/keys"
 )
@@ -65,6 +66,7 @@ func (w treasury) wantFinal(node int, o chain.Order, want chain.Outcome) {
 }
 
 func TestOrdersPayOnceAndStayCancelledThroughAReset(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	cluster(t)
 	net := devnettest.Start(t, 3*time.Second)
 	w := treasury{net, t, devnettest.Wallet(0), devnettest.Wallet(1).Public()}

@@ -8,12 +8,14 @@ import (
 
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/replica"
 )
 
 func TestRemovingAnAbsentStakeEndsTheHalt(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	net := devnettest.Start(t, 2*time.Second)
 	anchor, url := net.Manifest.Anchor, net.URLs[0]

@@ -12,6 +12,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 // asOperator adds the anchor's URL and token to a command, for the cluster in dir.
@@ -40,6 +41,7 @@ func resizeSet(t *testing.T, dir, anchor, node, seats string) {
 }
 
 func TestOperatorsChangeTheRulesOfARunningChain(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	cluster(t)
 	net := devnettest.Start(t, time.Minute)
 	anchor, node := net.Manifest.Anchor.API, net.URLs[0]

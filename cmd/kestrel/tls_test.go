@@ -11,9 +11,11 @@ import (
 	"harbor.example/kestrel/internal/base/apikey"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 func TestCommandsAndTheLibraryUseTLSAndAPIKeys(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	cluster(t)
 	kestrels := loneValidator(t)
 	secured, dir, node := kestrels.Secure(), t.TempDir(), kestrels.Manifest.Nodes[0]

@@ -18,6 +18,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/lab/testnet"
 )
 
@@ -34,22 +35,27 @@ type released struct {
 
 // The homes are those that testdata/make-released-homes had each release write. Only their ports are changed.
 func TestReleasedHomesGoOnAsTheSameChain(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	goOnFrom(t, "testdata/released-homes.tar.gz")
 }
 
 func TestHomesOfTheSecondReleaseGoOnAsTheSameChain(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	goOnFrom(t, "testdata/released-homes-2.tar.gz")
 }
 
 func TestHomesOfTheThirdReleaseGoOnAsTheSameChain(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	goOnFrom(t, "testdata/released-homes-3.tar.gz")
 }
 
 func TestHomesOfTheFourthReleaseGoOnAsTheSameChain(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	goOnFrom(t, "testdata/released-homes-4.tar.gz")
 }
 
 func TestHomesOfTheFifthReleaseGoOnAsTheSameChain(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	goOnFrom(t, "testdata/released-homes-5.tar.gz")
 }
 

@@ -20,11 +20,13 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
 
 func TestCreditsEachFinalDepositOnce(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	net := devnettest.Start(t, 2*time.Second)
 	ctx, c, exchange := net.Context, net.Client(), devnettest.Wallet(9)
 	path := filepath.Join(t.TempDir(), "book.json")

@@ -8,6 +8,7 @@ import (
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/node/home"
 )
 
@@ -18,6 +19,7 @@ func startForgetful(t *testing.T) *devnettest.Net {
 }
 
 func TestGoesOnAfterEachNodeWasOutOfReachInTurn(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	net := startForgetful(t)
 	ctx, exchange, urls := net.Context, devnettest.Wallet(9).Public(), net.URLs[:2]
 	book := must.Get(openBook(filepath.Join(t.TempDir(), "book.json"), net.Genesis.ChainID(), exchange))
@@ -46,6 +48,7 @@ func TestGoesOnAfterEachNodeWasOutOfReachInTurn(t *testing.T) {
 }
 
 func TestAGapOutlastsAChangeOfNodes(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	net := startForgetful(t)
 	ctx, exchange := net.Context, devnettest.Wallet(9).Public()
 	book := must.Get(openBook(filepath.Join(t.TempDir(), "book.json"), net.Genesis.ChainID(), exchange))

@@ -18,6 +18,7 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/keys"
 )
@@ -68,6 +69,7 @@ func TestTwoChainsAreNeverMixed(t *testing.T) {
 }
 
 func TestStatusNoticesWhatTheChainHides(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	net := devnettest.StartWith(t, devnettest.Setup{
 		Epoch: time.Minute, Stakes: []chain.Stake{100, 100, 100, 100, 1}, Absent: 1,
@@ -107,6 +109,7 @@ func TestStatusNoticesWhatTheChainHides(t *testing.T) {
 }
 
 func TestAStatementAddsUp(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{100}})
 	s, c, alice, bob := shell{t, t.TempDir(), net.Dir}, net.Client(), devnettest.Wallet(0), keys.Generate()

@@ -7,9 +7,11 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 func TestARemovalIsCheckedAgainstThoseWhoCanVote(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{100, 100, 100, 100}, Absent: 1})
 	s, m := shell{t, t.TempDir(), net.Dir}, net.Manifest

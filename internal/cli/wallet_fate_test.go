@@ -76,6 +76,7 @@ func swallowing(t *testing.T, node string) string {
 }
 
 func TestAPaymentsFateIsKnown(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	net := devnettest.Start(t, time.Minute)
 	t.Run("runs at once each pay", func(t *testing.T) {
@@ -153,6 +154,7 @@ func TestAPaymentsFateIsKnown(t *testing.T) {
 }
 
 func TestAPayrollPaysNobodyTwiceThroughACrashAndAReset(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	net := devnettest.Start(t, 3*time.Second)
 	s, payee := newPayer(t, net, 0)
@@ -202,7 +204,7 @@ func TestAPayrollPaysNobodyTwiceThroughACrashAndAReset(t *testing.T) {
 }
 
 func TestAKeyWithAPassphrase(t *testing.T) {
-	slow.Test(t)
+	slow.NeedsFaultsTag(t)
 	s, key := shell{t: t, dir: t.TempDir()}, devnettest.Wallet(0)
 	s.write("typed", "caf\u00e9 noir\n")
 	s.write("saved", "\ufeffcafe\u0301 noir\r\n")

@@ -13,6 +13,7 @@ import (
 
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 // payrollOf returns a payroll with a row for each amount, whose reference is 7.
@@ -47,6 +48,7 @@ func (s shell) sending(line string) sender {
 }
 
 func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Wallets: 30})
 	wallets := 0
@@ -246,6 +248,7 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 }
 
 func TestTheLimitOnSigningEndsNoRepeat(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	net := devnettest.Start(t, time.Minute)
 	s, payee := newPayer(t, net, 0)

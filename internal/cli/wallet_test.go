@@ -11,6 +11,7 @@ import (
 
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/keys"
 )
 
@@ -74,6 +75,7 @@ func (s shell) eventually(line, text string) {
 }
 
 func TestWalletAndStatusThroughAReset(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	net := devnettest.Start(t, 3*time.Second)
 	s := shell{t, t.TempDir(), net.Dir}
 	s.says("wallet new --test-wallet 0", keys.FormatAddress(devnettest.Wallet(0).Public()))

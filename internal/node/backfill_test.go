@@ -10,6 +10,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/tomlfile"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/node/httpapi"
 	"harbor.example/kestrel/internal/replica"
 )
@@ -20,6 +21,7 @@ type smallBlockFiles struct{ alone }
 func (smallBlockFiles) Wrap(cfg *replica.Config) { cfg.SegmentBytes = 1024 }
 
 func TestAnArchiveFillsFromPeersWhatItsNodeLacks(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	const follower = 1
 	c := newCluster(t, 1, 1)
 	config := &c.homes[follower].Config
@@ -42,6 +44,7 @@ func TestAnArchiveFillsFromPeersWhatItsNodeLacks(t *testing.T) {
 }
 
 func TestAnEmptyArchiveFillsFromPeersWhatLiesBeforeTheSummary(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	const follower = 1
 	for _, retain := range []tomlfile.Size{0, 2 << 30} {
 		c := newCluster(t, 1, 1)
@@ -67,6 +70,7 @@ func TestAnEmptyArchiveFillsFromPeersWhatLiesBeforeTheSummary(t *testing.T) {
 }
 
 func TestAnArchiveFillsFromALinkedArchiveWhatEveryNodeHasPruned(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	for name, first := range map[string]int{"on a validator": 0, "on a follower": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -96,6 +100,7 @@ func TestAnArchiveFillsFromALinkedArchiveWhatEveryNodeHasPruned(t *testing.T) {
 }
 
 func TestAnArchiveMissesNothingInAnOutageLongerThanItsPeersRetain(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	const follower = 1
 	c := newCluster(t, 1, 1)
 	c.homes[0].Config.Storage.Retain, c.homes[0].Config.Storage.SnapshotEvery = 0, 64

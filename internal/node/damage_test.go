@@ -15,6 +15,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/node/httpapi"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica"
@@ -121,6 +122,7 @@ func TestANodeStartsOnADamagedBatchAndGetsItFromAPeer(t *testing.T) {
 }
 
 func TestANodeStopsClaimingAnUnanchoredBatchThatStaysDamaged(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	c, host := newCluster(t, 1, 0), &storeHost{stores: make(chan *store.Store, 2)}
 	c.buildAside(0)
@@ -144,6 +146,7 @@ func TestANodeStopsClaimingAnUnanchoredBatchThatStaysDamaged(t *testing.T) {
 }
 
 func TestALoneNodeKeepsItsLedgerThoughAFinalBatchStaysDamaged(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	c, host := newCluster(t, 1, 0), &storeHost{stores: make(chan *store.Store, 2)}
 	c.startAnchor()

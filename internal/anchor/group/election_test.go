@@ -115,7 +115,7 @@ func TestAnElectionOutlastsLostMessages(t *testing.T) {
 }
 
 func TestOneMinorityFailsHardUponAnother(t *testing.T) {
-	slow.Test(t)
+	slow.NeedsFaultsTag(t)
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

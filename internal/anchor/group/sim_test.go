@@ -84,7 +84,7 @@ func storm(t *testing.T, seed uint64) *world {
 }
 
 func TestRandomFaultsLoseNothing(t *testing.T) {
-	slow.Test(t)
+	slow.NeedsFaultsTag(t)
 	var mu sync.Mutex
 	seen := map[string]int{}
 	ran := 0

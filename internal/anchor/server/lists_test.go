@@ -29,7 +29,7 @@ func listOfOnly(c *anchortest.Chain, name string) string {
 }
 
 func TestAMemberThatHasRunWithItsGroupTakesNoListFromOutside(t *testing.T) {
-	slow.Test(t)
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	members := startGroupOn(t, anchortest.New(4, 8, time.Hour), disk.NewMemory(), disk.NewMemory())
 	m, list := members[0], listOfOnly(members[0].Chain, "stolen")

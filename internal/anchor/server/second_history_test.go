@@ -123,7 +123,7 @@ func TestASecondHistoryThatWasGivenUpStopsNoAnchorThatWaitsForAQuorum(t *testing
 }
 
 func TestAHolderOfASecondHistoryCannotSpoilARestore(t *testing.T) {
-	slow.Test(t)
+	slow.NeedsFaultsTag(t)
 	for _, test := range []struct {
 		holder                  int
 		trueNewest, trueLineage bool

@@ -57,7 +57,7 @@ func loadInParts(t *testing.T, cluster *loadtest.Cluster) (parts [2]Part) {
 }
 
 func TestAPrunedChainIsReplayedFromTheTranscript(t *testing.T) {
-	slow.Test(t)
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	for name, change := range map[string]func(*api.Line){
 		"":          func(*api.Line) {},
@@ -99,7 +99,7 @@ func TestAPrunedChainIsReplayedFromTheTranscript(t *testing.T) {
 }
 
 func TestAMissingReceiptIsExcusedOnlyIfEveryNodePrunedItsBlock(t *testing.T) {
-	slow.Test(t)
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	keeping, pruning := loadtest.Start(t, 2), loadtest.Start(t, 2)
 	loadInParts(t, keeping)
@@ -123,7 +123,7 @@ func TestAMissingReceiptIsExcusedOnlyIfEveryNodePrunedItsBlock(t *testing.T) {
 }
 
 func TestRecordsKeepNoAPIKey(t *testing.T) {
-	slow.Test(t)
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	cluster := loadtest.Start(t, 2)
 	for i, url := range cluster.URLs {
@@ -138,7 +138,7 @@ func TestRecordsKeepNoAPIKey(t *testing.T) {
 }
 
 func TestInspectionCatchesLyingNodes(t *testing.T) {
-	slow.Test(t)
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	cluster := loadtest.Start(t, 3)
 	parts := loadInParts(t, cluster)
@@ -294,7 +294,7 @@ func TestAnAccountThatOpenedWithTheChainIsUncheckedAndNotBroken(t *testing.T) {
 }
 
 func TestBlocksThatAResetDiscardedAfterTheLoadBreakNoAgreement(t *testing.T) {
-	slow.Test(t)
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	cluster := loadtest.Start(t, 2)
 	record := loadInParts(t, cluster)[0].Record

@@ -50,7 +50,7 @@ func fail(t *testing.T, worlds map[flaw]world) {
 }
 
 func TestTheRuleHoldsInSmallWorlds(t *testing.T) {
-	slow.Test(t)
+	slow.NeedsFaultsTag(t)
 	hold(t, map[string]world{
 		"foundings cut short": cutShort, "an old disk": oldDisk, "rejoining": rejoining,
 		"shrinking": shrinking, "growing": growing, "a stale majority": staleMajority,
@@ -59,6 +59,7 @@ func TestTheRuleHoldsInSmallWorlds(t *testing.T) {
 }
 
 func TestEachWeakerRuleBreaksAPromise(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	fail(t, map[flaw]world{
 		oldDiskVotes: oldDisk, learnerEmptiesLog: rejoining, dropsTheTail: oldDisk,
 		ranksByLength: cutShort, ranksWithoutGroup: cutShort, forgetsPromises: cutShort,

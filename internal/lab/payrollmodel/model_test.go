@@ -3,6 +3,8 @@ package payrollmodel
 import (
 	"strings"
 	"testing"
+
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 var (
@@ -43,6 +45,7 @@ func expect(t *testing.T, name string, d design, sc scene, want string) {
 }
 
 func TestTheSealKeepsEveryPromise(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	for name, sc := range scenes {
 		expect(t, name, design{}, sc, "")
 	}

@@ -17,6 +17,7 @@ func withArchive(p *plan) {
 func firstKept(n *node) uint64 { return n.process.store.Stored()[0].Seq }
 
 func TestNodesKeepWhatAnAbsentArchiveLacks(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	play(t, 2, withArchive, func(w *world) {
 		archive, others := w.nodes[len(w.nodes)-1], w.nodes[:len(w.nodes)-1]
@@ -40,6 +41,7 @@ func TestNodesKeepWhatAnAbsentArchiveLacks(t *testing.T) {
 }
 
 func TestAnAbsentArchiveFillsNoDisk(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	play(t, 1, func(p *plan) {
 		withArchive(p)
@@ -59,6 +61,7 @@ func TestAnAbsentArchiveFillsNoDisk(t *testing.T) {
 }
 
 func TestAGuestThatClaimsToBeAnArchiveCostsNoNodeItsRoom(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	play(t, 1, func(p *plan) {
 		p.validators, p.spares, p.snapshotEvery, p.maxBatch, p.paymentGap, p.rich = 4, 0, 4, 200, 24*time.Hour, true

@@ -66,6 +66,7 @@ func TestFinalityPausesUnderThreeSecondsForAFaultOfTheLeader(t *testing.T) {
 
 // The checks on epochs judge this. Clocks differ by up to 2 s, and members restart, so that some know only the log's dates.
 func TestNoChangeOfLeaderShortensAnEpoch(t *testing.T) {
+	needsFaultsTag(t)
 	playWithGroup(t, 4, 3, nil, func(w *world, g *anchorGroup) {
 		for range 16 {
 			leader := g.leader()
@@ -167,6 +168,7 @@ func TestAGroupKeepsASetThatOnlyItHasHeardOf(t *testing.T) {
 
 // A single anchor that is restored takes such a history: see TestOpenASecondHistorysQuorumThatIsHeardFirstSpoilsARestore.
 func TestAGroupTakesNoSecondHistoryThatIsHeardFirst(t *testing.T) {
+	needsFaultsTag(t)
 	for name, harm := range oneOldDisk {
 		t.Run(name, func(t *testing.T) {
 			playWithGroup(t, 2, 3, nil, func(w *world, g *anchorGroup) {
@@ -345,6 +347,7 @@ func TestABackupFromBeforeTheGroupGrewJoinsIt(t *testing.T) {
 
 // Nodes lag by up to a second, so one may have read what the rest have not. The checks see that no final block goes with that.
 func TestRestoresThatLoseEntriesKeepEveryFinalBlock(t *testing.T) {
+	needsFaultsTag(t)
 	seen := map[string]int{}
 	for _, anchors := range []int{1, 3} {
 		playWithGroup(t, 6, anchors, func(p *plan) { p.maxLag, p.relay = time.Second, false }, func(w *world, g *anchorGroup) {

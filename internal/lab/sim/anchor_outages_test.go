@@ -29,11 +29,13 @@ func (w *world) enact(set chain.Settings, notice time.Duration) {
 
 // Each seed draws several changes that overrule one another, an outage over their dates, and the end of a leader as they begin.
 func TestNoOverruledValueIsInForceAfterAnOutageOverSeveralChanges(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	overruleAcrossAnOutage(t, release.Overtaking-1)
 }
 
 func TestNoOverruledValueIsInForceAfterAnOutageOverChangesThatOvertake(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	overruleAcrossAnOutage(t, release.Overtaking)
 }
@@ -67,6 +69,7 @@ func overruleAcrossAnOutage(t *testing.T, version release.Protocol) {
 
 // Each seed draws whose clocks go wild, by how much, and which leaders then fail, while rules change and money moves.
 func TestAMinorityOfWildClocksDatesNothingThatBindsMoney(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for _, anchors := range []int{3, 5} {
 		playWithEscrow(t, 3, func(p *plan) { p.anchors, p.epoch, p.paymentGap = anchors, 24*time.Hour, time.Second }, func(w *world, g *anchorGroup) {
@@ -125,6 +128,7 @@ func TestASingleAnchorThatKeepsRestartingPutsNoResetOffForGood(t *testing.T) {
 }
 
 func TestLosingALeaderAndAFifthOfAllMessagesBringsNoRollCall(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for _, anchors := range []int{3, 5} {
 		playWithGroup(t, 2, anchors, func(p *plan) { p.epoch, p.paymentGap, p.anchorLatency = time.Hour, time.Second, 50*time.Millisecond }, func(w *world, g *anchorGroup) {

@@ -93,6 +93,7 @@ func TestColdThirdWaitsNoLongerForMoreOrphans(t *testing.T) {
 
 // Two of the four warm validators lie about each piece of the state, or sit on it.
 func TestFalseAndSlowPiecesOfTheCarriedState(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for _, slow := range []bool{false, true} {
 		t.Run(fmt.Sprint("slow=", slow), func(t *testing.T) {

@@ -79,6 +79,7 @@ func TestAProposerThatRestartsInACarryTakesNoPaymentWhileAThirdGuardsOrphans(t *
 
 // Every node forgets the blocked payment at once. The holder's first offers are lost.
 func TestNoRivalEntersBeforeRestartedNodesHaveReadTheOrphansAgain(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for name, stop := range map[string]func(*node){"killed": (*node).kill, "power cut": (*node).cutPower} {
 		t.Run(name, func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 // snapshot. They can verify the batch but not execute it, so they must not wait as if their cores were at work.
 // No key is ground: the proposer is simply first.
 func TestColdNodesWaitOutABatchTheyCannotExecute(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for _, inline := range []bool{false, true} {
 		t.Run(map[bool]string{false: "control, no body", true: "body inline"}[inline], func(t *testing.T) {

@@ -57,6 +57,7 @@ func TestColdProposersLoseNoRound(t *testing.T) {
 // The owners go on spreading while the joiners fetch the state, which takes 3 s. No such run can be confirmed unless
 // the joiners get it later.
 func TestRunsThatJoinersMissedWaitForNoRecall(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	const fetching, limit = 3 * time.Second, 2 * time.Second
 	shape := func(p *plan) {

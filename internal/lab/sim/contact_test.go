@@ -57,6 +57,7 @@ func TestAnEvenSplitSendsNoClientAway(t *testing.T) {
 }
 
 func TestConnectedNodesAreNeverCutOff(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		shape  func(*plan)

@@ -57,6 +57,7 @@ func TestAStartFetchesADamagedBatchAgain(t *testing.T) {
 
 // One holder has all the orphans but a damaged one, and the other stopped just after it had that one.
 func TestTwoHoldersMakeUpForADamagedOrphan(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	play(t, 9, func(p *plan) { p.spares, p.lateSpares = 4, 4; noWallets(p) }, func(w *world) {
 		w.wallets.stopped = true
@@ -118,6 +119,7 @@ func TestALoneValidatorWithADamagedEntryReadsItsOwnBlocks(t *testing.T) {
 }
 
 func TestAStartGoesOnPastADamagedRecordOfAnyLog(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	const fileHeader = 28
 	for _, log := range []string{"blocks-", "anchor-", "batches-"} {

@@ -55,6 +55,7 @@ func withControl(t *testing.T, size int, attack func(o *oldSet, hostile bool)) {
 
 // Each new batch is certified below a dead end, and so never becomes the best. The control has no dead end.
 func TestNewBatchesUnderADeadEndCannotKeepACarryOpen(t *testing.T) {
+	needsFaultsTag(t)
 	withControl(t, 4, func(o *oldSet, hostile bool) {
 		var top, next []chain.Certificate
 		var answered chain.Height
@@ -81,6 +82,7 @@ func TestNewBatchesUnderADeadEndCannotKeepACarryOpen(t *testing.T) {
 // One of five is down. Each of the others is sent hidden batches when the one before has used up its waits,
 // and has no room for them earlier. In the control all get theirs at once.
 func TestVotersWaitsDoNotAddUp(t *testing.T) {
+	needsFaultsTag(t)
 	withControl(t, 5, func(o *oldSet, hostile bool) {
 		o.w.nodes[8].kill()
 		lists := map[*node][]chain.Certificate{}

@@ -11,6 +11,7 @@ import (
 
 // Order matters, since a payment may spend what an earlier one brought. Here some proposers miss the batch before theirs.
 func TestFallbackKeepsItsOrderWhenProposersLag(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	shape := func(p *plan) { p.spares, p.lateSpares, p.paymentGap, p.maxBatch = 4, 4, 24*time.Hour, 4 }
 	play(t, 6, shape, func(w *world) {
@@ -121,6 +122,7 @@ func (w *world) committedPayments() (all []chain.Payment) {
 // A follower stops while proofs are held, and is back when the others have pruned the batches that it takes for orphans.
 // If those were carried, nobody may be set to read them again. If not, their payments must still come back.
 func TestAHolderThatReturnsAfterPruningStartsOnlyATrueFallback(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for name, carried := range map[string]bool{"carried": true, "parted from": false} {
 		t.Run(name, func(t *testing.T) {

@@ -108,6 +108,7 @@ func TestManyFalseClaimantsDoNotHideTheOnlyTrueOne(t *testing.T) {
 // The only holder of the orphans is heard once the carry has given up, and a respend follows. Many liars
 // claim to serve the orphans too, so that one try for each would outlast the hold on other payments.
 func TestManyFalseHoldersDoNotLetARespendWin(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	raceARespend(t)
 }

@@ -23,6 +23,7 @@ func (z *puppets) certifiedBy(cert chain.Certificate, signer func(member *node) 
 // Two liars and three joiners without a ledger are a quorum of seven. The liars vote for a batch that nobody made,
 // and show the joiners something like a prevote quorum for it. The control has the honest keys, and shows that one would do.
 func TestAVoterWithoutTheLedgerTakesNoFalsePrevoteQuorum(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for _, kind := range []string{"too few", "forged", "of another block", "of another round", "control"} {
 		for name, carrying := range map[string]bool{"carry": true, "fresh": false} {

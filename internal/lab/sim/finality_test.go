@@ -80,6 +80,7 @@ func TestLiarsThatClaimNoLagAndPushNothingSoonLoseTheirPlace(t *testing.T) {
 
 // Blocks come faster than their notices are saved, and stakes change, so each restore finds several notices out.
 func TestRestoresWithSeveralNoticesOutKeepEveryFinalBlock(t *testing.T) {
+	needsFaultsTag(t)
 	for _, anchors := range []int{1, 3} {
 		playWithGroup(t, 2, anchors, func(p *plan) { p.blockInterval = 250 * time.Millisecond }, func(w *world, g *anchorGroup) {
 			each(w.nodes, func(n *node) { n.lag = w.dice.span(600*time.Millisecond, time.Second) })

@@ -75,6 +75,7 @@ func TestAStarOf150CommitsPayments(t *testing.T) {
 
 // All are honest, and each hop takes 75 to 150 ms. The other links fail at the deadline, so the way has yet to be found.
 func TestALineOfSlowLinksCommitsInTimeAfterAReset(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for seed := range uint64(5) {
 		shape := func(p *plan) { noWallets(p); p.validators, p.latency, p.snapshotEvery = 16, 150*time.Millisecond, 1024 }
@@ -88,6 +89,7 @@ func TestALineOfSlowLinksCommitsInTimeAfterAReset(t *testing.T) {
 
 // The liars are linked to everyone, and pass on only what makes them look like a good way.
 func TestLiarsOnTheShortestWayDoNotStopBlocks(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	play(t, 2, func(p *plan) { p.validators = 13 }, func(w *world) {
 		z := w.takeOver(w.nodes[9:], func() bool { return true })

@@ -9,6 +9,7 @@ import (
 
 // Each hand-over meets another fault, the moment that the anchor has signed it.
 func TestTheAnchorsKeyIsReplacedThroughFaults(t *testing.T) {
+	needsFaultsTag(t)
 	killLeader := func(g *anchorGroup) {
 		g.checks.mayCall = len(g.members) == 1
 		g.leader().kill()

@@ -12,6 +12,7 @@ import (
 // Many small liars get a lock on an empty batch that some honest voters have never seen, and then all claim to hold it.
 // The next round needs those voters, and they need the batch's header. It would fail if they asked one liar after another.
 func TestFalseHoldersOfALockedBatchCostNoSecondRound(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	withRunOfSmallLiars(t, 8, 2, func(z *puppets) {
 		for range 2 {

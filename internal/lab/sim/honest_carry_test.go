@@ -97,6 +97,7 @@ func TestHiddenLastBlocksRevokeNoEarlierReceipt(t *testing.T) {
 // A liar with 30% vouches to two joiners, and not to a third that the quorum needs, which replays. Some time later it
 // takes its word back, and votes for any fresh batch. Honest holders serve the orphans all along, faster than they were made.
 func TestALoanThatIsTakenBackRevokesNoReceipt(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for _, after := range []time.Duration{5 * time.Second, 15 * time.Second, 20 * time.Second} {
 		t.Run(fmt.Sprint("after=", after), func(t *testing.T) {

@@ -198,6 +198,7 @@ func TestAValidatorThatComesBackSpreadsNothingCancelled(t *testing.T) {
 
 // Nor can a newer rival, so all owners together must keep to a few batches.
 func TestANewerRivalSoonWinsInABacklogOfSmallBatches(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	const mostBatches = 4
 	play(t, 3, backlogOfRivals, func(w *world) {

@@ -65,6 +65,7 @@ func (o *oldSet) crowdOut(crowded int) {
 
 // Half of the new set insists on a batch that the other half has no room or time left for. In the controls none is misled.
 func TestVotersThatWaitForNoMoreOrphansTakeAnothersCarry(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for name, attack := range map[string]func(*oldSet, int){"a hidden rival": (*oldSet).hideARival, "a full list": (*oldSet).crowdOut} {
 		for _, misled := range []int{0, 2} {
@@ -77,6 +78,7 @@ func TestVotersThatWaitForNoMoreOrphansTakeAnothersCarry(t *testing.T) {
 
 // A third of the new set is down, so the quorum needs a validator that has under 1% of the turns. In the control it is not misled.
 func TestAMisledVoterNeedsNoTurnToLearnOfACarry(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for _, misled := range []int{0, 1} {
 		t.Run(fmt.Sprint("misled=", misled), func(t *testing.T) {
@@ -134,6 +136,7 @@ func (o *oldSet) splitRoutes(fillers byte, rival func() []chain.Certificate) {
 
 // Each half of the new set insists on its own branch, and one has no room for the other's. In the controls it has.
 func TestVotersWithRivalRoutesTakeTheHigherOne(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for name, rival := range map[string]func(*oldSet) []chain.Certificate{
 		"a prevote quorum": func(o *oldSet) []chain.Certificate {

@@ -9,6 +9,7 @@ import (
 
 // A registration falls due while the anchor is down, and its block is far past the checkpoint.
 func TestALongBacklogIsSoonFinalAfterAnOutage(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	playWithGroup(t, 2, 3, func(p *plan) { p.epoch, p.paymentGap, p.snapshotEvery = time.Minute, time.Second, 1024 }, func(w *world, g *anchorGroup) {
 		release := w.holdProofs()

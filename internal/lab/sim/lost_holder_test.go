@@ -38,6 +38,7 @@ func (w *world) loneHolder() (c *coldThird, holder *node, heal func()) {
 
 // The honest holders come back with empty data, so all but the liars are sound, and none can get the orphans.
 func TestACarryThatNobodyCanSupplyBringsARenewal(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	play(t, 2, func(p *plan) { slowToReplay(p); p.protocol = release.Yielding }, func(w *world) {
 		c, holder, heal := w.loneHolder()
@@ -175,6 +176,7 @@ func loseData(n *node) {
 
 // Liars ask for a fork all the time, and no proof lands, so one honest request would bring a reset.
 func TestNoRenewalWhileACarryIsOnlySlow(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for name, trouble := range map[string]func(c *coldThird, holder *node, heal func()){
 		"the orphans have come": func(_ *coldThird, _ *node, heal func()) { heal() },

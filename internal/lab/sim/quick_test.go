@@ -4,4 +4,4 @@ package sim
 
 const slowCases = false
 
-const defaultSeeds = 30
+const defaultSeeds = 12

@@ -91,6 +91,7 @@ func TestARivalThatComesWithTheMissingNonceLoses(t *testing.T) {
 
 // Nobody else is shown the missing nonce, so the liar can try again at every turn.
 func TestALiarThatKeepsProposingARivalWearsNoVoterDown(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	once(t, 0, blockedOrphans, func(w *world) {
 		b, liar, offered := w.blockAPayment(), w.nodes[7], 0

@@ -36,6 +36,7 @@ func TestProofInTheLastMillisecondCausesNoReset(t *testing.T) {
 }
 
 func TestCrashesInMidRollbackRevokeNothing(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	play(t, 15, func(p *plan) { p.paymentGap, p.maxLag = 100*time.Millisecond, time.Second }, func(w *world) {
 		w.resetNow()

@@ -16,10 +16,13 @@ import (
 
 var traceScripts = flag.Bool("trace-scripts", false, "print the trace of a directed run that fails")
 
-// play runs a script under every check, for a few seeds. shape may change the quiet plan.
+// play runs a script under every check, for a few seeds, or for the first without the faults tag. shape may change the quiet plan.
 func play(t *testing.T, seeds int, shape func(*plan), script func(*world)) {
 	t.Helper()
 	slow.Test(t)
+	if !slowCases {
+		seeds = 1
+	}
 	for seed := range uint64(seeds) {
 		p := quietPlan(seed)
 		if shape != nil {

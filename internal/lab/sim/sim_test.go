@@ -144,6 +144,7 @@ func sweep(t *testing.T, first Options, count int, expected []string) {
 
 // journal/simulator-findings.md and journal/coalition.md say why these seeds failed.
 func TestSeedsThatOnceFailed(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	paths, _ := filepath.Glob("testdata/regressions/*.toml") // the pattern is well formed
 	if len(paths) == 0 {
@@ -154,9 +155,6 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 			saved, err := ReadPlan(path)
 			if err != nil {
 				t.Fatal(err)
-			}
-			if o := saved.Options; (o.Validators > 20 || o.Load) && !slowCases || testing.Short() {
-				t.Skip("it is slow; pass -tags faults, and no -short")
 			}
 			t.Parallel()
 			if v := saved.Replay(0).Violation; v != nil {

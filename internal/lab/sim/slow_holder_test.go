@@ -12,6 +12,7 @@ import (
 // The only holder of 30,000 revoked payments returns as one of four validators, on a link that carries a batch of
 // orphans a second, and no body of 10,000 payments in time.
 func TestAHolderOnASlowLinkStopsProposingWhatItCannotSend(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for protocol := release.NamedOrphans; protocol <= release.Newest(); protocol++ {
 		once(t, 0, func(p *plan) { withASlowHolder(p); p.protocol = protocol }, returnOnASlowLink)

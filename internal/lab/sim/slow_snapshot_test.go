@@ -55,6 +55,7 @@ func TestADownloadOutlastsSeveralSnapshots(t *testing.T) {
 }
 
 func TestADownloadOutlastsSixteenSnapshots(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	must.Pass(t, joinSlowly(t, 4, 16))
 }

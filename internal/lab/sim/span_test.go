@@ -48,6 +48,7 @@ func prunesUpTo(batch *uint64) func(*plan) {
 
 // The others keep the blocks that moved the cursor, or prune them meanwhile.
 func TestANodeThatJumpsIntoASpanAgreesOnItsTurns(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for _, othersKeep := range []bool{true, false} {
 		var prunable uint64

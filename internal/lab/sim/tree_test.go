@@ -117,6 +117,7 @@ func playTree(t *testing.T, followers int) {
 }
 
 func TestAHundredFollowersCostTheValidatorsNoMoreThanSixteen(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	playTree(t, 100)
 }

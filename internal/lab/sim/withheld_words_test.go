@@ -22,6 +22,7 @@ func (w *world) withholdWords(liars []*node) {
 }
 
 func TestLiarsThatVoteAndNeverVouchDoNotCutFollowersOffForGood(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for name, shape := range map[string]func(*plan){
 		"quick blocks": func(p *plan) { p.blockInterval = 100 * time.Millisecond },
@@ -44,6 +45,7 @@ func TestLiarsThatVoteAndNeverVouchDoNotCutFollowersOffForGood(t *testing.T) {
 }
 
 func TestLiarsWhoseWordsTheQuorumCanSpareForceNoRenewal(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		thin       bool

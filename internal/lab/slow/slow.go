@@ -1,4 +1,4 @@
-// Package slow marks the tests that go test -short leaves out.
+// Package slow marks the tests that go test leaves out with -short, or without the faults tag.
 package slow
 
 import "testing"
@@ -9,5 +9,14 @@ func Test(t *testing.T) {
 	t.Helper()
 	if testing.Short() && !detectsRaces {
 		t.Skip("it is slow")
+	}
+}
+
+// NeedsFaultsTag marks a test that takes over about ten seconds, or five of CPU, so that the rest are quick on two cores.
+// The race detector's pass still runs it.
+func NeedsFaultsTag(t *testing.T) {
+	t.Helper()
+	if !HasFaultsTag && !detectsRaces {
+		t.Skip("it is slow; pass -tags faults")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/payments/archive"
 	"harbor.example/kestrel/internal/payments/history/historytest"
 	"harbor.example/kestrel/keys"
@@ -133,6 +134,7 @@ var questions = map[string]func(*stage) question{
 }
 
 func TestEveryAnswerIsTrueWhateverComesBetweenItsReads(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	for name, ask := range questions {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -12,7 +12,7 @@ import (
 )
 
 func TestBlocksAndOutlinesNeedNotGrowWithACarry(t *testing.T) {
-	slow.Test(t)
+	slow.NeedsFaultsTag(t)
 	const depth = archive.OutlineBatches + maxPage + 5
 	n := newTestNode(t)
 	for range depth {

@@ -13,6 +13,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/store"
 )
@@ -175,6 +176,7 @@ func TestAStuckLoopEndsWaitsAndStreamsThatAreOpen(t *testing.T) {
 }
 
 func TestAStreamEndsAtANodeThatStaysUnready(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	n := newTestNode(t)
 	n.events("", "")

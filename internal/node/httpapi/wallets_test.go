@@ -72,7 +72,7 @@ func (n *testNode) seatMany(count int, p chain.Payment) (committed func() int64)
 }
 
 func TestFiftyThousandWalletsWait(t *testing.T) {
-	slow.Test(t)
+	slow.NeedsFaultsTag(t)
 	n := newTestNode(t, func(cfg *Config) { cfg.Limits.LookupsPerSecond = 1 << 30 })
 	soon, late := n.Pay(0, 1, 5, 0), n.Pay(1, 2, 5, 0)
 	lingering, quick := n.seatMany(49_990, late), n.seatMany(10, soon)

@@ -56,7 +56,7 @@ func askAll(t *testing.T, harmed, sound *Archive, m *madeChain) (failedPayments,
 }
 
 func TestARowThatNoSourceHasCostsTheIndexOnlyThatRow(t *testing.T) {
-	slow.Test(t)
+	slow.NeedsFaultsTag(t)
 	m, whole, payments := mendable(t)
 	sound := m.open(whole)
 	for table, mostFailed := range map[string]int{"payments": 1, "batches": 257, "blocks": 0} {

@@ -121,7 +121,7 @@ func TestASourcesWordOnALongProofWaitsForEveryOther(t *testing.T) {
 }
 
 func TestDamageUnderALongProofThatTheAnchorHasLostIsMendedFromASource(t *testing.T) {
-	slow.Test(t)
+	slow.NeedsFaultsTag(t)
 	synctest.Test(t, func(t *testing.T) {
 		m, dir := chainWithALongProof(), disk.NewMemory()
 		whole, harmed := m.openWithAnchor(), m.open(dir)

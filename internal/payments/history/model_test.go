@@ -54,7 +54,7 @@ type placement struct {
 }
 
 func TestReceiptsFollowTheModel(t *testing.T) {
-	slow.Test(t)
+	slow.NeedsFaultsTag(t)
 	seen := map[string]int{}
 	for seed := range uint64(120) {
 		m := &model{Chain: historytest.New(4, start), t: t, rng: rand.New(rand.NewPCG(seed, 1)), byID: map[chain.Hash]*modelPayment{}, seen: seen}

@@ -11,6 +11,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/payments/ledger/ledgertest"
 )
 
@@ -197,6 +198,7 @@ func TestTrunkAndBranchFollowTheModel(t *testing.T) {
 
 // The sizes cross page boundaries and are large enough to be hashed in parallel.
 func TestLargeLedgersFollowTheModel(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	for _, wallets := range []int{pageLen - 300, 4*pageLen - 1} {
 		t.Run(fmt.Sprint(wallets), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(uint64(wallets), 2))

@@ -25,6 +25,7 @@ func (r *rig) selfOwned(now chain.Time, honest int) (taken int) {
 // 64 empty accounts post chains of overdrafts, and then replace what the ration lets through, so that each nonce
 // keeps moving. No fee is paid. In the control the accounts have the money.
 func TestEmptyAccountsCannotCloseTheDoor(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	if testing.Short() {
 		t.Skip("it is slow")
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/payments/history/historytest"
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/keys"
@@ -156,6 +157,7 @@ func (s *story) replayOn(r *orderRig, seed uint64) map[chain.Payment]bool {
 }
 
 func TestEveryRevokedPaymentThatHadPaidPaysAgain(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	for name, its := range map[string]genre{"before protocol 7": covered, "with yielding": overdrawing} {
 		t.Run(name, func(t *testing.T) {
@@ -177,6 +179,7 @@ func TestEveryRevokedPaymentThatHadPaidPaysAgain(t *testing.T) {
 
 // Some of them fail, as TestOpenAPaymentCannotYieldToOneThatNoBatchReaches shows, and so open no account.
 func TestAGapBehindAFailureStallsNoRevokedPayment(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	t.Parallel()
 	for seed := range *storySeeds {
 		s, r := tellStory(t, seed, gapsBehindFailures), newStoryRig(t, seed)

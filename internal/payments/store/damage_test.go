@@ -79,7 +79,7 @@ func neverWrong(t must.Test, w *world, dir disk.Dir, line []*made, name string) 
 }
 
 func TestFlippedBytesAreNoticed(t *testing.T) {
-	slow.Test(t)
+	slow.NeedsFaultsTag(t)
 	w, whole, line := sample(t)
 	names, _ := whole.List()
 	for _, name := range names {

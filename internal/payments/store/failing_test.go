@@ -104,7 +104,7 @@ func (w *world) live(dir disk.Dir, line []*made) error {
 }
 
 func TestNoFailedCallOnASnapshotHeadOrIndexCostsTheLedgerOrTheProcess(t *testing.T) {
-	slow.Test(t)
+	slow.NeedsFaultsTag(t)
 	w := orderWorld(t, 60, 3)
 	b, start, line := w.aged(t, 2)
 	line = w.line(w.snapshotChild(t, b, line[2]), 5)

@@ -33,7 +33,7 @@ func TestASecondProcessWithAKeyGetsNoLinkUntilTheFirstStops(t *testing.T) {
 }
 
 func TestASecondProcessGetsNoLinkWhileAHiddenOneIsHeard(t *testing.T) {
-	slow.Test(t)
+	slow.NeedsFaultsTag(t)
 	eitherOrder(t, func(t *testing.T, keyA, keyB *keys.Private) {
 		a, hidden, second := startNode(t, keyA), startNode(t, keyB), startNode(t, keyB)
 		a.Connect([]chain.Validator{{Key: hidden.self}})

@@ -118,7 +118,7 @@ func TestALostRunEndsSoonAtAnOwnerWithTraffic(t *testing.T) {
 
 // Four cheap seats each grind a key that wins a chosen sender. The control takes the first four keys.
 func TestCheapSeatsCannotChooseToBeEveryOwnerOfASender(t *testing.T) {
-	slow.Test(t)
+	slow.NeedsFaultsTag(t)
 	for name, tries := range map[string]int{"control": 1, "attack": 20_000} {
 		t.Run(name, func(t *testing.T) {
 			victim, members, tried := pay(7, 0).From, peerstest.New(equalStakes...).Set.Members(), 0

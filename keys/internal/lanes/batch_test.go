@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 // boundarySizes has every small size, and those on either side of a change of layout or of the number of batches.
@@ -25,6 +26,7 @@ func boundarySizes() (sizes []int) {
 }
 
 func TestEverySizeAroundABoundary(t *testing.T) {
+	slow.NeedsFaultsTag(t)
 	dice := rand.New(rand.NewPCG(6, 6))
 	if forged := Forged(nil); forged != nil {
 		t.Errorf("of no claims, %v are forged", forged)
