@@ -13,13 +13,20 @@ const (
 	ConvertedFlag = 1 << 52
 	// UsedNoncesFlag is set too if the key made nonce payments first.
 	UsedNoncesFlag = 1 << 51
+	// NoPlainFlag bars plain payments, which heed no lasting record and no controller.
+	NoPlainFlag = 1 << 50
+	// NoPastFlag says that all of the account's count is from transactions, so that it has nothing to migrate.
+	NoPastFlag = 1 << 49
 )
 
 // Converted reports whether the key pays by orders, and so by nonce no more.
 func (a Account) Converted() bool { return a.Nonce&ConvertedFlag != 0 }
 
-// Sent counts the account's payments of every kind that have entered a batch, failed ones too.
-func (a Account) Sent() uint64 { return a.Nonce % UsedNoncesFlag }
+// Sent counts the account's plain payments that have entered a batch, failed ones too, and its transactions' transfers and records in the table.
+func (a Account) Sent() uint64 { return a.Nonce % NoPastFlag }
+
+// NoPlain reports that only transactions may spend from the account.
+func (a Account) NoPlain() bool { return a.Nonce&NoPlainFlag != 0 }
 
 // UsedNonces reports whether any of those was a nonce payment.
 func (a Account) UsedNonces() bool {

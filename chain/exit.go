@@ -48,7 +48,7 @@ type ExitProof struct {
 	To      Key          `json:"to"`
 	Batch   BatchHeader  `json:"batch"`
 	Account AccountProof `json:"account"`
-	// These give the annex.
+	// These give the annex. The supply may be Folded.
 	Orders Hash   `json:"orders,omitzero"`
 	Rules  Hash   `json:"rules,omitzero"`
 	Supply Supply `json:"supply,omitzero"`
@@ -57,14 +57,14 @@ type ExitProof struct {
 // Verify returns the exit's balance. The caller must know that the batch is anchored.
 func (p *ExitProof) Verify() (uint64, error) {
 	exit, err := p.Account.Verify(p.Batch.LedgerRoot, ExitOf(p.To))
-	if err == nil && !p.Account.endsIn(Annex{p.Orders, p.Rules, p.Supply.Root()}) {
+	if err == nil && !p.Account.EndsIn(Annex{p.Orders, p.Rules, p.Supply.Root()}) {
 		return 0, errors.New("the proof of the exit does not lead to the ledger root")
 	}
 	return exit.Balance, err
 }
 
-// endsIn reports whether a verified proof's ledger has just that annex.
-func (p *AccountProof) endsIn(annex Annex) bool {
+// EndsIn reports whether a verified proof's ledger has just that annex.
+func (p *AccountProof) EndsIn(annex Annex) bool {
 	var above []Hash
 	if annex != (Annex{}) {
 		above = append(above, annex.Hash())

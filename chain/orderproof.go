@@ -28,7 +28,7 @@ func (k OrderKey) SeriesRanges() []OrderRange {
 // An OrderProof shows all of one account's records in some ranges, from some second on.
 type OrderProof struct {
 	Account AccountProof `json:"account"`
-	// Table is nil until the chain's first order.
+	// Table may be nil for an account that has not converted.
 	Table *TableProof `json:"table,omitempty"`
 }
 
@@ -161,6 +161,9 @@ func (p *OrderProof) Verify(batch *BatchHeader, payer Key) (*OrderView, error) {
 		trail = trail.Add(span.Span, top)
 	}
 	annex := Annex{OrdersRoot(trail, p.Table.Floor, p.Table.KeptSpans), p.Table.Rules, p.Table.Deposits}
+	if trail == (Trail{}) && p.Table.Floor == 0 { // a lasting order converts its key, and puts nothing in the table
+		annex.Orders = Hash{}
+	}
 	if path := p.Account.Path; len(path) == 0 || path[len(path)-1] != annex.Hash() {
 		return nil, errors.New("the order proof does not lead to the ledger root")
 	}

@@ -126,6 +126,8 @@ type RulesProof struct {
 	// Deposits is the Root of Supply, for a reader that needs only the rules.
 	Deposits Hash   `json:"deposits,omitzero"`
 	Supply   Supply `json:"supply,omitzero"`
+	// Fold is what the supply's hash was made of, if the ledger has lasting records.
+	Fold *Fold `json:"fold,omitempty"`
 }
 
 // Verify returns the rule book of a chain's ledger with the given root.
@@ -137,8 +139,12 @@ func (p *RulesProof) Verify(root Hash, first LedgerRules) (*RuleBook, error) {
 	if err = errors.Join(err, p.Amendments.Check()); err != nil {
 		return nil, err
 	}
-	if p.Deposits != p.Supply.Root() || !p.Account.endsIn(Annex{p.Orders, p.Amendments.Hash(), p.Deposits}) {
+	if p.Deposits != p.Supply.Root() || !p.Account.EndsIn(Annex{p.Orders, p.Amendments.Hash(), p.Deposits}) {
 		return nil, errors.New("the proof of the rules does not lead to the ledger root")
 	}
-	return &RuleBook{first, p.Amendments, p.Supply}, nil
+	supply, err := p.Supply.unfold(p.Fold)
+	if err != nil {
+		return nil, err
+	}
+	return &RuleBook{first, p.Amendments, supply}, nil
 }

@@ -119,7 +119,7 @@ func (n toyNode) post(p chain.Payment) (o api.Outcome) {
 // table forgets as soon as the floor has passed, which a real node does somewhat later.
 func (n toyNode) table(since uint64, ranges ...chain.OrderRange) (*receiptproof.Orders, *chain.OrderView, *api.Error) {
 	account, _ := n.finalState.Prove(n.payer.Public())
-	proof, err := n.finalState.Orders().Prove(account, n.finalState.Book(), n.payer.Public(), since, ranges...)
+	proof, err := n.finalState.Orders().Prove(account, n.finalState.Annex(), n.payer.Public(), since, ranges...)
 	if floor := n.finalState.Orders().Floor(); err != nil || (floor > 0 && since <= floor && len(proof.Table.Spans) > 0) {
 		return nil, nil, gone
 	}

@@ -20,7 +20,7 @@ const (
 	// Never is the last second that a field can hold. It is the cutover of an account that must migrate first.
 	Never = math.MaxUint32
 
-	envelopeTag = "kestrel/envelope/v1"
+	envelopeTag = "kestrel/transaction/v1"
 )
 
 // An Envelope is what keyholders sign: an order, its terms, and when its steps may enter. All times are Unix seconds.

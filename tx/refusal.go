@@ -75,7 +75,7 @@ func (r Refusal) Closed() bool {
 }
 
 // Unauthorized reports that anyone could have signed the transaction, so it must cost the accounts that it names nothing.
-// The ledger asks this before all else but whether they exist.
+// Only a Closed refusal comes before it.
 func (r Refusal) Unauthorized() bool {
 	return r == RefusedSigners || r == RefusedNoGrant || r == RefusedScope || r == RefusedEnd || r == RefusedNoPayer || r == RefusedNoSponsor
 }

@@ -49,6 +49,18 @@ func (t *Trie) Cut(size uint64) (_ *Outline, chunks []*Trie) {
 	return o, chunks
 }
 
+// At returns the chunk of a cut for some size that has the byte at an offset.
+func (t *Trie) At(offset, size uint64) *Trie {
+	for t.sum.Bytes > chunkBytes(size) {
+		if left := t.sides[0]; offset < left.sum.Bytes {
+			t = left
+		} else {
+			t, offset = t.sides[1], offset-left.sum.Bytes
+		}
+	}
+	return t
+}
+
 // MarshalBinary returns bytes that the caller must not change.
 func (o *Outline) MarshalBinary() ([]byte, error) { return o.form, nil }
 

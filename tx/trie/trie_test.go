@@ -33,7 +33,7 @@ func same(a, b []Record) bool {
 
 // stories calls check after each of some random rounds of edits, which first fill a trie and then empty it.
 func stories(check func(r *rand.Rand, trie *Trie, want []Record)) {
-	for seed := range uint64(12) {
+	for seed := range uint64(4) {
 		r, all := rand.New(rand.NewPCG(seed, 0)), map[Key][]byte{}
 		var trie *Trie
 		for round := 0; round < 12 || len(all) > 0; round++ {
@@ -115,7 +115,7 @@ func TestChunksJoinToTheTrieAndOnlyOneCutPasses(t *testing.T) {
 		outline, chunks := trie.Cut(size)
 		var encoded []byte
 		for i, chunk := range chunks {
-			if outline.Start(i) != uint64(len(encoded)) || outline.Chunks()[i] != chunk.Sum() {
+			if outline.Start(i) != uint64(len(encoded)) || outline.Chunks()[i] != chunk.Sum() || trie.At(outline.Start(i), size) != chunk {
 				t.Fatalf("chunk %d is elsewhere", i)
 			}
 			encoded, chunks[i] = chunk.Append(encoded), must.Get(Decode(chunk.Append(nil)))

@@ -9,7 +9,7 @@ const anchorKinds = ["change", "deposit", "claim", "opening"] as const;
 /** A wallet may sign only the first four kinds. */
 export type Kind = "nonce" | (typeof orderKinds)[number] | (typeof anchorKinds)[number] | "unknown";
 
-const [anchorNonces, orderNonces, unknownNonces] = [1n << 50n, 1n << 51n, 1n << 52n];
+const [anchorNonces, orderNonces] = [1n << 50n, 1n << 51n];
 const saltMask = (1n << 53n) - (1n << 32n);
 export const orderLifeSeconds = 1200n;
 
@@ -33,7 +33,7 @@ export function kindOf({ nonce }: Pick<Payment, "nonce">): Kind {
 /** Nobody signs such an entry, and it pays no fee. */
 export const isByAnchor = ({ nonce }: Unsigned): boolean => nonce >= anchorNonces && nonce < orderNonces;
 
-export const namesOrder = ({ nonce }: Unsigned): boolean => nonce >= orderNonces && nonce < unknownNonces;
+export const namesOrder = (p: Unsigned): boolean => ["order", "void", "stop"].includes(kindOf(p));
 
 /** The last Unix second in which a payment may enter a block. */
 export const expiryOf = ({ expires }: Pick<Payment, "expires">): bigint => expires & ~saltMask;

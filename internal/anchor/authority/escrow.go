@@ -220,7 +220,7 @@ func (t *teller) paidSince(proof *chain.ExitProof, balance uint64) (uint64, erro
 		return 0, api.Refuse(api.CodeBadProof, "the proof's batch is not the tip of a recent anchored block; get a new proof")
 	case !held || logged-supply.Movements > 4*mostUnsettled: // which bounds the search below
 		return 0, api.Refuse(api.CodeBadProof, "the proof's ledger has made %d movements, and the escrow %d; get a new proof", proof.Supply.Movements, logged)
-	case supply != proof.Supply:
+	case supply != proof.Supply && (!proof.Supply.IsFolded() || supply.Total != proof.Supply.Total): // an earlier wallet can't pass on what a folded hash is made of
 		return 0, api.Refuse(api.CodeBadProof, "the proof's ledger has made other movements than the escrow")
 	}
 	exit := chain.ExitOf(proof.To)

@@ -415,6 +415,13 @@ paths:
                       orders: {$ref: "#/components/schemas/Hex32"}
                       deposits: {$ref: "#/components/schemas/Hex32"}
                       supply: {$ref: "#/components/schemas/Supply"}
+                      fold:
+                        type: object
+                        description: What the supply's hash is made of, once the ledger has lasting records.
+                        required: [movements, records]
+                        properties:
+                          movements: {$ref: "#/components/schemas/Hex32"}
+                          records: {$ref: "#/components/schemas/Hex32"}
                   batch: {$ref: "#/components/schemas/BatchHeader"}
                   anchored: {$ref: "#/components/schemas/AnchorEntry"}
                   enacted:

@@ -41,6 +41,11 @@ func steps(book *chain.RuleBook) uint64 { return uint64(len(book.Amendments)) + 
 // ProveRules returns the proof of the state's amendments under Root.
 func (s *State) ProveRules() chain.RulesProof {
 	account, _ := s.Prove(s.Book().First.FeeAccount)
-	supply := s.Book().Supply
-	return chain.RulesProof{Account: account, Amendments: s.Book().Amendments, Orders: s.orders.root(), Deposits: supply.Root(), Supply: supply}
+	plain, records := s.Book().Supply, s.lasting.Sum().Root()
+	supply := plain.Folded(records)
+	p := chain.RulesProof{Account: account, Amendments: s.Book().Amendments, Orders: s.orders.root(), Deposits: supply.Root(), Supply: supply}
+	if supply != plain {
+		p.Fold = &chain.Fold{Movements: plain.Hash, Records: records}
+	}
+	return p
 }

@@ -17,11 +17,13 @@ type Change struct {
 	copiedRecords int
 	// Both of these are nil unless the batch changes the rules or the supply.
 	bookBefore, book *chain.RuleBook
+	// lasting is nil unless the batch edits the lasting records.
+	lasting *trieChange
 }
 
 // Bytes returns about how much memory the change holds.
 func (c *Change) Bytes() int {
-	return 128 + 16*cap(c.deltas) + 32*cap(c.opened) + chain.PaymentSize*cap(c.yielded) + recordBytes*c.copiedRecords
+	return 128 + 16*cap(c.deltas) + 32*cap(c.opened) + chain.PaymentSize*cap(c.yielded) + recordBytes*c.copiedRecords + c.lasting.bytes()
 }
 
 // Apply makes a change that was worked out on the same accounts. If the change
@@ -31,7 +33,7 @@ func (s *State) Apply(batch chain.BatchRef, change *Change, preview *Preview) {
 	s.mu.Lock()
 	s.resize(s.Len() + len(change.opened))
 	s.move(change.deltas, forward)
-	s.at, s.orders = batch, cmp.Or(change.orders, s.orders)
+	s.at, s.orders, s.lasting = batch, cmp.Or(change.orders, s.orders), change.lasting.from(s.lasting)
 	s.book.Store(cmp.Or(change.book, s.Book()))
 	s.mu.Unlock()
 
@@ -72,8 +74,9 @@ func (s *State) lenBefore(changes []*Change) int {
 	return count
 }
 
-// subtract takes changes off the table, and off the accounts that the state has. They may be in any order.
+// subtract takes changes off the table, the trie and the accounts that the state has. They may be in any order.
 func (s *State) subtract(changes []*Change) {
+	s.lasting = trieBefore(s.lasting, changes)
 	for _, change := range changes {
 		if change.orders != nil && change.ordersBefore.olderThan(s.orders) {
 			s.orders = change.ordersBefore
@@ -106,7 +109,7 @@ func (s *State) LeapTo(batch chain.BatchRef, branch *State, since func(branchAt 
 	s.own.add(branch.addresses(nil, had, count))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.at, s.orders = batch, branch.orders
+	s.at, s.orders, s.lasting = batch, branch.orders, branch.lasting
 	s.resize(count)
 	s.names.resize(count / chain.LeafAccounts)
 	s.copyLeaves(branch, had/chain.LeafAccounts)

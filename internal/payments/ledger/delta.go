@@ -12,16 +12,19 @@ import (
 type delta struct {
 	balance uint64
 	index   uint32
-	// nonce counts payments, under the two flags of a conversion.
+	// nonce counts payments, under the change of the four flags, which is signed since one can be cleared.
 	nonce uint32
 }
 
 // flagShift moves an account's flags to the top of a delta's nonce.
-const flagShift = 21
+const flagShift = 22
+
+// flagsStep returns what a delta's nonce gains when an account's gains some flags. They wrap if it loses one.
+func flagsStep(gained uint64) uint32 { return uint32(gained >> flagShift) }
 
 func (d *delta) nonces() uint64 {
-	const count = chain.UsedNoncesFlag>>flagShift - 1
-	return uint64(d.nonce&count) | uint64(d.nonce&^count)<<flagShift
+	const count = chain.NoPastFlag>>flagShift - 1
+	return uint64(d.nonce&count) | uint64(int32(d.nonce&^count))<<flagShift
 }
 
 func (d *delta) addTo(account *chain.Account) {

@@ -8,6 +8,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
+	"harbor.example/kestrel/tx"
 )
 
 const (
@@ -37,16 +38,7 @@ func (s *State) Execute(batch *chain.Batch) (*Change, error) {
 		return s.Move(batch)
 	}
 	e := s.Begin(batch.Header.Time)
-	e.yields.asked = func(i int, _ *chain.Payment) bool { return !batch.Paid(i) }
-	var err error
-	e.enterAll(s.sightBatch(batch), make([]Portion, 1), func(_, i int, result chain.Result, refusal string) bool {
-		if refusal != "" {
-			err = fmt.Errorf("payment %d may not enter: %s", i, refusal)
-		} else if claimed := batch.Result(i); claimed != result {
-			err = fmt.Errorf("payment %d claims the result %d, but it has %d", i, claimed, result)
-		}
-		return err == nil
-	})
+	err := e.check(s, batch)
 	if err == nil {
 		err = e.yields.check()
 	}
@@ -55,6 +47,30 @@ func (s *State) Execute(batch *chain.Batch) (*Change, error) {
 		return nil, err
 	}
 	return e.End(batch.Header.Time), nil
+}
+
+// check enters all of a batch, which must say of each payment and transaction just what comes of it.
+func (e *Execution) check(s *State, batch *chain.Batch) (err error) {
+	var mixed *mixedBatch
+	stretches, entry := s.sightBatch(batch), func(i int) int { return i }
+	if len(batch.Attached) > 0 {
+		if mixed, err = readMixed(batch, 0); err != nil {
+			return err
+		}
+		stretches, entry = s.sightPortions([]Portion{{Payments: mixed.payments}}), func(i int) int { return mixed.entries[i] }
+	}
+	e.yields.asked = func(i int, _ *chain.Payment) bool { return !batch.Paid(entry(i)) }
+	e.enterAll(stretches, make([]Portion, 1), func(_, i int, result chain.Result, refusal string) bool {
+		if at := entry(i); refusal != "" {
+			err = fmt.Errorf("payment %d may not enter: %s", at, refusal)
+		} else if claimed := batch.Result(at); claimed != result {
+			err = fmt.Errorf("payment %d claims the result %d, but it has %d", at, claimed, result)
+		} else if mixed != nil && !mixed.holds(i, e.effect) {
+			err = fmt.Errorf("the entries from %d on are not those of their transaction", at)
+		}
+		return err == nil
+	})
+	return err
 }
 
 // An Execution runs one batch's payments as they come, and changes no state.
@@ -71,15 +87,24 @@ type Execution struct {
 	// fees is what the fee account has gained and own does not yet show.
 	fees   uint64
 	yields yields
+
+	// state is only read, for the accounts that a transaction has beyond its handle's.
+	state     *State
+	lasting   lastingRecords
+	judgement judgement
+	effect    tx.Effect
 }
 
 // Begin starts a batch dated at, which follows the state.
 func (s *State) Begin(at chain.Time) *Execution {
-	rules := s.Book().Rules()
-	return &Execution{
-		rules: rules, at: at, own: newOverlay(s.Len()), orders: recentOrders{table: s.orders},
-		size: s.Len(), newcomers: map[chain.Key]int{}, feeIndex: s.find(&rules.FeeAccount),
-	}
+	e := s.onlooker()
+	e.at, e.own, e.newcomers, e.feeIndex = at, newOverlay(s.Len()), map[chain.Key]int{}, s.find(&e.rules.FeeAccount)
+	return e
+}
+
+// onlooker returns an execution that can only judge.
+func (s *State) onlooker() *Execution {
+	return &Execution{rules: s.Book().Rules(), orders: recentOrders{table: s.orders}, size: s.Len(), state: s, lasting: lastingRecords{trie: s.lasting, seq: s.at.Seq}}
 }
 
 // Run enters payments in order, and reports each one's result, or why it may not enter, until report
@@ -93,6 +118,7 @@ type Report func(portion, i int, result chain.Result, refusal string) bool
 
 // RunAll is Run for one portion after another.
 func (e *Execution) RunAll(s *State, portions []Portion, report Report) {
+	e.state = s
 	e.enterAll(s.sightPortions(portions), portions, report)
 }
 
@@ -120,7 +146,7 @@ func (e *Execution) enterAll(stretches iter.Seq[*stretch], portions []Portion, r
 // which may differ from the time that it began with if all that entered are Timely at both.
 func (e *Execution) End(at chain.Time) *Change {
 	e.creditFees()
-	change := &Change{opened: e.opened, yielded: e.yields.made}
+	change := &Change{opened: e.opened, yielded: e.yields.made, lasting: e.lasting.end()}
 	if e.orders.fresh == nil {
 		change.deltas = e.own.drain()
 		return change
@@ -153,6 +179,12 @@ func (e *Execution) prefetch(found []int) (unused uint16) {
 // enter applies the window's i-th payment, or says why it may not enter.
 func (e *Execution) enter(w *sighting, i int, ration *Ration) (result chain.Result, refusal string) {
 	p := &w.payments[i]
+	if p.Attached != nil {
+		if refusal := e.transact(w, i, ration); refusal != "" {
+			return chain.Failed, string(refusal)
+		}
+		return chain.Paid, ""
+	}
 	from, to := e.resolve(w.found[2*i], &p.From), e.resolve(w.found[2*i+1], &p.To)
 	if from == absent {
 		return chain.Failed, NoSender.String()
@@ -179,8 +211,8 @@ func (e *Execution) enter(w *sighting, i int, ration *Ration) (result chain.Resu
 	sender := e.own.touch(uint32(from))
 	sender.nonce++
 	if p.Kind() != chain.KindNonce {
-		sender.nonce += uint32(conversionFlags(account) >> flagShift)
-		e.record(uint32(from), p, pays)
+		sender.nonce += flagsStep(conversionFlags(account) - account.Nonce&chain.NoPastFlag)
+		e.record(uint32(from), p.OrderKey(), p.Since(), p.Outcome(pays))
 	}
 	if !pays {
 		return chain.Failed, ""
@@ -206,11 +238,11 @@ func conversionFlags(account chain.Account) uint64 {
 	return chain.ConvertedFlag
 }
 
-func (e *Execution) record(sender uint32, p *chain.Payment, paid bool) {
+func (e *Execution) record(sender uint32, key chain.OrderKey, since uint64, outcome chain.Outcome) {
 	if e.orders.fresh == nil {
 		e.orders.fresh = newFreshOrders()
 	}
-	e.orders.fresh.add(sender, p, paid)
+	e.orders.fresh.add(sender, key, since, outcome)
 }
 
 func (e *Execution) resolve(found int, address *chain.Key) int {

@@ -85,11 +85,10 @@ func (f *freshOrders) bars(key chain.PackedRecord, since uint64) bool {
 	return f.hasStop(key) && uint64(f.sinces[*f.slot(key, hashKey(key))%(1<<placeBits)-1]) >= since
 }
 
-func (f *freshOrders) add(account uint32, p *chain.Payment, paid bool) {
-	outcome := p.Outcome(paid)
+func (f *freshOrders) add(account uint32, key chain.OrderKey, since uint64, outcome chain.Outcome) {
 	f.hasStops = f.hasStops || outcome == chain.OrderStopped
-	f.records = append(f.records, chain.PackKey(account, p.OrderKey()).With(0, 0, outcome))
-	f.sinces = append(f.sinces, uint32(p.Since()))
+	f.records = append(f.records, chain.PackKey(account, key).With(0, 0, outcome))
+	f.sinces = append(f.sinces, uint32(since))
 	if 2*len(f.records) <= len(f.slots) {
 		f.index(len(f.records) - 1)
 		return

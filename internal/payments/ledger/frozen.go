@@ -13,7 +13,7 @@ type Frozen struct {
 // Still returns the accounts and orders as they are now, for the calls that are safe for anyone.
 // It takes memory only for the accounts that differ from the head's.
 func (s *State) Still() *State {
-	still := &State{at: s.at, accounts: s.accounts.clone(), orders: s.orders, shared: s.shared, own: s.own, sharedLen: s.sharedLen, names: s.names.fixedPart()}
+	still := &State{at: s.at, accounts: s.accounts.clone(), orders: s.orders, lasting: s.lasting, shared: s.shared, own: s.own, sharedLen: s.sharedLen, names: s.names.fixedPart()}
 	still.book.Store(s.Book())
 	return still
 }

@@ -20,6 +20,10 @@ type headStart struct {
 // Keep is SetRun for a run that was verified. It does most of Load's work on it, so that little is left after the
 // last. A loader takes all its runs by one of the two, and by this one each only once.
 func (l *Loader) Keep(r Runs, run *SoundRun) {
+	if run.chunk != nil {
+		l.setChunk(r, run.Index, run.chunk)
+		return
+	}
 	l.SetRun(r, run.Index, run.data)
 	if len(run.leaves) == 0 || (l.like != nil && l.like.elder == nil) { // what rests on a trunk needs neither
 		return

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/tx/trie"
 )
 
 // A likeness is what a Loader shares with a state that is already in memory. The runs may be false, so all of it is compared and none assumed.
@@ -16,6 +17,7 @@ type likeness struct {
 	// addressPages are full, and so never written.
 	addressPages [][]chain.Key
 	orders       *OrderTable
+	lasting      *trie.Trie
 	// elder is the state, if its index may be taken over.
 	elder *State
 }
@@ -24,7 +26,7 @@ type likeness struct {
 func (s *State) LoaderLike() *Loader {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	like := &likeness{accounts: s.accounts.clone(), orders: s.orders, addressPages: s.own.fullPages(s.Len())}
+	like := &likeness{accounts: s.accounts.clone(), orders: s.orders, lasting: s.lasting, addressPages: s.own.fullPages(s.Len())}
 	if s.sharedLen > 0 {
 		like.addressPages = s.shared.fullPages(s.sharedLen)
 	}
@@ -113,8 +115,21 @@ func (t *OrderTable) find(named OutlineSpan) *span {
 	return nil
 }
 
-// Has reports whether a span is among those above the floor.
-func (t *OrderTable) Has(named OutlineSpan) bool { return t.find(named) != nil }
+// chunks has a place for each of a cut's, which is nil if the likeness lacks it or is nil.
+func (k *likeness) chunks(r Runs) []*trie.Trie {
+	known := map[trie.Sum]*trie.Trie{}
+	if k != nil {
+		_, own := k.lasting.Cut(r.chunkBytes())
+		for _, chunk := range own {
+			known[chunk.Sum()] = chunk
+		}
+	}
+	chunks := make([]*trie.Trie, len(r.Lasting.Chunks()))
+	for i, sum := range r.Lasting.Chunks() {
+		chunks[i] = known[sum]
+	}
+	return chunks
+}
 
 // ErrUnrelated means that a state's addresses do not begin with those of a trunk.
 var ErrUnrelated = errors.New("its addresses do not begin with those of the anchored state")
@@ -202,7 +217,7 @@ func (s *State) Become(later *State) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.Release()
-	s.at, s.accounts, s.orders = later.at, later.accounts, later.orders
+	s.at, s.accounts, s.orders, s.lasting = later.at, later.accounts, later.orders, later.lasting
 	s.book.Store(later.Book())
 	s.TakeChanged()
 }

@@ -6,6 +6,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/base/hugepages"
+	"harbor.example/kestrel/tx/trie"
 )
 
 // Blank returns a state with no accounts, which can only be read.
@@ -15,7 +16,7 @@ func Blank(first chain.LedgerRules, at chain.BatchRef) *State {
 	return s
 }
 
-// A Loader collects a state's accounts, orders and amendments.
+// A Loader collects a state's accounts, orders, lasting records and amendments.
 type Loader struct {
 	addresses  column[chain.Key]
 	accounts   column[chain.Account]
@@ -24,6 +25,8 @@ type Loader struct {
 	moved      chain.Supply
 	// records has those of each span.
 	records [][]chain.PackedRecord
+	lasting *trie.Outline
+	chunks  []*trie.Trie
 	// like, if it is set, has the accounts.
 	like *likeness
 	// ahead is the part of Load's work that Keep has done.
@@ -34,6 +37,11 @@ type Loader struct {
 // Room is made only up to that run, since a false root can claim any Total.
 func (l *Loader) SetRun(r Runs, i uint64, run []byte) {
 	l.expect(r)
+	if _, ok := r.chunk(i); ok {
+		chunk, _ := trie.Decode(run) // a damaged one leaves the root wrong
+		l.setChunk(r, i, chunk)
+		return
+	}
 	if at, ok := r.recordRun(i); ok {
 		if l.like.span(r.Orders.Spans[at.span]) != nil {
 			return
@@ -47,6 +55,22 @@ func (l *Loader) SetRun(r Runs, i uint64, run []byte) {
 	_, end := r.bounds(i)
 	l.grow(end, r)
 	l.setAccounts(r, i, run)
+}
+
+func (l *Loader) setChunk(r Runs, i uint64, chunk *trie.Trie) {
+	l.expect(r)
+	if at, _ := r.chunk(i); l.chunks[at] == nil {
+		l.chunks[at] = chunk
+	}
+}
+
+// has reports that a run is in a section of the state that the loader is like.
+func (l *Loader) has(r Runs, i uint64) bool {
+	if chunk, ok := r.chunk(i); ok {
+		return l.chunks[chunk] != nil
+	}
+	at, ok := r.recordRun(i)
+	return ok && l.like.span(r.Orders.Spans[at.span]) != nil
 }
 
 func (l *Loader) grow(n int, r Runs) {
@@ -63,6 +87,9 @@ func (l *Loader) ReadRuns(r Runs, read func(buf []byte, i uint64) ([]byte, error
 	each := func(from, end uint64, set func(Runs, uint64, []byte)) (err error) {
 		var run []byte
 		for i := from; i < end; i++ {
+			if l.has(r, i) {
+				continue
+			}
 			if run, err = read(run, i); err != nil {
 				return err
 			}
@@ -70,10 +97,10 @@ func (l *Loader) ReadRuns(r Runs, read func(buf []byte, i uint64) ([]byte, error
 		}
 		return nil
 	}
+	l.expect(r)
 	if r.Size < pageLen {
 		return each(0, r.Count(), l.SetRun)
 	}
-	l.expect(r)
 	l.grow(int(r.Total), r)
 	errs := make([]error, r.AccountRuns())
 	cores.Split(int(r.Total), func(from, to int) {
@@ -89,9 +116,12 @@ func (l *Loader) ReadRuns(r Runs, read func(buf []byte, i uint64) ([]byte, error
 
 func (l *Loader) expect(r Runs) {
 	l.amendments, l.moved = r.Amendments, r.Supply
+	if l.lasting == nil && r.Lasting != nil {
+		l.lasting, l.chunks = r.Lasting, l.like.chunks(r)
+	}
 	if l.outline == nil {
 		l.outline, l.records = r.Orders, make([][]chain.PackedRecord, len(r.Orders.spans()))
-		for i, named := range r.Spans() {
+		for i, named := range r.Orders.spans() {
 			if known := l.like.span(named); known != nil {
 				l.records[i] = known.records
 			}
@@ -114,6 +144,9 @@ func (l *Loader) setAccounts(r Runs, i uint64, run []byte) {
 
 // Run appends run i to buf. It only reads, so it may run beside Load.
 func (l *Loader) Run(buf []byte, r Runs, i uint64) []byte {
+	if chunk, ok := r.chunk(i); ok {
+		return l.chunks[chunk].Append(buf)
+	}
 	if at, ok := r.recordRun(i); ok {
 		return chain.AppendRecords(buf, l.records[at.span][at.from:at.end]...)
 	}
@@ -165,7 +198,7 @@ func (l *Loader) directory() (d *directory, names column[chain.Hash], err error)
 
 // state returns one that has no index or tree yet.
 func (l *Loader) state(first chain.LedgerRules, at chain.BatchRef, own *directory) *State {
-	s := &State{at: at, accounts: newBalances(l.accounts.sharingPages()), shared: newDirectory(), own: own}
+	s := &State{at: at, accounts: newBalances(l.accounts.sharingPages()), shared: newDirectory(), own: own, lasting: l.lasting.Join(l.chunks)}
 	if l.like != nil {
 		s.accounts = l.like.accounts
 	}

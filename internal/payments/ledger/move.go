@@ -98,7 +98,7 @@ func (m *moving) enter(entry *chain.Payment) (err error) {
 // Supply returns that after a change which Move has made.
 func (c *Change) Supply() chain.Supply { return c.book.Supply }
 
-// Sum adds up all the balances.
+// Sum adds up all the balances and holds.
 func (s *State) Sum() uint64 {
 	var all atomic.Uint64
 	cores.Split(s.Len(), func(from, to int) {
@@ -113,11 +113,11 @@ func (s *State) Sum() uint64 {
 		}
 		all.Add(sum)
 	})
-	return all.Load()
+	return all.Load() + s.held()
 }
 
 // ProveExit returns the proof of an address's exit under Root, but for its Batch, if anything was ever withdrawn to it.
 func (s *State) ProveExit(to chain.Key) (*chain.ExitProof, bool) {
 	account, exists := s.Prove(chain.ExitOf(to))
-	return &chain.ExitProof{To: to, Account: account, Orders: s.orders.root(), Rules: s.Book().Amendments.Hash(), Supply: s.Book().Supply}, exists
+	return &chain.ExitProof{To: to, Account: account, Orders: s.orders.root(), Rules: s.Book().Amendments.Hash(), Supply: s.Book().Supply.Folded(s.lasting.Sum().Root())}, exists
 }

@@ -63,7 +63,7 @@ func (o *office) clock() uint64 { return o.time.Seconds() + o.rng.Uint64N(7) - 3
 
 func (o *office) view(s *State, at chain.Time, key chain.OrderKey, since uint64) *chain.OrderView {
 	account, _ := s.Prove(treasury)
-	proof := must.Get(s.Orders().Prove(account, s.Book(), treasury, since, key.Ranges()...))
+	proof := must.Get(s.Orders().Prove(account, s.Annex(), treasury, since, key.Ranges()...))
 	return must.Get(proof.Verify(&chain.BatchHeader{Time: at, LedgerRoot: s.Root()}, treasury))
 }
 

@@ -60,7 +60,7 @@ func TestAKeyThatUsedNoncesConvertsOnlyByItsConversion(t *testing.T) {
 
 func proveOrders(s *State, payer chain.Key, since uint64, ranges ...chain.OrderRange) *chain.OrderProof {
 	account, _ := s.Prove(payer)
-	return new(must.Get(s.Orders().Prove(account, s.Book(), payer, since, ranges...)))
+	return new(must.Get(s.Orders().Prove(account, s.Annex(), payer, since, ranges...)))
 }
 
 // busyLedger has several spans, some forgotten, in which three payers' records share leaves.
@@ -202,7 +202,7 @@ func TestRunsCarryTheTableAndCannotHideIt(t *testing.T) {
 			t.Fatal("the loaded state differs, or the table was never full")
 		}
 		account, _ := loaded.Prove(treasury)
-		if _, err := loaded.Orders().Prove(account, loaded.Book(), treasury, m.Orders.Floor, chain.AllOrders); !errors.Is(err, ErrForgotten) {
+		if _, err := loaded.Orders().Prove(account, loaded.Annex(), treasury, m.Orders.Floor, chain.AllOrders); !errors.Is(err, ErrForgotten) {
 			t.Errorf("a proof from the floor gave %v", err)
 		}
 

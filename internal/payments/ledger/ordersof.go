@@ -24,7 +24,9 @@ func (s *State) OrdersOf(payer chain.Key) (*chain.OrderView, chain.BatchRef) {
 func (t *OrderTable) forgot(since uint64) bool { return t.before.Records > 0 && t.before.Last >= since }
 
 func (t *OrderTable) recordsOf(account uint32, keys chain.OrderRange, since uint64) (records []chain.OrderRecord, err error) {
-	if t.forgot(since) {
+	if t == nil { // the account has only lasting orders
+		return nil, nil
+	} else if t.forgot(since) {
 		return nil, ErrForgotten
 	}
 	first, last := chain.PackKey(account, keys.First), chain.PackKey(account, keys.Last)

@@ -101,16 +101,7 @@ func (r Runs) runsOf(s chain.Span) uint64 {
 	return (s.Count + r.recordsPerRun() - 1) / r.recordsPerRun()
 }
 
-// Spans returns those of the table of orders.
-func (r Runs) Spans() []OutlineSpan { return r.Orders.spans() }
-
-// InSpan returns the span that a run of records belongs to, and the bytes of that span before the run.
-func (r Runs) InSpan(i uint64) (span int, offset int64) {
-	at, _ := r.recordRun(i)
-	return at.span, int64(at.from) * chain.RecordSize
-}
-
-// recordRun locates run i, unless it holds accounts.
+// recordRun locates run i, unless it holds accounts. It must be no chunk.
 func (r Runs) recordRun(i uint64) (run recordRun, ok bool) {
 	if i < r.AccountRuns() {
 		return run, false

@@ -17,7 +17,7 @@ func (s *State) Prove(address chain.Key) (chain.AccountProof, bool) {
 	leaf := index / chain.LeafAccounts
 	accounts := s.accounts.run(make([]chain.Account, chain.LeafAccounts), leaf*chain.LeafAccounts)
 	path := s.tree.path(leaf)
-	if annex := annexOf(s.orders, s.Book()); annex != (chain.Annex{}) {
+	if annex := s.Annex(); annex != (chain.Annex{}) {
 		path = append(path, annex.Hash())
 	}
 	return chain.AccountProof{
@@ -36,13 +36,17 @@ var (
 	ErrProofTooLarge = errors.New("the ranges hold too many orders for one proof")
 )
 
-// Prove shows a payer's records in some ranges from a second on. account and book must be from the table's state.
-func (t *OrderTable) Prove(account chain.AccountProof, book *chain.RuleBook, payer chain.Key, since uint64, ranges ...chain.OrderRange) (chain.OrderProof, error) {
-	if t == nil {
+// Prove shows a payer's records in some ranges from a second on. account and annex must be from the table's state.
+func (t *OrderTable) Prove(account chain.AccountProof, annex chain.Annex, payer chain.Key, since uint64, ranges ...chain.OrderRange) (chain.OrderProof, error) {
+	index := account.Index(payer)
+	converted := account.Accounts[index%chain.LeafAccounts].Converted()
+	if t == nil && !converted {
 		return chain.OrderProof{Account: account}, nil
+	} else if t == nil {
+		t = &OrderTable{}
 	}
-	index, first := account.Index(payer), len(t.spans)
-	if account.Accounts[index%chain.LeafAccounts].Converted() && len(ranges) > 0 { // otherwise the account alone is the proof
+	first := len(t.spans)
+	if converted && len(ranges) > 0 { // otherwise the account alone is the proof
 		if t.forgot(since) {
 			return chain.OrderProof{}, ErrForgotten
 		}
@@ -52,7 +56,7 @@ func (t *OrderTable) Prove(account chain.AccountProof, book *chain.RuleBook, pay
 	}
 	table := &chain.TableProof{
 		Before: t.trail(first), Spans: []chain.SpanProof{}, Floor: t.floor, KeptSpans: uint64(len(t.kept())),
-		Rules: book.Amendments.Hash(), Deposits: book.Supply.Root(),
+		Rules: annex.Rules, Deposits: annex.Deposits,
 	}
 	room := maxProofLeaves
 	for _, s := range t.spans[first:] {

@@ -6,6 +6,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
+	"harbor.example/kestrel/tx/trie"
 )
 
 func leafCount(accounts int) int { return (accounts + chain.LeafAccounts - 1) / chain.LeafAccounts }
@@ -14,11 +15,14 @@ func leafCount(accounts int) int { return (accounts + chain.LeafAccounts - 1) / 
 // has changed since the last call.
 func (s *State) Root() chain.Hash {
 	s.refresh()
-	return chain.LedgerRoot(annexOf(s.orders, s.Book()).Above(s.tree.top()), uint64(s.Len()))
+	return chain.LedgerRoot(s.Annex().Above(s.tree.top()), uint64(s.Len()))
 }
 
-func annexOf(orders *OrderTable, book *chain.RuleBook) chain.Annex {
-	return chain.Annex{Orders: orders.root(), Rules: book.Amendments.Hash(), Deposits: book.Supply.Root()}
+// Annex returns the hashes of all that the state holds besides accounts.
+func (s *State) Annex() chain.Annex { return annexOf(s.orders, s.Book(), s.lasting) }
+
+func annexOf(orders *OrderTable, book *chain.RuleBook, lasting *trie.Trie) chain.Annex {
+	return chain.Annex{Orders: orders.root(), Rules: book.Amendments.Hash(), Deposits: book.Supply.Folded(lasting.Sum().Root()).Root()}
 }
 
 func (s *State) refresh() {
@@ -43,7 +47,7 @@ type Preview struct {
 // Preview works out the root after a change, and leaves the accounts as they are.
 func (s *State) Preview(change *Change) *Preview {
 	s.refresh()
-	size, annex := s.Len()+len(change.opened), annexOf(cmp.Or(change.orders, s.orders), cmp.Or(change.book, s.Book()))
+	size, annex := s.Len()+len(change.opened), annexOf(cmp.Or(change.orders, s.orders), cmp.Or(change.book, s.Book()), change.lasting.from(s.lasting))
 	if len(change.deltas) == 0 {
 		return &Preview{Root: chain.LedgerRoot(annex.Above(s.tree.top()), uint64(size))}
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/tx/trie"
 )
 
 // AccountBytes is the size of an account in a run: address, balance and nonce.
@@ -38,18 +39,21 @@ func appendAccounts(buf []byte, addresses []chain.Key, accounts []chain.Account)
 	return buf
 }
 
-// Runs cut a ledger into whole subtrees, so that each can be checked alone. First come its
-// Total accounts, Size in each run but the last, and then the records of its table of orders.
+// Runs cut a ledger into whole subtrees, so that each can be checked alone. First come its Total accounts, Size
+// in each run but the last, then the records of its table of orders, and then the chunks of its lasting records.
 type Runs struct {
 	Total, Size uint64
 	Orders      *Outline
 	Amendments  chain.Amendments
 	Supply      chain.Supply
+	Lasting     *trie.Outline
 }
 
 // Runs returns the state's cut.
 func (s *State) Runs(size uint64) Runs {
-	return Runs{Total: uint64(s.Len()), Size: size, Orders: s.orders.outline(), Amendments: s.Book().Amendments, Supply: s.Book().Supply}
+	r := Runs{Total: uint64(s.Len()), Size: size, Orders: s.orders.outline(), Amendments: s.Book().Amendments, Supply: s.Book().Supply}
+	r.Lasting, _ = s.lasting.Cut(r.chunkBytes())
+	return r
 }
 
 // Check refuses a cut that no ledger has.
@@ -60,11 +64,16 @@ func (r Runs) Check() error {
 	if r.Size < chain.LeafAccounts || r.Size > MaxAccounts || bits.OnesCount64(r.Size) != 1 {
 		return fmt.Errorf("%d accounts a piece is not a power of two from %d up", r.Size, chain.LeafAccounts)
 	}
-	return errors.Join(r.Orders.check(), r.Amendments.Check())
+	if r.Supply.IsFolded() {
+		return errors.New("its supply hides its lasting records")
+	}
+	return errors.Join(r.Orders.check(), r.Amendments.Check(), r.Lasting.Check(r.chunkBytes()))
 }
 
 // Count returns the number of runs.
-func (r Runs) Count() uint64 {
+func (r Runs) Count() uint64 { return r.firstChunk() + uint64(len(r.Lasting.Chunks())) }
+
+func (r Runs) firstChunk() uint64 {
 	count := r.AccountRuns()
 	for _, s := range r.Orders.spans() {
 		count += r.runsOf(s.Span)
@@ -77,6 +86,9 @@ func (r Runs) AccountRuns() uint64 { return (r.Total + r.Size - 1) / r.Size }
 
 // Offset returns the length of the runs before run i, which may be Count.
 func (r Runs) Offset(i uint64) int64 {
+	if chunk, ok := r.chunk(i); ok {
+		return int64(r.Total*AccountBytes + r.Orders.Records()*chain.RecordSize + r.Lasting.Start(chunk))
+	}
 	if at, ok := r.recordRun(i); ok {
 		return int64(r.Total*AccountBytes + (at.earlier+at.from)*chain.RecordSize)
 	}
@@ -96,6 +108,7 @@ func (r Runs) level() int { return bits.Len(uint(leafCount(int(min(r.Size, r.Tot
 
 // Paths returns a function that gives each run's path, from the hashes of all. A path leads to the top of the
 // accounts' tree. For a run of records it leads to the top of its span, and ends with the top of the accounts.
+// A chunk's is only that top, since the outline has its hash.
 func (r Runs) Paths(hashes []chain.Hash) func(i uint64) []chain.Hash {
 	accounts, rest := chain.NewMerkleTree(hashes[:r.AccountRuns()]), hashes[r.AccountRuns():]
 	var spans []chain.MerkleTree
@@ -103,6 +116,9 @@ func (r Runs) Paths(hashes []chain.Hash) func(i uint64) []chain.Hash {
 		spans, rest = append(spans, chain.NewMerkleTree(rest[:r.runsOf(s.Span)])), rest[r.runsOf(s.Span):]
 	}
 	return func(i uint64) []chain.Hash {
+		if _, ok := r.chunk(i); ok {
+			return []chain.Hash{accounts.Root()}
+		}
 		if at, ok := r.recordRun(i); ok {
 			return append(spans[at.span].Path(int(at.index)), accounts.Root())
 		}
@@ -116,7 +132,8 @@ func (r Runs) Root(hashes []chain.Hash) chain.Hash {
 }
 
 func (r Runs) rootAbove(accounts chain.Hash) chain.Hash {
-	return chain.LedgerRoot(chain.Annex{Orders: r.Orders.root(), Rules: r.Amendments.Hash(), Deposits: r.Supply.Root()}.Above(accounts), r.Total)
+	annex := chain.Annex{Orders: r.Orders.root(), Rules: r.Amendments.Hash(), Deposits: r.Supply.Folded(r.Lasting.Sum().Root()).Root()}
+	return chain.LedgerRoot(annex.Above(accounts), r.Total)
 }
 
 // Run appends run i of the state to buf, and returns its hash. It needs no tree, and so serves for a Still.
@@ -149,6 +166,9 @@ func (s *State) RunHashes(r Runs) []chain.Hash {
 
 // AppendRun is Run without the hash.
 func (s *State) AppendRun(buf []byte, r Runs, i uint64) []byte {
+	if chunk, ok := r.chunk(i); ok {
+		return s.lasting.At(r.Lasting.Start(chunk), r.chunkBytes()).Append(buf)
+	}
 	if at, ok := r.recordRun(i); ok {
 		return chain.AppendRecords(buf, s.orders.kept()[at.span].records[at.from:at.end]...)
 	}
@@ -163,6 +183,9 @@ func (s *State) AppendRun(buf []byte, r Runs, i uint64) []byte {
 }
 
 func (s *State) runHash(r Runs, i uint64) chain.Hash {
+	if chunk, ok := r.chunk(i); ok {
+		return r.Lasting.Chunks()[chunk].Hash
+	}
 	if at, ok := r.recordRun(i); ok {
 		return s.orders.kept()[at.span].node(at.level, at.index)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/tx/trie"
 )
 
 // A SoundRun is one that leads to a ledger's root, with the hashes that showed it.
@@ -15,6 +16,7 @@ type SoundRun struct {
 	data  []byte
 	// names and leaves are those of a run of accounts.
 	names, leaves []chain.Hash
+	chunk         *trie.Trie
 }
 
 // Verify checks that data is run i of the ledger with the given root. Addresses that
@@ -35,6 +37,14 @@ func (r Runs) Verify(root chain.Hash, i uint64, data []byte, path []chain.Hash, 
 
 // climb hashes a run, and returns the top of the accounts that its path gives.
 func (r Runs) climb(run *SoundRun, path []chain.Hash, like *State) (accounts chain.Hash, ok bool) {
+	if chunk, isChunk := r.chunk(run.Index); isChunk {
+		decoded, err := trie.Decode(run.data)
+		if err != nil || len(path) != 1 {
+			return accounts, false
+		}
+		run.chunk, run.Hash = decoded, decoded.Sum().Hash
+		return path[0], run.chunk.Sum() == r.Lasting.Chunks()[chunk]
+	}
 	at, holdsRecords := r.recordRun(run.Index)
 	if !holdsRecords {
 		run.names = like.namesOf(int(run.Index*r.Size), run.data)

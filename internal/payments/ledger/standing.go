@@ -1,6 +1,9 @@
 package ledger
 
-import "harbor.example/kestrel/chain"
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/tx"
+)
 
 // A Standing says whether a payment may enter the next batch, if that finds it Timely.
 type Standing uint8
@@ -18,6 +21,8 @@ const (
 	Converted
 	TooOld
 	Malformed
+	// NoPlain is for a plain payment from an account that only transactions may spend from.
+	NoPlain
 )
 
 // Closed reports that the payment can enter no batch that descends from the state. It may have entered before.
@@ -33,6 +38,7 @@ func (s Standing) String() string {
 		Converted: "its key has converted to orders since it was signed",
 		TooOld:    "it is dated before the oldest orders that the ledger remembers",
 		Malformed: "it is malformed",
+		NoPlain:   "its sender has made a lasting order or migrated, and pays only by transactions",
 	}[s]
 }
 
@@ -59,6 +65,7 @@ const (
 	ownRecord obstacle = 1 << iota
 	stopRecord
 	conversionRecord
+	stampRecord
 )
 
 // lookUp asks the table about a window of payments together. senders has their accounts in the state, and payment gives the indexes.
@@ -71,6 +78,10 @@ func (r *recentOrders) lookUp(senders []chain.Account, payment func(i int) (p *c
 	orders, ends := own[:0], stops[:0]
 	for i := range senders {
 		p, sender := payment(i)
+		if sender != absent && p.Attached != nil {
+			orders, ends = r.table.tableQueries(orders, ends, i, tx.Of(p), uint32(sender), senders[i])
+			continue
+		}
 		if sender == absent || !p.Kind().NamesOrder() || p.Since() <= r.table.Floor() {
 			continue
 		}
@@ -113,6 +124,8 @@ func (r *recentOrders) standing(i int, p *chain.Payment, sender chain.Account, i
 		return Stopped
 	case r.known[i].met&conversionRecord != 0 || r.fresh.bars(conversion, since):
 		return Converted
+	case sender.NoPlain():
+		return NoPlain
 	}
 	return Ready
 }
@@ -172,9 +185,16 @@ func (s *State) readStandings(payments []*chain.Payment, into []Standing) (at ch
 	var accounts [window / 2]chain.Account
 	s.accounts.gather(indexes[:len(payments)], accounts[:])
 	orders.lookUp(accounts[:len(payments)], func(i int) (*chain.Payment, int) { return payments[i], indexes[i] })
+	var onlooker *Execution
 	for i, p := range payments {
 		into[i] = NoSender
-		if index := indexes[i]; index != absent {
+		if index := indexes[i]; index != absent && p.Attached != nil {
+			if onlooker == nil {
+				onlooker = s.onlooker()
+			}
+			_, refusal := onlooker.judge(p, index, s.find(&p.To), accounts[i], orders.known[i].met)
+			into[i] = standingAfter(refusal)
+		} else if index != absent {
 			into[i] = orders.standing(i, p, accounts[i], uint32(index))
 		}
 	}

@@ -1,5 +1,5 @@
 // Package ledger owns balances: accounts in dense arrays under a Merkle tree, the table of
-// recent orders, the rules by which payments change them, and proofs of what they hold.
+// recent orders, the lasting records, the rules by which payments and transactions change them, and proofs of what they hold.
 package ledger
 
 import (
@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/tx/trie"
 )
 
 const (
@@ -30,6 +31,7 @@ type State struct {
 	at       chain.BatchRef
 	accounts *balances
 	orders   *OrderTable
+	lasting  *trie.Trie
 	// The first sharedLen addresses are in shared, and the rest in own.
 	shared, own *directory
 	sharedLen   int
@@ -169,7 +171,7 @@ func (s *State) shareAddresses() {
 // Branch returns a copy of a trunk. The first takes over the array of balances, and so is the faster of the two.
 func (s *State) Branch() *State {
 	branch := &State{
-		at: s.at, accounts: s.accounts.handOver(), orders: s.orders, tree: s.tree.clone(), names: s.names.clone(),
+		at: s.at, accounts: s.accounts.handOver(), orders: s.orders, lasting: s.lasting, tree: s.tree.clone(), names: s.names.clone(),
 		shared: s.own, own: newDirectory(), sharedLen: s.Len(),
 	}
 	branch.book.Store(s.Book())
@@ -203,7 +205,7 @@ func (s *State) ResetTo(trunk *State) {
 	s.names.resize(trunk.Len() / chain.LeafAccounts)
 	s.resize(trunk.Len())
 	s.tree.truncate(leafCount(trunk.Len()))
-	s.at, s.orders, s.own, s.sharedLen = trunk.at, trunk.orders, own, sharedLen
+	s.at, s.orders, s.lasting, s.own, s.sharedLen = trunk.at, trunk.orders, trunk.lasting, own, sharedLen
 	s.book.Store(trunk.Book())
 	s.copyLeaves(trunk, sameNames)
 }

@@ -157,7 +157,7 @@ func (s *story) anchored(tip *chain.BatchHeader) *anchor.Entry {
 
 func (s *story) table(since uint64, ranges ...chain.OrderRange) chain.OrderProof {
 	account, _ := s.state.Prove(s.payer.Public())
-	return must.Get(s.state.Orders().Prove(account, s.state.Book(), s.payer.Public(), since, ranges...))
+	return must.Get(s.state.Orders().Prove(account, s.state.Annex(), s.payer.Public(), since, ranges...))
 }
 
 func (s *story) view(name string, table chain.OrderProof, finds ...findVector) {

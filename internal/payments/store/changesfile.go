@@ -6,11 +6,10 @@ import (
 	"io"
 	"slices"
 
-	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
-// A file of changes has edits for each run of accounts, then the spans of orders that the files under it lack, then
+// A file of changes has edits for each run of accounts, then the sections that the files under it lack, then
 // the usual trailer. Edits lead on from the snapshot before, but each file restates some runs, in turn: their edits lead
 // on from the base. So older files can go, though nothing is ever written whole (journal/snapshots-of-changes.md).
 //
@@ -25,15 +24,15 @@ type changeList struct {
 	Turn uint64 `json:"turn"`
 	// Edits has four bytes for each run of accounts: twice the length of its edits, plus one if they restate it.
 	Edits []byte `json:"edits"`
-	// Spans has a byte for each span of orders, which is 1 if the file holds its records.
+	// Spans has a byte for each ledger.Section, which is 1 if the file holds it.
 	Spans []byte `json:"spans"`
 }
 
 // A placement says where a file has what it holds.
 type placement struct {
 	// editsAt has the offset of each run's edits, and then their end. It is empty in a whole file.
-	editsAt []int64
-	spansAt map[ledger.OutlineSpan]int64
+	editsAt    []int64
+	sectionsAt map[ledger.Section]int64
 	// bodyBytes is where the manifest starts.
 	bodyBytes int64
 }
@@ -43,7 +42,7 @@ func (m *manifest) place() (p placement, err error) {
 	switch {
 	case c == nil:
 		p.bodyBytes = int64(m.Total) * ledger.AccountBytes
-	case uint64(len(c.Edits)) != 4*runs.AccountRuns() || len(c.Spans) != len(runs.Spans()):
+	case uint64(len(c.Edits)) != 4*runs.AccountRuns() || len(c.Spans) != len(runs.Sections()):
 		return p, errors.New("its list of changes is not that of its ledger")
 	default:
 		p.editsAt = append(p.editsAt, 0)
@@ -52,11 +51,11 @@ func (m *manifest) place() (p placement, err error) {
 			p.editsAt = append(p.editsAt, p.bodyBytes)
 		}
 	}
-	p.spansAt = map[ledger.OutlineSpan]int64{}
-	for i, span := range runs.Spans() {
+	p.sectionsAt = map[ledger.Section]int64{}
+	for i, section := range runs.Sections() {
 		if c == nil || c.Spans[i] == 1 {
-			p.spansAt[span] = p.bodyBytes
-			p.bodyBytes += int64(span.Span.Count) * chain.RecordSize
+			p.sectionsAt[section] = p.bodyBytes
+			p.bodyBytes += section.Bytes()
 		}
 	}
 	return p, nil
@@ -73,8 +72,8 @@ func (s *snapshotFile) restates(run uint64) bool {
 	return s.editBytes(run) > 0 && binary.BigEndian.Uint32(s.Changes.Edits[4*run:])%2 == 1
 }
 
-func (s *snapshotFile) holds(span ledger.OutlineSpan) bool {
-	_, held := s.spansAt[span]
+func (s *snapshotFile) holds(section ledger.Section) bool {
+	_, held := s.sectionsAt[section]
 	return held
 }
 
@@ -151,27 +150,32 @@ func (w *changeWriter) writeBody(out io.Writer) (*changeList, error) {
 			return nil, err
 		}
 	}
-	return list, w.writeSpans(out, list)
+	return list, w.writeSections(out, list)
 }
 
-func (w *changeWriter) writeSpans(out io.Writer, list *changeList) error {
-	list.Spans = make([]byte, len(w.runs.Spans()))
-	for i, span := range w.runs.Spans() {
-		holds, trusted := func(f *snapshotFile) bool { return f.holds(span) }, w.under
+func (w *changeWriter) writeSections(out io.Writer, list *changeList) error {
+	sections, inBefore := w.runs.Sections(), map[ledger.Section]bool{}
+	list.Spans = make([]byte, len(sections))
+	// A saved head is loaded over the state before it, which may have lost a chunk that an older file has and that has come back.
+	for _, section := range w.under[len(w.under)-1].runs().Sections() {
+		inBefore[section] = true
+	}
+	for i, section := range sections {
+		holds, trusted := func(f *snapshotFile) bool { return f.holds(section) }, w.under
 		if slices.ContainsFunc(w.dropped, holds) {
 			trusted = w.under[1:] // the dropped file may have stood in for a damaged base
 		}
-		if w.cycle == 1 || !slices.ContainsFunc(trusted, holds) {
+		if w.cycle == 1 || !inBefore[section] || !slices.ContainsFunc(trusted, holds) {
 			list.Spans[i] = 1
 		}
 	}
 	for run, count := w.runs.AccountRuns(), w.runs.Count(); run < count && w.patched != nil; run++ {
-		if span, _ := w.runs.InSpan(run); w.patched.holds(w.runs.Spans()[span]) || w.patched.compare(run) != nil {
-			list.Spans[span] = 1
+		if section, i, _ := w.runs.InSection(run); w.patched.holds(section) || w.patched.compare(run) != nil {
+			list.Spans[i] = 1
 		}
 	}
 	for run, count := w.runs.AccountRuns(), w.runs.Count(); run < count; run++ {
-		if span, _ := w.runs.InSpan(run); list.Spans[span] == 1 {
+		if _, i, _ := w.runs.InSection(run); list.Spans[i] == 1 {
 			w.inState = w.state.AppendRun(w.inState[:0], w.runs, run)
 			if _, err := out.Write(w.inState); err != nil {
 				return err

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -9,9 +10,10 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/tx/trie"
 )
 
-// A SnapshotPiece is a run of accounts, or of the records of orders, that proves itself against an anchored block alone.
+// A SnapshotPiece is a run of accounts or of records. It proves itself against an anchored block, with the help of piece 0 if the ledger has lasting records.
 type SnapshotPiece struct {
 	Height chain.Height `json:"height"`
 	Index  uint64       `json:"index"`
@@ -21,21 +23,37 @@ type SnapshotPiece struct {
 	Orders     *ledger.Outline   `json:"orders,omitempty"`
 	Amendments chain.Amendments  `json:"amendments,omitempty"`
 	Supply     chain.Supply      `json:"supply,omitzero"`
-	// Accounts holds the run, of either kind.
+	// Lasting is only in piece 0, since it grows with the chain's age.
+	Lasting *trie.Outline `json:"lasting,omitempty"`
+	// Accounts holds the run, of any kind.
 	Accounts []byte       `json:"accounts"`
 	Path     []chain.Hash `json:"path"`
 	// Edited says that Accounts holds edits to the state that the asker has borrowed.
 	Edited bool `json:"edited,omitempty"`
-	// Anchored bounds the size of a loan, which no anchored block stands behind.
-	Anchored *FinalAccount `json:"anchored,omitempty"`
+	// These bound the size of a loan, which no anchored block stands behind.
+	Anchored        *FinalAccount `json:"anchored,omitempty"`
+	AnchoredLasting *FinalRecords `json:"anchored_lasting,omitempty"`
+}
+
+func newPiece(height chain.Height, batch chain.BatchHeader, r ledger.Runs, index uint64, run []byte, path []chain.Hash) *SnapshotPiece {
+	p := &SnapshotPiece{Height: height, Index: index, Batch: batch, Total: r.Total, Orders: r.Orders, Amendments: r.Amendments, Supply: r.Supply, Accounts: run, Path: path}
+	if index == 0 {
+		p.Lasting = r.Lasting
+	}
+	return p
+}
+
+// runs takes the outline of piece 0, if that has come.
+func (p *SnapshotPiece) runs(pieceAccounts uint64, lasting *trie.Outline) ledger.Runs {
+	return ledger.Runs{Total: p.Total, Size: pieceAccounts, Orders: p.Orders, Amendments: p.Amendments, Supply: p.Supply, Lasting: cmp.Or(p.Lasting, lasting)}
 }
 
 // verify is faster with a Still that has the same addresses. like may be nil.
-func (p *SnapshotPiece) verify(block chain.Header, pieceAccounts uint64, like *ledger.State) (*ledger.SoundRun, error) {
+func (p *SnapshotPiece) verify(block chain.Header, pieceAccounts uint64, lasting *trie.Outline, like *ledger.State) (*ledger.SoundRun, error) {
 	if p.Height != block.Height || p.Batch.Ref() != block.Tip {
 		return nil, fmt.Errorf("piece %d is not of block %d", p.Index, block.Height)
 	}
-	return ledger.Runs{Total: p.Total, Size: pieceAccounts, Orders: p.Orders, Amendments: p.Amendments, Supply: p.Supply}.Verify(p.Batch.LedgerRoot, p.Index, p.Accounts, p.Path, like)
+	return p.runs(pieceAccounts, lasting).Verify(p.Batch.LedgerRoot, p.Index, p.Accounts, p.Path, like)
 }
 
 // A Download collects a snapshot from peers that it need not trust. It is safe for concurrent use.
@@ -110,7 +128,7 @@ func (d *Download) Accept(piece *SnapshotPiece) error {
 	var run *ledger.SoundRun
 	piece, err := d.inFull(piece, room)
 	if err == nil {
-		run, err = piece.verify(d.block, d.pieceAccounts, d.lent)
+		run, err = piece.verify(d.block, d.pieceAccounts, d.lasting(), d.lent)
 	}
 	if err != nil {
 		return fmt.Errorf("snapshot piece is %w: %w", ErrInvalid, err)
@@ -125,6 +143,12 @@ func (d *Download) Accept(piece *SnapshotPiece) error {
 	return nil
 }
 
+func (d *Download) lasting() *trie.Outline {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.runs.Lasting
+}
+
 // begin learns the ledger's size from the first piece. The ledger root covers that, so every piece has the same.
 func (d *Download) begin(piece *SnapshotPiece) (begun bool, err error) {
 	d.mu.Lock()
@@ -136,7 +160,7 @@ func (d *Download) begin(piece *SnapshotPiece) (begun bool, err error) {
 		return false, err
 	}
 	if d.runs.Size == 0 {
-		d.batch, d.runs = piece.Batch, ledger.Runs{Total: piece.Total, Size: d.pieceAccounts, Orders: piece.Orders, Amendments: piece.Amendments, Supply: piece.Supply}
+		d.batch, d.runs = piece.Batch, piece.runs(d.pieceAccounts, nil)
 	}
 	d.loader, d.hashes = d.newLoader(piece.Total), map[uint64]chain.Hash{}
 	return true, nil
@@ -206,7 +230,7 @@ func (d *Download) readOn(piece SnapshotPiece) {
 			return
 		}
 		piece.Accounts = d.onDisk.read(piece.Index)
-		if run, err := piece.verify(d.block, d.pieceAccounts, d.lent); err == nil {
+		if run, err := piece.verify(d.block, d.pieceAccounts, d.lasting(), d.lent); err == nil {
 			d.keep(run)
 		}
 	}

@@ -145,18 +145,18 @@ func (b *Store) ProveAccount(address chain.Key) (*FinalAccount, error) {
 	return proof, err
 }
 
-func (b *Store) proveAccount(address chain.Key) (*FinalAccount, *ledger.OrderTable, *chain.RuleBook, error) {
+func (b *Store) proveAccount(address chain.Key) (*FinalAccount, *ledger.OrderTable, chain.Annex, error) {
 	b.lockHashedFinal()
 	defer b.finalMu.Unlock()
 	final, batch, err := b.restingFinal()
 	if err != nil {
-		return nil, nil, nil, err
+		return nil, nil, chain.Annex{}, err
 	}
 	proof, exists := final.Prove(address)
 	if !exists {
-		return nil, nil, nil, fmt.Errorf("account %s: %w", address, ErrNotFound)
+		return nil, nil, chain.Annex{}, fmt.Errorf("account %s: %w", address, ErrNotFound)
 	}
-	return &FinalAccount{Block: b.finalBlock, Batch: batch, Account: proof}, final.Orders(), final.Book(), nil
+	return &FinalAccount{Block: b.finalBlock, Batch: batch, Account: proof}, final.Orders(), final.Annex(), nil
 }
 
 // lockHashedFinal takes finalMu for a proof. The first after a long while may need the whole

@@ -17,7 +17,22 @@ func (b *Store) Lend(v *View, index uint64) (*SnapshotPiece, error) {
 	if err == nil && index == 0 && piece.Total > b.loanAllowance {
 		piece.Anchored, _ = b.ProveAccount(b.rules.first.FeeAccount) // while that is busy, the joiner asks another
 	}
+	if err == nil && piece.Lasting.Sum().Bytes > b.loanAllowance*accountBytes {
+		piece.AnchoredLasting, _ = b.ProveRecords(b.rules.first.FeeAccount)
+	}
 	return piece, err
+}
+
+// anchoredLasting returns the bytes of lasting records that a proof shows to be anchored, or 0.
+func (d *Download) anchoredLasting(p *FinalRecords) uint64 {
+	if p == nil || p.Records == nil || len(p.Records.Account.Addresses) == 0 {
+		return 0
+	}
+	_, err := p.Records.Verify(&p.Batch, p.Records.Account.Addresses[0])
+	if err != nil || !slices.ContainsFunc(d.anchored, func(block chain.Header) bool { return block.Tip == p.Batch.Ref() }) {
+		return 0
+	}
+	return p.Records.Trie.Bytes
 }
 
 // checkLoan refuses a loan's first piece if the state is larger than anchored facts allow, or has rules or movements that the anchor's log lacks.
@@ -39,6 +54,9 @@ func (d *Download) checkLoan(piece *SnapshotPiece) error {
 	}
 	if piece.Total > most {
 		return fmt.Errorf("a lent state of %d accounts is %w: anchored data allows %d", piece.Total, ErrInvalid, most)
+	}
+	if bytes, most := piece.Lasting.Sum().Bytes, d.loanAllowance*accountBytes+2*d.anchoredLasting(piece.AnchoredLasting); bytes > most {
+		return fmt.Errorf("a lent state with %d bytes of lasting records is %w: anchored data allows %d", bytes, ErrInvalid, most)
 	}
 	if records := piece.Orders.Records(); records > d.mostRecords {
 		return fmt.Errorf("a lent state with %d orders is %w: the rules allow %d", records, ErrInvalid, d.mostRecords)

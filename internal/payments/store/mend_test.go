@@ -95,10 +95,10 @@ func TestAMendOutlastsTheFileThatMadeIt(t *testing.T) {
 	w.changes = true
 	tip := w.line(w.root, 12)[12]
 	base := w.snapshotted(t, whole, tip).snapshots.newest()
-	if len(base.spansAt) == 0 {
+	if len(base.sectionsAt) == 0 {
 		t.Fatal("the base has no orders")
 	}
-	for _, at := range append(slices.Collect(maps.Values(base.spansAt)), 0, accountBytes-1) {
+	for _, at := range append(slices.Collect(maps.Values(base.sectionsAt)), 0, accountBytes-1) {
 		dir, mends := whole.Clone(), 0
 		b := w.open(t, dir)
 		disktest.Rewrite(t, dir, base.name.String(), flip(int(at)))

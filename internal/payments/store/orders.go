@@ -46,11 +46,11 @@ type FinalOrders struct {
 // ProveOrders proves a payer's records in the final state, from a second on. Its errors are
 // those of ProveAccount, ledger.ErrForgotten and ledger.ErrProofTooLarge.
 func (b *Store) ProveOrders(payer chain.Key, since uint64, ranges ...chain.OrderRange) (*FinalOrders, error) {
-	account, table, book, err := b.proveAccount(payer)
+	account, table, annex, err := b.proveAccount(payer)
 	if err != nil {
 		return nil, err
 	}
-	proof, err := table.Prove(account.Account, book, payer, since, ranges...)
+	proof, err := table.Prove(account.Account, annex, payer, since, ranges...)
 	if err != nil {
 		return nil, err
 	}

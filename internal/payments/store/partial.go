@@ -15,7 +15,7 @@ import (
 // A partial file is a whole snapshot file that a download is filling, in any order. Nothing in it is
 // trusted: each piece is kept with its path, and after a crash is verified as if a peer had sent it.
 //
-//	accounts | records | for each piece: 1 + the length of its path, or 0 | the path, padded
+//	accounts | records | lasting records | for each piece: 1 + the length of its path, or 0 | the path, padded
 const (
 	// partialSuffix has the release before delete the file.
 	partialSuffix = ".fetched" + disk.TempSuffix

@@ -16,13 +16,18 @@ const (
 // MemoryBytes is about what the ledger takes at rest. An order's share includes those that are kept below the floor.
 func (b *Store) MemoryBytes() uint64 {
 	const perAccount, perOrder = 70, 30
-	return perAccount*uint64(b.HeadSize()) + perOrder*b.head.Load().Orders().Len()
+	return perAccount*uint64(b.HeadSize()) + perOrder*b.head.Load().Orders().Len() + b.lastingBytes()*4/3
 }
+
+func (b *Store) lastingBytes() uint64 { return b.head.Load().Lasting().Sum().Bytes }
 
 // SnapshotBytes is about the size of a whole snapshot.
 func (b *Store) SnapshotBytes() int64 { return accountBytes*int64(b.HeadSize()) + b.orderBytes() }
 
-func (b *Store) orderBytes() int64 { return chain.RecordSize * int64(b.head.Load().Orders().Len()) }
+// orderBytes counts the table's records and the lasting ones.
+func (b *Store) orderBytes() int64 {
+	return int64(chain.RecordSize*b.head.Load().Orders().Len() + b.lastingBytes())
+}
 
 // changesBytes is about the most that a file of changes takes, if it leaves out that many addresses.
 func (b *Store) changesBytes(leftOut uint64) int64 {
@@ -43,9 +48,9 @@ func (b *Store) NextSnapshotBytes() int64 {
 // shares is how many files it takes to restate all accounts.
 func (s *snapshot) shares() uint64 { return min(longestCycle, s.runs().AccountRuns()) }
 
-// SnapshotBytes is about how much room the piece's whole snapshot needs.
+// SnapshotBytes is about how much room the whole snapshot of a piece 0 needs.
 func (p *SnapshotPiece) SnapshotBytes() int64 {
-	return accountBytes*int64(p.Total) + chain.RecordSize*int64(p.Orders.Records())
+	return accountBytes*int64(p.Total) + chain.RecordSize*int64(p.Orders.Records()) + int64(p.Lasting.Sum().Bytes)
 }
 
 // sizesAt measures the files against the final state at a block.
@@ -95,7 +100,7 @@ func bodyBytes(files []*snapshotFile) (bytes int64) {
 	return bytes
 }
 
-// restatedBytes counts each run's newest restatement, and the orders that are still in the table.
+// restatedBytes counts each run's newest restatement, and the sections that the ledger still has.
 func (s *snapshot) restatedBytes() (bytes int64) {
 	changes := s.files[1:]
 	for run := range s.runs().AccountRuns() {
@@ -106,9 +111,9 @@ func (s *snapshot) restatedBytes() (bytes int64) {
 			}
 		}
 	}
-	for _, span := range s.runs().Spans() {
-		if slices.ContainsFunc(changes, func(f *snapshotFile) bool { return f.holds(span) }) {
-			bytes += int64(span.Span.Count) * chain.RecordSize
+	for _, section := range s.runs().Sections() {
+		if slices.ContainsFunc(changes, func(f *snapshotFile) bool { return f.holds(section) }) {
+			bytes += section.Bytes()
 		}
 	}
 	return bytes

@@ -47,16 +47,13 @@ func (s *snapshot) readRun(buf []byte, i uint64) ([]byte, error) {
 	if i < runs.AccountRuns() {
 		return s.editedRun(buf, i)
 	}
-	index, offset := runs.InSpan(i)
+	section, _, offset := runs.InSection(i)
 	for _, f := range slices.Backward(s.files) {
-		if at, held := f.spansAt[runs.Spans()[index]]; held {
+		if at, held := f.sectionsAt[section]; held {
 			return f.readInto(buf, at+offset, runs.Bytes(i))
 		}
 	}
-	if s.over != nil && s.over.Orders().Has(runs.Spans()[index]) {
-		return nil, nil // a loader that is like the state does not read it
-	}
-	return nil, s.unsound("a span of orders is missing")
+	return nil, s.unsound("a span of orders or a chunk of lasting records is missing")
 }
 
 func (s *snapshot) readBase(buf []byte, i uint64) ([]byte, error) {
@@ -124,10 +121,8 @@ func (s *snapshot) piece(index uint64) (*SnapshotPiece, error) {
 	if err != nil {
 		return nil, err
 	}
-	piece := &SnapshotPiece{
-		Height: s.Block.Height, Index: index, Batch: s.Batch, Total: s.Total, Orders: s.Orders, Amendments: s.Amendments, Supply: s.Supply, Accounts: run, Path: s.path(index),
-	}
-	if _, err := piece.verify(s.Block, s.Size, nil); err != nil {
+	piece := newPiece(s.Block.Height, s.Batch, s.runs(), index, run, s.path(index))
+	if _, err := piece.verify(s.Block, s.Size, s.Lasting, nil); err != nil {
 		return nil, s.unsound(err)
 	}
 	return piece, nil

@@ -13,11 +13,12 @@ import (
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/tx/trie"
 )
 
-// A whole snapshot file is every account, the records of the table of orders, and a trailer. The ledger root checks the first two.
+// A whole snapshot file is every account, the records of the table of orders, the lasting records, and a trailer. The ledger root checks all but that.
 //
-//	accounts (48 each) | records (16 each) | manifest (CBOR) | its length (4) | version (4) | CRC-32C of the last three (4)
+//	accounts (48 each) | records (16 each) | lasting records | manifest (CBOR) | its length (4) | version (4) | CRC-32C of the last three (4)
 const (
 	snapshotVersion = 5
 	// A file of changes has the same trailer.
@@ -37,13 +38,14 @@ type manifest struct {
 	Orders     *ledger.Outline   `json:"orders,omitempty"`
 	Amendments chain.Amendments  `json:"amendments,omitempty"`
 	Supply     chain.Supply      `json:"supply,omitzero"`
+	Lasting    *trie.Outline     `json:"lasting,omitempty"`
 	// Hashes are the pieces' subtree roots, end to end. A snapshot that is not served has none.
 	Hashes  []byte      `json:"hashes"`
 	Changes *changeList `json:"changes,omitempty"`
 }
 
 func newManifest(chainID chain.Hash, block chain.Header, tip chain.BatchHeader, runs ledger.Runs) manifest {
-	return manifest{ChainID: chainID, Block: block, Batch: tip, Total: runs.Total, Size: runs.Size, Orders: runs.Orders, Amendments: runs.Amendments, Supply: runs.Supply}
+	return manifest{ChainID: chainID, Block: block, Batch: tip, Total: runs.Total, Size: runs.Size, Orders: runs.Orders, Amendments: runs.Amendments, Supply: runs.Supply, Lasting: runs.Lasting}
 }
 
 // setHashes fails unless they lead to the batch's root. Finalize hashes nothing, so this is where the final state is checked.
@@ -56,7 +58,7 @@ func (m *manifest) setHashes(hashes []chain.Hash) error {
 }
 
 func (m *manifest) runs() ledger.Runs {
-	return ledger.Runs{Total: m.Total, Size: m.Size, Orders: m.Orders, Amendments: m.Amendments, Supply: m.Supply}
+	return ledger.Runs{Total: m.Total, Size: m.Size, Orders: m.Orders, Amendments: m.Amendments, Supply: m.Supply, Lasting: m.Lasting}
 }
 
 // wholeBytes is about the size of a whole file of the state.

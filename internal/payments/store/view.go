@@ -34,5 +34,5 @@ func (v *View) Piece(index uint64) (*SnapshotPiece, error) {
 		return nil, fmt.Errorf("piece %d of the state after batch %d: %w", index, v.batch.Seq, ErrNotFound)
 	}
 	accounts, _ := v.frozen.Run(make([]byte, 0, runs.Bytes(index)), runs, index)
-	return &SnapshotPiece{Index: index, Batch: v.batch, Total: runs.Total, Orders: runs.Orders, Amendments: runs.Amendments, Supply: runs.Supply, Accounts: accounts, Path: v.path(index)}, nil
+	return newPiece(0, v.batch, runs, index, accounts, v.path(index)), nil
 }

@@ -15,6 +15,7 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/shard"
+	"harbor.example/kestrel/tx/trie"
 )
 
 var samples = map[string]*Message{
@@ -44,7 +45,8 @@ var samples = map[string]*Message{
 	"pushed":        About(Pushed{plainBatch()}),
 	"batch":         About(Batch{plainBatch()}),
 	"attached":      About(Batch{full[*chain.Batch]()}),
-	"piece":         About(Piece{full[*store.SnapshotPiece]()}),
+	"piece":         About(Piece{plainPiece()}),
+	"lasting":       About(Piece{lastingPiece()}),
 	"run":           About(Run{full[[]byte](), full[*RunName](), 6}),
 	"handed":        About(Handed{full[[]byte](), true}),
 	"round":         About(Round{Valid: full[*chain.Certificate](), Proposal: full[*Proposal](), Batch: plainBatch()}),
@@ -99,6 +101,18 @@ func plainBatch() *chain.Batch {
 	b := full[*chain.Batch]()
 	b.Attached = nil
 	return b
+}
+
+func plainPiece() *store.SnapshotPiece {
+	p := full[*store.SnapshotPiece]()
+	p.Lasting, p.AnchoredLasting = nil, nil
+	return p
+}
+
+func lastingPiece() *store.SnapshotPiece {
+	p := full[*store.SnapshotPiece]()
+	p.Lasting, _ = (*trie.Trie)(nil).With([]trie.Record{{Value: []byte{1}}}).Cut(0)
+	return p
 }
 
 // full returns a value with every field set, each by its own name.

@@ -1,0 +1,144 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/tx"
+)
+
+// transact applies the window's i-th payment, which is a transaction's handle, or changes nothing.
+func (e *Execution) transact(w *sighting, i int, ration *Ration) tx.Refusal {
+	if !tx.Of(&w.payments[i]).Timely(e.at) {
+		return tx.RefusedTime
+	}
+	j, refusal := e.judgeSighted(w, i)
+	if refusal != "" {
+		return refusal
+	}
+	if !j.withinRation(ration) {
+		return tx.RefusedRation
+	}
+	e.effect = j.apply()
+	return ""
+}
+
+func (e *Execution) judgeSighted(w *sighting, i int) (*judgement, tx.Refusal) {
+	return e.judge(&w.payments[i], w.found[2*i], w.found[2*i+1], w.senders[i], w.known[i].met)
+}
+
+// Effect returns that of the last transaction that has entered.
+func (e *Execution) Effect() tx.Effect { return e.effect }
+
+// withinRation may overdraw it, or a large step could never enter. A new controller needs none, since a thief could use it up.
+func (j *judgement) withinRation(r *Ration) bool {
+	opens := j.openings > 0 && (j.step.Control == nil || j.openings > 1)
+	if !r.Admits(true, opens) {
+		return false
+	}
+	if r != nil && opens {
+		r.Openings -= j.openings - 1
+	}
+	return true
+}
+
+func (j *judgement) apply() tx.Effect {
+	for _, edit := range j.edits {
+		j.lasting.set(edit)
+	}
+	counted := j.recordOrder() + len(j.step.Transfers)
+	effect := tx.Effect{Payer: j.post(&j.payer), Count: j.payer.account.Sent() + uint64(counted)}
+	effect.Payer.Counted = counted
+	j.own.touch(uint32(j.payer.index)).nonce += uint32(counted) + flagsStep(j.flags&^j.payer.account.Nonce)
+	if j.envelope.Sponsor != nil {
+		effect.Sponsor = j.post(&j.sponsor)
+	}
+	for i := range j.step.Transfers {
+		transfer := &j.step.Transfers[i]
+		to := j.resolve(j.payees[i], &transfer.To)
+		if to == absent {
+			to = j.open(&transfer.To)
+		}
+		j.own.touch(uint32(to)).balance += transfer.Amount
+	}
+	j.fees += j.fee
+	return effect
+}
+
+func (j *judgement) post(p *party) tx.Posting {
+	j.own.touch(uint32(p.index)).balance += p.heldBefore - p.heldAfter - p.fee - p.sent
+	both := min(p.heldBefore, p.heldAfter)
+	return tx.Posting{Fee: p.fee, Held: p.heldAfter - both, Freed: p.heldBefore - both}
+}
+
+// Judge says why a transaction could not follow the state, whatever the time and the rations. It is safe for anyone.
+func (s *State) Judge(t *tx.Signed) (tx.Refusal, chain.BatchRef) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.standIn != nil {
+		return s.standIn.Judge(t)
+	}
+	w := &sighting{payments: []chain.Payment{t.Handle()}}
+	s.sight(w, nil)
+	_, refusal := s.onlooker().judgeSighted(w, 0)
+	return refusal, s.at
+}
+
+// standingAfter sorts a transaction's refusal among those of plain payments.
+func standingAfter(refusal tx.Refusal) Standing {
+	switch {
+	case refusal == "":
+		return Ready
+	case refusal == tx.RefusedTooOld:
+		return TooOld
+	case refusal == tx.RefusedConverted:
+		return Converted
+	case refusal.Closed():
+		return Taken
+	case refusal.Unauthorized():
+		return NoSender
+	}
+	return Waiting
+}
+
+// A mixedBatch is one with transactions, as the payments and handles that made it.
+type mixedBatch struct {
+	*chain.Batch
+	payments []chain.Payment
+	// entries has the index of each one's first entry.
+	entries []int
+	room    []byte
+}
+
+// readMixed takes the entries from first on. It leaves the chain of each transaction to whoever checks its signatures.
+func readMixed(batch *chain.Batch, first int) (*mixedBatch, error) {
+	m, rest := &mixedBatch{Batch: batch}, batch.Attached
+	for i := first; i < batch.Len(); {
+		p, length := batch.Payment(i), 1
+		if kind, _ := p.Spare(); kind == chain.SpareLead {
+			var encoded []byte
+			encoded, rest = chain.CutAttached(rest)
+			t, err := tx.Parse(encoded)
+			if err != nil {
+				return nil, fmt.Errorf("entry %d: %w", i, err)
+			}
+			p, length = t.Handle(), t.Entries()
+		}
+		m.payments, m.entries, i = append(m.payments, p), append(m.entries, i), i+length
+	}
+	if len(rest) > 0 {
+		return nil, errors.New("it has bytes that are of none of its transactions")
+	}
+	return m, nil
+}
+
+// holds reports whether the i-th payment's entries are those of an effect, if it is a transaction.
+func (m *mixedBatch) holds(i int, effect tx.Effect) bool {
+	if m.payments[i].Attached == nil {
+		return true
+	}
+	m.room = tx.Of(&m.payments[i]).AppendBody(m.room[:0], effect)
+	return bytes.HasPrefix(m.Body[m.entries[i]*chain.EntrySize:], m.room)
+}
