@@ -38,6 +38,9 @@ func (id OrderID) InSeries() bool { return id.Series >= 1<<20 }
 // MustConvert reports whether an account has made nonce payments, and no conversion yet.
 func MustConvert(sender chain.Account) bool { return sender.Nonce > 0 && sender.Nonce < converted }
 
+// BarsPlain reports whether an account has had a lasting order, and so makes no plain payment again.
+func BarsPlain(sender chain.Account) bool { return sender.Nonce&noPlain != 0 }
+
 // ReadOrder decodes a payment, unless it names no order.
 func ReadOrder(p *chain.Payment) (Order, bool) {
 	id := OrderID{p.From, p.Expires >> 32 % (1 << 21), p.Nonce % (1 << 49)}
@@ -95,6 +98,8 @@ func (o *Orders) Refusal(sender chain.Account, p *chain.Payment, second uint64) 
 	switch {
 	case expiry < second || expiry > second+61*60:
 		return "it is expired, or expires too late"
+	case BarsPlain(sender):
+		return "its sender pays only by transactions"
 	case isOrder:
 		return o.orderRefusal(sender, p, order, second)
 	case p.Nonce >= 1<<50 || p.Nonce != sender.Nonce:
@@ -134,10 +139,25 @@ func (o *Orders) Enter(p *chain.Payment, second uint64, paid bool) {
 	if !isOrder {
 		return
 	}
-	o.batch, o.latest[order.OrderID] = append(o.batch, Record{order, second, paid}), second
-	if order.OrderID == (OrderID{Payer: p.From}) {
+	if o.Keep(Record{order, second, paid}); order.OrderID == (OrderID{Payer: p.From}) {
 		o.latest[order.OrderID] = order.Since
 	}
+}
+
+// Keep adds a record to the batch's. With the three methods that follow, it is a World's table.
+func (o *Orders) Keep(r Record) { o.batch, o.latest[r.OrderID] = append(o.batch, r), r.Second }
+
+// Lapsed is as in a World.
+func (o *Orders) Lapsed(payer chain.Key, since uint64) bool {
+	return since <= max(o.Floor, o.latest[OrderID{Payer: payer}])
+}
+
+// Entered is as in a World.
+func (o *Orders) Entered(order OrderID, since uint64) bool { return o.latest[order] >= since }
+
+// Stamped is as in a World.
+func (o *Orders) Stamped(undated OrderID, since uint64) bool {
+	return o.latest[undated] > o.Floor && o.latest[undated]+86400 > since
 }
 
 // EndBatch adds the batch's orders to the table, and raises the floor.
@@ -171,5 +191,5 @@ func count(sender *chain.Account) {
 	case sender.Nonce < converted:
 		sender.Nonce += converted + usedNonces
 	}
-	sender.Nonce++
+	sender.Nonce = sender.Nonce&^noPast + 1
 }
