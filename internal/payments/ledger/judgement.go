@@ -10,7 +10,7 @@ import (
 )
 
 // A judgement works out all that one transaction would do, and changes nothing. It never reads the batch's time,
-// so a transaction that is timely has the same result in a replay.
+// so a transaction that is timely has the same result in a replay. docs/transactions.md has the rules.
 type judgement struct {
 	*Execution
 	t        *tx.Signed
