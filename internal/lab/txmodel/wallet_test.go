@@ -55,9 +55,10 @@ var controller = signer{key: "first key"}
 func (w *world) draft(v *view, o order, who signer, steps ...tx.Step) *tx.Draft {
 	e := o.envelope()
 	e.Payer.Keyholders, e.Since = tx.OneKey(address(who.key)), max(v.second, o.made)
-	if w.weak == "since from the clock" {
+	switch w.weak {
+	case "since from the clock":
 		e.Since = max(w.now, o.made)
-	} else if w.weak == "since raised to a caller's date" {
+	case "since raised to a caller's date":
 		e.Since = max(e.Since, e.Date)
 	}
 	if e.Expiry = e.Since + tx.MaxLife; e.Lasting() {
