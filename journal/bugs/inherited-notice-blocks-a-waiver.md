@@ -23,4 +23,4 @@ Logging the block without the latecomer would bring back [a rollback](second-res
 
 **Test.** `TestOpenAPendingNoticeAndALostResetWaitForEachOther`.
 
-**Mended** in 527145c2, since a waiver no longer waits for the anchor to pass a lost fork. The test is now `TestAPendingNoticeHoldsUpNoWaiver`.
+**Mended** in 527145c2, since a waiver no longer waits for the anchor to pass a lost fork. The test is now `TestAPendingNoticeHoldsUpNoWaiver`. That covered a lost reset only. [The same wait for a lost proof](../latecomers.md) was mended later.

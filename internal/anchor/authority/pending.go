@@ -114,10 +114,31 @@ func (a *Authority) DraftFinal(now chain.Time, alone bool) *Change {
 	if !p.Inherited && a.isLate(now, &p.Block) {
 		return nil
 	}
+	return a.draftProof(now, p)
+}
+
+func (a *Authority) draftProof(now chain.Time, p *Pending) *Change {
 	c := a.Draft(now, anchor.Entry{Proof: &p.Block})
 	c.Announced = a.announcementAfter(now, p.Block)
 	if p.Inherited { // a deadline may have passed in the outage, and the proof came before it
 		c.Time = p.Time
 	}
 	return c
+}
+
+// NoticeFor returns the notice that stands for a proof's entry which the log has lost, or nil unless its block could be the next checkpoint.
+func (a *Authority) NoticeFor(lost *anchor.Entry) *anchor.Notice {
+	if n := a.log.SignNotice(a.key, *lost.Proof, lost.Time); a.log.CheckNotice(a.verifier, &n) == nil {
+		return &n
+	}
+	return nil
+}
+
+// DraftFinalAgain logs the block of a NoticeFor. It was final once, so it waits for no quorum. Unless the roll call was
+// skipped, that has brought back a notice at least as high, or else no quorum made the block final and this returns nil.
+func (a *Authority) DraftFinalAgain(now chain.Time, lost *anchor.Notice, skipped bool) *Change {
+	if !skipped && (a.mayFork() || a.announced.Block.Height < lost.Block.Height) {
+		return nil
+	}
+	return a.draftProof(now, &Pending{*lost, true})
 }

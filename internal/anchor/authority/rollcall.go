@@ -17,9 +17,8 @@ type RollCall struct {
 	authority *Authority
 	log       *anchor.Log
 	// agree holds the readers whose logs are part of this one, and differ those that showed another.
-	agree, differ map[chain.Key]bool
-	// late holds those of the second kind that have only missed a restore.
-	late map[chain.Key]bool
+	agree  map[chain.Key]bool
+	differ map[chain.Key]Dissent
 	// newest is the highest proof that anyone has shown.
 	newest *anchor.Entry
 	// lost is the highest of a history that no other restore began, and signers is its block's set.
@@ -47,10 +46,14 @@ func (s Sets) Quorum(has func(chain.Key) bool) bool {
 	return slices.ContainsFunc(s, func(set *chain.Set) bool { return set.IsQuorum(set.StakeOf(has)) })
 }
 
+func (s Sets) overAThird(has func(chain.Key) bool) bool {
+	return slices.ContainsFunc(s, func(set *chain.Set) bool { return set.StakeOf(has) > set.Total()/3 })
+}
+
 // NewRollCall begins one for a log that was just loaded. A new chain needs one
 // too, since its empty log may be a copy from before the first start.
 func NewRollCall(a *Authority, now chain.Time) *RollCall {
-	return &RollCall{authority: a, log: a.log, began: now, agree: map[chain.Key]bool{}, differ: map[chain.Key]bool{}, late: map[chain.Key]bool{}}
+	return &RollCall{authority: a, log: a.log, began: now, agree: map[chain.Key]bool{}, differ: map[chain.Key]Dissent{}}
 }
 
 // Recall has the roll call also wait for the set of the newest reset that the log has lost, until it has that back.
@@ -137,18 +140,35 @@ func (c *RollCall) HoldsMore(validator chain.Key) { delete(c.agree, validator) }
 // HasAgreed reports whether Agrees has noted a key.
 func (c *RollCall) HasAgreed(key chain.Key) bool { return c.agree[key] }
 
-// Differs notes a validator that holds another history, and reports whether over
-// a third of the stake does and is not merely late. No block could be anchored on this one then.
-func (c *RollCall) Differs(validator chain.Key, late bool) bool {
-	c.differ[validator], c.late[validator] = true, late
-	return c.OverAThird(func(key chain.Key) bool { return c.differ[key] && !c.late[key] })
+// A Dissent says how far a validator's other history tells against this log.
+type Dissent uint8
+
+const (
+	// Late has only missed a restore.
+	Late Dissent = iota + 1
+	// PassedOver can't drop its entries, but a quorum answered the roll call at which the two logs part.
+	PassedOver
+	// Rival may hold the true history.
+	Rival
+)
+
+// Differs notes a validator that holds another history, and reports whether so much stake does that this log must be a
+// second history. Against a quorum's answer, only a set that has signed counts: a registration changes no history.
+func (c *RollCall) Differs(validator chain.Key, dissent Dissent) bool {
+	c.differ[validator] = dissent
+	signed := Sets{c.log.SetAt(c.log.Checkpoint().Cursor)}
+	if c.isLost(c.lost, c.lostLineage) {
+		signed = append(signed, c.signers)
+	}
+	return c.OverAThird(func(key chain.Key) bool { return c.differ[key] == Rival }) ||
+		signed.overAThird(func(key chain.Key) bool { return c.differ[key] > Late })
 }
 
 // Matches notes that a reader's log is a part of this one, whatever it showed before it was mended.
 func (c *RollCall) Matches(reader chain.Key) { delete(c.differ, reader) }
 
 // HasDiffered reports whether Differs has noted a key.
-func (c *RollCall) HasDiffered(key chain.Key) bool { return c.differ[key] }
+func (c *RollCall) HasDiffered(key chain.Key) bool { return c.differ[key] != 0 }
 
 // Complete reports whether the anchor may sign, given how long it has listened since it started or last
 // got an entry back. A quorum of the required set saved the first notice that the log could lack, and one of the pending block's
@@ -183,9 +203,7 @@ func (c *RollCall) IsValidator(key chain.Key) bool {
 }
 
 // OverAThird reports that some keys have over a third of a set.
-func (c *RollCall) OverAThird(has func(chain.Key) bool) bool {
-	return slices.ContainsFunc(c.sets(), func(set *chain.Set) bool { return set.StakeOf(has) > set.Total()/3 })
-}
+func (c *RollCall) OverAThird(has func(chain.Key) bool) bool { return c.sets().overAThird(has) }
 
 // Known returns each set of the log that can be signing now, or after a reset.
 func (c *RollCall) Known() Sets {

@@ -119,9 +119,12 @@ func (h *handing) takeEntries() (*command, step) {
 	call, log := h.turn.call, h.authority.Log()
 	h.noteSets()
 	h.discountRetired()
-	next := h.replacement()
-	if next != nil && h.state.Stage == Signing {
-		h.done(remote.HandedBack{Entries: log.Len(), Waiver: log.SignWaiver(h.authority.Key(), h.from.Hash, h.checkpoint(), *next, h.footing())}, nil)
+	late := h.latecomer()
+	if change := h.draftOwed(late); change != nil {
+		return commandFor(change), h.takeEntries
+	}
+	if h.earnsWaiver(late) {
+		h.done(remote.HandedBack{Entries: log.Len(), Waiver: log.SignWaiver(h.authority.Key(), h.from.Hash, h.checkpoint(), *late.next, h.footing())}, nil)
 		return nil, nil
 	}
 	if call.IsValidator(h.from.Reader) {
@@ -130,7 +133,7 @@ func (h *handing) takeEntries() (*command, step) {
 	change, err := h.draftBack()
 	switch {
 	case errors.Is(err, anchor.ErrDiverged):
-		return h.diverged(err, next)
+		return h.diverged(err, late)
 	case errors.Is(err, errListening):
 		call.offers[anyReader] = offer{0, max(call.offers[anyReader].end, h.from.Len), h.clock.Steady()}
 		return h.refuse(err)
@@ -170,15 +173,18 @@ func (h *handing) refuse(err error) (*command, step) {
 	return nil, nil
 }
 
-// diverged decides which of two histories must give way. next is the reader's replacement, if it has one.
-func (h *handing) diverged(cause error, next *anchor.Entry) (*command, step) {
+// diverged decides which of two histories must give way.
+func (h *handing) diverged(cause error, l latecomer) (*command, step) {
 	call, log, reader := h.turn.call, h.authority.Log(), h.from.Reader
 	h.counts.OtherHistories++
-	outvoted := h.missedRollCall(next)
-	late := h.isLatecomer(next, outvoted)
+	late, dissent := h.answersLate(l), authority.Rival
 	// A later final block shows that the chain has gone on from this log.
-	harmless := outvoted || (late && log.Checkpoint().Height > h.checkpoint().Height) || h.noteWentOn()
-	if (call.IsValidator(reader) && call.Differs(reader, harmless)) || (h.state.Stage == Alone && call.Lacks()) {
+	if h.isOutvoted(l) || (late && log.Checkpoint().Height > h.checkpoint().Height) || h.noteWentOn() {
+		dissent = authority.Late
+	} else if l.answered {
+		dissent = authority.PassedOver
+	}
+	if (call.IsValidator(reader) && call.Differs(reader, dissent)) || (h.state.Stage == Alone && call.Lacks()) {
 		h.done(remote.HandedBack{}, authority.ErrSecondHistory)
 		return &command{Change: h.authority.Draft(h.now()), Condemns: true}, nil
 	}

@@ -3,27 +3,70 @@ package service
 import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
 )
 
-// replacement returns the entry that was signed in place of the end of a reader's log, when the reader missed a
-// roll call. It returns nil unless the reader can drop that end and keep all its blocks, and all its final ones final.
-func (h *handing) replacement() *anchor.Entry {
+// A latecomer is a reader that holds entries which a restore lost, since it missed the roll call. It is judged by what that
+// roll call decided, and not by what has been logged since: a quorum may need the latecomer before it can log anything.
+type latecomer struct {
+	// next is the start that was signed in place of the end of the reader's log. It is nil if the logs part in another way.
+	next *anchor.Entry
+	// answered says that a quorum answered that start's roll call.
+	answered bool
+	// mayDrop says that the reader could drop that end, and keep all its blocks.
+	mayDrop bool
+	// lacksFinal says that this log has yet to pass the reader's checkpoint. lost is then that block's notice, if it could be the next.
+	lacksFinal bool
+	lost       *anchor.Notice
+}
+
+func (h *handing) latecomer() (l latecomer) {
 	view, log := h.View(), h.authority.Log()
 	kept, parted := log.Lineage().Parting(h.Lineage)
-	if h.Summary != nil || !parted || kept >= h.from.Len || kept < h.Footing.Needs(h.footing()) || log.Lineage().Parts(h.Lineage, kept) {
-		return nil
+	if h.Summary != nil || !parted || kept >= h.from.Len || log.Lineage().Parts(h.Lineage, kept) {
+		return l
 	}
-	if h.Newest != nil && h.Newest.Proof.Index >= kept {
-		// Its notice or a higher one was handed back, and that is the first block that this history went on to log.
-		if proof, err := view.nextProof(kept, log.Len()); err != nil || proof == nil || !h.keepsFinal(*proof.Proof, kept) {
-			return nil
+	since, err := view.entries(kept, 2)
+	if err != nil {
+		return l
+	}
+	l.next, l.answered = &since[0], len(since) > 1 && since[1].SaysAnswered()
+	l.mayDrop = kept >= h.Footing.Needs(h.footing())
+	if h.Newest == nil || h.Newest.Proof.Index < kept {
+		return l
+	}
+	theirs := h.checkpoint()
+	proof, err := view.firstProof(kept, log.Len(), func(block *chain.Header) bool { return block.Height >= theirs.Height })
+	l.lacksFinal = err != nil || proof == nil || !h.keepsFinal(*proof.Proof, kept)
+	if l.lacksFinal && h.newestSet != nil && log.Awaits(theirs) && log.Opening(theirs.Fork).Index < kept {
+		l.lost = h.authority.NoticeFor(&h.Newest.Proof)
+	}
+	return l
+}
+
+// earnsWaiver reports that a quorum has gone on without the end of the reader's log, and that all its final blocks stay final.
+func (h *handing) earnsWaiver(l latecomer) bool {
+	return l.mayDrop && !l.lacksFinal && (h.state.Stage == Signing || (h.state.Stage == Alone && l.answered))
+}
+
+// draftOwed takes back the blocks that a latecomer may be the last to know of. A roll call that counts it must keep them,
+// and its waiver waits for its proof, which the anchor logs again on the strength of its own signature.
+func (h *handing) draftOwed(l latecomer) *authority.Change {
+	switch {
+	case !h.turn.call.IsValidator(h.from.Reader):
+	case h.state.Stage.Signs() && l.lost != nil:
+		return h.authority.DraftFinalAgain(h.now(), l.lost, h.state.Stage == Alone && h.isOutvoted(l))
+	case !h.state.Stage.Signs() && h.isOutvoted(l):
+		for _, notice := range []*anchor.Notice{h.Notice, l.lost} {
+			if notice == nil {
+				continue
+			}
+			if change, _ := h.authority.DraftInherited(h.now(), notice); change != nil { // one that rests on lost entries can't follow this log
+				return change
+			}
 		}
 	}
-	next, err := view.entries(kept, 1)
-	if err != nil {
-		return nil
-	}
-	return &next[0]
+	return nil
 }
 
 // keepsFinal reports that a block is the reader's checkpoint, or lies above it on a fork that opened in the entries which both logs share.
@@ -37,25 +80,21 @@ func (h *handing) footing() chain.Hash {
 	return h.authority.Log().Footing(h.Footing.Fork, h.Footing.Cursor).Hash
 }
 
-// endsBefore reports that the reader has a replacement, and has seen no start that this log lacks.
-func (h *handing) endsBefore(next *anchor.Entry) bool {
-	return next != nil && len(h.Lineage.Within(next.Index)) == len(h.Lineage)
+// endsBefore reports that the reader could drop the end of its log, and has seen no start that this log lacks.
+func (h *handing) endsBefore(l latecomer) bool {
+	return l.mayDrop && len(h.Lineage.Within(l.next.Index)) == len(h.Lineage)
 }
 
-// missedRollCall reports that a quorum went on without the end of the reader's log, in the roll call that ended with next.
+// isOutvoted reports that a quorum went on without the end of the reader's log, and that this log can keep its final blocks.
 // That stays so whatever stake comes to hold those entries.
-func (h *handing) missedRollCall(next *anchor.Entry) bool {
-	if !h.endsBefore(next) {
-		return false
-	}
-	after, err := h.View().entries(next.Index+1, 1)
-	return err == nil && len(after) > 0 && after[0].SaysAnswered()
+func (h *handing) isOutvoted(l latecomer) bool {
+	return h.endsBefore(l) && l.answered && (!l.lacksFinal || l.lost != nil)
 }
 
-// isLatecomer reports that a reader's page answers the roll call, which its waiver must wait for. next is its replacement.
-// Unless it is outvoted, one that has seen a notice that this log lacks may hold the true history.
-func (h *handing) isLatecomer(next *anchor.Entry, outvoted bool) bool {
-	return h.endsBefore(next) && !h.state.Stage.Signs() && (outvoted || h.from.Noted <= h.turn.call.Noted())
+// answersLate reports that a reader's page answers the roll call, which its waiver must wait for.
+// Unless it is outvoted, one that has seen a notice or a proof that this log lacks may hold the true history.
+func (h *handing) answersLate(l latecomer) bool {
+	return !h.state.Stage.Signs() && (h.isOutvoted(l) || (h.endsBefore(l) && !l.lacksFinal && h.from.Noted <= h.turn.call.Noted()))
 }
 
 // checkpoint is the reader's.

@@ -131,3 +131,28 @@ func TestARestartedGroupCountsItsOutageTowardsTheEpoch(t *testing.T) {
 		w.within(15*time.Second, "the overdue epoch ends", func() bool { return w.model.epoch > epoch })
 	})
 }
+
+// Three see the anchor late, so the fourth alone has read the last proof. One of the three stops for good in the roll call.
+func TestALatecomerWithALostProofCompletesTheQuorum(t *testing.T) {
+	for _, anchors := range []int{1, 3} {
+		playWithGroup(t, 2, anchors, func(p *plan) { p.relay, p.maxLag, p.epoch = false, 0, time.Hour }, func(w *world, g *anchorGroup) {
+			late, dying := w.nodes[0], w.nodes[1]
+			g.each((*anchorMember).takeBackup)
+			each(w.nodes[1:], func(n *node) { w.untilHealed(set(&n.lag, time.Second)) })
+			w.runFor(5 * time.Second)
+			w.finalizeBlock()
+			w.runFor(200 * time.Millisecond)
+			final := late.process.replica.Anchor().Checkpoint()
+			w.expect(final.Height > dying.process.replica.Anchor().Checkpoint().Height, "the others have read that proof")
+			g.checks.mayLoseFrom, _ = w.copiedEntries()
+			late.kill()
+			onGroup((*anchorGroup).restoreAll)(w)()
+			w.within(wholeLimit, "the roll call ends", g.signs)
+			dying.kill()
+			w.runFor(3 * time.Second)
+			w.expect(g.leader().life.Authority().Log().Checkpoint().Height < final.Height, "the restore has lost no proof")
+			late.start()
+			w.within(wholeLimit, "later blocks become final", func() bool { return w.model.checkpoint().Height > final.Height+8 })
+		})
+	}
+}
