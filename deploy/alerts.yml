@@ -286,6 +286,21 @@ groups:
         annotations:
           summary: The node's signing record was missing or old, so it sits out for now.
           runbook: docs/runbook.md#a-disk-was-lost
+      - alert: KestrelSignerDown
+        # A node that waits for its signer at a start has no warnings yet.
+        expr: kestrel_signer_up == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The node can't use its signer, so it does not vote.
+          runbook: docs/runbook.md#a-signer-is-down-or-slow
+      - alert: KestrelSignerSlow
+        expr: kestrel_warning{code="signer_slow"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The signer is slow, which makes the validator's votes late.
+          runbook: docs/runbook.md#a-signer-is-down-or-slow
       - alert: KestrelSignerFault
         expr: kestrel_warning{code="signer_fault"} == 1
         labels: {severity: critical}

@@ -66,17 +66,19 @@ func TestTheRunbookCoversEveryAlertAndWarning(t *testing.T) {
 	}
 }
 
-func TestTheUnitRunsARealCommand(t *testing.T) {
-	args := strings.Fields(find(t, "kestrel.service", `ExecStart=\S+ (.+)`)[0])
-	args[len(args)-1] = t.TempDir()
-	if out, _ := devnettest.Command(t, args...).CombinedOutput(); !strings.Contains(string(out), "is not a home") {
-		t.Errorf("kestrel %v should get as far as reading the home, and says: %s", args, out)
+func TestTheUnitsRunRealCommands(t *testing.T) {
+	for unit, refusal := range map[string]string{"kestrel.service": "is not a home", "kestrel-signer.service": "is not a signer's home"} {
+		args := strings.Fields(find(t, unit, `ExecStart=\S+ (.+)`)[0])
+		args[len(args)-1] = t.TempDir()
+		if out, _ := devnettest.Command(t, args...).CombinedOutput(); !strings.Contains(string(out), refusal) {
+			t.Errorf("kestrel %v should get as far as reading the home, and says: %s", args, out)
+		}
 	}
 }
 
 // A link leads out of the state directory, which is all that ProtectSystem=strict leaves writable.
 func TestTheUnitsLetAHomeLinkToAnotherDisk(t *testing.T) {
-	for _, unit := range []string{"kestrel.service", "kestrel-anchor.service"} {
+	for _, unit := range []string{"kestrel.service", "kestrel-anchor.service", "kestrel-signer.service"} {
 		if got := find(t, unit, `(?m)^ProtectSystem=(.+)`); got[0] != "full" {
 			t.Errorf("%s has ProtectSystem=%s", unit, got)
 		}
@@ -84,7 +86,7 @@ func TestTheUnitsLetAHomeLinkToAnotherDisk(t *testing.T) {
 }
 
 func TestTheUnitsOutlastAFaultOfAnyLength(t *testing.T) {
-	for _, unit := range []string{"kestrel.service", "kestrel-anchor.service"} {
+	for _, unit := range []string{"kestrel.service", "kestrel-anchor.service", "kestrel-signer.service"} {
 		if limit, restart := find(t, unit, `(?m)^StartLimitIntervalSec=(.+)`), find(t, unit, `(?m)^Restart=(.+)`); limit[0] != "0" || restart[0] != "always" {
 			t.Errorf("%s has StartLimitIntervalSec=%s and Restart=%s", unit, limit, restart)
 		}

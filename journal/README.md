@@ -50,7 +50,8 @@ These twelve decisions shaped Kestrel most.
 
 - [rollback-state](rollback-state.md): keeping the tip's state, against executing again.
 - [bad-resets](bad-resets.md): lost turns, power cuts and the fallback.
-- [lasting-witness](lasting-witness.md): why no rule gets a reboot under 5 s, and the setting that does.
+- [lasting-witness](lasting-witness.md): why no rule gets a reboot under 5 s, and the setting that did.
+- [signer](signer.md): the key on a second machine, and when the two may trust their record.
 - [named-orphans](named-orphans.md): the fallback names its orphans.
 - [memory-at-the-peaks](memory-at-the-peaks.md): a second state and a full pool in 16 GiB.
 - [joins-that-scale](joins-that-scale.md): joining with no accounts file, resuming, and a cold third.

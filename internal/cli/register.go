@@ -18,15 +18,16 @@ import (
 )
 
 type registerCommand struct {
-	Home    string      `required:"" type:"path" placeholder:"DIR" help:"The node's folder. The node may be running."`
+	Home    string      `required:"" type:"path" placeholder:"DIR" help:"The node's folder, or its signer's if it has one. Either may be running."`
 	Stake   chain.Stake `required:"" placeholder:"N" help:"The key's whole stake from now on. 0 leaves the set."`
 	Token   string      `required:"" env:"KESTREL_TOKEN" placeholder:"T" help:"This key's token from the anchor's operator, which stands in for the money behind the stake."`
 	Unready bool        `help:"Add stake though the node is not ready. Until it votes, that stake counts against the quorum."`
 	Fragile bool        `help:"Go on though one validator could then stop the chain, or those that vote would be no quorum."`
+	passphraseFlag
 }
 
 func (c *registerCommand) Run(ctx context.Context) error {
-	h, err := home.LoadNode(c.Home)
+	h, err := c.validator(c.Home)
 	if err != nil {
 		return err
 	}
@@ -115,7 +116,11 @@ func checkAdvertised(h *home.Node) error {
 	host, port, _ := net.SplitHostPort(address)
 	elsewhere := !slices.ContainsFunc(h.Genesis.Validators, func(v chain.Validator) bool { return local(v.Address) })
 	if host == "" || port == "0" || net.ParseIP(host).IsUnspecified() || (elsewhere && local(address)) {
-		return fmt.Errorf("the other validators can't dial %s; set peers.advertise in %s to this node's HOST:PORT", address, h.Path(home.ConfigFile))
+		setting, file := "peers.advertise", home.ConfigFile
+		if home.IsSigner(h.Dir) {
+			setting, file = "node.address", home.SignerConfigFile
+		}
+		return fmt.Errorf("the other validators can't dial %s; set %s in %s to this node's HOST:PORT", address, setting, h.Path(file))
 	}
 	return nil
 }
@@ -137,7 +142,7 @@ func checkReady(ctx context.Context, h *home.Node) error {
 		return errors.New("the node is not ready")
 	}
 	for _, warning := range overview.Warnings {
-		if warning.Unfit || warning.Code == "signer_fault" {
+		if warning.Unfit || warning.Code == "signer_fault" || warning.Code == "signer_down" {
 			return fmt.Errorf("the node warns %q", warning.Message)
 		}
 	}

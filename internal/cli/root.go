@@ -28,6 +28,7 @@ type root struct {
 	Launch   launchCommand   `cmd:"" help:"Launch a real chain, with no private key ever shared."`
 	Init     initCommand     `cmd:"" help:"Make the home of a new node for an existing chain."`
 	Node     nodeCommand     `cmd:"" help:"Run a validator or a follower."`
+	Signer   signerCommand   `cmd:"" help:"Keep a validator's key in a process of its own, and set that up."`
 	Anchor   anchorCommand   `cmd:"" help:"Run a member of the anchor."`
 	Group    groupCommand    `cmd:"" help:"Show, add, replace and remove the anchor's members."`
 	APIKey   apikeyCommand   `cmd:"" name:"apikey" help:"List, add and remove the API keys of a node or a member of the anchor."`
@@ -66,7 +67,7 @@ func Main(args []string) int {
 	}
 	if err := command.Run(); err != nil {
 		var out io.Writer = os.Stderr
-		if name := command.Command(); name == "node" || name == "anchor" { // a server that has failed must exit, to be restarted
+		if name := command.Command(); name == "node" || name == "signer run" || name == "anchor" { // a server that has failed must exit, to be restarted
 			queue := logqueue.New(out, nil)
 			defer queue.Flush()
 			out = queue

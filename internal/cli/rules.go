@@ -14,6 +14,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/wait"
+	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/keys"
 )
@@ -51,6 +52,12 @@ func (c *rulesShow) ask(ctx context.Context) (rules api.Rules, err error) {
 			err = asked.get(ctx, "/v1/rules", &rules)
 		}
 		return rules, err
+	case c.Home != "" && home.IsSigner(c.Home):
+		s, err := home.LoadSigner(c.Home)
+		if err != nil {
+			return rules, err
+		}
+		c.Anchor = s.Config.Anchor.URL
 	case c.Home != "":
 		h, err := home.LoadNode(c.Home)
 		if err != nil {
@@ -115,9 +122,10 @@ func (c *rulesPropose) checkFeeAccount(ctx context.Context, text string) error {
 
 type rulesApprove struct {
 	ID          chain.Hash `arg:"" help:"The proposal's ID, as the anchor's operator gave it to you."`
-	Home        string     `required:"" type:"path" placeholder:"DIR" xor:"who" help:"The validator's folder. The node may be running."`
+	Home        string     `required:"" type:"path" placeholder:"DIR" xor:"who" help:"The validator's folder, which is its signer's if it has one. Either may be running."`
 	Devnet      string     `required:"" type:"path" placeholder:"DIR" xor:"who" help:"Or a devnet's folder, to approve for all its validators."`
 	ShortNotice bool       `help:"Go on though a fee could change for payments that are already signed."`
+	passphraseFlag
 	drasticFlag
 }
 
@@ -163,10 +171,13 @@ func (c *rulesApprove) homes() (homes []*home.Node, err error) {
 		}
 		for i, config := range dirs {
 			dirs[i] = filepath.Join(c.Devnet, filepath.Dir(config))
+			if signer := testnet.SignerHome(dirs[i]); home.IsSigner(signer) {
+				dirs[i] = signer
+			}
 		}
 	}
 	for _, dir := range dirs {
-		h, err := home.LoadNode(dir)
+		h, err := c.validator(dir)
 		if err != nil {
 			return nil, err
 		}

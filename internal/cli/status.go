@@ -16,7 +16,7 @@ import (
 )
 
 type statusCommand struct {
-	Home   string   `type:"path" placeholder:"DIR" help:"A node's folder, whose config says where its API is."`
+	Home   string   `type:"path" placeholder:"DIR" help:"A node's or its signer's folder, whose config says where the node's API is."`
 	Node   []string `env:"KESTREL_NODE" placeholder:"URL" help:"A node's HTTP API (default http://127.0.0.1:7101). Of several, the first."`
 	Devnet string   `env:"KESTREL_DEVNET" placeholder:"DIR" help:"A devnet's or testnet's folder: ask its first node."`
 	JSON   bool     `help:"Print JSON, with every reset and all the evidence."`
@@ -30,7 +30,7 @@ func (c *statusCommand) AfterApply(parsed *kong.Context) error {
 	if typed(parsed, "devnet") {
 		untype(parsed, "node", &c.Node)
 	}
-	if c.Acknowledge && c.Home == "" {
+	if c.Acknowledge && (c.Home == "" || home.IsSigner(c.Home)) {
 		return errors.New("--acknowledge needs the node's --home")
 	}
 	return nil

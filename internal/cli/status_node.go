@@ -44,12 +44,18 @@ func (n askedNode) recognize(o *httpapi.Overview) error {
 func (c *statusCommand) node() (asked askedNode, err error) {
 	address := home.DefaultConfig().API.Listen
 	switch nodes := words(c.Node); {
+	case c.Home != "" && home.IsSigner(c.Home):
+		s, err := home.LoadSigner(c.Home)
+		if err != nil {
+			return asked, err
+		}
+		address, asked.key, asked.chainID = s.Config.Node.API, s.Public, s.Genesis.ChainID()
 	case c.Home != "":
 		h, err := home.LoadNode(c.Home)
 		if err != nil {
 			return asked, err
 		}
-		asked.key, asked.chainID, asked.isHome = h.Key.Public(), h.Genesis.ChainID(), true
+		asked.key, asked.chainID, asked.isHome = h.Identity(), h.Genesis.ChainID(), true
 		if address = h.Config.API.Listen; strings.HasPrefix(address, ":") {
 			address = "localhost" + address
 		}

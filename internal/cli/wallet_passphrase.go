@@ -36,7 +36,7 @@ func readPassphrase(file, flag, prompt string) (string, error) {
 	return line, err
 }
 
-// readNewPassphrase has one that is typed be typed twice, since a slip would lose the wallet's money.
+// readNewPassphrase has one that is typed be typed twice, since a slip would lose the key.
 func readNewPassphrase(file, flag string) (string, error) {
 	passphrase, err := readPassphrase(file, flag, "New passphrase: ")
 	if err != nil || file != "" {
@@ -57,9 +57,13 @@ func writeWalletKey(path string, key *keys.Private, passphrase string) error {
 	return wholefile.WriteBytes(path, 0o600, text)
 }
 
-type walletPassphraseCommand struct {
+type newPassphraseFlags struct {
 	NewPassphraseFile string `type:"path" xor:"new" placeholder:"FILE" help:"Read the new passphrase from a file's first line, instead of asking."`
 	Remove            bool   `xor:"new" help:"Store the key with no passphrase."`
+}
+
+type walletPassphraseCommand struct {
+	newPassphraseFlags
 	walletFlags
 }
 
@@ -68,7 +72,11 @@ func (c *walletPassphraseCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	path, err := filepath.EvalSymlinks(c.Key) // or only the link would be replaced
+	return c.reseal(c.Key, key)
+}
+
+func (c newPassphraseFlags) reseal(file string, key *keys.Private) error {
+	path, err := filepath.EvalSymlinks(file) // or only the link would be replaced
 	if err != nil {
 		return err
 	}
@@ -81,6 +89,6 @@ func (c *walletPassphraseCommand) Run() error {
 	if err := writeWalletKey(path, key, passphrase); err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "Wrote %s again. Any copy of it still opens as before.\n", c.Key)
+	fmt.Fprintf(os.Stderr, "Wrote %s again. Any copy of it still opens as before.\n", file)
 	return nil
 }

@@ -36,7 +36,7 @@ func (n *node) listen(ctx context.Context) (err error) {
 		}
 		n.tasks.Go(func() error { return explain("serve the profiler", serveProfiler(ctx, admin)) })
 	}
-	n.front = &front{loading: httpapi.Loading(n.home.Genesis, n.metrics.handler())}
+	n.front = &front{loading: httpapi.Loading(n.home.Genesis, n.metrics.handler(), n.contact)}
 	door, err := n.home.OpenDoor(ctx, n.log)
 	if err != nil {
 		return err
@@ -45,7 +45,7 @@ func (n *node) listen(ctx context.Context) (err error) {
 	web := httpapi.NewLoop(config.Limits.APIConnections, door, n.log)
 	n.metrics.registry.MustRegister(refusals{web}, scrape{n})
 	n.tasks.Go(func() error { return explain("serve the API", web.Serve(ctx, clients, n.front)) })
-	n.log.Info("node starting", "key", n.home.Key.Public(), "chain", n.chainID,
+	n.log.Info("node starting", "key", n.home.Identity(), "chain", n.chainID,
 		"peers", peers, "api", "http://"+clients.Addr().String(), "anchor", api.RedactList(config.Anchor.URL))
 	return nil
 }

@@ -29,6 +29,7 @@ import (
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica"
 	"harbor.example/kestrel/internal/replica/anchorcopy"
+	"harbor.example/kestrel/internal/replica/signer"
 	"harbor.example/kestrel/internal/replica/wallclock"
 	"harbor.example/kestrel/keys"
 )
@@ -46,6 +47,8 @@ type node struct {
 	loaded  chan struct{}
 	metrics *metricSet
 	front   *front
+	contact *httpapi.Contact
+	signing signing
 	// A hidden node has no listener for peers, and only an address to dial from.
 	peers    net.Listener
 	dialFrom net.Addr
@@ -81,6 +84,8 @@ func runOn(ctx context.Context, h *home.Node, clock *wallclock.Clock, host Host)
 			clock.Rewind()
 		case errors.Is(err, anchorcopy.ErrWaived):
 			log.Warn("starting afresh", "cause", anchorcopy.ErrWaived)
+		case errors.Is(err, signer.ErrStale):
+			log.Warn("starting afresh", "cause", signer.ErrStale)
 		case errors.Is(err, errBatchLeftOut):
 			log.Error("starting afresh; check this machine's disk", "cause", err)
 			if wait.For(ctx, restAfterFailure) != nil {
@@ -100,7 +105,7 @@ func runOn(ctx context.Context, h *home.Node, clock *wallclock.Clock, host Host)
 
 func runOnce(ctx context.Context, h *home.Node, clock *wallclock.Clock, host Host, retired *remote.Retirements, log *slog.Logger) error {
 	n := &node{home: h, chainID: h.Genesis.ChainID(), clock: clock, host: host, retired: retired, log: log,
-		loaded: make(chan struct{}), metrics: newMetricSet()}
+		loaded: make(chan struct{}), metrics: newMetricSet(), contact: httpapi.NewContact()}
 	tasks, running := errgroup.WithContext(ctx)
 	n.tasks = tasks
 	tasks.Go(func() error {
@@ -139,6 +144,9 @@ func (n *node) start(ctx context.Context) error {
 	if err := n.listen(ctx); err != nil {
 		return err
 	}
+	if err := n.openSigning(ctx); err != nil {
+		return err
+	}
 	challenge := newChallenge()
 	anchor := n.challengeAnchor(ctx, challenge)
 	n.tasks.Go(func() error { paceCollector(ctx, n.loaded); return nil })
@@ -165,7 +173,7 @@ func (n *node) start(ctx context.Context) error {
 	connections := n.home.Config.Limits.APIConnections
 	door := &opened{stepped: n.loop.lastPass, renew: n.loop.pass}
 	api := httpapi.New(ctx, httpapi.Config{
-		Key: n.home.Key.Public(), Name: nameOf(n.home.Key, n.chainID), DataDir: n.home.Path(home.DataDir), MemoryLimit: intake.MemoryLimit(),
+		Key: n.home.Identity(), Name: nameOf(n.home.Key, n.chainID), DataDir: n.home.Path(home.DataDir), MemoryLimit: intake.MemoryLimit(),
 		Genesis: n.home.Genesis, Store: n.store, Pool: n.pool, History: n.history, Verifier: keys.Verifier{},
 		Now: n.clock.Now, Wake: n.loop.wake, Metrics: n.metrics.handler(), Observe: n.metrics.observeRequest,
 		Limits:   httpapi.Limits{Waiters: httpapi.WaitersAmong(connections), Streams: httpapi.StreamsAmong(connections)},

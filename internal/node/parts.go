@@ -16,7 +16,6 @@ import (
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/base/release"
-	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/node/httpapi"
 	"harbor.example/kestrel/internal/payments/history"
@@ -42,10 +41,10 @@ func (n *node) dataPath(name string) string { return filepath.Join(n.home.Path(h
 
 // challengeAnchor comes before the ledger is loaded, so that a slow answer costs no more time.
 func (n *node) challengeAnchor(ctx context.Context, challenge chain.Hash) *reader {
-	client := remote.NewClient(n.home.Config.Anchor.URL, n.home.Key.Public())
+	client := remote.NewClient(n.home.Config.Anchor.URL, n.home.Identity())
 	client.Dated, client.Retired = n.clock.Confirm, n.retired
 	n.closers = append(n.closers, func() error { client.Close(); return nil })
-	anchor := &reader{anchor: client, genesis: n.home.Genesis, chainID: n.chainID, key: statement.Local(n.home.Key), loaded: n.loaded, log: n.log}
+	anchor := &reader{anchor: client, genesis: n.home.Genesis, chainID: n.chainID, key: n.signing.statements, loaded: n.loaded, log: n.log}
 	anchor.surveyed, anchor.allSurveyed = client.StartSurvey(ctx)
 	n.tasks.Go(func() error { anchor.challenge(ctx, challenge); return nil })
 	return anchor
@@ -115,23 +114,16 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 	if err != nil {
 		return err
 	}
-	signerDir, err := disk.OS(n.home.Path(home.SignerDir))
-	if err != nil {
-		return err
-	}
-	memory, err := config.Witness.Open(n.home.Path(home.SignerDir))
-	if err != nil {
-		return err
-	}
 	links, err := mesh.Start(mesh.Config{
-		Key: mesh.Identity(n.home.Key), ChainID: n.chainID, MaxBatch: n.home.Genesis.MaxBatch,
+		Key: n.signing.identity, ChainID: n.chainID, MaxBatch: n.home.Genesis.MaxBatch,
 		Listener: n.peers, DialFrom: n.dialFrom, Guests: config.Limits.Guests, Congestion: config.Peers.Congestion, Log: n.log,
 	})
 	if err != nil {
 		return err
 	}
+	n.contact.HeardAnchor() // its silence counts from now
 	n.loop = &loop{
-		contact: httpapi.NewContact(), mesh: links, anchor: anchor.anchor, history: n.history, pool: n.pool, store: n.store,
+		contact: n.contact, mesh: links, anchor: anchor.anchor, history: n.history, pool: n.pool, store: n.store,
 		clock: n.clock, host: n.host, woken: make(chan struct{}, 1),
 	}
 	fromPeers := backfill.Config{Anchor: anchor.anchor, Call: n.loop.call, Post: func(f func(*replica.Replica)) { n.loop.post(func() { f(n.loop.replica) }) }}
@@ -140,16 +132,16 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 		fromPeers.Archive = n.keeper.Archive
 		n.keeper.Others = append(n.keeper.Others, backfill.New(fromPeers))
 	}
-	n.env = &env{Mesh: links, ctx: ctx, chainID: n.chainID, key: statement.Local(n.home.Key), loop: n.loop, peers: config.Peers, lanes: newLanes(),
+	n.env = &env{Mesh: links, ctx: ctx, chainID: n.chainID, key: n.signing.statements, loop: n.loop, peers: config.Peers, lanes: newLanes(),
 		anchor: anchor.anchor}
 	n.closers = append(n.closers, n.env.stop)
 
 	wiring := replica.Config{
-		Genesis: n.home.Genesis, Key: n.home.Key, Verifier: keys.Verifier{}, Challenge: challenge, Seed: mathrand.Uint64(), Boot: links.Boot(),
+		Genesis: n.home.Genesis, Key: n.home.Key, Lease: n.signing.lease, Verifier: keys.Verifier{}, Challenge: challenge, Seed: mathrand.Uint64(), Boot: links.Boot(),
 		Tree:  n.treeSettings(links),
 		Relay: config.Anchor.Relay, SnapshotEvery: min(uint64(config.Storage.SnapshotEvery), anchorlog.DefaultPeriod.Batches),
 		RetainBytes: int64(config.Storage.Retain), RetainFor: config.Storage.RetainFor.Duration, MayPrune: n.mayPrune, SegmentBytes: min(blockSegmentBytes, n.fileBytes),
-		Data: data, SignerDir: signerDir, Memory: memory, Store: n.store, Pool: n.pool, Env: n.env, Observer: n.history, ObserverNeeds: n.history.FirstNeeded, Log: n.log,
+		Data: data, SignerDir: n.signing.dir, Memory: n.signing.memory, Store: n.store, Pool: n.pool, Env: n.env, Observer: n.history, ObserverNeeds: n.history.FirstNeeded, Log: n.log,
 	}
 	if n.keeper != nil {
 		wiring.ReadArchive = backfill.Answers(n.keeper.Archive)

@@ -66,7 +66,7 @@ func (r *Replica) joinDuties() {
 		Checks: &r.Checks, Orphaned: cfg.Observer.Orphaned,
 	}
 	r.Progress.Config = progress.Config{
-		Basis: r.basis, Peers: r.Peers, Net: r.net, Spread: r.spread, CatchUp: r.catchUp, Ledger: r.ledger, Disk: r.disk, Cores: r.backlog,
+		Basis: r.basis, Peers: r.Peers, Net: r.net, Spread: r.spread, CatchUp: r.catchUp, Ledger: r.ledger, Disk: r.disk, Signing: r.signing, Cores: r.backlog,
 		Height: &r.Height, Orphans: &r.Orphans,
 	}
 	r.Admit.Config = admit.Config{Basis: r.basis, Peers: r.Peers, Net: r.net, Height: &r.Height, Progress: &r.Progress}

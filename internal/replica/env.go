@@ -20,13 +20,14 @@ import (
 	"harbor.example/kestrel/internal/replica/jobs"
 	"harbor.example/kestrel/internal/replica/network"
 	"harbor.example/kestrel/internal/replica/prover"
+	"harbor.example/kestrel/internal/replica/signer"
 	"harbor.example/kestrel/internal/replica/upkeep"
 )
 
 // Env is the world outside a replica. No method may block or call back into it.
 type Env interface {
 	network.Links
-	// Run runs job on a lane, and then the function that it returns on the loop.
+	// Run runs job on a lane, and then the function that it returns on the loop. A job may call it too.
 	Run(lane jobs.Lane, job jobs.Job)
 	// Prove sends a run of commit certificates to the anchor, and then calls done on the loop.
 	// It gives up after ProofTimeout.
@@ -55,8 +56,10 @@ type (
 
 // Config is what a replica is built from.
 type Config struct {
-	Genesis  *chain.Genesis
+	Genesis *chain.Genesis
+	// Lease, unless it is nil, has been granted, and its signer's key stands in for Key.
 	Key      chain.Signer
+	Lease    *signer.Lease
 	Verifier chain.Verifier
 	// Challenge must be new and unguessable at every start.
 	Challenge chain.Hash
@@ -93,6 +96,7 @@ type Config struct {
 	GatherFrom int
 
 	// Memory must outlive the process, and must not go back when a disk is restored. It vouches for the signing record.
+	// A Lease has opened it and SignerDir already.
 	Memory disk.Dir
 
 	Data, SignerDir disk.Dir

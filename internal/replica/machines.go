@@ -3,6 +3,7 @@ package replica
 import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/replica/anchorcopy"
 	"harbor.example/kestrel/internal/replica/archives"
 	"harbor.example/kestrel/internal/replica/blocklog"
@@ -57,6 +58,12 @@ func (r *Replica) openMachines() (err error) {
 	backlog, start := jobs.NewBacklog(r.basis.Clock, r.cfg.Env.Run)
 	r.backlog = backlog
 	r.disk, r.basis.Jobs = jobs.NewGauge(r.basis.Clock, start)
+	if lease := r.cfg.Lease; lease != nil {
+		r.basis.Key = lease.Statements(r.basis.Jobs)
+	} else {
+		r.basis.Key = statement.Local(r.cfg.Key)
+	}
+	r.basis.Self = r.basis.Key.Public()
 	r.anchorLog, err = anchorcopy.Open(r.cfg.Genesis, r.basis.Verifier, r.cfg.Data, r.cfg.SegmentBytes)
 	if err != nil {
 		return err
@@ -76,12 +83,25 @@ func (r *Replica) openMachines() (err error) {
 	r.openLedger()
 	r.openArchives()
 	r.openUpkeep()
-	r.signer, err = signer.Open(r.cfg.SignerDir, r.cfg.Memory, r.basis.ChainID, r.cfg.Key)
+	if err := r.openSigner(); err != nil {
+		return err
+	}
+	r.openStartUp()
+	return nil
+}
+
+func (r *Replica) openSigner() (err error) {
+	if r.cfg.Lease != nil {
+		r.signer = r.cfg.Lease.Copy()
+	} else {
+		r.signer, err = signer.Open(r.cfg.SignerDir, r.cfg.Memory, r.basis.ChainID, r.cfg.Key)
+	}
 	if err != nil {
 		return err
 	}
-	r.signing = signer.NewQueue(r.signer, r.basis.Jobs, r.basis.Log, r.basis.Fork)
-	r.openStartUp()
+	r.signing = signer.NewQueue(signer.QueueConfig{
+		Signer: r.signer, Lease: r.cfg.Lease, Jobs: r.basis.Jobs, Start: r.cfg.Env.Run, Clock: r.basis.Clock, Log: r.basis.Log, Fork: r.basis.Fork,
+	})
 	return nil
 }
 
@@ -221,7 +241,7 @@ func (r *Replica) openStartUp() {
 	r.freshness = startup.NewFreshness(r.basis.Anchor, r.basis.Verifier, r.cfg.Challenge)
 	r.start = startup.New(startup.Config{
 		ChainID: r.basis.ChainID, Self: r.basis.Self, Verifier: r.basis.Verifier, Challenge: r.cfg.Challenge,
-		BlockInterval: r.basis.BlockInterval, Epoch: r.basis.Anchor.EpochLength, Log: r.basis.Log, Rebooted: r.signer.Rebooted(),
+		BlockInterval: r.basis.BlockInterval, Epoch: r.basis.Anchor.EpochLength, Log: r.basis.Log, Rebooted: r.signer.Rebooted(), SignerDown: r.signing.Down,
 		SetAt: r.basis.Anchor.SetAt, SettledAt: r.basis.SettledAt, Linked: r.Ready.Surveyed, Unstarted: r.basis.Unstarted,
 		Listed:      func() chain.Hash { return r.basis.Anchor.ListedRecord(r.basis.Self) },
 		AwaitsStart: func(record chain.Hash) bool { return r.basis.Anchor.AwaitsStart(r.basis.Self, record) },

@@ -7,7 +7,6 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/release"
-	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/replica/alarm"
 	"harbor.example/kestrel/internal/replica/bars"
 	"harbor.example/kestrel/internal/replica/basis"
@@ -34,7 +33,7 @@ type Replica struct {
 // the anchor's log says is abandoned is simply not replayed.
 func Open(cfg Config, now chain.Time) (*Replica, error) {
 	b := &basis.Basis{
-		ChainID: cfg.Genesis.ChainID(), Self: cfg.Key.Public(), Key: statement.Local(cfg.Key), Verifier: cfg.Verifier, Log: cfg.Log,
+		ChainID: cfg.Genesis.ChainID(), Verifier: cfg.Verifier, Log: cfg.Log,
 		Clock: new(alarm.Alarm), Chain: chainstate.New(),
 	}
 	b.Clock.Set(now)
@@ -73,6 +72,7 @@ func (r *Replica) SetTime(now chain.Time) {
 // After an error the node must stop.
 func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 	r.SetTime(now)
+	r.signing.Step()
 	r.News.Step()
 	if r.basis.Jobs.Err() == nil && r.startUp() {
 		r.Orphans.Fallback.SetMaxBatch(r.cfg.Pool.Rules().MaxBatch)
@@ -140,9 +140,12 @@ func (r *Replica) Anchor() *anchor.Log { return r.basis.Anchor }
 // Status takes time in proportion to the number of validators.
 func (r *Replica) Status() Status { return r.Report.Status() }
 
-// Close releases the files. No job may be running.
+// Close releases the files, but for a lease's. No job may be running.
 func (r *Replica) Close() error {
-	err := errors.Join(r.signer.Close(), r.anchorLog.Close())
+	err := r.anchorLog.Close()
+	if r.cfg.Lease == nil {
+		err = errors.Join(err, r.signer.Close())
+	}
 	if r.blockLog.IsOpen() {
 		err = errors.Join(err, r.blockLog.Close())
 	}

@@ -6,7 +6,7 @@
 
 **Cause.** We had reasoned that a change of place is like a move to another machine. That is safe for a validator, since the anchor's log disowns its old record. Nothing disowns a whole group.
 
-**Fix.** A member notes its witness's place in `data/`, and erases the witness at the last place, and any in memory, before it writes under a new one. It does not start if that fails. It can't know of a place that its restored home does not name, so [the manual](../../docs/operating.md#quicker-reboots) leaves those cases to the operator.
+**Fix.** A member notes its witness's place in `data/`, and erases the witness at the last place, and any in memory, before it writes under a new one. It does not start if that fails. It can't know of a place that its restored home does not name, so [the manual](../../docs/operating.md#reboots) leaves those cases to the operator.
 
 **Test.** `TestAMemberLeavesNoWitnessBehind`.
 

@@ -11,3 +11,6 @@ func SharedMemory() (Dir, error) { return NewMemory(), nil }
 func Apart(string, string) (Dir, error) {
 	return nil, errors.New("a folder on another volume needs Linux")
 }
+
+// Birthmark is for Linux only.
+func Birthmark(string) (string, error) { return "", errors.New("a declared volume needs Linux") }

@@ -82,3 +82,12 @@ func apart(parent, other string, statfs func(string, *unix.Statfs_t) error) (Dir
 	}
 	return OS(path)
 }
+
+// Birthmark returns what tells a file from any copy of it, though not from a copy of its whole volume.
+func Birthmark(path string) (string, error) {
+	var stat unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &stat); err != nil {
+		return "", fmt.Errorf("examine %s: %w", path, err)
+	}
+	return fmt.Sprintf("inode %d, born %d.%09d\n", stat.Ino, stat.Btime.Sec, stat.Btime.Nsec), nil
+}

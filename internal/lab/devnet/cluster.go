@@ -31,6 +31,12 @@ const Anchor = -1
 // Member stands for the anchor's member i in the same way. It is its own inverse.
 func Member(i int) int { return Anchor - i }
 
+// firstSigner lies below every member.
+const firstSigner = Anchor - group.MaxSeats
+
+// Signer stands for the signer of node i in the same way, and is its own inverse too.
+func Signer(i int) int { return firstSigner - i }
+
 // CheckMembers says what is wrong with a number of the anchor's members.
 func CheckMembers(n int) error {
 	if n < 1 || n > group.MaxSeats {
@@ -61,8 +67,11 @@ type Cluster struct {
 	binaries  sync.Map // from a node to its program, where that is not Binary
 }
 
-// Name returns "anchor", "anchor-2" or "node3", which also names its home and its log file.
+// Name returns "anchor", "anchor-2", "node3" or "node3-signer", which also names its home and its log file.
 func Name(i int) string {
+	if i <= firstSigner {
+		return testnet.SignerHome(Name(Signer(i)))
+	}
 	if i <= Anchor {
 		return testnet.MemberHome("", Member(i))
 	}
@@ -80,6 +89,24 @@ func (c *Cluster) Members() (members []int) {
 	return members
 }
 
+// Signers returns those of all the nodes that have one.
+func (c *Cluster) Signers() (signers []int) {
+	for i, node := range c.Manifest.Nodes {
+		if node.Signer != "" {
+			signers = append(signers, Signer(i))
+		}
+	}
+	return signers
+}
+
+func (c *Cluster) all() []int {
+	all := append(c.Members(), c.Signers()...)
+	for i := range c.Manifest.Nodes {
+		all = append(all, i)
+	}
+	return all
+}
+
 // Process returns the latest process of a node, or nil if it never started.
 func (c *Cluster) Process(i int) *process.Process {
 	c.mu.Lock()
@@ -90,8 +117,13 @@ func (c *Cluster) Process(i int) *process.Process {
 // SetBinary makes a node run another program from its next start on.
 func (c *Cluster) SetBinary(i int, path string) { c.binaries.Store(i, path) }
 
-// Start runs a node that is down.
+// Start runs a node that is down, and its signer if that is down too.
 func (c *Cluster) Start(i int) error {
+	if i > Anchor && c.Manifest.Nodes[i].Signer != "" && !c.Process(Signer(i)).Running() {
+		if err := c.Start(Signer(i)); err != nil {
+			return err
+		}
+	}
 	last := c.Process(i)
 	if last.Running() {
 		return fmt.Errorf("%s is already running", Name(i))
@@ -100,7 +132,9 @@ func (c *Cluster) Start(i int) error {
 		return fmt.Errorf("%s had stopped by itself: %w", Name(i), err)
 	}
 	command, env := []string{"node", "--home", c.Home(i)}, c.Env
-	if i <= Anchor {
+	if i <= firstSigner {
+		command = []string{"signer", "--home", c.Home(i)}
+	} else if i <= Anchor {
 		command, env = []string{"anchor", "--home", c.Home(i)}, nil
 	}
 	start, binary := process.Start, c.Binary
@@ -206,7 +240,7 @@ var plainClient = load.NewClient()
 
 // Failure reports the first process that stopped by itself, if any did.
 func (c *Cluster) Failure() error {
-	for i := -len(c.Manifest.Anchors); i < len(c.Manifest.Nodes); i++ {
+	for _, i := range c.all() {
 		if err := c.Process(i).Failure(); err != nil {
 			return fmt.Errorf("%s stopped by itself: %w", Name(i), err)
 		}
@@ -214,7 +248,7 @@ func (c *Cluster) Failure() error {
 	return nil
 }
 
-// Stop shuts down all the nodes and then the anchor. The error names those that did not stop cleanly.
+// Stop shuts down all the nodes, and then their signers and the anchor. The error names those that did not stop cleanly.
 func (c *Cluster) Stop() error {
 	stop := func(i int) error {
 		if err := c.Process(i).Stop(); err != nil {
@@ -227,15 +261,15 @@ func (c *Cluster) Stop() error {
 		nodes.Go(func() error { return stop(i) })
 	}
 	err := nodes.Wait()
-	for _, member := range c.Members() {
-		err = errors.Join(err, stop(member))
+	for _, i := range append(c.Signers(), c.Members()...) {
+		err = errors.Join(err, stop(i))
 	}
 	return err
 }
 
 // Kill ends every process at once.
 func (c *Cluster) Kill() {
-	for i := -len(c.Manifest.Anchors); i < len(c.Manifest.Nodes); i++ {
+	for _, i := range c.all() {
 		c.Process(i).Kill()
 	}
 }

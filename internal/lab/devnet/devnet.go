@@ -21,13 +21,14 @@ import (
 // ManifestFile exists in a devnet's folder from when every node is ready until the devnet stops.
 const ManifestFile = "devnet.json"
 
-// Config describes a devnet. One that is resumed ignores Rules, Standby and Anchors.
+// Config describes a devnet. One that is resumed ignores Rules, Standby, Anchors and Signers.
 type Config struct {
 	Dir     string
 	Binary  string
 	Rules   testnet.Rules
 	Standby int
 	Anchors int
+	Signers bool
 	Out     io.Writer
 }
 
@@ -84,7 +85,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer os.Remove(readyPath)
 	fmt.Fprintf(config.Out, "Ready. Addresses and the anchor's token are in %s. Ctrl-C stops all.\n", readyPath)
 
-	for _, i := range append(nodes, cluster.Members()...) {
+	for _, i := range cluster.all() {
 		watchers.Go(func() {
 			p := cluster.Process(i)
 			<-p.Done()
@@ -116,6 +117,9 @@ func open(config Config) (*testnet.Manifest, error) {
 		return nil, err
 	}
 	anchor, places, err := testnet.OnFreePorts(count)
+	if err == nil && config.Signers {
+		err = testnet.GiveSigners(places)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -146,6 +150,9 @@ func (c *Cluster) describe(out io.Writer) {
 	for i := range c.Manifest.Nodes {
 		node := &c.Manifest.Nodes[i]
 		node.Home, node.PID = testnet.NodeHome(c.Dir, i), c.Process(i).PID()
+		if node.Signer != "" {
+			node.SignerPID = c.Process(Signer(i)).PID()
+		}
 		fmt.Fprintf(out, "%-8s %s  key %.8s  genesis stake %d\n", Name(i), node.API, node.Key, node.Stake)
 	}
 }

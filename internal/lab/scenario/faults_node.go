@@ -105,7 +105,7 @@ func (r *run) wipe(_ context.Context, step *Step, node int) error {
 	return nil
 }
 
-// reboot takes from a stopped node what a reboot would: its witness, unless that is a lasting one.
+// reboot takes from a stopped node what a reboot would: its witness. Its signer loses power with it.
 func (r *run) reboot(_ context.Context, _ *Step, node int) error {
 	if r.cluster.Process(node).Running() {
 		return errors.New("it is running; kill it first")
@@ -113,22 +113,23 @@ func (r *run) reboot(_ context.Context, _ *Step, node int) error {
 	if node <= devnet.Anchor { // what a member keeps in memory vouches for nothing
 		return nil
 	}
+	if r.Cluster.Signers {
+		if err := r.cutSignersPower(node); err != nil {
+			return err
+		}
+	}
+	return forget(signer.WitnessName(r.chainID, r.plan.Nodes[node].Key.Public()))
+}
+
+func forget(witness string) error {
 	memory, err := disk.SharedMemory()
 	if err != nil {
 		return err
 	}
-	if err := memory.Remove(signer.WitnessName(r.chainID, r.plan.Nodes[node].Key.Public())); !errors.Is(err, os.ErrNotExist) {
+	if err := memory.Remove(witness); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	return nil // it was killed before it had opened its record
-}
-
-// witnessFolder stands in for a second volume with a folder in memory that no step empties.
-func (r *run) witnessFolder(homes string) home.WitnessFolder {
-	if !r.Cluster.LastingWitness {
-		return ""
-	}
-	return home.WitnessFolder(filepath.Join("/dev/shm", filepath.Base(homes)))
 }
 
 // backUp freezes a running node while it is copied, as a disk snapshot would.

@@ -112,12 +112,6 @@ func Run(ctx context.Context, s *Scenario, options Options) (*Report, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	if folder := string(r.witnessFolder(dir)); folder != "" {
-		if err := os.Mkdir(folder, 0o700); err != nil {
-			return nil, err
-		}
-		defer os.RemoveAll(folder)
-	}
 	if err := r.prepare(dir); err != nil {
 		return nil, err
 	}
@@ -187,6 +181,9 @@ func (r *run) prepare(dir string) error {
 	fmt.Fprintf(r.Out, "Starting an anchor of %d, %d validators and %d on standby, with %d wallets (seed %d).\n",
 		r.Cluster.Anchors, r.Cluster.Validators, r.Cluster.Standby, r.Cluster.Wallets, r.Seed)
 	members, places, err := r.places()
+	if err == nil && r.Cluster.Signers {
+		err = testnet.GiveSigners(places)
+	}
 	if err != nil {
 		return err
 	}
@@ -194,7 +191,7 @@ func (r *run) prepare(dir string) error {
 	if err != nil {
 		return err
 	}
-	r.plan.MoreAnchors, r.plan.Progress, r.plan.Witness = members[1:], r.Out, r.witnessFolder(dir)
+	r.plan.MoreAnchors, r.plan.Progress = members[1:], r.Out
 	if err := r.plan.WriteAll(dir, r.nodeConfig()); err != nil {
 		return err
 	}
@@ -204,7 +201,7 @@ func (r *run) prepare(dir string) error {
 		Env: []string{fmt.Sprintf("GOMAXPROCS=%d", r.Cluster.Cores)},
 	}
 	r.cluster.Disks = r.disks()
-	return nil
+	return r.declareSigners()
 }
 
 func (r *run) places() (members []testnet.Endpoint, places []testnet.Place, err error) {

@@ -54,8 +54,7 @@ type Cluster struct {
 	Retain        tomlfile.Size     `toml:"retain"`
 	Cores         uint8             `toml:"cores"`
 	LogLevel      string            `toml:"log_level"`
-
-	LastingWitness bool `toml:"lasting_witness"`
+	Signers       bool              `toml:"signers"`
 }
 
 // Timeline is the [timeline] table.

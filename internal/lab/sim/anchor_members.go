@@ -262,9 +262,7 @@ func (m *anchorMember) kill() { m.stop((*disk.Memory).Clone) }
 
 // cutPower loses those.
 func (m *anchorMember) cutPower() {
-	if !m.g.w.plan.lastingWitness {
-		m.memory = disk.NewMemory()
-	}
+	m.memory = disk.NewMemory()
 	m.stop(func(d *disk.Memory) *disk.Memory { return d.Crash(m.g.w.dice.Rand) })
 }
 

@@ -69,7 +69,7 @@ func (w *world) strike(c chooser, list *[]choices) {
 	if name = choose(c, "fault", name); faultNamed(name) == nil {
 		w.fail(checkSavedPlan, "there is no fault %q", name)
 	}
-	if faults[name] == nil && w.group == nil {
+	if faults[name] == nil && signerFaults[name] == nil && w.group == nil {
 		w.fail(checkSavedPlan, "the fault %q needs the option group", name)
 	}
 	w.during(c, func() { w.inject(name) })

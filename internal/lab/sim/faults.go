@@ -94,7 +94,9 @@ func (w *world) victims() []*node { return w.chooseNodes("on", w.someNodes()) }
 
 func isMember(n *node) bool    { return n.w.members.stakeOf(n.id) > 0 }
 func mayLoseDisk(n *node) bool { return mayHarm(n, &n.lostData) }
-func mayRestore(n *node) bool  { return n.backup != nil && mayLoseDisk(n) }
+func mayRestore(n *node) bool {
+	return n.backup != nil && n.exposure() != signersMemory && mayLoseDisk(n)
+}
 
 func mayHarm(n *node, mark *bool) bool { return n.running() && n.honest() && n.w.affords(mark) }
 

@@ -70,7 +70,7 @@ random 'the lock rule|one block a height' -coalition
 directed TestLockHoldsAgainstARivalProposalAfterAHiddenCommit 'one block a height'
 
 # Without the signer's fork guard.
-mutate internal/replica/signer/signer.go 'if b.Fork < last.Fork {' 'if false {'
+mutate internal/replica/signer/rules.go 'if b.Fork < last.Fork {' 'if false {'
 directed TestSignerRefusesALowerForkThatAStaleAnchorAsksFor 'no signature for a lower fork'
 
 # Without the wait for a quorum to save a reset.
@@ -117,11 +117,19 @@ mutate internal/replica/startup/guard.go 'm.marks = m.marks.WithFloor(g.fork, g.
 directed TestWipedValidatorSitsOutTheHeightThatItVotedAt 'no double signing'
 
 # Without the signing record's witness.
-mutate internal/replica/signer/signer.go 'if said != vouched {' 'if said != vouched && false {'
+mutate internal/replica/signer/signer.go 'if s.said != Vouched ||' 'if s.said != Vouched && false ||'
 directed TestADiskSnapshotCommitsNoSecondBlock 'no double signing|one block a height'
 
+# Without a memory to vouch for a signer's record.
+mutate internal/replica/signer/keeper.go '(!k.sound() && a.Witness != Vouched)' 'false'
+directed TestNoSnapshotCommitsASecondBlockBesideASigner 'no double signing|one block a height'
+
+# Without a new name for a record that only one machine vouches for.
+mutate internal/replica/signer/keeper.go '&& !next.Name.IsZero() {' '&& false {'
+directed TestAMoveThatIsRolledBackCommitsNoSecondBlock 'no double signing|one block a height'
+
 # Without the anchor's listing of signing records.
-mutate internal/replica/startup/listing.go 'if !m.marks.Name.IsZero() {' 'if false {'
+mutate internal/replica/startup/listing.go 'if !m.marks.Name.IsZero() || (' 'if ('
 directed TestAKeyThatReturnsToItsOldMachineCommitsNoSecondBlock 'no double signing|one block a height'
 
 # Without the signer's sync.

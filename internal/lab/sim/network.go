@@ -74,7 +74,7 @@ func (w *world) relink(nodes ...*node) {
 func (w *world) relinkPair(a, b *node) {
 	pa, pb := a.process, b.process
 	mayStay := pa != nil && pb != nil && (pa.wanted[b.id] || pb.wanted[a.id]) && !w.severed[pairOf(a, b)]
-	mayOpen := mayStay
+	mayOpen := mayStay && !pa.signerDown && !pb.signerDown
 	for _, p := range w.partitions {
 		if p.side[a] != p.side[b] {
 			mayOpen, mayStay = false, mayStay && !p.noticed

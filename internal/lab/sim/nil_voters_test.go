@@ -35,10 +35,10 @@ func (w *world) rebootAmongNilVoters() {
 	rebooted.start()
 }
 
-func TestLiarsThatVoteNilStopNoValidatorWithALastingWitness(t *testing.T) {
+func TestLiarsThatVoteNilStopNoValidatorWithASigner(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
-		once(t, seed, func(p *plan) { withThirtyOne(p); p.lastingWitness = true }, func(w *world) {
+		once(t, seed, func(p *plan) { withThirtyOne(p); p.signers = true }, func(w *world) {
 			w.rebootAmongNilVoters()
 			w.commitBlocks(1)
 			w.expect(w.model.fork() == 0 && statusOf(w.nodes[0]).Voting, "it needed a renewal")

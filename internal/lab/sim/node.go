@@ -29,7 +29,10 @@ type node struct {
 
 	data, signerDisk *disk.Memory
 	// memory outlives a process, but not a power cut.
-	memory       *disk.Memory
+	memory *disk.Memory
+	// signer is nil if the node has its key. applications counts its failed starts, for want of the lease.
+	signer       *signerMachine
+	applications int
 	receiptIndex disk.Dir
 	backup       *backup
 	fuse         *fuse
@@ -84,7 +87,11 @@ type node struct {
 	shown map[*payment]shownReceipt
 }
 
-type backup struct{ data, signerDisk *disk.Memory }
+type backup struct {
+	data, signerDisk *disk.Memory
+	// These are of the same moment, and are taken only of a node with a signer.
+	whole, signer image
+}
 
 // A fuse lets some more changes to a disk through, and fails the rest.
 type fuse struct {
@@ -164,7 +171,15 @@ func (n *node) start() {
 	if n.receiptIndex == nil {
 		n.receiptIndex = disk.NewMemory()
 	}
+	var lease *signer.Lease
+	if n.signer != nil {
+		if lease = n.apply(n.signerDisk, n.memory); lease == nil {
+			n.awaitLease()
+			return
+		}
+	}
 	n.process = newProcess(n)
+	n.process.lease = lease
 	n.process.open()
 }
 
@@ -174,15 +189,8 @@ func (n *node) kill() { n.stop((*disk.Memory).Clone, n.w.plan.latency) }
 // cutPower is halt, and also empties the machine's memory.
 func (n *node) cutPower() {
 	n.halt()
-	n.memory = n.w.witnessAfterPowerCut(n.memory)
+	n.memory = disk.NewMemory()
 	n.powerCuts++
-}
-
-func (w *world) witnessAfterPowerCut(before *disk.Memory) *disk.Memory {
-	if w.plan.lastingWitness {
-		return before.Crash(w.dice.Rand)
-	}
-	return disk.NewMemory()
 }
 
 // halt loses unsynced writes, and leaves peers to find out by timeout.
@@ -191,6 +199,7 @@ func (n *node) halt() {
 }
 
 func (n *node) stop(survivor func(*disk.Memory) *disk.Memory, noticedWithin time.Duration) {
+	n.applications++
 	if !n.running() {
 		return
 	}
@@ -204,8 +213,12 @@ func (n *node) stop(survivor func(*disk.Memory) *disk.Memory, noticedWithin time
 }
 
 func (n *node) takeBackup() {
-	if !n.damaged {
-		n.backup = &backup{n.data.Crash(n.w.dice.Rand), n.signerDisk.Crash(n.w.dice.Rand)}
+	if n.damaged {
+		return
+	}
+	n.backup = &backup{data: n.data.Crash(n.w.dice.Rand), signerDisk: n.signerDisk.Crash(n.w.dice.Rand)}
+	if n.signer != nil {
+		n.backup.whole, n.backup.signer = n.image(), n.signer.image()
 	}
 }
 

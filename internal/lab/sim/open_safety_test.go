@@ -31,19 +31,6 @@ func firstMiss(t *testing.T, seeds uint64, check string, shape func(*plan), scri
 	return nil
 }
 
-func TestOpenASnapshotWithItsMemoryCommitsASecondBlock(t *testing.T) {
-	t.Parallel()
-	openbug.Expect(t, firstMiss(t, 10, checkAgreement, withTwins(4, 1), func(w *world) error {
-		w.model.outcomesOnly = true
-		restored, memory := w.voteOutOfSight(nil)
-		restored.replaceDisks(restored.backup.data, restored.backup.signerDisk)
-		restored.memory = memory
-		restored.start()
-		w.runFor(time.Minute)
-		return nil
-	}))
-}
-
 // The whole old set dies with a committed payment, and a reset replaces it.
 func TestOpenAPaymentWithNoHolderIsNeverReportedDropped(t *testing.T) {
 	t.Parallel()

@@ -21,8 +21,8 @@ type plan struct {
 	unevenStake   bool
 	// newHomes starts every node with no signing record, as a real one starts.
 	newHomes bool
-	// lastingWitness keeps each witness on a volume of its own, so that a power cut takes only its unsynced writes.
-	lastingWitness bool
+	// signers keep the honest nodes' keys. neverRestored declares their volumes.
+	signers, neverRestored bool
 	// leaversGo switches a node off once it has left and its status allows that.
 	leaversGo bool
 

@@ -17,6 +17,7 @@ import (
 	"harbor.example/kestrel/internal/replica/anchorcopy"
 	"harbor.example/kestrel/internal/replica/follow"
 	"harbor.example/kestrel/internal/replica/jobs"
+	"harbor.example/kestrel/internal/replica/signer"
 )
 
 // maxStepsAtOnce is far more than any burst of work needs, so more means a busy loop.
@@ -30,6 +31,10 @@ type process struct {
 	pool    *pool.Pool
 	history *history.History
 	watch   *watch
+
+	// lease is nil if the node has its key.
+	lease      *signer.Lease
+	signerDown bool
 
 	challenge chain.Hash
 	hasHead   bool
@@ -89,6 +94,9 @@ func (p *process) open() {
 		if p.w.group != nil {
 			p.startReading()
 		}
+		if p.lease != nil {
+			p.keepLease()
+		}
 		p.step()
 		p.w.readAnchor(p)
 	}
@@ -114,7 +122,7 @@ func (p *process) assemble() (err error) {
 	}
 	p.watch = &watch{Observer: p.history, p: p}
 	p.replica, err = replica.Open(replica.Config{
-		Genesis: w.genesis, Key: watchedKey{p.node}, Verifier: p.verifier(), Challenge: p.challenge, Seed: binary.BigEndian.Uint64(p.challenge[:]),
+		Genesis: w.genesis, Key: watchedKey{p.node}, Lease: p.lease, Verifier: p.verifier(), Challenge: p.challenge, Seed: binary.BigEndian.Uint64(p.challenge[:]),
 		Tree:  follow.Settings{Address: peerAddress, Hidden: len(p.sentries) > 0, SourceOf: w.sourceOf, Secret: p.challenge},
 		Relay: w.plan.relay, SnapshotEvery: w.plan.snapshotEvery, MayPrune: p.archived(), SegmentBytes: 4096, DirectBytes: w.plan.directBytes, AlwaysBusy: w.plan.alwaysBusy, GatherFrom: w.plan.gatherFrom,
 		Data: p.data, SignerDir: p.signerDisk, Memory: p.memory, Store: p.store, Pool: p.pool, Env: p, Observer: p.watch, Log: p.logger(),
@@ -143,6 +151,9 @@ func (p *process) survives(err error) bool {
 		p.kill()
 	case errors.Is(err, anchorcopy.ErrWaived):
 		p.w.note("waiver", p)
+		p.kill()
+	case errors.Is(err, signer.ErrStale):
+		p.w.note("started afresh for its signer", p)
 		p.kill()
 	case err != nil && p.damaged:
 		p.w.note("stopped by a damaged file", p, err)

@@ -33,8 +33,8 @@ type Options struct {
 	Money bool `toml:"money,omitempty"`
 	// Tree adds up to 30 followers, and has nodes lie to them.
 	Tree bool `toml:"tree,omitempty"`
-	// Lasting has the witnesses outlast power cuts.
-	Lasting bool `toml:"lasting,omitempty"`
+	// Signers keep the honest nodes' keys, on machines with faults of their own.
+	Signers bool `toml:"signers,omitempty"`
 	// OutcomesOnly lets a vote that breaks a rule pass, to show what harm it goes on to do.
 	OutcomesOnly bool `toml:"outcomes,omitempty"`
 	// Trace, if set, gets a line for each message, fault, commit and log record.
@@ -72,7 +72,6 @@ func (o Options) hasGroup() bool { return o.Group || o.Rules || o.Money }
 
 func (o Options) drawPlan() plan {
 	p := drawPlan(o.Seed, o.Validators)
-	p.lastingWitness = o.Lasting
 	if o.Money {
 		p.withdrawals, p.protocol = true, max(p.protocol, release.Escrow)
 	}
@@ -90,6 +89,9 @@ func (o Options) drawPlan() plan {
 	}
 	if o.Tree {
 		p = withTree(p)
+	}
+	if o.Signers {
+		p = withSigners(p)
 	}
 	return p
 }

@@ -89,8 +89,15 @@ func TestSeeds(t *testing.T) {
 		}
 		sweep(t, Options{Seed: 1, Tree: true}, *seedCount/12, expected)
 	})
-	t.Run("lasting witnesses", func(t *testing.T) {
-		sweep(t, Options{Seed: 1, Lasting: true, Group: true}, *seedCount/12, []string{"new leader", "crashed between two writes", "restored from a snapshot"})
+	t.Run("signers", func(t *testing.T) {
+		expected := []string{"started afresh for its signer", "signer crashed between two writes", "signer restored with its memory", "the lease changed hands"}
+		for _, name := range signerFaultNames {
+			expected = append(expected, "fault: "+name)
+		}
+		sweep(t, Options{Seed: 1, Signers: true}, *seedCount/6, expected)
+	})
+	t.Run("signers and group", func(t *testing.T) {
+		sweep(t, Options{Seed: 1, Signers: true, Group: true}, *seedCount/12, []string{"new leader", "crashed between two writes", "restored from a snapshot"})
 	})
 	t.Run("group under load", func(t *testing.T) {
 		needsFaultsTag(t)

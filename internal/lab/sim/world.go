@@ -76,7 +76,9 @@ func (w *world) populate() {
 	}
 	w.startAnchor()
 	for i, n := range w.nodes {
-		if !p.newHomes {
+		if p.signers && n.honest() {
+			n.giveSigner()
+		} else if !p.newHomes {
 			n.giveSoundRecord()
 		}
 		n.unborn = p.startsLate(i)

@@ -25,6 +25,9 @@ func MemberHome(dir string, i int) string {
 // NodeHome returns where a cluster in dir keeps node i.
 func NodeHome(dir string, i int) string { return filepath.Join(dir, fmt.Sprintf("node%d", i)) }
 
+// SignerHome returns where a cluster keeps the signer of the node in a home.
+func SignerHome(nodeHome string) string { return nodeHome + "-signer" }
+
 // Anchors returns all the anchor's members.
 func (p *Plan) Anchors() []Endpoint { return append([]Endpoint{p.Anchor}, p.MoreAnchors...) }
 
@@ -57,15 +60,23 @@ func (p *Plan) WriteMember(dir string, i int) error {
 
 // WriteNode makes node i's home under dir, with config but for its addresses.
 func (p *Plan) WriteNode(dir string, i int, config home.Config) error {
-	config.Witness = p.Witness
 	node := p.Nodes[i]
 	config.Peers.Listen, config.Peers.Advertise = node.Peers.Listen, node.Peers.Public
 	config.API.Listen, config.Anchor.URL = node.API.Listen, cmp.Or(node.AnchorURL, p.AnchorURL())
 	if p.accountsShared {
 		config.Storage.Accounts = p.accountsPath
 	}
-	if err := home.CreateNode(NodeHome(dir, i), node.Key, config, p.Genesis); err != nil || p.accountsShared {
+	if err := home.CreateNode(NodeHome(dir, i), node.Key, config, p.Genesis); err != nil {
 		return err
+	}
+	if node.Signer != "" {
+		move := home.Move{Dir: SignerHome(NodeHome(dir, i)), Listen: node.Signer, Address: node.Signer}
+		if _, err := home.MoveKey(NodeHome(dir, i), move); err != nil {
+			return err
+		}
+	}
+	if p.accountsShared {
+		return nil
 	}
 	// A hard link takes no space, and still leaves the home whole when it is copied away.
 	if err := os.Link(p.accountsPath, filepath.Join(NodeHome(dir, i), home.AccountsFile)); err != nil {

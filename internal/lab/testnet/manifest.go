@@ -38,8 +38,11 @@ type NodeEntry struct {
 	Key     chain.Key   `json:"key"`
 	Stake   chain.Stake `json:"stake"`
 	Address string      `json:"address"`
-	Home    string      `json:"home"`
-	PID     int         `json:"pid,omitempty"`
+	// Signer is where its signer listens, if it has one.
+	Signer    string `json:"signer,omitempty"`
+	SignerPID int    `json:"signer_pid,omitempty"`
+	Home      string `json:"home"`
+	PID       int    `json:"pid,omitempty"`
 }
 
 // Manifest describes the cluster with its homes under dir.
@@ -51,7 +54,7 @@ func (p *Plan) Manifest(dir string) *Manifest {
 	m.Anchor = m.Anchors[0]
 	for i, n := range p.Nodes {
 		m.Nodes = append(m.Nodes, NodeEntry{
-			API: "http://" + n.API.Public, Key: n.Key.Public(), Stake: n.Stake, Address: n.Peers.Public, Home: NodeHome(dir, i),
+			API: "http://" + n.API.Public, Key: n.Key.Public(), Stake: n.Stake, Address: n.Peers.Public, Signer: n.Signer, Home: NodeHome(dir, i),
 		})
 	}
 	return m

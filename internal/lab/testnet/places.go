@@ -41,6 +41,9 @@ func (m *Manifest) Reserve() error {
 	addresses := strings.Split(m.AnchorURL(), ",")
 	for _, node := range m.Nodes {
 		addresses = append(addresses, node.API, node.Address)
+		if node.Signer != "" {
+			addresses = append(addresses, node.Signer)
+		}
 	}
 	for _, address := range addresses {
 		address = strings.TrimPrefix(address, "http://")
@@ -83,7 +86,7 @@ func FreePorts(n int) (free []Endpoint, err error) {
 func OnOwnAddresses(n int, proxied bool) (anchor Endpoint, places []Place) {
 	// Clusters that run side by side are all but sure to differ in range or in port.
 	ip := netip.AddrFrom4([4]byte{127, byte(1 + rand.N(250)), byte(rand.N(240)), 1})
-	port := lowestPort + rand.N(highestPort-lowestPort-2)
+	port := lowestPort + rand.N(highestPort-lowestPort-3)
 	anchor = At(join(ip.String(), port))
 	for range n {
 		ip = ip.Next()
@@ -135,3 +138,19 @@ func OnHosts(hosts []string, bind string, n, apiPort, peerPort int) ([]Place, er
 }
 
 func join(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
+
+// GiveSigners finds a port for each node's signer. That is the node's own address's, if it has one to itself.
+func GiveSigners(places []Place) error {
+	for i := range places {
+		if api := netip.MustParseAddrPort(places[i].API.Listen); api.Addr().String() != "127.0.0.1" {
+			places[i].Signer = join(api.Addr().String(), int(api.Port())+3)
+			continue
+		}
+		free, err := FreePorts(1)
+		if err != nil {
+			return err
+		}
+		places[i].Signer = free[0].Listen
+	}
+	return nil
+}

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/keys"
 )
 
@@ -72,6 +71,8 @@ type Place struct {
 	Peers, API Endpoint
 	// AnchorURL is set if the node has its own way to the anchor.
 	AnchorURL string
+	// Signer is where its signer listens, if it has one.
+	Signer string
 }
 
 // A Node is one planned process.
@@ -90,8 +91,6 @@ type Plan struct {
 	AnchorKey   *keys.Private
 	Token       string
 	Nodes       []Node
-	// Witness is the setting of that name in every node's home.
-	Witness home.WitnessFolder
 	// Progress, if not nil, is told how a long derivation of wallets goes.
 	Progress io.Writer
 	// Genesis has no ledger root until WriteAccounts has run.

@@ -15,7 +15,8 @@ import (
 // Config is a node's config.toml. A key that is left out keeps its default.
 type Config struct {
 	Version int           `toml:"version" comment:"A Kestrel node's settings. A key that is left out keeps its default."`
-	Witness WitnessFolder `toml:"witness,omitempty" comment:"A folder on a volume that is never copied or restored. With it, a reboot costs no more than a restart."`
+	Witness WitnessFolder `toml:"witness,omitempty" comment:"A folder on a volume that is never restored. It keeps revoked API keys revoked through a reboot and a restore."`
+	Signer  *SignerLink   `toml:"signer,omitempty"`
 	Peers   PeersConfig   `toml:"peers"`
 	API     APIConfig     `toml:"api"`
 	Anchor  AnchorLink    `toml:"anchor"`
@@ -129,6 +130,7 @@ func DefaultAnchorConfig() AnchorConfig {
 func (f *Config) Check(c *tomlfile.Checker) {
 	c.Version(f.Version)
 	f.Witness.check(c)
+	f.Signer.check(c)
 	c.Listen("peers.listen", &f.Peers.Listen)
 	if f.Peers.Advertise != "" {
 		c.Dial("peers.advertise", &f.Peers.Advertise)

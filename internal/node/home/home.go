@@ -1,4 +1,4 @@
-// Package home owns the folder of a node or of the anchor: its key, its config,
+// Package home owns the folder of a node, a signer or the anchor: its key, its config,
 // its genesis file, and the lock that keeps a second process out.
 package home
 
@@ -103,12 +103,18 @@ func WriteConfig(dir string, config tomlfile.Document) error {
 
 // LoadNode reads and checks a node's home. It changes nothing and takes no lock.
 func LoadNode(dir string) (*Node, error) {
+	if IsSigner(dir) {
+		return nil, fmt.Errorf("%s is a signer's home, not a node's", dir)
+	}
 	n := &Node{Config: DefaultConfig()}
 	n.Config.Version = 0 // the one key that must be there, so that an emptied file is noticed
 	if err := n.load(dir, &n.Config); err != nil {
 		if _, notAnchor := LoadAnchor(dir); notAnchor == nil {
 			return nil, fmt.Errorf("%s is the anchor's home, not a node's", dir)
 		}
+		return nil, err
+	}
+	if err := n.checkMoveEnded(); err != nil {
 		return nil, err
 	}
 	return n, nil

@@ -8,10 +8,7 @@ import (
 	"harbor.example/kestrel/internal/base/tomlfile"
 )
 
-// A WitnessFolder is where a node keeps the witness that its disk is no old copy. Empty means the machine's memory.
-//
-// One that outlasts a reboot spares the chain a reset, and its wait for reports. It is off by default
-// because only the operator can know of a volume that is never restored. See journal/lasting-witness.md.
+// A WitnessFolder is where a server keeps the marks of revoked API keys, apart from its home. Empty means the machine's memory.
 type WitnessFolder string
 
 func (f WitnessFolder) check(c *tomlfile.Checker) {

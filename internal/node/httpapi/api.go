@@ -177,8 +177,8 @@ func New(ctx context.Context, cfg Config) API {
 }
 
 // Loading returns the API of a node that has not yet opened its store, and so is not ready.
-func Loading(genesis *chain.Genesis, metrics http.Handler) http.Handler {
-	return New(context.Background(), Config{Genesis: genesis, Metrics: metrics, Log: slog.Default()})
+func Loading(genesis *chain.Genesis, metrics http.Handler, contact *Contact) http.Handler {
+	return New(context.Background(), Config{Genesis: genesis, Metrics: metrics, Contact: contact, Log: slog.Default()})
 }
 
 func newServer(ctx context.Context, cfg Config) *server {
@@ -265,7 +265,7 @@ func (s *server) serve(route route, w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Allow", route.method)
 		err = api.Refuse(api.CodeMethodNotAllowed, "%s takes %s, not %.20s", route.path, route.method, r.Method)
 	case !route.always && !s.becomesReady(r):
-		err = errNotReady
+		err = s.notReady()
 	default:
 		err = route.handle(c)
 	}

@@ -12,7 +12,7 @@ import (
 
 func TestOnlyPublicCallsAnswerPreflights(t *testing.T) {
 	n := newTestNode(t)
-	loading := Loading(n.server.Genesis, nil)
+	loading := Loading(n.server.Genesis, nil, nil)
 	for path, public := range map[string]bool{"/v1/payments": true, "/v1/events": true, "/v1/status": true, "/metrics": false, "/v1/overview": false} {
 		for _, handler := range []http.Handler{n.mux, loading} {
 			request, got := httptest.NewRequest(http.MethodOptions, path, nil), httptest.NewRecorder()
@@ -31,7 +31,7 @@ func TestOnlyPublicCallsAnswerPreflights(t *testing.T) {
 
 func TestAnEventSourceSurvivesARestart(t *testing.T) {
 	n := newTestNode(t)
-	for event, handler := range map[string]http.Handler{"unavailable": Loading(n.server.Genesis, nil), "gap": n.mux} {
+	for event, handler := range map[string]http.Handler{"unavailable": Loading(n.server.Genesis, nil, nil), "gap": n.mux} {
 		server := httptest.NewServer(handler)
 		defer server.Close()
 		request := must.Get(http.NewRequest(http.MethodGet, server.URL+"/v1/events", nil))

@@ -19,6 +19,7 @@ type Contact struct {
 	// anchorLead is how many milliseconds the anchor's clock is ahead of this machine's.
 	anchorLead atomic.Int64
 	handovers  atomic.Value
+	signer     atomic.Pointer[SignerStatus]
 }
 
 // NewContact returns the contact of a node that has just started.

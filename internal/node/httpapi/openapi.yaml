@@ -1249,6 +1249,13 @@ components:
         last_failure: {type: integer, format: int64, description: "When a call last got 500, or 0."}
         signer_fault: {type: string, description: "Why the signing record keeps the node from voting, if it does."}
         anchor_fault: {type: string, description: "How the anchor's history differs from this node's, if it does."}
+        signer:
+          type: object
+          description: How the node's calls to its signer fare, if it has one.
+          required: [takes_ms]
+          properties:
+            takes_ms: {type: number, description: "How long a signature has lately taken, with its round trip."}
+            failure: {type: string, description: "Why the last call failed, if it did."}
         key_in_use: {type: boolean, description: A peer says that it hears another process with this key.}
         unlisted_members: {type: array, items: {type: string}, description: "The anchor's members that the node has no URL for, if it has too few."}
         sentries_down: {type: array, items: {type: string}, description: "The keys of a hidden node's sentries that it has no link to, if any."}

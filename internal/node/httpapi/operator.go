@@ -70,6 +70,8 @@ type Overview struct {
 	EntriesBehind uint64 `json:"entries_behind"`
 	// KeyInUse is a peer's word that it hears another process with this key.
 	KeyInUse bool `json:"key_in_use"`
+	// Signer is nil if the node has its own key.
+	Signer *SignerStatus `json:"signer,omitempty"`
 	// SentriesDown are the sentries of a hidden node that it has no link to.
 	SentriesDown []chain.Key `json:"sentries_down,omitempty"`
 	// LastFailure is when a call last got 500.
@@ -111,7 +113,7 @@ func (s *server) overview(ctx context.Context) (Overview, error) {
 	o.CutOff, o.KeyInUse = s.summary().CutOff, s.Contact.keyInUse.Load()
 	o.LastFailure, o.IndexDamaged = chain.Time(s.vitals.failed.Load()), s.vitals.damaged.Load()
 	o.Memory, o.Archive = s.memoryStatus(), s.archiveStatus()
-	o.KeyRetired = s.Contact.KeyRetired()
+	o.KeyRetired, o.Signer = s.Contact.KeyRetired(), s.Contact.Signer()
 	o.Release, o.OtherRelease = release.Version(), s.Contact.otherRelease.Load()
 	o.PoolFull, o.PaymentWait, o.NewAccountWait = s.Pool.Full(), s.vitals.paymentWait.Load(), s.vitals.newAccountWait.Load()
 	// The warnings are as of the look, or they could disagree with its count of the votes.

@@ -164,7 +164,7 @@ func TestANodeThatIsNotReadyAnswersOnlyAboutItself(t *testing.T) {
 	if err := n.History.Drain(); err != nil {
 		t.Fatal(err)
 	}
-	loading := Loading(n.Genesis, n.server.Metrics)
+	loading := Loading(n.Genesis, n.server.Metrics, nil)
 	always := []string{"/v1/status", "/v1/genesis", "/healthz", "/metrics", "/openapi.yaml"}
 	for _, route := range n.server.routes() {
 		got := n.do(route.method, route.path, nil)

@@ -53,7 +53,7 @@ func TestAPageOnAnotherSitePaysAndFollowsEventsThroughARestart(t *testing.T) {
 	see("open")
 	before.Commit(p)
 	see("block")
-	serve(Loading(before.server.Genesis, nil))
+	serve(Loading(before.server.Genesis, nil, nil))
 	see("unavailable")
 	serve(after.mux)
 	see("gap")

@@ -194,6 +194,7 @@ func (o *Overview) judgeVoting(v verdict) {
 	v.warn(o.Stake > 0 && !o.OwnVotesSeen, "not_voting", "The node is in the set with a stake of %d, and is not voting.", o.Stake)
 	v.warn(o.StillNeeded, "still_needed",
 		"The node has left the set, but may hold payments that the validators lack. Keep it running until this warning ends.")
+	o.judgeSigner(v)
 	v.warn(o.SignerFault != "", "signer_fault", "The signing record is at fault: %s.", o.SignerFault)
 	v.warn(o.NewEvidence, "double_signing",
 		"A validator has signed twice. Cases on record: %d. Once that is dealt with, run kestrel status --home DIR --acknowledge.", o.Evidence)

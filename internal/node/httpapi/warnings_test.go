@@ -85,6 +85,9 @@ func TestWarnings(t *testing.T) {
 		"a damaged ledger":                {func(o *Overview, _ voters) { o.Disk.Damaged = true }, "ledger_damaged"},
 		"a full disk":                     {func(o *Overview, _ voters) { o.Disk.Paused = true }, "disk_low"},
 		"an anchor with a second history": {func(o *Overview, _ voters) { o.AnchorFault, o.EpochEnds = "x", now-7*second }, "anchor_fault"},
+		"a signer that answers":           {func(o *Overview, _ voters) { o.Signer = &SignerStatus{TakesMS: 2} }, ""},
+		"a slow signer":                   {func(o *Overview, _ voters) { o.Signer = &SignerStatus{TakesMS: 200} }, "signer_slow"},
+		"a dead signer":                   {func(o *Overview, _ voters) { o.Signer = &SignerStatus{TakesMS: 200, Failure: "x"} }, "signer_down"},
 		"another's signing record":        {func(o *Overview, _ voters) { o.SignerFault = "x" }, "signer_fault"},
 		"an old failure":                  {func(o *Overview, _ voters) { o.LastFailure = now - 600*second }, ""},
 	} {

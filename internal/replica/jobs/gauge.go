@@ -28,7 +28,7 @@ type Gauge struct {
 
 // NewGauge returns a gauge, and a Runner whose jobs it times.
 func NewGauge(clock *alarm.Alarm, start func(Lane, Job)) (*Gauge, *Runner) {
-	g := &Gauge{clock: clock}
+	g := GaugeOn(clock)
 	return g, New(func(lane Lane, job Job) {
 		if lane == Durable {
 			job = g.timed(job)
@@ -37,13 +37,24 @@ func NewGauge(clock *alarm.Alarm, start func(Lane, Job)) (*Gauge, *Runner) {
 	})
 }
 
+// GaugeOn returns one for other work, which must end in the order in which it began.
+func GaugeOn(clock *alarm.Alarm) *Gauge { return &Gauge{clock: clock} }
+
+// Begin notes new work.
+func (g *Gauge) Begin() { g.given = append(g.given, g.clock.Now()) }
+
+// End notes that the oldest work is done.
+func (g *Gauge) End() {
+	g.look()
+	g.given = g.given[1:]
+}
+
 func (g *Gauge) timed(job Job) Job {
-	g.given = append(g.given, g.clock.Now())
+	g.Begin()
 	return func() func() {
 		done := job()
 		return func() {
-			g.look()
-			g.given = g.given[1:]
+			g.End()
 			done()
 		}
 	}

@@ -8,11 +8,13 @@ type Lane uint8
 
 // Each lane but Parallel runs its jobs one at a time, and finishes them in order.
 const (
-	Durable  Lane = iota // the node's logs and the signer
-	Ledger               // the head state
-	Final                // the anchored state and pruning
-	Saving               // snapshots and saved heads, which take too long for finality to wait
-	Parallel             // signatures, shards and reads for peers
+	Durable    Lane = iota // the node's logs and its signing record
+	Ledger                 // the head state
+	Final                  // the anchored state and pruning
+	Saving                 // snapshots and saved heads, which take too long for finality to wait
+	Ballots                // writes to a signer in another process
+	Statements             // its signatures for all else that the loop says
+	Parallel               // signatures, shards and reads for peers
 )
 
 // A Job runs off the loop. The function that it returns then runs on the loop.

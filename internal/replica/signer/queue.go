@@ -5,77 +5,124 @@ import (
 	"log/slog"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/alarm"
 	"harbor.example/kestrel/internal/replica/jobs"
 )
 
-// A Queue is how the deciding loop uses a Signer. Each call is a job on the Durable lane, behind
+// QueueConfig is what a Queue is built from.
+type QueueConfig struct {
+	// Signer must be in no job's use. If there is a Lease, it is that one's copy.
+	Signer *Signer
+	Lease  *Lease
+	Jobs   *jobs.Runner
+	// Start is what Jobs hands its work to, since a job must be able to start another.
+	Start func(jobs.Lane, jobs.Job)
+	Clock *alarm.Alarm
+	Log   *slog.Logger
+	// Fork returns the node's present one.
+	Fork func() chain.Fork
+}
+
+// A Queue is how the deciding loop uses its key, wherever that is. Each call is a job on the Durable lane, behind
 // all that was written before it. So a switch, a lock or a commit is on disk before the next signature.
 type Queue struct {
-	signer *Signer
-	jobs   *jobs.Runner
-	log    *slog.Logger
-	fork   func() chain.Fork
+	QueueConfig
 	record Record
+	// errands is nil for a local key.
+	errands *errands
 }
 
-// NewQueue takes a signer that no job is using. fork returns the node's present one.
-func NewQueue(signer *Signer, runner *jobs.Runner, log *slog.Logger, fork func() chain.Fork) *Queue {
-	return &Queue{signer: signer, jobs: runner, log: log, fork: fork, record: signer.Record()}
+// NewQueue returns one that has run no job.
+func NewQueue(cfg QueueConfig) *Queue {
+	q := &Queue{QueueConfig: cfg, record: cfg.Signer.Record()}
+	if cfg.Lease != nil {
+		q.errands = &errands{Queue: q, gauge: jobs.GaugeOn(cfg.Clock)}
+	}
+	return q
 }
 
-// Record returns the signer's as of the last finished job.
+// Record returns the node's own as of the last finished job.
 func (q *Queue) Record() Record { return q.record }
 
 // Sign calls done with the vote, unless the signer refuses or its fork has been left meanwhile.
-func (q *Queue) Sign(b chain.Ballot, done func(chain.Vote)) {
-	q.sign(func() (chain.Vote, error) { return q.signer.Sign(b) }, done)
-}
+func (q *Queue) Sign(b chain.Ballot, done func(chain.Vote)) { q.sign(Request{Ballot: b}, done) }
 
 // SignForkBlock is Sign for a fork block.
 func (q *Queue) SignForkBlock(block chain.Header, done func(chain.Vote)) {
-	q.sign(func() (chain.Vote, error) { return q.signer.SignForkBlock(block) }, done)
+	q.sign(forkBlockRequest(block), done)
 }
 
 // Mark saves what start-up has found out.
 func (q *Queue) Mark(marks Marks) {
-	q.update(func() error { return q.signer.Mark(marks) }, func() {})
+	q.update(func() error { return q.Signer.Mark(marks) }, func() {})
+	q.shareMarks()
 }
 
 // MarkNow is Mark for a queue that has run no job yet.
 func (q *Queue) MarkNow(marks Marks) error {
-	err := q.signer.Mark(marks)
-	q.record = q.signer.Record()
+	err := q.Signer.Mark(marks)
+	q.record = q.Signer.Record()
+	q.shareMarks()
 	return err
+}
+
+func (q *Queue) shareMarks() {
+	if q.errands != nil {
+		q.errands.add(nil, nil)
+	}
 }
 
 // KeepQuorum saves a prevote quorum ahead of the precommit that it leads to.
 func (q *Queue) KeepQuorum(cert *chain.Certificate) {
-	q.jobs.Run(jobs.Durable, "signer", func() error { return q.signer.KeepQuorum(cert) }, nil)
+	q.Jobs.Run(jobs.Durable, "signer", func() error { return q.Signer.KeepQuorum(cert) }, nil)
 }
 
-func (q *Queue) sign(sign func() (chain.Vote, error), done func(chain.Vote)) {
+// Step repeats a call that has failed, and stops the node if its copy is stale.
+func (q *Queue) Step() {
+	if q.errands != nil {
+		q.errands.step()
+	}
+}
+
+// Down reports that the node has a signer, and that the last call to it failed.
+func (q *Queue) Down() bool { return q.Lease != nil && q.Lease.Failure() != nil }
+
+// Slow reports that a signer has lately been too slow for this node to propose in time.
+func (q *Queue) Slow() bool { return q.errands != nil && q.errands.gauge.Slow() }
+
+func (q *Queue) sign(request Request, done func(chain.Vote)) {
+	if q.errands != nil {
+		q.errands.add(&request, done)
+		return
+	}
 	var vote chain.Vote
 	var refusal error
 	q.update(func() (err error) {
-		vote, err = sign()
+		vote, err = q.Signer.sign(request)
 		if errors.Is(err, ErrRefused) {
 			refusal, err = err, nil
 		}
 		return err
 	}, func() {
 		if refusal != nil {
-			q.log.Debug("did not sign", "cause", refusal)
-		} else if vote.Fork == q.fork() {
-			done(vote)
+			q.Log.Debug("did not sign", "cause", refusal)
+		} else {
+			q.deliver(vote, done)
 		}
 	})
 }
 
+func (q *Queue) deliver(vote chain.Vote, done func(chain.Vote)) {
+	if vote.Fork == q.Fork() {
+		done(vote)
+	}
+}
+
 func (q *Queue) update(work func() error, done func()) {
 	var record Record
-	q.jobs.Run(jobs.Durable, "signer", func() error {
+	q.Jobs.Run(jobs.Durable, "signer", func() error {
 		err := work()
-		record = q.signer.Record()
+		record = q.Signer.Record()
 		return err
 	}, func() {
 		q.record = record

@@ -12,7 +12,7 @@ import (
 
 func TestOnlyASavedVoteOfThePresentForkComesBack(t *testing.T) {
 	dir, lane, fork := created(t), jobstest.New(), chain.Fork(0)
-	q := NewQueue(open(t, dir), lane.Runner, slog.New(slog.DiscardHandler), func() chain.Fork { return fork })
+	q := NewQueue(QueueConfig{Signer: open(t, dir), Jobs: lane.Runner, Log: slog.New(slog.DiscardHandler), Fork: func() chain.Fork { return fork }})
 	var cast []chain.Ballot
 	sign := func(b chain.Ballot) { q.Sign(b, func(vote chain.Vote) { cast = append(cast, vote.Ballot) }) }
 

@@ -17,7 +17,9 @@ const (
 	// foreignName keeps the record of another chain or key, which may be that key's only one.
 	foreignName = "record.foreign"
 	// Each version adds fields at the end, where the one before has zeros.
-	recordVersion = 3
+	recordVersion = 4
+	// localVersion is all that a local key needs, and the release before can read it.
+	localVersion = 3
 	// The record fills one sector, so that overwriting it is atomic. It has no
 	// second copy: falling back to an older one would be forgetting a signature.
 	sectorSize = 512
@@ -33,6 +35,23 @@ type Record struct {
 	Marks
 	// PriorLock is the last lock on a fork below Lock's. The carry needs its certificate.
 	PriorLock chain.Ballot
+
+	// The rest is zero unless a signer and a node share the record.
+
+	// Stamp names this record among all that there have been, and Prior the one that it was built on.
+	Stamp, Prior chain.Hash
+	// First is the lowest ballot signed on Last's fork.
+	First chain.Ballot
+}
+
+// Shared reports that this is a signer's record, or a node's copy of one.
+func (r Record) Shared() bool { return !r.Stamp.IsZero() }
+
+func (r Record) sector(o owner) []byte {
+	if r.Shared() {
+		return storedRecord{recordVersion, r, o}.sector()
+	}
+	return storedRecord{localVersion, r, o}.sector()
 }
 
 // Marks say what a node is known to have lost. They are saved so that no restart forgets it.
@@ -46,6 +65,8 @@ type Marks struct {
 	LostData bool
 	// Name is what the anchor's log lists the record by. One that may be a copy has none, until start-up gives it a new one.
 	Name chain.Hash
+	// Replaces is the name that a sound record had, until a quorum has saved the entry that lists its new one.
+	Replaces chain.Hash
 	// NoVoids means that the node knows of no void that waits, so that a restart would make it forget none.
 	NoVoids bool
 }
@@ -88,7 +109,8 @@ func lostRecord() Record { return Record{Marks: Marks{Recovering: true, LostData
 // fields gives their order on disk.
 func (stored *storedRecord) fields() []any {
 	r := &stored.Record
-	return []any{&stored.Version, &r.Last, &r.Lock, &r.Recovering, &r.FloorFork, &r.Floor, &r.LostData, &r.PriorLock, &stored.Owner, &r.Name, &r.NoVoids}
+	return []any{&stored.Version, &r.Last, &r.Lock, &r.Recovering, &r.FloorFork, &r.Floor, &r.LostData, &r.PriorLock, &stored.Owner, &r.Name, &r.NoVoids,
+		&r.Stamp, &r.Prior, &r.First, &r.Replaces}
 }
 
 func (stored storedRecord) sector() []byte {
@@ -115,7 +137,7 @@ func readRecord(file disk.File) (stored storedRecord, err error) {
 		return stored, fmt.Errorf("read the signing record: %w", err)
 	}
 	if n < sectorSize || binary.BigEndian.Uint32(sector[checkedLen:]) != crc32.ChecksumIEEE(sector[:checkedLen]) {
-		return storedRecord{Version: recordVersion, Record: lostRecord()}, nil
+		return storedRecord{Version: localVersion, Record: lostRecord()}, nil
 	}
 	from := bytes.NewReader(sector)
 	for _, field := range stored.fields() {

@@ -21,7 +21,7 @@ var key = keys.TestWallet("signer", 0)
 func open(t must.Test, dir disk.Dir) *Signer {
 	memory := disk.NewMemory()
 	sector := must.Get(readRecord(must.Get(dir.Open(recordName)))).sector()
-	must.Pass(t, must.Get(openWitness(memory, owner{chain.Hash{1}, key.Public()})).expect(sector, sector))
+	must.Pass(t, must.Get(openWitness(memory, WitnessName(chain.Hash{1}, key.Public()))).expect(sector, sector))
 	return openBeside(t, dir, memory)
 }
 

@@ -11,7 +11,7 @@ import (
 	"harbor.example/kestrel/internal/base/disk"
 )
 
-// A witness keeps the record's hash in a place that outlives the process and that no restored
+// A witness keeps the record's hash in the machine's memory, which outlives the process and which no restored
 // disk takes back. It is all that tells the newest record from an old one, since a snapshot of a disk leaves no trace there.
 type witness struct{ file disk.File }
 
@@ -20,8 +20,13 @@ func WitnessName(chainID chain.Hash, key chain.Key) string {
 	return chain.Digest("kestrel/witness/v1", []chain.Hash{chainID, chain.Hash(key)}).String()
 }
 
-func openWitness(memory disk.Dir, o owner) (witness, error) {
-	file, err := memory.Open(WitnessName(o.ChainID, o.Key))
+// KeepersWitnessName is a signer's, which may share a machine with its node.
+func KeepersWitnessName(chainID chain.Hash, key chain.Key) string {
+	return "signer-" + WitnessName(chainID, key)
+}
+
+func openWitness(memory disk.Dir, name string) (witness, error) {
+	file, err := memory.Open(name)
 	if err != nil {
 		return witness{}, fmt.Errorf("open the signing record's witness: %w", err)
 	}
@@ -37,37 +42,26 @@ func (w witness) expect(one, other []byte) error {
 	return nil
 }
 
-// settle names the only sector that passes from now on. If the power fails before this, the new record is merely doubted.
-func (w witness) settle(sector []byte) error {
-	if err := w.expect(sector, sector); err != nil {
-		return err
-	}
-	if err := w.file.Sync(); err != nil {
-		return fmt.Errorf("sync its witness: %w", err)
-	}
-	return nil
-}
-
-// A testimony is what a witness says of a record.
-type testimony uint8
+// A Testimony is what a witness says of a record.
+type Testimony uint8
 
 const (
-	// forgotten is all that one in memory can say after a reboot.
-	forgotten testimony = iota
-	vouched
-	denied
+	// Forgotten is all that it can say after a reboot.
+	Forgotten Testimony = iota
+	Vouched
+	Denied
 )
 
-func (w witness) testify(sector []byte) (testimony, error) {
+func (w witness) testify(sector []byte) (Testimony, error) {
 	expected, hash := make([]byte, 2*sha256.Size), sha256.Sum256(sector)
 	if _, err := w.file.ReadAt(expected, 0); err != nil && !errors.Is(err, io.EOF) {
-		return denied, fmt.Errorf("read the signing record's witness: %w", err)
+		return Denied, fmt.Errorf("read the signing record's witness: %w", err)
 	}
 	switch {
 	case bytes.HasPrefix(expected, hash[:]) || bytes.HasSuffix(expected, hash[:]):
-		return vouched, nil
+		return Vouched, nil
 	case bytes.Equal(expected, make([]byte, len(expected))):
-		return forgotten, nil
+		return Forgotten, nil
 	}
-	return denied, nil
+	return Denied, nil
 }

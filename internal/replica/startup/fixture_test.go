@@ -44,6 +44,7 @@ func newRig(t *testing.T, marks signer.Marks) *rig {
 		BlockInterval: func() time.Duration { return time.Second }, Epoch: func() time.Duration { return 0 }, Log: slog.New(slog.DiscardHandler),
 		SetAt:       func(cursor uint64) *chain.Set { return r.sets[cursor] },
 		SettledAt:   func(chain.Fork) chain.Height { return 5 },
+		SignerDown:  func() bool { return false },
 		Unstarted:   func() bool { return r.unstarted },
 		Listed:      func() chain.Hash { return r.listed },
 		AwaitsStart: func(record chain.Hash) bool { return r.unstarted || (!r.listed.IsZero() && r.listed != record) },

@@ -47,7 +47,7 @@ func (m *Machine) AwaitsFork(fork chain.Fork, height chain.Height, last chain.Po
 
 // confirmed reports that the node stands by its record from this height on, and so may sign and vouch.
 func (m *Machine) confirmed(fork chain.Fork, height chain.Height) bool {
-	return (m.guard.trusts || m.guard.pastBound(fork, height)) && !m.marks.SitsOut(fork, height) && !m.awaitsStart() && !m.awaitsSavers()
+	return (m.guard.trusts || m.guard.pastBound(fork, height)) && !m.marks.SitsOut(fork, height) && !m.awaitsStart() && !m.awaitsSavers() && !m.cfg.SignerDown()
 }
 
 func (g *guard) pastBound(fork chain.Fork, height chain.Height) bool {
@@ -56,7 +56,7 @@ func (g *guard) pastBound(fork chain.Fork, height chain.Height) bool {
 
 // LostData reports that the node may once have held certificates that it now lacks.
 func (m *Machine) LostData() bool {
-	return m.marks.LostData || (!m.guard.bounded && !m.guard.trusts)
+	return m.marks.LostData || (!m.guard.bounded && !m.guard.trusts) || m.cfg.SignerDown()
 }
 
 func (m *Machine) stepGuard(v *View) {

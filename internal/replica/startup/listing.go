@@ -23,23 +23,24 @@ func (m *Machine) awaitsStart() bool { return m.cfg.AwaitsStart(m.marks.Name) }
 // That gets a new name too, so no request from before the doubt can have it listed again.
 func (m *Machine) followListing(v *View) {
 	listed, running := m.cfg.Listed(), m.listing.compared
+	replaced := !m.marks.Replaces.IsZero() && listed == m.marks.Replaces
 	if !v.Fresh {
-		if m.marks.Name.IsZero() && !listed.IsZero() && m.cfg.Rebooted {
+		if m.marks.Name.IsZero() && !listed.IsZero() && (m.cfg.Rebooted || replaced) {
 			m.marks.Name = m.successorOf(listed)
 		}
 		return
 	}
 	m.listing.compared = true
-	if !m.marks.Name.IsZero() && (listed.IsZero() || listed == m.marks.Name) {
+	if !m.marks.Name.IsZero() && (listed.IsZero() || listed == m.marks.Name || replaced) {
 		return
 	}
 	successor := m.successorOf(listed)
 	if m.marks.Name == successor {
 		return
 	}
-	if !m.marks.Name.IsZero() {
+	if !m.marks.Name.IsZero() || (!m.marks.Replaces.IsZero() && !listed.IsZero() && !replaced) {
 		m.cfg.Log.Warn("the anchor lists another signing record for this key, so it may have signed on another machine")
-		m.marks.Recovering, m.marks.LostData = true, true
+		m.marks.Recovering, m.marks.LostData, m.marks.Replaces = true, true, chain.Hash{}
 	}
 	m.marks.Name = successor
 	if running {

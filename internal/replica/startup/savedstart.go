@@ -33,7 +33,7 @@ func (m *Machine) countSavers(v *View) {
 		stake += set.At(i).Stake
 	}
 	if set.IsQuorum(stake) || m.hasSignedByName(v) {
-		m.listing.saved = m.marks.Name
+		m.listing.saved, m.marks.Replaces = m.marks.Name, chain.Hash{}
 	}
 }
 
@@ -59,10 +59,11 @@ func hasSavedStart(a *wire.Survey, name chain.Hash) bool {
 	return a != nil && (a.SavedStart == nil || *a.SavedStart == name)
 }
 
-// hasSignedByName spares a restart the wait. A new name brings a floor over all earlier signatures, and only a fork block needs no name.
+// hasSignedByName spares a restart the wait. A new name brings a floor over all earlier signatures
+// unless it replaces a sound one, and only a fork block needs no name.
 func (m *Machine) hasSignedByName(v *View) bool {
 	last := m.lastAtStart
-	return last.Fork == v.Fork && last.Height > v.ForkBlock && !m.marks.SitsOut(last.Fork, last.Height)
+	return m.marks.Replaces.IsZero() && last.Fork == v.Fork && last.Height > v.ForkBlock && !m.marks.SitsOut(last.Fork, last.Height)
 }
 
 // savedStartOf is as in wire.Survey. A log that is not fresh may have taken a lost entry from a peer,

@@ -28,6 +28,8 @@ type Config struct {
 	Log                  *slog.Logger
 	// Rebooted says that the record is in doubt only for want of its witness.
 	Rebooted bool
+	// SignerDown reports that the key is in another process, which does not answer. Another node may be using it.
+	SignerDown func() bool
 
 	// SetAt returns the validators after so many registrations.
 	SetAt func(cursor uint64) *chain.Set

@@ -103,6 +103,8 @@ func (w *Watch) State() startup.State {
 // Waiting says what keeps the node from being ready or voting, if anything does.
 func (w *Watch) Waiting(v *startup.View) string {
 	switch {
+	case w.Signing.Down():
+		return "its signer"
 	case !v.Fresh && w.Freshness.Fault() != nil:
 		return "the anchor to show the history that this node holds"
 	case !v.Fresh:

@@ -1,0 +1,46 @@
+package httpapi
+
+import (
+	"time"
+
+	"harbor.example/kestrel/api"
+)
+
+// slowSigner is a hundred times what a signature takes within a site, and a whole block at their fastest.
+const slowSigner = 100 * time.Millisecond
+
+var errNoSigner = api.Refuse(api.CodeNotReady, "this node can't use its signer, and so can't start; its log has the cause")
+
+// A SignerStatus is how a node's calls to its signer fare.
+type SignerStatus struct {
+	TakesMS float64 `json:"takes_ms"`
+	// Failure is that of the last call.
+	Failure string `json:"failure,omitempty"`
+}
+
+// SetSigner notes how long a signature takes, and why the last call failed, if it did.
+func (c *Contact) SetSigner(takes time.Duration, failure error) {
+	status := &SignerStatus{TakesMS: float64(takes.Microseconds()) / 1000}
+	if failure != nil {
+		status.Failure = failure.Error()
+	}
+	c.signer.Store(status)
+}
+
+// Signer returns nil for a node that has its own key.
+func (c *Contact) Signer() *SignerStatus { return c.signer.Load() }
+
+func (s *server) notReady() error {
+	if signer := s.Contact.Signer(); s.History == nil && signer != nil && signer.Failure != "" {
+		return errNoSigner
+	}
+	return errNotReady
+}
+
+func (o *Overview) judgeSigner(v verdict) {
+	if s := o.Signer; s != nil {
+		v.warn(s.Failure != "", "signer_down", "The node can't use its signer, so it does not vote and opens no links: %s.", s.Failure)
+		v.warn(s.Failure == "" && s.TakesMS >= float64(slowSigner.Milliseconds()), "signer_slow",
+			"The signer takes %.0f ms for a signature, which makes this validator's votes late.", s.TakesMS)
+	}
+}
