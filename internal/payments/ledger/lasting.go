@@ -77,7 +77,7 @@ func (c *trieChange) bytes() int {
 func trieBefore(now *trie.Trie, changes []*Change) *trie.Trie {
 	first := uint64(math.MaxUint64)
 	for _, change := range changes {
-		if c := change.lasting; c != nil && c.seq <= first {
+		if c := change.lasting; c != nil && c.seq < first {
 			now, first = c.before, c.seq
 		}
 	}

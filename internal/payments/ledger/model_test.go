@@ -13,6 +13,7 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/payments/ledger/ledgertest"
+	"harbor.example/kestrel/tx"
 )
 
 const now chain.Time = 1_800_000_000_500
@@ -77,15 +78,17 @@ func newWalk(t must.Test, m *ledgertest.Model) *walk {
 	return &walk{trunk: trunk, branch: trunk.Branch(), trunkModel: m, branchModel: m}
 }
 
-// selected returns the body and the change of the first limit candidates that may enter.
+// selected returns the body and the change of the first candidates that may enter and begin within a limit of room.
 func selected(s *State, candidates []chain.Payment, at chain.Time, limit int) (body []byte, change *Change) {
 	e := s.Begin(at)
 	if limit > 0 {
 		e.Run(s, candidates, nil, func(i int, result chain.Result, refusal string) bool {
-			if refusal == "" {
-				body = chain.AppendEntry(body, &candidates[i], result)
+			if p := &candidates[i]; refusal == "" && p.Attached != nil {
+				body, limit = tx.Of(p).AppendBody(body, e.Effect()), limit-p.Room()
+			} else if refusal == "" {
+				body, limit = chain.AppendEntry(body, p, result), limit-1
 			}
-			return len(body) < limit*chain.EntrySize
+			return limit > 0
 		})
 	}
 	return body, e.End(at)
@@ -105,10 +108,8 @@ func grow(t must.Test, rng *rand.Rand, s *State, m *ledgertest.Model, most int) 
 	limit := rng.IntN(2*most + 1)
 	after, wantBody := m.Next(candidates, now, limit)
 	for i, standing := range s.Standings(len(candidates), func(i int) *chain.Payment { return &candidates[i] }) {
-		p := &candidates[i]
-		sender, exists := m.Accounts[p.From]
-		if refusal := m.Orders.Refusal(sender, p, now.Seconds()); (standing == Ready && Timely(p, now)) != (exists && refusal == "") {
-			t.Fatalf("%+v: %s, but the model says %q", p, standing, refusal)
+		if p := &candidates[i]; (standing == Ready && Timely(p, now)) != m.Admits(p, now) {
+			t.Fatalf("%+v: %s, but the model disagrees", p, standing)
 		}
 	}
 	body, change := selected(s, candidates, now, limit)
@@ -117,7 +118,7 @@ func grow(t must.Test, rng *rand.Rand, s *State, m *ledgertest.Model, most int) 
 	}
 	if rng.IntN(2) == 0 {
 		var err error
-		if change, err = s.Execute(&chain.Batch{Header: chain.BatchHeader{Time: now}, Body: body}); err != nil {
+		if change, err = s.Execute(&chain.Batch{Header: chain.BatchHeader{Time: now}, Body: body, Attached: after.Attached}); err != nil {
 			t.Fatalf("%v", err)
 		}
 	}
@@ -194,6 +195,36 @@ func TestTrunkAndBranchFollowTheModel(t *testing.T) {
 		}})
 		w.checkRoots(t)
 	})
+}
+
+func TestTransactionsFollowTheModel(t *testing.T) {
+	seen := map[tx.Refusal]int{}
+	seeds := uint64(36)
+	if slow.HasFaultsTag {
+		seeds = 400
+	}
+	for seed := range seeds {
+		rng := rand.New(rand.NewPCG(seed, 5))
+		m := ledgertest.NewModel(8, 2000, seed%3).WithOrders([]int{3, 100, 20_000}[seed/3%3]).WithTransactions()
+		m.Rules.OpeningFee = seed % 2 * 3
+		w := newWalk(t, m)
+		for range 60 {
+			w.move(t, rng, 60)
+			for _, p := range w.branchModel.Traffic(rng, 5, max(now, w.branchModel.Time)) {
+				if p.Attached != nil {
+					refusal, _ := w.branch.Judge(tx.Of(&p))
+					seen[refusal]++
+				}
+			}
+		}
+		if w.checkRoots(t); w.branch.Sum() != 8*2000 {
+			t.Fatalf("seed %d: balances and holds add up to %d", seed, w.branch.Sum())
+		}
+	}
+	// The rest need a ration, a full ledger, a forged total or a batch's time.
+	if len(seen) < 22 {
+		t.Errorf("only %d verdicts were reached", len(seen))
+	}
 }
 
 // The sizes cross page boundaries and are large enough to be hashed in parallel.

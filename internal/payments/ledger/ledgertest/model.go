@@ -12,6 +12,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/lab/rules"
+	"harbor.example/kestrel/tx"
 )
 
 // Address returns the n-th test address. It is no one's public key.
@@ -36,6 +37,13 @@ type Model struct {
 	Orders      *rules.Orders
 	drawsOrders bool
 
+	// ChainID is for the transactions that it draws, and Attached has the bytes of its batch's.
+	ChainID           chain.Hash
+	Attached          []byte
+	Lasting           *rules.Transactions
+	imported          map[rules.OrderID]tx.Terms
+	drawsTransactions bool
+
 	// changes counts those of Changes that it is past.
 	changes    int
 	amendments chain.Hash
@@ -43,7 +51,7 @@ type Model struct {
 
 // NewModel opens the first wallets addresses with balance each, then the fee account.
 func NewModel(wallets int, balance, fee uint64) *Model {
-	m := &Model{Accounts: map[chain.Key]chain.Account{}, Orders: rules.NewOrders(0)}
+	m := &Model{Accounts: map[chain.Key]chain.Account{}, Orders: rules.NewOrders(0), Lasting: rules.NewTransactions(), imported: map[rules.OrderID]tx.Terms{}}
 	m.Rules = (&chain.Genesis{Fee: fee, FeeAccount: FeeAccount}).LedgerRules()
 	for n := range wallets {
 		m.credit(Address(n), balance)
@@ -64,13 +72,13 @@ func (m *Model) credit(address chain.Key, amount uint64) {
 func (m *Model) clone() *Model {
 	clone := *m
 	clone.Order, clone.Accounts, clone.Orders = slices.Clone(m.Order), maps.Clone(m.Accounts), m.Orders.Clone()
+	clone.Attached, clone.Lasting, clone.imported = nil, m.Lasting.Clone(), maps.Clone(m.imported)
 	return &clone
 }
 
 func (m *Model) pay(p *chain.Payment, at chain.Time) (entered bool, result chain.Result) {
-	sender, exists := m.Accounts[p.From]
-	now := uint64(at / 1000)
-	if !exists || m.Orders.Refusal(sender, p, now) != "" {
+	sender, now := m.Accounts[p.From], uint64(at/1000)
+	if !m.Admits(p, at) {
 		return false, chain.Failed
 	}
 	_, payeeExists := m.Accounts[p.To]
@@ -86,12 +94,25 @@ func (m *Model) pay(p *chain.Payment, at chain.Time) (entered bool, result chain
 	return true, result
 }
 
-// Next returns the ledger and the body after the first limit candidates that may enter.
+// enter returns the entries of a payment or a transaction, or nil if it may not enter.
+func (m *Model) enter(p *chain.Payment, at chain.Time) (entries []byte) {
+	if p.Attached != nil {
+		entries = m.transact(tx.Of(p), at)
+		if entries != nil {
+			m.Attached = chain.Attach(m.Attached, p.Attached.Bytes)
+		}
+	} else if entered, result := m.pay(p, at); entered {
+		entries = chain.AppendEntry(nil, p, result)
+	}
+	return entries
+}
+
+// Next returns the ledger and the body after the first candidates that may enter and begin within a limit of room.
 func (m *Model) Next(candidates []chain.Payment, at chain.Time, limit int) (next *Model, body []byte) {
 	next = m.clone()
-	for i := 0; i < len(candidates) && len(body) < limit*chain.EntrySize; i++ {
-		if entered, result := next.pay(&candidates[i], at); entered {
-			body = chain.AppendEntry(body, &candidates[i], result)
+	for i := 0; i < len(candidates) && limit > 0; i++ {
+		if entries := next.enter(&candidates[i], at); entries != nil {
+			body, limit = append(body, entries...), limit-candidates[i].Room()
 		}
 	}
 	next.Time = at
@@ -113,7 +134,7 @@ func (m *Model) Root() chain.Hash {
 		leaves = append(leaves, sha256.Sum256(slices.Concat([]byte("kestrel/accounts/v1"), sum[:], accounts)))
 	}
 	top := chain.NewMerkleTree(leaves).Root()
-	if len(m.Orders.Spans) > 0 || m.changes > 0 {
+	if len(m.Orders.Spans) > 0 || m.changes > 0 || len(m.Lasting.Orders) > 0 {
 		top = chain.MerkleParent(top, m.annex())
 	}
 	return chain.Digest("kestrel/ledger/v1", []chain.Hash{top}, uint64(len(m.Order)))
@@ -154,7 +175,12 @@ func (m *Model) Traffic(rng *rand.Rand, n int, at chain.Time) []chain.Payment {
 		if m.drawsOrders && (rng.IntN(4) == 0 || sender.Converted() && rng.IntN(8) > 0) {
 			p = ahead.asOrder(rng, p, at.Seconds(), 3+n/len(m.Order))
 		}
-		ahead.pay(&p, at)
+		if m.drawsTransactions && rng.IntN(3) > 0 {
+			if handle, drawn := (drawing{ahead, rng, at.Seconds()}).transaction(); drawn {
+				p = handle
+			}
+		}
+		ahead.enter(&p, at)
 		payments[i] = p
 	}
 	return payments

@@ -35,7 +35,7 @@ func (m *Model) annex() chain.Hash {
 	if records == 0 {
 		orders = chain.Hash{}
 	}
-	return chain.Digest("kestrel/annex/v1", []chain.Hash{orders, m.amendments, {}})
+	return chain.Digest("kestrel/annex/v1", []chain.Hash{orders, m.amendments, m.supply(index)})
 }
 
 func spanTop(span rules.Span, index map[chain.Key]uint64) chain.Hash {
