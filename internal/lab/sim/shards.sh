@@ -10,7 +10,7 @@ go test -c -tags faults -o "$scratch/sim.test" .
 
 one() {
 	local began=$SECONDS output
-	if output=$(GOMAXPROCS=8 "$scratch/sim.test" -test.timeout 60m -test.run "^$1\$" 2>&1); then
+	if output=$(GOMAXPROCS=8 "$scratch/sim.test" -test.parallel 3 -test.timeout 60m -test.run "^$1\$" 2>&1); then
 		echo "$((SECONDS - began)) s $1" >>"$scratch/passed"
 	else
 		printf '%s\n' "$output"
