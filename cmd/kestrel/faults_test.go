@@ -11,13 +11,17 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/lastrelease"
 )
 
 // TestFaultScenarios plays every shipped scenario that no other test does, but for the benchmarks.
 func TestFaultScenarios(t *testing.T) {
 	cluster(t)
 	paths, _ := filepath.Glob("../../scenarios/*.toml")
-	t.Run("rolling-upgrade", playRollingUpgrade)
+	t.Run("rolling-upgrade to the next version", playUpgradeToNext)
+	t.Run("rolling-upgrade from the last release", func(t *testing.T) {
+		playUpgrade(t, lastrelease.Build(t), must.Get(os.Executable()))
+	})
 	for _, path := range paths {
 		name := strings.TrimSuffix(filepath.Base(path), ".toml")
 		if slices.Contains([]string{"demo", "brief", "query-storm", "rolling-upgrade"}, name) || strings.HasPrefix(name, "bench-") || slices.Contains(slices.Concat(smallScenarios, heavyScenarios), name) {
@@ -42,12 +46,16 @@ func TestHeavyScenarios(t *testing.T) {
 	}
 }
 
-// playRollingUpgrade goes from this build to one that speaks the next version.
-func playRollingUpgrade(t *testing.T) {
+// playUpgradeToNext goes from this build to one that speaks the next version.
+func playUpgradeToNext(t *testing.T) {
 	next := filepath.Join(t.TempDir(), "kestrel-next")
 	runTool(t, "go", "build", "-o", next, "-ldflags", "-X harbor.example/kestrel/internal/base/release.ahead=1", ".")
+	playUpgrade(t, must.Get(os.Executable()), next)
+}
+
+func playUpgrade(t *testing.T, from, to string) {
 	t.Parallel()
-	out, err := exec.CommandContext(t.Context(), next, "scenario", "../../scenarios/rolling-upgrade.toml", "--node-binary", must.Get(os.Executable())).CombinedOutput()
+	out, err := exec.CommandContext(t.Context(), to, "scenario", "../../scenarios/rolling-upgrade.toml", "--node-binary", from).CombinedOutput()
 	if t.Log(string(out)); err != nil || strings.Contains(string(out), "nothing is switched on") {
 		t.Fatalf("the scenario failed, or switched no version: %v", err)
 	}

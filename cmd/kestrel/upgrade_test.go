@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -17,6 +18,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/lab/testnet"
@@ -57,6 +59,11 @@ func TestHomesOfTheFourthReleaseGoOnAsTheSameChain(t *testing.T) {
 func TestHomesOfTheFifthReleaseGoOnAsTheSameChain(t *testing.T) {
 	slow.NeedsFaultsTag(t)
 	goOnFrom(t, "testdata/released-homes-5.tar.gz")
+}
+
+func TestHomesOfTheSixthReleaseGoOnAsTheSameChain(t *testing.T) {
+	slow.NeedsFaultsTag(t)
+	goOnFrom(t, "testdata/released-homes-6.tar.gz")
 }
 
 func goOnFrom(t *testing.T, homes string) {
@@ -123,7 +130,21 @@ func goOnFrom(t *testing.T, homes string) {
 		text, _ := os.ReadFile(in("book.json"))
 		return json.Unmarshal(text, &book) == nil && book.Balances[7] == before.Accounts[before.Payee].Committed.Balance+50+25
 	})
+
+	switchOnNewest(t, in("net"), anchor)
+	succeed(t, append([]string{"wallet", "pay", before.Payee.String(), "60", "--key", in("payer.toml")}, chainFlags...)...)
 	resizeSet(t, in("net"), anchor, urls[0], "3")
+}
+
+// switchOnNewest goes one version at a time, as the rules demand.
+func switchOnNewest(t *testing.T, net, anchor string) {
+	on := func() release.Protocol {
+		return release.Protocol(must.Get(strconv.Atoi(call[api.Rules](anchor+"/v1/rules", nil).InForce["protocol"])))
+	}
+	for next := on() + 1; next <= release.Newest(); next++ {
+		succeed(t, "rules", "approve", proposeRules(t, net, anchor, fmt.Sprint("protocol=", next), "--notice=0s"), "--devnet", net)
+		devnettest.Eventually(t, fmt.Sprint("protocol ", next, " to be on"), func() bool { return on() == next })
+	}
 }
 
 // expectOnChain waits, since a carry may take several blocks.
