@@ -83,8 +83,10 @@ func (k *Keeper) lookAtTree() {
 	if published.Fork < k.Fork() {
 		nextSet = forkBlock.SetCursor
 	}
+	// A member is no sentry, and so is spared a look at all its peers in every step.
+	member := k.Net.Member() || k.StillNeeded()
 	k.Tree.Look(follow.View{
-		Member: k.Net.Member() || k.StillNeeded(), Guards: k.Net.Guards(), NextInLine: k.isNextInLine(), Serving: k.serving(),
+		Member: member, Guards: !member && k.Net.Guards(), NextInLine: k.isNextInLine(), Serving: k.serving(),
 		Fork: k.Fork(), Head: k.Chain.Head(), Published: published, CarryEnd: k.Orphans.CarryEnd().Seq,
 		Set: k.Height.Set, SameSet: nextSet == k.Height.SetCursor && published.Height+1 >= forkBlock.Height,
 		Reach: k.Permit.Precommitted(), Vouches: k.Permit.FreeToSign(), WantsWords: k.Start.WantsWords(),
