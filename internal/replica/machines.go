@@ -147,6 +147,7 @@ func (r *Replica) openSpreading() {
 		Genesis: r.cfg.Genesis, ChainID: r.basis.ChainID, Self: r.basis.Self, Key: r.basis.Key, Verifier: r.basis.Verifier,
 		Clock: r.basis.Clock, Peers: r.Peers, Chain: r.basis.Chain, Turns: courier.Turns{Current: &r.Height, Progress: &r.Progress},
 		Pool: r.cfg.Pool, Packer: r.cfg.Store, DirectBytes: r.cfg.DirectBytes, AlwaysBusy: r.cfg.AlwaysBusy, Log: r.basis.Log,
+		Allows: r.basis.Anchor.Allows,
 	}, r.catchUp.Needs)
 }
 

@@ -58,7 +58,7 @@ func (r *Replica) heeds(p *network.Peer, subject wire.Subject) bool {
 	case *wire.Envelope, wire.Collection, wire.Echo:
 		return true
 	case wire.PartShare, wire.BundleShare, wire.Run, wire.Checked, wire.Handed,
-		wire.Offered, wire.Pulled, wire.Lacks, wire.WantRuns, wire.Withdrawn:
+		wire.Offered, wire.Pulled, wire.Lacks, wire.WantRuns, wire.Withdrawn, *wire.StandIns:
 		return r.blockLog.IsOpen() && r.Tree.InMesh() && !r.forgedBulk.Has(r.basis.Now(), p.Key)
 	}
 	return r.blockLog.IsOpen()
@@ -95,6 +95,8 @@ func (r *Replica) onSubject(p *network.Peer, subject wire.Subject) {
 		r.spread.Runs.OnRun(p.Key, m)
 	case wire.Withdrawn:
 		r.spread.Runs.OnWithdrawn(p.Key, m)
+	case *wire.StandIns:
+		r.spread.Runs.OnStandIns(p.Key, m)
 	case wire.Checked:
 		r.spread.Runs.OnChecked(p.Key, m)
 	case wire.Handed:

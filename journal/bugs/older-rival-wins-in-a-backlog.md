@@ -10,6 +10,26 @@
 
 **Options that were not built.** Withdrawing a run for a rival would let a client spoil every run for nothing. Letting any rival stand in needs an order among rivals that every proposer can check, and payments carry no date of signing.
 
-**Cost.** None at a `max_batch` of 4,096 or more. A payment that is already in a run still beats a rival that is no void. At first we wrote that into the promise, which is no fix. It is an open bug, and `TestOpenAnOlderRivalInARunBeatsANewerOne` shows it.
+**Cost.** None at a `max_batch` of 4,096 or more. A payment that is already in a run still beats a rival that is no void. At first we wrote that into the promise, which is no fix. It stayed open until the stand-ins below.
 
 **Test.** `TestANewerRivalSoonWinsInABacklogOfSmallBatches`. Before the fix 861 payments paid after their rivals came, where it allows 400. The script passed twice.
+
+## Stand-ins
+
+The objection above was wrong. Proposers need no order that they can check, because the run's owner has one, and a run is its owner's word anyway: a hostile owner could have spread either rival.
+
+**Fix.** An owner whose payment in a run is ousted sends the winner to the coming proposers, under the run's name. The proposer checks it and spells it out, and voters put it in the older one's place, as they do with a void. It is part of protocol 8, since an earlier build would draft another batch from the same parts.
+
+| Rule | Older payments that paid after their rivals came, in batches of 100 |
+|---|---|
+| Before | 259 at a validator, and 321 at a follower (seed 0) |
+| The owner tells a turn 750 ms before it is due, as witnesses do | 0 to 171, in six runs |
+| It tells a turn before the block ahead of it commits | 0 to 93, in ten runs, all in the batch that was already being filled |
+
+The second rule was a wrong guess. A proposer with a backlog names runs as soon as the block before has committed, which is earlier than that.
+
+**Options that were not built.** Sending each winner to all validators, as voids go, lets 1,024 free posts cost an owner among 150 about 24 MB a block. Sending it as an ordinary offer needs no new message, but a stale offer of the older payment would then look the same.
+
+**What is left.** A stand-in that needs a ration spends its owner's, and waits if none is left, so the older payment can then pay. Otherwise batches would skip it and all its sender's later payments, and a client could waste an owner's credit with no fee.
+
+**Tests.** `TestANewerRivalBeatsOneThatIsInARun`, which was the open bug's test, `TestAProposerTakesOnlySoundStandInsFromARunsOwner`, `TestAStandInWinsInABatchThatIsSentWhole` and `TestARivalStandsInForAPaymentInARunWhileItsOwnerHasTheRation`.

@@ -36,6 +36,8 @@ const (
 	Refusals Protocol = 7
 	// Conditions are what a member whose build speaks it tells the others of its clock and its log.
 	Conditions Protocol = 7
+	// StandIns lets a newer rival take the place of a payment in a run.
+	StandIns Protocol = 8
 
 	newest Protocol = 8
 )

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/lab/openbug"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/replica/spread"
 )
 
@@ -196,27 +196,35 @@ func TestAValidatorThatComesBackSpreadsNothingCancelled(t *testing.T) {
 	}
 }
 
-// Nor can a newer rival, so all owners together must keep to a few batches.
+// Until stand-ins are switched on, no newer rival can stop a payment in a run, so all owners together must keep to a few batches.
 func TestANewerRivalSoonWinsInABacklogOfSmallBatches(t *testing.T) {
 	needsFaultsTag(t)
 	t.Parallel()
 	const mostBatches = 4
-	play(t, 3, backlogOfRivals, func(w *world) {
-		late := w.countOlderRivalsThatPayLate()
+	play(t, 3, func(p *plan) { backlogOfRivals(p); p.protocol = release.StandIns - 1 }, func(w *world) {
+		late := w.countOlderRivalsThatPayLate(w.nodes[0])
 		w.expect(late <= mostBatches*rivalsBatch, "%d payments paid after their rivals came", late)
 	})
 }
 
 // A proposer may have taken one batch before the rivals came.
-func TestOpenAnOlderRivalInARunBeatsANewerOne(t *testing.T) {
+func TestANewerRivalBeatsOneThatIsInARun(t *testing.T) {
 	t.Parallel()
-	var wrong error
-	once(t, 0, backlogOfRivals, func(w *world) {
-		if late := w.countOlderRivalsThatPayLate(); late > rivalsBatch {
-			wrong = fmt.Errorf("%d payments paid after their rivals came", late)
-		}
-	})
-	openbug.Expect(t, wrong)
+	for name, door := range map[string]int{"at a validator": 0, "at a follower": 4} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			seeds := 4
+			if door > 0 {
+				needsFaultsTag(t)
+			} else if !slowCases {
+				seeds = 1
+			}
+			play(t, seeds, func(p *plan) { backlogOfRivals(p); p.spares = door / 4 }, func(w *world) {
+				late := w.countOlderRivalsThatPayLate(w.nodes[door])
+				w.expect(late <= rivalsBatch, "%d payments paid after their rivals came", late)
+			})
+		})
+	}
 }
 
 const rivalsBatch, rivalSenders = 100, 100
@@ -226,10 +234,10 @@ func backlogOfRivals(p *plan) {
 	p.maxBatch, p.extraWallets, p.rich, p.bulky, p.epoch, p.alwaysBusy = rivalsBatch, rivalSenders, true, true, time.Minute, true
 }
 
-func (w *world) countOlderRivalsThatPayLate() int {
+func (w *world) countOlderRivalsThatPayLate(at *node) int {
 	const rows = 30
 	w.commitBlocks(2)
-	door := w.nodes[0].process
+	door := at.process
 	postAll := func(amount uint64) {
 		for nonce := range uint64(rows) {
 			for sender := payingWallets; sender < payingWallets+rivalSenders; sender++ {

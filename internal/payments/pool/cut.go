@@ -13,9 +13,10 @@ type cuts struct {
 	// paid counts the payments of each run that were dropped because the ledger has them. Most runs have no others.
 	paid map[uint32]int
 	// voided are the runs in which a void has taken the place of a payment.
-	voided []uint32
-	saved  savings
-	risks  risks
+	voided   []uint32
+	standIns []standIn
+	saved    savings
+	risks    risks
 }
 
 func (c *cuts) notePaid(e *entry) {
@@ -199,6 +200,7 @@ func (p *Pool) endRun(number uint32) (entries []*entry) {
 	delete(p.cuts.byNumber, number)
 	delete(p.cuts.paid, number)
 	p.cuts.voided = slices.DeleteFunc(p.cuts.voided, func(run uint32) bool { return p.cuts.byNumber[run] == nil })
+	p.cuts.dropStandIns(number)
 	p.cuts.risks.end(number)
 	return entries
 }

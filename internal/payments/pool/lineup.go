@@ -24,7 +24,7 @@ type Lineup struct {
 	spare []linedSender
 	// early holds payments that wait for an earlier nonce.
 	early map[slot]earlyPayment
-	// decided are the nonces in runs whose voids have been picked, and the orders that no later payment may have.
+	// decided are the nonces in runs whose stand-ins have been picked, and the orders that no later payment may have.
 	decided map[slot]bool
 	// conversions has the since of each that has been picked.
 	conversions map[chain.Key]uint64

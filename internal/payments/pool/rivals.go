@@ -109,6 +109,9 @@ func (p *Pool) oust(now chain.Time, rival, e *entry) {
 	} else if e.run != 0 && !slices.Contains(p.cuts.voided, e.run) {
 		p.cuts.voided = append(p.cuts.voided, e.run)
 	}
+	if e.run != 0 && !e.IsVoid() {
+		p.cuts.standIns = append(p.cuts.standIns, standIn{entry: e, in: e.run})
+	}
 	switch {
 	case e.IsVoid():
 		if rival.aside {

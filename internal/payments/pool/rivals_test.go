@@ -279,3 +279,34 @@ func TestTheWinningRivalIsSpreadInAnyOrderOfDelivery(t *testing.T) {
 		}
 	}
 }
+
+func TestARivalStandsInForAPaymentInARunWhileItsOwnerHasTheRation(t *testing.T) {
+	r := newRig(t, roomy)
+	spread := run(1, 0, 3000)
+	r.hand(0, spread...)
+	expect(t, r.cut(0, len(spread)), spread...)
+	standIns := func() (all []chain.Payment) {
+		for _, encoded := range r.StandIns() {
+			for one := range slices.Chunk(encoded, chain.PaymentSize) {
+				all = append(all, chain.DecodePayment(one))
+			}
+		}
+		return all
+	}
+	r.hand(1, rival(spread[1]), rival(spread[2]), rival(spread[3]))
+	r.hand(2, rival(rival(spread[2])), void(spread[3]))
+	expect(t, standIns(), rival(spread[1]), rival(rival(spread[2])))
+
+	saved := int(r.cuts.saved.overdrafts)
+	for _, overdraft := range spread[10 : 10+saved+5] {
+		overdraft.Amount = 1 << 60
+		r.hand(3, overdraft)
+	}
+	for range 2 {
+		if got := len(standIns()); got != 2+saved {
+			t.Errorf("%d stand in, with a ration of %d overdrafts", got, saved)
+		}
+	}
+	r.Recall(4, r.cuts.standIns[0].in)
+	expect(t, standIns())
+}

@@ -20,7 +20,9 @@ type Step struct {
 	Grants []Grant `json:"grants,omitempty"`
 	// Spelled are payments in the compact form. They come first, but a void goes where a picked run has the payment that it cancels.
 	Spelled []byte `json:"spelled,omitempty"`
-	Picks   []Pick `json:"picks,omitempty"`
+	// StandIns counts the last of the spelled payments, which go where their rivals are too.
+	StandIns int    `json:"stand_ins,omitempty"`
+	Picks    []Pick `json:"picks,omitempty"`
 	// Orphans are batches that the fallback has read. Their payments come last.
 	Orphans []chain.Hash `json:"orphans,omitempty"`
 }

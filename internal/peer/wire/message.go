@@ -26,6 +26,8 @@ type Message struct {
 	CutAt chain.Height `json:"cut_at,omitempty"`
 	// Withdrawn are runs of the sender's that hold cancelled payments.
 	Withdrawn []RunName `json:"withdrawn,omitempty"`
+	// StandIns are for a coming proposer.
+	StandIns *StandIns `json:"stand_ins,omitempty"`
 	// Checked is the names of runs that the sender has checked, for a coming proposer.
 	Checked []byte `json:"checked,omitempty"`
 	// WantRuns asks for runs, which come as Pulled. Lacks tells a proposer that runs it named did not come from their origins.

@@ -68,6 +68,7 @@ func (s Pulled) fill(m *Message)       { m.Pulled = s }
 func (s Lacks) fill(m *Message)        { m.Lacks = s }
 func (s Archives) fill(m *Message)     { m.Archives = s }
 func (s Withdrawn) fill(m *Message)    { m.Withdrawn = s }
+func (s *StandIns) fill(m *Message)    { m.StandIns = s }
 func (s WantRuns) fill(m *Message)     { m.WantRuns = s }
 func (s Batch) fill(m *Message)        { m.Batch = s.Whole }
 func (s Headers) fill(m *Message)      { m.Headers = s }

@@ -28,6 +28,7 @@ var samples = map[string]*Message{
 	"oldsurvey":     About(withoutSavedStart(full[*Survey]())),
 	"outline":       About(full[*Outline]()),
 	"want":          About(full[*Want]()),
+	"standins":      About(full[*StandIns]()),
 	"posts":         About(Posts(full[[]byte]())),
 	"checked":       About(Checked(full[[]byte]())),
 	"offered":       About(Offered(full[[]byte]())),

@@ -67,3 +67,9 @@ func (p *Part) Statement(chainID chain.Hash) statement.Statement {
 	return statement.Of("kestrel/part/v2", []chain.Hash{chainID, layoutHash(chain.Hash{}, p.Shards)},
 		uint64(p.Fork), uint64(p.Height), uint64(p.Round), uint64(p.Index))
 }
+
+// StandIns are the newer rivals of payments in one of the sender's runs, in binary. They replace any that it sent before.
+type StandIns struct {
+	Run      RunName `json:"run"`
+	Payments []byte  `json:"payments"`
+}

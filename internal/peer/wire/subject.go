@@ -16,7 +16,7 @@ type Tree interface {
 	forTree()
 }
 
-// The subjects, besides *Envelope, *Report, *Survey, *Outline, *Want, *Plea, *Place and *Assurance.
+// The subjects, besides *Envelope, *Report, *Survey, *Outline, *StandIns, *Want, *Plea, *Place and *Assurance.
 type (
 	// A Collection is bulletins to pass on, or to collect.
 	Collection struct {
@@ -106,6 +106,7 @@ func (m *Message) Subjects() (all []Subject) {
 	all = addIf(all, m.Bundle != nil, m.AsBundle())
 	all = addIf(all, len(m.Run) > 0, m.AsRun())
 	all = addIf(all, len(m.Withdrawn) > 0, Withdrawn(m.Withdrawn))
+	all = addIf(all, m.StandIns != nil, m.StandIns)
 	all = addIf(all, len(m.Checked) > 0, Checked(m.Checked))
 	all = addIf(all, len(m.Handed) > 0, Handed{m.Handed, m.Notice})
 	all = addIf(all, len(m.Payments) > 0, Offered(m.Payments))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/payments/pool"
@@ -46,6 +47,8 @@ type Config struct {
 	Pool     *pool.Pool
 	Packer   Packer
 	Log      *slog.Logger
+	// Allows reports that the anchor's log has switched a version on.
+	Allows func(release.Protocol) bool
 	// DirectBytes is the most to send to all peers without relays. 0 is the default.
 	DirectBytes int
 	// AlwaysBusy sends even one payment to its owner. It lets small tests reach that path, and otherwise only costs a hop.
@@ -72,6 +75,7 @@ type Machines struct {
 	Owner    *Owner
 	Offerer  *Offerer
 	Witness  *Witness
+	Herald   *Herald
 	Tray     *Tray
 	Streamer *Streamer
 	Receiver *Receiver
@@ -91,6 +95,7 @@ func New(cfg Config, needs func(chain.BatchRef) bool) Machines {
 		Owner:    owner,
 		Offerer:  &Offerer{coming: coming{Config: cfg}, traffic: traffic, tray: tray, reach: tray.reach},
 		Witness:  &Witness{coming: coming{Config: cfg}, runs: runs},
+		Herald:   &Herald{coming: coming{Config: cfg}, runs: runs},
 		Streamer: &Streamer{Config: cfg, runs: runs, tray: tray, reach: tray.reach, receiver: receiver, known: known},
 	}
 }

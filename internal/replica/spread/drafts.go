@@ -19,8 +19,9 @@ type Work struct {
 	// Draft is nil for a first part.
 	Draft    *store.Draft
 	Servings []*store.Serving
-	// voids are those of the parts so far.
-	voids map[slot]spelledVoid
+	// standIns are those of the parts so far, and trailing counts those at the end of this one's spelled payments.
+	standIns map[slot]spelledStandIn
+	trailing int
 	// Done must be called on the loop afterwards, with the draft, the batch if that is finished, or the reason why it can't go on.
 	Done func(*store.Draft, *chain.Batch, error)
 }
@@ -88,7 +89,7 @@ func (r *Receiver) work(s *stream, p *part) Work {
 	for _, grant := range p.step.Grants {
 		s.rations = append(s.rations, &ledger.Ration{Overdrafts: int(grant.Overdrafts), Openings: int(grant.Openings)})
 	}
-	w := Work{At: s.at, Parent: p.step.Parent, Time: p.step.Time, Last: p.step.Last, Draft: s.draft, voids: s.voids}
+	w := Work{At: s.at, Parent: p.step.Parent, Time: p.step.Time, Last: p.step.Last, Draft: s.draft, standIns: s.standIns, trailing: p.step.StandIns}
 	w.Servings = append(w.Servings, &store.Serving{Lot: p.spelled, Ration: s.rationOf(0)})
 	for i, named := range p.runs {
 		w.Servings = append(w.Servings, &store.Serving{Lot: named.lot, Ration: s.rationOf(p.step.Picks[i].Source)})

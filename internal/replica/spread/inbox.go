@@ -127,11 +127,7 @@ func (b *inbox) dropWhere(unwanted func(parcel) bool) {
 func (b *inbox) check(parcels []parcel, wanted func(parcel, ledger.Lot) ledger.Lot) (lots []ledger.Lot, done func()) {
 	lots = make([]ledger.Lot, len(parcels))
 	for i, p := range parcels {
-		payments := make([]chain.Payment, p.count())
-		for at := range payments {
-			payments[at].Decode(p.bytes[at*chain.PaymentSize:])
-		}
-		lots[i] = wanted(p, ledger.NewLot(b.ChainID, payments, nil))
+		lots[i] = wanted(p, ledger.NewLot(b.ChainID, decodePayments(p.bytes), nil))
 	}
 	faulty := ledger.DropForged(b.Verifier, lots)
 	return lots, func() {
@@ -147,4 +143,12 @@ func appendPayments(buf []byte, payments []chain.Payment) []byte {
 		buf = payments[i].Append(buf)
 	}
 	return buf
+}
+
+func decodePayments(encoded []byte) []chain.Payment {
+	payments := make([]chain.Payment, len(encoded)/chain.PaymentSize)
+	for i := range payments {
+		payments[i].Decode(encoded[i*chain.PaymentSize:])
+	}
+	return payments
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/payments/pool"
@@ -41,7 +42,7 @@ func newRigOf(key chain.Key, batch int, stakes ...chain.Stake) *rig {
 	_, r.state = chainstatetest.New(0)
 	r.cfg = Config{
 		Genesis: &chain.Genesis{MaxBatch: batch, BlockInterval: time.Second}, Self: key, Key: statement.Local(r), Log: slog.New(slog.DiscardHandler),
-		Verifier: r, Clock: r.Clock, Peers: r.Table, Chain: r.state, Turns: r, Packer: r,
+		Verifier: r, Clock: r.Clock, Peers: r.Table, Chain: r.state, Turns: r, Packer: r, Allows: func(release.Protocol) bool { return true },
 	}
 	r.cfg.Pool = pool.New(chain.Hash{}, r, pool.DefaultLimit(batch), time.Second)
 	r.Machines = New(r.cfg, func(chain.BatchRef) bool { return false })
@@ -211,7 +212,7 @@ func (r *rig) follow(answer func(Send)) Work {
 	for range 100 {
 		todo := r.Receiver.Draft(r.state.Head().Tip)
 		if len(todo.Works) > 0 {
-			todo.Works[0].PlaceVoids()
+			todo.Works[0].PlaceStandIns()
 			return todo.Works[0]
 		}
 		for _, job := range todo.Checks {

@@ -25,8 +25,10 @@ type Runs struct {
 	ready int
 	// checked counts the runs that have been, and news rises whenever a turn may be able to name more.
 	checked, news uint64
-	bundles       map[bundleName]*bundle
-	pulls         pulls
+	// amended counts the changes to the stand-ins of this node's own runs.
+	amended uint64
+	bundles map[bundleName]*bundle
+	pulls   pulls
 	settling
 	// ended are the numbers of this node's own runs that its pool has yet to recall.
 	ended []uint32
@@ -40,6 +42,9 @@ type run struct {
 	body   []byte
 	// lot has its sound payments, less any whose nonce was found used. It is nil until they are checked, and again once it has ended.
 	lot *ledger.Lot
+	// standIns are binary payments from its origin. amendedAt is the count at their last change, if that is this node.
+	standIns  []byte
+	amendedAt uint64
 	// arrived is when it came, or for a run that is not live, when it ended.
 	arrived chain.Time
 	// heldUntil is set on one that came late, when the head was at lateAt.

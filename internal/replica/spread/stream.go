@@ -171,6 +171,7 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 		toCheck = s.tray.waiting
 	}
 	lineup, read, known, plans := t.offers, s.tray.read(t.at, toCheck), s.known.count(), planner()
+	checkStandIns := s.runs.checkStandIns(named)
 	return func() func() Outgoing {
 		lots, done := read()
 		if defers {
@@ -183,6 +184,10 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 		for _, held := range named {
 			voids += lineup.AddVoidsFor(held.lot, s.maxBatch())
 		}
+		standIns, barForgers := checkStandIns()
+		for i, held := range named {
+			step.StandIns += lineup.AddStandIns(held.lot, standIns[i], s.maxBatch())
+		}
 		spelled := ledger.NewLot(s.ChainID, lineup.Take(), nil)
 		if spelled.Len() > 0 {
 			step.Spelled, spelled.Places = s.Packer.Pack(nil, spelled.Payments, known)
@@ -191,10 +196,11 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 		return func() Outgoing {
 			s.busy = false
 			done()
+			barForgers()
 			if err != nil || s.present().at != announced.Position() || (spelled.Len() == 0 && len(named) == 0 && !last) {
 				return Outgoing{}
 			}
-			t.spelled, t.granted, t.layouts = t.spelled+spelled.Len()-voids, len(t.grants), append(t.layouts, plan.layout)
+			t.spelled, t.granted, t.layouts = t.spelled+spelled.Len()-voids-step.StandIns, len(t.grants), append(t.layouts, plan.layout)
 			s.Log.Debug("part sent", "at", t.at, "payments", t.spelled+t.fromRuns, "runs", len(named), "bytes", plan.layout.Size, "last", last)
 			s.receiver.addOwnPart(announced, step, spelled, named)
 			return plan.shardsUnder(announced)
@@ -245,15 +251,21 @@ func (s *Streamer) Whole(batch Batch) (most int, read func() (lots []ledger.Lot,
 		return 0, func() ([]ledger.Lot, func()) { return nil, func() {} }
 	}
 	offers := s.tray.read(s.present().at, s.lastCheck())
-	var fromRuns []ledger.Lot
+	var runs []namedRun
 	for i, count := 0, 0; i < len(s.runs.live) && count < 2*s.mostSpelled(0) && s.reach.isBriefed(); i++ {
 		if held := s.runs.live[i]; s.runs.mayPropose(held) {
-			fromRuns, count = append(fromRuns, *held.lot), count+held.lot.Len()
+			runs, count = append(runs, namedRun{held, *held.lot}), count+held.lot.Len()
 		}
 	}
+	checkStandIns := s.runs.checkStandIns(runs)
 	return s.mostSpelled(batch.FailedRounds), func() ([]ledger.Lot, func()) {
 		lots, done := offers()
-		return append(lots, fromRuns...), done
+		standIns, barForgers := checkStandIns()
+		// A lineup takes a sender's waiting payment as soon as the one before it, and so ahead of its rival in the run.
+		return slices.Concat(lots, standIns, lotsOf(runs)), func() {
+			done()
+			barForgers()
+		}
 	}
 }
 

@@ -69,6 +69,7 @@ func (c *Courier) Step() {
 	c.RunAndSend(s.Runs.NextResend(c.Planner))
 	round := c.offeringRound()
 	c.SendEach(s.Witness.Next(round))
+	c.SendEach(s.Herald.Next(round))
 	if !c.Tree.Role().Follows() {
 		if !held || !s.Owner.AwaitsOwners() { // or each idle block's proposer would check the backlog for nothing
 			c.RunAndSend(s.Offerer.Next(round))

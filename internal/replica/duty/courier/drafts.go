@@ -42,7 +42,7 @@ func (c *Courier) executePart(work spread.Work) {
 			draft, err = c.Store.Begin(work.Parent, work.Time)
 		}
 		if err == nil {
-			work.PlaceVoids()
+			work.PlaceStandIns()
 			err = draft.Append(work.Servings...)
 		}
 		if err == nil && work.Last {

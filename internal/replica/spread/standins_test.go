@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/internal/peer/pack"
+	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/peers/peerstest"
 )
 
@@ -94,5 +97,63 @@ func TestAGuestThatSaysNothingMakesNobodyWaitForVoids(t *testing.T) {
 		if r.Owner.Spreads() == waits {
 			t.Errorf("with no status from node %d, it spreads: %t", silent, waits)
 		}
+	}
+}
+
+func dearer(p chain.Payment) chain.Payment {
+	p.Amount++
+	return p
+}
+
+func TestAProposerTakesOnlySoundStandInsFromARunsOwner(t *testing.T) {
+	const owner = 2
+	spread := []chain.Payment{pay(1, 0), pay(1, 1), pay(1, 2), voidOf(pay(2, 0))}
+	forged, expired := dearer(pay(1, 1)), dearer(pay(1, 1))
+	forged.Signature[0], expired.Expires = 1, 0
+	for name, c := range map[string]struct {
+		from          int
+		standIn, void chain.Payment
+		second        chain.Payment
+	}{
+		"a newer rival":     {from: owner, standIn: dearer(pay(1, 1)), second: dearer(pay(1, 1))},
+		"a cancelled one":   {from: owner, standIn: dearer(pay(1, 1)), void: voidOf(pay(1, 1)), second: voidOf(pay(1, 1))},
+		"another node's":    {from: owner + 1, standIn: dearer(pay(1, 1)), second: pay(1, 1)},
+		"a forged one":      {from: owner, standIn: forged, second: pay(1, 1)},
+		"an expired one":    {from: owner, standIn: expired, second: pay(1, 1)},
+		"a rival of a void": {from: owner, standIn: pay(2, 0), second: pay(1, 1)},
+		"no rival at all":   {from: owner, standIn: pay(3, 0), second: pay(1, 1)},
+	} {
+		voter, leader := newEqualRig(), newRigOf(proposer, maxBatch, equalStakes...)
+		leader.Wait(2 * time.Second)
+		voter.show(owner, packed(spread...))
+		leader.show(owner, packed(spread...))
+		if c.void != (chain.Payment{}) {
+			leader.submit(t, c.void)
+		}
+		leader.Runs.OnStandIns(peerstest.Key(c.from), &wire.StandIns{Run: pack.Name(packed(spread...)), Payments: c.standIn.Append(nil)})
+		voter.takePart(t, leader.lastPart())
+		for _, r := range []*rig{voter, leader} {
+			w := r.follow(nil)
+			if got := r.execute(w); !slices.Equal(got, []chain.Payment{spread[0], c.second, spread[2], spread[3]}) || w.Servings[1].Entered != len(spread) {
+				t.Errorf("with %s, the batch has %v, of which %d count for the run", name, got, w.Servings[1].Entered)
+			}
+		}
+		if barred := leader.Runs.forgers.barred(peerstest.Key(owner)); barred != (c.standIn == forged) {
+			t.Errorf("with %s, the owner is barred: %t", name, barred)
+		}
+	}
+}
+
+func TestAStandInWinsInABatchThatIsSentWhole(t *testing.T) {
+	r, body := newRigOf(proposer, maxBatch, equalStakes...), packed(pay(1, 0), pay(1, 1), pay(1, 2))
+	r.show(2, body)
+	r.checkRuns()
+	r.Runs.OnStandIns(peerstest.Key(2), &wire.StandIns{Run: pack.Name(body), Payments: new(dearer(pay(1, 1))).Append(nil)})
+	most, read := r.Streamer.Whole(Batch{})
+	lots, _ := read()
+	lineup := r.cfg.Pool.NewLineup(r.Clock.Now(), most, ledger.Ration{})
+	lineup.Add(lots...)
+	if got := lineup.Take(); !slices.Equal(got, []chain.Payment{pay(1, 0), dearer(pay(1, 1)), pay(1, 2)}) {
+		t.Errorf("the batch has %v", got)
 	}
 }
