@@ -45,10 +45,10 @@ func (e *Entry) AppendJSON(buf []byte) []byte {
 	if e.Opened {
 		buf = append(buf, `,"opened":true`...)
 	}
-	buf = append(append(buf, `,"kind":"`...), e.Payment.Kind().String()...)
+	buf = append(append(buf, `,"kind":"`...), kindName(&e.Payment)...)
 	buf = strconv.AppendInt(append(buf, `","time":`...), int64(e.Time), 10)
 	buf = strconv.AppendUint(append(buf, `,"fee":"`...), e.Fee, 10)
-	return append(buf, `"}`...)
+	return append(appendOrigin(append(buf, '"'), &e.Payment), '}')
 }
 
 // MarshalJSON writes one flat object.

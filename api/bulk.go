@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/tx"
 )
 
 const (
@@ -27,7 +28,7 @@ type BulkReceipt struct {
 	Receipt chain.Receipt `json:"receipt"`
 }
 
-// A BulkRefusal lists the payments that were refused with one code and one SendFirst, which is a nonce of each
+// A BulkRefusal lists the payments that were refused with one code, one Refusal and one SendFirst, which is a nonce of each
 // payment's own sender. The rest of the error is the first one's.
 type BulkRefusal struct {
 	Error  *Error `json:"error"`
@@ -36,15 +37,16 @@ type BulkRefusal struct {
 
 type refusalKind struct {
 	code      Code
+	refusal   tx.Refusal
 	advises   bool
 	sendFirst uint64
 }
 
 func kindOf(e *Error) refusalKind {
 	if e.SendFirst == nil {
-		return refusalKind{code: e.Code}
+		return refusalKind{code: e.Code, refusal: e.Refusal}
 	}
-	return refusalKind{e.Code, true, *e.SendFirst}
+	return refusalKind{e.Code, e.Refusal, true, *e.SendFirst}
 }
 
 // NewBulkAnswer sums up the outcome of each payment in a body.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/tx"
 )
 
 // A Code names the cause of an error for programs.
@@ -25,8 +26,10 @@ const (
 	CodeKeyConverted     Code = "key_converted"    // a nonce payment from a key that pays by orders
 	CodeNeedsConversion  Code = "needs_conversion" // an order from a key that pays by nonces
 	CodeDatedAhead       Code = "dated_ahead"
-	CodeOrderClosed      Code = "order_closed" // it can enter no more, and the node can't tell whether it has
-	CodeNoProof          Code = "no_proof"     // the payment is pending or reverted
+	CodeOrderClosed      Code = "order_closed"    // it can enter no more, and the node can't tell whether it has
+	CodeRefused          Code = "refused"         // the ledger does not take a transaction now; its Refusal says why
+	CodeNotSwitchedOn    Code = "not_switched_on" // the chain's protocol has no such call yet
+	CodeNoProof          Code = "no_proof"        // the payment is pending or reverted
 	CodeNotFound         Code = "not_found"
 	CodeMethodNotAllowed Code = "method_not_allowed"
 	CodeGone             Code = "gone"           // the node no longer has that history
@@ -54,6 +57,8 @@ var StatusOf = map[Code]int{
 	CodeNeedsConversion:  http.StatusUnprocessableEntity,
 	CodeDatedAhead:       http.StatusUnprocessableEntity,
 	CodeOrderClosed:      http.StatusConflict,
+	CodeRefused:          http.StatusUnprocessableEntity,
+	CodeNotSwitchedOn:    http.StatusUnprocessableEntity,
 	CodeNoProof:          http.StatusConflict,
 	CodeUnauthorized:     http.StatusUnauthorized,
 	CodeNotFound:         http.StatusNotFound,
@@ -72,6 +77,8 @@ var StatusOf = map[Code]int{
 type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
+	// Refusal is the ledger's reason for not taking a transaction.
+	Refusal tx.Refusal `json:"refusal,omitempty"`
 	// SendFirst is the sender's lowest nonce that an overloaded node lacks. It has room for that one soonest.
 	SendFirst *uint64 `json:"send_first,omitempty"`
 	// RetryAfterMS is how long an overloaded node wants to be left before the payment comes again.

@@ -25,8 +25,8 @@ func (h AccountHistory) JSON() ([]byte, error) {
 func (p AccountPayment) MarshalJSON() ([]byte, error) { return p.appendJSON(nil), nil }
 
 func (p *AccountPayment) appendJSON(buf []byte) []byte {
-	buf = append(append(buf, `{"kind":"`...), p.Payment.Kind().String()...)
+	buf = append(append(buf, `{"kind":"`...), kindName(&p.Payment)...)
 	buf = p.Payment.AppendJSON(append(buf, `","payment":`...))
 	buf = p.Receipt.AppendJSON(append(buf, `,"receipt":`...))
-	return append(buf, '}')
+	return append(appendOrigin(buf, &p.Payment), '}')
 }

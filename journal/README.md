@@ -90,6 +90,7 @@ These twelve decisions shaped Kestrel most.
 - [new-accounts-at-the-ration](new-accounts-at-the-ration.md): why new accounts overtook each other.
 - [snapshots-of-changes](snapshots-of-changes.md): writes that follow what changed, and one ledger in memory.
 - [questions-for-clusters](questions-for-clusters.md): each run on many machines, and what it answered.
+- [transactions-in-a-node](transactions-in-a-node.md): a transaction travels as an order does, with its bytes attached.
 
 ## Answers and wallets
 

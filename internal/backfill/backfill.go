@@ -4,7 +4,6 @@ package backfill
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
@@ -97,9 +96,9 @@ func (s *Source) body(ctx context.Context, header *chain.BatchHeader, seq uint64
 		m, err = s.run(ctx, &peers.Errand{
 			Want: wire.Want{Kind: wire.WantBatch, ID: header.ID(), From: seq}, From: peers.Sources{Claims: keeps, Bytes: int(bytes)}, Tries: bodyTries,
 			Answers: func(m *wire.Message) bool { return m.Batch != nil && m.Batch.Header == *header },
-		}, func(m *wire.Message) bool { return sha256.Sum256(m.Batch.Body) == header.BodyHash })
+		}, func(m *wire.Message) bool { return m.Batch.VerifyContent() == nil })
 		if err == nil {
-			return m.Batch.Body, nil
+			return m.Batch.Content(), nil
 		} else if !errors.Is(err, errWrongAnswer) {
 			break
 		}

@@ -75,6 +75,16 @@ func TestImportsPointOneWay(t *testing.T) {
 	}
 }
 
+// They go by a handle's room and slot, and by the ledger's standing for it.
+func TestWhatCarriesTransactionsNeverAsksWhatTheyMean(t *testing.T) {
+	carriers := []string{module + "internal/payments/pool", module + "internal/peer/...", module + "internal/replica/..."}
+	for line := range strings.Lines(goTool(t, nil, append([]string{"list", "-f", `{{.ImportPath}} {{join .Imports " "}}`}, carriers...)...)) {
+		if packages := own(line); slices.ContainsFunc(packages, func(pkg string) bool { return under(pkg, "tx") }) {
+			t.Errorf("%s imports tx", packages[0])
+		}
+	}
+}
+
 func TestTheClientBringsNoServerSignerOrStore(t *testing.T) {
 	barred := []string{"internal/base/disk", "internal/base/reclog", "internal/base/intake"}
 	for _, pkg := range own(goTool(t, nil, "list", "-deps", module+"client")) {

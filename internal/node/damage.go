@@ -89,7 +89,7 @@ func (n *node) damageIn(id chain.Hash) error {
 func (n *node) mendBatch(ctx context.Context, id chain.Hash) error {
 	if n.keeper != nil {
 		if archived, err := n.keeper.Archive.Batch(id); err == nil {
-			return n.store.MendBatch(id, archived.Body)
+			return n.store.MendBatch(id, archived.Content())
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, mendWithin)

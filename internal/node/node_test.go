@@ -24,6 +24,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/server"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/keys"
@@ -36,6 +37,8 @@ type cluster struct {
 	homes []*home.Node
 	// laterKeys, if set, are those of the anchors that are started empty.
 	laterKeys *keyring.Ring
+	// protocol, if set, is the one that startAnchor founds the chain on.
+	protocol release.Protocol
 }
 
 func newCluster(t *testing.T, validators, followers int) *cluster {
@@ -80,6 +83,7 @@ func (c *cluster) startAnchor() {
 	c.background(func(ctx context.Context) error {
 		return server.Serve(ctx, listener, server.Config{
 			Genesis: c.plan.Genesis, Key: c.plan.AnchorKey, Token: c.plan.Token, Dir: disk.NewMemory(), Alone: true, Log: slog.New(slog.DiscardHandler),
+			FirstProtocol: c.protocol,
 		})
 	})
 }

@@ -20,7 +20,7 @@ func (r *Replica) expectBatch(p *proposals.Proposal, parent chain.BatchRef) bool
 func (r *Replica) markStored(whole *chain.Batch) {
 	if r.basis.Chain.Add(whole.Header) {
 		r.basis.Log.Debug("batch stored", "seq", whole.Header.Seq)
-		r.Upkeep.Wrote(len(whole.Body))
+		r.Upkeep.Wrote(whole.Size())
 		r.cfg.Observer.Stored(whole)
 		r.server.Stored(whole)
 		r.Tree.Push(whole)

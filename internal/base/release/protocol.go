@@ -38,6 +38,8 @@ const (
 	Conditions Protocol = 7
 	// StandIns lets a newer rival take the place of a payment in a run.
 	StandIns Protocol = 8
+	// Transactions may be sent, and may enter batches.
+	Transactions Protocol = 8
 
 	newest Protocol = 8
 )

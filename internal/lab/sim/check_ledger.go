@@ -43,7 +43,11 @@ func (m *model) batch(id chain.Hash) *batchState {
 	parent := m.batch(body.Header.Parent)
 	state := new(*parent)
 	state.header, state.body, state.parent = body.Header, body, parent
-	if body.Header.Time < parent.header.Time || body.Header.Seq != parent.header.Seq+1 || body.Len() > parent.rules.MaxBatch {
+	most := parent.rules.MaxBatch
+	if len(body.Attached) > 0 {
+		most += chain.MaxRoom - 1
+	}
+	if body.Header.Time < parent.header.Time || body.Header.Seq != parent.header.Seq+1 || body.Len() > most {
 		m.w.fail("batches are valid", "batch %+v after %+v", body.Header, parent.header)
 	}
 	if body.Len() > 0 {
@@ -56,9 +60,13 @@ func (m *model) batch(id chain.Hash) *batchState {
 			m.move(state, i)
 		}
 	} else {
-		yields := rules.Yields{}
-		for i := range body.Len() {
-			m.apply(state, i, yields)
+		yields, attached := rules.Yields{}, body.Attached
+		for i := 0; i < body.Len(); i++ {
+			if new(body.Payment(i)).IsLead() {
+				i += m.transact(state, i, &attached) - 1
+			} else {
+				m.apply(state, i, yields)
+			}
 		}
 		if len(yields) > 0 {
 			m.w.fail("batches are valid", "batch %d fails a payment whose sender could spare the money", body.Header.Seq)
@@ -175,7 +183,8 @@ func (at place) paid() bool { return at.batch.body.Paid(at.index) }
 // checkBalances compares one wallet, in both of a node's states, with the model.
 func (p *process) checkBalances() {
 	m := p.w.model
-	address := pick(p.w.dice, p.w.wallets.keys...).Public()
+	wallet := p.w.dice.IntN(len(p.w.wallets.keys))
+	address := p.w.wallets.keys[wallet].Public()
 	var reads []func(chain.Key) (chain.Account, bool, chain.BatchRef)
 	// A node that answers nobody may have no balances yet, or a state that a hostile third has made up.
 	ready := p.replica.Ready.State().Ready
@@ -187,6 +196,9 @@ func (p *process) checkBalances() {
 	}
 	for _, read := range reads {
 		got, exists, at := read(address)
+		if p.w.plan.isTransactor(wallet) {
+			got.Nonce = got.Sent() // the model keeps no flags for it
+		}
 		if want, ok := m.batch(at.ID).accounts[address]; got != want || exists != ok {
 			p.w.fail("balances match the model", "%s has %+v after batch %d, not %+v", p, got, at.Seq, want)
 		}

@@ -106,7 +106,7 @@ func (b *batchState) noncesUsed(key chain.Key) uint64 {
 // askOrder judges what the node's history says of a payment's order.
 func (p *process) askOrder(pay *payment) {
 	order, isOrder := rules.ReadOrder(&pay.Payment)
-	if !isOrder {
+	if !isOrder || pay.bill != nil {
 		return
 	}
 	m, q := p.w.model, history.QueryFor(&pay.Payment)

@@ -71,7 +71,7 @@ func (m *model) misplaced(pay *payment, r chain.Receipt, tip *batchState, paid b
 		return "it is not on that chain"
 	case at.paid() != paid:
 		return "it had the other result"
-	case r.Fee != at.batch.rules.Charge(at.batch.body.Result(at.index)):
+	case r.Fee != at.fee():
 		return "it paid another fee"
 	case r.Batch != at.batch.header.ID() || int(r.Index) != at.index:
 		return "it is in another place"
@@ -92,6 +92,10 @@ func (p *payment) dropReasons(final *batchState) (reasons []chain.Reason) {
 		return nil
 	case included:
 		return []chain.Reason{chain.ReasonInsufficientFunds}
+	case p.bill != nil:
+		if p.isClosedAt(final) {
+			reasons = append(reasons, chain.ReasonReplaced)
+		}
 	case isOrder:
 		reasons = p.orderReasons(order, final)
 	case final.noncesUsed(p.From) > p.Nonce:

@@ -242,6 +242,10 @@ func (f forger) serveBadData(m *wire.Message) bool {
 	case len(m.Commits) > 0 && len(f.certificates) > 0:
 		m.Commits = []chain.Certificate{pick(f.w.dice, f.certificates...), m.Commits[len(m.Commits)-1]}
 	case m.Batch != nil && m.Proposal == nil:
+		if len(m.Batch.Attached) > 0 && f.w.dice.chance(0.7) {
+			m.Batch = &chain.Batch{Header: m.Batch.Header, Body: m.Batch.Body, Attached: pick(f.w.dice, nil, f.flip(m.Batch.Attached))}
+			break
+		}
 		m.Batch = &chain.Batch{Header: m.Batch.Header, Body: f.flip(m.Batch.Body)}
 	case len(m.Commits)+len(m.Entries)+len(m.Headers)+len(m.BatchHeaders) > 0 || m.Piece != nil || m.Valid != nil:
 		return f.garble(m)

@@ -69,6 +69,8 @@ type plan struct {
 	pestPayments, pestPost int
 	// protocol is the version that the chain starts on.
 	protocol release.Protocol
+	// firstTransactor is the first wallet that signs transactions, or 0 if none does.
+	firstTransactor int
 	// orders adds workers that act about every orderGap. orderTable is as in a genesis.
 	orders     bool
 	orderGap   time.Duration

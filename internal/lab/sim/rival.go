@@ -52,7 +52,7 @@ func rival(change func(forger, *wire.Proposal) *chain.Batch) func(forger, *wire.
 
 // shardBatch has a proposal's batch go out as shards or as a part, which may be those of another body.
 func (f forger) shardBatch(m *wire.Message) {
-	body := m.Batch.Body
+	body := m.Batch.Content()
 	if f.w.dice.chance(0.5) {
 		f.streamBatch(m)
 		return
@@ -134,6 +134,7 @@ func (f forger) stock(id chain.Hash) bool {
 		forge, err := f.w.openStore(disk.NewMemory())
 		f.w.must(err)
 		f.forge = forge
+		forge.AllowTransactions(true)
 	}
 	if _, held := f.forge.BatchHeader(id); held {
 		return true

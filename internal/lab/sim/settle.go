@@ -75,6 +75,9 @@ func (w *world) owedPayment() *payment {
 }
 
 func (w *world) mayEnter(pay *payment, tip *batchState) bool {
+	if pay.bill != nil {
+		return !pay.isClosedAt(tip) && pay.Since() <= w.now.Seconds()
+	}
 	sender, exists := tip.accounts[pay.From]
 	return exists && tip.orders.Refusal(sender, &pay.Payment, w.now.Seconds()) == ""
 }
@@ -130,6 +133,9 @@ func (m *model) waiting(pay *payment) bool {
 func (m *model) nonceWasUsed(pay *payment) bool {
 	order, isOrder := rules.ReadOrder(&pay.Payment)
 	for _, batch := range m.batches {
+		if pay.bill != nil && pay.isClosedAt(batch) {
+			return true
+		}
 		if (isOrder && len(pay.orderReasons(order, batch)) > 0) || (!isOrder && batch.accounts[pay.From].Nonce > pay.Nonce) {
 			return true
 		}

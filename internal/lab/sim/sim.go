@@ -25,6 +25,8 @@ type Options struct {
 	Load bool `toml:"load,omitempty"`
 	// Orders adds workers that pay, repeat, cancel and stop orders.
 	Orders bool `toml:"orders,omitempty"`
+	// Transactions adds wallets that sign them.
+	Transactions bool `toml:"transactions,omitempty"`
 	// Group has the anchor run as its members do, with faults of their own.
 	Group bool `toml:"group,omitempty"`
 	// Rules adds operators who change the rules. It implies Group.
@@ -81,8 +83,14 @@ func (o Options) drawPlan() plan {
 	if o.Coalition {
 		p = withCoalition(p)
 	}
+	if o.Transactions {
+		p = withTransactions(p)
+	}
 	if o.Orders {
 		p = withOrders(p)
+	}
+	if o.Transactions {
+		p.orderTable = 0 // the model's table lacks their records, so its floor would lag
 	}
 	if o.hasGroup() {
 		p = withGroup(p)

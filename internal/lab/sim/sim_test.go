@@ -64,6 +64,12 @@ func TestSeeds(t *testing.T) {
 			"order is open", "order is paid", "order is failed", "order is voided", "order is stopped", "order is barred",
 		})
 	})
+	t.Run("transactions", func(t *testing.T) {
+		sweep(t, Options{Seed: 1, Transactions: true}, *seedCount/4, []string{
+			"entered: transaction", "entered: step", "entered: cancel", "transaction larger than max_batch", "transaction in a second batch after a reset",
+			"dropped: replaced", "dropped: expired", "batch executed on a borrowed state", "snapshot installed", "run spread", "shard sent to a relay",
+		})
+	})
 	t.Run("group", func(t *testing.T) {
 		expected := []string{"new leader", "hand-back", "restore lost entries", "registration acknowledged", "member crashed between two writes"}
 		for _, name := range slices.Concat(memberFaultNames, disasterNames) {

@@ -42,6 +42,8 @@ type payment struct {
 	places []place
 	// debt is the order that it pays or voids, if any.
 	debt *debt
+	// bill is the order of a transaction, whose handle the payment then is.
+	bill *bill
 }
 
 type place struct {
@@ -60,7 +62,9 @@ func (w *world) openWallets() (opening []ledger.Wallet) {
 		if w.plan.orders && i == w.plan.firstOrderWallet()+orderWallets-1 {
 			balance = openingBalance << 20
 		}
-		if i > 0 { // wallet 0 exists only once it is paid
+		if w.plan.isTransactor(i) {
+			opening = append(opening, ledger.Wallet{Address: w.wallets.keys[i].Public(), Balance: openingBalance << 20})
+		} else if i > 0 { // wallet 0 exists only once it is paid
 			opening = append(opening, ledger.Wallet{Address: w.wallets.keys[i].Public(), Balance: balance})
 		}
 	}

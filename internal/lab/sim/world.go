@@ -87,6 +87,9 @@ func (w *world) populate() {
 		}
 	}
 	w.keepPaying()
+	if p.firstTransactor > 0 {
+		w.keepTransacting()
+	}
 	if p.orders {
 		w.keepOrdering()
 	}

@@ -44,24 +44,34 @@ func (s *server) getNonce(c *call) error {
 	})
 }
 
-func (s *server) getAccountPayments(c *call) error {
-	q := history.Query{Cursor: s.cursorOf(c), Limit: defaultPage}
+// pageAsked reads the parameters that an account's payments and its postings share.
+func (s *server) pageAsked(c *call) (q history.Query, period archive.Period, err error) {
+	q.Cursor = s.cursorOf(c)
 	if err := c.address(&q.Account); err != nil {
-		return err
+		return q, period, err
 	}
 	status, err := c.choice("status", string(chain.StatusCommitted), string(chain.StatusFinal))
 	if err != nil {
-		return err
+		return q, period, err
 	}
 	order, err := c.choice("order", "oldest", "newest")
 	if err != nil {
-		return err
+		return q, period, err
 	}
 	q.FinalOnly, q.NewestFirst = status == string(chain.StatusFinal), order == "newest"
 	if q.NewestFirst && strings.EqualFold(c.query("cursor"), api.StartCursor) {
-		return api.Refuse(api.CodeBadRequest, "cursor=start is for order=oldest; the newest page takes no cursor")
+		return q, period, api.Refuse(api.CodeBadRequest, "cursor=start is for order=oldest; the newest page takes no cursor")
 	}
-	if q.Limit, err = c.count("limit", q.Limit, maxPage); err != nil {
+	q.Limit, err = c.count("limit", defaultPage, maxPage)
+	if err = cmp.Or(err, c.time("since", &period.Since), c.time("until", &period.Until)); err == nil && period.Until != 0 && period.Since >= period.Until {
+		err = api.Refuse(api.CodeBadRequest, "since must be before until")
+	}
+	return q, period, err
+}
+
+func (s *server) getAccountPayments(c *call) error {
+	q, period, err := s.pageAsked(c)
+	if err != nil {
 		return err
 	}
 	if q.Failed, err = c.flag("failed"); err != nil {
@@ -70,16 +80,9 @@ func (s *server) getAccountPayments(c *call) error {
 	if q.SentOnly, err = c.flag("sent"); err != nil {
 		return err
 	}
-	version, err := c.count("version", 1, api.HistoryVersion)
+	version, err := c.count("version", 1, api.PostingsVersion)
 	if err != nil {
 		return err
-	}
-	var period archive.Period
-	if err := cmp.Or(c.time("since", &period.Since), c.time("until", &period.Until)); err != nil {
-		return err
-	}
-	if period.Until != 0 && period.Since >= period.Until {
-		return api.Refuse(api.CodeBadRequest, "since must be before until")
 	}
 	list := s.past.PaymentsIn
 	if c.parameters.Has("reference") {
@@ -96,6 +99,9 @@ func (s *server) getAccountPayments(c *call) error {
 			page, err := list(period, q)
 			if err == nil && version < api.HistoryVersion {
 				err = s.checkFeesOfGenesis(q.Account, &page)
+			}
+			if err == nil && version < api.PostingsVersion {
+				err = s.checkNoPostings(period, q, &page)
 			}
 			return page, err
 		})

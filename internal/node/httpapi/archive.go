@@ -55,7 +55,7 @@ func (s *server) getBody(c *call) error {
 	if err := c.work(func() (err error) { batch, err = s.batch(id); return err }); err != nil {
 		return err
 	}
-	return c.send("application/octet-stream", batch.Body)
+	return c.send("application/octet-stream", batch.Content())
 }
 
 func (s *server) batch(id chain.Hash) (*chain.Batch, error) {
@@ -132,7 +132,7 @@ func (s recent) Body(_ context.Context, header *chain.BatchHeader) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	return batch.Body, nil
+	return batch.Content(), nil
 }
 
 // An ArchiveStatus is the overview's part about the archive.

@@ -46,6 +46,10 @@ func (s *server) checkSignatures(lot ledger.Lot, checked []bool, refusals []erro
 	signatures.AddSome(lot, unchecked)
 	for _, forged := range signatures.Forged(s.Verifier) {
 		i := unchecked[forged.Index]
+		if lot.Payments[i].Attached != nil {
+			refusals[i] = api.Refuse(api.CodeBadSignature, "a signature of transaction %s is not its keyholder's over the envelope's hash", lot.IDs[i])
+			continue
+		}
 		refusals[i] = api.Refuse(api.CodeBadSignature,
 			"the signature is not the sender's over the payment's ID, which is %s on chain %s", lot.IDs[i], s.chainID)
 	}
@@ -66,7 +70,7 @@ func (s *server) admit(now chain.Time, lot ledger.Lot) []history.Answer {
 		s.Pool.SubmitLot(now, lot, admission.Refusals)
 		s.Wake()
 	}
-	answers := admission.End(s.pendingRoomFor(lot.Len()))
+	answers := admission.End(s.pendingRoomFor(lot.Room()))
 	for i, refusal := range admission.Refusals {
 		// One that the pool has let go is pending still, so the client must hear if it is refused when it comes again.
 		if answers[i].Err == nil && answers[i].Receipt.Status == chain.StatusPending && errors.Is(refusal, pool.ErrFull) {

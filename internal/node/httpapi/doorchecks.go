@@ -41,11 +41,30 @@ func (s *server) headStanding(p *chain.Payment) ledger.Standing {
 // checkPayments gives checkPayment's refusals to the payments that have none yet.
 func (s *server) checkPayments(lot ledger.Lot, now chain.Time, refusals []error) {
 	heads := s.Store.HeadSenders(lot.Len(), lot.Sender)
-	for i, final := range s.Store.FinalStandings(lot.Len(), func(i int) *chain.Payment { return &lot.Payments[i] }) {
-		if refusals[i] == nil {
-			refusals[i] = s.checkPayment(&lot.Payments[i], heads[i], final, now)
+	payment := func(i int) *chain.Payment { return &lot.Payments[i] }
+	var atHead []ledger.Standing
+	if lot.Room() > lot.Len() {
+		atHead = s.Store.HeadStandings(lot.Len(), payment)
+	}
+	for i, final := range s.Store.FinalStandings(lot.Len(), payment) {
+		switch p := payment(i); {
+		case refusals[i] != nil:
+		case p.Attached != nil:
+			refusals[i] = s.checkTransaction(p, atHead[i], final, now)
+		default:
+			refusals[i] = s.checkPayment(p, heads[i], final, now)
 		}
 	}
+}
+
+func checkPayee(to chain.Key) error {
+	switch {
+	case to.Forgeable():
+		return api.Refuse(api.CodeBadPayee, "payee %s is zero or another key of small order, so anyone could spend what it is paid", to)
+	case to.IsSource():
+		return api.Refuse(api.CodeBadPayee, "payee %s only names a deposit, so nobody could spend what it is paid", to)
+	}
+	return nil
 }
 
 // checkPayment refuses a new payment that could not enter a batch soon. A refusal
@@ -61,13 +80,11 @@ func (s *server) checkPayment(p *chain.Payment, head chain.Account, final ledger
 	}
 	next := func() uint64 { return max(head.Nonce, anchored().Nonce) }
 	window := uint64(max(nonceWindow, s.Pool.Rules().MaxBatch))
-	switch {
+	switch badPayee := checkPayee(p.To); {
 	case !exists && final == ledger.NoSender:
 		return api.Refuse(api.CodeUnknownSender, "sender %s has no account; an account opens when it is first paid", p.From)
-	case p.To.Forgeable():
-		return api.Refuse(api.CodeBadPayee, "payee %s is zero or another key of small order, so anyone could spend what it is paid", p.To)
-	case p.To.IsSource():
-		return api.Refuse(api.CodeBadPayee, "payee %s only names a deposit, so nobody could spend what it is paid", p.To)
+	case badPayee != nil:
+		return badPayee
 	case p.Kind().NamesOrder():
 		return checkOrder(p, head, final, now)
 	case final == ledger.Taken && !head.Converted():

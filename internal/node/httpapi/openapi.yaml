@@ -98,7 +98,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/Headers"
-        - {name: rows, in: query, description: "The indexes of up to 500 more payments to prove in the same batch, rising, with commas.", schema: {type: string, pattern: "^[0-9]+(,[0-9]+)*$"}}
+        - $ref: "#/components/parameters/Rows"
       responses:
         "200":
           description: The proof.
@@ -116,6 +116,65 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/AccountPayment"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/transactions:
+    post:
+      operationId: sendTransactions
+      summary: Send one transaction, or an array of up to 1,000
+      description: |
+        It answers as /v1/payments does. A transaction that the ledger would not take gets 422 `refused`, with the ledger's `refusal`.
+        Until protocol 8 is on, the whole call gets 422 `not_switched_on`.
+      parameters: [{$ref: "#/components/parameters/Wait"}, {$ref: "#/components/parameters/Timeout"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              oneOf:
+                - $ref: "#/components/schemas/Transaction"
+                - {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Transaction"}}
+          application/vnd.kestrel.transactions:
+            schema: {type: string, format: binary, description: "Up to 4,096 transactions, each after its length in four bytes, big-endian."}
+      responses:
+        "200":
+          description: The receipt, or for an array, a receipt or an error for each transaction, in order. A binary body gets a BulkAnswer.
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/Receipt"
+                  - $ref: "#/components/schemas/BulkAnswer"
+                  - type: array
+                    items:
+                      oneOf: [{$ref: "#/components/schemas/Receipt"}, {$ref: "#/components/schemas/Failure"}]
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/transactions/{id}:
+    get:
+      operationId: getTransaction
+      summary: A transaction's receipt
+      description: It is the same as at /v1/payments/{id}. 404 and 410 mean that this node can't tell.
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The receipt.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/transactions/{id}/proof:
+    get:
+      operationId: getTransactionProof
+      summary: The evidence that a transaction is in a block, with its bytes
+      description: The proof's payment is the transaction's lead. 409 `no_proof` unless it is committed or final.
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/Headers"
+        - $ref: "#/components/parameters/Rows"
+      responses:
+        "200":
+          description: The proof.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Proof"}}}
         default: {$ref: "#/components/responses/Failure"}
   /v1/accounts/{address}:
     get:
@@ -193,13 +252,70 @@ paths:
         - {name: until, in: query, description: Only batches from before this time., schema: {type: string}}
         - name: version
           in: query
-          description: "2 says that the caller knows that fees can change. Without it, a page in which the account paid a fee other than that of genesis, or a page of a later fee account, gets 422 `version_needed`."
-          schema: {type: integer, minimum: 1, maximum: 2, default: 1}
+          description: "2 says that the caller knows that fees can change. Without it, a page in which the account paid a fee other than that of genesis, or a page of a later fee account, gets 422 `version_needed`. 3 says that it also knows postings. Without that or `sent`, so does a newest-first page that passes one of the account's."
+          schema: {type: integer, minimum: 1, maximum: 3, default: 1}
         - {name: reference, in: query, description: "Only payments with this reference. One call searches up to 10,000 of the account's, so go on while `more` is true.", schema: {type: string}}
         - {name: sent, in: query, description: Only the account's own payments., schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/Failed"
       responses:
         "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/accounts/{address}/records:
+    get:
+      operationId: getRecords
+      summary: An account's cutover and controller, and some of its lasting orders and grants, with their anchored proof
+      description: 409 `no_proof` if the account is not final.
+      parameters:
+        - $ref: "#/components/parameters/Address"
+        - {name: orders, in: query, description: "The keys of up to 100 lasting orders, such as `12-3456`, with commas.", schema: {type: string}}
+        - {name: grants, in: query, description: The same for the orders that made some grants., schema: {type: string}}
+      responses:
+        "200":
+          description: The records.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Records"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/accounts/{address}/grants:
+    get:
+      operationId: getGrants
+      summary: All of an account's grants, with an anchored proof of those and of its holds
+      description: 413 if they take over 2 MiB.
+      parameters: [{$ref: "#/components/parameters/Address"}]
+      responses:
+        "200":
+          description: The records.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Records"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/accounts/{address}/postings:
+    get:
+      operationId: getPostings
+      summary: A page of what transactions did to an account's balance, besides their transfers
+      description: It pages as the account's payments do, and their cursors are the same.
+      parameters:
+        - $ref: "#/components/parameters/Address"
+        - name: status
+          in: query
+          description: "`final` lists only anchored blocks."
+          schema: {type: string, enum: [committed, final], default: committed}
+        - {name: order, in: query, schema: {type: string, enum: [oldest, newest], default: oldest}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: cursor, in: query, description: "The last page's `next`, from any node, or `start` for the chain's first block.", schema: {type: string}}
+        - {name: since, in: query, description: "Only batches of this time or later, in Unix milliseconds or RFC 3339.", schema: {type: string}}
+        - {name: until, in: query, description: Only batches from before this time., schema: {type: string}}
+      responses:
+        "200":
+          description: The page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [postings, next, more, from_height]
+                properties:
+                  postings: {type: array, items: {$ref: "#/components/schemas/AccountPosting"}}
+                  next: {type: string}
+                  more: {type: boolean}
+                  from_height: {type: integer}
+                  reverted: {type: array, items: {$ref: "#/components/schemas/AccountPosting"}}
+                  reverted_more: {type: boolean}
         default: {$ref: "#/components/responses/Failure"}
   /v1/accounts/{address}/orders/{key}:
     get:
@@ -659,11 +775,11 @@ paths:
   /v1/batches/{id}/body:
     get:
       operationId: getBody
-      summary: The bytes that a batch's body_hash is the SHA-256 of
+      summary: The bytes that a batch's body_hash is the SHA-256 of, and then its transactions
       parameters: [{$ref: "#/components/parameters/ID"}]
       responses:
         "200":
-          description: 161 bytes for each payment, in order. They are the payment, then 0 if it failed, 1 if it paid, or 2 if it paid the opening fee too.
+          description: 161 bytes for each payment, in order. They are the payment, then 0 if it failed, 1 if it paid, or 2 if it paid the opening fee too. Each transaction follows, after its length as a varint.
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Failure"}
   /v1/outlines/{after}:
@@ -838,6 +954,7 @@ components:
     apiKey: {type: http, scheme: bearer, description: "A key from the node's operator gives a caller its own share. A node that needs one answers 401 `unauthorized`."}
   parameters:
     Headers: {name: headers, in: query, description: "The most headers to list in a proof's `batches`. By default it has all, up to the block's tip.", schema: {type: integer, minimum: 1, maximum: 1000}}
+    Rows: {name: rows, in: query, description: "The indexes of up to 500 more payments to prove in the same batch, rising, with commas.", schema: {type: string, pattern: "^[0-9]+(,[0-9]+)*$"}}
     Since: {name: since, in: query, description: "The orders' own date, in Unix seconds.", schema: {type: integer, format: int64, default: 0}}
     Failed:
       name: failed
@@ -936,9 +1053,10 @@ components:
             code:
               type: string
               enum: [bad_request, malformed_payment, bad_signature, unknown_sender, bad_payee, expired, expiry_too_far, nonce_too_far,
-                nonce_used, key_converted, needs_conversion, dated_ahead, order_closed,
+                nonce_used, key_converted, needs_conversion, dated_ahead, order_closed, refused, not_switched_on,
                 no_proof, unauthorized, not_found, method_not_allowed, gone, version_needed, wrong_chain, too_large, overloaded, internal, not_ready, cut_off]
             message: {type: string}
+            refusal: {type: string, description: "For a transaction: why the ledger does not take it, such as `funds` or `id_taken`."}
             send_first: {type: integer, format: int64, description: "With overloaded: the sender's lowest nonce that the node lacks."}
             retry_after_ms: {type: integer, description: "With overloaded: how long to wait before sending the payment again."}
     Payment:
@@ -974,12 +1092,15 @@ components:
         kind: {$ref: "#/components/schemas/Kind"}
         time: {$ref: "#/components/schemas/Millis"}
         fee: {$ref: "#/components/schemas/Decimal"}
+        transaction: {$ref: "#/components/schemas/Hex32"}
+        whole_reference: {$ref: "#/components/schemas/Hex32"}
+        posting: {$ref: "#/components/schemas/Posting"}
     Kind:
       type: string
-      enum: [nonce, order, void, stop, change, deposit, claim, opening]
+      enum: [nonce, order, void, stop, change, deposit, claim, opening, transaction, posting, transfer, spare]
       description: |
-        If it paid, a `nonce` or an `order` moved its amount from `from` to `to`. A `deposit` only credited `to`, and a `claim`
-        only debited `from`. The other kinds moved no amount.
+        If it paid, a `nonce`, an `order` or a `transfer` moved its amount from `from` to `to`. A `deposit` only credited `to`, and a `claim`
+        only debited `from`. The other kinds moved no amount, but a `posting` says what else a transaction did to a balance.
     Receipt:
       type: object
       required: [id, status]
@@ -990,10 +1111,11 @@ components:
         height: {type: integer, description: Only if a block holds the payment.}
         batch: {$ref: "#/components/schemas/Hex32"}
         index: {type: integer, description: The payment's place in the batch.}
-        reason: {type: string, enum: [insufficient_funds, replaced, expired, already_paid, cancelled, stopped, converted, too_old, overdraft, new_account, given_up, needs_conversion, revoked_first, revoked_gap]}
+        reason: {type: string, enum: [insufficient_funds, replaced, expired, already_paid, cancelled, stopped, converted, too_old, overdraft, new_account, given_up, needs_conversion, revoked_first, revoked_gap, not_yet]}
         gap: {type: integer, maximum: 1000, description: "With revoked_gap, how many of the sender's next nonces are missing."}
         time: {type: integer, format: int64, description: "The batch's, in Unix milliseconds."}
         fee: {type: string, description: "All that a payment which paid was charged besides its amount, unless that is 0."}
+        transaction: {allOf: [{$ref: "#/components/schemas/Hex32"}], description: "In a lookup by ID of a transfer or a posting: the transaction that made it."}
         waits_for_nonce: {type: integer, format: int64, description: "In a lookup by ID: the sender's next nonce, if that is below this payment's."}
     LedgerChange:
       type: object
@@ -1026,6 +1148,96 @@ components:
         kind: {$ref: "#/components/schemas/Kind"}
         payment: {$ref: "#/components/schemas/Payment"}
         receipt: {$ref: "#/components/schemas/Receipt"}
+        transaction: {$ref: "#/components/schemas/Hex32"}
+        whole_reference: {$ref: "#/components/schemas/Hex32"}
+        posting: {$ref: "#/components/schemas/Posting"}
+    Transaction:
+      type: object
+      required: [transaction]
+      additionalProperties: false
+      properties:
+        transaction: {$ref: "#/components/schemas/TransactionBytes"}
+    TransactionBytes: {type: string, pattern: "^([0-9a-fA-F]{2})+$", description: A signed transaction's bytes.}
+    Posting:
+      type: object
+      description: The account's balance changed by `freed`, less `fee` and `held`, besides the transaction's transfers.
+      required: [transaction, account, fee, held, freed, counted]
+      properties:
+        transaction: {$ref: "#/components/schemas/Hex32"}
+        account: {$ref: "#/components/schemas/Hex32"}
+        fee: {$ref: "#/components/schemas/Decimal"}
+        held: {$ref: "#/components/schemas/Decimal"}
+        freed: {$ref: "#/components/schemas/Decimal"}
+        counted: {type: integer, description: The rise of the account's count.}
+    AccountPosting:
+      type: object
+      required: [posting, receipt]
+      properties:
+        posting: {$ref: "#/components/schemas/Posting"}
+        receipt: {$ref: "#/components/schemas/Receipt"}
+    Records:
+      type: object
+      description: The batch is the tip of the anchored block. All before `proof` is the node's word, which the proof bears out.
+      required: [since, cutover, orders, grants, proof, batch]
+      properties:
+        since: {type: integer, format: int64, description: "The batch's second, which is the `since` for a transaction that is signed on this proof."}
+        cutover: {type: integer, format: int64, description: "What a lasting order must name, or 4294967295 if the account must migrate first."}
+        controller: {$ref: "#/components/schemas/Keyholders"}
+        orders:
+          type: array
+          items:
+            type: object
+            required: [key, state]
+            properties:
+              key: {$ref: "#/components/schemas/OrderKey"}
+              state: {type: string, enum: [unknown, open, paid, cancelled, old]}
+              terms: {type: string, pattern: "^[0-9a-f]{32}$"}
+              steps: {type: array, description: "Those that have entered, if it is open or cancelled.", items: {type: integer}}
+        grants:
+          type: array
+          items:
+            type: object
+            required: [key, keyholders, end, amount, spent]
+            properties:
+              key: {$ref: "#/components/schemas/OrderKey"}
+              keyholders: {$ref: "#/components/schemas/Keyholders"}
+              end: {type: integer, format: int64}
+              payee: {$ref: "#/components/schemas/Hex32"}
+              amount: {$ref: "#/components/schemas/Decimal"}
+              period: {type: integer, format: int64, description: "In seconds. Without it, the amount is a hold."}
+              spent: {$ref: "#/components/schemas/Decimal"}
+        proof:
+          type: object
+          required: [account, parts]
+          properties:
+            account: {$ref: "#/components/schemas/AccountProof"}
+            orders: {$ref: "#/components/schemas/Hex32"}
+            rules: {$ref: "#/components/schemas/Hex32"}
+            supply: {$ref: "#/components/schemas/Supply"}
+            trie: {$ref: "#/components/schemas/TrieSum"}
+            parts:
+              type: array
+              items:
+                type: object
+                required: [prefix, records]
+                properties:
+                  prefix: {type: string}
+                  records: {type: string}
+                  path:
+                    type: array
+                    items: {type: object, required: [bit, other], properties: {bit: {type: integer}, other: {$ref: "#/components/schemas/TrieSum"}}}
+        batch: {$ref: "#/components/schemas/BatchHeader"}
+        anchored: {$ref: "#/components/schemas/AnchorEntry"}
+    TrieSum: {type: object, required: [hash, bytes], properties: {hash: {$ref: "#/components/schemas/Hex32"}, bytes: {type: integer, format: int64}}}
+    OrderKey: {type: object, required: [series, number], properties: {series: {type: integer}, number: {type: integer, format: int64}}}
+    Keyholders:
+      type: object
+      required: [need, keys]
+      properties:
+        need: {type: integer}
+        keys:
+          type: array
+          items: {type: object, required: [scheme, key], properties: {scheme: {type: integer}, key: {$ref: "#/components/schemas/Hex32"}}}
     AccountState:
       type: object
       required: [balance, nonce, exists, height]
@@ -1135,6 +1347,7 @@ components:
       required: [payment, batches]
       properties:
         payment: {$ref: "#/components/schemas/Payment"}
+        transaction: {$ref: "#/components/schemas/TransactionBytes"}
         inclusion:
           type: object
           description: A Merkle path to the receipts root, from the payment or from the rival that keeps it out.

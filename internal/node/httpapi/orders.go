@@ -23,7 +23,7 @@ func (s *server) postOrder(c *call) error {
 	if _, err := c.second("since", 0); err != nil {
 		return err
 	}
-	p, err := s.takePost(c, func(p *post) error {
+	p, err := s.takePost(c, plainForm, func(p *post) error {
 		if !p.single || (p.outcomes[0].Error == nil && !p.payments[0].Kind().NamesOrder()) {
 			return api.Refuse(api.CodeBadRequest, "this call takes one order, void or stop, as a JSON object; post any others to /v1/payments")
 		}

@@ -125,10 +125,14 @@ func (w *orderWatch) findOutcome() error {
 	if w.deciding = deciding; deciding != nil {
 		w.report.Outcome, w.report.Final = q.Outcome(deciding), deciding.Receipt.Status.Settled()
 	}
-	if covered || w.inclusionIsEnough() {
+	// A transaction with a date and the same ID leaves a record that no entry shows.
+	if (covered && (deciding != nil || !w.Store.TakesTransactions())) || w.inclusionIsEnough() {
 		return nil
 	}
 	record, err := w.History.FinalRecord(q)
+	if covered && errors.Is(err, ledger.ErrForgotten) {
+		return nil
+	}
 	if err != nil || record.Outcome == chain.OrderOpen {
 		return err
 	}
@@ -143,8 +147,9 @@ func (w *orderWatch) findOutcome() error {
 }
 
 // inclusionIsEnough reports that the deciding payment is the order's own, and could have entered after no other.
+// A transaction's lead does not prove whose order it is.
 func (w *orderWatch) inclusionIsEnough() bool {
-	return w.deciding != nil && w.deciding.Payment.OrderKey() == w.query.Key && w.deciding.Payment.Since() <= w.query.Since
+	return w.deciding != nil && w.deciding.Payment.Attached == nil && w.deciding.Payment.OrderKey() == w.query.Key && w.deciding.Payment.Since() <= w.query.Since
 }
 
 // attachEvidence leaves out what this node no longer has, since its word still tells a wallet what to ask another for.

@@ -45,7 +45,7 @@ func readBody(from io.Reader, declared int64) ([]byte, error) {
 	body := bytes.NewBuffer(make([]byte, 0, min(max(declared, 0), trustedLength)+bytes.MinRead))
 	_, err := body.ReadFrom(from)
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		return nil, api.Refuse(api.CodeTooLarge, "the body is over %d bytes; send at most %d payments at a time as JSON, or %d in binary",
+		return nil, api.Refuse(api.CodeTooLarge, "the body is over %d bytes; send at most %d payments at a time as JSON, or %d in binary, and fewer transactions",
 			maxBody, api.MaxPayments, api.MaxBulkPayments)
 	}
 	if _, refused := errors.AsType[*api.Error](err); err != nil && !refused {
@@ -54,12 +54,32 @@ func readBody(from io.Reader, declared int64) ([]byte, error) {
 	return body.Bytes(), err
 }
 
-// parseBody takes any body as JSON unless it says that it is binary, since tools label JSON in many ways.
-func parseBody(contentType string, body []byte) (*post, error) {
-	if mediaType, _, _ := mime.ParseMediaType(contentType); mediaType == api.BulkType {
-		return parseBulk(body)
+// A bodyForm is how a call takes plain payments, or transactions.
+type bodyForm struct {
+	name, binaryType string
+	parseBinary      func([]byte) (*post, error)
+	parseOne         func(into *chain.Payment, text []byte) error
+}
+
+var plainForm = bodyForm{"payment", api.BulkType, parseBulk, func(p *chain.Payment, text []byte) error { return p.ReadPosted(text, keys.ReadAddress) }}
+
+// parse takes any body as JSON unless it says that it is binary, since tools label JSON in many ways.
+func (f bodyForm) parse(contentType string, body []byte) (*post, error) {
+	if mediaType, _, _ := mime.ParseMediaType(contentType); mediaType == f.binaryType {
+		return f.parseBinary(body)
 	}
-	return parseJSON(intake.TrimJSON(body))
+	return f.parseJSON(intake.TrimJSON(body))
+}
+
+func malformed(cause error) *api.Error {
+	if cause == nil {
+		return nil
+	}
+	return api.Refuse(api.CodeMalformedPayment, "%v", cause)
+}
+
+func answerBulk(outcomes []api.Outcome) ([]byte, error) {
+	return json.Marshal(api.NewBulkAnswer(outcomes))
 }
 
 func parseBulk(body []byte) (*post, error) {
@@ -70,17 +90,17 @@ func parseBulk(body []byte) (*post, error) {
 	case count > api.MaxBulkPayments:
 		return nil, api.Refuse(api.CodeTooLarge, "a binary body may hold at most %d payments", api.MaxBulkPayments)
 	}
-	p := newPost(count, func(outcomes []api.Outcome) ([]byte, error) { return json.Marshal(api.NewBulkAnswer(outcomes)) })
+	p := newPost(count, answerBulk)
 	for i := range p.payments {
 		p.payments[i].Decode(body[i*chain.PaymentSize:])
 	}
 	return p, nil
 }
 
-func parseJSON(body []byte) (*post, error) {
+func (f bodyForm) parseJSON(body []byte) (*post, error) {
 	if !json.Valid(body) {
-		return nil, api.Refuse(api.CodeMalformedPayment, "the body must be a payment or an array of them, as JSON in UTF-8: %v",
-			json.Unmarshal(body, new(json.RawMessage)))
+		return nil, api.Refuse(api.CodeMalformedPayment, "the body must be a %s or an array of them, as JSON in UTF-8: %v",
+			f.name, json.Unmarshal(body, new(json.RawMessage)))
 	}
 	texts, answer := []json.RawMessage{body}, answerOne
 	if body[0] == '[' {
@@ -89,16 +109,14 @@ func parseJSON(body []byte) (*post, error) {
 		_ = json.Unmarshal(body, elements) // it is a valid array
 		count := slices.IndexFunc(elements[:], func(text json.RawMessage) bool { return text == nil })
 		if count < 0 {
-			return nil, api.Refuse(api.CodeTooLarge, "an array may hold at most %d payments", api.MaxPayments)
+			return nil, api.Refuse(api.CodeTooLarge, "an array may hold at most %d %ss", api.MaxPayments, f.name)
 		}
 		texts, answer = elements[:count], answerEach
 	}
 	p := newPost(len(texts), answer)
 	p.single = body[0] != '['
 	for i, text := range texts {
-		if err := p.payments[i].ReadPosted(text, keys.ReadAddress); err != nil {
-			p.outcomes[i].Error = api.Refuse(api.CodeMalformedPayment, "%v", err)
-		}
+		p.outcomes[i].Error = malformed(f.parseOne(&p.payments[i], text))
 	}
 	return p, nil
 }

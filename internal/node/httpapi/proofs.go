@@ -17,6 +17,10 @@ import (
 )
 
 func (s *server) getProof(c *call) error {
+	return s.sendProof(c, func(_ chain.Hash, p *receiptproof.Proof) (any, error) { return p, nil })
+}
+
+func (s *server) sendProof(c *call, answer func(chain.Hash, *receiptproof.Proof) (any, error)) error {
 	var id chain.Hash
 	if err := c.pathValue("id", &id); err != nil {
 		return err
@@ -37,7 +41,7 @@ func (s *server) getProof(c *call) error {
 		if err != nil {
 			return about("payment", id, err)
 		}
-		return c.answer(func() (any, error) { return p, nil })
+		return c.answer(func() (any, error) { return answer(id, p) })
 	})
 }
 
@@ -108,6 +112,8 @@ func (s *server) proveAnywhere(c *call, id chain.Hash, headers int) (*receiptpro
 	return p, nil
 }
 
+var errNoProofOfDrop = api.Refuse(api.CodeNoProof, "it is dropped, and only its payer's records or orders can prove what became of a transaction's order")
+
 // prove returns history.ErrBusy if a reset or pruning comes between its steps.
 func (s *server) prove(c *call, id chain.Hash) (*receiptproof.Proof, error) {
 	var record history.Record
@@ -126,6 +132,8 @@ func (s *server) prove(c *call, id chain.Hash) (*receiptproof.Proof, error) {
 		return nil, api.Refuse(api.CodeNoProof, "payment %s is %s, so there is no outcome to prove yet", id, receipt.Status)
 	case receipt.Height != 0:
 		first, err = s.proveInclusion(c, p, &receipt)
+	case !record.Payment.Signed() || record.Payment.Attached != nil:
+		return nil, errNoProofOfDrop
 	case record.Rival != nil:
 		first, err = s.proveInclusion(c, p, record.Rival)
 	default:

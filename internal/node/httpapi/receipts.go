@@ -36,6 +36,9 @@ func (s *server) sendReceipt(c *call, id chain.Hash, wish wish) error {
 	if record.WaitsFor != nil {
 		body = fmt.Appendf(body[:len(body)-1], `,"waits_for_nonce":%d}`, *record.WaitsFor)
 	}
+	if transaction, made := history.TransactionOf(&record.Payment); made {
+		body = fmt.Appendf(body[:len(body)-1], `,"transaction":"%s"}`, transaction)
+	}
 	return c.send(jsonType, append(body, '\n'))
 }
 
@@ -121,7 +124,7 @@ func (s *server) getDetails(c *call) error {
 		return c.answer(func() (any, error) {
 			record, err := s.past.Watch(id).Record()
 			s.addReason(&record)
-			return api.AccountPayment{Payment: record.Payment, Receipt: record.Receipt}, about("payment", id, err)
+			return api.AccountPayment{Payment: asEntry(record.Payment), Receipt: record.Receipt}, about("payment", id, err)
 		})
 	})
 }

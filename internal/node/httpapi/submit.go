@@ -8,14 +8,16 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-func (s *server) postPayments(c *call) error {
+func (s *server) postPayments(c *call) error { return s.postAll(c, plainForm) }
+
+func (s *server) postAll(c *call, form bodyForm) error {
 	wish, err := c.wish()
 	if err != nil {
 		return err
 	}
-	p, err := s.takePost(c, func(p *post) error {
+	p, err := s.takePost(c, form, func(p *post) error {
 		if wish.status != "" && !p.single {
-			return api.Refuse(api.CodeBadRequest, "only a post of one payment, as a JSON object, can wait for its receipt")
+			return api.Refuse(api.CodeBadRequest, "only a post of one %s, as a JSON object, can wait for its receipt", form.name)
 		}
 		return nil
 	})
@@ -38,7 +40,7 @@ func (s *server) postPayments(c *call) error {
 
 // takePost reads a body, and works out and encodes the outcome of each payment in it. Even a small body may hold a
 // thousand elements, so none is parsed without a worker.
-func (s *server) takePost(c *call, suits func(*post) error) (*post, error) {
+func (s *server) takePost(c *call, form bodyForm, suits func(*post) error) (*post, error) {
 	upload := s.uploads.Meter(c.client, http.MaxBytesReader(c.w, c.r.Body, maxBody))
 	defer upload.Release()
 	body, err := readBody(upload, c.r.ContentLength)
@@ -48,13 +50,13 @@ func (s *server) takePost(c *call, suits func(*post) error) (*post, error) {
 	var p *post
 	var waitForParty func() error
 	err = c.work(func() (err error) {
-		p, err = parseBody(c.r.Header.Get("Content-Type"), body)
+		p, err = form.parse(c.r.Header.Get("Content-Type"), body)
 		if err == nil {
 			err = suits(p)
 		}
 		switch {
 		case err != nil:
-		case len(p.payments) > 0 && len(p.payments) < smallPost && !slices.ContainsFunc(p.payments, s.mayHaveEntered):
+		case len(p.payments) > 0 && chain.RoomOf(p.payments) < smallPost && !slices.ContainsFunc(p.payments, s.mayHaveEntered):
 			waitForParty = s.company.join(p.payments, p.outcomes)
 		default:
 			s.submit(p.payments, p.outcomes)

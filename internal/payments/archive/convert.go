@@ -81,6 +81,9 @@ func (a *Archive) checkBody(row *batchRow) error {
 	if sha256.Sum256(batch.Body) != row.Header.BodyHash {
 		return misplaced(&a.payments, row.Payments)
 	}
+	if len(batch.Attached) > 0 && batch.VerifyContent() != nil {
+		return misplaced(&a.tops, row.Tops)
+	}
 	tops, err := readRows[chain.Hash](&a.tops, row.Tops, topsOf(row.Header.Count))
 	if err == nil && len(tops) > 0 && chain.NewMerkleTree(tops).Root() != row.Header.ReceiptsRoot {
 		return misplaced(&a.tops, row.Tops)

@@ -21,6 +21,9 @@ func (j Joined) Replaced(p *chain.Payment, id chain.Hash) (chain.Receipt, error)
 
 // fate settles a payment by whichever one took its nonce or its order, or else by its absence from all the blocks that it could be in.
 func (j Joined) fate(p *chain.Payment, id chain.Hash) (history.Record, error) {
+	if p.Attached != nil {
+		return j.transactionFate(p, id)
+	}
 	user, err := j.Past.userOf(p)
 	if err != nil {
 		return history.Record{}, err

@@ -23,6 +23,7 @@ type Recent interface {
 	FirstFor(history.OrderQuery) (*api.AccountPayment, error)
 	Covers(since uint64) bool
 	KeptOut(p *chain.Payment, id chain.Hash, decide func(history.OrderQuery) (*api.AccountPayment, error)) (history.Record, error)
+	Refused(handle *chain.Payment, id chain.Hash) (history.Record, error)
 	Remembered(id chain.Hash) (chain.Payment, bool)
 	RememberDropped(id chain.Hash, p *chain.Payment)
 }

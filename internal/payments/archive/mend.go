@@ -168,7 +168,7 @@ func (a *Archive) moveBatch(row *batchRow, b *body) error {
 			return err
 		}
 		if err := a.save(func(c *contents) {
-			c.Payments, c.Stranded, c.Tops = c.Payments+count, c.Stranded+count, c.Tops+uint64(topsOf(row.Header.Count))
+			c.Payments, c.Stranded, c.Tops = c.Payments+count, c.Stranded+count, c.Tops+uint64(len(b.tops)/topBytes)
 		}); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/payments/archive/places"
 	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/tx"
 )
 
 // FirstFor returns the first archived payment that matches a query, or nil.
@@ -17,6 +18,12 @@ func (a *Archive) FirstFor(q history.OrderQuery) (*api.AccountPayment, error) {
 	}
 	for _, place := range found {
 		row, err := r.payment(place)
+		if err == nil && q.MayBeDecidedBy(&row.Payment) {
+			var t *tx.Signed
+			if t, err = r.transaction(&row); err == nil {
+				row.Payment = t.AsOrder()
+			}
+		}
 		if err != nil || q.Matches(&row.Payment, row.Receipt.Time) {
 			return &row, err
 		}

@@ -32,6 +32,7 @@ type Source interface {
 	Blocks(ctx context.Context, top chain.Header) ([]chain.Header, error)
 	// Ancestors returns the header of a batch, and then some of those before it.
 	Ancestors(ctx context.Context, of chain.BatchRef) ([]chain.BatchHeader, error)
+	// Body returns a batch's Content.
 	Body(ctx context.Context, batch *chain.BatchHeader) ([]byte, error)
 }
 
@@ -193,5 +194,5 @@ func (a *Archive) Body(_ context.Context, header *chain.BatchHeader) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
-	return batch.Body, nil
+	return batch.Content(), nil
 }

@@ -54,7 +54,7 @@ func (a *Archive) Payments(span Span, q history.Query) (api.AccountHistory, erro
 			return api.AccountHistory{}, err
 		}
 		here := api.CursorAt(chain.BatchRef{ID: r.id, Seq: r.batch.Header.Seq}, row.Receipt.Index)
-		if here != last && (row.Payment.From == q.Account || row.Payment.To == q.Account) {
+		if here != last && history.Lists(q.Account, &row.Payment) {
 			page.Payments = append(page.Payments, row)
 		}
 		last = here

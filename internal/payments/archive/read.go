@@ -64,7 +64,10 @@ func (r *reading) payment(place uint64) (found api.AccountPayment, err error) {
 	if !one.Paid(0) {
 		found.Receipt.Status, found.Receipt.Reason = chain.StatusDropped, chain.ReasonInsufficientFunds
 	}
-	return found, nil
+	if found.Payment.IsLead() {
+		found.Receipt.Fee, err = r.feeAt(index)
+	}
+	return found, err
 }
 
 func (a *Archive) rulesOf(batch chain.BatchRef) chain.LedgerRules {
@@ -220,11 +223,6 @@ func (a *Archive) Headers(id chain.Hash, most int) (headers []chain.BatchHeader,
 		headers = append(headers, row.Header)
 	}
 	return headers, err
-}
-
-func (a *Archive) readBatch(row *batchRow) (*chain.Batch, error) {
-	entries, err := a.payments.Read(row.Payments, int(row.Header.Count))
-	return &chain.Batch{Header: row.Header, Body: entries}, err
 }
 
 // HeightOf returns the height of the block with a hash, or history.ErrUnknown.

@@ -2,10 +2,12 @@ package archive
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -62,13 +64,20 @@ func (r *Remote) Ancestors(ctx context.Context, of chain.BatchRef) ([]chain.Batc
 	return page.Headers, err
 }
 
-// Body implements Source. The header is checked already, so it bounds the read.
-func (r *Remote) Body(ctx context.Context, batch *chain.BatchHeader) ([]byte, error) {
-	body := make([]byte, int(batch.Count)*chain.EntrySize)
-	return body, r.get(ctx, fmt.Sprintf("/v1/batches/%s/body", batch.ID()), func(answer io.Reader) error {
-		_, err := io.ReadFull(answer, body)
+// Body implements Source. The header is checked already, so it bounds the body, and a body that fits it bounds the transactions.
+func (r *Remote) Body(ctx context.Context, header *chain.BatchHeader) ([]byte, error) {
+	batch := &chain.Batch{Header: *header, Body: make([]byte, int(header.Count)*chain.EntrySize)}
+	err := r.get(ctx, fmt.Sprintf("/v1/batches/%s/body", header.ID()), func(answer io.Reader) (err error) {
+		if _, err := io.ReadFull(answer, batch.Body); err != nil {
+			return err
+		}
+		room := min(len(slices.Collect(batch.Leads())), chain.MaxBatchLimit/chain.MaxRoom+2) * chain.MaxRoom
+		if room > 0 && sha256.Sum256(batch.Body) == header.BodyHash {
+			batch.Attached, err = io.ReadAll(io.LimitReader(answer, int64(room)*chain.PaymentSize))
+		}
 		return err
 	})
+	return batch.Content(), err
 }
 
 // get keeps to the other node's limits, by asking again while that is overloaded.

@@ -121,15 +121,18 @@ func batchSlot(header *chain.BatchHeader) places.Slot {
 func (a *Archive) paymentSlots(batch *chain.Batch, first uint64) []places.Slot {
 	ids := batch.IDs(a.chainID)
 	slots := make([]places.Slot, 0, 3*len(ids))
+	var namer history.Namer
 	for i := range ids {
-		place, entry := first+uint64(i), batch.Body[i*chain.EntrySize:]
-		from, to := chain.Key(entry), chain.Key(entry[len(chain.Key{}):])
-		slots = append(slots, places.Slot{Key: byPayment.key(ids[i][:]), Place: place}, places.Slot{Key: bySender.key(from[:]), Place: place})
-		if name, isOrder := history.OrderNameIn(entry); isOrder {
-			slots = append(slots, places.Slot{Key: byOrder.key(name[:]), Place: place})
+		place, names := first+uint64(i), namer.Name(batch.Body[i*chain.EntrySize:])
+		slots = append(slots, places.Slot{Key: byPayment.key(ids[i][:]), Place: place})
+		if names.HasSender {
+			slots = append(slots, places.Slot{Key: bySender.key(names.Sender[:]), Place: place})
 		}
-		if to != from {
-			slots = append(slots, places.Slot{Key: byPayee.key(to[:]), Place: place})
+		if names.HasOrder {
+			slots = append(slots, places.Slot{Key: byOrder.key(names.Order[:]), Place: place})
+		}
+		if names.HasPayee {
+			slots = append(slots, places.Slot{Key: byPayee.key(names.Payee[:]), Place: place})
 		}
 	}
 	return slots

@@ -18,13 +18,13 @@ type spool struct {
 	dir  disk.Dir
 	name string
 	file disk.File
-	// starts are by seq.
-	starts map[uint64]int64
+	// bounds are where each starts and ends, by seq.
+	bounds map[uint64][2]int64
 }
 
 // newSpool names its file as a run that the contents lack, which the next Open deletes.
 func (a *Archive) newSpool() (s *spool, err error) {
-	s = &spool{dir: a.cfg.Dir, name: places.Run{Number: a.lastRun.Add(1)}.Name(), starts: map[uint64]int64{}}
+	s = &spool{dir: a.cfg.Dir, name: places.Run{Number: a.lastRun.Add(1)}.Name(), bounds: map[uint64][2]int64{}}
 	s.file, err = s.dir.Open(s.name)
 	return s, err
 }
@@ -38,10 +38,12 @@ func (a *Archive) fillSpool(ctx context.Context, s *spool, source Source, batche
 			return SourceError{err}
 		}
 		for i := range bodies {
-			if _, err := s.file.WriteAt(bodies[i].entries, end); err != nil {
+			content := (&chain.Batch{Body: bodies[i].entries, Attached: bodies[i].attached}).Content()
+			if _, err := s.file.WriteAt(content, end); err != nil {
 				return err
 			}
-			s.starts[batches[i].Header.Seq], end = end, end+int64(len(bodies[i].entries))
+			s.bounds[batches[i].Header.Seq] = [2]int64{end, end + int64(len(content))}
+			end += int64(len(content))
 		}
 		batches = batches[len(bodies):]
 	}
@@ -49,7 +51,8 @@ func (a *Archive) fillSpool(ctx context.Context, s *spool, source Source, batche
 }
 
 func (s *spool) Body(_ context.Context, batch *chain.BatchHeader) ([]byte, error) {
-	body := make([]byte, int(batch.Count)*chain.EntrySize)
-	_, err := s.file.ReadAt(body, s.starts[batch.Seq])
+	at := s.bounds[batch.Seq]
+	body := make([]byte, at[1]-at[0])
+	_, err := s.file.ReadAt(body, at[0])
 	return body, err
 }

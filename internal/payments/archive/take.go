@@ -3,7 +3,6 @@ package archive
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -242,8 +241,10 @@ func patienceFor(batches []batchRow) time.Duration {
 
 // A body is a batch's payments, which match its header, and what the archive works out from them.
 type body struct {
-	entries, tops []byte
-	slots         []places.Slot
+	entries, attached []byte
+	// tops are followed by the stored form of what is attached.
+	tops  []byte
+	slots []places.Slot
 }
 
 // fetch returns the bodies of the first few batches.
@@ -258,9 +259,9 @@ func (a *Archive) fetch(ctx context.Context, source bodySource, batches []batchR
 	for i := range bodies {
 		if header := &batches[i].Header; header.Count > 0 {
 			fetches.Go(func() error {
-				entries, err := source.Body(ctx, header)
+				content, err := source.Body(ctx, header)
 				if err == nil {
-					bodies[i], err = a.digest(&chain.Batch{Header: *header, Body: entries})
+					bodies[i], err = a.digest(chain.BatchOf(*header, content))
 				}
 				if err != nil {
 					// Not wrapped: a source that outlines a batch and then lacks it is at fault.
@@ -275,22 +276,23 @@ func (a *Archive) fetch(ctx context.Context, source bodySource, batches []batchR
 
 // digest checks no signature, since a quorum did so before the anchor accepted the body's hash.
 func (a *Archive) digest(batch *chain.Batch) (body, error) {
-	if sha256.Sum256(batch.Body) != batch.Header.BodyHash {
-		return body{}, chain.ErrWrongBody
+	if err := batch.VerifyContent(); err != nil {
+		return body{}, err
 	}
-	b := body{entries: batch.Body, slots: a.paymentSlots(batch, placeOf(batch.Header.Seq, 0))}
+	b := body{entries: batch.Body, attached: batch.Attached, slots: a.paymentSlots(batch, placeOf(batch.Header.Seq, 0))}
 	if topsOf(batch.Header.Count) > 0 {
 		for _, top := range batch.ReceiptTree(a.chainID)[groupHeight] {
 			b.tops = append(b.tops, top[:]...)
 		}
 	}
+	b.tops = appendTransactions(b.tops, batch)
 	return b, nil
 }
 
 func (t *taking) writeBatch(row *batchRow, b *body) error {
 	row.Payments, row.Tops = t.next.Payments, t.next.Tops
 	t.next.Payments += uint64(row.Header.Count)
-	t.next.Tops += uint64(topsOf(row.Header.Count))
+	t.next.Tops += uint64(len(b.tops) / topBytes)
 	return errors.Join(t.index(b.slots...), t.index(batchSlot(&row.Header)), t.payments.Write(row.Payments, b.entries), t.tops.Write(row.Tops, b.tops))
 }
 

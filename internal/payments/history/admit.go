@@ -111,7 +111,7 @@ func (a *Admission) holdTheRest(fresh []*held, room int) (doubtful []int) {
 		case t.open() >= room:
 			answer.Err = ErrFull
 		default:
-			t.byID.Put(fresh[i])
+			t.put(fresh[i])
 			if a.isExpired(i) {
 				doubtful = append(doubtful, i)
 			}

@@ -25,7 +25,9 @@ func (h *History) extract(stored *chain.Batch) *extract {
 	e := &extract{ids: stored.IDs(h.chainID), listing: api.NewListing(stored.Header.Parent, stored.Len())}
 	for i := range e.ids {
 		entry := stored.Body[i*chain.EntrySize:][:chain.EntrySize]
-		e.maxExpires = max(e.maxExpires, chain.Unsalted(binary.BigEndian.Uint64(entry[expiresAt:])))
+		if kindOf(entry) != chain.KindDeposit { // a transfer lasts as long as its lead
+			e.maxExpires = max(e.maxExpires, chain.Unsalted(binary.BigEndian.Uint64(entry[expiresAt:])))
+		}
 		e.listing = e.listing.Append(api.NewLine(binary.BigEndian.Uint64(entry[referenceAt:]), &e.ids[i], stored.Paid(i)))
 	}
 	if stored.Moves() { // those never expire, but a new fork makes them again before any payment
@@ -43,6 +45,11 @@ const (
 	expiresAt   = 80
 	referenceAt = 88
 )
+
+func kindOf(entry []byte) chain.PaymentKind {
+	p := chain.Payment{Nonce: binary.BigEndian.Uint64(entry[nonceAt:])}
+	return p.Kind()
+}
 
 // An arrival is a stored batch that may commit soon. Drain replaces the batch with its extract.
 type arrival struct {

@@ -15,7 +15,7 @@ func (h *History) ForgetPending(keep func(p *chain.Payment, id chain.Hash) bool)
 	var payment chain.Payment
 	for _, p := range slices.Collect(t.byID.All()) {
 		if payment = p.payment(); !p.closed && !keep(&payment, p.id) {
-			t.byID.Delete(p.id)
+			t.delete(p.id)
 		}
 	}
 }

@@ -33,6 +33,7 @@ type Store interface {
 	Batch(id chain.Hash) (*chain.Batch, error)
 	BatchHeader(id chain.Hash) (chain.BatchHeader, bool)
 	Entry(id chain.Hash, index int) (chain.Payment, chain.Result, error)
+	Transaction(id chain.Hash, index int) ([]byte, error)
 	Head(address chain.Key) (chain.Account, bool, chain.BatchRef)
 	Final(address chain.Key) (chain.Account, bool, chain.BatchRef)
 	HeadStandings(n int, payment func(i int) *chain.Payment) []ledger.Standing

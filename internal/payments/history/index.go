@@ -107,16 +107,18 @@ func (x *index) sort(stored *chain.Batch, ids []chain.Hash) sortedSlots {
 		unsorted = append(unsorted, keyed{page, tag, number})
 		next[page]++
 	}
+	var namer Namer
 	for i := range ids {
-		entry := stored.Body[i*chain.EntrySize:]
-		from, to := (*[32]byte)(entry[fromAt:]), (*[32]byte)(entry[toAt:])
+		names := namer.Name(stored.Body[i*chain.EntrySize:])
 		note(byID, (*[32]byte)(&ids[i]), 2*uint32(i))
-		if name, isOrder := OrderNameIn(entry); isOrder {
-			note(byID, &name, 2*uint32(i))
+		if names.HasOrder {
+			note(byID, &names.Order, 2*uint32(i))
 		}
-		note(byAccount, from, 2*uint32(i)+1)
-		if *to != *from {
-			note(byAccount, to, 2*uint32(i))
+		if names.HasSender {
+			note(byAccount, &names.Sender, 2*uint32(i)+1)
+		}
+		if names.HasPayee {
+			note(byAccount, &names.Payee, 2*uint32(i))
 		}
 	}
 	var total uint32

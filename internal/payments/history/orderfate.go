@@ -86,14 +86,15 @@ func (h *History) KeptOut(p *chain.Payment, id chain.Hash, decide func(OrderQuer
 
 // whyKeptOut is for a payment that never entered, and that the final state at some time lets enter no more.
 func whyKeptOut(p *chain.Payment, deciding *api.AccountPayment, standing ledger.Standing, at chain.Time) chain.Reason {
-	_, converts := p.Converts()
 	switch {
 	case deciding != nil && p.Kind() == chain.KindStop && deciding.Payment.OrderKey() == p.OrderKey():
 		return chain.ReasonReplaced
 	case deciding != nil:
 		return reasonFor[QueryFor(p).Outcome(deciding)]
-	case converts && standing == ledger.Taken:
+	case standing == ledger.Taken: // a conversion's nonce is used, or a transaction with a date has stamped the order's ID
 		return chain.ReasonReplaced
+	case standing == ledger.NoPlain:
+		return chain.ReasonConverted
 	case p.ExpiredAt(at):
 		return chain.ReasonExpired
 	}
@@ -108,7 +109,7 @@ var reasonFor = map[chain.Outcome]chain.Reason{
 
 // DroppedBy returns the record of a payment that an anchored rival shows never to have entered. The rival may be nil.
 func DroppedBy(rival *api.AccountPayment, p *chain.Payment, id chain.Hash) (dropped Record, excluded bool) {
-	if rival == nil {
+	if rival == nil || rival.Payment.Attached != nil { // a lead does not show whose order it is, so it is no proof
 		return dropped, false
 	}
 	reason, excluded := rival.Payment.Excludes(p, rival.Receipt.Time, rival.Receipt.Status.Paid())

@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/tx"
 )
 
 // OrderName is what an index knows an order by, whichever payment or void enters for it. A reader checks what it finds.
@@ -19,8 +20,8 @@ func OrderName(payer chain.Key, key chain.OrderKey) [32]byte {
 	return payer
 }
 
-// OrderNameIn returns the name of the order in a batch's entry, unless that is a nonce payment.
-func OrderNameIn(entry []byte) (name [32]byte, isOrder bool) {
+// orderNameIn returns the name of the order in a batch's entry, unless that is a nonce payment.
+func orderNameIn(entry []byte) (name [32]byte, isOrder bool) {
 	p := chain.Payment{Nonce: binary.BigEndian.Uint64(entry[nonceAt:]), Expires: binary.BigEndian.Uint64(entry[expiresAt:])}
 	if !p.Kind().NamesOrder() {
 		return name, false
@@ -42,6 +43,12 @@ func QueryFor(p *chain.Payment) OrderQuery { return OrderQuery{p.From, p.OrderKe
 func (q OrderQuery) Matches(p *chain.Payment, at chain.Time) bool {
 	return p.From == q.Payer && p.Kind().NamesOrder() && p.OrderKey() == q.Key &&
 		chain.OrderRecord{Key: q.Key, Second: at.Seconds(), Since: p.Since()}.Meets(q.Since)
+}
+
+// MayBeDecidedBy reports that an entry is the lead of a transaction with the query's key. Matches then takes that AsOrder.
+func (q OrderQuery) MayBeDecidedBy(entry *chain.Payment) bool {
+	lead, isLead := tx.ReadLead(entry)
+	return isLead && lead.Payer == q.Payer && lead.Order == q.Key && q.Key != chain.OrderKey{}
 }
 
 // Deciding returns the payment that decides an order: its own first, or else its series' stop, or else the
@@ -84,10 +91,19 @@ func (h *History) firstFor(q OrderQuery) (found *api.AccountPayment, where place
 			return true
 		}
 		p, result, err := h.read(at)
+		if err == nil && q.MayBeDecidedBy(&p) {
+			var t *tx.Signed
+			if t, err = h.transactionAt(at); err == nil {
+				p = t.AsOrder()
+			}
+		}
 		if err == nil && q.Matches(&p, at.batch.time) {
 			found, where = &api.AccountPayment{Payment: p, Receipt: h.receipt(h.standingOf(at.batch), p.ID(h.chainID), at, &p, result)}, at
 		} else if !errors.Is(err, ErrGone) {
 			failure = err
+		}
+		if found != nil && p.Attached != nil {
+			found.Receipt.Fee, failure = h.feeAt(at)
 		}
 		return found == nil && failure == nil
 	})

@@ -28,6 +28,7 @@ var ErrFull = errors.New("too many payments are pending")
 
 // held is a payment less its signature. Only closed ever changes.
 type held struct {
+	attached                          *chain.Attachment
 	id                                chain.Hash
 	from, to                          chain.Key
 	amount, nonce, expires, reference uint64
@@ -36,12 +37,15 @@ type held struct {
 }
 
 func hold(id chain.Hash, p *chain.Payment, closed bool) *held {
-	return &held{id: id, from: p.From, to: p.To, amount: p.Amount, nonce: p.Nonce, expires: p.Expires, reference: p.Reference, closed: closed}
+	return &held{attached: p.Attached, id: id, from: p.From, to: p.To, amount: p.Amount, nonce: p.Nonce, expires: p.Expires, reference: p.Reference, closed: closed}
 }
 
 func (p *held) payment() chain.Payment {
-	return chain.Payment{From: p.from, To: p.to, Amount: p.amount, Nonce: p.nonce, Expires: p.expires, Reference: p.reference}
+	return chain.Payment{Attached: p.attached, From: p.from, To: p.to, Amount: p.amount, Nonce: p.nonce, Expires: p.expires, Reference: p.reference}
 }
+
+// extra is the room that it takes beyond one place.
+func (p *held) extra() int { return new(chain.Payment{Attached: p.attached}).Room() - 1 }
 
 // pending holds clients' payments that are in no indexed batch. Its lock comes after the History's.
 type pending struct {
@@ -50,7 +54,9 @@ type pending struct {
 	// closed lists the closed ones, oldest first. forgotten counts those before them.
 	closed    []chain.Hash
 	forgotten uint64
-	// lastClosed counts those of the last block that closed any, which streams must have time to tell.
+	// openExtra and closedExtra add up the extra room of transactions.
+	openExtra, closedExtra int
+	// lastClosed is the room of those of the last block that closed any, which streams must have time to tell.
 	lastClosed int
 }
 
@@ -83,28 +89,52 @@ func (t *pending) visit(ids []chain.Hash, each func(i int)) {
 	}
 }
 
-// open counts those that are not closed. It needs the lock.
-func (t *pending) open() int { return max(0, t.byID.Len()-len(t.closed)) }
+// open is the room of those that are not closed. It needs the lock, as do count, put and delete.
+func (t *pending) open() int { return max(0, t.byID.Len()-len(t.closed)) + t.openExtra }
+
+func (t *pending) count(p *held, sign int) {
+	if p.closed {
+		t.closedExtra += sign * p.extra()
+	} else {
+		t.openExtra += sign * p.extra()
+	}
+}
+
+// put takes one that is not there.
+func (t *pending) put(p *held) {
+	t.byID.Put(p)
+	t.count(p, 1)
+}
+
+func (t *pending) delete(id chain.Hash) {
+	if t.openExtra+t.closedExtra > 0 {
+		if p := t.byID.Get(id); p != nil {
+			t.count(p, -1)
+		}
+	}
+	t.byID.Delete(id)
+}
 
 // addClosed remembers a dropped payment, so that its receipt and proof can be asked for by ID.
 func (t *pending) addClosed(id chain.Hash, p *chain.Payment) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if was := t.byID.Get(id); was == nil || !was.closed {
-		t.byID.Put(hold(id, p, true))
+		t.delete(id)
+		t.put(hold(id, p, true))
 		t.closed = append(t.closed, id)
 		t.forgetOldest()
 	}
 }
 
 func (t *pending) forgetOldest() {
-	for len(t.closed) > MaxClosed+t.lastClosed {
-		t.byID.Delete(t.closed[0])
+	for len(t.closed)+t.closedExtra > MaxClosed+t.lastClosed {
+		t.delete(t.closed[0])
 		t.closed, t.forgotten = t.closed[1:], t.forgotten+1
 	}
 }
 
-func (t *pending) remove(ids []chain.Hash) { t.visit(ids, func(i int) { t.byID.Delete(ids[i]) }) }
+func (t *pending) remove(ids []chain.Hash) { t.visit(ids, func(i int) { t.delete(ids[i]) }) }
 
 func (t *pending) all() []*held {
 	t.mu.Lock()
@@ -140,15 +170,17 @@ func (h *History) closePending(final block) closedRange {
 	t, ruledOut := &h.pending, h.ruledOutBy(final)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	before := len(t.closed)
+	before, extraBefore := len(t.closed), t.closedExtra
 	for _, id := range ruledOut {
 		if p := t.byID.Get(id); p != nil && !p.closed {
+			t.count(p, -1)
 			p.closed, t.closed = true, append(t.closed, id)
+			t.count(p, 1)
 		}
 	}
 	slices.SortFunc(t.closed[before:], func(a, b chain.Hash) int { return bytes.Compare(a[:], b[:]) })
 	closed := closedRange{t.forgotten + uint64(before), t.forgotten + uint64(len(t.closed))}
-	t.lastClosed = cmp.Or(len(t.closed)-before, t.lastClosed)
+	t.lastClosed = cmp.Or(len(t.closed)-before+t.closedExtra-extraBefore, t.lastClosed)
 	t.forgetOldest()
 	return closed
 }

@@ -11,7 +11,7 @@ import (
 // A Record is a receipt with what stands behind it.
 type Record struct {
 	Receipt chain.Receipt
-	// Payment lacks its signature if it is in no batch.
+	// Payment lacks its signature if it is in no batch. A transaction's is its lead while it is in a block, and otherwise its handle.
 	Payment chain.Payment
 	// Rival is the place of the anchored payment whose inclusion proves that a dropped one never entered, if any does.
 	Rival *chain.Receipt
@@ -92,6 +92,7 @@ func (w *Watch) search() (Record, error) {
 		return Record{}, ErrUnknown
 	}
 	var found Record
+	var foundAt place
 	var failure error
 	sawGone := false
 	err := h.index.find(search{table: byID, key: w.id, first: w.fromRun, last: lastRun, backward: true}, func(at place) bool {
@@ -103,11 +104,11 @@ func (w *Watch) search() (Record, error) {
 			failure = err
 		case p.ID(h.chainID) != w.id:
 		case at.batch.height != 0:
-			found = Record{Receipt: h.receipt(h.standingOf(at.batch), w.id, at, &p, result), Payment: p}
+			found, foundAt = Record{Receipt: h.receipt(h.standingOf(at.batch), w.id, at, &p, result), Payment: p}, at
 			return false
 		case found.Receipt.Status != chain.StatusReverted || (!at.batch.hidden && at.batch.time > found.Receipt.Time):
 			// Of several discarded batches the newest counts, and a start may have indexed an older one after it.
-			found = Record{Receipt: h.receipt(h.standingOf(at.batch), w.id, at, &p, result), Payment: p}
+			found, foundAt = Record{Receipt: h.receipt(h.standingOf(at.batch), w.id, at, &p, result), Payment: p}, at
 		}
 		return failure == nil
 	})
@@ -118,7 +119,17 @@ func (w *Watch) search() (Record, error) {
 		return Record{}, failure
 	case found.Receipt.Height != 0:
 		found.Parent = h.line.block(found.Receipt.Height - 1).header
-		return found, nil
+		if found.Payment.IsLead() {
+			found.Receipt.Fee, err = h.feeAt(foundAt)
+		}
+		return found, err
+	case found.Receipt.Status != "" && found.Payment.IsLead():
+		t, err := h.transactionAt(foundAt)
+		if err != nil {
+			return Record{}, err
+		}
+		found.Payment = t.Handle()
+		return h.fate(found)
 	case found.Receipt.Status != "":
 		return h.fate(found)
 	case sawGone:
@@ -140,13 +151,19 @@ func (h *History) read(at place) (chain.Payment, chain.Result, error) {
 func (h *History) readStored(at place, covered bool) (chain.Payment, chain.Result, error) {
 	p, result, err := h.store.Entry(at.batch.ID, int(at.index))
 	if err != nil {
-		if _, kept := h.store.BatchHeader(at.batch.ID); !kept && covered {
-			err = ErrBusy
-		} else if !kept {
-			err = ErrGone
-		}
+		err = h.readFailure(at, covered, err)
 	}
 	return p, result, err
+}
+
+func (h *History) readFailure(at place, covered bool, err error) error {
+	switch _, kept := h.store.BatchHeader(at.batch.ID); {
+	case kept:
+		return err
+	case covered:
+		return ErrBusy
+	}
+	return ErrGone
 }
 
 // A standing is where a batch is in the chain, and so the status of its payments that paid.
@@ -200,7 +217,13 @@ func (h *History) fate(open Record) (Record, error) {
 	if at.Seq < final.tip.Seq {
 		return Record{}, ErrBusy
 	}
-	if p.Kind() == chain.KindChange {
+	if p.Attached != nil {
+		return h.transactionFate(open)
+	}
+	if transaction, made := TransactionOf(p); made {
+		return h.revokedFate(open, transaction)
+	}
+	if p.Kind() == chain.KindChange || p.Kind() == chain.KindSpare {
 		return Record{}, ErrUnknown // it is no payment, and the new fork may make it yet
 	}
 	if p.Kind().Moves() {

@@ -21,7 +21,7 @@ func (h *History) reverted(who Party, limit int, asOf chain.Height) (found []api
 	listed := map[chain.Hash]bool{} // two resets may each have discarded a payment
 	for _, at := range places {
 		row, ours, err := h.readSighting(who.Account, sighting{place: at})
-		if ours = ours && (!who.SentOnly || row.Payment.From == who.Account); err == nil && ours {
+		if ours = ours && (!who.SentOnly || SenderOf(&row.Payment) == who.Account); err == nil && ours {
 			ours, err = h.concerns(who, &row.Payment, &row.Receipt)
 		}
 		if err == nil && ours && !listed[row.Receipt.ID] {

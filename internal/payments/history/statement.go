@@ -163,5 +163,5 @@ func (h *History) parseCursor(text string, oldest cursor, through uint64) (c cur
 func (h *History) readSighting(account chain.Key, at sighting) (payment api.AccountPayment, ours bool, err error) {
 	p, result, err := h.readStored(at.place, at.height != 0)
 	payment = api.AccountPayment{Payment: p, Receipt: h.receipt(at.standing, p.ID(h.chainID), at.place, &p, result)}
-	return payment, p.From == account || p.To == account, err
+	return payment, Lists(account, &p), err
 }

@@ -19,11 +19,11 @@ type Party struct {
 	SentOnly bool
 }
 
-func (who Party) seesAll(p *chain.Payment) bool { return who.Failed || p.From == who.Account }
+func (who Party) seesAll(p *chain.Payment) bool { return who.Failed || SenderOf(p) == who.Account }
 
 // Hides reports that a payment in a block is left out of the party's pages.
 func (who Party) Hides(row api.AccountPayment) bool {
-	return (who.SentOnly && row.Payment.From != who.Account) || (!who.seesAll(&row.Payment) && !row.Receipt.Status.Paid())
+	return (who.SentOnly && SenderOf(&row.Payment) != who.Account) || (!who.seesAll(&row.Payment) && !row.Receipt.Status.Paid())
 }
 
 // concerns reports that a party is told of a payment's receipt.

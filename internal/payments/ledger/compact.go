@@ -10,13 +10,16 @@ import (
 	"harbor.example/kestrel/internal/base/cores"
 )
 
-// The compact form of a run of payments is their number and then, for each:
+// The compact form of a run of payments is their room and then, for each:
 //
 //	3 × sender's place + result | payee's place | amount | nonce | expiry less the one before | reference | signature (64)
 //
 // Numbers are varints. A place is an account's index plus one, or else 0 and then the address (32). Only an anchored
 // account goes by its index, since no reset can give that index to another, and every node that has it agrees.
+//
+// In a run, where no payment has a result, a transaction is the number 1, its length and its bytes.
 const (
+	transactionCode   = 1
 	resultCodes       = uint64(chain.PaidOpening) + 1
 	leastCompactBytes = 6 + len(chain.Signature{})
 	// UsualCompactBytes is about what a payment between anchored accounts takes.
@@ -68,7 +71,7 @@ func (p Packer) Accounts() int { return p.anchored.len() }
 
 // Pack appends the compact form of payments, for a reader that has at least known Accounts.
 func (p Packer) Pack(buf []byte, payments []chain.Payment, known int) (packed []byte, places []Places) {
-	w, places := compactWriter{Packer: p, known: known, buf: beginCompact(buf, len(payments))}, make([]Places, len(payments))
+	w, places := compactWriter{Packer: p, known: known, buf: beginCompact(buf, chain.RoomOf(payments))}, make([]Places, len(payments))
 	for first := 0; first < len(payments); first += window / 2 {
 		w.write(payments[first:min(first+window/2, len(payments))], places[first:], func(int) chain.Result { return 0 })
 	}
@@ -102,31 +105,46 @@ func (p Packer) packStretch(batch *chain.Batch, first, known int) []byte {
 	return w.buf
 }
 
-// PackedCount returns about how many payments Pack wrote, without reading them. No lie makes it less than the bytes could hold.
+// PackedCount returns about how much room the payments that Pack wrote take, without reading them. No lie makes it less than the bytes could hold.
 func PackedCount(packed []byte) int {
 	claimed, _ := binary.Uvarint(packed)
-	return max(int(min(claimed, uint64(len(packed)/leastCompactBytes))), len(packed)/MaxCompactBytes)
+	return max(int(min(claimed, uint64(len(packed)))), len(packed)/MaxCompactBytes)
 }
 
-// Unpack reads at most limit payments that Pack wrote.
-func (p Packer) Unpack(packed []byte, limit int) ([]chain.Payment, []Places, error) {
-	r, count, err := p.newReader(packed, limit)
+// PackedAlone reports that Pack wrote one transaction and nothing else.
+func PackedAlone(packed []byte) bool {
+	r := compactReader{rest: packed}
+	room, code := r.number(), r.number()
+	transaction, rest := chain.CutAttached(r.rest)
+	return room <= chain.MaxRoom && code == transactionCode && transaction != nil && len(rest) == 0 && len(packed) <= chain.MaxRoom*MaxCompactBytes
+}
+
+// Unpack reads what Pack wrote, unless that takes more room than limit.
+func (p Packer) Unpack(chainID chain.Hash, packed []byte, limit int) ([]chain.Payment, []Places, error) {
+	r, room, err := p.newReader(packed, limit, 1)
 	if err != nil {
 		return nil, nil, err
 	}
-	payments, places := make([]chain.Payment, count), make([]Places, count)
-	for first := 0; first < count && r.err == nil; first += window / 2 {
-		r.read(payments[first:min(first+window/2, count)], places[first:])
+	most, count := min(room, len(packed)/leastCompactBytes), 0
+	payments, places := make([]chain.Payment, most), make([]Places, most)
+	for r.chainID = &chainID; count < most && len(r.rest) > 0 && r.err == nil; {
+		count += r.read(payments[count:min(count+window/2, most)], places[count:])
 	}
 	if err := r.end(); err != nil {
 		return nil, nil, err
+	}
+	if count+r.extraRoom != room {
+		return nil, nil, errMalformed
+	}
+	if count < most {
+		return slices.Clone(payments[:count]), places[:count], nil
 	}
 	return payments, places, nil
 }
 
 // UnpackBody reads a body of at most limit payments that PackBody wrote.
 func (p Packer) UnpackBody(packed []byte, limit int) ([]byte, error) {
-	r, count, err := p.newReader(packed, limit)
+	r, count, err := p.newReader(packed, limit, leastCompactBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -167,6 +185,10 @@ func (w *compactWriter) write(payments []chain.Payment, places []Places, result 
 	buf := w.buf
 	for i := range payments {
 		p, at := &payments[i], places[i]
+		if p.Attached != nil {
+			buf = chain.Attach(append(buf, transactionCode), p.Attached.Bytes)
+			continue
+		}
 		code := resultCodes*uint64(at.from) + uint64(result(i))
 		if buf = binary.AppendUvarint(buf, code); at.from == 0 {
 			buf = append(buf, p.From[:]...)
@@ -188,13 +210,16 @@ type compactReader struct {
 	err     error
 	expires uint64
 	results [window / 2]chain.Result
+	// chainID is nil for a body, which has no transactions. extraRoom is what those read so far take beyond one each.
+	chainID   *chain.Hash
+	extraRoom int
 }
 
-func (p Packer) newReader(packed []byte, limit int) (r *compactReader, count int, err error) {
+func (p Packer) newReader(packed []byte, limit, leastBytes int) (r *compactReader, count int, err error) {
 	r = &compactReader{Packer: p, rest: packed}
 	claimed := r.number()
 	switch {
-	case r.err != nil || claimed > uint64(len(r.rest)/leastCompactBytes):
+	case r.err != nil || claimed > uint64(len(r.rest)/leastBytes):
 		return nil, 0, errMalformed
 	case int(claimed) > limit:
 		return nil, 0, fmt.Errorf("%d packed payments are over the limit of %d", claimed, limit)
@@ -230,10 +255,29 @@ func (r *compactReader) place(place uint64, address *chain.Key) uint32 {
 	return uint32(place)
 }
 
-// read fills in up to half a window of payments.
-func (r *compactReader) read(payments []chain.Payment, places []Places) {
+func (r *compactReader) transaction(handle *chain.Payment) {
+	var transaction []byte
+	var err error
+	transaction, r.rest = chain.CutAttached(r.rest)
+	*handle, err = readHandle(*r.chainID, transaction)
+	if err != nil {
+		r.fail()
+	}
+	r.extraRoom += handle.Room() - 1
+}
+
+// read fills in up to half a window of payments, and returns how many. Only a run may end sooner.
+func (r *compactReader) read(payments []chain.Payment, places []Places) int {
 	for i := range payments {
+		if r.chainID != nil && len(r.rest) == 0 {
+			payments = payments[:i]
+			break
+		}
 		p, code := &payments[i], r.number()
+		if r.chainID != nil && code == transactionCode {
+			r.transaction(p)
+			continue
+		}
 		r.results[i], places[i].from = chain.Result(code%resultCodes), r.place(code/resultCodes, &p.From)
 		places[i].to = r.place(r.number(), &p.To)
 		p.Amount, p.Nonce = r.number(), r.number()
@@ -245,6 +289,7 @@ func (r *compactReader) read(payments []chain.Payment, places []Places) {
 	if r.err == nil && !r.anchored.name(payments, places) && !r.nameLent(payments, places) {
 		r.err = ErrUnknownAccount
 	}
+	return len(payments)
 }
 
 func (r *compactReader) end() error {

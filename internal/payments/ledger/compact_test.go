@@ -26,7 +26,7 @@ func TestPaymentsAndBodiesSurviveTheCompactForm(t *testing.T) {
 				batch.Body = chain.AppendEntry(batch.Body, &payments[i], chain.Result(rng.IntN(3)))
 			}
 			packed, places := packer.Pack([]byte("ab"), payments, known)
-			if got, gotPlaces, err := packer.Unpack(packed[2:], count); err != nil || !slices.Equal(got, payments) || !slices.Equal(gotPlaces, places) {
+			if got, gotPlaces, err := packer.Unpack(chain.Hash{}, packed[2:], count); err != nil || !slices.Equal(got, payments) || !slices.Equal(gotPlaces, places) {
 				t.Fatalf("%d payments with %d accounts known differ: %v", count, known, err)
 			}
 			if body, err := packer.UnpackBody(packer.PackBody(nil, batch, known), count); err != nil || !bytes.Equal(body, batch.Body) {
@@ -41,14 +41,14 @@ func TestPackedPaymentsOfTheWrongLengthAreRefused(t *testing.T) {
 	packer := open(t, m).Packer()
 	packed, _ := packer.Pack(nil, m.Traffic(rand.New(rand.NewPCG(1, 2)), 70, now), 200)
 	for end := range packed {
-		if _, _, err := packer.Unpack(packed[:end], 70); err == nil {
+		if _, _, err := packer.Unpack(chain.Hash{}, packed[:end], 70); err == nil {
 			t.Fatalf("read %d bytes of %d", end, len(packed))
 		}
 	}
-	if _, _, err := packer.Unpack(append(packed, 0), 70); err == nil {
+	if _, _, err := packer.Unpack(chain.Hash{}, append(packed, 0), 70); err == nil {
 		t.Fatal("read a byte too many")
 	}
-	if _, _, err := packer.Unpack(packed, 69); err == nil {
+	if _, _, err := packer.Unpack(chain.Hash{}, packed, 69); err == nil {
 		t.Fatal("read a payment too many")
 	}
 }

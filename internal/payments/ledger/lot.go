@@ -29,6 +29,9 @@ func LotOf(payment *chain.Payment, id chain.Hash) Lot {
 // Len returns the number of payments.
 func (l Lot) Len() int { return len(l.Payments) }
 
+// Room returns what they take of a batch.
+func (l Lot) Room() int { return chain.RoomOf(l.Payments) }
+
 // Sender returns a payment's sender, and where that was found if the lot knows.
 func (l Lot) Sender(i int) (*chain.Key, Places) {
 	if l.Places == nil {

@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/tx"
 )
 
 // ErrForged means that a payment is not signed by its sender.
@@ -15,73 +17,123 @@ var ErrForged = errors.New("a payment has a bad signature")
 // through here. Each Add makes a group, and groups are checked together, since a signature costs less in a larger check.
 type Signatures struct {
 	claims []chain.Claim
-	ends   []int
+	// of says whose each claim is, since a transaction may have any number.
+	of       []whose
+	passkeys []passkeys
+	groups   int32
 }
 
-// A Forgery is a bad signature, by its group and its place in that group.
+// whose is a Forgery in half the room.
+type whose struct{ group, index int32 }
+
+// passkeys are those of one transaction, which can't share a check.
+type passkeys struct {
+	*tx.Signed
+	whose
+}
+
+// A Forgery is a payment with a bad signature, by its group and its place in that group.
 type Forgery struct{ Group, Index int }
 
-// Len returns the number of signatures.
-func (s *Signatures) Len() int { return len(s.claims) }
+// Len returns the work of checking them, in plain payments' signatures.
+func (s *Signatures) Len() int {
+	work := len(s.claims)
+	for _, t := range s.passkeys {
+		work += t.Weight()
+	}
+	return work
+}
 
 // Grow makes room for so many more.
-func (s *Signatures) Grow(count int) { s.claims = slices.Grow(s.claims, count) }
+func (s *Signatures) Grow(count int) {
+	s.claims, s.of = slices.Grow(s.claims, count), slices.Grow(s.of, count)
+}
 
 // AddLot adds a lot's signatures.
 func (s *Signatures) AddLot(lot Lot) {
 	s.Grow(lot.Len())
 	for i := range lot.Payments {
-		s.claims = append(s.claims, lot.claim(i))
+		s.add(i, &lot.Payments[i], &lot.IDs[i])
 	}
-	s.ends = append(s.ends, len(s.claims))
+	s.groups++
 }
 
 // AddSome adds the signatures at some indexes of a lot.
 func (s *Signatures) AddSome(lot Lot, indexes []int) {
 	s.Grow(len(indexes))
-	for _, i := range indexes {
-		s.claims = append(s.claims, lot.claim(i))
+	for at, i := range indexes {
+		s.add(at, &lot.Payments[i], &lot.IDs[i])
 	}
-	s.ends = append(s.ends, len(s.claims))
+	s.groups++
 }
 
-func (l Lot) claim(i int) chain.Claim {
-	return chain.Claim{Key: l.Payments[i].From, Digest: l.IDs[i], Signature: l.Payments[i].Signature}
+func (s *Signatures) add(index int, p *chain.Payment, id *chain.Hash) {
+	if p.Attached != nil {
+		s.addTransaction(index, tx.Of(p))
+		return
+	}
+	s.claims = append(s.claims, chain.Claim{Key: p.From, Digest: *id, Signature: p.Signature})
+	s.of = append(s.of, whose{s.groups, int32(index)})
 }
 
-// AddBatch adds a batch's signatures, but for those that checked marks. It may be nil.
-func (s *Signatures) AddBatch(chainID chain.Hash, batch *chain.Batch, checked []bool) {
-	claims := batch.Claims(chainID)
+func (s *Signatures) addTransaction(index int, t *tx.Signed) {
+	its := whose{s.groups, int32(index)}
+	for s.claims = t.AppendClaims(s.claims); len(s.of) < len(s.claims); {
+		s.of = append(s.of, its)
+	}
+	if t.HasPasskeys() {
+		s.passkeys = append(s.passkeys, passkeys{t, its})
+	}
+}
+
+// AddBatch adds the signatures of a batch whose hashes are right, but for the plain payments that checked marks.
+// That may be nil. An error means that the batch is invalid.
+func (s *Signatures) AddBatch(chainID chain.Hash, batch *chain.Batch, checked []bool) error {
+	defer func() { s.groups++ }()
 	if batch.ByAnchor() {
-		checked = []bool{} // nobody signs its entries
+		return nil // nobody signs its entries
 	}
-	if checked == nil {
-		s.claims = append(s.claims, claims...)
+	transactions, err := tx.FromBatch(chainID, batch)
+	if err != nil {
+		return err
 	}
-	for i := range checked {
-		if !checked[i] {
-			s.claims = append(s.claims, claims[i])
+	s.Grow(batch.Len())
+	var p chain.Payment
+	for i, id := range batch.IDs(chainID) {
+		switch p.Decode(batch.Body[i*chain.EntrySize:]); {
+		case p.IsLead():
+			s.addTransaction(i, transactions[0])
+			transactions = transactions[1:]
+		case p.Signed() && (checked == nil || !checked[i]):
+			s.add(i, &p, &id)
 		}
 	}
-	s.ends = append(s.ends, len(s.claims))
+	return nil
 }
 
-// Cut returns up to so many of the first signatures, and the rest. Each is one group.
+// Cut returns about so much of the first work, and the rest.
 func (s *Signatures) Cut(most int) (first, rest Signatures) {
-	at := min(most, len(s.claims))
-	return Signatures{s.claims[:at:at], []int{at}}, Signatures{s.claims[at:], []int{len(s.claims) - at}}
+	at, keys := min(most, len(s.claims)), 0
+	for work := at; work < most && keys < len(s.passkeys); keys++ {
+		work += s.passkeys[keys].Weight()
+	}
+	return Signatures{s.claims[:at:at], s.of[:at:at], s.passkeys[:keys:keys], s.groups},
+		Signatures{s.claims[at:], s.of[at:], s.passkeys[keys:], s.groups}
 }
 
-// Forged checks them all, and returns the bad ones in order.
+// Forged checks them all, and returns the payments that have a bad one, in order.
 func (s *Signatures) Forged(verifier chain.Verifier) (forged []Forgery) {
+	note := func(its whose) { forged = append(forged, Forgery{int(its.group), int(its.index)}) }
 	for _, at := range verifier.Forged(s.claims) {
-		group, _ := slices.BinarySearch(s.ends, at+1)
-		if group > 0 {
-			at -= s.ends[group-1]
-		}
-		forged = append(forged, Forgery{group, at})
+		note(s.of[at])
 	}
-	return forged
+	for _, t := range s.passkeys {
+		if t.VerifyPasskeys() != nil {
+			note(t.whose)
+		}
+	}
+	slices.SortFunc(forged, func(a, b Forgery) int { return cmp.Or(a.Group-b.Group, a.Index-b.Index) })
+	return slices.Compact(forged)
 }
 
 // Check returns ErrForged if any is bad.
@@ -98,7 +150,7 @@ var spareSignatures = sync.Pool{New: func() any { return new(Signatures) }}
 func DropForged(verifier chain.Verifier, lots []Lot) (faulty []int) {
 	all := spareSignatures.Get().(*Signatures)
 	defer spareSignatures.Put(all)
-	all.claims, all.ends = all.claims[:0], all.ends[:0]
+	*all = Signatures{claims: all.claims[:0], of: all.of[:0]}
 	count := 0
 	for _, lot := range lots {
 		count += lot.Len()

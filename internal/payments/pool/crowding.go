@@ -116,7 +116,8 @@ func (p *Pool) trim(now chain.Time, owned bool, keep int) {
 	aside := slices.DeleteFunc(slices.Clone(p.aside), func(e *entry) bool { return e.gone || e.owned != owned })
 	unpayable, unwanted := map[*sender]uint64{}, map[*entry]bool{}
 	var senders []*sender
-	for _, e := range byDistance(aside)[max(0, keep):] {
+	aside = byDistance(aside)
+	for _, e := range aside[countWithin(aside, keep):] {
 		if isOrder(&e.Payment) {
 			p.giveUpOrder(now, e)
 			continue
@@ -161,4 +162,12 @@ func sortedBy(entries []*entry, distance func(i int) uint64) []*entry {
 		sorted[i] = entries[r.index]
 	}
 	return sorted
+}
+
+// countWithin returns how many of the first entries it takes to fill some room.
+func countWithin(entries []*entry, room int) (count int) {
+	for ; count < len(entries) && room > 0; count++ {
+		room -= entries[count].Room()
+	}
+	return count
 }

@@ -37,8 +37,9 @@ func (p *Pool) isReady(e *entry) bool {
 // A cut is a run in the making.
 type cut struct {
 	*Pool
-	now     chain.Time
-	number  uint32
+	now    chain.Time
+	number uint32
+	// most falls by what each transaction takes beyond one place.
 	most    int
 	spare   int
 	entries []*entry
@@ -49,7 +50,8 @@ type cut struct {
 	called *sender
 }
 
-// Cut returns up to most payments for the run with a number, oldest first. Each follows the ledger's nonce or this
+// Cut returns the payments that fit in the room most, or one transaction that does not, for the run with a number, oldest first.
+// Each follows the ledger's nonce or this
 // node's earlier runs with no gap. spare is the credit that the node can afford to waste.
 func (p *Pool) Cut(now chain.Time, number uint32, most, spare int, shares Shares) (run ledger.Lot) {
 	entries := p.cut(now, number, most, spare, shares)
@@ -72,9 +74,9 @@ func (p *Pool) cut(now chain.Time, number uint32, most, spare int, shares Shares
 	p.orders.waste.spare = spare
 	c.serveOverdrawn()
 	c.serveOpeners()
-	for p.ready.len() > 0 && len(c.entries) < most {
+	for p.ready.len() > 0 && len(c.entries) < c.most {
 		c.readAhead()
-		c.takeFromEach(p.ready.take(min(stretch, most-len(c.entries))))
+		c.takeFromEach(p.ready.take(min(stretch, c.most-len(c.entries))))
 		c.serveOverdrawn() // with what those have earned, which is more than a small owner may save
 	}
 	if len(c.entries) > 0 {

@@ -104,9 +104,9 @@ func (p *Pool) isOverdue(since chain.Time, laps int8) bool {
 func (h *handovers) noteWait(now chain.Time, e *entry) {
 	if e.posted && !e.parked {
 		secondsSince := func(t chain.Time) float64 { return min(max(now.Sub(t), Patience/20), longestWait).Seconds() }
-		wait := secondsSince(e.since)
-		h.count, h.logs = h.count+1, h.logs+math.Log(secondsSince(max(e.since, e.sender.movedAt)))
-		h.waits, h.squares = h.waits+wait, h.squares+float64(wait*wait)
+		wait, room := secondsSince(e.since), float64(e.Room())
+		h.count, h.logs = h.count+room, h.logs+float64(room*math.Log(secondsSince(max(e.since, e.sender.movedAt))))
+		h.waits, h.squares = h.waits+float64(room*wait), h.squares+float64(room*wait*wait)
 	}
 }
 
@@ -153,7 +153,7 @@ func (p *Pool) offersWithin(distance, after uint64, way Way, most int) (payments
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	chosen := p.offeredWithin(distance, after, way)
-	for _, e := range chosen[:min(len(chosen), most)] {
+	for _, e := range chosen[:countWithin(chosen, most)] {
 		payments = append(payments, e.Payment)
 	}
 	return payments, p.counts.NewestOffer
@@ -217,7 +217,7 @@ func (p *Pool) HandOver(now chain.Time, way Way, mostOffered int, owners Owners)
 func (h *handovers) hasMoreUnhanded(than int) bool {
 	for i := 0; i < len(h.offered) && than >= 0; i++ {
 		if o := h.offered[i]; !o.gone && !o.queued() && o.stop == unhanded {
-			than--
+			than -= o.Room()
 		}
 	}
 	return than < 0
@@ -324,6 +324,6 @@ func (p *Pool) handOn(now chain.Time, e *entry, owners Owners) {
 		p.settleGain(e.sender)
 	} else {
 		e.holders = e.holders.with(r.holder)
-		p.handovers.outbox.sent++
+		p.handovers.outbox.sent += e.Room()
 	}
 }

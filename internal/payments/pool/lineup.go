@@ -16,6 +16,8 @@ type Lineup struct {
 	at     chain.Time
 	limit  int
 	picked []*chain.Payment
+	// extra is the room that they take beyond one each.
+	extra int
 	// taken counts the picks that Take has returned.
 	taken int
 	// accounts are the senders' after the picks.
@@ -54,7 +56,7 @@ func (p *Pool) NewLineup(at chain.Time, limit int, ration ledger.Ration) *Lineup
 }
 
 // Full reports that the lineup has no more room.
-func (l *Lineup) Full() bool { return len(l.picked) >= l.limit }
+func (l *Lineup) Full() bool { return len(l.picked)+l.extra >= l.limit }
 
 // Add gives the lineup some checked payments. The stops and voids of orders go first.
 func (l *Lineup) Add(lots ...ledger.Lot) {
@@ -74,6 +76,9 @@ func (l *Lineup) add(payment *chain.Payment, its prospect) {
 	from := payment.From
 	account := l.accountOf(from, its)
 	if account.Nonce == ledger.NoAccount || its.closed || (l.ration != nil && l.pool.rivalsOwed(payment)) {
+		return
+	}
+	if payment.Attached != nil && its.standing != ledger.Ready {
 		return
 	}
 	if isOrder(payment) {

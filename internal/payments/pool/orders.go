@@ -32,7 +32,7 @@ func newOrders() orders {
 // A payer is a sender of orders.
 type payer struct {
 	sender sender
-	// came counts the orders that it has ever had here, and left those of them that have gone. Both may wrap round.
+	// came counts the room of the orders that it has ever had here, and left of those that have gone. Both may wrap round.
 	came, left uint32
 	cancels    uint64
 	// queues are made as they are needed. Most payers need only one, which is in lone.
@@ -88,17 +88,21 @@ func (p *Pool) hasRoomAsCancel(a *arrival, waiting, limit int) bool {
 }
 
 // yields reports that a held payment gives way to another for its order. A void beats a payment, and otherwise the
-// later signing wins, since it lasts longer. Only a void is worth a second place in a run.
+// signing that lasts longer wins. Only a void is worth a second place in a run.
 func (p *Pool) yields(now chain.Time, held *entry, rival *chain.Payment) bool {
 	switch {
 	case p.expired(&held.Payment, now) || p.standingOf(&held.Payment).Closed():
+		return true
+	case rival.Attached != nil && p.standingOf(rival) != ledger.Ready:
+		return false // whoever may sign a transaction that can't enter must not keep out one that can
+	case held.Attached != nil && p.standingOf(&held.Payment) != ledger.Ready:
 		return true
 	case held.Kind() != rival.Kind():
 		return rival.Kind() == chain.KindVoid
 	case isCancel(rival) && ledger.Early(rival, p.BatchTime(now)) != ledger.Early(&held.Payment, p.BatchTime(now)):
 		return rival.Since() < held.Since() // a cancel that can enter now must not wait for another's date
 	}
-	return rival.Since() > held.Since() && held.stage != inRun
+	return rival.Expiry() > held.Expiry() && held.stage != inRun
 }
 
 // standIn returns the entry that is on its way in a payment's place, or nil if the payment must go itself.
@@ -117,7 +121,7 @@ func (p *Pool) insertOrder(now chain.Time, a *arrival) *entry {
 	s, e := a.sender, p.newEntry(now, a)
 	e.number, e.stage, e.slotHash = s.payer.came, notOwned, a.slotHash
 	p.noteStanding(e, a.its.standing)
-	s.payer.came++
+	s.payer.came += uint32(e.Room())
 	if isCancel(a.Payment) {
 		s.payer.cancels++
 	}
@@ -140,7 +144,7 @@ func (p *Pool) insertOrder(now chain.Time, a *arrival) *entry {
 }
 
 func (e *entry) standInFor(other *chain.Payment) {
-	if other.Since() > e.Since() && e.outlivedBy < math.MaxUint8 {
+	if other.Expiry() > e.Expiry() && e.outlivedBy < math.MaxUint8 {
 		e.outlivedBy++
 	}
 }
@@ -150,7 +154,7 @@ func (p *Pool) dropOrder(e *entry) {
 	e.moveTo(notOwned)
 	p.forget(e)
 	p.orders.bySlot.Remove(e.slotHash, e)
-	s.payer.left++
+	s.payer.left += uint32(e.Room())
 	if isCancel(&e.Payment) {
 		s.payer.cancels--
 	}
@@ -176,7 +180,7 @@ func (p *Pool) screenOrder(a *arrival) (checked bool, err error) {
 }
 
 func (p *Pool) submitOrder(now chain.Time, a *arrival) error {
-	if p.expired(a.Payment, now) || a.its.closed {
+	if p.expired(a.Payment, now) || a.its.closed || a.its.disowns(a.Payment) {
 		return nil
 	}
 	e := p.standIn(now, a)
@@ -198,7 +202,7 @@ func (p *Pool) submitOrder(now chain.Time, a *arrival) error {
 
 // worthHolding reports that an order which a peer has sent could enter a batch now, or soon.
 func (p *Pool) worthHolding(now chain.Time, payment *chain.Payment, its prospect) bool {
-	return !its.closed && its.Nonce != ledger.NoAccount && p.timely(payment, max(now, sinceOf(payment))) && sinceOf(payment) <= now.Add(ledger.ExpirySkew)
+	return !its.closed && !its.disowns(payment) && its.Nonce != ledger.NoAccount && p.timely(payment, max(now, sinceOf(payment))) && sinceOf(payment) <= now.Add(ledger.ExpirySkew)
 }
 
 // adoptOrder is adopt for one order, which it keeps if it is checked or has a stand-in. It reports whether it is new, and has room.
@@ -231,7 +235,10 @@ func (p *Pool) whyOrder(now chain.Time, payment *chain.Payment) chain.Reason {
 		return chain.ReasonGivenUp
 	}
 	account, _, _ := p.head.Head(payment.From)
-	if isMovable(payment) && !account.TakesOrders() {
+	if payment.Attached != nil && p.standingOf(payment) != ledger.Ready {
+		return chain.ReasonNotYet
+	}
+	if payment.Attached == nil && isMovable(payment) && !account.TakesOrders() {
 		return chain.ReasonNeedsConversion
 	}
 	if p.rivalsOwed(payment) {

@@ -13,7 +13,7 @@ func (l *Lineup) addOrder(payment *chain.Payment, account chain.Account) {
 	at := slotOf(payment)
 	stop, isRow := stopSlotOf(payment)
 	next, converts := payment.Converts()
-	if (converts && account.Nonce != next) || (!converts && !account.TakesOrders()) || l.decided[at] || (isRow && l.decided[stop]) {
+	if (converts && account.Nonce != next) || (!converts && payment.Attached == nil && !account.TakesOrders()) || l.decided[at] || (isRow && l.decided[stop]) {
 		return
 	}
 	if barredThrough, converted := l.conversions[payment.From]; converted && payment.Since() <= barredThrough {
@@ -30,7 +30,7 @@ func (l *Lineup) addOrder(payment *chain.Payment, account chain.Account) {
 		l.conversions[payment.From] = payment.Since()
 	}
 	account.Nonce |= chain.ConvertedFlag
-	l.picked = append(l.picked, payment)
+	l.picked, l.extra = append(l.picked, payment), l.extra+payment.Room()-1
 	l.setAccount(payment.From, account)
 }
 

@@ -33,7 +33,7 @@ type orderState struct {
 
 // orderMarks are the rest, apart so that they leave no gap.
 type orderMarks struct {
-	// outlivedBy counts the clients' signings that it stands in for, and that have a later since. They are lost when it goes.
+	// outlivedBy counts the clients' signings that it stands in for, and that expire later. They are lost when it goes.
 	outlivedBy uint8
 	stage      stage
 	// readyAt is the head at which it was last seen to be ledger.Ready, so that a cut need not ask again.
@@ -103,13 +103,13 @@ func (e *entry) moveTo(next stage) {
 	if e.stage < inRun {
 		s.payer.queues[e.stage].remove(e)
 	} else if e.stage == inRun {
-		s.payer.inRuns, s.spent = s.payer.inRuns-1, s.spent-e.cost
+		s.payer.inRuns, s.spent = s.payer.inRuns-e.Room(), s.spent-e.cost
 		e.run, e.cost = 0, 0
 	}
 	e.stage = next
 	switch {
 	case next == inRun:
-		s.payer.inRuns, s.spent = s.payer.inRuns+1, s.spent+e.cost
+		s.payer.inRuns, s.spent = s.payer.inRuns+e.Room(), s.spent+e.cost
 	case next > inRun:
 	case e.Kind() == chain.KindStop || (isCancel(&e.Payment) && next != cancelling):
 		q := s.queueFor(next)
@@ -221,6 +221,8 @@ func (c *cut) takeOrders(q *orderQueue, due []dueOrder) []dueOrder {
 		case len(c.entries) == c.most || (e.stage == readyToCut && c.orders.waste.restrains(e.sender.payer)):
 		case !c.mayEnter(c.now, e, due[0].standing) || (c.isFleeting(e) && c.cuts.risks.fleeting >= c.spare):
 			e.moveTo(heldBack)
+		case len(c.entries) > 0 && len(c.entries)+e.Room() > c.most:
+			c.most = len(c.entries) // it is the first of the next run
 		default:
 			c.takeOrder(e)
 		}
@@ -240,6 +242,7 @@ func (c *cut) takeOrder(e *entry) {
 	}
 	e.moveTo(inRun)
 	e.run, c.entries = c.number, append(c.entries, e)
+	c.most = max(c.most-(e.Room()-1), len(c.entries))
 }
 
 // recallOrder takes back an order whose run has ended.
@@ -248,8 +251,8 @@ func (p *Pool) recallOrder(now chain.Time, e *entry, standing ledger.Standing) {
 		p.closeOrder(now, e, standing)
 		return
 	}
-	if e.cost > e.sender.account.Balance {
-		p.orders.waste.lately++
+	if e.cost > e.sender.account.Balance || (e.Attached != nil && standing != ledger.Ready) {
+		p.orders.waste.lately += e.Room()
 	}
 	p.counts.Recalled++
 	e.moveTo(stageFor(e, ""))
@@ -276,7 +279,10 @@ func (p *Pool) route(e *entry) chain.Key {
 
 // Scattered returns the key that draws the owners of an order whose payer is rich enough to have many.
 func Scattered(order *chain.Payment) chain.Key {
-	key := order.From
-	binary.LittleEndian.PutUint64(key[:], binary.LittleEndian.Uint64(key[:])^order.OrderKey().Number)
+	key, number := order.From, order.OrderKey().Number
+	if order.Attached != nil {
+		number += uint64(order.Attached.Step)
+	}
+	binary.LittleEndian.PutUint64(key[:], binary.LittleEndian.Uint64(key[:])^number)
 	return key
 }

@@ -127,10 +127,10 @@ func (p *Pool) closeOrder(now chain.Time, e *entry, standing ledger.Standing) {
 	}
 	p.counts.GivenUp += uint64(e.outlivedBy) // which ends their clients' waits, in case they can still enter
 	if e.stage == inRun && standing == ledger.Taken {
-		e.sender.payer.landed++
+		e.sender.payer.landed += e.Room()
 		p.cuts.notePaid(e)
 	} else if e.stage == inRun {
-		p.orders.waste.lately++
+		p.orders.waste.lately += e.Room()
 	}
 	p.dropOrder(e)
 }

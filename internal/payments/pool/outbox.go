@@ -31,7 +31,7 @@ func (o *outbox) add(e *entry, nextStop int8) {
 // holdBack keeps a payment whose owner rests. It counts once, so that the other owners neither get that one's part of the pace nor lose theirs.
 func (o *outbox) holdBack(e *entry) {
 	if e.inOutbox != awaitsOwner {
-		e.inOutbox, o.sent = awaitsOwner, o.sent+1
+		e.inOutbox, o.sent = awaitsOwner, o.sent+e.Room()
 	}
 }
 
@@ -71,7 +71,7 @@ func (p *Pool) Feed(after uint64, batch int) (payments []chain.Payment, mark uin
 		case p.isOffered(e, ToReserve):
 			payments = append(payments, e.Payment)
 		case o.sent < until:
-			payments, o.sent = append(payments, e.Payment), o.sent+1
+			payments, o.sent = append(payments, e.Payment), o.sent+e.Room()
 		case e.stop == unhanded && !e.queued():
 			o.add(e, 0)
 		}

@@ -113,6 +113,7 @@ func New(chainID chain.Hash, head Head, limit int, interval time.Duration) *Pool
 // Stats count what waits.
 type Stats struct {
 	// Waiting is all payments. Posted came from this node's clients, and Owned are for it to spread. Some are both.
+	// Those two and Aside count a transaction by its room.
 	Waiting, Posted, Owned int
 	// Room is how many may be Posted.
 	Room int

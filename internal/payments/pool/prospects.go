@@ -7,7 +7,7 @@ import (
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
-// A slot is what rivals compete for: a nonce, or an order under any of its signings and voids.
+// A slot is what rivals compete for: a nonce, or an order or one of its steps, under any of its signings and voids.
 type slot struct {
 	from   chain.Key
 	nonce  uint64
@@ -25,7 +25,11 @@ func slotOf(payment *chain.Payment) slot {
 	if next, converts := payment.Converts(); converts {
 		return slot{from: payment.From, nonce: next}
 	}
-	return orderSlot(payment.From, payment.OrderKey())
+	at := orderSlot(payment.From, payment.OrderKey())
+	if payment.Attached != nil {
+		at.series |= uint64(payment.Attached.Step) << 32
+	}
+	return at
 }
 
 func orderSlot(payer chain.Key, key chain.OrderKey) slot {
@@ -62,6 +66,11 @@ type prospect struct {
 	closed bool
 	// standing is read only for orders.
 	standing ledger.Standing
+}
+
+// disowns reports that a transaction is not its payer's. Anyone can sign one that names any payer, so a sound signature earns it no place.
+func (its prospect) disowns(payment *chain.Payment) bool {
+	return payment.Attached != nil && its.standing == ledger.NoSender
 }
 
 func (p *Pool) prospects(lot ledger.Lot) []prospect {

@@ -304,10 +304,11 @@ func (p *Pool) count(e *entry, sign int) {
 	} else if e.hasWonBelow() {
 		p.counts.WonBelow += sign
 	}
+	room := sign * e.Room()
 	if e.aside {
-		p.counts.Aside += sign
+		p.counts.Aside += room
 		if e.owned {
-			p.ownedAside += sign
+			p.ownedAside += room
 		}
 		return
 	}
@@ -316,13 +317,13 @@ func (p *Pool) count(e *entry, sign int) {
 		posted, owned = &p.orders.postedCancels, &p.orders.ownedCancels
 	}
 	if e.posted {
-		*posted += sign
+		*posted += room
 	}
 	if e.owned {
-		*owned += sign
+		*owned += room
 	}
 	if e.posted && e.owned {
-		p.postedAndOwned += sign
+		p.postedAndOwned += room
 	}
 }
 

@@ -23,8 +23,13 @@ func (p *Pool) CostOf(payment *chain.Payment) uint64 {
 	if rules.OpeningFee > 0 && p.opens(payment) {
 		result = chain.PaidOpening
 	}
-	cost, overflow := bits.Add64(payment.Amount, rules.Charge(result), 0)
-	if overflow != 0 {
+	var excess uint64
+	fee := rules.Charge(result)
+	if payment.Attached != nil {
+		excess, fee = bits.Mul64(rules.Fee, uint64(payment.Attached.Fees))
+	}
+	cost, overflow := bits.Add64(payment.Amount, fee, 0)
+	if overflow|excess != 0 {
 		return math.MaxUint64
 	}
 	return cost

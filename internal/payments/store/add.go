@@ -109,8 +109,18 @@ func (b *Store) checkAll(batches []*chain.Batch, checked chan<- *chain.Batch) er
 
 // check executes a batch on its parent's state, and leaves that as it is.
 func (b *Store) check(state *ledger.State, batch *chain.Batch) (child, error) {
-	if limit := state.Book().Rules().MaxBatch; batch.Len() > limit {
+	if err := b.rules.admitTransactions(batch); err != nil {
+		return child{}, err
+	}
+	limit := state.Book().Rules().MaxBatch
+	if len(batch.Attached) > 0 {
+		limit = b.rules.roomOf(limit)
+	}
+	if batch.Len() > limit {
 		return child{}, invalid(batch, "it has %d payments, over the limit of %d", batch.Len(), limit)
+	}
+	if batch.Size() > chain.MostContent(limit) {
+		return child{}, invalid(batch, "it has %d bytes, over the limit of %d", batch.Size(), chain.MostContent(limit))
 	}
 	if err := b.rules.admit(batch); err != nil {
 		return child{}, err

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"crypto/sha256"
 	"errors"
 	"io/fs"
 
@@ -46,14 +45,15 @@ func (b *Store) noteDamage(id chain.Hash, err error) error {
 }
 
 // MendBatch writes a stored batch again in its place, which takes no room.
-func (b *Store) MendBatch(id chain.Hash, body []byte) error {
+func (b *Store) MendBatch(id chain.Hash, content []byte) error {
 	stored, err := b.batches.locate(id)
 	if err != nil {
 		return err
 	}
-	if sha256.Sum256(body) != stored.header.BodyHash {
+	batch := chain.BatchOf(stored.header, content)
+	if batch.VerifyContent() != nil {
 		return errors.New("the body is another batch's")
 	}
-	start, body, sums := encodeRecord(&chain.Batch{Header: stored.header, Body: body})
+	start, body, sums := encodeRecord(batch)
 	return b.batches.log.Rewrite(stored.record, start, body, sums)
 }

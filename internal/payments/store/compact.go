@@ -17,10 +17,10 @@ func (b *Store) Pack(buf []byte, payments []chain.Payment, known int) (packed []
 
 // Unpack reads at most limit packed payments. ledger.ErrUnknownAccount may only mean that this node is behind.
 func (b *Store) Unpack(packed []byte, limit int) ([]chain.Payment, []ledger.Places, error) {
-	payments, places, err := b.final.Load().Packer().Unpack(packed, limit)
+	payments, places, err := b.final.Load().Packer().Unpack(b.chainID, packed, limit)
 	if l := b.loan.Load(); l != nil && errors.Is(err, ledger.ErrUnknownAccount) {
 		// A loan has every anchored account, but its later ones may never be, so its places are not passed on.
-		payments, places, err = l.trunk.Packer().Unpack(packed, limit)
+		payments, places, err = l.trunk.Packer().Unpack(b.chainID, packed, limit)
 		clear(places)
 	}
 	return payments, places, err

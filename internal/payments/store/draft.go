@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/internal/base/hugepages"
 	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/tx"
 )
 
 // ErrStale means that a draft has ended, or that the head is not at its parent.
@@ -28,6 +29,11 @@ type Draft struct {
 	record    *reclog.Ahead
 	body      []byte
 	ids       []chain.Hash
+	// handles are those of the transactions that have entered, and attached has their bytes.
+	handles  []chain.Payment
+	attached []byte
+	// room is what has entered takes of the limit.
+	room int
 	// caughtUp counts the payments that the sealer and the record have been shown.
 	caughtUp int
 	// These expire first and last, and since is the latest of any order. All payments are timely whenever these are.
@@ -52,7 +58,7 @@ func (b *Store) Begin(parent chain.BatchRef, planned chain.Time) (*Draft, error)
 	}, nil
 }
 
-// Len returns the number of payments that have entered.
+// Len returns the number of entries.
 func (d *Draft) Len() int { return len(d.ids) }
 
 // A Serving is a lot for a draft, and what came of it.
@@ -60,8 +66,8 @@ type Serving struct {
 	ledger.Lot
 	// Ration may be nil, or shared with other servings.
 	Ration *ledger.Ration
-	// Read counts the payments that were looked at before the batch was full, Entered those of them that may
-	// enter it, and Failed those that entered and did not pay.
+	// Read counts the payments that were looked at before the batch was full, and Failed those that entered
+	// and did not pay. Entered is the room that all which entered take.
 	Read, Entered, Failed int
 	// Skipped has the indexes of those that were read and did not enter.
 	Skipped []int
@@ -76,9 +82,12 @@ func (d *Draft) Append(servings ...*Serving) error {
 	}
 	total, portions := 0, make([]ledger.Portion, len(servings))
 	for i, s := range servings {
-		total, portions[i] = total+s.Len(), ledger.Portion{Payments: s.Payments, Places: s.Places, Ration: s.Ration}
+		if !d.store.TakesTransactions() && s.Room() > s.Len() {
+			s.Lot = s.Only(func(i int) bool { return s.Payments[i].Attached == nil })
+		}
+		total, portions[i] = total+s.Room(), ledger.Portion{Payments: s.Payments, Places: s.Places, Ration: s.Ration}
 	}
-	if total == 0 || d.Len() == d.limit {
+	if total == 0 || d.room >= d.limit {
 		return nil
 	}
 	d.reserve(total)
@@ -87,7 +96,7 @@ func (d *Draft) Append(servings ...*Serving) error {
 			s := servings[serving]
 			s.Read++
 			if refusal == "" {
-				s.Entered++
+				s.Entered += s.Payments[i].Room()
 				d.enter(&s.Payments[i], &s.IDs[i], result)
 			} else {
 				s.Skipped = append(s.Skipped, i)
@@ -95,7 +104,7 @@ func (d *Draft) Append(servings ...*Serving) error {
 			if refusal == "" && result == chain.Failed {
 				s.Failed++
 			}
-			return d.Len() < d.limit
+			return d.room < d.limit
 		})
 	})
 	return nil
@@ -137,7 +146,13 @@ func (d *Draft) enter(p *chain.Payment, id *chain.Hash, result chain.Result) {
 	if p.Kind().NamesOrder() {
 		d.since = max(d.since, p.Since())
 	}
-	d.body, d.ids = chain.AppendEntry(d.body, p, result), append(d.ids, *id)
+	d.room += p.Room()
+	if p.Attached == nil {
+		d.body, d.ids = chain.AppendEntry(d.body, p, result), append(d.ids, *id)
+		return
+	}
+	d.body, d.ids = tx.Of(p).AppendEntries(d.body, d.ids, d.execution.Effect())
+	d.handles, d.attached = append(d.handles, *p), chain.Attach(d.attached, p.Attached.Bytes)
 }
 
 // Abandon ends the draft, and lets the next one reuse its memory.
@@ -172,6 +187,7 @@ func (d *Draft) Finish(at chain.Time) (*chain.Batch, error) {
 		d.body, d.ids = slices.Clone(d.body), slices.Clone(d.ids)
 	}
 	batch := d.sealer.Seal(d.ref, at, d.body, d.ids, preview.Root)
+	batch.Attached = d.attached
 	if !d.store.has(batch.Header.ID()) {
 		written, err := d.store.batches.write(batch, d.record)
 		if err == nil {
@@ -185,6 +201,9 @@ func (d *Draft) Finish(at chain.Time) (*chain.Batch, error) {
 	return batch, nil
 }
 
+// redoneAtOnce bounds the payments that redo holds decoded.
+const redoneAtOnce = 1024
+
 // redo finishes a fresh draft of the same payments, planned for the right time.
 func (d *Draft) redo(at chain.Time) (*chain.Batch, error) {
 	d.Abandon()
@@ -193,15 +212,21 @@ func (d *Draft) redo(at chain.Time) (*chain.Batch, error) {
 		return nil, settled(d.ref)
 	}
 	again.reserve(d.Len())
-	payments := make([]chain.Payment, min(d.Len(), 1024))
-	for first := 0; first < d.Len(); first += len(payments) {
-		run := payments[:min(len(payments), d.Len()-first)]
-		for i := range run {
-			run[i].Decode(d.body[(first+i)*chain.EntrySize:])
+	entered, handles := chain.Batch{Body: d.body}, d.handles
+	var lot ledger.Lot
+	for i, id := range d.ids {
+		if p := entered.Payment(i); p.IsLead() {
+			lot.Payments, lot.IDs, handles = append(lot.Payments, handles[0]), append(lot.IDs, id), handles[1:]
+		} else if p.Signed() {
+			lot.Payments, lot.IDs = append(lot.Payments, p), append(lot.IDs, id)
 		}
-		if err := again.Append(&Serving{Lot: ledger.Lot{Payments: run, IDs: d.ids[first:]}}); err != nil {
+		if lot.Len() < redoneAtOnce && i < len(d.ids)-1 {
+			continue
+		}
+		if err := again.Append(&Serving{Lot: lot}); err != nil {
 			return nil, err
 		}
+		lot.Payments, lot.IDs = lot.Payments[:0], lot.IDs[:0]
 	}
 	return again.Finish(at)
 }

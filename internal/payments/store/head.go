@@ -40,7 +40,7 @@ func (b *Store) BuildFrom(parent chain.BatchRef, at chain.Time, limit int, yield
 	}
 	candidates := 0
 	for _, s := range servings {
-		candidates += s.Len()
+		candidates += s.Room()
 	}
 	draft.limit = min(draft.limit, limit, candidates)
 	draft.execution.Yield(yields)

@@ -9,7 +9,7 @@ import (
 
 // HeadStandings says of n payments whether they may follow the head state.
 func (b *Store) HeadStandings(n int, payment func(i int) *chain.Payment) []ledger.Standing {
-	return b.head.Load().Standings(n, payment)
+	return b.rules.keepOutEarly(b.head.Load().Standings(n, payment), payment)
 }
 
 // HeadStandingsAt is HeadStandings for up to ledger.StandingsAtOnce payments, all in the state after one batch.

@@ -9,16 +9,19 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
+	"harbor.example/kestrel/internal/payments/attached"
 )
 
 // A batch's record is a version byte, its header, its body, and a checksum for
 // each group of entries, so that one payment can be read and checked alone.
+// One with transactions has the next version, and ends with those, in the form of package attached.
 const (
-	recordVersion = 1
-	headerBytes   = 4*32 + 8 + 8 + 4
-	bodyOffset    = 1 + headerBytes
-	groupEntries  = 8
-	groupBytes    = groupEntries * chain.EntrySize
+	recordVersion   = 1
+	attachedVersion = 2
+	headerBytes     = 4*32 + 8 + 8 + 4
+	bodyOffset      = 1 + headerBytes
+	groupEntries    = 8
+	groupBytes      = groupEntries * chain.EntrySize
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -58,16 +61,31 @@ func encodeRecord(batch *chain.Batch) (start, body, sums []byte) {
 			from++
 		}
 	})
-	return appendHeader([]byte{recordVersion}, &batch.Header), batch.Body, sums
+	if len(batch.Attached) == 0 {
+		return appendHeader([]byte{recordVersion}, &batch.Header), batch.Body, sums
+	}
+	return appendHeader([]byte{attachedVersion}, &batch.Header), batch.Body, attached.Append(sums, batch)
 }
+
+// plainLength is where the checksums end in the record of so many entries.
+func plainLength(entries int) int {
+	return bodyOffset + entries*chain.EntrySize + 4*((entries+groupEntries-1)/groupEntries)
+}
+
+func attachedOffset(entries int) int { return plainLength(entries) + attached.Offset(entries) }
 
 // recordLength is as reclog.Salvage.LengthOf.
 func recordLength(start []byte) int {
-	if len(start) < bodyOffset || start[0] != recordVersion {
+	if len(start) < bodyOffset {
 		return 0
 	}
-	count := int(decodeHeader(start[1:]).Count)
-	return bodyOffset + count*chain.EntrySize + 4*((count+groupEntries-1)/groupEntries)
+	switch count := int(decodeHeader(start[1:]).Count); {
+	case start[0] == recordVersion:
+		return plainLength(count)
+	case start[0] == attachedVersion && len(start) >= attachedOffset(count):
+		return attachedOffset(count) + int(binary.BigEndian.Uint32(start[attachedOffset(count)-4:]))
+	}
+	return 0
 }
 
 // decodeRecord returns a batch whose body is part of record.
@@ -75,13 +93,17 @@ func decodeRecord(record []byte) (*chain.Batch, error) {
 	if len(record) < bodyOffset {
 		return nil, errors.New("it is too short for a batch")
 	}
-	if record[0] != recordVersion {
-		return nil, unknownVersion(int(record[0]), recordVersion)
+	if record[0] != recordVersion && record[0] != attachedVersion {
+		return nil, unknownVersion(int(record[0]), attachedVersion)
 	}
 	header := decodeHeader(record[1:])
 	if len(record) != recordLength(record) {
 		return nil, fmt.Errorf("it has %d bytes for %d payments", len(record), header.Count)
 	}
 	end := bodyOffset + int(header.Count)*chain.EntrySize
-	return &chain.Batch{Header: header, Body: record[bodyOffset:end:end]}, nil
+	batch := &chain.Batch{Header: header, Body: record[bodyOffset:end:end]}
+	if record[0] == attachedVersion {
+		batch.Attached = record[attachedOffset(int(header.Count)):]
+	}
+	return batch, nil
 }

@@ -16,8 +16,8 @@ var ErrNotEnacted = errors.New("the anchor's log has not enacted its change of t
 
 // rules is what the store knows of changes, besides those that its states have made. Its slices are replaced, and never changed.
 type rules struct {
-	first    chain.LedgerRules
-	yielding atomic.Bool
+	first                  chain.LedgerRules
+	yielding, transactions atomic.Bool
 
 	mu      sync.RWMutex
 	enacted []chain.LedgerChange
@@ -85,7 +85,7 @@ func (r *rules) largest(rule func(*chain.LedgerRules) int) int {
 
 // LargestBatch is the most payments that a batch may hold under any rules, past or enacted. It bounds what peers may send.
 func (b *Store) LargestBatch() int {
-	return b.rules.largest(func(r *chain.LedgerRules) int { return r.MaxBatch })
+	return b.rules.roomOf(b.rules.largest(func(r *chain.LedgerRules) int { return r.MaxBatch }))
 }
 
 // HeadBook returns the rules of the head state. It never waits.

@@ -93,8 +93,12 @@ func (b *Store) lastOpen(file batchFile, spared map[chain.Hash]bool, state ancho
 		if err != nil {
 			return p, false, err
 		}
-		for i := batch.Len() - 1; i >= 0; i-- {
-			if p = batch.Payment(i); !state.settles(&p) {
+		signed, _, err := ledger.Signed(b.chainID, batch)
+		if err != nil {
+			return p, false, err
+		}
+		for _, p = range slices.Backward(signed.Payments) {
+			if !state.settles(&p) {
 				return p, true, nil
 			}
 		}

@@ -41,9 +41,9 @@ var flagsOf = [streams]uint16{wire.Urgent: 0, wire.Bulk: 1, wire.ForBlock: 4, wi
 
 var errMalformed = errors.New("bad message")
 
-// MaxMessage is the most bytes that a message may encode to: a full batch, and
+// MaxMessage is the most bytes that a message may encode to: a full batch with its transactions' bytes, and
 // 4 MiB for whatever else, such as a snapshot piece or a run of certificates.
-func MaxMessage(maxBatch int) int { return maxBatch*chain.EntrySize + 4<<20 }
+func MaxMessage(maxBatch int) int { return chain.MostContent(maxBatch) + 4<<20 }
 
 // AllowBatches sets the largest message by a new limit on batches, on the open links too.
 func (m *Mesh) AllowBatches(payments int) { m.maxMessage.Store(int64(MaxMessage(payments))) }

@@ -36,7 +36,7 @@ func answerOf(m *wire.Message) answer {
 	case m.Piece != nil:
 		return answer{m.Piece.Batch.ID(), m.Piece.Height, m.Piece.Index + 1, len(m.Piece.Accounts)}
 	case m.Batch != nil && m.Batch.Header.Count > 0 && m.Proposal == nil:
-		return answer{batch: m.Batch.Header.ID(), size: len(m.Batch.Body)}
+		return answer{batch: m.Batch.Header.ID(), size: m.Batch.Size()}
 	}
 	return answer{}
 }

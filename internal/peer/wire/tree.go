@@ -103,7 +103,7 @@ func (m *Message) treeWeight() int {
 	const hash, word, contact, sighting = 34, 120, 80, 20
 	size := len(m.Posts)
 	if m.Pushed != nil {
-		size += len(m.Pushed.Body)
+		size += m.Pushed.Size()
 	}
 	if p := m.Place; p != nil {
 		size += contact*len(p.Others) + sighting*len(p.Seen)

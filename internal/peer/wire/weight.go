@@ -34,8 +34,8 @@ func (m *Message) Priority() Priority {
 	case len(m.Run) > 0 || m.StandIns != nil || m.Bundle != nil || len(m.Handed) > 0 || len(m.Posts) > 0 || len(m.Payments) > smallData ||
 		(m.Envelope != nil && m.Envelope.To != chain.Key{} && len(m.Envelope.Content) > smallData):
 		return ForLater
-	case len(m.Pulled) > 0 || (m.Pushed != nil && len(m.Pushed.Body) > smallData) ||
-		(m.Shard != nil && len(m.Shard.Data) > smallData) || (m.Batch != nil && len(m.Batch.Body) > smallData):
+	case len(m.Pulled) > 0 || (m.Pushed != nil && m.Pushed.Size() > smallData) ||
+		(m.Shard != nil && len(m.Shard.Data) > smallData) || (m.Batch != nil && m.Batch.Size() > smallData):
 		return ForBlock
 	}
 	return Urgent
@@ -102,7 +102,7 @@ func (m *Message) Weight() int {
 		size += item + len(m.Shard.Data)
 	}
 	if m.Batch != nil {
-		size += item + len(m.Batch.Body)
+		size += item + m.Batch.Size()
 	}
 	if e := m.Envelope; e != nil {
 		size += len(e.Content) + 9*(len(e.For)+len(e.Served))

@@ -78,7 +78,7 @@ func (s *Server) Batch(p *peers.Peer, want wire.Want) {
 	s.FromDisk(p, want, func() (wire.Subject, error) {
 		whole, err := s.cfg.Store.Batch(want.ID)
 		if err == nil && want.Count > 0 {
-			whole = &chain.Batch{Header: whole.Header, Body: s.cfg.Store.ShortestBody(whole, int(min(want.Count, math.MaxInt32)))}
+			whole = &chain.Batch{Header: whole.Header, Body: s.cfg.Store.ShortestBody(whole, int(min(want.Count, math.MaxInt32))), Attached: whole.Attached}
 		}
 		return wire.Batch{Whole: whole}, err
 	})

@@ -32,7 +32,7 @@ type Config struct {
 	Invalid func(chain.BatchRef, error)
 }
 
-// A Body makes a batch's body, off the loop.
+// A Body makes a batch's Content, off the loop.
 type Body func() ([]byte, error)
 
 // A Checker works on one body of a batch at a time.

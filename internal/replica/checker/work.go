@@ -35,8 +35,9 @@ func (k *check) readBody() {
 	if k.body == nil {
 		return
 	}
-	body, err := k.body()
-	k.whole.Body, k.body = body, nil
+	content, err := k.body()
+	read := chain.BatchOf(k.whole.Header, content)
+	k.whole.Body, k.whole.Attached, k.body = read.Body, read.Attached, nil
 	if err != nil {
 		k.err = errors.Join(chain.ErrWrongBody, err)
 	}
@@ -66,7 +67,9 @@ func (c *Checker) startFresh(k *check) {
 func (c *Checker) openFresh(k *check) {
 	c.cfg.Jobs.Beside(func() func() {
 		if k.open(c.cfg.ChainID) {
-			k.left.AddBatch(c.cfg.ChainID, k.whole, c.cfg.Checked(k.whole))
+			k.err = k.left.AddBatch(c.cfg.ChainID, k.whole, c.cfg.Checked(k.whole))
+		}
+		if k.err == nil {
 			if k.left.Len() > c.cfg.Lot {
 				return func() { c.long = append(c.long, k) }
 			}
@@ -154,7 +157,7 @@ func (c *Checker) checkTogether(run []*check, done func()) {
 		var all ledger.Signatures
 		all.Grow(count)
 		for _, k := range opened {
-			all.AddBatch(c.cfg.ChainID, k.whole, nil)
+			k.err = all.AddBatch(c.cfg.ChainID, k.whole, nil)
 		}
 		for _, forged := range all.Forged(c.cfg.Verifier) {
 			opened[forged.Group].err = ledger.ErrForged

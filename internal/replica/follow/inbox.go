@@ -20,7 +20,7 @@ type inbox struct {
 
 // add drops what finds no room. The sender still holds that, and sends it again.
 func (b *inbox) add(p parcel) {
-	fits := p.payments[:min(len(p.payments), postsHeld*chain.PaymentSize-b.bytes)]
+	fits, _ := chain.CutList(p.payments, postsHeld-b.bytes/chain.PaymentSize)
 	if len(fits) == 0 {
 		return
 	}
@@ -36,9 +36,9 @@ func (b *inbox) take() (taken []parcel) {
 	emptied := 0
 	for room := postsAtOnce * chain.PaymentSize; room > 0 && emptied < len(b.parcels); {
 		first := &b.parcels[emptied]
-		size := min(len(first.payments), room)
-		taken, first.payments = append(taken, parcel{first.Delivery, first.payments[:size]}), first.payments[size:]
-		room, b.bytes = room-size, b.bytes-size
+		some, rest := chain.CutList(first.payments, room/chain.PaymentSize)
+		taken, first.payments = append(taken, parcel{first.Delivery, some}), rest
+		room, b.bytes = room-len(some), b.bytes-len(some)
 		if len(first.payments) == 0 {
 			emptied++
 		}

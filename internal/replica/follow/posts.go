@@ -75,11 +75,7 @@ func (t *Tree) checkPosts() {
 	t.cfg.Jobs.Beside(func() func() {
 		lots := make([]ledger.Lot, len(parcels))
 		for i, parcel := range parcels {
-			payments := make([]chain.Payment, len(parcel.payments)/chain.PaymentSize)
-			for at := range payments {
-				payments[at].Decode(parcel.payments[at*chain.PaymentSize:])
-			}
-			lots[i] = t.cfg.Pool.WantedFromBelow(now, ledger.NewLot(t.cfg.ChainID, payments, nil), parcel.Delivery)
+			lots[i] = t.cfg.Pool.WantedFromBelow(now, ledger.ReadList(t.cfg.ChainID, parcel.payments), parcel.Delivery)
 		}
 		forgers := ledger.DropForged(t.cfg.Verifier, lots)
 		for i, lot := range lots {
@@ -168,13 +164,13 @@ func (t *Tree) passPostsUp() {
 
 // sendWinners must come before the same payments' posts, or a late loser could get between them and pass for the newer.
 func (t *Tree) sendWinners(to chain.Key, payments []byte) {
-	for some := range slices.Chunk(payments, postsAtOnce*chain.PaymentSize) {
+	for some := range chain.ListPieces(payments, postsAtOnce) {
 		t.cfg.Node.Send(to, wire.About(wire.Handed{Payments: some, Notice: true}))
 	}
 }
 
 func (t *Tree) sendPosts(to chain.Key, payments []byte) {
-	for some := range slices.Chunk(payments, postsAtOnce*chain.PaymentSize) {
+	for some := range chain.ListPieces(payments, postsAtOnce) {
 		t.cfg.Node.Send(to, wire.About(wire.Posts(some)))
 	}
 }

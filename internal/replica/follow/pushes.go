@@ -71,7 +71,7 @@ func (t *Tree) Push(whole *chain.Batch) {
 	}
 	p.sent = append(p.sent[max(len(p.sent)-takenInAll, 0):], ref)
 	send := func(to []chain.Key, body []byte) {
-		t.cfg.Node.SendAll(to, wire.About(wire.Pushed{Whole: &chain.Batch{Header: whole.Header, Body: body}}))
+		t.cfg.Node.SendAll(to, wire.About(wire.Pushed{Whole: &chain.Batch{Header: whole.Header, Body: body, Attached: whole.Attached}}))
 	}
 	known := t.cfg.Node.KnownAccounts()
 	unpacks := func(d *downstream) bool { return whole.Len() > 0 && int(d.plea.Accounts) >= max(known, 1) }
@@ -99,7 +99,7 @@ func (t *Tree) onPushed(from chain.Key, pushed *chain.Batch) {
 	p.taken = append(p.taken, ref)
 	t.cfg.Jobs.Beside(func() func() {
 		body, err := t.cfg.Packer.WholeBody(pushed.Body, int(pushed.Header.Count))
-		whole := &chain.Batch{Header: pushed.Header, Body: body}
+		whole := &chain.Batch{Header: pushed.Header, Body: body, Attached: pushed.Attached}
 		if err == nil {
 			err = whole.VerifyHashes(t.cfg.ChainID)
 		}

@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -30,7 +29,7 @@ func (o *Overlay) Send(now chain.Time, to chain.Key, m *wire.Message) (hops []Ho
 	if len(*payments) == 0 {
 		return o.seal(now, o.find(to), m)
 	}
-	for some := range slices.Chunk(*payments, paymentsAnEnvelope*chain.PaymentSize) {
+	for some := range chain.ListPieces(*payments, paymentsAnEnvelope) {
 		*payments = some
 		hops = append(hops, o.seal(now, o.find(to), &piece)...)
 	}

@@ -101,12 +101,12 @@ func (r *Receiver) work(s *stream, p *part) Work {
 	w.Done = func(draft *store.Draft, built *chain.Batch, err error) {
 		s.took += r.Clock.Now().Sub(given)
 		for _, served := range w.Servings {
-			s.read += served.Read
+			s.read += served.Entered + len(served.Skipped)
 		}
 		for i, served := range w.Servings[1 : 1+len(p.runs)] {
 			s.readings = append(s.readings, reading{
 				run: p.runs[i].run, seq: w.Parent.Seq + 1, entered: served.Entered,
-				toEnd: served.Read == served.Len(), whole: served.Entered == served.Len(), failed: served.Failed,
+				toEnd: served.Read == served.Len(), whole: served.Read == served.Len() && len(served.Skipped) == 0, failed: served.Failed,
 				left: leftover{p.runs[i].lot, served.Skipped, served.Read},
 			})
 		}

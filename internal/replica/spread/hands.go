@@ -121,12 +121,12 @@ func (h *hands) messages() (sends []Send) {
 		}
 	}
 	for i, handed := range h.handed {
-		for some := range slices.Chunk(handed, MaxRun) {
-			encoded := make([]byte, 0, len(some)*chain.PaymentSize)
-			for _, payment := range some {
-				encoded = payment.Append(encoded)
-			}
-			sends = append(sends, Send{h.owners.members[i].Key, wire.About(wire.Handed{Payments: encoded})})
+		list := make([]byte, 0, len(handed)*chain.PaymentSize)
+		for _, payment := range handed {
+			list = payment.Append(list)
+		}
+		for some := range chain.ListPieces(list, MaxRun) {
+			sends = append(sends, Send{h.owners.members[i].Key, wire.About(wire.Handed{Payments: some})})
 		}
 	}
 	return sends

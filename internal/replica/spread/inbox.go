@@ -29,7 +29,7 @@ type source struct {
 	parcels []parcel
 }
 
-// A parcel is some payments in their binary form.
+// A parcel is a list of payments. The inbox counts its cells.
 type parcel struct {
 	from    *source
 	bytes   []byte
@@ -51,15 +51,16 @@ func (b *inbox) add(from chain.Key, payments []byte) error {
 	if at >= 0 {
 		s = b.sources[at]
 	}
-	count := min(len(payments)/chain.PaymentSize, max(b.limit()-b.held, int(b.shareOf(s)*float64(b.limit()))-s.held))
-	if count <= 0 {
+	payments, _ = chain.CutList(payments, max(b.limit()-b.held, int(b.shareOf(s)*float64(b.limit()))-s.held))
+	count := len(payments) / chain.PaymentSize
+	if count == 0 {
 		return nil
 	}
 	if at < 0 {
 		b.sources = append(b.sources, s)
 	}
 	// A copy lets go of the part that found no room.
-	s.parcels = append(s.parcels, parcel{s, slices.Clone(payments[:count*chain.PaymentSize]), b.Clock.Now()})
+	s.parcels = append(s.parcels, parcel{s, slices.Clone(payments), b.Clock.Now()})
 	s.held, b.held, b.waiting = s.held+count, b.held+count, b.waiting+count
 	return nil
 }
@@ -90,9 +91,8 @@ func (b *inbox) take(most int) (taken []parcel) {
 		b.sources = append(b.sources[1:], s)
 		for turn := 1 + int(b.shareOf(s)*float64(most)); turn > 0 && len(s.parcels) > 0; {
 			p := s.parcels[0]
-			if size := turn * chain.PaymentSize; len(p.bytes) > size {
-				p.bytes, s.parcels[0].bytes = p.bytes[:size], p.bytes[size:]
-			} else {
+			p.bytes, s.parcels[0].bytes = chain.CutList(p.bytes, turn)
+			if len(s.parcels[0].bytes) == 0 {
 				s.parcels = s.parcels[1:]
 			}
 			taken = append(taken, p)
@@ -127,7 +127,7 @@ func (b *inbox) dropWhere(unwanted func(parcel) bool) {
 func (b *inbox) check(parcels []parcel, wanted func(parcel, ledger.Lot) ledger.Lot) (lots []ledger.Lot, done func()) {
 	lots = make([]ledger.Lot, len(parcels))
 	for i, p := range parcels {
-		lots[i] = wanted(p, ledger.NewLot(b.ChainID, decodePayments(p.bytes), nil))
+		lots[i] = wanted(p, ledger.ReadList(b.ChainID, p.bytes))
 	}
 	faulty := ledger.DropForged(b.Verifier, lots)
 	return lots, func() {
@@ -143,12 +143,4 @@ func appendPayments(buf []byte, payments []chain.Payment) []byte {
 		buf = payments[i].Append(buf)
 	}
 	return buf
-}
-
-func decodePayments(encoded []byte) []chain.Payment {
-	payments := make([]chain.Payment, len(encoded)/chain.PaymentSize)
-	for i := range payments {
-		payments[i].Decode(encoded[i*chain.PaymentSize:])
-	}
-	return payments
 }

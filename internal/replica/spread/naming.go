@@ -80,7 +80,7 @@ func (n *naming) name(runs *Runs, step *pack.Step, batch Batch) (named []namedRu
 				n.more = true
 				return named
 			}
-			fits := count+held.lot.Len() <= limit-limit/16
+			fits := count+held.room <= limit-limit/16
 			if step.Last {
 				fits = count < limit || (limit == runs.maxBatch() && runs.isConfirmed(held))
 			}
@@ -88,7 +88,7 @@ func (n *naming) name(runs *Runs, step *pack.Step, batch Batch) (named []namedRu
 				n.full = true
 				return named
 			}
-			held.namedIn, n.fromRuns, n.fetched = n.at, n.fromRuns+held.lot.Len(), n.fetched+held.count()
+			held.namedIn, n.fromRuns, n.fetched = n.at, n.fromRuns+held.room, n.fetched+held.count()
 			step.Picks = append(step.Picks, pack.Pick{Run: held.name, Source: owner.source})
 			owner.note(runs, held)
 			named = append(named, namedRun{held, *held.lot})

@@ -69,14 +69,14 @@ func (o *Offerer) Next(round Round) SendJob {
 			if onlyOrders {
 				payments = slices.DeleteFunc(payments, func(p chain.Payment) bool { return !p.Kind().NamesOrder() })
 			}
-			counts[i] = t.count + len(payments)
+			counts[i] = t.count + chain.RoomOf(payments)
 			switch {
 			case len(payments) == 0:
 			case t.proposer == o.Self:
 				own = append(own, ledger.NewLot(o.ChainID, payments, nil))
 			default:
-				for some := range slices.Chunk(payments, offeredAtOnce) {
-					out.ToEach = append(out.ToEach, Send{t.proposer, wire.About(wire.Offered(appendPayments(nil, some)))})
+				for some := range chain.ListPieces(appendPayments(nil, payments), offeredAtOnce) {
+					out.ToEach = append(out.ToEach, Send{t.proposer, wire.About(wire.Offered(some))})
 				}
 			}
 		}

@@ -144,7 +144,7 @@ func (r *Receiver) openPart(s *stream, p *part) Job {
 		var unchecked ledger.Signatures
 		unchecked.AddLot(spelled)
 		return func() {
-			s.spelled += spelled.Len()
+			s.spelled += spelled.Room()
 			if err == nil && s.spelled > r.Packer.LargestBatch() {
 				err = errors.New("they spell out more than a batch")
 			}
@@ -176,7 +176,7 @@ func (r *Receiver) findRuns(s *stream, p *part) (sends []Send) {
 		switch standing {
 		case ready:
 			p.runs[i] = namedRun{found, *found.lot}
-			p.found, s.named = p.found+found.lot.Len(), s.named+max(found.count(), 1)
+			p.found, s.named = p.found+found.room, s.named+max(found.count(), 1)
 		case absent:
 			lacks = append(lacks, pick.Run)
 		case unreadable:

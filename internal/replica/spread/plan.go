@@ -51,10 +51,10 @@ func (p Planner) SendsDirectly(bytes int) bool {
 
 // Batch plans a fresh batch that was not streamed.
 func (p Planner) Batch(built *chain.Batch) Plan {
-	if p.SendsDirectly(len(built.Body)) {
+	if p.SendsDirectly(built.Size()) {
 		return Plan{inline: built}
 	}
-	return p.forRelays(built.Body, bytesPerRelay)
+	return p.forRelays(built.Content(), bytesPerRelay)
 }
 
 // part plans a part. One that is small goes straight to all even in a large set, since the last is waited for.

@@ -53,7 +53,7 @@ func (d *delivery) tip() chain.BatchRef { return d.proposal.Header.Tip }
 // parent: memory goes only to what a full batch needs, and a header out of place would never be pruned.
 func (r *Receiver) Expect(p *wire.Proposal, proposer chain.Key, parent chain.BatchRef) bool {
 	if p.Batch == nil || p.Batch.Ref() != p.Header.Tip || p.Batch.ParentRef() != parent || int(p.Batch.Count) > r.Packer.LargestBatch() ||
-		int(p.Shards.Size) > int(p.Batch.Count)*chain.EntrySize || len(p.Parts) > maxParts {
+		int(p.Shards.Size) > chain.MostContent(min(int(p.Batch.Count)*chain.MaxRoom, r.Packer.LargestBatch())) || len(p.Parts) > maxParts {
 		return false
 	}
 	r.deliveries = append(r.deliveries, &delivery{

@@ -45,6 +45,8 @@ type run struct {
 	// standIns are binary payments from its origin. amendedAt is the count at their last change, if that is this node.
 	standIns  []byte
 	amendedAt uint64
+	// room is the lot's.
+	room int
 	// arrived is when it came, or for a run that is not live, when it ended.
 	arrived chain.Time
 	// heldUntil is set on one that came late, when the head was at lateAt.
@@ -109,7 +111,11 @@ func (r *Runs) take(origin chain.Key, name, after wire.RunName, cutAt chain.Heig
 		return
 	}
 	fresh := &run{name: name, after: after, origin: origin, body: body}
-	if !r.admits(origin, r.credit.costOf(fresh.count())) {
+	cost := fresh.count()
+	if ledger.PackedAlone(body) {
+		cost = 1 // it may overshoot, or an owner with little stake could never spread it
+	}
+	if !r.admits(origin, r.credit.costOf(cost)) {
 		r.takeWanted(name, body)
 		return
 	}
@@ -141,17 +147,18 @@ func (r *Runs) keepLive(fresh *run) {
 }
 
 func (r *Runs) setLot(held *run, lot *ledger.Lot) {
-	if held.live && held.lot != nil {
-		r.ready -= held.lot.Len()
+	room := 0
+	if lot != nil {
+		room = lot.Room()
 	}
-	if held.live && lot != nil {
-		r.ready += lot.Len()
+	if held.live {
+		r.ready += room - held.room
 	}
 	if lot != nil && held.mark == 0 {
 		r.checked, r.news = r.checked+1, r.news+1
 		held.mark = r.checked
 	}
-	held.lot = lot
+	held.lot, held.room = lot, room
 }
 
 // A standing is how near a run is to being of use to a batch.

@@ -127,7 +127,7 @@ func (r *Runs) mayHaveFed(tip chain.BatchRef) (runs []*run) {
 	}
 	for _, held := range r.live {
 		if held.lot != nil && room > 0 {
-			runs, room = append(runs, held), room-held.lot.Len()
+			runs, room = append(runs, held), room-held.room
 		}
 	}
 	return runs
@@ -164,7 +164,7 @@ func (r *Runs) keepUnused(held *run, unused *ledger.Lot, counted bool) {
 		return
 	}
 	if !counted {
-		r.noteEntered(held, held.lot.Len()-unused.Len())
+		r.noteEntered(held, held.room-unused.Room())
 	}
 	r.setLot(held, unused)
 	if unused.Len() == 0 {

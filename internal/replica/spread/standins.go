@@ -74,7 +74,7 @@ func (r *Runs) checkStandIns(runs []namedRun) func() (lots []ledger.Lot, done fu
 	return func() ([]ledger.Lot, func()) {
 		lots := make([]ledger.Lot, len(runs))
 		for i := range sent {
-			lots[i] = ledger.NewLot(r.ChainID, decodePayments(sent[i]), nil)
+			lots[i] = ledger.ReadList(r.ChainID, sent[i])
 		}
 		faulty := ledger.DropForged(r.Verifier, lots)
 		return lots, func() {

@@ -200,7 +200,7 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 			if err != nil || s.present().at != announced.Position() || (spelled.Len() == 0 && len(named) == 0 && !last) {
 				return Outgoing{}
 			}
-			t.spelled, t.granted, t.layouts = t.spelled+spelled.Len()-voids-step.StandIns, len(t.grants), append(t.layouts, plan.layout)
+			t.spelled, t.granted, t.layouts = t.spelled+spelled.Room()-voids-step.StandIns, len(t.grants), append(t.layouts, plan.layout)
 			s.Log.Debug("part sent", "at", t.at, "payments", t.spelled+t.fromRuns, "runs", len(named), "bytes", plan.layout.Size, "last", last)
 			s.receiver.addOwnPart(announced, step, spelled, named)
 			return plan.shardsUnder(announced)
@@ -254,7 +254,7 @@ func (s *Streamer) Whole(batch Batch) (most int, read func() (lots []ledger.Lot,
 	var runs []namedRun
 	for i, count := 0, 0; i < len(s.runs.live) && count < 2*s.mostSpelled(0) && s.reach.isBriefed(); i++ {
 		if held := s.runs.live[i]; s.runs.mayPropose(held) {
-			runs, count = append(runs, namedRun{held, *held.lot}), count+held.lot.Len()
+			runs, count = append(runs, namedRun{held, *held.lot}), count+held.room
 		}
 	}
 	checkStandIns := s.runs.checkStandIns(runs)

@@ -62,7 +62,7 @@ func (t *Tray) keep(lots []ledger.Lot, parcels []parcel) *offers {
 	t.dropOld()
 	o := &offers{lots: lots, parcels: parcels, at: t.Clock.Now()}
 	for _, lot := range lots {
-		o.count += lot.Len()
+		o.count += lot.Room()
 	}
 	t.checked = append(t.checked, o)
 	return o

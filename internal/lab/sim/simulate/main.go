@@ -25,6 +25,7 @@ func main() {
 	trace := flag.Bool("trace", false, "print the trace of the first seed, and run no other")
 	coalition := flag.Bool("coalition", false, "have the Byzantine validators act as one, and adapt to what they see")
 	load := flag.Bool("load", false, "have large batches, a crowd that may overload the machines, and heavier hostile clients")
+	transactions := flag.Bool("transactions", false, "add wallets that pay, repeat and cancel by transactions")
 	orders := flag.Bool("orders", false, "add workers that pay, repeat, cancel and stop orders")
 	money := flag.Bool("money", false, "add deposits, withdrawals and claims; implies -group")
 	rules := flag.Bool("rules", false, "add operators who change the rules; implies -group")
@@ -51,7 +52,7 @@ func main() {
 	}
 	debug.SetGCPercent(800) // runs keep little and allocate much
 
-	options := sim.Options{Seed: *first, Validators: *validators, Coalition: *coalition, Load: *load, Orders: *orders, Group: *group, Rules: *rules, Money: *money, Tree: *tree, Signers: *signers, OutcomesOnly: *outcomes}
+	options := sim.Options{Seed: *first, Validators: *validators, Coalition: *coalition, Load: *load, Orders: *orders, Transactions: *transactions, Group: *group, Rules: *rules, Money: *money, Tree: *tree, Signers: *signers, OutcomesOnly: *outcomes}
 	out := bufio.NewWriter(os.Stdout)
 	if *trace {
 		options.Trace, *count = out, 1

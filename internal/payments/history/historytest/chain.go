@@ -19,6 +19,7 @@ import (
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/keys"
+	"harbor.example/kestrel/tx/txtest"
 )
 
 // Balance is what each wallet starts with.
@@ -77,6 +78,7 @@ func New(wallets int, now chain.Time, changes ...func(*chain.Genesis)) *Chain {
 	var file bytes.Buffer
 	must.Do(ledger.WriteOpening(&file, ledger.Wallets(opening)))
 	c.Store = must.Get(store.Open(disk.NewMemory(), c.Genesis, func() (io.ReadCloser, error) { return io.NopCloser(&file), nil }))
+	c.Store.AllowTransactions(true)
 	c.Anchor = must.Get(authority.Open(c.Genesis, anchorKey, keys.Verifier{}, disk.NewMemory(), now))
 	c.Restart()
 	return c
@@ -109,6 +111,11 @@ func (c *Chain) Order(from int, series, id string) chain.Order {
 // PayOrder signs a payment of an order to wallet 1, from the present second.
 func (c *Chain) PayOrder(o chain.Order, amount uint64) chain.Payment {
 	return c.Signed(o.Pay(c.Wallets[1].Public(), amount, 42, c.Now.Seconds()))
+}
+
+// Payer signs a wallet's transactions.
+func (c *Chain) Payer(from int) txtest.Payer {
+	return txtest.Payer{Chain: c.ChainID, Signer: c.Wallets[from]}
 }
 
 // Signed signs a payment with its sender's key.

@@ -12,7 +12,7 @@ import (
 func (f *Fetcher) OnBatch(p *network.Peer, whole *chain.Batch, cover *wire.Proposal) {
 	ref := whole.Header.Ref()
 	if f.takesBody(p, whole, cover) {
-		f.Checks.Body(ref, whole.Body)
+		f.Checks.Body(ref, whole.Body, whole.Attached)
 	}
 	if len(whole.Body) <= int(whole.Header.Count)*chain.EntrySize && f.Orphans.Fallback.Fetcher.OnBatch(p.Key, ref.ID) {
 		f.Checker.CheckOrphan(whole, func(err error) {

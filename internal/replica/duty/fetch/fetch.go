@@ -89,7 +89,7 @@ func (f *Fetcher) Step() {
 		f.install(work.Install.(*store.Download))
 	}
 	for _, ref := range work.Empty {
-		f.Checks.Body(ref, nil)
+		f.Checks.Body(ref, nil, nil)
 	}
 	if len(work.Add) > 0 {
 		f.Ledger.Add(work.Add)

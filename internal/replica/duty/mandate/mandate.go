@@ -57,6 +57,7 @@ func (m *Mandates) Step() {
 		m.Store.Enact(c.enacted)
 	}
 	switched := m.Store.AllowYielding(m.Anchor.Allows(release.Yielding))
+	switched = m.Store.AllowTransactions(m.Anchor.Allows(release.Transactions)) || switched
 	if m.followEscrow() || changed || switched {
 		m.doubts.retries++
 		m.Jobs.Run(jobs.Ledger, "let the checks against an older log end", func() error { return nil }, m.retryDoubted)

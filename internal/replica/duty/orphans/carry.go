@@ -78,7 +78,7 @@ func (o *Orphans) pullProbes() {
 		case b.Stage != chainstate.Missing:
 			o.Peers.Land(q)
 		case b.Header.Count == 0:
-			o.Checks.Body(probe.Lacks, nil)
+			o.Checks.Body(probe.Lacks, nil, nil)
 		case !o.Upkeep.Disk().Full:
 			from.Bytes = int(b.Header.Count) * chain.EntrySize
 			o.Peers.Pull(q, want, from)

@@ -51,8 +51,11 @@ func (c *Checks) Certificate(from chain.Key, cert *chain.Certificate, done func(
 	c.Certificates(c.Net.Peer(from), []chain.Certificate{*cert}, func(good []chain.Certificate) { done(len(good) > 0) })
 }
 
-// Body takes a body as it came from a peer, which may have packed it.
-func (c *Checks) Body(ref chain.BatchRef, body []byte) {
+// Body takes a body as it came from a peer, which may have packed it, and what is attached to it.
+func (c *Checks) Body(ref chain.BatchRef, body, attached []byte) {
 	count := int(c.Chain.Batch(ref.ID).Header.Count)
-	c.Checker.Check(ref, func() ([]byte, error) { return c.Store.WholeBody(body, count) })
+	c.Checker.Check(ref, func() ([]byte, error) {
+		body, err := c.Store.WholeBody(body, count)
+		return (&chain.Batch{Body: body, Attached: attached}).Content(), err
+	})
 }

@@ -80,7 +80,10 @@ func (w *Worker) Feed(now chain.Time, batches []chain.Batch) {
 			if err != nil {
 				return 0, err
 			}
-			orphans[i].Lot = ledger.Lot{Payments: paymentsOf(whole), IDs: whole.IDs(cfg.ChainID)}
+			orphans[i].Lot, _, err = ledger.Signed(cfg.ChainID, whole)
+			if err != nil {
+				return 0, err
+			}
 			orphans[i].Failed = failuresOf(whole)
 		}
 		return cfg.Pool.Reinclude(now, orphans...), nil
@@ -97,7 +100,11 @@ func (w *Worker) Reserve(now chain.Time, batches []chain.Batch) {
 			if err != nil {
 				return 0, err
 			}
-			open += cfg.Pool.Reserve(now, batches[i].Header.ID(), paymentsOf(whole), failuresOf(whole))
+			signed, _, err := ledger.Signed(cfg.ChainID, whole)
+			if err != nil {
+				return 0, err
+			}
+			open += cfg.Pool.Reserve(now, batches[i].Header.ID(), signed.Payments, failuresOf(whole))
 		}
 		return open, nil
 	})
@@ -151,14 +158,6 @@ func (cfg WorkerConfig) withBody(whole *chain.Batch) (_ *chain.Batch, err error)
 		return &chain.Batch{}, nil // the new fork makes that again by itself
 	}
 	return whole, nil
-}
-
-func paymentsOf(whole *chain.Batch) []chain.Payment {
-	payments := make([]chain.Payment, whole.Len())
-	for i := range payments {
-		payments[i].Decode(whole.Body[i*chain.EntrySize:])
-	}
-	return payments
 }
 
 func failuresOf(whole *chain.Batch) pool.Failures {
