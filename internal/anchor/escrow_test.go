@@ -173,6 +173,21 @@ func TestAClaimPaysWhatIsFinalOnce(t *testing.T) {
 	}
 }
 
+func TestAClaimPaysOnceTheLedgerHasLastingRecords(t *testing.T) {
+	b := openBank(t, "1000")
+	e := b.ledger.Begin(b.now)
+	e.SetNote(0, []byte{1})
+	b.ledger.Apply(chain.BatchRef{}, e.End(b.now), nil)
+	proof := b.finalProof()
+	if !proof.Supply.IsFolded() {
+		t.Fatal("the supply is not folded")
+	}
+	b.wantClaim(proof, 70, 0, 0)
+	b.makeMovements()
+	b.wantClaim(proof, 0, 70, 0)
+	b.wantClaim(b.finalProof(), 0, 0, 0)
+}
+
 func TestTheCapDelaysAClaimAndLosesNothing(t *testing.T) {
 	b := openBank(t, "30")
 	proof, first := b.finalProof(), b.now
