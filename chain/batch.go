@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/base/manyhash"
@@ -97,8 +98,16 @@ func (b *Batch) IDs(chainID Hash) []Hash {
 	}
 	ids := make([]Hash, b.Len())
 	cores.Split(len(ids), func(from, to int) {
-		hashPayments(chainID, ids[from:to], func(i int, signed []byte) { copy(signed, b.Body[(from+i)*EntrySize:]) })
+		AppendEntryIDs(ids[from:from], chainID, b.Body[from*EntrySize:to*EntrySize])
 	})
+	return ids
+}
+
+// AppendEntryIDs adds the IDs of some entries to ids. It uses one core.
+func AppendEntryIDs(ids []Hash, chainID Hash, entries []byte) []Hash {
+	first, count := len(ids), len(entries)/EntrySize
+	ids = slices.Grow(ids, count)[:first+count]
+	hashPayments(chainID, ids[first:], func(i int, signed []byte) { copy(signed, entries[i*EntrySize:]) })
 	return ids
 }
 

@@ -56,22 +56,22 @@ func (a *Authority) append(buf []byte) []byte {
 
 var errSpelled = errors.New("it spells out a field that must be left out")
 
-func (r *reader) authority() Authority {
-	a := Authority{Account: r.key()}
+// authority may use room that a's keys have.
+func (r *reader) authority(a *Authority) {
+	a.Account = r.key()
 	flags := r.flags(withKeyholders | withGrant)
 	if flags&withKeyholders != 0 {
 		if a.Keyholders = r.keyholders(); a.isOwnKey() {
 			r.fail(errSpelled)
 		}
 	} else {
-		a.fillIn()
+		a.Keyholders = Keyholders{1, append(a.Keyholders.Keys, Keyholder{Ed25519, a.Account})}
 	}
 	if flags&withGrant != 0 {
 		if a.Grant = r.orderKey(); !a.HasGrant() {
 			r.fail(errSpelled)
 		}
 	}
-	return a
 }
 
 func flag(set bool, bit uint8) uint8 {

@@ -1,5 +1,11 @@
 package tx
 
+import "harbor.example/kestrel/chain"
+
+// ControllersSpace is the Space for an order that ends a grant or replaces the controller. In the account's
+// own space, a thief with a grant could see the order's ID on its way and cancel it first.
+var ControllersSpace = chain.Key(HashID("kestrel/controller/v1"))
+
 // A Control gives an account another controller. Its address and its grants stay.
 type Control struct{ Keyholders Keyholders }
 

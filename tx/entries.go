@@ -1,7 +1,6 @@
 package tx
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -40,8 +39,7 @@ func (t *Signed) Entries() int { return 2 + count(t.envelope.Sponsor != nil) + l
 func (t *Signed) AppendEntries(body []byte, ids []chain.Hash, effect Effect) ([]byte, []chain.Hash) {
 	first := len(body)
 	body = t.AppendBody(body, effect)
-	ids = append(ids, t.id)
-	return body, append(ids, (&chain.Batch{Body: body[first+chain.EntrySize:]}).IDs(t.envelope.Chain)...)
+	return body, chain.AppendEntryIDs(append(ids, t.id), t.envelope.Chain, body[first+chain.EntrySize:])
 }
 
 // AppendBody is AppendEntries without the IDs.
@@ -75,7 +73,7 @@ func (t *Signed) unsignedLead() chain.Payment { return leadOf(&t.envelope, t.has
 // Lead returns the first entry. Its ID is the transaction's, so a receipt for one is a receipt for the other.
 func (t *Signed) Lead() chain.Payment {
 	lead := t.unsignedLead()
-	lead.Signature = pair(sha256.Sum256(t.bytes), t.Payer())
+	lead.Signature = pair(t.digest, t.Payer())
 	return lead
 }
 

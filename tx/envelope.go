@@ -141,14 +141,15 @@ func (r *reader) envelope(e *Envelope) {
 	e.Made, e.Chain, e.ID, e.Date = flags&withMadeID != 0, r.hash(), r.hash(), r.u32()
 	e.Root, e.Steps, e.Total, e.Placed, e.Asset = r.hash(), r.u16(), r.u64(), r.u32(), uint32(r.u32())
 	e.Since, e.Expiry, e.Cutover, e.MaxFee = r.u32(), r.u32(), r.u32(), r.u64()
-	e.Payer = r.authority()
+	r.authority(&e.Payer)
 	if flags&withSpace != 0 {
 		if e.Space = r.key(); e.Space == (chain.Key{}) {
 			r.fail(errSpelled)
 		}
 	}
 	if flags&withSponsor != 0 {
-		e.Sponsor = new(r.authority())
+		e.Sponsor = new(Authority)
+		r.authority(e.Sponsor)
 	}
 }
 

@@ -1,6 +1,7 @@
 package tx
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"iter"
@@ -24,14 +25,20 @@ var ErrMalformed = errors.New("the transaction is malformed")
 // Signed is a well-formed transaction: an envelope, one of its steps, and signatures that may not have been checked.
 // It never changes, and callers must not change what it returns.
 type Signed struct {
-	bytes      []byte
-	envelope   Envelope
-	hash, id   chain.Hash
-	number     int
-	step       Step
-	signatures []Signature
+	bytes    []byte
+	envelope Envelope
+	// hash is the envelope's, and digest that of all the bytes.
+	hash, id, digest chain.Hash
+	number           int
+	step             Step
+	signatures       []Signature
 	// key is the order's, and slot the one that its rivals share.
 	key, slot chain.OrderKey
+
+	// Most have one of each, and this room spares them as many allocations.
+	oneKey       [1]Keyholder
+	oneTransfer  [1]Transfer
+	oneSignature [1]Signature
 }
 
 // Decode reads a transaction for a chain, and keeps the bytes. Each transaction has only one spelling.
@@ -46,6 +53,7 @@ func Decode(chainID chain.Hash, bytes []byte) (*Signed, error) {
 // Parse is Decode for whatever chain the transaction names.
 func Parse(bytes []byte) (*Signed, error) {
 	t := &Signed{bytes: bytes}
+	t.envelope.Payer.Keyholders.Keys, t.step.Transfers, t.signatures = t.oneKey[:0], t.oneTransfer[:0], t.oneSignature[:0]
 	if err := t.read(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
@@ -67,7 +75,7 @@ func (t *Signed) read() error {
 	if r.fail(e.check()); r.err != nil {
 		return r.err
 	}
-	t.hash = tagged(envelopeTag, t.bytes[:len(t.bytes)-len(r.rest)])
+	t.hash, t.digest = tagged(envelopeTag, t.bytes[:len(t.bytes)-len(r.rest)]), sha256.Sum256(t.bytes)
 
 	step := r.rest
 	t.number = r.step(&t.step)

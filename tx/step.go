@@ -3,6 +3,7 @@ package tx
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 const (
@@ -101,8 +102,8 @@ func (r *reader) step(s *Step) (number int) {
 		}
 		switch last = code; code {
 		case opTransfer:
-			if s.Transfers == nil {
-				s.Transfers = make([]Transfer, 0, min(n, len(r.rest)/transferSize))
+			if i == 0 {
+				s.Transfers = slices.Grow(s.Transfers, min(n, len(r.rest)/transferSize))
 			}
 			s.Transfers = append(s.Transfers, r.transfer())
 		case opCancel:
