@@ -19,12 +19,13 @@ func (w *world) openSharing(t must.Test, dir disk.Dir, options Options) *Store {
 	b := must.Get(Open(dir, w.genesis, w.opening, options))
 	b.Enact(ledgertest.Changes)
 	b.AllowChanges()
+	b.AllowTransactions(w.transacts)
 	return b
 }
 
 func TestStatesThatShareMemoryStayApart(t *testing.T) {
-	for seed := range uint64(60) {
-		w := worlds[seed%3](t, 150, seed)
+	for seed := range uint64(80) {
+		w := worldFor(seed, 60)(t, 150, seed)
 		line := w.line(w.root, 12)
 		rival := w.line(line[2], 6)
 		options := small
@@ -67,8 +68,8 @@ func TestStatesThatShareMemoryStayApart(t *testing.T) {
 }
 
 func TestASavedHeadOfChangesLeadsOnFromLaterSnapshots(t *testing.T) {
-	for seed := range uint64(12) {
-		w := worlds[seed%3](t, 2000, seed)
+	for seed := range uint64(16) {
+		w := worldFor(seed, 12)(t, 2000, seed)
 		b, dir, line := w.aged(t, 3)
 		line = w.line(line[3], 8)
 		addAll(t, b, line)

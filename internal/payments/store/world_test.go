@@ -47,12 +47,13 @@ func (m *made) descendsFrom(ancestor *made) bool {
 
 // A world is a genesis and a tree of batches on it.
 type world struct {
-	genesis  *chain.Genesis
-	accounts []byte
-	rng      *rand.Rand
-	root     *made
-	byRef    map[chain.BatchRef]*made
-	amends   bool
+	genesis   *chain.Genesis
+	accounts  []byte
+	rng       *rand.Rand
+	root      *made
+	byRef     map[chain.BatchRef]*made
+	amends    bool
+	transacts bool
 	// changes has its stores write snapshots of changes.
 	changes bool
 	opened  uint
@@ -74,7 +75,22 @@ func changingWorld(t must.Test, wallets int, seed uint64) *world {
 	return w
 }
 
+// transactionWorld is an orderWorld whose batches have transactions too. In some, the rules change.
+func transactionWorld(t must.Test, wallets int, seed uint64) *world {
+	w := worldOf(t, ledgertest.NewModel(wallets, 1000, 1).WithOrders([]int{8, 20_000}[seed%2]).WithTransactions(), seed)
+	w.root.after.ChainID, w.amends, w.transacts = w.genesis.ChainID(), seed%3 == 0, true
+	return w
+}
+
 var worlds = []func(t must.Test, wallets int, seed uint64) *world{newWorld, orderWorld, changingWorld}
+
+// worldFor takes turns among the worlds, and has transactions from some seed on.
+func worldFor(seed, transactsFrom uint64) func(t must.Test, wallets int, seed uint64) *world {
+	if seed >= transactsFrom {
+		return transactionWorld
+	}
+	return worlds[seed%3]
+}
 
 func worldOf(t must.Test, model *ledgertest.Model, seed uint64) *world {
 	wallets := len(model.Order) - 1
@@ -113,6 +129,7 @@ func (w *world) open(t must.Test, dir disk.Dir) *Store {
 	b, err := Open(dir, w.genesis, w.opening, w.options())
 	must.Pass(t, err)
 	b.Enact(ledgertest.Changes)
+	b.AllowTransactions(w.transacts)
 	if w.changes {
 		b.AllowChanges()
 	}
@@ -137,6 +154,7 @@ func (w *world) amend(parent *made, passed int) *made {
 
 func (w *world) seal(m *made, body []byte) *made {
 	m.Batch = chain.NewBatch(w.genesis.ChainID(), m.parent.ref(), m.after.Time, body, m.after.Root())
+	m.Attached = m.after.Attached
 	if same := w.byRef[m.ref()]; same != nil {
 		return same
 	}
@@ -214,7 +232,7 @@ func (w *world) wantState(t must.Test, read reader, want *made) {
 func wantBatch(t must.Test, b *Store, want *made) {
 	t.Helper()
 	got, err := b.Batch(want.ref().ID)
-	if err != nil || got.Header != want.Header || !bytes.Equal(got.Body, want.Body) {
+	if err != nil || got.Header != want.Header || !bytes.Equal(got.Content(), want.Content()) {
 		t.Fatalf("batch %d differs: %v", want.Header.Seq, err)
 	}
 	for i := range want.Len() {
