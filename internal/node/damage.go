@@ -21,7 +21,19 @@ const (
 	askAgainAfter = time.Minute
 )
 
-var errBatchLeftOut = errors.New("the node needs a batch that is damaged")
+var (
+	errBatchLeftOut = errors.New("the node needs a batch that is damaged")
+	errIndexDamaged = errors.New("the receipt index is damaged, and a start rebuilds it")
+)
+
+func (n *node) watchIndex(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-n.history.IndexDamaged():
+		return errIndexDamaged
+	}
+}
 
 // leaveOutDamage has the next start do without a damaged batch that has ended this one. The node then gets it as it would any that it lacks.
 func (n *node) leaveOutDamage(failure error) error {

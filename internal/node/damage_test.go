@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net/http"
@@ -169,4 +170,20 @@ func TestALoneNodeKeepsItsLedgerThoughAFinalBatchStaysDamaged(t *testing.T) {
 	c.start(0)
 	await(c, 0, "/v1/status", voting)
 	await(c, 0, c.pay(0, 2), final)
+}
+
+func TestANodeRebuildsAnIndexWithADamagedPage(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	c.startAnchor()
+	stop := c.start(0)
+	await(c, 0, "/v1/status", voting)
+	receipt := c.pay(0, 0)
+	await(c, 0, receipt, final)
+	stop()
+	path := filepath.Join((&node{home: c.homes[0]}).dataPath(indexDir), "run-0000000000")
+	data := must.Get(os.ReadFile(path))
+	clear(data[4+binary.BigEndian.Uint32(data):]) // all but its head, which a start checks
+	must.Do(os.WriteFile(path, data, 0o600))
+	c.start(0)
+	await(c, 0, receipt, final)
 }

@@ -29,6 +29,7 @@ import (
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica"
 	"harbor.example/kestrel/internal/replica/anchorcopy"
+	"harbor.example/kestrel/internal/replica/duty/refill"
 	"harbor.example/kestrel/internal/replica/signer"
 	"harbor.example/kestrel/internal/replica/wallclock"
 	"harbor.example/kestrel/keys"
@@ -86,7 +87,9 @@ func runOn(ctx context.Context, h *home.Node, clock *wallclock.Clock, host Host)
 			log.Warn("starting afresh", "cause", anchorcopy.ErrWaived)
 		case errors.Is(err, signer.ErrStale):
 			log.Warn("starting afresh", "cause", signer.ErrStale)
-		case errors.Is(err, errBatchLeftOut):
+		case errors.Is(err, refill.ErrRefilled):
+			log.Warn("starting afresh", "cause", refill.ErrRefilled)
+		case errors.Is(err, errBatchLeftOut), errors.Is(err, errIndexDamaged):
 			log.Error("starting afresh; check this machine's disk", "cause", err)
 			if wait.For(ctx, restAfterFailure) != nil {
 				return nil
@@ -169,6 +172,7 @@ func (n *node) start(ctx context.Context) error {
 		return err
 	}
 	n.tasks.Go(func() error { return n.mendBatches(ctx) })
+	n.tasks.Go(func() error { return n.watchIndex(ctx) })
 	n.tasks.Go(func() error { return n.watchDisk(ctx) })
 	connections := n.home.Config.Limits.APIConnections
 	door := &opened{stepped: n.loop.lastPass, renew: n.loop.pass}

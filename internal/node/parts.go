@@ -105,6 +105,9 @@ func (n *node) openHistory() error {
 		return err
 	}
 	n.closers = append(n.closers, n.history.Close)
+	if damage := n.history.Damage(); damage != nil {
+		n.log.Warn("found damage in the record of resets and evidence; check this machine's disk", "cause", damage)
+	}
 	return nil
 }
 

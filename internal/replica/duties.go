@@ -20,6 +20,7 @@ import (
 	"harbor.example/kestrel/internal/replica/duty/prove"
 	"harbor.example/kestrel/internal/replica/duty/publish"
 	"harbor.example/kestrel/internal/replica/duty/ready"
+	"harbor.example/kestrel/internal/replica/duty/refill"
 	"harbor.example/kestrel/internal/replica/duty/serve"
 	"harbor.example/kestrel/internal/replica/duty/status"
 	"harbor.example/kestrel/internal/replica/duty/verify"
@@ -39,6 +40,7 @@ type duties struct {
 	Prove    prove.Prover
 	Publish  publish.Publisher
 	Ready    ready.Watch
+	Refill   refill.Filler
 	News     anchornews.Relay
 	Heart    heartbeat.Heart
 	Links    links.Keeper
@@ -87,6 +89,10 @@ func (r *Replica) joinDuties() {
 		Peers: r.Peers, Net: r.net, Tree: r.Tree, Spread: r.spread, CatchUp: r.catchUp, Ledger: r.ledger, Height: &r.Height,
 		Progress: &r.Progress, Publish: &r.Publish, Challenge: cfg.Challenge, Request: r.request,
 	}
+	r.Refill.Config = refill.Config{
+		Basis: r.basis, Genesis: cfg.Genesis, Store: cfg.Store, Dir: cfg.Data, BlockLog: r.blockLog, Peers: r.Peers, Upkeep: r.Upkeep,
+		Ready: &r.Ready, SnapshotEvery: cfg.SnapshotEvery, Retained: cfg.Observer.Retained,
+	}
 	r.News.Config = anchornews.Config{
 		Basis: r.basis, Feed: r.feed, Sources: r.sources, Freshness: r.freshness, Net: r.net, Sockets: cfg.Env, Relays: cfg.Relay,
 	}
@@ -123,13 +129,13 @@ func (r *Replica) joinDuties() {
 		Basis: r.basis, Genesis: cfg.Genesis, Store: cfg.Store, Copy: r.anchorLog, BlockLog: r.blockLog, Signing: r.signing,
 		Start: r.start, Freshness: r.freshness, Net: r.net, Ledger: r.ledger, Height: &r.Height, Permit: &r.Permit,
 		Orphans: &r.Orphans, Admit: &r.Admit, Prove: &r.Prove, Publish: &r.Publish, Ready: &r.Ready, Heart: &r.Heart,
-		Propose: &r.Propose, Vote: &r.Vote, Relays: cfg.Relay,
+		Refill: &r.Refill, Propose: &r.Propose, Vote: &r.Vote, Relays: cfg.Relay,
 	}
 	r.Fetch.Config = fetch.Config{
 		Basis: r.basis, Store: cfg.Store, Archive: cfg.archive(), Copy: r.anchorLog, BlockLog: r.blockLog, Peers: r.Peers, Net: r.net,
 		Tree: r.Tree, Spread: r.spread, CatchUp: r.catchUp, Checker: r.checker, Ledger: r.ledger, Upkeep: r.Upkeep, Height: &r.Height,
 		Checks: &r.Checks, Orphans: &r.Orphans, Mandates: &r.Mandates, Publish: &r.Publish, Ready: &r.Ready, Links: &r.Links,
-		Judge: &r.Judge, Vote: &r.Vote, Began: r.basis.Now(), Invalid: r.markInvalid,
+		Refill: &r.Refill, Judge: &r.Judge, Vote: &r.Vote, Began: r.basis.Now(), Invalid: r.markInvalid,
 	}
 	r.Serve.Config = serve.Config{
 		Basis: r.basis, Store: cfg.Store, Archive: cfg.archive(), Feed: r.feed, BlockLog: r.blockLog, Peers: r.Peers, Net: r.net,

@@ -68,8 +68,8 @@ func (r *Replica) openMachines() (err error) {
 	if err != nil {
 		return err
 	}
-	for _, damage := range r.anchorLog.PassedOver() {
-		r.basis.Log.Warn("passed over damage in the copy of the anchor's log; check this machine's disk", "cause", damage)
+	for _, damage := range r.anchorLog.Damage() {
+		r.basis.Log.Warn("found damage in the copy of the anchor's log; check this machine's disk", "cause", damage)
 	}
 	r.basis.Anchor = r.anchorLog.Log()
 	r.blockLog = blocklog.New(blocklog.Config{
@@ -229,6 +229,7 @@ func (r *Replica) openUpkeep() {
 		Freeze:       r.ledger.Freeze, Pause: r.cfg.Pool.Pause, Finalized: r.cfg.Observer.Finalized,
 		Pruned: func(through chain.Header) {
 			r.cfg.Observer.Pruned(through)
+			r.Refill.StartAfter(through)
 			r.catchUp.Retrace()
 			if !r.Orphans.Fallback.Keeper.KeepsOrphans() {
 				r.feed.Forget(min(through.Height, anchor.SpanAbove(r.Height.Number))) // the turns need the span's registrations

@@ -90,6 +90,7 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		r.checker.Step()
 		r.Publish.Step()
 		r.Fetch.MoveLedger()
+		r.Refill.Step()
 		r.archives.Step()
 		r.Upkeep.Step(upkeep.Input{
 			Fork: r.basis.Fork(), Carrying: r.basis.Carrying(), Installing: r.catchUp.Installing(), Downloading: r.catchUp.Downloading(),

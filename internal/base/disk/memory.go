@@ -59,7 +59,7 @@ func (m *Memory) FailAfter(n int, err error) {
 // Clone returns what the next process finds if this one dies: every write, with
 // the unsynced ones still unsynced. It has no hook.
 func (m *Memory) Clone() *Memory {
-	return m.derive(func(c *contents) *contents {
+	return m.derive(func(_ string, c *contents) *contents {
 		return &contents{slices.Clone(c.current), slices.Clone(c.durable), slices.Clone(c.unsynced)}
 	})
 }
@@ -67,8 +67,13 @@ func (m *Memory) Clone() *Memory {
 // Crash returns what survives a power loss: each unsynced write is lost, kept or
 // torn, whatever became of the ones before it. It has no hook, and m is unchanged.
 func (m *Memory) Crash(rng *rand.Rand) *Memory {
-	return m.derive(func(c *contents) *contents {
-		data := slices.Clone(c.durable)
+	return m.CrashBy(func(string) *rand.Rand { return rng })
+}
+
+// CrashBy is Crash with dice for each file.
+func (m *Memory) CrashBy(dice func(name string) *rand.Rand) *Memory {
+	return m.derive(func(name string, c *contents) *contents {
+		data, rng := slices.Clone(c.durable), dice(name)
 		for _, e := range c.unsynced {
 			atomic := e.truncate || e.end() <= min(sectorBytes, len(data))
 			switch fate := rng.IntN(4); {
@@ -86,12 +91,12 @@ func (m *Memory) Crash(rng *rand.Rand) *Memory {
 	})
 }
 
-func (m *Memory) derive(survivor func(*contents) *contents) *Memory {
+func (m *Memory) derive(survivor func(name string, c *contents) *contents) *Memory {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	derived := NewMemory()
 	for _, name := range slices.Sorted(maps.Keys(m.files)) {
-		derived.files[name] = survivor(m.files[name])
+		derived.files[name] = survivor(name, m.files[name])
 	}
 	return derived
 }

@@ -8,23 +8,6 @@ import (
 // A segment that outlives a later one is renamed, so that a gap among the rest still shows a loss.
 const asideSuffix = ".aside"
 
-// loadAside must come first, since those segments are the oldest.
-func (l *Log) loadAside(skip func(uint32) bool, visit Visitor) error {
-	numbers, err := numbersWith(l.dir, l.name.Log, asideSuffix)
-	if err != nil {
-		return err
-	}
-	for _, number := range numbers {
-		if err := l.openSegment(number, asideSuffix); err != nil {
-			return err
-		}
-		if err := l.last.loadSealed(skip(number), visit); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (l *Log) sealed() []*segment {
 	l.listing.RLock()
 	defer l.listing.RUnlock()
@@ -55,7 +38,7 @@ func (l *Log) Drop(number uint32) error {
 	l.listing.Lock()
 	l.segments = slices.Delete(l.segments, i, i+1)
 	l.listing.Unlock()
-	return errors.Join(sealed[i].file.Close(), l.dir.Remove(sealed[i].name))
+	return errors.Join(sealed[i].file.Close(), l.removeCopy(sealed[i]), l.dir.Remove(sealed[i].name))
 }
 
 func (l *Log) setAside(s *segment) error {

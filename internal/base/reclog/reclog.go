@@ -4,12 +4,9 @@ package reclog
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 
 	"harbor.example/kestrel/internal/base/disk"
@@ -49,6 +46,8 @@ type Log struct {
 	name         Name
 	segmentBytes int64
 	salvage      *Salvage
+	// copied says that each segment is kept twice.
+	copied bool
 
 	writing sync.Mutex
 	last    *segment
@@ -70,9 +69,12 @@ func Open(dir disk.Dir, name Name, segmentBytes int64, visit Visitor) (*Log, err
 }
 
 // OpenSkipping is Open for a caller that already knows what some segments hold.
-// It asks skip about each segment but the last. With no salvage, it refuses damage.
+// It asks skip about each whole segment but the last. With no salvage, it refuses damage.
 func OpenSkipping(dir disk.Dir, name Name, segmentBytes int64, skip func(segment uint32) bool, salvage *Salvage, visit Visitor) (*Log, error) {
-	l := &Log{dir: dir, name: name, segmentBytes: segmentBytes, salvage: salvage}
+	return openLog(&Log{dir: dir, name: name, segmentBytes: segmentBytes, salvage: salvage}, skip, visit)
+}
+
+func openLog(l *Log, skip func(uint32) bool, visit Visitor) (*Log, error) {
 	if err := l.load(skip, visit); err != nil {
 		l.Close()
 		return nil, err
@@ -84,73 +86,6 @@ func skipNone(uint32) bool { return false }
 
 // FileName returns the name of a log's segment.
 func FileName(log string, segment uint32) string { return fmt.Sprintf("%s-%06d.log", log, segment) }
-
-// Numbers returns those of a log's segments that a folder holds, in order.
-func Numbers(dir disk.Dir, log string) ([]uint32, error) { return numbersWith(dir, log, "") }
-
-func numbersWith(dir disk.Dir, log, suffix string) (numbers []uint32, err error) {
-	names, err := dir.List()
-	for _, name := range names {
-		number, err := strconv.ParseUint(strings.TrimSuffix(strings.TrimPrefix(name, log+"-"), ".log"+suffix), 10, 32)
-		if err == nil && number > 0 && name == FileName(log, uint32(number))+suffix {
-			numbers = append(numbers, uint32(number))
-		}
-	}
-	slices.Sort(numbers)
-	return numbers, err
-}
-
-func (l *Log) load(skip func(uint32) bool, visit Visitor) error {
-	if err := l.loadAside(skip, visit); err != nil {
-		return err
-	}
-	numbers, err := Numbers(l.dir, l.name.Log)
-	if err != nil {
-		return err
-	}
-	if len(numbers) == 0 {
-		numbers = []uint32{1}
-	}
-	if l.last != nil && l.last.number >= numbers[0] {
-		return l.last.damaged("the files that followed it are missing, or are older copies")
-	}
-	for i, number := range numbers {
-		if want := numbers[0] + uint32(i); number != want {
-			return fmt.Errorf("log is %w: %s is missing", ErrDamaged, FileName(l.name.Log, want))
-		}
-		if err := l.openSegment(number, ""); err != nil {
-			return err
-		}
-		if i < len(numbers)-1 {
-			if err := l.last.loadSealed(skip(number), visit); err != nil {
-				return err
-			}
-		}
-	}
-	if err := l.last.loadLast(visit); err != nil {
-		return err
-	}
-	// A file of an earlier version is read as it is, and takes no further record.
-	l.ending = l.last.version != version
-	for i := 1; i < len(l.segments); i++ {
-		if l.segments[i].version < l.segments[i-1].version {
-			return l.segments[i].damaged("it is of an older format than the file before it")
-		}
-	}
-	return nil
-}
-
-func (l *Log) openSegment(number uint32, suffix string) error {
-	s, err := openSegment(l.dir, l.name, number, suffix)
-	if err != nil {
-		return err
-	}
-	s.salvage = l.salvage
-	l.listing.Lock()
-	defer l.listing.Unlock()
-	l.last, l.segments = s, append(l.segments, s)
-	return nil
-}
 
 // write runs one change. After a failure nothing is known of the file's end, and
 // a second fsync may succeed without saving what the first lost, so all later ones fail.
@@ -241,7 +176,10 @@ func (l *Log) roll() error {
 	if err := l.last.seal(); err != nil {
 		return err
 	}
-	if err := l.openSegment(l.last.number+1, ""); err != nil {
+	if file, ok := l.last.file.(*copiedFile); ok {
+		file.closeCopy()
+	}
+	if err := l.openLast(l.last.number + 1); err != nil {
 		return err
 	}
 	return l.last.begin()
@@ -261,13 +199,14 @@ func (l *Log) Sync() error {
 func (l *Log) Read(ref Ref) ([]byte, error) {
 	frame := make([]byte, frameBytes+int(ref.Length))
 	err := l.withSegment(ref, func(s *segment) error {
-		if err := s.read(frame, ref.Offset); err != nil {
-			return err
+		err := s.read(frame, ref.Offset)
+		if err == nil && !s.holds(frame, ref) {
+			err = s.badRecord(ref.Offset)
 		}
-		if binary.BigEndian.Uint32(frame) != ref.Length || binary.BigEndian.Uint32(frame[4:]) != s.checksum(ref, frame[frameBytes:]) {
-			return s.badRecord(ref.Offset)
+		if err != nil && l.copied && l.readCopy(s, ref, frame) {
+			return nil
 		}
-		return nil
+		return err
 	})
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package reclog
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"harbor.example/kestrel/internal/base/disk"
@@ -9,7 +10,8 @@ import (
 
 const sectorBytes = 4096
 
-// A Salvage lets a log open past damaged records, for a caller that can get those again. They stay in the file.
+// A Salvage lets a log open past damaged records, damaged headers and missing files, for a caller that can get their content again.
+// What is damaged stays in the folder.
 type Salvage struct {
 	// LengthOf returns the length that a record with this start would have, or 0 if none starts so.
 	LengthOf func(start []byte) int
@@ -17,13 +19,35 @@ type Salvage struct {
 	Lost func(segment uint32, damage error)
 }
 
-// OpenPastDamage is Open for records of any form. It also returns the damage that it has passed over.
-func OpenPastDamage(dir disk.Dir, name Name, segmentBytes int64, visit Visitor) (l *Log, passedOver []error, err error) {
-	l, err = OpenSkipping(dir, name, segmentBytes, skipNone, &Salvage{
-		LengthOf: func(start []byte) int { return len(start) },
-		Lost:     func(_ uint32, damage error) { passedOver = append(passedOver, damage) },
-	}, visit)
-	return l, passedOver, err
+// passOver returns the damage, unless there is a salvage to tell of it.
+func (v *Salvage) passOver(segment uint32, damage error) error {
+	if v == nil {
+		return damage
+	}
+	v.Lost(segment, damage)
+	return nil
+}
+
+// scanWithoutHeader visits the sound records of a file whose header is of no use, since their checksums cover
+// the chain and the file's name too. A sound header of another file is refused if no record gainsays it.
+func (s *segment) scanWithoutHeader(cause error, visit Visitor) error {
+	if s.salvage == nil || (!errors.Is(cause, ErrDamaged) && !disk.IsUnreadable(cause)) {
+		return cause
+	}
+	s.headless, s.mark = true, s.size
+	first, err := s.nextSound(headerBytes)
+	switch {
+	case err != nil:
+		return err
+	case first < s.size:
+	case errors.Is(cause, errMisplaced):
+		return cause
+	default:
+		s.label = s.number // it may be of the first version
+	}
+	s.salvage.Lost(s.number, cause)
+	_, err = s.scanSynced(visit)
+	return err
 }
 
 // scanSynced is scan from the start, for a file whose records must be sound up to its mark. It returns where they end.

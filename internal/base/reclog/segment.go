@@ -39,21 +39,29 @@ type segment struct {
 	size           int64
 	mark           int64
 	salvage        *Salvage
+	// headless says that the header is damaged, so the version is a guess.
+	headless bool
+}
+
+func newSegment(log Name, number uint32, suffix string) *segment {
+	name := FileName(log.Log, number)
+	return &segment{name: name + suffix, number: number, version: version, label: disk.Label(log.Chain, name)}
 }
 
 // openSegment creates the file if it is missing, and reads nothing.
-func openSegment(dir disk.Dir, log Name, number uint32, suffix string) (s *segment, err error) {
-	name := FileName(log.Log, number)
-	s = &segment{name: name + suffix, number: number, version: version, label: disk.Label(log.Chain, name)}
-	s.file, err = dir.Open(s.name)
-	if err != nil {
-		return nil, err
+func openSegment(dir disk.Dir, log Name, number uint32, suffix string) (*segment, error) {
+	s := newSegment(log, number, suffix)
+	return s, s.open(dir)
+}
+
+func (s *segment) open(dir disk.Dir) (err error) {
+	if s.file, err = dir.Open(s.name); err != nil {
+		return err
 	}
-	s.size, err = s.file.Size()
-	if err != nil {
-		return nil, errors.Join(err, s.file.Close())
+	if s.size, err = s.file.Size(); err != nil {
+		return errors.Join(err, s.file.Close())
 	}
-	return s, nil
+	return nil
 }
 
 func (s *segment) damaged(format string, args ...any) error {
@@ -69,6 +77,11 @@ func (s *segment) checksum(ref Ref, parts ...[]byte) uint32 {
 		sum = crc32.Update(sum, castagnoli, part)
 	}
 	return sum
+}
+
+// holds reports that a frame is the sound one of a place.
+func (s *segment) holds(frame []byte, ref Ref) bool {
+	return binary.BigEndian.Uint32(frame) == ref.Length && binary.BigEndian.Uint32(frame[4:]) == s.checksum(ref, frame[frameBytes:])
 }
 
 // appendFrame adds the length and checksum that go before a record.
@@ -87,12 +100,18 @@ func (s *segment) writeHeader(mark int64) error {
 }
 
 func (s *segment) readHeader() error {
-	if s.size < headerBytes {
-		return s.damaged("it has only %d bytes", s.size)
-	}
-	var header [headerBytes]byte
-	if _, err := s.file.ReadAt(header[:], 0); err != nil {
+	header := make([]byte, min(s.size, headerBytes))
+	if _, err := s.file.ReadAt(header, 0); err != nil && s.size > 0 {
 		return fmt.Errorf("read %s: %w", s.name, err)
+	}
+	return s.decodeHeader(header)
+}
+
+var errMisplaced = errors.New("it is a file of another chain, or was written under another name")
+
+func (s *segment) decodeHeader(header []byte) error {
+	if len(header) < headerBytes {
+		return s.damaged("it has only %d bytes", len(header))
 	}
 	if string(header[:8]) != magic || binary.BigEndian.Uint32(header[24:]) != crc32.Checksum(header[:24], castagnoli) {
 		return s.damaged("its header fails its checksum")
@@ -103,7 +122,7 @@ func (s *segment) readHeader() error {
 	case found == unlabelled && label == s.number:
 		s.version, s.label = found, label
 	case label != s.label:
-		return s.damaged("it is a file of another chain, or was written under another name")
+		return fmt.Errorf("%s is %w: %w", s.name, ErrDamaged, errMisplaced)
 	case found == previous:
 		s.version = found
 	}
@@ -166,27 +185,24 @@ func (s *segment) scan(from int64, visit Visitor) (end int64, short bool, err er
 }
 
 // loadSealed checks a segment that has a successor, and so must be whole.
-func (s *segment) loadSealed(skip bool, visit Visitor) error {
+func (s *segment) loadSealed(skip func() bool, visit Visitor) error {
 	if err := s.readHeader(); err != nil {
-		return err
+		return s.scanWithoutHeader(err, visit)
 	}
 	if s.size != s.mark {
-		return s.damaged("it has %d bytes but was sealed with %d", s.size, s.mark)
-	}
-	if skip {
+		if err := s.salvage.passOver(s.number, s.damaged("it has %d bytes but was sealed with %d", s.size, s.mark)); err != nil {
+			return err
+		}
+		s.mark = s.size
+	} else if skip() {
 		return nil
 	}
 	_, err := s.scanSynced(visit)
 	return err
 }
 
-// loadLast cuts the segment back to its last sound record, and makes what is left durable.
+// loadLast follows readHeader. It cuts the segment back to its last sound record, and makes what is left durable.
 func (s *segment) loadLast(visit Visitor) error {
-	if err := s.readHeader(); errors.Is(err, ErrDamaged) && s.size <= headerBytes {
-		return s.begin()
-	} else if err != nil {
-		return err
-	}
 	end, err := s.scanSynced(func(ref Ref, record []byte) error {
 		// After a failed fsync the system may keep bytes in its cache that it will
 		// never write, and no later fsync says so. Writing them again makes it try.

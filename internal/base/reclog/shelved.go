@@ -65,7 +65,7 @@ func CheckShelved(dir disk.Dir, name Name, number uint32, visit Visitor) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.loadSealed(false, visit), s.file.Close())
+	return errors.Join(s.loadSealed(func() bool { return false }, visit), s.file.Close())
 }
 
 func (s *segment) scanFrom(offset int64, visit func([]byte) (bool, error)) (more bool, err error) {

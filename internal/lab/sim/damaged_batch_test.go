@@ -9,7 +9,6 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 // spoil flips a bit of a payment on a stopped node's disk. With no index, its next start meets that.
@@ -105,12 +104,9 @@ func restartAloneOnDamage(w *world, name string, from, to int) {
 	w.awaitLevel(n, commitLimit)
 }
 
-func TestOpenALoneValidatorNeverServesAgainAfterADamagedBlock(t *testing.T) {
+func TestALoneValidatorServesAgainAfterADamagedBlock(t *testing.T) {
 	t.Parallel()
-	openbug.Expect(t, firstMiss(t, 1, "the script", loneValidator, func(w *world) error {
-		restartAloneOnDamage(w, "blocks-000001.log", 1000, 3000)
-		return nil
-	}))
+	play(t, 1, loneValidator, func(w *world) { restartAloneOnDamage(w, "blocks-000001.log", 1000, 3000) })
 }
 
 func TestALoneValidatorWithADamagedEntryReadsItsOwnBlocks(t *testing.T) {

@@ -2,7 +2,9 @@ package sim
 
 import (
 	"errors"
+	"math/rand/v2"
 	"strconv"
+	"strings"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -195,7 +197,18 @@ func (n *node) cutPower() {
 
 // halt loses unsynced writes, and leaves peers to find out by timeout.
 func (n *node) halt() {
-	n.stop(func(m *disk.Memory) *disk.Memory { return m.Crash(n.w.dice.Rand) }, linkTimeout)
+	n.stop(n.crashed, linkTimeout)
+}
+
+// crashed tears the logs' copies by dice of their own. Those are seldom synced, so the world's next draws would depend on a log's whole file.
+func (n *node) crashed(m *disk.Memory) *disk.Memory {
+	ofCopies := rand.New(rand.NewPCG(n.w.plan.seed, uint64(n.w.now)+uint64(n.index)))
+	return m.CrashBy(func(name string) *rand.Rand {
+		if strings.HasSuffix(name, disk.CopySuffix) {
+			return ofCopies
+		}
+		return n.w.dice.Rand
+	})
 }
 
 func (n *node) stop(survivor func(*disk.Memory) *disk.Memory, noticedWithin time.Duration) {
@@ -216,7 +229,7 @@ func (n *node) takeBackup() {
 	if n.damaged {
 		return
 	}
-	n.backup = &backup{data: n.data.Crash(n.w.dice.Rand), signerDisk: n.signerDisk.Crash(n.w.dice.Rand)}
+	n.backup = &backup{data: n.crashed(n.data), signerDisk: n.signerDisk.Crash(n.w.dice.Rand)}
 	if n.signer != nil {
 		n.backup.whole, n.backup.signer = n.image(), n.signer.image()
 	}

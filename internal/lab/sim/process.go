@@ -15,6 +15,7 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica"
 	"harbor.example/kestrel/internal/replica/anchorcopy"
+	"harbor.example/kestrel/internal/replica/duty/refill"
 	"harbor.example/kestrel/internal/replica/follow"
 	"harbor.example/kestrel/internal/replica/jobs"
 	"harbor.example/kestrel/internal/replica/signer"
@@ -154,6 +155,9 @@ func (p *process) survives(err error) bool {
 		p.kill()
 	case errors.Is(err, signer.ErrStale):
 		p.w.note("started afresh for its signer", p)
+		p.kill()
+	case errors.Is(err, refill.ErrRefilled):
+		p.w.note("history refilled", p)
 		p.kill()
 	case err != nil && p.damaged:
 		p.w.note("stopped by a damaged file", p, err)

@@ -10,7 +10,7 @@ import (
 )
 
 // The anchor signs only the tip of a carry. So a wallet whose payment was committed before a reset needs the headers
-// from that tip down to its batch, however long it has been away. Files of this name keep them for good.
+// from that tip down to its batch, however long it has been away. Files of this name keep them for good, twice.
 // They need no checksum, since a header is looked up by its hash.
 const carriedPrefix = "carried-"
 
@@ -25,7 +25,7 @@ func (h *History) loadCarried() error {
 			continue
 		}
 		file, err := disk.ReadAll(h.dir, name)
-		if err != nil {
+		if err != nil && !disk.IsUnreadable(err) {
 			return err
 		}
 		headers := make([]chain.BatchHeader, len(file)/binary.Size(chain.BatchHeader{}))
@@ -65,7 +65,7 @@ func (h *History) keepCarried(anchored *chain.Header) error {
 	if err != nil {
 		return err
 	}
-	return disk.UnlessFull(disk.Replace(h.dir, fmt.Sprint(carriedPrefix, anchored.Tip.Seq), disk.Bytes(file)))
+	return disk.UnlessFull(disk.ReplaceTwice(h.dir, fmt.Sprint(carriedPrefix, anchored.Tip.Seq), file))
 }
 
 // CarriedHeader returns the header of a batch that was anchored with a carry, even if it has been pruned.

@@ -13,18 +13,19 @@ import (
 // can tell a start which they are, once a snapshot parts them from the chain or the replica has stopped listing them.
 const discardedName = "discarded"
 
-// readDiscarded returns the listed batches that the store still has. A damaged list counts as empty, as a damaged index does.
+// readDiscarded returns the listed batches that the store still has. A list that is damaged in both its copies counts as empty, as a damaged index does.
 func readDiscarded(dir disk.Dir, chainID chain.Hash, store Store) (kept []chain.BatchHeader, err error) {
-	names, err := dir.List()
-	if err != nil || !slices.Contains(names, discardedName) {
+	idsIn := func(file []byte) []byte { return file[:len(file)-len(file)%len(chain.Hash{})] }
+	file, _, err := disk.ReadEither(dir, discardedName, func(file []byte) error {
+		if !bytes.Equal(file, appendChecked(nil, disk.Label(chainID, discardedName), idsIn(file))) {
+			return ErrDamaged
+		}
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
-	file, err := disk.ReadAll(dir, discardedName)
-	ids := file[:len(file)-len(file)%len(chain.Hash{})]
-	if err != nil || !bytes.Equal(file, appendChecked(nil, disk.Label(chainID, discardedName), ids)) {
-		return nil, err
-	}
-	for id := range slices.Chunk(ids, len(chain.Hash{})) {
+	for id := range slices.Chunk(idsIn(file), len(chain.Hash{})) {
 		if header, ok := store.BatchHeader(chain.Hash(id)); ok {
 			kept = append(kept, header)
 		}
@@ -33,7 +34,7 @@ func readDiscarded(dir disk.Dir, chainID chain.Hash, store Store) (kept []chain.
 }
 
 // MayBeOwed returns the discarded batches whose payments may not all have expired.
-// It writes nothing, so it can tell a node that starts on a full disk what not to delete.
+// It needs no room, so it can tell a node that starts on a full disk what not to delete.
 func MayBeOwed(dir disk.Dir, chainID chain.Hash, store Store, now chain.Time) (map[chain.Hash]bool, error) {
 	kept, err := readDiscarded(dir, chainID, store)
 	owed := map[chain.Hash]bool{}
@@ -93,7 +94,7 @@ func (h *History) saveDiscarded() error {
 	for _, id := range slices.Compact(ids) {
 		list = append(list, id[:]...)
 	}
-	err := disk.Replace(h.dir, discardedName, disk.Bytes(appendChecked(nil, disk.Label(h.chainID, discardedName), list)))
+	err := disk.ReplaceTwice(h.dir, discardedName, appendChecked(nil, disk.Label(h.chainID, discardedName), list))
 	h.line.discardsUnsaved = err != nil
 	return disk.UnlessFull(err)
 }

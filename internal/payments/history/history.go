@@ -67,7 +67,7 @@ type History struct {
 	dir     disk.Dir
 	chainID chain.Hash
 	session uint64
-	// openedAt is the seq up to which the stored ledger was anchored at the start.
+	// openedAt is the seq up to which the stored ledger was anchored at the start, or after which all is Retained.
 	openedAt uint64
 
 	inbox     inbox
@@ -196,7 +196,16 @@ func (h *History) Run(ctx context.Context) error {
 }
 
 // Close saves the newest part of the index, so the next start need not rebuild it. Run must have returned.
-func (h *History) Close() error { return errors.Join(h.seal(), h.index.close()) }
+// It deletes an index that is damaged.
+func (h *History) Close() error {
+	if h.index.spoiled.Err() != nil {
+		return errors.Join(h.index.close(), h.index.erase())
+	}
+	return errors.Join(h.seal(), h.index.close())
+}
+
+// IndexDamaged is closed once a reader has met damage in the index. Only the next Open can rebuild it.
+func (h *History) IndexDamaged() <-chan struct{} { return h.index.spoiled.Done() }
 
 func (h *History) sealIfFull() error {
 	if !h.index.full() {

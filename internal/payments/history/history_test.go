@@ -236,11 +236,15 @@ func TestIncidentsAreBoundedAndNeverSilentlyLost(t *testing.T) {
 	if got := c.History.Resets(); len(got) != 1 || got[0].Payments != 18 || len(c.History.Evidence()) != 1+2*history.MaxEvidenceEach {
 		t.Errorf("got %+v and %d pieces of evidence", got, len(c.History.Evidence()))
 	}
-	for content, cause := range map[string]string{`{"version": 4}`: "version 4", `{"vers`: "incidents"} {
-		_, err := history.Open(history.Config{Genesis: c.Genesis, Store: c.Store, IndexDir: c.IndexDir, Dir: withIncidents([]byte(content))})
-		if err == nil || !strings.Contains(err.Error(), cause) {
-			t.Errorf("%s gave %v", content, err)
-		}
+	open := func(dir disk.Dir) (*history.History, error) {
+		return history.Open(history.Config{Genesis: c.Genesis, Store: c.Store, IndexDir: disk.NewMemory(), Dir: dir})
+	}
+	if _, err := open(withIncidents([]byte(`{"version": 4}`))); err == nil || !strings.Contains(err.Error(), "version 4") {
+		t.Errorf("a later version gave %v", err)
+	}
+	cut := withIncidents([]byte(`{"vers`))
+	if damage := must.Get(open(cut)).Damage(); damage == nil || string(must.Get(disk.ReadAll(cut, "incidents.damaged"))) != `{"vers` {
+		t.Errorf("a damaged file gave %v, and must be kept", damage)
 	}
 }
 
@@ -273,8 +277,16 @@ func TestNoFlippedBitInTheIncidentsIsBelieved(t *testing.T) {
 		spoiled := slices.Clone(sound)
 		spoiled[bit/8] ^= 1 << (bit % 8)
 		h, err := history.Open(history.Config{Genesis: c.Genesis, Store: c.Store, IndexDir: disk.NewMemory(), Dir: withIncidents(spoiled), Layout: history.TinyLayout})
-		if err == nil && (!reflect.DeepEqual(h.Resets(), c.History.Resets()) || !reflect.DeepEqual(h.Evidence(), c.History.Evidence())) {
+		isWhole := func(h *history.History) bool {
+			return reflect.DeepEqual(h.Resets(), c.History.Resets()) && reflect.DeepEqual(h.Evidence(), c.History.Evidence())
+		}
+		if err == nil && !isWhole(h) && (h.Damage() == nil || len(h.Resets())+len(h.Evidence()) > 0) {
 			t.Fatalf("it believed %s", spoiled)
+		}
+		dir := withIncidents(spoiled)
+		must.Pass(t, disk.Replace(dir, "incidents.copy", disk.Bytes(sound)))
+		if !isWhole(must.Get(history.Open(history.Config{Genesis: c.Genesis, Store: c.Store, IndexDir: disk.NewMemory(), Dir: dir, Layout: history.TinyLayout}))) {
+			t.Fatalf("the copy did not make up for %s", spoiled)
 		}
 	}
 }

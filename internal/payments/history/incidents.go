@@ -2,9 +2,10 @@ package history
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
+	"io/fs"
 	"maps"
 	"slices"
 	"sync"
@@ -48,23 +49,38 @@ type incidents struct {
 	mu      sync.Mutex
 	list    incidentList
 	unsaved bool
+	damage  error
 }
 
 func openIncidents(dir disk.Dir, chainID chain.Hash) (*incidents, error) {
 	in := &incidents{dir: dir, label: disk.Label(chainID, incidentsName)}
-	names, err := dir.List()
-	if err != nil || !slices.Contains(names, incidentsName) {
-		return in, err
-	}
-	data, err := disk.ReadAll(dir, incidentsName)
-	if err == nil {
-		err = in.decode(data)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read the file %q, which holds only past resets and evidence and can be moved away: %w", incidentsName, err)
+	var later error
+	data, damage, err := disk.ReadEither(dir, incidentsName, func(data []byte) error {
+		err := (&incidents{label: in.label}).decode(data)
+		if errors.Is(err, errLaterVersion) {
+			later = err
+		}
+		return err
+	})
+	switch in.damage = damage; {
+	case err != nil:
+		return nil, err
+	case data != nil:
+		return in, in.decode(data)
+	case later != nil:
+		return nil, fmt.Errorf("read the file %q, which holds only past resets and evidence and can be moved away: %w", incidentsName, later)
+	case damage != nil: // an operator may still read it
+		if err := dir.Rename(incidentsName, incidentsName+".damaged"); !errors.Is(err, fs.ErrNotExist) {
+			return in, err
+		}
 	}
 	return in, nil
 }
+
+var errLaterVersion = errors.New("it is a later release's")
+
+// Damage returns what Open met in the record of resets and evidence, for the operator's log.
+func (h *History) Damage() error { return h.incidents.damage }
 
 func (in *incidents) decode(data []byte) error {
 	var file incidentsFile
@@ -77,7 +93,7 @@ func (in *incidents) decode(data []byte) error {
 	case file.Version == 2 && file.Checksum == crc32.Checksum(file.Incidents, castagnoli):
 		in.unsaved = true
 	case file.Version > incidentsVersion:
-		return fmt.Errorf("it has version %d, and this program reads up to version %d", file.Version, incidentsVersion)
+		return fmt.Errorf("%w: it has version %d, and this program reads up to version %d", errLaterVersion, file.Version, incidentsVersion)
 	case file.Version != incidentsVersion || file.Checksum != crc32.Update(in.label, castagnoli, file.Incidents):
 		return fmt.Errorf("%w, or another chain's", ErrDamaged)
 	}
@@ -146,7 +162,10 @@ func (in *incidents) save() error {
 		return err
 	}
 	file := incidentsFile{Version: incidentsVersion, Checksum: crc32.Update(in.label, castagnoli, text), Incidents: text}
-	return disk.Replace(in.dir, incidentsName, func(w io.Writer) error { return json.NewEncoder(w).Encode(file) })
+	if text, err = json.Marshal(file); err != nil {
+		return err
+	}
+	return disk.ReplaceTwice(in.dir, incidentsName, append(text, '\n'))
 }
 
 // Resets returns the resets that this node went through, oldest first.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -62,6 +63,9 @@ type index struct {
 	added uint64
 	// unsorted is room for sort, which only Drain calls.
 	unsorted []keyed
+	// spoiled ends when a reader meets damage.
+	spoiled context.Context
+	spoil   func()
 }
 
 func (x *index) open() []*batch   { return x.runs[len(x.runs)-1] }

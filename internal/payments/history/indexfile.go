@@ -3,6 +3,7 @@ package history
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -60,6 +61,8 @@ type runFile struct {
 	labelled bool
 	// before is the label of the run that it was written after.
 	label, before uint32
+	// spoil gives up the whole index.
+	spoil func()
 }
 
 // page returns a page's slots, which are lent until buffer is used again.
@@ -74,8 +77,11 @@ func (f *runFile) page(page uint32, buffer *[]byte) ([]byte, error) {
 		seed = f.label + page
 	}
 	slots, err := readChecked(f.File, seed, *buffer, int64(f.bounds[page]))
+	if errors.Is(err, ErrDamaged) || errors.Is(err, io.EOF) || disk.IsUnreadable(err) {
+		f.spoil()
+	}
 	if err != nil {
-		return nil, fmt.Errorf("read %s of the receipt index; stop the node and delete the index to have it rebuilt: %w", f.name, err)
+		return nil, fmt.Errorf("read %s of the receipt index: %w", f.name, err)
 	}
 	return slots, nil
 }
@@ -84,6 +90,7 @@ func (f *runFile) page(page uint32, buffer *[]byte) ([]byte, error) {
 // damaged head, or is of another version, layout, chain or node.
 func openIndex(dir disk.Dir, layout Layout, chainID chain.Hash, headerOf func(chain.Hash) (chain.BatchHeader, bool)) (*index, error) {
 	x := &index{Layout: layout, dir: dir, chainID: chainID, pages: make([][]byte, int(tables)<<layout.BucketBits)}
+	x.spoiled, x.spoil = context.WithCancel(context.Background())
 	names, err := dir.List()
 	if err != nil {
 		return nil, err
@@ -98,7 +105,7 @@ func openIndex(dir disk.Dir, layout Layout, chainID chain.Hash, headerOf func(ch
 		if len(x.runs) == 0 {
 			x.firstRun = run
 		}
-		if err = x.loadRun(run, headerOf); errors.Is(err, ErrDamaged) {
+		if err = x.loadRun(run, headerOf); errors.Is(err, ErrDamaged) || disk.IsUnreadable(err) {
 			err, useless = x.close(), names
 			x.firstRun, x.runs, x.files = 0, nil, nil
 			break
@@ -146,7 +153,7 @@ func (x *index) loadRun(run uint32, headerOf func(chain.Hash) (chain.BatchHeader
 
 // openFile opens a run's file, and returns it with its list of batches.
 func (x *index) openFile(run uint32) (f *runFile, list []byte, err error) {
-	f = &runFile{name: fmt.Sprintf(runName, run), bounds: make([]uint32, 1, len(x.pages)+1)}
+	f = &runFile{name: fmt.Sprintf(runName, run), bounds: make([]uint32, 1, len(x.pages)+1), spoil: x.spoil}
 	f.File, err = x.dir.Open(f.name)
 	if err != nil {
 		return nil, nil, err
@@ -269,6 +276,13 @@ func (x *index) remove(names []string) error {
 		}
 	}
 	return nil
+}
+
+// erase deletes the newest runs first, as openIndex does.
+func (x *index) erase() error {
+	names, err := x.dir.List()
+	slices.Reverse(names)
+	return errors.Join(err, x.remove(names))
 }
 
 func (x *index) close() (err error) {

@@ -53,8 +53,9 @@ func TestARunOfAnotherNodeIsNotUsed(t *testing.T) {
 
 func TestAnotherChainsIncidentsAreRefused(t *testing.T) {
 	c, _ := goldenChain(t)
-	if _, err := history.Open(history.Config{Genesis: &chain.Genesis{Name: "other"}, Store: c.Store, IndexDir: disk.NewMemory(), Dir: c.Dir}); !errors.Is(err, history.ErrDamaged) {
-		t.Errorf("got %v", err)
+	h := must.Get(history.Open(history.Config{Genesis: &chain.Genesis{Name: "other"}, Store: c.Store, IndexDir: disk.NewMemory(), Dir: c.Dir}))
+	if !errors.Is(h.Damage(), history.ErrDamaged) || len(h.Resets()) > 0 {
+		t.Errorf("got %v, and the resets %v", h.Damage(), h.Resets())
 	}
 }
 

@@ -24,6 +24,14 @@ func lastIndexed(batches []*batch) *batch {
 	return nil
 }
 
+// Retained implements replica.Observer.
+func (h *History) Retained(afterSeq uint64) {
+	h.inbox.post(func() error {
+		h.openedAt = min(h.openedAt, afterSeq)
+		return nil
+	})
+}
+
 // recordInOrder returns the records of a block's batches, and the orphans' records that these replace.
 func (h *History) recordInOrder(added []chain.BatchHeader) (batches, replaced []*batch, err error) {
 	var previous *batch

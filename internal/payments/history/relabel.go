@@ -29,7 +29,7 @@ func (x *index) relabel(store Store) error {
 
 func (x *index) rewrite(i int, before uint32, store Store) (*runFile, error) {
 	fresh := &index{
-		Layout: x.Layout, dir: x.dir, chainID: x.chainID, firstRun: x.firstRun + uint32(i), lastLabel: before,
+		Layout: x.Layout, dir: x.dir, chainID: x.chainID, firstRun: x.firstRun + uint32(i), lastLabel: before, spoil: x.spoil,
 		runs: [][]*batch{nil}, pages: make([][]byte, len(x.pages)),
 	}
 	for _, b := range x.runs[i] {

@@ -44,6 +44,20 @@ func (b *Store) noteDamage(id chain.Hash, err error) error {
 	return err
 }
 
+// PutBack stores anchored batches that the final state has passed, and that damage has taken. It is the Ledger lane's.
+// The caller has checked their hashes.
+func (b *Store) PutBack(batches []*chain.Batch) error {
+	var written []storedBatch
+	for _, batch := range batches {
+		stored, err := b.batches.write(batch, b.batches.newRecord())
+		if err != nil {
+			return err
+		}
+		written = append(written, stored)
+	}
+	return b.batches.publish(written...)
+}
+
 // MendBatch writes a stored batch again in its place, which takes no room.
 func (b *Store) MendBatch(id chain.Hash, content []byte) error {
 	stored, err := b.batches.locate(id)

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"testing"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/disk/disktest"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/reclog"
-	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 // oneFile returns a folder with no snapshot, whose batches share a file.
@@ -107,12 +107,40 @@ func TestAStartDoesWithoutTheBatchThatAnExecutionFoundDamaged(t *testing.T) {
 	w.wantState(t, b.Head, line[8])
 }
 
-func TestOpenAStartRefusesALogWithADamagedHeader(t *testing.T) {
-	w, dir, _ := sample(t)
-	disktest.Rewrite(t, dir, reclog.FileName(batchLog, must.Get(reclog.Numbers(dir, batchLog))[0]), flip(0))
-	_, err := w.openBare(dir)
-	if err != nil && !errors.Is(err, reclog.ErrDamaged) {
-		t.Fatal(err)
+func TestAStartLosesNoBatchWithAFilesHeader(t *testing.T) {
+	w, whole, line := sample(t)
+	for _, number := range must.Get(reclog.Numbers(whole, batchLog)) {
+		dir, name := whole.Clone(), reclog.FileName(batchLog, number)
+		disktest.Rewrite(t, dir, name, flip(0))
+		for range 2 {
+			b := w.open(t, dir)
+			wantMessage(t, errors.Join(b.Repairs()...), name)
+			for _, m := range line[1:] {
+				wantBatch(t, b, m)
+			}
+		}
 	}
-	openbug.Expect(t, err)
+}
+
+func TestAStartDoesWithoutAMissingFileUntilItsBatchesArePutBack(t *testing.T) {
+	w, whole, line := sample(t)
+	for _, number := range must.Get(reclog.Numbers(whole, batchLog)) {
+		dir := whole.Clone()
+		must.Pass(t, dir.Remove(reclog.FileName(batchLog, number)))
+		b, lacked := w.open(t, dir), []*chain.Batch(nil)
+		for _, m := range line[1:] {
+			if !b.HasBody(m.ref().ID) {
+				lacked = append(lacked, m.Batch)
+			}
+		}
+		if len(lacked) == 0 || len(b.Repairs()) == 0 {
+			t.Fatalf("without file %d it lacks %d batches, and reports %v", number, len(lacked), b.Repairs())
+		}
+		must.Pass(t, b.PutBack(lacked))
+		for _, b := range []*Store{b, w.open(t, dir)} {
+			for _, m := range line[1:] {
+				wantBatch(t, b, m)
+			}
+		}
+	}
 }

@@ -81,6 +81,9 @@ func openBatches(dir disk.Dir, chainID chain.Hash, names []string, segmentBytes 
 		return nil, err
 	}
 	_, s.filling = s.log.Segments()
+	if err := s.dropStrayIndexes(names); err != nil {
+		return nil, errors.Join(err, s.log.Close())
+	}
 	for _, segment := range unindexed {
 		if err := s.writeIndex(segment); err != nil {
 			return nil, errors.Join(err, s.log.Close())
@@ -89,15 +92,18 @@ func openBatches(dir disk.Dir, chainID chain.Hash, names []string, segmentBytes 
 	return s, nil
 }
 
-// put makes a batch known, unless it is already.
+// put makes a batch known, unless it is already. One that was known by its header alone gets its record.
 func (s *batchStore) put(batch storedBatch) {
 	id := batch.header.ID()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, known := s.byID[id]; !known {
-		s.byID[id] = batch
-		s.bySegment[batch.record.Segment] = append(s.bySegment[batch.record.Segment], id)
+	if had, known := s.byID[id]; known && (had.record.Segment != 0 || batch.record.Segment == 0) {
+		return
+	} else if known {
+		s.bySegment[0] = slices.DeleteFunc(s.bySegment[0], func(bare chain.Hash) bool { return bare == id })
 	}
+	s.byID[id] = batch
+	s.bySegment[batch.record.Segment] = append(s.bySegment[batch.record.Segment], id)
 }
 
 func (s *batchStore) get(id chain.Hash) (storedBatch, bool) {

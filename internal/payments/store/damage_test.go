@@ -170,7 +170,9 @@ func TestOpenRefusesWhatItCannotTrust(t *testing.T) {
 	wantMessage(t, errors.Join(w.open(t, fetched).Repairs()...), "is damaged", errStateLost.Error())
 
 	must.Pass(t, w.open(t, whole).Prune(4, nil), whole.Remove(nameOf(line[4])), whole.Remove(nameOf(line[6])))
-	wantMessage(t, open(whole, w), "a snapshot is missing")
+	bereft := w.open(t, whole)
+	wantMessage(t, errors.Join(bereft.Repairs()...), "a snapshot or the first batches are missing")
+	w.wantState(t, bereft.Final, line[0])
 
 	other.accounts = w.accounts
 	wantMessage(t, open(disk.NewMemory(), other), "the accounts file has ledger root")

@@ -69,6 +69,27 @@ func (s *batchStore) readIndex(segment uint32) bool {
 	return true
 }
 
+// dropStrayIndexes deletes those of files that are missing or no longer whole, since another file may take that number.
+func (s *batchStore) dropStrayIndexes(names []string) error {
+	sealed := s.log.Sealed()
+	for _, name := range names {
+		var segment uint32
+		if _, err := fmt.Sscanf(name, batchLog+"-%d", &segment); err != nil || name != indexName(segment) {
+			continue
+		}
+		if _, found := slices.BinarySearch(sealed, segment); found && !s.damagedFiles[segment] {
+			continue
+		}
+		if !s.damagedFiles[segment] {
+			s.passedOver = append(s.passedOver, fmt.Errorf("%s or the next file is missing, so this node fetches what was there from its peers", reclog.FileName(batchLog, segment)))
+		}
+		if err := s.dir.Remove(name); err != nil && !disk.IsUnreadable(err) {
+			return err
+		}
+	}
+	return nil
+}
+
 // dropSegment deletes the index first, so that a crash can't strand it.
 func (s *batchStore) dropSegment(segment uint32) error {
 	s.indexing.Lock()

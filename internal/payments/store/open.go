@@ -131,7 +131,10 @@ func (b *Store) loadFinal(names []string, borrowed bool, g *chain.Genesis) error
 	genesis := g.Batch()
 	if b.final.Load() == nil {
 		lost := !reaches(genesis.Ref())
-		if err := b.loadGenesis(g, borrowed || lost || newest > 0); err != nil {
+		if !lost && !borrowed && len(b.batches.byID) > 0 && !b.batches.leadsOn(genesis.Ref(), 1) {
+			b.repairs = append(b.repairs, errors.New("a snapshot or the first batches are missing, so this node fetches them from its peers"))
+		}
+		if err := b.loadGenesis(g, borrowed || lost || newest > 0 || (len(b.repairs) > 0 && b.batches.log.NamesChain())); err != nil {
 			return errors.Join(append(b.repairs, err)...)
 		}
 		if lost || (b.Bare() && newest > 0) {

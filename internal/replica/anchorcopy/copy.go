@@ -36,6 +36,7 @@ type Copy struct {
 	promised Promises
 	// passedOver is the damage that Open met. It breaks the run of entries.
 	passedOver   []error
+	mended       []error
 	lostToDamage bool
 
 	// Only jobs use these. starts has the first entry of each file, for the present run of entries.
@@ -53,7 +54,7 @@ func Open(g *chain.Genesis, v chain.Verifier, dir disk.Dir, segmentBytes int64) 
 	c = &Copy{log: anchor.NewLog(g), verifier: v}
 	var run []anchor.Entry
 	var next uint64
-	c.store, c.passedOver, err = reclog.OpenPastDamage(dir, reclog.Name{Chain: g.ChainID(), Log: "anchor"}, min(segmentBytes, maxSegmentBytes), func(ref reclog.Ref, record []byte) error {
+	c.store, c.mended, c.passedOver, err = reclog.OpenWithCopies(dir, reclog.Name{Chain: g.ChainID(), Log: "anchor"}, min(segmentBytes, maxSegmentBytes), func(ref reclog.Ref, record []byte) error {
 		e, summary, err := anchor.DecodeRecord(record)
 		switch {
 		case err != nil:
@@ -106,8 +107,8 @@ func (c *Copy) fold(run []anchor.Entry) error {
 	return err
 }
 
-// PassedOver lists the damage that Open got round, for the operator's log.
-func (c *Copy) PassedOver() []error { return c.passedOver }
+// Damage lists what Open mended or got round, for the operator's log.
+func (c *Copy) Damage() []error { return slices.Concat(c.mended, c.passedOver) }
 
 // LostToDamage reports that the damage left Open no entry.
 func (c *Copy) LostToDamage() bool { return c.lostToDamage }

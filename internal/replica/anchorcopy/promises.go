@@ -35,7 +35,18 @@ func openPromises(dir disk.Dir) (f promisesFile, found Promises, err error) {
 		return f, found, err
 	}
 	data := make([]byte, binary.Size(found))
-	if _, err = f.ReadAt(data, 0); err == nil || errors.Is(err, io.EOF) {
+	_, err = f.ReadAt(data, 0)
+	if disk.IsUnreadable(err) { // it is as good as deleted
+		if err = errors.Join(f.Close(), dir.Remove(promisesName)); err != nil {
+			return f, found, err
+		}
+		f.File, err = dir.Open(promisesName)
+		if err != nil {
+			return f, found, err
+		}
+		clear(data)
+	}
+	if err == nil || errors.Is(err, io.EOF) {
 		for _, field := range found.fields() {
 			data = data[must.Get(binary.Decode(data, binary.BigEndian, field)):]
 		}

@@ -39,6 +39,8 @@ type Log struct {
 	// fork and cursor are the highest of any record.
 	fork   chain.Fork
 	cursor uint64
+	// hasGaps says that Open passed over damage.
+	hasGaps bool
 }
 
 // New returns a Log that is not open yet.
@@ -47,9 +49,9 @@ func New(cfg Config) *Log { return &Log{cfg: cfg} }
 // IsOpen reports that Open has succeeded. Until then the node has no chain but the genesis block.
 func (l *Log) IsOpen() bool { return l.files != nil }
 
-// Open passes each sound record to visit, oldest first. A damaged one leaves a gap, as a snapshot does.
+// Open passes each sound record to visit, oldest first. One that is damaged in both its copies leaves a gap, as a snapshot does.
 func (l *Log) Open(visit func(reclog.Ref, *Record)) error {
-	files, passedOver, err := reclog.OpenPastDamage(l.cfg.Dir, reclog.Name{Chain: l.cfg.ChainID, Log: "blocks"}, l.cfg.SegmentBytes, func(ref reclog.Ref, data []byte) error {
+	files, mended, passedOver, err := reclog.OpenWithCopies(l.cfg.Dir, reclog.Name{Chain: l.cfg.ChainID, Log: "blocks"}, l.cfg.SegmentBytes, func(ref reclog.Ref, data []byte) error {
 		if len(data) == readingSize {
 			l.latest = max(l.latest, chain.Time(binary.BigEndian.Uint64(data)))
 			return nil
@@ -62,6 +64,10 @@ func (l *Log) Open(visit func(reclog.Ref, *Record)) error {
 		visit(ref, &record)
 		return nil
 	})
+	for _, damage := range mended {
+		l.cfg.Log.Warn("mended damaged blocks; check this machine's disk", "cause", damage)
+	}
+	l.hasGaps = len(passedOver) > 0
 	for _, damage := range passedOver {
 		l.cfg.Log.Warn("passed over damaged blocks; check this machine's disk", "cause", damage)
 	}
@@ -74,6 +80,9 @@ func (l *Log) Open(visit func(reclog.Ref, *Record)) error {
 func (l *Log) note(record *Record) {
 	l.fork, l.cursor = max(l.fork, record.Header.Fork), max(l.cursor, record.Header.Cursor)
 }
+
+// HasGaps reports that Open passed over damage.
+func (l *Log) HasGaps() bool { return l.hasGaps }
 
 // Reach returns the highest fork and the highest cursor of any record.
 func (l *Log) Reach() (chain.Fork, uint64) { return l.fork, l.cursor }
@@ -94,7 +103,12 @@ func (l *Log) Keep(records ...Record) {
 }
 
 // SaveAside saves a certificate that adds no block to the chain.
-func (l *Log) SaveAside(cert *chain.Certificate) { l.save([]Record{*cert}, func([]reclog.Ref) {}) }
+func (l *Log) SaveAside(cert *chain.Certificate) { l.PutBack([]Record{*cert}, func() {}) }
+
+// PutBack saves records for the next start, and then calls done.
+func (l *Log) PutBack(records []Record, done func()) {
+	l.save(records, func([]reclog.Ref) { done() })
+}
 
 func (l *Log) save(records []Record, done func([]reclog.Ref)) {
 	for i := range records {
@@ -149,5 +163,9 @@ func (l *Log) DropBefore(segment uint32, spared []*chain.Certificate) {
 	l.cfg.Jobs.Run(jobs.Durable, "prune blocks", func() error { return l.files.DropBefore(segment) }, nil)
 }
 
-// Close releases the files.
-func (l *Log) Close() error { return l.files.Close() }
+// Close releases the files. The log may then be opened again.
+func (l *Log) Close() error {
+	files := l.files
+	l.files = nil
+	return files.Close()
+}

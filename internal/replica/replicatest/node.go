@@ -152,6 +152,7 @@ func (o observer) Committed(b chain.Header, _ []chain.BatchHeader) {
 
 func (o observer) Doubted(cut chain.Header)                   { o.tell("doubt above %d", cut.Height) }
 func (o observer) Reset(old, fork chain.Fork, _ chain.Header) { o.tell("reset %d to %d", old, fork) }
+func (observer) Retained(uint64)                              {}
 func (observer) Kept(chain.Header, []chain.BatchHeader)       {}
 func (observer) Rebased(chain.Header)                         {}
 func (observer) Stored(*chain.Batch)                          {}

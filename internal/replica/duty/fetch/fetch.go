@@ -19,6 +19,7 @@ import (
 	"harbor.example/kestrel/internal/replica/duty/orphans"
 	"harbor.example/kestrel/internal/replica/duty/publish"
 	"harbor.example/kestrel/internal/replica/duty/ready"
+	"harbor.example/kestrel/internal/replica/duty/refill"
 	"harbor.example/kestrel/internal/replica/duty/verify"
 	"harbor.example/kestrel/internal/replica/duty/vote"
 	"harbor.example/kestrel/internal/replica/follow"
@@ -52,6 +53,7 @@ type Config struct {
 	Mandates *mandate.Mandates
 	Publish  *publish.Publisher
 	Ready    *ready.Watch
+	Refill   *refill.Filler
 	Links    *links.Keeper
 	Judge    *judge.Judge
 	Vote     *vote.Voter
@@ -67,6 +69,10 @@ type Fetcher struct {
 	Config
 	// Pulled counts the batches that came in answer to a request.
 	Pulled uint64
+	// headerless is since when no peer has filled a gap in the blocks that the node could do without, or 0.
+	headerless chain.Time
+	// passing says that the anchored state is being taken past that gap.
+	passing bool
 }
 
 // Step tells the machine what this node is working toward, and runs the jobs that it leaves.
@@ -100,6 +106,7 @@ func (f *Fetcher) Step() {
 	if !work.Doomed.ID.IsZero() {
 		f.doom(work.Doomed, work.Invalid)
 	}
+	f.passLostBlocks()
 	f.Chain.DropBodies(func(ref chain.BatchRef) bool {
 		return f.CatchUp.Needs(ref) || f.Spread.Receiver.Expects(ref) || f.Tree.Expects(ref) || f.Orphans.Probed(ref)
 	})

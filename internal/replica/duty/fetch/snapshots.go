@@ -53,6 +53,7 @@ func (f *Fetcher) install(snapshot *store.Download) {
 				return
 			}
 			f.Log.Info("installed a snapshot", "height", snapshot.Block().Height)
+			f.Refill.SkipTo(snapshot.Block())
 			f.Publish.Rebase(snapshot.Block())
 			f.Upkeep.Installed()
 		})

@@ -16,6 +16,7 @@ import (
 	"harbor.example/kestrel/internal/replica/duty/prove"
 	"harbor.example/kestrel/internal/replica/duty/publish"
 	"harbor.example/kestrel/internal/replica/duty/ready"
+	"harbor.example/kestrel/internal/replica/duty/refill"
 	"harbor.example/kestrel/internal/replica/duty/vote"
 	"harbor.example/kestrel/internal/replica/headstate"
 	"harbor.example/kestrel/internal/replica/height"
@@ -44,6 +45,7 @@ type Config struct {
 	Prove   *prove.Prover
 	Publish *publish.Publisher
 	Ready   *ready.Watch
+	Refill  *refill.Filler
 	Heart   *heartbeat.Heart
 	Propose *propose.Proposer
 	Vote    *vote.Voter

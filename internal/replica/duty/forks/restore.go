@@ -9,11 +9,10 @@ import (
 	"harbor.example/kestrel/internal/replica/chainstate"
 )
 
-// OpenChain restores the chain, unless the anchor's log has yet to reach the ledger's snapshot.
+// OpenChain restores the chain, unless the anchor's log has yet to reach the ledger's snapshot or the saved blocks.
 func (s *Switch) OpenChain() error {
 	base := s.Store.Base()
-	// With too short a log, loadBlocks would skip every block that follows a registration.
-	if (s.Copy.LostToDamage() || base.Height > s.Anchor.Checkpoint().Height) && !s.Freshness.Fresh() {
+	if s.awaitsLog() {
 		return nil
 	}
 	// A ledger from before the summary was checked against the log that the summary extends.
@@ -33,7 +32,10 @@ func (s *Switch) OpenChain() error {
 		}
 	}
 	valid, best, err := s.loadBlocks()
-	if err != nil {
+	if err != nil || !s.BlockLog.IsOpen() {
+		return err
+	}
+	if err := s.Refill.Survey(); err != nil {
 		return err
 	}
 	s.Publish.AnnounceHistory()
@@ -52,11 +54,20 @@ func (s *Switch) OpenChain() error {
 	return nil
 }
 
+// awaitsLog reports that the disk shows the copy of the anchor's log to have lost its end. loadBlocks would then skip
+// every block that follows a lost registration or reset, and no peer may have those.
+func (s *Switch) awaitsLog() bool {
+	fork, cursor := s.BlockLog.Reach()
+	behind := fork > s.Anchor.Fork() || cursor > s.Anchor.Registrations() || s.Store.Base().Height > s.Anchor.Checkpoint().Height
+	return (behind || s.Copy.LostToDamage()) && !s.Freshness.Fresh()
+}
+
 // StandAtGenesis is for a node whose copy of the anchor's log ends before the ledger's snapshot. It can't
 // tell which of its blocks were abandoned, so it takes only the anchor's entries until the chain opens.
 func (s *Switch) StandAtGenesis() {
 	s.Log.Warn("the copy of the anchor's log is older than the ledger, or damaged, so the node waits for the anchor", "ledger_height", s.Store.Base().Height)
 	s.SetFork(0)
+	s.Chain.Discard(func(chain.Header) bool { return true })
 	s.Chain.Keep(chainstate.Block{Header: s.Genesis.Header()})
 	s.Chain.JumpTo(s.Genesis.Header())
 	s.Orphans.StartAfresh()
@@ -65,7 +76,7 @@ func (s *Switch) StandAtGenesis() {
 }
 
 // loadBlocks restores the chain and the orphans. It returns the best saved
-// prevote quorum, and the position of each fork's best certificate.
+// prevote quorum, and the position of each fork's best certificate. It closes the log again if that must wait.
 func (s *Switch) loadBlocks() (valid *chain.Certificate, best map[chain.Fork]chain.Position, err error) {
 	best = map[chain.Fork]chain.Position{}
 	var newest *chain.Certificate
@@ -100,6 +111,9 @@ func (s *Switch) loadBlocks() (valid *chain.Certificate, best map[chain.Fork]cha
 	})
 	if err != nil {
 		return nil, nil, err
+	}
+	if s.awaitsLog() {
+		return nil, nil, s.BlockLog.Close()
 	}
 	s.findHead()
 	if newest != nil {

@@ -4,6 +4,8 @@ import "harbor.example/kestrel/chain"
 
 // An Observer follows the chain for clients. Its methods run on the loop and must not block.
 type Observer interface {
+	// Retained may come first. It says that the node means to show every batch after this one, though it may have lacked some for a while.
+	Retained(afterSeq uint64)
 	// Kept announces at the start, in order, each anchored block that a snapshot has parted from the later ones.
 	Kept(block chain.Header, added []chain.BatchHeader)
 	// Rebased says that unbroken history now starts just after this anchored block. It is

@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+// harms each give what is left of a file, or nil if it is gone.
+var harms = map[string]func(data []byte) []byte{
+	"first byte":  func(data []byte) []byte { data[0] ^= 1; return data },
+	"middle byte": func(data []byte) []byte { data[len(data)/2] ^= 1; return data },
+	"zeros":       func(data []byte) []byte { return make([]byte, len(data)) },
+	"cut short":   func(data []byte) []byte { return data[:len(data)/2] },
+	"deleted":     func([]byte) []byte { return nil },
+}
+
+// harmFiles spoils those of a stopped node's files that match.
+func (n *node) harmFiles(harm string, match func(name string) bool) {
+	for _, name := range must.Get(n.data.List()) {
+		if data := must.Get(disk.ReadAll(n.data, name)); !match(name) || len(data) == 0 {
+			continue
+		} else if data = harms[harm](data); data == nil {
+			must.Do(n.data.Remove(name))
+		} else {
+			must.Do(disk.Replace(n.data, name, disk.Bytes(data)))
+		}
+	}
+}
+
+func keepsAllHistory(p *plan) {
+	noWallets(p)
+	p.snapshotEvery, p.mayPrune = 8, func() uint64 { return 0 }
+}
+
+// makeHistory leaves files of every kind, and returns the payments in them.
+func (w *world) makeHistory() []chain.Payment {
+	w.wallets.stopped = true
+	w.commitBlocks(2)
+	w.payOneByOne(0, 8)
+	release := w.holdProofs()
+	w.payOneByOne(8, 2)
+	w.resetNow()
+	release()
+	w.commitBlocks(5)
+	w.payOneByOne(10, 8)
+	w.commitBlocks(3)
+	return w.committedPayments()
+}
+
+// awaitWholeHistory demands that a node votes, and shows every block, some final payments and the reset.
+func (w *world) awaitWholeHistory(n *node, paid []chain.Payment, after string) {
+	lacks := func(p chain.Payment) bool {
+		receipt, err := n.process.history.Receipt(p.ID(w.chainID))
+		return err != nil || receipt.Status != chain.StatusFinal
+	}
+	w.within(time.Minute, "it shows its whole history, after "+after, func() bool {
+		if !n.running() {
+			return false
+		}
+		shown := n.process.history.Chain()
+		return shown.Ready && shown.Voting && shown.FirstHeight == 1 && n.process.watch.head == w.model.head() && !slices.ContainsFunc(paid, lacks)
+	})
+}
+
+// harmEachFile takes them in turn. together gives the files that go with one.
+func (w *world) harmEachFile(n *node, harm string, together func(name, other string) bool) {
+	paid := w.makeHistory()
+	w.awaitWholeHistory(n, paid, "no harm")
+	for _, name := range must.Get(n.data.List()) {
+		if !together(name, name) {
+			continue
+		}
+		n.kill()
+		n.harmFiles(harm, func(other string) bool { return together(name, other) })
+		n.start()
+		w.awaitWholeHistory(n, paid, "harm to "+name)
+		w.expect(len(n.process.history.Resets()) > 0, "it has forgotten the reset, after harm to %s", name)
+	}
+	w.payOneByOne(uint64(len(paid)), 1)
+}
+
+// forEachHarm runs side by side.
+func forEachHarm(t *testing.T, test func(t *testing.T, harm string)) {
+	t.Parallel()
+	for harm := range harms {
+		t.Run(harm, func(t *testing.T) {
+			if harm != "deleted" {
+				needsFaultsTag(t)
+			}
+			t.Parallel()
+			test(t, harm)
+		})
+	}
+}
+
+// With its index gone too, a start meets the damage in a file of batches. A log's copy is no help either.
+func TestANodeFetchesWhatAnyOfItsFilesHasLost(t *testing.T) {
+	stem := func(name string) string { return strings.Split(name, ".")[0] }
+	forEachHarm(t, func(t *testing.T, harm string) {
+		play(t, 2, keepsAllHistory, func(w *world) {
+			w.harmEachFile(w.nodes[1], harm, func(name, other string) bool {
+				return stem(name) == stem(other) && stem(name) != "incidents" && !strings.HasSuffix(name, ".copy")
+			})
+		})
+	})
+}
+
+// Only its batches have no second copy.
+func TestALoneValidatorLosesNothingWithAnyOneFile(t *testing.T) {
+	forEachHarm(t, func(t *testing.T, harm string) {
+		play(t, 2, func(p *plan) { loneValidator(p); keepsAllHistory(p) }, func(w *world) {
+			n := w.nodes[0]
+			w.harmEachFile(n, harm, func(name, other string) bool {
+				return name == other && (!strings.HasPrefix(name, "batches-") || strings.HasSuffix(name, ".index"))
+			})
+		})
+	})
+}
+
+func TestANodeFetchesWhatAllItsFilesOfOneKindHaveLost(t *testing.T) {
+	forEachHarm(t, func(t *testing.T, harm string) {
+		for _, kinds := range [][]string{{"blocks-"}, {"anchor-"}, {"batches-"}, {"snapshot-", "copy-"}, {"blocks-", "anchor-", "notice", "kept"}} {
+			play(t, 1, keepsAllHistory, func(w *world) {
+				n, paid := w.nodes[1], w.makeHistory()
+				n.kill()
+				n.harmFiles(harm, func(name string) bool {
+					return slices.ContainsFunc(kinds, func(kind string) bool { return strings.HasPrefix(name, kind) })
+				})
+				n.start()
+				w.awaitWholeHistory(n, paid, "harm to all of "+strings.Join(kinds, " and "))
+			})
+		}
+	})
+}
+
+func TestALoneValidatorServesAgainThoughBothCopiesOfALogAreHarmed(t *testing.T) {
+	forEachHarm(t, func(t *testing.T, harm string) {
+		for _, log := range []string{"blocks-", "anchor-"} {
+			play(t, 2, loneValidator, func(w *world) {
+				n := w.nodes[0]
+				w.expect(w.nudgeStake(), "the anchor refused a registration")
+				w.commitBlocks(25)
+				w.within(commitLimit, "all is final", func() bool { return w.model.checkpoint() == w.model.head() })
+				for range 2 {
+					n.kill()
+					n.harmFiles(harm, func(name string) bool { return strings.HasPrefix(name, log) })
+					n.start()
+					w.awaitLevel(n, time.Minute)
+					w.expect(log == "blocks-" || n.process.history.Chain().FirstHeight == 1, "it has lost history")
+				}
+			})
+		}
+	})
+}
