@@ -181,7 +181,7 @@ func (b rulebook) enactedBeforeOvertaking() (count uint64) {
 	return count
 }
 
-// boundAsked completes a summary of the release before, which keeps neither Asked nor the time of an enactment that
+// boundAsked completes a summary from before protocol 7, which keeps neither Asked nor the time of an enactment that
 // was put off. It takes the earliest time possible, so that a repair which came in time is never missed.
 func (b rulebook) boundAsked(g *chain.Genesis) {
 	var enactedAt, lastOfLedger chain.Time
@@ -194,4 +194,25 @@ func (b rulebook) boundAsked(g *chain.Genesis) {
 			lastOfLedger = e.Date
 		}
 	}
+}
+
+// DatePutOff replaces what boundAsked may have guessed, in this log and in the summaries that it makes from now on.
+// entryAt reads the whole log. A guess stays if its entry can't be read.
+func (l *Log) DatePutOff(entryAt func(index uint64) (Entry, bool)) {
+	// The two lists begin alike, and a frozen log may share either.
+	now, summarized := slices.Clone(l.book.Enacted), slices.Clone(l.firstRoster.Enacted)
+	for i := range min(l.book.enactedBeforeOvertaking(), uint64(len(summarized))) {
+		e := &summarized[i]
+		if e.Asked == 0 {
+			continue
+		}
+		if entry, found := entryAt(e.Index); found {
+			e.Asked = entry.Time.Add(e.Notice())
+			if e.Asked == e.Date {
+				e.Asked = 0
+			}
+			now[i].Asked = e.Asked
+		}
+	}
+	l.book.Enacted, l.firstRoster.Enacted = now, summarized
 }

@@ -230,6 +230,7 @@ func (a *Authority) fillGap(entries []anchor.Entry) error {
 	if err := errors.Join(a.shelf.refill.save(record), a.deposits.noteRefill(record.Entries, a.log.Len())); err != nil {
 		return err
 	}
+	a.log.DatePutOff(a.shelvedEntry)
 	// A gap fills from its end, so the later movements have waited for these.
 	if filled, err := a.movements.noteRefill(record.Entries); err != nil || !filled {
 		return err
@@ -248,6 +249,14 @@ func (a *Authority) noteRefills() error {
 		}
 	}
 	return nil
+}
+
+func (a *Authority) shelvedEntry(index uint64) (anchor.Entry, bool) {
+	entries, err := a.shelf.Entries(index, 1, a.log.Len())
+	if err != nil || len(entries) == 0 {
+		return anchor.Entry{}, false
+	}
+	return entries[0], true
 }
 
 func newRefill(dir disk.Dir, chainID chain.Hash) *refill {

@@ -127,6 +127,7 @@ func load(g *chain.Genesis, ring *keyring.Ring, v chain.Verifier, dir disk.Dir, 
 	if err != nil {
 		return nil, errors.Join(err, a.Close())
 	}
+	a.log.DatePutOff(a.shelvedEntry)
 	a.agreed.Log = a.log.Whole()
 	return a, nil
 }
