@@ -122,6 +122,7 @@ These twelve decisions shaped Kestrel most.
 - [rolling-upgrades](rolling-upgrades.md): one version for the wire, Raft and the disk.
 - [silent-faults](silent-faults.md): alarms for slow payments, dead validators and stuck starts.
 - [misplaced-bytes](misplaced-bytes.md): what each checksum covers, and how released files were carried over.
+- [revoked-api-keys](revoked-api-keys.md): the anchor's log keeps revocations, so that no backup undoes one.
 - [damaged-files](damaged-files.md): small logs are kept twice, and holes in history are fetched.
 - [disk-room](disk-room.md): going on when the disk fills.
 - [ordinary-mistakes](ordinary-mistakes.md): old backups, jumping clocks and failed syncs.

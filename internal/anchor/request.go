@@ -17,6 +17,8 @@ const (
 	NeedEcho Need = "echo"
 	// NeedSupply asks the log to show the supply of the node's final ledger, by opening the escrow or settling its movements.
 	NeedSupply Need = "supply"
+	// NeedRevocation asks the log to keep the mark of an API key that the server has revoked. The request holds it in place of a record.
+	NeedRevocation Need = "revocation"
 )
 
 // A Request is signed by the node's key, and so needs no token. It has no answer but what the log then shows.

@@ -42,6 +42,8 @@ func (n *node) listen(ctx context.Context) (err error) {
 		return err
 	}
 	n.closers = append(n.closers, func() error { door.Close(); return nil })
+	n.gate = door.Gate
+	n.gate.Doubt()
 	web := httpapi.NewLoop(config.Limits.APIConnections, door, n.log)
 	n.metrics.registry.MustRegister(refusals{web}, scrape{n})
 	n.tasks.Go(func() error { return explain("serve the API", web.Serve(ctx, clients, n.front)) })

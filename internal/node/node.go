@@ -50,6 +50,7 @@ type node struct {
 	front   *front
 	contact *httpapi.Contact
 	signing signing
+	gate    intake.Gate
 	// A hidden node has no listener for peers, and only an address to dial from.
 	peers    net.Listener
 	dialFrom net.Addr
@@ -173,6 +174,7 @@ func (n *node) start(ctx context.Context) error {
 	}
 	n.tasks.Go(func() error { return n.mendBatches(ctx) })
 	n.tasks.Go(func() error { return n.watchIndex(ctx) })
+	n.tasks.Go(func() error { n.gate.Follow(ctx, registry{n}); return nil })
 	n.tasks.Go(func() error { return n.watchDisk(ctx) })
 	connections := n.home.Config.Limits.APIConnections
 	door := &opened{stepped: n.loop.lastPass, renew: n.loop.pass}

@@ -12,4 +12,6 @@
 
 **Cost.** One row and two empty files for each revoked key. Keys that were removed before the upgrade, or by editing the file, have no mark.
 
-**Test.** `TestARevokedAPIKeyStaysRevokedThroughARestoreAndALaterReboot`. `TestOpenAnOldBackupOnANewMachineBringsARevokedAPIKeyBack` shows what is left.
+**Test.** `TestARevokedAPIKeyStaysRevokedThroughARestoreAndALaterReboot`.
+
+**Later.** That left a restore on a new machine, or after a reboot. [The anchor now logs revocations](../revoked-api-keys.md), within a bound. `TestAnOldBackupOnANewMachineNeverBringsARevokedAPIKeyBack` fails without that.

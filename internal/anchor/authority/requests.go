@@ -47,7 +47,7 @@ type recentStarts struct {
 
 // CheckRequest needs no Authority, so that a forgery never holds one up.
 func CheckRequest(chainID chain.Hash, v chain.Verifier, r anchor.Request) (Request, error) {
-	if needs := []anchor.Need{anchor.NeedStart, anchor.NeedFork, anchor.NeedEcho, anchor.NeedSupply}; !slices.Contains(needs, r.Need) {
+	if needs := []anchor.Need{anchor.NeedStart, anchor.NeedFork, anchor.NeedEcho, anchor.NeedSupply, anchor.NeedRevocation}; !slices.Contains(needs, r.Need) {
 		return Request{}, fmt.Errorf("need is %.20q, and must be one of %q", r.Need, needs)
 	}
 	if r.Need == anchor.NeedStart && r.Record.IsZero() {
@@ -61,7 +61,7 @@ func CheckRequest(chainID chain.Hash, v chain.Verifier, r anchor.Request) (Reque
 
 // DraftRequests returns what nodes' requests call for, or nil. Nodes see the log late, so one that is out of date is no error.
 func (a *Authority) DraftRequests(now chain.Time, requests ...Request) *Change {
-	var entries []anchor.Entry
+	entries := a.revocations(requests)
 	var renews bool
 	for _, request := range requests {
 		switch r := request.checked; {

@@ -141,7 +141,8 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 		defer stop()
 		defer context.AfterFunc(asked, func() { s.group.Resign(ctx); stop() })()
 	}
-	return s.work(ctx, serve(listener, cfg.Door, fromClient), serve(s.group.Forwarded(), intake.Door{}, fromMember))
+	follow := func(ctx context.Context) error { cfg.Door.Gate.Follow(ctx, registry{s}); return nil }
+	return s.work(ctx, follow, serve(listener, cfg.Door, fromClient), serve(s.group.Forwarded(), intake.Door{}, fromMember))
 }
 
 func newServer(cfg Config) (*server, error) {

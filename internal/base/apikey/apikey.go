@@ -80,6 +80,9 @@ func (k Key) mark() Key {
 	return markOf(chain.Digest("kestrel/revoked-api-key/v1", []chain.Hash{k.Hash}))
 }
 
+// Mark returns what stands for the key once it is revoked. It gives nothing away.
+func (k Key) Mark() chain.Hash { return k.mark().Hash }
+
 func markOf(hash chain.Hash) Key {
 	return Key{Name: "revoked." + hash.String()[:16], Hash: hash, Share: 1}
 }

@@ -13,6 +13,7 @@ import (
 type Memory struct {
 	// Server tells apart the servers that share a place.
 	Server chain.Key
+	// Places start with one that no restore of the home takes back.
 	Places []func() (disk.Dir, error)
 }
 
@@ -44,6 +45,27 @@ func (m Memory) Recall(marks []chain.Hash) (all []chain.Hash, failures error) {
 		}
 	}
 	return marks, failures
+}
+
+func (m Memory) vouchedName() string { return "api-keys-checked-" + m.Server.String() }
+
+// Vouch notes that the first place has every mark that the server has ever made.
+func (m Memory) Vouch() error {
+	dir, err := m.Places[0]()
+	if err != nil {
+		return err
+	}
+	return disk.Replace(dir, m.vouchedName(), disk.Bytes(nil))
+}
+
+// IsVouchedFor reports that the first place has outlasted a call of Vouch.
+func (m Memory) IsVouchedFor() bool {
+	dir, err := m.Places[0]()
+	if err != nil {
+		return false
+	}
+	names, _ := dir.List()
+	return slices.Contains(names, m.vouchedName())
 }
 
 // RemoveNamed removes the keys whose marks are among the names in one of a Memory's places.

@@ -8,8 +8,13 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/apikey"
 	"harbor.example/kestrel/internal/base/dial"
 	"harbor.example/kestrel/internal/base/wait"
@@ -27,14 +32,30 @@ const (
 )
 
 // A Gate knows callers by their API keys. The zero value knows none, and lets all pass.
-type Gate struct {
-	need Need
-	keys func() *apikey.Ring
+type Gate struct{ *gate }
+
+type gate struct {
+	need   Need
+	keys   func() *keyFile
+	own    *apikey.Ring
+	memory apikey.Memory
+	log    *slog.Logger
+	// logged are the marks that a registry has, and doubts says that callers must wait for those.
+	logged         atomic.Pointer[[]chain.Hash]
+	doubts         atomic.Bool
+	warnNowAndThen rate.Sometimes
+}
+
+// A keyFile has the keys that this machine does not know to be revoked, and the marks of those that it does.
+type keyFile struct {
+	*apikey.Ring
+	marks   []chain.Hash
+	isEmpty bool
 }
 
 // OpenGate reads a file of keys, which need not exist yet, and rereads it until ctx ends. It knows some more beside those.
 func OpenGate(ctx context.Context, need Need, path string, revoked apikey.Memory, log *slog.Logger, more ...apikey.Key) (Gate, error) {
-	keys, err := reread(ctx, log, func(file reading, inForce *apikey.Ring) (*apikey.Ring, error) {
+	keys, err := reread(ctx, log, func(file reading, inForce *keyFile) (*keyFile, error) {
 		if file.err != nil && !errors.Is(file.err, fs.ErrNotExist) {
 			return nil, file.err
 		}
@@ -43,7 +64,7 @@ func OpenGate(ctx context.Context, need Need, path string, revoked apikey.Memory
 		}
 		list, err := apikey.Parse(path, file.contents[0])
 		if err != nil || len(list.Keys) == 0 {
-			return apikey.NewRing(more), err
+			return &keyFile{Ring: apikey.NewRing(nil), isEmpty: true}, err
 		}
 		marks, err := revoked.Recall(list.Marks())
 		if err != nil {
@@ -53,19 +74,32 @@ func OpenGate(ctx context.Context, need Need, path string, revoked apikey.Memory
 		for _, key := range back {
 			log.Warn("an old file lists an API key that was revoked, and it stays so", "file", path, "name", key.Name)
 		}
-		return apikey.NewRing(append(good, more...)), nil
+		return &keyFile{Ring: apikey.NewRing(good), marks: marks}, nil
 	}, path)
-	return Gate{need, keys}, err
+	return Gate{&gate{need: need, keys: keys, own: apikey.NewRing(more), memory: revoked, log: log, warnNowAndThen: rate.Sometimes{Interval: time.Hour}}}, err
+}
+
+// find returns nil for a secret that is unknown or revoked.
+func (g Gate) find(secret string) *apikey.Key {
+	key := g.keys().Find(secret)
+	if logged := g.logged.Load(); key == nil || (logged != nil && slices.Contains(*logged, key.Mark())) {
+		return g.own.Find(secret)
+	}
+	return key
 }
 
 // admit returns the request's key, if it has one.
 func (g Gate) admit(r *http.Request, isOperators, isStranger bool) (key *apikey.Key, refusal *api.Error) {
-	if g.keys == nil {
+	if g.gate == nil {
 		return nil, nil
 	}
 	if secret := secretOf(r); secret != "" {
-		if key = g.keys().Find(secret); key == nil {
+		doubts := g.doubts.Load() // it ends only after the marks have come
+		if key = g.find(secret); key == nil {
 			return nil, api.Refuse(api.CodeUnauthorized, "this server does not know that API key")
+		}
+		if doubts && g.own.Find(secret) == nil {
+			return nil, &api.Error{Code: api.CodeNotReady, Message: "this node has yet to hear from the anchor which API keys are revoked", RetryAfterMS: 1000}
 		}
 	}
 	switch {
@@ -101,10 +135,14 @@ func (s *Server) pass(w http.ResponseWriter, r *http.Request, l *link) bool {
 	}
 	key, refusal := s.Gate.admit(r, isOperators, isOperators && s.isStranger(r, l))
 	if refusal != nil {
-		s.noteRefusal("API keys", l.source)
 		if !isOperators {
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 		}
+		if refusal.Code == api.CodeNotReady {
+			refusal.Send(w, http.StatusServiceUnavailable)
+			return false
+		}
+		s.noteRefusal("API keys", l.source)
 		w.Header().Set("WWW-Authenticate", `Basic realm="Kestrel"`)
 		refusal.Send(w, http.StatusUnauthorized)
 		return false
@@ -131,7 +169,7 @@ func (s *Server) isStranger(r *http.Request, l *link) bool {
 // endIfRevoked lasts as long as one call, which for a stream has no bound.
 func (s *Server) endIfRevoked(call context.Context, secret string, l *link) {
 	for wait.For(call, rereadEvery) == nil {
-		if s.Gate.keys().Find(secret) == nil {
+		if s.Gate.find(secret) == nil {
 			Client{link: l}.evict(api.Refuse(api.CodeUnauthorized, "this call's API key has been revoked"))
 			return
 		}

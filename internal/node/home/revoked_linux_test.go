@@ -15,7 +15,6 @@ import (
 	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/tomlfile"
-	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/keys"
 )
 
@@ -79,12 +78,6 @@ func TestARevokedAPIKeyStaysRevokedThroughARestoreAndALaterReboot(t *testing.T) 
 	must.Pass(t, h.start())
 	h.reboot()
 	must.Pass(t, h.start())
-}
-
-func TestOpenAnOldBackupOnANewMachineBringsARevokedAPIKeyBack(t *testing.T) {
-	h := restoreHome(t)
-	h.reboot()
-	openbug.Expect(t, h.start())
 }
 
 func TestANewMemberGetsNoKeyThatItsSourceKnowsToBeRevoked(t *testing.T) {

@@ -1,0 +1,18 @@
+# Revoked API keys are logged at the anchor
+
+**The problem.** A home that was made from an old backup on a new machine took a key that had been revoked since. Nothing on that machine differs from the day of the backup, except the clock. So the fix must use the clock, distrust every restore, or ask somebody else. We reasoned about all three, and built only the last.
+
+| Option | Verdict |
+|---|---|
+| Keys that expire | A revoked key still comes back until its date. Released keys would have to be given a date, and would then stop for callers who did nothing. |
+| Stamp the home with its machine, and suspend all keys elsewhere | A disk image carries the stamp along. A backup from before the upgrade has none, nor has a home that a pod makes from a secret, and those must be trusted. |
+| Suspend all keys if the home was last used long ago | A long outage would need an operator, and a quick restore would still pass. |
+| An account in the ledger for each revoked key | A fee keeps strangers out, but every operator would need money, and members have no ledger. |
+| A table beside the anchor's log | It needs its own replication, and its own way back after a restore of the anchor. |
+| A fact in the anchor's log | Chosen. A node reads that log before it is ready anyway, and nodes bring a restored anchor its lost entries. |
+
+**No new protocol.** A summary keeps the newest fact of each kind, also of kinds that its release does not know. Each revocation is therefore a kind of its own, and is not binding. One fact for each server, with all its marks, would have been smaller in a summary. But its entries grow with each revocation, and a stranger could have filled pages of the log with large ones.
+
+**The wait.** A node takes none of its file's keys until its log is as new as its start. That would blind scrapers whenever a node restarts while the anchor is down. So a note in the machine's memory spares a restart the wait, and only a reboot or a move has it.
+
+**What is left.** A revocation that never reached the anchor dies with its machine. A restored member of the anchor takes a key until it has caught up, since nodes may need their keys to reach it. And followers' keys are free, so strangers can use up the 4,096 places that anyone may take. Evicting old marks would let them bring a key back, which is worse. Validators and the anchor keep places of their own.
