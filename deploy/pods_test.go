@@ -13,7 +13,7 @@ import (
 )
 
 func TestANewPodTakesOnlyWhatChangedInItsSecret(t *testing.T) {
-	for _, manifest := range []string{"kubernetes/nodes.yaml", "kubernetes/anchor.yaml"} {
+	for _, manifest := range []string{"kubernetes/nodes.yaml", "kubernetes/anchor.yaml", "kubernetes/signers.yaml"} {
 		dir := t.TempDir()
 		script := strings.NewReplacer("/secret", dir+"/secret", "/volume", dir+"/volume").Replace(find(t, manifest, `command: \[sh, -ec, '(.*)'\]`)[0])
 		write := func(path, text string) { must.Pass(t, os.WriteFile(filepath.Join(dir, path), []byte(text), 0o600)) }
@@ -37,7 +37,11 @@ func TestANewPodTakesOnlyWhatChangedInItsSecret(t *testing.T) {
 		newPodHas("")
 		must.Pass(t, os.RemoveAll(filepath.Join(dir, "volume/home")))
 		write("secret/pod-0.keys.later.toml", "a later key")
+		write("secret/pod-0.allowed.KEY", "")
 		newPodHas("replaced in the secret")
+		if _, err := os.Stat(filepath.Join(dir, "volume/home/allowed/KEY")); err != nil && strings.Contains(manifest, "signers") {
+			t.Errorf("a signer whose volume was lost allows no node: %v", err)
+		}
 		if _, err := os.Stat(filepath.Join(dir, "volume/home/keys/later.toml")); err != nil && strings.Contains(manifest, "anchor") {
 			t.Errorf("a member whose volume was lost lacks the anchor's later key: %v", err)
 		}

@@ -14,6 +14,7 @@ import (
 	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
+	record "harbor.example/kestrel/internal/replica/signer"
 )
 
 func awaitStatus(t *testing.T, dir, words string) {
@@ -42,7 +43,6 @@ func TestAnOperatorMovesARunningValidatorsKeyToASigner(t *testing.T) {
 	signer := background(t, run...)
 	awaitStatus(t, dir, "All is well")
 	refuse(t, "stop it first", run...)
-	succeed(t, "signer", "declare", "--home", dir)
 
 	token := strings.TrimSpace(succeed(t, asOperator(net.Dir, net.Manifest.AnchorURL(), "admit", net.Manifest.Nodes[0].Key.String(), "--max-stake", "101")...))
 	register := []string{"register", "--stake", "101", "--token", token, "--passphrase-file", passphrase, "--home"}
@@ -62,12 +62,15 @@ func TestAnOperatorMovesARunningValidatorsKeyToASigner(t *testing.T) {
 	awaitStatus(t, node, "Timeout")
 	must.Pass(t, signer.Process.Kill())
 	_, _ = signer.Process.Wait()
+	must.Pass(t, must.Get(home.OpenMemory()).Remove(record.KeepersWitnessName(net.Genesis.ChainID(), net.Manifest.Nodes[0].Key)))
+	refuse(t, "no old copy", "signer", "declare", "--home", dir)
 	background(t, run...)
 	stalled := status(net.URLs[2]).Height
 	devnettest.Eventually(t, "more blocks", func() bool { return status(net.URLs[2]).FinalHeight > stalled+1 })
 	if fork := status(net.URLs[2]).Fork; fork != 0 {
 		t.Errorf("there were %d resets", fork)
 	}
+	succeed(t, "signer", "declare", "--home", dir)
 }
 
 func TestADevnetWithSignersMakesBlocksFinal(t *testing.T) {

@@ -127,7 +127,10 @@ func statusOf(err error) int {
 }
 
 func (s *server) refuse(w http.ResponseWriter, node chain.Key, status int, err error) {
-	s.refusing.Do(func() { s.Log.Warn("refused a call", "node", node, "cause", err) })
+	// A statement that a write has overtaken is stale too, and only the node can tell that from trouble.
+	if !errors.Is(err, signer.ErrStale) {
+		s.refusing.Do(func() { s.Log.Warn("refused a call", "node", node, "cause", err) })
+	}
 	http.Error(w, err.Error(), status)
 }
 

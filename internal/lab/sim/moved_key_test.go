@@ -25,6 +25,19 @@ func (n *node) moveToNewMachine(withHome bool) (moveBack func()) {
 	}
 }
 
+// hideOwnVotes is for peers that hold a vote from the new machine, which would give the old record away with no need for the anchor.
+func (w *world) hideOwnVotes() {
+	w.drop(func(from, to *node, m *wire.Message) bool {
+		if m.Survey == nil || m.Survey.Yours == nil {
+			return false
+		}
+		bare, answer := *m, *m.Survey
+		bare.Survey, answer.Yours = &answer, nil
+		w.transmit(from.process, to, &bare)
+		return true
+	})
+}
+
 func TestAKeyThatReturnsToItsOldMachineCommitsNoSecondBlock(t *testing.T) {
 	t.Parallel()
 	seeds := uint64(8)
@@ -39,16 +52,7 @@ func TestAKeyThatReturnsToItsOldMachineCommitsNoSecondBlock(t *testing.T) {
 					moveBack = n.moveToNewMachine(seed%2 == 0)
 					w.within(commitLimit, "it votes on the new machine", func() bool { return statusOf(n).Voting })
 				})
-				// Peers that held a vote from the new machine would give the old record away, with no need for the anchor.
-				w.drop(func(from, to *node, m *wire.Message) bool {
-					if m.Survey == nil || m.Survey.Yours == nil {
-						return false
-					}
-					bare, answer := *m, *m.Survey
-					bare.Survey, answer.Yours = &answer, nil
-					w.transmit(from.process, to, &bare)
-					return true
-				})
+				w.hideOwnVotes()
 				moveBack()
 				w.runFor(30 * time.Second)
 				w.anchor.renewsNothing = false

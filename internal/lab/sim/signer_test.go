@@ -108,7 +108,11 @@ func (w *world) expectTheOtherSideToGoOn() {
 // Both copies are then as they were when the home was copied, and the old machine's memory vouches for its own.
 func TestAMoveThatIsRolledBackCommitsNoSecondBlock(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(6) {
+	seeds := uint64(6)
+	if slowCases { // in most seeds a certificate gives the old record away too
+		seeds = 40
+	}
+	for seed := range seeds {
 		once(t, seed, func(p *plan) { withTwins(4, 1)(p); p.signers = true }, func(w *world) {
 			var moveBack func()
 			var before image
@@ -119,7 +123,7 @@ func TestAMoveThatIsRolledBackCommitsNoSecondBlock(t *testing.T) {
 			})
 			moved.replaceSigner(before)
 			moved.signer.cutPower()
-			moved.lag = 4 * time.Second
+			w.hideOwnVotes()
 			moveBack()
 			w.expectTheOtherSideToGoOn()
 		})

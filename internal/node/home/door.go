@@ -54,7 +54,7 @@ func (d doorConfig) check(c *tomlfile.Checker) {
 
 // OpenDoor reads what the API's settings name, and binds the address for TLS. The files are reread until ctx ends.
 func (n *Node) OpenDoor(ctx context.Context, log *slog.Logger) (intake.Door, error) {
-	revoked := n.revokedKeys(n.Key.Public(), n.Config.Witness, SignerDir)
+	revoked := n.revokedKeys(n.Identity(), n.Config.Witness, SignerDir)
 	return n.openDoor(ctx, n.Config.API.door(), revoked, log, apikey.Key{Name: "of the home", Hash: apikey.Hash(n.OwnAPIKey()), Share: 10, Operator: true})
 }
 

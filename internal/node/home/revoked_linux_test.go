@@ -80,6 +80,14 @@ func TestARevokedAPIKeyStaysRevokedThroughARestoreAndALaterReboot(t *testing.T) 
 	must.Pass(t, h.start())
 }
 
+func TestARevokedAPIKeyStaysRevokedWhenTheNodesKeyMovesToASigner(t *testing.T) {
+	h := restoreHome(t)
+	validator := h.node.Key
+	h.node.Key, h.node.Config.Signer = keys.Generate(), &SignerLink{Key: validator.Public()}
+	defer func() { h.node.Key = validator }()
+	must.Pass(t, h.start())
+}
+
 func TestANewMemberGetsNoKeyThatItsSourceKnowsToBeRevoked(t *testing.T) {
 	h, made := restoreHome(t), t.TempDir()
 	must.Pass(t, h.start(), (&Anchor{Home: h.node.Home}).CopyAPIKeys(made))

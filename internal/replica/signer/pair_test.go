@@ -11,6 +11,7 @@ import (
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/statement"
+	"harbor.example/kestrel/internal/lab/slow"
 )
 
 var errCut = errors.New("cut off")
@@ -280,20 +281,20 @@ func TestNoSignatureRestsOnAnOldRecord(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			signed := 0
-			for seed := range uint64(seeds) {
+			for seed := range seeds {
 				p := f.play(seed)
 				if signed += p.signed; p.wrong != nil {
 					t.Fatalf("seed %d: %v", seed, p.wrong)
 				}
 			}
-			if signed < 5*seeds {
+			if signed < 5*int(seeds) {
 				t.Errorf("only %d ballots were signed", signed)
 			}
 		})
 	}
 }
 
-const seeds = 300
+var seeds = map[bool]uint64{false: 100, true: 1000}[slow.HasFaultsTag]
 
 // These are the limits that docs/promises.md states. They also show that the check above can fail.
 func TestBothMachinesMustNotGoBackToOneWriteWithAMemory(t *testing.T) {
@@ -302,10 +303,11 @@ func TestBothMachinesMustNotGoBackToOneWriteWithAMemory(t *testing.T) {
 		"the signer's":      {nodes: 1, node: disksGoBack, signer: memoryGoesBack},
 		"a declared volume": {nodes: 1, node: disksGoBack, signer: disksGoBack, neverRestored: true},
 	} {
+		const enough = 1000
 		seed := uint64(0)
-		for ; seed < seeds && f.play(seed).wrong == nil; seed++ {
+		for ; seed < enough && f.play(seed).wrong == nil; seed++ {
 		}
-		if seed == seeds {
+		if seed == enough {
 			t.Errorf("%s: no signature rested on an old record", name)
 		}
 	}
@@ -327,6 +329,50 @@ func TestSnapshotsOfDifferentMomentsAreSafeWithBothMemories(t *testing.T) {
 			if p.settle(t, nodes[ofNode]); p.wrong != nil {
 				t.Errorf("the node at %d and the signer at %d: %v", ofNode, ofSigner, p.wrong)
 			}
+		}
+	}
+}
+
+// Each leaves one machine behind with its memory, at a write that the other later goes back to.
+func TestAMoveThatIsRolledBackIsFoundOut(t *testing.T) {
+	for _, nodeMoves := range []bool{true, false} {
+		p := newPair(1, 1)
+		p.settle(t, p.nodes[0])
+		oldNode, oldSigner := p.nodes[0].snapshot(), p.signer.snapshot()
+		moved, restored := p.nodes[0], oldSigner
+		if !nodeMoves {
+			moved, restored = p.signer, oldNode
+		}
+		moved.reboot(p.dice)
+		p.nodes[0].kill()
+		p.settle(t, p.nodes[0])
+
+		restored.reboot(p.dice)
+		oldNode.kill()
+		p.signer = oldSigner
+		if p.settle(t, oldNode); p.wrong != nil {
+			t.Errorf("the node moves: %t; %v", nodeMoves, p.wrong)
+		}
+	}
+}
+
+// One memory went back, and the other knows better.
+func TestAWitnessThatContradictsItsRecordOutweighsOneThatVouches(t *testing.T) {
+	for _, nodeKnows := range []bool{true, false} {
+		p := newPair(1, 1)
+		p.settle(t, p.nodes[0])
+		oldNode, oldSigner := p.nodes[0].snapshot(), p.signer.snapshot()
+		p.settle(t, p.nodes[0])
+		if nodeKnows {
+			oldNode.memory = p.nodes[0].memory
+		} else {
+			oldSigner.memory = p.signer.memory
+		}
+		oldNode.kill()
+		oldSigner.kill()
+		p.signer = oldSigner
+		if p.settle(t, oldNode); p.wrong != nil {
+			t.Errorf("the node knows: %t; %v", nodeKnows, p.wrong)
 		}
 	}
 }
@@ -386,7 +432,7 @@ func TestASecondNodeWaitsUntilTheLeaseHasLapsed(t *testing.T) {
 
 // A thief has the node, and sends what it likes.
 func TestASignerSignsOneValueAtAPositionWhateverItIsShown(t *testing.T) {
-	for seed := range uint64(seeds) {
+	for seed := range seeds {
 		p, values := newPair(seed, 1), map[chain.Position]chain.Hash{}
 		pick := p.dice.IntN
 		draw := func() chain.Ballot {
