@@ -32,7 +32,7 @@ func TestAnOperatorMovesARunningValidatorsKeyToASigner(t *testing.T) {
 	node, dir, address := net.Home(0), filepath.Join(t.TempDir(), "signer"), must.Get(testnet.FreePorts(1))[0].Listen
 	passphrase := filepath.Join(t.TempDir(), "passphrase")
 	must.Pass(t, os.WriteFile(passphrase, []byte("open sesame\r\n"), 0o600))
-	move := []string{"signer", "init", "--home", dir, "--from", node, "--listen", address, "--new-passphrase-file", passphrase}
+	move := []string{"signer", "init", "--home", dir, "--from", node, "--listen", address, "--passphrase-file", passphrase}
 	refuse(t, "stop it first", move...)
 	must.Pass(t, net.Process(0).Stop())
 	succeed(t, move...)

@@ -89,12 +89,12 @@ func (c *signerRun) Run(ctx context.Context) error {
 }
 
 type signerInit struct {
-	Home              string `required:"" type:"path" placeholder:"DIR" help:"The new signer's folder."`
-	From              string `required:"" type:"path" placeholder:"DIR" help:"The folder of the node, which must be stopped."`
-	Listen            string `placeholder:"HOST:PORT" help:"Where the signer will listen (default 127.0.0.1:7301)."`
-	Advertise         string `placeholder:"HOST:PORT" help:"The address that the node dials, if not --listen."`
-	Passphrase        bool   `xor:"new" help:"Ask for a passphrase for the key."`
-	NewPassphraseFile string `type:"path" xor:"new" placeholder:"FILE" help:"Or read one from a file's first line."`
+	Home           string `required:"" type:"path" placeholder:"DIR" help:"The new signer's folder."`
+	From           string `required:"" type:"path" placeholder:"DIR" help:"The folder of the node, which must be stopped."`
+	Listen         string `placeholder:"HOST:PORT" help:"Where the signer will listen (default 127.0.0.1:7301)."`
+	Advertise      string `placeholder:"HOST:PORT" help:"The address that the node dials, if not --listen."`
+	Passphrase     bool   `xor:"new" help:"Ask for a passphrase for the key."`
+	PassphraseFile string `type:"path" xor:"new" placeholder:"FILE" help:"Or read one from a file's first line."`
 }
 
 func (c *signerInit) Run() (err error) {
@@ -103,8 +103,8 @@ func (c *signerInit) Run() (err error) {
 	if host, _, err := net.SplitHostPort(move.Address); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
 		return fmt.Errorf("the node can't dial %s; give the signer's HOST:PORT with --advertise", move.Address)
 	}
-	if c.Passphrase || c.NewPassphraseFile != "" {
-		if move.Passphrase, err = readNewPassphrase(c.NewPassphraseFile, "--new-passphrase-file"); err != nil {
+	if c.Passphrase || c.PassphraseFile != "" {
+		if move.Passphrase, err = readNewPassphrase(c.PassphraseFile, "--passphrase-file"); err != nil {
 			return err
 		}
 	}
