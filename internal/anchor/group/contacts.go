@@ -105,7 +105,7 @@ func (m *Member) greet() {
 	m.contacts.greeted = m.now
 	maps.DeleteFunc(m.contacts.peers, func(_ string, p *peer) bool { return m.now.Sub(p.heard) > 2*helloLife })
 	names := m.contacts.names()
-	for _, seat := range slices.Concat(m.known.Seats, m.lineup.Roster.Seats) {
+	for _, seat := range slices.Concat(m.known.Seats, m.sure.Seats, m.lineup.Roster.Seats) {
 		names = append(names, seat.Name)
 	}
 	slices.Sort(names)

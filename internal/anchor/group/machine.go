@@ -55,7 +55,7 @@ type Port interface {
 	Propose(turn Turn, command []byte)
 	// Read asks a majority whether this member still leads. Confirm or Follow answers.
 	Read(turn Turn, read uint64)
-	// Learn shows a roster from the Machine's log. If it is newer than the group's own, the group was formed from
+	// Learn shows a roster from the Machine's log, or hearsay. If it is newer than the group's own, the group was formed from
 	// old disks without the members that it should have asked, and ends.
 	Learn(roster Roster)
 	// Copied says that any roll call would bring back the roster of this version, or a later one. A member gains

@@ -71,6 +71,8 @@ type Member struct {
 	// known is the newest roster that any group is known to have committed, and copied the newest that a roll call would find.
 	known  Roster
 	copied uint64
+	// sure is known, but for any hearsay.
+	sure Roster
 	// survey is the Machine as it was when this member last became a stray.
 	survey survey
 	turns  Turn
@@ -123,9 +125,11 @@ func Open(cfg Config, machine Machine, now time.Time) (*Member, *Store, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	m := &Member{cfg: cfg, now: now, log: &found.log, promised: found.promised, known: newer(found.log.agreed(), cfg.Roster), soughtSince: now}
+	m := &Member{cfg: cfg, now: now, log: &found.log, promised: found.promised, soughtSince: now}
 	m.contacts = contacts{life: m.draw(), born: now, peers: map[string]*peer{}}
 	m.stint = stint{ticket: m.draw(), since: now}
+	m.adopt(found.log.agreed())
+	m.adopt(cfg.Roster)
 	// A single anchor has acknowledged nothing that its published log lacks, and that log may have been restored.
 	if m.log.Unshared {
 		m.log = &raftLog{}
@@ -173,26 +177,13 @@ func (m *Member) Tick(now time.Time) {
 	m.retryMending()
 }
 
-// Learn implements Port.
-func (m *Member) Learn(roster Roster) {
-	roster = newer(m.known, roster)
-	for _, seat := range roster.Seats {
-		if p, was := m.contacts.peers[seat.Name], m.known.Seat(seat.Name).URL; p != nil && was != "" && was != seat.URL {
-			p.moved = m.contacts.stampAt(m.now).Age
-		}
-	}
-	if roster.Version != m.known.Version {
-		m.soughtSince = m.now
-	}
-	m.known = roster
-}
-
 // Copied implements Port.
 func (m *Member) Copied(version uint64) { m.copied = max(m.copied, version) }
 
 // Output acts on all that has happened since the last call, and returns what must now be done.
 func (m *Member) Output(now time.Time) Output {
 	m.now = now
+	m.dropHearsay()
 	m.noteStuck()
 	if m.known.isMajority(m.isInTouch) {
 		m.soughtSince = time.Time{}
@@ -221,5 +212,9 @@ func (m *Member) send(to string, msg Message) {
 
 // urlOf also finds a member that has lost its seat, and must still vote or be told so.
 func (m *Member) urlOf(name string) string {
-	return cmp.Or(m.known.Seat(name).URL, m.lineup.Roster.Seat(name).URL, m.lineup.holder(name).URL, m.contacts.urlOf(name))
+	url := cmp.Or(m.known.Seat(name).URL, m.lineup.Roster.Seat(name).URL, m.lineup.holder(name).URL, m.contacts.urlOf(name))
+	if m.known.Hearsay {
+		return cmp.Or(m.sureURL(name), url, m.sure.Seat(name).URL)
+	}
+	return url
 }

@@ -68,7 +68,7 @@ func (m *Member) startRaft(l *raftLog) {
 func (m *Member) restore() {
 	b := m.log.Base
 	m.lineup, m.node.handed, m.node.mark, m.node.storage.applied = b.Lineup, b.Index, b, b
-	m.Learn(b.Agreed)
+	m.adopt(b.Agreed)
 	m.do(applyTask{restore: true, from: b.State, reaches: b})
 }
 
@@ -180,7 +180,7 @@ func (m *Member) apply(msg *pb.Message) {
 	}
 	task.reseats = m.lineup.Roster.Version != was
 	m.node.handed = task.reaches.Index
-	m.Learn(m.lineup.Roster)
+	m.adopt(m.lineup.Roster)
 	m.do(task)
 	m.deliver(msg.Responses...)
 }

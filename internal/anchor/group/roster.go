@@ -39,6 +39,8 @@ type Roster struct {
 	Seats   []Seat `json:"seats"`
 	// Former names the last few members to be removed, so that a repeated removal can be told from a mistyped name.
 	Former []string `json:"-" cbor:"former,omitempty"`
+	// Hearsay marks a list that someone has posted. The mark stays on it in hellos and in Raft's log.
+	Hearsay bool `json:"-" cbor:"hearsay,omitempty"`
 }
 
 // Alone is the roster of an anchor that has never had other members.

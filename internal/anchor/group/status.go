@@ -78,7 +78,7 @@ func (m *Member) Status() Status {
 		own.Leader = ""
 	}
 	s := Status{Name: m.cfg.Name, Role: m.roleOf(m.cfg.Name, &own), Group: m.group, Date: own.Condition.Date, Roster: m.known}
-	s.Forsaken = !m.soughtSince.IsZero() && m.now.Sub(m.soughtSince) >= patience
+	s.Forsaken = m.isForsaken()
 	if m.node != nil {
 		s.Term = m.node.BasicStatus().GetTerm()
 		s.Changing = !m.lineup.followsRoster() || len(m.lineup.Outgoing) > 0

@@ -122,7 +122,7 @@ func (s *Service) Apply(data []byte) error {
 	if c.Condemns {
 		return s.authority.Condemn()
 	}
-	before := s.authority.Log().Frozen()
+	before, listed := s.authority.Log().Frozen(), s.publishedRoster().Version
 	if s.turn != nil {
 		err = s.authority.Apply(c.Change)
 	} else {
@@ -131,7 +131,7 @@ func (s *Service) Apply(data []byte) error {
 	if err != nil {
 		return err
 	}
-	if c.Change.Back != nil {
+	if c.Change.Back != nil || s.publishedRoster().Version != listed {
 		s.learnRoster()
 	}
 	if c.Faults != nil {

@@ -49,6 +49,7 @@ func (s *Service) HearRoster(body []byte) error {
 	// New homes must wait for one that has a log. And a version is a date, so one that the log has passed is of a second history.
 	last := log.Entries(max(log.Len(), 1)-1, 1)
 	if len(s.cfg.Members()) > 0 && (len(last) == 0 || chain.Time(shown.Version) > last[0].Time) {
+		shown.Hearsay = true
 		s.port.Learn(shown.Roster)
 	}
 	return nil
@@ -72,6 +73,11 @@ func (s *Service) learnRoster() {
 
 // lacksMembers reports that the group was formed without members that the log names. It is about to end.
 func (s *Service) lacksMembers() bool { return s.publishedRoster().Version > s.roster.Version }
+
+// lacksRoster reports that the group was formed on a posted list, which the validators have yet to hand back.
+func (s *Service) lacksRoster() bool {
+	return s.roster.Hearsay && s.publishedRoster().Version < s.roster.Version
+}
 
 // draftRoster logs the token's holders first, since only the old roster shows who has left.
 func (s *Service) draftRoster() *authority.Change {

@@ -72,7 +72,7 @@ func (s *Service) waiting() string {
 		return "the genesis time, " + time.UnixMilli(int64(s.cfg.Genesis.Time)).UTC().Format(time.RFC3339)
 	case s.turn != nil && s.lacksMembers():
 		return "the other members that its log names"
-	case s.turn != nil && (s.turn.call.ahead != nil || s.turn.call.Lacks() || s.lacksHandover()):
+	case s.turn != nil && (s.turn.call.ahead != nil || s.turn.call.Lacks() || s.lacksRoster() || s.lacksHandover()):
 		return "the validators to hand back the entries that its disk lacks"
 	case s.turn != nil && s.turn.call.MissesRecalled():
 		return "the validators of a reset that it has signed and its log lacks, even with --alone; see \"If the validators are gone\" in docs/anchor.md"
@@ -139,7 +139,7 @@ func (s *Service) stageAfterCall() Stage {
 	switch {
 	case call.ahead != nil || s.isEarly() || s.clock.since(call.began) < s.cfg.ListenFor || (lacks && s.isArriving()):
 		return Calling
-	case call.Complete(listened) && !s.lacksMembers() && !s.lacksHandover():
+	case call.Complete(listened) && !s.lacksMembers() && !s.lacksRoster() && !s.lacksHandover():
 		return Signing
 	case s.isAlone() && listened >= s.cfg.ListenFor && !call.MissesRecalled():
 		return Alone
