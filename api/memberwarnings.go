@@ -13,11 +13,13 @@ type MemberWarning string
 const (
 	AloneSpent MemberWarning = "alone_spent"
 	LogUnsaved MemberWarning = "log_unsaved"
+	DoorShut   MemberWarning = "door_shut"
 )
 
 var memberWarnings = map[MemberWarning]string{
 	AloneSpent: "runs with --alone, which no longer counts; take the flag away, and restart it",
 	LogUnsaved: "has a file of its log open that is no longer on its disk, so it must not be stopped",
+	DoorShut:   "takes no new connection from most other members, so it passes the lead on",
 }
 
 // MemberWarnings lists them all.

@@ -101,6 +101,13 @@ groups:
         annotations:
           summary: A file of a member's log was deleted while it was open, and the member can't write it again.
           runbook: docs/runbook.md#a-member-of-the-anchor-warns
+      - alert: KestrelAnchorDoorShut
+        expr: kestrel_anchor_warning{code="door_shut"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Most members can open no new connection to this one.
+          runbook: docs/runbook.md#a-member-of-the-anchor-warns
       - alert: KestrelAnchorListShort
         expr: kestrel_warning{code="anchor_list_short"} == 1
         for: 5m

@@ -31,6 +31,8 @@ type peer struct {
 	roundTrip time.Duration
 	// moved is this process's age when the seat got another URL, or 0. An echo from before may be of the process at the old one.
 	moved time.Duration
+	// failedDials counts the new links to it that have failed in a row.
+	failedDials int
 	// date is the last reading of its clock from outside its hellos, which came at dated.
 	date  chain.Time
 	dated time.Time
@@ -128,7 +130,7 @@ func (m *Member) hello() hello {
 	h := hello{
 		Stamp: m.contacts.stampAt(m.now), URL: m.urlOf(m.cfg.Name), Known: m.known, Phase: m.phase, Ticket: m.ticket, Group: m.group, Promised: m.promised,
 		Rank: m.rank(), MayFound: m.mayFound(), Votes: m.lineup.votes(m.ticket), Leader: m.leader(), Health: m.health(), Token: m.tokenMark(),
-		Build: m.cfg.Build, Condition: m.condition(),
+		Build: m.cfg.Build, Condition: m.condition(), Undialled: m.undialled(),
 	}
 	if m.cfg.Keys != nil {
 		h.Keys = m.cfg.Keys()

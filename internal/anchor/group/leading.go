@@ -73,7 +73,7 @@ func (m *Member) lead() {
 		n.leading = leading{turn: m.turns, term: term}
 		m.do(leadTask{m.turns})
 	}
-	if (m.resigned && m.handOver()) || m.yieldIfAsked() {
+	if (m.resigned && m.handOver()) || m.yieldIfAsked() || m.yieldIfShut() {
 		return
 	}
 	if !m.yieldIfSick() && n.leading.turn != 0 {
@@ -148,7 +148,7 @@ func (m *Member) healthOf(t ticket) health {
 }
 
 func (m *Member) mayInherit(t ticket) bool {
-	return t != m.ticket && m.isCaughtUp(t) && !m.isFar(m.lineup.nameOf(t))
+	return t != m.ticket && m.isCaughtUp(t) && !m.isFar(m.lineup.nameOf(t)) && !m.isShut(m.lineup.nameOf(t))
 }
 
 // heirAmong returns the fastest of some voters, or 0. The age of a voter's last answer counts too, since it may have just failed.

@@ -70,6 +70,8 @@ type hello struct {
 	Keys   []chain.Key   `json:"keys,omitempty"`
 
 	Condition Condition `json:"condition"`
+	// Undialled names the members to which the sender can open no new link.
+	Undialled []string `json:"undialled,omitempty"`
 }
 
 // A stamp is a moment in the life of one process.

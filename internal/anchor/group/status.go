@@ -50,6 +50,8 @@ type Status struct {
 	Changing bool
 	// Forsaken means that this process has long sought a majority of the roster, and never heard one, as a backup would whose members are gone.
 	Forsaken bool
+	// Shut means that most other members can open no new connection to this one.
+	Shut bool
 	// Waiting says what keeps the member from voting under a leader, or is "".
 	Waiting string
 }
@@ -78,7 +80,7 @@ func (m *Member) Status() Status {
 		own.Leader = ""
 	}
 	s := Status{Name: m.cfg.Name, Role: m.roleOf(m.cfg.Name, &own), Group: m.group, Date: own.Condition.Date, Roster: m.known}
-	s.Forsaken = m.isForsaken()
+	s.Forsaken, s.Shut = m.isForsaken(), m.isShut(m.cfg.Name)
 	if m.node != nil {
 		s.Term = m.node.BasicStatus().GetTerm()
 		s.Changing = !m.lineup.followsRoster() || len(m.lineup.Outgoing) > 0

@@ -104,12 +104,17 @@ func (c *Client) attempt(ctx context.Context, m *member, call *call, into any) e
 	if err != nil {
 		return api.WithoutURL(err)
 	}
-	answer, err := exchange(c.members.http, request, func() { silence.Reset(timeout); m.hear() })
+	do := c.members.http.Do
+	if c.members.shareURLs.Load() && !call.once && call.token == "" { // a copy of a signed call would find its challenge spent
+		do = c.members.doCopying
+	}
+	answer, err := exchange(do, request, func() { silence.Reset(timeout); m.hear() })
 	if errors.Is(err, dial.ErrInClear) { // no caller should try that URL again
 		return inClear{api.Refuse(api.CodeUnauthorized, "%v", api.WithoutURL(err))}
 	} else if err != nil {
 		return api.WithoutURL(err)
 	}
+	c.members.noteSize(answer.header)
 	if answer.header.Get(RoleHeader) == "follower" {
 		c.members.seekLeader(m)
 	}
@@ -174,8 +179,8 @@ type response struct {
 	body   []byte
 }
 
-func exchange(client *http.Client, request *http.Request, progress heard) (response, error) {
-	answer, err := client.Do(request)
+func exchange(do func(*http.Request) (*http.Response, error), request *http.Request, progress heard) (response, error) {
+	answer, err := do(request)
 	if err != nil {
 		return response{}, err
 	}

@@ -47,8 +47,10 @@ type members struct {
 	all     []*member
 	current atomic.Pointer[member]
 	http    *http.Client
-	probing singleflight.Group
-	seeking rate.Sometimes
+	// shareURLs says that the group has more members than the client has URLs.
+	shareURLs atomic.Bool
+	probing   singleflight.Group
+	seeking   rate.Sometimes
 }
 
 func newMembers(list string) *members {
@@ -139,7 +141,7 @@ func (g *members) probe(ctx context.Context, m *member) http.Header {
 	if err != nil {
 		return nil
 	}
-	answer, err := exchange(g.http, request, func() {})
+	answer, err := exchange(g.http.Do, request, func() {})
 	if err != nil || answer.status >= http.StatusInternalServerError {
 		return nil
 	}

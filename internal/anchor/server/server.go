@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -347,6 +348,7 @@ func (s *server) reply(w http.ResponseWriter, r *http.Request, value any, err er
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 	}
 	w.Header().Set("Date", s.latest.Load().Now().UTC().Format(http.TimeFormat))
+	w.Header().Set(remote.MembersHeader, strconv.Itoa(len(s.group.Status().Members)))
 	if _, sealed := value.(signedcall.Sealed); err != nil && !sealed {
 		writeError(w, err)
 	} else {

@@ -38,6 +38,9 @@ func (s *server) inspect() (report group.Upkeep, causes map[api.MemberWarning]er
 	if s.cfg.AloneFlag && !s.latest.Load().NeedsAlone() {
 		causes[api.AloneSpent] = errors.New("the flag counts once, at a start that follows a run without it on the same machine")
 	}
+	if s.group.Status().Shut {
+		causes[api.DoorShut] = errors.New("most other members say so")
+	}
 	if s.cfg.Mend != nil {
 		causes[api.LogUnsaved] = s.cfg.Mend()
 	}

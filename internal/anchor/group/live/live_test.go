@@ -75,6 +75,8 @@ type member struct {
 	dir  *disk.Memory
 	url  string
 	ring *keyring.Ring
+	// door takes its new connections.
+	door net.Listener
 	// ended gives what Run returned, once.
 	ended chan error
 }
@@ -88,7 +90,7 @@ func start(t *testing.T, name string, roster group.Roster, key chain.Signer, cha
 	m.Runner = must.Get(live.Open(cfg, m.ring, m.tape))
 	m.tape.port = m.Runner
 	server := httptest.NewServer(m.Runner)
-	m.url = server.URL
+	m.url, m.door = server.URL, server.Listener
 	m.ended = make(chan error, 1)
 	go func() { m.ended <- m.Run(t.Context()); close(m.ended) }()
 	t.Cleanup(func() {
