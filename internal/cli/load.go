@@ -33,19 +33,20 @@ type loadCommand struct {
 	Balance uint64   `group:"Where" help:"Each test wallet's opening balance, which most overdrafts just exceed (default: a testnet's)."`
 	Plain   bool     `group:"Where" help:"The cluster is another system, with no anchor or receipts."`
 
-	Rate    int           `group:"What" default:"1000" help:"Valid payments a second, over all parts."`
-	For     time.Duration `group:"What" default:"30s" help:"How long to send. A drill ends by itself."`
-	Phases  []string      `group:"What" placeholder:"RATE:TIME[:warmup][:new=PERCENT]" help:"A schedule in place of --rate and --for. With new, so many payments open an account. A last phase with no time runs until the drill ends."`
-	Seed    uint64        `group:"What" help:"Draws the traffic (default: random). All parts need the same."`
-	Orders  float64       `group:"What" placeholder:"PERCENT" help:"This share of the senders pays by orders, and the rest by nonces."`
-	Whale   bool          `group:"What" help:"One sender makes a tenth of all payments."`
-	Crowd   bool          `group:"What" help:"Nine payments in ten go to the first five nodes."`
-	Resend  int           `group:"What" help:"At a reset, send so many rolled-back payments again."`
-	Respend int           `group:"What" help:"At a reset, try to spend so many rolled-back nonces on other payments."`
-	Storm   int           `group:"What" help:"Status and receipt queries a second, over all parts."`
-	Part    string        `group:"What" default:"1/1" help:"This machine's share of the senders. Part 1 runs the drill."`
-	Start   int64         `group:"What" placeholder:"UNIX" help:"When to begin, in Unix seconds, so that parts begin together."`
-	Drain   time.Duration `group:"What" default:"150s" help:"How long to wait at the end for every payment to be final."`
+	Rate         int           `group:"What" default:"1000" help:"Valid payments a second, over all parts."`
+	For          time.Duration `group:"What" default:"30s" help:"How long to send. A drill ends by itself."`
+	Phases       []string      `group:"What" placeholder:"RATE:TIME[:warmup][:new=PERCENT]" help:"A schedule in place of --rate and --for. With new, so many payments open an account. A last phase with no time runs until the drill ends."`
+	Seed         uint64        `group:"What" help:"Draws the traffic (default: random). All parts need the same."`
+	Orders       float64       `group:"What" placeholder:"PERCENT" help:"This share of the senders pays by orders, and the rest by nonces."`
+	Transactions float64       `group:"What" placeholder:"SHARE" help:"This share of the senders, from 0 to 1, pays by transactions. With any, workers also race to pay and cancel splits and payrolls."`
+	Whale        bool          `group:"What" help:"One sender makes a tenth of all payments."`
+	Crowd        bool          `group:"What" help:"Nine payments in ten go to the first five nodes."`
+	Resend       int           `group:"What" help:"At a reset, send so many rolled-back payments again."`
+	Respend      int           `group:"What" help:"At a reset, try to spend so many rolled-back nonces on other payments."`
+	Storm        int           `group:"What" help:"Status and receipt queries a second, over all parts."`
+	Part         string        `group:"What" default:"1/1" help:"This machine's share of the senders. Part 1 runs the drill."`
+	Start        int64         `group:"What" placeholder:"UNIX" help:"When to begin, in Unix seconds, so that parts begin together."`
+	Drain        time.Duration `group:"What" default:"150s" help:"How long to wait at the end for every payment to be final."`
 
 	Senders        int           `group:"Clients" help:"Only so many wallets send (default: all)."`
 	OneOpener      bool          `group:"Clients" help:"One sender of each part opens all of its new accounts."`
@@ -196,7 +197,7 @@ func nodeURLs(given []string, cluster *testnet.Manifest) (urls []string, err err
 }
 
 func (c *loadCommand) plan(cluster *testnet.Manifest) (load.Plan, error) {
-	plan := load.Plan{Seed: cmp.Or(c.Seed, 1+rand.Uint64N(1<<32)), Orders: c.Orders, Whale: c.Whale, OneOpener: c.OneOpener, Senders: c.Senders, OverdraftEvery: c.OverdraftEvery,
+	plan := load.Plan{Seed: cmp.Or(c.Seed, 1+rand.Uint64N(1<<32)), Orders: c.Orders, Transactions: c.Transactions, Whale: c.Whale, OneOpener: c.OneOpener, Senders: c.Senders, OverdraftEvery: c.OverdraftEvery,
 		Wallets: cmp.Or(c.Wallets, cluster.Wallets), Family: cmp.Or(c.Family, cluster.Family, keys.DevnetFamily)}
 	plan.Balance = cmp.Or(c.Balance, cluster.Balance, testnet.Balance(plan.Wallets))
 	part, parts, _ := strings.Cut(strings.ReplaceAll(c.Part, " ", ""), "/")

@@ -127,6 +127,7 @@ func Judge(evidence Evidence) *Report {
 	}
 	report := j.measure()
 	report.Proved.Verified, report.Proved.Unanswered = j.checkProofs()
+	report.Jobs = j.checkJobs()
 	j.checkLiveness(report.Resets)
 	report.Violations = append([]Violation{}, j.violations...)
 	report.PromisesHeld = len(j.violations) == 0

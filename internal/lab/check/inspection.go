@@ -47,6 +47,10 @@ type Coverage struct {
 	Blocks   int `json:"blocks"`
 	Balances int `json:"balances"`
 	Receipts int `json:"receipts"`
+	// Transactions were replayed. Statements are the accounts whose lists were added up, and Records the proofs of lasting records.
+	Transactions int `json:"transactions_replayed,omitempty"`
+	Statements   int `json:"statements,omitempty"`
+	Records      int `json:"records,omitempty"`
 	// Unanswered counts the questions that got an error, or "not found".
 	Unanswered int `json:"unanswered"`
 }
@@ -92,6 +96,9 @@ type inspector struct {
 	// lastKept says that a node gave the last block, and not the record. replaced is set if a reset has discarded one of the record's.
 	lastKept bool
 	replaced error
+	// jobs are the record's, and cancels finds one by the ID of a cancel.
+	jobs    []paidJob
+	cancels map[chain.Hash]int
 }
 
 // Inspect questions every node about a sample of blocks, balances and receipts,
@@ -138,12 +145,15 @@ func Inspect(ctx context.Context, record *load.Record, cluster Cluster) (*Inspec
 	for _, id := range s.sampled {
 		s.places[id] = nil
 	}
+	s.awaitJobs()
 	if err := s.walker.Walk(ctx, s.height, s.onBlock, s.onBatch); err != nil || s.replaced != nil {
 		return nil, cmp.Or(s.replaced, err)
 	}
 	s.finishBlocks()
 	s.compareBlocks()
 	s.compareReceipts()
+	s.compareJobs()
+	s.Coverage.Transactions = s.model.entered
 	s.Coverage.Nodes, s.Coverage.Unanswered, s.Violations = len(nodes), s.unanswered, s.violations
 	s.Trusted = len(s.model.trusted)
 	return s.Inspection, ctx.Err()
@@ -165,6 +175,8 @@ func (s *inspector) onBlock(b *api.Block, kept bool) {
 // finishBlocks passes the blocks whose batches are all replayed, comparing the balances that nodes gave as of each.
 func (s *inspector) finishBlocks() {
 	for ; s.block < len(s.blocks) && s.batch == len(s.blocks[s.block].Batches); s.block, s.batch = s.block+1, 0 {
+		s.compareRecords(s.records[chain.Height(s.block+1)])
+		s.compareStatements(s.statements[chain.Height(s.block+1)])
 		for _, answer := range s.balances[chain.Height(s.block+1)] {
 			s.Coverage.Balances++
 			if want, _ := s.model.account(answer.address, true); want != answer.account {
@@ -186,6 +198,7 @@ func (s *inspector) onBatch(batch *load.Contents) {
 	var own load.Batch
 	for i := range batch.Payments {
 		entry := &batch.Payments[i]
+		s.noteDebt(entry)
 		if number, ok := s.record.Number(entry.Payment.Reference); ok && entry.Paid {
 			own.Paid = append(own.Paid, number)
 		} else if ok {
@@ -232,8 +245,7 @@ func (s *inspector) compareReceipts() {
 		}
 		s.Coverage.Receipts++
 		if want := s.places[got.ID]; !answer.fits(want) {
-			s.add(Receipts, "%s calls payment %s %s; the chain has it %s", load.WithoutKey(answer.node), got.ID, describe(got),
-				describe(*cmp.Or(want, &chain.Receipt{Status: "in no block"})))
+			s.add(Receipts, "%s calls payment %s %s; the chain has it %s", load.WithoutKey(answer.node), got.ID, describe(got), describePlace(want))
 		}
 	}
 	for _, id := range s.sampled {

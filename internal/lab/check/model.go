@@ -38,6 +38,7 @@ type model struct {
 	yields rules.Yields
 	// yielded has the last batch's payments that were covered, and failed.
 	yielded []*api.Entry
+	transacted
 }
 
 // An orderMark stands for an order, of which a long run has hundreds of millions. Were two to share one, the check would fail, not pass.
@@ -54,6 +55,8 @@ func newModel(found *violations, r *load.Record, first chain.LedgerRules, openin
 		wallets: sync.OnceValue(r.Plan.WalletTest), seeds: [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}}
 	m.openedWithOthers, m.trusted = func() bool { return false }, map[chain.Key]bool{}
 	m.books, m.yields = readBooks(found, r.Anchor), rules.Yields{}
+	m.transacted = newTransacted()
+	m.noteTable(first.OrderTable)
 	m.feeAccount = &chain.Account{} // a test chain's first is none of its wallets
 	m.accounts[first.FeeAccount] = m.feeAccount
 	return m
@@ -99,15 +102,20 @@ func (m *model) applyAll(batch *load.Contents) {
 		m.amend(batch)
 		return
 	}
-	if len(batch.Payments) > m.rules.MaxBatch {
+	if roomNeeded(batch.Payments) > m.rules.MaxBatch {
 		m.add(Ledger, "batch %s has %d payments, and its rules allow %d", batch.ID, len(batch.Payments), m.rules.MaxBatch)
 	}
 	if len(batch.Payments) > 0 && batch.Payments[0].Payment.Kind().Moves() {
 		m.moveAll(batch)
 		return
 	}
-	for i := range batch.Payments {
+	m.attached = batch.Attached
+	for i := 0; i < len(batch.Payments); i++ {
 		entry := &batch.Payments[i]
+		if !entry.Payment.Signed() {
+			i += m.transact(batch.Payments[i:]) - 1
+			continue
+		}
 		if batch.Parties == nil {
 			m.apply(entry)
 			continue
@@ -127,6 +135,7 @@ func (m *model) amend(batch *load.Contents) {
 	}
 	m.rules, m.lastChange, m.charged = batch.Change.Rules, batch.Change.Number, make([]uint64, len(batch.Payments))
 	m.feeAccount, _ = m.open(m.rules.FeeAccount, false)
+	m.noteTable(m.rules.OrderTable)
 }
 
 // apply executes a payment that only a node vouches for.
@@ -153,25 +162,29 @@ func (m *model) apply(entry *api.Entry) {
 // trustOpenings gives the parties of a payment what they must have had at genesis for its result to be right, unless they are test wallets.
 func (m *model) trustOpenings(entry *api.Entry) {
 	p := &entry.Payment
-	trust := func(address chain.Key, least uint64) {
-		if account, exists := m.account(address, false); (!exists || account.Balance < least) && !m.wallets()(address) && m.openedWithOthers() {
-			opened, _ := m.open(address, false)
-			opened.Balance, m.trusted[address] = least, true
-		}
-	}
 	if !entry.Paid {
-		trust(p.From, 0)
+		m.trust(p.From, 0)
 		return
 	}
 	fee, _ := rules.Fee(m.rules, !entry.Opened)
-	trust(p.From, p.Amount+fee)
+	m.trust(p.From, p.Amount+fee)
 	if m.rules.OpeningFee > 0 && !entry.Opened {
-		trust(p.To, 0)
+		m.trust(p.To, 0)
+	}
+}
+
+func (m *model) trust(address chain.Key, least uint64) {
+	if account, exists := m.account(address, false); (!exists || account.Balance < least) && !m.wallets()(address) && m.openedWithOthers() {
+		opened, _ := m.open(address, false)
+		opened.Balance, m.trusted[address] = least, true
 	}
 }
 
 func (m *model) execute(entry *api.Entry, sender *chain.Account, fromLoad bool, payee func() *chain.Account) {
 	p, before := &entry.Payment, *sender
+	if rules.BarsPlain(before) {
+		m.add(Ledger, "payment %s is from an account that pays only by transactions", entry.ID)
+	}
 	if order, isOrder := rules.ReadOrder(p); isOrder {
 		m.enterOrder(entry, order, before)
 	} else if p.Nonce < sender.Nonce {
@@ -221,4 +234,5 @@ func (m *model) enterOrder(entry *api.Entry, order rules.Order, sender chain.Acc
 		m.add(AtMostOnce, "payment %s passed the stop of its series", entry.ID)
 	}
 	m.orders[mark] = true
+	m.records++
 }

@@ -6,6 +6,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/lab/load"
+	"harbor.example/kestrel/internal/payments/receiptproof"
 )
 
 // Proved sums up the sampled wallets that asked for the proofs of their final receipts.
@@ -35,17 +36,30 @@ func (j *judge) checkProofs() (verified, unanswered int) {
 	return verified, unanswered
 }
 
-// verify follows a proof from the payment that the client signed to an entry that the anchor itself served.
 func (j *judge) verify(r *load.Record, final *load.FinalReceipt) error {
-	p, receipt := final.Proof, final.Receipt
+	receipt := final.Receipt
+	if err := j.verifyAnchored(r, final.Proof, final.ID, receipt); err != nil {
+		return err
+	}
+	// A proof does not show the fork and height.
+	if slices.ContainsFunc(r.Blocks, func(b load.Block) bool {
+		return b.Fork == receipt.Fork && b.Height == receipt.Height && (!j.survived(&b) || !holds(r, &b, final.Number, receipt))
+	}) {
+		return errors.New("the block that the receipt names was discarded, or does not hold it")
+	}
+	return nil
+}
+
+// verifyAnchored follows a proof from the ID that the client signed to an entry that the anchor itself served.
+func (j *judge) verifyAnchored(r *load.Record, p *receiptproof.Proof, id chain.Hash, receipt chain.Receipt) error {
 	if p.Inclusion == nil || len(p.Batches) == 0 || p.Anchored == nil || p.Anchored.Proof == nil {
 		return errors.New("its proof lacks a path, a batch or an anchored block")
 	}
-	if p.Payment.ID(r.ChainID) != final.ID || receipt.ID != final.ID {
+	if p.Payment.ID(r.ChainID) != id || receipt.ID != id {
 		return errors.New("the receipt or its proof is of another payment")
 	}
 	batch := &p.Batches[0]
-	root, ok := chain.MerkleRoot(chain.ReceiptLeaf(final.ID, p.Inclusion.Result()), uint64(p.Inclusion.Index), p.Inclusion.Path)
+	root, ok := chain.MerkleRoot(chain.ReceiptLeaf(id, p.Inclusion.Result()), uint64(p.Inclusion.Index), p.Inclusion.Path)
 	if !ok || !p.Inclusion.Paid || root != batch.ReceiptsRoot {
 		return errors.New("its proof's path does not show that it paid")
 	}
@@ -65,12 +79,6 @@ func (j *judge) verify(r *load.Record, final *load.FinalReceipt) error {
 	log, entry := j.log.entries, p.Anchored
 	if entry.Index >= uint64(len(log)) || log[entry.Index].Hash(r.ChainID) != entry.Hash(r.ChainID) || log[entry.Index].Signature != entry.Signature {
 		return errors.New("its proof's entry is not in the anchor's log")
-	}
-	// A proof does not show the fork and height.
-	if slices.ContainsFunc(r.Blocks, func(b load.Block) bool {
-		return b.Fork == receipt.Fork && b.Height == receipt.Height && (!j.survived(&b) || !holds(r, &b, final.Number, receipt))
-	}) {
-		return errors.New("the block that the receipt names was discarded, or does not hold it")
 	}
 	return nil
 }

@@ -28,6 +28,8 @@ type answers struct {
 	mu         sync.Mutex
 	served     []blockAnswer
 	balances   map[chain.Height][]balanceAnswer
+	statements map[chain.Height][]*statement
+	records    map[chain.Height][]*recordsAnswer
 	receipts   []receiptAnswer
 	unanswered int
 	// sampled are the payments of the chain that every node was asked about.
@@ -59,7 +61,8 @@ type receiptAnswer struct {
 
 // question comes before the replay, so that the replay can reach every height that an answer names.
 func question(ctx context.Context, client *load.Client, record *load.Record, nodes []string, statuses []api.Status) *answers {
-	a := &answers{balances: map[chain.Height][]balanceAnswer{}, pruned: map[chain.Height]bool{}}
+	a := &answers{balances: map[chain.Height][]balanceAnswer{}, statements: map[chain.Height][]*statement{},
+		records: map[chain.Height][]*recordsAnswer{}, pruned: map[chain.Height]bool{}}
 	lead := 0
 	for i, status := range statuses {
 		if best := statuses[lead]; status.Fork > best.Fork || (status.Fork == best.Fork && status.Height > best.Height) {
@@ -77,7 +80,7 @@ func question(ctx context.Context, client *load.Client, record *load.Record, nod
 	addresses := a.choose(ctx, record)
 	var asking sync.WaitGroup
 	for i := range nodes {
-		ids := append([]chain.Hash{}, a.sampled...)
+		ids := append(unsettledTries(record), a.sampled...)
 		for k, payment := range record.Unsettled {
 			if (i+k)%len(nodes) < witnesses {
 				ids = append(ids, payment.ID)
@@ -86,6 +89,12 @@ func question(ctx context.Context, client *load.Client, record *load.Record, nod
 		// A node that has yet to see a reset can speak only for what is final.
 		asking.Go(func() {
 			a.ask(ctx, client, nodes[i], statuses[i], statuses[i].Fork == statuses[lead].Fork, addresses, ids)
+			for _, payer := range payersOf(record) {
+				a.askRecords(ctx, client, nodes[i], record, payer)
+				if s := a.askStatement(ctx, client, nodes[i], payer); s != nil {
+					a.keep(s.final.Height, func() { a.statements[s.final.Height] = append(a.statements[s.final.Height], s) })
+				}
+			}
 		})
 	}
 	asking.Wait()

@@ -35,14 +35,20 @@ func (j *judge) checkTrails(r *load.Record) {
 	for _, trail := range r.Trails {
 		for i, step := range trail.Steps {
 			receipt := step.Receipt
-			if i > 0 && !mayFollow(trail.Steps[i-1].Receipt, receipt, j.wasDiscarded(trail.Steps[i-1].Receipt)) {
-				j.add(Receipts, "%s changed payment %s from %s to %s", trail.Node, receipt.ID, describe(trail.Steps[i-1].Receipt), describe(receipt))
+			if i > 0 {
+				j.checkChange(&trail, trail.Steps[i-1].Receipt, receipt)
 			}
 			if block := blocks[position{receipt.Fork, receipt.Height}]; block != nil && !holds(r, block, trail.Number, receipt) {
 				j.add(Receipts, "%s called payment %s %s, which that block does not bear out", trail.Node, receipt.ID, describe(receipt))
 			}
 			j.checkStatus(&trail, receipt, r.Origin().Add(step.At), paid[trail.Number] && !lapsed[receipt.ID])
 		}
+	}
+}
+
+func (j *judge) checkChange(trail *load.Trail, before, after chain.Receipt) {
+	if !mayFollow(before, after, j.wasDiscarded(before)) {
+		j.add(Receipts, "%s changed payment %s from %s to %s", trail.Node, after.ID, describe(before), describe(after))
 	}
 }
 

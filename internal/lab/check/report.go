@@ -49,6 +49,7 @@ type Report struct {
 	Alone    Spread    `json:"alone,omitzero"`
 	Openings *Openings `json:"openings,omitempty"`
 	Storm    *Storm    `json:"storm,omitempty"`
+	Jobs     *Jobs     `json:"jobs,omitempty"`
 	// Growth is absent after a short load.
 	Growth *Growth `json:"growth,omitempty"`
 
@@ -121,7 +122,8 @@ func (r *Report) addPart(part Part) {
 		r.inspected = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.inspected, part.Inspection.Nodes))))
 		c, more := r.Coverage, part.Inspection.Coverage
 		r.Coverage = Coverage{max(c.Nodes, more.Nodes, len(r.inspected)), max(c.Payments, more.Payments), c.Blocks + more.Blocks,
-			c.Balances + more.Balances, c.Receipts + more.Receipts, c.Unanswered + more.Unanswered}
+			c.Balances + more.Balances, c.Receipts + more.Receipts,
+			max(c.Transactions, more.Transactions), c.Statements + more.Statements, c.Records + more.Records, c.Unanswered + more.Unanswered}
 	}
 }
 
@@ -168,6 +170,9 @@ func (r *Report) Summary() string {
 		line("", "by others: %s", o.Ordinary)
 		line("", "which were overtaken by: %s", o.Overtaken)
 	}
+	if r.Jobs != nil {
+		line("Jobs", "%s", r.Jobs)
+	}
 	for _, x := range r.Resets {
 		line(fmt.Sprint("Fork ", x.Fork), "reset wait %s; %d blocks and %d payments rolled back; %d receipts revoked",
 			x.Wait, x.BlocksDiscarded, x.PaymentsRolledBack, x.ReceiptsRevoked)
@@ -199,6 +204,9 @@ func (r *Report) Summary() string {
 	if c := r.Coverage; c.Nodes > 0 {
 		line("Model", "replayed %d payments; compared %d balances, %d receipts and %d blocks on %d nodes; %d unanswered",
 			c.Payments, c.Balances, c.Receipts, c.Blocks, c.Nodes, c.Unanswered)
+	}
+	if c := r.Coverage; c.Transactions > 0 {
+		line("", "replayed %d transactions; added up %d statements, and verified %d lasting records", c.Transactions, c.Statements, c.Records)
 	}
 	for _, gap := range r.Unchecked {
 		line("Not checked", "%s", gap)

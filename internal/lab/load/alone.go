@@ -16,11 +16,12 @@ func (r *run) payAlone(ctx context.Context, p signed) {
 		defer wallet.Close()
 	}
 	r.with(func() { r.handOver(p.number, r.slot(p.number), node, r.now()) })
-	url := r.roster.urls[node] + "/v1/payments"
+	path, post := p.alone()
+	url := r.roster.urls[node] + path
 	if r.OneCall {
 		url += "?wait=committed"
 	}
-	receipt, err := callJSON[chain.Receipt](ctx, wallet, slowCall, url, &posting{"application/json", p.payment.AppendJSON(nil)})
+	receipt, err := callJSON[chain.Receipt](ctx, wallet, slowCall, url, post)
 	r.takeAnswer(ctx, node, []signed{p}, []api.Outcome{{Receipt: receipt}}, err, true)
 	if !receipt.Status.Decided() {
 		receipt = r.awaitReceipt(ctx, wallet, node, &p)

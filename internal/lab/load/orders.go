@@ -27,8 +27,7 @@ func (p *purse) paysByOrder(sender uint32) bool {
 	if next := p.firstNonce(sender); next > 0 {
 		return (&chain.Payment{Nonce: next - 1}).Kind().NamesOrder()
 	}
-	const golden = 0x9e3779b9
-	return 100*float64(sender*golden)/(1<<32) < p.record.Plan.Orders
+	return 100*place01(sender) < p.record.Plan.Orders || 1-place01(sender) <= p.record.Plan.Transactions
 }
 
 // order returns the order that a payment and its respend share, and the since from which they are now signed.
@@ -54,6 +53,9 @@ func (p *purse) asOrder(payment *chain.Payment, t ticket) (toPayee bool) {
 	o, since := p.order(t.part, t.number, payment.From)
 	plan, i, reference := &p.record.Plan, int(t.number&^Respent), payment.Reference
 	ordinary := !plan.Overdraft(i) && !plan.isGift(i) && plan.Opener(i) == NoOpener
+	if p.transacts(t.sender) && (!ordinary || i%cycle != stopAt) {
+		o.Series = "" // a transaction has the key of a single order
+	}
 	switch {
 	case ordinary && i%cycle == stopAt:
 		*payment = o.Stop(since)

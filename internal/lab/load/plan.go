@@ -82,6 +82,8 @@ type Plan struct {
 	OverdraftEvery int `json:"overdraft_every,omitempty"`
 	// Orders is the percentage of senders that pay by orders. The rest pay by nonces.
 	Orders float64 `json:"orders,omitempty"`
+	// Transactions is the share of senders, from 0 to 1, that pay by transactions. With any, the first part does Jobs too.
+	Transactions float64 `json:"transactions,omitempty"`
 }
 
 // Validate says what is wrong with the plan, if anything.
@@ -97,6 +99,8 @@ func (p *Plan) Validate() error {
 		return fmt.Errorf("overdrafts may be one payment in 2 or more, not in %d", p.OverdraftEvery)
 	case !(p.Orders >= 0 && p.Orders <= 100):
 		return fmt.Errorf("orders must be a percentage of the senders, not %g", p.Orders)
+	case !(p.Transactions >= 0 && p.Transactions <= 1):
+		return fmt.Errorf("transactions must be a share of the senders from 0 to 1, such as 0.5, not %g", p.Transactions)
 	case len(p.Phases) == 0:
 		return errors.New("the load has no phases")
 	}

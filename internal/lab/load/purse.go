@@ -8,6 +8,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/keys"
+	"harbor.example/kestrel/tx"
 )
 
 const (
@@ -24,6 +25,8 @@ type signed struct {
 	number  uint32
 	id      chain.Hash
 	payment chain.Payment
+	// transaction is sent if it is not nil, and has the ID. The payment is then the plain order with its key and terms.
+	transaction *tx.Signed
 }
 
 // A purse makes a load's payments. It gives the same one every time that it is asked for a number.
@@ -157,12 +160,20 @@ func (p *purse) signInto(made []signed, tickets []ticket, write writer) {
 	}
 	write(payments, tickets)
 	chain.PaymentIDs(p.record.ChainID, payments, ids)
+	drafts := make([]*tx.Draft, n)
 	for i := range made {
 		claims[i] = chain.Claim{Key: payments[i].From, Digest: ids[i]}
+		if drafts[i] = p.draft(&payments[i], tickets[i]); drafts[i] != nil {
+			claims[i].Digest = drafts[i].Hash()
+		}
 	}
 	p.signer.Sign(claims, signers)
 	for i := range made {
 		payments[i].Signature = claims[i].Signature
-		made[i] = signed{signers[i].Serial, ids[i], payments[i]}
+		made[i] = signed{number: signers[i].Serial, id: ids[i], payment: payments[i]}
+		if drafts[i] != nil {
+			t := withSignature(drafts[i], claims[i])
+			made[i].id, made[i].transaction = t.ID(), t
+		}
 	}
 }

@@ -51,7 +51,7 @@ func (b *rebuilder) rebuild(id chain.Hash, o *Outline) *Contents {
 	if len(o.Marks) != n {
 		return nil
 	}
-	c := &Contents{api.Batch{ID: id, Parent: o.Parent, Payments: make([]api.Entry, n)}, make([]Parties, n)}
+	c := &Contents{Batch: api.Batch{ID: id, Parent: o.Parent, Payments: make([]api.Entry, n)}, Parties: make([]Parties, n)}
 	pen, listing := b.pen(), api.NewListing(o.Parent, n)
 	var payments [atOnce]chain.Payment
 	var tickets [atOnce]ticket

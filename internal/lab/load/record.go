@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -43,6 +44,8 @@ type Record struct {
 	// Unsettled are payments that were in no block of the chain at the end: all, or a thousand of each kind.
 	Unsettled []Unsettled `json:"unsettled"`
 	Renewals  []Renewal   `json:"renewals,omitempty"`
+	// Jobs are the transactions that are sent besides the plan's payments.
+	Jobs []Job `json:"jobs,omitempty"`
 	// ProofsHeld is set in the part whose drill made the anchor lose proofs.
 	ProofsHeld *Hold `json:"proofs_held,omitempty"`
 	// Anchor is the anchor's log from its first entry.
@@ -249,6 +252,13 @@ func (r *Record) validate() error {
 		for _, batch := range block.Batches {
 			if batch < 0 || batch >= len(r.Batches) {
 				return fmt.Errorf("block %d lists a missing batch", block.Height)
+			}
+		}
+	}
+	for _, job := range r.Jobs {
+		for _, try := range job.Tries {
+			if slices.ContainsFunc(try.Trails, func(t Trail) bool { return len(t.Steps) == 0 }) {
+				return fmt.Errorf("transaction %s has an empty trail", try.ID)
 			}
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/tx"
 )
 
 const (
@@ -71,6 +72,8 @@ type run struct {
 	rolledBack int
 	requests   []atomic.Int32
 	errands    atomic.Int32
+	// wholeEntries counts those of the batches that the transcript keeps whole.
+	wholeEntries atomic.Int64
 	// listing has a channel for each batch, which is closed when the first try to list it is over.
 	listing sync.Map
 	// transcribing has one for each batch too, which is closed when the transcript has it or has given up.
@@ -136,8 +139,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("resend, respend and storm must be from 0 to %d", MaxRate)
 	case c.Abandon > 0 && c.Plan.senders() == c.Plan.Wallets:
 		return errors.New("payments are abandoned by wallets that are not senders, and there is none")
-	case c.Plain && (c.Abandon+c.Alone > 0 || c.Plan.Orders > 0):
-		return errors.New("a plain system takes no orders, no payments alone, and none to be abandoned")
+	case c.Plain && (c.Abandon+c.Alone > 0 || c.Plan.Orders+c.Plan.Transactions > 0):
+		return errors.New("a plain system takes no orders or transactions, no payments alone, and none to be abandoned")
 	case c.Drill != nil && c.Anchor == "":
 		return errors.New("a drill needs the anchor's address")
 	case c.Drill != nil && c.Plan.Part == 0:
@@ -197,13 +200,17 @@ func (r *run) meet(ctx context.Context) ([]string, error) {
 
 // readPast learns the wallets' nonces from the chain so far, and begins the transcript with it.
 func (r *run) readPast(ctx context.Context, record *Record, nodes []string) error {
-	t, nonces := &Transcript{Blocks: map[chain.Height]api.Block{}, Batches: map[chain.Hash]*Outline{}}, map[chain.Key]uint64{}
+	t, nonces := &Transcript{Blocks: map[chain.Height]api.Block{}, Batches: map[chain.Hash]*Outline{}, Whole: map[chain.Hash]*Contents{}}, map[chain.Key]uint64{}
 	err := r.client.Walker(nodes, nil).Walk(ctx, r.before.Height, func(b *api.Block, _ bool) { t.addBlock(b) }, func(batch *Contents) {
 		if len(batch.Payments) == 0 {
 			t.Batches[batch.ID] = record.outline(api.NewListing(batch.Parent, 0))
 		}
 		for _, entry := range batch.Payments {
-			nonces[entry.Payment.From] = entry.Payment.Nonce + 1
+			if entry.Payment.Signed() {
+				nonces[entry.Payment.From] = entry.Payment.Nonce + 1
+			} else if lead, isLead := tx.ReadLead(&entry.Payment); isLead {
+				nonces[lead.Payer] = chain.OrderPayment(chain.KindOrder, lead.Payer, lead.Order, 0).Nonce + 1
+			}
 		}
 	})
 	if isGone(err) {
@@ -224,8 +231,11 @@ func (r *run) startTasks(ctx, sending context.Context, stopSending func(), fail 
 		r.tasks.Go(func() { r.watch(ctx, node) })
 	}
 	r.tasks.Go(func() { r.resendAll(ctx) })
-	if r.Plan.Orders > 0 {
+	if r.Plan.Orders+r.Plan.Transactions > 0 {
 		r.tasks.Go(func() { r.renewAll(ctx) })
+	}
+	if r.Plan.Transactions > 0 && r.Plan.Part == 0 {
+		r.errand(func() { r.runOffice(ctx, sending) })
 	}
 	r.tasks.Go(func() { r.recountVoters(sending) })
 	r.tasks.Go(func() { r.sampleUsage(sending) })

@@ -175,9 +175,11 @@ func (p *parcels) add(payment *signed, node int) {
 
 func (p *parcels) posts(yield func(node int, payments []signed) bool) {
 	for node, payments := range p.byNode {
-		for some := range slices.Chunk(payments, api.MaxPayments) {
-			if !yield(node, some) {
-				return
+		for _, alike := range byRoute(payments) {
+			for some := range slices.Chunk(alike, api.MaxPayments) {
+				if !yield(node, some) {
+					return
+				}
 			}
 		}
 	}
@@ -196,6 +198,8 @@ func (r *run) post(ctx context.Context, node int, payments []signed, insist bool
 	post := r.client.postBulk
 	if r.Plain {
 		post = r.client.postJSON
+	} else if payments[0].transaction != nil {
+		post = r.client.postTransactions
 	}
 	if r.requests[node].Add(1) <= maxRequests {
 		outcomes, err = post(ctx, r.roster.urls[node], payments)

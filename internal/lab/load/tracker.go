@@ -31,6 +31,8 @@ type slot struct {
 	gaveUp bool
 	// taken says that its order has an outcome, perhaps by its respend.
 	taken bool
+	// transaction says that it is sent as one. Its transfer has its reference, and an ID that only the ledger can tell.
+	transaction bool
 	// final says that it is in an anchored block.
 	final bool
 }
@@ -48,9 +50,11 @@ type tracker struct {
 	// numbers finds a respend by its fingerprint, and any payment on a plain system, whose results have no references.
 	// Among 11 million, two share one in about one run of 300,000, and the check then fails loudly.
 	numbers map[uint64]uint32
-	blocks  map[chain.Hash]int
-	batches map[chain.Hash]int
-	finals  map[chain.Hash]bool
+	// respentByTransaction has the respends that are known by their reference alone.
+	respentByTransaction map[uint32]bool
+	blocks               map[chain.Hash]int
+	batches              map[chain.Hash]int
+	finals               map[chain.Hash]bool
 	// listed is the fork that first listed each batch.
 	listed map[int]chain.Fork
 	// line is the chain as the client now believes it: indexes into Record.Blocks.
@@ -75,7 +79,7 @@ type tracker struct {
 
 func newTracker(record *Record, at api.Status) *tracker {
 	return &tracker{record: record, fork: at.Fork, height: at.Height, finalHeight: at.FinalHeight,
-		numbers: map[uint64]uint32{}, blocks: map[chain.Hash]int{}, batches: map[chain.Hash]int{},
+		numbers: map[uint64]uint32{}, respentByTransaction: map[uint32]bool{}, blocks: map[chain.Hash]int{}, batches: map[chain.Hash]int{},
 		finals: map[chain.Hash]bool{}, listed: map[int]chain.Fork{}, line: map[chain.Height]int{}, unpaid: map[order]uint32{}, retired: map[int]bool{}}
 }
 
@@ -105,10 +109,13 @@ func (t *tracker) expect(payments []signed) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for i := range payments {
-		if p := &payments[i]; t.record.Plain || p.number&Respent != 0 {
+		if p := &payments[i]; p.transaction != nil && p.number&Respent != 0 {
+			t.respentByTransaction[p.number] = true
+		} else if t.record.Plain || p.number&Respent != 0 {
 			t.numbers[fingerprint(p.id[:])] = p.number
 		} else {
-			t.slot(p.number).fingerprint = fingerprint(p.id[:])
+			s := t.slot(p.number)
+			s.fingerprint, s.transaction = fingerprint(p.id[:]), p.transaction != nil
 		}
 	}
 }
@@ -128,7 +135,10 @@ func (t *tracker) recognize(line *api.Line) (number uint32, own bool) {
 	listed := fingerprint(line.ShortID())
 	number, own = t.record.Number(line.Reference())
 	if own && int(number) < t.record.Sent {
-		return number, t.slot(number).fingerprint == listed
+		return number, t.slot(number).fingerprint == listed || t.slot(number).transaction
+	}
+	if own && t.respentByTransaction[number] {
+		return number, true
 	}
 	number, own = t.numbers[listed]
 	return number, own

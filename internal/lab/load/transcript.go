@@ -28,6 +28,8 @@ type Transcript struct {
 	// Blocks has the block of the highest fork at each height.
 	Blocks  map[chain.Height]api.Block
 	Batches map[chain.Hash]*Outline
+	// Whole has the first batches with transactions.
+	Whole map[chain.Hash]*Contents
 }
 
 // An Outline names the payments of a batch that holds none but the load's, of any part.
@@ -90,6 +92,8 @@ func (r *run) transcribe(ctx context.Context, batch chain.Hash, listing api.List
 	}
 	if outline := r.record.outline(listing); outline != nil {
 		r.with(func() { r.record.Transcript.Batches[batch] = outline })
+	} else if r.Plan.Transactions > 0 {
+		r.keepWhole(ctx, batch, listing.Len())
 	}
 }
 

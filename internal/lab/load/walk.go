@@ -38,6 +38,8 @@ func (c *Client) Walker(nodes []string, record *Record) *Walker {
 // Contents are a batch's payments.
 type Contents struct {
 	api.Batch
+	// Attached has its transactions' bytes.
+	Attached []byte
 	// Parties is set if the load's seed gave the payments again, with the IDs that a node listed. They then have no signatures.
 	Parties []Parties
 }
@@ -85,13 +87,16 @@ func (w *Walker) Read(ctx context.Context, batches []chain.Hash, visit func(*Con
 				return rebuilt, nil
 			}
 		}
-		batch, err := w.client.Batch(ctx, node, id)
+		if whole := w.transcript.Whole[id]; whole != nil {
+			return whole, nil
+		}
+		batch, err := w.client.Contents(ctx, node, id)
 		if outline != nil && err != nil {
 			if rebuilt := w.rebuilder().rebuild(id, outline); rebuilt != nil {
 				return rebuilt, nil
 			}
 		}
-		return &Contents{Batch: batch}, err
+		return batch, err
 	}, visit)
 }
 

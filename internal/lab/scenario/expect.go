@@ -22,6 +22,7 @@ type Expect struct {
 	MinReplayP99        tomlfile.Duration `toml:"min_replay_p99"`
 	MinRespends         int               `toml:"min_respends"`
 	MinRenewals         int               `toml:"min_renewals"`
+	MinJobsRolledBack   int               `toml:"min_jobs_rolled_back"`
 	MinTurnsMissed      int               `toml:"min_turns_missed"`
 	MinStorm            int               `toml:"min_storm"`
 	MinCommittedRate    int               `toml:"min_committed_rate"`
@@ -104,6 +105,10 @@ func (e *Expect) unmet(o findings, size int) (unmet []error) {
 	}
 	want(o.Traffic.Respends >= e.MinRespends, "%d nonces were respent, fewer than %d", o.Traffic.Respends, e.MinRespends)
 	want(o.renewals >= e.MinRenewals, "%d orders were renewed, fewer than %d", o.renewals, e.MinRenewals)
+	jobs := cmp.Or(o.Jobs, &check.Jobs{})
+	want(jobs.Unended == 0, "%d jobs never ended", jobs.Unended)
+	want(jobs.Begun == 0 || jobs.Proved > 0, "no transaction was verified by its proof")
+	want(jobs.Reverted >= e.MinJobsRolledBack, "%d of the jobs' transactions were rolled back, fewer than %d", jobs.Reverted, e.MinJobsRolledBack)
 	want(o.turnsMissed >= e.MinTurnsMissed, "%d of the awaited turns had no proposal, fewer than %d", o.turnsMissed, e.MinTurnsMissed)
 	// The checks of each reset would otherwise pass for want of one.
 	want(len(o.Resets) >= int(o.required), "only %d of %d resets came while the load was watching", len(o.Resets), o.required)

@@ -20,6 +20,7 @@ type Load struct {
 	Senders        int               `toml:"senders"`
 	OverdraftEvery int               `toml:"overdraft_every"`
 	Orders         float64           `toml:"orders"`
+	Transactions   float64           `toml:"transactions"`
 	Whale          bool              `toml:"whale"`
 	OneOpener      bool              `toml:"one_opener"`
 	Crowd          bool              `toml:"crowd"`
@@ -66,7 +67,7 @@ func (l *Load) schedule() (phases []Phase) {
 
 // plan lacks only the seed and the family.
 func (l *Load) plan(wallets int) load.Plan {
-	plan := load.Plan{Wallets: wallets, Balance: testnet.Balance(wallets), Senders: l.Senders, OverdraftEvery: l.OverdraftEvery, Orders: l.Orders, Whale: l.Whale, OneOpener: l.OneOpener}
+	plan := load.Plan{Wallets: wallets, Balance: testnet.Balance(wallets), Senders: l.Senders, OverdraftEvery: l.OverdraftEvery, Orders: l.Orders, Transactions: l.Transactions, Whale: l.Whale, OneOpener: l.OneOpener}
 	for _, phase := range l.schedule() {
 		plan.Phases = append(plan.Phases, load.Phase{Rate: phase.Rate, For: phase.For.Duration, NewAccounts: phase.NewAccounts})
 	}
