@@ -27,3 +27,7 @@ We first meant to delete the index before that start. A crash in between would h
 ## What else the sweep covers
 
 The record of resets and evidence stopped a start if it was damaged, and nobody else has it, so it is kept twice too. A damaged page of the index waited for an operator, and now causes a start that rebuilds it. A start with no snapshot and no first batch refused the folder as another chain's, though the log's files name their chain.
+
+The simulator used to empty the disk of any node that stopped on a damaged file, which hid all of this. Such a stop is now a violation, unless the node needs a damaged batch at once and so starts afresh. The first 1,300 random seeds passed under that rule, with 420 damaged files among them.
+
+Two checks on real processes also passed. One took a node from `3a79a525` to this build, back and forward again, and then deleted its batches and its `data/chain/`. The node showed its first block and receipt after each step. The other was the script `seams/bad-block-is-never-fetched`.

@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 // harms each give what is left of a file, or nil if it is gone.
@@ -156,5 +157,43 @@ func TestALoneValidatorServesAgainThoughBothCopiesOfALogAreHarmed(t *testing.T) 
 				}
 			})
 		}
+	})
+}
+
+// The first start after a pruning must not take that for a hole, and a later one must fetch no further back.
+func TestAPrunedNodeFetchesJustTheHistoryThatItHad(t *testing.T) {
+	t.Parallel()
+	play(t, 4, func(p *plan) { keepsAllHistory(p); p.mayPrune = func() uint64 { return 12 } }, func(w *world) {
+		n := w.nodes[1]
+		w.makeHistory()
+		first := n.process.history.Chain().FirstHeight
+		w.expect(first > 1, "it has not pruned")
+		for refills, harmed := range []string{"nothing", "blocks-", "batches-"} {
+			n.kill()
+			n.harmFiles("deleted", func(name string) bool { return strings.HasPrefix(name, harmed) })
+			n.start()
+			w.commitBlocks(10)
+			w.awaitLevel(n, commitLimit)
+			shown := n.process.history.Chain().FirstHeight
+			w.expect(shown <= first && w.counts["history refilled"] == refills, "without %s it shows block %d on, not %d, after %d refills", harmed, shown, first, w.counts["history refilled"])
+		}
+	})
+}
+
+func TestANodeVotesWithAHoleUntilItsPeersFillThat(t *testing.T) {
+	t.Parallel()
+	play(t, 2, keepsAllHistory, func(w *world) {
+		n, paid := w.nodes[1], w.makeHistory()
+		n.kill()
+		n.harmFiles("deleted", func(name string) bool { return strings.HasPrefix(name, "batches-000001") })
+		old := w.model.head().Tip.Seq / 2
+		heal := w.drop(func(_, to *node, m *wire.Message) bool { return to == n && m.Batch != nil && m.Batch.Header.Seq < old })
+		n.start()
+		w.nodes[2].kill() // so that the quorum needs it meanwhile
+		w.commitBlocks(60)
+		w.expect(n.process.history.Chain().FirstHeight > 1 && w.counts["history refilled"] == 0, "it has no hole, or has started afresh in vain")
+		w.nodes[2].start()
+		heal()
+		w.awaitWholeHistory(n, paid, "its peers answer again")
 	})
 }

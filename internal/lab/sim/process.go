@@ -8,7 +8,6 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/payments/store"
@@ -159,9 +158,9 @@ func (p *process) survives(err error) bool {
 	case errors.Is(err, refill.ErrRefilled):
 		p.w.note("history refilled", p)
 		p.kill()
-	case err != nil && p.damaged:
-		p.w.note("stopped by a damaged file", p, err)
-		p.replaceDisks(disk.NewMemory(), nil)
+	case err != nil && p.damaged && p.leavesOut(err):
+		p.w.note("started afresh for a damaged batch", p, err)
+		p.kill()
 	case err != nil && p.byzantine:
 		p.kill()
 	case err != nil:
@@ -171,6 +170,16 @@ func (p *process) survives(err error) bool {
 	}
 	p.w.after(p.w.dice.span(0, time.Second), p.start)
 	return false
+}
+
+// leavesOut is what a real node does about a damaged batch that it needs. No other damage may stop one.
+func (p *process) leavesOut(failure error) bool {
+	if p.store == nil {
+		return false
+	}
+	p.fuse = nil
+	leftOut, _ := p.store.LeaveOut(failure)
+	return leftOut
 }
 
 // later runs work after d, unless the process has ended. A pause holds it back.
