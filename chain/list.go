@@ -27,7 +27,7 @@ func cellsFor(bytes int) int { return (listHeaderBytes + bytes + PaymentSize - 1
 func FirstListed(list []byte) (size int, transaction []byte) {
 	header := Payment{Nonce: binary.BigEndian.Uint64(list[nonceAt:])}
 	kind, length := header.Spare()
-	if kind != SpareLead || length > uint64(min(len(list)-listHeaderBytes, MaxRoom*PaymentSize)) {
+	if kind != SpareLead || length > uint64(min(len(list)/PaymentSize*PaymentSize-listHeaderBytes, MaxRoom*PaymentSize)) {
 		return PaymentSize, nil
 	}
 	return cellsFor(int(length)) * PaymentSize, slices.Clip(list[listHeaderBytes:][:length])
