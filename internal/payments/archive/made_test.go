@@ -116,7 +116,7 @@ func (m *madeChain) Ancestors(_ context.Context, of chain.BatchRef) (page []chai
 }
 
 func (m *madeChain) Body(_ context.Context, header *chain.BatchHeader) ([]byte, error) {
-	return m.batches[header.ID()].Body, nil
+	return m.batches[header.ID()].Content(), nil
 }
 
 func (m *madeChain) open(dir disk.Dir) *Archive {
