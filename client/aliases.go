@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -25,6 +27,22 @@ func (e *errand) refuseRecentAlias(ctx context.Context) (refusal error) {
 		})
 	}
 	return refusal
+}
+
+// noteAliasOfCancelled runs once the void has won, since a cancel is a race, and an order that was refused as an alias needs one too.
+func (e *errand) noteAliasOfCancelled(ctx context.Context) (refusal error) {
+	if e.entry.State != Cancelled || book.MadeDate(e.entry.Key) != 0 || isBookKey(e.entry.Key) {
+		return nil
+	}
+	_ = e.client.nodes.Sweep(ctx, func(node string) (err error) {
+		refusal, err = e.refuseAliasAt(ctx, node)
+		return err
+	})
+	if refusal == nil {
+		return nil
+	}
+	e.paidAs = strings.TrimPrefix(refusal.Error(), ErrKeyReused.Error()+": ")
+	return fmt.Errorf("%w. Its ID has paid, and as that payment, %s", ErrPaidOtherwise, e.paidAs)
 }
 
 func (e *errand) needsCheck() bool {
@@ -55,8 +73,11 @@ func (e *errand) refuseAliasAt(ctx context.Context, node string) (refusal, err e
 	return nil, err
 }
 
-// latestLike adds, for an undated order, what has paid since the sight that it was signed from.
+// latestLike adds, for an undated order, what has paid since the sight that it was signed from. A cancel may have no terms to go by.
 func (e *errand) latestLike(ctx context.Context, node string) (recent []api.AccountPayment, pruned bool, err error) {
+	if e.aim == toCancel && (!e.entry.HasTerms() || e.entry.Placed == 0) {
+		return e.keeper.Latest(ctx, node)
+	}
 	recent, pruned, err = e.keeper.LatestLike(ctx, node, e.entry.Terms())
 	if err != nil || e.entry.Placed != 0 {
 		return recent, pruned, err
@@ -66,7 +87,7 @@ func (e *errand) latestLike(ctx context.Context, node string) (recent []api.Acco
 }
 
 func (e *errand) refuseListedAlias(ctx context.Context, node string, recent []api.AccountPayment) (refusal, err error) {
-	if len(recent) == 0 {
+	if len(recent) == 0 && (e.aim != toCancel || e.entry.Placed != 0) { // an undated cancel has put the key's records in the book
 		return nil, nil
 	}
 	return e.refuseAlias(ctx, node, recent, book.Seconds(e.client.nodes.Now()))
@@ -153,6 +174,9 @@ func (e *errand) refuseAlias(ctx context.Context, node string, recent []api.Acco
 		}
 		if !paid {
 			continue
+		}
+		if e.aim == toCancel {
+			return e.entry.PaidAs(alias), nil
 		}
 		// If the order has ended under its own name too, its repeat must say so.
 		own, err := e.client.getOrder(ctx, node, e.payer, key, e.entry.Placed)

@@ -190,3 +190,42 @@ func TestNoPathGoesPastTheCheckOfDates(t *testing.T) {
 		s.hasPaid(1)
 	})
 }
+
+func TestACancelSaysThatItsIDHasPaidWithAnotherDate(t *testing.T) {
+	misses := func(s story, cancel func() (Outcome, error)) {
+		for range 2 {
+			if o, err := cancel(); !errors.Is(err, ErrPaidOtherwise) || o.State != Cancelled || o.PaidAs == "" {
+				s.Fatalf("got %+v, %v", o, err)
+			}
+		}
+	}
+	elsewhere := func(s story, order Order) func() (Outcome, error) {
+		return func() (Outcome, error) { return s.wallet().CancelOrder(s.soon(), order) }
+	}
+	bothKinds(t, "on a device that has neither", func(s story, order func(uint64) Order) {
+		s.pays(s.bookless(), order(1))
+		s.passes(time.Minute)
+		misses(s, elsewhere(s, s.dated(1)))
+		must.Get(s.wallet().CancelOrder(s.soon(), s.dated(2)))
+		s.hasPaid(1)
+	})
+	tell(t, "with the date left out, though the nodes have pruned the payment", func(s story) {
+		s.pays(s.bookless(), s.dated(1))
+		misses(s, elsewhere(s, invoice(1)))
+		s.pays(s.bookless(), s.dated(2))
+		s.prune()
+		misses(s, elsewhere(s, invoice(2)))
+		must.Get(s.wallet().CancelOrder(s.soon(), invoice(3)))
+	})
+	bothKinds(t, "and still ends the order that was sent", func(s story, order func(uint64) Order) {
+		lost := order(1)
+		s.losesOrder(lost)
+		s.pays(s.bookless(), s.dated(1))
+		misses(s, func() (Outcome, error) {
+			outcomes, err := s.wallet().Cancel(s.soon(), lost.Key)
+			return outcomes[0], err
+		})
+		s.pendingIs(s.wallet())
+		s.hasPaid(1)
+	})
+}

@@ -47,6 +47,7 @@ func (w *Wallet) Cancel(ctx context.Context, keys ...string) ([]Outcome, error) 
 
 // CancelOrder ends an order by its Key and Placed, whoever has signed for it or will. A void races its payments, and costs the fee if it wins.
 // The outcome's State is Cancelled, or Paid or Dropped if a payment won. It is Cancelling if the call ended first, and the order may still pay.
+// A cancelled order whose Key has paid with another date comes with ErrPaidOtherwise.
 func (w *Wallet) CancelOrder(ctx context.Context, order Order) (Outcome, error) {
 	if err := order.checkName(); err != nil {
 		return Outcome{}, err
@@ -79,7 +80,10 @@ func (w *Wallet) void(ctx context.Context, entries []*book.Entry) ([]Outcome, er
 			if err := e.identify(ctx, orders[i]); err != nil {
 				return err
 			}
-			return e.finish(ctx)
+			if err := e.finish(ctx); err != nil {
+				return err
+			}
+			return e.noteAliasOfCancelled(ctx)
 		} else if e.entry.State == Paid {
 			return nil
 		}

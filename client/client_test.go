@@ -162,7 +162,7 @@ func TestNoncesAndUnhappyOutcomes(t *testing.T) {
 			t.Fatalf("got %+v, %v", outcome, err)
 		}
 	})
-	t.Run("without the anchor, final is proven and committed is not", func(t *testing.T) {
+	t.Run("without the anchor, final is proven, and committed needs the witnesses", func(t *testing.T) {
 		w := c.Wallet(devnettest.Wallet(3))
 		final, err := w.Pay(ctx, order, client.Final)
 		must.Pass(t, err)
@@ -172,7 +172,7 @@ func TestNoncesAndUnhappyOutcomes(t *testing.T) {
 		net.Process(devnet.Anchor).Kill()
 		_, err = c.Wait(ctx, final.Receipt.ID, client.Final)
 		must.Pass(t, err)
-		disbelieves(t, "only the anchor can tell", func(ctx context.Context) (any, error) { return c.Receipt(ctx, committed.Receipt.ID) })
+		provesCommitsWithoutTheAnchor(t, net, committed)
 	})
 }
 

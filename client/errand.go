@@ -38,6 +38,8 @@ type errand struct {
 	seenUnpaid bool
 	// unchecked says that no node has answered the check for the order's aliases.
 	unchecked bool
+	// paidAs is the outcome's.
+	paidAs string
 }
 
 // errEnded is a node's word that the posted payment can't decide its order. Only a sight can bear that out.
@@ -264,6 +266,7 @@ func (e *errand) settle(ctx context.Context, node string, s book.Sight) error {
 // outcome says what is known of the order. began is when the call did, by the nodes' clocks.
 func (e *errand) outcome(began time.Time) Outcome {
 	o := outcomeOf(e.entry, e.client.ChainID(), e.proof)
+	o.PaidAs = e.paidAs
 	o.Earlier = o.Payment != nil && (!e.made || !book.Same(o.Payment, e.told) || (o.Receipt.Time != 0 && o.Receipt.Time < chain.TimeOf(began.Add(-nodes.ClockSlack))))
 	return o
 }

@@ -21,6 +21,8 @@ var (
 	ErrCancelled = errors.New("the order was cancelled")
 	ErrNoOrder   = errors.New("the book has no such order")
 	ErrFuture    = errors.New("the order is dated in the future")
+	// ErrPaidOtherwise means that an order is cancelled, but that its key has paid with another date or other padding.
+	ErrPaidOtherwise = errors.New("the cancel has ended only an order that never paid")
 	// ErrNeedsArchive means that the answer lies in blocks which the nodes have pruned, from before the orders that the ledger remembers.
 	ErrNeedsArchive = keeper.ErrNeedsArchive
 	// ErrHeld means that the key paid by nonce before it converted, and that one of those payments,

@@ -43,6 +43,8 @@ type Outcome struct {
 	Key     string `json:"key,omitempty"`
 	State   State  `json:"state,omitempty"`
 	Earlier bool   `json:"earlier,omitempty"`
+	// PaidAs comes with ErrPaidOtherwise, and says how the key has paid.
+	PaidAs string `json:"paid_as,omitempty"`
 
 	// outdated says that the anchor has passed the payment's batch, so some node has a firmer proof.
 	outdated bool

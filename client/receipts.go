@@ -83,11 +83,10 @@ func (c *Client) prove(ctx context.Context, node string, id chain.Hash) (Outcome
 func (c *Client) verify(ctx context.Context, node string, p *receiptproof.Proof, id chain.Hash) (Outcome, error) {
 	var terms *anchor.Terms
 	if p.Certificate != nil {
-		// A certificate outlives its fork, so it counts only against terms that are newer than the proof.
 		var err error
-		if terms, err = c.trust.FreshTerms(ctx, p.Certificate.Header.SetCursor); err != nil {
+		if terms, err = c.trust.TermsFor(ctx, node, &p.Certificate.Header); err != nil {
 			// Not wrapped: the anchor's refusal must not pass for the node's.
-			return Outcome{}, errors.New("it has a certificate, but only the anchor can tell if that still counts: " + err.Error())
+			return Outcome{}, errors.New("it has a certificate, but the anchor has not said that it still counts: " + err.Error())
 		}
 	}
 	var verdict receiptproof.Verdict

@@ -103,6 +103,7 @@ These twelve decisions shaped Kestrel most.
 - [watchlists](watchlists.md): one subscription for a million addresses.
 - [many-rows-and-reads](many-rows-and-reads.md): one proof for a page's rows, and what a read costs.
 - [client](client.md): what a client can believe.
+- [commits-without-the-anchor](commits-without-the-anchor.md): what it can still believe in an outage.
 - [waits-after-reboots](waits-after-reboots.md): the rules that end the waits after a reboot or a power cut, and what each gives up.
 - [stale-answers](stale-answers.md): telling a stale, partial or foreign answer from the truth.
 - [cut-off-nodes](cut-off-nodes.md): sending clients elsewhere.

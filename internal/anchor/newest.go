@@ -25,7 +25,7 @@ func (l *Log) Newest() *Newest {
 
 // Set returns the signers, if the entry's signature covers them.
 func (n *Newest) Set() (*chain.Set, error) {
-	if set := setOfMembers(n.Signers); n.Proof.Proof != nil && n.Proof.Proof.SetHash == set.Hash() {
+	if set := SetOf(n.Signers); n.Proof.Proof != nil && n.Proof.Proof.SetHash == set.Hash() {
 		return set, nil
 	}
 	return nil, errors.New("the signers are not those of an anchored block")
@@ -54,7 +54,7 @@ func (l *Log) LastReset() *Reset {
 
 // Set returns the signers, if the entry's signature covers them.
 func (r *Reset) Set() (*chain.Set, error) {
-	if set, named := setOfMembers(r.Signers), r.Opening.ForkBlock; named != nil && *named == r.Block.Hash() && r.Block.SetHash == set.Hash() {
+	if set, named := SetOf(r.Signers), r.Opening.ForkBlock; named != nil && *named == r.Block.Hash() && r.Block.SetHash == set.Hash() {
 		return set, nil
 	}
 	return nil, errors.New("the signers are not those of a fork block that the anchor called for")

@@ -66,7 +66,8 @@ func membersOf(set *chain.Set) (members []Member) {
 	return members
 }
 
-func setOfMembers(members []Member) *chain.Set {
+// SetOf returns the set of some members.
+func SetOf(members []Member) *chain.Set {
 	validators := make([]chain.Validator, len(members))
 	for i, m := range members {
 		validators[i] = chain.Validator{Key: m.Key, Stake: m.Stake}
@@ -105,7 +106,7 @@ func (t *Terms) Check(chainID chain.Hash, first chain.Key, v chain.Verifier, q Q
 	}
 	set := q.Set
 	if set == nil || set.Hash() != t.SetHash {
-		set = setOfMembers(t.Validators)
+		set = SetOf(t.Validators)
 	}
 	if set.Hash() != t.SetHash {
 		return errors.New("the validators are not the set that the anchor signed for")

@@ -106,7 +106,9 @@ func (c *walletCancelCommand) cancelOrders(ctx context.Context, wallet *client.W
 func (c *walletCancelCommand) report(singles, rows []client.Outcome, err error) error {
 	t := cancelTally{Orders: map[string]client.State{}}
 	for _, o := range slices.Concat(singles, rows) {
-		t.Orders[o.Key] = o.State
+		if t.Orders[o.Key] = o.State; o.PaidAs != "" {
+			t.Orders[o.Key] = client.Paid
+		}
 	}
 	for _, state := range t.Orders {
 		switch {
@@ -133,7 +135,11 @@ func (c *walletCancelCommand) print(t cancelTally, singles []client.Outcome, has
 	}
 	rows := newTable()
 	for _, o := range singles {
-		rows.add(o.Key, stateWords[o.State])
+		words := stateWords[t.Orders[o.Key]]
+		if o.PaidAs != "" {
+			words += ": " + o.PaidAs
+		}
+		rows.add(o.Key, words)
 	}
 	if hasRows {
 		rows.add("CANCELLED", number(t.Cancelled))

@@ -6,6 +6,8 @@
 
 **Cause.** The void truly ends that other order, and only payments run the check of dates.
 
-**Open.** No fix was built, for lack of time. The check can't simply refuse, since a refused order that is `sent` needs this very cancel. The outcome would need to name the alias's payment, in both wallets and the command.
+**Fix.** Both wallets run the check after the void has won. It can't come first, since a cancel is a race, and it can't refuse, since an order that was refused as an alias and is `sent` needs this very cancel. So the order ends, and the call fails with `ErrPaidOtherwise` or `PaidOtherwise`, which names the payment's date. The command counts the ID as paid, and exits 1. A cancel in Go may have no payee or amount, and then looks through the payer's last 256 orders in place of the last 10 like ones.
 
-**Test.** The script `stubs/cancel-skips-check-of-dates`.
+**Limit.** It finds only the aliases that a payment's check finds.
+
+**Tests.** `TestACancelSaysThatItsIDHasPaidWithAnotherDate`, a story in `model/spelling.ts`, and the script `stubs/cancel-skips-check-of-dates`.

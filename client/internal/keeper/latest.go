@@ -27,6 +27,12 @@ func (k *Keeper) PaidAfter(ctx context.Context, node string, at time.Time) ([]ap
 	return paid, err
 }
 
+// Latest returns them whatever their age.
+func (k *Keeper) Latest(ctx context.Context, node string) (paid []api.AccountPayment, pruned bool, err error) {
+	paid, page, err := k.listPaid(ctx, node, k.payer, fmt.Sprint("order=newest&sent=true&limit=", book.SincesTried))
+	return paid, !page.More && page.FromHeight > 1, err
+}
+
 // LatestLike returns those with some payee and amount. The list of a busy payer is soon full, and its payee's may not be.
 func (k *Keeper) LatestLike(ctx context.Context, node string, t book.Terms) (like []api.AccountPayment, pruned bool, err error) {
 	paid, page, err := k.listPaid(ctx, node, k.payer, fmt.Sprint("order=newest&sent=true&limit=", likesTried))

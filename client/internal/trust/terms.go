@@ -33,7 +33,7 @@ func (c *Checker) FreshTerms(ctx context.Context, cursor uint64) (*anchor.Terms,
 		terms, err = c.Anchor.Terms(ctx, q)
 	}
 	if err != nil {
-		return nil, err
+		return nil, unanswered{err}
 	}
 	err = terms.Check(c.checker.ChainID, c.checker.Anchor, c.checker.Verifier, q)
 	if errors.Is(err, anchor.ErrDiverged) && c.losesNothing(ctx, last, terms) {

@@ -4,7 +4,7 @@
 import * as v from "valibot";
 import type { Desk } from "./desk.js";
 import { clockSlackSeconds, type Entry, plain, secondOf } from "./entry.js";
-import { ensure, hasCode } from "./errors.js";
+import { ensure, hasCode, KeyReused } from "./errors.js";
 import { paymentID } from "./hashes.js";
 import { within } from "./http.js";
 import { Identity, isForward, sameTerms } from "./identity.js";
@@ -13,7 +13,7 @@ import { formatKey, inSeries, keyOf, kindOf, namesOrder, orderLifeSeconds, since
 import { cutOff, type Node } from "./node.js";
 import { prove } from "./receipts.js";
 import { paidIn, sincesKept, type WholeRegister } from "./register.js";
-import type { Search } from "./search.js";
+import { Search } from "./search.js";
 import { type Hex, list, max, min, Payment, Uint } from "./shapes.js";
 
 /** A key and a date under which the ledger has paid an order. There is no payment if the nodes have pruned it. */
@@ -111,6 +111,19 @@ export async function aliasOfUndated(
   }
   return undefined;
 }
+
+/** Is for an order whose void has won, since a cancel is a race, and an order that was refused as an alias needs one too. */
+export async function aliasOfCancelled(desk: Desk, entry: Entry, signal: AbortSignal): Promise<Alias | undefined> {
+  const recent = await recentAlias(desk, entry, signal).catch(() => undefined);
+  if (recent || entry.placed) return recent;
+  const search = await Search.begin(desk.chain, desk.address, signal);
+  const moment = await search.moment();
+  const register = (await desk.registrar.byTable(search, moment)) ?? (await desk.registrar.byCount(search, moment));
+  return register && aliasOfUndated(desk, search, entry, register);
+}
+
+export const reuseOf = ({ key, placed, payment }: Alias): KeyReused =>
+  new KeyReused(key, { ...payment, ...(placed ? { placed: new Date(1000 * Number(placed)) } : {}) });
 
 /**
  * Reports whether a key is what is left of one that a wallet made, since an equal order with that one's date has paid.

@@ -16,6 +16,9 @@ const reissuesKept = 1024;
 const never = Number.NEGATIVE_INFINITY;
 const isFresh = (askedAt: number) => Math.abs(Date.now() - askedAt) < keysLastMs;
 
+/** A call for terms has brought none, good or bad. */
+export class Unanswered extends Error {}
+
 /** An Anchor asks the anchor which certificates count, and holds it to what it has said before. */
 export class Anchor {
   #last?: Terms;
@@ -44,12 +47,18 @@ export class Anchor {
   /** Returns terms that were signed after this call began, so calls never share a request. */
   async terms(signal: AbortSignal, cursor = 0n): Promise<Terms> {
     await Promise.all([this.keys.recall(signal), orGiveUp(this.#survey(), signal, "the nodes")]);
+    let isAnswered = false;
+    const noting = (get: Get) => async (path: string) => {
+      const text = await get(path);
+      isAnswered = true;
+      return text;
+    };
     try {
       return await within(signal, this.members.patience.ms, (signal) =>
-        this.members.first(signal, (get, signal) => this.#ask(get, signal, cursor, this.#last)),
+        this.members.first(signal, (get, signal) => this.#ask(noting(get), signal, cursor, this.#last)),
       );
     } catch (cause) {
-      throw new Error(`the anchor: ${messageOf(cause)}`, { cause });
+      throw new (isAnswered ? Error : Unanswered)(`the anchor: ${messageOf(cause)}`, { cause });
     }
   }
 

@@ -1,10 +1,10 @@
 // Seeing one order through. A payment or void is signed only from the order's own date, or from an anchored proof that it is open.
 
-import { type Alias, aliasOfUndated, isStump, recentAlias } from "./aliases.js";
+import { type Alias, aliasOfUndated, isStump, recentAlias, reuseOf } from "./aliases.js";
 import type { Ruling } from "./compare.js";
 import type { Desk } from "./desk.js";
 import { dateInKey, type Entry, isClosed, plain, secondOf } from "./entry.js";
-import { Held, KeyReused, Lasting, Refusal } from "./errors.js";
+import { Held, Lasting, Refusal } from "./errors.js";
 import { retry } from "./failover.js";
 import { paymentID } from "./hashes.js";
 import { conversionOf, Identity } from "./identity.js";
@@ -219,8 +219,7 @@ export class Errand {
   }
 
   async #refuseAlias(alias: Alias | undefined): Promise<void> {
-    const date = alias?.placed ? { placed: new Date(1000 * Number(alias.placed)) } : {};
-    if (alias) await this.#refuse(new KeyReused(alias.key, { ...alias.payment, ...date }));
+    if (alias) await this.#refuse(reuseOf(alias));
   }
 
   /** Ends the errand. A new order leaves the book, so that it can be asked for with another date. */

@@ -92,6 +92,14 @@ export class KeyReused extends Error {
   }
 }
 
+/** The order is cancelled, but its key has paid with another date or other padding. */
+export class PaidOtherwise extends Error {
+  override name = "PaidOtherwise";
+  constructor(paid: KeyReused) {
+    super(`the cancel has ended only an order that never paid; ${paid.message}, and that has paid`, { cause: paid });
+  }
+}
+
 export const hasCode = (error: unknown, ...codes: string[]): error is Refusal =>
   error instanceof Refusal && codes.includes(error.code);
 

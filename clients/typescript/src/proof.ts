@@ -61,11 +61,14 @@ export type Outcome = Proven | { id: Hex; status: "pending" | "reverted"; waitsF
 
 const precommit = 3n;
 
+/** The part of the terms that says which certificates count. */
+export type SetTerms = Pick<Terms, "fork" | "checkpoint" | "required" | "cursor" | "set_hash" | "validators">;
+
 /**
  * Returns what a proof shows. One with a certificate needs checked terms that are newer than it.
  * If its last batch is not the block's tip, it holds only once the caller has shown that it leads there.
  */
-export function verifyProof(genesis: Genesis, proof: Proof, id: Hex, terms?: Terms): { proven: Proven; last: BatchRef } {
+export function verifyProof(genesis: Genesis, proof: Proof, id: Hex, terms?: SetTerms): { proven: Proven; last: BatchRef } {
   const { payment, batches, certificate, anchored, parent } = proof;
   const [batch] = batches;
   ensure(paymentID(genesis.chainID, payment) === id, "the proof is for another payment");
@@ -174,7 +177,7 @@ export function verifyEntry(genesis: Genesis, entry: Entry): void {
   ensure(signedBy(genesis, entry), unsigned);
 }
 
-function verifyCertificate({ chainID }: Genesis, certificate: Certificate, terms?: Terms): void {
+function verifyCertificate({ chainID }: Genesis, certificate: Certificate, terms?: SetTerms): void {
   const { header, signers, signatures } = certificate;
   ensure(certificate.step === precommit, "only precommits commit a block");
   ensure(terms && header.fork === terms.fork, "the certificate is not of the fork that the anchor requires");

@@ -8,6 +8,7 @@ import { paymentID } from "./hashes.js";
 import { sleep } from "./http.js";
 import { expiryOf } from "./kinds.js";
 import { cutOff, type Node } from "./node.js";
+import { termsFor } from "./outage.js";
 import { type Outcome, type Proven, verifyProof } from "./proof.js";
 import { Anything, type Hex, type Payment, Proof, Receipt, type Status, toJSON } from "./shapes.js";
 
@@ -40,8 +41,7 @@ export async function checkProof(
   signal: AbortSignal,
   id = paymentID(chain.genesis.chainID, said.payment),
 ) {
-  // A certificate outlives its fork, so it counts only against terms that are newer than it.
-  const terms = said.certificate && (await chain.anchor.terms(signal, said.certificate.header.set_cursor));
+  const terms = said.certificate && (await termsFor(chain, node, said.certificate.header, signal));
   const { proven, last } = await chain.anchor.check(said, signal, (genesis, proof) => verifyProof(genesis, proof, id, terms));
   if (last.id !== proven.block.tip.id) await chain.ancestry.check(node, last, proven.block.tip, signal);
   chain.floor.raise(proven.block, !terms);

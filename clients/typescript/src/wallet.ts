@@ -1,5 +1,6 @@
 import { glance, unopenedAmong } from "./accounts.js";
 import { exitOf, isExit, parseAddress } from "./address.js";
+import { aliasOfCancelled, reuseOf } from "./aliases.js";
 import { type CallOptions, type Client, signalOf, type WaitOptions } from "./client.js";
 import type { Ruling } from "./compare.js";
 import { Desk } from "./desk.js";
@@ -21,7 +22,7 @@ import {
   spellings,
 } from "./entry.js";
 import { Errand, type Task } from "./errand.js";
-import { Cancelled, ensure, Held, hasCode, KeyReused, Lasting, Refusal, Unsettled } from "./errors.js";
+import { Cancelled, ensure, Held, hasCode, KeyReused, Lasting, PaidOtherwise, Refusal, Unsettled } from "./errors.js";
 import { retry } from "./failover.js";
 import { samePayment, sameTerms, type Terms } from "./identity.js";
 import { type Signer, signed } from "./key.js";
@@ -184,6 +185,7 @@ export class Wallet {
   /**
    * Closes an order for every device, by a void that costs the fee. Check the state: it is paid or dropped if the cancel came too late.
    * A key names an order in the book. A whole order needs no book, and can carry the answer to Held.
+   * It throws PaidOtherwise if the order is cancelled, but its key has paid with another date.
    */
   async cancel(order: string | (Order & { key: string }), options: PayOptions = {}): Promise<Entry> {
     const signal = signalOf(options);
@@ -196,7 +198,12 @@ export class Wallet {
     };
     const asked =
       typeof order === "string" ? respelled(await this.#existing(order, signal), order) : await this.#checkTyping(order, signal);
-    return this.#cancel(await this.#identify(asked, task), task);
+    const entry = await this.#cancel(await this.#identify(asked, task), task);
+    if (entry.state !== "cancelled" || dateInKey(entry.key) || isReleasedKey(entry.key)) return entry;
+    // Like a payment, it does without the check if no node answers that.
+    const alias = await aliasOfCancelled(this.#desk, entry, signal).catch(() => undefined);
+    if (alias) throw new PaidOtherwise(reuseOf(alias));
+    return entry;
   }
 
   /**

@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"net/http"
+	"regexp"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -272,10 +273,28 @@ func TestACutOffNodeAndARestart(t *testing.T) {
 	// The anchor's signature outlives the anchor.
 	net.Process(devnet.Anchor).Kill()
 	alone.want(`client.receipt(done.id)`+status, "final")
-	alone.get(`void wallet.pay(window.last = {key: "last", placed: new Date(), to: bob, amount: 3n}, "committed").catch(() => {}).then(() => window.ended = true)`)
-	alone.await(entered + `.then((count) => count === 3n)`)
-	alone.givesUp(`wallet.pay(last, "committed", options)`, "(?s)^Unsettled.*the anchor")
-	alone.want(`window.ended === undefined`, "true")
+
+	// Its last anchored set still commits, if the witnesses have the block.
+	alone.want(`wallet.pay({key: "last", placed: new Date(), to: bob, amount: 3n}, "committed").then((o) => window.last = o)`+status, "committed")
+	alone.want(entered, "3")
+	id := alone.get(`last.id`)
+	site.connect(t, net, 5, net.URLs...).want(`client.receipt("`+id+`")`+status, "committed")
+	rewriting := func(node int, path, field string) string {
+		return newLiar(t, net.URLs[node], func(w http.ResponseWriter, r *http.Request, truth func(string) string) {
+			said := truth(r.URL.RequestURI())
+			if strings.Contains(r.URL.Path, path) {
+				said = regexp.MustCompile(`"`+field+`":"[0-9a-f]{8}`).ReplaceAllString(said, `"`+field+`":"00000000`)
+			}
+			say(w, said)
+		}).url
+	}
+	for cause, nodes := range map[string][]string{
+		"too few nodes":             {net.URLs[0], rewriting(1, "/v1/blocks/", "hash")},
+		"that were last anchored":   {rewriting(0, id, "set_hash"), rewriting(1, id, "set_hash")},
+		"lists another set of keys": {rewriting(0, "/v1/validators", "key"), rewriting(1, "/v1/validators", "key")},
+	} {
+		site.connect(t, net, 5, nodes...).givesUp(`client.receipt("`+id+`", options)`, "(?s)"+cause)
+	}
 }
 
 func TestAReset(t *testing.T) {

@@ -261,6 +261,18 @@ export const spelling: Stories = {
     await s.paid("1,2");
   },
 
+  async "a cancel says that its key has paid with another date"(s) {
+    for (const paid of [s.dated(1), order(2), s.dated(3)]) await s.open().pay(paid, "final");
+    await s.lose(s.dated(4));
+    await s.open().pay(order(4), "final");
+    for (const slip of [order(1), s.dated(2), "k4", "k4"]) await fails(s.wallet.cancel(slip), /^PaidOtherwise/);
+    s.cluster.prune();
+    await fails(s.open().cancel(order(3)), /^PaidOtherwise.*placed at/);
+    same((await s.wallet.cancel(order(5))).state, "cancelled");
+    same(await s.wallet.pending(), "");
+    await s.paid("1,2,3,4,0,0,0,0,0");
+  },
+
   async "a cancel with a wrong date does not bar the right one"(s) {
     await s.wallet.cancel(order(1, { placed: new Date(s.time.now - 60_000) }));
     same((await s.wallet.cancel(s.dated(1))).state, "cancelled");
