@@ -174,6 +174,16 @@ func TestNoPathGoesPastTheCheckOfDates(t *testing.T) {
 		s.fails(s.wallet(), s.dated(1), ErrKeyReused)
 		s.hasPaid(1)
 	})
+	for ms := 5; ms < 100; ms += 10 { // each call takes 10
+		tell(t, "not an outage that ends just after a check", func(s story) {
+			w := s.wallet()
+			s.pays(w, s.dated(2))
+			s.pays(s.bookless(), invoice(1))
+			s.with(func() { s.down = true })
+			time.AfterFunc(time.Duration(ms)*time.Millisecond, func() { s.with(func() { s.down = false }) })
+			s.fails(w, s.dated(1), ErrKeyReused)
+		})
+	}
 	tell(t, "not an outage that ends during the call", func(s story) {
 		w := s.wallet()
 		s.pays(w, s.dated(2))

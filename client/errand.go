@@ -82,7 +82,10 @@ func (e *errand) step(ctx context.Context, node string) (err error) {
 		return err
 	}
 	if e.unchecked && e.needsCheck() {
-		if refusal, _ := e.refuseAliasAt(ctx, node); refusal != nil {
+		// Only a node that is up can be done without, or an outage that ended just after the check would let the payment past it.
+		if err := e.client.nodes.Call(ctx, node+"/v1/status", 0, nil, new(struct{})); err != nil {
+			return nodes.Plain(err)
+		} else if refusal, _ := e.refuseAliasAt(ctx, node); refusal != nil {
 			return nodes.Halt(refusal)
 		}
 	}

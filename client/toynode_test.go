@@ -16,6 +16,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/client/internal/nodes"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 )
@@ -242,6 +243,15 @@ func (n toyNode) answer(path []string, payments []chain.Payment, bulk bool) any 
 		return api.Handovers{Handovers: n.handovers}
 	case path[0] == "handovers":
 		return api.Handovers{Handovers: []chain.Handover{}}
+	case path[0] == "validators":
+		listed := anchor.Terms{Set: n.genesis.Set()}
+		listed.ListValidators()
+		return listed
+	case path[0] == "blocks":
+		if i := slices.IndexFunc(n.blocks, func(b *toyBlock) bool { return fmt.Sprint(b.header.Height) == path[1] }); i >= n.oldest() {
+			return api.Block{Hash: n.blocks[i].header.Hash()}
+		}
+		return notFound
 	case path[0] == "batches":
 		var page api.Headers
 		for i := slices.IndexFunc(n.blocks, func(b *toyBlock) bool { return b.batch.ID().String() == path[1] }); i >= n.oldest() && len(page.Headers) < int(n.number("limit")); i-- {

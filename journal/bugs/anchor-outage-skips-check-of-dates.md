@@ -11,3 +11,7 @@
 **Cost.** A lying node can have an order refused by listing its alias's signed payment that never paid. It could do that before, by calling it reverted.
 
 **Test.** `TestNoPathGoesPastTheCheckOfDates`, and two stories of `model/spelling.ts`. All four cases failed first.
+
+## An outage that ended just after a check
+
+That test failed in 15 of 400 runs. If the nodes came back between a failed check and the post that followed it, the order went unchecked, and paid. Now a wallet does without the check only at a node that has just answered another call. The tests end an outage at each point of a try.

@@ -14,7 +14,7 @@ import type { Reason } from "./reasons.js";
 import { type Firmness, Wait } from "./receipts.js";
 import { type Finding, review } from "./review.js";
 import { isWithin, type Moment, Search, settled } from "./search.js";
-import { max, type Payment } from "./shapes.js";
+import { Anything, max, type Payment } from "./shapes.js";
 import { mistyped } from "./spelling.js";
 
 export interface Task extends Ruling {
@@ -70,7 +70,7 @@ export class Errand {
     });
   }
 
-  /** Goes on if no node answers, and then asks again at the next try. */
+  /** Goes on if no node can answer it, and then asks again at the next try. */
   async #checkAliases(): Promise<void> {
     const [{ key, state, placed, payment, outcome }, { goal, signal }] = [this.entry, this.task];
     const isDue = ["recorded", "lapsed", "signed", "sent"].includes(state) && !outcome?.place;
@@ -79,10 +79,14 @@ export class Errand {
       this.#isChecked = true;
       return;
     }
-    const found = await recentAlias(this.desk, this.entry, signal).then(
-      (alias) => ({ alias }),
-      () => undefined,
-    );
+    const check = () =>
+      recentAlias(this.desk, this.entry, signal).then(
+        (alias) => ({ alias }),
+        () => undefined,
+      );
+    // Only nodes that are up can be done without, or an outage that ended just after the check would let the payment past it.
+    const isUp = () => this.desk.chain.nodes.sweep(signal, (node) => node.ask("/v1/status", Anything, signal));
+    const found = (await check()) ?? (await isUp().then(check));
     this.#isChecked = !!found;
     await this.#refuseAlias(found?.alias);
   }

@@ -240,6 +240,18 @@ export const spelling: Stories = {
     await s.paid("2,1");
   },
 
+  async "wherever in a try that ends"(s) {
+    await s.wallet.pay(s.dated(99), "final");
+    for (let n = 1; n <= 40; n++) {
+      await s.open().pay(order(n), "final");
+      for (const node of s.cluster.nodes) node.down = true;
+      const refused = fails(s.wallet.pay(s.dated(n), "final"), /is already an order/);
+      await s.time.pass(5 * n);
+      for (const node of s.cluster.nodes) node.down = false;
+      await refused;
+    }
+  },
+
   async "a near date is refused though only one node has its payment"(s) {
     await s.open().pay(s.dated(1), "final");
     await s.later(minute);
