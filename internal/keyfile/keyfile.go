@@ -15,7 +15,7 @@ import (
 type keyFile struct {
 	Version int         `toml:"version"`
 	Public  chain.Key   `toml:"public" comment:"The identity that others see."`
-	Seed    *chain.Hash `toml:"seed,omitempty" comment:"The secret. Never run two processes with it."`
+	Seed    *chain.Hash `toml:"seed,omitempty" comment:"The secret. A wallet's may be in many processes at once, but a node's only in one."`
 	Sealed  *seal       `toml:"sealed,omitempty"`
 }
 

@@ -2,6 +2,7 @@ package sheet
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -10,13 +11,14 @@ import (
 )
 
 var (
-	firstGroup   = regexp.MustCompile(`^\+?[1-9]\d{0,2}$`)
-	laterGroup   = regexp.MustCompile(`^\d{3}(\.\d+)?$`)
-	pairGroup    = regexp.MustCompile(`^\d{2}$`)
-	oneComma     = regexp.MustCompile(`^\+?[1-9]\d{0,2},\d{3}$`)
-	shortGroup   = regexp.MustCompile(`^\+?[1-9]\d{0,2},00?$`)
-	commaGroups  = regexp.MustCompile(`,\d{3}[,.]|\.00?$`)
-	decimalComma = regexp.MustCompile(`,00?$|\.\d{3}\.`)
+	firstGroup     = regexp.MustCompile(`^\+?[1-9]\d{0,2}$`)
+	laterGroup     = regexp.MustCompile(`^\d{3}(\.\d+)?$`)
+	pairGroup      = regexp.MustCompile(`^\d{2}$`)
+	roundThousands = regexp.MustCompile(`^\+?\d\d?,.*00$`)
+	oneComma       = regexp.MustCompile(`^\+?[1-9]\d{0,2},\d{3}$`)
+	shortGroup     = regexp.MustCompile(`^\+?[1-9]\d{0,2},00?$`)
+	commaGroups    = regexp.MustCompile(`,\d{3}[,.]|\.00?$`)
+	decimalComma   = regexp.MustCompile(`,00?$|\.\d{3}\.`)
 )
 
 // amounts gathers the cells that can be read two ways, and what the other rows show of how the file was written.
@@ -28,39 +30,33 @@ type amounts struct {
 	// following counts the numbers up to 1,000 in the next column, and unnumbered says that some row has none there.
 	following  [1001]int
 	unnumbered bool
-	// sizes counts the amounts under 1,000.
-	sizes   [1000]int
-	largest uint64
-	// styles has those of the rows that can't have run on.
+	// sizes marks the amounts that may have run on, and unround says that one of them does not look like round thousands.
+	sizes   [1000]bool
+	unround bool
+	// least is the smallest of the other amounts, or 0, and styles has those of their rows.
+	least  uint64
 	styles map[style]bool
 }
 
-// A style is how a row is written from its amount on.
-type style struct {
-	// joint is what stands between the amount's digits and the next cell, if they are bare.
-	joint string
-	// endsEmpty says that its last cell is.
-	endsEmpty bool
-}
+// A style is what stands between an amount's digits and the next cell, if they are bare.
+type style string
 
-func (r record) styleAt(place int) style {
-	s, amount := style{endsEmpty: r.cells[len(r.cells)-1] == ""}, r.cell(place)
+func (r record) styleAt(place int) (s style) {
+	amount := r.cell(place)
 	for _, joint := range []string{",", ", "} {
 		if !strings.Contains(amount, ".") && bytes.Contains(r.text, []byte(amount+joint+r.cell(place+1))) {
-			s.joint = joint
+			s = style(joint)
 		}
 	}
 	return s
 }
 
-// isUsual reports whether other rows are written in a style. A filled last cell is no sign of one too many.
-func (a *amounts) isUsual(s style) bool { return a.styles[s] || a.styles[style{s.joint, true}] }
-
 // A suspect has the next cells only if it may have run on into them.
 type suspect struct {
-	line         int
+	line, width  int
 	amount, next string
 	style        style
+	endsEmpty    bool
 }
 
 func (a *amounts) see(r record, delimiter rune) {
@@ -75,17 +71,17 @@ func (a *amounts) see(r record, delimiter rune) {
 	} else if n < len(a.following) {
 		a.following[n]++
 	}
-	if n, err := Number(amount); err == nil {
-		if a.largest = max(a.largest, n); n < uint64(len(a.sizes)) {
-			a.sizes[n]++
-		}
+	n, _ := Number(amount) // one that is no number is refused by itself
+	if !runsOn && n > 0 {
+		a.least = min(cmp.Or(a.least, n), n)
 	}
-	if !runsOn {
+	if !runsOn && !strings.Contains(amount, ",") { // or else it had to have quotes
 		a.styles[r.styleAt(a.place)] = true
 	}
 	switch {
 	case runsOn:
-		a.suspects = append(a.suspects, suspect{r.line, amount, next, r.styleAt(a.place)})
+		a.sizes[n], a.unround = true, a.unround || !roundThousands.MatchString(amount+","+next)
+		a.suspects = append(a.suspects, suspect{r.line, len(r.cells), amount, next, r.styleAt(a.place), r.cells[len(r.cells)-1] == ""})
 	case oneComma.MatchString(amount) || shortGroup.MatchString(amount):
 		a.suspects = append(a.suspects, suspect{line: r.line, amount: amount})
 	}
@@ -116,20 +112,35 @@ func (r record) groupsAfter(place int) string {
 // unless the rest of the file settles it. Call it once Rows has ended.
 func (t *Table) Doubts() (doubts []Note) {
 	doubts = slices.Concat(t.titleDoubts(), t.shiftDoubts(), t.cutOff)
+	odd := t.amounts.largestOdd()
 	for _, s := range t.amounts.suspects {
-		if text := t.amounts.doubt(s, t.delimiter); text != "" {
+		if text := t.amounts.doubt(s, t.delimiter, s.next != "" && t.showsRunningOn(s, odd)); text != "" {
 			doubts = append(doubts, Note{s.line, text})
 		}
 	}
 	return doubts
 }
 
-func (a *amounts) doubt(s suspect, delimiter rune) string {
+// showsRunningOn needs a sign in the file, since 250,101 under the headings amount and reference is a sound row.
+func (t *Table) showsRunningOn(s suspect, largestOdd uint64) bool {
+	a := &t.amounts
+	amount, _ := Number(s.amount) // it has been matched as digits
+	numbered := a.isRunningNumber(s.next)
+	switch {
+	case amount <= largestOdd || (len(a.styles) > 0 && !a.styles[s.style]):
+		return true
+	case t.narrowest < len(t.header): // where rows leave cells out, their length shows nothing
+		return !numbered || amount < a.least || (s.endsEmpty && s.width > t.narrowest)
+	}
+	return !a.unround && !numbered
+}
+
+func (a *amounts) doubt(s suspect, delimiter rune, runsOn bool) string {
 	// Spreadsheets save with semicolons where the comma marks decimals.
 	decimalLocale := delimiter == ';' && a.commaGroups == 0
 	before, after, _ := strings.Cut(s.amount, ",")
 	switch {
-	case s.next != "" && (!a.isRunningNumber(s.next) || a.isOddAmount(s.amount) || !a.isUsual(s.style)):
+	case runsOn:
 		return fmt.Sprintf(`the amount is read as %[1]s, but may be %[1]s,%[2]s; put quotes around the one that is meant: "%[1]s" or "%[1]s,%[2]s"`, s.amount, s.next)
 	case len(after) == 3 && (decimalLocale || a.decimalCommas > 0):
 		return fmt.Sprintf("%q is read as %s, but in this file a comma may mark decimals; write it with digits alone", s.amount, before+after)
@@ -146,13 +157,18 @@ func (a *amounts) isRunningNumber(cell string) bool {
 	return err == nil && cell[0] != '0' && !a.unnumbered && a.following[n] == 1 && !slices.Contains(a.following[1:n], 0)
 }
 
-// isOddAmount reports whether an amount looks like a count of thousands: it is under
-// half of every other, or so many thousands are within five times the largest.
-func (a *amounts) isOddAmount(cell string) bool {
-	amount, _ := strconv.Atoi(cell) // it has been matched as digits
-	upToDouble := 0
-	for _, rows := range a.sizes[:min(2*amount+1, len(a.sizes))] {
-		upToDouble += rows
+// largestOdd returns the amount up to which all may have run on, and would be nearer to the rest as thousands. It is 0 if there is none.
+func (a *amounts) largestOdd() uint64 {
+	const rootOfThousand = 32
+	above := a.least
+	for n := uint64(len(a.sizes)) - 1; n > 0; n-- {
+		if !a.sizes[n] || (above != 0 && n >= above) {
+			continue
+		}
+		if n*rootOfThousand < above {
+			return n
+		}
+		above = n
 	}
-	return upToDouble == 1 || uint64(amount)*1000/5 < a.largest
+	return 0
 }

@@ -154,15 +154,11 @@ func TestAnAmountThatCanBeReadTwoWaysIsNamed(t *testing.T) {
 	expectRefusals(t, map[string]string{
 		"to,amount,ref\n@,1,200\n":                          `line 2: the amount is read as 1, but may be 1,200`,
 		"to,amount,ref\n@,5,7\n@,12,500.00\n":               "line 3: the amount is read as 12",
-		"to,amount,ref\n@,5,199\n@,5,200\n@,1,200\n":        "line 4: the amount is read as 1",
-		"to,amount,ref\n@,1,199\n@,2,200\n":                 "may be 1,199",
-		"to,amount,ref\n@,9,7\n@,1,499\n@,2,500\n@,3,501\n": "may be 2,500",
 		"to,amount,ref,note\n@,1,20,000\n":                  "may be 1,20,000",
 		"to,amount,ref,a,b\n@,12,05,00,000.00\n":            "may be 12,05,00,000.00",
 		"to,amount,ref\n@,1500,199\n@,1,200\n":              "may be 1,200",
 		"to,amount,ref\n@,1500,199\n@,1,200\n@,\"7\",201\n": "may be 1,200",
 		"to,amount,ref\n@,5,99\n@,1,100\n":                  "may be 1,100",
-		"to,amount,ref\n@,1,99\n@,1,100\n@,2,101\n":         "may be 2,101",
 		"to,amount,ref\n@,5,301\n@,6,302\n@,1200,303\n":     "may be 5,301",
 		"to,amount,ref\n@,5,1\n@,1,000\n":                   "may be 1,000",
 		numbered(1500, 199) + "@,1,200\n":                   "may be 1,200",
@@ -377,4 +373,29 @@ func TestTwoColumnsThatCouldBothBeTheOneAreRefused(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestARowThatFillsItsHeaderIsReadAsItIsWritten(t *testing.T) {
+	for text, want := range map[string]string{
+		"to,amount,ref\n@,250,101\n":                          "@:250:101 ",
+		"to,amount,ref\n@,250,101\n@,990,102\n":               "@:250:101 @:990:102 ",
+		"to,amount,ref\n@,250,100\n@,990,200\n":               "@:250:100 @:990:200 ",
+		"to,amount,ref\n@,5,742\n@,12,318\n@,90,\n":           "@:5:742 @:12:318 @:90: ",
+		"to,amount,ref\n@,250,007\n@,3000,008\n":              "@:250:007 @:3000:008 ",
+		"to,amount,ref\n@,\"1,200\",7\n@,250,101\n":           "@:1200:7 @:250:101 ",
+		"to,amount,ref,note\n@,250,101,\n@,1990,102,rent\n":   "@:250:101 @:1990:102 ",
+		"to,amount,ref,hours\n@,250,101,160\n@,990,102,152\n": "@:250:101 @:990:102 ",
+	} {
+		if got, err := read(text); got != want || err != nil {
+			t.Errorf("%q gave %q, %v", text, got, err)
+		}
+	}
+	expectRefusals(t, map[string]string{
+		"to,amount,ref,note\n@,5,199\n@,5,200\n@,1,200\n": "line 4: the amount is read as 1",
+		"to,amount,ref\n@,9\n@,1,499\n@,2,500\n@,3,501\n": "may be 2,500",
+		"to,amount,ref\n@,250,101\n@,990\n":               "may be 250,101",
+		"to,amount,ref\n@,2,517\n@,1800,\n":               "may be 2,517",
+		"to,amount,ref\n@,1,200\n@,12,500\n":              "may be 12,500",
+		"to,amount,ref\n@,\"90\",7\n@,12,317\n":           "may be 12,317",
+	})
 }
