@@ -7,10 +7,19 @@ type Rules struct {
 	InForce chain.Settings `json:"in_force"`
 	// Changes are all that have been enacted, oldest first.
 	Changes []Enactment `json:"changes"`
+	// TakingHold are the values of changes that have begun, and are not in force yet, soonest first.
+	TakingHold []TakingHold `json:"taking_hold,omitempty"`
 	// Proposal is the change that waits for approvals, if there is one.
 	Proposal *Proposal `json:"proposal,omitempty"`
 	// Copied is the anchor's word that a quorum has saved all this, so that it would survive a restore.
 	Copied bool `json:"copied,omitempty"`
+}
+
+// TakingHold is some rules that are about to be in force.
+type TakingHold struct {
+	Set chain.Settings `json:"set"`
+	// Date is the earliest that they are, or 0 if that is at any moment.
+	Date chain.Time `json:"date,omitempty"`
 }
 
 // An Enactment is a change of rules that a quorum has approved.

@@ -28,6 +28,10 @@ type drasticFlag struct {
 func (f drasticFlag) checkMildThroughout(rules api.Rules, set chain.Settings) error {
 	coming := maps.Clone(rules.InForce)
 	err := f.checkMild(coming, set)
+	for _, change := range rules.TakingHold {
+		maps.Copy(coming, change.Set)
+		err = cmp.Or(err, f.checkPace(coming, set))
+	}
 	for _, change := range rules.Changes {
 		if !change.Begun {
 			maps.Copy(coming, change.Set)

@@ -25,6 +25,9 @@ func printRules(rules api.Rules) error {
 	for i := range rules.Changes {
 		printEnactment(&rules.Changes[i])
 	}
+	for _, coming := range rules.TakingHold {
+		fmt.Printf("Not yet in force: %s, due %s.\n", describeSettings(coming.Set), dueOf(coming, chain.TimeOf(time.Now())))
+	}
 	printProposal(rules.Proposal)
 	return nil
 }
@@ -33,6 +36,9 @@ func printRules(rules api.Rules) error {
 func addRuleChanges(rows table, rules *api.Rules, o *httpapi.Overview) {
 	if rules == nil {
 		return
+	}
+	for _, coming := range rules.TakingHold {
+		rows.add("rules to come", fmt.Sprintf("%s, due %s", describeSettings(coming.Set), dueOf(coming, o.Now)))
 	}
 	for _, e := range rules.Changes {
 		if !e.Begun {
@@ -44,6 +50,13 @@ func addRuleChanges(rows table, rules *api.Rules, o *httpapi.Overview) {
 	} else if p != nil {
 		rows.add("rules proposed", describeSettings(p.Set))
 	}
+}
+
+func dueOf(coming api.TakingHold, now chain.Time) string {
+	if coming.Date == 0 {
+		return "at any moment"
+	}
+	return relative(coming.Date, now)
 }
 
 func printEnactment(e *api.Enactment) {

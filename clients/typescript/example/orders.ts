@@ -1,19 +1,32 @@
 // The list of orders. It shows the book and nothing else, so every tab and reload shows the same.
 
 import {
+  type Account,
   Cancelled,
   type Client,
   type Entry,
   formatAddress,
+  GaveUp,
   Held,
   KeyReused,
   kindOf,
   type Order,
+  PaidOtherwise,
   Unsettled,
   type Wallet,
 } from "../src/index.js";
 import { amountText, element, part } from "./forms.js";
-import { type Action, certifiedFork, remarksOn, signingMs, timeOf, type View, viewOf } from "./views.js";
+import {
+  type Action,
+  certifiedFork,
+  lacksAccount,
+  type Reuse,
+  remarksOn,
+  signingMs,
+  timeOf,
+  type View,
+  viewOf,
+} from "./views.js";
 
 /** How long a call goes on before the page says what is in its way. */
 const patienceMs = 10_000;
@@ -34,6 +47,7 @@ export class Orders {
   readonly #cancelFees = new Map<string, bigint | undefined>();
   /** The fee in force, once that is known. */
   fee?: bigint;
+  #awaitsFunds = false;
   #resting = false;
   #fork = 0n;
   #nextForkAt = 0;
@@ -45,7 +59,26 @@ export class Orders {
 
   /** Waits only for a certificate, which the book then shows in every tab. The rest is left to refresh. */
   pay(order: Order & { key: string }): Promise<unknown> {
-    return this.#work(order.key, (signal) => this.wallet.pay(order, "committed", { signal }), signingMs);
+    const call = async (signal: AbortSignal): Promise<unknown> => {
+      const awaitedFunds = this.#awaitsFunds;
+      try {
+        return await this.wallet.pay(order, "committed", { signal });
+      } catch (error) {
+        // A named order needs a final account, and that wait is no node's fault.
+        const waits = error instanceof GaveUp && (awaitedFunds || this.#awaitsFunds);
+        if (!waits || (await this.wallet.order(order.key))?.state !== "recorded") throw error;
+        return call(AbortSignal.timeout(signingMs));
+      }
+    };
+    localStorage.removeItem(this.#lockOf(order.key)); // A cancel that was never sent can't come too late.
+    return this.#work(order.key, call, signingMs);
+  }
+
+  /** Takes the nodes' latest word of the wallet's account. */
+  noteAccount({ committed, final }: Account): void {
+    const exists = committed.balance + committed.nonce > 0n;
+    this.#awaitsFunds = exists && final.balance + final.nonce === 0n;
+    for (const [key, problem] of this.#problems) if (exists && lacksAccount(problem)) this.#problems.delete(key);
   }
 
   /** Shows the book, and sees through whatever may have been sent, since the tab that sent it may have closed. */
@@ -95,7 +128,8 @@ export class Orders {
       return undefined;
     } catch (error) {
       // The book keeps only the ledger's terms.
-      if (error instanceof KeyReused) localStorage.setItem(`reused/${this.#lockOf(key)}`, "");
+      if (error instanceof KeyReused) localStorage.setItem(`reused/${this.#lockOf(key)}`, "terms");
+      if (error instanceof PaidOtherwise) localStorage.setItem(`reused/${this.#lockOf(key)}`, "date");
       if (error instanceof Held || error instanceof Cancelled) this.#problems.delete(key);
       else this.#problems.set(key, error instanceof Unsettled ? error.cause : error);
       return error;
@@ -140,14 +174,15 @@ export class Orders {
     const rows = new Map<string, HTMLElement>();
     for (const entry of entries) {
       const name = this.#lockOf(entry.key);
-      const facts = { working: locks.has(name), cancelAsked: name in localStorage };
+      const facts = { working: locks.has(name), cancelAsked: name in localStorage, awaitsFunds: this.#awaitsFunds };
+      const reuse = `reused/${name}` in localStorage ? localStorage.getItem(`reused/${name}`) || "terms" : undefined;
       const view = viewOf(entry, { ...facts, fork: this.#fork, fee: this.#feeFor(entry) });
       const shown = entry.outcome?.place ? entry.outcome.payment : entry.payment;
       const id = shown ? `${kindOf(shown) === "void" ? "Cancel" : "Payment"} ${this.client.idOf(shown)}` : "";
       const remarks = {
         id,
         time: timeOf(entry),
-        ...remarksOn(entry, this.#problems.get(entry.key), `reused/${name}` in localStorage),
+        ...remarksOn(entry, this.#problems.get(entry.key), reuse as Reuse | undefined, facts.cancelAsked),
       };
       const gist = JSON.stringify([entry.key, view, remarks]);
       rows.set(gist, this.#rows.get(gist) ?? this.#row(entry, view, remarks));

@@ -19,6 +19,8 @@ export interface Facts {
   fee: bigint | undefined;
   /** A cancel was asked for in this browser. */
   cancelAsked: boolean;
+  /** The wallet has been paid, but has no final account yet. */
+  awaitsFunds: boolean;
 }
 
 const views: Record<State, View> = {
@@ -45,9 +47,11 @@ const views: Record<State, View> = {
     "Check again",
   ],
   paid: ["PAID", ""],
-  dropped: ["NOT PAID", "The balance was too low."],
+  dropped: ["NOT PAID", "The balance was too low. To pay it, enter it again, with no name or under a new name."],
   cancelled: ["CANCELLED", ""],
 };
+
+export const lacksAccount = (error: unknown) => error instanceof Refusal && error.code === "unknown_sender";
 
 const feeText = (fee?: bigint) => (fee === undefined ? "the fee" : `the fee of ${amountText(fee)}`);
 
@@ -62,7 +66,7 @@ function cancelCost({ outcome, void: signed }: Entry, fee: string): string {
 export const certifiedFork = ({ state, outcome }: Entry) =>
   state === "sent" && (outcome?.status === "committed" || outcome?.status === "failed") ? outcome.block.fork : undefined;
 
-export function viewOf(entry: Entry, { working, fork, fee, cancelAsked }: Facts): View {
+export function viewOf(entry: Entry, { working, fork, fee, cancelAsked, awaitsFunds }: Facts): View {
   const { state, match, outcome } = entry;
   const certified = certifiedFork(entry);
   if (certified !== undefined && certified < fork)
@@ -72,6 +76,14 @@ export function viewOf(entry: Entry, { working, fork, fee, cancelAsked }: Facts)
     ];
   if (certified !== undefined && outcome?.status === "committed") return ["Committed", "It is in a block, and not yet final."];
   if (certified !== undefined) return ["Failing", "The balance was too low. That is not yet final."];
+  if (working && cancelAsked && state === "recorded") return ["Cancelling", "Nothing has been sent for it."];
+  if (working && awaitsFunds && state === "recorded")
+    return ["Waiting", "This wallet's first funds are not final yet. The order will be sent once they are.", "Cancel"];
+  if ((state === "cancelled" || state === "dropped") && !entry.payment && !entry.void && !cancelAsked)
+    return [
+      "NOT SENT",
+      `This name was used before, for an order that ${state === "dropped" ? "did not pay" : "was cancelled"}. Nothing was charged now. To pay this one, give it a new name.`,
+    ];
   if (working && ["recorded", "lapsed", "held"].includes(state))
     return [
       "Connecting",
@@ -97,13 +109,39 @@ export function viewOf(entry: Entry, { working, fork, fee, cancelAsked }: Facts)
   return views[state];
 }
 
+/** Ends a sentence for someone who enters an order's name again. */
+export function adviceOn({ state }: Entry): string {
+  if (state === "paid") return "and it has paid. A second payment needs a new name.";
+  if (state === "dropped") return "and it did not pay. To pay it, give it a new name.";
+  if (state === "cancelled") return "and it was cancelled. To pay it, give it a new name.";
+  return "and it is still open below.";
+}
+
+/** How the ledger has had an order's name before: with other terms, or with a date that its cancel lacked. */
+export type Reuse = "terms" | "date";
+
+const reuses: Record<Reuse, string> = {
+  terms: "This name was used before, for this payment. What you entered has not been paid.",
+  date: "Another program has paid under this name, with a date. The cancel has not undone that, so don't pay it again.",
+};
+
 /** A call that ran out of time has not ended a payment that was sent, since the page calls again. */
-export function remarksOn(entry: Entry, error: unknown, reused: boolean): { waiting: string; problem: string } {
+export function remarksOn(
+  entry: Entry,
+  error: unknown,
+  reuse: Reuse | undefined,
+  cancelAsked: boolean,
+): { waiting: string; problem: string } {
   const { state } = entry;
-  if (reused) return { waiting: "", problem: "This name was used before, for this payment. What you entered has not been paid." };
+  if (reuse) return { waiting: "", problem: reuses[reuse] };
   if (!error || ["paid", "dropped", "cancelled"].includes(state)) return { waiting: "", problem: "" };
-  if (error instanceof Refusal && error.code === "unknown_sender")
-    return { waiting: "", problem: "This wallet has no account, so it can't send or cancel anything until someone pays it." };
+  if (lacksAccount(error)) {
+    const cancel = cancelAsked ? "Nothing was cancelled, and nothing will be sent unless you ask. " : "";
+    return {
+      waiting: "",
+      problem: `${cancel}This wallet has no account, so it can't send or cancel anything until someone pays it.`,
+    };
+  }
   if (!(error instanceof GaveUp) || (state !== "sent" && state !== "cancelling"))
     return { waiting: "", problem: messageOf(error) };
   if (certifiedFork(entry) !== undefined) return { waiting: "Still waiting for the anchor to make it final.", problem: "" };

@@ -3,6 +3,7 @@
 import {
   alike,
   type Client,
+  checkKey,
   formatAddress,
   type LedgerRules,
   needsConversion,
@@ -14,6 +15,7 @@ import { amountText, element, messageOf, onSubmit, parseWhole, part } from "./fo
 import { History } from "./history.js";
 import { Orders } from "./orders.js";
 import { lock, setUp } from "./setup.js";
+import { adviceOn } from "./views.js";
 
 const refreshMs = 500;
 const balanceMs = 5000;
@@ -37,7 +39,7 @@ function takeOrders(client: Client, wallet: Wallet, orders: Orders): void {
     const to = await field("to", readPayee);
     const amount = await field("amount", parseAmount);
     const reference = await field("reference", (text) => (text.trim() ? parseWhole(text) : 0n));
-    const key = (await field("order", (text) => text.trim())) || wallet.newKey();
+    const key = (await field("order", parseName)) || wallet.newKey();
     // No other tab may enter an order between the look at the book and the write to it.
     await navigator.locks.request(`kestrel-entering/${wallet.address}`, () =>
       enter(wallet, orders, key, { to, amount, reference }),
@@ -49,6 +51,13 @@ function parseAmount(text: string): bigint {
   const amount = parseWhole(text);
   if (amount === 0n) throw new Error("0 would pay nothing, and still cost the fee");
   return amount;
+}
+
+/** The field has no limit of its own, since a name that is cut short is another name. */
+function parseName(text: string): string {
+  const name = text.trim();
+  if (name) checkKey(name, "it");
+  return name;
 }
 
 /** Gives undefined if the nodes don't say. */
@@ -80,8 +89,7 @@ async function enter(
     throw new Error(equalIsOpen);
   }
   const known = await wallet.order(key);
-  if (known)
-    throw new Error(`There is already an order of this name, for ${amountText(known.amount)}, and it is ${known.state}.`);
+  if (known) throw new Error(`There is already an order of this name, for ${amountText(known.amount)}, ${adviceOn(known)}`);
   let ended: unknown;
   void orders.pay({ key, ...terms, to: formatAddress(terms.to) }).then((error) => {
     ended = error;
@@ -118,14 +126,16 @@ async function showFinalBalance(client: Client, address: string): Promise<void> 
   show("balance", `Balance (final): ${amountText(balance)}`);
 }
 
-async function showCommittedBalance(client: Client, address: string): Promise<void> {
+async function showCommittedBalance(client: Client, address: string, orders: Orders): Promise<void> {
   const account = await client.account(address, { signal: AbortSignal.timeout(balanceMs) }).catch(() => undefined);
   show("committed", `Committed, which a reset can undo: ${account ? amountText(account.committed.balance) : "not known now"}`);
-  if (account) element("converting").hidden = !needsConversion(account.committed);
+  if (!account) return;
+  element("converting").hidden = !needsConversion(account.committed);
+  orders.noteAccount(account);
 }
 
 /** Reads the balance when an event says that it may have changed. Events stop in an outage, so it also does so on a timer. */
-async function followBalance(client: Client, address: string, history: History): Promise<void> {
+async function followBalance(client: Client, address: string, history: History, orders: Orders): Promise<void> {
   let wake = () => {};
   let reading = false;
   void (async () => {
@@ -142,7 +152,7 @@ async function followBalance(client: Client, address: string, history: History):
     }
     await Promise.all([
       watched("balance", "The balance can't be read, and may be out of date", showFinalBalance(client, address)),
-      showCommittedBalance(client, address),
+      showCommittedBalance(client, address, orders),
     ]);
     await Promise.race([changed, pause(balanceMs)]);
   }
@@ -175,7 +185,7 @@ element("lock").onclick = lock;
 takeOrders(client, wallet, orders);
 element("opened").hidden = false;
 void followFees(client, orders);
-void followBalance(client, wallet.address, history);
+void followBalance(client, wallet.address, history, orders);
 void (async () => {
   for (; ; await pause(refreshMs))
     await watched(

@@ -4,7 +4,7 @@ export type { Account } from "./accounts.js";
 export { exitOf, formatAddress, isExit, parseAddress } from "./address.js";
 export { type Balance, type CallOptions, Client, type Config, type WaitOptions } from "./client.js";
 export { alike } from "./compare.js";
-export type { Entry, State } from "./entry.js";
+export { checkKey, type Entry, type State } from "./entry.js";
 export { Cancelled, GaveUp, Held, KeyReused, NeedsArchive, PaidOtherwise, Refusal, Unknown, Unsettled } from "./errors.js";
 export type { Claimed, Escrow } from "./escrow.js";
 export type { ChainEvent } from "./events.js";

@@ -266,3 +266,105 @@ func TestTheExampleWhileNothingBecomesFinal(t *testing.T) {
 		d.says("#orders", "cost the fee of 1")
 	})
 }
+
+func TestTheExampleKeepsToItsNames(t *testing.T) {
+	t.Parallel()
+	net := devnettest.Start(t, time.Minute)
+	run, wait := exampleStories(t, net)
+	defer wait()
+	// A script's value passes any limit of the field, which typing does not.
+	payNamed := func(d desk, amount, name string) {
+		d.await(`!pay.querySelector("fieldset").disabled`)
+		d.MustElement("[name=order]").MustSelectAllText().MustInput(name)
+		d.submit("pay", "to", payee, "amount", amount)
+	}
+
+	run("a long name is taken whole, or refused", func(d desk) {
+		name := strings.Repeat("invoice ", 7) + "no. 1"
+		order := client.Order{Key: name, To: devnettest.Wallet(100).Public(), Amount: 40}
+		must.Get(net.Client().Wallet(devnettest.Wallet(d.wallet)).Pay(net.Context, order, client.Final))
+		d = d.load().unlock()
+		payNamed(d, "40", name)
+		d.lists("40 PAID")
+		payNamed(d, "40", name+"0")
+		d.lists("40 PAID, 40 PAID")
+		d.spent(80, 2)
+		d.says("#orders", "named "+name+"0")
+		payNamed(d, "40", strings.Repeat("é", 101))
+		d.says("#pay .problem", "Name (optional): it must be a string of 1 to 200 bytes")
+		d.picture("long-name")
+	})
+
+	run("a name that another browser has cancelled was used before", func(d desk) {
+		must.Get(net.Client().Wallet(devnettest.Wallet(d.wallet)).CancelOrder(net.Context, client.Order{Key: "rent"}))
+		d = d.load().unlock()
+		payNamed(d, "41", "rent")
+		d.lists("41 NOT SENT")
+		d.says("#orders", "This name was used before")
+		d.want(`orders.textContent.includes("fee")`, "false")
+		d.picture("cancelled-elsewhere")
+	})
+
+	run("a cancel does not hide that its name has paid with a date", func(d desk) {
+		d = d.load().unlock()
+		d.node.set(losingPosts)
+		payNamed(d, "9", "wage")
+		d.lists("9 Sending")
+		order := client.Order{Key: "wage", Placed: time.Now(), To: devnettest.Wallet(100).Public(), Amount: 9}
+		must.Get(net.Client().Wallet(devnettest.Wallet(d.wallet)).Pay(net.Context, order, client.Final))
+		d.press("Cancel")
+		d.lists("9 Cancelling")
+		d.MustReload().MustWaitLoad() // or a post that was already on its way could win
+		d.node.set(noFault)
+		d.says("#orders .problem", "has paid under this name")
+	})
+
+	run("an order that did not pay says how to pay it", func(d desk) {
+		d = d.load().unlock()
+		payNamed(d, "2000000000000", "car")
+		d.lists("2,000,000,000,000 NOT PAID")
+		d.says("#orders", "under a new name")
+		payNamed(d, "2000000000000", "car")
+		d.says("#pay .problem", "did not pay. To pay it, give it a new name")
+	})
+
+	run("a wallet with no account answers a cancel, and notices its first funds", func(d desk) {
+		funder := d.wallet
+		d.wallet = 1001
+		d = d.load().unlock()
+		d.submit("pay", "to", payee, "amount", "11")
+		d.says("#orders .problem", "no account")
+		d.press("Cancel")
+		d.says("#orders .problem", "Nothing was cancelled")
+		d.picture("no-account")
+		must.Get(net.Client().Wallet(devnettest.Wallet(funder)).Pay(net.Context, client.Order{To: devnettest.Wallet(1001).Public(), Amount: 100}, client.Final))
+		d.await(`balance.textContent.endsWith(" 100") && !orders.textContent.includes("no account")`)
+		d.press("Send")
+		d.lists("11 PAID")
+		d.want(`orders.textContent.includes("too late")`, "false")
+	})
+}
+
+func TestTheExampleWaitsForItsFirstFundsToBeFinal(t *testing.T) {
+	t.Parallel()
+	net := devnettest.Start(t, time.Minute)
+	run, wait := exampleStories(t, net)
+	defer wait()
+	run("and then pays a named order", func(d desk) {
+		net.Hold()
+		d.wallet = 1000
+		must.Get(net.Client().Wallet(devnettest.Wallet(5)).Pay(net.Context, client.Order{To: devnettest.Wallet(d.wallet).Public(), Amount: 100}, client.Committed))
+		d = d.load().unlock()
+		d.says("#committed", "100")
+		undo := d.hasten()
+		d.submit("pay", "to", payee, "amount", "5", "order", "first")
+		d.says("#orders", "first funds are not final yet")
+		time.Sleep(3 * time.Second) // for calls to run out of time
+		d.lists("5 Waiting")
+		d.want(`orders.querySelector(".problem").textContent`, "")
+		d.picture("first-funds")
+		undo()
+		net.Release()
+		d.lists("5 PAID")
+	})
+}

@@ -32,6 +32,17 @@ func DescribeRules(log *anchor.Log) api.Rules {
 	inForce := log.Rules()
 	inForce.Epoch, inForce.MaxValidators = log.EpochLength(), log.SeatsAt(log.Registrations())
 	rules := api.Rules{InForce: inForce.Settings(), Changes: []api.Enactment{}}
+	takeHold := func(date chain.Time, next chain.Rules) {
+		if set := next.Since(inForce); len(set) > 0 {
+			rules.TakingHold, inForce = append(rules.TakingHold, api.TakingHold{Set: set, Date: date}), next
+		}
+	}
+	next := log.Rules()
+	next.Epoch = inForce.Epoch
+	takeHold(0, next)
+	next.Epoch = log.NextEpochLength()
+	takeHold(log.Epoch().Ends, next)
+	takeHold(log.Epoch().Ends.Add(log.NextEpochLength()), log.Rules())
 	for _, e := range log.Enactments() {
 		rules.Changes = append(rules.Changes, api.Enactment{ID: e.ID, RuleChange: e.RuleChange, Date: e.Date, Begun: e.Begun > 0})
 	}

@@ -235,7 +235,9 @@ func (s *server) handler() *http.ServeMux {
 	mux := http.NewServeMux()
 	page := mount(ui.Handler())
 	for _, route := range append(s.routes(),
-		route{http.MethodGet, "/{$}", s.reports, true, page}, route{http.MethodGet, "/ui/{file}", s.reports, true, page}) {
+		route{http.MethodGet, "/{$}", s.reports, true, page}, route{http.MethodGet, "/ui/{file}", s.reports, true, page},
+		// The page can say that a node's rules may be old, which a program would not notice.
+		route{http.MethodGet, "/ui/rules", s.reports, s.History != nil, s.getRules}) {
 		mux.HandleFunc(route.path, func(w http.ResponseWriter, r *http.Request) { s.serve(route, w, r) })
 	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {

@@ -648,6 +648,15 @@ paths:
                         notice_ms: {type: integer, format: int64}
                         date: {$ref: "#/components/schemas/Millis"}
                         begun: {type: boolean}
+                  taking_hold:
+                    type: array
+                    description: The values of changes that have begun, and are not in force yet, soonest first.
+                    items:
+                      type: object
+                      required: [set]
+                      properties:
+                        set: {$ref: "#/components/schemas/Settings"}
+                        date: {$ref: "#/components/schemas/Millis"}
                   proposal:
                     type: object
                     required: [id, number, prev, log, set, notice_ms, time, approved_by, approved_stake, total_stake]

@@ -16,6 +16,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 )
 
@@ -47,6 +48,9 @@ func TestThePageCallsThingsWhatTheyAre(t *testing.T) {
 	net.Deposit(api.Deposit{ID: "99999999", To: payer, Amount: 600})
 	net.Deposit(api.Deposit{ID: "Wire/2030&7", To: payer, Amount: 700})
 	must.Get(c.Claim(ctx, payer))
+	key = devnettest.Wallet(1)
+	settle(chain.Order{Payer: key.Public(), ID: "all", Placed: now}.Pay(payer, net.Manifest.Balance-fee, 0, now))
+	freeCancel := settle(chain.Order{Payer: key.Public(), ID: "more", Placed: now}.Void(now))
 
 	t.Run("a text with several hashes gets a question", func(t *testing.T) {
 		page := tab{browser.Page, t}
@@ -69,10 +73,34 @@ func TestThePageCallsThingsWhatTheyAre(t *testing.T) {
 		page.finds(payer.String(), fmt.Sprintf(`\+500deposit from.*−70, fee −%dwithdrawal to.*FINALfee −%[1]dCancel of an order`, fee))
 		page.finds(chain.ExitOf(payer).String(), `−70Claim of withdrawals.*\+70withdrawal from`)
 	})
+	t.Run("a cancel that could not pay its fee has worked", func(t *testing.T) {
+		page := tab{browser.Page, t}
+		page.finds(freeCancel, "^(?!.*less than the amount)FINAL Cancel of an order. In effect.*FeeNone, since")
+		page.shoot("free-cancel")
+		page.finds(key.Public().String(), "^(?!.*DROPPED).*FINALno fee paidCancel of an order")
+	})
+	t.Run("a long number is no second ID", func(t *testing.T) {
+		tab{browser.Page, t}.finds(fmt.Sprintf("ref 202701100000042, %s at 1799545919687", cancel), "^FINAL Cancel")
+	})
+	t.Run("only an account's key is a link", func(t *testing.T) {
+		page := tab{browser.Page, t}
+		page.see("#rules tr:has(a)", "^fee_account")
+		page.see("#rules tr:not(:has(a))", "^anchor_key[0-9a-f]{12}")
+	})
+	t.Run("a change is still to come until it has taken hold", func(t *testing.T) {
+		page := tab{browser.Page, t}
+		net.ChangeRules(chain.Settings{"epoch": "3m"})
+		page.see("#rule-changes", `^epoch = 3m\w* takes hold at \d.* UTC`)
+		page.see("#rules tr", "^epoch1m")
+		page.shoot("rules")
+	})
 	t.Run("a deposit is found by its own ID", func(t *testing.T) {
 		page := tab{browser.Page, t}
 		page.finds("99999999", "Deposit.*Amount600")
 		page.finds("Wire/2030&7", "Deposit.*Amount700")
+		for _, quoted := range []string{`"Wire/2030&7"`, "“Wire/2030&7”.", "(`Wire/2030&7`),"} {
+			page.finds(quoted, "Deposit.*Amount700")
+		}
 		page.finds("2", "Block 2 of fork 0")
 		page.click("#found a", "the ID of a deposit")
 		page.see("#found", "Deposit.*Amount500")
@@ -112,13 +140,40 @@ func TestThePageWarnsAsSoonAsItsNodeKnows(t *testing.T) {
 	fields.Store("/v1/anchor", `{"leader": "b", `+fmt.Sprintf(members, "absent", false)+"}")
 	page.see("#notices", "^The anchor has no vote from a. No more")
 
-	fields.Store("/v1/rules", `{"changes": [{"number": 1, "date": 1000, "set": {"fee": "2"}}, {"number": 2, "date": 99999999999999, "set": {"fee": "3"}}]}`)
+	fields.Store("/ui/rules", `{"changes": [{"number": 1, "date": 1000, "set": {"fee": "2"}}, {"number": 2, "date": 99999999999999, "set": {"fee": "3"}}]}`)
 	page.see("#rule-changes", "Change 1 was due at .* is held up.*Change 2 begins at")
 
 	fields.Store("/v1/overview", fmt.Sprintf(`{"stake": 0, "cut_off": true, "deadline": %d}`, time.Now().Add(10*time.Hour).UnixMilli()))
 	page.see("#stake", "Not a validator")
 	page.finds(devnettest.Wallet(0).Public().String(), "may be old.*cut off.*Final balance")
 	page.see("#countdown", "9 h")
+	page.see("#notices", "not anchored yet.*A reset comes in 9 h")
 	net.Process(0).Kill()
 	page.see("#countdown", "Unknown")
+}
+
+func TestThePageOfANodeThatWaitsOrIsDead(t *testing.T) {
+	t.Parallel()
+	chromium := findChromium(t)
+	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{100}})
+	net.Hold()
+	net.Register()
+	page := openTab(t, chromium, net.URLs[0])
+	page.see("#countdown", `\d`)
+	if notices := page.MustElement("#notices").MustText(); !strings.Contains(notices, "A reset") {
+		t.Errorf("beside a deadline, the page says %q", notices)
+	}
+	page.shoot("registration")
+
+	net.Process(devnet.Anchor).Kill()
+	net.Process(0).Kill()
+	page.lookUp("7")
+	page.see("#found", "^The node does not answer")
+	page.shoot("dead")
+	must.Pass(t, net.Start(0))
+	page.see("#notices", "waiting for")
+	page.MustReload().MustWaitLoad()
+	page.see("#rules tr", "block_interval500ms")
+	page.see("#rule-changes", "not ready, so")
+	page.shoot("waiting")
 }

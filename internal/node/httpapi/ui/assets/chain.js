@@ -1,5 +1,5 @@
 // Draws the newest blocks in a row, and under them those that a recent reset discarded.
-import { byID, count, element, fill, get } from "./common.js";
+import { byID, count, element, fill, get, pointedAt } from "./common.js";
 
 // Payments by "fork/height". A discarded block can't be asked for, so it shows them only if the page saw it.
 const payments = new Map();
@@ -15,7 +15,7 @@ function squeeze(first, last, cells) {
   if (last - first + 1 <= cells) return each(first, last);
   const before = Math.floor((cells - 1) / 3);
   const after = cells - 1 - before;
-  return [...each(first, first + before - 1), { skipped: last - first + 1 - before - after }, ...each(last - after + 1, last)];
+  return [...each(first, first + before - 1), { skipped: last - first + 1 - before - after, last: last - after }, ...each(last - after + 1, last)];
 }
 
 function block(cell, kind, fork, row, column) {
@@ -39,19 +39,25 @@ function layOut(overview, reset, columns) {
   const room = awaited ? columns - 1 : columns;
   const first = recent ? Math.min(final, reset.first_discarded - 1) - 2 : Math.min(final - 2, height - room + 1);
   const finals = squeeze(Math.max(first, oldest, 1), final, Math.max(3, room - (height - final)));
-  return { recent, awaited, cells: [...finals.map((cell) => ({ ...cell, final: true })), ...squeeze(final + 1, height, room - finals.length)] };
+  const cells = [...finals, ...squeeze(final + 1, height, room - finals.length), ...(awaited ? [{ height: reset.first_discarded, awaited }] : [])];
+  return { recent, cells };
 }
+
+const isPointedAt = pointedAt("chain");
+let layout = {};
 
 export function drawChain(overview, resets) {
   const cellWidth = Math.max(66, 26 + 9 * String(overview.height).length);
   const columns = Math.max(5, Math.floor(byID("chain").clientWidth / cellWidth));
   const reset = resets.at(-1);
-  const { cells, recent, awaited } = layOut(overview, reset, columns);
-  if (awaited) cells.push({ height: reset.first_discarded, awaited });
+  // Under the pointer the row keeps its blocks, or a click would open another. A reset may have discarded them.
+  const basis = `${columns} ${overview.fork} ${reset?.fork} ${overview.height < reset?.first_discarded}`;
+  if (!isPointedAt() || layout.basis !== basis) layout = { basis, ...layOut(overview, reset, columns) };
+  const { cells, recent } = layout;
 
   const drawn = cells.map((cell, i) => {
     const fork = forkAt(cell.height, overview, resets);
-    const made = block(cell, cell.awaited ? "awaited" : cell.final ? "final" : "committed", fork, 1, i + 1);
+    const made = block(cell, cell.awaited ? "awaited" : (cell.height ?? cell.last) <= overview.final_height ? "final" : "committed", fork, 1, i + 1);
     if (reset && cell.height === reset.first_discarded) made.append(element("em", "flag", `fork ${reset.fork}`));
     if (cell.height && !cell.awaited && overview.ready) learn(fork, cell.height);
     return made;

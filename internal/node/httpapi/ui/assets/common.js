@@ -47,10 +47,18 @@ export function duration(ms) {
 
 // get throws an error with the API's code, or with none if the node did not answer.
 export async function get(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(4000) });
-  const body = await response.json();
-  if (!response.ok) throw Object.assign(new Error(body.error.message), { refusal: body.error.code });
-  return body;
+  const response = await fetch(path, { signal: AbortSignal.timeout(4000) }).catch(() => null);
+  const body = await response?.json().catch(() => undefined);
+  if (response?.ok && body !== undefined) return body;
+  throw Object.assign(new Error(body?.error?.message ?? "The node does not answer"), { refusal: body?.error?.code });
+}
+
+// pointedAt returns a test of whether the pointer is in an element. Unlike :hover, that ends when a finger lifts.
+export function pointedAt(id) {
+  let inside = false;
+  byID(id).addEventListener("pointerenter", () => (inside = true));
+  byID(id).addEventListener("pointerleave", () => (inside = false));
+  return () => inside;
 }
 
 // heard is what the page's polls last learned, for the parts that depend on another's.

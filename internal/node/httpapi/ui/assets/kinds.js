@@ -38,9 +38,13 @@ const ofPayments = {
   dropped: "Did not pay, and never can.",
 };
 
+// tookEffect says that an entry with no payee is in a block. It then works even if it paid no fee, which its receipt calls a failure.
+export const tookEffect = (kind, { height }) => !hasPayee(kind) && Boolean(height);
+
+export const statusOf = (kind, receipt) => (tookEffect(kind, receipt) && { dropped: "final", failed: "committed" }[receipt.status]) || receipt.status;
+
 export function meaningOf(kind, { status, height }) {
   if (hasPayee(kind) || ["pending", "reverted"].includes(status)) return ofPayments[status];
-  // A cancel or a stop works even if it can't pay its fee.
   if (!height) return "Did not take effect, and never can.";
   return ["final", "dropped"].includes(status) ? "In effect, and anchored. Nothing can undo it." : "In effect, but not anchored: a reset can still undo it.";
 }

@@ -1,7 +1,7 @@
 // Looks up the payment, account or block that the URL's fragment names, and keeps it up to date.
 import { byID, element, fill, get, heard, link, note, number } from "./common.js";
-import { bare, hashesIn } from "./pasted.js";
-import { showAccount, showBlock, showPayment } from "./views.js";
+import { bare, hashesIn, unquoted } from "./pasted.js";
+import { forgetRows, showAccount, showBlock, showPayment } from "./views.js";
 
 // orNull turns "not here" into null, so that the next kind can be tried.
 const orNull = (path) => get(path).catch((error) => (["not_found", "gone"].includes(error.refusal) ? null : Promise.reject(error)));
@@ -9,10 +9,12 @@ const orNull = (path) => get(path).catch((error) => (["not_found", "gone"].inclu
 const mostChoices = 20;
 
 // depositNamed returns the newest deposit with an ID. The ledger shows it as a payment from an address that the ID gives.
-async function depositNamed(id) {
-  if (!/^[!-~]{1,100}$/.test(id)) return undefined;
-  const page = await get(`v1/accounts/${await get(`ui/source?id=${encodeURIComponent(id)}`)}/payments?version=2&order=newest&limit=1`);
-  return page.reverted?.[0] ?? page.payments[0];
+async function depositNamed(typed) {
+  for (const id of new Set([typed, unquoted(typed)].filter((id) => /^[!-~]{1,100}$/.test(id)))) {
+    const page = await get(`v1/accounts/${await get(`ui/source?id=${encodeURIComponent(id)}`)}/payments?version=2&order=newest&limit=1`);
+    const found = page.reverted?.[0] ?? page.payments[0];
+    if (found) return found;
+  }
 }
 
 async function find({ typed, from }) {
@@ -53,7 +55,7 @@ let asked;
 
 export async function refreshLookup() {
   const mine = asked;
-  const shown = await find(mine).catch((error) => [note(`No answer: ${error.message}`)]);
+  const shown = await find(mine).catch((error) => [note(error.refusal ? `No answer: ${error.message}` : `${error.message}. The page goes on asking.`)]);
   if (shown.length && heard.overview?.cut_off) shown.unshift(element("p", "notice bad", "This node's answer may be old. It is cut off from the validators, so ask another."));
   if (mine === asked) fill("found", ...shown);
 }
@@ -63,6 +65,7 @@ function ask() {
   const fragment = new URLSearchParams(`q=${location.hash.slice(1)}`);
   asked = { typed: fragment.get("q"), from: fragment.get("from") ?? "" };
   byID("query").value = asked.typed;
+  forgetRows();
   // The last answer goes at once, or it would pass for this one's while the node is slow.
   byID("found").replaceChildren(...(asked.typed ? [note("Looking…")] : []));
   if (asked.typed && document.activeElement !== byID("query")) byID("found").focus();

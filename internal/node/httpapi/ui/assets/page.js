@@ -20,6 +20,10 @@ const atLeast = (reset) => (reset.partial ? "at least " : "");
 
 function drawNotices(o) {
   const shown = o.warnings.map((warning) => notice(warning.code === "deadline_near" ? "" : "bad", warning.message));
+  // The node's warning waits to be sure, since a registration is usually anchored in seconds.
+  if (o.deadline && !o.warnings.some(({ code }) => code === "deadline_near")) {
+    shown.push(notice("", `A registration is not anchored yet. A reset comes in ${duration(o.deadline - o.now)}, unless a proof anchors it first.`));
+  }
   if (heard.anchorTrouble) shown.push(notice("bad", heard.anchorTrouble));
   fill("notices", ...(shown.length ? shown : [notice("good", "All is well.")]));
 }
@@ -109,7 +113,7 @@ async function refresh() {
     if (JSON.stringify(o.last_reset) !== JSON.stringify(resets.at(-1))) resets = (await get("v1/resets")).resets ?? [];
   } catch (error) {
     document.body.classList.add("offline");
-    fill("notices", notice("bad", `${error.refusal ? error.message : "The node does not answer"}. The figures below are old.`));
+    fill("notices", notice("bad", `${error.message}. The figures below are old.`));
     fill("role", "no answer");
     return;
   }

@@ -5,6 +5,9 @@ const shortestHash = 12;
 
 export const bare = (typed) => typed.replace(/[\s\p{Cf}\p{Quotation_Mark}`,<>()]/gu, "").replace(/^(0x|#)|[.;]$/gi, "").toLowerCase();
 
+// unquoted is for a deposit's ID, which keeps its case and may have any sign inside it.
+export const unquoted = (typed) => typed.replace(/\p{Cf}/gu, "").replace(/^[\s\p{Quotation_Mark}`<([]+|[\s\p{Quotation_Mark}`>)\].,;]+$/gu, "");
+
 // hashesIn returns the runs of 64 hex digits, whole or wrapped. partial says that the text has a piece of another too.
 export function hashesIn(typed) {
   if (/^[0-9a-f]{64}$/.test(bare(typed))) return { hashes: [bare(typed)], partial: false };
@@ -15,7 +18,8 @@ export function hashesIn(typed) {
       let joined = piece;
       for (let next = first + 1; joined.length < 64 && next < pieces.length; next++) joined += pieces[next];
       if (joined.length === 64) hashes.add(joined);
-      if (piece.length >= shortestHash) loose.push(piece);
+      // Digits alone are a reference or a time, unless they are marked as cut short.
+      if (piece.length >= shortestHash && (/[a-f]/.test(piece) || new RegExp(`${piece}(…|\\.\\.)`).test(typed))) loose.push(piece);
     });
   }
   return { hashes: [...hashes], partial: loose.some((piece) => ![...hashes].some((hash) => hash.includes(piece))) };

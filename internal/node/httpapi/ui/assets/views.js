@@ -1,6 +1,6 @@
 // Shows a payment, an account or a block.
-import { byID, clock, count, element, facts, get, link, note, number, short, table } from "./common.js";
-import { hasPayee, kindOf, meaningOf, movesNothing, names } from "./kinds.js";
+import { byID, clock, count, element, facts, get, link, note, number, pointedAt, short, table } from "./common.js";
+import { hasPayee, kindOf, meaningOf, movesNothing, names, statusOf, tookEffect } from "./kinds.js";
 
 const pageRows = 20;
 
@@ -34,14 +34,15 @@ const checksummed = (address) => get(`ui/address?hex=${address}`);
 export async function showPayment({ payment, receipt }) {
   const [from, to, open] = await Promise.all([checksummed(payment.from), checksummed(payment.to), settled(receipt.status) ? {} : get(`v1/payments/${receipt.id}`)]);
   const kind = await kindOf(payment);
-  return [element("p", "", badge(receipt.status), ` ${kind === "payment" ? "" : `${names[kind]}. `}${meaningOf(kind, receipt)}`), list(
+  return [element("p", "", badge(statusOf(kind, receipt)), ` ${kind === "payment" ? "" : `${names[kind]}. `}${meaningOf(kind, receipt)}`), list(
     "waits_for_nonce" in open && ["Waits for", `The payer's payment with nonce ${open.waits_for_nonce}, which is in no block. This one has nonce ${payment.nonce}.`],
-    receipt.reason && ["Reason", reasons[receipt.reason] ?? receipt.reason],
+    receipt.reason && !tookEffect(kind, receipt) && ["Reason", reasons[receipt.reason] ?? receipt.reason],
     [kind === "payment" ? "Payment" : "ID", code(receipt.id)],
     ["From", link(from, code(from))],
     hasPayee(kind) && ["To", link(to, code(to))],
     !movesNothing(kind) && ["Amount", number(payment.amount)],
     paid(receipt.status) && ["Fee", number(receipt.fee ?? 0)],
+    !paid(receipt.status) && tookEffect(kind, receipt) && kind !== "change" && ["Fee", "None, since the payer's balance did not cover it"],
     hasPayee(kind) && ["Reference", payment.reference],
     receipt.time && ["Time", clock(receipt.time)],
     receipt.height && ["Block", link(receipt.height, `${receipt.height} of fork ${receipt.fork}`)],
@@ -49,11 +50,14 @@ export async function showPayment({ payment, receipt }) {
 }
 
 let listed = {};
+export const forgetRows = () => (listed = {});
+const isPointedAt = pointedAt("found");
+const keepsStill = () => listed.rows?.length > 0 && (isPointedAt() || byID("found").querySelector("a:focus"));
 
 // accountPage keeps its rows while the reader is among them, since a busy account's would run away. Their statuses move on.
 async function accountPage(address, cursor) {
   const path = `v1/accounts/${address}/payments?version=2&order=newest&limit=${pageRows}&cursor=${encodeURIComponent(cursor)}`;
-  if (listed.path === path && byID("found").querySelector("a:focus")) {
+  if (listed.path === path && keepsStill()) {
     const open = listed.rows.filter((row) => !settled(row.receipt.status));
     await Promise.all(open.map(async (row) => (row.receipt = await get(`v1/payments/${row.receipt.id}`))));
     return listed;
@@ -85,7 +89,7 @@ export async function showAccount(address, cursor) {
     const [kind, received] = [await kindOf(payment), payment.to === address];
     const word = `${kind === "payment" ? "" : `${kind} `}${received ? "from " : "to "}`;
     return [
-      badge(receipt.status),
+      badge(statusOf(kind, receipt)),
       effectOn(address, kind, payment, receipt),
       hasPayee(kind) ? short(received ? payment.from : payment.to, word) : names[kind],
       hasPayee(kind) ? `ref ${payment.reference}` : "",
@@ -100,6 +104,7 @@ export async function showAccount(address, cursor) {
     rows.length ? table(["Status", "Amount", "With", "Reference", "Time", "ID"], rows) : note(whyNoRows(page, cursor)),
     ...(!page.more && page.from_height > 1 ? [note(`This node keeps nothing from before block ${number(page.from_height)}, so there may be older payments.`)] : []),
     pager(cursor && link(address, "Newest"), page.more && link(`${address}&from=${page.next}`, "Older")),
+    ...(keepsStill() ? [note("While you are among these rows, no new ones are added.")] : []),
   ];
 }
 
