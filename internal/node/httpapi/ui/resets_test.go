@@ -40,7 +40,7 @@ func TestARevertedPaymentIsShownAsOneThatMayStillPay(t *testing.T) {
 	row := api.AccountPayment{Payment: chain.Payment{To: chain.Key{1}, Amount: 700}, Receipt: chain.Receipt{ID: chain.Hash{2}, Status: chain.StatusReverted}}
 	payment, account := "/v1/payments/"+row.Receipt.ID.String(), "/v1/accounts/"+row.Payment.To.String()
 	page := openAfterMissedResets(t, map[string]any{
-		payment: row.Receipt, payment + "/details": row, account: api.Account{},
+		payment: row.Receipt, payment + "/details": row, account: api.Account{}, account + "/postings": api.Postings{Postings: []api.AccountPosting{}},
 		account + "/payments": api.AccountHistory{Payments: []api.AccountPayment{}, Reverted: []api.AccountPayment{row}},
 	})
 	page.lookUp(row.Receipt.ID.String())

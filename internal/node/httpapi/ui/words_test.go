@@ -18,6 +18,8 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/keys"
+	"harbor.example/kestrel/tx"
 )
 
 // finds looks a text up afresh, and waits for a pattern in the answer.
@@ -78,6 +80,25 @@ func TestThePageCallsThingsWhatTheyAre(t *testing.T) {
 		page.finds(freeCancel, "^(?!.*less than the amount)FINAL Cancel of an order. In effect.*FeeNone, since")
 		page.shoot("free-cancel")
 		page.finds(key.Public().String(), "^(?!.*DROPPED).*FINALno fee paidCancel of an order")
+	})
+	t.Run("a transaction, its transfers and its posting have their names", func(t *testing.T) {
+		page, sender, shop := tab{browser.Page, t}, devnettest.Wallet(2), devnettest.Wallet(3).Public()
+		draft := must.Get(tx.NewDraft(tx.Envelope{
+			Chain: c.ChainID(), Payer: tx.Authority{Account: sender.Public()}, ID: tx.HashID("split"), Placed: now, Since: now, Expiry: now + 600, MaxFee: 10,
+		}, tx.Step{Transfers: []tx.Transfer{{To: shop, Amount: 95}, {To: payer, Amount: 5}}}))
+		must.Pass(t, draft.Sign(sender))
+		signed := must.Get(draft.Step(0))
+		answer, err := http.Post(net.URLs[0]+"/v1/transactions", "", strings.NewReader(fmt.Sprintf(`{"transaction": "%x"}`, signed.Bytes())))
+		must.Pass(t, err)
+		must.Pass(t, answer.Body.Close())
+		page.finds(signed.ID().String(), "^FINAL Transaction. In effect.*From"+keys.FormatAddress(sender.Public())+`Fee\d`)
+		page.click("#found a", "of fork 0")
+		page.see("#found table", fmt.Sprintf("^(?!.*(undefined|deposit|0{12})).*Transaction.*Fee and holds.*from %.12s…to %.12s…95", sender.Public(), shop))
+		page.shoot("transaction")
+		page.finds(sender.Public().String(), fmt.Sprintf("−95to %.12s.*fees and holds", shop))
+		page.finds(shop.String(), `^(?!.*fees and holds).*\+95from`)
+		page.click("#found td:last-child a", ".")
+		page.see("#found", "^(?!.*Fee)FINAL Paid.*Amount95.*Transaction"+signed.ID().String())
 	})
 	t.Run("a long number is no second ID", func(t *testing.T) {
 		tab{browser.Page, t}.finds(fmt.Sprintf("ref 202701100000042, %s at 1799545919687", cancel), "^FINAL Cancel")

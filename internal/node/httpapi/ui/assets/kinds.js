@@ -1,15 +1,15 @@
 // Says what an entry of a batch is, and what its status means.
 import { get } from "./common.js";
 
-const signed = ["payment", "cancel", "stop"];
-const byAnchor = ["change", "deposit", "claim", "opening"];
+// People need not tell these apart.
+const alike = { nonce: "payment", order: "payment", transfer: "payment", void: "cancel" };
 
 // A key can be made to begin with an exit's mark, so the node checks the rest.
 const isExit = async (address) => address.startsWith("eeeeeeee") && get(`ui/exit?hex=${address}`);
 
-export async function kindOf({ nonce, expires, to }) {
-  if (nonce >= 2 ** 50 && nonce < 2 ** 51) return byAnchor[Math.floor((nonce - 2 ** 50) / 2 ** 48)];
-  const kind = signed[Math.max(0, Math.floor((nonce - 2 ** 51) / 2 ** 49))];
+// kindOf takes the kind that the node gives a row.
+export async function kindOf(given, { expires, to }) {
+  const kind = alike[given] ?? given;
   if (kind === "stop" && expires < 2 ** 32) return "conversion";
   return kind === "payment" && (await isExit(to)) ? "withdrawal" : kind;
 }
@@ -24,10 +24,15 @@ export const names = {
   deposit: "Deposit",
   claim: "Claim of withdrawals",
   opening: "Opening of the escrow",
+  transaction: "Transaction",
+  posting: "Fee and holds of a transaction",
 };
 
+// A transaction's lead and its postings have their account in place of a signature.
+export const senderOf = (kind, { from, signature }) => ({ transaction: signature.slice(64), posting: signature.slice(0, 64) })[kind] ?? from;
+
 export const hasPayee = (kind) => ["payment", "withdrawal", "deposit"].includes(kind);
-export const movesNothing = (kind) => ["cancel", "stop", "conversion", "change"].includes(kind);
+export const movesNothing = (kind) => ["cancel", "stop", "conversion", "change", "transaction", "posting"].includes(kind);
 
 const ofPayments = {
   pending: "This node took it. Nothing is promised yet.",

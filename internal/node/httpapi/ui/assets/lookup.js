@@ -11,7 +11,7 @@ const mostChoices = 20;
 // depositNamed returns the newest deposit with an ID. The ledger shows it as a payment from an address that the ID gives.
 async function depositNamed(typed) {
   for (const id of new Set([typed, unquoted(typed)].filter((id) => /^[!-~]{1,100}$/.test(id)))) {
-    const page = await get(`v1/accounts/${await get(`ui/source?id=${encodeURIComponent(id)}`)}/payments?version=2&order=newest&limit=1`);
+    const page = await get(`v1/accounts/${await get(`ui/source?id=${encodeURIComponent(id)}`)}/payments?version=3&order=newest&limit=1`);
     const found = page.reverted?.[0] ?? page.payments[0];
     if (found) return found;
   }

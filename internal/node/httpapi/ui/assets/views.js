@@ -1,6 +1,6 @@
 // Shows a payment, an account or a block.
 import { byID, clock, count, element, facts, get, link, note, number, pointedAt, short, table } from "./common.js";
-import { hasPayee, kindOf, meaningOf, movesNothing, names, statusOf, tookEffect } from "./kinds.js";
+import { hasPayee, kindOf, meaningOf, movesNothing, names, senderOf, statusOf, tookEffect } from "./kinds.js";
 
 const pageRows = 20;
 
@@ -18,6 +18,7 @@ const reasons = {
   needs_conversion: "The payer's key has since paid by nonce, so it must be converted first.",
   revoked_first: "It would end payments that a reset has revoked, so it waits for those.",
   revoked_gap: "It would end payments that a reset has revoked. They wait for the payer's next nonce, so a void of that nonce frees them.",
+  not_yet: "The ledger refuses this transaction for now. It waits until it can enter, or expires.",
   given_up: "This node has let it go, as for lack of room or for a rival or cancel. A copy may still pay. Send it again only if you still want that.",
 };
 
@@ -28,12 +29,16 @@ const code = (hex) => element("code", "", hex);
 const list = (...pairs) => element("dl", "", ...facts(pairs.filter(Boolean)));
 const pager = (...links) => element("p", "pager", ...links.filter(Boolean));
 
+// A transfer's reference may be too long for a number, which is then 0.
+const isLong = (whole = "") => /[^0]/.test(whole.slice(0, -16));
+const referenceOf = ({ reference }, whole) => (isLong(whole) ? code(whole) : reference);
+
 // The node writes an address's checksum, since a page that is not served by HTTPS can't hash.
 const checksummed = (address) => get(`ui/address?hex=${address}`);
 
-export async function showPayment({ payment, receipt }) {
-  const [from, to, open] = await Promise.all([checksummed(payment.from), checksummed(payment.to), settled(receipt.status) ? {} : get(`v1/payments/${receipt.id}`)]);
-  const kind = await kindOf(payment);
+export async function showPayment({ kind: given, payment, receipt, transaction, whole_reference: wholeReference, posting }) {
+  const kind = await kindOf(given, payment);
+  const [from, to, open] = await Promise.all([checksummed(senderOf(kind, payment)), checksummed(payment.to), settled(receipt.status) ? {} : get(`v1/payments/${receipt.id}`)]);
   return [element("p", "", badge(statusOf(kind, receipt)), ` ${kind === "payment" ? "" : `${names[kind]}. `}${meaningOf(kind, receipt)}`), list(
     "waits_for_nonce" in open && ["Waits for", `The payer's payment with nonce ${open.waits_for_nonce}, which is in no block. This one has nonce ${payment.nonce}.`],
     receipt.reason && !tookEffect(kind, receipt) && ["Reason", reasons[receipt.reason] ?? receipt.reason],
@@ -41,9 +46,10 @@ export async function showPayment({ payment, receipt }) {
     ["From", link(from, code(from))],
     hasPayee(kind) && ["To", link(to, code(to))],
     !movesNothing(kind) && ["Amount", number(payment.amount)],
-    paid(receipt.status) && ["Fee", number(receipt.fee ?? 0)],
+    paid(receipt.status) && given !== "transfer" && ["Fee", number(posting?.fee ?? receipt.fee ?? 0)],
     !paid(receipt.status) && tookEffect(kind, receipt) && kind !== "change" && ["Fee", "None, since the payer's balance did not cover it"],
-    hasPayee(kind) && ["Reference", payment.reference],
+    hasPayee(kind) && ["Reference", referenceOf(payment, wholeReference)],
+    transaction && ["Transaction", link(transaction, code(transaction))],
     receipt.time && ["Time", clock(receipt.time)],
     receipt.height && ["Block", link(receipt.height, `${receipt.height} of fork ${receipt.fork}`)],
   )];
@@ -56,7 +62,7 @@ const keepsStill = () => listed.rows?.length > 0 && (isPointedAt() || byID("foun
 
 // accountPage keeps its rows while the reader is among them, since a busy account's would run away. Their statuses move on.
 async function accountPage(address, cursor) {
-  const path = `v1/accounts/${address}/payments?version=2&order=newest&limit=${pageRows}&cursor=${encodeURIComponent(cursor)}`;
+  const path = `v1/accounts/${address}/payments?version=3&order=newest&limit=${pageRows}&cursor=${encodeURIComponent(cursor)}`;
   if (listed.path === path && keepsStill()) {
     const open = listed.rows.filter((row) => !settled(row.receipt.status));
     await Promise.all(open.map(async (row) => (row.receipt = await get(`v1/payments/${row.receipt.id}`))));
@@ -83,16 +89,18 @@ function effectOn(address, kind, { from, to, amount }, { status, fee }) {
 
 // showAccount returns null for an address that has never been used.
 export async function showAccount(address, cursor) {
-  const [account, page, written] = await Promise.all([get(`v1/accounts/${address}`), accountPage(address, cursor), checksummed(address)]);
+  const [account, page, written, { postings }] = await Promise.all([
+    get(`v1/accounts/${address}`), accountPage(address, cursor), checksummed(address), get(`v1/accounts/${address}/postings?order=newest&limit=1`),
+  ]);
   if (!account.committed.exists && !account.final.exists && !page.rows.length) return null;
-  const rows = await Promise.all(page.rows.map(async ({ payment, receipt }) => {
-    const [kind, received] = [await kindOf(payment), payment.to === address];
+  const rows = await Promise.all(page.rows.map(async ({ kind: given, payment, receipt, whole_reference: whole }) => {
+    const [kind, received] = [await kindOf(given, payment), payment.to === address];
     const word = `${kind === "payment" ? "" : `${kind} `}${received ? "from " : "to "}`;
     return [
       badge(statusOf(kind, receipt)),
       effectOn(address, kind, payment, receipt),
       hasPayee(kind) ? short(received ? payment.from : payment.to, word) : names[kind],
-      hasPayee(kind) ? `ref ${payment.reference}` : "",
+      hasPayee(kind) ? `ref ${isLong(whole) ? `${whole.slice(0, 12)}…` : payment.reference}` : "",
       receipt.time ? clock(receipt.time) : "",
       short(receipt.id),
     ];
@@ -102,6 +110,7 @@ export async function showAccount(address, cursor) {
   return [
     list(["Account", code(written)], balance("final"), balance("committed")),
     rows.length ? table(["Status", "Amount", "With", "Reference", "Time", "ID"], rows) : note(whyNoRows(page, cursor)),
+    ...(postings.length ? [note("Transactions' fees and holds have moved this balance too, and are not in these rows.")] : []),
     ...(!page.more && page.from_height > 1 ? [note(`This node keeps nothing from before block ${number(page.from_height)}, so there may be older payments.`)] : []),
     pager(cursor && link(address, "Newest"), page.more && link(`${address}&from=${page.next}`, "Older")),
     ...(keepsStill() ? [note("While you are among these rows, no new ones are added.")] : []),
@@ -123,10 +132,10 @@ async function paymentsOf(block, from) {
 }
 
 async function blockRow(p) {
-  const kind = await kindOf(p);
+  const kind = await kindOf(p.kind, p);
   if (kind === "change") return [names[kind], "", "", ""];
   const to = hasPayee(kind) ? short(p.to, kind === "payment" ? "to " : `${kind} to `) : names[kind];
-  return [short(p.from, "from "), to, movesNothing(kind) ? "" : number(p.amount) + (p.paid ? "" : " unpaid"), short(p.id)];
+  return [short(senderOf(kind, p), "from "), to, movesNothing(kind) ? "" : number(p.amount) + (p.paid ? "" : " unpaid"), short(p.id)];
 }
 
 export async function showBlock(block, from) {
