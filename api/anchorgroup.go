@@ -51,6 +51,8 @@ type AnchorMember struct {
 	ClockAheadMS int64 `json:"clock_ahead_ms,omitempty"`
 	// Warnings are by the member's own word.
 	Warnings []MemberWarning `json:"warnings,omitempty"`
+	// CertificateEnds is 0 unless it serves TLS.
+	CertificateEnds chain.Time `json:"certificate_ends,omitempty"`
 	// Release is its build, and Protocol the latest version which that speaks.
 	Release  string `json:"release,omitempty"`
 	Protocol uint64 `json:"protocol,omitempty"`

@@ -11,15 +11,21 @@ type MemberWarning string
 
 // The warnings. The member's own log has each one's cause.
 const (
-	AloneSpent MemberWarning = "alone_spent"
-	LogUnsaved MemberWarning = "log_unsaved"
-	DoorShut   MemberWarning = "door_shut"
+	AloneSpent        MemberWarning = "alone_spent"
+	LogUnsaved        MemberWarning = "log_unsaved"
+	DoorShut          MemberWarning = "door_shut"
+	DiskLow           MemberWarning = "disk_low"
+	CertificateEnding MemberWarning = "certificate_ending"
+	KeysUnreadable    MemberWarning = "keys_unreadable"
 )
 
 var memberWarnings = map[MemberWarning]string{
-	AloneSpent: "runs with --alone, which no longer counts; take the flag away, and restart it",
-	LogUnsaved: "has a file of its log open that is no longer on its disk, so it must not be stopped",
-	DoorShut:   "takes no new connection from most other members, so it passes the lead on",
+	AloneSpent:        "runs with --alone, which no longer counts; take the flag away, and restart it",
+	LogUnsaved:        "has a file of its log open that is no longer on its disk, so it must not be stopped",
+	DoorShut:          "takes no new connection from most other members, so it passes the lead on",
+	DiskLow:           "has little room left on its disk, and will exit once that is full",
+	CertificateEnding: "has had no renewal in time, and new callers will refuse it once its certificate ends",
+	KeysUnreadable:    "can't read all of the folder keys in its home, so it could not sign by a new key",
 }
 
 // MemberWarnings lists them all.

@@ -108,6 +108,34 @@ groups:
         annotations:
           summary: Most members can open no new connection to this one.
           runbook: docs/runbook.md#a-member-of-the-anchor-warns
+      - alert: KestrelAnchorDiskLow
+        expr: kestrel_anchor_warning{code="disk_low"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A member's disk is nearly full. All members keep the same log, so their disks fill together.
+          runbook: docs/runbook.md#a-member-of-the-anchor-warns
+      - alert: KestrelAnchorDiskFilling
+        # A trend needs some history.
+        expr: predict_linear(kestrel_anchor_disk_free_bytes[1d], 14 * 86400) < 0 and kestrel_anchor_disk_free_bytes offset 12h
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: At its present pace, a member's disk is full within two weeks.
+          runbook: docs/runbook.md#a-member-of-the-anchor-warns
+      - alert: KestrelAnchorKeysUnreadable
+        expr: kestrel_anchor_warning{code="keys_unreadable"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A member can't read a key in its home.
+          runbook: docs/runbook.md#a-member-of-the-anchor-warns
+      - alert: KestrelCertificateEnding
+        expr: kestrel_anchor_warning{code="certificate_ending"} == 1 or kestrel_warning{code="certificate_ending"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A certificate is in the last tenth of its life, or has ended.
+          runbook: docs/runbook.md#a-certificate-is-ending
       - alert: KestrelAnchorListShort
         expr: kestrel_warning{code="anchor_list_short"} == 1
         for: 5m

@@ -171,3 +171,11 @@ tests:
       - expr: *firing
         eval_time: 16m
         exp_samples: [{labels: '{alertname="KestrelRuleChangeHeldUp"}', value: 1}]
+  - name: a member's disk that fills within two weeks is told of, and one that will last is not
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_anchor_disk_free_bytes{instance="small"}', values: 5000000000-300000x900}
+      - {series: 'kestrel_anchor_disk_free_bytes{instance="large"}', values: 50000000000-300000x900}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 11h, exp_samples: []}
+      - {expr: *firing, eval_time: 14h, exp_samples: [{labels: '{alertname="KestrelAnchorDiskFilling"}', value: 1}]}

@@ -27,11 +27,19 @@ type anchorCommand struct {
 
 func (c *anchorCommand) Run(ctx context.Context) error {
 	outliveReaders()
-	h, err := home.LoadAnchor(c.Home)
+	h, err := loadAsOwner(c.Home)
 	if err != nil {
 		return err
 	}
 	return stayIfTooOld(ctx, c.serve(ctx, h), h.Config.Listen, h.OpenDoor, h.Config.Log)
+}
+
+// loadAsOwner is for a command that writes in a member's home.
+func loadAsOwner(dir string) (*home.Anchor, error) {
+	if err := home.ActAsOwner(dir); err != nil {
+		return nil, err
+	}
+	return home.LoadAnchor(dir)
 }
 
 func (c *anchorCommand) serve(ctx context.Context, h *home.Anchor) error {
@@ -60,10 +68,9 @@ func (c *anchorCommand) serve(ctx context.Context, h *home.Anchor) error {
 		return err
 	}
 	defer door.Close()
-	ring := keyring.New(h.Key)
-	if _, err := h.SyncKeys(ring); err != nil {
-		return err
-	}
+	keys := &keyWatch{home: h, ring: keyring.New(h.Key), log: log}
+	_, fault := h.SyncKeys(keys.ring) // the log won't open if it needs a key that can't be read
+	keys.fault.Store(&fault)
 	listener, err := intake.Listen("tcp", h.Config.Listen)
 	if err != nil {
 		return err
@@ -72,7 +79,7 @@ func (c *anchorCommand) serve(ctx context.Context, h *home.Anchor) error {
 	defer watcher.Wait()
 	serving, served := context.WithCancel(context.WithoutCancel(ctx))
 	defer served()
-	watcher.Go(func() { watchKeys(serving, h, ring, log) })
+	watcher.Go(func() { keys.watch(serving) })
 	notes, err := home.OpenNotes()
 	if err != nil {
 		log.Warn("a folder is missing for the last reset, and for the note that --alone needs", "cause", err)
@@ -80,13 +87,18 @@ func (c *anchorCommand) serve(ctx context.Context, h *home.Anchor) error {
 	if !c.Alone {
 		watcher.Go(noteRuns(serving, h, notes, log))
 	}
-	return h.BlameGenesis(server.Serve(ctx, listener, server.Config{
-		Genesis: h.Genesis, Key: h.Key, Keys: ring, Token: h.Token,
+	err = h.BlameGenesis(server.Serve(ctx, listener, server.Config{
+		Genesis: h.Genesis, Key: h.Key, Keys: keys.ring, KeysFault: keys.lastFault, Token: h.Token,
 		Door: door, Dir: data, Memory: notes, Group: member, ListenFor: authority.RollCallTime,
+		Room:  func() (disk.Room, error) { return disk.RoomAt(h.Path(home.DataDir)) },
 		Mend:  func() error { return errors.Join(data.Mend(), raft.Mend()) },
 		Alone: c.Alone && notes.SpendRun(h, time.Now()), AloneFlag: c.Alone,
 		FirstProtocol: release.Newest(), Log: log, Loaded: h.RememberGenesis, Resigns: true,
 	}))
+	if errors.Is(err, authority.ErrNoSecret) {
+		return errors.Join(err, keys.lastFault())
+	}
+	return err
 }
 
 // noteRuns lets the next start have --alone, until ctx ends.

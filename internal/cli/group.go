@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/release"
@@ -123,10 +124,19 @@ func printGroup(g *api.AnchorGroup, waiting string) error {
 	fmt.Printf("The anchor has %s.\n\n", describeGroup(g))
 	rows := newTable()
 	for _, m := range g.Members {
-		rows.add(plainText(m.Name), plainText(m.Role), plainText(m.URL), describeBuild(m.Release, m.Protocol))
+		rows.add(plainText(m.Name), plainText(m.Role), plainText(m.URL), describeBuild(m.Release, m.Protocol)+describeEnd(m.CertificateEnds))
 	}
 	return rows.Flush()
 }
+
+func describeEnd(certificate chain.Time) string {
+	if certificate == 0 {
+		return ""
+	}
+	return ", with a certificate until " + dateOf(certificate)
+}
+
+func dateOf(t chain.Time) string { return time.UnixMilli(int64(t)).UTC().Format(time.RFC3339) }
 
 func describeGroup(g *api.AnchorGroup) string {
 	if len(g.Members) == 1 && g.Leader != "" {
@@ -174,7 +184,7 @@ type groupReform struct {
 }
 
 func (c *groupReform) Run() error {
-	h, err := home.LoadAnchor(c.Home)
+	h, err := loadAsOwner(c.Home)
 	if err != nil {
 		return err
 	}

@@ -4,9 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"harbor.example/kestrel/internal/anchor/keyring"
 	"harbor.example/kestrel/internal/base/wait"
@@ -19,7 +18,7 @@ type groupNewKey struct {
 }
 
 func (c *groupNewKey) Run() error {
-	if _, err := home.LoadAnchor(c.Home); err != nil {
+	if _, err := loadAsOwner(c.Home); err != nil {
 		return err
 	}
 	key := keys.Generate()
@@ -28,22 +27,29 @@ func (c *groupNewKey) Run() error {
 		return err
 	}
 	fmt.Printf("Made the key %s.\nIts secret is in %s.\n", key.Public(), path)
-	fmt.Printf("Copy that file by a safe way into the folder %s of every other member's home, and into your backups.\n", home.KeysDir)
+	fmt.Printf("Copy that file by a safe way into the folder %s of every other member's home, as the user that runs it, and into your backups.\n", home.KeysDir)
 	fmt.Printf("Then run: kestrel rules propose anchor_key=%s --notice 0s\n", key.Public())
 	return nil
 }
 
-// watchKeys lets an operator give a running member the next key, until ctx ends.
-func watchKeys(ctx context.Context, h *home.Anchor, ring *keyring.Ring, log *slog.Logger) {
-	complain := rate.Sometimes{Interval: time.Minute}
+// A keyWatch lets an operator give a running member the next key.
+type keyWatch struct {
+	home  *home.Anchor
+	ring  *keyring.Ring
+	log   *slog.Logger
+	fault atomic.Pointer[error]
+}
+
+func (w *keyWatch) lastFault() error { return *w.fault.Load() }
+
+// watch looks once more when ctx ends, to save the mark of a key that has just been retired.
+func (w *keyWatch) watch(ctx context.Context) {
 	for ended := false; !ended; {
 		ended = wait.For(ctx, time.Second/4) != nil
-		added, err := h.SyncKeys(ring)
+		added, err := w.home.SyncKeys(w.ring)
 		for _, key := range added {
-			log.Info("found a new key in the home", "key", key)
+			w.log.Info("found a new key in the home", "key", key)
 		}
-		if err != nil {
-			complain.Do(func() { log.Warn("can't use the home's folder of keys", "cause", err) })
-		}
+		w.fault.Store(&err)
 	}
 }

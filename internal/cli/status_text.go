@@ -33,6 +33,9 @@ func (r *statusReport) print() error {
 	rows.add("release", plainText(cmp.Or(o.Release, "not given")))
 	rows.add("validators", fmt.Sprintf("%d, with stake %s; linked stake: %s", o.Validators, number(o.TotalStake), stakeByFork(o)))
 	addVoting(rows, &r.Set)
+	if o.CertificateEnds != 0 {
+		rows.add("certificate", "ends at "+dateOf(o.CertificateEnds))
+	}
 	rows.add("blocks", fmt.Sprintf("fork %d; FINAL to %d; committed (reversible) to %d", o.Fork, o.FinalHeight, o.Height))
 	if o.EpochEnds != 0 { // unknown until the node has read the anchor
 		rows.add("epoch", fmt.Sprintf("%d, due to end %s", o.Epoch, relative(o.EpochEnds, o.Now)))
@@ -84,6 +87,8 @@ func wellness(g *api.AnchorGroup) string {
 		return "This node is well, but has no word of the anchor's members."
 	case g.Leader == "" || g.Voting() < len(g.Members):
 		return fmt.Sprintf("This node is well, but the anchor has %s.", describeGroup(g))
+	case g.Warns():
+		return "This node is well, but a member of the anchor has a warning."
 	}
 	return "All is well."
 }
@@ -97,6 +102,9 @@ func addAnchor(rows table, g *api.AnchorGroup) {
 	for _, m := range g.Members {
 		if len(g.Members) > 1 {
 			rows.add("", plainText(m.Name+": "+m.Role))
+		}
+		for _, warning := range m.Warnings {
+			rows.add("", plainText("WARNING: "+m.Name+" "+warning.Meaning()))
 		}
 	}
 	addBuilds(rows, g)

@@ -13,6 +13,7 @@ func TestAllIsWellOnlyIfTheAnchorsMembersAre(t *testing.T) {
 		"All is well":    {Leader: "a", Members: []api.AnchorMember{voting, voting, voting}},
 		"2 of 3 members": {Leader: "a", Members: []api.AnchorMember{voting, voting, absent}},
 		"no leader":      {Members: []api.AnchorMember{voting, voting, voting}},
+		"has a warning":  {Leader: "a", Members: []api.AnchorMember{{Voting: true, Warnings: []api.MemberWarning{api.DiskLow}}}},
 		"no word":        nil,
 	} {
 		if got := wellness(g); !strings.Contains(got, want) {

@@ -42,7 +42,7 @@ func (n *node) listen(ctx context.Context) (err error) {
 		return err
 	}
 	n.closers = append(n.closers, func() error { door.Close(); return nil })
-	n.gate = door.Gate
+	n.gate, n.certificate = door.Gate, door.Certificate
 	n.gate.Doubt()
 	web := httpapi.NewLoop(config.Limits.APIConnections, door, n.log)
 	n.metrics.registry.MustRegister(refusals{web}, scrape{n})

@@ -44,13 +44,14 @@ type node struct {
 	retired *remote.Retirements
 	log     *slog.Logger
 	// tasks run until the first of them fails or the node is told to stop.
-	tasks   *errgroup.Group
-	loaded  chan struct{}
-	metrics *metricSet
-	front   *front
-	contact *httpapi.Contact
-	signing signing
-	gate    intake.Gate
+	tasks       *errgroup.Group
+	loaded      chan struct{}
+	metrics     *metricSet
+	front       *front
+	contact     *httpapi.Contact
+	signing     signing
+	gate        intake.Gate
+	certificate func() intake.Certificate
 	// A hidden node has no listener for peers, and only an address to dial from.
 	peers    net.Listener
 	dialFrom net.Addr
@@ -179,7 +180,7 @@ func (n *node) start(ctx context.Context) error {
 	connections := n.home.Config.Limits.APIConnections
 	door := &opened{stepped: n.loop.lastPass, renew: n.loop.pass}
 	api := httpapi.New(ctx, httpapi.Config{
-		Key: n.home.Identity(), Name: nameOf(n.home.Key, n.chainID), DataDir: n.home.Path(home.DataDir), MemoryLimit: intake.MemoryLimit(),
+		Key: n.home.Identity(), Name: nameOf(n.home.Key, n.chainID), DataDir: n.home.Path(home.DataDir), MemoryLimit: intake.MemoryLimit(), Certificate: n.certificate,
 		Genesis: n.home.Genesis, Store: n.store, Pool: n.pool, History: n.history, Verifier: keys.Verifier{},
 		Now: n.clock.Now, Wake: n.loop.wake, Metrics: n.metrics.handler(), Observe: n.metrics.observeRequest,
 		Limits:   httpapi.Limits{Waiters: httpapi.WaitersAmong(connections), Streams: httpapi.StreamsAmong(connections)},

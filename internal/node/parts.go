@@ -42,6 +42,7 @@ func (n *node) dataPath(name string) string { return filepath.Join(n.home.Path(h
 // challengeAnchor comes before the ledger is loaded, so that a slow answer costs no more time.
 func (n *node) challengeAnchor(ctx context.Context, challenge chain.Hash) *reader {
 	client := remote.NewClient(n.home.Config.Anchor.URL, n.home.Identity())
+	client.OutlastExpiry() // finality must not stop with a job of renewal
 	client.Dated, client.Retired = n.clock.Confirm, n.retired
 	n.closers = append(n.closers, func() error { client.Close(); return nil })
 	anchor := &reader{anchor: client, genesis: n.home.Genesis, chainID: n.chainID, key: n.signing.statements, loaded: n.loaded, log: n.log}

@@ -24,18 +24,11 @@ const (
 	shedEveryTries = 240
 	// restAfterFailure spaces out the starts on a disk that keeps failing, as under a quota.
 	restAfterFailure = 2 * time.Second
-	// vastRoom is more than any node fills. Sums of it can't overflow, and JavaScript reads it exactly.
-	vastRoom = 1 << 52
 )
 
-// roomIn takes a volume's own count of its blocks. One with no fixed size, such as elastic NFS or a FUSE mount,
-// gives no blocks or more bytes than an int64 holds. Neither may pass for full, since a full node deletes history.
-func roomIn(freeBlocks, blocks, blockBytes uint64) replica.Disk {
-	if blocks == 0 || blockBytes == 0 {
-		return replica.Disk{Free: vastRoom, Size: vastRoom}
-	}
-	bytes := func(blocks uint64) int64 { return int64(min(blocks, vastRoom/blockBytes) * blockBytes) }
-	return replica.Disk{Free: bytes(freeBlocks), Size: bytes(blocks)}
+func roomAt(path string) (replica.Disk, error) {
+	room, err := disk.RoomAt(path)
+	return replica.Disk(room), err
 }
 
 func (n *node) measureDisk() (replica.Disk, error) { return roomAt(n.home.Path(home.DataDir)) }

@@ -30,7 +30,8 @@ type Condition struct {
 
 // Upkeep is what a member tells only for its operator's sake.
 type Upkeep struct {
-	Warnings []api.MemberWarning `json:"warnings,omitempty"`
+	Warnings        []api.MemberWarning `json:"warnings,omitempty"`
+	CertificateEnds chain.Time          `json:"certificate_ends,omitempty"`
 }
 
 func (m *Member) condition() Condition {

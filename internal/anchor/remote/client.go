@@ -40,6 +40,9 @@ func NewClient(urls string, reader chain.Key) *Client {
 // Trust is dial.Trust for this client.
 func (c *Client) Trust(roots *x509.CertPool) { dial.Trust(c.members.http, roots) }
 
+// OutlastExpiry is dial.OutlastExpiry for this client.
+func (c *Client) OutlastExpiry() { dial.OutlastExpiry(c.members.http) }
+
 // Close drops the idle connections.
 func (c *Client) Close() { c.members.http.CloseIdleConnections() }
 

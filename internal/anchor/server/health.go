@@ -63,6 +63,12 @@ func (s scrape) Collect(out chan<- prometheus.Metric) {
 	for _, code := range api.MemberWarnings() {
 		out <- prometheus.MustNewConstMetric(warning, prometheus.GaugeValue, one[slices.Contains(own.Warnings, code)], string(code))
 	}
+	if own.room.Size > 0 {
+		gauge("disk_free_bytes", "The room that is left for the log.", float64(own.room.Free))
+	}
+	if own.CertificateEnds != 0 {
+		gauge("certificate_end_timestamp_seconds", "When the certificate that this member serves ends.", float64(own.CertificateEnds)/1000)
+	}
 	gauge("ready", "1 while this member votes in a group that signs.", one[status.Waiting == ""])
 	groupGauges(s.group.Status(), gauge)
 	gauge("protocol", "The version of the protocol that is on.", float64(s.protocol()))

@@ -73,7 +73,7 @@ func describeGroup(status group.Status) *api.AnchorGroup {
 		g.Members = append(g.Members, api.AnchorMember{
 			Name: m.Name, URL: m.URL, Role: string(m.Role), Counts: m.Votes, Voting: m.Role.Votes(), OtherToken: m.OtherToken,
 			Release: m.Build.Release, Protocol: uint64(m.Build.Protocol), Damaged: m.Damage != "", LostBefore: m.LostBefore,
-			ClockAheadMS: m.ClockAheadOf(status.Date).Milliseconds(), Warnings: m.Warnings,
+			ClockAheadMS: m.ClockAheadOf(status.Date).Milliseconds(), Warnings: m.Warnings, CertificateEnds: m.CertificateEnds,
 		})
 	}
 	return g

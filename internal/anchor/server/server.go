@@ -66,7 +66,7 @@ type server struct {
 	// damage is a string that says what the last check of the files found.
 	damage atomic.Value
 	// machine is the last report of watchMachine.
-	machine atomic.Pointer[group.Upkeep]
+	machine atomic.Pointer[inspection]
 	cfg     *Config
 	// builds is what the service's Builds last gave.
 	builds atomic.Value
@@ -88,6 +88,9 @@ type Config struct {
 	Dir disk.Dir
 	// Mend, unless it is nil, puts back the open files of both logs that have been deleted.
 	Mend func() error
+	// Room and KeysFault may be nil too. One measures the disk of Dir, and one says what is wrong with the files behind Keys.
+	Room      func() (disk.Room, error)
+	KeysFault func() error
 	// Memory has folders that no restored home takes back, the least likely to be an old copy first.
 	Memory []disk.Dir
 	// Group is this member's place in the group, but for its Chain and Log. With no Name the anchor is alone.
@@ -172,7 +175,7 @@ func newServer(cfg Config) (*server, error) {
 		validators: newProofDesk(), public: newProofDesk(),
 		seats: seats{taken: map[chain.Key]bool{}, barred: map[chain.Key]time.Time{}},
 	}
-	s.machine.Store(new(group.Upkeep))
+	s.machine.Store(new(inspection))
 	if cfg.Loaded != nil {
 		err = cfg.Loaded()
 	}

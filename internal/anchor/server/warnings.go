@@ -3,16 +3,29 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/anchor/group"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/wait"
 )
 
-const inspectEvery = time.Second
+const (
+	inspectEvery = time.Second
+	// ampleRoom holds a week of the log at its fastest. A smaller disk warns in its last tenth.
+	ampleRoom = 3 << 30
+)
+
+// An inspection is what a member has found on its own machine.
+type inspection struct {
+	group.Upkeep
+	// room is zero if it is not known.
+	room disk.Room
+}
 
 // watchMachine keeps the member's report on its machine current, and logs the cause of each new warning.
 func (s *server) watchMachine(ctx context.Context) {
@@ -33,7 +46,7 @@ func (s *server) watchMachine(ctx context.Context) {
 }
 
 // inspect may wait for a disk.
-func (s *server) inspect() (report group.Upkeep, causes map[api.MemberWarning]error) {
+func (s *server) inspect() (report inspection, causes map[api.MemberWarning]error) {
 	causes = map[api.MemberWarning]error{}
 	if s.cfg.AloneFlag && !s.latest.Load().NeedsAlone() {
 		causes[api.AloneSpent] = errors.New("the flag counts once, at a start that follows a run without it on the same machine")
@@ -43,6 +56,18 @@ func (s *server) inspect() (report group.Upkeep, causes map[api.MemberWarning]er
 	}
 	if s.cfg.Mend != nil {
 		causes[api.LogUnsaved] = s.cfg.Mend()
+	}
+	if s.cfg.KeysFault != nil {
+		causes[api.KeysUnreadable] = s.cfg.KeysFault()
+	}
+	if s.cfg.Room != nil {
+		if report.room, causes[api.DiskLow] = s.cfg.Room(); report.room.Free < min(report.room.Size/10, ampleRoom) {
+			causes[api.DiskLow] = fmt.Errorf("%d MB of %d are free", report.room.Free/1e6, report.room.Size/1e6)
+		}
+	}
+	certificate := s.cfg.Door.Certificate()
+	if report.CertificateEnds = certificate.Ends; certificate.Overdue {
+		causes[api.CertificateEnding] = fmt.Errorf("it ends at %s", time.UnixMilli(int64(certificate.Ends)).UTC().Format(time.RFC3339))
 	}
 	return report, causes
 }

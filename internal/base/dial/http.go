@@ -60,6 +60,8 @@ func proxyFor(request *http.Request) (*url.URL, error) {
 type transport struct {
 	*Guard
 	paces sync.Map // from a server to its *pace, once its gateway has refused a call
+	// verified leads from a host to its *acquaintance. It is nil without OutlastExpiry.
+	verified *sync.Map
 }
 
 // serverOf leaves out the route. One gateway may have a path for each of many servers, and one's trouble must not slow the rest.
@@ -117,7 +119,7 @@ func rewound(request *http.Request) (again *http.Request, ok bool) {
 func (t *transport) send(request *http.Request) (*http.Response, error) {
 	var reused atomic.Bool
 	ctx := httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { reused.Store(got.Reused) }})
-	response, err := t.Guard.RoundTrip(request.WithContext(ctx))
+	response, err := t.roundTrip(request.WithContext(ctx))
 	if err != nil && reused.Load() && errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
 		t.CloseIdleConnections()
 	}

@@ -28,7 +28,7 @@ func ListenTLS(ctx context.Context, address, certificate, key string, log *slog.
 	if err != nil {
 		return nil, err
 	}
-	return tlsListener{listener, &tls.Config{
+	return tlsListener{listener, current, time.Now(), &tls.Config{
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return current(), nil },
 		// The limits count connections, and one of HTTP/2 would carry any number of calls.
 		NextProtos: []string{"http/1.1"},
@@ -105,7 +105,9 @@ func hostsOf(pair *tls.Certificate) []string {
 
 type tlsListener struct {
 	net.Listener
-	config *tls.Config
+	current func() *tls.Certificate
+	opened  time.Time
+	config  *tls.Config
 }
 
 // Accept leaves the handshake to the first read, so it falls under the header's deadline and the limit of connections.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
 )
 
@@ -61,6 +62,30 @@ func TestOnlyAChainThatClientsAcceptReplacesOne(t *testing.T) {
 	} {
 		if _, err := parseCertificate(its.renewal, must.Get(parseCertificate(its.inForce, nil))); (err == nil) != its.replaces {
 			t.Errorf("%s: got the error %v", name, err)
+		}
+	}
+}
+
+func TestACertificateIsOverdueInItsLastTenthOrOnceItsIssuerIs(t *testing.T) {
+	const day = 24 * time.Hour
+	now, root := time.Now(), issue(nil, "root", 4000*day)
+	soon := issue(root, "issuer", 5*day)
+	for name, c := range map[string]struct {
+		chain      []*issued
+		open, left time.Duration
+		overdue    bool
+	}{
+		"a third is left":          {[]*issued{issue(root, "a", 30*day)}, time.Hour, 30 * day, false},
+		"a week is left":           {[]*issued{issue(root, "a", 7*day)}, time.Hour, 7 * day, true},
+		"the machine has just run": {[]*issued{issue(root, "a", 7*day)}, time.Second, 7 * day, false},
+		"it has ended":             {[]*issued{issue(root, "a", -day)}, time.Second, -day, true},
+		"its issuer ends first":    {[]*issued{issue(soon, "a", 30*day), soon}, time.Hour, 5 * day, true},
+		"a spare link ends first":  {[]*issued{issue(root, "a", 30*day), soon}, time.Hour, 30 * day, false},
+	} {
+		pair := must.Get(parseCertificate(filesOf(c.chain...), nil))
+		pair.Leaf.NotBefore = pair.Leaf.NotAfter.Add(-90 * day)
+		if got := ending(pair, now.Add(-c.open), now); got.Overdue != c.overdue || got.Ends.Sub(chain.TimeOf(now)).Round(time.Hour) != c.left {
+			t.Errorf("%s: got %+v", name, got)
 		}
 	}
 }

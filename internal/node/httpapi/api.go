@@ -55,6 +55,8 @@ type Config struct {
 	Pool        *pool.Pool
 	History     *history.History
 	Verifier    chain.Verifier
+	// Certificate, unless it is nil, describes the one that the API serves.
+	Certificate func() intake.Certificate
 	// Sentries are the only peers of a hidden node, and empty for any other.
 	Sentries []chain.Key
 	// Keeper is nil unless the node keeps an archive.

@@ -604,6 +604,8 @@ paths:
                         role: {type: string, enum: [leader, follower, learner, joining, stray, stalled, absent]}
                         counts: {type: boolean, description: A majority is one of the members that count.}
                         voting: {type: boolean}
+                        warnings: {type: array, items: {type: string}, description: The codes of what its operator must mend.}
+                        certificate_ends: {type: integer, format: int64, description: "When the certificate that it serves with TLS ends, in Unix milliseconds."}
                         release: {type: string}
                         protocol: {type: integer, description: The latest version that its build speaks.}
                   protocol: {type: integer, description: The version of the protocol that is on.}
@@ -1557,6 +1559,7 @@ components:
           properties:
             ledger_bytes: {type: integer, format: int64, description: About what the accounts and the table of orders take.}
             limit_bytes: {type: integer, format: int64, description: "The memory of the machine or its container, or 0 if that is not known."}
+        certificate_ends: {type: integer, format: int64, description: "When the certificate that the API serves with TLS ends, in Unix milliseconds."}
         pending_payments: {type: integer, description: "This node's clients', in no block yet."}
         orphaned_payments: {type: integer, description: In kept batches that a reset discarded and no fork has carried.}
         last_reset: {$ref: "#/components/schemas/Reset"}

@@ -75,11 +75,14 @@ type Overview struct {
 	// SentriesDown are the sentries of a hidden node that it has no link to.
 	SentriesDown []chain.Key `json:"sentries_down,omitempty"`
 	// LastFailure is when a call last got 500.
-	LastFailure  chain.Time     `json:"last_failure"`
-	IndexDamaged bool           `json:"index_damaged"`
-	Memory       MemoryStatus   `json:"memory"`
-	Archive      *ArchiveStatus `json:"archive,omitempty"`
-	Warnings     []Warning      `json:"warnings"`
+	LastFailure  chain.Time   `json:"last_failure"`
+	IndexDamaged bool         `json:"index_damaged"`
+	Memory       MemoryStatus `json:"memory"`
+	// CertificateEnds is 0 unless the API serves TLS.
+	CertificateEnds    chain.Time `json:"certificate_ends,omitempty"`
+	certificateOverdue bool
+	Archive            *ArchiveStatus `json:"archive,omitempty"`
+	Warnings           []Warning      `json:"warnings"`
 }
 
 // overviewAge is how long a look is reused, so that no number of readers can keep the loop busy.
@@ -113,6 +116,10 @@ func (s *server) overview(ctx context.Context) (Overview, error) {
 	o.CutOff, o.KeyInUse = s.summary().CutOff, s.Contact.keyInUse.Load()
 	o.LastFailure, o.IndexDamaged = chain.Time(s.vitals.failed.Load()), s.vitals.damaged.Load()
 	o.Memory, o.Archive = s.memoryStatus(), s.archiveStatus()
+	if s.Certificate != nil {
+		c := s.Certificate()
+		o.CertificateEnds, o.certificateOverdue = c.Ends, c.Overdue
+	}
 	o.KeyRetired, o.Signer = s.Contact.KeyRetired(), s.Contact.Signer()
 	o.Release, o.OtherRelease = release.Version(), s.Contact.otherRelease.Load()
 	o.PoolFull, o.PaymentWait, o.NewAccountWait = s.Pool.Full(), s.vitals.paymentWait.Load(), s.vitals.newAccountWait.Load()

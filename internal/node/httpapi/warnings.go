@@ -162,6 +162,8 @@ func (o *Overview) judgeNode(v verdict) {
 		"The ledger's files are damaged, and the node could not mend them yet. Free some space before you stop it, or it must fetch the ledger again. If it could not load them, a restart reads them again.")
 	v.warn(o.Memory.low(), "memory_low",
 		"The ledger takes %d MB, and the node may use only %d MB. Give it more memory, since it opens no accounts once that runs short.", o.Memory.Ledger/1e6, o.Memory.Limit/1e6)
+	v.warn(o.certificateOverdue, "certificate_ending", "The API's certificate ends at %s, and has not been renewed. Clients that connect after that will refuse it.",
+		time.UnixMilli(int64(o.CertificateEnds)).UTC().Format(time.RFC3339))
 	v.warnUnfit(o.IndexDamaged, true, "index_damaged", "The receipt index is damaged, so some reads fail. The node starts afresh to rebuild it. Check its disk.")
 	v.warn(o.LastFailure != 0 && !o.older(o.LastFailure, failureMemory), "reads_failing",
 		"The node answered a call with 500, %s ago. Its log has the cause.", o.since(o.LastFailure))
