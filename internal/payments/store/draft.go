@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -29,9 +30,8 @@ type Draft struct {
 	record    *reclog.Ahead
 	body      []byte
 	ids       []chain.Hash
-	// handles are those of the transactions that have entered, and attached has their bytes.
-	handles  []chain.Payment
-	attached []byte
+	// transactions are those that have entered.
+	transactions []*tx.Signed
 	// room is what has entered takes of the limit.
 	room int
 	// caughtUp counts the payments that the sealer and the record have been shown.
@@ -152,7 +152,20 @@ func (d *Draft) enter(p *chain.Payment, id *chain.Hash, result chain.Result) {
 		return
 	}
 	d.body, d.ids = tx.Of(p).AppendEntries(d.body, d.ids, d.execution.Effect())
-	d.handles, d.attached = append(d.handles, *p), chain.Attach(d.attached, p.Attached.Bytes)
+	d.transactions = append(d.transactions, tx.Of(p))
+}
+
+// attached copies the transactions' bytes only once, since a list that grew would copy them five times.
+func (d *Draft) attached() (all []byte) {
+	size := 0
+	for _, t := range d.transactions {
+		size += binary.MaxVarintLen16 + len(t.Bytes())
+	}
+	all = slices.Grow(all, size)
+	for _, t := range d.transactions {
+		all = chain.Attach(all, t.Bytes())
+	}
+	return all
 }
 
 // Abandon ends the draft, and lets the next one reuse its memory.
@@ -179,15 +192,18 @@ func (d *Draft) Finish(at chain.Time) (*chain.Batch, error) {
 	}
 	var change *ledger.Change
 	var preview *ledger.Preview
+	var attached []byte
 	d.catchUpBeside(func() {
-		change, d.execution = d.execution.End(at), nil
-		preview = d.store.head.Load().Preview(change)
+		cores.Beside(len(d.transactions) >= leastBeside, func() {
+			change, d.execution = d.execution.End(at), nil
+			preview = d.store.head.Load().Preview(change)
+		}, func() { attached = d.attached() })
 	})
 	if cap(d.ids) > 3*len(d.ids) { // callers count a batch's memory by its length
 		d.body, d.ids = slices.Clone(d.body), slices.Clone(d.ids)
 	}
 	batch := d.sealer.Seal(d.ref, at, d.body, d.ids, preview.Root)
-	batch.Attached = d.attached
+	batch.Attached = attached
 	if !d.store.has(batch.Header.ID()) {
 		written, err := d.store.batches.write(batch, d.record)
 		if err == nil {
@@ -212,11 +228,11 @@ func (d *Draft) redo(at chain.Time) (*chain.Batch, error) {
 		return nil, settled(d.ref)
 	}
 	again.reserve(d.Len())
-	entered, handles := chain.Batch{Body: d.body}, d.handles
+	entered, transactions := chain.Batch{Body: d.body}, d.transactions
 	var lot ledger.Lot
 	for i, id := range d.ids {
 		if p := entered.Payment(i); p.IsLead() {
-			lot.Payments, lot.IDs, handles = append(lot.Payments, handles[0]), append(lot.IDs, id), handles[1:]
+			lot.Payments, lot.IDs, transactions = append(lot.Payments, transactions[0].Handle()), append(lot.IDs, id), transactions[1:]
 		} else if p.Signed() {
 			lot.Payments, lot.IDs = append(lot.Payments, p), append(lot.IDs, id)
 		}
