@@ -23,8 +23,8 @@ type Attachment struct {
 	Room int
 	// Fees is how many times the fee of a payment it takes from its payer's balance.
 	Fees uint16
-	// Step tells apart the transactions of one order that may all enter.
-	Step uint16
+	// Part is 0 unless its order has several steps. It then tells them apart, from those with other terms too.
+	Part uint32
 	// Parsed is for the ledger alone.
 	Parsed any
 }

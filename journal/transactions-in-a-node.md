@@ -31,6 +31,9 @@ A step of 1,000 transfers can be more than a small owner's whole credit, or than
 - **A signing with a short life hid one with a long life.** The pool keeps one signing for an order, and chose by `since`, because a plain order's expiry follows from that. A transaction has its own. The simulator lost the longer signing in 3 of 552 seeds, when the shorter expired. The pool now goes by expiry.
 - **A waiting payment grew from 320 bytes to 328,** which the allocator rounds to 352. Two counters were narrowed.
 - **A sound signature proves nothing about the payer,** since a transaction names its own keyholders. As a void, a stranger's cancel would have taken the place of the payer's order. A pool now holds only what the ledger calls authorized, and lets only a ready transaction displace another.
+- **A payroll lost a step that a node had accepted,** in about 1 simulated seed of 250. A rival with other terms stood in for step 0, and step 1 then entered and closed the rival. "Whichever enters closes the other" holds only for orders of one step, so a step's slot now has its terms. A stand-in can also run out of money while its smaller rival could pay. That rival is then `given_up`, which ends its client's wait.
+- **A cancelled payroll counted as paid,** when an owner reckoned the credit that it had wasted. The ledger now calls a beaten step stopped, like a stopped series' row.
+- **A list whose last cell was cut short made its reader panic.** Two of its three callers checked the length. A fuzz test found that in four seconds.
 - **A stamp has no entry.** History would have called a plain undated order open, while the table said that it was taken. The order's route now asks the table too.
 
 ## What has no proof

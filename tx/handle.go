@@ -1,6 +1,7 @@
 package tx
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -15,6 +16,11 @@ func (t *Signed) Handle() chain.Payment {
 	p.Signature = t.Lead().Signature // so two that differ in any byte differ here, as plain payments do
 	if len(t.step.Transfers) > 0 {
 		p.To = t.step.Transfers[0].To
+	}
+	// Another step may decide which terms win, so no rival can stand in for one. The last byte holds any step's number.
+	if e.Steps > 1 {
+		terms := e.Terms()
+		p.Attached.Part = binary.BigEndian.Uint32([]byte{terms[0] | 1, terms[1], terms[2], byte(t.number)})
 	}
 	// A grant or a payroll may pay from a hold, so only the rest is sure to come from the balance.
 	if !e.Payer.HasGrant() && e.Steps == 1 {
@@ -37,7 +43,7 @@ func (t *Signed) asOrder(key chain.OrderKey) chain.Payment {
 	}
 	p := chain.OrderPayment(kind, t.Payer(), key, 0)
 	p.Expires = chain.Salted(t.Expiry(), uint64(key.Series))
-	p.Attached = &chain.Attachment{Bytes: t.bytes, ID: t.id, Since: t.NotBefore(), Room: t.Room(), Step: uint16(t.number), Parsed: t}
+	p.Attached = &chain.Attachment{Bytes: t.bytes, ID: t.id, Since: t.NotBefore(), Room: t.Room(), Parsed: t}
 	return p
 }
 

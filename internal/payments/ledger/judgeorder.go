@@ -128,3 +128,11 @@ func (j *judgement) recordOrder() (records int) {
 	j.record(payer, j.t.Slot().Order, j.t.Since(), chain.OrderPaid)
 	return 2
 }
+
+// beaten reports that a cancel or other terms have kept the step out for good, so that it has paid no fee.
+func (j *judgement) beaten() bool {
+	if j.begins() || j.step.Cancel {
+		return false
+	}
+	return j.order.Terms != j.envelope.Terms() || (j.order.State == tx.Cancelled && !j.order.Steps.Has(j.t.Step()))
+}

@@ -16,6 +16,7 @@ const (
 	Waiting
 	// Taken means that the nonce is used, or that the order has entered since the payment's since.
 	Taken
+	// Stopped is for a row of a stopped series, and for a step that a cancel or other terms have beaten.
 	Stopped
 	// Converted is for a nonce payment of a converted key, and for an order that the conversion bars.
 	Converted
@@ -192,8 +193,11 @@ func (s *State) readStandings(payments []*chain.Payment, into []Standing) (at ch
 			if onlooker == nil {
 				onlooker = s.onlooker()
 			}
-			_, refusal := onlooker.judge(p, index, s.find(&p.To), accounts[i], orders.known[i].met)
+			j, refusal := onlooker.judge(p, index, s.find(&p.To), accounts[i], orders.known[i].met)
 			into[i] = standingAfter(refusal)
+			if into[i] == Taken && j.beaten() {
+				into[i] = Stopped
+			}
 		} else if index != absent {
 			into[i] = orders.standing(i, p, accounts[i], uint32(index))
 		}

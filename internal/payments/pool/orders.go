@@ -143,8 +143,10 @@ func (p *Pool) insertOrder(now chain.Time, a *arrival) *entry {
 	return e
 }
 
+// standInFor counts any rival of a transaction, since one can be kept out by what does not bar the other.
 func (e *entry) standInFor(other *chain.Payment) {
-	if other.Expiry() > e.Expiry() && e.outlivedBy < math.MaxUint8 {
+	unlike := (e.Attached != nil || other.Attached != nil) && other.Signature != e.Signature
+	if (unlike || other.Expiry() > e.Expiry()) && e.outlivedBy < math.MaxUint8 {
 		e.outlivedBy++
 	}
 }
@@ -224,10 +226,16 @@ func (p *Pool) adoptOrder(now chain.Time, a *arrival, checked bool) (fresh bool)
 
 func sinceOf(payment *chain.Payment) chain.Time { return chain.Time(payment.Since()) * 1000 }
 
-func (p *Pool) whyOrder(now chain.Time, payment *chain.Payment) chain.Reason {
+// isOnItsWay reports that an order is held, or has a stand-in that is no stuck transaction.
+func (p *Pool) isOnItsWay(payment *chain.Payment) bool {
 	p.mu.Lock()
-	held := p.orders.bySlot.Get(slotOf(payment)) != nil
-	p.mu.Unlock()
+	defer p.mu.Unlock()
+	e := p.orders.bySlot.Get(slotOf(payment))
+	return e != nil && (e.Attached == nil || e.id == payment.ID(p.chainID) || p.standingOf(&e.Payment) == ledger.Ready)
+}
+
+func (p *Pool) whyOrder(now chain.Time, payment *chain.Payment) chain.Reason {
+	held := p.isOnItsWay(payment)
 	switch {
 	case p.expired(payment, now) || p.standingOf(payment).Closed():
 		return ""

@@ -33,7 +33,7 @@ type orderState struct {
 
 // orderMarks are the rest, apart so that they leave no gap.
 type orderMarks struct {
-	// outlivedBy counts the clients' signings that it stands in for, and that expire later. They are lost when it goes.
+	// outlivedBy counts the clients' signings that it stands in for, and that may enter when it can't. They are lost when it goes.
 	outlivedBy uint8
 	stage      stage
 	// readyAt is the head at which it was last seen to be ledger.Ready, so that a cut need not ask again.
@@ -42,6 +42,9 @@ type orderMarks struct {
 
 // noteStanding takes an order's standing at the head that was last noted.
 func (p *Pool) noteStanding(e *entry, standing ledger.Standing) {
+	if e.Attached != nil && e.readyAt != 0 && standing != ledger.Ready {
+		p.counts.GivenUp += uint64(e.outlivedBy) // which ends their clients' waits
+	}
 	e.readyAt = 0
 	if standing == ledger.Ready {
 		e.readyAt = p.headNumber
@@ -281,7 +284,7 @@ func (p *Pool) route(e *entry) chain.Key {
 func Scattered(order *chain.Payment) chain.Key {
 	key, number := order.From, order.OrderKey().Number
 	if order.Attached != nil {
-		number += uint64(order.Attached.Step)
+		number += uint64(order.Attached.Part)
 	}
 	binary.LittleEndian.PutUint64(key[:], binary.LittleEndian.Uint64(key[:])^number)
 	return key

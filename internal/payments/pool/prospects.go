@@ -27,7 +27,7 @@ func slotOf(payment *chain.Payment) slot {
 	}
 	at := orderSlot(payment.From, payment.OrderKey())
 	if payment.Attached != nil {
-		at.series |= uint64(payment.Attached.Step) << 32
+		at.series |= uint64(payment.Attached.Part) << 32
 	}
 	return at
 }

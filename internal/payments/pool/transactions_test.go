@@ -88,10 +88,7 @@ func TestTheSigningThatLastsLongerIsKept(t *testing.T) {
 
 func TestACancelBeatsItsOrderAndStepsAreNoRivals(t *testing.T) {
 	r := newOrderRig(t, roomy)
-	var steps []chain.Payment
-	for _, step := range r.Payer(2).Payroll("may", r.Now.Seconds(), r.transfers(2500, 1)) {
-		steps = append(steps, step.Handle())
-	}
+	steps := handles(r.Payer(2).Payroll("may", r.Now.Seconds(), r.transfers(2500, 1)))
 	cancel := r.Payer(0).Cancel("rent", r.Now.Seconds()).Handle()
 	r.hand(slices.Concat(steps, []chain.Payment{r.transaction(0, "rent", 1), cancel}, steps)...)
 	run := r.cut(roomy, 1)
@@ -133,4 +130,68 @@ func TestNoTransactionIsHeldBeforeTheyAreSwitchedOn(t *testing.T) {
 		give(r.transaction(0, "early", 1))
 		r.wantEmpty()
 	})
+}
+
+func handles(all []*tx.Signed) (payments []chain.Payment) {
+	for _, t := range all {
+		payments = append(payments, t.Handle())
+	}
+	return payments
+}
+
+func TestAPayrollLosesNoStepToARivalThatItBeats(t *testing.T) {
+	for _, rivalRows := range []int{1, 1001} {
+		everyIngress(t, func(r *orderRig, give func(...chain.Payment)) {
+			rival := handles(r.Payer(0).Payroll("may", r.Now.Seconds(), r.transfers(rivalRows, 2)))[0]
+			steps := handles(r.Payer(0).Payroll("may", r.Now.Seconds(), r.transfers(1001, 1)))
+			give(rival)
+			give(steps...)
+			r.block(steps[1])
+			expect(r.t, r.cut(roomy, 1), steps[0])
+		})
+	}
+}
+
+func TestATransactionIsGivenUpWhenItsStandInCannotEnter(t *testing.T) {
+	for _, displaced := range []bool{false, true} {
+		r := newOrderRig(t, roomy)
+		small := r.transaction(0, "rent", 1)
+		if displaced {
+			r.submit(small)
+			r.block()
+		}
+		r.submit(r.Payer(0).Pay("rent", r.Now.Seconds(), r.transfers(1, historytest.Balance/2)...).Handle())
+		if !displaced {
+			r.submit(small)
+		}
+		r.block()
+		if why := r.pool.Why(r.Now, &small, small.ID(r.ChainID)); why != "" || r.pool.Stats().GivenUp != 0 {
+			t.Fatalf("with a sound stand-in it waits because of %q", why)
+		}
+		r.block(r.Payer(0).Pay("car", r.Now.Seconds(), r.transfers(1, historytest.Balance/2)...).Handle())
+		if why := r.pool.Why(r.Now, &small, small.ID(r.ChainID)); why != chain.ReasonGivenUp || r.pool.Stats().GivenUp != 1 {
+			t.Fatalf("it waits because of %q, and the pool has %+v", why, r.pool.Stats())
+		}
+		r.submit(small)
+		r.hand(small)
+		expect(t, r.cut(roomy, 1), small)
+	}
+}
+
+// Otherwise one fee would waste any amount of an owner's credit, block after block.
+func TestEndingAPayrollThatIsInRunsMakesAnOwnerWary(t *testing.T) {
+	for name, wary := range map[string]bool{"itself": false, "a cancel": true, "other terms": true} {
+		r := newOrderRig(t, roomy)
+		payroll := func(amount uint64) []chain.Payment {
+			return handles(r.Payer(0).Payroll("may", r.Now.Seconds(), r.transfers(2001, amount)))
+		}
+		r.hand(payroll(1)...)
+		r.cut(roomy, 1)
+		r.block(map[string][]chain.Payment{
+			"itself": payroll(1), "a cancel": {r.Payer(0).Cancel("may", r.Now.Seconds()).Handle()}, "other terms": payroll(2)[2:],
+		}[name]...)
+		if r.wantEmpty(); r.pool.orders.waste.wary != wary {
+			t.Errorf("ended by %s, wary is %t", name, !wary)
+		}
+	}
 }
