@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/tx"
@@ -24,9 +25,13 @@ type Bytes []byte
 func (b Bytes) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, b), nil }
 
 // UnmarshalText reads hex.
-func (b *Bytes) UnmarshalText(text []byte) (err error) {
-	*b, err = hex.AppendDecode(nil, text)
-	return err
+func (b *Bytes) UnmarshalText(text []byte) error {
+	decoded, err := hex.AppendDecode(nil, text)
+	if err != nil {
+		return fmt.Errorf("byte %d is not two hex digits; want only those, with no 0x or spaces", len(decoded))
+	}
+	*b = decoded
+	return nil
 }
 
 // A Transaction is the JSON body of POST /v1/transactions, alone or in an array.

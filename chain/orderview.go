@@ -125,6 +125,8 @@ func (v *OrderView) Drops(p *Payment) (Reason, error) {
 		return ReasonExpired, nil
 	case p.Since() <= v.Floor:
 		return ReasonTooOld, nil
+	case v.Account.NoPlain():
+		return "", errors.New("its sender pays only by transactions, which no proof rests on, so ask again when the payment has expired")
 	}
 	return "", errors.New("the payment may still enter")
 }

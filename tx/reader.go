@@ -52,7 +52,7 @@ func (r *reader) key() chain.Key   { return chain.Key(r.take(32)) }
 // end returns the first error, or one for bytes that are left over.
 func (r *reader) end() error {
 	if len(r.rest) > 0 {
-		r.fail(fmt.Errorf("it has %d bytes too many", len(r.rest)))
+		r.fail(fmt.Errorf("bytes are left over after its end: %d", len(r.rest)))
 	}
 	return r.err
 }

@@ -1267,7 +1267,7 @@ components:
         parent: {$ref: "#/components/schemas/Hex32"}
         status: {type: string, enum: [committed, final]}
         batches: {$ref: "#/components/schemas/Hashes"}
-        payments: {type: integer, description: How many the batches hold.}
+        payments: {type: integer, description: "How many rows the batches hold, with transactions' leads and postings."}
         time: {type: integer, format: int64, description: "That of the newest batch up to this block, in Unix milliseconds."}
     Final:
       type: object

@@ -10,6 +10,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 	"harbor.example/kestrel/internal/payments/store"
 )
@@ -33,6 +34,7 @@ func (s *server) postOrder(c *call) error {
 		return err
 	}
 	w := &orderWatch{server: s, wish: wish, query: history.QueryFor(&p.payments[0])}
+	w.noPlain = s.Store.FinalStandings(1, func(int) *chain.Payment { return &p.payments[0] })[0] == ledger.NoPlain
 	date, _ := c.second("since", w.query.Since) // it was checked above
 	w.query.Since = min(w.query.Since, date)
 	switch outcome := p.outcomes[0]; {

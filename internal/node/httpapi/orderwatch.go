@@ -21,6 +21,8 @@ type orderWatch struct {
 	query history.OrderQuery
 	// posted watches the payment that came with the call. It is nil if there is none.
 	posted *receiptWatch
+	// noPlain says that no signing of that payment can ever enter, so that its wallet must not be told to try again.
+	noPlain bool
 	// These are what the last look found, before any proof. dateLapsed leaves the posted payment out of account.
 	report     receiptproof.OrderReport
 	deciding   *api.AccountPayment
@@ -39,6 +41,9 @@ func (w *orderWatch) send(c *call) error {
 			return w.explain(err, c.r.Pattern) // the inquiry has waited for the ledger already
 		} else if err != nil {
 			return err
+		}
+		if w.noPlain && w.report.Outcome == chain.OrderOpen {
+			return api.Refuse(api.CodeKeyConverted, "the order is open, but %s; use a wallet that signs those", ledger.NoPlain)
 		}
 		if err := w.attachEvidence(c, headers); err != nil {
 			return err
@@ -96,7 +101,7 @@ func (w *orderWatch) firmness() *chain.Receipt {
 	switch {
 	case w.deciding != nil:
 		return &w.deciding.Receipt
-	case w.report.Final || w.report.Lapsed || posted.Status == chain.StatusDropped:
+	case w.report.Final || w.report.Lapsed || w.noPlain || posted.Status == chain.StatusDropped:
 		return &chain.Receipt{Status: chain.StatusDropped}
 	}
 	return &chain.Receipt{Status: chain.StatusPending, Reason: posted.Reason}

@@ -52,7 +52,10 @@ func (s *server) parseTransaction(handle *chain.Payment, text []byte) error {
 	var posted api.Transaction
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&posted); err != nil {
+	err := decoder.Decode(&posted)
+	if _, wrongType := errors.AsType[*json.UnmarshalTypeError](err); wrongType {
+		return errors.New(`"transaction" must be a string of hex digits`)
+	} else if err != nil {
 		return err
 	}
 	if posted.Bytes == nil {

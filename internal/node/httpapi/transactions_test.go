@@ -130,7 +130,10 @@ func TestTheDoorSaysWhyItRefusesATransaction(t *testing.T) {
 			t.Errorf("%s lacks %q", got.body, cause)
 		}
 	}
-	for body, cause := range map[string]string{`{}`: "missing", `{"transaction":"00","memo":1}`: "memo", `{"transaction":"0g"}`: "hex", `"00"`: "JSON object"} {
+	for body, cause := range map[string]string{
+		`{}`: "missing", `{"transaction":"00","memo":1}`: "memo", `"00"`: "JSON object",
+		`{"transaction":"0g"}`: "two hex digits", `{"transaction":"0x01"}`: "no 0x", `{"transaction":"012"}`: "two hex digits", `{"transaction":1}`: "a string",
+	} {
 		wantRefusal(t, n.do(http.MethodPost, "/v1/transactions", []byte(body)), http.StatusBadRequest, api.CodeMalformedPayment, cause)
 	}
 	if waiting := n.server.Pool.Stats().Waiting; waiting != 0 {
@@ -347,6 +350,22 @@ func TestAnOrderThatATransactionDecidedIsNotCalledOpen(t *testing.T) {
 		}
 		n.wantOrder(undated, chain.OrderPaid, true)
 	})
+}
+
+func TestAPlainOrderOfAKeyThatPaysOnlyByTransactionsIsRefusedUnlessItHasPaid(t *testing.T) {
+	n := newOrderNode(t, 0)
+	known, unknown := n.PayOrder(n.Order(0, "", "known"), 1), n.PayOrder(n.Order(0, "", "unknown"), 1)
+	decode[[]api.Outcome](t, n.post([]chain.Payment{known}))
+	paid := n.Order(0, "", "paid")
+	n.enter(n.Payer(0).PayMade("paid", paid.Placed, n.to(1, 1)), n.transaction(0, "lasting", n.to(1, 1)))
+	n.Finalize(n.Head().Height)
+	for _, p := range []chain.Payment{known, unknown} {
+		wantRefusal(t, n.postOrder(p, "?wait=final"), api.StatusOf[api.CodeKeyConverted], api.CodeKeyConverted, "only by transactions")
+	}
+	wantRefusal(t, n.do(http.MethodGet, n.path(known)+"/proof", nil), http.StatusConflict, api.CodeNoProof, "only by transactions")
+	if r := decode[receiptproof.OrderReport](t, n.postOrder(n.PayOrder(paid, 1), "")); r.Outcome != chain.OrderPaid {
+		t.Errorf("the order that has paid is %s", r.Outcome)
+	}
 }
 
 func TestRecordsAndGrantsAreProven(t *testing.T) {
