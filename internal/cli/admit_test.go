@@ -61,7 +61,7 @@ func TestNoAdmitSucceedsBeforeAQuorumHasSavedItsGrant(t *testing.T) {
 	}
 }
 
-func TestAnAdmitThatTheReleaseBeforeAnswersMustBeRepeated(t *testing.T) {
+func TestAnAdmitThatNoLogShowsMustBeRepeated(t *testing.T) {
 	earlier := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", remote.JSONType)
 		if r.Method == http.MethodPost {

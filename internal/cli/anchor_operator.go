@@ -58,14 +58,14 @@ func (c *admitCommand) awaitCopies(ctx context.Context, client *remote.Client) e
 	defer cancel()
 	for pause := copyPoll; wait.For(ctx, pause) == nil; pause += copyPoll {
 		switch record, err := client.Key(ctx, c.Key); {
-		case err != nil || record.Grant.MaxStake == 0: // a leader of the release before logs and shows no grant
+		case err != nil || record.Grant.MaxStake == 0: // a restore may have lost it
 		case record.Grant.MaxStake != c.MaxStake:
-			return fmt.Errorf("the anchor's log has a grant of %d in place of this one, after another admit, a restore or a change of leader in an upgrade", record.Grant.MaxStake)
+			return fmt.Errorf("the anchor's log has an admission of %d in place of this one, after another admit or a restore", record.Grant.MaxStake)
 		case record.Grant.Copied:
 			return nil
 		}
 	}
-	return fmt.Errorf("the token is made, but as for its grant, %w; run this command again until it succeeds, which needs a leader of this release", errNotCopied)
+	return fmt.Errorf("the token is made, but as for its admission, %w; run this command again until it succeeds", errNotCopied)
 }
 
 type removeCommand struct {

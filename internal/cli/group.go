@@ -13,7 +13,6 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/anchor/remote"
-	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/launch"
 	"harbor.example/kestrel/internal/node/home"
@@ -92,10 +91,9 @@ func (c *groupStatus) ask(ctx context.Context, client *remote.Client) (remote.St
 	}
 }
 
-// logsDiffer passes a gap that all the members have, since none can mend that. One of the release before tells of none.
+// logsDiffer passes a gap that all the members have, since none can mend that.
 func logsDiffer(g *api.AnchorGroup) bool {
-	told := slices.DeleteFunc(slices.Clone(g.Members), func(m api.AnchorMember) bool { return release.Protocol(m.Protocol) < release.Conditions })
-	return slices.ContainsFunc(told, func(m api.AnchorMember) bool { return m.Damaged || m.LostBefore != told[0].LostBefore })
+	return slices.ContainsFunc(g.Members, func(m api.AnchorMember) bool { return m.Damaged || m.LostBefore != g.Members[0].LostBefore })
 }
 
 func printGroup(g *api.AnchorGroup, waiting string) error {

@@ -19,7 +19,6 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/keys"
 )
@@ -37,11 +36,10 @@ func TestTheGroupsCheckFailsOnAWrongClock(t *testing.T) {
 	}
 }
 
-func TestTheGroupsCheckComparesOnlyTheGapsThatMembersTellOf(t *testing.T) {
-	for protocol, differs := range map[release.Protocol]bool{release.Conditions - 1: false, release.Conditions: true} {
-		members := []api.AnchorMember{{Protocol: uint64(protocol)}, {Protocol: uint64(release.Conditions), LostBefore: 9}}
-		if logsDiffer(&api.AnchorGroup{Members: members}) != differs {
-			t.Errorf("beside a gap, a member of protocol %d that tells of none differs: %t", protocol, !differs)
+func TestTheGroupsCheckPassesOnlyAGapThatAllMembersHave(t *testing.T) {
+	for gap, differs := range map[uint64]bool{9: false, 0: true} {
+		if logsDiffer(&api.AnchorGroup{Members: []api.AnchorMember{{LostBefore: gap}, {LostBefore: 9}}}) != differs {
+			t.Errorf("beside a gap before entry 9, one before entry %d differs: %t", gap, !differs)
 		}
 	}
 }

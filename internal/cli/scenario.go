@@ -41,7 +41,7 @@ func (c *scenarioCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer plotFile.Close()
-	options := scenario.Options{Binary: c.NodeBinary, UpgradeBinary: c.UpgradeBinary, SendsToken: c.NodeBinary+c.UpgradeBinary != "", HostileBinary: c.HostileBinary,
+	options := scenario.Options{Binary: c.NodeBinary, UpgradeBinary: c.UpgradeBinary, HostileBinary: c.HostileBinary,
 		Dir: c.Dir, Logs: c.Logs, Seed: c.Seed, ProgressEvery: 5 * time.Second}
 	return play(ctx, s, options, reportFile, plotFile)
 }

@@ -10,6 +10,6 @@
 
 **Cost.** On a halted chain that began before protocol 7, a key's first `admit` exits 3. A token whose grant a restore lost is unknown to the log, so lowering it waited for no quorum, until [every grant did](lost-grant-is-lowered-with-no-quorum.md).
 
-**Test.** `TestAnAdmitThatWaitsUndoesNoNewerGrant`, `TestASmallerGrantBoundsTheLargerToken`, `TestAFirstGrantOnAnOlderChainWaitsForAQuorum`, `TestACallSpendsOnlyTheChallengesOfItsSubject`, `TestASignedCallOutwaitsTheRateThatItsChallengeUsedUp`, `TestOnlyTheUserHasATokenSentToTheReleaseBefore` and `TestNoGrantRefusesDuringARollCall`. They were written after the fixes. The scripts had failed before.
+**Test.** `TestAnAdmitThatWaitsUndoesNoNewerGrant`, `TestASmallerGrantBoundsTheLargerToken`, `TestAFirstGrantOnAnOlderChainWaitsForAQuorum`, `TestACallSpendsOnlyTheChallengesOfItsSubject`, `TestASignedCallOutwaitsTheRateThatItsChallengeUsedUp`, `TestOnlyTheUserHasATokenSentToAServerThatTakesNoSignedCall` and `TestNoGrantRefusesDuringARollCall`. They were written after the fixes. The scripts had failed before.
 
 **A later check.** Another model took each fix out. A test failed each time, but for two halves: one subject for all keys' grants, and a refusal that needs most URLs. `TestAGrantSpendsOnlyTheChallengesOfItsOwnKey` and `TestAWrongTokenIsRefusedForGoodByOneURLOfTwo` now catch those. The script `waiting-admit-undoes-newer-grant` now expects the overruled command's exit 1.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestTheGroupsCheckComparesOnlyTheGapsThatMembersTellOf`.
+**Test.** The fix and its test went with protocol 8, since every member now tells of its gaps.

@@ -11,3 +11,5 @@
 **Cost.** That header is not signed, so whoever is on the members' network during the upgrade can make it agree, as it always counted before, or hold money up. A leader of `babb51e` still trusts its own clock.
 
 **Tests.** `TestTheOnlyMemberThatTellsADateIsCheckedAgainstTheOthersClocks`, and `TestAMemberWithNoDateVouchesForNoClock`, whose last row was the open test. The script `upgrades/only-upgraded-member-has-fast-clock` failed before, and passes now.
+
+The readings of clocks by HTTP, and the first test, went with protocol 8, since every member now tells its date.

@@ -10,4 +10,4 @@
 
 **Still open.** The last release's own `admit` exits 0 there. A token holds no date, so the anchor can't tell this from a larger token that was lowered afterwards. It refuses, and says to ask for another. Logging no grant until protocol 7 would end that, but a grant could then not be lowered on a chain that has not switched, which is the worse bug.
 
-**Tests.** `TestAnAdmitThatTheReleaseBeforeAnswersMustBeRepeated`, which failed before. The script `tokens/last-releases-admit-is-lost-in-upgrade` shows what is open.
+**Tests.** `TestAnAdmitThatNoLogShowsMustBeRepeated`, which failed before. What stayed open needed a leader of `babb51e`, and lapsed with protocol 8.

@@ -1,7 +1,6 @@
 package group
 
 import (
-	"cmp"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -12,7 +11,7 @@ import (
 // clockTolerance is well over the age of a hello that still counts.
 const clockTolerance = 10 * time.Second
 
-// A Condition is what a member tells the others of its own machine. One of an earlier release tells nothing.
+// A Condition is what a member tells the others of its own machine.
 type Condition struct {
 	// Date is by the clock that the member would sign with.
 	Date chain.Time `json:"date,omitempty"`
@@ -39,21 +38,6 @@ func (m *Member) condition() Condition {
 		return Condition{}
 	}
 	return m.cfg.Condition()
-}
-
-// HearDate takes a reading of a member's clock, which counts for a while if its hellos tell no date.
-func (m *Member) HearDate(now time.Time, name string, date chain.Time) {
-	if p := m.contacts.peers[name]; p != nil {
-		p.date, p.dated = date, now
-	}
-}
-
-// readDate is 0 unless a reading is recent.
-func (m *Member) readDate(name string) chain.Time {
-	if p := m.contacts.peers[name]; p != nil && m.now.Sub(p.dated) < helloLife {
-		return p.date
-	}
-	return 0
 }
 
 // ClockAheadOf is 0 unless the member has told a date that is too far from this one.
@@ -87,7 +71,7 @@ func (m *Member) yieldIfMistimed() bool {
 		if h == nil || own == 0 {
 			return false
 		}
-		theirs := Condition{Date: cmp.Or(h.Condition.Date, m.readDate(m.lineup.nameOf(t)))}
+		theirs := h.Condition
 		if theirs.ClockAheadOf(own) == 0 || !m.mayInherit(t) {
 			return false
 		}

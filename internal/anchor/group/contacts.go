@@ -33,9 +33,6 @@ type peer struct {
 	moved time.Duration
 	// failedDials counts the new links to it that have failed in a row.
 	failedDials int
-	// date is the last reading of its clock from outside its hellos, which came at dated.
-	date  chain.Time
-	dated time.Time
 }
 
 func (c *contacts) stampAt(now time.Time) stamp { return stamp{c.life, now.Sub(c.born)} }
@@ -116,9 +113,6 @@ func (m *Member) greet() {
 		h := own
 		if p := m.contacts.peers[name]; p != nil {
 			h.Echo, h.Held = p.stamp, m.now.Sub(p.heard)
-		}
-		if theirs := m.helloOf(name); theirs != nil && theirs.Token == m.cfg.Token { // the last release compares the hash itself
-			h.Token = m.cfg.Token
 		}
 		if name != m.cfg.Name {
 			m.send(name, Message{Hello: &h})

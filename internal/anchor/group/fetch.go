@@ -73,9 +73,8 @@ func (m *Member) supplier(f *fetch) (name string, whole bool) {
 	if !slices.Contains(f.lacking, f.from) {
 		return f.from, true
 	}
-	for name, h := range m.hellos {
-		// One of an earlier release would not say that it lacks the piece.
-		if h.Condition.Date != 0 && !slices.Contains(f.lacking, name) {
+	for name := range m.hellos {
+		if !slices.Contains(f.lacking, name) {
 			return name, true
 		}
 	}

@@ -69,8 +69,6 @@ type MemberStatus struct {
 	// Keys are the anchor's that it could sign with.
 	Keys []chain.Key
 	Condition
-	// TellsNoDate says that it is of the release before, so that any Date came by HearDate.
-	TellsNoDate bool
 }
 
 // Status describes the group.
@@ -98,11 +96,8 @@ func (m *Member) Status() Status {
 			s.Heard = max(s.Heard, m.contacts.stampAt(m.now).Age-h.Echo.Age)
 		}
 		if h != nil {
-			row.Role, row.Delay, row.OtherToken = m.roleOf(seat.Name, h), h.Health.delay(), h.Token != own.Token && h.Token != m.cfg.Token
+			row.Role, row.Delay, row.OtherToken = m.roleOf(seat.Name, h), h.Health.delay(), h.Token != own.Token
 			row.Build, row.Keys, row.Condition = h.Build, h.Keys, h.Condition
-			if row.TellsNoDate = row.Date == 0; row.TellsNoDate {
-				row.Date = m.readDate(seat.Name)
-			}
 		}
 		s.Members = append(s.Members, row)
 	}

@@ -22,8 +22,6 @@ type Write struct {
 	Promised uint64   `json:"promised"`
 	Whole    *raftLog `json:"whole,omitempty"`
 	Update   *update  `json:"update,omitempty"`
-	// Retire marks a promise. Format 5 kept a ticket on disk, which a downgrade must not take up again.
-	Retire bool `json:"retire,omitempty"`
 }
 
 // A Store keeps a member's Raft log on disk.

@@ -54,7 +54,7 @@ func (m *Member) seekGroup() {
 			m.cfg.Log.Info("agreeing to a new group", "founder", name)
 			m.group, m.lineup, m.founder, m.promised = h.Group, *h.Lineup, h.Ticket, h.Group.Number
 			m.enter(promising)
-			m.write(Write{Retire: true})
+			m.write(Write{}) // saves the promise
 			return
 		}
 	}

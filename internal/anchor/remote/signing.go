@@ -14,11 +14,11 @@ import (
 	"harbor.example/kestrel/internal/base/wait"
 )
 
-// Bearer, in front of a token, has calls send the token itself, which is all that the release before takes.
+// Bearer, in front of a token, has calls send the token itself.
 // No answer can bring that about, since a thief would give it.
 const Bearer = "Bearer "
 
-var errUnsigning = api.Refuse(api.CodeUnauthorized, "it takes no signed call, so it or its leader may run the release before; upgrade the anchor, or make sure that every URL is a member's, and give the token as '"+Bearer+"TOKEN'")
+var errUnsigning = api.Refuse(api.CodeUnauthorized, "it takes no signed call; make sure that every URL is a member's, and that any proxy lets "+signedcall.ChallengePath+" through")
 
 // tokenRefused is a refusal that can't be sealed, so a server that is no member may have made it up.
 type tokenRefused struct{ error }

@@ -13,7 +13,7 @@ const maxFaultsBytes = 1 << 20
 
 func (s *server) postToken(r *http.Request) (any, error) {
 	var grant remote.Grant
-	if err := readJSON(r, maxRequestBytes, "grant", &grant); err != nil {
+	if err := readJSON(r, maxRequestBytes, "admission", &grant); err != nil {
 		return nil, err
 	}
 	if grant.MaxStake == 0 || grant.MaxStake > chain.MaxStake {

@@ -170,7 +170,7 @@ func TestSignedCallsGoSideBySide(t *testing.T) {
 	calls.Wait()
 }
 
-func TestOnlyTheUserHasATokenSentToTheReleaseBefore(t *testing.T) {
+func TestOnlyTheUserHasATokenSentToAServerThatTakesNoSignedCall(t *testing.T) {
 	sent := make(chan string, 100)
 	old := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == signedcall.ChallengePath {
@@ -184,7 +184,7 @@ func TestOnlyTheUserHasATokenSentToTheReleaseBefore(t *testing.T) {
 	client := remote.NewClient(old.URL, chain.Key{})
 	defer client.Close()
 	err := client.SetFaults(t.Context(), token, remote.Faults{})
-	if _, lasting := errors.AsType[*api.Error](err); !lasting || !strings.Contains(fmt.Sprint(err), "Bearer TOKEN") || len(sent) > 0 {
+	if _, lasting := errors.AsType[*api.Error](err); !lasting || !strings.Contains(fmt.Sprint(err), "takes no signed call") || len(sent) > 0 {
 		t.Errorf("got %v, after %d calls", err, len(sent))
 	}
 	if must.Pass(t, client.SetFaults(t.Context(), bearer, remote.Faults{})); <-sent != bearer {

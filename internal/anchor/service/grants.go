@@ -38,7 +38,7 @@ func (s *Service) checkGrants(f *filing) error {
 	}
 	for _, r := range f.registrations {
 		if g, found := s.authority.Grant(r.Key); f.granted && found && r.Stake > g.MaxStake {
-			return api.Refuse(api.CodeUnauthorized, "this key's newest grant is for a stake of up to %d, not %d; ask the anchor's operator for another", g.MaxStake, r.Stake)
+			return api.Refuse(api.CodeUnauthorized, "this key's newest admission is for a stake of up to %d, not %d; ask the anchor's operator for another", g.MaxStake, r.Stake)
 		}
 	}
 	return nil

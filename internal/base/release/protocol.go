@@ -34,8 +34,6 @@ const (
 	Overtaking Protocol = 7
 	// Refusals lets the anchor refuse a deposit for good. An earlier build would credit a late copy.
 	Refusals Protocol = 7
-	// Conditions are what a member whose build speaks it tells the others of its clock and its log.
-	Conditions Protocol = 7
 	// StandIns lets a newer rival take the place of a payment in a run.
 	StandIns Protocol = 8
 	// Transactions may be sent, and may enter batches.

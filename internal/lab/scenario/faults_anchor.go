@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/keys"
 )
 
@@ -28,7 +27,7 @@ func (r *run) startAnchor(ctx context.Context, _ *Step) error {
 
 func (r *run) sendFaults(ctx context.Context) error {
 	r.faults.HoldProofs = r.proofsHeld.Load()
-	return r.anchor.client.SetFaults(ctx, r.token(), r.faults)
+	return r.anchor.client.SetFaults(ctx, r.plan.Token, r.faults)
 }
 
 func holdProofs(hold bool) func(*run, context.Context, *Step) error {
@@ -82,7 +81,7 @@ func (r *run) flood(ctx context.Context, step *Step) error {
 
 // post sends registrations, and makes the last one's deadline the one that steps are timed from.
 func (r *run) post(ctx context.Context, registrations []chain.Registration) (firstDue uint64, err error) {
-	outcomes, err := r.anchor.client.RegisterAll(ctx, registrations, r.token())
+	outcomes, err := r.anchor.client.RegisterAll(ctx, registrations, r.plan.Token)
 	if err != nil {
 		return 0, err
 	}
@@ -93,11 +92,4 @@ func (r *run) post(ctx context.Context, registrations []chain.Registration) (fir
 		r.dueEpoch = outcome.DueEpoch
 	}
 	return outcomes[0].DueEpoch, nil
-}
-
-func (r *run) token() string {
-	if r.SendsToken {
-		return remote.Bearer + r.plan.Token
-	}
-	return r.plan.Token
 }

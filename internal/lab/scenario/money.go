@@ -58,7 +58,7 @@ func (r *run) moveMoney(ctx, stepping context.Context) error {
 	if until(stepping, func() bool { return ask(r.anchor, (*anchor.Log).Rules).Escrow }) != nil {
 		return errors.New("money: no step made the rule escrow true")
 	}
-	c, figures := &customers{Client: nodes, token: r.token()}, new(MoneyFigures)
+	c, figures := &customers{Client: nodes, token: r.plan.Token}, new(MoneyFigures)
 	visits, visiting := errgroup.WithContext(ctx)
 	for i := 0; wait.For(stepping, r.Money.Every.Duration) == nil; i++ {
 		figures.Customers, figures.Deposited, figures.Claimed = i+1, figures.Deposited+uint64(keptBack+i+1), figures.Claimed+uint64(i+1)

@@ -32,7 +32,7 @@ func (r *run) changeRulesAt(ctx context.Context, step *Step, nodes []int) error 
 			return err
 		}
 	}
-	rules, err := r.anchor.client.ProposeRules(ctx, r.token(), set, step.For.Duration)
+	rules, err := r.anchor.client.ProposeRules(ctx, r.plan.Token, set, step.For.Duration)
 	if err != nil {
 		return err
 	}

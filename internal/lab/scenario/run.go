@@ -46,8 +46,6 @@ type Options struct {
 	Binary string
 	// UpgradeBinary is the one that a step calls the new build.
 	UpgradeBinary string
-	// SendsToken is for an anchor that may be of the release before, which takes no signed call.
-	SendsToken bool
 	// HostileBinary is internal/lab/hostile, for a scenario that corrupts nodes.
 	HostileBinary string
 	// Dir is where the run makes its own folder. Empty means the system's temporary one.

@@ -64,7 +64,6 @@ func (r *Runner) Run(ctx context.Context) error {
 	workers.Go(func() error { return r.writes.serve(running, r.save) })
 	workers.Go(func() error { return r.tasks.serve(running, r.do) })
 	workers.Go(func() error { return r.awaitTooOld(running) })
-	workers.Go(func() error { r.readClocks(running); return nil })
 	workers.Go(func() error { r.tryDials(running); return nil })
 	r.decide(running)
 	return errors.Join(workers.Wait(), r.Close())
