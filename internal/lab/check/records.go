@@ -12,7 +12,6 @@ import (
 	"harbor.example/kestrel/internal/lab/load"
 	"harbor.example/kestrel/internal/lab/rules"
 	"harbor.example/kestrel/internal/payments/receiptproof"
-	"harbor.example/kestrel/tx"
 )
 
 // A recordsAnswer is a node's proof of some of a payer's lasting orders, or of all its holds if there are no keys.
@@ -81,21 +80,9 @@ func (s *inspector) matchRecords(got *recordsAnswer) error {
 			return err
 		}
 		want := s.model.Orders[rules.IDOf(got.payer, key)]
-		if !sameOrder(proven, want) || got.Orders[i].State != proven.State.String() {
+		if !want.Is(proven) || got.Orders[i].State != proven.State.String() {
 			return fmt.Errorf("it shows order %v as %s and lists it as %s, where the model has %q with %d steps", key, proven.State, got.Orders[i].State, want.State, want.Entered())
 		}
 	}
 	return nil
-}
-
-func sameOrder(proven tx.Order, want rules.Lasting) bool {
-	if proven.State == tx.Unknown || proven.State.String() != want.State {
-		return proven.State == tx.Unknown && want.State == ""
-	}
-	for step, entered := range want.Steps {
-		if proven.State != tx.Done && proven.Steps.Has(step) != entered {
-			return false
-		}
-	}
-	return true
 }

@@ -126,7 +126,7 @@ func (m *model) enter(t *tx.Signed, entries []api.Entry) (fee uint64) {
 	}
 	second := entries[0].Time.Seconds()
 	verdict, err := m.Judge(world{m, fromLoad}, m.rules, t, second)
-	if errors.Is(err, rules.ErrEntered) {
+	if errors.Is(err, rules.ErrEntered) || errors.Is(err, rules.ErrIDTaken) {
 		m.add(AtMostOnce, "transaction %s has entered, but %v", t.ID(), err)
 	} else if err != nil {
 		m.add(Ledger, "transaction %s has entered, but %v", t.ID(), err)

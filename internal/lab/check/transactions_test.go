@@ -39,7 +39,7 @@ func TestAProvenRecordMustBeTheModels(t *testing.T) {
 	for proven, same := range map[tx.Order]bool{
 		{State: tx.Open, Steps: tx.Steps{2}}: true, {State: tx.Open, Steps: tx.Steps{3}}: false, {State: tx.Cancelled, Steps: tx.Steps{2}}: false, {}: false,
 	} {
-		if sameOrder(proven, open) != same || sameOrder(proven, rules.Lasting{}) != (proven.State == tx.Unknown) {
+		if open.Is(proven) != same || new(rules.Lasting).Is(proven) != (proven.State == tx.Unknown) {
 			t.Errorf("%+v is misjudged", proven)
 		}
 	}

@@ -46,12 +46,12 @@ func (h *hearing) authorize() error {
 		controller, replaced := h.controllers[p.Account]
 		switch _, g, under := h.grantOf(p); {
 		case !under && (replaced && !same(controller, p.Keyholders) || !replaced && p.Keyholders.Address() != p.Account):
-			return fmt.Errorf("its keyholders do not control %s", p.Account)
+			return fmt.Errorf("%w: they do not control %s", ErrNoRight, p.Account)
 		case !under:
 		case !same(g.Keyholders, p.Keyholders) || h.e.Expiry > g.End:
-			return fmt.Errorf("its keyholders have no such grant from %s, or it outlasts that", p.Account)
+			return fmt.Errorf("%w: they have no such grant from %s, or it outlasts that", ErrNoRight, p.Account)
 		case p != h.payer && g.Payee != chain.Key{}, p == h.payer && !h.withinScope(g):
-			return errors.New("it does what its grant does not allow")
+			return fmt.Errorf("%w: it does what its grant does not allow", ErrNoRight)
 		}
 	}
 	if c := h.step.Control; c != nil {

@@ -19,8 +19,15 @@ const (
 	never   = 1<<32 - 1
 )
 
-// ErrEntered is the refusal of a transaction that would pay an order twice, or after its cancel.
-var ErrEntered = errors.New("its order has entered, ended or been taken")
+// The refusals that a judge must tell from those that only wait for money or for an account to change.
+var (
+	// ErrEntered and ErrIDTaken keep an order from paying twice, or after its cancel.
+	ErrEntered = errors.New("its order has entered or ended")
+	ErrIDTaken = errors.New("its ID has another date")
+	ErrTotal   = errors.New("its step pays more than is left of its total")
+	ErrLapsed  = errors.New("its since is not above the floor and its key's conversion")
+	ErrNoRight = errors.New("its keyholders have no right to it")
+)
 
 // A World is the part of a ledger that plain payments share with transactions.
 type World interface {
@@ -122,6 +129,7 @@ type hearing struct {
 	payer    *party
 	id       OrderID
 	begins   bool
+	idTaken  bool
 	openings uint64
 	flags    uint64
 }
@@ -141,7 +149,8 @@ func (l *Transactions) Judge(world World, r chain.LedgerRules, t *tx.Signed, sec
 		return nil, errors.New("it is outside its window")
 	}
 	for _, rule := range []func() error{
-		h.seat, h.order, h.authorize, h.cutover, h.migrate, h.makeGrant, func() error { return h.charge(r) }, h.spend, h.endGrants, h.settle,
+		h.seat, h.order, h.floor, h.authorize, h.freeID, h.cutover, h.migrate, h.makeGrant,
+		func() error { return h.charge(r) }, h.spend, h.endGrants, h.settle,
 	} {
 		if err := rule(); err != nil {
 			return nil, err
@@ -175,19 +184,30 @@ func (h *hearing) order() error {
 	undated := IDOf(h.id.Payer, h.e.UndatedKey())
 	record, kept := h.Orders[undated]
 	h.begins = h.e.Date != 0 || !kept
-	switch {
-	case h.e.Date != 0 && h.world.Entered(h.id, h.e.Since):
-		return fmt.Errorf("%w: the table has it", ErrEntered)
-	case h.begins && !h.e.Made && (kept || h.world.Stamped(undated, h.e.Since)):
-		return fmt.Errorf("%w: its ID has another date", ErrEntered)
-	case h.world.Lapsed(h.id.Payer, h.e.Since):
-		return errors.New("its since is not above the floor and its key's conversion")
-	case h.e.Date == 0:
+	h.idTaken = h.begins && !h.e.Made && (kept || h.world.Stamped(undated, h.e.Since))
+	if h.e.Date == 0 {
 		return h.lasting(record)
+	}
+	if h.world.Entered(h.id, h.e.Since) {
+		return fmt.Errorf("%w: the table has it", ErrEntered)
 	}
 	h.keep(h.id, h.step.Cancel)
 	if !h.e.Made {
 		h.keep(undated, false)
+	}
+	return nil
+}
+
+func (h *hearing) floor() error {
+	if h.world.Lapsed(h.id.Payer, h.e.Since) {
+		return ErrLapsed
+	}
+	return nil
+}
+
+func (h *hearing) freeID() error {
+	if h.idTaken {
+		return ErrIDTaken
 	}
 	return nil
 }
@@ -215,7 +235,7 @@ func (h *hearing) lasting(record Lasting) error {
 		return fmt.Errorf("%w: it has step %d", ErrEntered, h.t.Step())
 	}
 	if h.payer.sent > record.Hold {
-		return errors.New("its step pays more than is left of its total")
+		return ErrTotal
 	}
 	before := record.Hold
 	if h.step.Cancel {
@@ -239,6 +259,19 @@ func (o *Lasting) Entered() (steps int) {
 		}
 	}
 	return steps
+}
+
+// Is reports whether a proof has shown this record. That of a paid order has no steps.
+func (o *Lasting) Is(proven tx.Order) bool {
+	if proven.State == tx.Unknown || proven.State.String() != o.State {
+		return proven.State == tx.Unknown && o.State == ""
+	}
+	for step, entered := range o.Steps {
+		if proven.State != tx.Done && proven.Steps.Has(step) != entered {
+			return false
+		}
+	}
+	return true
 }
 
 // Cutover returns what an account's lasting orders must name.

@@ -18,6 +18,7 @@ type batchState struct {
 	parent   *batchState
 	accounts map[chain.Key]chain.Account
 	orders   *rules.Orders
+	lasting  *rules.Transactions
 	// rules are those of the next batch. They are from the change with that number, which the batch changedBy made.
 	rules     chain.LedgerRules
 	change    uint64
@@ -52,6 +53,9 @@ func (m *model) batch(id chain.Hash) *batchState {
 	}
 	if body.Len() > 0 {
 		state.accounts, state.orders = maps.Clone(parent.accounts), parent.orders.Clone()
+	}
+	if len(body.Attached) > 0 {
+		state.lasting = parent.lasting.Clone()
 	}
 	if change, amends := body.LedgerChange(); amends {
 		m.amend(state, change)
@@ -183,8 +187,7 @@ func (at place) paid() bool { return at.batch.body.Paid(at.index) }
 // checkBalances compares one wallet, in both of a node's states, with the model.
 func (p *process) checkBalances() {
 	m := p.w.model
-	wallet := p.w.dice.IntN(len(p.w.wallets.keys))
-	address := p.w.wallets.keys[wallet].Public()
+	address := pick(p.w.dice, p.w.wallets.keys...).Public()
 	var reads []func(chain.Key) (chain.Account, bool, chain.BatchRef)
 	// A node that answers nobody may have no balances yet, or a state that a hostile third has made up.
 	ready := p.replica.Ready.State().Ready
@@ -196,9 +199,6 @@ func (p *process) checkBalances() {
 	}
 	for _, read := range reads {
 		got, exists, at := read(address)
-		if p.w.plan.isTransactor(wallet) {
-			got.Nonce = got.Sent() // the model keeps no flags for it
-		}
 		if want, ok := m.batch(at.ID).accounts[address]; got != want || exists != ok {
 			p.w.fail("balances match the model", "%s has %+v after batch %d, not %+v", p, got, at.Seq, want)
 		}

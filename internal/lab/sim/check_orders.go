@@ -81,7 +81,7 @@ func (p *payment) orderReasons(order rules.Order, final *batchState) (reasons []
 	}
 	add(order.OrderID == rules.OrderID{Payer: p.From} && final.accounts[p.From].Nonce > p.Reference, chain.ReasonReplaced)
 	add(len(stops) > 0, chain.ReasonStopped)
-	add(len(conversions) > 0, chain.ReasonConverted)
+	add(len(conversions) > 0 || rules.BarsPlain(final.accounts[p.From]), chain.ReasonConverted)
 	add(order.Since <= final.orders.Floor, chain.ReasonTooOld)
 	return reasons
 }

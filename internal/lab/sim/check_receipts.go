@@ -19,6 +19,7 @@ type shownReceipt struct {
 // askReceipt judges the node's answer for one payment. It may always say that it doesn't know.
 func (p *process) askReceipt(pay *payment) (chain.Receipt, bool) {
 	p.askOrder(pay)
+	p.askRecord(pay)
 	receipt, err := p.history.Receipt(pay.id)
 	if err != nil {
 		return receipt, false
@@ -93,9 +94,7 @@ func (p *payment) dropReasons(final *batchState) (reasons []chain.Reason) {
 	case included:
 		return []chain.Reason{chain.ReasonInsufficientFunds}
 	case p.bill != nil:
-		if p.isClosedAt(final) {
-			reasons = append(reasons, chain.ReasonReplaced)
-		}
+		reasons = p.transactionReasons(final)
 	case isOrder:
 		reasons = p.orderReasons(order, final)
 	case final.noncesUsed(p.From) > p.Nonce:

@@ -188,6 +188,9 @@ func (f forger) misnamed(m *wire.Message, other *pack.Step) *pack.Step {
 func (f forger) forgedRun() []byte {
 	stolen := f.w.recentPayment().Payment
 	stolen.Amount += uint64(f.w.dice.IntN(2))
+	if stolen.Attached != nil {
+		stolen = *f.smuggle(stolen)
+	}
 	run, _ := f.p.store.Pack(nil, []chain.Payment{stolen}, 0)
 	return run
 }
@@ -274,6 +277,9 @@ func (f forger) forwardJunk(m *wire.Message) bool {
 	}
 	stolen := f.w.recentPayment().Payment
 	stolen.Amount += uint64(f.w.dice.IntN(2))
+	if stolen.Attached != nil {
+		stolen = *f.smuggle(stolen)
+	}
 	copies := slices.Repeat(stolen.Append(nil), pick(f.w.dice, 1, 1, 1, 100))
 	inbox := pick(f.w.dice, &m.Payments, &m.Handed)
 	*inbox = slices.Concat(*inbox, copies, make([]byte, pick(f.w.dice, 0, 0, 7)))

@@ -91,6 +91,7 @@ func newModel(w *world, opening []ledger.Wallet) *model {
 	genesis := w.genesis.Header()
 	first := &batchState{header: w.genesis.Batch(), accounts: map[chain.Key]chain.Account{w.genesis.FeeAccount: {}}}
 	first.orders, first.rules = rules.NewOrders(w.genesis.OrderTable), w.genesis.LedgerRules()
+	first.lasting = rules.NewTransactions()
 	var supply uint64
 	for _, wallet := range opening {
 		supply += wallet.Balance

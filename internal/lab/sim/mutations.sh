@@ -200,6 +200,22 @@ random "the supply is the escrow's" -money
 mutate internal/anchor/escrow.go 'return min(e.Due, e.Confirmed)' 'return 0'
 directed TestNoProposerPassesTheDepositsThatAResetDiscarded 'movements go before the payments of a new fork'
 
+# Without a lasting record's memory of its steps.
+mutate internal/payments/ledger/judgeorder.go ' || j.order.Steps.Has(j.t.Step())' ''
+random 'an order enters once' -transactions
+
+# Without the stamp that keeps an ID to one date.
+mutate internal/payments/ledger/judgeorder.go 'j.met&stampRecord != 0 || ' ''
+random 'an order enters once' -transactions
+
+# Without the check of who controls an account.
+mutate internal/payments/ledger/judgegrants.go '!p.settings.Controls(p.Account, p.Keyholders)' 'false'
+random 'batches are valid' -transactions
+
+# Without the comparison of a transaction's entries with what it did.
+mutate internal/payments/ledger/execute.go '!mixed.holds(i, e.effect)' 'false'
+random "a transaction's entries explain its balances" -transactions
+
 wait
 $patterns_only || cat "$scratch"/trial-*/verdict
 ! grep -rq --include=verdict ^MISSED "$scratch"

@@ -66,10 +66,7 @@ func (f forger) shardBatch(m *wire.Message) {
 
 // streamBatch sends a batch's payments, forged or not, as a run or spelled out, in one part that ends the batch.
 func (f forger) streamBatch(m *wire.Message) {
-	p, payments := m.Proposal, make([]chain.Payment, m.Batch.Len())
-	for i := range payments {
-		payments[i] = m.Batch.Payment(i)
-	}
+	p, payments := m.Proposal, madeOf(m.Batch)
 	step := &pack.Step{Parent: p.Batch.ParentRef(), Time: p.Batch.Time, Last: true}
 	run, _ := f.p.store.Pack(nil, payments, 0)
 	sent := []*wire.Message{{Run: run}}
@@ -171,6 +168,9 @@ func (f forger) replay(p *wire.Proposal) *chain.Batch {
 
 // invalidBatch gets one thing wrong in a batch whose hashes all agree.
 func (f forger) invalidBatch(p *wire.Proposal) *chain.Batch {
+	if f.w.plan.firstTransactor > 0 && f.w.dice.chance(0.7) {
+		return f.invalidTransaction(p)
+	}
 	good := f.respend(p)
 	if good == nil || good.Len() == 0 {
 		return good

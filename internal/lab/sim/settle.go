@@ -76,7 +76,7 @@ func (w *world) owedPayment() *payment {
 
 func (w *world) mayEnter(pay *payment, tip *batchState) bool {
 	if pay.bill != nil {
-		return !pay.isClosedAt(tip) && pay.Since() <= w.now.Seconds()
+		return pay.refusalAt(tip) == nil && pay.Since() <= w.now.Seconds()
 	}
 	sender, exists := tip.accounts[pay.From]
 	return exists && tip.orders.Refusal(sender, &pay.Payment, w.now.Seconds()) == ""
@@ -84,6 +84,9 @@ func (w *world) mayEnter(pay *payment, tip *batchState) bool {
 
 // mayYetEnter allows for a sender that has still to get its account, its earlier nonces or its conversion.
 func (w *world) mayYetEnter(pay *payment, tip *batchState) bool {
+	if pay.bill != nil {
+		return !pay.isBarredAt(tip)
+	}
 	sender := tip.accounts[pay.From]
 	if _, isOrder := rules.ReadOrder(&pay.Payment); isOrder {
 		sender = chain.Account{}
@@ -97,6 +100,9 @@ func (w *world) mayYetEnter(pay *payment, tip *batchState) bool {
 // awaitsItsMoney reports that a revoked payment had paid, and would now fail for want of what earlier revoked payments
 // brought its sender. Only those count that the cluster owes, and that may yet enter.
 func (w *world) awaitsItsMoney(pay *payment, tip *batchState) bool {
+	if pay.bill != nil {
+		return false // it may enter only if it has its money
+	}
 	_, payeeExists := tip.accounts[pay.To]
 	fee, _ := rules.Fee(tip.rules, payeeExists)
 	balance, cost := tip.accounts[pay.From].Balance, pay.Amount+fee
@@ -106,9 +112,9 @@ func (w *world) awaitsItsMoney(pay *payment, tip *batchState) bool {
 		}
 		coming := balance
 		for _, funder := range w.wallets.payments {
-			if funder.To == pay.From && funder.From != pay.From && slices.ContainsFunc(funder.places, paidBefore) &&
+			if funder.gives(pay.From) > 0 && funder.From != pay.From && slices.ContainsFunc(funder.places, paidBefore) &&
 				w.mayYetEnter(funder, tip) && w.model.owes(funder) {
-				coming += funder.Amount
+				coming += funder.gives(pay.From)
 			}
 		}
 		return at.batch.body.Paid(at.index) && coming >= cost
@@ -133,10 +139,11 @@ func (m *model) waiting(pay *payment) bool {
 func (m *model) nonceWasUsed(pay *payment) bool {
 	order, isOrder := rules.ReadOrder(&pay.Payment)
 	for _, batch := range m.batches {
-		if pay.bill != nil && pay.isClosedAt(batch) {
-			return true
-		}
-		if (isOrder && len(pay.orderReasons(order, batch)) > 0) || (!isOrder && batch.accounts[pay.From].Nonce > pay.Nonce) {
+		if pay.bill != nil {
+			if pay.isBarredAt(batch) {
+				return true
+			}
+		} else if (isOrder && len(pay.orderReasons(order, batch)) > 0) || (!isOrder && batch.accounts[pay.From].Nonce > pay.Nonce) {
 			return true
 		}
 	}

@@ -89,9 +89,6 @@ func (o Options) drawPlan() plan {
 	if o.Orders {
 		p = withOrders(p)
 	}
-	if o.Transactions {
-		p.orderTable = 0 // the model's table lacks their records, so its floor would lag
-	}
 	if o.hasGroup() {
 		p = withGroup(p)
 	}

@@ -67,6 +67,8 @@ func TestSeeds(t *testing.T) {
 	t.Run("transactions", func(t *testing.T) {
 		sweep(t, Options{Seed: 1, Transactions: true}, *seedCount/4, []string{
 			"entered: transaction", "entered: step", "entered: cancel", "transaction larger than max_batch", "transaction in a second batch after a reset",
+			"entered: grant", "entered: end", "entered: control", "entered: migrate", "entered under a grant", "entered with a sponsor", "transaction enters a full table",
+			"refused: funds", "refused: id_taken", "refused: signers", "record is open", "record is cancelled", "a stranger's cancel", "an invalid transaction proposed",
 			"dropped: replaced", "dropped: expired", "batch executed on a borrowed state", "snapshot installed", "run spread", "shard sent to a relay",
 		})
 	})

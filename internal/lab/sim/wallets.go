@@ -8,6 +8,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/tx"
 )
 
 const (
@@ -62,7 +63,7 @@ func (w *world) openWallets() (opening []ledger.Wallet) {
 		if w.plan.orders && i == w.plan.firstOrderWallet()+orderWallets-1 {
 			balance = openingBalance << 20
 		}
-		if w.plan.isTransactor(i) {
+		if w.plan.isTransactor(i) && i != w.plan.firstTransactor+poorTransactor {
 			opening = append(opening, ledger.Wallet{Address: w.wallets.keys[i].Public(), Balance: openingBalance << 20})
 		} else if i > 0 { // wallet 0 exists only once it is paid
 			opening = append(opening, ledger.Wallet{Address: w.wallets.keys[i].Public(), Balance: balance})
@@ -176,6 +177,12 @@ func (p *process) submit(pay *payment) (taken bool) {
 		_, exists := p.store.HeadNonce(pay.From)
 		if final := p.store.FinalStandings(1, func(int) *chain.Payment { return &pay.Payment })[0]; !exists || final.Closed() || pay.ExpiredAt(p.localTime()) {
 			return errRefused
+		}
+		if pay.bill != nil {
+			if refusal := p.store.JudgeHead(tx.Of(&pay.Payment)); refusal != "" && !refusal.Closed() {
+				p.w.counts["refused: "+string(refusal)]++
+				return errRefused
+			}
 		}
 		return p.pool.Submit(p.localTime(), &pay.Payment, pay.id)
 	}
