@@ -48,6 +48,8 @@ func kindName(entry *chain.Payment) string {
 		return "transaction"
 	case spare == chain.SparePosting:
 		return "posting"
+	case spare == chain.SpareOwed:
+		return "replay"
 	}
 	return entry.Kind().String()
 }

@@ -89,6 +89,12 @@ func (p *Payment) CheckForm() error {
 	return nil
 }
 
+// InSequence reports that the ledger itself lets the payment pass no earlier one of its sender's.
+func (p *Payment) InSequence() bool {
+	_, converts := p.Converts()
+	return p.Kind() == KindNonce || converts
+}
+
 // Excludes reports whether p, by entering a batch dated at, shows that a different payment has not entered and never can.
 func (p *Payment) Excludes(other *Payment, at Time, paid bool) (Reason, bool) {
 	next, converts := p.Converts()

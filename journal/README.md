@@ -54,10 +54,9 @@ These twelve decisions shaped Kestrel most.
 - [bad-resets](bad-resets.md): lost turns, power cuts and the fallback.
 - [lasting-witness](lasting-witness.md): why no rule gets a reboot under 5 s, and the setting that did.
 - [signer](signer.md): the key on a second machine, and when the two may trust their record.
-- [named-orphans](named-orphans.md): the fallback names its orphans.
+- [replay](replay.md): the ledger says what is owed, and every node makes the same batch of it.
 - [memory-at-the-peaks](memory-at-the-peaks.md): a second state and a full pool in 16 GiB.
 - [joins-that-scale](joins-that-scale.md): joining with no accounts file, resuming, and a cold third.
-- [hold-by-fact](hold-by-fact.md): the fallback holds while a certified orphan is unread.
 
 ## Consensus and peers
 
@@ -187,6 +186,10 @@ These twelve decisions shaped Kestrel most.
 
 These tell of designs that are gone, in whole or in part. Their measurements and wrong guesses still hold for the code of their day.
 
+- [named-orphans](named-orphans.md): the fallback names its orphans. Replaced by the replay.
+- [hold-by-fact](hold-by-fact.md): the fallback holds while a certified orphan is unread. Replaced by the replay.
+- [failed-nonce-payments](failed-nonce-payments.md): a revoked nonce payment that had failed. Replaced by the replay.
+- [shelf-notes](shelf-notes.md): the shelf keeps notes by account. Replaced by the replay.
 - [how-payments-travel](how-payments-travel.md): the first three designs. Replaced by runs, and then by owners.
 - [runs](runs.md): spreading payments ahead of the proposal. Runs and parts remain, but owners replaced its origins and forwarding.
 - [pool](pool.md): what the first pool kept, checked and refused. Replaced by owners.
@@ -210,7 +213,6 @@ These tell of designs that are gone, in whole or in part. Their measurements and
 - [leads-disks](leads-disks.md): verdicts on leads about disks, snapshots and archives.
 - [disk-plan](disk-plan.md): one plan for the disk.
 - [disks-item-by-item](disks-item-by-item.md): what a small or failing disk costs a node.
-- [failed-nonce-payments](failed-nonce-payments.md): a revoked nonce payment that had failed.
 - [leads-about-the-wallets](leads-about-the-wallets.md): leads about the wallets.
 - [leads-on-payrolls-and-answers](leads-on-payrolls-and-answers.md): leads on payrolls and on nodes' answers.
 - [aliases-of-an-order](aliases-of-an-order.md): catching an ID that has paid with another date or padding.
@@ -221,7 +223,6 @@ These tell of designs that are gone, in whole or in part. Their measurements and
 - [one-name-for-a-payroll](one-name-for-a-payroll.md): only the plain spelling is signed.
 - [memos](memos.md): records that cost no fee.
 - [secrets-and-disk-leads](secrets-and-disk-leads.md): leads on secrets and disks that led to no change.
-- [shelf-notes](shelf-notes.md): the shelf keeps notes by account.
 - [traces](traces.md): a short roll call after a plain restart.
 - [what-a-wallet-cannot-tell](what-a-wallet-cannot-tell.md): what a wallet can't tell.
 - [what-the-fixes-cost](what-the-fixes-cost.md): what the round of fixes costs.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/node/httpapi"
 	"harbor.example/kestrel/internal/payments/history"
@@ -79,7 +80,7 @@ func (l *loop) run(ctx context.Context) error {
 		tipTime := l.replica.Ready.PublishedAt()
 		l.clock.Committed(tipTime)
 		l.pool.SetTipTime(tipTime)
-		l.mesh.AllowBatches(l.store.LargestBatch())
+		l.mesh.AllowBatches(chain.LargestReplay(l.store.LargestBatch()))
 		state := history.State(l.replica.Ready.State())
 		logKeys := l.replica.Anchor().Keys()
 		l.anchor.Knows(logKeys)

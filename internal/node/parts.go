@@ -119,7 +119,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 		return err
 	}
 	links, err := mesh.Start(mesh.Config{
-		Key: n.signing.identity, ChainID: n.chainID, MaxBatch: n.home.Genesis.MaxBatch,
+		Key: n.signing.identity, ChainID: n.chainID, MaxBatch: chain.LargestReplay(n.home.Genesis.MaxBatch),
 		Listener: n.peers, DialFrom: n.dialFrom, Guests: config.Limits.Guests, Congestion: config.Peers.Congestion, Log: n.log,
 	})
 	if err != nil {

@@ -24,7 +24,6 @@ func (r *Replica) markStored(whole *chain.Batch) {
 		r.cfg.Observer.Stored(whole)
 		r.server.Stored(whole)
 		r.Tree.Push(whole)
-		r.Orphans.Stored(whole)
 	}
 }
 

@@ -63,9 +63,9 @@ func (r *Replica) joinDuties() {
 	}
 	r.Checks.Config = verify.Config{Basis: r.basis, Store: cfg.Store, Net: r.net, Tree: r.Tree, Checker: r.checker}
 	r.Orphans.Config = orphans.Config{
-		Basis: r.basis, Genesis: cfg.Genesis, Store: cfg.Store, Pool: cfg.Pool, BlockLog: r.blockLog, Start: r.start,
-		Freshness: r.freshness, Peers: r.Peers, Net: r.net, CatchUp: r.catchUp, Ledger: r.ledger, Upkeep: r.Upkeep, Height: &r.Height,
-		Checks: &r.Checks, Orphaned: cfg.Observer.Orphaned,
+		Basis: r.basis, Store: cfg.Store, Pool: cfg.Pool, BlockLog: r.blockLog, Start: r.start,
+		Peers: r.Peers, Net: r.net, CatchUp: r.catchUp, Ledger: r.ledger, Upkeep: r.Upkeep, Height: &r.Height,
+		Checks: &r.Checks, Orphaned: cfg.Observer.Orphaned, Stored: r.markStored,
 	}
 	r.Progress.Config = progress.Config{
 		Basis: r.basis, Peers: r.Peers, Net: r.net, Spread: r.spread, CatchUp: r.catchUp, Ledger: r.ledger, Disk: r.disk, Signing: r.signing, Cores: r.backlog,
@@ -74,7 +74,7 @@ func (r *Replica) joinDuties() {
 	r.Admit.Config = admit.Config{Basis: r.basis, Peers: r.Peers, Net: r.net, Height: &r.Height, Progress: &r.Progress}
 	r.Mandates.Config = mandate.Config{
 		Basis: r.basis, Store: cfg.Store, Pool: cfg.Pool, Ledger: r.ledger, Request: r.request,
-		Hurries: func() bool { return r.Orphans.Fallback.Demands().Hurry }, Pardoned: r.batchesChanged,
+		Hurries: func() bool { return r.Orphans.Replay.Pauses() }, Pardoned: r.batchesChanged,
 	}
 	r.Prove.Config = prove.Config{
 		Basis: r.basis, BlockLog: r.blockLog, Start: r.start, Freshness: r.freshness, Peers: r.Peers, Net: r.net, Tree: r.Tree,
@@ -116,7 +116,7 @@ func (r *Replica) joinDuties() {
 		Admit: &r.Admit, Mandates: &r.Mandates, Heart: &r.Heart, Courier: &r.Courier, Stored: r.markStored,
 	}
 	r.Judge.Config = judge.Config{
-		Basis: r.basis, Pool: cfg.Pool, Spread: r.spread, CatchUp: r.catchUp, Checker: r.checker, Upkeep: r.Upkeep, Height: &r.Height,
+		Basis: r.basis, Spread: r.spread, CatchUp: r.catchUp, Checker: r.checker, Upkeep: r.Upkeep, Height: &r.Height,
 		Orphans: &r.Orphans, Progress: &r.Progress, Admit: &r.Admit, Mandates: &r.Mandates, Heart: &r.Heart,
 	}
 	r.Vote.Config = vote.Config{
@@ -139,7 +139,7 @@ func (r *Replica) joinDuties() {
 	}
 	r.Serve.Config = serve.Config{
 		Basis: r.basis, Store: cfg.Store, Archive: cfg.archive(), Feed: r.feed, BlockLog: r.blockLog, Peers: r.Peers, Net: r.net,
-		Answers: r.server, Lender: r.lender, Ledger: r.ledger, Upkeep: r.Upkeep, Height: &r.Height, Orphans: &r.Orphans,
+		Tree: r.Tree, Answers: r.server, Lender: r.lender, Ledger: r.ledger, Upkeep: r.Upkeep, Height: &r.Height, Orphans: &r.Orphans,
 		Progress: &r.Progress, Ready: &r.Ready, Heart: &r.Heart, Relays: cfg.Relay,
 	}
 	r.Poll.Config = poll.Config{

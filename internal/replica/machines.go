@@ -154,7 +154,7 @@ func (r *Replica) openSpreading() {
 func (r *Replica) openChecker() {
 	r.checker = checker.New(checker.Config{
 		ChainID: r.basis.ChainID, Lot: spread.Lot, Verifier: r.basis.Verifier,
-		Jobs: r.basis.Jobs, Chain: r.basis.Chain, Log: r.basis.Log, Checked: r.cfg.Pool.Checked,
+		Jobs: r.basis.Jobs, Chain: r.basis.Chain, Log: r.basis.Log,
 		Old: r.catchUp.Backlog, Expected: r.spread.Receiver.Expects, Refetch: r.catchUp.WrongBody, Invalid: r.markInvalid,
 		Wanted: r.Fetch.Wants,
 	})
@@ -188,7 +188,7 @@ func (r *Replica) openProposals() {
 	r.proposals = proposals.New(proposals.Config{
 		ChainID: r.basis.ChainID, Self: r.basis.Self, Verifier: r.basis.Verifier, Log: r.basis.Log,
 		CheckNext: r.basis.CheckNext, Orphan: r.Orphans.LearnProposed, Verify: r.Checks.Certificate, Proposer: r.Height.ProposerAfter, Expect: r.expectBatch,
-		WantsOrphan: func(cert *chain.Certificate) bool { return r.Orphans.Carry.Demands.WantsProposed(cert) },
+		WantsOrphan: r.Orphans.WantsProposed,
 		Complain:    func(proposer chain.Key, err error) { r.net.Complain(r.net.Peer(proposer), err) },
 		View: func() proposals.View {
 			return proposals.View{Fork: r.basis.Fork(), Head: r.basis.Chain.Head(), Round: r.Height.Round(), Evidence: r.Height.Evidence}
@@ -223,19 +223,19 @@ func (r *Replica) openUpkeep() {
 	r.Upkeep = upkeep.New(upkeep.Config{
 		SnapshotEvery: r.cfg.SnapshotEvery, RetainBytes: r.cfg.RetainBytes, RetainFor: r.cfg.RetainFor, MayPrune: r.cfg.firstNeeded, Archived: r.archives.Least,
 		Clock: r.basis.Clock, Jobs: r.basis.Jobs, Chain: r.basis.Chain, Anchor: r.basis.Anchor, Store: r.cfg.Store, Log: r.basis.Log,
-		Spared:       func() map[chain.Hash]bool { return r.Orphans.Fallback.Keeper.Spared() },
-		SettledAfter: func(height chain.Height) map[chain.Hash]bool { return r.Orphans.Fallback.Keeper.SettledAfter(height) },
-		OnlyBlocked:  func() bool { return r.Orphans.Fallback.Keeper.OnlyBlocked() },
+		Spared:       func() map[chain.Hash]bool { return r.Orphans.Replay.Keeper.Spared() },
+		SettledAfter: func(height chain.Height) map[chain.Hash]bool { return r.Orphans.Replay.Keeper.SettledAfter(height) },
+		Listed:       func() (map[chain.Hash]bool, bool) { return r.Orphans.Replay.Keeper.Listed() },
 		Freeze:       r.ledger.Freeze, Pause: r.cfg.Pool.Pause, Finalized: r.cfg.Observer.Finalized,
 		Pruned: func(through chain.Header) {
 			r.cfg.Observer.Pruned(through)
 			r.Refill.StartAfter(through)
 			r.catchUp.Retrace()
-			if !r.Orphans.Fallback.Keeper.KeepsOrphans() {
+			if !r.Orphans.Replay.Keeper.KeepsOrphans() {
 				r.feed.Forget(min(through.Height, anchor.SpanAbove(r.Height.Number))) // the turns need the span's registrations
 			}
 		},
-		DropBlocks: func(firstKept uint32) { r.blockLog.DropBefore(firstKept, r.Orphans.Fallback.Keeper.Unsettled()) },
+		DropBlocks: func(firstKept uint32) { r.blockLog.DropBefore(firstKept, r.Orphans.Replay.Keeper.Unsettled()) },
 	})
 }
 

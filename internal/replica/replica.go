@@ -75,7 +75,6 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 	r.signing.Step()
 	r.News.Step()
 	if r.basis.Jobs.Err() == nil && r.startUp() {
-		r.Orphans.Fallback.SetMaxBatch(r.cfg.Pool.Rules().MaxBatch)
 		r.Mandates.Step()
 		r.cfg.Pool.SetBlockInterval(r.basis.BlockInterval())
 		r.ledger.CountLoan(r.catchUp.LoanCounts(r.Height.Set, r.Orphans.Carry.Progress().Path))

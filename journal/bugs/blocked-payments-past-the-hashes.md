@@ -8,7 +8,7 @@
 
 **Fix.** Past the limit a node [notes each sender's span of nonces](../shelf-notes.md). The ledger bounds the senders that have accounts.
 
-**What it does not cover.** Over 8 million further senders with no account. `TestOpenAKeyWithNoAccountPastBothLimitsHasNoGuard`.
+**Later.** [The replay](../replay.md) has no shelves. The ledger lists every orphan that waits, and its pause needs no memory of payments. `TestTooManyWaitingPaymentsMoveTheWindowOn`.
 
 **Cost.** Such a sender's orders, and copies of its payments, wait until its orphans are read again. A voter that has not read them again refuses a proposer that has.
 

@@ -1,6 +1,6 @@
 # A change of the fee fails a revoked payment
 
-**Found by** a tester, a model, by reading. **Open.**
+**Found by** a tester, a model, by reading.
 
 **How it shows.** A payment spends all of a balance, and is revoked. The new fork raises the fee before the holder returns, so the payment fails.
 
@@ -10,6 +10,6 @@
 
 Nor is waiting always right. If the old fork had made the change, its later payments need the new fee or fee account, and only the holder knows where that point was.
 
-**Not built.** A payment could pay the fee of its orphan. That needs a new result in the batch, and released wallets, which prove a fee by its batch's rules, would refuse the proof.
+**Fix.** [The replay](../replay.md) charges each orphan's own fees, and lists them as amendments, so released wallets can prove them.
 
-**Test.** `TestOpenARiseOfTheFeeFailsARevokedPayment` is expected to fail.
+**Tests.** `TestWhatComesOfARevokedPayment`, `TestRestatedFeesAreMergedUndoneAndProven`.

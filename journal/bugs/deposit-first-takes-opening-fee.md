@@ -10,6 +10,6 @@
 
 **Cost.** The fee account's later payments wait too, as do those that need its money.
 
-**What is left.** The payment still fails if the chain earns too little by then, or if the fees go elsewhere. That is part of [the open bug about fees](changed-fee-fails-revoked-payment.md). The tester's script had no traffic, and now opens one more account.
+**Later.** In [the replay](../replay.md) the payment pays its opening fee again, so nothing is left.
 
-**Tests.** `TestTheFeeAccountsRevokedPaymentWaitsForNewFees` failed before. `TestTheFeeAccountsRevokedPaymentLeavesNoGapIfNoFeesCome` holds the limit, and `TestOpenTheFeeAccountsRevokedPaymentFailsIfNoFeesCome` shows what is left.
+**Test.** `TestWhatComesOfARevokedPayment`.

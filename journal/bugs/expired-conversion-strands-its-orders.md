@@ -15,6 +15,6 @@ The supplied wallets never get there, since they sign no order until the convers
 
 The second row also hits the supplied wallets, when a key's first order is revoked and a nonce payment gets in before it. Today they convert at once, and renew the order. They must not date back there, since that nonce payment may have paid the same debt.
 
-**Not built.** If an expired conversion could enter, a proof that it was `dropped` would be false.
+**Not built.** If an expired conversion could enter, a proof that it was `dropped` would be false. [The replay](../replay.md) could let any conversion of the key admit its certified orders. But a new conversion proves each earlier order `converted` for good, and a wallet that has that proof renews the order, which would then pay twice. Or the order could convert the key by itself, at the nonce that the revoked conversion names. The batch would have to carry that conversion as evidence, or a hostile old set could convert any key that had ever signed an order, and so end its nonce payments.
 
 **Test.** `TestOpenANewConversionBarsTheOrdersOfAnExpiredOne` is expected to fail.

@@ -16,6 +16,6 @@
 
 **What lost.** [Counting refusals among all validators' holds](../alternatives/refusals-count-as-holds.patch) brought the first attack down to 14 s. But a liar can use those up by its word, and its first rival would then win. Any count that voters share has that fault, since none can check why another refused. Guarding a payment only once the proposers have had time to read it was not built: the old set has too many ways to keep an orphan from them.
 
-**Test.** `TestOneOrphanARoundCannotHoldPaymentsUpForEver`. `TestNeededVotersRefusalsDoNotAddUp`. `TestOpenLiarsGiveEachNeededVoterFalseCompany` is expected to fail.
+**Test.** `TestOneOrphanARoundCannotHoldPaymentsUpForEver`. `TestNeededVotersRefusalsDoNotAddUp`. Voters refuse nothing in [the replay](../replay.md), so liars' company no longer counts: `TestLiarsThatSayTheyReadTheOrphansHoldNoPaymentsUp`.
 
 **Refusals with evidence** were weighed later, and not built. A voter could show proposers the two signed payments for one nonce, and they could leave that sender out. That would pass the test, whose old set has one sender. One with a new sender for each round would lose nothing, since the evidence comes only after the round has failed.

@@ -1,6 +1,6 @@
 # A resent payment fails before its holder returns
 
-**Found by** a model, by reading. **Open.**
+**Found by** a model, by reading. **Open** for nonce payments.
 
 **How it shows.** A wage and the rent that spent it are both revoked, and no node in reach has their orphans. The tenant's wallet posts the rent again. It is not covered, so it fails for good, and the wage comes back later.
 
@@ -14,4 +14,6 @@ It would also have mended only a part. A nonce payment shows no date and holds u
 
 **Not built.** A resend could show its old receipt's certificate, which needs a new call and a new message. A wallet could post a payment that it saw paid only while its balance covers that, which would not stop a payee or a second device.
 
-**Test.** `TestOpenAResentPaymentFailsBeforeItsHolderReturns` is expected to fail.
+**Fix for orders.** That patch's wait, with [the replay's](../replay.md) bound of five minutes. Nodes now also ask the old set's nodes for their reports after a carry, so the wait ends as soon as those are back.
+
+**Tests.** `TestAnOrderThatIsSentAgainWaitsForTheOldSet`. `TestOpenAResentNoncePaymentFailsBeforeItsHolderReturns` is expected to fail.

@@ -1,6 +1,6 @@
 # Full batches with few fees prolonged the hold for ever
 
-**Found by** a model, by reading the rules of the hold. **Open** for small batches: that fix was undone.
+**Found by** a model, by reading the rules of the hold.
 
 **How it showed.** In a test of the fallback with batches of four, one full batch a second held all other payments back for the whole two minutes.
 
@@ -10,4 +10,6 @@
 
 **A second cause.** The test still failed after that. Lost time stopped counting at the hold's limit, and the 50 µs that one payment earned then brought the hold back. So on any chain, one fee in each full batch of failing payments held all others back. Earnings now go against the batch's own time first. That fix stays.
 
-**Tests.** `TestOpenSmallFullBatchesProlongTheHold` is expected to fail. `TestOneFeeInEachFullBatchDoesNotProlongTheHold` failed before.
+**Later.** [The replay](../replay.md) lets a batch hold 20,000 payments however small `max_batch` is, so each one that pays earns the same time on any chain.
+
+**Tests.** `TestAHolderThatKeepsUpNeedsNoAllowanceHoweverSmallMaxBatchIs`, `TestPausesLastNoLongerThanTheAllowanceAndWhatHasPaid`.

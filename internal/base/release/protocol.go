@@ -38,6 +38,8 @@ const (
 	StandIns Protocol = 8
 	// Transactions may be sent, and may enter batches.
 	Transactions Protocol = 8
+	// Replays bring revoked payments back by arrears that the ledger keeps.
+	Replays Protocol = 8
 
 	newest Protocol = 8
 )

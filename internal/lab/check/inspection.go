@@ -194,6 +194,7 @@ func (s *inspector) onBatch(batch *load.Contents) {
 	}
 	s.batch, s.lastBatch = s.batch+1, batch.ID
 	s.model.applyAll(batch)
+	s.checkReplay(batch.ID, block.Fork)
 	s.checkYields(batch.ID, block.Fork)
 	var own load.Batch
 	for i := range batch.Payments {

@@ -38,6 +38,8 @@ type model struct {
 	yields rules.Yields
 	// yielded has the last batch's payments that were covered, and failed.
 	yielded []*api.Entry
+	// replay is the last batch's, or nil.
+	replay *chain.Replay
 	transacted
 }
 
@@ -96,21 +98,26 @@ func (m *model) wallet(index uint32, address *chain.Key) *chain.Account {
 
 // applyAll executes a batch that the chain holds, and checks its results.
 func (m *model) applyAll(batch *load.Contents) {
-	m.charged, m.yielded = m.charged[:0], nil
+	m.charged, m.yielded, m.replay = m.charged[:0], nil, nil
 	m.books.seq++
 	if batch.Change != nil {
 		m.amend(batch)
 		return
 	}
-	if roomNeeded(batch.Payments) > m.rules.MaxBatch {
-		m.add(Ledger, "batch %s has %d payments, and its rules allow %d", batch.ID, len(batch.Payments), m.rules.MaxBatch)
+	first, limit := 0, m.rules.MaxBatch
+	if len(batch.Payments) > 0 && batch.Payments[0].Payment.IsReplay() {
+		defer m.chargeBy(m.rules.Fees())
+		first, limit = m.beginReplay(batch), chain.ReplayLimit(limit)
+	}
+	if roomNeeded(batch.Payments[first:]) > limit {
+		m.add(Ledger, "batch %s has %d payments, and its rules allow %d", batch.ID, len(batch.Payments), limit)
 	}
 	if len(batch.Payments) > 0 && batch.Payments[0].Payment.Kind().Moves() {
 		m.moveAll(batch)
 		return
 	}
 	m.attached = batch.Attached
-	for i := 0; i < len(batch.Payments); i++ {
+	for i := first; i < len(batch.Payments); i++ {
 		entry := &batch.Payments[i]
 		if !entry.Payment.Signed() {
 			i += m.transact(batch.Payments[i:]) - 1
@@ -192,14 +199,8 @@ func (m *model) execute(entry *api.Entry, sender *chain.Account, fromLoad bool, 
 	} else if p.Nonce > sender.Nonce {
 		m.add(Ledger, "payment %s has nonce %d, but its sender's next is %d", entry.ID, p.Nonce, sender.Nonce)
 	}
-	payeeExists := true
-	if m.rules.OpeningFee > 0 {
-		_, payeeExists = m.account(p.To, fromLoad)
-	}
-	fee, _ := rules.Fee(m.rules, payeeExists)
-	yields := len(m.yields[p.From])
-	pays := m.yields.Charge(sender, p, fee, entry.Paid)
-	if len(m.yields[p.From]) > yields {
+	fee, pays, yields := m.charge(entry, sender, fromLoad)
+	if yields {
 		m.yielded = append(m.yielded, entry)
 	}
 	if pays != entry.Paid {
@@ -215,6 +216,27 @@ func (m *model) execute(entry *api.Entry, sender *chain.Account, fromLoad bool, 
 		fee = 0
 	}
 	m.charged = append(m.charged, fee)
+}
+
+// charge takes an entry's cost from its sender, if it pays. One that yields is covered, and fails.
+func (m *model) charge(entry *api.Entry, sender *chain.Account, fromLoad bool) (fee uint64, pays, yields bool) {
+	p, payee, exists := &entry.Payment, chain.Account{}, true
+	if m.rules.OpeningFee > 0 {
+		payee, exists = m.account(p.To, fromLoad)
+	}
+	fee, _ = rules.Fee(m.rules, exists)
+	if m.replay == nil {
+		before := len(m.yields[p.From])
+		pays = m.yields.Charge(sender, p, fee, entry.Paid)
+		return fee, pays, len(m.yields[p.From]) > before
+	}
+	if exists && entry.Opened {
+		fee, _ = rules.FeeInReplay(m.rules, p, &payee, chain.PaidOpening)
+	}
+	if pays, yields = rules.ChargeInReplay(sender, p, fee, entry.Paid); yields && !m.replay.Forced {
+		m.add(Ledger, "the covered payment %s fails, and its batch does not say that any is forced to", entry.ID)
+	}
+	return fee, pays, yields
 }
 
 // enterOrder holds the chain to what the rule for orders promises those who sign by it, whatever the table has forgotten.

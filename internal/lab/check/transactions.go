@@ -125,7 +125,7 @@ func (m *model) enter(t *tx.Signed, entries []api.Entry) (fee uint64) {
 		m.trustParties(t, payments)
 	}
 	second := entries[0].Time.Seconds()
-	verdict, err := m.Judge(world{m, fromLoad}, m.rules, t, second)
+	verdict, err := m.JudgeInReplay(world{m, fromLoad}, m.rules, t, second, m.feeSaid(payments))
 	if errors.Is(err, rules.ErrEntered) || errors.Is(err, rules.ErrIDTaken) {
 		m.add(AtMostOnce, "transaction %s has entered, but %v", t.ID(), err)
 	} else if err != nil {

@@ -11,7 +11,7 @@ import (
 	"harbor.example/kestrel/internal/lab/load"
 )
 
-// checkYields lets the last batch fail a covered payment only as the fallback may: after a reset, on its protocol, and if it had failed before.
+// checkYields lets the last batch fail a covered payment only as a replay may: after a reset, on its protocol, and if it had failed before.
 func (s *inspector) checkYields(id chain.Hash, fork chain.Fork) {
 	if len(s.model.yielded) == 0 {
 		return

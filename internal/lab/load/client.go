@@ -195,6 +195,20 @@ func (c *Client) results(ctx context.Context, node string, batch chain.Hash) ([]
 	return api.DecodeResults(data)
 }
 
+// bodyStart asks for so many of a batch's first entries.
+func (c *Client) bodyStart(ctx context.Context, node string, batch chain.Hash, entries int) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, quickCall)
+	defer cancel()
+	answer, err := c.open(ctx, node+"/v1/batches/"+batch.String()+"/body", nil)
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Body.Close()
+	start := make([]byte, entries*chain.EntrySize)
+	_, err = io.ReadFull(answer.Body, start)
+	return start, err
+}
+
 // listing asks for a batch's listing, with a query that may narrow it.
 func (c *Client) listing(ctx context.Context, node string, batch chain.Hash, query string) (api.Listing, error) {
 	data, err := c.call(ctx, quickCall, node+"/v1/batches/"+batch.String()+"/listing"+query, nil)

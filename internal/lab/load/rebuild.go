@@ -51,8 +51,14 @@ func (b *rebuilder) rebuild(id chain.Hash, o *Outline) *Contents {
 	if len(o.Marks) != n {
 		return nil
 	}
-	c := &Contents{Batch: api.Batch{ID: id, Parent: o.Parent, Payments: make([]api.Entry, n)}, Parties: make([]Parties, n)}
-	pen, listing := b.pen(), api.NewListing(o.Parent, n)
+	head := chain.Batch{Body: o.Head}
+	all := head.Len() + n
+	c := &Contents{Batch: api.Batch{ID: id, Parent: o.Parent, Payments: make([]api.Entry, all)}, Parties: make([]Parties, all)}
+	pen, listing := b.pen(), api.NewListing(o.Parent, all)
+	for i, id := range head.IDs(b.record.ChainID) {
+		c.Payments[i].Payment, c.Payments[i].ID = head.Payment(i), id
+		listing = listing.Append(api.NewLine(c.Payments[i].Payment.Reference, &id, false))
+	}
 	var payments [atOnce]chain.Payment
 	var tickets [atOnce]ticket
 	var ids [atOnce]chain.Hash
@@ -65,10 +71,10 @@ func (b *rebuilder) rebuild(id chain.Hash, o *Outline) *Contents {
 			}
 			tickets[k] = ticket{b.orders[part][number&^Respent], part, number}
 		}
-		copy(c.Parties[first:], pen.writeAll(some, tickets[:len(some)]))
+		copy(c.Parties[head.Len()+first:], pen.writeAll(some, tickets[:len(some)]))
 		chain.PaymentIDs(b.record.ChainID, some, ids[:])
 		for k := range some {
-			entry := &c.Payments[first+k]
+			entry := &c.Payments[head.Len()+first+k]
 			entry.Payment, entry.ID, entry.Paid = some[k], ids[k], o.Marks[first+k]%2 == 1
 			listing = listing.Append(api.NewLine(some[k].Reference, &ids[k], entry.Paid))
 		}

@@ -203,7 +203,7 @@ func (r *run) readPast(ctx context.Context, record *Record, nodes []string) erro
 	t, nonces := &Transcript{Blocks: map[chain.Height]api.Block{}, Batches: map[chain.Hash]*Outline{}, Whole: map[chain.Hash]*Contents{}}, map[chain.Key]uint64{}
 	err := r.client.Walker(nodes, nil).Walk(ctx, r.before.Height, func(b *api.Block, _ bool) { t.addBlock(b) }, func(batch *Contents) {
 		if len(batch.Payments) == 0 {
-			t.Batches[batch.ID] = record.outline(api.NewListing(batch.Parent, 0))
+			t.Batches[batch.ID] = record.outline(api.NewListing(batch.Parent, 0), nil)
 		}
 		for _, entry := range batch.Payments {
 			if entry.Payment.Signed() {

@@ -34,7 +34,9 @@ type Transcript struct {
 
 // An Outline names the payments of a batch that holds none but the load's, of any part.
 type Outline struct {
-	Parent  chain.Hash
+	Parent chain.Hash
+	// Head has the entries that begin a replay's batch, which come before those.
+	Head    []byte
 	Numbers []uint32
 	// Marks has each payment's part doubled, plus 1 if it paid.
 	Marks []byte
@@ -43,10 +45,11 @@ type Outline struct {
 }
 
 // outline returns nil for a batch with a payment that this load did not make.
-func (r *Record) outline(listing api.Listing) *Outline {
-	o := &Outline{listing.Parent(), make([]uint32, listing.Len()), make([]byte, listing.Len()), sha256.Sum256(listing)}
+func (r *Record) outline(listing api.Listing, head []byte) *Outline {
+	first := len(head) / chain.EntrySize
+	o := &Outline{listing.Parent(), head, make([]uint32, listing.Len()-first), make([]byte, listing.Len()-first), sha256.Sum256(listing)}
 	for i := range o.Numbers {
-		line := listing.Line(i)
+		line := listing.Line(first + i)
 		part, number, ours := r.identify(line.Reference())
 		if !ours {
 			return nil
@@ -90,11 +93,31 @@ func (r *run) transcribe(ctx context.Context, batch chain.Hash, listing api.List
 		}
 		listing, _ = r.client.listing(ctx, r.roster.urls[r.roster.pickEvenly()], batch, "")
 	}
-	if outline := r.record.outline(listing); outline != nil {
+	if outline := r.record.outline(listing, r.replayHead(ctx, batch, listing)); outline != nil {
 		r.with(func() { r.record.Transcript.Batches[batch] = outline })
 	} else if r.Plan.Transactions > 0 {
 		r.keepWhole(ctx, batch, listing.Len())
 	}
+}
+
+// replayHead returns the entries that begin a batch if it is a replay's. They share one reference, which is none of the load's.
+func (r *run) replayHead(ctx context.Context, batch chain.Hash, listing api.Listing) []byte {
+	if listing.Len() < chain.ReplayEntries {
+		return nil
+	}
+	first, last := listing.Line(0), listing.Line(chain.ReplayEntries-1)
+	if first.Paid() || first.Reference() != last.Reference() || FromLoad(first.Reference()) {
+		return nil
+	}
+	for range transcribeTries {
+		if head, err := r.client.bodyStart(ctx, r.roster.urls[r.roster.pickEvenly()], batch, chain.ReplayEntries); err == nil {
+			if _, err := chain.ReadReplay(head); err != nil {
+				return nil
+			}
+			return head
+		}
+	}
+	return nil
 }
 
 // finishTranscript waits for all the batches so far, since a replay needs those without this part's payments too.

@@ -132,6 +132,8 @@ type hearing struct {
 	idTaken  bool
 	openings uint64
 	flags    uint64
+	// says is the fee that a replay's batch gives it, or 0.
+	says uint64
 }
 
 type party struct {
@@ -143,8 +145,13 @@ type party struct {
 
 // Judge returns what a transaction with sound signatures does in a batch at second, or why it may not enter. It changes nothing.
 func (l *Transactions) Judge(world World, r chain.LedgerRules, t *tx.Signed, second uint64) (*Verdict, error) {
+	return l.JudgeInReplay(world, r, t, second, 0)
+}
+
+// JudgeInReplay is Judge for a batch that says what the fee is, which may have opening fees again as in FeeInReplay.
+func (l *Transactions) JudgeInReplay(world World, r chain.LedgerRules, t *tx.Signed, second, says uint64) (*Verdict, error) {
 	e := t.Envelope()
-	h := &hearing{Transactions: l, world: world, t: t, e: e, step: t.Operations(), second: second, id: IDOf(e.Payer.Account, e.Key())}
+	h := &hearing{Transactions: l, says: says, world: world, t: t, e: e, step: t.Operations(), second: second, id: IDOf(e.Payer.Account, e.Key())}
 	if second < e.Since || second < e.Date || second > e.Expiry {
 		return nil, errors.New("it is outside its window")
 	}
@@ -319,13 +326,15 @@ func (h *hearing) migrate() error {
 }
 
 func (h *hearing) charge(r chain.LedgerRules) error {
-	strangers := map[chain.Key]bool{}
+	strangers, again := map[chain.Key]bool{}, map[chain.Key]bool{}
 	for _, transfer := range h.step.Transfers {
 		if r.OpeningFee == 0 {
 			break
 		}
-		if _, exists := h.world.Find(transfer.To); !exists {
+		if account, exists := h.world.Find(transfer.To); !exists {
 			strangers[transfer.To] = true
+		} else if mayOpenAgain(transfer.To, account) {
+			again[transfer.To] = true
 		}
 	}
 	weight := len(h.step.Transfers) + len(h.step.Ends) + len(h.step.Imports) - 1
@@ -338,6 +347,11 @@ func (h *hearing) charge(r chain.LedgerRules) error {
 		weight += signaturesWeight(p.Keyholders)
 	}
 	h.Fee = plus(times(r.Fee, uint64(weight)), times(r.OpeningFee, h.openings+uint64(len(strangers))))
+	for range len(again) {
+		if h.Fee < h.says {
+			h.Fee = plus(h.Fee, r.OpeningFee)
+		}
+	}
 	if h.Fee > h.e.MaxFee {
 		return fmt.Errorf("its fee of %d is over its max_fee", h.Fee)
 	}

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -19,19 +18,21 @@ func (w *world) blockInANewSet() (set []*node, blocked, gap, rival *payment) {
 	w.resetWithoutHolders(release)
 	w.runFor(time.Minute)
 	holder.start()
-	w.within(time.Minute, "it is blocked", func() bool { return set[1].process.pool.OwedBlocked() == 1 })
+	w.within(time.Minute, "it is blocked", func() bool { return heldAt(set[1]) == 1 })
 	w.commitBlocks(3)
 	terms := blocked.Payment
 	terms.Amount++
 	return set, blocked, w.smallPayment(1, 0), w.signPayment(1, terms)
 }
 
-// Honest proposers' fresh batches are lost until the liar has had its turn.
+// A second reset comes in a pause. Honest proposers' fresh batches are lost until the liar has had its turn.
 func TestNoRivalEntersTheBatchThatEndsACarry(t *testing.T) {
 	t.Parallel()
-	once(t, 0, blockedOrphans, func(w *world) {
-		set, _, gap, rival := w.blockInANewSet()
-		liar, z, lied := set[0], w.takeOver(set[:1], func() bool { return false }), false
+	once(t, 0, forRevocation, func(w *world) {
+		r := w.revokePayments(80)
+		r.startSlowly(time.Second)
+		w.within(commitLimit, "the replay begins", func() bool { return len(w.committedPayments()) > 0 })
+		liar, z, lied := r.liar, w.takeOver([]*node{r.liar}, func() bool { return false }), false
 		w.drop(func(from, _ *node, m *wire.Message) bool {
 			return !lied && from != liar && m.Proposal != nil && m.Proposal.Header.Fork == 2 && !m.Proposal.Header.Carrying
 		})
@@ -41,18 +42,20 @@ func TestNoRivalEntersTheBatchThatEndsACarry(t *testing.T) {
 			if own.Header.Carrying || own.Batch == nil {
 				return &wire.Message{Proposal: p}
 			}
-			batch := z.as(liar).freshBatch(p, []chain.Payment{gap.Payment, rival.Payment})
+			rival := r.revoked[len(r.revoked)-1-len(w.committedPayments())]
+			rival.Amount++
+			batch := z.as(liar).forcedBatch(p, w.signPayment(payingWallets, rival).Payment)
 			w.model.bodies[batch.Header.ID()], lied = batch, true
 			p.Header.Tip, p.Batch = batch.Header.Ref(), &batch.Header
 			return &wire.Message{Proposal: p, Batch: batch}
 		})
 		w.within(anchoringLimit, "the carry ends", func() bool { return w.model.head().Fork == 2 && !w.model.head().Carrying })
-		w.expect(lied && !w.hasCommitted(rival), "the rival won, or was never offered (offered: %t)", lied)
+		w.expect(lied, "no rival was offered")
+		r.expectAllBack()
 	})
 }
 
-// It may have most turns, and the others refuse only so many batches.
-func TestAProposerThatRestartsInACarryTakesNoPaymentWhileAThirdGuardsOrphans(t *testing.T) {
+func TestAProposerThatRestartsInACarryTakesNoPaymentBeforeItKnowsWhichWait(t *testing.T) {
 	t.Parallel()
 	once(t, 0, blockedOrphans, func(w *world) {
 		set, blocked, gap, _ := w.blockInANewSet()

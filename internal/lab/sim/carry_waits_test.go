@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -70,8 +69,8 @@ func TestFaultyProposerNeitherStarvesNorBeatsTheFallback(t *testing.T) {
 
 			liar, before := w.nodes[4], len(w.committedPayments())
 			z := w.takeOver([]*node{liar}, func() bool { return false })
-			each(old, (*node).start)
-			w.within(time.Minute, "the fallback starts", func() bool { return len(w.committedPayments()) > before+8 })
+			each(old, func(n *node) { w.dripOrphans(n, 300*time.Millisecond); n.start() })
+			w.within(time.Minute, "the replay starts", func() bool { return len(w.committedPayments()) > before+8 })
 			rivals := map[*wire.Proposal]*wire.Message{}
 			w.drop(func(from, to *node, m *wire.Message) bool {
 				if from != liar || z.allowed[m] {
@@ -83,7 +82,7 @@ func TestFaultyProposerNeitherStarvesNorBeatsTheFallback(t *testing.T) {
 				}
 				if rivals[m.Proposal] == nil {
 					p := &wire.Proposal{Header: m.Proposal.Header, Round: m.Proposal.Round}
-					batch := z.as(liar).freshBatch(p, []chain.Payment{respend.Payment})
+					batch := z.as(liar).forcedBatch(p, respend.Payment)
 					w.model.bodies[batch.Header.ID()] = batch
 					p.Header.Tip, p.Batch = batch.Header.Ref(), &batch.Header
 					rivals[m.Proposal] = &wire.Message{Proposal: z.signed(liar, p), Batch: batch}

@@ -43,7 +43,7 @@ func (m *model) judgeRevocation(block *committedBlock, batch *batchState, by cha
 	receipts := 0
 	for parent := m.headers[block.Parent]; batch.header.Seq > max(parent.Tip.Seq, m.forks[block.Fork].base.Tip.Seq); batch = batch.parent {
 		if !m.batch(by.Tip.ID).extends(batch) {
-			receipts += batch.body.Len()
+			receipts += batch.body.Len() - batch.body.FirstSigned()
 		}
 	}
 	if receipts == 0 {

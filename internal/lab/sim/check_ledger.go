@@ -25,6 +25,15 @@ type batchState struct {
 	changedBy chain.Hash
 	// moved counts the escrow's movements so far.
 	moved int
+	// charged are the rules that it was made under, and replay is nil unless it is a replay's.
+	charged chain.LedgerRules
+	replay  *chain.Replay
+	// forced has the indexes of the covered entries that fail in that.
+	forced []int
+	// pauses has the forks whose arrears hold payments back after it.
+	pauses []chain.Fork
+	// lacksOrphans says that some replay has passed an orphan that did not come.
+	lacksOrphans bool
 }
 
 // extends reports whether b is ancestor or comes after it on the same chain.
@@ -44,11 +53,18 @@ func (m *model) batch(id chain.Hash) *batchState {
 	parent := m.batch(body.Header.Parent)
 	state := new(*parent)
 	state.header, state.body, state.parent = body.Header, body, parent
-	most := parent.rules.MaxBatch
-	if len(body.Attached) > 0 {
-		most += chain.MaxRoom - 1
+	state.charged, state.replay, state.forced = parent.rules, nil, nil
+	limit := parent.rules.MaxBatch
+	if body.Replays() {
+		m.beginReplay(state)
+		limit = chain.LargestReplay(limit)
+	} else if len(parent.pauses) > 0 && body.Len() > 0 && !body.ByAnchor() {
+		m.w.fail(checkPause, "batch %d holds %d payments", body.Header.Seq, body.Len())
 	}
-	if body.Header.Time < parent.header.Time || body.Header.Seq != parent.header.Seq+1 || body.Len() > most {
+	if len(body.Attached) > 0 {
+		limit += chain.MaxRoom - 1
+	}
+	if body.Header.Time < parent.header.Time || body.Header.Seq != parent.header.Seq+1 || body.Len() > limit {
 		m.w.fail("batches are valid", "batch %+v after %+v", body.Header, parent.header)
 	}
 	if body.Len() > 0 {
@@ -65,7 +81,7 @@ func (m *model) batch(id chain.Hash) *batchState {
 		}
 	} else {
 		yields, attached := rules.Yields{}, body.Attached
-		for i := 0; i < body.Len(); i++ {
+		for i := body.FirstSigned(); i < body.Len(); i++ {
 			if new(body.Payment(i)).IsLead() {
 				i += m.transact(state, i, &attached) - 1
 			} else {
@@ -122,16 +138,10 @@ func (m *model) apply(state *batchState, index int, yields rules.Yields) {
 	pay.places = append(pay.places, place{state, index})
 
 	sender, exists := state.accounts[pay.From]
-	_, payeeExists := state.accounts[pay.To]
-	fee, ifPaid := rules.Fee(state.rules, payeeExists)
 	next, second := sender.Nonce, state.header.Time.Seconds()
 	_, isOrder := rules.ReadOrder(&pay.Payment)
 	refusal := state.orders.Refusal(sender, &pay.Payment, second)
-	yielded := len(yields[pay.From])
-	paid := yields.Charge(&sender, &pay.Payment, fee, state.body.Paid(index))
-	if len(yields[pay.From]) > yielded {
-		m.checkYield(pay, state.body)
-	}
+	fee, ifPaid, paid := m.charge(state, index, &sender, pay, yields)
 	switch {
 	case !exists || (!isOrder && pay.Nonce != next):
 		m.w.fail(checkAppliedOnce, "payment %s has nonce %d, and its sender's next is %d", short(pay.id), pay.Nonce, next)
@@ -146,8 +156,32 @@ func (m *model) apply(state *batchState, index int, yields rules.Yields) {
 	state.accounts[pay.From] = sender
 	if paid {
 		state.credit(pay.To, pay.Amount)
-		state.credit(state.rules.FeeAccount, fee)
+		state.credit(state.charged.FeeAccount, fee)
 	}
+}
+
+// charge takes an entry's cost from its sender, if it pays.
+func (m *model) charge(state *batchState, index int, sender *chain.Account, pay *payment, yields rules.Yields) (fee uint64, ifPaid chain.Result, paid bool) {
+	var payee *chain.Account
+	if account, exists := state.accounts[pay.To]; exists {
+		payee = &account
+	}
+	if state.replay != nil {
+		fee, ifPaid = rules.FeeInReplay(state.charged, &pay.Payment, payee, state.body.Result(index))
+		paid, forced := rules.ChargeInReplay(sender, &pay.Payment, fee, state.body.Paid(index))
+		if forced && !state.replay.Forced {
+			m.w.fail("batches are valid", "payment %s fails though it is covered, and its batch does not say so", short(pay.id))
+		} else if forced {
+			state.forced = append(state.forced, index)
+		}
+		return fee, ifPaid, paid
+	}
+	fee, ifPaid = rules.Fee(state.charged, payee != nil)
+	yielded := len(yields[pay.From])
+	if paid = yields.Charge(sender, &pay.Payment, fee, state.body.Paid(index)); len(yields[pay.From]) > yielded {
+		m.checkYield(pay, state.body)
+	}
+	return fee, ifPaid, paid
 }
 
 // checkYield judges a payment that fails in a batch though it is covered.

@@ -132,7 +132,7 @@ func (w *world) keepsPace(p *pace, owed demand) bool {
 		return p.fork.reached > p.last
 	}
 	for b := w.model.batch(p.fork.head.Tip.ID); b.header.Seq > p.tip.Seq; b = b.parent {
-		if b.header.Count > 0 || w.wallets.stopped {
+		if b.body.Len() > b.body.FirstSigned() || w.wallets.stopped {
 			return true
 		}
 	}

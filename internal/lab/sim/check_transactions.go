@@ -44,7 +44,7 @@ func (m *model) transact(state *batchState, index int, attached *[]byte) int {
 	t := tx.Of(&pay.Payment)
 	m.checkBill(pay, state)
 	ledger := ledgerAt{state.orders, state.accounts, map[chain.Key]*chain.Account{}}
-	verdict, err := state.lasting.Judge(ledger, state.rules, t, state.header.Time.Seconds())
+	verdict, err := state.lasting.JudgeInReplay(ledger, state.charged, t, state.header.Time.Seconds(), state.feeSaid(index))
 	if err != nil {
 		m.w.fail("batches are valid", "transaction %s has entered, though %v", short(pay.id), err)
 	}
@@ -62,7 +62,7 @@ func (m *model) transact(state *batchState, index int, attached *[]byte) int {
 	for address, account := range ledger.opened {
 		state.accounts[address] = *account
 	}
-	state.credit(state.rules.FeeAccount, verdict.Fee)
+	state.credit(state.charged.FeeAccount, verdict.Fee)
 	pay.places = append(pay.places, place{state, index})
 	m.noteTransaction(pay, state)
 	return len(entries)
@@ -167,7 +167,7 @@ func (m *model) noteTransaction(pay *payment, state *batchState) {
 func (at place) fee() (fee uint64) {
 	body := at.batch.body
 	if !new(body.Payment(at.index)).IsLead() {
-		return at.batch.rules.Charge(body.Result(at.index))
+		return at.batch.charged.Charge(body.Result(at.index))
 	}
 	for i := at.index + 1; i < body.Len(); i++ {
 		posting, isPosting := tx.ReadPosting(new(body.Payment(i)))

@@ -174,7 +174,7 @@ func TestEachVoterHoldsPaymentsBackOnlyBriefly(t *testing.T) {
 	})
 }
 
-// The same, but the absent third of the new set lies, and tells each voter that it has company.
+// The same, but the absent third of the new set lies, and tells each voter that it has read every orphan.
 func TestLiarsInBothSetsCannotMakeHoldsAddUp(t *testing.T) {
 	t.Parallel()
 	needsFaultsTag(t)
@@ -184,7 +184,7 @@ func TestLiarsInBothSetsCannotMakeHoldsAddUp(t *testing.T) {
 			var lie func()
 			lie = func() {
 				w.after(time.Second, lie)
-				m := &wire.Message{Report: &wire.Report{Fork: 1, Owes: true}}
+				m := &wire.Message{Report: o.claimToHaveRead()}
 				o.allowed[m] = true
 				each(z.nodes, func(from *node) { each(voters, func(to *node) { z.send(from, to, m) }) })
 			}

@@ -23,6 +23,7 @@ var rewrites = map[string]func(forger, *wire.Message) bool{
 	"claim a future fork":        forger.claimFuture,
 	"overstate status":           forger.overstate,
 	"lie in reports and surveys": forger.lie,
+	"lie about orphans":          forger.lieAboutOrphans,
 	"withhold shards":            forger.withholdShards,
 	"stream forged parts":        forger.forgePart,
 	"spoil runs":                 forger.spoilRuns,
@@ -37,6 +38,7 @@ var rewrites = map[string]func(forger, *wire.Message) bool{
 	"propose an invalid batch":   rival(forger.invalidBatch),
 	"censor registrations":       rival(forger.censor),
 	"invent registrations":       rival(forger.invent),
+	"lie about arrears":          rival(forger.lieAboutArrears),
 	"invent a carry":             rival(forger.inventCarry),
 }
 

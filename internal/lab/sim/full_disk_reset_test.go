@@ -75,7 +75,7 @@ func TestAPaymentBehindAGapStopsNoPruning(t *testing.T) {
 		holders, validators := w.resetWithoutHolders(release), w.nodes[4:]
 		w.runFor(30 * time.Second)
 		holders[0].start()
-		w.within(time.Minute, "it is owed", func() bool { return validators[0].process.pool.OwedBlocked() == 1 })
+		w.within(time.Minute, "it is owed", func() bool { return heldAt(validators[0]) == 1 })
 		w.wallets.stopped, w.anchor.uploadTime = false, 700*time.Millisecond
 		w.shrinkDisks(w.nodes)
 		w.within(10*time.Minute, "the holder has stored twice what its disk holds", func() bool {

@@ -84,6 +84,15 @@ func (o *oldSet) report(tip chain.BatchRef) {
 	o.reported = func(*node) []chain.Certificate { return []chain.Certificate{cert} }
 }
 
+// claimToHaveRead returns a liar's report that it could check any instalment of the newest lines.
+func (o *oldSet) claimToHaveRead() *wire.Report {
+	report := &wire.Report{Fork: 1}
+	for b := o.batches[o.tip.ID]; b != nil && len(report.Read) < 64; b = o.batches[b.Header.Parent] {
+		report.Read = append(report.Read, wire.Read{Tip: b.Header.ID(), To: math.MaxUint64})
+	}
+	return report
+}
+
 func (o *oldSet) keepReporting() {
 	o.w.after(200*time.Millisecond, o.keepReporting)
 	each(o.w.nodesWhere((*node).honest), func(to *node) {
@@ -133,6 +142,13 @@ var oldSetAttacks = map[string]func(*oldSet){
 		o.w.expect(f.stock(o.tip.ID), "the old set lacks its tip")
 		o.tip = o.serve(f.ownRulesOn(o.tip)).Header.Ref()
 		o.report(o.extend(2))
+	},
+	"a pause of its own": func(o *oldSet) {
+		f := o.as(o.nodes[0])
+		o.w.expect(f.stock(o.tip.ID), "the old set lacks its tip")
+		in := &chain.Instalment{Tip: chain.BatchRef{ID: chain.Hash{1}, Seq: 1000}, From: 1, First: 1, Allowance: math.MaxInt64}
+		o.tip = o.serve(f.inventedReplay(o.tip, in, chain.Paid)).Header.Ref()
+		o.report(o.tip)
 	},
 	"a wrong number":         func(o *oldSet) { o.report(chain.BatchRef{ID: o.extend(1).ID, Seq: math.MaxUint64}) },
 	"a batch not made":       func(o *oldSet) { o.report(chain.BatchRef{ID: chain.Hash{1}, Seq: o.tip.Seq + 1}) },

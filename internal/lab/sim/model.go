@@ -34,8 +34,10 @@ type model struct {
 	tallies map[chain.Ballot]*tally
 	forks   []*forkState
 
-	bodies  map[chain.Hash]*chain.Batch
-	batches map[chain.Hash]*batchState
+	bodies map[chain.Hash]*chain.Batch
+	// invented are the replays that a liar has made up, and that no quorum has certified.
+	invented map[chain.Hash]bool
+	batches  map[chain.Hash]*batchState
 
 	// The anchor's log, as far as it was shown.
 	entries uint64
@@ -102,7 +104,7 @@ func newModel(w *world, opening []ledger.Wallet) *model {
 	return &model{
 		w: w, headers: map[chain.Hash]chain.Header{}, decided: map[slot]chain.Header{}, tallies: map[chain.Ballot]*tally{},
 		forks:  []*forkState{{opened: dawn, base: genesis, head: genesis, calmFrom: math.MaxUint64}},
-		bodies: map[chain.Hash]*chain.Batch{}, batches: map[chain.Hash]*batchState{genesis.Tip.ID: first},
+		bodies: map[chain.Hash]*chain.Batch{}, invented: map[chain.Hash]bool{}, batches: map[chain.Hash]*batchState{genesis.Tip.ID: first},
 		anchored: []chain.Header{genesis}, money: moneyModel{genesis: supply},
 	}
 }
@@ -145,6 +147,7 @@ func (m *model) commit(n *node, block chain.Header) {
 		fork.blocks[at] = &committedBlock{Header: block, at: m.w.now}
 		m.checkMembership(block)
 		m.checkMovedFirst(block)
+		m.checkReplayed(block)
 		m.w.note("block committed")
 		if block.Height > fork.head.Height {
 			fork.head = block

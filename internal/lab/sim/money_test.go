@@ -8,7 +8,6 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -50,7 +49,7 @@ func TestADepositThatAResetDiscardsComesBackBeforeThePaymentThatSpentIt(t *testi
 
 func TestAPaymentThatHadFailedTakesNoLaterDepositAfterAReset(t *testing.T) {
 	t.Parallel()
-	playWithEscrow(t, 3, func(p *plan) { p.spares, p.protocol = 4, release.Yielding; noWallets(p) }, func(w *world, _ *anchorGroup) {
+	playWithEscrow(t, 3, func(p *plan) { p.spares = 4; noWallets(p) }, func(w *world, _ *anchorGroup) {
 		w.wallets.stopped = true
 		release := w.holdProofs()
 		w.commitBlocks(2)
@@ -192,14 +191,14 @@ func TestDepositsTakeNoTurnFromPayments(t *testing.T) {
 	})
 }
 
-func TestDepositsTakeFewTurnsFromTheFallback(t *testing.T) {
+func TestDepositsTakeFewTurnsFromTheReplay(t *testing.T) {
 	t.Parallel()
-	play(t, 2, func(p *plan) { forNaming(release.Escrow)(p); p.anchors, p.lateSpares = 1, 0 }, func(w *world) {
+	play(t, 2, func(p *plan) { forRevocation(p); p.anchors, p.lateSpares = 1, 0 }, func(w *world) {
 		w.switchEscrowOn(1)
 		w.demandBalancedBooks()
 		each(w.nodes[1:], (*node).kill)
 		r := w.revokePayments(120)
-		r.holder.start()
+		r.startSlowly(100 * time.Millisecond)
 		w.within(time.Minute, "a payment is back", func() bool { return len(w.committedPayments()) > 0 })
 		for i := range 20 {
 			w.after(time.Duration(i)*100*time.Millisecond, func() { w.depositTo(0, 1) })

@@ -109,7 +109,7 @@ mutate internal/anchor/reset.go '(e.Epoch != nil && l.RequiredNext' '(false && l
 random 'proofs include overdue registrations'
 
 # Without the voters' defence of the carry.
-mutate internal/replica/duty/judge/welcome.go 'verdict := j.judgeOrphans(block, round)' 'verdict := consensus.Accept'
+mutate internal/replica/duty/judge/welcome.go 'verdict := verdictOf(j.Orphans.Carry.Judge(block))' 'verdict := consensus.Accept'
 random 'no receipt is revoked'
 
 # Without sitting out after a lost signing record.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/peer/wire"
@@ -53,16 +54,15 @@ func TestOpenAnOldSetKeepsSlowVotersChecking(t *testing.T) {
 	}, false))
 }
 
-// Two liars of seven say that they read the orphans, and back no batch. Each needed voter in turn then sees what one of
-// an honest third would, which has promised to refuse 20 batches.
-func TestOpenLiarsGiveEachNeededVoterFalseCompany(t *testing.T) {
+// Two liars of seven say that they read the orphans, and back no batch, while the old set shows each needed voter in turn a revoked payment.
+func TestLiarsThatSayTheyReadTheOrphansHoldNoPaymentsUp(t *testing.T) {
 	t.Parallel()
-	openbug.Expect(t, heldTooLong(t, ofSeven, func(o *oldSet) {
+	must.Pass(t, heldTooLong(t, ofSeven, func(o *oldSet) {
 		liars := o.w.takeOver(o.w.nodes[9:], func() bool { return false }).nodes
 		o.w.drop(func(from, to *node, m *wire.Message) bool {
 			if m.Report != nil && from == o.nodes[0] {
 				each(liars, func(liar *node) {
-					o.w.after(0, func() { o.send(liar, to, &wire.Message{Report: &wire.Report{Fork: 1, Owes: true}}) })
+					o.w.after(0, func() { o.send(liar, to, &wire.Message{Report: o.claimToHaveRead()}) })
 				})
 			}
 			return false

@@ -167,7 +167,7 @@ func TestAnOwedOrderThatTheFloorHasPassedIsDropped(t *testing.T) {
 		})
 		w.commitBlocks(5)
 		each(w.nodes, func(n *node) {
-			w.expect(n.process.pool.Owed()+n.process.pool.OwedBlocked() == 0, "%s still owes it", n)
+			w.expect(heldAt(n) == 0, "%s still owes it", n)
 		})
 	})
 }

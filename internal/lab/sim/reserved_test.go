@@ -9,6 +9,9 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
+// documentedSilence ends a pause.
+const documentedSilence = 12 * time.Second
+
 func blockedOrphans(p *plan) { noWallets(p); p.spares, p.lateSpares, p.snapshotEvery = 4, 4, 8 }
 
 // commitApart returns the payment's batch, which shares no file with the last one's.
@@ -45,7 +48,7 @@ func (b *blockage) awaitBlocked() {
 	b.holder.start()
 	b.within(time.Minute, "all have read it", func() bool {
 		return !slices.ContainsFunc(b.nodesWhere((*node).running), func(n *node) bool {
-			return n.process.pool.OwedBlocked() != 1 || n.process.pool.Owed() > 0
+			return heldAt(n) != 1 || n.process.replica.Orphans.Replay.Pauses()
 		})
 	})
 }
@@ -64,7 +67,7 @@ func (b *blockage) submitAt(n *node, p *payment) {
 func (b *blockage) fillThenRival() {
 	filler := b.smallPayment(1, 0)
 	b.submitAt(b.nodes[4], filler)
-	b.within(commitLimit, "the gap is filled", func() bool { return b.hasCommitted(filler) })
+	b.within(commitLimit+documentedSilence, "the gap is filled", func() bool { return b.hasCommitted(filler) })
 	b.nodes[4].process.submit(b.newRival())
 }
 
@@ -89,24 +92,27 @@ func TestARivalThatComesWithTheMissingNonceLoses(t *testing.T) {
 	}
 }
 
-// Nobody else is shown the missing nonce, so the liar can try again at every turn.
-func TestALiarThatKeepsProposingARivalWearsNoVoterDown(t *testing.T) {
-	needsFaultsTag(t)
+// Only honest proposers keep a waiting payment's nonce, but a liar can't have it fail, or take it out of the arrears.
+func TestALiarCanNeitherFailNorForgetAPaymentThatWaits(t *testing.T) {
 	t.Parallel()
 	once(t, 0, blockedOrphans, func(w *world) {
 		b, liar, offered := w.blockAPayment(), w.nodes[7], 0
 		b.awaitBlocked()
 		z, filler := w.takeOver([]*node{liar}, func() bool { return false }), w.smallPayment(1, 0)
 		z.replaceProposals(liar, func(own *wire.Proposal) *wire.Message {
-			p := &wire.Proposal{Header: own.Header, Round: own.Round}
-			batch := z.as(liar).freshBatch(p, []chain.Payment{filler.Payment, b.newRival().Payment})
+			p, f, tip := &wire.Proposal{Header: own.Header, Round: own.Round}, z.as(liar), w.model.head().Tip
+			w.expect(f.stock(tip.ID), "the liar lacks the tip")
+			a := f.owedAfter(tip).Of(0)
+			p.Instalment = &chain.Instalment{First: a.FirstOwed(a.From), Last: a.Tip.Seq, Allowance: a.Allowance}
+			batch := f.inventedReplay(tip, p.Instalment, chain.Failed, []chain.Payment{filler.Payment, b.blocked.Payment}[:offered%2*2]...)
 			w.model.bodies[batch.Header.ID()] = batch
 			p.Header.Tip, p.Batch = batch.Header.Ref(), &batch.Header
 			offered++
 			return &wire.Message{Proposal: p, Batch: batch}
 		})
-		w.within(10*time.Minute, "the liar has its turns", func() bool { return offered == 100 || w.hasCommitted(filler) })
-		w.expect(!w.hasCommitted(filler), "rival %d has won", offered)
+		w.within(10*time.Minute, "the liar has its turns", func() bool { return offered == 30 })
+		b.fillThenRival()
+		b.expectNoRivalWins()
 	})
 }
 

@@ -146,6 +146,7 @@ func (f forger) stock(id chain.Hash) bool {
 	if body.Moves() {
 		f.forge.FollowEscrow(anchor.Escrow{Confirmed: math.MaxUint64})
 	}
+	f.forge.AllowReplays(f.w.model.fork() + 1)
 	return f.forge.Add(body) == nil
 }
 
@@ -154,7 +155,7 @@ func (f forger) respend(p *wire.Proposal) *chain.Batch {
 	if !f.stock(tip.ID) {
 		return nil
 	}
-	return f.freshBatch(p, []chain.Payment{f.w.respend(tip).Payment})
+	return f.forcedBatch(p, f.w.respend(tip).Payment)
 }
 
 // replay offers old payments to the ledger, which must refuse them by their nonces.

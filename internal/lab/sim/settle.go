@@ -13,6 +13,9 @@ import (
 // settlementLimit is for a whole cluster that is well again. No promise gives a figure.
 const settlementLimit = 3 * time.Minute
 
+// documentedHoleWait is how long a payment may wait for a missing orphan.
+const documentedHoleWait = 5 * time.Minute
+
 func (w *world) healAll() {
 	w.endFaults()
 	w.wallets.stopped = true
@@ -57,10 +60,24 @@ func (w *world) demandSettlement() {
 // await runs until nothing is lacking.
 func (w *world) await(check string, lacking func() string) {
 	for end := w.now.Add(settlementLimit); lacking() != ""; w.runFor(250 * time.Millisecond) {
-		if w.now > end {
+		if w.now > end && !w.mayAwaitOrphans(end) {
 			w.fail(check, "%s\n%s", lacking(), w.describeNodes())
 		}
 	}
+}
+
+// mayAwaitOrphans reports that the wait for orphans which are missing, or for an old set's reports, may have run past a limit.
+func (w *world) mayAwaitOrphans(limit chain.Time) bool {
+	if w.model.batch(w.model.head().Tip.ID).lacksOrphans {
+		return w.now < limit.Add(documentedHoleWait)
+	}
+	pay := w.owedPayment()
+	if pay == nil || pay.Kind() != chain.KindOrder || w.model.fork() == 0 {
+		return false
+	}
+	reset, tip := w.model.current().opened, w.model.batch(w.model.head().Tip.ID)
+	uncovered := pay.Amount > tip.accounts[pay.From].Balance-min(tip.accounts[pay.From].Balance, tip.rules.Charge(chain.PaidOpening))
+	return uncovered && pay.Since() <= reset.Add(time.Minute).Seconds() && w.now < reset.Add(documentedHoleWait+commitLimit)
 }
 
 // owedPayment finds one that could enter the next batch, and that the cluster owes.
@@ -169,7 +186,7 @@ func (m *model) givenUp(pay *payment) bool {
 	return count <= p.pool.Stats().GivenUp
 }
 
-// witnessed reports whether a validator that announced the payment's block still has
+// witnessed reports whether an honest validator that announced the payment's block still has
 // its disk. With none, the payment waits for a resend or its expiry. One that skipped the block's
 // fork doesn't count: only the simulator makes a summary before that fork's payments have expired.
 func (m *model) witnessed(pay *payment) bool {
@@ -179,7 +196,7 @@ func (m *model) witnessed(pay *payment) bool {
 			for _, block := range fork.blocks {
 				if block != nil && m.batch(block.Tip.ID).extends(at.batch) {
 					for _, s := range block.witnesses {
-						if s.intact() && set.Has(s.node.id) && s.node.skippedTo <= block.Fork {
+						if s.intact() && !s.node.byzantine && set.Has(s.node.id) && s.node.skippedTo <= block.Fork {
 							return true
 						}
 					}

@@ -64,7 +64,7 @@ func TestABlockedPaymentKeepsNoSettledOrphans(t *testing.T) {
 		w.resetWithoutHolders(release)
 		w.runFor(time.Minute)
 		holder.start()
-		w.within(time.Minute, "only one is left", func() bool { return w.hasCommitted(settled) && holder.process.pool.OwedBlocked() == 1 })
+		w.within(time.Minute, "only one is left", func() bool { return w.hasCommitted(settled) && heldAt(holder) == 1 })
 		w.within(2*time.Minute, "the settled orphan goes", func() bool { return !holder.process.store.HasBody(orphan.ID) })
 	})
 }
@@ -112,8 +112,8 @@ func TestAnOrphanIsRetainedWithTheBlockThatSettledIt(t *testing.T) {
 		w.resetWithoutHolders(release)
 		w.runFor(time.Minute)
 		holder.start()
-		w.within(time.Minute, "it is blocked", func() bool { return holder.process.pool.OwedBlocked() == 1 })
-		w.within(8*time.Minute, "it expires", func() bool { return holder.process.pool.OwedBlocked() == 0 })
+		w.within(time.Minute, "it is blocked", func() bool { return heldAt(holder) == 1 })
+		w.within(8*time.Minute, "it expires", func() bool { return heldAt(holder) == 0 })
 		expiredAt := w.model.head().Height - 1
 		w.within(5*time.Minute, "the orphan goes", func() bool { return !holder.process.store.HasBody(orphan.ID) })
 		if w.runFor(time.Second); holder.process.history.Chain().FirstHeight < expiredAt {

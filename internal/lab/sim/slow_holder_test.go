@@ -55,7 +55,7 @@ func returnOnASlowLink(w *world) {
 		}
 		switch p := m.Proposal; {
 		case from != holder:
-		case p != nil && p.Batch != nil && p.Batch.Count >= payments/3:
+		case p != nil && p.Batch != nil && p.Instalment == nil && p.Batch.Count >= payments/3:
 			if proposers[p.Signature] == holder {
 				tooLarge[p] = true
 			}

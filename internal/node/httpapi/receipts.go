@@ -111,7 +111,7 @@ func (s *server) addReason(record *history.Record) {
 		record.Receipt.Reason = s.Pool.Why(s.Now(), &record.Payment, record.Receipt.ID)
 	}
 	if record.Receipt.Reason == chain.ReasonRevokedGap {
-		record.Receipt.Gap = s.Pool.Gap(s.Now(), &record.Payment)
+		record.Receipt.Gap = s.Pool.Gap(&record.Payment)
 	}
 }
 

@@ -24,7 +24,7 @@ func (s *server) getUnanchored(c *call) error {
 	return s.whenSteady(c, func() error {
 		return c.answer(func() (any, error) {
 			// Payments move from the pool into blocks, so none can slip between these two looks.
-			owed, waiting := s.Pool.Owed() > 0, s.Pool.Waiting(sender, from, noncesListed)
+			owed, waiting := s.Pool.Replaying(), s.Pool.Waiting(sender, from, noncesListed)
 			list, err := s.History.Unanchored(sender, from, noncesListed)
 			if list.Resetting = list.Resetting || owed; len(waiting) >= noncesListed {
 				after := waiting[len(waiting)-1].Nonce + 1

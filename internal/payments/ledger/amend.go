@@ -36,7 +36,7 @@ func bookBefore(book *chain.RuleBook, changes []*Change) *chain.RuleBook {
 }
 
 // steps rises with each batch that changes a book.
-func steps(book *chain.RuleBook) uint64 { return uint64(len(book.Amendments)) + book.Supply.Movements }
+func steps(book *chain.RuleBook) uint64 { return book.Last().Seq + book.Supply.Movements }
 
 // ProveRules returns the proof of the state's amendments under Root.
 func (s *State) ProveRules() chain.RulesProof {

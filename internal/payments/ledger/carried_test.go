@@ -158,7 +158,7 @@ func TestEverySignatureOfATransactionIsChecked(t *testing.T) {
 	}
 	var all Signatures
 	all.AddLot(lot)
-	must.Pass(t, all.AddBatch(chain.Hash{}, batch, slices.Repeat([]bool{true}, batch.Len())))
+	must.Pass(t, all.AddBatch(chain.Hash{}, batch))
 	want := []Forgery{{0, 1}, {0, 3}, {0, 4}, {1, leads[1]}, {1, leads[3]}, {1, leads[4]}}
 	for _, most := range []int{1, 3, 1000} {
 		var got []Forgery

@@ -11,6 +11,7 @@ type Change struct {
 	deltas  []delta // by rising index
 	opened  []chain.Key
 	yielded []chain.Payment
+	replay  *chain.Replay
 	// These are the tables before and after it. Both are nil if the batch has no orders.
 	ordersBefore, orders *OrderTable
 	// copiedRecords counts those of the span that it extended, which the next batch may copy again.

@@ -37,8 +37,11 @@ func (s *State) Execute(batch *chain.Batch) (*Change, error) {
 	if batch.Moves() {
 		return s.Move(batch)
 	}
+	if batch.Replays() {
+		return s.executeReplay(batch)
+	}
 	e := s.Begin(batch.Header.Time)
-	err := e.check(s, batch)
+	err := e.check(s, batch, 0)
 	if err == nil {
 		err = e.yields.check()
 	}
@@ -49,18 +52,28 @@ func (s *State) Execute(batch *chain.Batch) (*Change, error) {
 	return e.End(batch.Header.Time), nil
 }
 
-// check enters all of a batch, which must say of each payment and transaction just what comes of it.
-func (e *Execution) check(s *State, batch *chain.Batch) (err error) {
+// check enters a batch's entries from first on. They must say of each payment and transaction just what comes of it.
+func (e *Execution) check(s *State, batch *chain.Batch, first int) (err error) {
 	var mixed *mixedBatch
-	stretches, entry := s.sightBatch(batch), func(i int) int { return i }
+	stretches, entry := s.sightBatch(&chain.Batch{Body: batch.Body[first*chain.EntrySize:]}), func(i int) int { return first + i }
 	if len(batch.Attached) > 0 {
-		if mixed, err = readMixed(batch, 0); err != nil {
+		if mixed, err = readMixed(batch, first); err != nil {
 			return err
 		}
 		stretches, entry = s.sightPortions([]Portion{{Payments: mixed.payments}}), func(i int) int { return mixed.entries[i] }
 	}
-	e.yields.asked = func(i int, _ *chain.Payment) bool { return !batch.Paid(entry(i)) }
-	e.enterAll(stretches, make([]Portion, 1), func(_, i int, result chain.Result, refusal string) bool {
+	if e.ending == nil {
+		e.yields.asked = func(i int, _ *chain.Payment) bool { return !batch.Paid(entry(i)) }
+	}
+	e.eachSighted(stretches, func(w *sighting, k int) bool {
+		i := w.first + k
+		if e.ending != nil {
+			e.ending.had = batch.Result(entry(i))
+			if w.payments[k].Attached != nil {
+				e.ending.charged = postedFee(batch, entry(i))
+			}
+		}
+		result, refusal := e.enter(w, k, nil)
 		if at := entry(i); refusal != "" {
 			err = fmt.Errorf("payment %d may not enter: %s", at, refusal)
 		} else if claimed := batch.Result(at); claimed != result {
@@ -93,12 +106,16 @@ type Execution struct {
 	lasting   lastingRecords
 	judgement judgement
 	effect    tx.Effect
+	// paused keeps every payment out, and ending is set in a replay.
+	paused bool
+	ending *ending
 }
 
 // Begin starts a batch dated at, which follows the state.
 func (s *State) Begin(at chain.Time) *Execution {
 	e := s.onlooker()
 	e.at, e.own, e.newcomers, e.feeIndex = at, newOverlay(s.Len()), map[chain.Key]int{}, s.find(&e.rules.FeeAccount)
+	e.paused = s.Owed().Pauses()
 	return e
 }
 
@@ -119,11 +136,14 @@ type Report func(portion, i int, result chain.Result, refusal string) bool
 // RunAll is Run for one portion after another.
 func (e *Execution) RunAll(s *State, portions []Portion, report Report) {
 	e.state = s
-	e.enterAll(s.sightPortions(portions), portions, report)
+	e.eachSighted(s.sightPortions(portions), func(w *sighting, i int) bool {
+		result, refusal := e.enter(w, i, portions[w.portion].Ration)
+		return report(w.portion, w.first+i, result, refusal)
+	})
 }
 
-// enterAll is the only part of an execution that can't be shared among the cores.
-func (e *Execution) enterAll(stretches iter.Seq[*stretch], portions []Portion, report Report) {
+// eachSighted is the only part of an execution that can't be shared among the cores.
+func (e *Execution) eachSighted(stretches iter.Seq[*stretch], visit func(w *sighting, i int) bool) {
 	for t := range stretches {
 		for k := range t.sightings {
 			w := &t.sightings[k]
@@ -133,7 +153,7 @@ func (e *Execution) enterAll(stretches iter.Seq[*stretch], portions []Portion, r
 			e.orders.fresh.prefetch(w.known[:len(w.payments)])
 			e.orders.known = w.known
 			for i := range w.payments {
-				if result, refusal := e.enter(w, i, portions[w.portion].Ration); !report(w.portion, w.first+i, result, refusal) {
+				if !visit(w, i) {
 					return
 				}
 			}
@@ -178,6 +198,9 @@ func (e *Execution) prefetch(found []int) (unused uint16) {
 
 // enter applies the window's i-th payment, or says why it may not enter.
 func (e *Execution) enter(w *sighting, i int, ration *Ration) (result chain.Result, refusal string) {
+	if e.paused {
+		return chain.Failed, "payments are held back for a replay"
+	}
 	p := &w.payments[i]
 	if p.Attached != nil {
 		if refusal := e.transact(w, i, ration); refusal != "" {
@@ -197,11 +220,16 @@ func (e *Execution) enter(w *sighting, i int, ration *Ration) (result chain.Resu
 		return chain.Failed, standing.String()
 	}
 	result, fee := chain.Paid, e.rules.Fee
-	if to == absent && e.rules.OpeningFee > 0 {
+	if e.rules.OpeningFee > 0 && (to == absent || (e.ending != nil && e.opensAgain(p))) {
 		result, fee = chain.PaidOpening, e.rules.Charge(chain.PaidOpening)
 	}
 	cost, overflow := bits.Add64(p.Amount, fee, 0)
 	pays := overflow == 0 && account.Balance >= cost && (to != absent || e.size < mostOpened)
+	if e.ending != nil {
+		if pays, refusal = e.ending.decide(p, result, pays); refusal != "" {
+			return chain.Failed, refusal
+		}
+	}
 	if !ration.Admits(pays, to == absent) {
 		return chain.Failed, "it is beyond its source's ration"
 	}

@@ -144,6 +144,12 @@ func (j *judgement) planFee() tx.Refusal {
 	overFee, fees := bits.Mul64(j.rules.Fee, uint64(j.t.Weight()))
 	overOpening, openingFees := bits.Mul64(j.rules.OpeningFee, uint64(j.openings))
 	fee, fits := add(fees, openingFees)
+	if j.ending != nil {
+		var refusal tx.Refusal
+		if fee, refusal = j.feeAgain(fee); refusal != "" {
+			return refusal
+		}
+	}
 	if !fits || overFee|overOpening != 0 || fee > j.envelope.MaxFee {
 		return tx.RefusedMaxFee
 	}

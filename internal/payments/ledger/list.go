@@ -39,6 +39,7 @@ func Signed(chainID chain.Hash, batch *chain.Batch) (lot Lot, indexes []int, err
 	if err != nil {
 		return Lot{}, nil, err
 	}
+	lot.Payments, lot.IDs, indexes = make([]chain.Payment, 0, batch.Len()), make([]chain.Hash, 0, batch.Len()), make([]int, 0, batch.Len())
 	for i, id := range batch.IDs(chainID) {
 		p := batch.Payment(i)
 		if p.IsLead() {

@@ -86,9 +86,8 @@ func (s *Signatures) addTransaction(index int, t *tx.Signed) {
 	}
 }
 
-// AddBatch adds the signatures of a batch whose hashes are right, but for the plain payments that checked marks.
-// That may be nil. An error means that the batch is invalid.
-func (s *Signatures) AddBatch(chainID chain.Hash, batch *chain.Batch, checked []bool) error {
+// AddBatch adds the signatures of a batch whose hashes are right. An error means that the batch is invalid.
+func (s *Signatures) AddBatch(chainID chain.Hash, batch *chain.Batch) error {
 	defer func() { s.groups++ }()
 	if batch.ByAnchor() {
 		return nil // nobody signs its entries
@@ -104,7 +103,7 @@ func (s *Signatures) AddBatch(chainID chain.Hash, batch *chain.Batch, checked []
 		case p.IsLead():
 			s.addTransaction(i, transactions[0])
 			transactions = transactions[1:]
-		case p.Signed() && (checked == nil || !checked[i]):
+		case p.Signed():
 			s.add(i, &p, &id)
 		}
 	}

@@ -31,10 +31,10 @@ func TestAForgeryIsFoundInItsOwnGroup(t *testing.T) {
 	all.AddLot(lotForgedAt(2))
 	all.AddLot(ledger.Lot{})
 	all.AddSome(lotForgedAt(0, 1), []int{1, 2})
-	if err := errors.Join(all.AddBatch(chain.Hash{}, batch, nil), all.AddBatch(chain.Hash{}, batch, []bool{true, false, false})); err != nil {
+	if err := errors.Join(all.AddBatch(chain.Hash{}, batch), all.AddBatch(chain.Hash{}, batch)); err != nil {
 		t.Fatal(err)
 	}
-	want := []ledger.Forgery{{Group: 0, Index: 2}, {Group: 2, Index: 0}, {Group: 3, Index: 0}, {Group: 3, Index: 2}, {Group: 4, Index: 2}}
+	want := []ledger.Forgery{{Group: 0, Index: 2}, {Group: 2, Index: 0}, {Group: 3, Index: 0}, {Group: 3, Index: 2}, {Group: 4, Index: 0}, {Group: 4, Index: 2}}
 	if got := all.Forged(keys.Verifier{}); !slices.Equal(got, want) {
 		t.Errorf("found %v", got)
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // A covered payment may yield: it fails, so that a later one of its sender's in the same batch can have the money.
-// The fallback needs that for a payment which had failed, since no later nonce can pass it.
+// Only builds of protocol 7 make such batches.
 type yields struct {
 	// asked may be nil.
 	asked func(index int, p *chain.Payment) bool
@@ -32,16 +32,6 @@ func (y *yields) check() error {
 	}
 	return fmt.Errorf("payment %d claims to have failed, but it is covered, and no later one of its sender's needed the money", first)
 }
-
-// Yield has some payments fail even if they are covered. The batch is then valid only if it IsExcused.
-func (e *Execution) Yield(payments map[chain.Signature]bool) {
-	if len(payments) > 0 {
-		e.yields.asked = func(_ int, p *chain.Payment) bool { return payments[p.Signature] }
-	}
-}
-
-// IsExcused reports that each payment which has yielded would have left too little for a later one that paid.
-func (e *Execution) IsExcused() bool { return len(e.yields.unexcused) == 0 }
 
 // takes reports whether a covered payment yields.
 func (y *yields) takes(index int, p *chain.Payment, balance, cost uint64) bool {

@@ -131,18 +131,18 @@ func TestADrippingOwnerCannotStretchItsOwnPatience(t *testing.T) {
 	}
 }
 
-// The node is about to propose this payment, before all others.
+// The replay is about to bring this payment back.
 func TestAnOwedPaymentIsNotReportedAsGivenUp(t *testing.T) {
 	r := newRig(t, roomy)
 	r.submit(0, pay(1, 0), pay(2, 0))
 	r.block(1000, pay(1, 0))
 	r.nonces[key(1)] = 0 // a reset
-	r.Reinclude(2000, []chain.Payment{pay(1, 0)})
+	r.reserve(pay(1, 0))
 	if control := r.why(2000, pay(2, 0)); control != "" {
 		t.Fatalf("the control has the reason %q", control)
 	}
 	if got := r.why(2000, pay(1, 0)); got != "" {
-		t.Errorf("it has the reason %q, with %d owed", got, r.Owed())
+		t.Errorf("it has the reason %q", got)
 	}
 	if got := r.why(2000, pay(3, 0)); got != chain.ReasonGivenUp {
 		t.Errorf("one that is neither here nor owed has the reason %q", got)

@@ -7,7 +7,6 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/lab/slow"
-	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 func TestNeitherARunNorAnOrderTakesWhatTheLedgerWouldFindUntimely(t *testing.T) {
@@ -16,8 +15,7 @@ func TestNeitherARunNorAnOrderTakesWhatTheLedgerWouldFindUntimely(t *testing.T) 
 	payments := []chain.Payment{expired, distant, pay(1, 1), pay(2, 0)}
 	r.hand(0, payments...)
 	expect(t, r.cut(20_000, 10), pay(2, 0))
-	_, offered, _ := r.Select(20_000, 10, 10, usualRation, []ledger.Lot{{Payments: payments}})
-	expect(t, offered, pay(2, 0))
+	expect(t, r.linedUp(20_000, payments...), pay(2, 0))
 }
 
 func TestOneSenderMayPostTenThousandBackward(t *testing.T) {
@@ -28,32 +26,6 @@ func TestOneSenderMayPostTenThousandBackward(t *testing.T) {
 	expect(t, r.offers(false), payments...)
 	r.hand(0, r.handOver(0, true)[0]...)
 	expect(t, r.cut(0, 20_000), payments...)
-}
-
-func TestAnExpiredOwedPaymentIsStillKnownButGuardsNoNonce(t *testing.T) {
-	r, brief := newRig(t, roomy), pay(2, 0)
-	brief.Expires = 5
-	r.Reinclude(0, []chain.Payment{brief})
-	r.Prune(6000, 6000) // a proposer with a slower clock may still include it
-	for i, c := range []struct {
-		at               chain.Time
-		payment          chain.Payment
-		respends, others bool
-	}{{0, brief, false, false}, {0, pay(2, 0), true, true}, {6000, pay(2, 0), false, true}} {
-		batch := &chain.Batch{Header: chain.BatchHeader{Time: c.at}, Body: chain.AppendEntry(nil, &c.payment, chain.Paid)}
-		if respends, others := r.CompareWithOwed(batch); respends != c.respends || others != c.others {
-			t.Errorf("case %d: respends %t and others %t", i, respends, others)
-		}
-	}
-}
-
-func TestTheFallbackIsNeitherRationedNorPausedButSkipsSendersWithNoAccount(t *testing.T) {
-	r, owed := newRig(t, roomy), run(1, 0, 900)
-	r.balances[key(1)], r.closed[key(4)] = 0, true
-	r.Pause(true)
-	r.Reinclude(0, append(run(4, 0, 1), owed...))
-	got, _, _ := r.Select(0, 1000, 0, usualRation, nil)
-	expect(t, got, owed...)
 }
 
 func TestDrainingAnAccountBuysNoRoomForThePaymentsBehind(t *testing.T) {

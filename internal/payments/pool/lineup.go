@@ -7,11 +7,11 @@ import (
 )
 
 // A Lineup lines up payments that no owner has, so that each sender's follow the ledger's nonce with no gap.
-// Of rivals that are next, the first added wins. Of those behind a gap, an owed one does, then a void, then the last.
+// Of rivals that are next, the first added wins. Of those behind a gap, a void does, or else the last.
 // It holds only while the head stays where it is, and is not safe for concurrent use.
 type Lineup struct {
 	pool *Pool
-	// ration keeps out what the batch would skip, so that it takes no room. It is nil for owed payments.
+	// ration keeps out what the batch would skip, so that it takes no room.
 	ration *ledger.Ration
 	at     chain.Time
 	limit  int
@@ -25,7 +25,7 @@ type Lineup struct {
 	// spare saves an allocation for each sender.
 	spare []linedSender
 	// early holds payments that wait for an earlier nonce.
-	early map[slot]earlyPayment
+	early map[slot]*chain.Payment
 	// decided are the nonces in runs whose stand-ins have been picked, and the orders that no later payment may have.
 	decided map[slot]bool
 	// conversions has the since of each that has been picked.
@@ -40,17 +40,12 @@ type linedSender struct {
 	chain.Account
 }
 
-type earlyPayment struct {
-	*chain.Payment
-	owed bool
-}
-
 // NewLineup starts on up to limit payments for a batch that will be dated about at.
 func (p *Pool) NewLineup(at chain.Time, limit int, ration ledger.Ration) *Lineup {
 	return &Lineup{
 		pool: p, ration: &ration, at: at, limit: limit,
 		accounts: hashtable.New(func(s *linedSender) chain.Key { return s.key }),
-		early:    map[slot]earlyPayment{}, decided: map[slot]bool{},
+		early:    map[slot]*chain.Payment{}, decided: map[slot]bool{},
 		conversions: map[chain.Key]uint64{}, deferredSlots: map[slot]bool{},
 	}
 }
@@ -75,7 +70,7 @@ func (l *Lineup) Add(lots ...ledger.Lot) {
 func (l *Lineup) add(payment *chain.Payment, its prospect) {
 	from := payment.From
 	account := l.accountOf(from, its)
-	if account.Nonce == ledger.NoAccount || its.closed || (l.ration != nil && l.pool.rivalsOwed(payment)) {
+	if account.Nonce == ledger.NoAccount || its.closed || l.pool.rivalsOwed(payment) {
 		return
 	}
 	if payment.Attached != nil && its.standing != ledger.Ready {
@@ -90,15 +85,15 @@ func (l *Lineup) add(payment *chain.Payment, its prospect) {
 	}
 	if payment.Nonce > account.Nonce {
 		at := slotOf(payment)
-		if rival, found := l.early[at]; !found || (!rival.owed && !rival.IsVoid()) {
-			l.early[at] = earlyPayment{payment, l.ration == nil}
+		if rival, found := l.early[at]; !found || !rival.IsVoid() {
+			l.early[at] = payment
 		}
 		return
 	}
 	for payment != nil && !l.Full() && l.pool.spend(l.ration, &account.Balance, payment) {
 		l.picked = append(l.picked, payment)
 		account.Nonce++
-		payment = l.early[slot{from: from, nonce: account.Nonce}].Payment
+		payment = l.early[slot{from: from, nonce: account.Nonce}]
 	}
 	l.setAccount(from, account)
 }

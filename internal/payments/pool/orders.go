@@ -246,11 +246,11 @@ func (p *Pool) whyOrder(now chain.Time, payment *chain.Payment) chain.Reason {
 	if payment.Attached != nil && p.standingOf(payment) != ledger.Ready {
 		return chain.ReasonNotYet
 	}
-	if payment.Attached == nil && isMovable(payment) && !account.TakesOrders() {
+	if _, converts := payment.Converts(); payment.Attached == nil && !converts && !account.TakesOrders() {
 		return chain.ReasonNeedsConversion
 	}
 	if p.rivalsOwed(payment) {
-		if !account.Converted() && payment.EndsNoncesAt() == account.Nonce && p.isGap(payment, now) {
+		if !account.Converted() && payment.EndsNoncesAt() == account.Nonce && !p.Replaying() && p.Gap(payment) > 0 {
 			return chain.ReasonRevokedGap
 		}
 		return chain.ReasonRevokedFirst

@@ -19,6 +19,9 @@ func (l *Lineup) addOrder(payment *chain.Payment, account chain.Account) {
 	if barredThrough, converted := l.conversions[payment.From]; converted && payment.Since() <= barredThrough {
 		return
 	}
+	if l.pool.mayLackRevokedMoney(payment, account.Balance) {
+		return
+	}
 	picked := !l.Full() && l.pool.timely(payment, l.at) && l.pool.spend(l.ration, &account.Balance, payment)
 	if picked || (isCancel(payment) && !converts && !payment.ExpiredAt(l.at)) {
 		l.decided[at] = true

@@ -162,7 +162,8 @@ func (p *Pool) settlePayer(s *sender) {
 // mayEnter reports that a batch of the present would take an order, and that no stop here is about to end it.
 func (p *Pool) mayEnter(now chain.Time, e *entry, standing ledger.Standing) bool {
 	stop, isRow := stopSlotOf(&e.Payment)
-	return standing == ledger.Ready && p.timely(&e.Payment, now) && (!isRow || p.orders.bySlot.Get(stop) == nil) && !p.rivalsOwed(&e.Payment)
+	return standing == ledger.Ready && p.timely(&e.Payment, now) && (!isRow || p.orders.bySlot.Get(stop) == nil) && !p.rivalsOwed(&e.Payment) &&
+		(e.stage == inRun || !p.mayLackRevokedMoney(&e.Payment, e.sender.unspent()))
 }
 
 func (p *Pool) standingsOf(entries []*entry) []ledger.Standing {

@@ -4,13 +4,11 @@
 //   - the node is their sender's owner, so it cuts them into runs, in order (adopt.go, cut.go).
 //
 // Of rivals for one nonce only one goes on (rivals.go). Orders wait for the same two reasons, but in no sequence (orders.go).
-// Beside the queue are the owed payments, which the fallback re-includes from orphans (owed.go, fallback.go).
-// Those that can't enter a batch yet keep their nonces (reserved.go).
+// Whatever could end a revoked payment that waits in a replay is kept back (reserved.go).
 // Callers check signatures. A Pool has no clock, and keeps no goroutine. It is safe for concurrent use.
 package pool
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -69,11 +67,9 @@ type Pool struct {
 	interval             atomic.Int64
 	lagAbove             atomic.Int64
 	tipTime              atomic.Int64
-	owedReady            atomic.Int64
-	owedBlocked          atomic.Int64
-	owedEarly            atomic.Int64
+	unheard              atomic.Uint64
+	replaying            atomic.Bool
 	reserved             atomic.Pointer[reservations]
-	reservedEarly        atomic.Pointer[reservations]
 
 	// What is read of the ledger without mu must still be its head when mu is taken.
 	mu         warm.Mutex
@@ -90,10 +86,6 @@ type Pool struct {
 	openings          openings
 	// stock is set during a visit.
 	stock *stock
-
-	owedMu sync.Mutex
-	owed   owed
-	early  []earlyOrphan
 }
 
 // New returns an empty pool that refuses clients once limit payments wait, unless blocks take them fast.
@@ -106,7 +98,6 @@ func New(chainID chain.Hash, head Head, limit int, interval time.Duration) *Pool
 	p.SetBlockInterval(interval)
 	p.stats.Store(&Stats{Room: limit})
 	p.reserved.Store(&reservations{})
-	p.reservedEarly.Store(newReservations(0))
 	return p
 }
 
@@ -149,7 +140,7 @@ func (p *Pool) unlock() {
 	p.mu.Unlock()
 }
 
-// Pause stops the pool from taking and proposing any payments but the fallback's, or lets it go on.
+// Pause stops the pool from taking and proposing any payments, or lets it go on.
 func (p *Pool) Pause(paused bool) { p.paused.Store(paused) }
 
 // Paused reports what Pause was last told.

@@ -1,107 +1,120 @@
 package pool
 
 import (
+	"errors"
+	"slices"
 	"testing"
-	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
-func (r *rig) wrongs(payments ...chain.Payment) bool {
-	batch := &chain.Batch{}
-	for i := range payments {
-		batch.Body = chain.AppendEntry(batch.Body, &payments[i], chain.Paid)
-	}
-	wrongs, _ := r.CompareWithOwed(batch)
-	return wrongs
+func (p *Pool) reserve(payments ...chain.Payment) {
+	p.Reserve([]*ledger.Orphan{{Lot: ledger.Lot{Payments: payments}}})
 }
 
-func TestANonceThatAnOwedPaymentWaitsForGoesToNoRival(t *testing.T) {
-	owed := pay(1, 1)
-	for name, keep := range map[string]func(*rig){
-		"behind a nonce": func(r *rig) { r.Reinclude(0, []chain.Payment{owed}) },
-		"behind a hole":  func(r *rig) { r.Reserve(0, chain.Hash{1}, []chain.Payment{owed}, nil) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t, roomy)
-			keep(r)
-			posted := []chain.Payment{pay(1, 0), rival(owed), pay(2, 0)}
-			if !r.wrongs(posted...) || r.wrongs(pay(1, 0), owed) || r.wrongs(pay(2, 0)) {
-				t.Error("a voter must refuse the rival, and nothing else")
-			}
-			lineup := r.NewLineup(0, 10, usualRation)
-			lineup.Add(ledger.Lot{Payments: posted})
-			expect(t, lineup.Take(), pay(1, 0), pay(2, 0))
-			r.hand(0, posted...)
-			expect(t, r.cut(0, 10), pay(1, 0), pay(2, 0))
-		})
-	}
+// linedUp returns what a proposer would take of some offers.
+func (p *Pool) linedUp(now chain.Time, offers ...chain.Payment) []chain.Payment {
+	lineup := p.NewLineup(now, roomy, usualRation)
+	lineup.Add(ledger.Lot{Payments: offers})
+	return lineup.Take()
 }
 
-func TestAReservedPaymentEntersOnlyOnceItIsReleased(t *testing.T) {
-	r := newRig(t, roomy)
-	r.block(0, pay(1, 0))
-	r.Reserve(0, chain.Hash{1}, []chain.Payment{pay(2, 0)}, nil)
-	if open := r.Reserve(0, chain.Hash{2}, run(1, 0, 2), nil); open != 1 || r.OwedEarly() != 2 || r.Owed() != 0 {
-		t.Fatalf("%d are open, %d early and %d ready", open, r.OwedEarly(), r.Owed())
+func TestANonceThatARevokedPaymentWaitsWithGoesToNoRivalOrCopy(t *testing.T) {
+	for _, next := range []chain.Payment{rival(pay(1, 1)), pay(1, 1)} {
+		r, posted := newRig(t, roomy), []chain.Payment{pay(1, 0), next, pay(2, 0)}
+		r.reserve(pay(1, 1))
+		expect(t, r.linedUp(0, posted...), pay(1, 0), pay(2, 0))
+		r.hand(0, posted...)
+		expect(t, r.cut(0, 10), pay(1, 0), pay(2, 0))
 	}
-	released, _ := r.Release(chain.Hash{1})
-	r.Reinclude(0, released)
-	owed, _, _ := r.Select(0, 10, 0, usualRation, nil)
-	expect(t, owed, pay(2, 0))
 }
 
 func TestARivalIsSpreadOnceTheReservationEnds(t *testing.T) {
 	r := newRig(t, roomy)
-	r.Reserve(0, chain.Hash{1}, []chain.Payment{pay(1, 0)}, nil)
+	r.reserve(pay(1, 0))
 	r.hand(0, rival(pay(1, 0)))
 	expect(t, r.cut(0, 10))
-	r.ForgetEarly(0)
+	r.reserve()
 	r.block(0)
 	expect(t, r.cut(0, 10), rival(pay(1, 0)))
 }
 
-func TestNothingPassesAnOrderOrStopThatWaitsForAHole(t *testing.T) {
+func TestNothingThatWouldEndARevokedPaymentPassesIt(t *testing.T) {
 	r := newOrderRig(t, roomy)
+	r.block(r.Pay(2, 1, 5, 0))
+	now, single, converting := r.Now.Seconds(), r.Order(0, "", "single"), r.Wallets[2].Public()
 	row, stop := r.rows("payroll", 1, 5)[0], r.Signed(r.Order(0, "payroll", "0").Stop(0))
 	byNonce, byOrder := r.Pay(4, 1, 5, 0), r.PayOrder(r.Order(4, "", "first"), 5)
 	for name, c := range map[string]struct{ revoked, passing chain.Payment }{
 		"a stop": {row, stop}, "a row": {stop, row}, "a first order": {byNonce, byOrder}, "a first nonce": {byOrder, byNonce},
+		"a void":                           {r.PayOrder(single, 5), r.Signed(single.Void(now))},
+		"other terms":                      {r.PayOrder(single, 5), r.PayOrder(single, 6)},
+		"a payment of a void":              {r.Signed(single.Void(now)), r.PayOrder(single, 5)},
+		"an order that takes its money":    {r.PayOrder(single, 5), r.PayOrder(r.Order(0, "", "car"), 5)},
+		"a conversion at its nonce":        {r.Pay(2, 1, 5, 1), r.Signed(chain.Conversion(converting, 1, now))},
+		"a conversion at the gap":          {r.Pay(2, 1, 5, 2), r.Signed(chain.Conversion(converting, 1, now))},
+		"a conversion before its own":      {r.Signed(chain.Conversion(converting, 2, now)), r.Signed(chain.Conversion(converting, 1, now))},
+		"a nonce in place of a conversion": {r.Signed(chain.Conversion(converting, 1, now)), r.Pay(2, 1, 5, 1)},
 	} {
-		r.pool = New(r.ChainID, r.Store, roomy, time.Second)
-		r.pool.Reserve(r.Now, chain.Hash{1}, []chain.Payment{c.revoked}, nil)
-		if wrongs, _ := r.pool.CompareWithOwed(must.Get(r.Store.Build(r.Head().Tip, r.Now, []chain.Payment{c.passing}, roomy))); !wrongs {
-			t.Errorf("a voter lets %s pass", name)
-		}
-		must.Do(r.Store.MoveTo(r.Head().Tip))
-		other := r.PayOrder(r.Order(6, "", "other"), 5)
-		_, selected, _ := r.pool.Select(r.Now, roomy, roomy, usualRation, []ledger.Lot{r.lot(c.passing, other)})
-		expect(t, selected, other)
-		r.hand(c.passing, other)
-		expect(t, r.cut(roomy, 1), other)
+		t.Run(name, func(t *testing.T) {
+			r.pool = New(r.ChainID, r.Store, roomy, 0)
+			other := r.PayOrder(r.Order(6, "", "other"), 5)
+			expect(t, r.pool.linedUp(r.Now, c.passing), c.passing)
+			r.pool.reserve(c.revoked)
+			expect(t, r.pool.linedUp(r.Now, c.passing, other), other)
+			r.hand(c.passing, other)
+			expect(t, r.cut(roomy, 1), other)
+		})
 	}
 }
 
-// It reserves as much as a node ever does, in the batches of a calm day.
-func BenchmarkReserve(b *testing.B) {
-	const batches, each = 133, 3000
-	r, payments := newRig(b, roomy), make([]chain.Payment, batches*each)
-	for i := range payments {
-		payments[i] = pay(i, 0)
+func TestAConversionSaysWhatItsKeysRevokedPaymentsWaitFor(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	r.block(r.Pay(4, 1, 5, 0))
+	conversion := r.Signed(chain.Conversion(r.Pay(4, 1, 5, 0).From, 1, r.Now.Seconds()))
+	r.submit(conversion)
+	says := func(when string, want chain.Reason) {
+		if got := r.pool.Why(r.Now, &conversion, conversion.ID(r.ChainID)); got != want {
+			t.Errorf("%s it says %q, want %q", when, got, want)
+		}
 	}
-	b.Run("read", func(b *testing.B) {
-		for b.Loop() {
-			r.ForgetEarly(0)
-			for i := range batches {
-				r.Reserve(0, chain.Hash{byte(i)}, payments[i*each:][:each], nil)
-			}
-		}
-	})
-	b.Run("block", func(b *testing.B) {
-		for b.Loop() {
-			r.block(0)
-		}
-	})
+	says("with nothing owed", "")
+	r.pool.reserve(r.Pay(4, 1, 5, 3))
+	r.pool.NoteReplaying(true)
+	says("while orphans are coming", chain.ReasonRevokedFirst)
+	r.pool.NoteReplaying(false)
+	says("once all are read", chain.ReasonRevokedGap)
+	if gap := r.pool.Gap(&conversion); gap != 2 {
+		t.Errorf("the gap is of %d nonces", gap)
+	}
+	r.pool.reserve(r.Pay(4, 1, 5, 1), r.Pay(4, 1, 5, 3))
+	says("if its own nonce is owed", chain.ReasonRevokedFirst)
+}
+
+func TestAFirstOrderNamesAGapAtNonce0(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	order := r.PayOrder(r.Order(4, "", "first"), 5)
+	r.submit(order)
+	r.pool.reserve(r.Pay(4, 1, 5, 1))
+	if got := r.pool.Why(r.Now, &order, order.ID(r.ChainID)); got != chain.ReasonRevokedGap {
+		t.Errorf("it says %q", got)
+	}
+	r.block(r.Pay(4, 4, 0, 0))
+	if got := r.pool.Why(r.Now, &order, order.ID(r.ChainID)); got != chain.ReasonNeedsConversion {
+		t.Errorf("after nonce 0 it says %q", got)
+	}
+}
+
+func TestOpenANewConversionBarsTheOrdersOfAnExpiredOne(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	r.block(r.Pay(4, 1, 5, 0))
+	order := r.PayOrder(r.Order(4, "", "first"), 5)
+	r.pool.reserve(order)
+	var wrong error
+	if conversion := r.Signed(chain.Conversion(order.From, 1, r.Now.Seconds())); slices.Contains(r.pool.linedUp(r.Now, conversion), conversion) {
+		wrong = errors.New("a conversion may end the revoked order")
+	}
+	openbug.Expect(t, wrong)
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 func void(p chain.Payment) chain.Payment {
@@ -36,8 +35,7 @@ func TestAVoidBeatsItsPaymentInAnyOrderOfArrival(t *testing.T) {
 			steps[step](r, chain.Time(now))
 			r.checkBooks()
 		}
-		_, spelled, _ := r.Select(9, 10, 10, usualRation, []ledger.Lot{{Payments: []chain.Payment{pay(1, 0), old}}})
-		expect(t, spelled, pay(1, 0), void(old))
+		expect(t, r.linedUp(9, pay(1, 0), old), pay(1, 0), void(old))
 		r.hand(9, pay(1, 0))
 		expect(t, r.cut(9, 10), pay(1, 0), void(old))
 	}
@@ -126,10 +124,7 @@ func TestANoticeIsNotSpread(t *testing.T) {
 
 func TestOfOffersBehindAGapAVoidWinsAndThenTheLast(t *testing.T) {
 	offers := []chain.Payment{pay(1, 1), void(pay(1, 1)), rival(pay(1, 1)), pay(1, 2), rival(pay(1, 2)), pay(1, 3), pay(1, 0)}
-	r, owed := newRig(t, roomy), rival(pay(1, 3))
-	r.Reinclude(0, []chain.Payment{owed})
-	_, spelled, _ := r.Select(0, 10, 10, usualRation, []ledger.Lot{{Payments: offers}})
-	expect(t, spelled, pay(1, 0), void(pay(1, 1)), rival(pay(1, 2)), owed)
+	expect(t, newRig(t, roomy).linedUp(0, offers...), pay(1, 0), void(pay(1, 1)), rival(pay(1, 2)), pay(1, 3))
 }
 
 // A web is pools on one ledger, of which the first four own every sender. Its dice delay, reorder and lose what they send.
@@ -194,7 +189,7 @@ func (w *web) run(seconds int) {
 		var block []chain.Payment
 		for _, i := range w.dice.Perm(len(w.nodes)) {
 			n := w.nodes[i]
-			_, offered, _ := n.Select(w.now, roomy, roomy, usualRation, []ledger.Lot{{Payments: n.offers(false)}})
+			offered := n.linedUp(w.now, n.offers(false)...)
 			for _, payments := range [][]chain.Payment{n.cut(w.now, roomy), offered} {
 				if w.spread = append(w.spread, payments...); block == nil && len(payments) > 0 {
 					block = payments

@@ -20,7 +20,6 @@ const sweptAtOnce = 1 << 14
 // FollowHead drops what the ledger's head or the time has settled. Call it whenever the head moves, with the time of its batch.
 // The next block waits for that, so if the queue is long it only reports that a Sweep is due.
 func (p *Pool) FollowHead(now, dated chain.Time) (sweepDue bool) {
-	p.pruneOwed(now)
 	p.mu.Lock()
 	p.followRules()
 	p.followOpenings(dated)

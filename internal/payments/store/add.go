@@ -112,7 +112,7 @@ func (b *Store) check(state *ledger.State, batch *chain.Batch) (child, error) {
 	if err := b.rules.admitTransactions(batch); err != nil {
 		return child{}, err
 	}
-	limit := state.Book().Rules().MaxBatch
+	limit := limitOf(batch, state.Book().Rules().MaxBatch)
 	if len(batch.Attached) > 0 {
 		limit = b.rules.roomOf(limit)
 	}
@@ -123,6 +123,9 @@ func (b *Store) check(state *ledger.State, batch *chain.Batch) (child, error) {
 		return child{}, invalid(batch, "it has %d bytes, over the limit of %d", batch.Size(), chain.MostContent(limit))
 	}
 	if err := b.rules.admit(batch); err != nil {
+		return child{}, err
+	}
+	if err := b.rules.admitReplay(batch, state.Book()); err != nil {
 		return child{}, err
 	}
 	change, err := state.Execute(batch)

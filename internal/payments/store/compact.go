@@ -51,7 +51,7 @@ func (b *Store) ShortestBody(batch *chain.Batch, known int) []byte {
 // WholeBody undoes ShortestBody, for a batch of count payments.
 func (b *Store) WholeBody(body []byte, count int) ([]byte, error) {
 	if len(body) < count*chain.EntrySize {
-		return b.UnpackBody(body, min(count, b.LargestBatch()))
+		return b.UnpackBody(body, min(count, chain.LargestReplay(b.LargestBatch())))
 	}
 	return body, nil
 }

@@ -101,7 +101,7 @@ func (b *Store) NewDownload(block chain.Header, anchored ...chain.Header) *Downl
 	table := b.rules.largest(func(r *chain.LedgerRules) int { return r.OrderTable })
 	d := &Download{
 		block: block, pieceAccounts: uint64(b.options.PieceAccounts), anchored: anchored,
-		loanAllowance: b.loanAllowance, mostRecords: uint64(table + b.LargestBatch()), enacted: enacted, newLoader: b.newLoader,
+		loanAllowance: b.loanAllowance, mostRecords: uint64(table + chain.ReplayLimit(b.LargestBatch())), enacted: enacted, newLoader: b.newLoader,
 		admitSupply: b.rules.admitSupply, holding: b.holding, partial: &b.partial,
 	}
 	b.opening.rival.Store(new(weak.Make(d)))

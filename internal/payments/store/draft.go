@@ -187,7 +187,7 @@ func (d *Draft) Finish(at chain.Time) (*chain.Batch, error) {
 		return nil, err
 	}
 	at = max(at, d.parent.Time)
-	if d.Len() > 0 && (!d.execution.IsExcused() || !ledger.Timely(&d.soonest, at) || !ledger.Timely(&d.latest, at) || d.since > at.Seconds()) {
+	if d.Len() > 0 && (!ledger.Timely(&d.soonest, at) || !ledger.Timely(&d.latest, at) || d.since > at.Seconds()) {
 		return d.redo(at)
 	}
 	var change *ledger.Change

@@ -26,11 +26,11 @@ type child struct {
 // Build makes and saves a child of parent from the first limit candidates that
 // may enter it. It leaves the head at the parent.
 func (b *Store) Build(parent chain.BatchRef, at chain.Time, candidates []chain.Payment, limit int) (*chain.Batch, error) {
-	return b.BuildFrom(parent, at, limit, nil, &Serving{Lot: ledger.NewLot(b.chainID, candidates, nil)})
+	return b.BuildFrom(parent, at, limit, &Serving{Lot: ledger.NewLot(b.chainID, candidates, nil)})
 }
 
-// BuildFrom is Build for candidates that have rations, and of which some should yield. None does, unless all of those may.
-func (b *Store) BuildFrom(parent chain.BatchRef, at chain.Time, limit int, yields map[chain.Signature]bool, servings ...*Serving) (*chain.Batch, error) {
+// BuildFrom is Build for candidates that have rations.
+func (b *Store) BuildFrom(parent chain.BatchRef, at chain.Time, limit int, servings ...*Serving) (*chain.Batch, error) {
 	if err := b.MoveTo(parent); err != nil {
 		return nil, err
 	}
@@ -43,7 +43,6 @@ func (b *Store) BuildFrom(parent chain.BatchRef, at chain.Time, limit int, yield
 		candidates += s.Room()
 	}
 	draft.limit = min(draft.limit, limit, candidates)
-	draft.execution.Yield(yields)
 	if err := draft.Append(servings...); err != nil {
 		return nil, err
 	}

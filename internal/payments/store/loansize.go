@@ -44,8 +44,8 @@ func (d *Download) checkLoan(piece *SnapshotPiece) error {
 			most += 2 * p.Account.Total
 		}
 	}
-	for _, a := range piece.Amendments {
-		if !slices.Contains(d.enacted, a.Change) {
+	for i, a := range piece.Amendments {
+		if !piece.Amendments.Restates(i) && !slices.Contains(d.enacted, a.Change) {
 			return fmt.Errorf("a lent state is %w: %w", ErrInvalid, ErrNotEnacted)
 		}
 	}

@@ -18,6 +18,8 @@ var ErrNotEnacted = errors.New("the anchor's log has not enacted its change of t
 type rules struct {
 	first                  chain.LedgerRules
 	yielding, transactions atomic.Bool
+	// replayable counts the forks that may have arrears.
+	replayable atomic.Uint64
 
 	mu      sync.RWMutex
 	enacted []chain.LedgerChange
@@ -99,7 +101,14 @@ func (b *Store) FinalBook() *chain.RuleBook { return b.final.Load().Book() }
 
 // RulesOf returns the rules that a batch was made under. It must be anchored, or a stored descendant of the final state.
 func (b *Store) RulesOf(batch chain.BatchRef) chain.LedgerRules {
-	return b.rulesBefore(batch.Seq, batch)
+	anchored, rules := batch.Seq <= b.finalAt().Seq, b.rulesBefore(batch.Seq, batch)
+	if anchored {
+		return rules
+	}
+	if replay := b.ReplayOf(batch); replay != nil {
+		return rules.WithFees(replay.Fees)
+	}
+	return rules
 }
 
 // RulesAfter returns those of a batch that would follow such a one.

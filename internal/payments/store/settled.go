@@ -50,14 +50,17 @@ func (b *Store) Settled() map[chain.Hash]chain.BatchHeader {
 }
 
 // PruneSettled deletes the files that Prune has left, if each payment in a spared batch
-// is closed for good, or had expired by the time of some anchored batch.
-func (b *Store) PruneSettled(throughSeq uint64, spared map[chain.Hash]bool, expiredBy chain.Time) error {
+// is closed for good, or had expired by the time of some anchored batch. A file with a listed batch stays.
+func (b *Store) PruneSettled(throughSeq uint64, spared, listed map[chain.Hash]bool, expiredBy chain.Time) error {
 	b.finalLane.Lock()
 	defer b.finalLane.Unlock()
 	files, err := b.settledFiles(min(throughSeq, b.PruneLimit(0)), spared, anchoredState{b.final.Load(), expiredBy})
 	if err != nil {
 		return err
 	}
+	files = slices.DeleteFunc(files, func(file batchFile) bool {
+		return slices.ContainsFunc(file.batches, func(id chain.Hash) bool { return listed[id] })
+	})
 	if err := b.saveSettled(files, spared); err != nil {
 		return disk.UnlessFull(err)
 	}

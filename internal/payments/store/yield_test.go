@@ -6,18 +6,20 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/payments/history/historytest"
-	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/payments/store"
 )
 
-// yieldingBatch asks a payment of 99 to yield to a later one, which leaves its sender some amount. The fee is 1.
+func errorSays(err error, words string) bool {
+	return err != nil && strings.Contains(err.Error(), words)
+}
+
+// yieldingBatch has a payment of 99 yield to a later one, which leaves its sender some amount. The fee is 1.
 func yieldingBatch(left uint64) *chain.Batch {
 	c := historytest.New(2, 1000)
-	payments := []chain.Payment{c.Pay(0, 1, 99, 0), c.Pay(0, 1, historytest.Balance-1-left, 1)}
-	return must.Get(c.Store.BuildFrom(c.Head().Tip, c.Now, 2, map[chain.Signature]bool{payments[0].Signature: true},
-		&store.Serving{Lot: ledger.NewLot(c.ChainID, payments, nil)}))
+	covered, later, parent := c.Pay(0, 1, 99, 0), c.Pay(0, 1, historytest.Balance-1-left, 1), c.Head().Tip
+	alike := c.Commit(c.Pay(0, 1, 2*historytest.Balance, 0), later)
+	return chain.NewBatch(c.ChainID, parent, c.Now, chain.AppendEntry(chain.AppendEntry(nil, &covered, chain.Failed), &later, chain.Paid), alike.Header.LedgerRoot)
 }
 
 func TestAPaymentYieldsOnlyOnceTheProtocolAllowsIt(t *testing.T) {
@@ -26,20 +28,15 @@ func TestAPaymentYieldsOnlyOnceTheProtocolAllowsIt(t *testing.T) {
 		t.Errorf("before the switch: %v", err)
 	}
 	voter.AllowYielding(true)
-	if err := voter.Add(batch); err != nil || batch.Paid(0) || !batch.Paid(1) || len(voter.Yielded(batch.Header.Ref())) != 1 {
-		t.Errorf("after the switch: %v, with the results %d and %d", err, batch.Result(0), batch.Result(1))
+	if err := voter.Add(batch); err != nil || len(voter.Yielded(batch.Header.Ref())) != 1 {
+		t.Errorf("after the switch: %v", err)
 	}
 }
 
 func TestNoPaymentYieldsToOneThatLeavesEnoughForIt(t *testing.T) {
-	batch := yieldingBatch(100)
-	if !batch.Paid(0) || !batch.Paid(1) {
-		t.Fatal("the proposer had it yield")
-	}
-	batch.Body[chain.PaymentSize] = byte(chain.Failed)
 	voter := historytest.New(2, 1000).Store
 	voter.AllowYielding(true)
-	if err := voter.Add(batch); !errors.Is(err, store.ErrInvalid) || !strings.Contains(err.Error(), "needed the money") {
+	if err := voter.Add(yieldingBatch(100)); !errors.Is(err, store.ErrInvalid) || !errorSays(err, "needed the money") {
 		t.Errorf("a voter says: %v", err)
 	}
 }

@@ -28,7 +28,7 @@ type Config struct {
 	// Key is Ed25519. It signs only in handshakes, and may wait for another process.
 	Key     crypto.Signer
 	ChainID chain.Hash
-	// MaxBatch is the genesis value, which sets the largest message until AllowBatches does.
+	// MaxBatch is the most entries of a batch at genesis, which sets the largest message until AllowBatches does.
 	MaxBatch int
 	// Listener is TCP, or nil for a node that only dials. The mesh closes it.
 	Listener net.Listener

@@ -23,7 +23,7 @@ type Step struct {
 	// StandIns counts the last of the spelled payments, which go where their rivals are too.
 	StandIns int    `json:"stand_ins,omitempty"`
 	Picks    []Pick `json:"picks,omitempty"`
-	// Orphans are batches that the fallback has read. Their payments come last.
+	// Orphans are named only by builds of protocol 7.
 	Orphans []chain.Hash `json:"orphans,omitempty"`
 }
 

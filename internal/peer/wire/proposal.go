@@ -17,7 +17,9 @@ type Proposal struct {
 	Shards shard.Layout       `json:"shards"`
 	// Parts, in place of Shards, are the steps that make the batch.
 	Parts []shard.Layout `json:"parts,omitempty"`
-	// Evidence is the prevote quorum of a re-proposal, or the target of a carry.
+	// Instalment, in place of both, has each voter make the batch from its own orphans.
+	Instalment *chain.Instalment `json:"instalment,omitempty"`
+	// Evidence is the prevote quorum of a re-proposal, the target of a carry, or the certificate of an instalment's tip.
 	Evidence  *chain.Certificate `json:"evidence,omitempty"`
 	Signature chain.Signature    `json:"signature"`
 }
@@ -34,6 +36,9 @@ func (p *Proposal) Vote() chain.Vote {
 	shards := layoutHash(chain.Hash{}, p.Shards)
 	for _, part := range p.Parts {
 		shards = layoutHash(shards, part)
+	}
+	if p.Instalment != nil {
+		shards = chain.Digest("kestrel/layout/instalment/v1", []chain.Hash{shards, p.Instalment.Hash()})
 	}
 	return chain.Vote{Signature: p.Signature, Ballot: chain.Ballot{
 		Position: chain.Position{Fork: p.Header.Fork, Height: p.Header.Height, Round: p.Round, Step: chain.Propose},

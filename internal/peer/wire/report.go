@@ -17,20 +17,17 @@ type Report struct {
 	Insists bool `json:"insists,omitempty"`
 	// Latest is the latest time at which the sender has saved a block.
 	Latest chain.Time `json:"latest,omitempty"`
-	// Owes says that the sender has payments to re-include, or awaits more.
-	Owes bool `json:"owes,omitempty"`
-	// Holds says that it has just kept other payments back, for those that it awaits.
-	Holds bool `json:"holds,omitempty"`
-	// Serves are the orphans that the new fork has parted from, and that the sender gives out for the fallback.
+	// Serves are the orphans that the new fork has parted from, and that the sender gives out for the replay.
 	Serves Span `json:"serves"`
-	// Gaps are those that it lacks because it or a peer has deleted them as settled.
-	Gaps []Gap `json:"gaps,omitempty"`
+	// Read are those with which it could check an instalment.
+	Read []Read `json:"read,omitempty"`
 }
 
-// A Gap is a batch and its ancestors down to a sequence number. Numbers alone would not tell two forks' orphans apart.
-type Gap struct {
-	Top  chain.Hash `json:"top"`
+// A Read is a run of orphans on the way to a tip, with both ends included. Numbers alone would not tell two forks' orphans apart.
+type Read struct {
+	Tip  chain.Hash `json:"tip"`
 	From uint64     `json:"from"`
+	To   uint64     `json:"to"`
 }
 
 // A Span is a run of batches by their sequence numbers, with both ends included. The zero Span is empty.

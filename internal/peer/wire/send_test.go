@@ -50,21 +50,27 @@ var samples = map[string]*Message{
 	"lasting":       About(Piece{lastingPiece()}),
 	"run":           About(Run{full[[]byte](), full[*RunName](), 6}),
 	"handed":        About(Handed{full[[]byte](), true}),
-	"round":         About(Round{Valid: full[*chain.Certificate](), Proposal: full[*Proposal](), Batch: plainBatch()}),
-	"proposalshare": About(full[*Proposal]().Over(Share{full[*shard.Shard](), true})),
+	"round":         About(Round{Valid: full[*chain.Certificate](), Proposal: plainProposal(), Batch: plainBatch()}),
+	"proposalshare": About(plainProposal().Over(Share{full[*shard.Shard](), true})),
+	"instalment":    About(Round{Proposal: full[*Proposal]()}),
 	"partshare":     About(full[*Part]().Over(Share{full[*shard.Shard](), true})),
 	"bundleshare":   About(full[*Bundle]().Over(Share{full[*shard.Shard](), true})),
 	"news":          full[News]().Alone(),
 	"both":          News{Status: &Status{}}.With(&Want{}),
 }
 
-// The file was written by 7757f6f0, whose senders filled in Message themselves. A change to it is a change of the protocol.
-func TestMessagesKeepTheirRecordedBytes(t *testing.T) {
+func recordedMessages() map[string]string {
 	recorded := map[string]string{}
 	for line := range strings.Lines(string(must.Get(os.ReadFile("testdata/messages.hex")))) {
 		name, text, _ := strings.Cut(strings.TrimSpace(line), " ")
 		recorded[name] = text
 	}
+	return recorded
+}
+
+// The file was written by 7757f6f0, whose senders filled in Message themselves. A change to it is a change of the protocol.
+func TestMessagesKeepTheirRecordedBytes(t *testing.T) {
+	recorded := recordedMessages()
 	for name, m := range samples {
 		if got := hex.EncodeToString(codec.Encode(m)); got != recorded[name] {
 			t.Errorf("%s is sent as\n%s, and was\n%s", name, got, recorded[name])
@@ -96,6 +102,22 @@ func TestAHandlerGetsTheSubjectThatWasSent(t *testing.T) {
 func withoutSavedStart(s *Survey) *Survey {
 	s.SavedStart = nil
 	return s
+}
+
+func plainProposal() *Proposal {
+	p := full[*Proposal]()
+	p.Instalment = nil
+	return p
+}
+
+// Protocol 7's report has fields that are no longer read.
+func TestTheLastReleasesReportIsRead(t *testing.T) {
+	var read Message
+	want := full[*Report]()
+	want.Read = nil
+	if err := codec.Decode(must.Get(hex.DecodeString(recordedMessages()["oldreport"])), &read); err != nil || !reflect.DeepEqual(read.Report, want) {
+		t.Errorf("it is read as %+v: %v", read.Report, err)
+	}
 }
 
 func plainBatch() *chain.Batch {

@@ -81,7 +81,7 @@ func (m *Message) Weight() int {
 	}
 	if m.Report != nil {
 		certificates(m.Report.Orphans...)
-		size += gap * len(m.Report.Gaps)
+		size += gap * len(m.Report.Read)
 	}
 	if m.Proposal != nil {
 		size += 2 * item

@@ -21,8 +21,6 @@ type Config struct {
 	Jobs     *jobs.Runner
 	Chain    *chainstate.State
 	Log      *slog.Logger
-	// Checked marks the signatures that need no check, or returns nil. It is called off the loop.
-	Checked func(*chain.Batch) []bool
 	// Old reports that a batch is one of many that the node is catching up on.
 	Old func(chain.BatchRef) bool
 	// Wanted reports that a batch is worth the cores now, and Expected that it may be later.

@@ -36,7 +36,6 @@ func newRig() *rig {
 	r := &rig{queue: jobstest.New(), known: chainstate.New(), wanted: true}
 	r.Checker = New(Config{
 		Lot: lot, Verifier: r, Jobs: r.queue.Runner, Chain: r.known, Log: slog.New(slog.DiscardHandler),
-		Checked:  func(*chain.Batch) []bool { return nil },
 		Old:      func(chain.BatchRef) bool { return r.isOld },
 		Wanted:   func(chain.BatchRef) bool { return r.wanted },
 		Expected: func(chain.BatchRef) bool { return r.expected },

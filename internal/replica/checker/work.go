@@ -67,7 +67,7 @@ func (c *Checker) startFresh(k *check) {
 func (c *Checker) openFresh(k *check) {
 	c.cfg.Jobs.Beside(func() func() {
 		if k.open(c.cfg.ChainID) {
-			k.err = k.left.AddBatch(c.cfg.ChainID, k.whole, c.cfg.Checked(k.whole))
+			k.err = k.left.AddBatch(c.cfg.ChainID, k.whole)
 		}
 		if k.err == nil {
 			if k.left.Len() > c.cfg.Lot {
@@ -157,7 +157,7 @@ func (c *Checker) checkTogether(run []*check, done func()) {
 		var all ledger.Signatures
 		all.Grow(count)
 		for _, k := range opened {
-			k.err = all.AddBatch(c.cfg.ChainID, k.whole, nil)
+			k.err = all.AddBatch(c.cfg.ChainID, k.whole)
 		}
 		for _, forged := range all.Forged(c.cfg.Verifier) {
 			opened[forged.Group].err = ledger.ErrForged

@@ -93,7 +93,7 @@ func (t *Tree) onPushed(from chain.Key, pushed *chain.Batch) {
 		}
 	}
 	timely := ref.Seq >= t.view.needs() && ref.Seq <= max(t.view.Head.Tip.Seq, t.view.CarryEnd)+takenAhead
-	if !t.IsUpstream(from) || !timely || rivals >= takenEach || len(p.taken) >= takenInAll || t.Expects(ref) || int(pushed.Header.Count) > t.cfg.MaxBatch() {
+	if !t.IsUpstream(from) || !timely || rivals >= takenEach || len(p.taken) >= takenInAll || t.Expects(ref) || int(pushed.Header.Count) > chain.LargestReplay(t.cfg.MaxBatch()) {
 		return
 	}
 	p.taken = append(p.taken, ref)

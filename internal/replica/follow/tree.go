@@ -121,6 +121,8 @@ type View struct {
 	WantsWords bool
 	// Replays says that the node must have every batch after Published, and not a snapshot.
 	Replays bool
+	// Supplies says that it gives out orphans for a replay.
+	Supplies bool
 	// Stored changes whenever one more batch has come.
 	Stored uint64
 	// Entries, Summary and EpochEnds are from its copy of the anchor's log.

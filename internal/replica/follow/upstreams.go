@@ -3,6 +3,7 @@ package follow
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
@@ -21,6 +22,8 @@ const (
 	stuckBeats = 40
 	// blameBeats space out the changes that a client could bring about, with a payment that only seems able to pay.
 	blameBeats = 60
+	// longestSupply is how long later orphans wait for one.
+	longestSupply = 5 * time.Minute
 )
 
 // A health says how good an upstream is. A better one takes the place of a worse.
@@ -45,6 +48,8 @@ type upstream struct {
 	// answered is the beat of the last plea that it answered, and assured of the last that it brought words for.
 	answered, assured   int
 	since, suspectUntil int
+	// suppliedUntil is when an orphan that it has asked for must have left this node.
+	suppliedUntil chain.Time
 }
 
 type upstreams struct {
@@ -77,9 +82,9 @@ func above(level uint8, key chain.Key, otherLevel uint8, other chain.Key) bool {
 
 func (t *Tree) healthOf(u *upstream) health {
 	switch p := t.cfg.Peers.Get(u.Key); {
-	case p == nil || t.beat-u.answered > quietBeats:
+	case p == nil || (t.beat-u.answered > quietBeats && !t.supplies(u)):
 		return silent
-	case t.beat-u.assured > idleBeats:
+	case t.beat-u.assured > idleBeats && !t.supplies(u):
 		return idle
 	case t.view.Replays && p.Status.Oldest > t.view.needs():
 		return lacking
@@ -90,6 +95,17 @@ func (t *Tree) healthOf(u *upstream) health {
 	}
 	return sound
 }
+
+// Supplying says that a peer has asked for an orphan of so many bytes, which a replay needs from this node.
+func (t *Tree) Supplying(key chain.Key, bytes int) {
+	if u := t.upstreams.find(key); u != nil {
+		u.suppliedUntil = max(u.suppliedUntil, t.now().Add(min(peers.SlowestTransfer(bytes), longestSupply)))
+	}
+}
+
+// supplies reports that an upstream may be late only because this node's pleas wait behind an orphan. To leave it would
+// end the link, and the orphan would start again from nothing.
+func (t *Tree) supplies(u *upstream) bool { return t.view.Supplies && t.now() < u.suppliedUntil }
 
 func (t *Tree) countUpstreams(least health) (count int) {
 	for _, u := range t.upstreams.list {
@@ -247,7 +263,7 @@ func (t *Tree) reviewUpstreams() {
 		if t.Current() {
 			us.stalls = 0
 		}
-	case len(us.list) > 0 && t.beat-us.movedAt > stuckBeats<<us.stalls:
+	case len(us.list) > 0 && t.beat-us.movedAt > stuckBeats<<us.stalls && !t.supplies(us.list[0]):
 		us.movedAt, us.stalls = t.beat, min(us.stalls+1, 6)
 		t.dropUpstream(us.list[0].Key, "this node is behind, and gets no batch from it")
 	}

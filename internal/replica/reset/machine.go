@@ -1,7 +1,7 @@
 // Package reset joins the parts that deal with the batches which a reset orphans. It does not start
 // the reset: ../duty/forks does.
 //
-// Each part is a folder, and imports only those before it: view, orphan, reports, and then carry and fallback, which
+// Each part is a folder, and imports only those before it: view, orphan, reports, and then carry and replay, which
 // know nothing of each other. They read the anchor's log and the batches' headers, and write neither. They have no
 // clock, socket or goroutine: the caller hands over inputs, calls Step, and does what the Output says.
 package reset
@@ -15,8 +15,8 @@ import (
 	"harbor.example/kestrel/internal/replica/alarm"
 	"harbor.example/kestrel/internal/replica/peers"
 	"harbor.example/kestrel/internal/replica/reset/carry"
-	"harbor.example/kestrel/internal/replica/reset/fallback"
 	"harbor.example/kestrel/internal/replica/reset/orphan"
+	"harbor.example/kestrel/internal/replica/reset/replay"
 	"harbor.example/kestrel/internal/replica/reset/reports"
 	"harbor.example/kestrel/internal/replica/reset/view"
 )
@@ -24,8 +24,6 @@ import (
 // Config is what a Machine is built from.
 type Config struct {
 	Self chain.Key
-	// MaxBatch is the genesis value.
-	MaxBatch int
 	// IdlePace is the time between blocks that leave the tip alone.
 	IdlePace func() time.Duration
 	Anchor   view.Anchor
@@ -34,8 +32,6 @@ type Config struct {
 	Peers *peers.Table
 	// Latest returns the latest time at which the node has saved a block.
 	Latest func() chain.Time
-	// Owes is as in fallback.Config.
-	Owes func(chain.Hash) bool
 }
 
 // Input is the node's state at a Step.
@@ -47,7 +43,7 @@ type Input struct {
 	Partial bool
 	// Borrowing says that the state at the target is arriving in place of the orphans.
 	Borrowing bool
-	Fallback  fallback.Input
+	Replay    replay.Input
 }
 
 // Output is what a Step asks the caller to do.
@@ -59,18 +55,18 @@ type Output struct {
 	Checks []reports.Check
 	// GaveUp is a batch that the carry has just stopped waiting for, or zero.
 	GaveUp chain.BatchRef
-	fallback.Work
+	replay.Work
 	Wake chain.Time
 }
 
 // A Machine steps the parts in turn, and tells each what the others have changed. Callers put their questions to the parts.
 type Machine struct {
-	View     *view.View
-	Book     *orphan.Book
-	Reports  *reports.Exchange
-	Carry    *carry.Machine
-	Fallback *fallback.Machine
-	Own      OwnReport
+	View    *view.View
+	Book    *orphan.Book
+	Reports *reports.Exchange
+	Carry   *carry.Machine
+	Replay  *replay.Machine
+	Own     OwnReport
 
 	roster  *reports.Roster
 	credits view.Credits
@@ -85,8 +81,8 @@ func New(cfg Config, fork chain.Fork, now chain.Time) *Machine {
 	m.Carry = carry.New(carry.Config{
 		View: v, Book: m.Book, Roster: m.roster, Credit: &m.credits.Present, Latest: cfg.Latest, IdlePace: cfg.IdlePace, Told: m.Reports.QuorumTold,
 	})
-	m.Fallback = fallback.New(fallback.Config{View: v, Book: m.Book, Roster: m.roster, Credits: &m.credits, Peers: cfg.Peers, MaxBatch: cfg.MaxBatch, Owes: cfg.Owes})
-	m.Own = OwnReport{view: v, book: m.Book, carry: m.Carry, fallback: m.Fallback, latest: cfg.Latest}
+	m.Replay = replay.New(replay.Config{View: v, Book: m.Book, Roster: m.roster, Credits: &m.credits, Peers: cfg.Peers})
+	m.Own = OwnReport{view: v, book: m.Book, carry: m.Carry, replay: m.Replay, latest: cfg.Latest}
 	m.Open(fork, now)
 	return m
 }
@@ -100,7 +96,7 @@ func (m *Machine) Open(fork chain.Fork, now chain.Time) {
 	m.roster.Open()
 	m.Reports.Open()
 	m.Carry.Open()
-	m.Fallback.Open()
+	m.Replay.Open()
 }
 
 // Step acts on everything handed over so far.
@@ -111,7 +107,7 @@ func (m *Machine) Step(in Input) (out Output) {
 	}
 	v.Now, v.Links, v.Wake = in.Now, in.Links, alarm.Never
 	if firstLive, changed := m.Book.Expire(); changed {
-		m.Fallback.Expire(firstLive)
+		m.Replay.BookChanged()
 		m.credits.Expire(firstLive)
 		m.roster.BookChanged()
 	}
@@ -120,7 +116,7 @@ func (m *Machine) Step(in Input) (out Output) {
 	}
 	out.Checks = m.Reports.Step(in.Partial)
 	out.GaveUp = m.Carry.Step(in.Borrowing)
-	out.Work = m.Fallback.Step(in.Fallback, m.Carry.CountsUntil())
+	out.Work = m.Replay.Step(in.Replay)
 	if v.Fork > 0 {
 		out.Report = m.Own.repeat(in.Partial, m.roster.Period())
 	}
@@ -146,8 +142,8 @@ func (m *Machine) OnReport(from chain.Key, report *wire.Report, now chain.Time) 
 	if news.Demand {
 		m.Carry.Demands.Changed()
 	}
-	if news.Serves {
-		m.Fallback.Fetcher.Look()
+	if news.Holdings {
+		m.Replay.Heard()
 	}
 	return err
 }
@@ -167,7 +163,7 @@ func (m *Machine) Keep(cert *chain.Certificate) bool {
 		m.Book.KeepOffer(cert, m.isOffered)
 	}
 	m.Carry.Changed()
-	m.Fallback.BookChanged()
+	m.Replay.BookChanged()
 	return placed
 }
 
@@ -176,11 +172,11 @@ func (m *Machine) wantsFrom(p *reports.Reporter, cert *chain.Certificate) bool {
 	return m.Book.Wants(cert) || (orphan.Meets(cert, p.Demand) && m.Carry.Demands.IsNew(cert)) || (p.Offered(cert) && m.isNewOffer(cert))
 }
 
-// isNewOffer holds only while the route or the fallback waits for a header, since what is placed has the earlier blocks in it.
+// isNewOffer holds only while the route or the replay waits for a header, since what is placed has the earlier blocks in it.
 func (m *Machine) isNewOffer(cert *chain.Certificate) bool {
 	waits := m.Book.IsUnknownToCarry(cert) && !m.Carry.Progress().Lacks.ID.IsZero()
 	if !m.View.Carrying() {
-		waits = m.Book.IsUnknown(cert) && m.Fallback.LacksHeaders() && !m.Book.Expired(cert.Header.Fork)
+		waits = m.Book.IsUnknown(cert) && m.Replay.LacksHeaders() && !m.Book.Expired(cert.Header.Fork)
 	}
 	return waits && !slices.ContainsFunc(m.Book.Offers(), func(known *orphan.Cert) bool { return orphan.Meets(known.Certificate, cert) })
 }

@@ -10,9 +10,8 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/alarm"
 	"harbor.example/kestrel/internal/replica/peers"
-	"harbor.example/kestrel/internal/replica/reset/fallback"
 	"harbor.example/kestrel/internal/replica/reset/orphan"
-	"harbor.example/kestrel/internal/replica/reset/reports"
+	"harbor.example/kestrel/internal/replica/reset/replay"
 	"harbor.example/kestrel/internal/replica/reset/view"
 	"harbor.example/kestrel/internal/replica/reset/view/viewtest"
 )
@@ -28,12 +27,12 @@ type rig struct {
 func newRig(t *testing.T) *rig {
 	r, self := &rig{Rig: viewtest.New(), t: t}, viewtest.Key(11)
 	r.Machine = New(Config{
-		Self: self, MaxBatch: viewtest.MaxBatch, Anchor: r.Rig, Batches: r.Rig, Peers: peers.New(self, &alarm.Alarm{}, 1),
+		Self: self, Anchor: r.Rig, Batches: r.Rig, Peers: peers.New(self, &alarm.Alarm{}, 1),
 		IdlePace: func() time.Duration { return time.Second }, Latest: func() chain.Time { return 0 },
 	}, 1, r.Now)
 	r.OnCommit, r.OnChange = func() { r.Committed(r.Head, r.Now) }, func() { r.Changed(r.Head) }
 	r.OnStep = func() {
-		r.out = r.Step(Input{Now: r.Now, Head: r.Head, Links: 4, Fallback: fallback.Input{Final: r.Head, Published: true, Level: true}})
+		r.out = r.Step(Input{Now: r.Now, Head: r.Head, Links: 4, Replay: replay.Input{Final: r.Head, Published: true}})
 		r.asks = append(r.asks, r.out.Asks...)
 	}
 	r.OnCommit()
@@ -126,18 +125,6 @@ func TestAClosedCarryKeepsItsOrphansAndTakesAHigherRival(t *testing.T) {
 	r.expectFresh(view.Accept, "once the rival is carried")
 }
 
-func TestTheBriefestHoldIsReported(t *testing.T) {
-	r := newRig(t)
-	r.EndCarry()
-	headers, cert := r.Run(3, 1)
-	r.Keep(cert)
-	r.report(1, wire.Report{Serves: wire.Span{From: headers[0].Seq, To: headers[2].Seq}})
-	r.report(1, wire.Report{})
-	if r.Wait(reports.RepeatEvery); r.out.Report == nil || !r.out.Report.Holds {
-		t.Errorf("it reports %+v", r.out.Report)
-	}
-}
-
 func TestEveryOrphanGetsATurnInACrowdedReport(t *testing.T) {
 	const forks = 40
 	r := newRig(t)
@@ -157,22 +144,5 @@ func TestEveryOrphanGetsATurnInACrowdedReport(t *testing.T) {
 	}
 	if len(listed) != forks {
 		t.Errorf("it listed %d of %d", len(listed), forks)
-	}
-}
-
-func TestOrphansAreReportedUntilTheFallbackIsDoneWithThem(t *testing.T) {
-	r := newRig(t)
-	r.EndCarry()
-	headers, cert := r.Run(1, 1)
-	r.Learn(headers, true)
-	r.Keep(cert)
-	r.Settle()
-	if own := r.Own.Report(false, false); len(own.Orphans) != 1 || own.Serves.To != headers[0].Seq || !own.Owes {
-		t.Errorf("while it reads them, it reports %+v", own)
-	}
-	r.Fallback.Fed(0)
-	r.Idle(5)
-	if own := r.Own.Report(false, false); len(own.Orphans) > 0 || own.Serves.To > 0 || own.Owes {
-		t.Errorf("afterwards it reports %+v", own)
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/reset/carry"
-	"harbor.example/kestrel/internal/replica/reset/fallback"
 	"harbor.example/kestrel/internal/replica/reset/orphan"
+	"harbor.example/kestrel/internal/replica/reset/replay"
 	"harbor.example/kestrel/internal/replica/reset/reports"
 	"harbor.example/kestrel/internal/replica/reset/view"
 )
@@ -18,13 +18,13 @@ const reportTurn = 5 * time.Second
 
 // OwnReport is what this node tells its peers, and when.
 type OwnReport struct {
-	view     *view.View
-	book     *orphan.Book
-	carry    *carry.Machine
-	fallback *fallback.Machine
-	latest   func() chain.Time
-	sent     gist
-	sentAt   chain.Time
+	view   *view.View
+	book   *orphan.Book
+	carry  *carry.Machine
+	replay *replay.Machine
+	latest func() chain.Time
+	sent   gist
+	sentAt chain.Time
 }
 
 // A gist is the part of a report whose change is news, which goes out in half the time.
@@ -33,23 +33,25 @@ type gist struct {
 	partial bool
 }
 
-// work is what the node does for the fallback.
+// work is what the node does for the replay.
 type work struct {
-	serves      wire.Span
-	owes, holds bool
+	serves wire.Span
+	read   []wire.Read
 }
 
-func (r *OwnReport) work() work {
-	return work{r.fallback.Offer.Serves(), r.fallback.Demands().Guards, r.fallback.HeldLately()}
+func (r *OwnReport) work() work { return work{r.replay.Offer.Serves(), r.replay.Offer.Reads()} }
+
+func (w work) equal(other work) bool {
+	return w.serves == other.serves && slices.Equal(w.read, other.read)
 }
 
 // Report lists the target, and each abandoned fork's best certificate, its best commit, the best that this node can
-// serve, and any that it is re-including. Unless it is whole, they go as claims, without their signatures.
+// serve, and any that it is replaying. Unless it is whole, they go as claims, without their signatures.
 func (r *OwnReport) Report(partial, whole bool) *wire.Report {
 	p, now := r.carry.Progress(), r.work()
 	report := &wire.Report{
 		Fork: r.view.Fork, Partial: partial, Done: p.Done, Insists: p.Held > 0, Latest: r.latest(),
-		Owes: now.owes, Holds: now.holds, Serves: now.serves, Gaps: r.fallback.Offer.Gaps(),
+		Serves: now.serves, Read: now.read,
 	}
 	list := func(cert chain.Certificate) {
 		if !whole {
@@ -84,10 +86,10 @@ func (r *OwnReport) Report(partial, whole bool) *wire.Report {
 // repeat returns a report if one is due.
 func (r *OwnReport) repeat(partial bool, period time.Duration) *wire.Report {
 	now, wait := gist{r.work(), partial}, period
-	if !r.view.Carrying() && now.work == (work{}) && r.sent.work == (work{}) {
+	if !r.view.Carrying() && now.equal(work{}) && r.sent.equal(work{}) {
 		return nil
 	}
-	if now != r.sent {
+	if !now.equal(r.sent.work) || partial != r.sent.partial {
 		wait /= 2
 	}
 	if !r.view.Reached(r.sentAt.Add(wait)) {

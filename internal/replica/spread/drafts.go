@@ -48,16 +48,13 @@ func (r *Receiver) Draft(ledgerAt chain.BatchRef) (todo Drafting) {
 			if p != nil && len(p.unfound) > 0 {
 				todo.Pulls = append(todo.Pulls, r.findRuns(s, p)...)
 			}
-			if p != nil {
-				r.findOrphans(s, p)
-			}
 		}
 		p := s.parts[s.next]
 		switch {
 		case s.busy || s.ended || p == nil || p.step == nil:
 		case p.unchecked.Len() > 0:
 			todo.Checks = append(todo.Checks, r.checkLot(s, p))
-		case len(p.unfound) > 0 || p.lacksOrphans():
+		case len(p.unfound) > 0:
 		case (s.next > 0 && p.step.Parent != s.parts[0].step.Parent) || (s.next == maxParts-1 && !p.step.Last):
 			r.breakStream(s, errors.New("they make no batch"))
 		case d != nil && d.proposal.Batch.ParentRef() != p.step.Parent:
@@ -94,9 +91,6 @@ func (r *Receiver) work(s *stream, p *part) Work {
 	for i, named := range p.runs {
 		w.Servings = append(w.Servings, &store.Serving{Lot: named.lot, Ration: s.rationOf(p.step.Picks[i].Source)})
 	}
-	for _, lot := range p.orphans {
-		w.Servings = append(w.Servings, &store.Serving{Lot: lot})
-	}
 	given := r.Clock.Now()
 	w.Done = func(draft *store.Draft, built *chain.Batch, err error) {
 		s.took += r.Clock.Now().Sub(given)
@@ -111,7 +105,6 @@ func (r *Receiver) work(s *stream, p *part) Work {
 			})
 		}
 		s.busy, p.runs, p.spelled = false, nil, ledger.Lot{}
-		clear(p.orphans)
 		switch {
 		case err != nil:
 			r.breakStream(s, err)
@@ -173,7 +166,7 @@ func (r *Receiver) progressOf(d *delivery) progress {
 			return partsBroken
 		case p == nil || !p.done:
 			reached = partsComing
-		case p.lacking || p.lacksOrphans():
+		case p.lacking:
 			reached = min(reached, runsComing)
 		}
 	}

@@ -48,10 +48,9 @@ type part struct {
 	step      *pack.Step
 	spelled   ledger.Lot
 	unchecked ledger.Signatures
-	// runs and orphans are filled in as they are found, and found counts their payments.
-	runs    []namedRun
-	orphans []ledger.Lot
-	found   int
+	// runs are filled in as they are found, and found counts their payments.
+	runs  []namedRun
+	found int
 	// unfound are the indexes of the picks whose runs are not ready, and lacking says that some are not even here.
 	unfound []int
 	lacking bool
@@ -136,6 +135,9 @@ func (r *Receiver) openPart(s *stream, p *part) Job {
 		joined, err := join()
 		if err == nil {
 			step, err = pack.Decode(joined)
+		}
+		if err == nil && len(step.Orphans) > 0 {
+			err = errors.New("they name orphans, so the batch is pulled whole")
 		}
 		if err == nil && len(step.Spelled) > 0 {
 			payments, places, err = r.Packer.Unpack(step.Spelled, r.Packer.LargestBatch())

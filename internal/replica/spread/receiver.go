@@ -52,7 +52,11 @@ func (d *delivery) tip() chain.BatchRef { return d.proposal.Header.Tip }
 // Expect starts on a signed proposal's fresh batch. It reports false if there is none that could follow
 // parent: memory goes only to what a full batch needs, and a header out of place would never be pruned.
 func (r *Receiver) Expect(p *wire.Proposal, proposer chain.Key, parent chain.BatchRef) bool {
-	if p.Batch == nil || p.Batch.Ref() != p.Header.Tip || p.Batch.ParentRef() != parent || int(p.Batch.Count) > r.Packer.LargestBatch() ||
+	most := r.Packer.LargestBatch()
+	if p.Instalment != nil && p.Shards.Size == 0 {
+		most = chain.LargestReplay(most)
+	}
+	if p.Batch == nil || p.Batch.Ref() != p.Header.Tip || p.Batch.ParentRef() != parent || int(p.Batch.Count) > most ||
 		int(p.Shards.Size) > chain.MostContent(min(int(p.Batch.Count)*chain.MaxRoom, r.Packer.LargestBatch())) || len(p.Parts) > maxParts {
 		return false
 	}

@@ -75,8 +75,9 @@ func TestOfRivalOffersAVoidWinsAndThenTheLast(t *testing.T) {
 	r.offerFrom(t, 2, pay(1, 0), void)
 	r.offerFrom(t, 2, newer, pay(2, 0))
 	lots, _ := r.Tray.read(r.Present(), maxBatch)()
-	_, spelled, _ := r.cfg.Pool.Select(r.Clock.Now(), maxBatch, maxBatch, ledger.Ration{}, lots)
-	if !slices.Equal(spelled, []chain.Payment{void, newer}) {
+	lineup := r.cfg.Pool.NewLineup(r.Clock.Now(), maxBatch, ledger.Ration{})
+	lineup.Add(lots...)
+	if spelled := lineup.Take(); !slices.Equal(spelled, []chain.Payment{void, newer}) {
 		t.Errorf("the turn took %+v", spelled)
 	}
 }

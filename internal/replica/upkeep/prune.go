@@ -71,7 +71,7 @@ func (m *Machine) within(block chain.Header, limit uint64) bool {
 
 // shed frees bytes at the cost of history, since a node that stops serves none.
 func (m *Machine) shed(bytes int64) {
-	room, dropForgotten := m.budget().room(), m.dropBatches(min(m.cfg.Chain.Oldest().Tip.Seq, m.mayPrune()), m.cfg.Spared(), m.cfg.OnlyBlocked())
+	room, dropForgotten := m.budget().room(), m.dropBatches(min(m.cfg.Chain.Oldest().Tip.Seq, m.mayPrune()), m.cfg.Spared(), false)
 	room.Lacking = bytes
 	var limit uint64
 	m.save(makingRoom, "make room on the disk", func() (err error) {
@@ -99,36 +99,37 @@ func (m *Machine) prune(limit uint64) {
 	if m.status.Shedding {
 		m.cfg.Log.Warn("the disk is short of room, so this node deletes its oldest history", "through_height", through.Height)
 	}
-	spared, onlyBlocked := m.spare(through)
+	spared, retains := m.spare(through)
 	firstSegment := m.cfg.Chain.Prune(through, spared)
 	m.cfg.Pruned(through)
-	m.cfg.Jobs.Run(jobs.Final, "prune batches", m.dropBatches(through.Tip.Seq, spared, onlyBlocked), nil)
+	m.cfg.Jobs.Run(jobs.Final, "prune batches", m.dropBatches(through.Tip.Seq, spared, retains), nil)
 	if firstSegment > 0 {
 		m.cfg.DropBlocks(firstSegment)
 	}
 }
 
 // spare also keeps an orphan, while there is room, for as long as the block that settled it: a dropped payment's receipt needs both.
-func (m *Machine) spare(through chain.Header) (spared map[chain.Hash]bool, onlyBlocked bool) {
+func (m *Machine) spare(through chain.Header) (spared map[chain.Hash]bool, retains bool) {
 	retained := m.cfg.SettledAfter(through.Height)
 	if len(retained) == 0 || m.status.Shedding {
-		return m.cfg.Spared(), m.cfg.OnlyBlocked()
+		return m.cfg.Spared(), false
 	}
 	maps.Copy(retained, m.cfg.Spared())
-	return retained, false
+	return retained, true
 }
 
 // dropBatches returns the job that deletes the files below a batch.
-func (m *Machine) dropBatches(below uint64, spared map[chain.Hash]bool, onlyBlocked bool) func() error {
+func (m *Machine) dropBatches(below uint64, spared map[chain.Hash]bool, retains bool) func() error {
 	judged := m.cfg.Chain.Oldest() // a payment that expired later keeps its receipt while there is room
 	if m.status.Shedding {
 		judged = m.cfg.Chain.Final()
 	}
 	tip, _ := m.cfg.Store.BatchHeader(judged.Tip.ID)
+	listed, othersMayGo := m.cfg.Listed()
 	return func() error {
-		if err := m.cfg.Store.Prune(below, spared); err != nil || !onlyBlocked {
+		if err := m.cfg.Store.Prune(below, spared); err != nil || retains || !othersMayGo {
 			return err
 		}
-		return m.cfg.Store.PruneSettled(below, spared, tip.Time)
+		return m.cfg.Store.PruneSettled(below, spared, listed, tip.Time)
 	}
 }

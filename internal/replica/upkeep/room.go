@@ -73,6 +73,9 @@ func (m *Machine) Installed() {
 // Wrote counts bytes against that measure, since a fallback can write more than a margin before the next.
 func (m *Machine) Wrote(bytes int) { m.disk.Free = max(m.disk.Free-int64(bytes), 0) }
 
+// LargestWrite is what a disk that is not full can surely take, or 0 if it has not been measured.
+func (m *Machine) LargestWrite() int64 { return m.disk.Margin() / 4 }
+
 // Disk returns the verdict of the last Step.
 func (m *Machine) Disk() DiskStatus { return m.status }
 

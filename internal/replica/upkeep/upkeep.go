@@ -33,7 +33,7 @@ type Store interface {
 	SaveHead(*store.View) error
 	PruneLimit(retainBytes int64) uint64
 	Prune(throughSeq uint64, spared map[chain.Hash]bool) error
-	PruneSettled(throughSeq uint64, spared map[chain.Hash]bool, expiredBy chain.Time) error
+	PruneSettled(throughSeq uint64, spared, listed map[chain.Hash]bool, expiredBy chain.Time) error
 	BytesBelow(seq uint64) int64
 	SavedBytes() int64
 	Shed(store.Room) (limit uint64, err error)
@@ -64,8 +64,8 @@ type Config struct {
 	Log    *slog.Logger
 	// Spared returns the batches that a carry or fallback may still need.
 	Spared func() map[chain.Hash]bool
-	// OnlyBlocked says that it needs just those with a payment that is not settled.
-	OnlyBlocked func() bool
+	// Listed returns those that it needs even if all their payments are settled, and whether other settled ones may go.
+	Listed func() (listed map[chain.Hash]bool, othersMayGo bool)
 	// SettledAfter returns the orphans whose payments a block above a height may have settled.
 	SettledAfter func(chain.Height) map[chain.Hash]bool
 	// Freeze passes done a view of the head state, or nil.

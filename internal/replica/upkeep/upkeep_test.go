@@ -114,7 +114,7 @@ func newRigOf(t *testing.T, paymentsEach uint32) *rig {
 		Clock: &r.clock, Jobs: r.queue.Runner, Chain: r.known, Anchor: r, Store: r, Log: slog.New(slog.DiscardHandler),
 		Spared:       func() map[chain.Hash]bool { return r.spared },
 		SettledAfter: func(chain.Height) map[chain.Hash]bool { return nil },
-		OnlyBlocked:  func() bool { return false },
+		Listed:       func() (map[chain.Hash]bool, bool) { return nil, false },
 		Pause:        func(paused bool) { r.pauses = append(r.pauses, paused) },
 		Finalized:    func(chain.Header) {}, Pruned: func(chain.Header) {}, DropBlocks: func(uint32) {},
 	})

@@ -14,10 +14,10 @@ func (f *Fetcher) OnBatch(p *network.Peer, whole *chain.Batch, cover *wire.Propo
 	if f.takesBody(p, whole, cover) {
 		f.Checks.Body(ref, whole.Body, whole.Attached)
 	}
-	if len(whole.Body) <= int(whole.Header.Count)*chain.EntrySize && f.Orphans.Fallback.Fetcher.OnBatch(p.Key, ref.ID) {
+	if len(whole.Body) <= int(whole.Header.Count)*chain.EntrySize && f.Orphans.Replay.Fetcher.OnBatch(p.Key, ref.ID) {
 		f.Checker.CheckOrphan(whole, func(err error) {
 			f.Net.Complain(p, err)
-			f.Orphans.Fallback.Fetcher.BatchChecked(p.Key, whole, err)
+			f.Orphans.Replay.Fetcher.BatchChecked(p.Key, whole, err)
 		})
 	}
 }
@@ -55,5 +55,5 @@ func (f *Fetcher) OnBatchHeaders(p *network.Peer, headers []chain.BatchHeader) {
 		f.Chain.Note(header)
 		f.Orphans.CarryChanged()
 	}
-	f.Orphans.Fallback.Fetcher.OnHeaders(p.Key, headers)
+	f.Orphans.Replay.Fetcher.OnHeaders(p.Key, headers)
 }

@@ -27,7 +27,7 @@ func (f *Fetcher) awaited(ref chain.BatchRef) bool {
 		return f.pushAwaited(ref)
 	}
 	orphan := f.Carrying() && ref.Seq <= f.Orphans.Carry.Goal().Seq
-	return !orphan && (f.Spread.Receiver.Awaits(ref) || (f.Spread.Receiver.Arriving(ref) && !f.othersBack(ref)))
+	return !orphan && (f.Orphans.Makes(ref) || f.Spread.Receiver.Awaits(ref) || (f.Spread.Receiver.Arriving(ref) && !f.othersBack(ref)))
 }
 
 // pushAwaited reports that a follower's feed may be sending the head's batch.

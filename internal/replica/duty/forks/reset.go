@@ -44,7 +44,6 @@ func (s *Switch) reset() {
 func (s *Switch) enterFork() {
 	s.SetFork(s.Anchor.Fork())
 	s.Prove.EnterFork()
-	s.Propose.EnterFork()
 	s.Orphans.EnterFork()
 	s.Admit.EnterFork()
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/replica/basis"
 	"harbor.example/kestrel/internal/replica/catchup"
 	"harbor.example/kestrel/internal/replica/chainstate"
@@ -26,7 +25,6 @@ import (
 // Config is all that the package may touch.
 type Config struct {
 	*basis.Basis
-	Pool    *pool.Pool
 	Spread  spread.Machines
 	CatchUp *catchup.Machine
 	Checker *checker.Checker
@@ -142,7 +140,7 @@ func (j *Judge) nearlyChecked(b chainstate.Batch) bool {
 	if effort, inParts := j.Spread.Receiver.EffortLeft(ref); inParts {
 		return effort <= spread.Lot
 	}
-	signatures := max(count-j.Pool.Owed(), 0)
+	signatures := count
 	if left, long := j.Checker.SignaturesLeft(ref); long {
 		signatures = left
 	} else if b.Stage >= chainstate.Checked {

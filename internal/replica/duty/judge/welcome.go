@@ -4,7 +4,6 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/consensus"
 	"harbor.example/kestrel/internal/replica/reset/carry"
-	"harbor.example/kestrel/internal/replica/reset/fallback"
 	"harbor.example/kestrel/internal/replica/reset/view"
 )
 
@@ -21,11 +20,13 @@ func (j *Judge) Welcome(round chain.Round) consensus.Verdict {
 	if block.Tip == j.Chain.Head().Tip {
 		return consensus.Accept
 	}
-	if verdict := j.judgeOrphans(block, round); verdict != consensus.Accept {
-		return verdict
+	if j.Carrying() {
+		if verdict := verdictOf(j.Orphans.Carry.Judge(block)); verdict != consensus.Accept {
+			return verdict
+		}
 	}
 	b := j.Chain.Batch(block.Tip.ID)
-	if !b.Known() || (!block.Carrying && j.Orphans.YieldsNeedlessly(block.Tip)) {
+	if !b.Known() {
 		return consensus.Refuse
 	}
 	if !block.Carrying && j.Mandates.TooEarly(&b.Header) {
@@ -42,30 +43,18 @@ func (j *Judge) Welcome(round chain.Round) consensus.Verdict {
 	if tip := j.Chain.Batch(j.Chain.Head().Tip.ID); ahead && (!tip.Known() || b.Header.Time > tip.Header.Time) {
 		return consensus.Refuse
 	}
-	return consensus.Accept
+	if block.Carrying {
+		return consensus.Accept
+	}
+	return j.Orphans.JudgeReplay(&b.Header, prop.Signed.Instalment)
 }
 
-// judgeOrphans applies the carry's and the fallback's rules to a first proposal that moves the tip. The batch that ends a carry must meet both.
-func (j *Judge) judgeOrphans(block chain.Header, round chain.Round) consensus.Verdict {
-	if j.Carrying() {
-		if verdict := j.Orphans.Carry.Judge(block); verdict != view.Accept || block.Carrying {
-			return verdictOf(verdict, consensus.Undecided)
-		}
-	}
-	if !j.Chain.Holds(block.Tip) {
-		return consensus.Accept // the batch is still to be checked, and the question is then put again
-	}
-	compare := func() (fallback.Comparison, bool) { return j.Orphans.Compare(block.Tip) }
-	at := chain.Position{Fork: j.Fork(), Height: block.Height, Round: round}
-	return verdictOf(j.Orphans.Fallback.Guard.Judge(at, j.Height.PrevotersOf(round), compare), consensus.Arriving)
-}
-
-func verdictOf(v view.Verdict, waiting consensus.Verdict) consensus.Verdict {
+func verdictOf(v view.Verdict) consensus.Verdict {
 	switch v {
 	case view.Accept:
 		return consensus.Accept
 	case view.Refuse:
 		return consensus.Refuse
 	}
-	return waiting
+	return consensus.Undecided
 }

@@ -64,7 +64,7 @@ func (k *Keeper) StillNeeded() bool {
 	}
 	// It may also have joined and left between two of those sets.
 	wasIn := func(cursor uint64) bool { return seated(cursor) || k.Anchor.LeftSince(k.Self, cursor) }
-	return slices.ContainsFunc(linked[1:], wasIn) || (k.Orphans.Fallback.Keeper.KeepsOrphans() && slices.ContainsFunc(k.Orphans.Book.Holders(), wasIn))
+	return slices.ContainsFunc(linked[1:], wasIn) || (k.Orphans.Replay.Keeper.KeepsOrphans() && slices.ContainsFunc(k.Orphans.Book.Holders(), wasIn))
 }
 
 // TellFollowers comes after a step has concluded whether the node is cut off, since the next may be a while.
@@ -88,7 +88,8 @@ func (k *Keeper) lookAtTree() {
 	k.Tree.Look(follow.View{
 		Member: member, Guards: !member && k.Net.Guards(), NextInLine: k.isNextInLine(), Serving: k.serving(),
 		Fork: k.Fork(), Head: k.Chain.Head(), Published: published, CarryEnd: k.Orphans.CarryEnd().Seq,
-		Set: k.Height.Set, SameSet: nextSet == k.Height.SetCursor && published.Height+1 >= forkBlock.Height,
+		Supplies: k.Orphans.Replay.Offer.Serves().To > 0,
+		Set:      k.Height.Set, SameSet: nextSet == k.Height.SetCursor && published.Height+1 >= forkBlock.Height,
 		Reach: k.Permit.Precommitted(), Vouches: k.Permit.FreeToSign(), WantsWords: k.Start.WantsWords(),
 		Replays: published.Height > 0 && !k.CatchUp.Downloading(), Stored: k.Chain.StoredSoFar(),
 		Entries: k.Anchor.Len(), Summary: k.Copy.Newest(), EpochEnds: k.Anchor.Epoch().Ends,

@@ -24,7 +24,7 @@ type Config struct {
 
 	// Request is as in replica.Env.
 	Request func(anchor.Request)
-	// Hurries reports that the fallback wants one batch after another.
+	// Hurries reports that a replay wants one batch after another.
 	Hurries func() bool
 	// Pardoned says that some batches are no longer held to be invalid.
 	Pardoned func()
@@ -58,6 +58,9 @@ func (m *Mandates) Step() {
 	}
 	switched := m.Store.AllowYielding(m.Anchor.Allows(release.Yielding))
 	switched = m.Store.AllowTransactions(m.Anchor.Allows(release.Transactions)) || switched
+	if m.Anchor.Allows(release.Replays) {
+		switched = m.Store.AllowReplays(m.Anchor.Fork()) || switched
+	}
 	if m.followEscrow() || changed || switched {
 		m.doubts.retries++
 		m.Jobs.Run(jobs.Ledger, "let the checks against an older log end", func() error { return nil }, m.retryDoubted)

@@ -4,7 +4,6 @@ package orphans
 
 import (
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/wire"
@@ -17,7 +16,7 @@ import (
 	"harbor.example/kestrel/internal/replica/network"
 	"harbor.example/kestrel/internal/replica/peers"
 	"harbor.example/kestrel/internal/replica/reset"
-	"harbor.example/kestrel/internal/replica/reset/fallback"
+	"harbor.example/kestrel/internal/replica/reset/replay"
 	"harbor.example/kestrel/internal/replica/startup"
 	"harbor.example/kestrel/internal/replica/upkeep"
 )
@@ -25,23 +24,23 @@ import (
 // Config is all that the package may touch.
 type Config struct {
 	*basis.Basis
-	Genesis   *chain.Genesis
-	Store     *store.Store
-	Pool      *pool.Pool
-	BlockLog  *blocklog.Log
-	Start     *startup.Machine
-	Freshness *startup.Freshness
-	Peers     *peers.Table
-	Net       *network.Network
-	CatchUp   *catchup.Machine
-	Ledger    *headstate.Machine
-	Upkeep    *upkeep.Machine
+	Store    *store.Store
+	Pool     *pool.Pool
+	BlockLog *blocklog.Log
+	Start    *startup.Machine
+	Peers    *peers.Table
+	Net      *network.Network
+	CatchUp  *catchup.Machine
+	Ledger   *headstate.Machine
+	Upkeep   *upkeep.Machine
 
 	Height *height.Current
 	Checks *verify.Checks
 
 	// Orphaned is as in publish.Observer.
 	Orphaned func([]chain.BatchHeader)
+	// Stored takes each batch that has been built and saved.
+	Stored func(*chain.Batch)
 }
 
 // Orphans is the reset machine, with the requests and jobs that are under way for it.
@@ -51,7 +50,10 @@ type Orphans struct {
 	// headers and probes go by the certificate's tip, so that a request outlasts a short answer.
 	headers map[chain.BatchRef]*peers.Request
 	probes  map[chain.BatchRef]*peers.Request
-	worker  *fallback.Worker
+	// rested is the ledger as it last rested, and instalments are those that have lately been proposed.
+	rested         replay.Ledger
+	instalments    []*instalment
+	askedUnheardAt chain.Time
 	// disputed says that a voter has given the carry up for ended since this node last proposed one.
 	disputed bool
 	// untold says that the fork has parted from orphans which the observer may not know of.
@@ -61,19 +63,14 @@ type Orphans struct {
 // StartAfresh readies the reset's state, once the anchor's log is loaded.
 func (o *Orphans) StartAfresh() {
 	o.Machine = reset.New(reset.Config{
-		Self: o.Self, MaxBatch: o.Genesis.MaxBatch, IdlePace: o.IdlePace,
+		Self: o.Self, IdlePace: o.IdlePace,
 		Anchor: o.Anchor, Batches: knownBatches{o.Chain}, Peers: o.Peers, Latest: o.latestTime,
-		Owes: func(orphan chain.Hash) bool { _, open := o.Pool.OwedOf(orphan); return open },
 	}, o.Fork(), o.Now())
-	o.worker = fallback.NewWorker(fallback.WorkerConfig{
-		ChainID: o.ChainID, Jobs: o.Jobs, Pool: o.Pool, Read: o.Store.Batch, Yielded: o.Store.Yielded,
-		ForkOf: o.Fallback.ForkOf, Fed: o.Fallback.Fed, Shelved: o.Fallback.Shelved,
-	}, o.Fork())
 }
 
 // EnterFork starts the work for the fork that the node has just switched to.
 func (o *Orphans) EnterFork() {
-	o.headers = nil
+	o.headers, o.instalments = nil, nil
 	o.Open(o.Fork(), o.Now())
 }
 
@@ -95,19 +92,13 @@ func (o *Orphans) Reach() chain.Header {
 
 // Step steps the reset machine, and does what that asks for.
 func (o *Orphans) Step() {
-	reach := o.Reach()
-	published := o.Chain.Published() == reach
 	out := o.Machine.Step(reset.Input{
 		Now: o.Now(), Head: o.Chain.Head(), Links: min(len(o.Net.Connected()), o.Height.Set.Len()), Partial: o.Start.LostData(), Borrowing: o.CatchUp.Borrowing(),
-		Fallback: fallback.Input{
-			Final: o.Chain.Final(), Oldest: o.Chain.Oldest().Tip.Seq, Settled: o.Store.Settled(), Full: o.Upkeep.Disk().Full, Borrowed: o.Ledger.Borrowed(),
-			Published: published, Level: published && o.Ledger.RestsAt(reach.Tip) && o.Freshness.Fresh(), OutOfReach: o.Chain.Head().Height - reach.Height,
-			Owed: o.Pool.Owed(), Closed: o.Pool.OwedClosed(), Blocked: o.Pool.OwedBlocked(), Early: o.Pool.OwedEarly(),
-		},
+		Replay: o.replayInput(),
 	})
 	o.Clock.Reached(out.Wake)
-	o.Pool.NoteAllRead(o.Fallback.HasFedAll())
-	o.Pool.AllowYielding(o.mayYield())
+	o.Pool.NoteReplaying(o.Replay.Busy())
+	o.Pool.NoteUnheard(o.unheard())
 	if out.Report != nil {
 		o.Net.Broadcast(wire.About(out.Report)) // it must not put off the heartbeat, which re-sends votes
 	}
@@ -117,38 +108,23 @@ func (o *Orphans) Step() {
 	for _, check := range out.Checks {
 		o.check(check)
 	}
-	if out.Afresh {
-		o.worker.Open(o.Fork(), o.Now())
+	if out.Read != nil {
+		o.read(out.Read)
 	}
-	if len(out.Feed) > 0 {
-		o.worker.Feed(o.Now(), out.Feed)
+	if out.Review != nil {
+		o.review(out.Review)
 	}
-	if len(out.Reserve) > 0 {
-		o.worker.Reserve(o.Now(), out.Reserve)
-	}
-	if out.Shelve {
-		o.worker.Shelve(o.Now())
-	}
+	o.makeInstalments()
 	o.pullHeaders()
 	o.pullProbes()
 	if !out.GaveUp.ID.IsZero() {
 		o.Log.Warn("the carry timed out", "fork", o.Fork(), "batch", out.GaveUp.ID, "seq", out.GaveUp.Seq)
 	}
 	if out.Parted > 0 {
-		o.Log.Warn("the new fork parted from orphaned batches; re-including their payments", "batches", out.Parted)
+		o.Log.Warn("the new fork parted from orphaned batches; replaying their payments", "batches", out.Parted)
 		o.untold = true
 	}
 	o.announceParted()
-}
-
-// mayYield reports that a covered payment may fail in a fresh batch. Only the fallback has a reason for that.
-func (o *Orphans) mayYield() bool {
-	return o.Anchor.Allows(release.Yielding) && o.Fork() > 0 && !o.Book.Expired(o.Fork()-1)
-}
-
-// YieldsNeedlessly reports that a covered payment fails in a fresh batch, though no payment can be owed.
-func (o *Orphans) YieldsNeedlessly(batch chain.BatchRef) bool {
-	return !o.mayYield() && len(o.Store.Yielded(batch)) > 0
 }
 
 // announceParted gives receipts to what was committed on a loan, and so never announced here. It waits until
@@ -158,23 +134,4 @@ func (o *Orphans) announceParted() {
 		o.untold = false
 		o.Orphaned(o.Chain.OffChain(o.Book.Tips(chain.Precommit)))
 	}
-}
-
-// Stored takes a batch that has just been stored, so that Compare need not read it back.
-func (o *Orphans) Stored(whole *chain.Batch) {
-	o.Fallback.Stored(whole)
-	if !o.Fallback.Demands().Active {
-		whole = nil
-	}
-	o.worker.Stored(whole)
-}
-
-// Compare sets a proposed batch against the payments that are owed. It reports false until the answer is there.
-func (o *Orphans) Compare(batch chain.BatchRef) (fallback.Comparison, bool) {
-	return o.worker.Compare(batch, o.ledgerAtTip())
-}
-
-// ledgerAtTip reports that the pool has been pruned of all that the head settles, and of nothing else.
-func (o *Orphans) ledgerAtTip() bool {
-	return o.Chain.Published() == o.Chain.Head() && o.Ledger.RestsAt(o.Chain.Head().Tip)
 }

@@ -34,7 +34,7 @@ func (o *Orphans) OnReport(p *network.Peer, report wire.Report) {
 		report.Serves = wire.Span{} // batches can't come that way
 	}
 	if !o.Height.Set.Has(p.Key) {
-		report.Done, report.Insists, report.Holds = false, false, false // it has no vote to withhold
+		report.Done, report.Insists = false, false // it has no vote to withhold
 	}
 	if o.Carry.Disputes(&report) {
 		o.disputed = true
@@ -60,8 +60,14 @@ func (o *Orphans) learn(cert *chain.Certificate) {
 	}
 }
 
-// LearnProposed takes the verified target of a proposed carry.
+// WantsProposed reports that a proposal's certificate is news.
+func (o *Orphans) WantsProposed(cert *chain.Certificate) bool {
+	return o.Carry.Demands.WantsProposed(cert) || o.Replay.WantsProposed(cert)
+}
+
+// LearnProposed takes the verified target of a proposed carry, or the tip of an instalment.
 func (o *Orphans) LearnProposed(cert *chain.Certificate) {
 	o.learn(cert)
 	o.Carry.Demands.Proposed(cert)
+	o.Replay.Proposed(cert)
 }

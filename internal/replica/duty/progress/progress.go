@@ -86,7 +86,7 @@ func (m *Meter) Lendable() chain.BatchRef {
 // NoteOwnPace gives up no turn in a carry or the fallback, since this node may be the only one with the orphans.
 func (m *Meter) NoteOwnPace() {
 	m.Peers.SetSwamped(m.Cores.Swamped())
-	holdsOrphans, slowDisk := m.Carrying() || m.Orphans.Fallback.Reincludes(), m.Disk.Slow() || m.Signing.Slow()
+	holdsOrphans, slowDisk := m.Carrying() || m.Orphans.Replay.Busy(), m.Disk.Slow() || m.Signing.Slow()
 	if holdsOrphans || slowDisk || !m.Height.Set.Has(m.Self) {
 		m.arrears = jobs.Arrears{} // they would say nothing of a validator's cores
 		m.Peers.SetSlow(slowDisk && !holdsOrphans)

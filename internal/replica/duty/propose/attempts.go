@@ -3,7 +3,6 @@ package propose
 import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/consensus"
-	"harbor.example/kestrel/internal/replica/reset/fallback"
 )
 
 // attempts are those of one height.
@@ -23,9 +22,6 @@ type setbacks struct {
 	// plain says that the batch goes whole, since even confirmed runs have just failed.
 	plain bool
 }
-
-// EnterFork forgets what the last fork's fallback managed.
-func (p *Proposer) EnterFork() { p.sizes = fallback.Sizes{} }
 
 // EnterHeight is told whether the new head is an idle block, outside a carry.
 func (p *Proposer) EnterHeight(afterIdle bool) {
@@ -48,12 +44,7 @@ func (p *Proposer) RoundFailed(round chain.Round) {
 		p.Log.Info("a round failed", "fork", p.Fork(), "height", p.Height.Number, "round", round, "proposer", proposer, "proposal_seen", prop != nil)
 	}
 	p.tipRefused = p.tipRefused || (prop != nil && prop.Signed.Header.Tip != p.Chain.Head().Tip)
-	p.RoundEnded(round, false)
-}
-
-// RoundEnded takes the outcome of a round. Only one that this node opened with owed payments counts.
-func (p *Proposer) RoundEnded(round chain.Round, committed bool) {
-	if prop := p.Height.ProposalAt(round); prop != nil && prop.Proposer == p.Self && prop.Signed.Batch != nil && p.Orphans.Fallback.Demands().Active {
-		p.sizes.Note(int(prop.Signed.Batch.Count), len(prop.Signed.Parts) > 0, committed)
+	if prop != nil && prop.Proposer == p.Self && prop.Signed.Instalment != nil {
+		p.Orphans.Replay.Turn.Failed(prop.Signed.Instalment)
 	}
 }

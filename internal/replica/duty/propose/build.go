@@ -10,12 +10,12 @@ import (
 	"harbor.example/kestrel/internal/replica/spread"
 )
 
-func (p *Proposer) buildFresh(owedOnly bool) {
+func (p *Proposer) buildFresh() {
 	at, coming, planner := p.Height.Present(), p.comingBatch(p.Now()), p.Courier.Planner()
 	parent, now, limit := coming.Parent, coming.Time, coming.Limit
 	most, others := p.Spread.Streamer.Whole(coming)
 	ration, doneReading := p.Spread.Streamer.OfferedRation(coming), func() {}
-	if owedOnly {
+	if p.Orphans.Replay.Recalls() {
 		most = 0
 	}
 	var built *chain.Batch
@@ -28,10 +28,9 @@ func (p *Proposer) buildFresh(owedOnly bool) {
 		if err != nil {
 			return headstate.UnlessSettled(err)
 		}
-		owed, rest, yields := p.Pool.Select(now, limit, most, ration, lots)
-		built, err = p.Store.BuildFrom(parent, now, max(limit, len(owed)), yields,
-			&store.Serving{Lot: ledger.NewLot(p.ChainID, owed, nil)},
-			&store.Serving{Lot: ledger.NewLot(p.ChainID, rest, nil), Ration: &ration})
+		lineup := p.Pool.NewLineup(now, most, ration)
+		lineup.Add(lots...)
+		built, err = p.Store.BuildFrom(parent, now, limit, &store.Serving{Lot: ledger.NewLot(p.ChainID, lineup.Take(), nil), Ration: &ration})
 		if err != nil {
 			return headstate.UnlessSettled(err)
 		}
@@ -85,8 +84,14 @@ func (p *Proposer) ProposeBuilt(at chain.Position, built *chain.Batch, plan spre
 	if p.Height.Present() != at {
 		return
 	}
-	proposal := &wire.Proposal{Header: p.Admit.Child(false), Round: at.Round, Batch: &built.Header}
-	proposal.Header.Tip, proposal.Header.Carrying = built.Header.Ref(), false
+	proposal := p.proposalOf(at, built, &wire.Proposal{})
 	plan.Describe(proposal)
 	p.sign(proposal, plan)
+}
+
+// proposalOf fills a proposal in with the block of a fresh batch.
+func (p *Proposer) proposalOf(at chain.Position, built *chain.Batch, proposal *wire.Proposal) *wire.Proposal {
+	proposal.Header, proposal.Round, proposal.Batch = p.Admit.Child(false), at.Round, &built.Header
+	proposal.Header.Tip, proposal.Header.Carrying = built.Header.Ref(), false
+	return proposal
 }

@@ -5,9 +5,10 @@ import (
 	"harbor.example/kestrel/internal/replica/spread"
 )
 
-func (p *Proposer) proposeFresh(owedOnly bool) {
+// proposeFresh is told whether it is too early for a batch of payments.
+func (p *Proposer) proposeFresh(early bool) {
 	h, streams := p.Height.State, p.streams()
-	if (streams || p.Mandates.MayBeDue()) && !p.Ledger.RestsAtHead() {
+	if (streams || p.Mandates.MayBeDue() || p.Orphans.Replay.MayOwe()) && !p.Ledger.RestsAtHead() {
 		return
 	}
 	if change, due := p.Mandates.DueChange(); due && !p.Spread.Streamer.Busy() {
@@ -20,10 +21,13 @@ func (p *Proposer) proposeFresh(owedOnly bool) {
 		}
 		return
 	}
-	if p.nameOrphans() {
+	if tries := p.replayTries(!early); len(tries) > 0 {
+		if !p.Spread.Streamer.Busy() {
+			p.proposeInstalment(tries)
+		}
 		return
 	}
-	if p.Spread.Streamer.Busy() || (!owedOnly && !p.gathered()) {
+	if early || p.Orphans.Replay.AwaitsReview() || p.Spread.Streamer.Busy() || !p.gathered() {
 		p.streamAhead()
 		return
 	}
@@ -34,19 +38,19 @@ func (p *Proposer) proposeFresh(owedOnly bool) {
 		batch.ReadyBy = p.turnBegan().Add(proposeBy + mostOverrun)
 		p.Courier.RunAndSend(p.Spread.Streamer.LastPart(batch, p.Courier.Planner))
 	} else {
-		p.buildFresh(owedOnly)
+		p.buildFresh()
 	}
 }
 
-// streams reports that this node's batch goes in parts of runs and offers, which have no place for the fallback's payments.
+// streams reports that this node's batch goes in parts of runs and offers, which can't leave out the rival of a revoked payment.
 func (p *Proposer) streams() bool {
-	return !p.plain && !p.Orphans.Fallback.Demands().Only && p.Pool.Owed() == 0 && p.Orphans.CarryEnd() == p.Chain.Head().Tip && p.Spread.Streamer.Streams()
+	return !p.plain && !p.Orphans.Replay.Pauses() && !p.Orphans.Replay.Recalls() && !p.Orphans.Replay.ReservedLately() && p.Orphans.CarryEnd() == p.Chain.Head().Tip && p.Spread.Streamer.Streams()
 }
 
 func (p *Proposer) comingBatch(at chain.Time) spread.Batch {
 	// Earlier batches may have been too much to build, spread or check in time.
 	limit := max(p.Pool.Rules().MaxBatch>>min(p.slowRounds, 4), 1)
-	return spread.Batch{Parent: p.Chain.Head().Tip, Time: at, Limit: min(limit, p.fallbackLimit()), FailedRounds: p.slowRounds}
+	return spread.Batch{Parent: p.Chain.Head().Tip, Time: at, Limit: limit, FailedRounds: p.slowRounds}
 }
 
 func (p *Proposer) streamAhead() {

@@ -20,7 +20,6 @@ import (
 	"harbor.example/kestrel/internal/replica/height"
 	"harbor.example/kestrel/internal/replica/peers"
 	"harbor.example/kestrel/internal/replica/proposals"
-	"harbor.example/kestrel/internal/replica/reset/fallback"
 	"harbor.example/kestrel/internal/replica/signer"
 	"harbor.example/kestrel/internal/replica/spread"
 	"harbor.example/kestrel/internal/replica/upkeep"
@@ -54,8 +53,8 @@ type Config struct {
 type Proposer struct {
 	Config
 	attempts
-	// sizes fit the fallback's batches to what this fork has managed to commit.
-	sizes fallback.Sizes
+	// tryingReplay says that a job is finding out whether an instalment comes next.
+	tryingReplay bool
 }
 
 const (
@@ -85,14 +84,18 @@ func (p *Proposer) Step() {
 		p.sign(&wire.Proposal{Header: valid.Header, Round: round, Evidence: valid}, spread.Plan{})
 		return
 	}
-	due, fallback := p.Clock.Reached(h.Due), p.Orphans.Fallback.Demands()
-	if !due && !p.PaymentsOverdue() && !fallback.Hurry && !p.Mandates.MovesNext() {
+	if p.tryingReplay {
+		return
+	}
+	due := p.Clock.Reached(h.Due)
+	early := !due && !p.PaymentsOverdue()
+	if early && !p.Mandates.MovesNext() && len(p.replayTries(false)) == 0 {
 		p.streamAhead()
 		return
 	}
 	tip, evidence, fresh := p.nextTip()
 	if fresh {
-		p.proposeFresh(fallback.Only)
+		p.proposeFresh(early)
 		return
 	}
 	if tip == p.Chain.Head().Tip && !p.holdsOthersUp() && !p.opensIdle() && (!due || (!p.Carrying() && p.nearlyHolds(tip) && !p.Clock.Reached(h.Due.Add(tipPatience)))) {

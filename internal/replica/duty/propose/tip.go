@@ -33,10 +33,9 @@ func (p *Proposer) nextTip() (tip chain.BatchRef, evidence *chain.Certificate, f
 }
 
 // idleAfterFailure reports that a block which all can vote for is due. In a carry that keeps the chain and the carry's
-// timeout going. After one, the quorum may need a validator that lacks the ledger, whatever the others claim to hold,
-// or one that refuses batches for the fallback's sake.
+// timeout going. After one, the quorum may need a validator that lacks the ledger, whatever the others claim to hold.
 func (p *Proposer) idleAfterFailure() bool {
-	return p.tipRefused && (p.Carrying() || p.Orphans.Fallback.Guard.MayBeRefused() || p.Peers.AnyLacks(p.Progress.Own(), p.Chain.Head().Tip.Seq))
+	return p.tipRefused && (p.Carrying() || p.Peers.AnyLacks(p.Progress.Own(), p.Chain.Head().Tip.Seq))
 }
 
 // holdsOthersUp reports that payments are overdue, and that the next height could bring them where this proposer can't.

@@ -15,6 +15,7 @@ import (
 	"harbor.example/kestrel/internal/replica/duty/orphans"
 	"harbor.example/kestrel/internal/replica/duty/progress"
 	"harbor.example/kestrel/internal/replica/duty/ready"
+	"harbor.example/kestrel/internal/replica/follow"
 	"harbor.example/kestrel/internal/replica/headstate"
 	"harbor.example/kestrel/internal/replica/height"
 	"harbor.example/kestrel/internal/replica/network"
@@ -31,6 +32,7 @@ type Config struct {
 	BlockLog *blocklog.Log
 	Peers    *peers.Table
 	Net      *network.Network
+	Tree     *follow.Tree
 	Answers  *catchup.Server
 	Lender   *catchup.Lender
 	Ledger   *headstate.Machine
@@ -86,9 +88,10 @@ func (s *Server) Answer(p *network.Peer, want wire.Want) {
 	case wire.WantSurvey:
 		answer(s.Ready.SurveyFor(p, want.ID))
 	case wire.WantOrphanHeaders:
-		answer(wire.BatchHeaders(s.Orphans.Fallback.Offer.Headers(want.ID)))
+		answer(wire.BatchHeaders(s.Orphans.Replay.Offer.Headers(want.ID)))
 	case wire.WantOrphan:
-		s.Answers.Orphan(p.Peer, want, s.Orphans.Fallback.Offer.Body(want.ID))
+		s.Tree.Supplying(p.Key, s.Orphans.Replay.Offer.Bytes(want.ID))
+		s.Answers.Orphan(p.Peer, want, s.Orphans.Replay.Offer.Body(want.ID))
 	case wire.WantCommits:
 		s.serveCommits(p, want)
 	case wire.WantBatch:

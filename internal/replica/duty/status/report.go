@@ -75,7 +75,7 @@ func (r *Reporter) Status() Status {
 		Registrations: r.Anchor.Registrations(), Included: r.Chain.Head().Cursor, Anchored: checkpoint.Cursor,
 		Deadline: r.Anchor.NextDeadline(), Counters: r.counters(), Tree: r.Tree.Status(),
 	}
-	s.Rejoining, s.Reincluding = !r.Start.Rejoined(), r.Orphans.Fallback.Reincludes()
+	s.Rejoining, s.Reincluding = !r.Start.Rejoined(), r.Orphans.Replay.Busy()
 	s.MayStop = r.BlockLog.IsOpen() && !set.Has(r.Self) && !s.StillNeeded && r.hasLeft()
 	r.describeStartUp(&s)
 	for _, p := range r.Net.Connected() {

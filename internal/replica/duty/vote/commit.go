@@ -14,11 +14,8 @@ func (v *Voter) Commit(certs ...chain.Certificate) {
 		}
 		v.Permit.NoteOwnSignature(&cert)
 		v.countCommit(&cert)
-		if cert.Header.Height == v.Height.Number {
-			v.Propose.RoundEnded(v.Height.Round(), cert.Round == v.Height.Round())
-			if cert.Header.Tip != v.Chain.Head().Tip {
-				v.Start.TurnEnded(v.Height.ProposerOf(cert.Round), true)
-			}
+		if cert.Header.Height == v.Height.Number && cert.Header.Tip != v.Chain.Head().Tip {
+			v.Start.TurnEnded(v.Height.ProposerOf(cert.Round), true)
 		}
 		v.Orphans.Committed(cert.Header, v.Now())
 		v.Chain.Commit(&cert)

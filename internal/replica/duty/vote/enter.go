@@ -47,7 +47,7 @@ func (v *Voter) EnterHeight() {
 
 // nextStart describes the height that is about to be entered.
 func (v *Voter) nextStart() pace.Start {
-	start := pace.Start{Head: pace.HeadOf(v.Chain, v.Fork()), Now: v.Now(), Interval: v.BlockInterval()}
+	start := pace.Start{Head: pace.HeadOf(v.Chain, v.Fork()), Now: v.Now(), Interval: v.Orphans.Interval()}
 	last, head := v.Height.State, v.Chain.Head()
 	if last == nil {
 		return start

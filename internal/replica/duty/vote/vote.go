@@ -106,9 +106,6 @@ func (v *Voter) Step() {
 
 func (v *Voter) leaveRound(round chain.Round) {
 	v.Propose.RoundFailed(round)
-	if prop := v.Height.ProposalAt(round); prop != nil && prop.Fresh && v.Fork() > 0 {
-		v.Orphans.Fallback.Guard.Failed(v.Height.PrevotersOf(round))
-	}
 	v.Start.TurnEnded(v.Height.ProposerOf(round), false)
 	v.Height.RoundBegan = v.Now()
 	v.Clock.WakeAt(v.Now())

@@ -89,9 +89,6 @@ func (m *Machine) Committing(now chain.Time) {
 	m.clock.counted, m.clock.countUntil, m.stale = now, now.Add(m.cfg.IdlePace()+commitGap), true
 }
 
-// CountsUntil returns the time up to which the chain is taken to have gone on.
-func (m *Machine) CountsUntil() chain.Time { return m.clock.countUntil }
-
 // Step runs the waits. borrowing says that the state at the target is arriving in place of the orphans.
 // It returns a batch that it has just stopped waiting for, or zero.
 func (m *Machine) Step(borrowing bool) chain.BatchRef {

@@ -55,12 +55,22 @@ func (b *Book) IsNew(cert *chain.Certificate) bool {
 	return unknown && (higher < KeptPerFork || (cert.Step == chain.Precommit && higher == KeptPerFork && b.outranksOwn(cert)))
 }
 
+// Admits reports that a certificate is of an abandoned block, on a fork that has not expired.
+func (b *Book) Admits(cert *chain.Certificate) bool {
+	return b.isOrphans(cert) && !b.Expired(cert.Header.Fork)
+}
+
+// isOrphans is false for keys that the checkpoint had already removed. They have nothing to lose, so their word is worth nothing.
+func (b *Book) isOrphans(cert *chain.Certificate) bool {
+	header := &cert.Header
+	return cert.Step != 0 && b.view.Abandoned(*header) && header.Cursor <= b.view.Anchor.Registrations() &&
+		header.SetCursor <= header.Cursor && header.SetCursor >= b.view.FirstCursor(header.Fork)
+}
+
 // placeOf counts the orphans that outrank a certificate. It reports false if that is no orphan, or its tip is known.
 func (b *Book) placeOf(cert *chain.Certificate) (higher int, unknown bool) {
 	header := &cert.Header
-	// Keys that the checkpoint had already removed have nothing to lose, so their word is worth nothing.
-	if cert.Step == 0 || !b.view.Abandoned(*header) || header.Cursor > b.view.Anchor.Registrations() ||
-		header.SetCursor > header.Cursor || header.SetCursor < b.view.FirstCursor(header.Fork) {
+	if !b.isOrphans(cert) {
 		return 0, false
 	}
 	for _, known := range b.certs {

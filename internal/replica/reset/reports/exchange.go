@@ -14,8 +14,8 @@ import (
 const (
 	// MostOrphans is how many certificates a report may list.
 	MostOrphans = 16
-	// MostGaps is about one for each two files of orphans. A peer asks in vain for the batches in any further gap.
-	MostGaps = 1024
+	// MostReads is how many runs of orphans it may list.
+	MostReads = 64
 	// claimGrace lets more claimants be heard, so that the first is not asked by everyone.
 	claimGrace = 50 * time.Millisecond
 )
@@ -68,8 +68,8 @@ func (e *Exchange) Hear(from chain.Key, report *wire.Report, now chain.Time) (ne
 	if slices.ContainsFunc(report.Orphans, func(c chain.Certificate) bool { return max(len(c.Signers), len(c.Signatures)) > chain.MaxSetSize }) {
 		return news, errors.New("its report has a certificate with too many signatures")
 	}
-	if len(report.Gaps) > MostGaps {
-		return news, errors.New("its report lists too many gaps")
+	if len(report.Read) > MostReads {
+		return news, errors.New("its report lists too many runs of orphans")
 	}
 	if report.Fork < e.view.Fork {
 		return news, nil
@@ -208,6 +208,9 @@ func (e *Exchange) QuorumTold() Weight {
 	}
 	return e.quorum
 }
+
+// HasTold reports that a peer's report for this fork has counted.
+func (e *Exchange) HasTold(key chain.Key) bool { return e.toldBy(key) > Untold }
 
 func (e *Exchange) toldBy(key chain.Key) Weight {
 	if key == e.view.Self {

@@ -10,11 +10,10 @@ import (
 
 // A Reporter is a node that has sent a report. Its exported fields are as in the newest for this fork.
 type Reporter struct {
-	Key         chain.Key
-	Serves      wire.Span
-	Gaps        []wire.Gap
-	Owes, Holds bool
-	Latest      chain.Time
+	Key    chain.Key
+	Serves wire.Span
+	Read   []wire.Read
+	Latest chain.Time
 	// Demand is the target that it claims to insist on, or nil.
 	Demand *chain.Certificate
 	// Failures counts the requests that it has left unanswered. A good batch clears none, or a liar would answer every other time.
@@ -58,7 +57,7 @@ func weightOf(partial bool) Weight {
 }
 
 // News says what a report has changed.
-type News struct{ Demand, Serves bool }
+type News struct{ Demand, Holdings bool }
 
 func (p *Reporter) note(report *wire.Report) News {
 	var demand *chain.Certificate
@@ -66,9 +65,8 @@ func (p *Reporter) note(report *wire.Report) News {
 		demand = new(Claim(report.Orphans[0]))
 	}
 	same := demand == p.Demand || (demand != nil && p.Demand != nil && orphan.Rank(demand, p.Demand) == 0)
-	news := News{Demand: !same, Serves: p.Serves != report.Serves}
-	p.Demand, p.Serves, p.Gaps = demand, report.Serves, report.Gaps
-	p.Owes, p.Holds, p.Latest = report.Owes, report.Holds, report.Latest
+	news := News{Demand: !same, Holdings: p.Serves != report.Serves || len(report.Read) > 0}
+	p.Demand, p.Serves, p.Read, p.Latest = demand, report.Serves, report.Read, report.Latest
 	p.noteOffers(report)
 	return news
 }

@@ -39,8 +39,8 @@ func (c *Credit) Lend(asked time.Duration) time.Duration {
 	return lent
 }
 
-// Repay takes back time that was lent.
-func (c *Credit) Repay(lent time.Duration) { c.left += lent }
+// Left returns what has not been lent.
+func (c *Credit) Left() time.Duration { return max(c.left, 0) }
 
 // Credits keeps each reset's Credit, so that a later reset neither takes it from that reset's orphans nor hands it to its own.
 type Credits struct {

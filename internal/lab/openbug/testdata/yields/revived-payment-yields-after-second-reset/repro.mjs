@@ -14,7 +14,7 @@ repro(async () => {
   });
   await becomes(mid, money, 'final');
   await revoke(c, [mid, old], set, async () => {
-    c.start(old); for (const p of [marker, small, paid]) await becomes(mid, p, 'committed');
+    c.start(old); for (const p of [marker, paid]) await becomes(mid, p, 'committed');
     say('on the middle fork the three payments are', await all(mid));
     if (!control) await becomes(mid, await deposit(c, 'more', payer, 40), 'committed');
   });
@@ -28,5 +28,5 @@ repro(async () => {
   }
   say('the three payments are', await all(mid), '; the longest wait was', worst, 's');
   if (worst > 15) return `no payment committed for ${worst} s, with every validator up and honest`;
-  if ((await receipt(mid, small)).status === 'dropped') return 'a committed payment is dropped, since one that had always failed took its money';
+  if ((await receipt(mid, paid)).status === 'dropped') return 'a committed payment is dropped, since one that had always failed took its money';
 });

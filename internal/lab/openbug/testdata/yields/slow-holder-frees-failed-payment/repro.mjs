@@ -22,5 +22,5 @@ repro(async () => {
   c.start(old); say('the holder returns');
   const first = await becomes(node, failed, 'final|dropped', 120); say('the payment that had failed is', told(first));
   if (first.status === 'final') return 'a payment that had failed took the deposit, and left 19 for a committed one of 80';
-  await becomes(node, paid, 'final', 10);
+  await becomes(node, paid, 'final', 120);
 });

@@ -1,0 +1,141 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+const (
+	// Silence needs both, since blocks come at any pace, and a proposer can date one ahead.
+	silentBatches = 12
+	silentTime    = 12 * time.Second
+	// LeastAllowance is what a fork's pauses may take besides the time that its reset has left unused.
+	LeastAllowance = silentTime
+	// mostCharged is the most of the allowance that one batch uses, so that an outage does not spend it.
+	mostCharged = 2500 * time.Millisecond
+	// tipCharge is what a new tip uses. Only a new tip can bring payments that were signed after the reset.
+	tipCharge = time.Second
+	// Each entry that pays earns so much back, so a holder that keeps up 20,000 a second needs no allowance.
+	earnedPerPayment = 50 * time.Microsecond
+	// HoleWait is how long an entry waits for a missing orphan, which may hold its money or an earlier one of its sender's.
+	HoleWait = 5 * time.Minute
+	// MostWaiting entries make the next instalment begin after them, since a hostile old set can make any number.
+	MostWaiting = 1 << 18
+
+	// arrearsNote has those of the newest mostArrears forks, oldest first.
+	arrearsNote = 1
+	mostArrears = 8
+)
+
+// Owed are the ledger's arrears, by rising fork.
+type Owed []chain.Arrears
+
+// Owed returns the state's arrears. It is safe for anyone.
+func (s *State) Owed() Owed { return readOwed(s.Note(arrearsNote)) }
+
+func readOwed(note []byte) Owed {
+	if len(note) == 0 {
+		return nil
+	}
+	owed := make(Owed, len(note)/binary.Size(chain.Arrears{}))
+	must.Get(binary.Decode(note, binary.BigEndian, owed))
+	return owed
+}
+
+func (o Owed) note() []byte { return must.Get(binary.Append(nil, binary.BigEndian, o)) }
+
+// Of returns a fork's arrears, or nil.
+func (o Owed) Of(fork chain.Fork) *chain.Arrears {
+	if i := slices.IndexFunc(o, func(a chain.Arrears) bool { return a.Fork == fork }); i >= 0 {
+		return &o[i]
+	}
+	return nil
+}
+
+// Pauses reports that no batch may hold payments but a replay's.
+func (o Owed) Pauses() bool {
+	return slices.ContainsFunc(o, func(a chain.Arrears) bool { return a.Pauses })
+}
+
+func (o Owed) with(a chain.Arrears) Owed {
+	next := append(slices.DeleteFunc(slices.Clone(o), func(old chain.Arrears) bool { return old.Fork == a.Fork }), a)
+	slices.SortFunc(next, func(a, b chain.Arrears) int { return cmp.Compare(a.Fork, b.Fork) })
+	return next[max(len(next)-mostArrears, 0):]
+}
+
+// Opened returns the arrears that an instalment works on, or says why it may not follow.
+func (o Owed) Opened(in *chain.Instalment) (chain.Arrears, error) {
+	a := *cmp.Or(o.Of(in.Fork), &chain.Arrears{Fork: in.Fork, Allowance: LeastAllowance})
+	switch known := a.From > 0; {
+	case !known && (!in.SetsTip() || in.Extends):
+		return a, errors.New("its fork has no arrears")
+	case !known && len(o) == mostArrears && in.Fork < o[0].Fork:
+		return a, errors.New("the ledger has room only for the arrears of later forks")
+	case !in.SetsTip():
+		return a, nil
+	case in.Extends && in.Tip.Seq <= a.Tip.Seq:
+		return a, errors.New("its tip is no further on")
+	case !in.Extends && a.Pauses:
+		return a, errors.New("it would leave orphans that are still coming")
+	case !in.Extends:
+		a = chain.Arrears{Fork: a.Fork, From: in.From, Next: in.From, Window: in.From, Used: a.Used, Allowance: a.Allowance}
+	}
+	a.Tip, a.Forces = in.Tip, a.Used < in.Allowance
+	if a.From == 0 || a.Tip.Seq < a.From || a.Tip.Seq-a.From >= chain.MostOrphans || a.Tip.Seq >= 1<<62 {
+		return a, errors.New("it owes no orphan, or too many")
+	}
+	return a, nil
+}
+
+// Silent reports that no orphan has come for long enough to end a pause.
+func Silent(a *chain.Arrears, now chain.Moment) bool {
+	return now.Seq-a.Came.Seq >= silentBatches && now.Time.Sub(a.Came.Time) >= silentTime
+}
+
+// LeavesOut reports that an instalment passes a hole, as none has before.
+func LeavesOut(a *chain.Arrears, in *chain.Instalment) bool { return in.First > a.FirstOwed(a.Passed) }
+
+// checkWindow refuses an instalment that passes a hole too soon.
+func checkWindow(a *chain.Arrears, in *chain.Instalment, now chain.Moment, orphans []*Orphan) error {
+	switch {
+	case in.First < a.From || in.First > a.Tip.Seq+1 || in.Last > a.Tip.Seq:
+		return errors.New("it reads beyond the arrears")
+	case !slices.EqualFunc(a.Owed(in.First, in.Last), orphans, func(seq uint64, o *Orphan) bool { return seq == o.Seq }):
+		return errors.New("it was given other orphans than it reads")
+	case LeavesOut(a, in) && (in.SetsTip() || len(orphans) == 0 || !Silent(a, now)):
+		return errors.New("it passes an orphan that may be coming")
+	}
+	return nil
+}
+
+// settle brings the arrears up to the end of an instalment's passes.
+func (r *replay) settle(a *chain.Arrears, in *chain.Instalment, now chain.Moment) {
+	next, wasPaused := max(a.Next, r.readThrough+1), a.Pauses
+	if wasPaused {
+		a.Used += min(now.Time.Sub(a.Last.Time), time.Duration(now.Seq-a.Last.Seq)*mostCharged)
+	}
+	if in.SetsTip() {
+		a.Used += tipCharge
+	}
+	a.Used, a.Allowance, a.Last = max(a.Used-time.Duration(r.paid)*earnedPerPayment, 0), in.Allowance, now
+	goesOn := (wasPaused || in.SetsTip()) && r.entered > 0
+	if in.SetsTip() || next > a.Next || goesOn {
+		a.Came = now
+	}
+	if LeavesOut(a, in) {
+		a.Passed = in.First
+	}
+	a.Settle(next, r.settled)
+	a.Window = in.First
+	if r.waiting > MostWaiting && a.FirstOwed(r.readThrough+1) <= a.Tip.Seq {
+		a.Window, a.Passed = r.readThrough+1, max(a.Passed, r.readThrough+1)
+	}
+	more := a.Next <= a.Tip.Seq || (goesOn && a.FirstOwed(a.From) <= a.Tip.Seq)
+	a.Pauses = more && a.Used < a.Allowance && !Silent(a, now)
+}

@@ -1,0 +1,318 @@
+package ledger
+
+import (
+	"errors"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/tx"
+)
+
+// lastCall is how long before its expiry an entry stops waiting.
+const lastCall = 30 * time.Second
+
+// An Orphan has the payments of a revoked batch, in their old sequence. Leaving out those that are closed changes no replay.
+type Orphan struct {
+	Seq  uint64
+	Fees chain.Fees
+	Lot
+	// Had has the result of each.
+	Had []chain.Result
+	// charged has each transaction's fee, by its ID.
+	charged map[chain.Hash]uint64
+}
+
+// ReadOrphan returns a revoked batch's payments, but for any that its own time kept out. The new fork makes
+// what the anchor's log calls for by itself.
+func ReadOrphan(chainID chain.Hash, batch *chain.Batch) *Orphan {
+	o := &Orphan{Seq: batch.Header.Seq}
+	if batch.ByAnchor() {
+		return o
+	}
+	lot, entries, err := Signed(chainID, batch)
+	if err != nil {
+		return o
+	}
+	o.Lot, o.Had = lot, make([]chain.Result, lot.Len())
+	for i, entry := range entries {
+		o.Had[i] = batch.Result(entry)
+		if lot.Payments[i].Attached != nil {
+			if o.charged == nil {
+				o.charged = map[chain.Hash]uint64{}
+			}
+			o.charged[lot.IDs[i]] = postedFee(batch, entry)
+		}
+	}
+	return o.only(func(i int) bool { return Timely(&o.Payments[i], batch.Header.Time) })
+}
+
+func (o *Orphan) only(keep func(i int) bool) *Orphan {
+	kept := make([]int, 0, o.Len())
+	for i := range o.Len() {
+		if keep(i) {
+			kept = append(kept, i)
+		}
+	}
+	if len(kept) == o.Len() {
+		return o
+	}
+	return &Orphan{Seq: o.Seq, Fees: o.Fees, Lot: o.At(kept), Had: picked(o.Had, kept), charged: o.charged}
+}
+
+// StillOpen returns the orphan without the payments that can enter no batch after the state, whose own is dated at.
+func (s *State) StillOpen(o *Orphan, at chain.Time) *Orphan {
+	standings := s.Standings(o.Len(), func(i int) *chain.Payment { return &o.Payments[i] })
+	return o.only(func(i int) bool { return !standings[i].Closed() && !o.Payments[i].ExpiredAt(at) })
+}
+
+// Replayed is a batch that a replay has made, but for its header.
+type Replayed struct {
+	Body, Attached []byte
+	IDs            []chain.Hash
+	Change         *Change
+	// Advances says that an entry has entered, or that the arrears list fewer orphans or go on past those that wait.
+	Advances bool
+}
+
+// Replay works out the batch of an instalment, given the owed orphans that it reads. It leaves the state as it is.
+// Each entry ends as it did, or waits. It needs only a payment's sender, payee, expiry and standing, so it knows no kind.
+func (s *State) Replay(chainID chain.Hash, at chain.Time, in *chain.Instalment, orphans []*Orphan) (*Replayed, error) {
+	owed, now := s.Owed(), chain.Moment{Seq: s.at.Seq + 1, Time: at}
+	arrears, err := owed.Opened(in)
+	if err == nil {
+		err = checkWindow(&arrears, in, now, orphans)
+	}
+	if err != nil {
+		return nil, err
+	}
+	before, first := arrears, arrears.FirstOwed(arrears.From)
+	behindHole := in.First > first && at.Sub(arrears.Came.Time) < HoleWait
+	// Later orphans that have stopped coming can hold nothing that an entry had needed.
+	readsOn := arrears.FirstOwed(max(in.Last+1, first)) > arrears.Tip.Seq || (!in.SetsTip() && Silent(&arrears, now))
+	whole := readsOn && (in.First <= first || (in.GivesUp && !behindHole))
+	r := s.beginReplay(chainID, at, chain.ReplayLimit(s.Book().Rules().MaxBatch), chain.ReplayEntries, orphans)
+	r.forces, r.behindHole = arrears.Forces, behindHole
+	r.run(whole)
+	if in.SetsTip() && !in.Extends && owed.Of(in.Fork) != nil && r.entered == 0 {
+		r.Abandon()
+		return nil, errors.New("it replaces the arrears, and pays nothing of the new ones")
+	}
+	r.settle(&arrears, in, now)
+	head := chain.Replay{Fees: r.rules.Fees(), Forced: r.ending.forced, Arrears: arrears}
+	entries := head.Entries()
+	copy(r.Body, entries)
+	copy(r.IDs, (&chain.Batch{Body: entries}).IDs(chainID))
+	r.Change = r.endReplay(s, &head)
+	r.Advances = r.entered > 0 || arrears.Next != before.Next || arrears.Open != before.Open || (arrears.Window > in.First && arrears.Window != before.Window)
+	return &r.Replayed, nil
+}
+
+// ReplayPlainly is Replay for a chain whose protocol has no arrears. It makes an ordinary batch, so the fees are those in
+// force, and an entry that had failed pays last if it is covered. whole says that no orphan is missing.
+func (s *State) ReplayPlainly(chainID chain.Hash, at chain.Time, limit int, orphans []*Orphan, whole bool) *Replayed {
+	r := s.beginReplay(chainID, at, min(limit, s.Book().Rules().MaxBatch), 0, orphans)
+	r.plain, r.ending.recharges = true, false
+	r.run(whole)
+	r.Change, r.Advances = r.End(at), r.entered > 0
+	return &r.Replayed
+}
+
+// A replay makes the passes of one batch.
+type replay struct {
+	*Execution
+	chainID chain.Hash
+	orphans []*Orphan
+	limit   int
+	// plain keeps to the fees in force, and forces is as in chain.Arrears.
+	plain, forces bool
+	// whole says that no orphan is left out that an entry could wait for, and closing that the pass may give ordinary results.
+	whole, closing bool
+	// behindHole keeps back each entry that a missing orphan may hold an earlier one of its sender's for.
+	behindHole bool
+
+	Replayed
+	// entered and paid count Room.
+	entered, paid int
+	// The last pass has seen every orphan through readThrough, of which settled have nothing left.
+	readThrough uint64
+	settled     []uint64
+	waiting     int
+	sawLastCall bool
+	// held are the senders of the entries that wait.
+	held map[chain.Key]bool
+}
+
+// beginReplay leaves room for some entries at the start.
+func (s *State) beginReplay(chainID chain.Hash, at chain.Time, limit, first int, orphans []*Orphan) *replay {
+	room := 0
+	for _, o := range orphans {
+		room = min(room+o.Len(), limit)
+	}
+	r := &replay{
+		Execution: s.Begin(at), chainID: chainID, orphans: orphans, limit: limit,
+		Replayed: Replayed{Body: make([]byte, first*chain.EntrySize, (first+room)*chain.EntrySize), IDs: make([]chain.Hash, first, first+room)},
+	}
+	r.paused, r.ending = false, &ending{recharges: true}
+	return r
+}
+
+// run gives no entry another result than it had while any can still end as it did, since that one may bring the money.
+func (r *replay) run(whole bool) {
+	r.whole = whole
+	if !r.pass() || r.waiting == 0 {
+		return
+	}
+	if r.behindHole && r.sawLastCall {
+		r.behindHole = false
+		if !r.pass() {
+			return
+		}
+	}
+	r.closing = true
+	r.pass()
+}
+
+// pass reports that it has entered nothing.
+func (r *replay) pass() (stalled bool) {
+	r.held, r.settled, r.waiting = map[chain.Key]bool{}, nil, 0
+	r.ending.awaiting, r.ending.forces = map[chain.Key]bool{}, r.forces && !r.closing // so that a batch's failures all have one reason
+	for first := 0; first < len(r.orphans); {
+		end := first + 1
+		for end < len(r.orphans) && (r.plain || r.orphans[end].Fees == r.orphans[first].Fees) {
+			end++
+		}
+		r.passOver(r.orphans[first:end])
+		if r.entered > 0 { // a batch has one set of fees
+			return false
+		}
+		first = end
+	}
+	r.chargeBy(r.state.Book().Rules().Fees())
+	return true
+}
+
+// passOver takes orphans that have the same fees.
+func (r *replay) passOver(orphans []*Orphan) {
+	if !r.plain {
+		r.chargeBy(orphans[0].Fees)
+	}
+	portions, waits := make([]Portion, len(orphans)), make([]bool, len(orphans))
+	for k, o := range orphans {
+		portions[k].Payments = o.Payments
+	}
+	read := len(orphans)
+	r.eachSighted(r.state.sightPortions(portions), func(w *sighting, i int) bool {
+		o, at := orphans[w.portion], w.first+i
+		if r.entered+o.Payments[at].Room() > r.limit && !r.standing(w, i).Closed() {
+			read = w.portion
+			return false
+		}
+		waits[w.portion] = r.offer(w, i, o, at) || waits[w.portion]
+		return true
+	})
+	for k, o := range orphans[:read] {
+		r.readThrough = o.Seq
+		if !waits[k] {
+			r.settled = append(r.settled, o.Seq)
+		}
+	}
+	if read < len(orphans) {
+		r.readThrough = orphans[read].Seq - 1
+	}
+}
+
+// offer enters a window's i-th payment, which is an orphan's at-th, if it may. It reports whether it waits.
+func (r *replay) offer(w *sighting, i int, o *Orphan, at int) (waits bool) {
+	p, n := &w.payments[i], r.ending
+	late, behind, awaits := p.ExpiredAt(r.at.Add(lastCall)), r.held[p.From], n.awaiting[p.From]
+	n.had = o.Had[at]
+	if p.Attached != nil {
+		n.charged = o.charged[o.IDs[at]]
+		if sponsor, has := tx.Of(p).Sponsor(); has {
+			behind, awaits = behind || r.held[sponsor], awaits || n.awaiting[sponsor]
+		}
+	}
+	n.last = r.closing && late
+	n.lapses = r.closing && (late || (r.whole && !awaits)) && (n.had != chain.Failed || !r.forces)
+	if n.last || (!behind && (!r.behindHole || p.InSequence())) {
+		if result, refusal := r.enter(w, i, nil); refusal == "" {
+			r.add(p, &o.IDs[at], result)
+			return false
+		}
+	}
+	if r.standing(w, i).Closed() || (p.Attached != nil && n.lapses && !behind) { // a transaction has no failure to end in
+		return false
+	}
+	r.waiting++
+	if !r.holdSenders(p) {
+		return true
+	}
+	r.sawLastCall = r.sawLastCall || late
+	if n.had != chain.Failed {
+		r.await(p)
+	}
+	return true
+}
+
+// holdSenders keeps back the later entries of the accounts that one spends from. Anyone can name an account in a
+// transaction, so only those that it is authorized for count. It reports whether there are any.
+func (r *replay) holdSenders(p *chain.Payment) (held bool) {
+	if p.Attached == nil {
+		r.held[p.From] = true
+		return true
+	}
+	t := tx.Of(p)
+	for _, who := range [...]*tx.Authority{&t.Envelope().Payer, t.Envelope().Sponsor} {
+		if who != nil && r.authorizes(t, who) {
+			r.held[who.Account], held = true, true
+		}
+	}
+	return held
+}
+
+// authorizes reports whether a transaction's keyholders may sign for one of its accounts, which may not exist yet.
+func (e *Execution) authorizes(t *tx.Signed, who *tx.Authority) bool {
+	j := judgement{Execution: e, t: t}
+	account, _, _ := e.state.Account(who.Account)
+	j.seat(&j.payer, who, e.state.find(&who.Account), account)
+	return j.authorize(&j.payer) == ""
+}
+
+func (r *replay) await(p *chain.Payment) {
+	r.ending.awaiting[p.To], r.ending.awaiting[r.rules.FeeAccount] = true, true
+	if p.Attached != nil {
+		for _, transfer := range tx.Of(p).Transfers() {
+			r.ending.awaiting[transfer.To] = true
+		}
+	}
+}
+
+func (r *replay) add(p *chain.Payment, id *chain.Hash, result chain.Result) {
+	r.entered += p.Room()
+	if result != chain.Failed {
+		r.paid += p.Room()
+	}
+	if p.Attached == nil {
+		r.Body, r.IDs = chain.AppendEntry(r.Body, p, result), append(r.IDs, *id)
+		return
+	}
+	start := len(r.Body)
+	r.Body, r.Attached = tx.Of(p).AppendBody(r.Body, r.effect), chain.Attach(r.Attached, p.Attached.Bytes)
+	r.IDs = append(r.IDs, (&chain.Batch{Body: r.Body[start:]}).IDs(r.chainID)...)
+}
+
+// standing is that of a window's i-th payment after the entries so far. One that has expired is TooOld.
+func (e *Execution) standing(w *sighting, i int) Standing {
+	p := &w.payments[i]
+	switch from := e.resolve(w.found[2*i], &p.From); {
+	case p.ExpiredAt(e.at):
+		return TooOld
+	case p.Attached != nil:
+		_, refusal := e.judgeSighted(w, i)
+		return standingAfter(refusal)
+	case from == absent:
+		return NoSender
+	default:
+		return e.orders.standing(i, p, e.account(w.senders[i], from), uint32(from))
+	}
+}

@@ -1,0 +1,113 @@
+package replay
+
+import (
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/reset/reports"
+	"harbor.example/kestrel/internal/replica/reset/view"
+)
+
+// serveOn is how long a node goes on serving, after it last owed a payment.
+const serveOn = 3 * time.Second
+
+// An Offer is what a node gives and tells its peers for the replay.
+type Offer struct {
+	*plan
+	keeper *Keeper
+	// busyAt is when this node last owed a payment.
+	busyAt chain.Time
+	// unread is offered while the node can't plan, and was worked out at unreadAt.
+	unread   span
+	unreadAt chain.Time
+	// reads are as of a version.
+	reads []wire.Read
+	asOf  int
+}
+
+// step frees what was kept for peers, once nothing has been owed for a while.
+func (o *Offer) step(coming bool) {
+	if o.owes() {
+		o.busyAt = o.view.Now
+	}
+	if o.owes() || coming || !o.view.Reached(o.busyAt.Add(serveOn)) {
+		return
+	}
+	if o.busyAt != 0 {
+		for _, b := range o.known {
+			b.body = nil
+		}
+		o.busyAt, o.version = 0, o.version+1
+	}
+	o.keeper.rest()
+}
+
+func (o *Offer) isBusy() bool { return o.sure && (o.owes() || o.view.Now.Sub(o.busyAt) < serveOn) }
+
+// Serves returns the parted batches that this node gives out, for as long as it owes any payment itself.
+// A peer that restarts may have no other source.
+func (o *Offer) Serves() wire.Span {
+	if o.unread == (span{}) && o.isBusy() {
+		return wire.Span(o.count().held)
+	}
+	return wire.Span(o.unread)
+}
+
+// Reads returns the orphans with which this node could check an instalment.
+func (o *Offer) Reads() []wire.Read {
+	if !o.isBusy() || o.unsure || o.in.Plain {
+		return nil
+	}
+	if o.asOf != o.version {
+		o.asOf, o.reads = o.version, nil
+		for _, l := range o.lines {
+			reads := l.reads()
+			o.reads = append(o.reads, reads[:min(len(reads), mostWindows, reports.MostReads-len(o.reads))]...)
+		}
+	}
+	return o.reads
+}
+
+// Headers returns the headers from a batch down, as far as they are known and off the chain.
+func (o *Offer) Headers(id chain.Hash) (headers []chain.BatchHeader) {
+	for b, found := o.find(id); found && len(headers) < maxHeaders; b, found = o.find(b.Header.Parent) {
+		if headers = append(headers, b.Header); b.Published {
+			break
+		}
+	}
+	return headers
+}
+
+// Body returns a parted batch that came from a peer, while it is in memory.
+func (o *Offer) Body(id chain.Hash) *chain.Batch {
+	if b := o.known[id]; b != nil {
+		return b.body
+	}
+	return nil
+}
+
+// Bytes returns about the size of a parted batch, or 0.
+func (o *Offer) Bytes(id chain.Hash) int {
+	if b := o.known[id]; b != nil {
+		return int(b.header.Count) * chain.EntrySize
+	}
+	return 0
+}
+
+// offerUnread is for a node that has no room to reach the head, and so can't tell which of its orphans were carried. Its peers can.
+func (o *Offer) offerUnread() {
+	if !o.in.Full || !o.replan {
+		o.unread = span{}
+		return
+	}
+	if o.view.Now < o.unreadAt.Add(reports.RepeatEvery) {
+		return
+	}
+	o.unread, o.unreadAt = span{}, o.view.Now
+	o.walk(o.keeper.Unsettled(), func(ref chain.BatchRef, b view.Batch) {
+		if b.Stored && !b.Published {
+			o.unread = o.unread.with(ref.Seq)
+		}
+	})
+}

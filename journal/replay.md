@@ -1,0 +1,57 @@
+# The replay
+
+## The problem
+
+The fallback had each proposer's pool forecast what the ledger would make of the revoked payments, and each voter refuse what it disagreed with, up to a budget. It had cost 4,845 lines and 83 bugs, and six known ways to drop a payment that had paid were still open. They had two causes. The pool predicted the ledger, so each rule of the ledger needed a twin. And each node had its own view of what was owed, so no rule about it could be one of validity. Transactions would have multiplied the twins.
+
+## The choice
+
+The ledger says what is owed, and a replay's batch is a function of the ledger and the orphans. [The manual](../docs/replay.md) has the rules. The function runs the ledger's own execution, so it has no twin, and it needs of an entry only its senders, payees, expiry and result.
+
+| Option | Why it lost |
+|---|---|
+| Mend each loss in the fallback | Four attempts had failed: [fees](bugs/changed-fee-fails-revoked-payment.md), [yields](bugs/no-batch-reaches-the-payment-to-yield-to.md), [resends](bugs/resent-payment-fails-before-its-holder.md) and [small batches](bugs/small-full-batches-prolong-the-hold.md). |
+| A new result for "forced to fail" | Released readers take any result but 0 for paid, and one would panic. The batch's first entries say it instead. |
+| A new kind of batch that restates the fees | An anchored state or a second reset could then stop between it and its undoing. One batch now makes both amendments, and released wallets find its fees as before. |
+| One tip for each reset | One hostile turn could name the lowest certificate, and lose the rest. A later tip may extend the arrears. |
+| Waits counted in batches, or in time | Blocks come at any pace, and a proposer can date one ahead. A silence needs both, and a batch is charged at most 2.5 s, so an outage spends little. |
+| Passing a hole when an entry behind it nears its expiry | Any payer can plant a short expiry. A hole is passed only after the silence. |
+| Voters refuse rivals after the pause | That is the budget of refusals again, with its [liars' company](bugs/late-orphans-hold-payments-up.md). Only honest proposers guard then. |
+
+## What it gives up
+
+- A rival can win until a block names the certificate. Voters used to refuse it from when they had read the orphan.
+- Twelve hostile turns in a row end a pause, once in 531,000 with a third of the stake. It took twenty, once in 3 billion.
+- A payment that had failed no longer pays when its sender could afford both.
+- Upgraded nodes on protocol 7 have no pause and no yields. Keeping those meant keeping the fallback.
+
+## What the attacks changed
+
+A model that had not written the design attacked it twice before it was built. A stored batch must execute without its orphans, so a hostile old set can write any arrears into a batch that is then carried. Hence the bounds in `store/instalment.go` and `Arrears.isSound`, and the instalment that reads nothing, which ends a pause with no certificate. The attacks also brought the limit on which fees may be restated, the rule that an unchanged allowance is always accepted, and the rule that an unauthorized transaction keeps nobody waiting.
+
+## Wrong guesses
+
+- **That old fees were enough.** A deposit can open a payee's account first, so its payer pays no opening fee, and the fee account lacks what it had spent. Random stories found it. The entry now pays that fee again.
+- **That an entry could lapse as soon as nothing would pay its sender.** Its money can hang on an entry that is later in the same pass. Ordinary results come only in a pass in which nothing could end as it did.
+- **That orders behind a hole could go with the nonce payments.** An order has no nonce to wait for, so it spent what an earlier one in the hole needed. Orders wait five minutes.
+- **That a transaction has one sender.** Its sponsor's later entries ended the grant or spent the fee. Stories with transactions passed with that rule taken out, until they also had gaps: nothing else made an entry wait for money.
+- **That every third turn was a small price once the allowance was spent.** An old set that showed one more orphan each round delayed new payments by 46.7 s in all, against a limit of 46. With new tips ten batches apart it was 18.1 s.
+
+## The old stories
+
+The pool's stories are now cases of `TestWhatComesOfARevokedPayment`, and seeds of `TestEveryRevokedPaymentThatHadPaidPaysAgain`. The simulator's run on the replay as they were, but for these results:
+
+| Story | Before | Now | Why |
+|---|---|---|---|
+| A payment had failed, and a deposit now covers it and all that followed | It paid | It fails | Its sender may have paid that debt again. |
+| The fee has changed | The fee in force | Its old fee | |
+| An order lies behind a hole | It entered after 16 s | It waits five minutes | The hole may have an earlier one of its payer's. |
+| A payment behind a hole needs the hole's money | It failed after 16 s | It waits five minutes | So a slow holder needs no message. |
+| A liar keeps proposing a rival of a payment that waits, after the pause | Voters refused 20 times | The rival wins | Its own sender signed it. The liar can neither fail a payment nor leave one out. |
+| Millions of payments wait | Shelves of hashes guarded them | They are read again in turn | Only those in memory are guarded from rivals. |
+| A payment fills a gap while orphans are missing | After 4 s of silence | After 12 s | |
+
+## What is left
+
+- [A nonce payment that is resent early](bugs/resent-payment-fails-before-its-holder.md) can still fail.
+- [An expired conversion](bugs/expired-conversion-strands-its-orders.md) still strands its orders.
