@@ -107,6 +107,17 @@ func (p *SpanProof) top() (Hash, error) {
 	return top, nil
 }
 
+// Shows reports that the proof leads to a span's top, and has all of an account's records in some ranges.
+func (p *SpanProof) Shows(top Hash, account uint32, ranges []OrderRange) bool {
+	if found, err := p.top(); err != nil || found != top {
+		return false
+	}
+	return !slices.ContainsFunc(ranges, func(keys OrderRange) bool {
+		_, whole := p.between(PackKey(account, keys.First), PackKey(account, keys.Last))
+		return !whole
+	})
+}
+
 // between returns the span's records for the keys from first to last, unless a leaf that is not shown could hold one.
 func (p *SpanProof) between(first, last PackedRecord) (records []PackedRecord, whole bool) {
 	at, _ := slices.BinarySearchFunc(p.Shown, first, func(leaf RecordLeaf, first PackedRecord) int {

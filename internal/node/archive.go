@@ -3,12 +3,14 @@ package node
 import (
 	"context"
 	"math"
+	"path/filepath"
 	"strings"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/payments/archive"
+	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/keys"
 )
 
@@ -40,6 +42,15 @@ func (n *node) openArchive(ctx context.Context) error {
 		n.keeper.Others = append(n.keeper.Others, archive.NewRemote(strings.TrimRight(url, "/"), n.chainID))
 	}
 	return nil
+}
+
+// placeOldSpans has an archive keep the old spans of orders beside its history, and any other node beside its batches.
+func (n *node) placeOldSpans(books disk.Dir) (store.OldSpans, error) {
+	if !n.home.Config.Archive.Keep {
+		return store.OldSpans{Dir: books}, nil
+	}
+	dir, err := disk.OS(filepath.Join(n.home.Path(home.ArchiveDir), "orders"))
+	return store.OldSpans{Dir: dir, Room: n.archiveRoom}, err
 }
 
 // archiveRoom has the archive stop after the node has begun to delete what is archived, and before it refuses payments.

@@ -45,16 +45,20 @@ func newCluster(t *testing.T, validators, followers int) *cluster {
 	return newClusterOf(t, validators, followers, time.Minute)
 }
 
-func newClusterOf(t *testing.T, validators, followers int, epoch time.Duration) *cluster {
+func newClusterOf(t *testing.T, validators, followers int, epoch time.Duration, changes ...func(*testnet.Rules)) *cluster {
 	if testing.Short() {
 		t.Skip("runs a cluster")
 	}
 	anchor, places, err := testnet.OnFreePorts(validators + followers)
 	must.Do(err)
-	c := &cluster{T: t, plan: must.Get(testnet.NewPlan(testnet.Rules{
+	rules := testnet.Rules{
 		Wallets: 10, Family: keys.DevnetFamily, Epoch: epoch, BlockInterval: 50 * time.Millisecond,
 		MaxBatch: 100, MaxValidators: 4, Stakes: testnet.Stakes(validators, false),
-	}, anchor, places))}
+	}
+	for _, change := range changes {
+		change(&rules)
+	}
+	c := &cluster{T: t, plan: must.Get(testnet.NewPlan(rules, anchor, places))}
 	dir, config := t.TempDir(), home.DefaultConfig()
 	config.Log.Level = "error"
 	must.Do(c.plan.WriteAll(dir, config))

@@ -61,6 +61,10 @@ func (n *node) openStore(ctx context.Context) error {
 		return err
 	}
 	n.fileBytes = room.FileBytes()
+	oldSpans, err := n.placeOldSpans(dir)
+	if err != nil {
+		return err
+	}
 	n.store, err = store.Open(dir, n.home.Genesis, func() (io.ReadCloser, error) {
 		accounts, err := n.home.OpenAccounts()
 		if errors.Is(err, fs.ErrNotExist) && n.home.Config.Storage.Accounts == home.AccountsFile {
@@ -72,7 +76,7 @@ func (n *node) openStore(ctx context.Context) error {
 			context.AfterFunc(ctx, func() { accounts.Close() })
 		}
 		return accounts, err
-	}, store.Options{DeferOpening: true, SegmentBytes: n.fileBytes, OpeningProgress: func(accounts int) error {
+	}, store.Options{DeferOpening: true, SegmentBytes: n.fileBytes, OldSpans: oldSpans, OpeningProgress: func(accounts int) error {
 		n.log.Info("reading the opening balances", "accounts", accounts)
 		return ctx.Err()
 	}})

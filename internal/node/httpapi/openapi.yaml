@@ -346,6 +346,7 @@ paths:
         - {name: first, in: query, schema: {$ref: "#/components/schemas/OrderKeyText"}}
         - {name: last, in: query, schema: {$ref: "#/components/schemas/OrderKeyText"}}
         - {name: records, in: query, description: "With false, `records` is empty. The proof has them too, in about a quarter of the bytes.", schema: {type: boolean, default: true}}
+        - {name: old, in: query, description: "With true, the proof reaches back as far as the node's history, and may take 50 MB for one order.", schema: {type: boolean, default: false}}
       responses:
         "200":
           description: The records, and their proof. That also covers the key's conversion, and the stop of the first key's series.

@@ -83,12 +83,20 @@ func (s *server) getOrders(c *call) error {
 	if err != nil {
 		return err
 	}
+	old, err := c.choice("old", "true", "false")
+	if err != nil {
+		return err
+	}
+	prove := s.Store.ProveOrders
+	if old == "true" { // only on request, since such a proof can be longer than an earlier wallet reads
+		prove = s.Store.ProveOldOrders
+	}
 	return s.whenSteady(c, func() error {
 		var final *store.FinalOrders
 		var list receiptproof.OrderList
 		err := c.work(func() (err error) {
 			var view *chain.OrderView
-			if final, view, err = s.readTable(payer, since, append(keys.First.Ranges(), keys)...); err == nil && listed != "false" {
+			if final, view, err = readTable(prove, payer, since, append(keys.First.Ranges(), keys)...); err == nil && listed != "false" {
 				list.Records, err = view.Records(keys, since)
 			}
 			return err
@@ -107,8 +115,10 @@ func (s *server) getOrders(c *call) error {
 	})
 }
 
-func (s *server) readTable(payer chain.Key, since uint64, ranges ...chain.OrderRange) (*store.FinalOrders, *chain.OrderView, error) {
-	final, err := s.Store.ProveOrders(payer, since, ranges...)
+type orderProver func(payer chain.Key, since uint64, ranges ...chain.OrderRange) (*store.FinalOrders, error)
+
+func readTable(prove orderProver, payer chain.Key, since uint64, ranges ...chain.OrderRange) (*store.FinalOrders, *chain.OrderView, error) {
+	final, err := prove(payer, since, ranges...)
 	if err != nil {
 		return nil, nil, err
 	}

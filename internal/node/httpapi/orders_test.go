@@ -397,6 +397,25 @@ func TestAnAccountsOrdersAreListedWhole(t *testing.T) {
 	})
 }
 
+func TestOrdersOfDaysAgoAreProvedOnRequest(t *testing.T) {
+	n := newOrderNode(t, 0)
+	first := n.Order(0, "", "first")
+	n.settle(n.PayOrder(first, 5))
+	for day := range 3 {
+		n.tick(30 * time.Hour)
+		n.settle()
+		n.settle(n.PayOrder(n.Order(0, "", fmt.Sprint(day)), 5))
+	}
+	path := fmt.Sprint("/v1/accounts/", first.Payer, "/orders?since=", first.Placed)
+	wantRefusal(t, n.do(http.MethodGet, path, nil), http.StatusGone, api.CodeGone, "no longer")
+	list := get[receiptproof.OrderList](n, path+"&old=true")
+	view, _, err := receiptproof.NewChecker(n.Genesis, keys.Verifier{}).VerifyOrders(list.Table, first.Payer)
+	must.Pass(t, err)
+	if record, err := view.Find(first.Key(), first.Placed); err != nil || record.Outcome != chain.OrderPaid || len(list.Records) != 4 {
+		t.Errorf("the first order is %+v among %d: %v", record, len(list.Records), err)
+	}
+}
+
 func TestBadOrdersAndQuestionsAreRefusedByName(t *testing.T) {
 	n := newOrderNode(t, 0)
 	o := n.Order(0, "", "x")

@@ -181,7 +181,7 @@ func (w *orderWatch) attachTable(c *call) error {
 	var record chain.OrderRecord
 	err := c.work(func() (err error) {
 		var view *chain.OrderView
-		if final, view, err = w.readTable(w.query.Payer, w.query.Since, w.query.Key.Ranges()...); err == nil {
+		if final, view, err = readTable(w.Store.ProveOrders, w.query.Payer, w.query.Since, w.query.Key.Ranges()...); err == nil {
 			record, err = view.Find(w.query.Key, w.query.Since)
 		}
 		return err

@@ -197,7 +197,7 @@ func (s *server) proveUnused(p *receiptproof.Proof) (chain.BatchHeader, error) {
 }
 
 func (s *server) proveUnusedOrder(p *receiptproof.Proof) (chain.BatchHeader, error) {
-	final, view, err := s.readTable(p.Payment.From, p.Payment.Since(), p.Payment.OrderKey().Ranges()...)
+	final, view, err := readTable(s.Store.ProveOrders, p.Payment.From, p.Payment.Since(), p.Payment.OrderKey().Ranges()...)
 	if err != nil {
 		return chain.BatchHeader{}, err
 	}

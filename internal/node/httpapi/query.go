@@ -24,7 +24,7 @@ var parameters = map[string][]string{
 	"/v1/watchlists/{id}/payments":        {"cursor", "limit", "timeout"},
 	"/v1/orders":                          {"since", "wait", "timeout", "headers"},
 	"/v1/accounts/{address}/orders/{key}": {"since", "wait", "timeout", "headers"},
-	"/v1/accounts/{address}/orders":       {"since", "series", "first", "last", "records"},
+	"/v1/accounts/{address}/orders":       {"since", "series", "first", "last", "records", "old"},
 	"/v1/accounts/{address}/unanchored":   {"from"},
 	"/v1/payments/{id}/proof":             {"headers", "rows"},
 	"/v1/batches/{id}/headers":            {"limit"},

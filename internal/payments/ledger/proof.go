@@ -54,17 +54,25 @@ func (t *OrderTable) Prove(account chain.AccountProof, annex chain.Annex, payer 
 			first--
 		}
 	}
-	table := &chain.TableProof{
-		Before: t.trail(first), Spans: []chain.SpanProof{}, Floor: t.floor, KeptSpans: uint64(len(t.kept())),
-		Rules: annex.Rules, Deposits: annex.Deposits,
+	table, _, err := t.proveFrom(first, index, annex, ranges)
+	if err != nil {
+		return chain.OrderProof{}, err
 	}
-	room := maxProofLeaves
+	return chain.OrderProof{Account: account, Table: table}, nil
+}
+
+// proveFrom shows the spans from one on, and returns how many more leaves the proof has room for.
+func (t *OrderTable) proveFrom(first int, account uint32, annex chain.Annex, ranges []chain.OrderRange) (_ *chain.TableProof, room int, _ error) {
+	table := &chain.TableProof{
+		Before: t.trail(first), Spans: []chain.SpanProof{}, Floor: t.floor, KeptSpans: uint64(len(t.kept())), Rules: annex.Rules, Deposits: annex.Deposits,
+	}
+	room = maxProofLeaves
 	for _, s := range t.spans[first:] {
-		proof, fits := s.prove(index, ranges, room)
+		proof, fits := proveSpan(s.Span, s, account, ranges, room)
 		if !fits {
-			return chain.OrderProof{}, ErrProofTooLarge
+			return nil, 0, ErrProofTooLarge
 		}
 		table.Spans, room = append(table.Spans, proof), room-len(proof.Shown)
 	}
-	return chain.OrderProof{Account: account, Table: table}, nil
+	return table, room, nil
 }

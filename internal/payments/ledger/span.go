@@ -78,25 +78,44 @@ func (s *span) hashNode(level, first int) chain.Hash {
 	return chain.MerkleTop(chain.HashRecords(s.records[first:min(first+chain.LeafRecords<<level, len(s.records))]), level)
 }
 
-// prove shows the leaves that hold the ranges' records, and the record on either side of each range.
-func (s *span) prove(account uint32, ranges []chain.OrderRange, room int) (proof chain.SpanProof, fits bool) {
+func (s *span) record(i int) chain.PackedRecord { return s.records[i] }
+
+// A spanReader has a span's records and its tree, in memory or on disk.
+type spanReader interface {
+	record(i int) chain.PackedRecord
+	node(level int, index uint64) chain.Hash
+}
+
+// firstWhere is a binary search that reads within only one subtree.
+func firstWhere(s spanReader, count int, is func(chain.PackedRecord) bool) int {
+	after := sort.Search((count+subtreeRecords-1)/subtreeRecords, func(i int) bool { return is(s.record(i * subtreeRecords)) })
+	from, end := max(after-1, 0)*subtreeRecords, min(after*subtreeRecords, count)
+	return from + sort.Search(end-from, func(i int) bool { return is(s.record(from + i)) })
+}
+
+// proveSpan shows the leaves that hold the ranges' records, and the record on either side of each range.
+func proveSpan(header chain.Span, s spanReader, account uint32, ranges []chain.OrderRange, room int) (proof chain.SpanProof, fits bool) {
 	var leaves []uint64
+	count := int(header.Count)
 	for _, keys := range ranges {
-		first := max(s.search(chain.PackKey(account, keys.First))-1, 0)
-		end := chain.PackKey(account, keys.Last)
-		last := sort.Search(len(s.records)-1, func(i int) bool { return end.Less(s.records[i].Bare()) })
+		start, end := chain.PackKey(account, keys.First), chain.PackKey(account, keys.Last)
+		first := max(firstWhere(s, count, func(r chain.PackedRecord) bool { return !r.Less(start) })-1, 0)
+		last := firstWhere(s, count-1, func(r chain.PackedRecord) bool { return end.Less(r.Bare()) })
 		for leaf := first / chain.LeafRecords; leaf <= max(first, last)/chain.LeafRecords; leaf++ {
-			if len(leaves) == room {
+			if len(leaves) >= room {
 				return proof, false
 			}
 			leaves = append(leaves, uint64(leaf))
 		}
 	}
 	slices.Sort(leaves)
-	proof = chain.SpanProof{Span: s.Span, Siblings: []chain.Hash{}}
+	proof = chain.SpanProof{Span: header, Siblings: []chain.Hash{}}
 	for _, leaf := range slices.Compact(leaves) {
-		records := s.records[leaf*chain.LeafRecords : min((leaf+1)*chain.LeafRecords, s.Count)]
-		proof.Shown = append(proof.Shown, chain.RecordLeaf{Index: leaf, Records: slices.Clone(records)})
+		records := make([]chain.PackedRecord, min(chain.LeafRecords, header.Count-leaf*chain.LeafRecords))
+		for i := range records {
+			records[i] = s.record(int(leaf)*chain.LeafRecords + i)
+		}
+		proof.Shown = append(proof.Shown, chain.RecordLeaf{Index: leaf, Records: records})
 	}
 	proof.FoldLeaves(func(level int, index uint64) chain.Hash {
 		proof.Siblings = append(proof.Siblings, s.node(level, index))

@@ -40,8 +40,10 @@ func (b *Store) Finalize(block chain.Header) error {
 		return fmt.Errorf("no stored batches lead from final batch %d to batch %d of anchored block %d",
 			final.At().Seq, block.Tip.Seq, block.Height)
 	}
-	payments := b.paymentsToExecute(path)
+	payments, notePassed := b.paymentsToExecute(path), b.watchFloor(final)
 	leapt := payments*accountsPerPayment > final.Differing() && b.leap(final, block)
+	notePassed()
+	b.oldSpans.save()
 	if !leapt && len(path) > finalizeRun && payments > final.Size() {
 		// On the way the state is at no block, for far longer than a copy takes. So readers get a copy.
 		b.finalMu.Lock()
@@ -51,9 +53,10 @@ func (b *Store) Finalize(block chain.Header) error {
 	}
 	for b.finalBlock != block {
 		run := path[:min(len(path), finalizeRun)]
-		if err := b.advance(final, run, block); err != nil {
+		if err := b.advance(final, run, block, notePassed); err != nil {
 			return err
 		}
+		b.oldSpans.save()
 		path = path[len(run):]
 	}
 	b.changes.dropThrough(block.Tip.Seq)
@@ -95,10 +98,10 @@ func (b *Store) paymentsToExecute(path []chain.BatchRef) (count int) {
 }
 
 // advance applies some batches on the way to block.
-func (b *Store) advance(final *ledger.State, run []chain.BatchRef, block chain.Header) error {
+func (b *Store) advance(final *ledger.State, run []chain.BatchRef, block chain.Header, applied func()) error {
 	b.finalMu.Lock()
 	defer b.finalMu.Unlock()
-	err := b.replay(final, run)
+	err := b.replay(final, run, applied)
 	if final.At() == block.Tip {
 		b.finalBlock = block
 	}
@@ -123,6 +126,7 @@ func (b *Store) PruneLimit(retainBytes int64) uint64 {
 func (b *Store) Prune(throughSeq uint64, spared map[chain.Hash]bool) error {
 	b.finalLane.Lock()
 	defer b.finalLane.Unlock()
+	defer func() { b.oldSpans.dropBefore(b.spansFrom()) }()
 	below := min(throughSeq, b.PruneLimit(0))
 	if err := b.batches.dropBelow(below, spared); err != nil || len(spared) > 0 {
 		return err

@@ -102,7 +102,7 @@ func (b *Store) travel(head *ledger.State, tip chain.BatchRef) error {
 				return settled(tip)
 			}
 		}
-		if err := b.replay(head, path); err == nil {
+		if err := b.replay(head, path, func() {}); err == nil {
 			return b.checkRoot(head)
 		} else if !errors.Is(err, ErrNotFound) || head.At().Seq >= b.finalAt().Seq {
 			return err

@@ -153,7 +153,7 @@ func (b *Store) moveOnLoan(tip chain.BatchRef) (moved bool, err error) {
 		l.head.ResetTo(l.trunk)
 		path = whole
 	}
-	if err := b.replay(l.head, path); errors.Is(err, ErrNotFound) && b.finalAt().Seq >= l.ref.Seq {
+	if err := b.replay(l.head, path, func() {}); errors.Is(err, ErrNotFound) && b.finalAt().Seq >= l.ref.Seq {
 		b.endLoan() // the Final lane has pruned the way meanwhile
 		return false, nil
 	} else if err != nil {

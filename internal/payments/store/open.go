@@ -40,6 +40,7 @@ func Open(dir disk.Dir, g *chain.Genesis, accounts func() (io.ReadCloser, error)
 	b.options.SegmentBytes = cmp.Or(b.options.SegmentBytes, defaultSegmentBytes)
 	b.options.PinBytes = cmp.Or(b.options.PinBytes, defaultPinBytes)
 	b.partial.dir = dir
+	b.oldSpans.OldSpans, b.oldSpans.fileBytes = b.options.OldSpans, b.options.SegmentBytes/spanFilesPerSegment
 	b.spares = newSpares()
 	b.loanAllowance = loanAllowance
 	b.options.PieceAccounts = cmp.Or(b.options.PieceAccounts, defaultPieceAccounts)

@@ -57,6 +57,20 @@ func (b *Store) ProveOrders(payer chain.Key, since uint64, ranges ...chain.Order
 	return &FinalOrders{Block: account.Block, Batch: account.Batch, Orders: proof}, nil
 }
 
+// ProveOldOrders is ProveOrders that also reads the old spans. It returns ErrBusy while another long proof is being made.
+func (b *Store) ProveOldOrders(payer chain.Key, since uint64, ranges ...chain.OrderRange) (*FinalOrders, error) {
+	account, table, annex, err := b.proveAccount(payer)
+	if err != nil {
+		return nil, err
+	}
+	reading := spanReading{of: &b.oldSpans, since: since}
+	proof, err := table.ProveFurther(reading.next, account.Account, annex, payer, since, ranges...)
+	if err = reading.end(err); err != nil {
+		return nil, err
+	}
+	return &FinalOrders{Block: account.Block, Batch: account.Batch, Orders: proof}, nil
+}
+
 // FinalOrdersOf is ProveOrders for a caller that needs no proof.
 func (b *Store) FinalOrdersOf(payer chain.Key) (*chain.OrderView, error) {
 	view, at := b.readableFinal().OrdersOf(payer)

@@ -14,14 +14,15 @@ import (
 const leastBeside = 1024
 
 // replay applies stored batches one at a time, so that readers always see the
-// state after one of them. It hashes nothing.
-func (b *Store) replay(state *ledger.State, path []chain.BatchRef) error {
+// state after one of them. It hashes nothing. It calls applied after each.
+func (b *Store) replay(state *ledger.State, path []chain.BatchRef, applied func()) error {
 	var next *chain.Batch // the batch to apply next, if it was read ahead
 	for i, ref := range path {
 		this := next
 		next = nil
 		if change := b.changes.get(ref); change != nil {
 			state.Apply(ref, change, nil)
+			applied()
 			continue
 		}
 		var err error
@@ -39,6 +40,7 @@ func (b *Store) replay(state *ledger.State, path []chain.BatchRef) error {
 		if err != nil {
 			return err
 		}
+		applied()
 	}
 	return nil
 }

@@ -71,6 +71,7 @@ func (b *Store) SaveSnapshot(s *Still, purpose Purpose, room Room) error {
 	if s.block.Height < b.NewestSnapshot() || !b.MayReplaceFiles(s.block.Tip) {
 		return nil
 	}
+	b.oldSpans.sync() // a start from this snapshot will not pass those spans again
 	if files := b.sizesAt(s.block); !files.damaged {
 		next := plan(purpose, files, room)
 		if next == writeNothing {

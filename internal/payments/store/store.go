@@ -44,6 +44,8 @@ type Options struct {
 	PieceAccounts int
 	// ShareFrom is the number of accounts from which a fetched state shares memory with the one that the node has.
 	ShareFrom int
+	// OldSpans says where the spans of orders go that the floor has passed. A node sets it. Zero keeps none.
+	OldSpans OldSpans
 }
 
 // A Store is safe for the callers that the package names.
@@ -65,6 +67,7 @@ type Store struct {
 	settled   settledBatches
 	unsaved   unsavedMarks
 	copies    *snapshotStore
+	oldSpans  oldSpans
 	// unmended is the damage that was found in the snapshots, until one is sound again.
 	unmended atomic.Pointer[error]
 	// changesAllowed says that files of changes may be written.
@@ -175,5 +178,5 @@ func (b *Store) Close() error {
 	b.opening.close()
 	b.partial.mu.Lock()
 	defer b.partial.mu.Unlock()
-	return errors.Join(b.partial.become(b.partial.name), b.batches.log.Close(), b.snapshots.close(), b.copies.close())
+	return errors.Join(b.partial.become(b.partial.name), b.batches.log.Close(), b.snapshots.close(), b.copies.close(), b.oldSpans.close())
 }

@@ -77,7 +77,8 @@ func New(wallets int, now chain.Time, changes ...func(*chain.Genesis)) *Chain {
 	c.ChainID, c.Blocks = c.Genesis.ChainID(), []chain.Certificate{{Header: c.Genesis.Header()}}
 	var file bytes.Buffer
 	must.Do(ledger.WriteOpening(&file, ledger.Wallets(opening)))
-	c.Store = must.Get(store.Open(disk.NewMemory(), c.Genesis, func() (io.ReadCloser, error) { return io.NopCloser(&file), nil }))
+	books := disk.NewMemory()
+	c.Store = must.Get(store.Open(books, c.Genesis, func() (io.ReadCloser, error) { return io.NopCloser(&file), nil }, store.Options{OldSpans: store.OldSpans{Dir: books}}))
 	c.Store.AllowTransactions(true)
 	c.Anchor = must.Get(authority.Open(c.Genesis, anchorKey, keys.Verifier{}, disk.NewMemory(), now))
 	c.Restart()
