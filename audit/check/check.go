@@ -22,6 +22,7 @@ const (
 	AtMostOnce    Promise = "4 at most once"
 	Liveness      Promise = "5 liveness"
 	Orders        Promise = "orders"
+	Transactions  Promise = "transactions"
 	Escrow        Promise = "escrow"
 	Ledger        Promise = "ledger"
 	Receipts      Promise = "receipts"
@@ -70,6 +71,7 @@ type audit struct {
 	chainView
 	ledgerView
 	orderView
+	transactionView
 	escrowView
 	queueView
 	spells    [][]spell // for each node
@@ -88,12 +90,14 @@ func Run(r *record.Record, options Options) *Report {
 	a.checkSignatures()
 	a.checkFinality()
 	a.checkMovements()
+	a.findTransactions()
 	a.checkLedger()
 	a.checkYields()
 	a.checkEscrow()
 	a.checkAccounts()
 	a.checkOrders()
 	a.checkOrderLists()
+	a.checkTransactions()
 	a.findQueues()
 	a.checkReceipts()
 	a.checkRolledBack()

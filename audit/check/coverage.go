@@ -61,6 +61,13 @@ func (a *audit) checkCoverage(options Options) {
 		wanted = append(wanted, "lookups of orders", "late repeats of orders", "rows of payrolls listed", "receipts dropped", "receipts of deposits",
 			"movements listed", "payments in a history of orders", "payments in an exit's history")
 	}
+	if a.Version > 8 {
+		wanted = append(wanted, "transactions rolled back", "transactions dropped: replaced", "transactions refused: funds",
+			"lasting records paid", "lasting records cancelled", "proofs of records", "postings paged")
+		for _, kind := range []string{"cancels", "steps of payrolls", "made IDs", "dated IDs", "IDs alone"} {
+			wanted = append(wanted, "transactions anchored: "+kind)
+		}
+	}
 	if a.Counts["faults: "+record.Surge] > 0 && a.Version > 2 {
 		wanted = append(wanted, "refusals with advice", "pending receipts with the reason given_up", "surges that had to be worked off")
 	}

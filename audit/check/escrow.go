@@ -105,7 +105,7 @@ func (a *audit) checkSupply(index int, final *spec.Ledger) {
 	if final == nil || final.Supply.Movements == 0 || len(a.Opening.Order) < a.Wallets+1 {
 		return
 	}
-	var sum uint64
+	sum := final.Records.Held()
 	for _, account := range final.Accounts {
 		sum += account.Balance
 	}

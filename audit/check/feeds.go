@@ -37,6 +37,7 @@ func (a *audit) checkPages() {
 		}
 		a.checkListing("history", h.Pages, counted, func(r spec.Result) bool { return r.From == h.Address || r.To == h.Address && r.Paid && !h.Sent })
 	}
+	a.checkListing("payer", a.Postings.Pages, "postings paged", func(r spec.Result) bool { return r.IsPosting() && r.Subject() == a.Postings.Address })
 	a.checkListing("watchlist", a.WatchedPages, "payments to a watchlist", func(r spec.Result) bool { return r.Paid && slices.Contains(a.Watched, r.To) })
 }
 

@@ -104,7 +104,7 @@ func (a *audit) walkFinalChain() {
 			for _, result := range batch.Payments {
 				a.count("payments anchored")
 				a.outcomes[result.ID] = outcome{result, height, id}
-				if batch.Moves() {
+				if batch.Moves() || result.OfTransaction() {
 					continue
 				} else if result.NamesOrder() {
 					a.entered[result.From] = append(a.entered[result.From], a.outcomes[result.ID])
@@ -148,7 +148,12 @@ func (a *audit) stateAfter(id spec.Hash) *spec.Ledger {
 		return a.states[id]
 	}
 	yields := spec.Yields{}
-	for _, result := range batch.Payments {
+	for i := 0; i < len(batch.Payments); i++ {
+		result := batch.Payments[i]
+		if result.OfTransaction() {
+			i += a.transact(state, id, batch.Payments[i:], time/1000) - 1
+			continue
+		}
 		if result.Digest(a.chain) != result.ID || a.sent[result.ID] != result.Payment && !spec.Verify(result.From, result.ID, result.Signature) {
 			a.violate(Ledger, "batch %v holds payment %v, which its sender did not sign", id, result.ID)
 		}
@@ -207,7 +212,7 @@ func (a *audit) checkBatchHeader(batch spec.Batch) {
 	}
 	body, receipts := batch.Hashes()
 	if header.BodyHash != body || header.ReceiptsRoot != receipts || header.Parent != batch.Parent ||
-		header.Count != uint64(len(batch.Payments)) || header.Count > a.rulesOf(batch).MaxBatch {
+		header.Count != uint64(len(batch.Payments)) || header.Count > a.mostEntries(batch) {
 		a.violate(Ledger, "batch %v is not what its ID is the hash of, or is too large", batch.ID)
 	}
 	if state := a.stateAfter(batch.ID); state != nil {

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"harbor.example/audit/record"
@@ -22,6 +23,8 @@ func (a *audit) flaw(p record.Proof) string {
 	switch {
 	case p.Payment.Digest(a.chain) != p.ID:
 		return "the payment is another"
+	case p.Transaction != nil && sha256.Sum256(p.Transaction) != p.Payment.Subject():
+		return "the bytes are another transaction's"
 	case len(p.Batches) == 0 || (p.Inclusion == nil) == (p.Account == nil) || (p.Certificate == nil) == (p.Anchored == nil):
 		return "a part is missing or doubled"
 	case p.Certificate != nil && (p.Inclusion == nil || p.Inclusion.Rival != nil):

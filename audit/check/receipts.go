@@ -106,7 +106,8 @@ func (a *audit) untruth(r record.Receipt) (Promise, string) {
 	result, included := a.outcomes[r.ID]
 	payment, valid := a.sent[r.ID]
 	order, isOrder := a.signed[r.ID]
-	if !valid && !isOrder && !a.movementEntries[r.ID] {
+	transaction := a.makers[r.ID]
+	if !valid && !isOrder && !a.movementEntries[r.ID] && transaction == nil {
 		return Receipts, "the payment is forged"
 	}
 	switch r.Status {
@@ -114,7 +115,7 @@ func (a *audit) untruth(r record.Receipt) (Promise, string) {
 		if r.Asked == 0 {
 			return Receipts, "an event is never pending"
 		}
-		if isOrder {
+		if isOrder || transaction != nil {
 			return "", ""
 		}
 		return Receipts, a.falseReason(r, payment)
@@ -136,6 +137,9 @@ func (a *audit) untruth(r record.Receipt) (Promise, string) {
 		}
 		if isOrder {
 			return AtMostOnce, a.falseDrop(r, order)
+		}
+		if transaction != nil {
+			return AtMostOnce, a.falseEnd(r, transaction)
 		}
 		if height, ok := a.droppedAt(payment, r.Reason); !ok || !a.anchoredBy(height, r.Answered) {
 			return AtMostOnce, "no block anchored by then showed that"
@@ -162,7 +166,7 @@ func (a *audit) misplaced(r record.Receipt) string {
 		return "its batch does not hold it at that index"
 	case batch.Payments[r.Index].Paid == (r.Status == spec.Failed):
 		return "its batch has the other result"
-	case r.Fee != 0 && a.stateAfter(batch.Parent) != nil && r.Fee != a.rulesOf(batch).Charge(batch.Payments[r.Index]):
+	case r.Fee != 0 && a.stateAfter(batch.Parent) != nil && r.Fee != a.feeOf(batch, batch.Payments[r.Index]):
 		return "it paid another fee"
 	}
 	return ""
@@ -203,7 +207,7 @@ func (a *audit) mayBecome(earlier, later record.Receipt) bool {
 		return true
 	case spec.Settled(earlier.Status):
 		_, isOrder := a.signed[later.ID] // its reason may grow more exact
-		return later.Status == earlier.Status && (later.Reason == earlier.Reason || isOrder)
+		return later.Status == earlier.Status && (later.Reason == earlier.Reason || isOrder || a.makers[later.ID] != nil)
 	case later.Status == spec.Pending:
 		return a.mayHaveLostDisk(earlier.Node, earlier.Answered, later.Answered)
 	case earlier.Status == spec.Reverted:
@@ -237,13 +241,18 @@ func (a *audit) checkRolledBack() {
 			a.count("blocks discarded")
 			for _, id := range block.Batches {
 				for _, result := range a.batches[id].Payments {
-					rolledBack[result.ID] = rolledBack[result.ID] || result.Paid
+					if result.IsLead() {
+						a.count("transactions rolled back")
+					}
+					if !result.IsPosting() && !result.IsTransfer() { // those follow their transaction
+						rolledBack[result.ID] = rolledBack[result.ID] || result.Paid
+					}
 				}
 			}
 		}
 	}
 	for _, r := range a.Receipts {
-		if r.Status == spec.Reverted && !rolledBack[r.ID] {
+		if r.Status == spec.Reverted && !rolledBack[r.ID] && (a.makers[r.ID] == nil || a.transactions[r.ID] != nil) {
 			rolledBack[r.ID] = false
 		}
 		dropped[r.ID] = dropped[r.ID] || r.Status == spec.Dropped

@@ -15,8 +15,8 @@ import (
 // Version is that of the file format. Version 1 lacks what answers cover, who was posted to, and liars.
 // Version 2 lacks attempts, vigils and a refusal's advice. Version 3 lacks words of custody, and how much ballast was refused.
 // Version 4 lacks orders, version 5 the escrow, and version 6 the anchor's group, timings and the followers' tree.
-// Version 7 lacks lookups and lists of orders, pages of movements, and histories.
-const Version = 8
+// Version 7 lacks lookups and lists of orders, pages of movements, and histories. Version 8 lacks transactions.
+const Version = 9
 
 // Time is Unix milliseconds on the recorder's clock. No other machine's clock orders anything.
 type Time int64
@@ -74,6 +74,12 @@ type Record struct {
 	Orders       []spec.Payment
 	OrderReports []OrderReport
 	OrderLists   []OrderList
+
+	Transactions []*spec.Transaction
+	Rebuffs      []Rebuff
+	Lastings     []Lasting
+	// Postings are the pages of one payer's.
+	Postings History
 
 	// Watched are the addresses of a watchlist.
 	Watched      []spec.Hash
@@ -318,9 +324,12 @@ type Stream struct {
 type Page struct {
 	Call
 	Address  spec.Hash
-	Payments []struct {
-		Receipt spec.Receipt `json:"receipt"`
-	} `json:"payments"`
+	Payments []Row `json:"payments"`
+}
+
+// Row is a payment or a posting in a page.
+type Row struct {
+	Receipt spec.Receipt `json:"receipt"`
 }
 
 // History is an account's pages. With Sent, they were to list only its own payments.

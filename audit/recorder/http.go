@@ -22,7 +22,7 @@ var statuses = map[string]int{
 	"bad_request": 400, "malformed_payment": 400, "bad_signature": 400, "not_found": 404, "method_not_allowed": 405,
 	"nonce_used": 409, "no_proof": 409, "gone": 410, "too_large": 413, "wrong_chain": 421,
 	"unknown_sender": 422, "bad_payee": 422, "expired": 422, "expiry_too_far": 422, "nonce_too_far": 422,
-	"key_converted": 409, "order_closed": 409, "needs_conversion": 422, "dated_ahead": 422,
+	"key_converted": 409, "order_closed": 409, "needs_conversion": 422, "dated_ahead": 422, "refused": 422,
 	"overloaded": 429, "not_ready": 503, record.CutOffCode: 503,
 }
 
@@ -30,6 +30,7 @@ var statuses = map[string]int{
 type refusal struct {
 	record.Advice
 	Code, Message string
+	Refusal       string
 	status        int
 	retryAfter    string
 }

@@ -36,6 +36,16 @@ func (r *Recorder) historyPager(h *record.History) *pager {
 	}}
 }
 
+// postingsPager reads those of a treasurer.
+func (r *Recorder) postingsPager() *pager {
+	h := &r.record.Postings
+	h.Address = r.treasurers()[0].Key()
+	return &pager{cursor: "start", address: h.Address, pages: &h.Pages, fetch: func(ctx context.Context, node int, query url.Values, page any) (record.Call, error) {
+		query.Set("limit", "10")
+		return r.ask(ctx, node, fmt.Sprintf("/v1/accounts/%v/postings?status=final&%s", h.Address, query.Encode()), nil, page)
+	}}
+}
+
 // turnPage says whether it reached the end of what this node has.
 func (r *Recorder) turnPage(ctx context.Context, p *pager, node int) (last bool) {
 	if !r.LastPoll(node).Ready {
@@ -45,6 +55,7 @@ func (r *Recorder) turnPage(ctx context.Context, p *pager, node int) (last bool)
 	defer p.Unlock()
 	var answer struct {
 		record.Page
+		Postings   []record.Row
 		Next       string
 		More       bool
 		FromHeight uint64 `json:"from_height"`
@@ -61,6 +72,7 @@ func (r *Recorder) turnPage(ctx context.Context, p *pager, node int) (last bool)
 		return false
 	}
 	answer.Call, answer.Address, p.cursor = call, p.address, answer.Next
+	answer.Payments = append(answer.Payments, answer.Postings...)
 	add(r, p.pages, answer.Page)
 	return !answer.More
 }

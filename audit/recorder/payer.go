@@ -34,7 +34,7 @@ type payer struct {
 
 // plainWallets is how many of the first wallets have no special part.
 func (r *Recorder) plainWallets() int {
-	return len(r.wallets) - 1 - ballastWallets - patientWallets - clerkWallets - timedWallets
+	return len(r.wallets) - 1 - ballastWallets - patientWallets - clerkWallets - timedWallets - treasurerWallets
 }
 
 func (r *Recorder) newPayer(ctx context.Context) (*payer, error) {

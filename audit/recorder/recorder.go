@@ -89,7 +89,7 @@ func Start(ctx context.Context, net *testnet.Net, seed uint64, liars []int) (*Re
 	}
 	histories := &r.record.Histories
 	*histories = [2]record.History{{Address: r.clerks()[1].Key(), Sent: true}, {Address: spec.ExitOf(claimantAt(0))}}
-	r.pagers = []*pager{r.accountPager(), r.watchlistPager(), r.historyPager(&histories[0]), r.historyPager(&histories[1])}
+	r.pagers = []*pager{r.accountPager(), r.watchlistPager(), r.historyPager(&histories[0]), r.historyPager(&histories[1]), r.postingsPager()}
 	for i, p := range r.pagers {
 		paging := r.Random(5 + 3000*uint64(i))
 		r.every(ctx, 100*time.Millisecond, func() { r.turnPage(ctx, p, r.anyNode(paging)) })

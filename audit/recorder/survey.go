@@ -31,6 +31,10 @@ func (r *Recorder) Survey(ctx context.Context) error {
 	survey := record.Survey{From: record.Now(), Height: r.Terms().Checkpoint.Height}
 	r.mu.Lock()
 	sent, orders, watched := r.record.Sent, r.record.Orders, r.till.watched
+	all := slices.Concat(sent, orders)
+	for _, t := range r.record.Transactions {
+		all = append(all, t.Lead())
+	}
 	r.mu.Unlock()
 
 	var group sync.WaitGroup
@@ -39,7 +43,6 @@ func (r *Recorder) Survey(ctx context.Context) error {
 		inParallel(ctx, &group, surveyors, len(r.wallets), func(i int) { r.insist(ctx, node, r.balanceOf(r.wallets[i].Key())) })
 	}
 	group.Wait()
-	all := slices.Concat(sent, orders)
 	inParallel(ctx, &group, surveyors*len(nodes), len(all), func(i int) {
 		id, status := all[i].Digest(r.Chain), ""
 		for try := 0; try < len(nodes) && !spec.Settled(status); try++ {

@@ -19,8 +19,9 @@ type Account struct {
 type Ledger struct {
 	Order    []Hash // as they were opened
 	Accounts map[Hash]Account
-	Table    Table  `json:"-"`
-	Supply   Supply `json:"-"`
+	Table    Table   `json:"-"`
+	Supply   Supply  `json:"-"`
+	Records  Records `json:"-"`
 	amended  amended
 }
 
@@ -28,7 +29,7 @@ type Ledger struct {
 var ErrNonceUsed = errors.New("its nonce is used already")
 
 func (l *Ledger) Clone() *Ledger {
-	return &Ledger{slices.Clip(l.Order), maps.Clone(l.Accounts), l.Table, l.Supply, l.amended}
+	return &Ledger{slices.Clip(l.Order), maps.Clone(l.Accounts), l.Table, l.Supply, maps.Clone(l.Records), l.amended}
 }
 
 // Yields has the least cost of each sender's covered payments that have failed in a batch. A later payment
@@ -43,6 +44,8 @@ func (l *Ledger) Apply(g *Genesis, claimed Result, second uint64, yields Yields)
 	switch {
 	case !ok:
 		return result, errors.New("its sender has no account that the audit knows")
+	case from.Nonce&noPlain != 0:
+		return result, errors.New("its sender makes no more plain payments")
 	case p.NamesOrder():
 		if err := l.Table.admit(p, from, second); err != nil {
 			return result, err
@@ -57,7 +60,7 @@ func (l *Ledger) Apply(g *Genesis, claimed Result, second uint64, yields Yields)
 	if p.NamesOrder() && from.Nonce < converted {
 		from.Nonce += converted + min(from.Nonce, 1)*usedNonces
 	}
-	from.Nonce++
+	from.Nonce = from.Nonce&^noPast + 1
 	rules := l.Rules(g)
 	_, known := l.Accounts[p.To]
 	result = Result{Payment: p, Paid: true, Opened: !known && rules.OpeningFee > 0}
@@ -112,7 +115,7 @@ func (l *Ledger) Root() Hash {
 		}
 		leaves = append(leaves, AccountsLeaf(addresses, accounts))
 	}
-	return LedgerRoot(l.Table.above(MerkleRoot(leaves), l.amended.hash, l.Supply.root()), uint64(len(l.Order)))
+	return LedgerRoot(l.Table.above(MerkleRoot(leaves), l.amended.hash, l.Supply.folded(l.Records.sum())), uint64(len(l.Order)))
 }
 
 // AccountsLeaf is one leaf of the ledger's tree.

@@ -51,13 +51,25 @@ type Order struct {
 
 // Key is the order's short hash.
 func (o Order) Key() OrderKey {
-	series := H("kestrel/series/v1", []Hash{o.Payer, sha256.Sum256([]byte(o.Series))}, o.Placed)
-	hash := H("kestrel/order/v1", []Hash{series, sha256.Sum256([]byte(o.ID))})
-	key := OrderKey{o.Payer, uint64(binary.BigEndian.Uint32(hash[:]) % inSeries), max(1, binary.BigEndian.Uint64(hash[8:])%numbers)}
+	key := keyIn(o.Payer, o.seriesHash(), sha256.Sum256([]byte(o.ID)))
 	if o.Series != "" {
-		key.Series = inSeries + uint64(binary.BigEndian.Uint32(series[:])%inSeries)
+		key.Series = inSeries + uint64(binary.BigEndian.Uint32(new(o.seriesHash())[:])%inSeries)
 	}
 	return key
+}
+
+func (o Order) seriesHash() Hash {
+	return H("kestrel/series/v1", []Hash{o.Payer, sha256.Sum256([]byte(o.Series))}, o.Placed)
+}
+
+func keyIn(payer, series, id Hash) OrderKey {
+	hash := H("kestrel/order/v1", []Hash{series, id})
+	return OrderKey{payer, uint64(binary.BigEndian.Uint32(hash[:]) % inSeries), max(1, binary.BigEndian.Uint64(hash[8:])%numbers)}
+}
+
+// singleKey is the Key of an order in no series, given its ID's hash.
+func singleKey(payer, id Hash, placed uint64) OrderKey {
+	return keyIn(payer, Order{Payer: payer, Placed: placed}.seriesHash(), id)
 }
 
 // Payment starts one of some kind for the key, as a payment of 0 to its payer.

@@ -140,6 +140,8 @@ type Proof struct {
 	Batches     []BatchHeader `json:"batches"`
 	Certificate *Certificate  `json:"certificate"`
 	Anchored    *Entry        `json:"anchored"`
+	// Transaction comes with a proof that was asked for as a transaction's.
+	Transaction Hex `json:"transaction,omitempty"`
 }
 
 // AccountProof is a leaf of the ledger's tree, and its path.

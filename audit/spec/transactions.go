@@ -1,0 +1,174 @@
+package spec
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+)
+
+const (
+	spareNonce    = 1<<51 + 3<<49
+	leadNonce     = spareNonce + 1<<41
+	postingNonce  = spareNonce + 2<<41
+	transferNonce = 1<<50 + 1<<48
+)
+
+// Transfer is one row of a step.
+type Transfer struct {
+	To        Hash
+	Amount    uint64
+	Reference Hash
+}
+
+// Envelope is what a payer signs. The audit's have no space, sponsor or grant, and are signed by the account's own key.
+type Envelope struct {
+	Made                                                       bool
+	Chain, OrderID, Root, Payer                                Hash
+	Date, Steps, Total, Placed, Since, Expiry, Cutover, MaxFee uint64
+}
+
+// Transaction is an envelope and one step. A step with no transfers is a cancel.
+type Transaction struct {
+	Envelope
+	Step      uint64
+	Transfers []Transfer
+	Path      []Hash
+	Signature Signature
+}
+
+func appendNumber(data []byte, n uint64, width int) []byte {
+	return append(data, binary.BigEndian.AppendUint64(nil, n)[8-width:]...)
+}
+
+func (e *Envelope) bytes() []byte {
+	data := slices.Concat([]byte{1, byte(flag(e.Made))}, e.Chain[:], e.OrderID[:])
+	data = append(appendNumber(data, e.Date, 4), e.Root[:]...)
+	for _, field := range [][2]uint64{{e.Steps, 2}, {e.Total, 8}, {e.Placed, 4}, {0, 4}, {e.Since, 4}, {e.Expiry, 4}, {e.Cutover, 4}, {e.MaxFee, 8}} {
+		data = appendNumber(data, field[0], int(field[1]))
+	}
+	return append(append(data, e.Payer[:]...), 0)
+}
+
+// Hash is what is signed.
+func (e *Envelope) Hash() Hash { return H("kestrel/transaction/v1"+string(e.bytes()), nil) }
+
+// Key is the order's, and Undated the one under which its ID is taken.
+func (e *Envelope) Key() OrderKey     { return singleKey(e.Payer, e.OrderID, e.Date) }
+func (e *Envelope) Undated() OrderKey { return singleKey(e.Payer, e.OrderID, 0) }
+
+// Terms is what a lasting record keeps of the order.
+func (e *Envelope) Terms() []byte {
+	return new(H("kestrel/terms/v1", []Hash{e.Root}, e.Steps, e.Total, e.Placed, 0))[:16]
+}
+
+func (t *Transaction) Cancels() bool { return len(t.Transfers) == 0 }
+
+// Weight counts its operations, since it has one signature.
+func (t *Transaction) Weight() uint64 { return max(uint64(len(t.Transfers)), 1) }
+
+func (t *Transaction) stepBytes() []byte {
+	data := appendNumber(appendNumber(nil, t.Step, 2), t.Weight(), 2)
+	for _, row := range t.Transfers {
+		data = append(appendNumber(append(append(data, 1), row.To[:]...), row.Amount, 8), row.Reference[:]...)
+	}
+	if t.Cancels() {
+		return append(data, 2)
+	}
+	return data
+}
+
+func (t *Transaction) leaf() Hash { return H("kestrel/step/v1"+string(t.stepBytes()), nil) }
+
+// Bytes is the transaction as it is posted, and as its batch keeps it.
+func (t *Transaction) Bytes() []byte {
+	data := append(t.bytes(), t.stepBytes()...)
+	for _, sibling := range t.Path {
+		data = append(data, sibling[:]...)
+	}
+	return append(append(data, 0), t.Signature[:]...)
+}
+
+// SignSteps fills in an envelope's payer and terms, and returns the transaction of each step.
+func SignSteps(e Envelope, payer Secret, steps ...[]Transfer) []*Transaction {
+	var all []*Transaction
+	var level []Hash
+	e.Payer, e.Steps = payer.Key(), uint64(len(steps))
+	for i, rows := range steps {
+		all = append(all, &Transaction{Step: uint64(i), Transfers: rows})
+		level = append(level, all[i].leaf())
+		for _, row := range rows {
+			e.Total += row.Amount
+		}
+	}
+	for height := 0; len(level) > 1; height++ {
+		if len(level)%2 == 1 {
+			level = append(level, Hash{})
+		}
+		for i, t := range all {
+			t.Path = append(t.Path, level[i>>height^1])
+		}
+		for i := range len(level) / 2 {
+			level[i] = merkleParent(level[2*i], level[2*i+1])
+		}
+		level = level[:len(level)/2]
+	}
+	e.Root = level[0]
+	signature := payer.Sign(e.Hash())
+	for _, t := range all {
+		t.Envelope, t.Signature = e, signature
+	}
+	return all
+}
+
+// Sound says why no ledger may take the transaction, if so.
+func (t *Transaction) Sound() error {
+	if MerkleClimb(t.leaf(), t.Step, t.Path) != t.Root || !Verify(t.Payer, t.Hash(), t.Signature) {
+		return errors.New("its payer did not sign it")
+	}
+	return nil
+}
+
+func pair(first, second Hash) Signature { return Signature(slices.Concat(first[:], second[:])) }
+
+// Lead is its first entry, whose ID is its own.
+func (t *Transaction) Lead() Payment {
+	lead := Payment{To: t.Hash(), Nonce: leadNonce + t.Step, Expires: t.Expiry, Signature: pair(sha256.Sum256(t.Bytes()), t.Payer)}
+	if t.Date != 0 {
+		lead.Expires, lead.Reference = t.Key().Series<<32+t.Expiry, t.Key().Number
+	}
+	return lead
+}
+
+func (t *Transaction) ID() Hash { return t.Lead().Digest(t.Chain) }
+
+// entries takes the payer's holds before and after, and its count before and after.
+func (t *Transaction) entries(fee uint64, holds, counts [2]uint64) []Payment {
+	id := t.ID()
+	entries := []Payment{t.Lead(), {
+		To: H("kestrel/posting/v1", []Hash{id, t.Payer}), Amount: max(holds[0], holds[1]) - min(holds[0], holds[1]),
+		Nonce: postingNonce + 2*(counts[1]-counts[0]) + flag(holds[1] < holds[0]), Expires: t.Expiry, Reference: fee, Signature: pair(t.Payer, id),
+	}}
+	for i, row := range t.Transfers {
+		check := H("kestrel/transfer/v1", []Hash{id, row.Reference})
+		entries = append(entries, Payment{
+			From: t.Payer, To: row.To, Amount: row.Amount, Nonce: transferNonce + counts[1] - uint64(len(t.Transfers)-1-i),
+			Expires:   binary.BigEndian.Uint64(check[:])%(1<<53) | 3<<30,
+			Reference: flag([24]byte(row.Reference[:]) == [24]byte{}) * binary.BigEndian.Uint64(row.Reference[24:]), Signature: pair(row.Reference, id),
+		})
+	}
+	return entries
+}
+
+// IsLead, IsPosting and IsTransfer tell a transaction's entries apart.
+func (p Payment) IsLead() bool    { return p.Nonce>>41 == leadNonce>>41 }
+func (p Payment) IsPosting() bool { return p.Nonce>>41 == postingNonce>>41 }
+func (p Payment) IsTransfer() bool {
+	return p.Nonce>>48 == transferNonce>>48 && p.Nonce != transferNonce
+}
+
+// OfTransaction says whether the entry is any of those.
+func (p Payment) OfTransaction() bool { return p.IsLead() || p.IsPosting() || p.IsTransfer() }
+
+// Subject is the hash of a lead's transaction, a posting's account, or a transfer's whole reference.
+func (p Payment) Subject() Hash { return Hash(p.Signature[:]) }
