@@ -29,7 +29,7 @@ var weakerLedgers = map[string]struct{ kind, file, rule, weaker string }{
 	"an order enters before its date":   {"dates", "transact.go", "!tx.Of(&w.payments[i]).Timely(e.at)", "t := tx.Of(&w.payments[i]); t.Since() > e.at.Seconds() || t.Expiry() < e.at.Seconds()"},
 	"a dated order bars plain ones":     {"dates", "judgecutover.go", "|= chain.NoPastFlag", "|= chain.NoPlainFlag"},
 	"a dated order gives a past":        {"dates", "judgecutover.go", "|= chain.NoPastFlag", "|= 0"},
-	"a step needs no terms":             {"payroll", "judgeorder.go", "j.order.Terms != j.envelope.Terms() || ", ""},
+	"a step needs no terms":             {"payroll", "judgeorder.go", "case j.order.Terms != j.envelope.Terms() || ", "case "},
 	"a step enters twice":               {"payroll", "judgeorder.go", " || j.order.Steps.Has(j.t.Step())", ""},
 	"a merchant shares the payer's IDs": {"grants", "judgegrants.go", "j.envelope.Space != payee || ", ""},
 	"a step passes the total":           {"grants", "judgeorder.go", "j.t.Sum() > uint64(j.hold)", "false"},
