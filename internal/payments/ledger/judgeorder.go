@@ -134,5 +134,5 @@ func (j *judgement) beaten() bool {
 	if j.begins() || j.step.Cancel {
 		return false
 	}
-	return j.order.Terms != j.envelope.Terms() || (j.order.State == tx.Cancelled && !j.order.Steps.Has(j.t.Step()))
+	return (j.order.State == tx.Cancelled && !j.order.Steps.Has(j.t.Step())) || j.order.Terms != j.envelope.Terms()
 }
