@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -235,6 +236,38 @@ func (n *testNode) payroll(name string) []*tx.Signed {
 		rows = append(rows, tx.Transfer{To: n.Wallets[1+i%3].Public(), Amount: 2, Reference: tx.Reference{0: 1, 30: byte(i >> 8), 31: byte(i)}})
 	}
 	return n.Payer(0).Payroll(name, n.Now.Seconds(), rows)
+}
+
+func TestAStreamAndAWatchlistTellEachTransferOnce(t *testing.T) {
+	n := newOrderNode(t, 0)
+	list, next := n.watch("", 9), n.events("?account="+n.Wallets[9].Public().String(), "")
+	split := n.transaction(0, "split", n.to(9, 1), n.to(8, 2), n.to(9, 1))
+	revoked := n.enter(split).IDs(n.ChainID)
+	n.Reset()
+	paid := n.enterForGood(n.transaction(0, "ahead", n.to(8, 1)), split).IDs(n.ChainID)[3:]
+	n.Reset()
+
+	told := map[chain.Hash][]chain.Status{}
+	for resets := 0; resets < 2; {
+		switch e := next(); e.name {
+		case "":
+			t.Fatal("the stream has ended")
+		case "reset":
+			resets++
+		case "payment":
+			var r chain.Receipt
+			must.Pass(t, json.Unmarshal([]byte(e.data), &r))
+			told[r.ID] = append(told[r.ID], r.Status)
+		}
+	}
+	lost, final := []chain.Status{chain.StatusCommitted, chain.StatusReverted, chain.StatusDropped}, []chain.Status{chain.StatusCommitted, chain.StatusFinal}
+	if want := (map[chain.Hash][]chain.Status{revoked[2]: lost, revoked[4]: lost, paid[2]: final, paid[4]: final}); !maps.EqualFunc(told, want, slices.Equal) {
+		t.Errorf("the stream told %v", told)
+	}
+	rows := get[api.AccountHistory](n, fmt.Sprintf("/v1/watchlists/%s/payments?timeout=0", list.ID)).Payments
+	if len(rows) != 2 || rows[0].Receipt.ID != paid[2] || rows[1].Receipt.ID != paid[4] {
+		t.Errorf("the watchlist has %+v", rows)
+	}
 }
 
 func TestPaymentsAndPostingsExplainEveryBalance(t *testing.T) {
