@@ -19,12 +19,14 @@ func TestFaultScenarios(t *testing.T) {
 	cluster(t)
 	paths, _ := filepath.Glob("../../scenarios/*.toml")
 	t.Run("rolling-upgrade to the next version", playUpgradeToNext)
-	t.Run("rolling-upgrade from the last release", func(t *testing.T) {
-		playUpgrade(t, lastrelease.Build(t), must.Get(os.Executable()))
-	})
+	for _, name := range upgradeScenarios {
+		t.Run(name+" from the last release", func(t *testing.T) {
+			playUpgrade(t, name, lastrelease.Build(t), must.Get(os.Executable()))
+		})
+	}
 	for _, path := range paths {
 		name := strings.TrimSuffix(filepath.Base(path), ".toml")
-		if slices.Contains([]string{"demo", "brief", "query-storm", "rolling-upgrade"}, name) || strings.HasPrefix(name, "bench-") || slices.Contains(slices.Concat(smallScenarios, heavyScenarios), name) {
+		if slices.Contains([]string{"demo", "brief", "query-storm"}, name) || strings.HasPrefix(name, "bench-") || slices.Contains(slices.Concat(smallScenarios, heavyScenarios, upgradeScenarios), name) {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {
@@ -33,6 +35,8 @@ func TestFaultScenarios(t *testing.T) {
 		})
 	}
 }
+
+var upgradeScenarios = []string{"rolling-upgrade", "upgrade-fallback"}
 
 // heavyScenarios load 30,000 payments a second, which leaves no cores to share.
 var heavyScenarios = []string{"fallback", "deep-restart"}
@@ -50,12 +54,12 @@ func TestHeavyScenarios(t *testing.T) {
 func playUpgradeToNext(t *testing.T) {
 	next := filepath.Join(t.TempDir(), "kestrel-next")
 	runTool(t, "go", "build", "-o", next, "-ldflags", "-X harbor.example/kestrel/internal/base/release.ahead=1", ".")
-	playUpgrade(t, must.Get(os.Executable()), next)
+	playUpgrade(t, "rolling-upgrade", must.Get(os.Executable()), next)
 }
 
-func playUpgrade(t *testing.T, from, to string) {
+func playUpgrade(t *testing.T, name, from, to string) {
 	t.Parallel()
-	out, err := exec.CommandContext(t.Context(), to, "scenario", "../../scenarios/rolling-upgrade.toml", "--node-binary", from).CombinedOutput()
+	out, err := exec.CommandContext(t.Context(), to, "scenario", "../../scenarios/"+name+".toml", "--node-binary", from).CombinedOutput()
 	if t.Log(string(out)); err != nil || strings.Contains(string(out), "nothing is switched on") {
 		t.Fatalf("the scenario failed, or switched no version: %v", err)
 	}
