@@ -64,6 +64,11 @@ func (p *Payment) IsReplay() bool {
 	return t == SpareOwed
 }
 
+// SaysForced reports whether an entry is the first of a replay's batch that is Forced.
+func (p *Payment) SaysForced() bool {
+	return p.Nonce == SpareNonce(SpareOwed, 0) && p.Signature[binary.Size(Fees{})] != 0
+}
+
 // Replays reports whether the batch is a replay's.
 func (b *Batch) Replays() bool { return b.Len() > 0 && new(b.Payment(0)).IsReplay() }
 

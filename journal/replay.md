@@ -12,6 +12,7 @@ The ledger says what is owed, and a replay's batch is a function of the ledger a
 |---|---|
 | Mend each loss in the fallback | Four attempts had failed: [fees](bugs/changed-fee-fails-revoked-payment.md), [yields](bugs/no-batch-reaches-the-payment-to-yield-to.md), [resends](bugs/resent-payment-fails-before-its-holder.md) and [small batches](bugs/small-full-batches-prolong-the-hold.md). |
 | A new result for "forced to fail" | Released readers take any result but 0 for paid, and one would panic. The batch's first entries say it instead. |
+| A new `reason` for it | A proof shows only the failure, so a wallet would derive another reason than the node gave. Released programs also tell by `insufficient_funds` that a payment is in a batch. A lookup adds `failed_before`. |
 | A new kind of batch that restates the fees | An anchored state or a second reset could then stop between it and its undoing. One batch now makes both amendments, and released wallets find its fees as before. |
 | One tip for each reset | One hostile turn could name the lowest certificate, and lose the rest. A later tip may extend the arrears. |
 | Waits counted in batches, or in time | Blocks come at any pace, and a proposer can date one ahead. A silence needs both, and a batch is charged at most 2.5 s, so an outage spends little. |

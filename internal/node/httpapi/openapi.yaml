@@ -1129,6 +1129,7 @@ components:
         time: {type: integer, format: int64, description: "The batch's, in Unix milliseconds."}
         fee: {type: string, description: "All that a payment which paid was charged besides its amount, unless that is 0."}
         transaction: {allOf: [{$ref: "#/components/schemas/Hex32"}], description: "In a lookup by ID of a transfer or a posting: the transaction that made it."}
+        failed_before: {type: boolean, description: "In a lookup by ID, with insufficient_funds: it had failed before a reset, so the replay made it fail again whatever the balance."}
         waits_for_nonce: {type: integer, format: int64, description: "In a lookup by ID: the sender's next nonce, if that is below this payment's."}
     LedgerChange:
       type: object

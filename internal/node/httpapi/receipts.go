@@ -36,6 +36,9 @@ func (s *server) sendReceipt(c *call, id chain.Hash, wish wish) error {
 	if record.WaitsFor != nil {
 		body = fmt.Appendf(body[:len(body)-1], `,"waits_for_nonce":%d}`, *record.WaitsFor)
 	}
+	if record.FailedBefore {
+		body = append(body[:len(body)-1], `,"failed_before":true}`...)
+	}
 	if transaction, made := history.TransactionOf(&record.Payment); made {
 		body = fmt.Appendf(body[:len(body)-1], `,"transaction":"%s"}`, transaction)
 	}

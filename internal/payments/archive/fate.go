@@ -60,11 +60,11 @@ func (a *Archive) userOf(p *chain.Payment) (*api.AccountPayment, error) {
 
 // archived returns the record of a payment that is in the archive, or that the node remembers and the archive rules out.
 func (j Joined) archived(id chain.Hash) (history.Record, error) {
-	found, err := j.Past.Payment(id)
+	found, err := j.Past.record(id)
 	if p, held := j.Recent.Remembered(id); held && errors.Is(err, history.ErrUnknown) {
 		return j.fate(&p, id)
 	}
-	return history.Record{Receipt: found.Receipt, Payment: found.Payment}, err
+	return found, err
 }
 
 // ProveArchived proves an outcome from the archive alone, or returns history.ErrUnknown.

@@ -89,6 +89,19 @@ func (a *Archive) Payment(id chain.Hash) (api.AccountPayment, error) {
 	return (&reading{Archive: a}).byID(id)
 }
 
+// record is Payment, with what stands behind the receipt.
+func (a *Archive) record(id chain.Hash) (history.Record, error) {
+	r := reading{Archive: a}
+	found, err := r.byID(id)
+	record := history.Record{Receipt: found.Receipt, Payment: found.Payment}
+	if err != nil || found.Receipt.Status.Paid() || !found.Payment.Signed() {
+		return record, err
+	}
+	first, err := r.payments.Read(r.batch.Payments, 1)
+	record.FailedBefore = err == nil && new(chain.DecodePayment(first)).SaysForced()
+	return record, err
+}
+
 // Prove returns the proof of a payment's receipt, with at most so many headers, or history.ErrUnknown.
 func (a *Archive) Prove(id chain.Hash, headers int) (*receiptproof.Proof, error) {
 	r := reading{Archive: a}

@@ -19,6 +19,8 @@ type Record struct {
 	Parent *chain.Header
 	// WaitsFor is the sender's next nonce, if the payment is in no block and can't enter one before that is used.
 	WaitsFor *uint64
+	// FailedBefore says that a replay made it fail as it had, whatever the balance.
+	FailedBefore bool
 	// settledBy is the seq of the batch that dropped a payment which is in no block, or 0 if that is not known.
 	settledBy uint64
 	// nonceTaken says that the ledger has anchored a rival, in a block that is yet to be announced as final.
@@ -121,6 +123,10 @@ func (w *Watch) search() (Record, error) {
 		found.Parent = h.line.block(found.Receipt.Height - 1).header
 		if found.Payment.IsLead() {
 			found.Receipt.Fee, err = h.feeAt(foundAt)
+		} else if !found.Receipt.Status.Paid() && found.Payment.Signed() && foundAt.index >= chain.ReplayEntries {
+			var first chain.Payment
+			first, _, err = h.read(place{batch: foundAt.batch})
+			found.FailedBefore = first.SaysForced()
 		}
 		return found, err
 	case found.Receipt.Status != "" && found.Payment.IsLead():

@@ -26,13 +26,14 @@ export const names = {
   opening: "Opening of the escrow",
   transaction: "Transaction",
   posting: "Fee and holds of a transaction",
+  replay: "The start of a batch that brings revoked payments back",
 };
 
 // A transaction's lead and its postings have their account in place of a signature.
 export const senderOf = (kind, { from, signature }) => ({ transaction: signature.slice(64), posting: signature.slice(0, 64) })[kind] ?? from;
 
 export const hasPayee = (kind) => ["payment", "withdrawal", "deposit"].includes(kind);
-export const movesNothing = (kind) => ["cancel", "stop", "conversion", "change", "transaction", "posting"].includes(kind);
+export const movesNothing = (kind) => ["cancel", "stop", "conversion", "change", "transaction", "posting", "replay"].includes(kind);
 
 const ofPayments = {
   pending: "This node took it. Nothing is promised yet.",

@@ -6,6 +6,7 @@ const pageRows = 20;
 
 const reasons = {
   insufficient_funds: "The payer's balance was less than the amount and the fee.",
+  failed_before: "It had failed before a reset, so it failed again whatever the balance.",
   replaced: "Another payment by the payer used its nonce, or took its order's place.",
   already_paid: "Another payment has paid its order.",
   cancelled: "The payer cancelled its order.",
@@ -38,16 +39,16 @@ const checksummed = (address) => get(`ui/address?hex=${address}`);
 
 export async function showPayment({ kind: given, payment, receipt, transaction, whole_reference: wholeReference, posting }) {
   const kind = await kindOf(given, payment);
-  const [from, to, open] = await Promise.all([checksummed(senderOf(kind, payment)), checksummed(payment.to), settled(receipt.status) ? {} : get(`v1/payments/${receipt.id}`)]);
+  const [from, to, open] = await Promise.all([checksummed(senderOf(kind, payment)), checksummed(payment.to), settled(receipt.status) && receipt.reason !== "insufficient_funds" ? {} : get(`v1/payments/${receipt.id}`)]);
   return [element("p", "", badge(statusOf(kind, receipt)), ` ${kind === "payment" ? "" : `${names[kind]}. `}${meaningOf(kind, receipt)}`), list(
     "waits_for_nonce" in open && ["Waits for", `The payer's payment with nonce ${open.waits_for_nonce}, which is in no block. This one has nonce ${payment.nonce}.`],
-    receipt.reason && !tookEffect(kind, receipt) && ["Reason", reasons[receipt.reason] ?? receipt.reason],
+    receipt.reason && !tookEffect(kind, receipt) && ["Reason", reasons[open.failed_before ? "failed_before" : receipt.reason] ?? receipt.reason],
     [kind === "payment" ? "Payment" : "ID", code(receipt.id)],
     ["From", link(from, code(from))],
     hasPayee(kind) && ["To", link(to, code(to))],
     !movesNothing(kind) && ["Amount", number(payment.amount)],
     paid(receipt.status) && given !== "transfer" && ["Fee", number(posting?.fee ?? receipt.fee ?? 0)],
-    !paid(receipt.status) && tookEffect(kind, receipt) && kind !== "change" && ["Fee", "None, since the payer's balance did not cover it"],
+    !paid(receipt.status) && tookEffect(kind, receipt) && !["change", "replay"].includes(kind) && ["Fee", "None, since the payer's balance did not cover it"],
     hasPayee(kind) && ["Reference", referenceOf(payment, wholeReference)],
     transaction && ["Transaction", link(transaction, code(transaction))],
     receipt.time && ["Time", clock(receipt.time)],
