@@ -101,7 +101,7 @@ func (a *audit) walkFinalChain() {
 				a.violate(Ledger, "batch %v of anchored block %d does not extend %v", id, height, tip)
 			}
 			tip, a.anchoredHeights[id] = id, height
-			for _, result := range batch.Payments {
+			for _, result := range batch.Signed() {
 				a.count("payments anchored")
 				a.outcomes[result.ID] = outcome{result, height, id}
 				if batch.Moves() || result.OfTransaction() {
@@ -148,7 +148,8 @@ func (a *audit) stateAfter(id spec.Hash) *spec.Ledger {
 		return a.states[id]
 	}
 	yields := spec.Yields{}
-	for i := 0; i < len(batch.Payments); i++ {
+	a.beginReplay(state, batch)
+	for i := len(batch.Payments) - len(batch.Signed()); i < len(batch.Payments); i++ {
 		result := batch.Payments[i]
 		if result.OfTransaction() {
 			i += a.transact(state, id, batch.Payments[i:], time/1000) - 1
@@ -172,6 +173,9 @@ func (a *audit) stateAfter(id spec.Hash) *spec.Ledger {
 	for sender := range yields {
 		a.violate(Ledger, "batch %v says that %v could not spare a payment's money, and the audit's ledger says otherwise", id, sender)
 	}
+	if batch.Replays() {
+		state.EndReplay(&a.Genesis, a.seqOf(id), time)
+	}
 	state.Table.EndBatch(state.Rules(&a.Genesis).OrderTable)
 	a.states[id] = state
 	return state
@@ -186,11 +190,7 @@ func (a *audit) amend(state *spec.Ledger, batch spec.Batch) *spec.Ledger {
 	if !dated {
 		return nil
 	}
-	var seq uint64
-	for id := batch.ID; id != a.firstTip; id = a.batches[id].Parent {
-		seq++
-	}
-	if err := state.Amend(batch, seq, time); err != nil {
+	if err := state.Amend(batch, a.seqOf(batch.ID), time); err != nil {
 		a.violate(Ledger, "batch %v of time %d changes the rules, but %v", batch.ID, time, err)
 	}
 	return state
@@ -201,7 +201,12 @@ func (a *audit) rulesOf(batch spec.Batch) spec.Rules {
 	if batch.Moves() {
 		return spec.Rules{MaxBatch: spec.MaxMovements}
 	}
-	return cmp.Or(a.stateAfter(batch.Parent), a.Opening).Rules(&a.Genesis)
+	rules := cmp.Or(a.stateAfter(batch.Parent), a.Opening).Rules(&a.Genesis)
+	if batch.Replays() {
+		rules.MaxBatch = spec.ReplayEntries + max(rules.MaxBatch, spec.LeastReplay)
+		return batch.Replay().Restate(rules)
+	}
+	return rules
 }
 
 func (a *audit) checkBatchHeader(batch spec.Batch) {
@@ -221,7 +226,7 @@ func (a *audit) checkBatchHeader(batch spec.Batch) {
 	if header.Time < a.batchHeaders[batch.Parent].Time {
 		a.violate(Ledger, "batch %v is dated before its parent", batch.ID)
 	}
-	for _, result := range batch.Payments {
+	for _, result := range batch.Signed() {
 		if result.ExpiredAt(header.Time) && !batch.ChangesRules() {
 			a.violate(Ledger, "batch %v of time %d holds payment %v, which expired at %d", batch.ID, header.Time, result.ID, result.Expiry())
 		}

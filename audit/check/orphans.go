@@ -52,6 +52,7 @@ func (a *audit) checkOrphans(h health) {
 	for _, run := range runs {
 		a.checkFallback(run, kept)
 	}
+	a.checkReplays()
 }
 
 // lineTo lists the batches that are not kept, from the oldest known ancestor to this one.
@@ -113,7 +114,7 @@ func (a *audit) checkFallback(run stranded, kept map[spec.Hash]bool) {
 	for height := run.parting.Height; a.final[height].Height == height; height++ {
 		block := a.final[height]
 		for _, id := range block.Batches {
-			payments := a.batches[id].Payments
+			payments := a.batches[id].Signed()
 			begun = begun || slices.ContainsFunc(payments, func(p spec.Result) bool { return debts[p.ID].sealed })
 			if !begun || a.batches[id].Moves() || a.batches[id].ChangesRules() {
 				continue
@@ -124,7 +125,7 @@ func (a *audit) checkFallback(run stranded, kept map[spec.Hash]bool) {
 			var other *spec.Result
 			for i, p := range payments {
 				switch debt, ok := debts[p.ID]; {
-				case excused[p.From]:
+				case excused[p.From] || p.IsPosting() || p.IsTransfer():
 				case !ok:
 					other = &payments[i]
 				case other != nil:
@@ -165,7 +166,7 @@ func (a *audit) debts(run stranded, kept map[spec.Hash]bool) (debts map[spec.Has
 		block, listed := run.batches[id]
 		holders := a.holders(block, run.parting.Answered)
 		reset := a.resets[block.Fork].Absent
-		for _, p := range a.batches[id].Payments {
+		for _, p := range a.batches[id].Signed() {
 			_, included := a.outcomes[p.ID]
 			excused[p.From] = excused[p.From] || !included && p.ExpiredAt(uint64(a.End))
 			sealed := listed && len(posts[p.Payment]) > 0 && !slices.ContainsFunc(posts[p.Payment], func(post record.Posting) bool {

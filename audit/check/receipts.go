@@ -240,7 +240,7 @@ func (a *audit) checkRolledBack() {
 		if block.Fork < uint64(len(a.resets)) && block.Height > a.resets[block.Fork].Checkpoint.Height {
 			a.count("blocks discarded")
 			for _, id := range block.Batches {
-				for _, result := range a.batches[id].Payments {
+				for _, result := range a.batches[id].Signed() {
 					if result.IsLead() {
 						a.count("transactions rolled back")
 					}

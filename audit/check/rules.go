@@ -82,9 +82,9 @@ func (a *audit) checkPace(h health) {
 	const run, least = 12, 9
 	var times []record.Time
 	for id := range a.anchoredHeights {
-		// Movements, changes of rules and full batches of owed payments don't wait.
+		// Movements, changes of rules and a replay's batches don't wait.
 		batch := a.batches[id]
-		if at, dated := a.batchTimes[id]; dated && !batch.Moves() && !batch.ChangesRules() && 4*uint64(len(batch.Payments)) < a.rulesOf(batch).MaxBatch {
+		if at, dated := a.batchTimes[id]; dated && !batch.Moves() && !batch.ChangesRules() && !batch.Replays() && 4*uint64(len(batch.Payments)) < a.rulesOf(batch).MaxBatch {
 			times = append(times, record.Time(at))
 		}
 	}

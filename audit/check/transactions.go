@@ -41,7 +41,7 @@ func (a *audit) transact(state *spec.Ledger, batch spec.Hash, entries []spec.Res
 		return 1
 	}
 	own = min(2+len(t.Transfers), len(entries))
-	want, err := state.Transact(state.Rules(&a.Genesis), t, second)
+	want, err := state.Transact(state.Rules(&a.Genesis), t, second, entries[min(1, own-1)].Reference)
 	switch {
 	case errors.Is(err, spec.ErrOrderOver) || errors.Is(err, spec.ErrIDTaken):
 		a.violate(AtMostOnce, "batch %v holds transaction %v, but %v", batch, entries[0].ID, err)

@@ -7,7 +7,7 @@ import (
 	"harbor.example/audit/spec"
 )
 
-// checkYields lets a covered payment fail only as the fallback may have it: after a reset, on its protocol, and if it had failed before.
+// checkYields lets a covered payment fail only as a replay may have it: after a reset, on its protocol, and if it had failed before.
 func (a *audit) checkYields() {
 	if len(a.yielded) == 0 {
 		return

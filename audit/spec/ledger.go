@@ -23,13 +23,15 @@ type Ledger struct {
 	Supply   Supply  `json:"-"`
 	Records  Records `json:"-"`
 	amended  amended
+	// replay is set while a replay's batch is executed.
+	replay Replay
 }
 
 // ErrNonceUsed means that a payment would be applied on top of itself or a rival.
 var ErrNonceUsed = errors.New("its nonce is used already")
 
 func (l *Ledger) Clone() *Ledger {
-	return &Ledger{slices.Clip(l.Order), maps.Clone(l.Accounts), l.Table, l.Supply, maps.Clone(l.Records), l.amended}
+	return &Ledger{slices.Clip(l.Order), maps.Clone(l.Accounts), l.Table, l.Supply, maps.Clone(l.Records), l.amended, nil}
 }
 
 // Yields has the least cost of each sender's covered payments that have failed in a batch. A later payment
@@ -63,16 +65,16 @@ func (l *Ledger) Apply(g *Genesis, claimed Result, second uint64, yields Yields)
 	from.Nonce = from.Nonce&^noPast + 1
 	rules := l.Rules(g)
 	_, known := l.Accounts[p.To]
-	result = Result{Payment: p, Paid: true, Opened: !known && rules.OpeningFee > 0}
+	result = Result{Payment: p, Paid: true, Opened: (!known || claimed.Opened && l.opensAgain(p.To)) && rules.OpeningFee > 0}
 	fee := rules.Charge(result)
-	covered := l.Covers(g, p)
+	covered := from.Balance >= fee && from.Balance-fee >= p.Amount
 	least, yielded := yields[p.From]
 	if covered && claimed.Paid {
 		if from.Balance -= p.Amount + fee; from.Balance < least {
 			delete(yields, p.From)
 		}
 	} else {
-		if covered && (!yielded || p.Amount+fee < least) {
+		if covered && (l.replay == nil || !l.replay.Forces()) && (!yielded || p.Amount+fee < least) {
 			yields[p.From] = p.Amount + fee
 		}
 		result = Result{Payment: p}

@@ -17,11 +17,23 @@ type amended struct {
 	rules  Rules
 	number uint64
 	hash   Hash
+	// change is the last one's entry, with no ID.
+	change   Result
+	restated restated
+}
+
+func amend(before Hash, change Result, seq, millis uint64) Hash {
+	body, _ := Batch{Payments: []Result{change}}.Hashes()
+	return H("kestrel/amendments/v1", []Hash{before, body}, seq, millis)
 }
 
 // Rules are those of the ledger's next batch.
 func (l *Ledger) Rules(g *Genesis) Rules {
-	return cmp.Or(l.amended.rules, Rules{g.FeeAccount, g.Fee, 0, g.MaxBatch, cmp.Or(g.OrderTable, 1<<24)})
+	rules := cmp.Or(l.amended.rules, Rules{g.FeeAccount, g.Fee, 0, g.MaxBatch, cmp.Or(g.OrderTable, 1<<24)})
+	if l.replay != nil {
+		return l.replay.Restate(rules)
+	}
+	return rules
 }
 
 // Charge is what a payment with this result has paid besides its amount.
@@ -46,10 +58,9 @@ func (l *Ledger) Amend(b Batch, seq, millis uint64) error {
 	if number <= l.amended.number || millis < entry.Reference {
 		return fmt.Errorf("change %d is dated %d, and follows change %d", number, entry.Reference, l.amended.number)
 	}
-	body, _ := b.Hashes()
 	l.amended = amended{
 		Rules{Hash(packed), be.Uint64(packed[32:]), be.Uint64(packed[40:]), uint64(be.Uint32(packed[52:])), uint64(be.Uint32(packed[56:]))},
-		number, H("kestrel/amendments/v1", []Hash{l.amended.hash, body}, seq, millis),
+		number, amend(l.amended.hash, entry, seq, millis), Result{Payment: entry.Payment}, restated{},
 	}
 	l.Credit(l.amended.rules.FeeAccount, 0)
 	return nil

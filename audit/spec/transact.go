@@ -91,7 +91,8 @@ func (l *Ledger) admit(t *Transaction, second uint64) error {
 }
 
 // Transact executes a transaction in a batch of some second, and returns its entries. An error means that no batch may hold it here.
-func (l *Ledger) Transact(rules Rules, t *Transaction, second uint64) ([]Payment, error) {
+// In a replay it believes a claimed fee that has opening fees again.
+func (l *Ledger) Transact(rules Rules, t *Transaction, second, claimedFee uint64) ([]Payment, error) {
 	if err := l.admit(t, second); err != nil {
 		return nil, err
 	}
@@ -105,6 +106,11 @@ func (l *Ledger) Transact(rules Rules, t *Transaction, second uint64) ([]Payment
 	}
 	record, holds, begins := l.advance(t, sent)
 	payer, fee := l.Accounts[t.Payer], rules.Fee*t.Weight()+rules.OpeningFee*(uint64(len(opened))+flag(begins))
+	for _, row := range t.Transfers {
+		if fee < claimedFee && !opened[row.To] && l.opensAgain(row.To) {
+			fee, opened[row.To] = fee+rules.OpeningFee, true
+		}
+	}
 	if fee > t.MaxFee || payer.Balance+holds[0] < fee+sent+holds[1] {
 		return nil, ErrFunds
 	}
