@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -72,7 +73,10 @@ func (l *loop) run(ctx context.Context) error {
 		}
 		wake, err := l.replica.Step(now)
 		l.mesh.Release()
-		if err != nil {
+		// A stop cuts jobs short, and that is no failure.
+		if errors.Is(ctx.Err(), context.Canceled) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		timer.Reset(min(wake, now.Add(lease*3/4)).Sub(now))
