@@ -96,18 +96,17 @@ func (s *inspector) compareJobs() {
 }
 
 func (s *inspector) compareTry(try *load.Try, mustBeSettled bool) {
-	place, wasInBlock := s.places[try.ID], false
+	place := s.places[try.ID]
 	for _, trail := range try.Trails {
 		for _, step := range trail.Steps {
 			got := step.Receipt
-			wasInBlock = wasInBlock || got.Height != 0
 			stands := got.Height != 0 && int(got.Height) <= len(s.blocks) && s.blocks[got.Height-1].Fork == got.Fork
 			if (stands || got.Status.Settled()) && !(&receiptAnswer{receipt: got, before: statusAt(place)}).fits(place) || (got.Status == chain.StatusFinal && place == nil) {
 				s.add(Receipts, "%s called transaction %s %s; the chain has it %s", trail.Node, try.ID, describe(got), describePlace(place))
 			}
 		}
 	}
-	if wasInBlock && place == nil && mustBeSettled && try.Last().Status != chain.StatusDropped {
+	if try.WasInBlock() && place == nil && mustBeSettled && try.Last().Status != chain.StatusDropped {
 		s.add(AtMostOnce, "rolled-back transaction %s was neither re-included nor reported dropped", try.ID)
 	}
 }

@@ -54,6 +54,13 @@ func (t *Try) Last() (receipt chain.Receipt) {
 	return receipt
 }
 
+// WasInBlock reports whether any receipt named one.
+func (t *Try) WasInBlock() bool {
+	return slices.ContainsFunc(t.Trails, func(trail Trail) bool {
+		return slices.ContainsFunc(trail.Steps, func(step Step) bool { return step.Receipt.Height != 0 })
+	})
+}
+
 // A Debt is one row of a job. Workers that disagree about the job's terms pay it in different versions.
 type Debt struct{ Job, Row, Version uint32 }
 

@@ -38,6 +38,8 @@ func (o *office) press(ctx context.Context, job *sheet, t *tx.Signed) (again boo
 		case last.Status == chain.StatusDropped:
 			return last.Reason != chain.ReasonReplaced && !unfunded && o.mayRenew(job, t, last.Reason == chain.ReasonExpired)
 		case refusal == nil:
+		case (refusal.Code == api.CodeExpired || refusal.Code == api.CodeOrderClosed) && try.WasInBlock():
+			pause(ctx, refusedPause) // it is owed a receipt, which a node with the whole history gives once the chain is final past it
 		case refusal.Code == api.CodeExpired, refusal.Refusal == tx.RefusedTooOld:
 			return !unfunded && o.mayRenew(job, t, refusal.Code == api.CodeExpired)
 		case refusal.Code == api.CodeOrderClosed, refusal.Refusal == tx.RefusedIDTaken && job.taken.Load(), refusal.Refusal == tx.RefusedFunds && unfunded,
