@@ -43,7 +43,7 @@ func (c *Cluster) AgeAnchor(ctx context.Context) (*record.Aged, error) {
 		}
 		return err
 	}
-	if err := errors.Join(anchor.insist(ctx, ask), anchor.insist(ctx, ask)); err != nil {
+	if err := errors.Join(anchor.insist(ctx, ask), anchor.renewAlone(ctx), anchor.insist(ctx, ask)); err != nil {
 		return nil, err
 	}
 	return aged, nil

@@ -88,6 +88,14 @@ func (c *Cluster) anchorWith(ctx context.Context, name string, entries []spec.En
 	return anchor, nil
 }
 
+// renewAlone runs an anchor without --alone, since the flag counts only at the first start after such a run.
+func (p *process) renewAlone(ctx context.Context) error {
+	flags, r := p.flags, &recorder.Recorder{Net: p.cluster.Net}
+	p.flags = nil
+	defer func() { p.flags = flags }()
+	return p.insist(ctx, func() error { return r.CallAnchor(ctx, "GET", "/v1/status", nil, nil) })
+}
+
 // insist starts the process, makes a call until it succeeds, and kills it.
 func (p *process) insist(ctx context.Context, call func() error) error {
 	defer p.kill()
