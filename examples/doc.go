@@ -1,2 +1,2 @@
-// Package examples holds pay.mjs and its test. The Go example is in the folder exchange.
+// Package examples holds pay.mjs, pay.py and their tests. The Go example is in the folder exchange.
 package examples
