@@ -68,7 +68,7 @@ func (n *node) makeRoom(ctx context.Context, measure func() (replica.Disk, error
 	}
 }
 
-// mayBeOwed stands in for the replica, which once it runs keeps the batches that a fallback may need.
+// mayBeOwed stands in for the replica, which once it runs keeps the batches that a replay may need.
 func (n *node) mayBeOwed() (map[chain.Hash]bool, error) {
 	if _, err := os.Stat(n.dataPath(historyDir)); errors.Is(err, fs.ErrNotExist) {
 		return map[chain.Hash]bool{}, nil // making the folder would take room

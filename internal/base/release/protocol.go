@@ -16,8 +16,6 @@ type Protocol uint64
 const (
 	// FirstProtocol is on until the log names another. No earlier one could run beside its successor.
 	FirstProtocol Protocol = chain.FirstProtocol
-	// NamedOrphans lets a part name orphans, in place of the payments that the fallback has read from them.
-	NamedOrphans Protocol = 6
 	// SnapshotsOfChanges are stored in place of whole ones.
 	SnapshotsOfChanges Protocol = 6
 	// Echoes lets a validator ask the anchor to log its challenge.

@@ -31,7 +31,7 @@ const (
 	// reportHoard names orphans that honest nodes may not know to have had a quorum.
 	reportHoard
 	reportHoardToFew
-	// claimTooMuch names an orphan that never was, and offers batches for the fallback that members lack.
+	// claimTooMuch names an orphan that never was, and offers batches for the replay that members lack.
 	claimTooMuch
 	withholdReport
 )

@@ -14,7 +14,7 @@ import (
 func TestAHolderOnASlowLinkStopsProposingWhatItCannotSend(t *testing.T) {
 	needsFaultsTag(t)
 	t.Parallel()
-	for protocol := release.NamedOrphans; protocol <= release.Newest(); protocol++ {
+	for protocol := release.Replays - 2; protocol <= release.Newest(); protocol++ {
 		once(t, 0, func(p *plan) { withASlowHolder(p); p.protocol = protocol }, returnOnASlowLink)
 	}
 }

@@ -145,7 +145,7 @@ func (s *batchStore) singlesAbove(seq uint64) (singles []chain.BatchHeader) {
 // newRecord begins a batch's record, whose body may then be written ahead.
 func (s *batchStore) newRecord() *reclog.Ahead { return s.log.Ahead(bodyOffset) }
 
-// isolateIfLarge gives a batch a file of its own. An orphan keeps its whole file, and the fallback's batches are the largest.
+// isolateIfLarge gives a batch a file of its own. An orphan keeps its whole file, and the replay's batches are the largest.
 func (s *batchStore) isolateIfLarge(body []byte) {
 	if int64(len(body)) >= s.fileBytes {
 		s.log.EndSegment(0)

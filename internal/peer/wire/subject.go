@@ -73,7 +73,7 @@ type (
 	Withdrawn []RunName
 	// WantRuns asks for runs.
 	WantRuns []RunName
-	// A Batch was asked for, by the chain or the fallback.
+	// A Batch was asked for, by the chain or the replay.
 	Batch struct{ Whole *chain.Batch }
 	// Headers are blocks', newest first.
 	Headers []chain.Header

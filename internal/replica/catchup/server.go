@@ -93,7 +93,7 @@ func (s *Server) Stored(whole *chain.Batch) {
 	}
 }
 
-// Orphan answers a WantOrphan from disk, unless the fallback has the batch in memory.
+// Orphan answers a WantOrphan from disk, unless the replay has the batch in memory.
 func (s *Server) Orphan(p *peers.Peer, want wire.Want, inMemory *chain.Batch) {
 	s.FromDisk(p, want, func() (wire.Subject, error) {
 		if inMemory != nil {

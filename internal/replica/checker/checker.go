@@ -46,7 +46,7 @@ type Checker struct {
 	inLine map[line][]func()
 }
 
-// A line is for a batch of the chain, or for an orphan that the fallback has fetched.
+// A line is for a batch of the chain, or for an orphan that the replay has fetched.
 type line struct {
 	batch  chain.Hash
 	orphan bool

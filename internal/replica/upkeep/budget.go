@@ -6,7 +6,7 @@ import "harbor.example/kestrel/internal/payments/store"
 // snapshots have the lowest, so that nothing which it stops can keep it from the write that frees room.
 type budget struct {
 	Disk
-	// snapshot is kept for the node's next, and unanchored for the fallback, which writes those payments a second time.
+	// snapshot is kept for the node's next, and unanchored for the replay, which writes those payments a second time.
 	snapshot, unanchored int64
 	// offered is a peer's snapshot. It may cost history, but never the batches and blocks that would do in its place.
 	offered int64

@@ -70,7 +70,7 @@ func (m *Machine) Installed() {
 	}
 }
 
-// Wrote counts bytes against that measure, since a fallback can write more than a margin before the next.
+// Wrote counts bytes against that measure, since a replay can write more than a margin before the next.
 func (m *Machine) Wrote(bytes int) { m.disk.Free = max(m.disk.Free-int64(bytes), 0) }
 
 // LargestWrite is what a disk that is not full can surely take, or 0 if it has not been measured.

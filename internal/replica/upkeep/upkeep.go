@@ -62,7 +62,7 @@ type Config struct {
 	Anchor Anchor
 	Store  Store
 	Log    *slog.Logger
-	// Spared returns the batches that a carry or fallback may still need.
+	// Spared returns the batches that a carry or replay may still need.
 	Spared func() map[chain.Hash]bool
 	// Listed returns those that it needs even if all their payments are settled, and whether other settled ones may go.
 	Listed func() (listed map[chain.Hash]bool, othersMayGo bool)

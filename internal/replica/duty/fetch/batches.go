@@ -8,7 +8,7 @@ import (
 	"harbor.example/kestrel/internal/replica/peers"
 )
 
-// OnBatch offers a whole batch to the chain and to the fallback, since either may have asked for it.
+// OnBatch offers a whole batch to the chain and to the replay, since either may have asked for it.
 func (f *Fetcher) OnBatch(p *network.Peer, whole *chain.Batch, cover *wire.Proposal) {
 	ref := whole.Header.Ref()
 	if f.takesBody(p, whole, cover) {
@@ -49,7 +49,7 @@ func (f *Fetcher) OnPushed(whole *chain.Batch) {
 	f.Checker.CheckHashed(whole)
 }
 
-// OnBatchHeaders offers headers to the chain and to the fallback.
+// OnBatchHeaders offers headers to the chain and to the replay.
 func (f *Fetcher) OnBatchHeaders(p *network.Peer, headers []chain.BatchHeader) {
 	for _, header := range f.CatchUp.OnBatchHeaders(headers, f.Orphans.CarryLacks()...) {
 		f.Chain.Note(header)

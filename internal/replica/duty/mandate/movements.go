@@ -57,7 +57,7 @@ func (m *Mandates) lacksMovements(count uint64) bool {
 }
 
 // MovesNext reports that this node's next batch should be one of movements. Unless they are due, it follows one of
-// payments at once, and so delays none. Any that are confirmed later in the pause wait for the next. A fallback that hurries has no pauses.
+// payments at once, and so delays none. Any that are confirmed later in the interval wait for the next. A replay that hurries has no intervals.
 func (m *Mandates) MovesNext() bool {
 	logged := m.Anchor.Escrow()
 	if !m.mayLackMovements(logged.Confirmed) || !m.Ledger.RestsAtHead() {

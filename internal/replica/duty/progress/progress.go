@@ -36,7 +36,7 @@ type Config struct {
 // A Meter also tells the table of peers when this node is too slow to take its turns.
 type Meter struct {
 	Config
-	arrears jobs.Arrears
+	trail   jobs.Trail
 	overlap overlap
 }
 
@@ -83,16 +83,16 @@ func (m *Meter) Lendable() chain.BatchRef {
 	return m.Orphans.CarryEnd()
 }
 
-// NoteOwnPace gives up no turn in a carry or the fallback, since this node may be the only one with the orphans.
+// NoteOwnPace gives up no turn in a carry or the replay, since this node may be the only one with the orphans.
 func (m *Meter) NoteOwnPace() {
 	m.Peers.SetSwamped(m.Cores.Swamped())
 	holdsOrphans, slowDisk := m.Carrying() || m.Orphans.Replay.Busy(), m.Disk.Slow() || m.Signing.Slow()
 	if holdsOrphans || slowDisk || !m.Height.Set.Has(m.Self) {
-		m.arrears = jobs.Arrears{} // they would say nothing of a validator's cores
+		m.trail = jobs.Trail{} // it would say nothing of a validator's cores
 		m.Peers.SetSlow(slowDisk && !holdsOrphans)
 		return
 	}
-	m.Peers.SetSlow(m.arrears.Slow(m.Clock, m.Chain.Head().Tip.Seq, m.Held(), m.nextWaitsForCores()))
+	m.Peers.SetSlow(m.trail.Slow(m.Clock, m.Chain.Head().Tip.Seq, m.Held(), m.nextWaitsForCores()))
 }
 
 // nextWaitsForCores reports that all of the next batch to execute has come.

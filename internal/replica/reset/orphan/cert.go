@@ -15,15 +15,15 @@ type Cert struct {
 	Parted bool
 }
 
-// A Stage is how far the fallback has got with a certificate.
+// A Stage is how far the replay has got with a certificate.
 type Stage uint8
 
 const (
 	// Unplanned is where each begins, and begins again after a reset.
 	Unplanned Stage = iota
-	// Planned says that the fallback knows which of its batches are off the chain.
+	// Planned says that the replay knows which of its batches are off the chain.
 	Planned
-	// Done says that nothing in it is owed any longer. It is kept so that a replay is not news.
+	// Done says that nothing in it is owed any longer. It is kept so that a repeat is not news.
 	Done
 )
 

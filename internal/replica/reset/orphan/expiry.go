@@ -15,7 +15,7 @@ func (b *Book) Wants(cert *chain.Certificate) bool {
 	return b.IsNew(cert) && !b.expiredAt(cert.Header.Fork, b.view.Now)
 }
 
-// Expired reports that neither the carry nor the fallback can gain anything from a fork's orphans.
+// Expired reports that neither the carry nor the replay can gain anything from a fork's orphans.
 // That gives them up, so a clock that the anchor's log does not bear out is not enough.
 func (b *Book) Expired(fork chain.Fork) bool {
 	return b.expiredAt(fork, min(b.view.Now, b.view.Anchor.Time()))

@@ -7,7 +7,7 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// Credit is the time that orphans can buy back with no fee, for the carry and the fallback together. A hostile old
+// Credit is the time that orphans can buy back with no fee, for the carry and the replay together. A hostile old
 // set can make any number at little cost, and drip them. So they get as long as an honest one had to make them in.
 type Credit struct {
 	opened bool

@@ -98,7 +98,7 @@ func (v *View) OpenedAt(fork chain.Fork) chain.Time { return v.Anchor.Opening(fo
 // Voters sign the next block.
 func (v *View) Voters() *chain.Set { return v.Anchor.SetAt(v.Head.Cursor) }
 
-// A Verdict says whether a first proposal suits the carry or the fallback.
+// A Verdict says whether a first proposal suits the carry or the replay.
 type Verdict uint8
 
 // The verdicts.

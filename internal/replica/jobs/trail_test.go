@@ -8,7 +8,7 @@ import (
 	"harbor.example/kestrel/internal/replica/alarm"
 )
 
-func TestWhenArrearsMakeANodeSlow(t *testing.T) {
+func TestWhenATrailMakesANodeSlow(t *testing.T) {
 	// Each sign is a second with one block. Its batch is held at once (.), or after 0.9 s that went on the cores (c) or the link (l).
 	for name, c := range map[string]struct{ blocks, slow string }{
 		"one late batch":                    {"..c....", "......."},
@@ -18,7 +18,7 @@ func TestWhenArrearsMakeANodeSlow(t *testing.T) {
 		"batches that are kept from it":     {"llllll", "......"},
 		"a spell that ends with a download": {"cccll......", "..SSSSSSS.."},
 	} {
-		var a Arrears
+		var a Trail
 		var clock alarm.Alarm
 		var got strings.Builder
 		for i, sign := range c.blocks {

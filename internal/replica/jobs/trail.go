@@ -15,8 +15,8 @@ const (
 	longestRest = 30 * time.Second
 )
 
-// Arrears tell from the committed batches that a node lacks whether its cores keep up with blocks.
-type Arrears struct {
+// A Trail tells from the committed batches that a node lacks whether its cores keep up with blocks.
+type Trail struct {
 	// lacked are the tips of the heads whose batches are not yet held, oldest first.
 	lacked []committed
 	// These are the first and last sightings of a late batch in the newest spell.
@@ -30,7 +30,7 @@ type committed struct {
 
 // Slow takes the numbers of the head's batch and of the last that is held, and whether the one after that waits only for
 // the cores. Nothing else begins a spell, since a hostile proposer can keep its batch from a node.
-func (a *Arrears) Slow(clock *alarm.Alarm, head, held uint64, waitsForCores bool) bool {
+func (a *Trail) Slow(clock *alarm.Alarm, head, held uint64, waitsForCores bool) bool {
 	now := clock.Now()
 	for len(a.lacked) > 0 && (a.lacked[0].seq <= held || a.lacked[len(a.lacked)-1].seq > head) {
 		a.lacked = a.lacked[1:]
@@ -50,4 +50,4 @@ func (a *Arrears) Slow(clock *alarm.Alarm, head, held uint64, waitsForCores bool
 	return a.lasted()
 }
 
-func (a *Arrears) lasted() bool { return a.lastLate.Sub(a.firstLate) >= trailingFor }
+func (a *Trail) lasted() bool { return a.lastLate.Sub(a.firstLate) >= trailingFor }
