@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -137,9 +138,15 @@ type replay struct {
 	readThrough uint64
 	settled     []uint64
 	waiting     int
-	sawLastCall bool
+	// lastCalls has the place of each sender's last entry that waits and is about to expire. Those up to it may pass a hole.
+	lastCalls map[chain.Key]placeInOrphans
 	// held are the senders of the entries that wait.
 	held map[chain.Key]bool
+}
+
+type placeInOrphans struct {
+	seq   uint64
+	index int
 }
 
 // beginReplay leaves room for some entries at the start.
@@ -158,15 +165,12 @@ func (s *State) beginReplay(chainID chain.Hash, at chain.Time, limit, first int,
 
 // run gives no entry another result than it had while any can still end as it did, since that one may bring the money.
 func (r *replay) run(whole bool) {
-	r.whole = whole
+	r.whole, r.lastCalls = whole, map[chain.Key]placeInOrphans{}
 	if !r.pass() || r.waiting == 0 {
 		return
 	}
-	if r.behindHole && r.sawLastCall {
-		r.behindHole = false
-		if !r.pass() {
-			return
-		}
+	if r.behindHole && len(r.lastCalls) > 0 && !r.pass() {
+		return
 	}
 	r.closing = true
 	r.pass()
@@ -234,24 +238,33 @@ func (r *replay) offer(w *sighting, i int, o *Orphan, at int) (waits bool) {
 	}
 	n.last = r.closing && late
 	n.lapses = r.closing && (late || (r.whole && !awaits)) && (n.had != chain.Failed || !r.forces)
-	if n.last || (!behind && (!r.behindHole || p.InSequence())) {
+	if n.last || (!behind && !r.waitsForHole(p, o.Seq, at)) {
 		if result, refusal := r.enter(w, i, nil); refusal == "" {
 			r.add(p, &o.IDs[at], result)
 			return false
 		}
 	}
-	if r.standing(w, i).Closed() || (p.Attached != nil && n.lapses && !behind) { // a transaction has no failure to end in
+	// A transaction has no failure to end in.
+	if r.standing(w, i).Closed() || (p.Attached != nil && n.lapses && !behind && tx.Of(p).Timely(r.at)) {
 		return false
 	}
 	r.waiting++
-	if !r.holdSenders(p) {
-		return true
+	authorized := r.holdSenders(p)
+	if authorized && late {
+		r.lastCalls[p.From] = placeInOrphans{o.Seq, at}
 	}
-	r.sawLastCall = r.sawLastCall || late
-	if n.had != chain.Failed {
+	if (authorized || behind) && n.had != chain.Failed { // what it is behind may authorize it
 		r.await(p)
 	}
 	return true
+}
+
+func (r *replay) waitsForHole(p *chain.Payment, seq uint64, index int) bool {
+	if !r.behindHole || p.InSequence() {
+		return false
+	}
+	last := r.lastCalls[p.From]
+	return cmp.Or(cmp.Compare(seq, last.seq), cmp.Compare(index, last.index)) > 0
 }
 
 // holdSenders keeps back the later entries of the accounts that one spends from. Anyone can name an account in a

@@ -9,13 +9,14 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/payments/history/historytest"
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/keys"
 	"harbor.example/kestrel/tx"
 )
 
-var storySeeds = flag.Uint64("story-seeds", 40, "how many seeds TestEveryRevokedPaymentThatHadPaidPaysAgain runs of each trouble")
+var storySeeds = flag.Uint64("story-seeds", 100, "how many seeds TestManyStoriesOfRevokedPayments runs of each trouble")
 
 // The bank's payments stand for deposits. Wallets after it have no account at first.
 const bank, storyWallets = 3, 7
@@ -162,7 +163,14 @@ func (s *story) replayOn(f *newFork) {
 	}
 }
 
-func TestEveryRevokedPaymentThatHadPaidPaysAgain(t *testing.T) {
+func TestEveryRevokedPaymentThatHadPaidPaysAgain(t *testing.T) { tellStories(t, 8) }
+
+func TestManyStoriesOfRevokedPayments(t *testing.T) {
+	slow.NeedsFaultsTag(t)
+	tellStories(t, *storySeeds)
+}
+
+func tellStories(t *testing.T, seeds uint64) {
 	t.Parallel()
 	for name, tr := range map[string]trouble{
 		"deposits come first": {}, "the fees change": {feesChange: true}, "the fee account spends": {feeAccountSpends: true, feesChange: true},
@@ -174,7 +182,7 @@ func TestEveryRevokedPaymentThatHadPaidPaysAgain(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range *storySeeds {
+			for seed := range seeds {
 				s, f := tr.tell(seed), forkOf(t, func() *historytest.Chain { return tr.chain(seed) })
 				s.replayOn(f)
 				s.judge(f, seed)

@@ -92,7 +92,7 @@ func (o *Orphans) remake(i *instalment) {
 	if i.verdict != consensus.Arriving || !o.Ledger.RestsAt(parent) || o.Upkeep.Disk().Full || !o.Anchor.Allows(release.Replays) {
 		return
 	}
-	orphans, verdict := o.Replay.Voter.Orphans(parent, &i.Instalment)
+	orphans, verdict := o.Replay.Voter.Orphans(parent, i.batch.Time, &i.Instalment)
 	if verdict == view.Refuse {
 		i.verdict = consensus.Refuse
 	}

@@ -92,3 +92,9 @@ func (l *line) fees(book *chain.RuleBook, enacted []chain.LedgerChange) func(*pa
 		return fees
 	}
 }
+
+// waits reports that this node has had an orphan, and does not know it to be settled.
+func (l *line) waits(seq uint64) bool {
+	b := l.at(seq)
+	return b != nil && (b.evicted || (b.isInHand() && !b.settled))
+}

@@ -131,7 +131,30 @@ func TestWhatAVoterMakesOfAnInstalment(t *testing.T) {
 		"one that owes anchored batches":  {chain.Instalment{Tip: tip, From: first - 1, First: first, Allowance: least}, view.Refuse},
 		"one for the present fork":        {chain.Instalment{Fork: 1, Tip: tip, From: first, First: first, Allowance: least}, view.Refuse},
 	} {
-		if _, got := r.Voter.Orphans(r.Head.Tip, &c.in); got != c.want {
+		if _, got := r.Voter.Orphans(r.Head.Tip, r.Now, &c.in); got != c.want {
+			t.Errorf("%s: the verdict is %d; want %d", name, got, c.want)
+		}
+	}
+}
+
+// Five minutes after the last orphan came, the entries behind a hole stop waiting for it.
+func TestNoProposerTakesAnOrphanThatAVoterHasForAHole(t *testing.T) {
+	r := newRig(t)
+	headers, _ := r.part(3, 4, true)
+	r.owe(headers, func(a *chain.Arrears) { a.Settle(a.Tip.Seq+1, nil) })
+	first, late := headers[0].Seq, r.Now.Add(ledger.HoleWait)
+	for name, c := range map[string]struct {
+		in   chain.Instalment
+		at   chain.Time
+		want view.Verdict
+	}{
+		"one that reads all":       {chain.Instalment{First: first}, late, view.Accept},
+		"one that leaves it out":   {chain.Instalment{First: first + 1}, late, view.Wait},
+		"one that gives up on it":  {chain.Instalment{First: first + 2, GivesUp: true}, late, view.Wait},
+		"while that harms nothing": {chain.Instalment{First: first + 1, GivesUp: true}, r.Now, view.Accept},
+	} {
+		c.in.Last, c.in.Allowance = first+2, ledger.LeastAllowance
+		if _, got := r.Voter.Orphans(r.Head.Tip, c.at, &c.in); got != c.want {
 			t.Errorf("%s: the verdict is %d; want %d", name, got, c.want)
 		}
 	}
@@ -144,9 +167,9 @@ func TestAVoterLetsNoOrphanThatIsOnOfferBeTakenForCarried(t *testing.T) {
 	headers, offer := r.part(3, 4, false)
 	r.sendHeaders(1, headers)
 	in := chain.Instalment{Tip: headers[2].Ref(), From: headers[2].Seq, First: headers[2].Seq, Allowance: ledger.LeastAllowance}
-	_, before := r.Voter.Orphans(r.Head.Tip, &in)
+	_, before := r.Voter.Orphans(r.Head.Tip, r.Now, &in)
 	r.report(1, offer)
-	if _, after := r.Voter.Orphans(r.Head.Tip, &in); before != view.Accept || after != view.Wait {
+	if _, after := r.Voter.Orphans(r.Head.Tip, r.Now, &in); before != view.Accept || after != view.Wait {
 		t.Errorf("its verdicts are %d, and then %d", before, after)
 	}
 }
@@ -156,7 +179,7 @@ func TestAPauseThatAHostileOldSetHasWrittenEndsWithNoCertificate(t *testing.T) {
 	junk, _ := r.Run(3, 5)
 	r.owe(junk, func(a *chain.Arrears) { a.Pauses, a.Allowance = true, time.Hour })
 	tried := r.tried(Round{Due: true})
-	if _, verdict := r.Voter.Orphans(r.Head.Tip, &tried[0]); len(tried) != 1 || tried[0].Allowance != 0 || verdict != view.Accept {
+	if _, verdict := r.Voter.Orphans(r.Head.Tip, r.Now, &tried[0]); len(tried) != 1 || tried[0].Allowance != 0 || verdict != view.Accept {
 		t.Errorf("it tries %+v, and its verdict is %d", tried, verdict)
 	}
 }
@@ -172,7 +195,7 @@ func TestEachOrphanHasTheFeesThatItsOwnLineHadMade(t *testing.T) {
 	headers := []chain.BatchHeader{before, change, after}
 	r.Learn(headers, true)
 	r.owe(headers, pausing)
-	orphans, _ := r.Voter.Orphans(r.Head.Tip, &chain.Instalment{First: before.Seq, Last: after.Seq, Allowance: ledger.LeastAllowance})
+	orphans, _ := r.Voter.Orphans(r.Head.Tip, r.Now, &chain.Instalment{First: before.Seq, Last: after.Seq, Allowance: ledger.LeastAllowance})
 	if len(orphans) != 3 || orphans[0].Fees.Fee != 1 || orphans[2].Fees.Fee != 5 {
 		t.Errorf("its orphans are %+v", orphans)
 	}

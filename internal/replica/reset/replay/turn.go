@@ -218,11 +218,11 @@ func (t *Turn) windows(l *line, a *chain.Arrears, in chain.Instalment, round Rou
 	for i, seq := range owed {
 		in.GivesUp = i > 0 && !waiting
 		if b := l.at(seq); b != nil {
-			evicted, waiting = evicted || (b.evicted && seq < a.Window), waiting || b.evicted || (b.isInHand() && !b.settled)
+			evicted, waiting = evicted || (b.evicted && seq < a.Window), waiting || l.waits(seq)
 		}
 		begins := i == 0 || !l.isRead(owed[i-1]) || (owed[i-1] < a.Window && seq >= a.Window)
 		in.First = seq
-		if !begins || !l.isRead(seq) || len(tries) == mostWindows || (ledger.LeavesOut(a, &in) && !ledger.Silent(a, now)) {
+		if !begins || !l.isRead(seq) || len(tries) == mostWindows || (ledger.LeavesOut(a, &in) && !ledger.Silent(a, now)) || passesWhatIsHere(l, a, &in, now.Time) {
 			continue
 		}
 		if try := t.window(l, a, in, round); try.Last > 0 && (t.view.Now >= t.restUntil || try.Last >= a.Next) {

@@ -20,8 +20,8 @@ type Voter struct {
 	credits *view.Credits
 }
 
-// Orphans returns those that an instalment reads, if it may follow a batch.
-func (v *Voter) Orphans(parent chain.BatchRef, in *chain.Instalment) ([]*ledger.Orphan, view.Verdict) {
+// Orphans returns those that an instalment reads, if it may follow a batch at some time.
+func (v *Voter) Orphans(parent chain.BatchRef, at chain.Time, in *chain.Instalment) ([]*ledger.Orphan, view.Verdict) {
 	if parent != v.ledger.Tip {
 		return nil, view.Wait
 	}
@@ -35,7 +35,7 @@ func (v *Voter) Orphans(parent chain.BatchRef, in *chain.Instalment) ([]*ledger.
 		return nil, view.Accept // so a pause can end with no certificate, header or orphan
 	}
 	l := v.lineThrough(in.Fork, a.Tip)
-	if l == nil || v.unsure {
+	if l == nil || v.unsure || passesWhatIsHere(l, &a, in, at) {
 		return nil, view.Wait
 	}
 	if in.SetsTip() {
@@ -47,6 +47,22 @@ func (v *Voter) Orphans(parent chain.BatchRef, in *chain.Instalment) ([]*ledger.
 		return nil, view.Wait
 	}
 	return v.orphansOf(l, seqs), view.Accept
+}
+
+// passesWhatIsHere reports that an instalment takes an orphan for a hole which this node has, and can serve.
+// Until ledger.HoleWait has passed, that changes no entry's result.
+func passesWhatIsHere(l *line, a *chain.Arrears, in *chain.Instalment, at chain.Time) bool {
+	if in.SetsTip() || at.Sub(a.Came.Time) < ledger.HoleWait {
+		return false
+	}
+	before := a.Owed(a.From, max(in.First, 1)-1)
+	if !in.GivesUp && len(before) > 0 {
+		before = before[len(before)-1:] // a hole or the window may part it from the others
+		if before[0] < a.Window && in.First >= a.Window {
+			return false
+		}
+	}
+	return slices.ContainsFunc(before, l.waits)
 }
 
 // allowance is what this node would give a fork's pauses: the least, and what the carry has left. Arrears that a hostile
