@@ -2,6 +2,8 @@
 # Each links to its section of the runbook.
 # kestrel_warning is the node's own judgement, the same as `kestrel status --check` gives, so these rules add only how
 # long to wait and whom to wake. They hold at a scrape interval of a minute, but one of 15s warns of a reset sooner.
+# Targets may have any labels but `code`. A rule about one process keeps them all. A rule about several goes by
+# the labels that the processes serve themselves, since any other may differ between them.
 groups:
   - name: kestrel
     interval: 10s
@@ -54,7 +56,12 @@ groups:
           summary: The anchor is down, or this node can't reach it.
           runbook: docs/runbook.md#the-anchor-is-down
       - alert: KestrelAnchorDown
-        expr: max without (instance, pod, node) (up{job="kestrel-anchor"}) == 0 or max without (instance, pod, node) (kestrel_anchor_ready) == 0
+        # The last part finds members that have left the list of targets, and tells several chains apart.
+        expr: >
+          max by (job) (up{job="kestrel-anchor"}) == 0 or max by (job) (kestrel_anchor_ready) == 0
+          or on (job) (
+            max by (job, own_chain) (last_over_time(kestrel_anchor_identity[12h]))
+            unless on (own_chain) (kestrel_anchor_identity and ignoring (own_chain) kestrel_anchor_ready == 1))
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -69,20 +76,20 @@ groups:
           runbook: docs/runbook.md#a-member-of-the-anchor-is-down
       - alert: KestrelAnchorLeaderUnsteady
         # One change of leader moves two members' gauges.
-        expr: sum without (instance, pod, node) (changes(kestrel_anchor_leader[15m])) >= 10
+        expr: sum by (job, own_chain) (kestrel_anchor_identity * ignoring (own_chain) group_left changes(kestrel_anchor_leader[15m])) >= 10
         labels: {severity: warning}
         annotations:
           summary: The anchor's leader keeps changing, and finality pauses each time.
           runbook: docs/runbook.md#a-member-of-the-anchor-is-down
       - alert: KestrelAnchorTokensDiffer
-        expr: max without (instance, pod, node) (kestrel_anchor_tokens_differ) == 1
+        expr: kestrel_anchor_tokens_differ == 1
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: The members have different operator's tokens, so a change of leader may revoke the one in use.
           runbook: docs/runbook.md#a-member-of-the-anchor-is-down
       - alert: KestrelAnchorClocksDiffer
-        expr: max without (instance, pod, node) (kestrel_anchor_clocks_differ) == 1
+        expr: kestrel_anchor_clocks_differ == 1
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -196,6 +203,48 @@ groups:
         annotations:
           summary: The node does not answer.
           runbook: docs/runbook.md#a-node-is-down-or-waiting
+      - record: own_key:kestrel_needed:max
+        expr: max by (own_key) (kestrel_needed)
+      - alert: KestrelVanished
+        # The key was needed when it was last seen, no process has it now, and KestrelDown has no target to tell of.
+        expr: >
+          last_over_time(kestrel_identity[12h])
+          and on (own_key) last_over_time(own_key:kestrel_needed:max[12h]) == 1
+          unless on (own_key) kestrel_identity
+          unless on (own_key) (last_over_time(kestrel_identity[12h]) and ignoring (own_key) up == 0)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A validator's node is no longer among the targets, as when its pod can't be scheduled.
+          runbook: docs/runbook.md#a-node-is-down-or-waiting
+      - alert: KestrelNotScraped
+        expr: absent(up{job=~"kestrel|kestrel-anchor"})
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: Neither of the jobs kestrel and kestrel-anchor has a target, so no other alert can fire.
+          runbook: docs/runbook.md#a-node-is-down-or-waiting
+      - alert: KestrelValidatorAbsent
+        expr: max by (job, about) (kestrel_concern{code="validator_absent"}) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Validator {{ $labels.about }} does not vote, so fewer more can fail.
+          runbook: docs/runbook.md#trouble-elsewhere
+      - alert: KestrelAnchorAtRisk
+        # This is for those who scrape only nodes. The members' own alerts come sooner, and say more.
+        expr: max by (job, code, about) (kestrel_concern{code=~"anchor_unheard|no_leader|member_absent|member_warns"}) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The anchor is in trouble, which `kestrel status` describes.
+          runbook: docs/runbook.md#trouble-elsewhere
+      - alert: KestrelSeatLost
+        expr: kestrel_warning{code=~"unseated|removed"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The node's key has no seat in the coming set, and did not leave by itself.
+          runbook: docs/runbook.md#a-seat-is-lost
       - alert: KestrelRestarting
         # A node may run for many minutes before it meets the damage that stops it.
         expr: >
@@ -257,7 +306,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The node deletes history, takes no payments, or leaves damage unmended, for lack of room.
+          summary: The node deletes history, takes no payments, can't start, or leaves damage unmended, for lack of room.
           runbook: docs/runbook.md#a-disk-is-filling
       - alert: KestrelMemoryLow
         expr: kestrel_warning{code="memory_low"} == 1
@@ -322,8 +371,7 @@ groups:
           summary: The node's signing record was missing or old, so it sits out for now.
           runbook: docs/runbook.md#a-disk-was-lost
       - alert: KestrelSignerDown
-        # A node that waits for its signer at a start has no warnings yet.
-        expr: kestrel_signer_up == 0
+        expr: kestrel_warning{code="signer_down"} == 1
         for: 30s
         labels: {severity: critical}
         annotations:

@@ -61,7 +61,7 @@ func TestTheRunbookCoversEveryAlertAndWarning(t *testing.T) {
 			t.Errorf("the runbook has no section %s", link)
 		}
 	}
-	for _, code := range httpapi.WarningCodes() {
+	for _, code := range append(httpapi.WarningCodes(), httpapi.ConcernCodes()...) {
 		find(t, "../docs/runbook.md", "(`"+code+"`)")
 	}
 }

@@ -41,6 +41,7 @@ These twelve decisions shaped Kestrel most.
 - [alone-as-one-act](alone-as-one-act.md): telling an operator's `--alone` from one that was left in a unit.
 - [latecomers](latecomers.md): one rule for validators that missed a restore, and the model that found a loss beside two halts.
 - [members-that-half-answer](members-that-half-answer.md): a leader that takes no new connection, and a frozen member behind a balancer.
+- [warnings-and-concerns](warnings-and-concerns.md): dead validators, lost seats, and alerts under any labels.
 - [ends-that-can-be-seen-coming](ends-that-can-be-seen-coming.md): certificates, the members' disks, and files that root leaves.
 - [leads-anchor](leads-anchor.md): verdicts on testers' leads about the anchor.
 - [first-protocol](first-protocol.md): the version that a new chain starts on.

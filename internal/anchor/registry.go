@@ -119,6 +119,21 @@ func (r *registry) LeftSince(key chain.Key, cursor uint64) bool {
 	return i >= 0 && r.posted[i].Registration.Stake == 0 && r.base.Cursor+uint64(i) >= cursor
 }
 
+// hadLeft reports that a key had no stake when the operator removed it, if the registrations still held can tell.
+func (r *registry) hadLeft(key chain.Key) bool {
+	record := r.latest[key]
+	for record > len(r.base.Staked) {
+		p := r.posted[record-len(r.base.Staked)-1]
+		if p.Registration.Stake > 0 {
+			return false
+		}
+		if record = p.replaces; !p.Registration.Imposed() || record == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // LeaversSince returns the keys of the leaves after the first cursor registrations, as many as fill a set at most.
 func (r *registry) LeaversSince(cursor uint64) (keys []chain.Key) {
 	for _, p := range r.posted[max(cursor, r.base.Cursor)-r.base.Cursor:] {

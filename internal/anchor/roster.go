@@ -149,6 +149,9 @@ func (r *roster) Unstarted(key chain.Key) bool { return r.unstarted[key] }
 // Removed reports that the anchor's operator has removed a key.
 func (r *roster) Removed(key chain.Key) bool { return r.removed[key] }
 
+// Ousted reports that it was removed, and had not left by itself first. Once a summary has forgotten which, it counts as ousted.
+func (l *Log) Ousted(key chain.Key) bool { return l.Removed(key) && !l.hadLeft(key) }
+
 // Tokens returns the marks of the operator's tokens, oldest first. Only the last is good.
 func (r *roster) Tokens() []chain.Hash { return slices.Clip(r.tokens) }
 

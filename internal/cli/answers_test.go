@@ -76,7 +76,7 @@ func TestStatusNoticesWhatTheChainHides(t *testing.T) {
 		Configure: func(config *home.Config) { config.Anchor.Relay = true },
 	})
 	s, first := shell{t, t.TempDir(), net.Dir}, net.Manifest.Nodes[0].Home
-	s.eventually("status --check", "All is well")
+	s.eventually("status --check", "This node is well, but")
 	s.says("status", "stake 400 of 401; 132 more can fail", fmt.Sprintf("not voting %.12s, stake 1, not linked", net.Manifest.Nodes[4].Key))
 
 	net.SignTwice(4, func() bool { out, _, _ := s.run("status"); return strings.Contains(out, "signed twice") })
@@ -92,7 +92,7 @@ func TestStatusNoticesWhatTheChainHides(t *testing.T) {
 	net.Process(0).Kill()
 	replaceIn(t, filepath.Join(first, home.ConfigFile), net.Manifest.Anchor.API, link.URL)
 	must.Pass(t, net.Start(0))
-	s.eventually("status", "All is well")
+	s.eventually("status", "This node is well, but")
 	link.Close()
 	s.eventually("status", "has not reached the anchor")
 	s.fails("status --check --json", `"code": "anchor_unreachable"`)

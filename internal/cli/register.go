@@ -67,7 +67,7 @@ func (c *registerCommand) Run(ctx context.Context) error {
 	}
 	if registration.Stake > standing.Stake && !c.Unready {
 		if err := checkReady(ctx, h); err != nil {
-			return fmt.Errorf("%w; stake that does not vote can stop the chain, so start the node and wait until 'kestrel status --home %s' says all is well, or pass --unready", err, c.Home)
+			return fmt.Errorf("%w; stake that does not vote can stop the chain, so start the node and wait until 'kestrel status --home %s' says that it is well, or pass --unready", err, c.Home)
 		}
 	}
 	if !c.Fragile {
@@ -75,6 +75,7 @@ func (c *registerCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
+	unseats := seatNotice(ctx, h, client, c.Stake)
 	registration.Sign(h.Genesis.ChainID(), h.Key)
 	posted, err := client.Register(ctx, registration, strings.TrimSpace(c.Token))
 	if err != nil {
@@ -82,7 +83,7 @@ func (c *registerCommand) Run(ctx context.Context) error {
 	}
 	fmt.Printf("Registration %d gives %s a stake of %d at %s.\n%s\n",
 		posted.Seq, registration.Key, c.Stake, cmp.Or(registration.Address, "no address"), describeDeadline(posted))
-	fmt.Print(stallNotice(ctx, h))
+	fmt.Print(unseats, stallNotice(ctx, h))
 	return confirmCopies(ctx, client, posted.Seq, registration)
 }
 

@@ -22,9 +22,8 @@ import (
 // newcomerPatience lets a joiner that has just registered read that, up to 4 s late, and start.
 const newcomerPatience = 5 * time.Second
 
-// checkSetAfter refuses a stake that would leave the set without a quorum, or at one validator's mercy.
-// It counts the registrations that no block has yet, since the chain may stop after any of them.
-func checkSetAfter(ctx context.Context, h *home.Node, client *remote.Client, stake chain.Stake, token string) error {
+// comingSet returns the set after every posted registration, and how many seats it has.
+func comingSet(ctx context.Context, h *home.Node, client *remote.Client) (*chain.Set, int, error) {
 	// The terms give the set in one small answer. The log grows with the chain's age, and a restore may have left a gap in it.
 	q := anchor.Question{Cursor: math.MaxUint64}
 	_, _ = rand.Read(q.Challenge[:]) // documented never to fail
@@ -33,15 +32,43 @@ func checkSetAfter(ctx context.Context, h *home.Node, client *remote.Client, sta
 		err = terms.Check(h.Genesis.ChainID(), h.Genesis.Anchor, keys.Verifier{}, q)
 	}
 	if err != nil {
-		return fmt.Errorf("ask the anchor for the validator set: %w", err)
+		return nil, 0, fmt.Errorf("ask the anchor for the validator set: %w", err)
 	}
 	rules, err := client.Rules(ctx)
 	if err != nil {
-		return fmt.Errorf("ask the anchor for the rules: %w", err)
+		return nil, 0, fmt.Errorf("ask the anchor for the rules: %w", err)
 	}
 	seats, err := strconv.Atoi(rules.InForce["max_validators"])
 	if err != nil {
-		return fmt.Errorf("the anchor's max_validators: %w", err)
+		return nil, 0, fmt.Errorf("the anchor's max_validators: %w", err)
+	}
+	return terms.Set, seats, nil
+}
+
+// seatNotice says whom a stake leaves without a seat. It refuses nothing, since seats are meant to go to the largest stakes.
+func seatNotice(ctx context.Context, h *home.Node, client *remote.Client, stake chain.Stake) string {
+	before, seats, err := comingSet(ctx, h, client)
+	if err != nil || stake == 0 {
+		return ""
+	}
+	own := h.Key.Public()
+	others := slices.DeleteFunc(slices.Clone(before.Members()), func(v chain.Validator) bool { return v.Key == own })
+	after := chain.NewSet(append(slices.Clone(others), chain.Validator{Key: own, Stake: stake}), seats)
+	if !after.Has(own) {
+		return fmt.Sprintf("WARNING: The set is full, and a stake of %d is too small for a seat. The key waits in line.\n", stake)
+	}
+	if i := slices.IndexFunc(others, func(v chain.Validator) bool { return !after.Has(v.Key) }); i >= 0 {
+		return fmt.Sprintf("WARNING: This takes the seat of %.12s, which has a stake of %d, since the set is full.\n", others[i].Key, others[i].Stake)
+	}
+	return ""
+}
+
+// checkSetAfter refuses a stake that would leave the set without a quorum, or at one validator's mercy.
+// It counts the registrations that no block has yet, since the chain may stop after any of them.
+func checkSetAfter(ctx context.Context, h *home.Node, client *remote.Client, stake chain.Stake, token string) error {
+	set, seats, err := comingSet(ctx, h, client)
+	if err != nil {
+		return err
 	}
 	c := stakeChange{h.Key.Public(), stake, seats}
 	asked, err := (&statusCommand{Home: h.Dir}).node()
@@ -56,7 +83,7 @@ func checkSetAfter(ctx context.Context, h *home.Node, client *remote.Client, sta
 				return fmt.Errorf("the node is down, and the anchor does not say who votes: %w; start the node, or pass --fragile", err)
 			}
 		}
-		candidates := asTheAnchorHasThem(seen.Candidates, terms.Set, c.seats)
+		candidates := asTheAnchorHasThem(seen.Candidates, set, c.seats)
 		if err := c.checkPower(candidates); err != nil {
 			return fmt.Errorf("%w; %s", err, advice)
 		}

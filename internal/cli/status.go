@@ -22,7 +22,8 @@ type statusCommand struct {
 	JSON   bool     `help:"Print JSON, with every reset and all the evidence."`
 	Check  bool     `help:"Exit with status 1 if there is a warning."`
 
-	Acknowledge bool `help:"With --home: end the warning about the double signing seen so far. The evidence stays."`
+	CheckAll    bool `help:"Exit with status 1 unless all is well: also if another validator or a member of the anchor is in trouble."`
+	Acknowledge bool `help:"With --home: end the warning about a lost seat, and about the double signing seen so far. The evidence stays."`
 }
 
 // AfterApply lets --devnet win over a node that only the environment names.
@@ -43,7 +44,8 @@ type statusReport struct {
 	Resets   []api.PastReset      `json:"resets"`
 	Evidence []chain.Equivocation `json:"evidence"`
 	// Anchor is nil if the anchor did not answer the node, or either is of a release with no members.
-	Anchor *api.AnchorGroup `json:"anchor,omitempty"`
+	Anchor   *api.AnchorGroup  `json:"anchor,omitempty"`
+	Concerns []httpapi.Concern `json:"concerns"`
 	// Rules are nil while the node is not ready.
 	Rules *api.Rules `json:"rules,omitempty"`
 }
@@ -79,20 +81,29 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if rules := new(api.Rules); asked.get(ctx, "/v1/rules", rules) == nil {
 		r.Rules = rules
 	}
+	r.Concerns = append([]httpapi.Concern{}, httpapi.ConcernsOf(&r.Overview, &r.Set, r.Anchor)...)
 	if c.JSON {
 		err = printJSON(r)
 	} else {
 		err = r.print()
 	}
-	if err == nil && c.Check && len(r.Overview.Warnings) > 0 {
+	switch {
+	case err != nil:
+		return err
+	case (c.Check || c.CheckAll) && len(r.Overview.Warnings) > 0:
 		return errors.New("the node has warnings")
+	case c.CheckAll && len(r.Concerns) > 0:
+		return errors.New("there is trouble elsewhere")
 	}
-	return err
+	return nil
 }
 
 func acknowledge(o *httpapi.Overview, dataDir string) error {
-	if err := (httpapi.Acknowledgement{Cases: o.Evidence}).Write(dataDir); err != nil {
+	if err := (httpapi.Acknowledgement{Cases: o.Evidence, LostSeat: o.LostSeat}).Write(dataDir); err != nil {
 		return err
+	}
+	if o.LostSeat != "" {
+		fmt.Printf("Acknowledged that the key is %s, and has no seat.\n", plainText(string(o.LostSeat)))
 	}
 	fmt.Printf("Acknowledged %s of double signing. A new one will warn again.\n", count(uint64(o.Evidence), "case"))
 	return nil

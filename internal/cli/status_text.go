@@ -19,13 +19,7 @@ const shownLast = 5
 
 func (r *statusReport) print() error {
 	o := &r.Overview
-	for _, warning := range o.Warnings {
-		fmt.Println("WARNING:", plainText(warning.Message))
-	}
-	if len(o.Warnings) == 0 {
-		fmt.Println(wellness(r.Anchor))
-	}
-	fmt.Println()
+	fmt.Print(strings.Join(wellness(o.Warnings, r.Concerns), "\n"), "\n\n")
 	rows := newTable()
 	rows.add("chain", fmt.Sprintf("%s (%.12s)", o.Name, o.ChainID))
 	rows.add("node", fmt.Sprintf("%.12s, %s", o.Node, role(o)))
@@ -80,17 +74,23 @@ func addTree(rows table, tree *follow.Status) {
 	}
 }
 
-// wellness is for a node with no warning. The anchor's members are not its own to judge, so they fail no --check.
-func wellness(g *api.AnchorGroup) string {
-	switch {
-	case g == nil:
-		return "This node is well, but has no word of the anchor's members."
-	case g.Leader == "" || g.Voting() < len(g.Members):
-		return fmt.Sprintf("This node is well, but the anchor has %s.", describeGroup(g))
-	case g.Warns():
-		return "This node is well, but a member of the anchor has a warning."
+// wellness says that all is well only if there is neither a warning nor a concern.
+func wellness(warnings []httpapi.Warning, concerns []httpapi.Concern) (lines []string) {
+	for _, warning := range warnings {
+		lines = append(lines, "WARNING: "+plainText(warning.Message))
 	}
-	return "All is well."
+	if len(warnings) == 0 && len(concerns) == 0 {
+		lines = append(lines, "All is well.")
+	} else if len(warnings) == 0 {
+		lines = append(lines, "This node is well, but there is trouble elsewhere.")
+	}
+	for _, concern := range concerns[:min(namedMost, len(concerns))] {
+		lines = append(lines, "CONCERN: "+plainText(concern.Message))
+	}
+	if len(concerns) > namedMost {
+		lines = append(lines, fmt.Sprintf("There are %d more, which --json lists.", len(concerns)-namedMost))
+	}
+	return lines
 }
 
 func addAnchor(rows table, g *api.AnchorGroup) {
@@ -102,9 +102,6 @@ func addAnchor(rows table, g *api.AnchorGroup) {
 	for _, m := range g.Members {
 		if len(g.Members) > 1 {
 			rows.add("", plainText(m.Name+": "+m.Role))
-		}
-		for _, warning := range m.Warnings {
-			rows.add("", plainText("WARNING: "+m.Name+" "+warning.Meaning()))
 		}
 	}
 	addBuilds(rows, g)

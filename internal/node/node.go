@@ -65,7 +65,7 @@ type node struct {
 	backfill *backfill.Source
 	env      *env
 	loop     *loop
-	overview func(context.Context) (httpapi.Overview, error)
+	api      httpapi.API
 
 	// closers run last to first, once every task has ended.
 	closers []func() error
@@ -191,7 +191,7 @@ func (n *node) start(ctx context.Context) error {
 		},
 	})
 	n.keepArchive(ctx, api.Recent)
-	n.overview = api.Overview
+	n.api = api
 	close(n.loaded)
 	door.api = api
 	n.front.opened.Store(door)

@@ -36,6 +36,7 @@ func (n *node) measureDisk() (replica.Disk, error) { return roomAt(n.home.Path(h
 // makeRoom runs before the node writes anything, since deleting is all that a full disk allows.
 // If nothing can go, the node waits: stopping would only bring it back to the same disk.
 func (n *node) makeRoom(ctx context.Context, measure func() (replica.Disk, error), mayBeOwed func() (map[chain.Hash]bool, error)) error {
+	defer n.contact.SetNoRoom(false)
 	for tries := 0; ; tries++ {
 		disk, err := measure()
 		switch {
@@ -60,6 +61,7 @@ func (n *node) makeRoom(ctx context.Context, measure func() (replica.Disk, error
 		case disk.Free >= leastRoom:
 			return nil
 		case tries%shedEveryTries == 1:
+			n.contact.SetNoRoom(true)
 			n.log.Error("the disk is full and this node has nothing left to delete; it will go on once space is freed", "free", disk.Free)
 		}
 		if err := wait.For(ctx, measureDiskEvery); err != nil {

@@ -14,6 +14,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/node/httpapi"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/history/historytest"
 	"harbor.example/kestrel/internal/payments/store"
@@ -27,10 +28,13 @@ func TestANodeThatStartsOnAFullDiskShedsAndThenWaitsForRoom(t *testing.T) {
 		c.Finalize(c.Head().Height)
 		must.Do(c.Store.Snapshot())
 	}
-	n := &node{store: c.Store, log: slog.New(slog.DiscardHandler)}
+	n := &node{store: c.Store, log: slog.New(slog.DiscardHandler), contact: httpapi.NewContact()}
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
 		must.Do(n.makeRoom(t.Context(), func() (replica.Disk, error) {
+			if warned := n.contact.StartWarnings(); time.Since(began) > time.Second && (len(warned) != 1 || warned[0].Code != "disk_low") {
+				t.Fatalf("while it waits it warns %v", warned)
+			}
 			if time.Since(began) < time.Minute {
 				return replica.Disk{Size: 8 << 30}, nil
 			}
@@ -38,6 +42,9 @@ func TestANodeThatStartsOnAFullDiskShedsAndThenWaitsForRoom(t *testing.T) {
 		}, func() (map[chain.Hash]bool, error) { return map[chain.Hash]bool{}, nil }))
 		if kept := c.Store.Snapshots(); len(kept) != 1 || kept[0] != 2 || time.Since(began) != time.Minute {
 			t.Errorf("after %s it has the snapshots %v", time.Since(began), kept)
+		}
+		if warned := n.contact.StartWarnings(); len(warned) > 0 {
+			t.Errorf("with room it warns %v", warned)
 		}
 	})
 }
@@ -91,7 +98,7 @@ func TestAStartOnAFullDiskKeepsTheEmptyOrphansAfterAnOwedOne(t *testing.T) {
 	}
 	orphans, anchored := run(100, 1), run(200, 2)
 	must.Pass(t, books.Finalize(chain.Header{Height: 1, Tip: anchored[199]}), books.Snapshot())
-	n, next := &node{store: books, log: slog.New(slog.DiscardHandler)}, room
+	n, next := &node{contact: httpapi.NewContact(), store: books, log: slog.New(slog.DiscardHandler)}, room
 	must.Do(n.makeRoom(t.Context(), func() (replica.Disk, error) {
 		room, next.Free = next, room.Size
 		return room, nil

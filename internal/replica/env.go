@@ -50,6 +50,7 @@ type (
 	PaymentsStatus = status.PaymentsStatus
 	CarryStatus    = status.CarryStatus
 	Counters       = status.Counters
+	LostSeat       = status.LostSeat
 	Voter          = status.Voter
 	Candidate      = status.Candidate
 )
@@ -121,3 +122,9 @@ func (c *Config) firstNeeded() uint64 {
 func (c *Config) archive() basis.Archive {
 	return basis.Archive{Taken: c.MayPrune, Read: c.ReadArchive}
 }
+
+// The reasons for a LostSeat.
+const (
+	Unseated = status.Unseated
+	Removed  = status.Removed
+)

@@ -172,6 +172,7 @@ func (r *Replica) openNetwork() {
 		Greet: func(p *network.Peer) {
 			r.net.Send(p.Key, r.Heart.News().Alone())
 			r.Ready.Greet(p)
+			r.Vote.TellAccused(p.Key)
 		},
 		Resend: r.Heart.Beat,
 	})

@@ -55,7 +55,7 @@ func (r *Replica) hearNews(p *network.Peer, m *wire.Message) {
 // heeds reports whether to look at a subject at all.
 func (r *Replica) heeds(p *network.Peer, subject wire.Subject) bool {
 	switch subject.(type) {
-	case *wire.Envelope, wire.Collection, wire.Echo:
+	case *wire.Envelope, wire.Collection, wire.Echo, *wire.Accusation:
 		return true
 	case wire.PartShare, wire.BundleShare, wire.Run, wire.Checked, wire.Handed,
 		wire.Offered, wire.Pulled, wire.Lacks, wire.WantRuns, wire.Withdrawn, *wire.StandIns:
@@ -81,6 +81,8 @@ func (r *Replica) onSubject(p *network.Peer, subject wire.Subject) {
 		r.net.Complain(p, r.Tree.Receive(p.Peer, m))
 	case *wire.Report:
 		r.Orphans.OnReport(p, *m)
+	case *wire.Accusation:
+		r.Vote.OnAccusation(p, chain.Equivocation(*m))
 	case wire.Archives:
 		r.archives.Hear(p.Key, m)
 	case wire.Commits:

@@ -69,6 +69,8 @@ func (s scrape) Collect(out chan<- prometheus.Metric) {
 	if own.CertificateEnds != 0 {
 		gauge("certificate_end_timestamp_seconds", "When the certificate that this member serves ends.", float64(own.CertificateEnds)/1000)
 	}
+	identity := prometheus.NewDesc(metricPrefix+"identity", "1, with the ID of the chain, which tells one group from another.", []string{"own_chain"}, nil)
+	out <- prometheus.MustNewConstMetric(identity, prometheus.GaugeValue, 1, s.chainID.String())
 	gauge("ready", "1 while this member votes in a group that signs.", one[status.Waiting == ""])
 	groupGauges(s.group.Status(), gauge)
 	gauge("protocol", "The version of the protocol that is on.", float64(s.protocol()))

@@ -38,6 +38,8 @@ const (
 	Transactions Protocol = 8
 	// Replays bring revoked payments back by arrears that the ledger keeps.
 	Replays Protocol = 8
+	// Accusations tell a validator that its key has signed twice.
+	Accusations Protocol = 8
 
 	newest Protocol = 8
 )

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -25,7 +26,7 @@ var errNoGroup = api.Refuse(api.CodeNotReady, "the anchor did not say who its me
 
 type lastGroup struct {
 	mu    sync.Mutex
-	group *api.AnchorGroup
+	group atomic.Pointer[api.AnchorGroup]
 	taken time.Time
 }
 
@@ -43,18 +44,21 @@ func (s *server) anchorGroup() *api.AnchorGroup {
 	last.mu.Lock()
 	defer last.mu.Unlock()
 	if s.AnchorGroup == nil || time.Since(last.taken) < groupAge {
-		return last.group
+		return last.group.Load()
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), groupTimeout)
 	defer cancel()
 	seen, err := s.AnchorGroup(ctx)
-	if last.group, last.taken = nil, time.Now(); err == nil {
+	if err != nil {
+		seen = nil
+	} else {
 		for i := range seen.Members {
 			seen.Members[i].URL, seen.Members[i].OtherToken = "", false // these are for the anchor's operator
 		}
-		last.group = seen
 	}
-	return last.group
+	last.group.Store(seen)
+	last.taken = time.Now()
+	return seen
 }
 
 // unlistedMembers names the anchor's members that a list of URLs lacks, if the group could outlive all that it has.

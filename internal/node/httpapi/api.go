@@ -159,6 +159,7 @@ func (s *server) routes() []route {
 		{get, "/v1/overview", s.reports, loaded, s.getOverview},
 		{get, "/v1/validators", s.reports, loaded, s.getValidators},
 		{get, "/v1/anchor", s.reports, loaded, s.getAnchorGroup},
+		{get, "/v1/concerns", s.reports, loaded, s.getConcerns},
 		{get, "/v1/rules", s.reports, false, s.getRules},
 		{get, "/v1/handovers", s.lookups, false, s.getHandovers},
 		{get, "/v1/resets", s.reports, loaded, s.getResets},
@@ -174,6 +175,7 @@ func (s *server) routes() []route {
 type API struct {
 	http.Handler
 	Overview func(context.Context) (Overview, error)
+	Concerns func(context.Context) ([]Concern, error)
 	// Recent is what the node's archive takes its new blocks from.
 	Recent archive.Source
 }
@@ -181,7 +183,7 @@ type API struct {
 // New returns the API. When ctx ends, so do its waits and event streams.
 func New(ctx context.Context, cfg Config) API {
 	s := newServer(ctx, cfg)
-	return API{s.handler(), s.overview, recent{s}}
+	return API{s.handler(), s.overview, s.scrapedConcerns, recent{s}}
 }
 
 // Loading returns the API of a node that has not yet opened its store, and so is not ready.

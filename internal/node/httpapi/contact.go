@@ -16,6 +16,7 @@ type Contact struct {
 	// anchorHeard is in Unix milliseconds.
 	anchorHeard                        atomic.Int64
 	keyInUse, otherRelease, keyRetired atomic.Bool
+	noRoom                             atomic.Bool
 	// anchorLead is how many milliseconds the anchor's clock is ahead of this machine's.
 	anchorLead atomic.Int64
 	handovers  atomic.Value

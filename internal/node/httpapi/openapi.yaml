@@ -622,6 +622,29 @@ paths:
                         validators: {type: integer}
                         stake: {type: integer}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/concerns:
+    get:
+      operationId: getConcerns
+      summary: Trouble elsewhere that this node sees, among the validators and the anchor's members
+      responses:
+        "200":
+          description: The concerns. The runbook has each code.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [concerns]
+                properties:
+                  concerns:
+                    type: array
+                    items:
+                      type: object
+                      required: [code, message]
+                      properties:
+                        code: {type: string}
+                        about: {type: string, description: "The start of a validator's key, or a member's name."}
+                        message: {type: string}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/rules:
     get:
       operationId: getRules
@@ -1505,6 +1528,7 @@ components:
         rejoining: {type: boolean, description: "Since it started, the node has not been ready, or has had a seat and not been free to vote."}
         reincluding: {type: boolean, description: "Payments that a reset revoked are still being read, or are ready to enter a batch."}
         still_needed: {type: boolean, description: "The node has left the set, and must not stop yet."}
+        lost_seat: {type: string, enum: [unseated, removed], description: "Why the node's key has no seat in the coming set, if it did not leave by itself."}
         may_stop: {type: boolean, description: "The node has left the set, and the validators have all that it held."}
         fork: {type: integer}
         height: {type: integer, description: The newest block announced to clients.}

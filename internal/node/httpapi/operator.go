@@ -56,6 +56,10 @@ type Overview struct {
 	// Evidence counts the cases seen, of which /v1/evidence keeps the newest. NewEvidence says that some are not acknowledged.
 	Evidence    int  `json:"evidence"`
 	NewEvidence bool `json:"new_evidence"`
+	// accused are the keys in the cases that are not.
+	accused []chain.Key
+	// seatAcknowledged says that the operator knows of any LostSeat.
+	seatAcknowledged bool
 	// CheckpointTime is when the anchor last accepted a proof, or else when its log began.
 	CheckpointTime chain.Time `json:"checkpoint_time"`
 	// FinalDue is when the anchor accepted the first block that is not final here.
@@ -172,9 +176,7 @@ func (s *server) look(ctx context.Context) (look, error) {
 		o.LastReset = &resets[len(resets)-1]
 	}
 	o.Evidence = s.History.Cases()
-	if o.Evidence > 0 {
-		o.NewEvidence = o.Evidence > ReadAcknowledgement(s.DataDir).Cases
-	}
+	s.noteAcknowledged(&o, &last.overview)
 	validators := o.countVotes(voters)
 	validators.Candidates = candidates
 	last.look, last.taken = look{o, validators, rules}, time.Now()

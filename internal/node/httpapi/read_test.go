@@ -168,7 +168,7 @@ func TestANodeThatIsNotReadyAnswersOnlyAboutItself(t *testing.T) {
 	always := []string{"/v1/status", "/v1/genesis", "/healthz", "/metrics", "/openapi.yaml"}
 	for _, route := range n.server.routes() {
 		got := n.do(route.method, route.path, nil)
-		if slices.Contains(append(always, "/v1/overview", "/v1/validators", "/v1/resets", "/v1/evidence", "/v1/anchor"), route.path) != (got.status == 200) {
+		if slices.Contains(append(always, "/v1/overview", "/v1/validators", "/v1/resets", "/v1/evidence", "/v1/anchor", "/v1/concerns"), route.path) != (got.status == 200) {
 			t.Errorf("%s answered %d", route.path, got.status)
 		} else if got.status != 200 {
 			wantRefusal(t, got, 503, api.CodeNotReady, "caught up")

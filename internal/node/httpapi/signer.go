@@ -1,15 +1,9 @@
 package httpapi
 
-import (
-	"time"
-
-	"harbor.example/kestrel/api"
-)
+import "time"
 
 // slowSigner is a hundred times what a signature takes within a site, and a whole block at their fastest.
 const slowSigner = 100 * time.Millisecond
-
-var errNoSigner = api.Refuse(api.CodeNotReady, "this node can't use its signer, and so can't start; its log has the cause")
 
 // A SignerStatus is how a node's calls to its signer fare.
 type SignerStatus struct {
@@ -29,13 +23,6 @@ func (c *Contact) SetSigner(takes time.Duration, failure error) {
 
 // Signer returns nil for a node that has its own key.
 func (c *Contact) Signer() *SignerStatus { return c.signer.Load() }
-
-func (s *server) notReady() error {
-	if signer := s.Contact.Signer(); s.History == nil && signer != nil && signer.Failure != "" {
-		return errNoSigner
-	}
-	return errNotReady
-}
 
 func (o *Overview) judgeSigner(v verdict) {
 	if s := o.Signer; s != nil {

@@ -3,7 +3,10 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"strings"
 	"time"
+
+	"harbor.example/kestrel/api"
 )
 
 // startPatience is less than any wallet waits for the answer to a post.
@@ -28,4 +31,26 @@ func (s *server) becomesReady(r *http.Request) bool {
 		}
 	}
 	return true
+}
+
+// SetNoRoom notes whether the start waits for room on the disk.
+func (c *Contact) SetNoRoom(waits bool) { c.noRoom.Store(waits) }
+
+// StartWarnings are those of a node that has no overview, since it is not loaded. Any client may be shown them.
+func (c *Contact) StartWarnings() []Warning {
+	return failuresOf(func(v verdict) {
+		v.warn(c.noRoom.Load(), diskLow, "Its disk is full, and it has nothing left to delete. It goes on once space is freed.")
+		if signer := c.Signer(); signer != nil && signer.Failure != "" {
+			discreet := *signer
+			discreet.Failure = "its log has the cause"
+			(&Overview{Signer: &discreet}).judgeSigner(v)
+		}
+	})
+}
+
+func (s *server) notReady() error {
+	if causes := s.Contact.StartWarnings(); s.History == nil && len(causes) > 0 {
+		return api.Refuse(api.CodeNotReady, "this node can't start. %s", strings.TrimSuffix(causes[0].Message, "."))
+	}
+	return errNotReady
 }

@@ -2,10 +2,12 @@ package httpapi
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica"
 )
 
 // A Warning is something that an operator should act on. Each code has a section in the runbook.
@@ -34,17 +36,24 @@ const (
 	failureMemory = 5 * time.Minute
 )
 
+const (
+	diskLow       = "disk_low"
+	acknowledging = "run kestrel status --home DIR --acknowledge"
+)
+
 // WarningCodes lists every code that a warning can have.
 func WarningCodes() (codes []string) {
-	new(Overview).judge(func(_ bool, w Warning) { codes = append(codes, w.Code) })
+	(&Overview{Signer: new(SignerStatus)}).judge(func(_ bool, w Warning) { codes = append(codes, w.Code) })
 	return codes
 }
 
 // Warn returns the warnings that follow from an overview, as of its Now. It is the one judgement
 // of health: `kestrel status --check`, /readyz, the live page and the alerts all go by it.
-func (o *Overview) Warn() []Warning {
+func (o *Overview) Warn() []Warning { return failuresOf(o.judge) }
+
+func failuresOf(judge func(verdict)) []Warning {
 	found := []Warning{}
-	o.judge(func(failing bool, w Warning) {
+	judge(func(failing bool, w Warning) {
 		if failing {
 			found = append(found, w)
 		}
@@ -74,6 +83,7 @@ func (o *Overview) judge(v verdict) {
 	o.judgeNode(v)
 	o.judgeArchive(v)
 	o.judgeVoting(v)
+	o.judgeSeat(v)
 	o.judgePayments(v)
 }
 
@@ -156,7 +166,7 @@ func (o *Overview) judgeNode(v verdict) {
 	v.warnUnfit(o.older(o.FinalDue, finalDelay) || (o.proofsStalled() && o.EntriesBehind > entriesInFlight), true, "final_behind",
 		"Blocks after %d were anchored long ago, and are not final at this node.", o.FinalHeight)
 	// An outage of the provers fills every node's disk at once, so this leaves the node in a balancer.
-	v.warn(o.Disk.Shedding || o.Disk.Paused || o.Disk.Full, "disk_low",
+	v.warn(o.Disk.Shedding || o.Disk.Paused || o.Disk.Full, diskLow,
 		"The disk has only %d MB free. The node deletes old history to make room, and takes no payments below %d MB.", o.Disk.Free/1e6, o.Disk.Needed/1e6)
 	v.warn(o.Disk.Damaged, "ledger_damaged",
 		"The ledger's files are damaged, and the node could not mend them yet. Free some space before you stop it, or it must fetch the ledger again. If it could not load them, a restart reads them again.")
@@ -198,8 +208,22 @@ func (o *Overview) judgeVoting(v verdict) {
 		"The node has left the set, but may hold payments that the validators lack. Keep it running until this warning ends.")
 	o.judgeSigner(v)
 	v.warn(o.SignerFault != "", "signer_fault", "The signing record is at fault: %s.", o.SignerFault)
-	v.warn(o.NewEvidence, "double_signing",
-		"A validator has signed twice. Cases on record: %d. Once that is dealt with, run kestrel status --home DIR --acknowledge.", o.Evidence)
+	culprit := "A validator has signed twice"
+	if slices.Contains(o.accused, o.Node) {
+		culprit = "This node's own key has signed twice, so another process may have it"
+	} else if len(o.accused) > 0 {
+		culprit += fmt.Sprintf(", most lately %.12s", o.accused[len(o.accused)-1])
+	}
+	v.warn(o.NewEvidence, "double_signing", "%s. Cases on record: %d. Once that is dealt with, %s.", culprit, o.Evidence, acknowledging)
+}
+
+// judgeSeat waits for the node to be ready, since the log that it has read until then may be old.
+func (o *Overview) judgeSeat(v verdict) {
+	news := o.Ready && !o.seatAcknowledged
+	v.warn(news && o.LostSeat == replica.Unseated, "unseated",
+		"This node's key has stake, and has no seat in the coming set, since larger stakes fill it. Register more, or 0 to leave. To wait in line, %s.", acknowledging)
+	v.warn(news && o.LostSeat == replica.Removed, "removed",
+		"The anchor's operator has removed this node's key for good. To go on as a follower, %s.", acknowledging)
 }
 
 // judgePayments is silent while blocks have stopped, since that has a warning of its own and explains the rest.

@@ -90,6 +90,10 @@ func TestWarnings(t *testing.T) {
 		"a slow signer":                   {func(o *Overview, _ voters) { o.Signer = &SignerStatus{TakesMS: 200} }, "signer_slow"},
 		"a dead signer":                   {func(o *Overview, _ voters) { o.Signer = &SignerStatus{TakesMS: 200, Failure: "x"} }, "signer_down"},
 		"another's signing record":        {func(o *Overview, _ voters) { o.SignerFault = "x" }, "signer_fault"},
+		"a key that was outbid":           {func(o *Overview, _ voters) { o.LostSeat = replica.Unseated }, "unseated"},
+		"a removed key":                   {func(o *Overview, _ voters) { o.LostSeat = replica.Removed }, "removed"},
+		"a loss that is acknowledged":     {func(o *Overview, _ voters) { o.LostSeat, o.seatAcknowledged = replica.Removed, true }, ""},
+		"a loss in a log that may be old": {func(o *Overview, _ voters) { o.LostSeat, o.Ready = replica.Unseated, false }, "waiting!"},
 		"an old failure":                  {func(o *Overview, _ voters) { o.LastFailure = now - 600*second }, ""},
 	} {
 		o := Overview{Now: now, Node: chain.Key{1}, BlockInterval: second, EpochLength: 60 * second, HeadTime: now, CheckpointTime: now - 6*second, Status: replica.Status{
@@ -101,6 +105,9 @@ func TestWarnings(t *testing.T) {
 		o.countVotes(set)
 		var codes []string
 		for _, warning := range o.Warn() {
+			if !slices.Contains(WarningCodes(), warning.Code) {
+				t.Errorf("%s has no series in the metrics", warning.Code)
+			}
 			codes = append(codes, warning.Code+map[bool]string{true: "!"}[warning.Unfit])
 		}
 		if got := strings.Join(codes, " "); got != test.want {

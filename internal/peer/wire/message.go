@@ -68,6 +68,9 @@ type Message struct {
 	// Archives go to every link now and then.
 	Archives []ArchiveMark `json:"archives,omitempty"`
 
+	// Accusation is for the validator that it names.
+	Accusation *chain.Equivocation `json:"accusation,omitempty"`
+
 	// The rest answer a Want. Valid also goes unasked to a coming proposer, and Entries go where AnchorNotice does.
 	Summary      *anchor.Summary      `json:"summary,omitempty"`
 	Entries      []anchor.Entry       `json:"entries,omitempty"`

@@ -67,6 +67,7 @@ func (s Offered) fill(m *Message)      { m.Payments = s }
 func (s Pulled) fill(m *Message)       { m.Pulled = s }
 func (s Lacks) fill(m *Message)        { m.Lacks = s }
 func (s Archives) fill(m *Message)     { m.Archives = s }
+func (s *Accusation) fill(m *Message)  { m.Accusation = (*chain.Equivocation)(s) }
 func (s Withdrawn) fill(m *Message)    { m.Withdrawn = s }
 func (s *StandIns) fill(m *Message)    { m.StandIns = s }
 func (s WantRuns) fill(m *Message)     { m.WantRuns = s }

@@ -35,6 +35,7 @@ var samples = map[string]*Message{
 	"pulled":        About(Pulled(full[[][]byte]())),
 	"lacks":         About(Lacks(full[[]RunName]())),
 	"archives":      About(Archives(full[[]ArchiveMark]())),
+	"accusation":    About(full[*Accusation]()),
 	"withdrawn":     About(Withdrawn(full[[]RunName]())),
 	"wantruns":      About(WantRuns(full[[]RunName]())),
 	"commits":       About(Commits(full[[]chain.Certificate]())),

@@ -69,6 +69,8 @@ type (
 	Lacks []RunName
 	// Archives say how far each archive has got.
 	Archives []ArchiveMark
+	// An Accusation proves that the receiver's key has signed twice.
+	Accusation chain.Equivocation
 	// Withdrawn are runs that hold cancelled payments.
 	Withdrawn []RunName
 	// WantRuns asks for runs.
@@ -113,6 +115,7 @@ func (m *Message) Subjects() (all []Subject) {
 	all = addIf(all, len(m.Pulled) > 0, Pulled(m.Pulled))
 	all = addIf(all, len(m.Lacks) > 0, Lacks(m.Lacks))
 	all = addIf(all, len(m.Archives) > 0, Archives(m.Archives))
+	all = addIf(all, m.Accusation != nil, (*Accusation)(m.Accusation))
 	all = addIf(all, len(m.WantRuns) > 0, WantRuns(m.WantRuns))
 	all = addIf(all, m.Batch != nil && m.Proposal == nil, Batch{m.Batch})
 	all = addIf(all, len(m.Headers) > 0, Headers(m.Headers))

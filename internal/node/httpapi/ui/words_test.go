@@ -154,12 +154,8 @@ func TestThePageWarnsAsSoonAsItsNodeKnows(t *testing.T) {
 
 	members := `"members": [{"name": "a", "role": %q, "counts": true, "voting": %t},
 		{"name": "b", "role": "leader", "counts": true, "voting": true}, {"name": "c", "role": "follower", "counts": true, "voting": true}]`
-	fields.Store("/v1/anchor", `{"leader": ""}`)
-	page.see("#notices", "^The anchor has no leader")
 	fields.Store("/v1/anchor", `{"leader": "b", `+fmt.Sprintf(members, "leader", true)+"}")
 	page.see("#anchor-members", "aformer leaderbleader")
-	fields.Store("/v1/anchor", `{"leader": "b", `+fmt.Sprintf(members, "absent", false)+"}")
-	page.see("#notices", "^The anchor has no vote from a. No more")
 
 	fields.Store("/ui/rules", `{"changes": [{"number": 1, "date": 1000, "set": {"fee": "2"}}, {"number": 2, "date": 99999999999999, "set": {"fee": "3"}}]}`)
 	page.see("#rule-changes", "Change 1 was due at .* is held up.*Change 2 begins at")

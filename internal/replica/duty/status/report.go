@@ -77,6 +77,7 @@ func (r *Reporter) Status() Status {
 	}
 	s.Rejoining, s.Reincluding = !r.Start.Rejoined(), r.Orphans.Replay.Busy()
 	s.MayStop = r.BlockLog.IsOpen() && !set.Has(r.Self) && !s.StillNeeded && r.hasLeft()
+	s.LostSeat = r.lostSeat()
 	r.describeStartUp(&s)
 	for _, p := range r.Net.Connected() {
 		if !p.Indirect {

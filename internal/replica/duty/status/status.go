@@ -25,8 +25,9 @@ type Status struct {
 	// Reincluding says that payments which a reset revoked are still being read, or are ready to enter a batch.
 	Reincluding bool `json:"reincluding"`
 	// StillNeeded says that the node has left the set, and must not stop yet. MayStop says that it has left, and may.
-	StillNeeded bool `json:"still_needed"`
-	MayStop     bool `json:"may_stop"`
+	StillNeeded bool     `json:"still_needed"`
+	MayStop     bool     `json:"may_stop"`
+	LostSeat    LostSeat `json:"lost_seat,omitempty"`
 	// SignerFault says that the signing record is another chain's or key's, or is ahead of the chain.
 	SignerFault string `json:"signer_fault,omitempty"`
 	// AnchorFault says that the anchor shows another history than the one that this node holds.

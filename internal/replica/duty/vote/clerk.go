@@ -35,7 +35,4 @@ func (v clerk) Prevoted(cert *chain.Certificate, best bool) {
 	v.Permit.NoteOwnSignature(cert)
 }
 
-func (v clerk) Equivocated(proof chain.Equivocation) {
-	v.Equivocations++
-	v.Accuse(proof)
-}
+func (v clerk) Equivocated(proof chain.Equivocation) { v.accuse(proof) }

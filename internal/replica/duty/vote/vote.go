@@ -60,7 +60,8 @@ type Voter struct {
 	// ExtraRounds, MissedBlocks and Equivocations are as in status.Counters.
 	ExtraRounds, MissedBlocks, Equivocations uint64
 
-	cast cast
+	cast        cast
+	accusations accusations
 }
 
 // Step acts on the votes and proposals that have come.

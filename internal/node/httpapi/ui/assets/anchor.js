@@ -1,5 +1,5 @@
 // Shows the anchor's members, and which leads.
-import { count, element, fill, get, heard, table } from "./common.js";
+import { count, element, fill, get, table } from "./common.js";
 
 // A member that has just lost the lead still has that role until the others miss it.
 const row = (m, leader) => [m.name, element("span", m.voting ? "" : "discarded-ink", m.role === "leader" && m.name !== leader ? "former leader" : m.role)];
@@ -11,14 +11,6 @@ function spare(members) {
   return Math.max(0, Math.min(voting(members), counted) - Math.floor(counted / 2) - 1);
 }
 
-// The node's own warnings wait to be sure, so the page says at once what the members show.
-function troubleOf(group) {
-  if (!group) return "The anchor does not answer this node.";
-  if (!group.leader) return "The anchor has no leader, so nothing becomes final.";
-  const down = group.members.filter((m) => m.counts && !m.voting).map((m) => m.name);
-  return down.length ? `The anchor has no vote from ${down.join(" or ")}. ${spare(group.members) || "No"} more of its members can fail.` : "";
-}
-
 function describe({ members, leader }) {
   if (!leader) return "It has no leader, so nothing becomes final.";
   if (members.length === 1) return "It has one member, so nothing becomes final while that is down.";
@@ -27,7 +19,6 @@ function describe({ members, leader }) {
 
 export async function refreshAnchor() {
   const group = await get("v1/anchor").catch(() => null);
-  heard.anchorTrouble = troubleOf(group);
   fill("anchor-note", group ? describe(group) : "The node has no word of its members.");
   fill("anchor-members", ...(group ? [table(["Member", "Role"], group.members.map((m) => row(m, group.leader)))] : []));
 }

@@ -62,4 +62,4 @@ export function pointedAt(id) {
 }
 
 // heard is what the page's polls last learned, for the parts that depend on another's.
-export const heard = { overview: null, anchorTrouble: "" };
+export const heard = { overview: null };

@@ -8,8 +8,11 @@ import { refreshValidators } from "./validators.js";
 
 const pollEvery = 300;
 const detailsEvery = 1000;
+const concernsShown = 5;
 
 let resets = [];
+// The trouble that the node sees elsewhere, or null while it has not said.
+let concerns = null;
 // The nearest deadline, moved from the node's clock to the browser's.
 let deadline = null;
 
@@ -24,8 +27,13 @@ function drawNotices(o) {
   if (o.deadline && !o.warnings.some(({ code }) => code === "deadline_near")) {
     shown.push(notice("", `A registration is not anchored yet. A reset comes in ${duration(o.deadline - o.now)}, unless a proof anchors it first.`));
   }
-  if (heard.anchorTrouble) shown.push(notice("bad", heard.anchorTrouble));
-  fill("notices", ...(shown.length ? shown : [notice("good", "All is well.")]));
+  shown.push(...(concerns ?? []).slice(0, concernsShown).map(({ message }) => notice("bad", message)));
+  if (concerns?.length > concernsShown) shown.push(notice("bad", `There are ${concerns.length - concernsShown} more such concerns.`));
+  fill("notices", ...(shown.length ? shown : [concerns ? notice("good", "All is well.") : notice("", "This node is well, and has yet to tell of the others.")]));
+}
+
+async function refreshConcerns() {
+  concerns = await get("v1/concerns").then((answer) => answer.concerns, () => null);
 }
 
 function drawDeadline(o) {
@@ -141,6 +149,7 @@ async function repeat(run, every) {
 }
 
 repeat(refresh, pollEvery);
+repeat(refreshConcerns, detailsEvery);
 repeat(refreshLookup, detailsEvery);
 repeat(refreshValidators, detailsEvery);
 repeat(refreshAnchor, detailsEvery);
