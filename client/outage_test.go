@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/payments/receiptproof"
 	"harbor.example/kestrel/keys"
 )
 
@@ -52,6 +54,21 @@ func provesCommitsWithoutTheAnchor(t *testing.T, net *devnettest.Net, committed 
 		w.Header().Set(api.CoverageHeader, api.Coverage{ChainID: net.Genesis.ChainID(), FinalHeight: 1 << 40, Height: 1 << 40, CutOff: true}.String())
 		_ = json.NewEncoder(w).Encode(api.Block{Hash: block.Hash()})
 	}}))
+
+	// The client's only node shows a set that was anchored so long ago that its keys may be anyone's, and says that no time has passed.
+	var aged receiptproof.Rules
+	answer := must.Get(http.Get(net.URLs[0] + "/v1/rules/proof"))
+	defer answer.Body.Close()
+	must.Pass(t, json.NewDecoder(answer.Body).Decode(&aged))
+	then := time.Now().Add(-61 * time.Minute)
+	aged.Anchored.Time = chain.TimeOf(then)
+	aged.Anchored.Signature = must.Get(client.ReadKey(filepath.Join(net.Manifest.Anchor.Home, "key.toml"))).Sign(aged.Anchored.Digest(net.Genesis.ChainID()))
+	past := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(lying(0, map[string]any{"/rules/proof": aged}))))
+	past.ModifyResponse = func(r *http.Response) error {
+		r.Header.Set("Date", then.UTC().Format(http.TimeFormat))
+		return nil
+	}
+	refuses("over an hour old", mock(t, map[string]any{"": past.ServeHTTP}))
 
 	// All the client's nodes make up a set, and a block that it has certified.
 	impostor := keys.Generate()

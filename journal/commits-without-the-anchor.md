@@ -15,6 +15,8 @@
 
 **What it gives up.** Before, those three together gained an attacker nothing. Terms that come and fail their check are never passed over in this way.
 
+**An hour's limit.** A later tester, a model, showed that this was [a wrong answer within the promises' assumptions](bugs/retired-set-commits-in-an-outage.md). So the rule now holds only for an hour after the anchored block, which adds the third option to the fourth.
+
 **Not covered.** If the set or the fork changed after the last anchored block, the wallet still waits for the anchor. That is a window of a second or two before an outage, unless proofs were already late.
 
 **Tests.** `TestNoncesAndUnhappyOutcomes` in Go and `TestACutOffNodeAndARestart` in a browser pay in an outage, and then refuse a made-up set and a witness that lacks the block.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -11,6 +12,10 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 )
+
+// setLasts is how long an anchored set counts without the anchor's word. A reset may have replaced it at once, and the promises
+// assume it to be honest for only 70 minutes after that. The rest is slack for the device's clock.
+const setLasts = time.Hour
 
 // unanswered is the error of a call for terms that brought none, good or bad.
 type unanswered struct{ error }
@@ -50,6 +55,8 @@ func (c *Checker) termsInOutage(ctx context.Context, node string, block *chain.H
 		return nil, err
 	case anchored.Height < known.Final || anchored.Cursor != anchored.SetCursor || block.Fork != anchored.Fork || block.SetHash != anchored.SetHash:
 		return nil, errors.New("the block is not of the fork and the set that were last anchored")
+	case c.ageOf(&proof) > setLasts:
+		return nil, errors.New("the last anchored block is over an hour old")
 	case !c.witnessesHave(ctx, block, known):
 		return nil, errors.New("too few nodes are up to date and have the block")
 	}
@@ -65,6 +72,15 @@ func (c *Checker) termsInOutage(ctx context.Context, node string, block *chain.H
 	}
 	cursor := block.SetCursor
 	return &anchor.Terms{Fork: anchored.Fork, Checkpoint: anchored, Required: cursor, Registrations: cursor, Cursor: cursor, SetHash: anchored.SetHash, Set: set}, nil
+}
+
+// ageOf lets the nodes' clocks make an anchored block older, and never younger, since they may be the liars.
+func (c *Checker) ageOf(proof *receiptproof.Rules) time.Duration {
+	date := proof.Batch.Time
+	if proof.Anchored != nil {
+		date = proof.Anchored.Time
+	}
+	return max(chain.TimeOf(time.Now()), chain.TimeOf(c.nodes.Now())).Sub(date)
 }
 
 func (c *Checker) witnessesHave(ctx context.Context, block *chain.Header, known nodes.Floor) bool {

@@ -13,6 +13,12 @@ const Tip = v.object({ batch: Batch, anchored: v.optional(Entry) });
 const Block = v.object({ hash: Hash });
 const Validators = v.pick(Terms, ["validators"]);
 
+/**
+ * How long an anchored set counts without the anchor's word. A reset may have replaced it at once, and the promises
+ * assume it to be honest for only 70 minutes after that. The rest is slack for the device's clock.
+ */
+const setLastsMs = 3_600_000;
+
 /** Returns terms that are newer than a node's certificate for a block, since a certificate outlives its fork. */
 export function termsFor(chain: Chain, node: Node, block: Header, signal: AbortSignal): Promise<SetTerms> {
   return chain.anchor.terms(signal, block.set_cursor).catch((error: unknown) => {
@@ -29,13 +35,17 @@ export function termsFor(chain: Chain, node: Node, block: Header, signal: AbortS
  */
 async function termsInOutage(chain: Chain, node: Node, block: Header, signal: AbortSignal): Promise<SetTerms> {
   const known = floorNow(chain);
-  const checkpoint = await chain.anchor.check((await node.ask("/v1/rules/proof", Tip, signal)).said, signal, verifyTip);
+  const tip = (await node.ask("/v1/rules/proof", Tip, signal)).said;
+  const checkpoint = await chain.anchor.check(tip, signal, verifyTip);
   const { fork, set_hash, cursor, set_cursor } = checkpoint;
   known.checkFinal(checkpoint.height);
   ensure(
     cursor === set_cursor && block.fork === fork && block.set_hash === set_hash,
     "the block is not of the fork and the set that were last anchored",
   );
+  // The nodes' clocks may make the block older, and never younger, since they may be the liars.
+  const ageMs = Math.max(Date.now(), 1000 * Number(chain.nodes.now())) - Number((tip.anchored ?? tip.batch).time);
+  ensure(ageMs <= setLastsMs, "the last anchored block is over an hour old");
   const have: Node[] = [];
   const asking = chain.nodes.all.map(async (witness) => {
     // Node warns of a signal that many calls listen to.

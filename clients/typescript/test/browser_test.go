@@ -295,6 +295,11 @@ func TestACutOffNodeAndARestart(t *testing.T) {
 	} {
 		site.connect(t, net, 5, nodes...).givesUp(`client.receipt("`+id+`", options)`, "(?s)"+cause)
 	}
+
+	// The nodes' clocks, which are an hour behind the device's, have no say in the age of a set.
+	later := site.connect(t, net, 5, net.URLs...)
+	later.get(`Date.now = ((now) => () => now() + 61 * 60_000)(Date.now)`)
+	later.givesUp(`client.receipt("`+id+`", options)`, "(?s)over an hour old")
 }
 
 func TestAReset(t *testing.T) {
