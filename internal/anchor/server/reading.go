@@ -96,6 +96,13 @@ func (s *server) getLog(r *http.Request) (any, error) {
 		return nil, q.err
 	}
 	read.ByNode = s.isSigned(&read.Holding)
+	if read.ByNode && s.latest.Load().Stage == service.Founded {
+		if _, err := call(r.Context(), s.shared, func(s *service.Service, done func(struct{}, error)) {
+			s.AwaitRoll(func(err error) { done(struct{}{}, err) })
+		}); err != nil {
+			return nil, err
+		}
+	}
 	held, err := s.check(r, read)
 	if err != nil {
 		return nil, err

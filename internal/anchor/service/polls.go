@@ -10,6 +10,16 @@ type Poll uint64
 
 var errCalling = retrySoon("the anchor is about to hold a roll call")
 
+// AwaitRoll calls done once the group's roll call has a name, which is a new group's first command.
+// A poll waits for that, since a refusal would cost a slow reader one more round trip.
+func (s *Service) AwaitRoll(done func(error)) {
+	if s.state.Stage != Founded {
+		done(nil)
+		return
+	}
+	s.submit(done, last(func() { done(nil) }))
+}
+
 // Hear takes a node's signed holding that View.Check has passed, as its answer to the roll call and as its word on
 // what it has saved. It returns the roll call that the node must answer first, if there is one.
 func (s *Service) Hear(h *remote.Holding) (_ Poll, roll *chain.Hash, err error) {

@@ -70,6 +70,16 @@ func (r *anchorReader) poll() {
 
 // servePoll is the server's part.
 func (m *anchorMember) servePoll(read *service.Read, done func(remote.Page, error)) {
+	m.life.AwaitRoll(func(err error) {
+		if err != nil {
+			done(remote.Page{}, err)
+			return
+		}
+		m.serveCalled(read, done)
+	})
+}
+
+func (m *anchorMember) serveCalled(read *service.Read, done func(remote.Page, error)) {
 	life, w := m.life, m.g.w
 	if _, err := life.View().Check(read); !service.IsDenial(err) {
 		m.servePassed(read, done)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/replica/signer"
 )
@@ -14,6 +15,15 @@ import (
 func playWitnessedPowerCut(w *world, g *anchorGroup) time.Duration {
 	w.commitBlocks(3)
 	w.runFor(w.dice.span(0, time.Second))
+	was, began := cutPowerUntilRollCall(w, g)
+	w.within(4*time.Second, "a fresh batch is final", func() bool { return w.model.checkpoint().Tip.Seq > was })
+	w.expect(w.model.fork() == 0, "there was a reset")
+	return w.now.Sub(began)
+}
+
+// cutPowerUntilRollCall leaves one node and one member off, and most nodes slow to read the anchor.
+// It returns the last batch before the cut, and when the power came back.
+func cutPowerUntilRollCall(w *world, g *anchorGroup) (was uint64, began chain.Time) {
 	each(w.nodes[2:], func(n *node) { n.lag = 4 * time.Second })
 	starts := len(w.anchor.authority.Log().Lineage())
 	each(w.nodes, func(n *node) { n.cutPower(); n.signer.cutPower() })
@@ -24,12 +34,10 @@ func playWitnessedPowerCut(w *world, g *anchorGroup) time.Duration {
 		m.start()
 	}
 	w.untilHealed(g.members[0].start)
-	was, began := w.model.head().Tip.Seq, w.now
+	was, began = w.model.head().Tip.Seq, w.now
 	w.within(10*time.Second, "a bare majority has held its roll call", g.signs)
 	w.expect(len(w.anchor.authority.Log().Lineage()) == starts+1, "the group signs without exactly one roll call")
-	w.within(4*time.Second, "a fresh batch is final", func() bool { return w.model.checkpoint().Tip.Seq > was })
-	w.expect(w.model.fork() == 0, "there was a reset")
-	return w.now.Sub(began)
+	return was, began
 }
 
 func withDeclaredSigners(validators int) func(*plan) {
@@ -51,6 +59,33 @@ func TestSignersOnDeclaredVolumesSpareAPowerCutItsReset(t *testing.T) {
 			})
 		})
 	}
+}
+
+// In a quarter of the seeds, slow readers' polls come before the new leader has named its roll call.
+func TestAPollAtANewGroupsFirstMomentCostsNoSecondRound(t *testing.T) {
+	t.Parallel()
+	playWithGroup(t, 40, 3, withDeclaredSigners(7), func(w *world, g *anchorGroup) {
+		w.commitBlocks(3)
+		w.runFor(w.dice.span(0, time.Second))
+		cutPowerUntilRollCall(w, g)
+	})
+}
+
+func TestOpenANoticeThatIsOutAtAPowerCutWaitsForSlowReaders(t *testing.T) {
+	t.Parallel()
+	playWithGroup(t, 1, 3, withDeclaredSigners(7), func(w *world, g *anchorGroup) {
+		w.within(commitLimit, "a quorum has saved a notice", func() bool {
+			return len(w.nodesWhere(func(n *node) bool { return n.process.replica.Poll.Holding().Noted > w.model.checkpoint().Height })) > 5
+		})
+		cutPowerUntilRollCall(w, g)
+		ended := w.now
+		w.finalizeBlock()
+		var wrong error
+		if took := w.now.Sub(ended); took > 2*time.Second {
+			wrong = fmt.Errorf("a block was final %s after the roll call", took)
+		}
+		openbug.Expect(t, wrong)
+	})
 }
 
 func TestOpenAWitnessedPowerCutStopsFinalityForOverFourSeconds(t *testing.T) {
