@@ -197,3 +197,53 @@ func TestANodeVotesWithAHoleUntilItsPeersFillThat(t *testing.T) {
 		w.awaitWholeHistory(n, paid, "its peers answer again")
 	})
 }
+
+// The release before neither writes nor prunes the copies or the note of where history starts, so they are as this one left them.
+func TestANodeThatHasGoneBackAReleaseKeepsItsHistory(t *testing.T) {
+	t.Parallel()
+	isNew := func(name string) bool { return strings.HasSuffix(name, disk.CopySuffix) || name == "kept" }
+	mayPrune := uint64(0)
+	play(t, 4, func(p *plan) {
+		keepsAllHistory(p)
+		mayPrune, p.mayPrune = 0, func() uint64 { return mayPrune }
+		p.summaries.Batches = 8 * (p.seed % 2)
+	}, func(w *world) {
+		n := w.nodes[1]
+		w.makeHistory()
+		n.kill()
+		left := map[string][]byte{}
+		for _, name := range must.Get(n.data.List()) {
+			if isNew(name) {
+				left[name] = must.Get(disk.ReadAll(n.data, name))
+			}
+		}
+		n.start()
+		w.commitBlocks(40)
+		w.resetNow()
+		w.commitBlocks(20)
+		mayPrune = w.model.head().Tip.Seq - 30
+		w.commitBlocks(20)
+		first := n.process.history.Chain().FirstHeight
+		w.expect(first > 40, "it has not pruned")
+
+		n.kill()
+		n.harmFiles("deleted", isNew)
+		for name, data := range left {
+			must.Do(disk.Replace(n.data, name, disk.Bytes(data)))
+		}
+		n.start()
+		w.awaitLevel(n, commitLimit)
+		w.commitBlocks(10)
+		asked := 0
+		w.drop(func(from, _ *node, m *wire.Message) bool {
+			if from == n && m.Want != nil {
+				asked++
+			}
+			return false
+		})
+		w.commitBlocks(20)
+		shown := n.process.history.Chain().FirstHeight
+		w.expect(shown <= first, "it shows block %d on, not %d", shown, first)
+		w.expect(asked == 0, "it has asked %d times for what it had pruned", asked)
+	})
+}

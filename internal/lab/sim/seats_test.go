@@ -40,15 +40,26 @@ func TestTinySeatsThatServeNothingDoNotSlowASync(t *testing.T) {
 // The same seats pass no shard on, and no batch can be pulled.
 func TestTinySeatsThatRelayNothingDoNotStopShards(t *testing.T) {
 	t.Parallel()
-	once(t, 0, func(p *plan) { withTinySeats(p); p.directBytes = 1 }, func(w *world) {
+	once(t, 0, func(p *plan) { withTinySeats(p); noWallets(p); p.directBytes = 1 }, func(w *world) {
 		w.seatTheSpares()
 		w.drop(func(from, _ *node, m *wire.Message) bool {
 			return (from.index >= 4 && m.Shard != nil) || (m.Want != nil && m.Want.Kind == wire.WantBatch)
 		})
-		paid := len(w.committedPayments())
-		w.runFor(10 * time.Second)
-		w.expect(len(w.committedPayments()) > paid+10, "few payments were committed")
-		w.expect(w.nodes[0].process.replica.Status().Counters.ExtraRounds == 0, "a round failed")
+		paid, first := len(w.committedPayments()), w.model.head().Height+1
+		for nonce := range uint64(20) {
+			w.expect(w.nodes[0].process.submit(w.smallPayment(1, nonce)), "a payment was refused")
+			w.runFor(300 * time.Millisecond)
+		}
+		w.runFor(4 * time.Second)
+		committed := len(w.committedPayments()) - paid
+		w.expect(committed >= 20, "only %d payments were committed", committed)
+		theirs := uint64(0) // a tiny seat that sends no shard fails its own turn
+		for height := first; height <= w.model.head().Height+1; height++ {
+			for round := chain.Round(0); w.byKey[w.rota(0, height).Proposer(round)][0].index >= 4; round++ {
+				theirs++
+			}
+		}
+		w.expect(w.nodes[0].process.replica.Status().Counters.ExtraRounds <= theirs, "a large seat's round failed")
 	})
 }
 

@@ -138,11 +138,17 @@ func TestTheBatchThatEndsACarryTakesWhatOwnersGotAfterTheDeadline(t *testing.T) 
 		w.commitBlocks(2)
 		w.resetNow()
 		w.runFor(20 * time.Millisecond) // a block of the old fork is due at the deadline, and must take none of them
+		owned := map[chain.Key]bool{}
 		for _, n := range w.nodes[:validators] {
-			w.payAt(n, w.senderOwnedBy(n, 0), each)
+			owned[w.payAt(n, w.senderOwnedBy(n, 0), each).From] = true
 		}
 		w.within(commitLimit, "the end of the carry", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
-		tip := w.model.batch(w.model.head().Tip.ID).header
-		w.expect(tip.Count == validators*each, "the first fresh batch holds %d payments", tip.Count)
+		tip, taken := w.model.batch(w.model.head().Tip.ID).body, 0
+		for i := range tip.Len() { // the check of progress may add a payment of its own
+			if owned[tip.Payment(i).From] {
+				taken++
+			}
+		}
+		w.expect(taken == validators*each, "the first fresh batch holds %d of the payments", taken)
 	})
 }
