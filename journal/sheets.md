@@ -25,3 +25,5 @@ Doubting every such row would flag 900 rows of any file with small amounts and n
 A tempting witness was left out: that other amounts are written `1200`. The likeliest bad row is one typed into a file that a program wrote.
 
 Of 59 rewritings of a balances file, in other encodings, delimiters and spellings, 31 gave the same chain, 28 were refused with a cause, and none was misread. `4.5000E+04` stays refused, since a spreadsheet rounds when it writes that.
+
+**Rows that fill their header** came to need a sign of doubt, so that `250,101` pays. A tester, a model, then had `1,500`, `2,750` and `3,000` pay 1, 2 and 3 in silence, since one sum that did not end in 00 cleared them all. Quarters of a hundred now count as round, and a reference of `000` is a sign by itself. `12,345` beside `300` still pays 12: nothing in such a file tells the two readings apart.

@@ -14,7 +14,7 @@ var (
 	firstGroup     = regexp.MustCompile(`^\+?[1-9]\d{0,2}$`)
 	laterGroup     = regexp.MustCompile(`^\d{3}(\.\d+)?$`)
 	pairGroup      = regexp.MustCompile(`^\d{2}$`)
-	roundThousands = regexp.MustCompile(`^\+?\d\d?,.*00$`)
+	roundThousands = regexp.MustCompile(`^\+?\d\d?,.*(00|25|50|75)$`)
 	oneComma       = regexp.MustCompile(`^\+?[1-9]\d{0,2},\d{3}$`)
 	shortGroup     = regexp.MustCompile(`^\+?[1-9]\d{0,2},00?$`)
 	commaGroups    = regexp.MustCompile(`,\d{3}[,.]|\.00?$`)
@@ -33,6 +33,8 @@ type amounts struct {
 	// sizes marks the amounts that may have run on, and unround says that one of them does not look like round thousands.
 	sizes   [1000]bool
 	unround bool
+	// zeros says that one of them stands before 000, which is nobody's reference.
+	zeros bool
 	// least is the smallest of the other amounts, or 0, and styles has those of their rows.
 	least  uint64
 	styles map[style]bool
@@ -81,6 +83,7 @@ func (a *amounts) see(r record, delimiter rune) {
 	switch {
 	case runsOn:
 		a.sizes[n], a.unround = true, a.unround || !roundThousands.MatchString(amount+","+next)
+		a.zeros = a.zeros || strings.HasPrefix(next, "000")
 		a.suspects = append(a.suspects, suspect{r.line, len(r.cells), amount, next, r.styleAt(a.place), r.cells[len(r.cells)-1] == ""})
 	case oneComma.MatchString(amount) || shortGroup.MatchString(amount):
 		a.suspects = append(a.suspects, suspect{line: r.line, amount: amount})
@@ -127,7 +130,7 @@ func (t *Table) showsRunningOn(s suspect, largestOdd uint64) bool {
 	amount, _ := Number(s.amount) // it has been matched as digits
 	numbered := a.isRunningNumber(s.next)
 	switch {
-	case amount <= largestOdd || (len(a.styles) > 0 && !a.styles[s.style]):
+	case a.zeros || amount <= largestOdd || (len(a.styles) > 0 && !a.styles[s.style]):
 		return true
 	case t.narrowest < len(t.header): // where rows leave cells out, their length shows nothing
 		return !numbered || amount < a.least || (s.endsEmpty && s.width > t.narrowest)

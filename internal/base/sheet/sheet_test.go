@@ -395,6 +395,10 @@ func TestARowThatFillsItsHeaderIsReadAsItIsWritten(t *testing.T) {
 		"to,amount,ref\n@,9\n@,1,499\n@,2,500\n@,3,501\n": "may be 2,500",
 		"to,amount,ref\n@,250,101\n@,990\n":               "may be 250,101",
 		"to,amount,ref\n@,2,517\n@,1800,\n":               "may be 2,517",
+		"to,amount,ref\n@,1,250\n@,2,375\n":               "may be 2,375",
+		"to,amount,ref\n@,2,050\n":                        "may be 2,050",
+		"to,amount,ref\n@,1,517\n@,3,000\n":               "may be 1,517",
+		"to,amount,ref\n@,120,000\n@,135,400\n":           "may be 135,400",
 		"to,amount,ref\n@,1,200\n@,12,500\n":              "may be 12,500",
 		"to,amount,ref\n@,\"90\",7\n@,12,317\n":           "may be 12,317",
 	})
