@@ -14,6 +14,8 @@ type notices struct {
 	writing bool
 	// polled is the last notice that a poll brought. The next poll acknowledges that one.
 	polled anchor.Notice
+	// repeatedAfter is the last roll call after which the saved notice was acknowledged again.
+	repeatedAfter chain.Hash
 }
 
 // Notice takes one from the anchor itself, and ignores it unless the log bears it.
@@ -74,6 +76,7 @@ func (f *Feed) PollMustWait() bool {
 
 // Step saves a notice after the entries that it rests on, so that both can be handed back. No vote waits behind that write.
 func (f *Feed) Step() {
+	f.repeatAfterRollCall()
 	n := &f.notices
 	if n.next == nil && n.wanted != n.saved {
 		n.next = new(n.wanted)
@@ -92,4 +95,14 @@ func (f *Feed) Step() {
 			f.cfg.Acknowledge()
 		}
 	})
+}
+
+// repeatAfterRollCall is for a node that has had the outcome from a peer, while its own poll is still out. The anchor
+// needs the notices from before to be acknowledged again, with that entry, and makes nothing final until they are.
+func (f *Feed) repeatAfterRollCall() {
+	n := &f.notices
+	if !f.roll.IsZero() && f.roll != n.repeatedAfter && f.cfg.Copy.Saved() == f.log.Len() && f.SavedNotice() != nil && f.keepsAnswer(nil) {
+		n.repeatedAfter = f.roll
+		f.cfg.Acknowledge()
+	}
 }
