@@ -2,10 +2,10 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/replica/signer"
 )
@@ -15,17 +15,19 @@ import (
 func playWitnessedPowerCut(w *world, g *anchorGroup) time.Duration {
 	w.commitBlocks(3)
 	w.runFor(w.dice.span(0, time.Second))
-	was, began := cutPowerUntilRollCall(w, g)
+	starts := len(w.anchor.authority.Log().Lineage())
+	cutAllPower(w, g)
+	was, began := w.model.head().Tip.Seq, w.now
+	w.within(10*time.Second, "a bare majority has held its roll call", g.signs)
+	w.expect(len(w.anchor.authority.Log().Lineage()) == starts+1, "the group signs without exactly one roll call")
 	w.within(4*time.Second, "a fresh batch is final", func() bool { return w.model.checkpoint().Tip.Seq > was })
 	w.expect(w.model.fork() == 0, "there was a reset")
 	return w.now.Sub(began)
 }
 
-// cutPowerUntilRollCall leaves one node and one member off, and most nodes slow to read the anchor.
-// It returns the last batch before the cut, and when the power came back.
-func cutPowerUntilRollCall(w *world, g *anchorGroup) (was uint64, began chain.Time) {
+// cutAllPower leaves one node and one member off, and all nodes but one slow to read the anchor.
+func cutAllPower(w *world, g *anchorGroup) {
 	each(w.nodes[2:], func(n *node) { n.lag = 4 * time.Second })
-	starts := len(w.anchor.authority.Log().Lineage())
 	each(w.nodes, func(n *node) { n.cutPower(); n.signer.cutPower() })
 	g.cutPower()
 	w.runFor(5 * time.Second)
@@ -34,10 +36,12 @@ func cutPowerUntilRollCall(w *world, g *anchorGroup) (was uint64, began chain.Ti
 		m.start()
 	}
 	w.untilHealed(g.members[0].start)
-	was, began = w.model.head().Tip.Seq, w.now
-	w.within(10*time.Second, "a bare majority has held its roll call", g.signs)
-	w.expect(len(w.anchor.authority.Log().Lineage()) == starts+1, "the group signs without exactly one roll call")
-	return was, began
+}
+
+func (w *world) awaitNoticeAt(nodes []*node) {
+	w.within(commitLimit, "they have saved a notice", func() bool {
+		return !slices.ContainsFunc(nodes, func(n *node) bool { return n.process.replica.Poll.Holding().Noted <= w.model.checkpoint().Height })
+	})
 }
 
 func withDeclaredSigners(validators int) func(*plan) {
@@ -47,9 +51,10 @@ func withDeclaredSigners(validators int) func(*plan) {
 	}
 }
 
+// In a quarter of the seeds, slow readers' polls come before the new leader has named its roll call.
 func TestSignersOnDeclaredVolumesSpareAPowerCutItsReset(t *testing.T) {
 	t.Parallel()
-	for validators, seeds := range map[int]int{7: 4, 150: 1} {
+	for validators, seeds := range map[int]int{7: 40, 150: 1} {
 		t.Run(fmt.Sprint(validators), func(t *testing.T) {
 			if validators > 7 {
 				needsFaultsTag(t)
@@ -61,28 +66,29 @@ func TestSignersOnDeclaredVolumesSpareAPowerCutItsReset(t *testing.T) {
 	}
 }
 
-// In a quarter of the seeds, slow readers' polls come before the new leader has named its roll call.
-func TestAPollAtANewGroupsFirstMomentCostsNoSecondRound(t *testing.T) {
+func TestANoticeThatIsOutAtAPowerCutWaitsForNoSlowReader(t *testing.T) {
 	t.Parallel()
-	playWithGroup(t, 40, 3, withDeclaredSigners(7), func(w *world, g *anchorGroup) {
-		w.commitBlocks(3)
-		w.runFor(w.dice.span(0, time.Second))
-		cutPowerUntilRollCall(w, g)
+	playWithGroup(t, 6, 3, withDeclaredSigners(7), func(w *world, g *anchorGroup) {
+		w.awaitNoticeAt(w.nodes)
+		cutAllPower(w, g)
+		w.within(10*time.Second, "the roll call ends", g.signs)
+		was := w.model.checkpoint()
+		w.within(2*time.Second, "a block is final after the roll call", func() bool { return w.model.checkpoint() != was })
 	})
 }
 
-func TestOpenANoticeThatIsOutAtAPowerCutWaitsForSlowReaders(t *testing.T) {
+func TestOpenANoticeThatOnlySlowReadersHoldCostsARollCallAnotherRound(t *testing.T) {
 	t.Parallel()
 	playWithGroup(t, 1, 3, withDeclaredSigners(7), func(w *world, g *anchorGroup) {
-		w.within(commitLimit, "a quorum has saved a notice", func() bool {
-			return len(w.nodesWhere(func(n *node) bool { return n.process.replica.Poll.Holding().Noted > w.model.checkpoint().Height })) > 5
-		})
-		cutPowerUntilRollCall(w, g)
-		ended := w.now
+		w.nodes[1].kill()
 		w.finalizeBlock()
+		w.awaitNoticeAt(w.nodes[2:])
+		cutAllPower(w, g)
+		began := w.now
+		w.within(20*time.Second, "the roll call ends", g.signs)
 		var wrong error
-		if took := w.now.Sub(ended); took > 2*time.Second {
-			wrong = fmt.Errorf("a block was final %s after the roll call", took)
+		if took := w.now.Sub(began); took > 10*time.Second {
+			wrong = fmt.Errorf("the roll call ended after %s", took)
 		}
 		openbug.Expect(t, wrong)
 	})
