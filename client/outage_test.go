@@ -57,7 +57,8 @@ func provesCommitsWithoutTheAnchor(t *testing.T, net *devnettest.Net, committed 
 
 	// The client's only node shows a set that was anchored so long ago that its keys may be anyone's, and says that no time has passed.
 	var aged receiptproof.Rules
-	answer := must.Get(http.Get(net.URLs[0] + "/v1/rules/proof"))
+	answer, err := http.Get(net.URLs[0] + "/v1/rules/proof")
+	must.Pass(t, err)
 	defer answer.Body.Close()
 	must.Pass(t, json.NewDecoder(answer.Body).Decode(&aged))
 	then := time.Now().Add(-61 * time.Minute)
