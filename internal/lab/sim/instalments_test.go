@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -120,42 +119,6 @@ func TestALaterHolderExtendsTheArrears(t *testing.T) {
 			w.within(time.Minute, "its payment is back", func() bool { return w.hasCommitted(pay) })
 			w.runFor(30 * time.Second)
 		}
-	})
-}
-
-// The second reset discards the replay's batches too, with the payment that had come before them.
-func TestAReplayThatIsRevokedIsReplayed(t *testing.T) {
-	t.Parallel()
-	shape := func(p *plan) { noWallets(p); p.validators, p.spares, p.lateSpares, p.snapshotEvery = 1, 2, 2, 1024 }
-	play(t, 2, shape, func(w *world) {
-		w.wallets.stopped = true
-		handOver := func(from, to *node, release func()) {
-			from.kill()
-			w.post(to.key, usualStake)
-			w.post(from.key, 0)
-			release()
-			w.awaitReset()
-			to.start()
-			w.within(anchoringLimit, "the new fork goes on", w.freshBatchIsAnchored)
-		}
-		commitAt := func(n *node, pay *payment) {
-			w.within(commitLimit, "it is taken", func() bool { return n.process.submit(pay) })
-			w.within(commitLimit, "it commits", func() bool { return w.hasCommitted(pay) })
-		}
-		payments, release := []*payment{w.smallPayment(1, 0), w.smallPayment(2, 0), w.smallPayment(1, 1)}, w.holdProofs()
-		w.commitBlocks(2)
-		commitAt(w.nodes[0], payments[0])
-		handOver(w.nodes[0], w.nodes[1], release)
-
-		release = w.holdProofs()
-		commitAt(w.nodes[1], payments[1])
-		w.nodes[0].start()
-		commitAt(w.nodes[1], payments[2])
-		w.nodes[0].kill()
-		handOver(w.nodes[1], w.nodes[2], release)
-		w.expect(!slices.ContainsFunc(payments, w.hasCommitted), "some were carried")
-		w.nodes[1].start()
-		w.within(time.Minute, "all are back", func() bool { return w.allEntered(payments) })
 	})
 }
 

@@ -19,6 +19,8 @@ const (
 	LeastAllowance = silentTime
 	// mostCharged is the most of the allowance that one batch uses, so that an outage does not spend it.
 	mostCharged = 2500 * time.Millisecond
+	// stillCharge is what a batch uses while the chain's time stands still, as it does after one that was dated ahead.
+	stillCharge = time.Second
 	// tipCharge is what a new tip uses. Only a new tip can bring payments that were signed after the reset.
 	tipCharge = time.Second
 	// Each entry that pays earns so much back, so a holder that keeps up 20,000 a second needs no allowance.
@@ -61,6 +63,11 @@ func (o Owed) Of(fork chain.Fork) *chain.Arrears {
 // Pauses reports that no batch may hold payments but a replay's.
 func (o Owed) Pauses() bool {
 	return slices.ContainsFunc(o, func(a chain.Arrears) bool { return a.Pauses })
+}
+
+// PausesAfter reports that a later fork's orphans are still coming. Its results are the later word, so they go first.
+func (o Owed) PausesAfter(fork chain.Fork) bool {
+	return slices.ContainsFunc(o, func(a chain.Arrears) bool { return a.Pauses && a.Fork > fork })
 }
 
 func (o Owed) with(a chain.Arrears) Owed {
@@ -118,7 +125,8 @@ func checkWindow(a *chain.Arrears, in *chain.Instalment, now chain.Moment, orpha
 func (r *replay) settle(a *chain.Arrears, in *chain.Instalment, now chain.Moment) {
 	next, wasPaused := max(a.Next, r.readThrough+1), a.Pauses
 	if wasPaused {
-		a.Used += min(now.Time.Sub(a.Last.Time), time.Duration(now.Seq-a.Last.Seq)*mostCharged)
+		batches := time.Duration(now.Seq - a.Last.Seq)
+		a.Used += cmp.Or(min(now.Time.Sub(a.Last.Time), batches*mostCharged), batches*stillCharge)
 	}
 	if in.SetsTip() {
 		a.Used += tipCharge

@@ -83,6 +83,9 @@ func (s *State) Replay(chainID chain.Hash, at chain.Time, in *chain.Instalment, 
 	if err == nil {
 		err = checkWindow(&arrears, in, now, orphans)
 	}
+	if err == nil && (len(orphans) > 0 || !in.SetsTip()) && owed.PausesAfter(in.Fork) {
+		err = errors.New("it goes on in a later fork's pause")
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -87,6 +87,19 @@ func TestPausesLastNoLongerThanTheAllowanceAndWhatHasPaid(t *testing.T) {
 	}
 }
 
+func TestALaterForksPauseStopsAnEarlierForksInstalments(t *testing.T) {
+	t.Parallel()
+	f := startFork(t)
+	f.oweMissing()
+	later := &chain.Instalment{Fork: 1, Tip: chain.BatchRef{ID: chain.Hash{2}, Seq: 1}, From: 1, First: 1, Allowance: ledger.LeastAllowance}
+	must.Get(f.try(later))
+	for _, last := range []uint64{0, 1} {
+		if _, err := f.try(f.instalment(1, last)); !errorSays(err, "later fork's pause") {
+			t.Errorf("one that reads through orphan %d gets: %v", last, err)
+		}
+	}
+}
+
 func TestAnOutageSpendsLittleOfTheAllowance(t *testing.T) {
 	t.Parallel()
 	f := startFork(t)

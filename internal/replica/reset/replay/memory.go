@@ -162,7 +162,7 @@ func (m *memory) awaitsReview() bool {
 	return m.dirty && m.held > 0 && m.reviewedAt != m.ledger.Tip && !m.ledger.Owed.Pauses() && !m.unsure && !m.view.Carrying()
 }
 
-// nextReview looks only at the orphans that instalments have left payments in, while no other payment may enter.
+// nextReview looks in a pause only at the orphans that instalments have left payments in, and at another fork's new ones.
 func (m *memory) nextReview() *Review {
 	if m.reviewing || m.in.Ledger == nil || (m.held == 0 && !m.reserves && !m.dirty) {
 		return nil
@@ -172,7 +172,7 @@ func (m *memory) nextReview() *Review {
 	}
 	review, chosen := &Review{Tip: m.ledger.Tip, Reserves: !m.ledger.Owed.Pauses()}, []*parted{}
 	m.byNeed(func(b wanted) {
-		if a := m.ledger.Owed.Of(b.fork); b.open != nil && (review.Reserves || (a != nil && b.header.Seq < a.Next)) {
+		if a := m.ledger.Owed.Of(b.fork); b.open != nil && (review.Reserves || (a == nil && !b.reviewed) || (a != nil && b.header.Seq < a.Next)) {
 			chosen, review.Orphans = append(chosen, b.parted), append(review.Orphans, b.open)
 		}
 	})

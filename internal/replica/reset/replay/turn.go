@@ -18,6 +18,8 @@ const (
 	lowAllowance = 8 * time.Second
 	// tipsApart is how many batches come between new tips once the allowance is spent. A later tip covers the earlier ones.
 	tipsApart = 10
+	// laterForkWait is well within a silence.
+	laterForkWait = 8 * time.Second
 	// largestPlain is for a batch that must cross the links. A holder, which reads far faster than it can send, takes a quarter.
 	largestPlain = 1 << 15
 )
@@ -58,6 +60,8 @@ type Turn struct {
 	restUntil chain.Time
 	// wary says that voters have let a new tip of this node's fail, so the next waits for their reports.
 	wary bool
+	// awaitedAt is when a try was first put off for a later fork's orphans.
+	awaitedAt chain.Time
 	// cameAt is when a plain replay last had a new orphan to go on with, which was came.
 	cameAt chain.Time
 	came   *parted
@@ -99,7 +103,11 @@ func (t *Turn) choose(round Round) (tries []Try) {
 	pauses := t.ledger.Owed.Pauses()
 	if !t.unsure && !t.view.Carrying() {
 		for _, l := range t.byFork() {
-			tries = append(tries, t.triesOf(l, round)...)
+			its := t.triesOf(l, round)
+			if len(its) > 0 && t.awaitsLaterFork(l.fork) {
+				its = withoutReading(its)
+			}
+			tries = append(tries, its...)
 		}
 	}
 	if !pauses && !t.hasPlace(round) {
@@ -110,6 +118,37 @@ func (t *Turn) choose(round Round) (tries []Try) {
 		tries = append(tries, t.wait(round))
 	}
 	return tries
+}
+
+// awaitsLaterFork gives a later fork's orphans some time to come, since they may have the same payments with other results.
+// It never lets this fork's own pause fall silent.
+func (t *Turn) awaitsLaterFork(fork chain.Fork) bool {
+	if t.ledger.Owed.PausesAfter(fork) {
+		return true
+	}
+	coming := func(l *line) bool {
+		return l.fork > fork && t.ledger.Owed.Of(l.fork) == nil && slices.ContainsFunc(l.batches, func(b *parted) bool { return !b.settled })
+	}
+	if t.in.Plain || !slices.ContainsFunc(t.lines, coming) {
+		return false
+	}
+	t.awaitedAt = cmp.Or(t.awaitedAt, t.view.Now)
+	since := t.awaitedAt
+	if a := t.ledger.Owed.Of(fork); a != nil && a.Pauses {
+		since = min(since, a.Came.Time)
+	}
+	return t.view.Now.Sub(since) < laterForkWait
+}
+
+// withoutReading keeps the tries that begin a pause, so that no rival enters meanwhile.
+func withoutReading(tries []Try) (kept []Try) {
+	for _, try := range tries {
+		if try.SetsTip() && try.Anyway {
+			try.Last, try.Orphans = 0, nil
+			kept = append(kept, try)
+		}
+	}
+	return kept
 }
 
 // byFork puts the newest fork first, since its receipts are the later word. Of a fork's lines, those that can
