@@ -165,13 +165,14 @@ type Layout struct {
 
 // Proposal is a proposer's offer of a block.
 type Proposal struct {
-	Header    Header       `json:"header"`
-	Round     uint64       `json:"round"`
-	Batch     *BatchHeader `json:"batch"`
-	Shards    Layout       `json:"shards"`
-	Parts     []Layout     `json:"parts"`
-	Evidence  *Certificate `json:"evidence"`
-	Signature Signature    `json:"signature"`
+	Header     Header       `json:"header"`
+	Round      uint64       `json:"round"`
+	Batch      *BatchHeader `json:"batch"`
+	Shards     Layout       `json:"shards"`
+	Parts      []Layout     `json:"parts"`
+	Instalment *Instalment  `json:"instalment"`
+	Evidence   *Certificate `json:"evidence"`
+	Signature  Signature    `json:"signature"`
 }
 
 // Vote is the proposal as a signature at the step Propose.
@@ -192,6 +193,9 @@ func (p Proposal) Vote() Vote {
 	}
 	for _, layout := range append([]Layout{p.Shards}, p.Parts...) {
 		layouts = H("kestrel/layout/v1", []Hash{layouts, layout.Root}, layout.Count, layout.Size)
+	}
+	if p.Instalment != nil {
+		layouts = H("kestrel/layout/instalment/v1", []Hash{layouts, p.Instalment.hash()})
 	}
 	value := H("kestrel/proposal/v1", []Hash{p.Header.Hash(), batch, evidence, layouts})
 	return Vote{Position{p.Header.Fork, p.Header.Height, p.Round, Propose}, value, p.Signature}

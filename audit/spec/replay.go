@@ -36,6 +36,22 @@ func (b Batch) Signed() []Result {
 	return b.Payments
 }
 
+// An Instalment stands in a proposal for a replay's batch.
+type Instalment struct {
+	Fork      uint64 `json:"fork"`
+	Tip       Tip    `json:"tip"`
+	From      uint64 `json:"from"`
+	Extends   bool   `json:"extends"`
+	First     uint64 `json:"first"`
+	Last      uint64 `json:"last"`
+	GivesUp   bool   `json:"gives_up"`
+	Allowance uint64 `json:"allowance"`
+}
+
+func (in *Instalment) hash() Hash {
+	return H("kestrel/instalment/v1", []Hash{in.Tip.ID}, in.Fork, in.Tip.Seq, in.From, flag(in.Extends), in.First, in.Last, flag(in.GivesUp), in.Allowance)
+}
+
 // A Replay is the fields in the first entries of a batch.
 type Replay []byte
 
