@@ -64,6 +64,7 @@ func (j *judgement) feeAgain(fee uint64) (uint64, tx.Refusal) {
 	}
 	switch each := j.rules.OpeningFee; {
 	case fee > n.charged && (!n.lapses || (awaited && !n.last)):
+		n.lapses = false // so that it waits, and is not left out
 		return 0, tx.RefusedMaxFee
 	case fee < n.charged && !n.lapses && each > 0 && (n.charged-fee)%each == 0 && (n.charged-fee)/each <= uint64(len(mayOpen)):
 		return n.charged, ""

@@ -32,6 +32,8 @@ type trouble struct {
 	hole bool
 	// transactions has the wallets that take orders mostly sign those.
 	transactions bool
+	// authorities has them migrate, change their controllers, and let others draw on holds.
+	authorities bool
 }
 
 // A story is what an old fork has committed. Its wallets often spend all that they have, so any entry out of turn shows.
@@ -44,6 +46,10 @@ type story struct {
 	charged        map[chain.Hash]uint64
 	// next are the later steps of orders, and grants those that were signed.
 	next, grants []*tx.Signed
+	// holds are the grants that others draw on, and migrated has each wallet's cutover.
+	holds    []*tx.Signed
+	migrated [storyWallets]uint64
+	heirs    [storyWallets]bool
 }
 
 func (tr trouble) chain(seed uint64) *historytest.Chain {
@@ -81,6 +87,8 @@ func (s *story) draw() (p chain.Payment, ok bool) {
 	switch kind := s.dice.IntN(8); {
 	case !exists || from == bank:
 		return p, false
+	case s.authorities && account.TakesOrders() && s.dice.IntN(4) > 0:
+		return s.drawByAuthority(from, account).Handle(), true
 	case s.transactions && account.TakesOrders() && s.dice.IntN(4) > 0:
 		return s.drawTransaction(from, account).Handle(), true
 	case !account.TakesOrders() && (kind == 0 || (s.transactions && from == 2)):
@@ -178,7 +186,9 @@ func tellStories(t *testing.T, seeds uint64) {
 		"an orphan is late": {hole: true}, "gaps, and an orphan is late": {gaps: true, hole: true},
 		"transactions": {transactions: true}, "transactions, and an orphan is late": {transactions: true, hole: true},
 		"transactions, and the fee account spends": {transactions: true, feeAccountSpends: true, feesChange: true},
-		"transactions and gaps":                    {transactions: true, gaps: true}, "transactions, gaps and a fee account": {transactions: true, gaps: true, feeAccountSpends: true},
+		"authorities and gaps":                     {transactions: true, authorities: true, gaps: true}, "authorities, and an orphan is late": {transactions: true, authorities: true, hole: true},
+		"authorities and changed fees": {transactions: true, authorities: true, feeAccountSpends: true, feesChange: true},
+		"transactions and gaps":        {transactions: true, gaps: true}, "transactions, gaps and a fee account": {transactions: true, gaps: true, feeAccountSpends: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
