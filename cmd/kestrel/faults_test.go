@@ -36,7 +36,7 @@ func TestFaultScenarios(t *testing.T) {
 	}
 }
 
-var upgradeScenarios = []string{"rolling-upgrade", "upgrade-fallback"}
+var upgradeScenarios = []string{"rolling-upgrade", "upgrade-fallback", "upgrade-late-holders"}
 
 // heavyScenarios load 30,000 payments a second, which leaves no cores to share.
 var heavyScenarios = []string{"fallback", "deep-restart"}
