@@ -1,0 +1,28 @@
+package replay
+
+import (
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/reset/view/viewtest"
+)
+
+// A peer that restarts may have no link to a holder.
+func TestAFetchedOrphanIsServedWhileItsPaymentWaits(t *testing.T) {
+	r := newRig(t)
+	headers, offer := r.part(1, 4, false)
+	r.sendHeaders(1, headers)
+	r.report(1, offer)
+	if r.Wait(fanOutWait); !r.sendBatch(viewtest.Key(1), headers[0], nil) {
+		t.Fatal("it was not asked for")
+	}
+	r.owe(headers, func(a *chain.Arrears) { a.Settle(a.Tip.Seq+1, nil) })
+	if r.Wait(10 * serveOn); r.Offer.Serves() != offer.Serves || r.Offer.Body(headers[0].ID()) == nil {
+		t.Errorf("while it waits, the node serves %v", r.Offer.Serves())
+	}
+	r.owe(headers, func(a *chain.Arrears) { a.Next = a.Tip.Seq + 1 })
+	if r.Wait(2 * serveOn); r.Offer.Serves() != (wire.Span{}) || r.Offer.Body(headers[0].ID()) != nil {
+		t.Errorf("once it is settled, the node serves %v", r.Offer.Serves())
+	}
+}
