@@ -136,6 +136,7 @@ These twelve decisions shaped Kestrel most.
 ## The code and its tests
 
 - [taking-replica-apart](taking-replica-apart.md): splitting the core into machines, with the simulator's traces as the check.
+- [judging-transactions](judging-transactions.md): how the load, the check, the simulator and the audit learned transactions, and what they found.
 - [duties](duties.md): `Replica` in 21 duties, and typed messages.
 - [formats](formats.md): entries, batches and payments that can grow.
 - [bad-days-in-turn](bad-days-in-turn.md): the calm and bad days, before and after the work on finality.
