@@ -231,5 +231,6 @@ These tell of designs that are gone, in whole or in part. Their measurements and
 - [what-the-fixes-cost](what-the-fixes-cost.md): what the round of fixes costs.
 - [closing-audit](closing-audit.md): the checks after the last fixes.
 - [contradictions](contradictions.md): where two documents disagreed, and whether any promise got weaker.
+- [trying-the-fixes-of-protocol-8](trying-the-fixes-of-protocol-8.md): signers, damaged files and the other fixes, tried on real processes by a tester who wrote none of them.
 - [second-readings](second-readings.md): tests that a second reader found weaker.
 - [outdated-scripts](outdated-scripts/README.md): how to run testers' scripts that new defaults stop.

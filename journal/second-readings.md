@@ -62,3 +62,31 @@ After `16843372`:
 | The script `deposit-first-takes-opening-fee` | **Weaker.** It passes only with a new fee that the tester's script did not pay. On an idle chain the committed payment is still dropped. `TestOpenTheFeeAccountsRevokedPaymentFailsIfNoFeesCome` now keeps that case. |
 | The scripts `raised-grant-is-lost-in-upgrade` and `waiting-admit-undoes-newer-grant` | They accept `admit`'s new refusals, and the first repeats the command as it advises. What each demands of the token is the same. |
 | `TestAMemberWithNoDateVouchesForNoClock` | Its last row is reversed, since believing a lone clock was the bug. |
+
+## The reading for protocol 8
+
+A model that had written none of these read each changed test against its diff, but for the replay's.
+
+### Scripts that a shift of the dice had turned red
+
+| Test | Finding | What was done |
+|---|---|---|
+| `TestSignersOnDeclaredVolumesSpareAPowerCutItsReset` | Its four seeds passed by luck, and 10 of 40 failed. Giving the `.copy` files dice of their own had kept them green. Two real delays hid there. A new group refused polls until it had named its roll call. And nodes did not acknowledge a notice again after that call. | Both are mended, and it plays all 40 seeds with its old limits. `TestANoticeThatIsOutAtAPowerCutWaitsForNoSlowReader` aims at the second, and showed a third: `TestOpenANoticeThatOnlySlowReadersHoldCostsARollCallAnotherRound`. The separate dice stay, since the copies are still torn. |
+| `TestTinySeatsThatRelayNothingDoNotStopShards` | The test was wrong, and failed 10 of 110 seeds. In four, a round failed. The one that was traced was a tiny seat's own turn, whose shards the script drops. In six, its random wallets got ten payments or fewer committed. | It posts 20 payments, and all must commit. Only a tiny seat's turn may fail. It passed 60 of 60 seeds. |
+| `TestTheBatchThatEndsACarryTakesWhatOwnersGotAfterTheDeadline` | The test was wrong, and failed 2 of 16 seeds. The batch held all 66,000, and one payment of another wallet's, as the check of progress posts them. | It counts its own senders' payments. |
+
+The reader wrote those last two changes, so they have had no second reading.
+
+### The rest
+
+| Test | Finding |
+|---|---|
+| `TestNoncesAndUnhappyOutcomes`, `TestACutOffNodeAndARestart` | Weaker, and so was the product: [a retired set could commit](bugs/retired-set-commits-in-an-outage.md). Both now refuse a set that was anchored over an hour ago. |
+| `TestAnAmountThatCanBeReadTwoWaysIsNamed` | The four files that it lost are valid, and must pay. But [the new rule](sheets.md) passed more than those, so four refusals are added. |
+| `TestANewerRivalBeatsOneThatIsInARun` | Stricter: the same bound on more seeds, and at a follower. The test beside it keeps its bound on protocol 7, where its rule still decides. |
+| The tests of lasting witnesses | As strict, with the same limits. `TestNoSignatureRestsOnAnOldRecord` has more kinds of restore than the test that it replaces. |
+| The tests of damaged incidents, headers and snapshots | As strict. Each demands a report of the damage and believes none of it. The test of flipped bits also demands that the copy makes up for each. |
+| `TestAForgeryIsFoundInItsOwnGroup` | As strict. The case of entries that were checked before went with that parameter. |
+| `TestStatusNoticesWhatTheChainHides`, `TestNoHelloShowsTheTokensHash` | Stricter |
+| The deleted tests of protocols 5 and 6 | Their code is gone. |
+| `desk.want`, in the ledger | It no longer tells `Stopped` from `Taken`. `TestEndingAPayrollThatIsInRunsMakesAnOwnerWary` fails if the ledger always gives either, so nothing is lost. |
