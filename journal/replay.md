@@ -30,13 +30,15 @@ The ledger says what is owed, and a replay's batch is a function of the ledger a
 
 A model that had not written the design attacked it twice before it was built. A stored batch must execute without its orphans, so a hostile old set can write any arrears into a batch that is then carried. Hence the bounds in `store/instalment.go` and `Arrears.isSound`, and the instalment that reads nothing, which ends a pause with no certificate. The attacks also brought the limit on which fees may be restated, the rule that an unchanged allowance is always accepted, and the rule that an unauthorized transaction keeps nobody waiting.
 
-Once it was built, another model found five ways to fail a payment that had paid, each with a test that failed:
+Once it was built, another model found seven ways to fail or forget a payment that had paid, each with a test that failed:
 
 - A transaction under a grant that itself waited looked unauthorized, so its payee did not wait for it.
 - One entry near its expiry let every sender's orders pass a hole. Now only its own sender's do.
 - A transaction that was dated ahead was left out, where an order waited.
 - No voter checked which orphans a proposer gave up on.
 - Of two revoked forks, the one whose orphans were read first had the last word.
+- A holder that came back after over five minutes got no wait for its holes.
+- Orphans that had been taken for carried, since no voter's history reached them, were never replayed.
 
 An orphan that was dated 19 s ahead also stopped the chain's time, and with it the allowance, so new payments waited past their bound. And it showed that [the opening fee can be charged for an old account](../docs/known-issues.md#a-promise-that-is-not-kept), which is open.
 

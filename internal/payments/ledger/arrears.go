@@ -105,6 +105,11 @@ func Silent(a *chain.Arrears, now chain.Moment) bool {
 	return now.Seq-a.Came.Seq >= silentBatches && now.Time.Sub(a.Came.Time) >= silentTime
 }
 
+// WaitsForHoles reports that an orphan has come within HoleWait, or comes with the instalment, so that a missing one may follow.
+func WaitsForHoles(a *chain.Arrears, in *chain.Instalment, at chain.Time) bool {
+	return in.Last >= a.Next || at.Sub(a.Came.Time) < HoleWait
+}
+
 // LeavesOut reports that an instalment passes a hole, as none has before.
 func LeavesOut(a *chain.Arrears, in *chain.Instalment) bool { return in.First > a.FirstOwed(a.Passed) }
 

@@ -90,7 +90,7 @@ func (s *State) Replay(chainID chain.Hash, at chain.Time, in *chain.Instalment, 
 		return nil, err
 	}
 	before, first := arrears, arrears.FirstOwed(arrears.From)
-	behindHole := in.First > first && at.Sub(arrears.Came.Time) < HoleWait
+	behindHole := in.First > first && WaitsForHoles(&arrears, in, at)
 	// Later orphans that have stopped coming can hold nothing that an entry had needed.
 	readsOn := arrears.FirstOwed(max(in.Last+1, first)) > arrears.Tip.Seq || (!in.SetsTip() && Silent(&arrears, now))
 	whole := readsOn && (in.First <= first || (in.GivesUp && !behindHole))

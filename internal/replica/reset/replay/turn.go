@@ -222,9 +222,19 @@ func (t *Turn) triesOf(l *line, round Round) []Try {
 		return t.plainTries(l, round)
 	}
 	in := chain.Instalment{Fork: l.fork, Allowance: t.allowanceFor(l.fork, round)}
-	if a := t.arrearsOf(l); a != nil {
-		return t.windows(l, a, in, round)
+	a := t.arrearsOf(l)
+	if a == nil {
+		return t.naming(l, in, round)
 	}
+	// Orphans from before the voters' history are taken for carried until somebody offers them.
+	if slices.ContainsFunc(l.batches, func(b *parted) bool { return b.header.Seq < a.From && b.open != nil && b.reviewed }) {
+		return append(t.naming(l, in, round), t.windows(l, a, in, round)...)
+	}
+	return t.windows(l, a, in, round)
+}
+
+// naming returns the try that makes a line's tip that of the arrears, if there is one.
+func (t *Turn) naming(l *line, in chain.Instalment, round Round) []Try {
 	before, after := t.ledger.Owed.Of(l.fork), uint64(0)
 	switch in.Tip, in.Extends = l.tip, t.extends(l); {
 	case in.Extends:

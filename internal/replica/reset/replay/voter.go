@@ -50,9 +50,9 @@ func (v *Voter) Orphans(parent chain.BatchRef, at chain.Time, in *chain.Instalme
 }
 
 // passesWhatIsHere reports that an instalment takes an orphan for a hole which this node has, and can serve.
-// Until ledger.HoleWait has passed, that changes no entry's result.
+// While the ledger waits for holes, that changes no entry's result.
 func passesWhatIsHere(l *line, a *chain.Arrears, in *chain.Instalment, at chain.Time) bool {
-	if in.SetsTip() || at.Sub(a.Came.Time) < ledger.HoleWait {
+	if in.SetsTip() || ledger.WaitsForHoles(a, in, at) {
 		return false
 	}
 	before := a.Owed(a.From, max(in.First, 1)-1)
