@@ -77,6 +77,10 @@ func (r *round) askBlocks() {
 	answers := func(m *wire.Message) bool { return len(m.Headers) > 0 && m.Headers[0].Hash() == r.block.Parent }
 	r.request(want, max(child.Tip.Seq, 1), 0, answers, func(_ chain.Key, m *wire.Message) {
 		var lacked []blocklog.Record
+		// The walk may start at a checkpoint that only the anchor's log has, and which would be the next hole.
+		if b, _ := r.Chain.Block(child.Height); child == r.start && b.Ref.Segment == 0 {
+			lacked = append(lacked, blocklog.Record{Header: child})
+		}
 		for _, header := range m.Headers[:min(uint64(len(m.Headers)), want.Count)] {
 			if header.Hash() != child.Parent {
 				break
