@@ -26,6 +26,34 @@ The design had batches and credit count *weight*, which is 1 for one transfer. B
 
 A step of 1,000 transfers can be more than a small owner's whole credit, or than `max_batch`. It then goes alone in its run, and last in its batch.
 
+## What it costs
+
+These are from a devnet of four validators and a follower, with 100,000 accounts. The nodes and the load shared four cores of a busy machine, so they are rough.
+
+The load sent 12,000 a second. Each figure is the five nodes' CPU time over 15 s, for one payment. The three kinds of run took turns.
+
+| Load | Microseconds, in three runs |
+|---|---|
+| Plain orders, at `3a79a525` | 98, 113, 113 |
+| Plain orders | 100, 118, 109 |
+| Transactions with one transfer | 196, 215, 187 |
+
+So the pointer costs plain orders nothing that shows here. Their peak rate was not measured.
+
+**A transaction costs 1.7 to 2 times a plain order, and the aim was 1.25.** A signature that is checked in a batch is cheap, so the rest shows. In a profile of the validators, transactions took 15 s more than orders, and no one cause has a fifth of that:
+
+| Cause | Seconds |
+|---|---|
+| Collecting garbage | 2.7 |
+| Parsing, half of it hashing | 2.4 |
+| Standings, for the door and the pool | 1.7 |
+| Serving three rows, and not one, to the load | 1.3 |
+| Making three entries and their IDs | 1.0 |
+| History | 0.8 |
+| Copying a draft's bytes as they grew, which is now done once | 0.7 |
+
+A payroll of 100,000 rows to existing accounts was final 0.7 to 1.7 s after its signing began, in eight posts to validators. Two posts to the follower took 1.6 and 3.7 s. In the second, 21 steps came three blocks late, for a cause that was not found.
+
 ## What went wrong
 
 - **A signing with a short life hid one with a long life.** The pool keeps one signing for an order, and chose by `since`, because a plain order's expiry follows from that. A transaction has its own. The simulator lost the longer signing in 3 of 552 seeds, when the shorter expired. The pool now goes by expiry.
