@@ -105,7 +105,7 @@ func (f *Fetcher) fetchNext(servers []*reports.Reporter) {
 		next, ahead := false, 0
 		for _, offered := range spans {
 			its := loads[source{offered, b.fork}]
-			if b.isInHand() || !offered.has(b.header.Seq) || its.batches == window || its.payments >= 2*largestBatch {
+			if b.isInHand() || !offered.has(b.header.Seq) || its.batches == window || its.payments >= min(2*largestBatch, b.room) { // beyond the room, it would be dropped on arrival
 				continue
 			}
 			if next, ahead = true, max(ahead, its.payments); b.Tries() <= vainTries || f.table.IsComing(b.Want()) {

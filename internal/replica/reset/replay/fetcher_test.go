@@ -86,6 +86,24 @@ func TestTheWindowOfPartedBatchesOpensAsTheyCome(t *testing.T) {
 	}
 }
 
+func TestNoOrphanIsAskedForThatThereIsNoRoomFor(t *testing.T) {
+	const each = 50_000
+	r := newRig(t)
+	headers, offer := r.part(30, each, false)
+	r.report(1, offer)
+	r.sendHeaders(1, headers)
+	sent := 0
+	for asks := r.asked(wire.WantOrphan); len(asks) > 0; asks = r.asked(wire.WantOrphan) {
+		for _, ask := range asks {
+			r.sendBatch(ask.To, headers[slices.IndexFunc(headers, func(h chain.BatchHeader) bool { return h.ID() == ask.Want.ID })], nil)
+			sent += each
+		}
+	}
+	if r.Held() < mostHeld || sent != r.Held() {
+		t.Errorf("it was sent %d payments, and holds %d", sent, r.Held())
+	}
+}
+
 // The first is a liar, or its copies are damaged.
 func TestOrphansThatNeverComeKeepNoLaterOneFromBeingAskedFor(t *testing.T) {
 	for name, laterFrom := range map[string]byte{"from another": 2, "from the same": 1} {

@@ -65,6 +65,8 @@ type memory struct {
 type wanted struct {
 	*parted
 	fork chain.Fork
+	// room is what the orphans in hand that come before it leave of mostHeld.
+	room int
 }
 
 // byNeed visits each orphan that is not settled.
@@ -74,7 +76,7 @@ func (m *memory) byNeed(visit func(wanted)) {
 		for _, b := range batches {
 			if !b.settled && !seen[b] {
 				seen[b] = true
-				visit(wanted{b, l.fork})
+				visit(wanted{parted: b, fork: l.fork})
 			}
 		}
 	}
@@ -96,6 +98,7 @@ func (m *memory) fit() {
 	m.wanted, m.held = m.wanted[:0], 0
 	used, served := 0, 0
 	m.byNeed(func(b wanted) {
+		b.room = mostHeld - used
 		switch {
 		case used >= mostHeld && b.open != nil:
 			b.open, b.body, b.evicted, m.version = nil, nil, true, m.version+1
