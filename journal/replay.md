@@ -64,7 +64,23 @@ The pool's stories are now cases of `TestWhatComesOfARevokedPayment`, and seeds 
 | Millions of payments wait | Shelves of hashes guarded them | They are read again in turn | Only those in memory are guarded from rivals. |
 | A payment fills a gap while orphans are missing | After 4 s of silence | After 12 s | |
 
+## Speed
+
+All of these are single runs, with every process on five cores of a machine that was busy with other work. So they bound the time from above, and do not show whether the target of 13 s can be met. Each time runs from the holder's start, and includes about 3 s in which it loads.
+
+| Scenario | Revoked | Nodes | Seconds | Load of the 32 cores |
+|---|---|---|---|---|
+| `reset-fallback-small`, at first | 2.66 million | 3 | 39.1 | About 35, and tests on the same cores |
+| The same, after the fix below | About 2.7 million | 3 | 15.1 | 16 to 30 |
+| `reset-fallback-escrow` | 2.72 million | 7 | 50.4 | About 25, and tests on the same cores |
+| `fallback` | 2.55 million | 7 | 46.8 | 20 to 150 |
+
+In the first run the holder sent 3.1 GB for 430 MB of orphans. A node whose memory was nearly full still asked for the next five orphans, checked them, and dropped four. It now asks only for what it has room for, and the holder sent 1.2 GB.
+
+The function itself is a small part. In `BenchmarkReplay`, on the same busy cores, an instalment of 129,000 payments with 2% of overdrafts took 105 ms to make and save. The proposer and then the voters each take that time, and nothing overlaps the two.
+
 ## What is left
 
+- The speed has not been measured on a quiet machine, or at a tenth of the size.
 - [A nonce payment that is resent early](bugs/resent-payment-fails-before-its-holder.md) can still fail.
 - [An expired conversion](bugs/expired-conversion-strands-its-orders.md) still strands its orders.
