@@ -184,6 +184,7 @@ These twelve decisions shaped Kestrel most.
 - [fourth-hunt-for-false-answers](fourth-hunt-for-false-answers.md): full disks, thin quorums and what `register` checks.
 - [wallet-hunt](wallet-hunt.md): a hunt through the book of orders for money paid twice, unasked or not at all.
 - [attacks-on-protocol-8](attacks-on-protocol-8.md): the replay, transactions and the signer, attacked before they were built.
+- [testing-the-replay](testing-the-replay.md): eleven faults that a tester found in the replay, and its reading of the changed tests.
 
 ## Outdated
 

@@ -66,16 +66,16 @@ func (w *world) await(check string, lacking func() string) {
 	}
 }
 
-// mayAwaitOrphans reports that the wait for orphans which are missing, or for an old set's reports, may have run past a limit.
+// mayAwaitOrphans reports that a payment's wait for orphans which are missing, or for an old set's reports, may have run past a limit.
 func (w *world) mayAwaitOrphans(limit chain.Time) bool {
-	if w.model.batch(w.model.head().Tip.ID).lacksOrphans {
+	pay, tip := w.owedPayment(), w.model.batch(w.model.head().Tip.ID)
+	if pay != nil && tip.lacksOrphans {
 		return w.now < limit.Add(documentedHoleWait)
 	}
-	pay := w.owedPayment()
 	if pay == nil || pay.Kind() != chain.KindOrder || w.model.fork() == 0 {
 		return false
 	}
-	reset, tip := w.model.current().opened, w.model.batch(w.model.head().Tip.ID)
+	reset := w.model.current().opened
 	uncovered := pay.Amount > tip.accounts[pay.From].Balance-min(tip.accounts[pay.From].Balance, tip.rules.Charge(chain.PaidOpening))
 	return uncovered && pay.Since() <= reset.Add(time.Minute).Seconds() && w.now < reset.Add(documentedHoleWait+commitLimit)
 }
@@ -84,7 +84,8 @@ func (w *world) mayAwaitOrphans(limit chain.Time) bool {
 func (w *world) owedPayment() *payment {
 	tip := w.model.batch(w.model.head().Tip.ID)
 	for _, pay := range w.wallets.payments {
-		if w.mayEnter(pay, tip) && !pay.ExpiredAt(w.now.Add(time.Minute)) && w.model.owes(pay) && !w.awaitsItsMoney(pay, tip) {
+		if w.mayEnter(pay, tip) && !pay.ExpiredAt(w.now.Add(time.Minute)) && w.model.owes(pay) && !w.awaitsItsMoney(pay, tip) &&
+			!w.wasLeftOut(pay, tip) && !w.isBehindARevokedOne(pay, tip) {
 			return pay
 		}
 	}
