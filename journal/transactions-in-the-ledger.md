@@ -55,3 +55,23 @@ The stories found no bug in the ledger. The unsound fold, the floor and the revo
 ## What it costs
 
 Accounts take what they did. With 4 million, `BenchmarkSize` in `store` holds 278.5 MB after a start, before and after this work. Just after its blocks it held 359 to 381 MB before and 399 to 401 MB after, in three runs each; the cause of that was not found. A full table of orders holds the same.
+
+The rest ran on an idle machine of 32 AMD EPYC cores, `3a79a525` and `76c16627` in turn, three times each.
+
+| Plain payments | `3a79a525` | With transactions |
+|---|---|---|
+| `BenchmarkOrders/70k/fresh`, ns a payment | 403, 403, 403 | 401, 448, 373 |
+| `BenchmarkOrders/600k/nonces`, ns a payment | 255, 272, 268 | 271, 278, 274 |
+| `bench-100k`: a validator's CPU, µs a payment | 14.3, 13.8, 13.1 | 13.9, 13.5, 14.1 |
+| Its steady p99, in seconds | 13.7, 2.8, 8.7 | 13.4, 3.0, 8.9 |
+| Its reset wait, in seconds | 6.6, 2.2, 2.6 | 3.0, 4.1, 12.1 |
+
+So plain payments cost the same CPU. Both builds missed that scenario's limits of 2 s in every run on that machine, for a reason that was not traced. The new build's reset waits were worse, and three runs so far apart can't say whether that is real.
+
+`BenchmarkVoter` on one core gives a voter's CPU for each transfer, in µs:
+
+| Plain order | Made ID | Caller's ID, dated | Lasting | Payroll of 100,000 rows |
+|---|---|---|---|---|
+| 6.6 to 7.0 | 10.1 to 11.1 | 11.0 to 11.3 | 11.0 to 11.4 | 0.84 to 0.90 |
+
+**A transaction of one transfer costs 1.5 to 1.7 times a plain order, and misses the target of 1.25.** It has three entries to hash and store where an order has one, and its bytes besides.
