@@ -75,7 +75,7 @@ A model that had written none of these read each changed test against its diff, 
 | `TestTinySeatsThatRelayNothingDoNotStopShards` | The test was wrong, and failed 10 of 110 seeds. In four, a round failed. The one that was traced was a tiny seat's own turn, whose shards the script drops. In six, its random wallets got ten payments or fewer committed. | It posts 20 payments, and all must commit. Only a tiny seat's turn may fail. It passed 60 of 60 seeds. |
 | `TestTheBatchThatEndsACarryTakesWhatOwnersGotAfterTheDeadline` | The test was wrong, and failed 2 of 16 seeds. The batch held all 66,000, and one payment of another wallet's, as the check of progress posts them. | It counts its own senders' payments. |
 
-The reader wrote those last two changes, so they have had no second reading.
+The reader wrote those last two changes, so another model read them. The second is as strict. The first demands 20 payments where it demanded 11, and excuses only the turns of seats whose shards the script itself drops.
 
 ### The rest
 
