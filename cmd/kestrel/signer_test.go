@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
-	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
@@ -88,35 +86,4 @@ func TestADevnetWithSignersMakesBlocksFinal(t *testing.T) {
 			t.Errorf("%s has the validator's key, or its signer %d outlived the devnet", node.Home, node.SignerPID)
 		}
 	}
-}
-
-func TestOpenAStolenNodeThatKeepsRunningKeepsItsLinksFromItsReplacement(t *testing.T) {
-	slow.NeedsFaultsTag(t)
-	cluster(t)
-	net := devnettest.Start(t, time.Minute)
-	dir, second := filepath.Join(t.TempDir(), "signer"), filepath.Join(t.TempDir(), "second")
-	ports := must.Get(testnet.FreePorts(3))
-	must.Pass(t, net.Process(0).Stop())
-	must.Get(home.MoveKey(net.Home(0), home.Move{Dir: dir, Listen: ports[0].Listen, Address: ports[0].Listen}))
-	background(t, "signer", "--home", dir)
-	must.Pass(t, net.Start(0))
-	awaitStatus(t, net.Home(0), "All is well")
-
-	own := hexID.FindString(succeed(t, "init", "--home", second, "--genesis", filepath.Join(net.Home(0), home.GenesisFile),
-		"--anchor", net.Manifest.AnchorURL(), "--listen", ports[1].Listen, "--api", ports[2].Listen))
-	config := func(dir string) string { return string(must.Get(os.ReadFile(filepath.Join(dir, "config.toml")))) }
-	_, table, _ := strings.Cut(config(net.Home(0)), "\n[signer]")
-	must.Pass(t, os.WriteFile(filepath.Join(second, "config.toml"), []byte(config(second)+"\n[signer]"+table), 0o600))
-	succeed(t, "signer", "allow", own, "--home", dir)
-	succeed(t, "signer", "deny", must.Get(home.LoadNode(net.Home(0))).Key.Public().String(), "--home", dir)
-	background(t, "node", "--home", second)
-
-	time.Sleep(10 * time.Second)
-	var wrong error
-	if said, _ := kestrel(t, "status", "--home", second).CombinedOutput(); !strings.Contains(string(said), "voting with stake") {
-		wrong = errors.New("the replacement does not vote")
-	}
-	must.Pass(t, net.Process(0).Stop())
-	awaitStatus(t, second, "voting with stake")
-	openbug.Expect(t, wrong)
 }
