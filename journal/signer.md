@@ -10,16 +10,16 @@ The first design had a counter, trusted a signer whose own witness vouched, and 
 
 | Rule that was dropped | Story | What took its place |
 |---|---|---|
-| A counter | The two syncs overlap, so two nodes can each hold a different write 101. A restored node repeats its counter, and its random numbers too. | A stamp that hashes the write and the stamp before it |
+| A counter | The two syncs overlap, so two nodes can each hold a different write 101. A restored node repeats its counter, and its random numbers too. | A digest that hashes the write and the digest before it |
 | A sound signer is enough | A signer that is restored with its memory looks sound. A second node with an old copy wins the lapsed lease, and signs twice after one restore. | The copies must agree, or the key recovers |
 | A running node vouches, with no restart | A node sleeps, another takes over, and the signer's disk goes back. The sleeper's copy agrees. | A rebooted signer makes its node start afresh, and so read the anchor's listing |
 | A trusted record keeps its name | A home is copied to a new machine, and the move is rolled back with the signer's disk. The old machine's witness still vouches. | A new name, unless both memories vouch |
-| Statements name only the lease | A restored node relinks, and answers surveys from its old disk until its first write. | They name the stamp, which made a lease's number needless |
+| Statements name only the lease | A restored node relinks, and answers surveys from its old disk until its first write. | They name the digest, which made a lease's number needless |
 | A fork block needs no record | The signer can't tell it from another block, so a stolen node got a precommit for every past height. | The record keeps the lowest ballot of its fork |
 
 **What is left can't be mended while a reboot is free.** A signer that reboots beside a running node looks exactly like a signer's old disk beside a node's old memory. So the key is faulty if both go back to one write and either has its memory. Snapshots from different moments are safe even with both memories, which the first design did not give.
 
-A node that sleeps through a takeover keeps its old links, and its reports on them carry no signature. It learns that it is stale at its next renewal, within 100 ms of waking. A survey is not affected, since the asker's link is newer than the asker's start, and its handshake needed the stamp.
+A node that sleeps through a takeover keeps its old links, and its reports on them carry no signature. At first only its next renewal stopped it, which is a clock. Now its report of a reset waits for a write that set out after that reset. A survey needs no such wait, since the asker's link is newer than the asker's start, and its handshake needed the digest.
 
 ## Statements
 
@@ -33,4 +33,18 @@ The signer hashes a listed tag with the node's values. A digest has no separator
 
 ## The standby
 
-It is not built. The signer has the whole record, and `Keeper.judge` is the one place that decides. A standby needs a sound signer to be trusted though the copies differ, which is the second row above. That is no oversight of a rule: signer, holder and standby are three copies, writes reach the first two, and a takeover reads the first and third. So a standby must either follow every write, or come with a weaker promise. The signer would also have to keep the prevote quorum and the node's acknowledgements.
+**Its promise is weaker, and no rule mends that.** Signer, holder and standby are three copies. Writes reach the first two, and a takeover reads the first and third, so the signer is the only overlap. Having the standby confirm each write would not help either: it must be dropped when it dies, and can't know that it was. So a standby is a setting, off by default. A holder that is alive is still safe, since its stale calls put the takeover off, and its copy then shows the signer to be old.
+
+| Question | Chosen | Not built |
+|---|---|---|
+| How does it become the validator? | It is an ordinary follower, and changes its key in place. Five machines had a copy of the key, and three are rebuilt as at a start. | A new start, which loads the ledger again. A new replica on the loaded store, which would announce all its history again. |
+| How do peers give up the old links? | A bit in the hello. A handshake needs the present digest, so the newest one is the holder's. | A lease number, which is the node's own word and which a thief could set to the largest |
+| What of the key's acknowledgements? | Each call tells the signer what the node holds, which it keeps in memory. The standby answers no roll call until it holds as much, or a later block's notice. | A write for each, which would put a sync on the way to every `final`. Waiting for a later block alone was built first, and left a roll call stuck in 3 seeds of 100. |
+
+The bit is set only once the lease has changed hands, so that two signers with one key don't take each other's links in turns. At first only a standby set it, and a model that followed the manual found that a stolen node kept its links against its replacement.
+
+**What the first runs showed.** `signer-standby` had a worst final wait of 6.8 s. The lost node had just precommitted, and the standby lacked that prevote quorum, so its report counted only in part and the reset waited 4.5 s. The signer now keeps the quorum, and the standby takes it. Another second went on the survey's wait for peers beyond a quorum, which is dropped for a record that a signer has just confirmed.
+
+The simulator found two nodes taking over in turns for good. A holder counted as unwell until it was ready, which with a lagging anchor took longer than the 5 s that it had. Now only one that is cut off, far behind or loading does.
+
+Dropping the wait moved one seed of the power cut's script onto an older fault. A node that had a roll call's outcome from a peer did not acknowledge its saved notice again until its own poll came back, 4 s later. Another seed then showed that a notice from before the cut was never pushed, so nodes that lacked it waited as long. Both are mended.

@@ -19,9 +19,16 @@ import (
 
 func awaitStatus(t *testing.T, dir, words string) {
 	t.Helper()
+	var last string
+	defer func() {
+		if t.Failed() {
+			t.Log(last)
+		}
+	}()
 	devnettest.Eventually(t, "a status that says "+words, func() bool {
 		said, _ := kestrel(t, "status", "--home", dir).CombinedOutput()
-		return strings.Contains(string(said), words)
+		last = string(said)
+		return strings.Contains(last, words)
 	})
 }
 
@@ -71,6 +78,59 @@ func TestAnOperatorMovesARunningValidatorsKeyToASigner(t *testing.T) {
 		t.Errorf("there were %d resets", fork)
 	}
 	succeed(t, "signer", "declare", "--home", dir)
+}
+
+// moveToSigner gives a cluster's first validator a running signer. It returns that one's home, and a second node's.
+func moveToSigner(t *testing.T, net *devnettest.Net, standby bool) (dir, second string) {
+	dir, second = filepath.Join(t.TempDir(), "signer"), filepath.Join(t.TempDir(), "second")
+	ports := must.Get(testnet.FreePorts(3))
+	must.Pass(t, net.Process(0).Stop())
+	must.Get(home.MoveKey(net.Home(0), home.Move{Dir: dir, Listen: ports[0].Listen, Address: ports[0].Listen, Standby: standby}))
+	background(t, "signer", "--home", dir)
+	must.Pass(t, net.Start(0))
+	awaitStatus(t, net.Home(0), "All is well")
+	own := hexID.FindString(succeed(t, "init", "--home", second, "--genesis", filepath.Join(net.Home(0), home.GenesisFile), "--anchor", net.Manifest.AnchorURL(),
+		"--listen", ports[1].Listen, "--api", ports[2].Listen, "--signer", ports[0].Listen, "--validator", net.Manifest.Nodes[0].Key.String()))
+	succeed(t, "signer", "allow", own, "--home", dir)
+	return dir, second
+}
+
+func TestAStolenNodeThatKeepsRunningLosesItsLinksToItsReplacement(t *testing.T) {
+	slow.NeedsFaultsTag(t)
+	cluster(t)
+	net := devnettest.Start(t, time.Minute)
+	dir, second := moveToSigner(t, net, false)
+	refuse(t, "takes no standby", "signer", "handover", "--home", dir)
+	succeed(t, "signer", "deny", must.Get(home.LoadNode(net.Home(0))).Key.Public().String(), "--home", dir)
+	background(t, "node", "--home", second)
+	awaitStatus(t, second, "voting with stake")
+}
+
+func TestBothNodesSayWhichIsActiveThroughAHandoverAndACrash(t *testing.T) {
+	slow.NeedsFaultsTag(t)
+	cluster(t)
+	net := devnettest.Start(t, time.Minute)
+	dir, second := moveToSigner(t, net, true)
+	refuse(t, "no standby took over", "signer", "handover", "--home", dir)
+	process := background(t, "node", "--home", second)
+	expect := func(active, standby string) {
+		t.Helper()
+		awaitStatus(t, active, "voting with stake")
+		awaitStatus(t, standby, "the standby, which follows")
+	}
+	expect(net.Home(0), second)
+	awaitStatus(t, second, "All is well")
+	awaitStatus(t, second, "stake 400 of 400")
+	must.Pass(t, net.Process(1).Stop())
+	devnettest.Eventually(t, "a handover", func() bool { return kestrel(t, "signer", "handover", "--home", dir).Run() == nil })
+	expect(second, net.Home(0))
+	must.Pass(t, process.Process.Kill())
+	awaitStatus(t, net.Home(0), "voting with stake")
+	from := status(net.URLs[2])
+	devnettest.Eventually(t, "more blocks", func() bool { return status(net.URLs[2]).FinalHeight > from.Height })
+	if fork := status(net.URLs[2]).Fork; fork != 0 {
+		t.Errorf("there were %d resets", fork)
+	}
 }
 
 func TestADevnetWithSignersMakesBlocksFinal(t *testing.T) {

@@ -15,6 +15,9 @@ type nodeCommand struct {
 
 func (c *nodeCommand) Run(ctx context.Context) error {
 	outliveReaders()
+	if err := home.ActAsOwner(c.Home); err != nil {
+		return err
+	}
 	h, err := home.LoadNode(c.Home)
 	if err != nil {
 		return err

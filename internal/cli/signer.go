@@ -19,12 +19,21 @@ type signerCommand struct {
 	Init       signerInit       `cmd:"" help:"Move a stopped node's key into the home of a new signer."`
 	Allow      signerAllow      `cmd:"" help:"Let a node use the signer."`
 	Deny       signerDeny       `cmd:"" help:"Shut a node out, at once."`
+	Handover   signerHandover   `cmd:"" help:"Make the standby the active node, and the active node the standby."`
 	Declare    signerDeclare    `cmd:"" help:"Give your word that the signer's volume is never restored, which spares a power cut its reset."`
 	Passphrase signerPassphrase `cmd:"" help:"Set, change or remove the passphrase of the signer's key."`
 }
 
 type signerHome struct {
 	Home string `required:"" type:"path" placeholder:"DIR" help:"The signer's folder, made by 'kestrel signer init'."`
+}
+
+// load keeps a command under sudo from leaving files that the signer can't read.
+func (h signerHome) load() (*home.Signer, error) {
+	if err := home.ActAsOwner(h.Home); err != nil {
+		return nil, err
+	}
+	return home.LoadSigner(h.Home)
 }
 
 type passphraseFlag struct {
@@ -62,6 +71,9 @@ type signerRun struct {
 
 func (c *signerRun) Run(ctx context.Context) error {
 	s, err := c.unlock(c.Home)
+	if err == nil { // the passphrase's file may be root's alone
+		err = home.ActAsOwner(c.Home)
+	}
 	if err != nil {
 		return err
 	}
@@ -74,6 +86,7 @@ func (c *signerRun) Run(ctx context.Context) error {
 	}
 	defer lock.Close()
 	cfg := signerlink.ServerConfig{Key: s.Key, ChainID: s.Genesis.ChainID(), Allows: s.Allows, Log: log}
+	cfg.Standbys, cfg.WantsHandover, cfg.HandedOver = s.Config.Standby, s.WantsHandover, s.EndHandover
 	if cfg.Dir, cfg.Memory, err = s.OpenRecord(); err != nil {
 		return err
 	}
@@ -84,7 +97,7 @@ func (c *signerRun) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("listen in %s: %w", s.Path(home.SignerConfigFile), err)
 	}
-	log.Info("signer starting", "key", s.Public, "chain", cfg.ChainID, "listen", listener.Addr().String(), "never_restored", cfg.NeverRestored)
+	log.Info("signer starting", "key", s.Public, "chain", cfg.ChainID, "listen", listener.Addr().String(), "never_restored", cfg.NeverRestored, "standby", cfg.Standbys)
 	return signerlink.Serve(ctx, listener, cfg)
 }
 
@@ -108,6 +121,9 @@ func (c *signerInit) Run() (err error) {
 			return err
 		}
 	}
+	if err := home.ActAsOwner(c.From); err != nil {
+		return err
+	}
 	s, err := home.MoveKey(c.From, move)
 	if err != nil {
 		return err
@@ -126,7 +142,7 @@ type signerNode struct {
 }
 
 func (c *signerNode) change(do func(*home.Signer, chain.Key) error, outcome string) error {
-	s, err := home.LoadSigner(c.Home)
+	s, err := c.load()
 	if err == nil {
 		err = do(s, c.Key)
 	}
@@ -146,13 +162,26 @@ func (c *signerDeny) Run() error {
 	return c.change((*home.Signer).Deny, "may no longer use the signer")
 }
 
+type signerHandover struct{ signerHome }
+
+func (c *signerHandover) Run(ctx context.Context) error {
+	s, err := c.load()
+	if err == nil {
+		err = s.Handover(ctx)
+	}
+	if err == nil {
+		fmt.Println("The standby has taken over. The other node starts afresh, and then stands by.")
+	}
+	return err
+}
+
 type signerDeclare struct {
 	signerHome
 	Withdraw bool `help:"Take that word back."`
 }
 
 func (c *signerDeclare) Run() error {
-	s, err := home.LoadSigner(c.Home)
+	s, err := c.load()
 	if err != nil {
 		return err
 	}
@@ -175,6 +204,9 @@ type signerPassphrase struct {
 
 func (c *signerPassphrase) Run() error {
 	s, err := c.unlock(c.Home)
+	if err == nil { // the passphrase's file may be root's alone
+		err = home.ActAsOwner(c.Home)
+	}
 	if err != nil {
 		return err
 	}

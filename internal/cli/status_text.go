@@ -164,7 +164,9 @@ func addVoting(rows table, set *httpapi.Validators) {
 
 func role(o *httpapi.Overview) string {
 	role := "following, not in the set"
-	if o.MayStop {
+	if o.StandsBy() {
+		role = "the standby, which follows the chain while another node is active"
+	} else if o.MayStop {
 		role = "not in the set, which it has left, and free to stop"
 	} else if o.OwnVotesSeen {
 		role = fmt.Sprintf("voting with stake %s", number(o.Stake))

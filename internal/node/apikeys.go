@@ -17,7 +17,7 @@ type registry struct{ *node }
 func (r registry) Revoked(ctx context.Context) (marks []chain.Hash, err error) {
 	fresh := false
 	err = r.loop.call(ctx, func(rep *replica.Replica) {
-		fresh, marks = rep.Poll.Freshness.Fresh(), rep.Anchor().RevokedAPIKeys(r.env.key.Public())
+		fresh, marks = rep.Poll.Freshness.Fresh(), rep.Anchor().RevokedAPIKeys(r.home.Identity())
 	})
 	if err == nil && !fresh {
 		return nil, errLogMayBeOld
@@ -26,8 +26,8 @@ func (r registry) Revoked(ctx context.Context) (marks []chain.Hash, err error) {
 }
 
 func (r registry) Revoke(ctx context.Context, mark chain.Hash) (err error) {
-	request := anchor.Request{Need: anchor.NeedRevocation, Key: r.env.key.Public(), Record: mark}
-	request.Signature, err = r.env.key.Sign(request.Statement(r.chainID))
+	request := anchor.Request{Need: anchor.NeedRevocation, Key: r.home.Identity(), Record: mark}
+	request.Signature, err = r.signing.validator().Sign(request.Statement(r.chainID))
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,17 @@ import (
 	"harbor.example/kestrel/internal/replica"
 )
 
+func (n *node) startChallenging(ctx context.Context, challenge chain.Hash) {
+	ctx, stop := context.WithCancel(ctx)
+	stopped := make(chan struct{})
+	n.reader.stopChallenging = func() { stop(); <-stopped }
+	n.tasks.Go(func() error {
+		defer close(stopped)
+		n.reader.challenge(ctx, challenge)
+		return nil
+	})
+}
+
 // challenge gets the fresh head without which the replica signs nothing. It then
 // keeps asking, so that the replica learns of an anchor that has lost entries.
 func (r *reader) challenge(ctx context.Context, challenge chain.Hash) {

@@ -37,8 +37,11 @@ type loop struct {
 	stepped atomic.Int64
 	// sparesAnchor says that the tree of followers brings the anchor's log.
 	sparesAnchor atomic.Bool
-	passes       atomic.Uint64
-	busy         atomic.Int64
+	// well is for the signer, if the node has one.
+	hasSigner bool
+	well      atomic.Bool
+	passes    atomic.Uint64
+	busy      atomic.Int64
 
 	woken         chan struct{}
 	mu            sync.Mutex
@@ -91,6 +94,7 @@ func (l *loop) run(ctx context.Context) error {
 		isRetired := l.key.Step(logKeys, state.Ready, began)
 		state.Ready = state.Ready && !isRetired
 		l.sparesAnchor.Store(!l.replica.Poll.Needed() && !isRetired)
+		l.well.Store(l.hasSigner && l.replica.Well())
 		l.history.SetState(state)
 		l.contact.SetKeyRetired(isRetired)
 		anchorKeys, _ := l.replica.Poll.Freshness.Keys()

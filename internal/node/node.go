@@ -50,6 +50,7 @@ type node struct {
 	front       *front
 	contact     *httpapi.Contact
 	signing     signing
+	reader      *reader
 	gate        intake.Gate
 	certificate func() intake.Certificate
 	// A hidden node has no listener for peers, and only an address to dial from.

@@ -45,9 +45,10 @@ func (n *node) challengeAnchor(ctx context.Context, challenge chain.Hash) *reade
 	client.OutlastExpiry() // finality must not stop with a job of renewal
 	client.Dated, client.Retired = n.clock.Confirm, n.retired
 	n.closers = append(n.closers, func() error { client.Close(); return nil })
-	anchor := &reader{anchor: client, genesis: n.home.Genesis, chainID: n.chainID, key: n.signing.statements, loaded: n.loaded, log: n.log}
+	anchor := &reader{anchor: client, genesis: n.home.Genesis, chainID: n.chainID, key: &n.signing.statements, loaded: n.loaded, log: n.log}
 	anchor.surveyed, anchor.allSurveyed = client.StartSurvey(ctx)
-	n.tasks.Go(func() error { anchor.challenge(ctx, challenge); return nil })
+	n.reader = anchor
+	n.startChallenging(ctx, challenge)
 	return anchor
 }
 
@@ -123,7 +124,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 		return err
 	}
 	links, err := mesh.Start(mesh.Config{
-		Key: n.signing.identity, ChainID: n.chainID, MaxBatch: chain.LargestReplay(n.home.Genesis.MaxBatch),
+		Key: n.signing.identity, Displaces: n.signing.displaces, ChainID: n.chainID, MaxBatch: chain.LargestReplay(n.home.Genesis.MaxBatch),
 		Listener: n.peers, DialFrom: n.dialFrom, Guests: config.Limits.Guests, Congestion: config.Peers.Congestion, Log: n.log,
 	})
 	if err != nil {
@@ -132,7 +133,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 	n.contact.HeardAnchor() // its silence counts from now
 	n.loop = &loop{
 		contact: n.contact, mesh: links, anchor: anchor.anchor, history: n.history, pool: n.pool, store: n.store,
-		clock: n.clock, host: n.host, woken: make(chan struct{}, 1),
+		clock: n.clock, host: n.host, hasSigner: n.signing.lease != nil, woken: make(chan struct{}, 1),
 	}
 	fromPeers := backfill.Config{Anchor: anchor.anchor, Call: n.loop.call, Post: func(f func(*replica.Replica)) { n.loop.post(func() { f(n.loop.replica) }) }}
 	n.backfill = backfill.New(fromPeers)
@@ -140,16 +141,16 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 		fromPeers.Archive = n.keeper.Archive
 		n.keeper.Others = append(n.keeper.Others, backfill.New(fromPeers))
 	}
-	n.env = &env{Mesh: links, ctx: ctx, chainID: n.chainID, key: n.signing.statements, loop: n.loop, peers: config.Peers, lanes: newLanes(),
+	n.env = &env{Mesh: links, ctx: ctx, chainID: n.chainID, key: &n.signing.statements, loop: n.loop, peers: config.Peers, lanes: newLanes(),
 		anchor: anchor.anchor}
 	n.closers = append(n.closers, n.env.stop)
 
 	wiring := replica.Config{
-		Genesis: n.home.Genesis, Key: n.home.Key, Lease: n.signing.lease, Verifier: keys.Verifier{}, Challenge: challenge, Seed: mathrand.Uint64(), Boot: links.Boot(),
+		Genesis: n.home.Genesis, Key: n.home.Key, Verifier: keys.Verifier{}, Challenge: challenge, Seed: mathrand.Uint64(), Boot: links.Boot(),
 		Tree:  n.treeSettings(links),
 		Relay: config.Anchor.Relay, SnapshotEvery: min(uint64(config.Storage.SnapshotEvery), anchorlog.DefaultPeriod.Batches),
 		RetainBytes: int64(config.Storage.Retain), RetainFor: config.Storage.RetainFor.Duration, MayPrune: n.mayPrune, SegmentBytes: min(blockSegmentBytes, n.fileBytes),
-		Data: data, SignerDir: n.signing.dir, Memory: n.signing.memory, Store: n.store, Pool: n.pool, Env: n.env, Observer: n.history, ObserverNeeds: n.history.FirstNeeded, Log: n.log,
+		Data: data, Store: n.store, Pool: n.pool, Env: n.env, Observer: n.history, ObserverNeeds: n.history.FirstNeeded, Log: n.log,
 	}
 	if n.keeper != nil {
 		wiring.ReadArchive = backfill.Answers(n.keeper.Archive)
@@ -160,6 +161,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 			n.keeper.Archive.AllowPacking()
 		}
 	}
+	n.signing.tell(&wiring)
 	n.host.Wrap(&wiring)
 	n.loop.replica, err = replica.Open(wiring, n.loop.clock.Now())
 	if err != nil {

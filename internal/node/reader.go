@@ -53,6 +53,8 @@ type reader struct {
 	summaries  poll.Summaries
 	newSummary chan uint64
 	lostBefore chan uint64
+	// stopChallenging returns once no more challenges are made.
+	stopChallenging func()
 	// mayRefill says that the anchor lacks entries which this node may hold.
 	mayRefill bool
 	// unwaived is the hash of the last log for which the anchor gave no waiver that the node could take.
@@ -104,6 +106,9 @@ func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
 		held, summarized, first = rep.Poll.Holding(), rep.Poll.Feed.Summarized(), rep.Anchor().First()
 	}); err != nil {
 		return err
+	}
+	if !roll.IsZero() && held.Roll != *roll { // the node declines to answer, and the anchor would at once ask again
+		_ = wait.For(ctx, lastRetry)
 	}
 	r.doubtClock()
 	held, err := held.SignedThrough(r.chainID, r.key)

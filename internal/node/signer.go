@@ -6,11 +6,13 @@ import (
 	"errors"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/peer/mesh"
+	"harbor.example/kestrel/internal/replica"
 	"harbor.example/kestrel/internal/replica/signer"
 	"harbor.example/kestrel/internal/signerlink"
 )
@@ -18,10 +20,13 @@ import (
 // signing is the key that peers and the anchor know the node by, wherever that is.
 type signing struct {
 	dir, memory disk.Dir
-	statements  statement.Signer
+	statements  presentKey
 	identity    crypto.Signer
+	displaces   bool
 	// lease is nil if the key is the home's own.
 	lease *signer.Lease
+	// standsByFor is the validator, if the node starts as its standby.
+	standsByFor chain.Key
 }
 
 // openSigning comes before the anchor is challenged, whose answer must show what any earlier holder of the lease has done.
@@ -33,32 +38,46 @@ func (n *node) openSigning(ctx context.Context) (err error) {
 	if s.memory, err = home.OpenMemory(); err != nil {
 		return err
 	}
+	s.statements.set(statement.Local(n.home.Key))
+	s.identity = mesh.Identity(n.home.Key)
 	if link == nil {
-		s.statements, s.identity = statement.Local(n.home.Key), mesh.Identity(n.home.Key)
 		return nil
 	}
-	client := signerlink.NewClient(ctx, link.Address, n.home.Key, link.Key)
-	if s.lease, err = signer.OpenLease(s.dir, s.memory, n.chainID, link.Key, client); err != nil {
+	watch := signerWatch{node: n, client: signerlink.NewClient(ctx, link.Address, n.home.Key, link.Key)}
+	if s.lease, err = signer.OpenLease(s.dir, s.memory, n.chainID, link.Key, watch.client); err != nil {
 		return err
 	}
 	n.closers = append(n.closers, s.lease.Copy().Close)
-	s.statements, s.identity = s.lease, client.Identity(s.lease)
-	watch := signerWatch{node: n, client: client}
-	for nonce := newChallenge(); ; {
-		granted, err := s.lease.Apply(nonce)
-		if err != nil {
-			return err
-		}
-		if granted {
-			break
-		}
-		if err := watch.rest(ctx); err != nil {
-			return err
-		}
+	if err := watch.apply(ctx); err != nil {
+		return err
 	}
-	n.log.Info("took the signer's lease", "signer", link.Address, "record_trusted", !s.lease.Copy().Record().Recovering)
-	n.tasks.Go(func() error { return watch.renew(ctx) })
+	if watch.standsBy {
+		n.log.Info("standing by", "signer", link.Address)
+		s.standsByFor = link.Key
+	} else {
+		n.log.Info("took the signer's lease", "signer", link.Address, "record_trusted", !s.lease.Copy().Record().Recovering)
+		s.statements.set(s.lease)
+		s.identity, s.displaces = watch.client.Identity(s.lease), s.lease.Displaces()
+	}
+	n.tasks.Go(func() error { return watch.run(ctx) })
 	return nil
+}
+
+// tell gives a replica its key. A standby's own signs no vote, so it has no record to keep.
+func (s *signing) tell(cfg *replica.Config) {
+	if s.standsByFor == (chain.Key{}) {
+		cfg.Lease, cfg.SignerDir, cfg.Memory = s.lease, s.dir, s.memory
+	} else {
+		cfg.StandsByFor, cfg.SignerDir, cfg.Memory = s.standsByFor, disk.NewMemory(), disk.NewMemory()
+	}
+}
+
+// validator signs as the validator, or fails while the node stands by.
+func (s *signing) validator() statement.Signer {
+	if s.lease != nil {
+		return s.lease
+	}
+	return &s.statements
 }
 
 // A signerWatch tells the operator how the signer fares.
@@ -66,13 +85,35 @@ type signerWatch struct {
 	*node
 	client *signerlink.Client
 	// toldAt is when a failure was last logged, or zero if the last call went well.
-	toldAt time.Time
+	toldAt   time.Time
+	standsBy bool
 }
 
 const retellSignerEvery = 30 * time.Second
 
-func (w *signerWatch) renew(ctx context.Context) error {
+// apply returns once the node has the lease, or is to stand by.
+func (w *signerWatch) apply(ctx context.Context) error {
+	for nonce := newChallenge(); ; {
+		granted, err := w.signing.lease.Apply(nonce, nil)
+		w.standsBy = signer.IsStandingBy(w.signing.lease.Failure())
+		if granted || w.standsBy || err != nil {
+			return err
+		}
+		if err := w.rest(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (w *signerWatch) run(ctx context.Context) error {
+	if w.standsBy {
+		if err := w.standBy(ctx); err != nil {
+			return err
+		}
+	}
 	for w.rest(ctx) == nil {
+		// A standby that is current takes over from a node that takes long to load.
+		w.signing.lease.SetWell(w.isLoaded() && w.loop.well.Load())
 		w.signing.lease.Renew()
 		if failure := w.signing.lease.Failure(); errors.Is(failure, signer.ErrStale) {
 			return failure
@@ -84,7 +125,10 @@ func (w *signerWatch) renew(ctx context.Context) error {
 // rest reports the last call's outcome, and waits until the next is due.
 func (w *signerWatch) rest(ctx context.Context) error {
 	failure, wasDown := w.signing.lease.Failure(), !w.toldAt.IsZero()
-	w.contact.SetSigner(w.client.Takes(), failure)
+	if signer.IsStandingBy(failure) {
+		failure = nil
+	}
+	w.contact.SetSigner(w.client.Takes(), w.standsBy, failure)
 	switch {
 	case ctx.Err() != nil:
 	case failure != nil && time.Since(w.toldAt) > retellSignerEvery:

@@ -61,6 +61,7 @@ func (r *Replica) joinDuties() {
 	r.Permit.Config = permit.Config{
 		Basis: r.basis, Copy: r.anchorLog, Signing: r.signing, Start: r.start, Freshness: r.freshness, Net: r.net, Height: &r.Height,
 	}
+	r.Permit.Best = map[chain.Fork]chain.Position{}
 	r.Checks.Config = verify.Config{Basis: r.basis, Store: cfg.Store, Net: r.net, Tree: r.Tree, Checker: r.checker}
 	r.Orphans.Config = orphans.Config{
 		Basis: r.basis, Store: cfg.Store, Pool: cfg.Pool, BlockLog: r.blockLog, Start: r.start,
@@ -85,7 +86,7 @@ func (r *Replica) joinDuties() {
 		Permit: &r.Permit, Orphans: &r.Orphans, Prove: &r.Prove,
 	}
 	r.Ready.Config = ready.Config{
-		Basis: r.basis, Store: cfg.Store, BlockLog: r.blockLog, Signing: r.signing, Start: r.start, Freshness: r.freshness,
+		Basis: r.basis, Copy: r.anchorLog, Feed: r.feed, Store: cfg.Store, BlockLog: r.blockLog, Signing: r.signing, Start: r.start, Freshness: r.freshness,
 		Peers: r.Peers, Net: r.net, Tree: r.Tree, Spread: r.spread, CatchUp: r.catchUp, Ledger: r.ledger, Height: &r.Height,
 		Progress: &r.Progress, Publish: &r.Publish, Challenge: cfg.Challenge, Request: r.request,
 	}
@@ -120,7 +121,7 @@ func (r *Replica) joinDuties() {
 		Orphans: &r.Orphans, Progress: &r.Progress, Admit: &r.Admit, Mandates: &r.Mandates, Heart: &r.Heart,
 	}
 	r.Vote.Config = vote.Config{
-		Basis: r.basis, BlockLog: r.blockLog, Signer: r.signer, Signing: r.signing, Start: r.start, Freshness: r.freshness,
+		Basis: r.basis, BlockLog: r.blockLog, Signing: r.signing, Start: r.start, Freshness: r.freshness,
 		Peers: r.Peers, Net: r.net, Tree: r.Tree, Proposals: r.proposals, Spread: r.spread, Height: &r.Height, Permit: &r.Permit,
 		Checks: &r.Checks, Orphans: &r.Orphans, Progress: &r.Progress, Admit: &r.Admit, Mandates: &r.Mandates, Heart: &r.Heart,
 		Propose: &r.Propose, Judge: &r.Judge, Accuse: cfg.Observer.Equivocated,
@@ -147,7 +148,7 @@ func (r *Replica) joinDuties() {
 		Tree: r.Tree, Permit: &r.Permit, Ready: &r.Ready, Relays: cfg.Relay,
 	}
 	r.Report.Config = status.Config{
-		Basis: r.basis, Pool: cfg.Pool, BlockLog: r.blockLog, Signer: r.signer, Signing: r.signing, Start: r.start,
+		Basis: r.basis, Pool: cfg.Pool, BlockLog: r.blockLog, Signing: r.signing, Start: r.start,
 		Freshness: r.freshness, Net: r.net, Tree: r.Tree, Spread: r.spread, Upkeep: r.Upkeep, Height: &r.Height, Permit: &r.Permit,
 		Orphans: &r.Orphans, Progress: &r.Progress, Prove: &r.Prove, Publish: &r.Publish, Ready: &r.Ready, Links: &r.Links,
 		Vote: &r.Vote, Forks: &r.Forks, Fetch: &r.Fetch, RunsPulled: func() uint64 { return r.runsPulled },

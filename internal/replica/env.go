@@ -59,9 +59,11 @@ type (
 type Config struct {
 	Genesis *chain.Genesis
 	// Lease, unless it is nil, has been granted, and its signer's key stands in for Key.
-	Key      chain.Signer
-	Lease    *signer.Lease
-	Verifier chain.Verifier
+	Key   chain.Signer
+	Lease *signer.Lease
+	// StandsByFor is the validator whose place the node may take, or zero.
+	StandsByFor chain.Key
+	Verifier    chain.Verifier
 	// Challenge must be new and unguessable at every start.
 	Challenge chain.Hash
 	// Seed decides whom the node asks and sends through, so it must be unguessable too. Peers are shown the challenge.

@@ -24,8 +24,8 @@ import (
 
 // machines own the node's state. The node reaches the exported ones itself.
 type machines struct {
-	// Only jobs on the Durable lane write to these three.
-	signer    *signer.Signer
+	key key
+	// Only jobs on the Durable lane write to these two, and to the signing record.
 	anchorLog *anchorcopy.Copy
 	blockLog  *blocklog.Log
 
@@ -59,11 +59,11 @@ func (r *Replica) openMachines() (err error) {
 	r.backlog = backlog
 	r.disk, r.basis.Jobs = jobs.NewGauge(r.basis.Clock, start)
 	if lease := r.cfg.Lease; lease != nil {
-		r.basis.Key = lease.Statements(r.basis.Jobs)
+		r.key.set(lease.Statements(r.basis.Jobs))
 	} else {
-		r.basis.Key = statement.Local(r.cfg.Key)
+		r.key.set(statement.Local(r.cfg.Key))
 	}
-	r.basis.Self = r.basis.Key.Public()
+	r.basis.Key, r.basis.Self = &r.key, r.key.Public()
 	r.anchorLog, err = anchorcopy.Open(r.cfg.Genesis, r.basis.Verifier, r.cfg.Data, r.cfg.SegmentBytes)
 	if err != nil {
 		return err
@@ -91,16 +91,17 @@ func (r *Replica) openMachines() (err error) {
 }
 
 func (r *Replica) openSigner() (err error) {
+	var own *signer.Signer
 	if r.cfg.Lease != nil {
-		r.signer = r.cfg.Lease.Copy()
+		own = r.cfg.Lease.Copy()
 	} else {
-		r.signer, err = signer.Open(r.cfg.SignerDir, r.cfg.Memory, r.basis.ChainID, r.cfg.Key)
+		own, err = signer.Open(r.cfg.SignerDir, r.cfg.Memory, r.basis.ChainID, r.cfg.Key)
 	}
 	if err != nil {
 		return err
 	}
 	r.signing = signer.NewQueue(signer.QueueConfig{
-		Signer: r.signer, Lease: r.cfg.Lease, Jobs: r.basis.Jobs, Start: r.cfg.Env.Run, Clock: r.basis.Clock, Log: r.basis.Log, Fork: r.basis.Fork,
+		Signer: own, Lease: r.cfg.Lease, Jobs: r.basis.Jobs, Start: r.cfg.Env.Run, Clock: r.basis.Clock, Log: r.basis.Log, Fork: r.basis.Fork,
 	})
 	return nil
 }
@@ -118,7 +119,7 @@ func (r *Replica) openFeed() {
 		RetainFor: r.cfg.RetainFor, Archive: r.cfg.archive().Kept(),
 		AllAnchored: func() bool { return !r.blockLog.IsOpen() || r.basis.Chain.Head() == r.basis.Anchor.Checkpoint() },
 		Newest:      func() uint64 { return max(r.basis.Chain.Published().Tip.Seq, r.cfg.Store.Base().Tip.Seq) },
-		Extended:    r.Forks.FollowAnchor, Skipped: r.Forks.SkipToAnchor, Switched: r.cfg.RequireProtocol,
+		Extended:    func() { r.noteHoldings(); r.Forks.FollowAnchor() }, Skipped: r.Forks.SkipToAnchor, Switched: r.cfg.RequireProtocol,
 		Acknowledge: func() { r.cfg.Env.Acknowledge(r.Poll.Holding()) },
 	})
 }
@@ -144,7 +145,7 @@ func (r *Replica) openTransfers() {
 
 func (r *Replica) openSpreading() {
 	r.spread = spread.New(spread.Config{
-		Genesis: r.cfg.Genesis, ChainID: r.basis.ChainID, Self: r.basis.Self, Key: r.basis.Key, Verifier: r.basis.Verifier,
+		Genesis: r.cfg.Genesis, ChainID: r.basis.ChainID, Self: r.voter(), Key: r.basis.Key, Verifier: r.basis.Verifier,
 		Clock: r.basis.Clock, Peers: r.Peers, Chain: r.basis.Chain, Turns: courier.Turns{Current: &r.Height, Progress: &r.Progress},
 		Pool: r.cfg.Pool, Packer: r.cfg.Store, DirectBytes: r.cfg.DirectBytes, AlwaysBusy: r.cfg.AlwaysBusy, Log: r.basis.Log,
 		Allows: r.basis.Anchor.Allows,
@@ -187,7 +188,7 @@ func (r *Replica) openTree() {
 
 func (r *Replica) openProposals() {
 	r.proposals = proposals.New(proposals.Config{
-		ChainID: r.basis.ChainID, Self: r.basis.Self, Verifier: r.basis.Verifier, Log: r.basis.Log,
+		ChainID: r.basis.ChainID, Self: r.voter(), Verifier: r.basis.Verifier, Log: r.basis.Log,
 		CheckNext: r.basis.CheckNext, Orphan: r.Orphans.LearnProposed, Verify: r.Checks.Certificate, Proposer: r.Height.ProposerAfter, Expect: r.expectBatch,
 		WantsOrphan: r.Orphans.WantsProposed,
 		Complain:    func(proposer chain.Key, err error) { r.net.Complain(r.net.Peer(proposer), err) },
@@ -242,15 +243,20 @@ func (r *Replica) openUpkeep() {
 
 func (r *Replica) openStartUp() {
 	r.freshness = startup.NewFreshness(r.basis.Anchor, r.basis.Verifier, r.cfg.Challenge)
-	r.start = startup.New(startup.Config{
+	r.start = startup.New(r.startUpConfig(), r.signing.Record())
+	if foreign := r.signing.Signer.Foreign(); foreign != nil {
+		r.basis.Log.Error("found a foreign signing record", "cause", foreign)
+	}
+}
+
+func (r *Replica) startUpConfig() startup.Config {
+	return startup.Config{
 		ChainID: r.basis.ChainID, Self: r.basis.Self, Verifier: r.basis.Verifier, Challenge: r.cfg.Challenge,
-		BlockInterval: r.basis.BlockInterval, Epoch: r.basis.Anchor.EpochLength, Log: r.basis.Log, Rebooted: r.signer.Rebooted(), SignerDown: r.signing.Down,
+		BlockInterval: r.basis.BlockInterval, Epoch: r.basis.Anchor.EpochLength, Log: r.basis.Log, Rebooted: r.signing.Signer.Rebooted(),
+		Leased: r.cfg.Lease != nil, SignerDown: r.signing.Down, Confirmed: r.signing.Confirmed,
 		SetAt: r.basis.Anchor.SetAt, SettledAt: r.basis.SettledAt, Linked: r.Ready.Surveyed, Unstarted: r.basis.Unstarted,
 		Listed:      func() chain.Hash { return r.basis.Anchor.ListedRecord(r.basis.Self) },
 		AwaitsStart: func(record chain.Hash) bool { return r.basis.Anchor.AwaitsStart(r.basis.Self, record) },
-		SavedStart:  r.anchorLog.SavedStart,
-	}, r.signing.Record())
-	if foreign := r.signer.Foreign(); foreign != nil {
-		r.basis.Log.Error("found a foreign signing record", "cause", foreign)
+		SavedStart:  func(key chain.Key) chain.Hash { return r.anchorLog.SavedStart(key, r.signing.MayAcknowledge()) },
 	}
 }

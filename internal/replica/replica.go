@@ -54,7 +54,7 @@ func Open(cfg Config, now chain.Time) (*Replica, error) {
 		r.Forks.StandAtGenesis()
 	}
 	if !r.blockLog.IsOpen() || r.basis.Chain.Head().Height > 0 {
-		r.spread.Owner.NoteRestart(!r.signer.Record().NoVoids)
+		r.spread.Owner.NoteRestart(!r.signing.Signer.Record().NoVoids)
 	}
 	return r, r.basis.Jobs.Err()
 }
@@ -72,6 +72,7 @@ func (r *Replica) SetTime(now chain.Time) {
 // After an error the node must stop.
 func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 	r.SetTime(now)
+	r.noteHoldings()
 	r.signing.Step()
 	r.News.Step()
 	if r.basis.Jobs.Err() == nil && r.startUp() {
@@ -144,7 +145,7 @@ func (r *Replica) Status() Status { return r.Report.Status() }
 func (r *Replica) Close() error {
 	err := r.anchorLog.Close()
 	if r.cfg.Lease == nil {
-		err = errors.Join(err, r.signer.Close())
+		err = errors.Join(err, r.signing.Signer.Close())
 	}
 	if r.blockLog.IsOpen() {
 		err = errors.Join(err, r.blockLog.Close())

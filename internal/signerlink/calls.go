@@ -22,15 +22,18 @@ const (
 )
 
 // refusals are those that a node tells apart.
-var refusals = map[int]error{http.StatusConflict: signer.ErrStale, http.StatusLocked: signer.ErrHeld, http.StatusUnprocessableEntity: signer.ErrRefused}
+var refusals = map[int]error{
+	http.StatusConflict: signer.ErrStale, http.StatusLocked: signer.ErrHeld, http.StatusUnprocessableEntity: signer.ErrRefused,
+	http.StatusTooEarly: signer.ErrStandBy, http.StatusPreconditionRequired: signer.ErrDue,
+}
 
 type statementsCall struct {
-	Known      signer.Stamps
+	Known      signer.Digests
 	Statements []statement.Statement
 }
 
 type handshakeCall struct {
-	Known signer.Stamps
+	Known signer.Digests
 	Proof []byte
 }
 

@@ -42,9 +42,9 @@ func NewClient(ctx context.Context, address string, node *keys.Private, validato
 }
 
 // Lease implements signer.Calls.
-func (c *Client) Lease(a signer.Application) (record signer.Record, err error) {
-	err = c.call(leasePath, a, &record)
-	return record, err
+func (c *Client) Lease(a signer.Application) (grant signer.Grant, err error) {
+	err = c.call(leasePath, a, &grant)
+	return grant, err
 }
 
 // Write implements signer.Calls.
@@ -54,7 +54,7 @@ func (c *Client) Write(w signer.Write) (signature chain.Signature, err error) {
 }
 
 // Attest implements signer.Calls.
-func (c *Client) Attest(known signer.Stamps, statements []statement.Statement) (signatures []chain.Signature, err error) {
+func (c *Client) Attest(known signer.Digests, statements []statement.Statement) (signatures []chain.Signature, err error) {
 	err = c.attesting.time(func() error { return c.call(statementsPath, statementsCall{known, statements}, &signatures) })
 	if err == nil && len(signatures) != len(statements) {
 		return nil, fmt.Errorf("the signer at %s gave %d signatures for %d statements", c.address, len(signatures), len(statements))
@@ -120,7 +120,7 @@ func (i identity) Public() crypto.PublicKey {
 }
 
 func (i identity) Sign(_ io.Reader, proof []byte, _ crypto.SignerOpts) (signature []byte, err error) {
-	err = i.lease.Use(func(known signer.Stamps) error {
+	err = i.lease.Use(func(known signer.Digests) error {
 		return i.client.call(handshakesPath, handshakeCall{known, proof}, &signature)
 	})
 	return signature, err

@@ -43,7 +43,7 @@ func serve(t testing.TB, dir disk.Dir) *rig {
 	t.Cleanup(func() { stop(); must.Pass(t, <-r.ended) })
 	r.client = NewClient(ctx, listener.Addr().String(), node, validator.Public())
 	r.lease = must.Get(signer.OpenLease(disk.NewMemory(), disk.NewMemory(), chainID, validator.Public(), r.client))
-	if !must.Get(r.lease.Apply(chain.Hash{2})) {
+	if !must.Get(r.lease.Apply(chain.Hash{2}, nil)) {
 		t.Fatal(r.lease.Failure())
 	}
 	return r
@@ -51,7 +51,7 @@ func serve(t testing.TB, dir disk.Dir) *rig {
 
 func prevote(builds chain.Hash, height chain.Height) signer.Write {
 	ballot := chain.Ballot{Position: chain.Position{Height: height, Step: chain.Prevote}}
-	return signer.Write{Builds: builds, Stamp: chain.Digest("test", nil, uint64(height)), Request: &signer.Request{Ballot: ballot}}
+	return signer.Write{Builds: builds, Digest: chain.Digest("test", nil, uint64(height)), Request: &signer.Request{Ballot: ballot}}
 }
 
 func TestASignerSignsNothingThatMovesStakeOrMoney(t *testing.T) {
@@ -109,7 +109,7 @@ func TestASignerWhoseDiskFailsSignsNothingAndStops(t *testing.T) {
 	dir := disk.NewMemory()
 	r := serve(t, dir)
 	dir.FailAfter(1, syscall.EIO)
-	if _, err := r.client.Write(prevote(r.lease.Copy().Record().Stamp, 1)); err == nil {
+	if _, err := r.client.Write(prevote(r.lease.Copy().Record().Digest, 1)); err == nil {
 		t.Error("it signed")
 	}
 	if err := <-r.ended; !errors.Is(err, syscall.EIO) {
@@ -121,9 +121,9 @@ func TestASignerWhoseDiskFailsSignsNothingAndStops(t *testing.T) {
 func BenchmarkCalls(b *testing.B) {
 	b.Run("write", func(b *testing.B) {
 		r := serve(b, disk.NewMemory())
-		w := signer.Write{Stamp: r.lease.Copy().Record().Stamp}
+		w := signer.Write{Digest: r.lease.Copy().Record().Digest}
 		for height := chain.Height(1); b.Loop(); height++ {
-			w = prevote(w.Stamp, height)
+			w = prevote(w.Digest, height)
 			must.Get(r.client.Write(w))
 		}
 	})

@@ -27,8 +27,11 @@ type ServerConfig struct {
 	Key     *keys.Private
 	ChainID chain.Hash
 	// These are as in signer.KeeperConfig.
-	Dir, Memory   disk.Dir
-	NeverRestored bool
+	Dir, Memory             disk.Dir
+	NeverRestored, Standbys bool
+	// WantsHandover reports the operator's wish, and HandedOver ends it.
+	WantsHandover func() bool
+	HandedOver    func() error
 	// Allows is asked at every call, so that a node is shut out at once.
 	Allows func(node chain.Key) bool
 	Log    *slog.Logger
@@ -49,7 +52,9 @@ type server struct {
 // Serve runs a signer until ctx ends, and then returns nil. It closes the listener.
 func Serve(ctx context.Context, listener net.Listener, cfg ServerConfig) error {
 	defer listener.Close()
-	keeper, err := signer.OpenKeeper(signer.KeeperConfig{Dir: cfg.Dir, Memory: cfg.Memory, ChainID: cfg.ChainID, Key: cfg.Key, NeverRestored: cfg.NeverRestored}, 0)
+	keeper, err := signer.OpenKeeper(signer.KeeperConfig{
+		Dir: cfg.Dir, Memory: cfg.Memory, ChainID: cfg.ChainID, Key: cfg.Key, NeverRestored: cfg.NeverRestored, Standbys: cfg.Standbys,
+	}, 0)
 	if err != nil {
 		return err
 	}
@@ -81,7 +86,7 @@ func route[Call any](s *server, answer func(now chain.Time, node chain.Key, call
 		node := callerOf(r.TLS)
 		if !s.Allows(node) {
 			w.Header().Set("Connection", "close")
-			s.refuse(w, node, http.StatusForbidden, fmt.Errorf("the signer does not allow this node; run 'kestrel signer allow %s' on its home", node))
+			s.refuse(w, node, http.StatusForbidden, fmt.Errorf("the signer does not allow this node; if it should, run 'kestrel signer allow %s' on its home", node))
 			return
 		}
 		var call Call
@@ -128,18 +133,23 @@ func statusOf(err error) int {
 
 func (s *server) refuse(w http.ResponseWriter, node chain.Key, status int, err error) {
 	// A statement that a write has overtaken is stale too, and only the node can tell that from trouble.
-	if !errors.Is(err, signer.ErrStale) {
+	if !errors.Is(err, signer.ErrStale) && !signer.IsStandingBy(err) {
 		s.refusing.Do(func() { s.Log.Warn("refused a call", "node", node, "cause", err) })
 	}
 	http.Error(w, err.Error(), status)
 }
 
 func (s *server) lease(now chain.Time, node chain.Key, a signer.Application) (any, error) {
-	record, err := s.keeper.Lease(now, a)
-	if err == nil {
-		s.Log.Info("granted the lease", "node", node, "record_trusted", !record.Recovering, "last_signed", record.Last.Position)
+	s.keeper.HandOver = a.Standby != nil && s.WantsHandover()
+	grant, err := s.keeper.Lease(now, a)
+	if err != nil {
+		return nil, err
 	}
-	return record, err
+	s.Log.Info("granted the lease", "node", node, "takeover", a.Standby != nil, "record_trusted", !grant.Record.Recovering, "last_signed", grant.Record.Last.Position)
+	if s.keeper.HandOver {
+		err = s.HandedOver()
+	}
+	return grant, err
 }
 
 func (s *server) handshake(now chain.Time, _ chain.Key, call handshakeCall) (any, error) {

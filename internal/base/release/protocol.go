@@ -40,6 +40,8 @@ const (
 	Replays Protocol = 8
 	// Accusations tell a validator that its key has signed twice.
 	Accusations Protocol = 8
+	// Standbys may say in a hello that they have taken over.
+	Standbys Protocol = 8
 
 	newest Protocol = 8
 )

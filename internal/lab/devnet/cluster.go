@@ -167,6 +167,11 @@ func (c *Cluster) Boot(ctx context.Context, nodes []int) error {
 	if err := c.Await(ctx, c.Members(), func(api.Status) bool { return true }); err != nil {
 		return err
 	}
+	return c.StartAll(ctx, nodes)
+}
+
+// StartAll starts some nodes, and waits until all are ready.
+func (c *Cluster) StartAll(ctx context.Context, nodes []int) error {
 	for _, i := range nodes {
 		if err := c.Start(i); err != nil {
 			return err

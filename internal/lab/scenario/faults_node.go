@@ -105,7 +105,7 @@ func (r *run) wipe(_ context.Context, step *Step, node int) error {
 	return nil
 }
 
-// reboot takes from a stopped node what a reboot would: its witness. Its signer loses power with it.
+// reboot takes from a stopped node what a reboot would: its witness. Its signer loses power with it, unless a standby shares that.
 func (r *run) reboot(_ context.Context, _ *Step, node int) error {
 	if r.cluster.Process(node).Running() {
 		return errors.New("it is running; kill it first")
@@ -113,12 +113,12 @@ func (r *run) reboot(_ context.Context, _ *Step, node int) error {
 	if node <= devnet.Anchor { // what a member keeps in memory vouches for nothing
 		return nil
 	}
-	if r.Cluster.Signers {
+	if r.Cluster.Signers && !r.Cluster.StandbyFor.has(r.seatOf(node)) {
 		if err := r.cutSignersPower(node); err != nil {
 			return err
 		}
 	}
-	return forget(signer.WitnessName(r.chainID, r.plan.Nodes[node].Key.Public()))
+	return forget(signer.WitnessName(r.chainID, r.plan.Nodes[r.seatOf(node)].Key.Public()))
 }
 
 func forget(witness string) error {

@@ -72,13 +72,14 @@ func (r *run) watchOutages(ctx context.Context) (outages []check.Span) {
 func (r *run) hasQuorum() bool {
 	set, up := ask(r.anchor, signingSet), r.up()
 	for _, a := range up {
-		var stake chain.Stake
+		// A key whose standby is up counts as up, so that no wait for a takeover is excused.
+		reached := map[chain.Key]bool{}
 		for _, b := range up {
-			if i, member := set.Index(r.cluster.Manifest.Nodes[b].Key); member && r.linked(a, b) {
-				stake += set.At(i).Stake
+			if r.linked(a, b) {
+				reached[r.cluster.Manifest.Nodes[r.seatOf(b)].Key] = true
 			}
 		}
-		if set.IsQuorum(stake) {
+		if set.IsQuorum(set.StakeOf(func(key chain.Key) bool { return reached[key] })) {
 			return true
 		}
 	}

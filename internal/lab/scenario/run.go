@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -180,7 +181,7 @@ func (r *run) prepare(dir string) error {
 		r.Cluster.Anchors, r.Cluster.Validators, r.Cluster.Standby, r.Cluster.Wallets, r.Seed)
 	members, places, err := r.places()
 	if err == nil && r.Cluster.Signers {
-		err = testnet.GiveSigners(places)
+		err = r.giveSigners(places)
 	}
 	if err != nil {
 		return err
@@ -229,7 +230,11 @@ func (r *run) boot(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("the cluster was not running after %s", limit.Round(time.Second)))
 	defer cancel()
 	warm := where(r.size(), func(i int) bool { return !r.Cluster.Cold.has(i) })
-	if err := r.cluster.Boot(ctx, warm); err != nil {
+	// Whichever node of a pair comes first is the active one.
+	if err := r.cluster.Boot(ctx, slices.DeleteFunc(slices.Clone(warm), r.isStandby)); err != nil {
+		return err
+	}
+	if err := r.cluster.StartAll(ctx, slices.DeleteFunc(slices.Clone(warm), func(i int) bool { return !r.isStandby(i) })); err != nil {
 		return err
 	}
 	return until(ctx, func() bool { return r.eavesdropper.top().Height > 0 && r.eavesdropper.mesh.Stats().Links == len(warm) })

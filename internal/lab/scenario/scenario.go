@@ -55,6 +55,8 @@ type Cluster struct {
 	Cores         uint8             `toml:"cores"`
 	LogLevel      string            `toml:"log_level"`
 	Signers       bool              `toml:"signers"`
+	// StandbyFor are validators. The first nodes with no stake are their standbys, in the same order.
+	StandbyFor Nodes `toml:"standby_for"`
 }
 
 // Timeline is the [timeline] table.
@@ -101,6 +103,8 @@ func (s *Scenario) check() error {
 		return errors.New("cluster.cores must be at least 1")
 	case s.Cluster.BlockInterval.Duration < 0 || s.Cluster.Epoch.Duration <= s.Cluster.BlockInterval.Duration:
 		return errors.New("cluster.epoch must be longer than cluster.block_interval, and neither negative")
+	case s.Cluster.StandbyFor.given() && (!s.Cluster.Signers || len(s.Cluster.StandbyFor.among(int(s.Cluster.Validators))) > int(s.Cluster.Standby)):
+		return errors.New("cluster.standby_for needs cluster.signers, and a node in cluster.standby for each")
 	case len(s.Steps) == 0:
 		return errors.New("timeline.steps is empty; the load lasts until the last step")
 	}
@@ -112,6 +116,7 @@ func (s *Scenario) check() error {
 		s.Cluster.Sites.check(s.size(), int(s.Cluster.Anchors)),
 		s.Load.check(s.Cluster.Wallets),
 		s.Payouts.check(s),
+		s.Cluster.StandbyFor.check("cluster.standby_for", int(s.Cluster.Validators)),
 		s.Cluster.Cold.check("cluster.cold", s.size()),
 		s.Load.Nodes.check("load.nodes", s.size()),
 		s.Expect.Voting.check("expect.voting", s.size()))

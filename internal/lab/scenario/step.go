@@ -86,6 +86,7 @@ var actions = map[string]action{
 	"hold-proofs":    {run: holdProofs(true)},
 	"release-proofs": {run: holdProofs(false)},
 	"lag":            {run: (*run).lag, needs: "nodes", allows: "by spread"},
+	"handover":       {run: onNodes((*run).handOver), needs: "nodes"},
 	"signer-outage":  {run: onNodes((*run).signerOutage), needs: "nodes for"},
 	"register":       {run: (*run).register, needs: "nodes stake"},
 	"flood":          {run: (*run).flood, needs: "count"},

@@ -195,7 +195,7 @@ func (w *world) readAnchor(p *process) {
 			if pending != nil {
 				w.saveNotice(p, &pending.Notice)
 			}
-			if head != nil {
+			if head != nil && head.Challenge == p.challenge { // a takeover calls off the old challenge
 				w.must(p.replica.Poll.Freshness.Head(*head))
 				// A node asks again every few seconds, which matters if this head is older than its summary.
 				p.hasHead = head.Len >= p.replica.Anchor().First()

@@ -243,6 +243,9 @@ func (r *anchorReader) askHead() {
 	}
 	r.head(r.challenge, func(head anchor.Head) {
 		r.onLoop(r.lag, func() {
+			if head.Challenge != r.challenge { // a takeover has called it off
+				return
+			}
 			r.mustFit(r.replica.Poll.Freshness.Head(head))
 			r.onLoop(time.Second, func() {
 				if !r.replica.Poll.Freshness.Fresh() {

@@ -37,10 +37,13 @@ type watchedKey struct{ n *node }
 func (k watchedKey) Public() chain.Key { return k.n.id }
 
 func (k watchedKey) Sign(digest chain.Hash) chain.Signature {
-	s := &k.n.signatures
+	k.n.signatures.note(digest)
+	return k.n.key.Sign(digest)
+}
+
+func (s *signatures) note(digest chain.Hash) {
 	s.count++
 	s.madeAt[digest] = s.count
-	return k.n.key.Sign(digest)
 }
 
 // A tally is the votes for one ballot, as if every Byzantine validator had cast it too.

@@ -148,7 +148,7 @@ func (s *stage) recruit() {
 		stake := set.Total() / 150
 		key := s.GrindKey(w.newKey, set, stake, func(joined *chain.Set) chain.Rota { return joined.Draw(seed, parent.Height+1) })
 		delete(w.byKey, n.id)
-		n.key, n.id, n.byzantine = key, key.Public(), true
+		n.key, n.id, n.byzantine, n.signer = key, key.Public(), true, nil
 		w.byKey[n.id] = []*node{n}
 		if w.register(key, stake) {
 			n.start()

@@ -19,7 +19,10 @@ var signerFaults = map[string]fault{
 	"signer restored":              onSigner(mayRestoreSigner, restoreSigner),
 	"node restored with memory":    onSigner(mayRestoreNodesMemory, restoreWithMemory),
 	"both restored":                onSigner(func(n *node) bool { return n.exposure() == disksOnly && mayRestoreSigner(n) }, restoreBoth),
-	"fight for the lease":          onSigner(mayLoseDisk, fightForLease),
+	"fight for the lease":          onSigner(func(n *node) bool { return n.ownKey == nil && mayLoseDisk(n) }, fightForLease),
+	"node cut from its signer":     onSigner(anyNode, func(n *node) func() { return set(&n.cutFromSigner, true) }),
+	"handover":                     onSigner((*node).standsBy, func(n *node) func() { return set(&n.signer.handOver, true) }),
+	"active node lost":             onSigner(func(n *node) bool { return n.ownKey != nil && !n.standsBy() }, crash),
 }
 
 var signerFaultNames = slices.Sorted(maps.Keys(signerFaults))
@@ -28,6 +31,8 @@ var signerFaultNames = slices.Sorted(maps.Keys(signerFaults))
 func withSigners(p plan) plan {
 	d := newDice(p.seed, 13)
 	p.signers, p.newHomes, p.neverRestored = true, true, d.chance(0.3)
+	p.standbys = min(d.IntN(4), p.validators)
+	p.spares += p.standbys
 	p.faults = append(someOf(d, p.faults, 0.3), someOf(d, signerFaultNames, 0.7)...)
 	return p
 }
@@ -38,7 +43,8 @@ func onSigner(eligible func(*node) bool, harm func(*node) func()) fault {
 	return onNode(func(n *node) bool { return n.signer != nil && n.running() && eligible(n) }, harm)
 }
 
-// An exposure is what may happen to a validator. No rule can save one whose two machines go back to one write, with a memory.
+// An exposure is what may happen to a validator. No rule can save one whose two machines go back to one write
+// with a memory, or whose standby takes over from a signer that has gone back with its own.
 type exposure int
 
 const (
@@ -51,7 +57,10 @@ func (n *node) exposure() exposure {
 	if n.signer == nil || n.w.plan.neverRestored {
 		return nodesMemory
 	}
-	return exposure(n.index % 3)
+	if n.signer.standbys {
+		return exposure(n.signer.index % 2)
+	}
+	return exposure(n.signer.index % 3)
 }
 
 func mayRestoreSigner(n *node) bool {
@@ -116,7 +125,7 @@ func fightForLease(n *node) func() {
 		if p := n.process; p != nil && !p.paused && w.dice.chance(0.1) {
 			w.after(w.dice.span(0, time.Second), pause(n))
 		}
-		if mayLoseDisk(n) && n.apply(rival.signerDisk, rival.memory) != nil {
+		if mayLoseDisk(n) && n.wins(rival) {
 			w.note("the lease changed hands", n)
 			winner := rival
 			rival = n.image()
@@ -127,4 +136,9 @@ func fightForLease(n *node) func() {
 	}
 	try()
 	return func() { over = true }
+}
+
+func (n *node) wins(rival image) bool {
+	_, granted := n.apply(rival.signerDisk, rival.memory)
+	return granted
 }

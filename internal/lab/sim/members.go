@@ -78,6 +78,9 @@ func (w *world) allWithinBudget(sets []*chain.Set) bool {
 
 // register posts a registration, unless the set that it brings would be over the fault budget.
 func (w *world) register(key chain.Signer, stake chain.Stake) (posted bool) {
+	if nodes := w.byKey[key.Public()]; len(nodes) > 0 && nodes[0].ownKey != nil && nodes[0].ownKey.Public() == key.Public() {
+		return false // no command registers the key that a node stands by under
+	}
 	after := w.members.stakesAfter(&chain.Registration{Key: key.Public(), Stake: stake})
 	return w.withinBudget(chain.NewSet(after, w.plan.maxValidators)) && w.allWithinBudget(w.members.resized(after)) && w.post(key, stake)
 }

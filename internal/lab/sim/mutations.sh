@@ -125,7 +125,7 @@ mutate internal/replica/signer/keeper.go '(!k.sound() && a.Witness != Vouched)' 
 directed TestNoSnapshotCommitsASecondBlockBesideASigner 'no double signing|one block a height'
 
 # Without a new name for a record that only one machine vouches for.
-mutate internal/replica/signer/keeper.go '&& !next.Name.IsZero() {' '&& false {'
+mutate internal/replica/signer/keeper.go '&& !r.Name.IsZero() {' '&& false {'
 directed TestAMoveThatIsRolledBackCommitsNoSecondBlock 'no double signing|one block a height'
 
 # Without the anchor's listing of signing records.

@@ -92,8 +92,8 @@ func (w *world) relinkPair(a, b *node) {
 }
 
 func (p *process) openLink(peer *process) {
-	if !p.linkedTo(peer.id) {
-		p.input(func() { p.replica.PeerUp(peer.id) })
+	if key := peer.id; !p.linkedTo(key) { // a takeover changes that
+		p.input(func() { p.replica.PeerUp(key) })
 	}
 	p.links[peer.index] = peer
 }
@@ -103,8 +103,8 @@ func (p *process) closeLink(peer *node) {
 		return
 	}
 	p.links[peer.index] = nil
-	if !p.linkedTo(peer.id) {
-		p.input(func() { p.replica.PeerDown(peer.id) })
+	if key := peer.id; !p.linkedTo(key) {
+		p.input(func() { p.replica.PeerDown(key) })
 	}
 }
 

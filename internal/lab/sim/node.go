@@ -35,6 +35,8 @@ type node struct {
 	// signer is nil if the node has its key. applications counts its failed starts, for want of the lease.
 	signer       *signerMachine
 	applications int
+	// ownKey is nil unless the node shares its signer with another.
+	ownKey       chain.Signer
 	receiptIndex disk.Dir
 	backup       *backup
 	fuse         *fuse
@@ -63,6 +65,7 @@ type node struct {
 	leftFork []chain.Time
 	// cutFromAnchor means that the node can neither read nor prove.
 	cutFromAnchor bool
+	cutFromSigner bool
 	// staleAnchor, if set, answers the node in place of the real one.
 	staleAnchor *authority.Authority
 	// crashLooping lights a new fuse at each start.
@@ -175,14 +178,19 @@ func (n *node) start() {
 	}
 	var lease *signer.Lease
 	if n.signer != nil {
-		if lease = n.apply(n.signerDisk, n.memory); lease == nil {
+		var granted bool
+		switch lease, granted = n.apply(n.signerDisk, n.memory); {
+		case granted:
+			n.takeSeat()
+		case lease != nil && signer.IsStandingBy(lease.Failure()):
+			n.standBy()
+		default:
 			n.awaitLease()
 			return
 		}
 	}
 	n.process = newProcess(n)
-	n.process.lease = lease
-	n.process.open()
+	n.process.open(lease)
 }
 
 // kill ends the process. Its unsynced writes stay, and its links close at once.

@@ -23,6 +23,8 @@ type plan struct {
 	newHomes bool
 	// signers keep the honest nodes' keys. neverRestored declares their volumes.
 	signers, neverRestored bool
+	// standbys is how many of the last spares stand by for the first validators.
+	standbys int
 	// leaversGo switches a node off once it has left and its status allows that.
 	leaversGo bool
 

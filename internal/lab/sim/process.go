@@ -85,7 +85,10 @@ func (p *process) doomed() bool {
 	return p.fuse != nil && p.fuse.blown && errors.Is(p.fuse.err, errPowerCut)
 }
 
-func (p *process) open() {
+func (p *process) open(lease *signer.Lease) {
+	if !p.standsBy() {
+		p.lease = lease
+	}
 	if p.survives(p.assemble()) {
 		p.empty = p.replica.Anchor().Len() == 0
 		for _, seed := range p.seeds {
@@ -96,6 +99,8 @@ func (p *process) open() {
 		}
 		if p.lease != nil {
 			p.keepLease()
+		} else if lease != nil {
+			p.keepApplying(lease)
 		}
 		p.step()
 		p.w.readAnchor(p)
@@ -121,11 +126,12 @@ func (p *process) assemble() (err error) {
 		return err
 	}
 	p.watch = &watch{Observer: p.history, p: p}
+	key, standsByFor, signerDisk, memory := p.keyConfig()
 	p.replica, err = replica.Open(replica.Config{
-		Genesis: w.genesis, Key: watchedKey{p.node}, Lease: p.lease, Verifier: p.verifier(), Challenge: p.challenge, Seed: binary.BigEndian.Uint64(p.challenge[:]),
+		Genesis: w.genesis, Key: key, Lease: p.lease, StandsByFor: standsByFor, Verifier: p.verifier(), Challenge: p.challenge, Seed: binary.BigEndian.Uint64(p.challenge[:]),
 		Tree:  follow.Settings{Address: peerAddress, Hidden: len(p.sentries) > 0, SourceOf: w.sourceOf, Secret: p.challenge},
 		Relay: w.plan.relay, SnapshotEvery: w.plan.snapshotEvery, MayPrune: p.archived(), SegmentBytes: 4096, DirectBytes: w.plan.directBytes, AlwaysBusy: w.plan.alwaysBusy, GatherFrom: w.plan.gatherFrom,
-		Data: p.data, SignerDir: p.signerDisk, Memory: p.memory, Store: p.store, Pool: p.pool, Env: p, Observer: p.watch, Log: p.logger(),
+		Data: p.data, SignerDir: signerDisk, Memory: memory, Store: p.store, Pool: p.pool, Env: p, Observer: p.watch, Log: p.logger(),
 	}, p.localTime())
 	return err
 }

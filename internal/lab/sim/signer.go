@@ -11,10 +11,15 @@ import (
 
 var errSignerUnreachable = errors.New("simulated signer out of reach")
 
-// A signerMachine runs a node's Keeper. It implements signer.Calls, which take effect at once: the jobs that make them take the time.
+// A signerMachine runs a node's Keeper. Calls take effect at once: the jobs that make them take the time.
 type signerMachine struct {
-	n            *node
-	disk, memory *disk.Memory
+	// n is the last node to have held its lease.
+	n   *node
+	key chain.Signer
+	// index is that of its first node.
+	index              int
+	standbys, handOver bool
+	disk, memory       *disk.Memory
 	// keeper is nil until the first call after a start.
 	keeper *signer.Keeper
 	fuse   *fuse
@@ -37,7 +42,15 @@ func (n *node) image() image          { return image{n.data, n.signerDisk, n.mem
 func (s *signerMachine) image() image { return image{nil, s.disk, s.memory}.clone() }
 
 func (n *node) giveSigner() {
-	n.signer = &signerMachine{n: n, disk: disk.NewMemory(), memory: disk.NewMemory()}
+	n.signer = &signerMachine{n: n, key: n.key, index: n.index, disk: disk.NewMemory(), memory: disk.NewMemory()}
+}
+
+// Public and Sign make it the Keeper's key.
+func (s *signerMachine) Public() chain.Key { return s.key.Public() }
+
+func (s *signerMachine) Sign(digest chain.Hash) chain.Signature {
+	s.n.signatures.note(digest)
+	return s.key.Sign(digest)
 }
 
 // become ends the process, which the next call starts again.
@@ -53,16 +66,17 @@ func (s *signerMachine) cutPower() {
 
 func (s *signerMachine) call(do func() error) (err error) {
 	w := s.n.w
-	if s.off || (s.n.fuse != nil && s.n.fuse.blown) {
+	if s.off {
 		return errSignerUnreachable
 	}
 	if s.keeper == nil {
 		s.keeper, err = signer.OpenKeeper(signer.KeeperConfig{
-			Dir: s.disk, Memory: s.memory, ChainID: w.chainID, Key: watchedKey{s.n}, NeverRestored: w.plan.neverRestored,
+			Dir: s.disk, Memory: s.memory, ChainID: w.chainID, Key: s, NeverRestored: w.plan.neverRestored, Standbys: s.standbys,
 		}, w.now)
 		w.must(err)
 		s.disk.SetHook(func(disk.Op, string) error { return s.fuse.burn() })
 	}
+	s.keeper.HandOver = s.handOver
 	switch err = do(); {
 	case errors.Is(err, errPowerCut):
 		w.note("signer crashed between two writes", s.n)
@@ -75,35 +89,45 @@ func (s *signerMachine) call(do func() error) (err error) {
 	return err
 }
 
-func (s *signerMachine) Lease(a signer.Application) (record signer.Record, err error) {
-	err = s.call(func() (err error) { record, err = s.keeper.Lease(s.n.w.now, a); return err })
-	return record, err
+func (c nodesCalls) Lease(a signer.Application) (grant signer.Grant, err error) {
+	err = c.call(func(k *signer.Keeper) (err error) { grant, err = k.Lease(c.n.w.now, a); return err })
+	return grant, err
 }
 
-func (s *signerMachine) Write(write signer.Write) (signature chain.Signature, err error) {
-	err = s.call(func() (err error) { signature, err = s.keeper.Write(s.n.w.now, write); return err })
+func (c nodesCalls) Write(write signer.Write) (signature chain.Signature, err error) {
+	err = c.call(func(k *signer.Keeper) (err error) { signature, err = k.Write(c.n.w.now, write); return err })
 	return signature, err
 }
 
-func (s *signerMachine) Attest(known signer.Stamps, all []statement.Statement) (signatures []chain.Signature, err error) {
-	err = s.call(func() (err error) { signatures, err = s.keeper.Attest(s.n.w.now, known, all); return err })
+func (c nodesCalls) Attest(known signer.Digests, all []statement.Statement) (signatures []chain.Signature, err error) {
+	err = c.call(func(k *signer.Keeper) (err error) { signatures, err = k.Attest(c.n.w.now, known, all); return err })
 	return signatures, err
 }
 
-// apply asks for the lease from a machine's disks, and returns nil unless it is granted.
-func (n *node) apply(signerDisk, memory *disk.Memory) *signer.Lease {
-	lease, err := signer.OpenLease(signerDisk, memory, n.w.chainID, n.id, n.signer)
-	granted := false
+// apply asks for the lease from a machine's disks. It returns nil if those fail.
+func (n *node) apply(signerDisk, memory *disk.Memory) (lease *signer.Lease, granted bool) {
+	lease, err := signer.OpenLease(signerDisk, memory, n.w.chainID, n.signer.Public(), nodesCalls{n.signer, n})
 	if err == nil {
-		granted, err = lease.Apply(n.w.dice.hash())
+		granted, err = lease.Apply(n.w.dice.hash(), nil)
 	}
-	if err != nil && !errors.Is(err, errPowerCut) && !errors.Is(err, errDiskFull) {
-		n.w.must(err)
+	if errors.Is(err, errPowerCut) || errors.Is(err, errDiskFull) {
+		return nil, false
 	}
-	if !granted || err != nil {
-		return nil
+	n.w.must(err)
+	return lease, granted
+}
+
+// nodesCalls implement signer.Calls. They fail while the node is out of its signer's reach, or has lost power.
+type nodesCalls struct {
+	*signerMachine
+	from *node
+}
+
+func (c nodesCalls) call(do func(*signer.Keeper) error) error {
+	if c.from.cutFromSigner || (c.from.fuse != nil && c.from.fuse.blown) {
+		return errSignerUnreachable
 	}
-	return lease
+	return c.signerMachine.call(func() error { return do(c.keeper) })
 }
 
 // awaitLease tries the start again, unless the node is stopped or started meanwhile.
@@ -123,6 +147,7 @@ func (n *node) awaitLease() {
 // keepLease stands in for the node's goroutine that renews it. A node that can't use its signer makes no handshake.
 func (p *process) keepLease() {
 	p.later(signer.RenewEvery, func() {
+		p.lease.SetWell(p.replica.Well())
 		p.lease.Renew()
 		if down := p.lease.Failure() != nil; down != p.signerDown || errors.Is(p.lease.Failure(), signer.ErrStale) {
 			p.signerDown = down

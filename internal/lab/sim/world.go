@@ -86,6 +86,7 @@ func (w *world) populate() {
 			w.after(w.dice.span(0, 300*time.Millisecond), n.start)
 		}
 	}
+	w.giveStandbys()
 	w.keepPaying()
 	if p.firstTransactor > 0 {
 		w.keepTransacting()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/base/wholefile"
@@ -66,14 +67,14 @@ func (p *Plan) WriteNode(dir string, i int, config home.Config) error {
 	if p.accountsShared {
 		config.Storage.Accounts = p.accountsPath
 	}
+	if active := node.StandsByFor; active != nil {
+		config.Signer = &home.SignerLink{Address: p.Nodes[*active].Signer, Key: p.Nodes[*active].Key.Public()}
+	}
 	if err := home.CreateNode(NodeHome(dir, i), node.Key, config, p.Genesis); err != nil {
 		return err
 	}
-	if node.Signer != "" {
-		move := home.Move{Dir: SignerHome(NodeHome(dir, i)), Listen: node.Signer, Address: node.Signer}
-		if _, err := home.MoveKey(NodeHome(dir, i), move); err != nil {
-			return err
-		}
+	if err := p.writeSigner(dir, i); err != nil {
+		return err
 	}
 	if p.accountsShared {
 		return nil
@@ -83,6 +84,24 @@ func (p *Plan) WriteNode(dir string, i int, config home.Config) error {
 		return err
 	}
 	return wholefile.SyncFolder(NodeHome(dir, i))
+}
+
+func (p *Plan) writeSigner(dir string, i int) error {
+	node := p.Nodes[i]
+	if node.StandsByFor != nil {
+		s, err := home.LoadSigner(SignerHome(NodeHome(dir, *node.StandsByFor)))
+		if err != nil {
+			return err
+		}
+		return s.Allow(node.Key.Public())
+	}
+	if node.Signer == "" {
+		return nil
+	}
+	move := home.Move{Dir: SignerHome(NodeHome(dir, i)), Listen: node.Signer, Address: node.Signer}
+	move.Standby = slices.ContainsFunc(p.Nodes, func(n Node) bool { return n.StandsByFor != nil && *n.StandsByFor == i })
+	_, err := home.MoveKey(NodeHome(dir, i), move)
+	return err
 }
 
 // WriteAll makes the accounts file and every home under dir.

@@ -73,6 +73,8 @@ type Place struct {
 	AnchorURL string
 	// Signer is where its signer listens, if it has one.
 	Signer string
+	// StandsByFor is the earlier node whose signer it shares, if any.
+	StandsByFor *int
 }
 
 // A Node is one planned process.

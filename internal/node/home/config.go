@@ -15,7 +15,7 @@ import (
 // Config is a node's config.toml. A key that is left out keeps its default.
 type Config struct {
 	Version int           `toml:"version" comment:"A Kestrel node's settings. A key that is left out keeps its default."`
-	Witness WitnessFolder `toml:"witness,omitempty" comment:"A folder on a volume that is never restored. It keeps revoked API keys revoked through a reboot and a restore."`
+	Witness WitnessFolder `toml:"witness,omitempty" comment:"The mount point of a volume that is never restored. It keeps revoked API keys revoked through a reboot and a restore."`
 	Signer  *SignerLink   `toml:"signer,omitempty"`
 	Peers   PeersConfig   `toml:"peers"`
 	API     APIConfig     `toml:"api"`
@@ -101,7 +101,7 @@ type AnchorConfig struct {
 	Listen         string        `toml:"listen" comment:"The anchor's HTTP API."`
 	TrustedProxies []string      `toml:"trusted_proxies,omitempty" comment:"Proxies whose X-Forwarded-For names the client, as addresses or prefixes. Limits are shared by client address."`
 	NeedsKey       string        `toml:"needs_key,omitempty" comment:"Which calls need an API key: none, operator or all."`
-	Witness        WitnessFolder `toml:"witness,omitempty" comment:"A folder on a volume that is never restored. It keeps revoked API keys revoked through a reboot and a restore."`
+	Witness        WitnessFolder `toml:"witness,omitempty" comment:"The mount point of a volume that is never restored. It keeps revoked API keys revoked through a reboot and a restore."`
 	TLS            *TLSConfig    `toml:"tls,omitempty"`
 	Log            LogConfig     `toml:"log"`
 	// Group is nil for an anchor that began alone.

@@ -1,16 +1,19 @@
 package home
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/tomlfile"
+	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/base/wholefile"
 	"harbor.example/kestrel/internal/genesis"
 	"harbor.example/kestrel/internal/keyfile"
@@ -23,6 +26,8 @@ const (
 	DefaultSignerListen = "127.0.0.1:7301"
 	// allowedDir has an empty file for each node's key. A folder changes under a running signer with no rereading.
 	allowedDir = "allowed"
+	// handoverFile is there from a command's wish until the running signer has met it.
+	handoverFile = "handover"
 )
 
 // SignerLink is a node's [signer] table.
@@ -48,11 +53,18 @@ func (n *Node) Identity() chain.Key {
 
 // SignerConfig is a signer's signer.toml.
 type SignerConfig struct {
-	Version int        `toml:"version" comment:"A Kestrel signer's settings."`
-	Listen  string     `toml:"listen" comment:"Where its node connects. Only allowed nodes are served, but keep it on a private network."`
-	Node    SignedFor  `toml:"node" comment:"The signer itself calls nobody. This table and the next are for 'kestrel register' and 'kestrel rules approve'."`
-	Anchor  AnchorLink `toml:"anchor"`
-	Log     LogConfig  `toml:"log"`
+	Version int           `toml:"version" comment:"A Kestrel signer's settings."`
+	Listen  string        `toml:"listen" comment:"Where its node connects. Only allowed nodes are served, but keep it on a private network."`
+	Standby bool          `toml:"standby" comment:"Let a second allowed node follow the chain, and take over when the first falls silent. See docs/signer.md for what that costs."`
+	Node    SignedFor     `toml:"node" comment:"The signer itself calls nobody. This table and the next are for 'kestrel register' and 'kestrel rules approve'."`
+	Anchor  SignersAnchor `toml:"anchor"`
+	Log     LogConfig     `toml:"log"`
+}
+
+// SignersAnchor is a signer's [anchor] table.
+type SignersAnchor struct {
+	URL string     `toml:"url" comment:"As at the node."`
+	Key *chain.Key `toml:"key,omitempty"`
 }
 
 // SignedFor is a signer's [node] table.
@@ -109,7 +121,8 @@ func (s *Signer) Unlock(ask func() (string, error)) (err error) {
 // AsNode returns an unlocked signer as the validator that it would be with its key in its node.
 func (s *Signer) AsNode() *Node {
 	n := &Node{Home: s.Home, Config: DefaultConfig()}
-	n.Config.Anchor, n.Config.Peers.Advertise, n.Config.Peers.Hidden = s.Config.Anchor, s.Config.Node.Address, s.Config.Node.Address == ""
+	n.Config.Anchor.URL, n.Config.Anchor.Key = s.Config.Anchor.URL, s.Config.Anchor.Key
+	n.Config.Peers.Advertise, n.Config.Peers.Hidden = s.Config.Node.Address, s.Config.Node.Address == ""
 	return n
 }
 
@@ -146,4 +159,34 @@ func (s *Signer) Deny(node chain.Key) error {
 		return fmt.Errorf("%s is not among the keys in %s", node, s.Path(allowedDir))
 	}
 	return errors.Join(os.Remove(s.allowance(node)), wholefile.SyncFolder(s.Path(allowedDir)))
+}
+
+// WantsHandover reports a wish that is still open. One that a killed command has left behind lapses.
+func (s *Signer) WantsHandover() bool {
+	info, err := os.Lstat(s.Path(handoverFile))
+	return err == nil && time.Since(info.ModTime()) < 2*HandoverPatience
+}
+
+// HandoverPatience is how long a command waits for a standby.
+const HandoverPatience = 3 * time.Second
+
+// EndHandover ends the wish.
+func (s *Signer) EndHandover() error { return os.RemoveAll(s.Path(handoverFile)) }
+
+// Handover returns once a standby has the lease.
+func (s *Signer) Handover(ctx context.Context) error {
+	if !s.Config.Standby {
+		return fmt.Errorf("the signer takes no standby; set standby = true in %s, and restart it", s.Path(SignerConfigFile))
+	}
+	if err := os.WriteFile(s.Path(handoverFile), nil, 0o600); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, HandoverPatience)
+	defer cancel()
+	for s.WantsHandover() && wait.For(ctx, 10*time.Millisecond) == nil {
+	}
+	if os.Remove(s.Path(handoverFile)) == nil {
+		return errors.New("no standby took over, so nothing has changed; the signer and the anchor must be running, and the standby's status must be well")
+	}
+	return nil
 }

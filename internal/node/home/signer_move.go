@@ -24,6 +24,7 @@ type Move struct {
 	// Dir is the signer's new home. It will listen at Listen, and the node will dial Address.
 	Dir, Listen, Address string
 	Passphrase           string
+	Standby              bool
 }
 
 // MoveKey makes a signer's home with the key of a stopped node, and gives the node a key of its own, which the signer allows.
@@ -90,7 +91,7 @@ func (n *Node) configWithSigner(address string) ([]byte, error) {
 func (n *Node) createSigner(move Move) (*Signer, error) {
 	s := &Signer{Home: Home{Dir: move.Dir, Key: n.Key, Genesis: n.Genesis}, Public: n.Key.Public()}
 	s.Config = SignerConfig{
-		Version: tomlfile.Version, Listen: move.Listen, Anchor: n.Config.Anchor, Log: n.Config.Log,
+		Version: tomlfile.Version, Listen: move.Listen, Standby: move.Standby, Anchor: SignersAnchor{n.Config.Anchor.URL, n.Config.Anchor.Key}, Log: n.Config.Log,
 		Node: SignedFor{Address: n.Config.Peers.Address(), API: n.Config.reachableAPI()},
 	}
 	config, err := tomlfile.Marshal(s.Path(SignerConfigFile), &s.Config)

@@ -1502,8 +1502,9 @@ components:
         signer:
           type: object
           description: How the node's calls to its signer fare, if it has one.
-          required: [takes_ms]
+          required: [takes_ms, standby]
           properties:
+            standby: {type: boolean, description: "Another node is the validator, and this one follows the chain until it takes over."}
             takes_ms: {type: number, description: "How long a signature has lately taken, with its round trip."}
             failure: {type: string, description: "Why the last call failed, if it did."}
         key_in_use: {type: boolean, description: A peer says that it hears another process with this key.}

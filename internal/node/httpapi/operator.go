@@ -124,7 +124,7 @@ func (s *server) overview(ctx context.Context) (Overview, error) {
 		c := s.Certificate()
 		o.CertificateEnds, o.certificateOverdue = c.Ends, c.Overdue
 	}
-	o.KeyRetired, o.Signer = s.Contact.KeyRetired(), s.Contact.Signer()
+	o.KeyRetired = s.Contact.KeyRetired()
 	o.Release, o.OtherRelease = release.Version(), s.Contact.otherRelease.Load()
 	o.PoolFull, o.PaymentWait, o.NewAccountWait = s.Pool.Full(), s.vitals.paymentWait.Load(), s.vitals.newAccountWait.Load()
 	// The warnings are as of the look, or they could disagree with its count of the votes.
@@ -142,7 +142,7 @@ func (s *server) look(ctx context.Context) (look, error) {
 	}
 	summary := s.summary()
 	o := Overview{
-		ChainID: s.chainID, Name: s.Genesis.Name, Node: s.Key, Now: chain.TimeOf(time.Now()),
+		ChainID: s.chainID, Name: s.Genesis.Name, Node: s.Key, Signer: s.Contact.Signer(), Now: chain.TimeOf(time.Now()),
 		FirstHeight: summary.FirstHeight, PendingPayments: s.History.Pending(), OrphanedPayments: summary.Orphaned,
 		HeadTime: chain.Time(s.vitals.head.Load()), AnchorHeard: chain.Time(s.Contact.anchorHeard.Load()), AnchorLead: s.Contact.anchorLead.Load(),
 	}

@@ -50,7 +50,7 @@ func (o *Overview) countVotes(voters []replica.Voter) Validators {
 		if v.Stranded || (v.LostAt != 0 && (!votedSince || o.Overdue > lastVoteSlack)) {
 			voting = false
 		}
-		if v.Key == o.Node {
+		if v.Key == o.Node && !o.StandsBy() {
 			voting = voting && o.Voting
 			o.OwnVotesSeen = voting
 		}

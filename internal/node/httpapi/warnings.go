@@ -108,7 +108,10 @@ func (o *Overview) proofsStalled() bool {
 	return o.older(o.CheckpointTime, proofSilence+o.blockInterval())
 }
 
-func (o *Overview) anchorUnreachable() bool { return o.older(o.AnchorHeard, linkSilence) }
+// anchorUnreachable leaves the blame with a signer that is down, since a poll needs its signature.
+func (o *Overview) anchorUnreachable() bool {
+	return o.older(o.AnchorHeard, linkSilence) && (o.Signer == nil || o.Signer.Failure == "" || o.Signer.Standby)
+}
 
 // resetStage says what a reset has still to do, if anything. Until then, only the old set may know of a committed payment.
 func (o *Overview) resetStage() string {

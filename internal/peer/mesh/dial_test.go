@@ -54,7 +54,7 @@ func TestDeadPeersHoldUpNoFirstDial(t *testing.T) {
 	b.expect(Up, a)
 
 	time.Sleep(lastRetry)
-	b.drop(b.linkTo(a.self), errSilent)
+	b.drop(b.linkTo(a.key()), errSilent)
 	a.expect(Down, b)
 	a.expect(Up, b)
 }

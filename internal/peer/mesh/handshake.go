@@ -33,6 +33,9 @@ const (
 	full
 	duplicate
 	refused
+
+	// succeeds is a bit beside those, and is as in an identity.
+	succeeds verdict = 0x80
 )
 
 // open turns a connection into a running link, or closes it. dialed is nil if the peer dialed.
@@ -68,7 +71,8 @@ func (m *Mesh) secure(socket net.Conn, dialed *chain.Key) (*link, error) {
 		role = tls.Client
 	}
 	joining := &joiningConn{Conn: meteredConn{socket, &m.counters}}
-	conn := role(joining, m.tls)
+	own := m.own.Load()
+	conn := role(joining, own.tls)
 	if err := conn.Handshake(); err != nil {
 		return nil, fmt.Errorf("TLS handshake: %w", err)
 	}
@@ -78,10 +82,12 @@ func (m *Mesh) secure(socket net.Conn, dialed *chain.Key) (*link, error) {
 		return nil, err
 	case dialed != nil && peer != *dialed:
 		return nil, fmt.Errorf("a different node answered: %s", peer)
-	case peer == m.self:
+	case peer == own.key:
 		return nil, errors.New("the peer has this node's own key")
 	}
-	return newLink(m, conn, joining, peer), nil
+	l := newLink(m, conn, joining, peer)
+	l.own = own
+	return l, nil
 }
 
 func (m *Mesh) ask(l *link, began time.Time) error {
@@ -124,6 +130,9 @@ func (m *Mesh) sayHello(l *link, refusal error) error {
 	case refusal != nil:
 		h.Verdict = refused
 	}
+	if l.displaces() {
+		h.Verdict |= succeeds
+	}
 	return binary.Write(l.conn, binary.BigEndian, h)
 }
 
@@ -132,11 +141,12 @@ func (m *Mesh) hearHello(l *link) error {
 	if err := binary.Read(l.conn, binary.BigEndian, &h); err != nil {
 		return fmt.Errorf("no hello from the peer: %w", err)
 	}
-	l.boot = h.Boot
+	l.boot, l.succeeds = h.Boot, h.Verdict&succeeds != 0
+	h.Verdict &^= succeeds
 	switch {
 	case h.ChainID != m.config.ChainID:
 		return fmt.Errorf("the peer is on chain %s, not %s: the genesis files differ", h.ChainID, m.config.ChainID)
-	case h.Linked.excludes(m.boot):
+	case h.Linked.excludes(m.boot) && !l.displaces():
 		return errKeyInUse
 	case h.Verdict == welcome:
 		return nil

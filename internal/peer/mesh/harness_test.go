@@ -92,7 +92,7 @@ func (n *testNode) address() string { return n.config.Listener.Addr().String() }
 func (n *testNode) want(peers ...*testNode) {
 	var list []chain.Validator
 	for _, p := range peers {
-		list = append(list, chain.Validator{Key: p.self, Address: p.address()})
+		list = append(list, chain.Validator{Key: p.key(), Address: p.address()})
 	}
 	n.Connect(list)
 }
@@ -119,8 +119,8 @@ func (n *testNode) next() Event {
 func (n *testNode) expect(kind Kind, peer *testNode) *wire.Message {
 	n.t.Helper()
 	e := n.next()
-	if e.Kind != kind || e.Peer != peer.self {
-		n.t.Fatalf("got event %d from %s, want %d from %s", e.Kind, e.Peer, kind, peer.self)
+	if e.Kind != kind || e.Peer != peer.key() {
+		n.t.Fatalf("got event %d from %s, want %d from %s", e.Kind, e.Peer, kind, peer.key())
 	}
 	return e.Message
 }
@@ -159,9 +159,9 @@ func bulky(size int) *wire.Message {
 // exchange proves that a link works both ways, and that nothing else has happened to it.
 func exchange(a, b *testNode) {
 	a.t.Helper()
-	a.Send(b.self, numbered(1))
+	a.Send(b.key(), numbered(1))
 	b.expect(Received, a)
-	b.Send(a.self, numbered(2))
+	b.Send(a.key(), numbered(2))
 	a.expect(Received, b)
 }
 
@@ -206,5 +206,7 @@ func (c *cable) pump(era int64, from, to net.Conn) {
 }
 
 func (n *testNode) wantThrough(c *cable, peer *testNode) {
-	n.Connect([]chain.Validator{{Key: peer.self, Address: c.Addr().String()}})
+	n.Connect([]chain.Validator{{Key: peer.key(), Address: c.Addr().String()}})
 }
+
+func (m *Mesh) key() chain.Key { return m.own.Load().key }

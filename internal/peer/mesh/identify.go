@@ -19,7 +19,7 @@ func (m *Mesh) Identify(ctx context.Context, address string) (chain.Key, error) 
 	defer socket.Close()
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	conn := tls.Client(socket, m.tls)
+	conn := tls.Client(socket, m.own.Load().tls)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return chain.Key{}, err
 	}

@@ -55,3 +55,40 @@ func peerKey(state tls.ConnectionState) (chain.Key, error) {
 	}
 	return chain.Key(key), nil
 }
+
+// An identity is the key that a link is opened under.
+type identity struct {
+	key chain.Key
+	tls *tls.Config
+	// succeeds says that the node has the key after another process, for which their signer no longer proves it.
+	succeeds bool
+}
+
+func (m *Mesh) assume(key crypto.Signer, succeeds bool) error {
+	config, err := tlsConfig(key)
+	if err != nil {
+		return err
+	}
+	config.NextProtos = m.config.protocol.Offers(linkName)
+	m.own.Store(&identity{chain.Key(key.Public().(ed25519.PublicKey)), config, succeeds})
+	return nil
+}
+
+var errTookOver = errors.New("this node has taken over as a validator")
+
+// TakeOver ends all links, and opens new ones under a validator's key. They displace those of the process that had it.
+func (m *Mesh) TakeOver(key crypto.Signer) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.assume(key, true); err != nil {
+		return err
+	}
+	for _, l := range m.links {
+		m.dropLocked(l, errTookOver)
+	}
+	for peer, d := range m.wanted { // the next Connect dials all at once
+		d.stop()
+		delete(m.wanted, peer)
+	}
+	return nil
+}

@@ -45,8 +45,11 @@ type link struct {
 	socket *joiningConn
 	peer   chain.Key
 	boot   bootID
-	opened time.Time
-	closed chan struct{}
+	// own is this end. succeeds is as in an identity, of the other end.
+	own      *identity
+	succeeds bool
+	opened   time.Time
+	closed   chan struct{}
 	// protocol is the latest version that both ends speak.
 	protocol release.Protocol
 

@@ -96,12 +96,12 @@ func TestChangedAddressNeedsNoRestart(t *testing.T) {
 	a, b := startNode(t, keys.Generate()), startNode(t, keys.Generate())
 	b.want()
 	mute := listen(t, "127.0.0.1:0")
-	a.Connect([]chain.Validator{{Key: b.self, Address: mute.Addr().String()}})
+	a.Connect([]chain.Validator{{Key: b.key(), Address: mute.Addr().String()}})
 	a.want(b)
 	a.expect(Up, b)
 	b.expect(Up, a)
 
-	a.Connect([]chain.Validator{{Key: b.self, Address: mute.Addr().String()}})
+	a.Connect([]chain.Validator{{Key: b.key(), Address: mute.Addr().String()}})
 	exchange(a, b)
 }
 
@@ -110,7 +110,7 @@ func TestWrongKeyAtAnAddressIsRefused(t *testing.T) {
 	a, b := startNode(t, keys.Generate()), startNode(t, keys.Generate())
 	b.want()
 	a.Connect([]chain.Validator{{Key: keys.Generate().Public(), Address: b.address()}})
-	a.expectLog("a different node answered: " + b.self.String())
+	a.expectLog("a different node answered: " + b.key().String())
 	if opened := a.Stats().LinksOpened + b.Stats().LinksOpened; opened != 0 {
 		t.Fatalf("%d links opened", opened)
 	}
@@ -138,7 +138,7 @@ func TestDialsComeFromTheListenIP(t *testing.T) {
 	b.want()
 	a.want(b)
 	b.expect(Up, a)
-	if from := b.linkTo(a.self).conn.RemoteAddr().(*net.TCPAddr).IP.String(); from != "127.0.0.9" {
+	if from := b.linkTo(a.key()).conn.RemoteAddr().(*net.TCPAddr).IP.String(); from != "127.0.0.9" {
 		t.Fatalf("dialed from %s", from)
 	}
 	if source := a.sourceFor("192.0.2.1:7201"); source != nil {
@@ -150,7 +150,7 @@ func TestGuestsCannotCrowdOutWantedPeers(t *testing.T) {
 	eitherOrder(t, func(t *testing.T, hostKey, lateKey *keys.Private) {
 		host, guest := startNode(t, hostKey, guests(1)), startNode(t, keys.Generate())
 		late, validator := startNode(t, lateKey), startNode(t, keys.Generate())
-		host.Connect([]chain.Validator{{Key: validator.self}})
+		host.Connect([]chain.Validator{{Key: validator.key()}})
 		guest.want(host)
 		host.expect(Up, guest)
 		guest.expect(Up, host)
@@ -181,14 +181,14 @@ func TestReleasedPeerStaysIfThereIsRoom(t *testing.T) {
 	t.Parallel()
 	host := startNode(t, keys.Generate(), guests(1))
 	a, b := startNode(t, keys.Generate()), startNode(t, keys.Generate())
-	host.Connect([]chain.Validator{{Key: a.self}, {Key: b.self}})
+	host.Connect([]chain.Validator{{Key: a.key()}, {Key: b.key()}})
 	a.want(host)
 	b.want(host)
 	host.next()
 	host.next()
 	a.expect(Up, host)
 
-	host.Connect([]chain.Validator{{Key: b.self}})
+	host.Connect([]chain.Validator{{Key: b.key()}})
 	exchange(host, a)
 	host.want()
 	host.expect(Down, b)

@@ -7,8 +7,6 @@ import (
 	"cmp"
 	"context"
 	"crypto"
-	"crypto/ed25519"
-	"crypto/tls"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -26,8 +24,10 @@ import (
 // Config is what a mesh is built from.
 type Config struct {
 	// Key is Ed25519. It signs only in handshakes, and may wait for another process.
-	Key     crypto.Signer
-	ChainID chain.Hash
+	Key crypto.Signer
+	// Displaces says that a signer has moved Key here from another process, whose links must give way.
+	Displaces bool
+	ChainID   chain.Hash
 	// MaxBatch is the most entries of a batch at genesis, which sets the largest message until AllowBatches does.
 	MaxBatch int
 	// Listener is TCP, or nil for a node that only dials. The mesh closes it.
@@ -47,9 +47,8 @@ type Config struct {
 // A Mesh is one node's links. Its methods are safe for concurrent use, and only Close blocks.
 type Mesh struct {
 	config     Config
-	self       chain.Key
+	own        atomic.Pointer[identity]
 	boot       bootID
-	tls        *tls.Config
 	maxMessage atomic.Int64
 
 	ctx       context.Context
@@ -79,17 +78,15 @@ type Mesh struct {
 // Start returns a mesh with no links. It admits nobody until the first Connect,
 // since it could not tell validators from guests.
 func Start(config Config) (*Mesh, error) {
-	identity, err := tlsConfig(config.Key)
-	if err != nil {
-		return nil, err
-	}
 	config.protocol = cmp.Or(config.protocol, release.Newest())
-	identity.NextProtos = config.protocol.Offers(linkName)
 	m := &Mesh{
-		config: config, self: chain.Key(config.Key.Public().(ed25519.PublicKey)), tls: identity,
+		config:     config,
 		inbox:      inbox{ready: make(chan struct{}, 1)},
 		firstDials: rate.NewLimiter(firstDialsPerSecond, dialBurst), redials: rate.NewLimiter(redialsPerSecond, dialBurst),
 		links: map[chain.Key]*link{}, wanted: map[chain.Key]*dialer{},
+	}
+	if err := m.assume(config.Key, config.Displaces); err != nil {
+		return nil, err
 	}
 	m.AllowBatches(config.MaxBatch)
 	m.boot = bootID(rand.Uint64() | 1) // zero is no process

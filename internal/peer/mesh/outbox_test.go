@@ -19,16 +19,16 @@ func TestAnAnswerThatIsStillQueuedIsNotSentTwice(t *testing.T) {
 	piece := &wire.Message{Piece: &store.SnapshotPiece{Height: 4}}
 	a.Hold()
 	for range 3 {
-		a.Send(b.self, batchNumber(1))
-		a.Send(b.self, piece)
+		a.Send(b.key(), batchNumber(1))
+		a.Send(b.key(), piece)
 	}
-	a.Send(b.self, batchNumber(2))
+	a.Send(b.key(), batchNumber(2))
 	a.Release()
 	if first, second, third := b.expect(Received, a), b.expect(Received, a), b.expect(Received, a); first.Batch.Header.Seq != 1 ||
 		second.Piece == nil || third.Batch == nil || third.Batch.Header.Seq != 2 {
 		t.Fatalf("got %+v, %+v and %+v", first, second, third)
 	}
-	a.Send(b.self, batchNumber(2))
+	a.Send(b.key(), batchNumber(2))
 	b.expect(Received, a)
 }
 
@@ -37,9 +37,9 @@ func TestBlocksDataCannotStarveCatchingUp(t *testing.T) {
 	a, b := linkedPair(t)
 	a.Hold()
 	for range ahead {
-		a.Send(b.self, &wire.Message{Pulled: [][]byte{make([]byte, writeSize)}})
+		a.Send(b.key(), &wire.Message{Pulled: [][]byte{make([]byte, writeSize)}})
 	}
-	a.Send(b.self, batchNumber(1))
+	a.Send(b.key(), batchNumber(1))
 	a.Release()
 	passed := 0
 	for b.expect(Received, a).Batch == nil {
@@ -60,9 +60,9 @@ func TestOnceAnOfferHasMissedItsTurnALinkTakesOnlyTheStartOfEach(t *testing.T) {
 	send := func(pause time.Duration, numbers ...byte) (arrived []byte) {
 		a.Hold()
 		for _, number := range numbers {
-			a.Send(b.self, offer(number))
+			a.Send(b.key(), offer(number))
 		}
-		a.Send(b.self, &wire.Message{Handed: []byte{1}})
+		a.Send(b.key(), &wire.Message{Handed: []byte{1}})
 		time.Sleep(pause)
 		a.Release()
 		for m := b.expect(Received, a); m.Handed == nil; m = b.expect(Received, a) {

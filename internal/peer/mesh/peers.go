@@ -31,7 +31,7 @@ func (m *Mesh) Connect(peers []chain.Validator) {
 	for _, p := range peers {
 		addresses[p.Key] = p.Address
 	}
-	delete(addresses, m.self)
+	delete(addresses, m.own.Load().key)
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -104,7 +104,10 @@ func (m *Mesh) install(l *link, began time.Time) error {
 	if err := m.ctx.Err(); err != nil {
 		return err
 	}
-	if m.runningAs(l.peer).excludes(l.boot) {
+	if l.own != m.own.Load() {
+		return errTookOver
+	}
+	if !l.succeeds && m.runningAs(l.peer).excludes(l.boot) {
 		return errSecondProcess
 	}
 	displaced, fits := m.roomFor(l)
@@ -129,7 +132,7 @@ func (m *Mesh) install(l *link, began time.Time) error {
 	return nil
 }
 
-func (m *Mesh) decides(peer chain.Key) bool { return m.self.Compare(peer) < 0 }
+func (m *Mesh) decides(peer chain.Key) bool { return m.own.Load().key.Compare(peer) < 0 }
 
 // drop ends a link, unless that has been done.
 func (m *Mesh) drop(l *link, why error) {

@@ -31,7 +31,7 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 		sent = append(sent, numbered(size), data)
 	}
 	for _, m := range sent {
-		a.Send(b.self, m)
+		a.Send(b.key(), m)
 	}
 	// Each stream keeps its own order.
 	waiting := map[stream][]*wire.Message{}
@@ -55,9 +55,9 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 // choke fills b's share for a, so that b reads no more until it drains.
 func choke(a, b *testNode) {
 	for i := range shareMessages {
-		a.Send(b.self, numbered(i))
+		a.Send(b.key(), numbered(i))
 	}
-	eventually(a.t, "the reader pause", b.linkTo(a.self).paused.Load)
+	eventually(a.t, "the reader pause", b.linkTo(a.key()).paused.Load)
 }
 
 func TestVoteOvertakesAFullBatchInFlight(t *testing.T) {
@@ -65,9 +65,9 @@ func TestVoteOvertakesAFullBatchInFlight(t *testing.T) {
 	a, b := linkedPair(t)
 	choke(a, b)
 	batch, before := bulky(a.config.MaxBatch*chain.EntrySize), a.Stats().BytesSent
-	a.Send(b.self, batch)
+	a.Send(b.key(), batch)
 	eventually(t, "the batch start", func() bool { return a.Stats().BytesSent > before+recordSize })
-	a.Send(b.self, numbered(1000))
+	a.Send(b.key(), numbered(1000))
 	for range shareMessages {
 		b.expect(Received, a)
 	}
@@ -88,8 +88,8 @@ func TestQueuesAreBoundedAndSendNeverBlocks(t *testing.T) {
 	choke(a, b)
 	piece, payments := bulky(1<<20), &wire.Message{Payments: make([]byte, 1<<20)}
 	for range 200 {
-		a.Send(b.self, piece)
-		a.Send(b.self, payments)
+		a.Send(b.key(), piece)
+		a.Send(b.key(), payments)
 	}
 	if queued, lost := a.bulkQueued.Load(), a.Stats().Overflowed; queued > int64(queueBytes[bulk]+2<<20) || lost < 300 {
 		t.Fatalf("%d bulk bytes queued, %d messages lost", queued, lost)
@@ -107,10 +107,10 @@ func TestNoisyPeerGetsOnlyItsShare(t *testing.T) {
 	quiet.expect(Up, host)
 	const flood = 5000
 	for i := range flood {
-		noisy.Send(host.self, numbered(i))
+		noisy.Send(host.key(), numbered(i))
 	}
-	eventually(t, "the reader pause", host.linkTo(noisy.self).paused.Load)
-	quiet.Send(host.self, numbered(0))
+	eventually(t, "the reader pause", host.linkTo(noisy.key()).paused.Load)
+	quiet.Send(host.key(), numbered(0))
 	eventually(t, "the quiet peer's message", func() bool {
 		host.inbox.mu.Lock()
 		defer host.inbox.mu.Unlock()
@@ -150,9 +150,9 @@ func TestJunkDropsTheLinkAndSaysWhy(t *testing.T) {
 			a.want(b)
 			a.expect(Up, b)
 			b.expect(Up, a)
-			_, _ = a.linkTo(b.self).conn.Write(test.junk) // b may hang up part way
+			_, _ = a.linkTo(b.key()).conn.Write(test.junk) // b may hang up part way
 			b.expect(Down, a)
-			b.expectLog("level=WARN msg=\"peer link dropped\" peer=" + a.self.String())
+			b.expectLog("level=WARN msg=\"peer link dropped\" peer=" + a.key().String())
 			b.expectLog(test.why)
 			if b.Stats().Malformed != 1 {
 				t.Fatalf("%+v", b.Stats())
@@ -169,12 +169,12 @@ func TestGuestsCannotHoardUnfinishedMessages(t *testing.T) {
 		peer.want(host)
 		peer.expect(Up, host)
 		host.expect(Up, peer)
-		if _, err := peer.linkTo(host.self).conn.Write(bytes.Repeat(endless, frames)); err != nil {
+		if _, err := peer.linkTo(host.key()).conn.Write(bytes.Repeat(endless, frames)); err != nil {
 			t.Fatal(err)
 		}
 	}
 	validator, longest := startNode(t, keys.Generate()), host.longest()/recordSize
-	host.Connect([]chain.Validator{{Key: validator.self}})
+	host.Connect([]chain.Validator{{Key: validator.key()}})
 	begin(validator, longest)
 	greediest := startNode(t, keys.Generate())
 	begin(greediest, longest-1)
@@ -188,7 +188,7 @@ func TestGuestsCannotHoardUnfinishedMessages(t *testing.T) {
 func TestOversizeMessageIsNotSent(t *testing.T) {
 	t.Parallel()
 	a, b := linkedPair(t)
-	a.Send(b.self, bulky(a.longest()+100))
+	a.Send(b.key(), bulky(a.longest()+100))
 	a.expectLog("message too long to send")
 	exchange(a, b)
 }
@@ -307,7 +307,7 @@ func TestHeldMessagesShareOneWrite(t *testing.T) {
 	a.Hold()
 	a.Broadcast(batch)
 	time.Sleep(50 * time.Millisecond)
-	a.Send(b.self, vote)
+	a.Send(b.key(), vote)
 	if sent := a.Stats().MessagesSent; sent != 0 {
 		t.Fatalf("%d messages left before the release", sent)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 // A key that runs in two processes signs twice as soon as both have links. So a peer stays with the
@@ -55,3 +56,7 @@ func (m *Mesh) KeyInUse() bool {
 	told := m.toldInUse.Load()
 	return told != nil && time.Since(*told) < inUseMemory
 }
+
+// displaces reports that the peer gives up any other process with this node's key for this link. The handshake needed
+// the signer's lease, so that process has lost it.
+func (l *link) displaces() bool { return l.own.succeeds && l.protocol >= release.Standbys }

@@ -20,7 +20,7 @@ func TestBuildsAgreeOnAVersionAndOneLeftBehindGetsOnlyTheLog(t *testing.T) {
 	old.want(middle)
 	latest.want(middle, old)
 	eventually(t, "links", func() bool { return middle.Stats().Links == 2 && latest.OtherRelease() })
-	if below, above := middle.linkTo(old.self).protocol, middle.linkTo(latest.self).protocol; below != first || above != first+1 {
+	if below, above := middle.linkTo(old.key()).protocol, middle.linkTo(latest.key()).protocol; below != first || above != first+1 {
 		t.Errorf("the links speak %d and %d", below, above)
 	}
 

@@ -145,10 +145,10 @@ func (c *Copy) syncUpTo(length uint64) error {
 // Saved counts the entries that are on the disk, or that a summary there stands for.
 func (c *Copy) Saved() uint64 { return c.saved.Load() }
 
-// SavedStart returns the record that the log lets a key sign by, if that entry is on the disk, and otherwise zero.
-func (c *Copy) SavedStart(key chain.Key) chain.Hash {
+// SavedStart returns the record that the log lets a key sign by, if that entry is on the disk and among so many, and otherwise zero.
+func (c *Copy) SavedStart(key chain.Key, among uint64) chain.Hash {
 	starts := func(e anchor.Entry) bool { return e.Started != nil && *e.Started == key }
-	if c.log.Unstarted(key) || slices.ContainsFunc(c.log.Entries(c.Saved(), math.MaxInt), starts) {
+	if c.log.Unstarted(key) || slices.ContainsFunc(c.log.Entries(max(min(c.Saved(), among), c.log.First()), math.MaxInt), starts) {
 		return chain.Hash{}
 	}
 	return c.log.ListedRecord(key)

@@ -49,11 +49,20 @@ func (f *Feed) keepNotice(n *anchor.Notice) error {
 func (f *Feed) stands(n *anchor.Notice) bool { return f.log.CheckNotice(f.cfg.Copy.verifier, n) == nil }
 
 // NewestNotice returns the highest that this process has taken, saved or not, or nil if the log has passed it.
+// One from before its start counts after a roll call, which needs a quorum's word for it again.
 func (f *Feed) NewestNotice() *anchor.Notice {
-	if n := &f.notices.wanted.Notice; f.log.Awaits(n.Block) && n.Signature != f.cfg.Copy.promised.Notice.Signature {
-		return n
+	if n := &f.notices.wanted; f.log.Awaits(n.Notice.Block) && *n != f.cfg.Copy.promised {
+		return &n.Notice
 	}
 	return nil
+}
+
+// Noted returns the height of the newest notice that the node has taken, saved or not, or 0 if the log has passed it.
+func (f *Feed) Noted() chain.Height {
+	if block := f.notices.wanted.Notice.Block; f.log.Awaits(block) {
+		return block.Height
+	}
+	return 0
 }
 
 // SavedNotice returns the one on the disk, or nil if it adds nothing to the log.

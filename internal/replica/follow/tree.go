@@ -175,6 +175,9 @@ func New(cfg Config) *Tree {
 	return &Tree{cfg: cfg, self: cfg.Key.Public(), dice: rand.New(rand.NewChaCha8(seed)), search: search{oldest: map[chain.Key]uint64{}}}
 }
 
+// Become takes the key of a standby that has taken over.
+func (t *Tree) Become(self chain.Key) { t.self = self }
+
 // Role returns the node's.
 func (t *Tree) Role() Role { return t.role }
 

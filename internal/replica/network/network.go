@@ -111,6 +111,13 @@ func New(cfg Config) *Network {
 	}
 }
 
+// Rekey follows a change of the node's key. Its peers stay until their links end.
+func (n *Network) Rekey() {
+	fresh := New(n.cfg)
+	fresh.peers, fresh.connected = n.peers, n.connected
+	*n = *fresh
+}
+
 func (n *Network) now() chain.Time { return n.cfg.Clock.Now() }
 
 // Want names the sets whose members Link keeps links to. Those of the former sets count as guests, but always have a place.

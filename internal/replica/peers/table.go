@@ -155,3 +155,6 @@ func (t *Table) Serves(p *Peer) bool { return t.Live(p) && !p.Indirect }
 
 // Draw returns a number that others can't foresee.
 func (t *Table) Draw() uint64 { return t.dice.Uint64() }
+
+// Become takes the key of a standby that has taken over.
+func (t *Table) Become(self chain.Key) { t.self = self }

@@ -12,6 +12,7 @@ import (
 type Custody struct {
 	carry  chain.Header
 	signed *anchor.Custody
+	by     chain.Key
 	asked  bool
 }
 
@@ -26,6 +27,9 @@ func (c *Custody) Published(block chain.Header, added int) {
 func (c *Custody) Word(chainID chain.Hash, key statement.Key, checkpoint chain.Height) *anchor.Custody {
 	if c.carry.Height <= checkpoint {
 		return nil
+	}
+	if c.by != key.Public() { // a standby has taken over
+		c.by, c.signed = key.Public(), nil
 	}
 	if carry := c.carry; c.signed == nil && !c.asked {
 		c.asked = true

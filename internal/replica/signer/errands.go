@@ -5,14 +5,18 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/replica/jobs"
 )
 
 // An errand is one write on its way to a signer, with the request that it carries, if any.
 type errand struct {
 	request *Request
+	quorum  *chain.Certificate
 	done    func(chain.Vote)
 
+	// fork is the node's as the write sets out.
+	fork             chain.Fork
 	write            Write
 	saved, confirmed bool
 	signature        chain.Signature
@@ -27,6 +31,9 @@ type errands struct {
 	waiting []*errand
 	current *errand
 	gauge   *jobs.Gauge
+	// confirmedOn is the fork of the last write that the signer took. onceConfirmed waits for one of the present fork.
+	confirmedOn   chain.Fork
+	onceConfirmed func()
 }
 
 func (e *errands) add(request *Request, done func(chain.Vote)) {
@@ -34,7 +41,11 @@ func (e *errands) add(request *Request, done func(chain.Vote)) {
 	e.waiting = slices.DeleteFunc(e.waiting, func(old *errand) bool {
 		return old.request == nil || (request != nil && !sameHeight(old.request.Ballot, request.Ballot))
 	})
-	e.waiting = append(e.waiting, &errand{request: request, done: done})
+	it := &errand{request: request, done: done}
+	if request != nil && request.Ballot.Step == chain.Precommit && e.quorum != nil && e.quorum.Ballot().Value == request.Ballot.Value {
+		it.quorum = e.quorum
+	}
+	e.waiting = append(e.waiting, it)
 	e.next()
 }
 
@@ -45,15 +56,19 @@ func (e *errands) next() {
 		return
 	}
 	it := e.waiting[0]
-	e.current, e.waiting = it, e.waiting[1:]
+	e.current, e.waiting, it.fork = it, e.waiting[1:], e.Fork()
 	e.gauge.Begin()
 	var refusal error
-	e.update(func() (err error) {
+	e.update(func(own *Signer) (err error) {
 		var copied Record
-		it.write, copied, refusal = e.Lease.prepare(it.request)
+		var quorum []byte
+		if it.quorum != nil {
+			quorum = codec.Encode(it.quorum)
+		}
+		it.write, copied, refusal = e.Lease.prepare(it.request, quorum)
 		if refusal == nil {
 			e.call(it) // the two machines sync at once
-			err = e.Signer.save(copied)
+			err = own.save(copied)
 		}
 		return err
 	}, func() {
@@ -87,7 +102,12 @@ func (e *errands) conclude(it *errand) {
 		return
 	}
 	e.end()
+	e.confirmedOn = it.fork
 	e.next()
+	if then := e.onceConfirmed; then != nil && e.Confirmed() {
+		e.onceConfirmed = nil
+		then()
+	}
 	if it.request != nil {
 		e.deliver(chain.Vote{Ballot: it.request.Ballot, Signature: it.signature}, it.done)
 	}
@@ -104,5 +124,7 @@ func (e *errands) step() {
 	} else if it := e.current; it != nil && it.retryAt != 0 && e.Clock.Reached(it.retryAt) {
 		it.retryAt = 0
 		e.call(it)
+	} else if it == nil && !e.Confirmed() {
+		e.add(nil, nil)
 	}
 }

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -24,17 +25,24 @@ type KeeperConfig struct {
 	Key         chain.Signer
 	// NeverRestored is the operator's word that Dir is never an old copy.
 	NeverRestored bool
+	// Standbys lets a node take over on the signer's word alone.
+	Standbys bool
 }
 
 // A Keeper is all that a signer's process decides. It serves one node at a time, which holds the lease by
-// knowing the record's stamp. One caller at a time. After an error of the disk it must be opened again.
+// knowing the record's digest. One caller at a time. After an error of the disk it must be opened again.
 type Keeper struct {
 	*book
-	key           chain.Signer
-	neverRestored bool
+	key                     chain.Signer
+	neverRestored, standbys bool
 	// synced says that this process has saved the record.
 	synced bool
-	heard  chain.Time
+	turns
+	// held is the most that a holder has told this process of. It needs no disk, since a takeover without it assumes the worst.
+	held Holdings
+
+	// HandOver is the operator's wish that a standby take over now.
+	HandOver bool
 }
 
 // OpenKeeper loads the record, and writes nothing.
@@ -44,7 +52,7 @@ func OpenKeeper(cfg KeeperConfig, now chain.Time) (*Keeper, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Keeper{book: b, key: cfg.Key, neverRestored: cfg.NeverRestored, heard: now}, nil
+	return &Keeper{book: b, key: cfg.Key, neverRestored: cfg.NeverRestored, standbys: cfg.Standbys, turns: turns{now, now, now}}, nil
 }
 
 // sound reports that the record is the newest, by the word of this machine alone.
@@ -52,16 +60,26 @@ func (k *Keeper) sound() bool {
 	return k.said == Vouched || (k.neverRestored && k.said == Forgotten)
 }
 
-// Lease ends any other node's, and returns the record that the applicant must save as its copy.
-func (k *Keeper) Lease(now chain.Time, a Application) (Record, error) {
-	if k.record.Shared() && !agree(k.record, a.Copy) && now.Sub(k.heard) < lapseAfter {
-		return Record{}, ErrHeld
+// Lease ends any other node's.
+func (k *Keeper) Lease(now chain.Time, a Application) (grant Grant, err error) {
+	if err := k.admit(now, a); err != nil {
+		return grant, err
 	}
 	next := k.judge(a)
-	next.Prior = a.Copy.Stamp // so that the two still agree if the node never hears of this
-	next.Stamp = chain.Digest("kestrel/record-lease/v1", []chain.Hash{k.record.Stamp, a.Nonce})
-	k.heard = now
-	return next, k.sync(next)
+	if a.Standby != nil {
+		next = k.takeOver(a)
+		grant.Quorum, err = k.quorum()
+	}
+	if err != nil {
+		return grant, err
+	}
+	if !agree(k.record, a.Copy) {
+		next.Displaced = k.record.Digest
+	}
+	next.Prior = a.Copy.Digest // so that the two still agree if the node never hears of this
+	next.Digest = chain.Digest("kestrel/record-lease/v1", []chain.Hash{k.record.Digest, a.Nonce})
+	k.heard, k.well, grant.Record = now, now, next
+	return grant, k.sync(next)
 }
 
 // judge trusts the record only if both machines have it. Either's word alone won't do, since
@@ -69,23 +87,32 @@ func (k *Keeper) Lease(now chain.Time, a Application) (Record, error) {
 func (k *Keeper) judge(a Application) Record {
 	own := k.record
 	next := a.Copy.covering(own)
+	next.Displaced = own.Displaced
 	if !agree(own, a.Copy) || k.said == Denied || a.Witness == Denied || (!k.sound() && a.Witness != Vouched) {
 		next.Marks = next.WithFloor(own.FloorFork, own.Floor)
+		next.Inherits = next.Inherits.with(own.Inherits)
 		return next.doubted()
 	}
-	if own.Prior == a.Copy.Stamp {
+	if own.Prior == a.Copy.Digest {
 		next.Marks = own.Marks
 	}
-	// One of the two may be a copy, whose original still runs somewhere under the record's name.
-	if !k.neverRestored && (k.said != Vouched || a.Witness != Vouched) && !next.Name.IsZero() {
-		next.Replaces, next.Name = next.Name, chain.Hash{}
+	if k.said != Vouched || a.Witness != Vouched {
+		return k.renamed(next)
 	}
 	return next
 }
 
+// renamed is for a record that some machine left behind may still have, under its present name. That matters only if the signer can go back.
+func (k *Keeper) renamed(r Record) Record {
+	if !k.neverRestored && !r.Name.IsZero() {
+		r.Replaces, r.Name = r.Name, chain.Hash{}
+	}
+	return r
+}
+
 // Write saves the next record, and then signs its request, if it has one. The last write may be repeated.
 func (k *Keeper) Write(now chain.Time, w Write) (signature chain.Signature, err error) {
-	if err := k.Confirm(now, Stamps{w.Builds, w.Stamp}); err != nil {
+	if err := k.Confirm(now, Digests{Confirmed: w.Builds, Sent: w.Digest, Unwell: true, Holds: w.Holds}); err != nil {
 		return signature, err
 	}
 	next, err := k.record.written(w)
@@ -93,7 +120,7 @@ func (k *Keeper) Write(now chain.Time, w Write) (signature chain.Signature, err 
 		return signature, err
 	}
 	if next != k.record || !k.synced {
-		if err := k.sync(next); err != nil {
+		if err := errors.Join(k.keepQuorum(w.Quorum), k.sync(next)); err != nil {
 			return signature, err
 		}
 	}
@@ -111,16 +138,22 @@ func (k *Keeper) sync(next Record) error {
 
 // Confirm renews the lease of a node that knows the record. A keeper that has rebooted confirms nobody: its disk may have
 // gone back to when some node, asleep since, held the lease. A node that starts afresh learns of that from the anchor.
-func (k *Keeper) Confirm(now chain.Time, known Stamps) error {
-	if stamp := k.record.Stamp; !k.record.Shared() || !k.sound() || (stamp != known.Confirmed && stamp != known.Sent) {
+func (k *Keeper) Confirm(now chain.Time, known Digests) error {
+	if k.standbys {
+		k.heard = now // even a stale node is about to show its copy, which may be the newest
+	}
+	if digest := k.record.Digest; !k.record.Shared() || !k.sound() || (digest != known.Confirmed && digest != known.Sent) {
 		return ErrStale
 	}
-	k.heard = now
+	k.heard, k.held = now, k.held.with(known.Holds)
+	if !known.Unwell {
+		k.well = now
+	}
 	return nil
 }
 
 // Attest signs statements for the lease's holder. It writes nothing.
-func (k *Keeper) Attest(now chain.Time, known Stamps, statements []statement.Statement) ([]chain.Signature, error) {
+func (k *Keeper) Attest(now chain.Time, known Digests, statements []statement.Statement) ([]chain.Signature, error) {
 	if err := k.Confirm(now, known); err != nil {
 		return nil, err
 	}

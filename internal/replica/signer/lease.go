@@ -11,18 +11,21 @@ import (
 
 // Calls are a Keeper's methods, as a node reaches them. They are safe for concurrent use, and give up after a short while.
 type Calls interface {
-	Lease(Application) (Record, error)
+	Lease(Application) (Grant, error)
 	Write(Write) (chain.Signature, error)
-	Attest(Stamps, []statement.Statement) ([]chain.Signature, error)
+	Attest(Digests, []statement.Statement) ([]chain.Signature, error)
 }
 
-// A Lease is one start's use of a signer. Once Apply has succeeded, its exported methods are safe for concurrent use.
+// A Lease is one start's use of a signer. Its exported methods are safe for concurrent use, but for two calls of Apply.
 type Lease struct {
 	own   *Signer
 	calls Calls
 
-	mu    sync.Mutex
-	known Stamps
+	mu      sync.Mutex
+	known   Digests
+	granted bool
+	// shared is the most entries that the signer has been told of.
+	shared uint64
 	// failure is that of the last call. ErrStale stays, since all that the node has decided since rests on a wrong record.
 	failure error
 }
@@ -38,21 +41,32 @@ func OpenLease(dir, memory disk.Dir, chainID chain.Hash, validator chain.Key, ca
 
 // Apply asks for the lease, and saves the record that comes with it. It may be repeated until it is granted.
 // The error is of the node's own disk, and Failure says why a lease was not granted.
-func (l *Lease) Apply(nonce chain.Hash) (granted bool, err error) {
-	record, failure := l.calls.Lease(Application{Copy: l.own.record, Witness: l.own.said, Nonce: nonce})
-	l.mu.Lock()
-	l.failure, l.known = failure, Stamps{record.Stamp, record.Stamp}
-	l.mu.Unlock()
-	granted = failure == nil
-	if granted {
-		l.own.rebooted = l.own.rebooted && record.Recovering
-		err = l.own.save(record)
+func (l *Lease) Apply(nonce chain.Hash, standby *Standby) (granted bool, err error) {
+	grant, failure := l.calls.Lease(Application{Copy: l.own.record, Witness: l.own.said, Nonce: nonce, Standby: standby})
+	if failure == nil {
+		l.own.rebooted = l.own.rebooted && grant.Record.Recovering
+		err = errors.Join(l.own.keepQuorum(grant.Quorum), l.own.save(grant.Record))
 	}
-	return granted, err
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.failure, l.granted = failure, failure == nil && err == nil
+	l.known.Confirmed, l.known.Sent = grant.Record.Digest, grant.Record.Digest
+	return l.granted, err
+}
+
+// SetWell tells the signer, with the calls that follow, whether the node is in touch with the chain.
+func (l *Lease) SetWell(well bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.known.Unwell = !well
 }
 
 // Copy returns the node's record, which has no key to sign with.
 func (l *Lease) Copy() *Signer { return l.own }
+
+// Displaces reports that the lease has ever changed hands, so that some process may have links that it has no right to.
+// It must be called before the node signs.
+func (l *Lease) Displaces() bool { return !l.own.record.Displaced.IsZero() }
 
 // Public returns the validator's key.
 func (l *Lease) Public() chain.Key { return l.own.owner.Key }
@@ -65,17 +79,20 @@ func (l *Lease) Failure() error {
 }
 
 // Use makes a call that names the record, and repeats it if one of the node's own writes has overtaken it.
-func (l *Lease) Use(call func(Stamps) error) error {
+func (l *Lease) Use(call func(Digests) error) error {
 	for {
 		l.mu.Lock()
-		known, failure := l.known, l.failure
+		known, failure, granted := l.known, l.failure, l.granted
 		l.mu.Unlock()
+		if !granted {
+			return ErrStandBy
+		}
 		if errors.Is(failure, ErrStale) {
 			return failure
 		}
 		err := call(known)
 		l.mu.Lock()
-		overtaken := errors.Is(err, ErrStale) && l.known != known
+		overtaken := errors.Is(err, ErrStale) && (l.known.Confirmed != known.Confirmed || l.known.Sent != known.Sent)
 		if !overtaken && !errors.Is(l.failure, ErrStale) {
 			l.failure = err
 		}
@@ -99,27 +116,32 @@ func (l *Lease) Sign(s statement.Statement) (chain.Signature, error) {
 }
 
 func (l *Lease) attest(statements []statement.Statement) (signatures []chain.Signature, err error) {
-	err = l.Use(func(known Stamps) (err error) {
+	err = l.Use(func(known Digests) (err error) {
 		signatures, err = l.calls.Attest(known, statements)
+		if err == nil {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			l.shared = max(l.shared, known.Holds.Entries)
+		}
 		return err
 	})
 	return signatures, err
 }
 
 // prepare returns the next write, and the copy that it leads to. The write before must have been confirmed.
-func (l *Lease) prepare(request *Request) (Write, Record, error) {
-	w := Write{Builds: l.own.record.Stamp, Marks: l.own.record.Marks, Request: request}.stamped()
+func (l *Lease) prepare(request *Request, quorum []byte) (Write, Record, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	w := Write{Builds: l.own.record.Digest, Marks: l.own.record.Marks, Request: request, Quorum: quorum, Holds: l.known.Holds}.digested()
 	next, err := l.own.record.written(w)
 	if err == nil {
-		l.mu.Lock()
-		l.known.Sent = next.Stamp
-		l.mu.Unlock()
+		l.known.Sent = next.Digest
 	}
 	return w, next, err
 }
 
 func (l *Lease) write(w Write) (signature chain.Signature, err error) {
-	err = l.Use(func(Stamps) (err error) {
+	err = l.Use(func(Digests) (err error) {
 		signature, err = l.calls.Write(w)
 		return err
 	})

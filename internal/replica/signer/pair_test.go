@@ -33,7 +33,7 @@ func (m *machine) snapshot() *machine {
 		return &b
 	}
 	if l := m.lease; l != nil {
-		s.lease = &Lease{own: &Signer{book: reopen(*l.own.book, WitnessName(chain.Hash{1}, key.Public()))}, calls: l.calls, known: l.known}
+		s.lease = &Lease{own: &Signer{book: reopen(*l.own.book, WitnessName(chain.Hash{1}, key.Public()))}, calls: l.calls, known: l.known, granted: true}
 	}
 	if m.keeper != nil {
 		s.keeper = new(*m.keeper)
@@ -50,19 +50,19 @@ func (m *machine) reboot(dice *rand.Rand) {
 
 // A pair is a signer, the nodes that fight for it, and what the anchor and the peers would tell a node that starts.
 type pair struct {
-	dice          *rand.Rand
-	now           chain.Time
-	signer        *machine
-	nodes         []*machine
-	neverRestored bool
+	dice                    *rand.Rand
+	now                     chain.Time
+	signer                  *machine
+	nodes                   []*machine
+	neverRestored, standbys bool
 	// losesAnswers is the odds that a call takes effect and yet fails.
 	losesAnswers float64
 
 	listed chain.Hash
 	// top is the highest ballot whose signature has left.
-	top                chain.Ballot
-	signed, recoveries int
-	wrong              error
+	top                           chain.Ballot
+	signed, recoveries, takeovers int
+	wrong                         error
 }
 
 func newPair(seed uint64, nodes int) *pair {
@@ -78,7 +78,7 @@ func (p *pair) unique() chain.Hash { return chain.Digest("test", nil, p.dice.Uin
 func (p *pair) call(do func(*Keeper) error) error {
 	s := p.signer
 	if s.keeper == nil {
-		keeper, err := OpenKeeper(KeeperConfig{Dir: s.dir, Memory: s.memory, ChainID: chain.Hash{1}, Key: key, NeverRestored: p.neverRestored}, p.now)
+		keeper, err := OpenKeeper(KeeperConfig{Dir: s.dir, Memory: s.memory, ChainID: chain.Hash{1}, Key: key, NeverRestored: p.neverRestored, Standbys: p.standbys}, p.now)
 		if err != nil {
 			s.kill()
 			return err
@@ -95,7 +95,7 @@ func (p *pair) call(do func(*Keeper) error) error {
 	return err
 }
 
-func (p *pair) Lease(a Application) (r Record, err error) {
+func (p *pair) Lease(a Application) (r Grant, err error) {
 	err = p.call(func(k *Keeper) (err error) { r, err = k.Lease(p.now, a); return err })
 	return r, err
 }
@@ -105,7 +105,7 @@ func (p *pair) Write(w Write) (s chain.Signature, err error) {
 	return s, err
 }
 
-func (p *pair) Attest(known Stamps, all []statement.Statement) (s []chain.Signature, err error) {
+func (p *pair) Attest(known Digests, all []statement.Statement) (s []chain.Signature, err error) {
 	err = p.call(func(k *Keeper) (err error) { s, err = k.Attest(p.now, known, all); return err })
 	return s, err
 }
@@ -116,7 +116,13 @@ func (p *pair) start(n *machine) bool {
 	if err != nil {
 		return false
 	}
-	if granted, err := lease.Apply(p.unique()); !granted || err != nil {
+	granted, err := lease.Apply(p.unique(), nil)
+	if IsStandingBy(lease.Failure()) {
+		p.now = p.now.Add(mendsWithin)
+		granted, err = lease.Apply(p.unique(), &Standby{AnchorSigns: true})
+		p.takeovers++
+	}
+	if !granted || err != nil {
 		return false
 	}
 	n.lease = lease
@@ -139,7 +145,7 @@ func (p *pair) start(n *machine) bool {
 func (p *pair) write(n *machine, request *Request) bool {
 	l := n.lease
 	before := l.own.record
-	w, copied, err := l.prepare(request)
+	w, copied, err := l.prepare(request, nil)
 	if err != nil {
 		panic(err)
 	}
@@ -236,9 +242,9 @@ func (p *pair) pick(all []*machine) *machine {
 }
 
 type fight struct {
-	nodes         int
-	node, signer  harm
-	neverRestored bool
+	nodes                   int
+	node, signer            harm
+	neverRestored, standbys bool
 	// displacedStop has a node that has lost the lease find that out before the signer is restored.
 	displacedStop bool
 }
@@ -246,7 +252,7 @@ type fight struct {
 // play snapshots every machine after every write. A node may get another's disk, as when its home is moved.
 func (f fight) play(seed uint64) *pair {
 	p := newPair(seed, f.nodes)
-	p.neverRestored, p.losesAnswers = f.neverRestored, 0.1
+	p.neverRestored, p.standbys, p.losesAnswers = f.neverRestored, f.standbys, 0.1
 	var ofNodes, ofSigner []*machine
 	for range 60 {
 		n := p.nodes[p.dice.IntN(f.nodes)]
@@ -276,19 +282,23 @@ func TestNoSignatureRestsOnAnOldRecord(t *testing.T) {
 		"the signer goes back with its memory":        {nodes: 1, signer: memoryGoesBack},
 		"and a displaced node starts again":           {nodes: 2, signer: memoryGoesBack, displacedStop: true},
 		"a declared volume goes back":                 {nodes: 1, signer: disksGoBack, neverRestored: true},
+		"standbys go back with their memory":          {nodes: 2, node: memoryGoesBack, standbys: true},
+		"the same, beside a declared volume":          {nodes: 2, node: memoryGoesBack, standbys: true, neverRestored: true},
+		"every disk goes back, with standbys":         {nodes: 2, node: disksGoBack, signer: disksGoBack, standbys: true},
 		"every disk goes back, while two nodes fight": {nodes: 2, node: disksGoBack, signer: disksGoBack},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			signed := 0
+			signed, takeovers := 0, 0
 			for seed := range seeds {
 				p := f.play(seed)
+				takeovers += p.takeovers
 				if signed += p.signed; p.wrong != nil {
 					t.Fatalf("seed %d: %v", seed, p.wrong)
 				}
 			}
-			if signed < 5*int(seeds) {
-				t.Errorf("only %d ballots were signed", signed)
+			if signed < 5*int(seeds) || (takeovers > int(seeds)) != f.standbys {
+				t.Errorf("%d ballots were signed, with %d takeovers", signed, takeovers)
 			}
 		})
 	}
@@ -297,11 +307,12 @@ func TestNoSignatureRestsOnAnOldRecord(t *testing.T) {
 var seeds = map[bool]uint64{false: 100, true: 1000}[slow.HasFaultsTag]
 
 // These are the limits that docs/promises.md states. They also show that the check above can fail.
-func TestBothMachinesMustNotGoBackToOneWriteWithAMemory(t *testing.T) {
+func TestWhatThePromisesExcludeCanSignOnAnOldRecord(t *testing.T) {
 	for name, f := range map[string]fight{
-		"the node's":        {nodes: 1, node: memoryGoesBack, signer: disksGoBack},
-		"the signer's":      {nodes: 1, node: disksGoBack, signer: memoryGoesBack},
-		"a declared volume": {nodes: 1, node: disksGoBack, signer: disksGoBack, neverRestored: true},
+		"the node's":                             {nodes: 1, node: memoryGoesBack, signer: disksGoBack},
+		"the signer's":                           {nodes: 1, node: disksGoBack, signer: memoryGoesBack},
+		"the signer's, and a standby takes over": {nodes: 2, signer: memoryGoesBack, standbys: true, displacedStop: true},
+		"a declared volume":                      {nodes: 1, node: disksGoBack, signer: disksGoBack, neverRestored: true},
 	} {
 		const enough = 1000
 		seed := uint64(0)
@@ -434,21 +445,26 @@ func TestASecondNodeWaitsUntilTheLeaseHasLapsed(t *testing.T) {
 func TestASignerSignsOneValueAtAPositionWhateverItIsShown(t *testing.T) {
 	for seed := range seeds {
 		p, values := newPair(seed, 1), map[chain.Position]chain.Hash{}
+		p.standbys = seed%2 == 0
 		pick := p.dice.IntN
 		draw := func() chain.Ballot {
 			return ballot(chain.Fork(pick(3)), chain.Height(pick(6)), chain.Round(pick(2)), chain.Precommit, byte(pick(3)))
 		}
-		stamp := func() chain.Hash { return chain.Hash{byte(pick(3))} }
+		digest := func() chain.Hash { return chain.Hash{byte(pick(3))} }
 		p.settle(t, p.nodes[0])
 		k := p.signer.keeper
 		values[k.record.Last.Position] = k.record.Last.Value
 		for range 100 {
 			if pick(20) == 0 {
-				shown := Record{Last: draw(), First: draw(), Lock: draw(), Stamp: stamp(), Prior: k.record.Stamp}
+				shown := Record{Last: draw(), First: draw(), Lock: draw(), Digest: digest(), Prior: k.record.Digest}
 				p.now = p.now.Add(time.Second)
-				must.Get(k.Lease(p.now, Application{Copy: shown, Witness: Vouched}))
+				a := Application{Copy: shown, Witness: Vouched}
+				if p.standbys {
+					a.Standby = &Standby{AnchorSigns: true}
+				}
+				must.Get(k.Lease(p.now, a))
 			}
-			w := Write{Builds: []chain.Hash{k.record.Stamp, k.record.Prior}[pick(2)], Stamp: stamp(), Request: &Request{draw(), pick(2) == 0}}
+			w := Write{Builds: []chain.Hash{k.record.Digest, k.record.Prior}[pick(2)], Digest: digest(), Request: &Request{draw(), pick(2) == 0}}
 			if _, err := k.Write(p.now, w); err == nil {
 				b := w.Request.Ballot
 				if value, signed := values[b.Position]; signed && value != b.Value {

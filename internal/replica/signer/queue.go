@@ -3,6 +3,7 @@ package signer
 import (
 	"errors"
 	"log/slog"
+	"math"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/alarm"
@@ -28,6 +29,8 @@ type QueueConfig struct {
 type Queue struct {
 	QueueConfig
 	record Record
+	// quorum is the last that was kept.
+	quorum *chain.Certificate
 	// errands is nil for a local key.
 	errands *errands
 }
@@ -36,9 +39,15 @@ type Queue struct {
 func NewQueue(cfg QueueConfig) *Queue {
 	q := &Queue{QueueConfig: cfg, record: cfg.Signer.Record()}
 	if cfg.Lease != nil {
-		q.errands = &errands{Queue: q, gauge: jobs.GaugeOn(cfg.Clock)}
+		q.Switch(cfg.Lease)
 	}
 	return q
+}
+
+// Switch leaves a local key for a signer's, whose lease has just been granted.
+func (q *Queue) Switch(lease *Lease) {
+	q.Lease, q.Signer, q.record = lease, lease.own, lease.own.record
+	q.errands = &errands{Queue: q, gauge: jobs.GaugeOn(q.Clock)}
 }
 
 // Record returns the node's own as of the last finished job.
@@ -54,7 +63,7 @@ func (q *Queue) SignForkBlock(block chain.Header, done func(chain.Vote)) {
 
 // Mark saves what start-up has found out.
 func (q *Queue) Mark(marks Marks) {
-	q.update(func() error { return q.Signer.Mark(marks) }, func() {})
+	q.update(func(own *Signer) error { return own.Mark(marks) }, func() {})
 	q.shareMarks()
 }
 
@@ -74,7 +83,9 @@ func (q *Queue) shareMarks() {
 
 // KeepQuorum saves a prevote quorum ahead of the precommit that it leads to.
 func (q *Queue) KeepQuorum(cert *chain.Certificate) {
-	q.Jobs.Run(jobs.Durable, "signer", func() error { return q.Signer.KeepQuorum(cert) }, nil)
+	own := q.Signer
+	q.quorum = cert
+	q.Jobs.Run(jobs.Durable, "signer", func() error { return own.KeepQuorum(cert) }, nil)
 }
 
 // Step repeats a call that has failed, and stops the node if its copy is stale.
@@ -84,8 +95,42 @@ func (q *Queue) Step() {
 	}
 }
 
+// NoteHoldings must be called before the node can acknowledge them. Each later call takes them to its signer, for a standby's sake.
+func (q *Queue) NoteHoldings(held Holdings) {
+	if l := q.Lease; l != nil {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.known.Holds = held
+	}
+}
+
+// MayAcknowledge returns how many of the anchor's entries the node may vouch for, in what goes through no signer.
+func (q *Queue) MayAcknowledge() uint64 {
+	l := q.Lease
+	if l == nil {
+		return math.MaxUint64
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.shared
+}
+
 // Down reports that the node has a signer, and that the last call to it failed.
 func (q *Queue) Down() bool { return q.Lease != nil && q.Lease.Failure() != nil }
+
+// Confirmed reports that no other node can have signed for an earlier fork what this one's record lacks. A node that has slept
+// through a takeover still has its old links, and what it says there of a reset carries no signature.
+func (q *Queue) Confirmed() bool { return q.errands == nil || q.errands.confirmedOn == q.Fork() }
+
+// OnceConfirmed calls then as soon as that holds, unless a later call has taken its place.
+func (q *Queue) OnceConfirmed(then func()) {
+	if q.Confirmed() {
+		then()
+		return
+	}
+	q.errands.onceConfirmed = then
+	q.errands.add(nil, nil)
+}
 
 // Slow reports that a signer has lately been too slow for this node to propose in time.
 func (q *Queue) Slow() bool { return q.errands != nil && q.errands.gauge.Slow() }
@@ -97,8 +142,8 @@ func (q *Queue) sign(request Request, done func(chain.Vote)) {
 	}
 	var vote chain.Vote
 	var refusal error
-	q.update(func() (err error) {
-		vote, err = q.Signer.sign(request)
+	q.update(func(own *Signer) (err error) {
+		vote, err = own.sign(request)
 		if errors.Is(err, ErrRefused) {
 			refusal, err = err, nil
 		}
@@ -118,14 +163,17 @@ func (q *Queue) deliver(vote chain.Vote, done func(chain.Vote)) {
 	}
 }
 
-func (q *Queue) update(work func() error, done func()) {
+func (q *Queue) update(work func(*Signer) error, done func()) {
+	own := q.Signer
 	var record Record
 	q.Jobs.Run(jobs.Durable, "signer", func() error {
-		err := work()
-		record = q.Signer.Record()
+		err := work(own)
+		record = own.Record()
 		return err
 	}, func() {
-		q.record = record
-		done()
+		if own == q.Signer {
+			q.record = record
+			done()
+		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
@@ -38,14 +39,16 @@ type Record struct {
 
 	// The rest is zero unless a signer and a node share the record.
 
-	// Stamp names this record among all that there have been, and Prior the one that it was built on.
-	Stamp, Prior chain.Hash
+	// Digest names this record among all that there have been, and Prior the one that it was built on.
+	Digest, Prior chain.Hash
 	// First is the lowest ballot signed on Last's fork.
 	First chain.Ballot
+	// Displaced is the digest at which the lease last went to a node with another copy.
+	Displaced chain.Hash
 }
 
 // Shared reports that this is a signer's record, or a node's copy of one.
-func (r Record) Shared() bool { return !r.Stamp.IsZero() }
+func (r Record) Shared() bool { return !r.Digest.IsZero() }
 
 func (r Record) sector(o owner) []byte {
 	if r.Shared() {
@@ -67,8 +70,26 @@ type Marks struct {
 	Name chain.Hash
 	// Replaces is the name that a sound record had, until a quorum has saved the entry that lists its new one.
 	Replaces chain.Hash
+	// Inherits is what another node may have acknowledged under the key, until the one that took over holds as much.
+	Inherits Holdings
 	// NoVoids means that the node knows of no void that waits, so that a restart would make it forget none.
 	NoVoids bool
+}
+
+// Holdings bound what a node can have acknowledged: so many entries of the anchor's log, and the notice of a block.
+type Holdings struct {
+	Entries uint64
+	Noted   chain.Height
+}
+
+// unknownHoldings are more than any node will have.
+var unknownHoldings = Holdings{Entries: math.MaxUint64}
+
+// Covers reports that they are no less than some others.
+func (h Holdings) Covers(other Holdings) bool { return h == h.with(other) }
+
+func (h Holdings) with(other Holdings) Holdings {
+	return Holdings{max(h.Entries, other.Entries), max(h.Noted, other.Noted)}
 }
 
 // SitsOut reports whether lost signatures bar the validator from a height.
@@ -110,7 +131,7 @@ func lostRecord() Record { return Record{Marks: Marks{Recovering: true, LostData
 func (stored *storedRecord) fields() []any {
 	r := &stored.Record
 	return []any{&stored.Version, &r.Last, &r.Lock, &r.Recovering, &r.FloorFork, &r.Floor, &r.LostData, &r.PriorLock, &stored.Owner, &r.Name, &r.NoVoids,
-		&r.Stamp, &r.Prior, &r.First, &r.Replaces}
+		&r.Digest, &r.Prior, &r.First, &r.Replaces, &r.Displaced, &r.Inherits}
 }
 
 func (stored storedRecord) sector() []byte {

@@ -18,33 +18,43 @@ var (
 
 // A Write takes a signer's record, and the node's copy, one step on.
 type Write struct {
-	// Builds is the stamp of the record that the node has decided by, and Stamp that of the next.
-	Builds, Stamp chain.Hash
-	Marks         Marks
+	// Builds is the digest of the record that the node has decided by, and Digest that of the next.
+	Builds, Digest chain.Hash
+	Marks          Marks
 	// Request is nil if only the marks are new.
 	Request *Request
+	// Quorum is the encoded prevote quorum behind a precommit, which a standby would need.
+	Quorum []byte
+	// Holds is as in Digests.
+	Holds Holdings
 }
 
-// stamped goes by the content, since a node that is restored with its memory would repeat any counter or random number.
-func (w Write) stamped() Write {
-	w.Stamp = chain.Digest("kestrel/record-write/v1", []chain.Hash{sha256.Sum256(codec.Encode(w))})
+// digested goes by the content, since a node that is restored with its memory would repeat any counter or random number.
+func (w Write) digested() Write {
+	w.Digest = chain.Digest("kestrel/record-write/v1", []chain.Hash{sha256.Sum256(codec.Encode(w))})
 	return w
 }
 
 func (r Record) written(w Write) (next Record, err error) {
-	if w.Stamp.IsZero() {
-		return r, fmt.Errorf("%w: the write has no stamp", ErrRefused)
+	if w.Digest.IsZero() {
+		return r, fmt.Errorf("%w: the write has no digest", ErrRefused)
 	}
 	next = r
-	next.Marks, next.Prior, next.Stamp = w.Marks, w.Builds, w.Stamp
+	next.Marks, next.Prior, next.Digest = w.Marks, w.Builds, w.Digest
 	if w.Request != nil {
 		return next.after(*w.Request)
 	}
 	return next, nil
 }
 
-// Stamps are those that a node expects its signer to be at. They differ while a write is on its way.
-type Stamps struct{ Confirmed, Sent chain.Hash }
+// Digests are those that a node expects its signer to be at. They differ while a write is on its way.
+type Digests struct {
+	Confirmed, Sent chain.Hash
+	// The rest rides along. Holds reaches the signer before anything that acknowledges it has left the node.
+	Holds Holdings
+	// Unwell says that the node is cut off or far behind.
+	Unwell bool
+}
 
 // An Application is what a starting node shows for the lease.
 type Application struct {
@@ -52,11 +62,20 @@ type Application struct {
 	Witness Testimony
 	// Nonce must be new at every start.
 	Nonce chain.Hash
+	// Standby is nil unless the node has been told to stand by.
+	Standby *Standby
+}
+
+// A Grant is the lease. The node saves it as its copy.
+type Grant struct {
+	Record Record
+	// Quorum is the last that a write brought. Only a standby gets it.
+	Quorum []byte
 }
 
 // agree reports that two copies are at most one write apart, as a crash can leave them.
 func agree(a, b Record) bool {
-	return a.Shared() && b.Shared() && (a.Stamp == b.Stamp || a.Stamp == b.Prior || a.Prior == b.Stamp)
+	return a.Shared() && b.Shared() && (a.Digest == b.Digest || a.Digest == b.Prior || a.Prior == b.Digest)
 }
 
 // covering returns a record with at least the signatures and locks of another. Where they tie, the other's count.

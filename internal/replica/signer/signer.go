@@ -32,7 +32,8 @@ func Open(dir, memory disk.Dir, chainID chain.Hash, key chain.Signer) (*Signer, 
 	if s.said != Vouched || record.Shared() {
 		record = record.doubted()
 	}
-	record.Stamp, record.Prior, record.First = chain.Hash{}, chain.Hash{}, chain.Ballot{}
+	record = Record{Last: record.Last, Lock: record.Lock, PriorLock: record.PriorLock, Marks: record.Marks}
+	record.Inherits = Holdings{}
 	// A vote that is on record is sent again with no new write, and the last process's sync may
 	// not have happened. If it failed, Linux keeps the page but won't sync it until it is written again.
 	if err := s.save(record); err != nil {

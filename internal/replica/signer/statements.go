@@ -26,6 +26,9 @@ func (l *Lease) Statements(runner *jobs.Runner) statement.Key {
 }
 
 func (s *statements) Later(said statement.Statement, done func(chain.Signature)) {
+	if s.Failure() != nil {
+		return // or whoever asks again at each step would spin. A renewal finds out when the signer is back.
+	}
 	idle := s.waiting == nil
 	if idle {
 		s.waiting = new(lot)

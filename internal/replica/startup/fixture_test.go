@@ -45,6 +45,7 @@ func newRig(t *testing.T, marks signer.Marks) *rig {
 		SetAt:       func(cursor uint64) *chain.Set { return r.sets[cursor] },
 		SettledAt:   func(chain.Fork) chain.Height { return 5 },
 		SignerDown:  func() bool { return false },
+		Confirmed:   func() bool { return true },
 		Unstarted:   func() bool { return r.unstarted },
 		Listed:      func() chain.Hash { return r.listed },
 		AwaitsStart: func(record chain.Hash) bool { return r.unstarted || (!r.listed.IsZero() && r.listed != record) },

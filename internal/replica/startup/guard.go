@@ -56,7 +56,7 @@ func (g *guard) pastBound(fork chain.Fork, height chain.Height) bool {
 
 // LostData reports that the node may once have held certificates that it now lacks.
 func (m *Machine) LostData() bool {
-	return m.marks.LostData || (!m.guard.bounded && !m.guard.trusts) || m.cfg.SignerDown()
+	return m.marks.LostData || (!m.guard.bounded && !m.guard.trusts) || !m.cfg.Confirmed()
 }
 
 func (m *Machine) stepGuard(v *View) {

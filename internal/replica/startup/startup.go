@@ -28,8 +28,12 @@ type Config struct {
 	Log                  *slog.Logger
 	// Rebooted says that the record is in doubt only for want of its witness.
 	Rebooted bool
+	// Leased says that the record came from a signer, at this start.
+	Leased bool
 	// SignerDown reports that the key is in another process, which does not answer. Another node may be using it.
 	SignerDown func() bool
+	// Confirmed is as in signer.Queue.
+	Confirmed func() bool
 
 	// SetAt returns the validators after so many registrations.
 	SetAt func(cursor uint64) *chain.Set
@@ -55,6 +59,8 @@ type View struct {
 	Fresh, NewFork bool
 	// Echoes says that the anchor logs a challenge if it is asked to.
 	Echoes bool
+	// Saved is what the disk holds of the anchor's log, if the node inherits anything. Its Noted may be the checkpoint's height.
+	Saved signer.Holdings
 	// NoVoids says that the node knows of no void that waits, and that its record may say so.
 	NoVoids bool
 	// Handovers counts the known replacements of the anchor's key.
@@ -245,6 +251,7 @@ func (m *Machine) Step(v *View) Output {
 	m.askForEcho(v)
 	m.stepRequests(v)
 	m.markVoids(v)
+	m.settleInheritance(v)
 	m.out.Save = m.unsaved()
 	return m.out
 }

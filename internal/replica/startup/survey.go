@@ -135,20 +135,28 @@ func (m *Machine) heardEnoughToRead(v *View) bool {
 	return m.readiness.knowsFinal && v.Checkpoint > m.readiness.final+2 && m.heardOut(v, isFirm)
 }
 
+// patience is needless for a record that a signer has just confirmed, and a chain that needs this node is waiting.
+func (m *Machine) patience() time.Duration {
+	if m.cfg.Leased && !m.marks.LostData {
+		return 0
+	}
+	return patience
+}
+
 func isFirm(a *wire.Survey) bool { return !a.Recovering && !a.Unconfirmed }
 
 // heardOut reports that a quorum, this node included, has shown no commit above its
 // head, and that the rest have had their time. Only the answers that counts accepts take part.
 func (m *Machine) heardOut(v *View, counts func(*wire.Survey) bool) bool {
 	s, set := &m.survey, v.Set
-	if answered := m.tallyOf(set).answered; !set.IsQuorum(answered) || (answered < set.Total() && !m.reached(v, s.quorumAt.Add(patience))) {
+	if answered := m.tallyOf(set).answered; !set.IsQuorum(answered) || (answered < set.Total() && !m.reached(v, s.quorumAt.Add(m.patience()))) {
 		return false
 	}
 	level := set.StakeOf(func(key chain.Key) bool {
 		a := m.answerOf(v, key)
 		return key == m.cfg.Self || (a != nil && a.Height <= v.Head.Height && counts(a))
 	})
-	return set.IsQuorum(level) && (level == set.Total() || m.reached(v, s.quorumAt.Add(patience)))
+	return set.IsQuorum(level) && (level == set.Total() || m.reached(v, s.quorumAt.Add(m.patience())))
 }
 
 func (m *Machine) answerOf(v *View, key chain.Key) *wire.Survey {

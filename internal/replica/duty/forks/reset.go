@@ -37,7 +37,7 @@ func (s *Switch) reset() {
 	s.jumpTo(s.Anchor.Checkpoint())
 
 	if s.Carrying() {
-		s.announceReset()
+		s.Signing.OnceConfirmed(s.announceReset)
 	}
 }
 

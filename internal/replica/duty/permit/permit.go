@@ -3,6 +3,8 @@
 package permit
 
 import (
+	"maps"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/anchorcopy"
 	"harbor.example/kestrel/internal/replica/basis"
@@ -24,8 +26,12 @@ type Config struct {
 	Height *height.Current
 }
 
-// A Permit keeps no state of its own.
-type Permit struct{ Config }
+// A Permit keeps only what a standby needs for its takeover.
+type Permit struct {
+	Config
+	// Best has the position of the best certificate seen, on this fork and the one before.
+	Best map[chain.Fork]chain.Position
+}
 
 // FreeToSign reports whether the node would vote at this height, were it in the set.
 func (p *Permit) FreeToSign() bool {
@@ -53,6 +59,10 @@ func (p *Permit) Precommitted() chain.Height {
 
 // NoteOwnSignature must be shown every verified certificate, which may hold a signature that some record has lost.
 func (p *Permit) NoteOwnSignature(cert *chain.Certificate) {
+	if at := cert.Position(); at.Compare(p.Best[at.Fork]) > 0 {
+		p.Best[at.Fork] = at
+		maps.DeleteFunc(p.Best, func(fork chain.Fork, _ chain.Position) bool { return fork+1 < p.Fork() })
+	}
 	if cert.Header.SetCursor >= p.Anchor.FirstCursor() {
 		p.Start.Certified(cert, p.Signing.Record().Last.Position)
 	}

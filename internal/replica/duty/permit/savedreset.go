@@ -5,7 +5,7 @@ import "harbor.example/kestrel/chain"
 // SavedReset is as in wire.Status. A log that is not fresh may have taken a lost reset from a peer,
 // after this node told a restored anchor that it held none.
 func (p *Permit) SavedReset() chain.Hash {
-	if p.Anchor.Checkpoint().Fork == p.Fork() || !p.Freshness.Fresh() || p.Copy.Saved() <= p.Anchor.Opening(p.Fork()).Index {
+	if p.Anchor.Checkpoint().Fork == p.Fork() || !p.Freshness.Fresh() || !p.Signing.Confirmed() || p.Copy.Saved() <= p.Anchor.Opening(p.Fork()).Index {
 		return chain.Hash{}
 	}
 	return p.Anchor.OpeningHash(p.Fork())

@@ -42,6 +42,9 @@ func (p *Poller) Needed() bool {
 // Holding returns what the node can tell the anchor that it holds.
 func (p *Poller) Holding() remote.Holding {
 	h := remote.Holding{Len: p.Anchor.Len(), Hash: p.Anchor.Hash(), Saved: p.Copy.Saved(), Able: p.able(), Roll: p.Feed.SavedRoll()}
+	if p.Ready.Start.Inherits() {
+		h.Roll = chain.Hash{} // a restored anchor would take its answer for all that the key has acknowledged
+	}
 	if n := p.Feed.SavedNotice(); n != nil {
 		h.Noted = n.Block.Height
 	}

@@ -7,6 +7,7 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/anchorcopy"
 	"harbor.example/kestrel/internal/replica/basis"
 	"harbor.example/kestrel/internal/replica/blocklog"
 	"harbor.example/kestrel/internal/replica/catchup"
@@ -26,6 +27,8 @@ import (
 type Config struct {
 	*basis.Basis
 	Store     *store.Store
+	Copy      *anchorcopy.Copy
+	Feed      *anchorcopy.Feed
 	BlockLog  *blocklog.Log
 	Signing   *signer.Queue
 	Start     *startup.Machine

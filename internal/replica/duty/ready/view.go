@@ -7,6 +7,7 @@ import (
 	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/replica/consensus"
 	"harbor.example/kestrel/internal/replica/network"
+	"harbor.example/kestrel/internal/replica/signer"
 	"harbor.example/kestrel/internal/replica/startup"
 )
 
@@ -25,6 +26,9 @@ func (w *Watch) View() *startup.View {
 	}
 	v.Touched, v.Required = w.Tree.Renewed(), w.Anchor.Required()
 	v.PublishedAt, v.CheckpointFork = w.PublishedAt(), w.Anchor.Checkpoint().Fork
+	if w.Start.Inherits() {
+		v.Saved = w.saved()
+	}
 	keys, _ := w.Freshness.Keys()
 	v.Handovers, v.Echoes = len(keys.Handovers), w.Anchor.Allows(release.Echoes)
 	v.NoVoids = !w.Spread.Owner.VoidsMayWait() && w.Anchor.Allows(release.NoVoidsMark)
@@ -35,6 +39,17 @@ func (w *Watch) View() *startup.View {
 	v.LacksBatch, v.Unclaimed, v.Stored = lacked, lacked && w.unclaimed(block), w.Chain.StoredSoFar()
 	v.FewHolders = lacked && block.Carrying && !w.someCustodianIsHonest(block)
 	return v
+}
+
+func (w *Watch) saved() signer.Holdings {
+	held := signer.Holdings{Entries: w.Copy.Saved()}
+	if held.Entries == w.Anchor.Len() {
+		held.Noted = w.Anchor.Checkpoint().Height
+	}
+	if n := w.Feed.SavedNotice(); n != nil {
+		held.Noted = max(held.Noted, n.Block.Height)
+	}
+	return held
 }
 
 // PublishedAt is the time of the newest batch that was announced to clients, or 0 before the chain is open.

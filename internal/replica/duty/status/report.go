@@ -33,7 +33,6 @@ type Config struct {
 	*basis.Basis
 	Pool      *pool.Pool
 	BlockLog  *blocklog.Log
-	Signer    *signer.Signer
 	Signing   *signer.Queue
 	Start     *startup.Machine
 	Freshness *startup.Freshness
@@ -113,7 +112,7 @@ func (r *Reporter) describeStartUp(s *Status) {
 	v := r.Ready.View()
 	if err := r.Start.RecordAhead(v); err != nil {
 		s.SignerFault = err.Error()
-	} else if err := r.Signer.Foreign(); err != nil && r.Permit.SitsOut() {
+	} else if err := r.Signing.Signer.Foreign(); err != nil && r.Permit.SitsOut() {
 		s.SignerFault = err.Error()
 	}
 	if err := r.Freshness.Fault(); err != nil {

@@ -29,7 +29,6 @@ import (
 type Config struct {
 	*basis.Basis
 	BlockLog  *blocklog.Log
-	Signer    *signer.Signer
 	Signing   *signer.Queue
 	Start     *startup.Machine
 	Freshness *startup.Freshness
@@ -94,7 +93,7 @@ func (v *Voter) Step() {
 	}
 	v.tellWish(ballots)
 	if v.Freshness.Fresh() {
-		h.Evidence.RecallLock(v.Signing.Record().Lock, v.Signer.Quorum)
+		h.Evidence.RecallLock(v.Signing.Record().Lock, v.Signing.Signer.Quorum)
 	}
 	if voting && v.Height.ProposalAt(h.Wish()) == nil {
 		h.Evidence.ShowLock(v.Height.ProposerOf)

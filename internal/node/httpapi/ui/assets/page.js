@@ -129,7 +129,7 @@ async function refresh() {
   heard.overview = o;
   document.title = `Kestrel node ${o.node.slice(0, 12)} · ${o.name}`;
   fill("name", `node ${o.node.slice(0, 12)} at ${location.host} · chain ${o.name} ${o.chain_id.slice(0, 12)} · release ${o.release}`);
-  fill("role", `${o.own_votes_seen ? "voting" : o.stake ? "not voting" : "following"} · ${count(o.validators, "validator")} · ${count(o.peers, "peer")}`);
+  fill("role", `${o.own_votes_seen ? "voting" : o.stake ? "not voting" : o.signer?.standby ? "standing by" : "following"} · ${count(o.validators, "validator")} · ${count(o.peers, "peer")}`);
   fill("fork", number(o.fork));
   fill("height", number(o.height));
   fill("final-height", number(o.final_height));

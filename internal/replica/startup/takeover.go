@@ -1,0 +1,37 @@
+package startup
+
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/signer"
+)
+
+// Restart is New for a standby that takes over. It keeps the votes that it has seen, which may show the signer's record to be old.
+func (m *Machine) Restart(cfg Config, record signer.Record) {
+	held := m.held
+	*m = *New(cfg, record)
+	m.held = held
+	if own, seen := held[cfg.Self]; seen && m.isLost(own.Position, record.Last.Position) {
+		m.foundLost(own.Position, record.Last.Position)
+	}
+}
+
+// Restart is NewFreshness in the same way.
+func (f *Freshness) Restart(challenge chain.Hash) {
+	announced := f.announced
+	*f = *NewFreshness(f.log, f.verifier, challenge)
+	f.announced = announced
+}
+
+// Inherits reports that the key may have acknowledged, at another node, entries or a notice that this one lacks.
+func (m *Machine) Inherits() bool { return m.marks.Inherits != signer.Holdings{} }
+
+// settleInheritance has a second way, for holdings that the signer did not know or that a restore has lost:
+// the notice of a block that was committed after the takeover follows all that the key acknowledged.
+func (m *Machine) settleInheritance(v *View) {
+	if m.Inherits() && (v.Saved.Covers(m.marks.Inherits) || (m.survey.done && v.Saved.Noted > m.survey.height+1)) {
+		m.marks.Inherits = signer.Holdings{}
+	}
+}
+
+// Trails reports that over a third of the stake is many blocks ahead of all that the node knows.
+func (m *Machine) Trails(v *View) bool { return m.honestPeerAhead(v, v.Head.Height, readyWithin) }
