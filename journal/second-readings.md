@@ -90,3 +90,33 @@ The reader wrote those last two changes, so another model read them. The second 
 | `TestStatusNoticesWhatTheChainHides`, `TestNoHelloShowsTheTokensHash` | Stricter |
 | The deleted tests of protocols 5 and 6 | Their code is gone. |
 | `desk.want`, in the ledger | It no longer tells `Stopped` from `Taken`. `TestEndingAPayrollThatIsInRunsMakesAnOwnerWary` fails if the ledger always gives either, so nothing is lost. |
+
+## The replay's tests, and CI
+
+A model that had written none of these compared `bd7aef42` with `3a79a525`. The verdicts are model-labelled. It only read, and ran no test, so the edits that it proposes are untried.
+
+| Test | Finding |
+|---|---|
+| `isBehindARevokedOne`, in the simulator's settlement | Eased, and it can hide a loss. The manual lets an entry keep its sender's *later* entries waiting, but the excuse ignores the sequence. A revoked nonce 1 can't enter, so it excuses the revoked nonce 0 that it waits for, or the new payment that fills its gap. A replay that stalls on a sender with two nonce payments therefore passes. A payment whose nonce a rival has used also counts as waiting. The other payment must come earlier, and `mayYetEnter` must hold for it. |
+| `wasLeftOut`, in the same check | Eased, and it can hide a loss. Leaving out an unfunded transaction is the design's rule. But any refusal just *before* the settling batch excuses, so a transaction whose funder is in that very batch may be left out unnoticed, where the manual says that it pays. Before the batch, only `isBarredAt` should excuse. `arrearsAt` also matches orphans by number alone, so after two resets it can read another fork's arrears. |
+| The settlement's five more minutes | A result that the design changes: the wait behind a hole, and before a holder is heard. It is bounded, and an ordinary payment of the simulator lives 20 minutes or more, so it hides delay and hardly any loss. It is wider than the rule, since after one passed hole any owed payment gets it for the rest of the seed. |
+| `witnessed` ignores Byzantine witnesses | Sound. The promise needs an honest holder. |
+| `attackBeyondAHole` | Eased in part. The order and the row wait five minutes by the rule for holes. The nonce payment waits only for the silence, yet its limit also rose from one minute to six. A case of `TestWhatComesOfARevokedPayment` holds that rule, but only in the store. |
+| `fillThenRival` | Eased in part. The silence grew by 8 s, and the limit by 12 s. Two new callers get that too, with no orphan missing. |
+| `TestAVoterThatLacksAnInstalmentsOrphansStopsNothing` | A changed result that no list names. All revoked payments used to come back while a needed voter never got the orphans. Now only a new payment must commit, and the voter hears again before the rest are demanded. It follows from each voter making the batch from its own copies. |
+| `TestALiarCanNeitherFailNorForgetAPaymentThatWaits` | The design changes the result, since after the pause only honest proposers keep rivals out. The liar's turns fell from 100 to 30 with no stated reason. |
+| The rival tests, and `TestNoRivalEntersTheBatchThatEndsACarry` | The design changes them: a rival can win until a block names the certificate. Within the pause they are as strict. |
+| `TestPaymentsThatThereIsNoRoomForComeBackAheadOfTheirRivals` | Its bound on memory is one batch looser, which the journal does not explain. Its demands on payments are unchanged. |
+| The stories of deposits, which run only on protocol 8 | The design changes them, since it keeps no fallback for protocol 7. |
+| `TestAHolderOnASlowLinkStopsProposingWhatItCannotSend` | As strict. It keeps its protocols and limit, and an instalment has no body to send. |
+| `TestPaymentsOnAStrandedLoanPayOrHaveAReceipt` | Its file, seeds and limits are unchanged. Its second seed, which had failed on the fallback, now runs only with the `faults` tag. |
+| The anchor's tests | As strict, or stricter. `--alone` changes only their set-up. The test of a lone teller of dates and the script of a lost admit needed protocols 5 and 6, which the design lets go. |
+| The tests of `status`, the page and the alerts | As strict. "All is well" beside an absent validator was the bug. The page's two checks of the anchor now go through a real node. |
+| The simulator's model of transactions | Stricter. It took fees and holds from the batch, and now works them out by the restated rules. `checkBill` still judges repeats without those rules. |
+| The load's workers post a rolled-back transaction again | Promise 4 asks that of a payer whose holders have gone. A worker that never gets a receipt leaves its job unended, which skips the check of that promise. Every scenario fails on an unended job, but outside one the report still says that the promises held. |
+| `.ci/run`, `shards.sh` and `mutations.sh` | Each step can still fail. A shard that does not report breaks the count, and a trial that does not end is a miss. Every old mutant remains, with its seeds, and every old scenario is unchanged and still played. The models no longer run under the race detector, and start no goroutine. |
+| `play` with one seed, and `slow.NeedsFaultsTag` | Nothing is lost in the full CI, which runs every package with the tag. Under 16 cores, `.ci/run` now runs less than it did. |
+| The limits that the hook prints for the replay | They are the rows above, or lines that were reworded with the same limit. Those of the signer were left to their own reading. |
+| The tests that are gone | Compared mostly by name. Most have a successor, or tested forecasts, shelves, yields or refusals, which the journal says are gone. Two stories of two forks have neither: `TestAnotherForksMissingOrphansHoldUpNoHolder` and `TestNoNonceWaitsBehindItsSendersLaterOneFromAnotherFork`. |
+
+These were then put right. The settlement excuses only what lies behind an earlier payment that may yet enter, and a transaction that was barred before its batch. The nonce payment beyond a hole has its minute again, `fillThenRival` has 8 s more and not 12, and the liar has its 100 turns. The check lists unended jobs as unchecked, and the two stories of two forks run in the simulator. The five more minutes, and `arrearsAt` after two resets, are as the reader found them.

@@ -150,6 +150,10 @@ func (j *judge) unchecked() []string {
 	if slices.ContainsFunc(j.Parts, func(p Part) bool { return p.Inspection != nil && p.Inspection.Trusted > 0 }) {
 		gaps = append(gaps, "the funds of senders that are no test wallets: the chain opened with other accounts too")
 	}
+	isUnended := func(job load.Job) bool { return len(job.Tries) > 0 && !job.Ended }
+	if slices.ContainsFunc(j.Parts, func(p Part) bool { return slices.ContainsFunc(p.Record.Jobs, isUnended) }) {
+		gaps = append(gaps, "the fate of some transactions: their workers had not ended when the load did")
+	}
 	if len(j.Votes) == 0 {
 		gaps = append(gaps, "what validators signed: no votes were observed")
 	}

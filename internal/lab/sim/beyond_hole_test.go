@@ -61,7 +61,8 @@ func attackBeyondAHole(t *testing.T, batches, batchSize int) {
 		for _, pay := range []*payment{w.signPayment(1, rival), w.signOrder(order, order.Void(date)), w.signStop(row, date)} {
 			w.expect(w.nodes[1].process.submit(pay), "a rival is refused")
 		}
-		w.runUntil(time.Minute+documentedHoleWait, func() bool { return w.allEntered(revoked) })
+		w.within(time.Minute, "the nonce payment is back", func() bool { return w.entered(revoked[0]) })
+		w.runUntil(documentedHoleWait+time.Minute, func() bool { return w.allEntered(revoked) })
 		lost := slices.DeleteFunc(revoked, w.entered)
 		w.expect(len(lost) == 0, "%d of the three have lost to their rivals", len(lost))
 	})

@@ -67,7 +67,7 @@ func (b *blockage) submitAt(n *node, p *payment) {
 func (b *blockage) fillThenRival() {
 	filler := b.smallPayment(1, 0)
 	b.submitAt(b.nodes[4], filler)
-	b.within(commitLimit+documentedSilence, "the gap is filled", func() bool { return b.hasCommitted(filler) })
+	b.within(commitLimit+8*time.Second, "the gap is filled", func() bool { return b.hasCommitted(filler) })
 	b.nodes[4].process.submit(b.newRival())
 }
 
@@ -110,7 +110,7 @@ func TestALiarCanNeitherFailNorForgetAPaymentThatWaits(t *testing.T) {
 			offered++
 			return &wire.Message{Proposal: p, Batch: batch}
 		})
-		w.within(10*time.Minute, "the liar has its turns", func() bool { return offered == 30 })
+		w.within(10*time.Minute, "the liar has its turns", func() bool { return offered == 100 })
 		b.fillThenRival()
 		b.expectNoRivalWins()
 	})

@@ -89,3 +89,38 @@ func TestAPaymentThatFailedOnOneForkAndPaidOnTheNextPays(t *testing.T) {
 		w.expect(w.hasPaid(rent), "the earlier fork's result has won")
 	})
 }
+
+// The later fork's holder tells of its orphans, and never sends one.
+func TestAnotherForksMissingOrphansHoldUpNoHolder(t *testing.T) {
+	t.Parallel()
+	play(t, 2, aLoneValidatorForEachFork, func(w *world) {
+		held := w.smallPayment(1, 0)
+		w.revokeAFork(func() { w.commitAt(w.nodes[0], held) })
+		w.revokeAFork(func() { w.commitAt(w.nodes[1], w.smallPayment(2, 0)) })
+		w.untilHealed(w.drop(func(from, _ *node, m *wire.Message) bool { return from == w.nodes[1] && m.Batch != nil }))
+		w.nodes[1].start()
+		w.within(time.Minute, "the later fork's orphans are asked for", w.nodes[2].process.replica.Orphans.Replay.Busy)
+		w.nodes[0].start()
+		w.within(time.Minute, "the earlier fork's payment is back", func() bool { return w.entered(held) })
+	})
+}
+
+// Both forks had the later payment, each after another payment with the nonce before it.
+func TestNoNonceWaitsBehindItsSendersLaterOneFromAnotherFork(t *testing.T) {
+	t.Parallel()
+	play(t, 2, aLoneValidatorForEachFork, func(w *world) {
+		first, later := w.smallPayment(1, 0), w.smallPayment(1, 1)
+		rival := first.Payment
+		rival.Amount++
+		next := w.signPayment(1, rival)
+		for _, before := range []*payment{first, next} {
+			w.revokeAFork(func() {
+				w.commitAt(w.nodes[w.model.fork()], before)
+				w.commitAt(w.nodes[w.model.fork()], later)
+			})
+		}
+		w.nodes[0].start()
+		w.nodes[1].start()
+		w.within(time.Minute, "the later payment pays", func() bool { return w.hasPaid(later) })
+	})
+}
