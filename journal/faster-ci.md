@@ -35,3 +35,21 @@ One run crashed inside the race detector, in a `synctest` bubble of the wallet's
 ## Later
 
 The simulator's cores ran the mutations after its tests, while those of the real processes had been idle for ten minutes. The mutations and the other modules now run there. The scenarios take 11 minutes, five of them for the two that need the whole machine, so 20 minutes is still out of reach.
+
+## Twenty minutes
+
+By `3a79a525` a run took 31 to 36 minutes, and the README's command took 21 on two cores. Most cores were idle for much of it: the scenarios waited for every lane, and use few cores themselves.
+
+| Change | What it gained |
+|---|---|
+| Each of the simulator's tests runs in a process of its own. | In one process, 24 large worlds shared a heap at its limit of 16 GiB, and the package had used 175 CPU-minutes and not ended. Apart, all of it took about 110. Both ran on a busy machine. |
+| The simulator, the mutants, the linter and the emulators run at idle priority on every core. | They fill the time that the tests with real deadlines leave, so the scenarios start at once. Only the two heavy ones still wait for the whole machine. |
+| Mutants are tried side by side. | They end after 508 s, at idle priority. |
+| A starting node keeps a running sum of the peers that have saved its start, and a member does not look for hidden validators. | Those took half of the start-up and a tenth of the rest in the test of 1,000 validators. It takes 998 s. It was not timed just before, and had taken 1,202 s when this page began. |
+| About 115 tests of over 8 s, or 5 s of CPU, went behind the `faults` tag, and a script plays only its first seed without that. | CI runs every package with the tag, so it loses no case. |
+
+A whole run then took 1,249 s on an otherwise idle machine, with more tests than before. That just misses the aim of 20 minutes. The lanes end after about 940 s, and the two heavy scenarios take 306 s. The README's command took 583 s on two cores from an empty build cache, without Node or Python, and with other work on the other cores. That misses the aim of 8 minutes.
+
+The wrong guess was that the test of 1,000 validators had one hot spot. Past those two, its profile is flat: a dozen looks at every peer in each step, none over a tenth.
+
+Idle priority holds only among the processes of one login, if the kernel groups them so. Beside other work the scenarios therefore still starve, and `burst` and `payout-workers` failed so once.
