@@ -124,7 +124,11 @@ paths:
       description: |
         It answers as /v1/payments does. A transaction that the ledger would not take gets 422 `refused`, with the ledger's `refusal`.
         Until protocol 8 is on, the whole call gets 422 `not_switched_on`.
-      parameters: [{$ref: "#/components/parameters/Wait"}, {$ref: "#/components/parameters/Timeout"}]
+      parameters:
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/WithProof"
+        - $ref: "#/components/parameters/Headers"
       requestBody:
         required: true
         content:
@@ -157,6 +161,8 @@ paths:
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/Wait"
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/WithProof"
+        - $ref: "#/components/parameters/Headers"
       responses:
         "200":
           description: The receipt.
@@ -269,6 +275,10 @@ paths:
         - $ref: "#/components/parameters/Address"
         - {name: orders, in: query, description: "The keys of up to 100 lasting orders, such as `12-3456`, with commas.", schema: {type: string}}
         - {name: grants, in: query, description: The same for the orders that made some grants., schema: {type: string}}
+        - {name: dated, in: query, description: "The key of a dated order, whose date is `since`.", schema: {$ref: "#/components/schemas/OrderKeyText"}}
+        - $ref: "#/components/parameters/Since"
+        - {name: stamp, in: query, description: The undated key of an ID that may be taken., schema: {$ref: "#/components/schemas/OrderKeyText"}}
+        - $ref: "#/components/parameters/Headers"
       responses:
         "200":
           description: The records.
@@ -989,6 +999,7 @@ components:
     apiKey: {type: http, scheme: bearer, description: "A key from the node's operator gives a caller its own share. A node that needs one answers 401 `unauthorized`."}
   parameters:
     Headers: {name: headers, in: query, description: "The most headers to list in a proof's `batches`. By default it has all, up to the block's tip.", schema: {type: integer, minimum: 1, maximum: 1000}}
+    WithProof: {name: proof, in: query, description: Adds the proof to the receipt of one transaction that is committed or final., schema: {type: boolean, default: false}}
     Rows: {name: rows, in: query, description: "The indexes of up to 500 more payments to prove in the same batch, rising, with commas.", schema: {type: string, pattern: "^[0-9]+(,[0-9]+)*$"}}
     Since: {name: since, in: query, description: "The orders' own date, in Unix seconds.", schema: {type: integer, format: int64, default: 0}}
     Failed:
@@ -1152,6 +1163,7 @@ components:
         time: {type: integer, format: int64, description: "The batch's, in Unix milliseconds."}
         fee: {type: string, description: "All that a payment which paid was charged besides its amount, unless that is 0."}
         transaction: {allOf: [{$ref: "#/components/schemas/Hex32"}], description: "In a lookup by ID of a transfer or a posting: the transaction that made it."}
+        proof: {$ref: "#/components/schemas/Proof"}
         failed_before: {type: boolean, description: "In a lookup by ID, with insufficient_funds: it had failed before a reset, so the replay made it fail again whatever the balance."}
         waits_for_nonce: {type: integer, format: int64, description: "In a lookup by ID: the sender's next nonce, if that is below this payment's."}
     LedgerChange:
@@ -1265,6 +1277,12 @@ components:
                     items: {type: object, required: [bit, other], properties: {bit: {type: integer}, other: {$ref: "#/components/schemas/TrieSum"}}}
         batch: {$ref: "#/components/schemas/BatchHeader"}
         anchored: {$ref: "#/components/schemas/AnchorEntry"}
+        decided: {$ref: "#/components/schemas/Proof"}
+        table: {$ref: "#/components/schemas/OrderProof"}
+        stamp:
+          type: object
+          required: [second, table]
+          properties: {second: {type: integer, format: int64}, table: {$ref: "#/components/schemas/OrderProof"}}
     TrieSum: {type: object, required: [hash, bytes], properties: {hash: {$ref: "#/components/schemas/Hex32"}, bytes: {type: integer, format: int64}}}
     OrderKey: {type: object, required: [series, number], properties: {series: {type: integer}, number: {type: integer, format: int64}}}
     Keyholders:
