@@ -301,7 +301,7 @@ func TestTheExampleKeepsToItsNames(t *testing.T) {
 		payNamed(d, "41", "rent")
 		d.lists("41 NOT SENT")
 		d.says("#orders", "This name was used before")
-		d.want(`orders.textContent.includes("fee")`, "false")
+		d.want(`/\bfee\b/.test(orders.textContent)`, "false") // the cancel's ID is hex, and may spell the word
 		d.picture("cancelled-elsewhere")
 	})
 
