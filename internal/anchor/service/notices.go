@@ -87,6 +87,7 @@ func (s *Service) takeProof(proof anchor.Proof, newest *chain.Certificate) error
 		return ProofRefusal(err)
 	}
 	if isNews {
+		s.log.Debug("proof taken", "height", newest.Header.Height)
 		s.turn.readers.noteVotes(s.authority.Log().SetAt(newest.Header.SetCursor), newest.Signers)
 	}
 	return nil

@@ -96,6 +96,7 @@ func (f *Feed) Entries(entries []anchor.Entry) error {
 	save, err := f.cfg.Copy.Extend(entries)
 	f.stopIfTooOld(err)
 	if save != nil {
+		f.cfg.Log.Debug("anchored", "height", f.log.Checkpoint().Height)
 		f.noteProtocol()
 		// This write is the switch. The lane puts it ahead of any signature for the new fork.
 		f.save(save)

@@ -15,6 +15,7 @@ type cast struct {
 
 func (v *Voter) castBallot(b chain.Ballot) {
 	v.cast.precommit = v.cast.precommit || b.Step == chain.Precommit
+	v.Log.Debug("voting", "at", b.Position)
 	v.Signing.Sign(b, v.casting(v.Height.State))
 }
 
