@@ -69,28 +69,37 @@ func (sh *shared) close() error {
 	return s.Close()
 }
 
-// call starts a call of the service, and waits for its outcome and for the view that shows it.
-func call[T any](ctx context.Context, sh *shared, start func(s *service.Service, done func(T, error))) (value T, err error) {
+// begin starts a call of the service, and returns the wait for its outcome and for the view that shows it.
+func begin[T any](ctx context.Context, sh *shared, start func(s *service.Service, done func(T, error))) (await func() (T, error), err error) {
 	type outcome struct {
 		value T
 		err   error
 	}
 	outcomes := make(chan outcome, 1)
-	if err := sh.with(ctx, func(s *service.Service) error {
+	err = sh.with(ctx, func(s *service.Service) error {
 		start(s, func(value T, err error) {
 			sh.show(s)
 			outcomes <- outcome{value, err}
 		})
 		return nil
-	}); err != nil {
+	})
+	return func() (value T, err error) {
+		select {
+		case o := <-outcomes:
+			return o.value, o.err
+		case <-ctx.Done():
+			return value, errStopping
+		}
+	}, err
+}
+
+// call is begin, and then the wait.
+func call[T any](ctx context.Context, sh *shared, start func(s *service.Service, done func(T, error))) (value T, err error) {
+	await, err := begin(ctx, sh, start)
+	if err != nil {
 		return value, err
 	}
-	select {
-	case o := <-outcomes:
-		return o.value, o.err
-	case <-ctx.Done():
-		return value, errStopping
-	}
+	return await()
 }
 
 // run is call for one that has no result.

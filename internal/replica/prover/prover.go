@@ -24,6 +24,8 @@ const (
 	urgentRetry = 200 * time.Millisecond
 	// shortProof is the most blocks that a node sends again, in case the anchor has forgotten them.
 	shortProof = 8
+	// mostAhead is how many short proofs a node sends while it awaits the answer to another, which takes longer than a block.
+	mostAhead = 3
 	// slowProof is the time from which a proof twice as long could time out.
 	slowProof = Timeout / 2
 )
@@ -46,13 +48,18 @@ type View struct {
 type Range struct {
 	From  chain.Height
 	Limit int
+	// Ahead says that another proof is on its way. Only that one's answer counts, since the next block's proofs cover this one.
+	Ahead bool
 }
 
 // A Prover serves one fork, and its zero value is ready. Each Range that it returns
-// must be answered by Accepted, Failed or Skipped before it returns another.
+// must be answered by Accepted, Failed or Skipped, or by AheadEnded if it is Ahead.
 type Prover struct {
 	sending Range
 	turn    turn
+	// ahead counts the open proofs that are Ahead, and aheadOf is the last head that was looked at for one.
+	ahead   int
+	aheadOf chain.Height
 	// headSince is when the turn's head came.
 	headSince chain.Time
 	// failed is when this node's latest proof was lost, refused or cut short, or 0.
@@ -78,8 +85,11 @@ type turn struct {
 func (p *Prover) Step(v *View) (_ Range, wake chain.Time) {
 	more := p.more
 	p.more = false
-	if p.sending != (Range{}) || v.Head <= v.Checkpoint {
+	if v.Head <= v.Checkpoint {
 		return Range{}, math.MaxInt64
+	}
+	if p.sending != (Range{}) {
+		return p.sendAhead(v), math.MaxInt64
 	}
 	if v.Head != p.turn.head {
 		p.headSince = v.Now
@@ -94,7 +104,7 @@ func (p *Prover) Step(v *View) (_ Range, wake chain.Time) {
 		return Range{}, wake
 	}
 	p.turn, p.failed, p.cutShort = now, 0, false
-	if !more && !p.isMine(v) {
+	if !more && !isMine(v, now) {
 		return Range{}, wake
 	}
 	if !more && (p.proved >= v.Head || v.Head <= v.Checkpoint+chain.Height(min(shortProof, p.limit))) {
@@ -106,10 +116,32 @@ func (p *Prover) Step(v *View) (_ Range, wake chain.Time) {
 	return p.sending, wake
 }
 
-// isMine reports whether this node proves in the present turn. A follower does when the validators are gone.
-func (p *Prover) isMine(v *View) bool {
+// sendAhead takes the turn of a new block at once, if its proof is short.
+func (p *Prover) sendAhead(v *View) Range {
+	count := int(v.Head - v.Checkpoint)
+	if v.Head <= max(p.turn.head, p.aheadOf) || p.ahead == mostAhead || count > min(shortProof, p.sending.Limit) {
+		return Range{}
+	}
+	p.aheadOf = v.Head
+	if !isMine(v, turn{head: v.Head}) {
+		return Range{}
+	}
+	p.ahead++
+	return Range{From: v.Checkpoint + 1, Limit: count, Ahead: true}
+}
+
+// AheadEnded takes the end of a proof that was Ahead. One that the anchor accepted, up to a height, has taken that block's turn.
+func (p *Prover) AheadEnded(now chain.Time, accepted chain.Height) {
+	p.ahead--
+	if accepted > p.turn.head {
+		p.turn, p.headSince = turn{head: accepted}, now
+	}
+}
+
+// isMine reports whether this node proves in a turn. A follower does when the validators are gone.
+func isMine(v *View, t turn) bool {
 	var before []chain.Key
-	for _, key := range v.Rota(uint64(p.turn.head) + p.turn.repeats<<40) {
+	for _, key := range v.Rota(uint64(t.head) + t.repeats<<40) {
 		if key == v.Self {
 			break
 		}
