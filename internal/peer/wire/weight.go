@@ -68,7 +68,7 @@ func (m *Message) Weight() int {
 		size += len(run)
 	}
 	if m.StandIns != nil {
-		size += len(m.StandIns.Payments)
+		size += len(m.StandIns.Payments) + len(m.StandIns.Withheld)
 	}
 	certificates := func(list ...chain.Certificate) {
 		for i := range list {

@@ -231,7 +231,7 @@ func (r *rig) follow(answer func(Send)) Work {
 func (r *rig) execute(w Work) (entered []chain.Payment) {
 	for _, s := range w.Servings {
 		for ; s.Read < s.Len() && len(entered) < r.cfg.Genesis.MaxBatch; s.Read++ {
-			if p := s.Payments[s.Read]; p.Nonce == r.nonces[p.From] {
+			if p := s.Payments[s.Read]; p.Nonce == r.nonces[p.From] && !p.ExpiredAt(w.Time) {
 				r.nonces[p.From]++
 				s.Entered++
 				entered = append(entered, p)

@@ -254,7 +254,7 @@ func (r *Runs) end(held *run) {
 	r.credit.release(held.origin, held.cost, wasted)
 	r.wasted += uint64(wasted)
 	r.setLot(held, nil)
-	held.live, held.arrived, held.standIns = false, r.Clock.Now(), nil
+	held.live, held.arrived, held.standIns = false, r.Clock.Now(), pool.StandIns{}
 	r.spent = append(r.spent, held)
 	if held.number > 0 {
 		r.ended = append(r.ended, held.number)
