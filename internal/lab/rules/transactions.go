@@ -299,9 +299,9 @@ func (h *hearing) cutover() error {
 	case h.e.Date != 0 && account.Nonce%noPast == 0 && account.Nonce&noPlain == 0:
 		h.flags |= noPast
 	case h.e.Date != 0:
-	case h.e.Cutover != cutover || migrates != (cutover == never):
+	case h.e.Cutover != cutover || (cutover == never && !migrates) || (cutover != never && h.step.Migrate != nil):
 		return fmt.Errorf("its payer's cutover is %d", cutover)
-	case !migrates:
+	case cutover != never:
 		h.flags |= noPlain
 	}
 	return nil
