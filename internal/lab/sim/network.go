@@ -152,7 +152,7 @@ func (w *world) transmit(from *process, to *node, m *wire.Message) {
 		})
 	}
 	from.upload(m.Priority(), size, frame, func() {
-		w.after(w.delay(), deliver)
+		w.after(w.delayBetween(from.node, to), deliver)
 		if w.dice.chance(w.repeats) {
 			w.after(w.dice.span(0, 5*time.Second), deliver)
 		}

@@ -53,6 +53,8 @@ type plan struct {
 	// encode passes every message through the codec. It is slow, so few seeds do.
 	encode bool
 
+	// geography takes the place of latency between nodes, if it is set.
+	geography        geography
 	latency, jobTime time.Duration
 	maxLag, maxSkew  time.Duration
 	paymentGap       time.Duration
