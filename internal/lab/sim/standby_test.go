@@ -176,7 +176,9 @@ func TestAStandbyRecoversIfItsSignerHasLostTheRecord(t *testing.T) {
 
 func TestAStandbyAnswersARollCallOnlyIfItHoldsAllThatItsKeyAcknowledged(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ lags, signerRestarts bool }{"level": {}, "behind": {lags: true}, "unknown": {signerRestarts: true}} {
+	for name, c := range map[string]struct{ lags, signerRestarts, signerReboots bool }{
+		"level": {}, "behind": {lags: true}, "unknown": {signerRestarts: true}, "in doubt": {lags: true, signerReboots: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			playWithGroup(t, 4, 3, func(p *plan) { withStandby(4)(p); p.relay, p.maxLag = false, 0 }, func(w *world, g *anchorGroup) {
 				restartAnchor := func() {
@@ -194,6 +196,9 @@ func TestAStandbyAnswersARollCallOnlyIfItHoldsAllThatItsKeyAcknowledged(t *testi
 				active.cutPower()
 				if c.signerRestarts {
 					active.signer.kill()
+				}
+				if c.signerReboots {
+					active.signer.cutPower()
 				}
 				w.within(commitLimit, "it takes over", func() bool { return !standby.standsBy() })
 				restartAnchor()
