@@ -120,3 +120,15 @@ A model that had written none of these compared `bd7aef42` with `3a79a525`. The 
 | The tests that are gone | Compared mostly by name. Most have a successor, or tested forecasts, shelves, yields or refusals, which the journal says are gone. Two stories of two forks have neither: `TestAnotherForksMissingOrphansHoldUpNoHolder` and `TestNoNonceWaitsBehindItsSendersLaterOneFromAnotherFork`. |
 
 These were then put right. The settlement excuses only what lies behind an earlier payment that may yet enter, and a transaction that was barred before its batch. The nonce payment beyond a hole has its minute again, `fillThenRival` has 8 s more and not 12, and the liar has its 100 turns. The check lists unended jobs as unchecked, and the two stories of two forks run in the simulator. The five more minutes, and `arrearsAt` after two resets, are as the reader found them.
+
+## The standby, and the tests that were put right
+
+A model that had written neither read `b53e766c` and `68a15c51`. The verdicts are model-labelled.
+
+| Subject | Finding |
+|---|---|
+| Signing twice after a takeover | None found, by reading and in 466 seeds with signers. |
+| Acknowledgements after a takeover | [One could be lost](bugs/standby-in-doubt-answers-roll-call.md), if the signer had rebooted. That is mended. |
+| The roll call that a key has answered | The signer does not keep it. So a standby may count for an earlier group that still runs, after its active node has answered a later one. This is only reasoned. |
+| Roll calls after a takeover | One seed of 300 with `-signers -group`, 143, never ended its roll call, with or without that fix. One needed key had inherited holdings that its signer did not know, and both nodes of another stood by. `TestOpenARollCallWaitsForEverAfterATakeover` shows the first. |
+| The changes of `68a15c51` | Each is as strict as before, or stricter. The story of a nonce on two forks no longer says which fork's earlier nonce wins, since its holders race. |
