@@ -14,6 +14,8 @@ import (
 const (
 	MinEpoch         = time.Second
 	MaxBlockInterval = time.Minute
+	// DefaultBlockInterval is under what a block takes across sites, and keeps a chain in one site to ten blocks a second.
+	DefaultBlockInterval = 100 * time.Millisecond
 )
 
 // FirstProtocol is the protocol's version on a chain whose log names no other.

@@ -225,6 +225,7 @@ func (r *Replica) openUpkeep() {
 	r.Upkeep = upkeep.New(upkeep.Config{
 		SnapshotEvery: r.cfg.SnapshotEvery, RetainBytes: r.cfg.RetainBytes, RetainFor: r.cfg.RetainFor, MayPrune: r.cfg.firstNeeded, Archived: r.archives.Least,
 		Clock: r.basis.Clock, Jobs: r.basis.Jobs, Chain: r.basis.Chain, Anchor: r.basis.Anchor, Store: r.cfg.Store, Log: r.basis.Log,
+		BlockInterval: r.basis.BlockInterval, Began: r.cfg.Genesis.Time,
 		Spared:       func() map[chain.Hash]bool { return r.Orphans.Replay.Keeper.Spared() },
 		SettledAfter: func(height chain.Height) map[chain.Hash]bool { return r.Orphans.Replay.Keeper.SettledAfter(height) },
 		Listed:       func() (map[chain.Hash]bool, bool) { return r.Orphans.Replay.Keeper.Listed() },

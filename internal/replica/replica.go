@@ -77,7 +77,7 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 	r.News.Step()
 	if r.basis.Jobs.Err() == nil && r.startUp() {
 		r.Mandates.Step()
-		r.cfg.Pool.SetBlockInterval(r.basis.BlockInterval())
+		r.followPace()
 		r.ledger.CountLoan(r.catchUp.LoanCounts(r.Height.Set, r.Orphans.Carry.Progress().Path))
 		r.Orphans.Step()
 		r.Progress.NoteOwnPace()
@@ -109,6 +109,13 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 	}
 	r.net.SendAsks()
 	return r.basis.Clock.Take(), r.basis.Jobs.Err()
+}
+
+// followPace passes on how quickly blocks may come, and how quickly they do.
+func (r *Replica) followPace() {
+	r.cfg.Pool.SetBlockInterval(r.basis.BlockInterval())
+	r.basis.Chain.MeasureTempo(r.basis.BlockInterval())
+	r.Peers.SetTempo(r.basis.Chain.Tempo())
 }
 
 // startUp comes first in a Step, so that the Durable lane saves its marks ahead of any signature that they allow.

@@ -251,10 +251,10 @@ func (o *Overview) blockInterval() time.Duration {
 	return time.Duration(o.BlockInterval) * time.Millisecond
 }
 
-// blocksIn returns how many blocks a span holds at most, but never so few that one slow block would matter.
+// blocksIn returns how many blocks a span holds at the present pace, but never so few that one slow block would matter.
 func (o *Overview) blocksIn(span time.Duration) uint64 {
-	const shortestBlock, fewest = 20 * time.Millisecond, 10
-	return max(uint64(span/max(o.blockInterval(), shortestBlock)), fewest)
+	const fewest = 10
+	return max(min(o.Tempo.In(span), uint64(span/max(o.blockInterval(), time.Millisecond))), fewest)
 }
 
 // blockSilence is how long a block may take, with a few failed rounds, before the chain counts as stopped.

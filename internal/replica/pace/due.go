@@ -56,10 +56,24 @@ type Start struct {
 	HeadBegan chain.Time
 	// TipHeld says that this node and a quorum could check a fresh batch.
 	TipHeld bool
+	// MayRest says that all voters would wait for a proposer that rests.
+	MayRest bool
+}
+
+// rests reports that the head's batch was empty, so that the next comes at the idle pace unless payments call for it.
+func (s Start) rests() bool { return s.MayRest && s.Unpaid && !s.PaymentsOverdue() }
+
+// Opens returns the first time at which payments call for the height's batch. That is when it is due, unless the chain rests.
+func (s Start) Opens() chain.Time {
+	due, _ := s.Times()
+	return min(due, s.usualDue())
 }
 
 // Times returns when the height's block is due, and the time from which the deadlines of its round 0 count.
 func (s Start) Times() (due, firstRound chain.Time) {
+	if s.rests() {
+		s.Interval = Idle(s.Interval)
+	}
 	latest := s.latestDue()
 	due = min(s.usualDue(), latest)
 	if s.Carrying || (s.SameTip && s.TipHeld) {

@@ -12,6 +12,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/alarm"
+	"harbor.example/kestrel/internal/replica/chainstate"
 )
 
 const (
@@ -67,6 +68,7 @@ type Table struct {
 	widenedUntil chain.Time
 	flight       flight
 	gauge        gauge
+	tempo        chainstate.Tempo
 	slow         bool
 	swamped      bool
 }

@@ -130,7 +130,9 @@ func (r *Runs) admits(origin chain.Key, cost int) bool {
 	return origin != r.Self && !r.forgers.barred(origin) && !r.isFarBehind() && r.credit.allows(origin, cost)
 }
 
-func (r *Runs) isFarBehind() bool { return r.tip.Seq+farBehind < r.Chain.Head().Tip.Seq }
+func (r *Runs) isFarBehind() bool {
+	return r.tip.Seq+r.Chain.Tempo().In(farBehind) < r.Chain.Head().Tip.Seq
+}
 
 func (r *Runs) keepOwn(own *run, lot ledger.Lot) {
 	r.keepLive(own)

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// farBehind is how many batches the ledger may trail by before runs would be spent by the time it could use them.
-	farBehind = 6
+	// farBehind is how far the ledger may trail before runs would be forgotten by the time it could use them.
+	farBehind = 6 * time.Second
 	// A run ends once mostReadings batches have read it. One is not enough, since its proposer may be hostile.
 	mostReadings = 2
 	// mostStill is how many batches with room may leave the front run waiting.

@@ -45,6 +45,7 @@ type streamTurn struct {
 	// closed says that the last part has been begun.
 	closed  bool
 	layouts []shard.Layout
+	lookout lookout
 }
 
 // A Batch is what a proposer is about to build.

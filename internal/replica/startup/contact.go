@@ -17,8 +17,8 @@ const (
 	deafFor   = 5 * lookEvery
 	// toldAtOnce keeps a large set that is short of CPU from adding a message between every pair to its load.
 	toldAtOnce = 32
-	// levelWithin is how many blocks behind a node may be and still know whom to forward payments to.
-	levelWithin = 2
+	// levelWithin is how far behind a node may be and still know whom to forward payments to.
+	levelWithin = 2 * time.Second
 )
 
 // contact tells whether the chain could be going on without this node. It changes only what clients are told.
@@ -88,7 +88,7 @@ func (m *Machine) stepContact(v *View) {
 // level reports that the node is near the chain's head. Only statuses that came
 // lately can show that, since the others may be from before the cut.
 func (m *Machine) level(v *View) bool {
-	limit := v.Published + levelWithin
+	limit := v.Published + v.Tempo.BlocksIn(levelWithin)
 	var near, ahead chain.Stake
 	for _, member := range v.Set.Members() {
 		switch p := m.peers[member.Key]; {

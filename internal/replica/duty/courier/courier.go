@@ -81,12 +81,12 @@ func (c *Courier) Step() {
 // worksOnLateBlock reports that the cores have work which a block is waiting for, past its time.
 // Checks of later payments would slow that, and the votes will leave them time.
 func (c *Courier) worksOnLateBlock() bool {
-	return c.Now() >= c.Height.Due && c.Progress.Level() && (c.Ledger.Moving() || c.Spread.Streamer.Busy() || c.Spread.Receiver.Drafting())
+	return c.Now() >= c.Height.Opens && c.Progress.Level() && (c.Ledger.Moving() || c.Spread.Streamer.Busy() || c.Spread.Receiver.Drafting())
 }
 
 func (c *Courier) offeringRound() spread.Round {
 	h := c.Height.State
-	round := spread.Round{Due: h.Due, NextDue: h.Due.Add(c.BlockInterval()), Taken: h.Rounds == nil || c.Height.ProposalAt(h.Round()) != nil}
+	round := spread.Round{Due: h.Opens, NextDue: h.Opens.Add(c.BlockInterval()), Taken: h.Rounds == nil || c.Height.ProposalAt(h.Round()) != nil}
 	if c.PaymentsOverdue() {
 		round.Due = c.Now()
 	}

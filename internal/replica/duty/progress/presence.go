@@ -1,13 +1,15 @@
 package progress
 
 import (
+	"time"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/consensus"
 	"harbor.example/kestrel/internal/replica/peers"
 )
 
-// liveWithin is how many batches a validator may trail by, as it may and still answer clients.
-const liveWithin = 8
+// liveWithin is how far a validator may trail, as it may and still answer clients.
+const liveWithin = 8 * time.Second
 
 // QuorumHeld returns the highest batch that a quorum could vote on at once.
 func (m *Meter) QuorumHeld() uint64 { return m.Peers.QuorumHeld(m.Own()) }
@@ -51,5 +53,5 @@ func (m *Meter) Live(key chain.Key) bool {
 		return true
 	}
 	status := &m.Net.Find(key).Status
-	return m.Height.Set.Has(key) && status.Voting && status.Fork == m.Fork() && status.Held+liveWithin >= m.QuorumHeld()
+	return m.Height.Set.Has(key) && status.Voting && status.Fork == m.Fork() && status.Held+m.Chain.Tempo().In(liveWithin) >= m.QuorumHeld()
 }

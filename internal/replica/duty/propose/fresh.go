@@ -7,7 +7,7 @@ import (
 
 // proposeFresh is told whether it is too early for a batch of payments.
 func (p *Proposer) proposeFresh(early bool) {
-	h, streams := p.Height.State, p.streams()
+	streams := p.streams()
 	if (streams || p.Mandates.MayBeDue() || p.Orphans.Replay.MayOwe()) && !p.Ledger.RestsAtHead() {
 		return
 	}
@@ -32,7 +32,7 @@ func (p *Proposer) proposeFresh(early bool) {
 		return
 	}
 	p.takeTurn()
-	p.Log.Debug("batch due", "seq", p.Chain.Head().Tip.Seq+1, "late", p.Now().Sub(h.Due), "streamed", streams)
+	p.Log.Debug("batch due", "seq", p.Chain.Head().Tip.Seq+1, "late", p.Now().Sub(p.due()), "streamed", streams)
 	if streams {
 		batch := p.comingBatch(p.Now())
 		batch.ReadyBy = p.turnBegan().Add(proposeBy + mostOverrun)
@@ -54,7 +54,7 @@ func (p *Proposer) comingBatch(at chain.Time) spread.Batch {
 }
 
 func (p *Proposer) streamAhead() {
-	if p.Ledger.RestsAtHead() && p.streams() {
+	if p.Ledger.RestsAtHead() && !p.awaitsPayments() && p.streams() {
 		p.Courier.RunAndSend(p.Spread.Streamer.NextPart(p.comingBatch(max(p.freshDue(), p.Now())), p.Courier.Planner))
 	}
 }
@@ -83,7 +83,7 @@ func (p *Proposer) freshDue() chain.Time {
 	if p.Carrying() {
 		return p.Height.RoundBegan
 	}
-	return max(p.Height.Due, p.Height.RoundBegan)
+	return max(p.due(), p.Height.RoundBegan)
 }
 
 // turnBegan is the time from which voters count their wait for the present round's fresh batch.

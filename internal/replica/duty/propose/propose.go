@@ -87,7 +87,8 @@ func (p *Proposer) Step() {
 	if p.tryingReplay {
 		return
 	}
-	due := p.Clock.Reached(h.Due)
+	p.wakeForPayments()
+	due := p.Clock.Reached(p.due())
 	early := !due && !p.PaymentsOverdue()
 	if early && !p.Mandates.MovesNext() && len(p.replayTries(false)) == 0 {
 		p.streamAhead()
@@ -98,7 +99,7 @@ func (p *Proposer) Step() {
 		p.proposeFresh(early)
 		return
 	}
-	if tip == p.Chain.Head().Tip && !p.holdsOthersUp() && !p.opensIdle() && (!due || (!p.Carrying() && p.nearlyHolds(tip) && !p.Clock.Reached(h.Due.Add(tipPatience)))) {
+	if tip == p.Chain.Head().Tip && !p.holdsOthersUp() && !p.opensIdle() && (!due || (!p.Carrying() && p.nearlyHolds(tip) && !p.Clock.Reached(p.due().Add(tipPatience)))) {
 		return
 	}
 	proposal := &wire.Proposal{Header: p.Admit.Child(p.Carrying()), Round: round}

@@ -94,5 +94,5 @@ func (p *Prover) couldProve(key chain.Key, anchored, kept chain.BatchRef) bool {
 		return false
 	}
 	peer := p.Net.Find(key)
-	return peer == nil || kept == anchored || (peer.Status.Oldest <= anchored.Seq+1 && peer.Status.Held+peers.Slack >= kept.Seq)
+	return peer == nil || kept == anchored || (peer.Status.Oldest <= anchored.Seq+1 && peer.Status.Held+p.Peers.Slack() >= kept.Seq)
 }

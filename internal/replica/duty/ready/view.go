@@ -17,7 +17,7 @@ func (w *Watch) View() *startup.View {
 	v := &startup.View{
 		Now: w.Now(), Fork: w.Fork(), ForkBlock: forkBlock.Height, Fresh: w.Freshness.Fresh(), NewFork: w.Freshness.NewFork(),
 		Head: w.Chain.Head(), HeadCert: w.Chain.HeadCert(), Valid: w.Height.Evidence.Valid(), Set: w.Height.Set, Registrations: w.Anchor.Registrations(),
-		Published: w.Chain.Published().Height, Final: w.Chain.Final().Height, Checkpoint: w.Anchor.Checkpoint().Height,
+		Published: w.Chain.Published().Height, Final: w.Chain.Final().Height, Checkpoint: w.Anchor.Checkpoint().Height, Tempo: w.Chain.Tempo(),
 		LedgerLevel: !w.Ledger.Moving() && (w.Carrying() || w.Ledger.At().Seq >= w.Chain.Published().Tip.Seq), Carrying: w.Carrying(),
 		Last: w.Signing.Record().Last, Lock: w.Signing.Record().Lock, Marks: w.Signing.Record().Marks,
 	}

@@ -67,7 +67,7 @@ func (r *Reporter) Status() Status {
 	s := Status{
 		Ready: state.Ready, Voting: state.Voting, CutOff: state.CutOff, Recovering: r.Permit.SitsOut() && set.Has(r.Self), StillNeeded: r.Links.StillNeeded(),
 		Fork: r.Fork(), Height: r.Chain.Published().Height, HeadHeight: r.Chain.Head().Height, FinalHeight: r.Chain.Final().Height,
-		Round: r.Height.Round(), Checkpoint: checkpoint, Overdue: max(0, r.Now().Sub(r.Height.Due)),
+		Round: r.Height.Round(), Checkpoint: checkpoint, Overdue: max(0, r.Now().Sub(r.Height.Due)), Tempo: r.Chain.Tempo(),
 		Validators: set.Len(), TotalStake: set.Total(),
 		StakeByFork: map[chain.Fork]chain.Stake{},
 		Epoch:       epoch.Number, EpochEnds: epoch.Ends,

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/follow"
 	"harbor.example/kestrel/internal/replica/spread"
 	"harbor.example/kestrel/internal/replica/upkeep"
@@ -41,7 +42,8 @@ type Status struct {
 	Round       chain.Round  `json:"round"`
 	Checkpoint  chain.Header `json:"checkpoint"`
 	// Overdue is how long the block after HeadHeight has been due.
-	Overdue time.Duration `json:"-"`
+	Overdue time.Duration    `json:"-"`
+	Tempo   chainstate.Tempo `json:"-"`
 
 	Validators int         `json:"validators"`
 	Stake      chain.Stake `json:"stake"`

@@ -7,8 +7,8 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-// A validator is stranded once it lacks this many batches, and as many as this time brings.
-const strandedBatches, strandedAfter = 8, 10 * time.Second
+// strandedAfter is how far a validator must trail to be stranded.
+const strandedAfter = 10 * time.Second
 
 // A Voter is a validator of the present set, as this node sees it.
 type Voter struct {
@@ -74,8 +74,7 @@ func (r *Reporter) isStranded(key chain.Key) bool {
 		}
 		held = p.Status.Held
 	}
-	slack := max(strandedBatches, uint64(strandedAfter/max(r.BlockInterval(), time.Millisecond)))
-	return !r.Carrying() && held+slack < r.Chain.Head().Tip.Seq
+	return !r.Carrying() && held+r.Chain.Tempo().In(strandedAfter) < r.Chain.Head().Tip.Seq
 }
 
 // A Candidate has a seat once every posted registration is in a block, or else is next in line for one.
