@@ -95,6 +95,12 @@ func Parse(path string, text []byte) (*Scenario, error) {
 	return s, nil
 }
 
+// SetPace takes another block interval than the file's.
+func (s *Scenario) SetPace(interval time.Duration) error {
+	s.Cluster.BlockInterval.Duration = interval
+	return s.check()
+}
+
 func (s *Scenario) check() error {
 	switch {
 	case s.Version != formatVersion:

@@ -92,8 +92,8 @@ var actions = map[string]action{
 	"flood":          {run: (*run).flood, needs: "count"},
 	"change-rules":   {run: (*run).changeRules, needs: "set within", allows: "for"},
 
-	"pile-up":         {run: (*run).pileUp, needs: "blocks", allows: "fit_disk"},
-	"await-blocks":    {run: (*run).awaitBlocks, needs: "blocks within"},
+	"pile-up":         {run: (*run).pileUp, needs: "blocks|for", allows: "fit_disk"},
+	"await-blocks":    {run: (*run).awaitBlocks, needs: "blocks|for within"},
 	"await-turn":      {run: (*run).awaitTurn, needs: "nodes|whole_site", allows: "members"},
 	"expect-pace":     {run: (*run).expectPace, needs: "every for"},
 	"expect-finality": {run: (*run).expectFinality, needs: "every for"},
