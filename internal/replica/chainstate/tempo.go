@@ -42,5 +42,7 @@ func (s *State) MeasureTempo(interval time.Duration) {
 		count++
 	}
 	const seconds = uint64(tempoSpan / time.Second)
-	s.measured, s.tempo = s.head.Tip, Tempo((count+seconds-1)/seconds)
+	// It falls by one in two batches, or a single date that is far ahead would make every peer seem to trail.
+	fallen := s.tempo - min(s.tempo, Tempo(max(tip.Header.Seq, s.measured.Seq)/2-s.measured.Seq/2))
+	s.measured, s.tempo = s.head.Tip, max(Tempo((count+seconds-1)/seconds), min(fallen, Quickest(interval)))
 }

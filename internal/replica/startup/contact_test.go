@@ -23,9 +23,6 @@ func running(t *testing.T) *rig {
 	return r
 }
 
-// readyBlocks is readyWithin at a block a second.
-const readyBlocks = 8
-
 func TestSilenceCutsOffOnlyWhenItIsAQuorums(t *testing.T) {
 	r := running(t)
 	unheard := r.pass(5*time.Second, wire.Message{}, 1)
@@ -70,7 +67,7 @@ func TestStatusesFromBeforeACutDoNotEndIt(t *testing.T) {
 }
 
 func TestReadinessEndsWhenFarBehindOrPaused(t *testing.T) {
-	r, far := running(t), wire.Message{Status: &wire.Status{Height: 11 + readyBlocks}}
+	r, far := running(t), wire.Message{Status: &wire.Status{Height: 11 + readyWithin}}
 	r.pass(lookEvery, far, 1)
 	r.expect(voting)
 	r.pass(lookEvery, far, 2)
@@ -116,11 +113,11 @@ func TestReadinessEndsWhenAHigherForkGoesOn(t *testing.T) {
 		return wire.Message{Status: &wire.Status{Fork: 1, ForkBlock: 2, Height: height}}
 	}
 	r := running(t)
-	r.pass(lookEvery, at(1+readyBlocks), 1, 2, 3)
+	r.pass(lookEvery, at(1+readyWithin), 1, 2, 3)
 	r.expect(voting)
-	r.pass(lookEvery, at(2+readyBlocks), 1)
+	r.pass(lookEvery, at(2+readyWithin), 1)
 	r.expect(voting)
-	r.pass(lookEvery, at(2+readyBlocks), 2)
+	r.pass(lookEvery, at(2+readyWithin), 2)
 	r.expect(State{Voting: true})
 }
 
@@ -129,7 +126,7 @@ func TestQuickBlocksExcuseALagOnlyOnTheSameFork(t *testing.T) {
 	r.cfg.BlockInterval, r.PublishedAt = func() time.Duration { return 200 * time.Millisecond }, r.Now
 	r.pass(lookEvery, wire.Message{Status: &wire.Status{Height: 40}}, 1, 2, 3)
 	r.expect(voting)
-	r.pass(lookEvery, wire.Message{Status: &wire.Status{Fork: 1, ForkBlock: 2, Height: 2 + readyBlocks}}, 1, 2, 3)
+	r.pass(lookEvery, wire.Message{Status: &wire.Status{Fork: 1, ForkBlock: 2, Height: 2 + readyWithin}}, 1, 2, 3)
 	r.expect(State{Voting: true})
 }
 
@@ -140,10 +137,10 @@ func TestReadinessEndsWhenALowerForkGoesOn(t *testing.T) {
 	r.step()
 	r.Fork = 1
 	r.Head.Height, r.Published = 10, 10
-	r.pass(time.Minute, at(100+readyBlocks), 1, 2, 3) // they have yet to read of the reset, and get no further
+	r.pass(time.Minute, at(100+readyWithin), 1, 2, 3) // they have yet to read of the reset, and get no further
 	r.expect(voting)
-	r.pass(lookEvery, at(101+readyBlocks), 1)
+	r.pass(lookEvery, at(101+readyWithin), 1)
 	r.expect(voting)
-	r.pass(lookEvery, at(101+readyBlocks), 2)
+	r.pass(lookEvery, at(101+readyWithin), 2)
 	r.expect(State{Voting: true})
 }

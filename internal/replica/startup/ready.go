@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// readyWithin is how far behind a node may be and still answer clients.
-	readyWithin = 8 * time.Second
+	// readyWithin is how many blocks behind a node may be and still answer clients, if its batch is not recent.
+	readyWithin = 8
 	// recentBatch is the age up to which a batch is new enough on a chain of very quick blocks.
 	recentBatch = 10 * time.Second
 )
@@ -46,12 +46,11 @@ func (m *Machine) stepReadiness(v *View) {
 }
 
 func (m *Machine) isReady(v *View) bool {
-	within := v.Tempo.BlocksIn(readyWithin)
 	// With a very short block interval, many blocks behind is no time at all, unless they are of a later fork.
 	if m.cfg.BlockInterval() < time.Second && v.Now.Sub(v.PublishedAt) < recentBatch {
-		return m.readiness.caughtUp && !m.honestPeerAhead(v, m.readiness.highest, within)
+		return m.readiness.caughtUp && !m.honestPeerAhead(v, m.readiness.highest, readyWithin)
 	}
-	return m.readiness.caughtUp && v.Head.Height <= v.Published+within && !m.honestPeerAhead(v, v.Published, within)
+	return m.readiness.caughtUp && v.Head.Height <= v.Published+readyWithin && !m.honestPeerAhead(v, v.Published, readyWithin)
 }
 
 // honestPeerAhead reports that too much stake for all of it to be lying has over slack blocks that this node lacks.

@@ -35,5 +35,5 @@ func (m *Machine) settleInheritance(v *View) {
 
 // Trails reports that over a third of the stake is many blocks ahead of all that the node knows.
 func (m *Machine) Trails(v *View) bool {
-	return m.honestPeerAhead(v, v.Head.Height, v.Tempo.BlocksIn(readyWithin))
+	return m.honestPeerAhead(v, v.Head.Height, v.Tempo.BlocksIn(readyWithin*time.Second))
 }

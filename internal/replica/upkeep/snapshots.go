@@ -115,14 +115,16 @@ func (m *Machine) snapshotDue(before, block chain.Header) bool {
 func (m *Machine) endsPeriod(before, tip chain.BatchRef) bool {
 	every, checkpoint := m.cfg.SnapshotEvery, m.cfg.Anchor.Checkpoint().Tip
 	quickest := uint64(chainstate.Quickest(m.cfg.BlockInterval()))
-	if quickest <= 1 {
+	if quickest <= 1 || !m.cfg.Anchor.Allows(release.Rests) { // earlier builds count batches, and must choose the same blocks
 		return tip.Seq/every > before.Seq/every && tip.Seq/every+1 >= checkpoint.Seq/every
 	}
-	period := func(ref chain.BatchRef) uint64 {
-		header, _ := m.cfg.Store.BatchHeader(ref.ID)
-		return (header.Time - m.cfg.Began).Seconds() / every
+	from, _ := m.cfg.Store.BatchHeader(before.ID)
+	to, _ := m.cfg.Store.BatchHeader(tip.ID)
+	ended := (to.Time-m.cfg.Began).Seconds()/every > (from.Time-m.cfg.Began).Seconds()/every
+	if to.Time == from.Time { // dates stand still after clocks have fallen back
+		ended = tip.Seq/(quickest*every) > before.Seq/(quickest*every)
 	}
-	return period(tip) > period(before) && tip.Seq+2*quickest*every > checkpoint.Seq
+	return ended && tip.Seq+2*quickest*every > checkpoint.Seq
 }
 
 // endsStretch reports whether a batch ends an aligned run of gap bytes. The run's length is the largest power

@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/release"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+func atDefaultPace(p *plan) {
+	p.blockInterval, p.epoch, p.snapshotEvery = chain.DefaultBlockInterval, time.Minute, 1000
+	p.latency, p.jobTime = 20*time.Millisecond, time.Millisecond
+}
+
+func idleAtDefaultPace(p *plan) {
+	atDefaultPace(p)
+	noWallets(p)
+	p.extraWallets, p.rich = 20, true
+}
+
+// busyAtDefaultPace has a payment for every block.
+func busyAtDefaultPace(p *plan) {
+	atDefaultPace(p)
+	noWallets(p)
+	p.extraWallets, p.rich, p.maxBatch = 200, true, 1000
+}
+
+// countOver returns the blocks and the messages of some time.
+func (w *world) countOver(span time.Duration) (blocks, messages int) {
+	first := w.model.head().Height
+	defer w.drop(func(_, _ *node, _ *wire.Message) bool { messages++; return false })()
+	w.runFor(span)
+	return int(w.model.head().Height - first), messages
+}
+
+func (w *world) expectNoFailedRound() {
+	for _, n := range w.nodes {
+		w.expect(statusOf(n).Counters.ExtraRounds == 0, "%s has seen rounds fail", n)
+	}
+}
+
+func TestAnIdleChainCostsNoMoreAtTheDefaultPace(t *testing.T) {
+	t.Parallel()
+	var blocks, messages [2]int
+	for i, interval := range []time.Duration{time.Second, chain.DefaultBlockInterval} {
+		once(t, 1, func(p *plan) { idleAtDefaultPace(p); p.blockInterval = interval }, func(w *world) {
+			w.runFor(5 * time.Second)
+			blocks[i], messages[i] = w.countOver(30 * time.Second)
+			w.expectNoFailedRound()
+		})
+	}
+	if blocks != [2]int{30, 30} || messages[1] > messages[0]*21/20 {
+		t.Errorf("30 s took %v blocks and %v messages, at a second and at the default", blocks, messages)
+	}
+}
+
+func TestAPaymentThatCannotEnterLeavesTheChainAtRest(t *testing.T) {
+	t.Parallel()
+	play(t, 3, idleAtDefaultPace, func(w *world) {
+		w.nodes[0].process.submit(w.smallPayment(payingWallets, 1))
+		blocks, _ := w.countOver(20 * time.Second)
+		w.expect(blocks <= 21, "20 s took %d blocks", blocks)
+		w.nodes[1].process.submit(w.smallPayment(payingWallets, 0))
+	})
+}
+
+func TestAPaymentDoesNotWaitForTheIdleBeat(t *testing.T) {
+	t.Parallel()
+	for name, busy := range map[string]bool{"offered": false, "in a run": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 3, func(p *plan) { idleAtDefaultPace(p); p.alwaysBusy = busy }, func(w *world) {
+				w.runFor(5 * time.Second)
+				for i := range w.plan.extraWallets {
+					pay := w.smallPayment(payingWallets+i, 0)
+					w.nodes[i%len(w.nodes)].process.submit(pay)
+					w.within(chain.DefaultBlockInterval+10*w.plan.latency, "it commits", func() bool { return w.entered(pay) })
+					w.runFor(w.dice.span(time.Second, 2*time.Second))
+				}
+				w.expectNoFailedRound()
+			})
+		})
+	}
+}
+
+func TestAChainDoesNotRestBesideBuildsThatWouldNotWait(t *testing.T) {
+	t.Parallel()
+	once(t, 1, func(p *plan) { idleAtDefaultPace(p); p.protocol = release.Rests - 1 }, func(w *world) {
+		w.runFor(5 * time.Second)
+		blocks, _ := w.countOver(5 * time.Second)
+		w.expect(blocks >= 49, "5 s took %d blocks", blocks)
+	})
+}
+
+// A follower tells its height about once a second, which is ten blocks behind.
+func TestANewcomerIsSeatedPromptlyAmongQuickBlocks(t *testing.T) {
+	t.Parallel()
+	once(t, 1, func(p *plan) { busyAtDefaultPace(p); p.spares = 1 }, func(w *world) {
+		w.gatherCrowd().offer(50, 5*time.Second)
+		joiner, cursor := w.nodes[w.plan.validators], w.model.head().Cursor
+		w.expect(w.register(joiner.key, 1000), "the anchor refused a registration")
+		w.within(4*time.Second, "the quorum's new member is seated", func() bool { return w.model.head().Cursor > cursor })
+		blocks, _ := w.countOver(5 * time.Second)
+		w.expect(blocks >= 45, "5 s took %d blocks", blocks)
+	})
+}
+
+func TestSnapshotsComeByTheClockAmongQuickBlocks(t *testing.T) {
+	t.Parallel()
+	once(t, 1, func(p *plan) { busyAtDefaultPace(p); p.snapshotEvery = 8 }, func(w *world) {
+		w.gatherCrowd().offer(50, 27*time.Second)
+		taken := w.nodes[0].process.store.Snapshots()
+		w.expect(len(taken) == 2 && taken[1]-taken[0] >= 75 && taken[1]-taken[0] <= 85, "snapshots are at %v, and not 8 s apart", taken)
+		for _, n := range w.nodes {
+			w.expect(slices.Equal(n.process.store.Snapshots(), taken), "%s has other snapshots than %v", n, taken)
+		}
+	})
+}
