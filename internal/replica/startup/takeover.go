@@ -1,6 +1,8 @@
 package startup
 
 import (
+	"time"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/signer"
 )
