@@ -65,8 +65,9 @@ func readRun(dir string, from, to time.Duration) (*run, error) {
 	if len(r.records) == 0 || len(r.nodes) == 0 {
 		return nil, errors.New("the folder needs the load's records, and the validators' logs and samples")
 	}
-	start := r.records[0].Start
-	r.findBlocks(start.Add(from), start.Add(min(to, r.records[0].End)))
+	first := r.records[0]
+	end, _ := first.Plan.Due(first.Sent - 1)
+	r.findBlocks(first.Start.Add(from), first.Start.Add(min(to, end)))
 	if len(r.blocks) == 0 {
 		return nil, errors.New("the logs show no batch in that time; they need the level debug and the format json")
 	}
