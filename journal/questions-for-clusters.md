@@ -103,4 +103,4 @@ On one machine the four joiners share their cores with the nodes that serve them
 
 On one machine 150 validators share 32 cores, and loopback has neither distance nor a price for a packet. The run is the reference cluster, with a client in each site, on a calm day: at a block a second, and with no least interval. It is repeated after each large change of the way to `final`.
 
-
+**Answer.** See [where the time goes](where-the-time-goes.md).

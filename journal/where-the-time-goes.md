@@ -1,0 +1,97 @@
+# Where the time goes
+
+Each section is the reference cluster on a calm day: 150 validators of 2 cores with IFMA, in four sites that hold 30, 10, 30 and 30% of the stake, with a client in each site and the anchor's leader in the most central, `a`. Half of the senders pay by transactions, unless a row says plain. [`bench/hops`](../docs/measuring.md#where-the-time-goes) made the tables from the debug logs, which cost a little time themselves. The clocks were set before each run, and ended within 8 ms of each other. Each figure is one run.
+
+## The limit
+
+With no work at all, a payment is `committed` after **175 ms, and 262 for the slowest 1%, and final after 283 and 381**. That counts only the distances, for these steps:
+
+1. The payment goes from its site to the proposer's, and waits for the next batch. A block takes 90 ms on average, with turns of four heights that are drawn by stake.
+2. The proposal, the prevotes and the precommits each cross once. A step ends when over two-thirds of the stake has been heard, which takes 30 to 50 ms.
+3. A quorum's word reaches the anchor's leader, which needs 60 ms for a second member, and its entry goes back to the payment's site.
+
+If the second member publishes the entry itself, 30 to 50 ms of that go too.
+
+## Before fast blocks
+
+| Build and load | To `committed`, in ms: typical / slowest 1% | To `final` | Times the limit |
+|---|---|---|---|
+| `fa1baa9a`, a block a second, 3,000 a second | 826 / 1,381 | 1,022 / 1,600 | 4.2 |
+| The same with no least interval | 453 / 875 | 829 / 1,762 | 4.6 |
+| `4fd591e5`, which frees the queue of proofs, with no least interval | 459 / 851 | 688 / 1,066 | 2.8 |
+| The same at 25,000 a second, plain | 737 / 1,866 | 959 / 2,096 | 5.5 |
+| The same at 25,000 a second | 1,070 / 1,920 | 1,323 / 2,158 | 5.7 |
+| Those again, straight after 25 s at 3,000 | 1,964 / 8,156 | 2,186 / 8,295 | 22 |
+| The same at 100,000 a second, plain | 2,808 / 5,820 | 3,039 / 6,021 | 16 |
+| The same at 100,000 a second | About 27,000 a second committed | | |
+
+The last run ended with 600,000 payments still waiting. No promise broke in the first three runs or in that one; the two others were not checked.
+
+These are the tables of the third row. That run went on to higher rates, so the counters at the end are from the second row's.
+
+| A payment | Milliseconds: typical / slowest 1% |
+|---|---|
+| From when it was due until its batch was cut | 190 / 446 |
+| From then until its client heard `committed` | 265 / 512 |
+| From then until it heard `final` | 225 / 282 |
+| In all, to `committed` | 459 / 851 |
+| In all, to `final` | 688 / 1066 |
+
+| Milliseconds from a batch's cut: typical block / slowest 1% | The first | Half | A quorum | 90% | The last |
+|---|---|---|---|---|---|
+| Has the proposal | 17 / 266 | 80 / 361 | 91 / 367 | 108 / 380 | 155 / 404 |
+| Has the batch | 17 / 266 | 108 / 376 | 115 / 381 | 126 / 392 | 225 / 432 |
+| Has checked it | 17 / 266 | 113 / 382 | 120 / 387 | 133 / 402 | 263 / 540 |
+| Has executed and stored it | 39 / 317 | 125 / 393 | 133 / 400 | 163 / 423 | 301 / 553 |
+| Has signed a prevote | 42 / 342 | 126 / 394 | 135 / 401 | 165 / 434 | 302 / 553 |
+| Has a quorum's prevotes | 168 / 434 | 190 / 452 | 197 / 459 | 205 / 467 | 302 / 553 |
+| Has signed a precommit | 169 / 436 | 194 / 457 | 200 / 462 | 220 / 478 | 318 / 553 |
+| Has committed | 237 / 497 | 260 / 509 | 267 / 520 | 274 / 534 | 336 / 553 |
+| A member has the proof | 271 / 509 | | | | 271 / 509 |
+| A member has logged it | 458 / 681 | | | | 501 / 724 |
+| Has the anchor's entry | 465 / 683 | 500 / 718 | 505 / 724 | 512 / 728 | 564 / 785 |
+
+| From one commit to the next, at the first 90% of the validators | Mean milliseconds | Share |
+|---|---|---|
+| Waiting for the proposal | 100.5 | 36% |
+| Waiting for the batch | 28.5 | 10% |
+| Computing: signatures | 5.3 | 2% |
+| Computing and on disk: the batch | 14.7 | 5% |
+| On disk: the prevote | 1.5 | 1% |
+| Waiting for prevotes | 62.5 | 22% |
+| On disk: the lock and the precommit | 5.2 | 2% |
+| Waiting for precommits | 61.5 | 22% |
+
+| Most often in the last tenth to commit | Site | Share of blocks | Its machine's busy cores | Taken by the host |
+|---|---|---|---|---|
+| node66 | d | 93% | 0.60 | 1.11 |
+| node85 | d | 93% | 0.58 | 1.21 |
+| node79 | d | 84% | 0.66 | 0.98 |
+| node50 | d | 79% | 0.71 | 0.62 |
+| node107 | d | 67% | 0.78 | 0.36 |
+
+The last tenth were 9% in a, 4% in b, 21% in c, 64% in d.
+
+| A validator's machine, each second | Median | 90% | Most |
+|---|---|---|---|
+| The node's process, in cores | 0.32 | 0.39 | 0.47 |
+| Its loop, busy | 0.14 | 0.24 | 0.42 |
+| Its Ledger lane, busy | 0.04 | 0.09 | 0.25 |
+| Its Durable lane, busy | 0.03 | 0.10 | 0.27 |
+| Its Parallel lane, busy | 0.04 | 0.10 | 0.35 |
+| All programs, in cores | 0.26 | 0.32 | 0.41 |
+| The kernel, in cores | 0.43 | 0.49 | 0.58 |
+| Taken by the host, in cores | 0.18 | 0.71 | 1.21 |
+| Thousands of messages sent | 1.17 | 1.26 | 1.83 |
+| Thousands of TCP segments sent | 10.49 | 11.79 | 14.39 |
+| MB sent to peers | 1.43 | 2.72 | 7.97 |
+
+**Machines mostly wait, for each other and for distance.** Computing is 7% of a block's time, and disks 3%. A block takes 280 ms where the distances need 90:
+
+- The proposal and its batch reach a quorum after 115 ms, where one crossing takes 40. The proposer takes 17 of them, and shards make two long hops.
+- Each kind of vote takes 62 ms, where 35 would do.
+- The anchor's notice and its answers take about 125 ms before Raft's 60.
+
+**The last were far away and robbed.** The host took up to 1.2 of their 2 cores, and a tenth of the machines lost over 0.7. So some node is always stalled for 100 to 300 ms, and the slowest 1% of blocks are those whose proposer was. The kernel and the tunnels cost more than the node's process does.
+
+**At 25,000 a second the limit is another.** A batch is executed only after its cut, and the next is cut only after its commit. Executing and storing took 30% of each block's time, while the Ledger lane was busy for 18% of the run, and the machines for 1.2 of their 2 cores.
