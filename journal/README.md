@@ -31,6 +31,7 @@ These twelve decisions shaped Kestrel most.
 - [elections](elections.md): why votes split, and the pre-vote that settles rivals.
 - [anchor-on-raft](anchor-on-raft.md): signing only what the group has committed.
 - [group-model](group-model.md): a search of that rule, with weaker rules that fail.
+- [commits-for-notices](commits-for-notices.md): a saved commit in place of a notice, and how a restore takes it back.
 - [final-in-two-seconds](final-in-two-seconds.md): a proof for each block, pushed notices, and what each change gains.
 - [changing-the-rules](changing-the-rules.md): how a change is proposed, approved and enacted.
 - [rules-by-batch](rules-by-batch.md): why the ledger's rules change by a batch of their own.

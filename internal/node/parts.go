@@ -143,6 +143,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 	}
 	n.env = &env{Mesh: links, ctx: ctx, chainID: n.chainID, key: &n.signing.statements, loop: n.loop, peers: config.Peers, lanes: newLanes(),
 		anchor: anchor.anchor}
+	n.env.startAcknowledging()
 	n.closers = append(n.closers, n.env.stop)
 
 	wiring := replica.Config{

@@ -88,7 +88,7 @@ func (r *Replica) joinDuties() {
 	r.Ready.Config = ready.Config{
 		Basis: r.basis, Copy: r.anchorLog, Feed: r.feed, Store: cfg.Store, BlockLog: r.blockLog, Signing: r.signing, Start: r.start, Freshness: r.freshness,
 		Peers: r.Peers, Net: r.net, Tree: r.Tree, Spread: r.spread, CatchUp: r.catchUp, Ledger: r.ledger, Height: &r.Height,
-		Progress: &r.Progress, Publish: &r.Publish, Challenge: cfg.Challenge, Request: r.request,
+		Progress: &r.Progress, Publish: &r.Publish, Kept: r.Poll.Kept, Challenge: cfg.Challenge, Request: r.request,
 	}
 	r.Refill.Config = refill.Config{
 		Basis: r.basis, Genesis: cfg.Genesis, Store: cfg.Store, Dir: cfg.Data, BlockLog: r.blockLog, Peers: r.Peers, Upkeep: r.Upkeep,
@@ -145,7 +145,7 @@ func (r *Replica) joinDuties() {
 	}
 	r.Poll.Config = poll.Config{
 		Basis: r.basis, Copy: r.anchorLog, Feed: r.feed, Sources: r.sources, BlockLog: r.blockLog, Freshness: r.freshness,
-		Tree: r.Tree, Permit: &r.Permit, Ready: &r.Ready, Relays: cfg.Relay,
+		Tree: r.Tree, Permit: &r.Permit, Ready: &r.Ready, Relays: cfg.Relay, Acknowledge: r.acknowledge,
 	}
 	r.Report.Config = status.Config{
 		Basis: r.basis, Pool: cfg.Pool, BlockLog: r.blockLog, Signing: r.signing, Start: r.start,

@@ -120,7 +120,7 @@ func (r *Replica) openFeed() {
 		AllAnchored: func() bool { return !r.blockLog.IsOpen() || r.basis.Chain.Head() == r.basis.Anchor.Checkpoint() },
 		Newest:      func() uint64 { return max(r.basis.Chain.Published().Tip.Seq, r.cfg.Store.Base().Tip.Seq) },
 		Extended:    func() { r.noteHoldings(); r.Forks.FollowAnchor() }, Skipped: r.Forks.SkipToAnchor, Switched: r.cfg.RequireProtocol,
-		Acknowledge: func() { r.cfg.Env.Acknowledge(r.Poll.Holding()) },
+		Acknowledge: r.acknowledge,
 	})
 }
 

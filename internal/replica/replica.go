@@ -53,6 +53,7 @@ func Open(cfg Config, now chain.Time) (*Replica, error) {
 	if !r.blockLog.IsOpen() {
 		r.Forks.StandAtGenesis()
 	}
+	r.Poll.Begin()
 	if !r.blockLog.IsOpen() || r.basis.Chain.Head().Height > 0 {
 		r.spread.Owner.NoteRestart(!r.signing.Signer.Record().NoVoids)
 	}
@@ -72,6 +73,7 @@ func (r *Replica) SetTime(now chain.Time) {
 // After an error the node must stop.
 func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 	r.SetTime(now)
+	r.Poll.Step()
 	r.noteHoldings()
 	r.signing.Step()
 	r.News.Step()
@@ -137,6 +139,7 @@ func (r *Replica) startUp() bool {
 			r.basis.Clock.Reached(r.basis.Now().Add(pauseNoticed / 2))
 			return false
 		}
+		r.Poll.Begin()
 	}
 	r.Ready.Step()
 	return true

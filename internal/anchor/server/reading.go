@@ -41,6 +41,7 @@ func readHolding(q *query) (h remote.Holding) {
 	h.Len = q.number("from", 0)
 	h.Saved = q.number("saved", 0)
 	h.Noted = chain.Height(q.number("noted", 0))
+	h.Kept = chain.Height(q.number("kept", 0))
 	h.Able = q.number("able", 0) > 0
 	h.Build.Protocol = release.Protocol(q.number("protocol", 0))
 	q.parse("release", func(text string) error {

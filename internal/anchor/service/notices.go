@@ -17,6 +17,8 @@ const (
 	notePatience = 15 * time.Second
 	// noticesApart bounds how fast the log grows when there is no least time between blocks.
 	noticesApart = 100 * time.Millisecond
+	// noticesAhead may come sooner than that, so that a block which is a little early does not wait.
+	noticesAhead = 3
 )
 
 // ErrHeld refuses a proof while a simulated fault loses them.
@@ -100,13 +102,13 @@ func (s *Service) signPlain() {
 		return
 	}
 	if (s.untilNextNotice() <= 0 || s.state.Stage == Alone) && s.authority.SignPlain(now) {
-		t.noticed = s.clock.Steady()
+		t.nextNotice = s.clock.Steady().Add(noticesApart + min(max(s.untilNextNotice(), -noticesAhead*noticesApart), 0))
 	}
 	s.recountSavers()
 }
 
 func (s *Service) untilNextNotice() time.Duration {
-	return noticesApart - s.clock.since(s.turn.noticed)
+	return s.turn.nextNotice.Sub(s.clock.Steady())
 }
 
 func (s *Service) isHeld(p *authority.Pending) bool { return s.faults().HoldProofs && !p.Inherited }
@@ -132,7 +134,7 @@ func (s *Service) recountSavers() {
 	if p := s.authority.Pending(); t.noted.of != p {
 		t.noted = noted{of: p, since: s.clock.Steady()}
 		for key, poll := range t.readers.last {
-			s.authority.CountSaver(key, poll.entries, poll.noted)
+			s.authority.CountSaver(key, poll.saved)
 		}
 	}
 }

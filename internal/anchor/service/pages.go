@@ -15,6 +15,8 @@ const (
 	// linger is how long a waiting reader's answer stays open after a registration or a start.
 	// Without it a flood would cost one answer a reader for every disk sync.
 	linger = 50 * time.Millisecond
+	// commitPatience is how long a notice is left to a quorum's commits, which some validators may lack.
+	commitPatience = 400 * time.Millisecond
 	// AnswerEvery keeps the answers to a roll call fresh, since peers may relay lost entries meanwhile.
 	AnswerEvery = 500 * time.Millisecond
 )
@@ -102,15 +104,19 @@ func reveal(entries []anchor.Entry, lag time.Duration, now time.Time) (visible [
 }
 
 // noticeFor returns the highest notice that a node has yet to save once it has so many entries, or nil, and how much
-// longer its simulated lag hides one.
+// longer one is hidden from it: by its simulated lag, or because its commit should do.
 func (v *View) noticeFor(r *Read, entries uint64) (_ *anchor.Notice, hidden time.Duration) {
-	lag, now := v.Faults.Lag[r.Reader], chain.TimeOf(v.Now())
+	saved, now := SavedBy(&r.Holding), chain.TimeOf(v.Now())
 	hidden = remote.MaxWait
 	for _, p := range slices.Backward(v.notices) {
-		if entries < p.After.Len || p.IsSavedBy(r.Len, r.Noted) {
+		if entries < p.After.Len || p.IsSavedBy(saved) || (v.countsCommits && p.IsKeptBy(saved)) {
 			continue
 		}
-		if hidden = min(p.Time.Add(lag).Sub(now), lag); hidden <= 0 {
+		delay := v.Faults.Lag[r.Reader]
+		if v.countsCommits && p.CommitsAfter > 0 && r.Kept > 0 {
+			delay = max(delay, commitPatience)
+		}
+		if hidden = min(hidden, p.Time.Add(delay).Sub(now), delay); hidden <= 0 {
 			return &p.Notice, 0
 		}
 	}

@@ -29,9 +29,9 @@ type turn struct {
 	call    *call
 	readers readers
 	noted   noted
-	// noticed is when the last plain notice was signed.
-	noticed time.Time
-	copying copying
+	// nextNotice is the earliest that another plain notice may be signed.
+	nextNotice time.Time
+	copying    copying
 	// outranked is the latest roll call that a reader has answered, if that is later than the group's.
 	outranked chain.Hash
 	// shownKeys are the latest of the anchor's that a reader has shown in the roll call.
@@ -157,9 +157,11 @@ func (s *Service) propose(c *command, of *task) {
 
 // landed follows the leader's own command.
 func (s *Service) landed(c *command) {
-	t := s.turn
+	t, told := s.turn, c.Change.Announced
+	// Such a commit may have stood for lower notices, which must now come back.
+	droppedCommit := told != nil && told.Unnoticed && !s.authority.HasUnnoticed() && s.authority.Log().Awaits(told.Block)
 	switch {
-	case c.Stage == Calling || c.Change.Drops:
+	case c.Stage == Calling || c.Change.Drops || droppedCommit:
 		t.call = s.newCall()
 	case c.Stage.Signs() && len(c.Change.Entries) > 0:
 		s.beginSigning()

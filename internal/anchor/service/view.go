@@ -42,6 +42,7 @@ type standing struct {
 	summary       *anchor.Summary
 	// pending and newest are the first and last of the notices that are out.
 	pending, newest *authority.Pending
+	countsCommits   bool
 	lostBefore      uint64
 	aloneOn         anchor.Prefix
 	wantsLead       bool
@@ -57,7 +58,7 @@ func (s *Service) View() *View {
 		Faults: s.faults(), Counts: s.counts, whole: log.Whole(), agreed: a.Agreed().Log, roll: s.state.Roll,
 		shelf: a.Shelf(), summary: a.Summary(), pending: a.Pending(), lostBefore: a.LostBefore(), aloneOn: s.word.on,
 		wantsLead: s.state.Stage == Calling && s.word.on.Len > a.Agreed().Log.Len && a.IsKnownToHold(s.word.on),
-		lostReset: s.lostReset(), calendar: s.clock.calendar,
+		lostReset: s.lostReset(), calendar: s.clock.calendar, countsCommits: a.CountsCommits(),
 	}
 	notices := a.Notices()
 	if len(notices) > 0 {

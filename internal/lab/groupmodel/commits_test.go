@@ -106,3 +106,11 @@ func TestEachWeakerRuleForCommitsBreaksAPromise(t *testing.T) {
 		})
 	}
 }
+
+func TestCommitsLoseNoFinalBlockInLargeWorlds(t *testing.T) {
+	if !*large {
+		t.Skip("needs -large")
+	}
+	t.Run("two blocks", twoBlocks.mustHold)
+	t.Run("two restores", twoRestores.mustHold)
+}

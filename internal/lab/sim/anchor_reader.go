@@ -51,7 +51,7 @@ func (r *anchorReader) poll() {
 	}
 	read := &service.Read{Holding: r.replica.Poll.Holding(), ByNode: true, Limit: pick(r.w.dice, 4, remote.MaxPage), Summarized: r.replica.Poll.Feed.Summarized()}
 	if read.Reader, read.Build = r.id, release.Running(); r.w.adversary.deniesNotice(r.process) {
-		read.Noted = 0
+		read.Noted, read.Kept = 0, 0
 	}
 	r.call(func(m *anchorMember, reply func(func())) {
 		life := m.life
@@ -192,11 +192,14 @@ func (r *anchorReader) acknowledge(held *remote.Holding) {
 }
 
 func (r *anchorReader) handBack(held remote.Holding) {
-	has := uint64(math.MaxUint64)
+	has, anchored := uint64(math.MaxUint64), r.replica.Anchor().Checkpoint()
 	if leader := r.g.leader(); leader != nil {
-		has = leader.life.Length()
+		has, anchored = leader.life.Length(), leader.life.View().Log().Checkpoint()
 	}
 	page, summary := r.replica.Poll.HandBack(held, has, handBackPage)
+	if page.Commit = r.replica.Poll.Commit(held, anchored.Height); page.Commit != nil {
+		r.w.note("commit handed back", r.process)
+	}
 	if held.Noted == 0 { // a liar's
 		page.Notice = nil
 	}

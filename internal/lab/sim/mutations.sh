@@ -153,8 +153,12 @@ mutate internal/anchor/service/machine.go 'if len(c.Change.Entries) > 0 {' 'if f
 directed TestAGroupKeepsASetThatOnlyItHasHeardOf 'the members sign one history'
 
 # Without the hand-back of notices.
-mutate internal/anchor/service/rollcall.go 'if h.Noted > call.Noted() &&' 'if false &&'
+mutate internal/anchor/service/rollcall.go 'if call.LacksWord(SavedBy(h)) {' 'if false {'
 directed TestRestoresThatLoseEntriesKeepEveryFinalBlock 'anchored blocks stay'
+
+# Without the hand-back of commits.
+mutate internal/anchor/authority/commits.go 'return c.authority.CountsCommits() &&' 'return false &&'
+directed TestRestoresAtTenBlocksASecondKeepEveryFinalBlock 'anchored blocks stay'
 
 # Without the withdrawal of a late notice.
 mutate internal/anchor/authority/epochs.go 'return now.Add(a.timing.overrun)' 'return false && now.Add(a.timing.overrun)'

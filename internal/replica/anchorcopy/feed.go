@@ -201,6 +201,9 @@ func (f *Feed) Answering(roll chain.Hash) {
 	f.roll, f.notices.wanted.Roll = roll, cmp.Or(roll, f.notices.wanted.Roll)
 }
 
+// IsAnswering reports that the node has been asked by a roll call, and has not read its outcome.
+func (f *Feed) IsAnswering() bool { return !f.keepsAnswer(nil) }
+
 // keepsAnswer goes only by the new part of a run, since the rest is never verified.
 func (f *Feed) keepsAnswer(entries []anchor.Entry) bool {
 	isOutcome := func(e anchor.Entry) bool {

@@ -76,10 +76,12 @@ type Marks struct {
 	NoVoids bool
 }
 
-// Holdings bound what a node can have acknowledged: so many entries of the anchor's log, and the notice of a block.
+// Holdings bound what a node can have acknowledged: so many entries of the anchor's log, the notice of a block, and the commit of one on a fork.
 type Holdings struct {
 	Entries uint64
 	Noted   chain.Height
+	Fork    chain.Fork
+	Kept    chain.Height
 }
 
 // unknownHoldings are more than any node will have.
@@ -89,7 +91,11 @@ var unknownHoldings = Holdings{Entries: math.MaxUint64}
 func (h Holdings) Covers(other Holdings) bool { return h == h.with(other) }
 
 func (h Holdings) with(other Holdings) Holdings {
-	return Holdings{max(h.Entries, other.Entries), max(h.Noted, other.Noted)}
+	if other.Fork > h.Fork || (other.Fork == h.Fork && other.Kept > h.Kept) {
+		h.Fork, h.Kept = other.Fork, other.Kept
+	}
+	h.Entries, h.Noted = max(h.Entries, other.Entries), max(h.Noted, other.Noted)
+	return h
 }
 
 // SitsOut reports whether lost signatures bar the validator from a height.

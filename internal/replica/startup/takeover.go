@@ -24,7 +24,7 @@ func (f *Freshness) Restart(challenge chain.Hash) {
 	f.announced = announced
 }
 
-// Inherits reports that the key may have acknowledged, at another node, entries or a notice that this one lacks.
+// Inherits reports that the key may have acknowledged, at another node, entries, a notice or a commit that this one lacks.
 func (m *Machine) Inherits() bool { return m.marks.Inherits != signer.Holdings{} }
 
 // settleInheritance has a second way, for holdings that the signer did not know or that a restore has lost:

@@ -42,13 +42,14 @@ func (w *Watch) View() *startup.View {
 }
 
 func (w *Watch) saved() signer.Holdings {
-	held := signer.Holdings{Entries: w.Copy.Saved()}
+	held := signer.Holdings{Entries: w.Copy.Saved(), Fork: w.Anchor.Fork()}
 	if held.Entries == w.Anchor.Len() {
-		held.Noted = w.Anchor.Checkpoint().Height
+		held.Noted, held.Kept = w.Anchor.Checkpoint().Height, w.Kept()
 	}
 	if n := w.Feed.SavedNotice(); n != nil {
 		held.Noted = max(held.Noted, n.Block.Height)
 	}
+	held.Kept = max(held.Kept, held.Noted)
 	return held
 }
 
