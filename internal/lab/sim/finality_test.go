@@ -82,7 +82,7 @@ func TestLiarsThatClaimNoLagAndPushNothingSoonLoseTheirPlace(t *testing.T) {
 func TestRestoresWithSeveralNoticesOutKeepEveryFinalBlock(t *testing.T) {
 	needsFaultsTag(t)
 	for _, anchors := range []int{1, 3} {
-		playWithGroup(t, 2, anchors, func(p *plan) { p.blockInterval = 250 * time.Millisecond }, func(w *world, g *anchorGroup) {
+		playWithGroup(t, 2, anchors, byNotices(func(p *plan) { p.blockInterval = 250 * time.Millisecond }), func(w *world, g *anchorGroup) {
 			each(w.nodes, func(n *node) { n.lag = w.dice.span(600*time.Millisecond, time.Second) })
 			for range 3 {
 				g.backUpSome()

@@ -363,9 +363,12 @@ func (p *process) Prove(run []chain.Certificate, custodians []anchor.Custodian, 
 		return
 	}
 	upload := min(time.Duration(len(run))*p.w.anchor.uploadTime, replica.ProofTimeout)
+	held := p.w.anchor.holds > 0
 	p.w.after(p.w.delay()+upload, func() {
 		err := errAnchorUnreachable
-		if p.reader == nil && !p.cutFromAnchor && upload < replica.ProofTimeout {
+		if held { // a script that kills a block's holders and then ends the hold means that block to stay unproved
+			err = errProofHeld
+		} else if p.reader == nil && !p.cutFromAnchor && upload < replica.ProofTimeout {
 			err = p.w.prove(run, custodians...)
 		}
 		p.later(p.w.delay(), func() { p.input(func() { done(err) }) })
