@@ -23,7 +23,6 @@ func (m *model) beginReplay(state *batchState) {
 	if replay.Arrears.Pauses {
 		state.pauses = append(state.pauses, replay.Arrears.Fork)
 	}
-	state.lacksOrphans = state.lacksOrphans || replay.Arrears.Passed > 0
 	m.w.counts["a batch replayed"]++
 	if replay.Fees != state.rules.Fees() {
 		m.w.counts["a replay restated its fees"]++
