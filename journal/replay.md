@@ -83,4 +83,4 @@ The function itself is a small part. In `BenchmarkReplay`, on the same busy core
 
 - The speed has not been measured on a quiet machine, or at a tenth of the size.
 - [A nonce payment that is resent early](bugs/resent-payment-fails-before-its-holder.md) can still fail.
-- [An expired conversion](bugs/expired-conversion-strands-its-orders.md) still strands its orders.
+- [An expired conversion](bugs/expired-conversion-strands-its-orders.md) strands its orders only if a hostile proposer let them in early.

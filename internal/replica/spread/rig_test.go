@@ -105,6 +105,8 @@ func (r *rig) HeadSenders(n int, sender func(int) (*chain.Key, ledger.Places)) [
 	return accounts
 }
 
+func (r *rig) Final(key chain.Key) (chain.Account, bool, chain.BatchRef) { return r.Head(key) }
+
 func (r *rig) HeadSize() int     { return 1 }
 func (r *rig) LargestBatch() int { return r.cfg.Genesis.MaxBatch }
 
