@@ -40,7 +40,7 @@ Once it was built, another model found seven ways to fail or forget a payment th
 - A holder that came back after over five minutes got no wait for its holes.
 - Orphans that had been taken for carried, since no voter's history reached them, were never replayed.
 
-An orphan that was dated 19 s ahead also stopped the chain's time, and with it the allowance, so new payments waited past their bound. And it showed that [the opening fee can be charged for an old account](../docs/known-issues.md#a-promise-that-is-not-kept), which is open.
+An orphan that was dated 19 s ahead also stopped the chain's time, and with it the allowance, so new payments waited past their bound. And it showed that [the opening fee could be charged for an old account](bugs/orphan-charges-for-an-old-account.md).
 
 ## Wrong guesses
 

@@ -17,7 +17,7 @@ Each test failed before its fix.
 | Orphans from before the voters' history were taken for carried, and never came back. | Voters that joined late | `TestOrphansThatWereTakenForCarriedComeBackWithTheirHolder` | Mended |
 | A proposer gave up on an orphan that every voter had, and so failed a payment. | One liar | `TestNoProposerTakesAnOrphanThatAVoterHasForAHole` | Mended |
 | A carried pause that was dated 19 s ahead lasted 32 s, and with a drip before it passed the stated bound. | A hostile old set | `TestAnOrphanThatIsDatedAheadProlongsNoPause` | Mended |
-| Orphans charge the opening fee for an old account that has never sent. | A hostile old set | See [the known issues](../docs/known-issues.md) | Open |
+| Orphans charge the opening fee for an old account that has never sent. | A hostile old set | `TestNoOrphanChargesForOpeningAnOldAccount` | [Mended](bugs/orphan-charges-for-an-old-account.md) |
 | A holder whose link is slower than the chain never offers its orphans. `3a79a525` did the same. | A slow link | `TestAHolderThatNeverCatchesUpOffersItsOrphans` | [Mended](bugs/slow-holder-offers-no-orphan.md) |
 
 Of the earlier [attacks on the design](attacks-on-protocol-8.md), one fix held as it was: no transaction enters in a pause. A carried pause did end, but too late if it was dated ahead.

@@ -16,6 +16,7 @@ import (
 	"harbor.example/kestrel/internal/replica/duty/mandate"
 	"harbor.example/kestrel/internal/replica/duty/orphans"
 	"harbor.example/kestrel/internal/replica/duty/progress"
+	"harbor.example/kestrel/internal/replica/headstate"
 	"harbor.example/kestrel/internal/replica/height"
 	"harbor.example/kestrel/internal/replica/pace"
 	"harbor.example/kestrel/internal/replica/spread"
@@ -29,6 +30,7 @@ type Config struct {
 	CatchUp *catchup.Machine
 	Checker *checker.Checker
 	Upkeep  *upkeep.Machine
+	Ledger  *headstate.Machine
 
 	Height   *height.Current
 	Orphans  *orphans.Orphans

@@ -11,7 +11,14 @@ func (p *Proposer) proposeFresh(early bool) {
 	if (streams || p.Mandates.MayBeDue() || p.Orphans.Replay.MayOwe()) && !p.Ledger.RestsAtHead() {
 		return
 	}
-	if change, due := p.Mandates.DueChange(); due && !p.Spread.Streamer.Busy() {
+	change, due := p.Mandates.DueChange()
+	if p.Orphans.LacksCensus() && (due || p.Mandates.MovesNext()) {
+		if !p.Spread.Streamer.Busy() {
+			p.proposeInstalment(p.Orphans.Census())
+		}
+		return
+	}
+	if due && !p.Spread.Streamer.Busy() {
 		p.proposeChange(change)
 		return
 	}
