@@ -53,7 +53,7 @@ func (n *node) challengeAnchor(ctx context.Context, challenge chain.Hash) *reade
 }
 
 func (n *node) openStore(ctx context.Context) error {
-	dir, err := disk.OS(n.dataPath(storeDir))
+	dir, err := n.metrics.timedFolder(n.dataPath(storeDir))
 	if err != nil {
 		return err
 	}
@@ -105,7 +105,7 @@ func (n *node) openHistory() error {
 	}
 	n.history, err = history.Open(history.Config{
 		Genesis: n.home.Genesis, Store: n.store, IndexDir: index, Dir: dir,
-		Session: mathrand.Uint64(), Now: n.clock.Now,
+		Session: mathrand.Uint64(), Now: n.clock.Now, Waited: n.metrics.observeWait,
 	})
 	if err != nil {
 		return err
@@ -119,7 +119,7 @@ func (n *node) openHistory() error {
 
 func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain.Hash) error {
 	config := &n.home.Config
-	data, err := disk.OS(n.dataPath(chainDir))
+	data, err := n.metrics.timedFolder(n.dataPath(chainDir))
 	if err != nil {
 		return err
 	}

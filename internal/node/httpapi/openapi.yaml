@@ -112,10 +112,10 @@ paths:
       parameters: [{$ref: "#/components/parameters/ID"}]
       responses:
         "200":
-          description: The payment and its receipt.
+          description: The payment, its receipt, and when it passed this node.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/AccountPayment"}
+              schema: {$ref: "#/components/schemas/Details"}
         default: {$ref: "#/components/responses/Failure"}
   /v1/transactions:
     post:
@@ -1190,6 +1190,25 @@ components:
         movements: {type: integer, format: int64}
         hash: {$ref: "#/components/schemas/Hex32"}
         total: {$ref: "#/components/schemas/Decimal"}
+    Details:
+      type: object
+      required: [kind, payment, receipt]
+      properties:
+        kind: {$ref: "#/components/schemas/Kind"}
+        payment: {$ref: "#/components/schemas/Payment"}
+        receipt: {$ref: "#/components/schemas/Receipt"}
+        transaction: {$ref: "#/components/schemas/Hex32"}
+        whole_reference: {$ref: "#/components/schemas/Hex32"}
+        timing:
+          type: object
+          description: Unix milliseconds by this node's clock, for a payment in a recent block.
+          required: [committed]
+          properties:
+            received: {type: integer, description: Only if a client posted it to this node.}
+            committed: {type: integer}
+            final: {type: integer}
+            round: {type: integer, description: The round that committed its block. The first is 0.}
+            proposer: {$ref: "#/components/schemas/Hex32"}
     AccountPayment:
       type: object
       required: [kind, payment, receipt]

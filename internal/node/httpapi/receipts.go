@@ -149,7 +149,8 @@ func (s *server) getDetails(c *call) error {
 		return c.answer(func() (any, error) {
 			record, err := s.past.Watch(id).Record()
 			s.addReason(&record)
-			return api.AccountPayment{Payment: asEntry(record.Payment), Receipt: record.Receipt}, about("payment", id, err)
+			payment := api.AccountPayment{Payment: asEntry(record.Payment), Receipt: record.Receipt}
+			return api.Details{AccountPayment: payment, Timing: s.History.Timing(&record.Receipt)}, about("payment", id, err)
 		})
 	})
 }

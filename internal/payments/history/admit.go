@@ -62,7 +62,7 @@ func (h *History) StartAdmission(lot ledger.Lot) *Admission {
 // End answers for each payment, and holds the new ones while under room are pending.
 // A refusal stands only if its payment is new, and anchored data doesn't rule that out.
 func (a *Admission) End(room int) []Answer {
-	fresh := make([]*held, a.lot.Len())
+	fresh, now := make([]*held, a.lot.Len()), a.h.inbox.now()
 	for i := range fresh {
 		if !a.answers[i].isGiven() && a.Refusals[i] != nil {
 			// This may search history, and a whole post's searches under one hold would keep the next block, and every reader, waiting.
@@ -72,6 +72,7 @@ func (a *Admission) End(room int) []Answer {
 		}
 		if !a.answers[i].isGiven() {
 			fresh[i] = hold(a.lot.IDs[i], &a.lot.Payments[i], false)
+			fresh[i].taken = uint32(now)
 		}
 	}
 	// A batch may have brought some meanwhile. None can while the lock is held.

@@ -52,8 +52,11 @@ type Chain struct {
 	Silent bool
 
 	anchorNow chain.Time
-	starts    uint64
-	enacted   []chain.LedgerChange
+	// Waits are all that the history has told of.
+	Waits []time.Duration
+
+	starts  uint64
+	enacted []chain.LedgerChange
 }
 
 // New starts a chain with some wallets, and a node that is ready.
@@ -251,6 +254,7 @@ func (c *Chain) Restart() {
 	c.History = must.Get(history.Open(history.Config{
 		Genesis: c.Genesis, Store: cmp.Or[history.Store](c.WrappedStore, c.Store), IndexDir: c.IndexDir, Dir: c.Dir, Session: c.starts,
 		Now: func() chain.Time { return c.Now }, Layout: history.TinyLayout,
+		Waited: func(_ chain.Status, took time.Duration) { c.Waits = append(c.Waits, took) },
 	}))
 	for _, height := range c.Earlier {
 		c.History.Kept(c.Blocks[height].Header, c.Batches(c.Blocks[height-1].Header.Tip, c.Blocks[height].Header.Tip))

@@ -131,6 +131,7 @@ func (r *Reporter) counters() Counters {
 	return Counters{
 		Blocks: r.Publish.Blocks, Payments: r.Publish.Payments, Resets: r.Forks.Resets, CutOffs: r.Ready.CutOffs,
 		ExtraRounds: r.Vote.ExtraRounds, MissedBlocks: r.Vote.MissedBlocks, Equivocations: r.Vote.Equivocations,
+		Votes: r.Vote.Votes, NilVotes: r.Vote.NilVotes, Turns: r.Vote.Turns, LostTurns: r.Vote.LostTurns,
 		BatchesPulled: r.Fetch.Pulled, RunsPulled: r.RunsPulled(), Proofs: r.Prove.Accepted, ProofsFailed: r.Prove.Failed,
 	}
 }

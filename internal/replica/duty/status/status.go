@@ -105,4 +105,9 @@ type Counters struct {
 	ProofsFailed  uint64 `json:"proofs_failed"`
 	Equivocations uint64 `json:"equivocations"`
 	CutOffs       uint64 `json:"cut_offs"`
+	// Votes are this validator's, and Turns the rounds that were its own to propose in. A lost one did not commit.
+	Votes     uint64 `json:"votes"`
+	NilVotes  uint64 `json:"nil_votes"`
+	Turns     uint64 `json:"turns"`
+	LostTurns uint64 `json:"lost_turns"`
 }

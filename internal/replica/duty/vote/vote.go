@@ -51,13 +51,15 @@ type Config struct {
 
 	// Accuse takes proof that a validator has signed twice.
 	Accuse func(chain.Equivocation)
+	// Decided is as in publish.Observer.
+	Decided func(chain.Header, chain.Round, chain.Key)
 }
 
 // A Voter alone moves the height on.
 type Voter struct {
 	Config
-	// ExtraRounds, MissedBlocks and Equivocations are as in status.Counters.
-	ExtraRounds, MissedBlocks, Equivocations uint64
+	// These are as in status.Counters.
+	ExtraRounds, MissedBlocks, Equivocations, Votes, NilVotes, Turns, LostTurns uint64
 
 	cast        cast
 	accusations accusations
