@@ -16,7 +16,7 @@ If the second member publishes the entry itself, 30 to 50 ms of that go too.
 
 | Build and load | To `committed`, in ms: typical / slowest 1% | To `final` | Times the limit |
 |---|---|---|---|
-| `fa1baa9a`, a block a second, 3,000 a second | 826 / 1,381 | 1,022 / 1,600 | 4.2 |
+| `fa1baa9a`, a block a second, 3,000 a second | 828 / 1,386 | 1,024 / 1,606 | 4.2 |
 | The same with no least interval | 453 / 875 | 829 / 1,762 | 4.6 |
 | `4fd591e5`, which frees the queue of proofs, with no least interval | 459 / 851 | 688 / 1,066 | 2.8 |
 | The same at 25,000 a second, plain | 737 / 1,866 | 959 / 2,096 | 5.5 |
