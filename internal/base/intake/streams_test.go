@@ -20,20 +20,25 @@ func (d *doorway) overOneConnection() {
 	d.client = &http.Client{Transport: transport}
 }
 
-func (d *doorway) hold(url string) *http.Response {
+type heldCall struct {
+	StatusCode int
+	Body       io.Reader
+}
+
+func (d *doorway) hold(url string) heldCall {
 	held, err := d.client.Get(url + "/hold")
 	must.Pass(d, err)
 	d.Cleanup(func() { held.Body.Close() })
 	if held.ProtoMajor != 2 {
 		d.Fatalf("it speaks %s", held.Proto)
 	}
-	return held
+	return heldCall{held.StatusCode, held.Body}
 }
 
 func TestEachStreamCountsAsAConnectionAndGivesWayAlone(t *testing.T) {
 	d := openDoorway(t, NeedNone)
 	d.overOneConnection()
-	var held []*http.Response
+	var held []heldCall
 	for range d.server.Connections - 1 {
 		held = append(held, d.hold("https://"+d.secure))
 	}

@@ -23,7 +23,8 @@ func (v *Voter) castBallot(b chain.Ballot) {
 func (v *Voter) casting(h *height.State) func(chain.Vote) {
 	return func(vote chain.Vote) {
 		h.CountOwn(v.Self, vote)
-		if v.Votes++; vote.Value.IsZero() {
+		v.Votes++
+		if vote.Value.IsZero() {
 			v.NilVotes++
 		}
 		v.Log.Debug("voted", "at", vote.Position, "nil", vote.Value.IsZero())
