@@ -117,7 +117,7 @@ func (r *Replica) joinDuties() {
 		Admit: &r.Admit, Mandates: &r.Mandates, Heart: &r.Heart, Courier: &r.Courier, Stored: r.markStored,
 	}
 	r.Judge.Config = judge.Config{
-		Basis: r.basis, Spread: r.spread, CatchUp: r.catchUp, Checker: r.checker, Upkeep: r.Upkeep, Ledger: r.ledger, Height: &r.Height,
+		Basis: r.basis, Peers: r.Peers, Spread: r.spread, CatchUp: r.catchUp, Checker: r.checker, Upkeep: r.Upkeep, Ledger: r.ledger, Height: &r.Height,
 		Orphans: &r.Orphans, Progress: &r.Progress, Admit: &r.Admit, Mandates: &r.Mandates, Heart: &r.Heart,
 	}
 	r.Vote.Config = vote.Config{

@@ -77,6 +77,8 @@ func (r *Replica) onSubject(p *network.Peer, subject wire.Subject) {
 		r.net.OnBulletins(p, m)
 	case wire.Echo:
 		r.Heart.OnEcho(p, m)
+	case wire.Missed:
+		r.Peers.OnMissed(r.Height.Set, p.Key)
 	case wire.Tree:
 		r.net.Complain(p, r.Tree.Receive(p.Peer, m))
 	case *wire.Report:

@@ -44,6 +44,8 @@ const (
 	Standbys Protocol = 8
 	// Rests let a proposer wait for payments after an empty batch. An earlier build would take it for hung.
 	Rests Protocol = 8
+	// Pulses let validators give up on a silent one sooner than an earlier build sends a heartbeat.
+	Pulses Protocol = 8
 	// KeptCommits let a validator's saved commit stand in for a plain notice.
 	KeptCommits Protocol = 8
 

@@ -45,6 +45,8 @@ type Message struct {
 	Refused *Want `json:"refused,omitempty"`
 	// Unheard tells the receiver that nothing of its own is arriving.
 	Unheard bool `json:"unheard,omitempty"`
+	// Missed tells the receiver that it was silent for a while, and is heard again.
+	Missed bool `json:"missed,omitempty"`
 	// Envelope is another's message, on its way to a validator that has no link to it.
 	Envelope *Envelope `json:"envelope,omitempty"`
 	// Bulletins are a collector's bundle. With Audiences, a bit for each, the sender asks for its own to be collected.

@@ -50,6 +50,7 @@ func (b *Bundle) Over(s Share) Subject { return BundleShare{b, s} }
 
 func (s *Envelope) fill(m *Message)    { m.Envelope = s }
 func (s Collection) fill(m *Message)   { m.Bulletins, m.Audiences = s.Bulletins, s.Audiences }
+func (Missed) fill(m *Message)         { m.Missed = true }
 func (s Echo) fill(m *Message)         { m.Ping, m.Pong = s.Ping, s.Pong }
 func (s *Plea) fill(m *Message)        { m.Plea = s }
 func (s *Place) fill(m *Message)       { m.Place = s }

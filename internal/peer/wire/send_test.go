@@ -44,6 +44,7 @@ var samples = map[string]*Message{
 	"refused":       About((*Refused)(full[*Want]())),
 	"collection":    About(Collection{full[[]Bulletin](), 3}),
 	"echo":          About(Echo{Ping: 4, Pong: 5}),
+	"missed":        About(Missed{}),
 	"pushed":        About(Pushed{plainBatch()}),
 	"batch":         About(Batch{plainBatch()}),
 	"attached":      About(Batch{full[*chain.Batch]()}),

@@ -34,7 +34,7 @@ type Status struct {
 	SitsOut bool `json:"out,omitempty"`
 	// Replaying says that its ledger is still crossing stored batches, so it can't yet build on them.
 	Replaying bool `json:"replaying,omitempty"`
-	// Slow says that its disk or its cores do not keep up, so that others may pass over its turns and its senders.
+	// Slow says that its disk or its cores do not keep up, or that it is on probation, so that others may pass over its turns and its senders.
 	Slow bool `json:"slow,omitempty"`
 	// Swamped says that work is queueing for its cores, so that others hold back the payments that can wait.
 	Swamped bool `json:"swamped,omitempty"`

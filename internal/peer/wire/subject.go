@@ -25,6 +25,8 @@ type (
 	}
 	// An Echo measures a round trip.
 	Echo struct{ Ping, Pong chain.Time }
+	// Missed follows an absence of the receiver's.
+	Missed struct{}
 	// Pushed is a new batch for a follower.
 	Pushed struct{ Whole *chain.Batch }
 	// Posts are clients' payments on their way up the tree.
@@ -99,6 +101,7 @@ func (m *Message) Subjects() (all []Subject) {
 	all = addIf(all, m.Envelope != nil, m.Envelope)
 	all = addIf(all, len(m.Bulletins) > 0, m.AsCollection())
 	all = addIf(all, m.Ping != 0 || m.Pong != 0, Echo{m.Ping, m.Pong})
+	all = addIf(all, m.Missed, Missed{})
 	tree := m.asTree()
 	all = addIf(all, tree != nil, tree)
 	all = addIf(all, m.Report != nil, m.Report)

@@ -25,6 +25,8 @@ func TestEachFieldIsOneSubjectOrRidesAlong(t *testing.T) {
 			value.Set(reflect.New(field.Type.Elem()))
 		case reflect.Slice:
 			value.Set(reflect.MakeSlice(field.Type, 1, 1))
+		case reflect.Bool:
+			value.SetBool(true)
 		case reflect.Int64:
 			value.SetInt(1)
 		}

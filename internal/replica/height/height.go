@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/internal/replica/basis"
 	"harbor.example/kestrel/internal/replica/consensus"
 	"harbor.example/kestrel/internal/replica/evidence"
+	"harbor.example/kestrel/internal/replica/pace"
 	"harbor.example/kestrel/internal/replica/peers"
 	"harbor.example/kestrel/internal/replica/proposals"
 	"harbor.example/kestrel/internal/replica/spread"
@@ -37,6 +38,7 @@ type State struct {
 	Began, RoundBegan chain.Time
 	// A batch is Due whether or not payments wait. Any that do call for it once the height Opens.
 	Opens, Due chain.Time
+	Pause      pace.Pause
 	Tally      *consensus.Tally
 	Evidence   *evidence.Book
 	// Rounds is nil at a fork block, which is then the OnlyBlock that is valid.

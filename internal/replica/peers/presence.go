@@ -71,8 +71,10 @@ func (t *Table) Reached(set *chain.Set, fork chain.Fork, enough func(chain.Stake
 
 // QuorumHeld returns the highest batch that a quorum could vote on at once.
 func (t *Table) QuorumHeld(own Progress) uint64 {
-	return t.Reached(own.Set, own.Fork, own.Set.IsQuorum, own.Held, func(s *wire.Status) uint64 { return s.Held })
+	return t.Reached(own.Set, own.Fork, own.Set.IsQuorum, own.Held, heldBy)
 }
+
+func heldBy(s *wire.Status) uint64 { return s.Held }
 
 // AnyLacks reports that some validator which can vote says that it is far short of a batch.
 func (t *Table) AnyLacks(own Progress, seq uint64) bool {

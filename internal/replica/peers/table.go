@@ -50,6 +50,7 @@ type Peer struct {
 	silentAt chain.Time
 	// sentAtTotal is the gauge's total after its last bytes.
 	sentAtTotal int64
+	silence     silence
 }
 
 // A Table holds the linked peers, and the validators that once were.
@@ -71,6 +72,8 @@ type Table struct {
 	tempo        chainstate.Tempo
 	slow         bool
 	swamped      bool
+	listening    listening
+	probation    probation
 }
 
 // New returns an empty table. Others must not know the seed, or they could tell whom it will ask.
@@ -78,6 +81,7 @@ func New(self chain.Key, clock *alarm.Alarm, seed uint64) *Table {
 	return &Table{
 		self: self, clock: clock, dice: rand.New(rand.NewPCG(seed, 0)), byKey: map[chain.Key]*Peer{},
 		flight: flight{room: leastRoom, open: map[*Request]*Peer{}, owed: map[*Peer]int{}}, gauge: gauge{slowness: 1},
+		probation: newProbation(),
 	}
 }
 
@@ -85,14 +89,15 @@ func New(self chain.Key, clock *alarm.Alarm, seed uint64) *Table {
 func (t *Table) Up(key chain.Key, indirect bool) *Peer {
 	p := t.byKey[key]
 	if p == nil {
-		p = &Peer{Key: key, weight: t.weigh(key), asked: map[Question]asked{}}
+		p = &Peer{Key: key, weight: t.weigh(key), asked: map[Question]asked{}, silence: newSilence()}
 		t.byKey[key] = p
 	}
 	if !p.Up {
 		t.connected = append(t.connected, p)
 		p.Voted = t.clock.Now()
 	}
-	p.Up, p.Indirect, p.Heard = true, indirect, t.clock.Now()
+	p.Up, p.Indirect = true, indirect
+	t.hear(p)
 	p.Link++
 	return p
 }
@@ -116,7 +121,7 @@ func (t *Table) Hear(from chain.Key, status *wire.Status) *Peer {
 	if p == nil || !p.Up {
 		return nil
 	}
-	p.Heard = t.clock.Now()
+	t.hear(p)
 	if status != nil {
 		p.Status, p.HasStatus, p.StatusAt = *status, true, p.Heard
 		if status.Voting {

@@ -70,6 +70,7 @@ func (b *Heart) Stalled() bool { return b.Clock.Reached(b.Height.Due.Add(stalled
 // Step sends what is due.
 func (b *Heart) Step(stalled bool) {
 	b.ping()
+	b.keepPulse()
 	b.showProposer()
 	if b.Clock.Every(&b.toldAt, min(b.period(stalled), quietHeartbeat)) {
 		b.Beat()

@@ -2,6 +2,7 @@ package propose
 
 import (
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/replica/spread"
 )
 
@@ -69,7 +70,9 @@ func (p *Proposer) streamAhead() {
 // gathered reports whether to stop waiting for payments.
 func (p *Proposer) gathered() bool {
 	h := p.Height.State
-	if h.Round() > 0 && !p.Carrying() && !p.Clock.Reached(h.RoundBegan.Add(forwardPatience)) {
+	// A turn that is passed over sends its payments on with the votes against it.
+	offersTrail := p.slowRounds > 0 || !p.Anchor.Allows(release.Pulses)
+	if h.Round() > 0 && offersTrail && !p.Carrying() && !p.Clock.Reached(h.RoundBegan.Add(forwardPatience)) {
 		return false
 	}
 	began := p.freshDue()

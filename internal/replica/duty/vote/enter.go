@@ -13,6 +13,7 @@ func (v *Voter) EnterHeight() {
 	start := v.nextStart()
 	due, firstRound := start.Times()
 	h, forking := v.Height.Next(start.Opens(), due), v.Chain.Head().Fork < v.Fork()
+	h.Pause = start.Pause()
 	book := evidence.Config{
 		ChainID: v.ChainID, Self: v.Self, Fork: v.Fork(), Height: h.Number, Set: h.Set, Verifier: v.Verifier, Tally: h.Tally,
 		Clock: v.Clock, Jobs: v.Jobs, Peers: v.Peers, Log: v.Log, Node: clerk{v},

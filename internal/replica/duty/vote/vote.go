@@ -108,7 +108,9 @@ func (v *Voter) Step() {
 
 func (v *Voter) leaveRound(round chain.Round) {
 	v.Propose.RoundFailed(round)
-	v.Start.TurnEnded(v.Height.ProposerOf(round), false)
+	if proposer := v.Height.ProposerOf(round); !v.Judge.PassesOver(proposer) {
+		v.Start.TurnEnded(proposer, false)
+	}
 	v.Height.RoundBegan = v.Now()
 	v.Clock.WakeAt(v.Now())
 	v.dropOldProposals()

@@ -1,0 +1,36 @@
+package heartbeat
+
+import (
+	"time"
+
+	"harbor.example/kestrel/internal/base/release"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// Once a block is listensFor late, whoever was lost has been found, and more messages could only feed the stall.
+// The pulse goes on a little longer, for peers that entered the height later.
+const listensFor, pulsesFor = 2 * time.Second, 3 * time.Second
+
+// keepPulse lets validators tell within a fraction of a second that one of them is lost. While blocks come, votes stand in for it.
+func (b *Heart) keepPulse() {
+	h := b.Height.State
+	if !b.Anchor.Allows(release.Pulses) || !b.Tree.InMesh() || h.Rounds == nil {
+		return
+	}
+	for _, key := range b.Peers.TakeReturned() {
+		b.Net.Send(key, wire.About(wire.Missed{}))
+	}
+	late := b.Now().Sub(h.Due)
+	// A holder of orphans may have its link full of them.
+	if late < listensFor && !b.Carrying() && !b.Progress.BringsOrphans() && b.Clock.Reached(h.Pause.Over) {
+		b.Peers.Listen(h.Set)
+	}
+	if late >= pulsesFor || b.Carrying() || !h.Set.Has(b.Self) {
+		return
+	}
+	pulse := b.Peers.Pulse(h.Set)
+	if b.Clock.Reached(max(b.toldAt, h.Pause.Due).Add(pulse)) && !b.Peers.Remote(h.Set) {
+		b.Beat()
+		b.Clock.WakeAt(b.Now().Add(pulse))
+	}
+}
