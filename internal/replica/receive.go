@@ -39,6 +39,9 @@ func (r *Replica) hearNews(p *network.Peer, m *wire.Message) {
 	if m.Status != nil {
 		r.Height.Evidence.OnStatus(p.Key, &p.Status)
 		r.Tree.OnChallenge(p.Peer, m.Status.Challenge)
+		if m.Status.Calls {
+			r.Heart.OnCall(p.Key, m.Status)
+		}
 		if m.Status.Cancelling {
 			r.spread.Owner.OnCancelling(p.Key)
 		}

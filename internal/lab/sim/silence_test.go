@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/release"
+	"harbor.example/kestrel/internal/lab/slow"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -30,24 +33,43 @@ type day struct {
 }
 
 func (w *world) beginDay(victims []*node) *day {
-	d := &day{world: w, crowd: w.gatherCrowd()}
+	d := &day{world: w, crowd: w.gatherCrowd(), began: w.now.Add(time.Second)}
 	d.crowd.shunned, d.crowd.overdrafts, d.crowd.copied = victims, 0, 0
 	d.crowd.offer(100, 2*time.Second+w.dice.span(0, time.Second))
-	d.began = w.now
 	return d
 }
 
-// worstWait is the longest to a commit since the last call, or since just before the day's first fault.
-func (d *day) worstWait() time.Duration {
-	from, to := d.began.Add(-time.Second/2), d.now
-	d.runFor(3 * time.Second)
-	d.began = d.now
-	return d.crowd.wait(1, from, to)
+// worstWait is the p99 to a commit, in the worst 10 s of sends so far. It ends the day.
+func (d *day) worstWait() (worst time.Duration) {
+	end := d.now
+	d.crowd.offer(0, 2*time.Second)
+	for from := d.began; from.Add(9*time.Second) < end; from = from.Add(time.Second) {
+		worst = max(worst, d.crowd.wait(0.99, from, from.Add(10*time.Second)))
+	}
+	d.crowd.stopped = true
+	return worst
 }
 
 func (d *day) failedRounds() uint64 {
 	return statusOf(d.nodesWhere(func(n *node) bool { return !slices.Contains(d.crowd.shunned, n) })[0]).Counters.ExtraRounds
 }
+
+// countStalls counts the gaps of over half a second between blocks.
+func (w *world) countStalls() *int {
+	stalls, head, since := 0, w.model.head(), w.now
+	w.drop(func(_, _ *node, _ *wire.Message) bool {
+		if w.model.head() != head {
+			if w.now.Sub(since) > time.Second/2 {
+				stalls++
+			}
+			head, since = w.model.head(), w.now
+		}
+		return false
+	})
+	return &stalls
+}
+
+func saysSlow(n *node) bool { return n.process.replica.Peers.SaysSlow(n.id) }
 
 func freeze(nodes []*node) (thaw func()) {
 	each(nodes, func(n *node) { n.process.paused = true })
@@ -63,43 +85,167 @@ func (w *world) awaitTurnOf(nodes []*node) {
 	})
 }
 
+// The sites' delays alone make about 0.4 s, or 0.6 s through owners.
 func TestAnyOneFailureHoldsPaymentsForLittleOverASecond(t *testing.T) {
 	t.Parallel()
-	const limit = 1250 * time.Millisecond
-	failures := map[string]func(w *world, site []*node) (end func()){
-		"a validator freezes": func(w *world, site []*node) func() { w.awaitTurnOf(site[:1]); return freeze(site[:1]) },
-		"a site freezes":      func(_ *world, site []*node) func() { return freeze(site) },
-		"a site is cut off":   func(w *world, site []*node) func() { return w.cut(site, false, true) },
-		"a site is mute":      func(w *world, site []*node) func() { return w.cut(site, true, false) },
-		"two sites are apart": func(w *world, site []*node) func() {
-			return w.drop(func(from, to *node, _ *wire.Message) bool {
-				return (slices.Contains(site, from) && siteOf(to.index) == 2) || (slices.Contains(site, to) && siteOf(from.index) == 2)
-			})
-		},
-		"a disk hangs": func(w *world, site []*node) func() {
+	slow.NeedsFaultsTag(t)
+	for name, fail := range map[string]func(w *world, site []*node) (end func()){
+		"a proposer freezes": func(w *world, site []*node) func() { w.awaitTurnOf(site[:1]); return freeze(site[:1]) },
+		"its disk hangs": func(w *world, site []*node) func() {
 			w.awaitTurnOf(site[:1])
 			return set(&site[0].process.slowness, 5*time.Second)
 		},
-	}
-	for name, fail := range failures {
+		"a site freezes":    func(_ *world, site []*node) func() { return freeze(site) },
+		"a site is cut off": func(w *world, site []*node) func() { return w.cut(site, false, true) },
+		"a site is mute":    func(w *world, site []*node) func() { return w.cut(site, true, false) },
+	} {
 		for _, busy := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, busy %t", name, busy), func(t *testing.T) {
 				t.Parallel()
-				play(t, 8, acrossSites(10, busy), func(w *world) {
+				play(t, 2, acrossSites(10, busy), func(w *world) {
 					d := w.beginDay(w.site(0))
 					w.awaitTurnOf(w.site(0))
 					w.runFor(w.dice.span(0, 200*time.Millisecond))
 					end := fail(w, w.site(0))
-					w.runFor(3 * time.Second)
-					during := d.worstWait()
+					w.runFor(5 * time.Second)
 					end()
 					w.runFor(10 * time.Second)
-					after := d.worstWait()
-					t.Logf("%s through it, %s after it, %d failed rounds", during, after, d.failedRounds())
-					d.crowd.stopped = true
-					_ = limit
+					worst := d.worstWait()
+					t.Logf("the worst wait was %s, with %d failed rounds", worst, d.failedRounds())
+					w.expect(worst <= 1300*time.Millisecond, "the worst wait was %s", worst)
 				})
 			})
 		}
 	}
+}
+
+func TestAProposerThatFreezesAtRestCostsAPaymentNoMore(t *testing.T) {
+	t.Parallel()
+	play(t, 5, acrossSites(10, false), func(w *world) {
+		w.runFor(3 * time.Second)
+		w.awaitTurnOf(w.site(0))
+		w.runFor(w.dice.span(50*time.Millisecond, 500*time.Millisecond))
+		w.untilHealed(freeze(w.site(0)))
+		pay := w.smallPayment(payingWallets, 0)
+		w.site(1)[0].process.submit(pay)
+		w.within(1350*time.Millisecond, "it commits", func() bool { return w.entered(pay) })
+	})
+}
+
+func TestAFlappingSiteCostsOneWait(t *testing.T) {
+	t.Parallel()
+	for name, oneWay := range map[string]bool{"cut off": false, "mute": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 2, acrossSites(10, false), func(w *world) {
+				d, stalls := w.beginDay(w.site(0)), w.countStalls()
+				for range 4 {
+					heal := w.cut(w.site(0), oneWay, false)
+					w.runFor(w.dice.span(1200*time.Millisecond, 2500*time.Millisecond))
+					heal()
+					w.runFor(w.dice.span(time.Second, 4*time.Second))
+				}
+				w.expect(*stalls <= 1, "four flaps made %d stalls", *stalls)
+				d.crowd.rate = 0
+				w.within(70*time.Second, "the site has its turns again", func() bool { return !slices.ContainsFunc(w.site(0), saysSlow) })
+			})
+		})
+	}
+}
+
+func TestProbationHidesNoDeath(t *testing.T) {
+	t.Parallel()
+	play(t, 2, acrossSites(10, false), func(w *world) {
+		d := w.beginDay(slices.Concat(w.site(0), w.site(2)))
+		thaw := freeze(w.site(0))
+		w.runFor(2 * time.Second)
+		thaw()
+		w.runFor(2 * time.Second)
+		w.expect(saysSlow(w.site(0)[0]), "the site that was away is not on probation")
+		d.began = w.now
+		w.untilHealed(freeze(w.site(2)))
+		w.runFor(10 * time.Second)
+		worst := d.worstWait()
+		w.expect(worst <= 1300*time.Millisecond, "the worst wait was %s", worst)
+	})
+}
+
+// stallAtRandom keeps a share of the nodes stalled, each for a time within some bounds.
+func (w *world) stallAtRandom(share float64, least, most time.Duration) {
+	over := false
+	w.untilHealed(func() { over = true })
+	for _, n := range w.nodes {
+		var next func()
+		next = func() {
+			w.after(w.dice.span(0, time.Duration(float64(least+most)*(1-share)/share)), func() {
+				if !over {
+					thaw := freeze([]*node{n})
+					w.after(w.dice.span(least, most), func() { thaw(); next() })
+				}
+			})
+		}
+		next()
+	}
+}
+
+var calmFor = flag.Duration("calm-for", 20*time.Second, "how long the chain runs among stalls")
+
+func TestShortStallsFailNoRound(t *testing.T) {
+	t.Parallel()
+	play(t, 2, acrossSites(10, false), func(w *world) {
+		d := w.beginDay(nil)
+		w.stallAtRandom(0.1, 100*time.Millisecond, 300*time.Millisecond)
+		d.crowd.offer(20, *calmFor)
+		w.expectNoFailedRound()
+		d.crowd.stopped = true
+	})
+}
+
+func TestAFailoverDoesNotFeedItselfOnStarvedCores(t *testing.T) {
+	t.Parallel()
+	play(t, 3, acrossSites(10, false), func(w *world) {
+		d := w.beginDay(w.site(0))
+		w.stallAtRandom(0.5, 100*time.Millisecond, 700*time.Millisecond)
+		w.untilHealed(w.cut(w.site(0), false, true))
+		first, failed := w.model.head().Height, d.failedRounds()
+		d.crowd.offer(20, 40*time.Second)
+		blocks, failed := uint64(w.model.head().Height-first), d.failedRounds()-failed
+		t.Logf("%d blocks and %d failed rounds", blocks, failed)
+		// Three turns in ten are the lost site's.
+		w.expect(blocks >= 20 && failed <= blocks, "%d blocks took %d failed rounds", blocks, failed)
+		d.crowd.stopped = true
+	})
+}
+
+func TestLiarsPutNobodyOnProbation(t *testing.T) {
+	t.Parallel()
+	play(t, 2, func(p *plan) { acrossSites(10, false)(p); p.paymentGap = time.Hour }, func(w *world) {
+		liars, victim := w.site(0), w.site(2)[0]
+		for range 100 {
+			for _, liar := range liars {
+				status := *liar.process.replica.Heart.Status()
+				status.Calls = true
+				for _, n := range w.nodesWhere(func(n *node) bool { return n != victim && n != liar }) {
+					n.process.receive(liar.id, wire.News{Status: &status}.Alone())
+				}
+				victim.process.receive(liar.id, wire.About(wire.Missed{}))
+			}
+			w.runFor(100 * time.Millisecond)
+			w.expect(!saysSlow(victim), "it gave up its turns")
+		}
+		w.expectNoFailedRound()
+	})
+}
+
+func TestBuildsWithNoPulseKeepTheirTime(t *testing.T) {
+	t.Parallel()
+	play(t, 1, func(p *plan) { acrossSites(10, false)(p); p.protocol = release.Pulses - 1 }, func(w *world) {
+		d := w.beginDay(w.site(0))
+		w.awaitTurnOf(w.site(0))
+		thaw := freeze(w.site(0))
+		w.runFor(850 * time.Millisecond)
+		thaw()
+		w.runFor(2 * time.Second)
+		w.expectNoFailedRound()
+		d.crowd.stopped = true
+	})
 }

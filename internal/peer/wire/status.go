@@ -15,6 +15,8 @@ type Status struct {
 	Valid         uint64 `json:"valid,omitempty"`
 	Entries       uint64 `json:"entries"`
 	Registrations uint64 `json:"regs"`
+	// Calls says that a payment waits although the next height rests, so that every validator owes a pulse.
+	Calls bool `json:"calls,omitempty"`
 	// Sources are the peers that it asks to send it each new entry and notice of the anchor's.
 	Sources []Tag `json:"sources,omitempty"`
 	// Lag is how many milliseconds after its peers the anchor itself brings it an entry.

@@ -51,6 +51,7 @@ type Heart struct {
 	told   wire.Status
 	toldAt chain.Time
 	pings  pings
+	call   call
 	// proposes is the last height at which it has shown itself as a coming proposer.
 	proposes chain.Height
 }
@@ -94,7 +95,7 @@ func (b *Heart) period(stalled bool) time.Duration {
 // hasNews reports a change that peers would act on.
 func (b *Heart) hasNews() bool {
 	told := &b.told
-	return told.Voting != b.Permit.FreeToSign() || told.SitsOut != b.Permit.AwaitsFork() || told.Replaying != b.Progress.Replaying() || told.Fork != b.Fork() || (b.Carrying() && told.Held != b.Progress.Held()) ||
+	return (b.calls() && !told.Calls) || told.Voting != b.Permit.FreeToSign() || told.SitsOut != b.Permit.AwaitsFork() || told.Replaying != b.Progress.Replaying() || told.Fork != b.Fork() || (b.Carrying() && told.Held != b.Progress.Held()) ||
 		told.Custody != b.Prove.Custody() && b.Prove.Custody() != nil || told.InTree == b.Tree.InMesh() || told.Slow != b.Peers.SaysSlow(b.Self) || !told.Cancelling && b.Spread.Owner.Cancelling() ||
 		told.VoidsMayWait && !told.Spreads && b.Spread.Owner.Spreads() || told.Swamped != b.Peers.Swamped(b.Self)
 }

@@ -20,6 +20,7 @@ func (b *Heart) keepPulse() {
 	for _, key := range b.Peers.TakeReturned() {
 		b.Net.Send(key, wire.About(wire.Missed{}))
 	}
+	b.callIfUnanswered()
 	late := b.Now().Sub(h.Due)
 	// A holder of orphans may have its link full of them.
 	if late < listensFor && !b.Carrying() && !b.Progress.BringsOrphans() && b.Clock.Reached(h.Pause.Over) {

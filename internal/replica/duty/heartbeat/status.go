@@ -10,7 +10,7 @@ func (b *Heart) Status() *wire.Status {
 	}
 	forkBlock := b.ForkBlock()
 	return &wire.Status{
-		Fork: b.Fork(), ForkBlock: forkBlock.Height, Height: b.Chain.Head().Height, Wish: b.Height.Wish(), Valid: b.Height.Evidence.ValidRank(),
+		Fork: b.Fork(), ForkBlock: forkBlock.Height, Height: b.Chain.Head().Height, Wish: b.Height.Wish(), Valid: b.Height.Evidence.ValidRank(), Calls: b.calls(),
 		Entries: b.Anchor.Len(), Registrations: b.Anchor.Registrations(), SavedReset: b.Permit.SavedReset(),
 		Sources: b.Sources.Tags(), Lag: b.Sources.Lag(),
 		Oldest: oldest.Seq + 1, Held: b.Progress.Held(), Snapshots: b.Store.Snapshots(), Archived: b.Archive.Serves(),
