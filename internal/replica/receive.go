@@ -149,8 +149,19 @@ func (r *Replica) onRound(p *network.Peer, m wire.Round) {
 	}
 }
 
+func (r *Replica) hearEarlyProposals() {
+	for _, early := range r.proposals.TakeEarly() {
+		if p := r.net.Find(early.From); p != nil {
+			r.onRound(p, early.Round)
+		}
+	}
+}
+
 func (r *Replica) onProposal(p *network.Peer, m wire.Round) {
 	kept, err := r.proposals.Hear(p.Key, m.Proposal)
+	if kept == nil && err == nil && r.Height.Set.Has(p.Key) {
+		r.proposals.Defer(p.Key, m)
+	}
 	var toAll *wire.Message
 	if kept != nil && m.Shard != nil {
 		toAll, err = r.spread.Receiver.OnShard(p.Key, kept.Vote.Position, m.Share)

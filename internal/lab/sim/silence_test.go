@@ -152,6 +152,25 @@ func TestAFlappingSiteCostsOneWait(t *testing.T) {
 	}
 }
 
+func TestASiteThatReturnsVotesOnEachBlockAgainAndSlowsNobody(t *testing.T) {
+	t.Parallel()
+	for _, away := range []time.Duration{2 * time.Second, 10 * time.Second} {
+		play(t, 2, acrossSites(10, false), func(w *world) {
+			d, back := w.beginDay(w.site(0)), w.site(0)[0]
+			heal := w.cut(w.site(0), false, true)
+			w.runFor(away)
+			stalls := w.countStalls()
+			heal()
+			w.runFor(3 * time.Second)
+			missed := statusOf(back).Counters.MissedBlocks
+			w.runFor(7 * time.Second)
+			missed = statusOf(back).Counters.MissedBlocks - missed
+			w.expect(*stalls == 0 && missed == 0, "its return made %d stalls, and it missed %d more blocks", *stalls, missed)
+			d.crowd.stopped = true
+		})
+	}
+}
+
 func TestProbationHidesNoDeath(t *testing.T) {
 	t.Parallel()
 	play(t, 2, acrossSites(10, false), func(w *world) {

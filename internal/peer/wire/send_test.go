@@ -57,7 +57,8 @@ var samples = map[string]*Message{
 	"instalment":    About(Round{Proposal: full[*Proposal]()}),
 	"partshare":     About(full[*Part]().Over(Share{full[*shard.Shard](), true})),
 	"bundleshare":   About(full[*Bundle]().Over(Share{full[*shard.Shard](), true})),
-	"news":          full[News]().Alone(),
+	"news":          withoutCall(full[News]()).Alone(),
+	"calls":         News{Status: &Status{Calls: true}}.Alone(),
 	"both":          News{Status: &Status{}}.With(&Want{}),
 }
 
@@ -99,6 +100,11 @@ func TestAHandlerGetsTheSubjectThatWasSent(t *testing.T) {
 			t.Errorf("%s arrives as %+v", name, about)
 		}
 	}
+}
+
+func withoutCall(n News) News {
+	n.Status.Calls = false
+	return n
 }
 
 func withoutSavedStart(s *Survey) *Survey {
