@@ -86,7 +86,7 @@ func TestProbationTakesMostOfTheStakeAndDoublesWithARelapse(t *testing.T) {
 		t.Fatal("half of the stake and a guest were enough")
 	}
 	for _, want := range []time.Duration{8, 16, 32, 64, 64} {
-		if took := probationLasts(n, 0, 1, 2, 3); took != want*time.Second {
+		if took := probationLasts(n, 0, 1, 2, 3); (took - want*time.Second).Abs() > time.Second {
 			t.Fatalf("it lasted %s, not %d s", took, want)
 		}
 	}

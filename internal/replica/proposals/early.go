@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -28,13 +29,19 @@ func (t *Table) Defer(from chain.Key, m wire.Round) {
 	if block.Fork != v.Fork || block.Height <= v.Head.Height+1 || block.Height > v.Head.Height+heightsEarly {
 		return
 	}
-	if wire.About(m).Weight() > earlyBytes {
+	if !isSmall(m) {
 		m = wire.Round{Proposal: m.Proposal}
 	}
-	if wire.About(m).Weight() <= earlyBytes {
+	if isSmall(m) {
 		kept := t.early[from]
 		t.early[from] = append(kept[max(len(kept)+1-earlyEach, 0):], m)
 	}
+}
+
+// isSmall does not rest on the estimate, which leaves out what only a liar would make long.
+func isSmall(m wire.Round) bool {
+	message := wire.About(m)
+	return message.Weight() <= earlyBytes && len(codec.Encode(message)) <= earlyBytes
 }
 
 // TakeEarly returns the deferred copies to hear again, parents first, once the head has moved.
