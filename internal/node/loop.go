@@ -120,7 +120,11 @@ func (l *loop) receive(e mesh.Event) {
 		l.key.Greet(e.Peer)
 		l.replica.PeerUp(e.Peer)
 	case mesh.Down:
-		l.replica.PeerDown(e.Peer)
+		if e.Silent {
+			l.replica.PeerSilent(e.Peer)
+		} else {
+			l.replica.PeerDown(e.Peer)
+		}
 	case mesh.Arriving:
 		l.replica.Peers.Arriving(e.Peer, e.Bytes)
 	case mesh.Received:

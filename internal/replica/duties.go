@@ -99,7 +99,7 @@ func (r *Replica) joinDuties() {
 	}
 	r.Heart.Config = heartbeat.Config{
 		Basis: r.basis, Store: cfg.Store, Pool: cfg.Pool, Archive: cfg.archive(), Sources: r.sources, Peers: r.Peers, Net: r.net,
-		Sockets: cfg.Env, Tree: r.Tree, Spread: r.spread, Lender: r.lender, Height: &r.Height, Permit: &r.Permit,
+		Tree: r.Tree, Spread: r.spread, Lender: r.lender, Height: &r.Height, Permit: &r.Permit,
 		Progress: &r.Progress, Prove: &r.Prove, Hidden: cfg.Tree.Hidden,
 	}
 	r.Links.Config = links.Config{

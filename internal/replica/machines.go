@@ -167,15 +167,21 @@ func (r *Replica) openNetwork() {
 		Links: r.cfg.Env, Clock: r.basis.Clock, Table: r.Peers, Jobs: r.basis.Jobs, Log: r.basis.Log,
 		SetAt: r.basis.Anchor.SetAt, LeaversSince: r.basis.Anchor.LeaversSince, Deliver: r.Receive,
 		Round: func() network.Round {
-			return network.Round{Set: r.Height.Set, Height: r.Height.Number, Began: max(r.Height.Due, r.Height.RoundBegan)}
+			return network.Round{
+				Set: r.Height.Set, Height: r.Height.Number, Number: r.Height.Round(), Began: max(r.Height.Due, r.Height.RoundBegan),
+				OpensFork: r.Height.Rounds == nil || (r.basis.Carrying() && r.Height.Number == r.basis.ForkBlock().Height+1),
+			}
 		},
-		Seed: func() chain.Hash { return r.basis.Anchor.Seed(r.basis.Fork(), r.Height.SetCursor) },
+		Allows: r.basis.Anchor.Allows, Status: r.Heart.Status,
 		Greet: func(p *network.Peer) {
 			r.net.Send(p.Key, r.Heart.News().Alone())
 			r.Ready.Greet(p)
 			r.Vote.TellAccused(p.Key)
 		},
-		Resend: r.Heart.Beat,
+		Resend: r.Heart.Beat, Count: r.Vote.OnVotes,
+		Accuse: func(voter chain.Key, first, second chain.Vote) {
+			r.Height.Evidence.Accuse(r.basis.Self, voter, first, second)
+		},
 	})
 }
 

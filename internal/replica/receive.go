@@ -19,6 +19,12 @@ func (r *Replica) PeerDown(key chain.Key) {
 	r.Tree.Down(key)
 }
 
+// PeerSilent is PeerDown for a link that has brought nothing for seconds.
+func (r *Replica) PeerSilent(key chain.Key) {
+	r.net.Silent(key)
+	r.Tree.Down(key)
+}
+
 // Receive takes a peer's message. The news that rides along comes first, since it may be what makes sense of the rest.
 func (r *Replica) Receive(from chain.Key, m *wire.Message) {
 	p := r.net.Hear(from, m.Status)
@@ -58,7 +64,7 @@ func (r *Replica) hearNews(p *network.Peer, m *wire.Message) {
 // heeds reports whether to look at a subject at all.
 func (r *Replica) heeds(p *network.Peer, subject wire.Subject) bool {
 	switch subject.(type) {
-	case *wire.Envelope, wire.Collection, wire.Echo, *wire.Accusation:
+	case *wire.Envelope, *wire.Collection, wire.Posted, *wire.Probe, wire.Echo, *wire.Accusation:
 		return true
 	case wire.PartShare, wire.BundleShare, wire.Run, wire.Checked, wire.Handed,
 		wire.Offered, wire.Pulled, wire.Lacks, wire.WantRuns, wire.Withdrawn, *wire.StandIns:
@@ -76,8 +82,12 @@ func (r *Replica) onSubject(p *network.Peer, subject wire.Subject) {
 	switch m := subject.(type) {
 	case *wire.Envelope:
 		r.net.OnEnvelope(p, m)
-	case wire.Collection:
-		r.net.OnBulletins(p, m)
+	case *wire.Collection:
+		r.net.Gatherer.OnCollection(p.Key, m)
+	case wire.Posted:
+		r.net.Gatherer.OnPost(p.Key, m)
+	case *wire.Probe:
+		r.net.Gatherer.OnProbe(p.Key, m)
 	case wire.Echo:
 		r.Heart.OnEcho(p, m)
 	case wire.Missed:
@@ -165,6 +175,8 @@ func (r *Replica) onProposal(p *network.Peer, m wire.Round) {
 	var toAll *wire.Message
 	if kept != nil && m.Shard != nil {
 		toAll, err = r.spread.Receiver.OnShard(p.Key, kept.Vote.Position, m.Share)
+	} else if kept != nil && m.Tracks != 0 && !kept.PassedOn && kept.Proposer != r.basis.Self {
+		kept.PassedOn, toAll = true, wire.About(wire.Round{Proposal: kept.Signed, Share: wire.Share{Tracks: kept.Signed.Tracks()}})
 	}
 	r.net.Shun(p, &r.forgedBulk, err)
 	r.Courier.SendToAll(toAll)

@@ -42,6 +42,8 @@ const (
 	Accusations Protocol = 8
 	// Standbys may say in a hello that they have taken over.
 	Standbys Protocol = 8
+	// Tracks take messages for all validators by way of near collectors.
+	Tracks Protocol = 8
 	// Rests let a proposer wait for payments after an empty batch. An earlier build would take it for hung.
 	Rests Protocol = 8
 	// Pulses let validators give up on a silent one sooner than an earlier build sends a heartbeat.

@@ -125,6 +125,10 @@ func (f forger) lie(m *wire.Message) bool {
 }
 
 func (f forger) withholdShards(m *wire.Message) bool {
+	if m.Collection != nil {
+		f.spoilBundle(m)
+		return true
+	}
 	if m.Shard == nil && (m.Proposal == nil || m.Batch == nil) {
 		return false
 	}

@@ -83,8 +83,9 @@ func (w *world) relinkPair(a, b *node) {
 	if mayStay && pa.links[b.index] == pb {
 		return
 	}
-	pa.closeLink(b)
-	pb.closeLink(a)
+	timedOut := pa != nil && pb != nil && (pa.wanted[b.id] || pb.wanted[a.id]) && pa.links[b.index] == pb
+	pa.closeLink(b, timedOut)
+	pb.closeLink(a, timedOut)
 	if mayOpen {
 		pa.openLink(pb)
 		pb.openLink(pa)
@@ -98,12 +99,16 @@ func (p *process) openLink(peer *process) {
 	p.links[peer.index] = peer
 }
 
-func (p *process) closeLink(peer *node) {
+func (p *process) closeLink(peer *node, timedOut bool) {
 	if p == nil || p.links[peer.index] == nil {
 		return
 	}
 	p.links[peer.index] = nil
-	if key := peer.id; !p.linkedTo(key) {
+	switch key := peer.id; {
+	case p.linkedTo(key):
+	case timedOut:
+		p.input(func() { p.replica.PeerSilent(key) })
+	default:
 		p.input(func() { p.replica.PeerDown(key) })
 	}
 }

@@ -57,4 +57,7 @@ type Status struct {
 	Hidden bool `json:"hidden,omitempty"`
 	// Challenge asks every validator for an Assurance, on behalf of the sender's followers.
 	Challenge chain.Hash `json:"challenge,omitzero"`
+	// Spared are the tracks that a collector brings it. Stamp orders statuses that come by different ways, where there are collectors.
+	Spared Tracks `json:"spared,omitempty"`
+	Stamp  Stamp  `json:"stamp,omitempty"`
 }

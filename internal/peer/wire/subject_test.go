@@ -12,7 +12,7 @@ import (
 
 // A field that is added to Message with no subject would never reach a handler.
 func TestEachFieldIsOneSubjectOrRidesAlong(t *testing.T) {
-	details := []string{"Shard", "Relay", "Notice", "After", "CutAt", "Audiences"}
+	details := []string{"Shard", "Relay", "Tracks", "Notice", "After", "CutAt"}
 	seen := map[reflect.Type]bool{}
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[Message]()) {
 		if _, isNews := reflect.TypeFor[News]().FieldByName(field.Name); isNews || slices.Contains(details, field.Name) {

@@ -107,8 +107,11 @@ func (m *Message) Weight() int {
 	if e := m.Envelope; e != nil {
 		size += len(e.Content) + 9*(len(e.For)+len(e.Served))
 	}
-	for i := range m.Bulletins {
-		size += m.Bulletins[i].Weight()
+	if m.Collection != nil {
+		size += m.Collection.Weight()
+	}
+	if m.Post != nil && m.Post.Bulletin != nil {
+		size += m.Post.Bulletin.Weight()
 	}
 	if m.Piece != nil {
 		size += piece

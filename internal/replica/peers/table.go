@@ -137,6 +137,13 @@ func (t *Table) Hear(from chain.Key, status *wire.Status) *Peer {
 	return p
 }
 
+// NoteVote raises a peer's status to the height that a vote shows it to have reached. Collectors bring votes more often than statuses.
+func (t *Table) NoteVote(from chain.Key, at chain.Position) {
+	if p := t.byKey[from]; p != nil && p.HasStatus && p.Status.Fork == at.Fork && at.Height > 0 && p.Status.Height < at.Height-1 {
+		p.Status.Height, p.Status.Wish, p.Status.Valid = at.Height-1, 0, 0
+	}
+}
+
 // Follow names the sets whose stake counts. A peer in none of them is a guest.
 func (t *Table) Follow(sets ...*chain.Set) {
 	t.sets = sets

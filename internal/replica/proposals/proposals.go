@@ -26,6 +26,8 @@ type Proposal struct {
 	Hash chain.Hash
 	// Fresh says that it brings a new batch.
 	Fresh bool
+	// PassedOn says that this node has sent it along its tracks.
+	PassedOn bool
 	// Review is whether the block can follow the head, with sound evidence.
 	Review    consensus.Verdict
 	reviewing bool

@@ -28,8 +28,7 @@ func (m *Meter) Presence(key chain.Key) consensus.Presence {
 // ProposerPresence also asks whether a validator could build a fresh batch, if one comes next. A voter whose own
 // ledger is replaying waits as usual, or rounds would be used up before any proposer could use them.
 func (m *Meter) ProposerPresence(key chain.Key) consensus.Presence {
-	// In a large set, one height's collectors could make a validator seem silent.
-	if set := m.Height.Set; m.Peers.Excused(set, key) || (!m.Net.InLargeSet() && m.Peers.Silent(set, key)) {
+	if set := m.Height.Set; m.Peers.Excused(set, key) || m.Peers.Silent(set, key) {
 		return consensus.Gone
 	}
 	presence, p := m.Presence(key), m.Net.Find(key)

@@ -117,9 +117,7 @@ func (p *Proposer) sign(proposal *wire.Proposal, plan spread.Plan) {
 		if p.Height.State == h {
 			proposal.Signature = vote.Signature
 			p.Proposals.Keep(proposal, p.Self)
-			toRelays, toAll := plan.Messages(proposal)
-			p.Courier.SendEach(toRelays)
-			p.Heart.Broadcast(wire.News{}, toAll)
+			p.Heart.Broadcast(wire.News{}, p.Courier.Deal(plan, proposal))
 		}
 	})
 }

@@ -14,6 +14,9 @@ func (v *Voter) Commit(certs ...chain.Certificate) {
 		}
 		v.Permit.NoteOwnSignature(&cert)
 		v.countCommit(&cert)
+		if len(certs) == 1 && v.Height.Rounds != nil {
+			v.Net.Gatherer.Committed(cert.Ballot())
+		}
 		if cert.Header.Height == v.Height.Number && cert.Header.Tip != v.Chain.Head().Tip {
 			v.Start.TurnEnded(v.Height.ProposerOf(cert.Round), true)
 		}
