@@ -62,8 +62,8 @@ type tracker struct {
 	fork        chain.Fork
 	height      chain.Height
 	finalHeight chain.Height
-	// worstWait is the longest first wait since the last progress report.
-	worstWait time.Duration
+	// These are as in Progress, since its last report.
+	worstWait, finalIn time.Duration
 	// Every payment below oldest has been seen.
 	oldest int
 	// unpaid finds a payment that is not yet seen by its sender and nonce. It reaches up to indexed, and grows only when a node names a nonce.
@@ -273,6 +273,21 @@ func (t *tracker) addFinal(final api.Final) {
 		t.finals[final.Hash] = true
 		t.finalHeight = max(t.finalHeight, final.Height)
 		t.record.Finals = append(t.record.Finals, Final{final, t.now()})
+		t.timeFinal(final.Hash)
+	}
+}
+
+// timeFinal needs the lock.
+func (t *tracker) timeFinal(block chain.Hash) {
+	index, known := t.blocks[block]
+	if !known {
+		return
+	}
+	oldest := uint32(Respent)
+	t.eachNumber(index, func(number uint32) { oldest = min(oldest, number) })
+	if oldest != Respent {
+		due, _ := t.record.Plan.Due(int(oldest))
+		t.finalIn = t.now() - due
 	}
 }
 

@@ -118,3 +118,64 @@ func TestSnapshotsComeByTheClockAmongQuickBlocks(t *testing.T) {
 		}
 	})
 }
+
+func TestThousandsOfUnanchoredBlocksSlowNeitherALatecomerNorAReset(t *testing.T) {
+	needsFaultsTag(t)
+	t.Parallel()
+	const blocks = 2500
+	shape := func(p *plan) {
+		busyAtDefaultPace(p)
+		p.validators, p.geography, p.epoch, p.bulky = 7, fourSites, 6*time.Second, true
+	}
+	once(t, 1, shape, func(w *world) {
+		late := w.nodes[2]
+		w.gatherCrowd().offer(40, 3*time.Second)
+		late.kill()
+		release := w.holdProofs()
+		w.within(blocks*time.Second/4, "the blocks pile up", func() bool { return w.model.head().Height >= w.model.checkpoint().Height+blocks })
+		late.start()
+		t.Log(w.eventually(10*time.Second, "the latecomer holds them all, and votes", func() bool {
+			return statusOf(late).Voting && statusOf(late).Height+2 >= w.model.head().Height
+		}))
+
+		w.expect(w.nudgeStake(), "the anchor refused a registration")
+		carried := w.model.head().Tip
+		w.awaitReset()
+		release()
+		t.Log(w.eventually(1500*time.Millisecond, "a fresh batch is final", func() bool {
+			return w.model.checkpoint().Tip.Seq > carried.Seq && !w.model.checkpoint().Carrying
+		}))
+		w.expectNoneRevoked()
+	})
+}
+
+func TestEachOfManyOwnersCutsOneRunForEachQuickBlock(t *testing.T) {
+	needsFaultsTag(t)
+	t.Parallel()
+	const validators = 32
+	shape := func(p *plan) {
+		referenceSet(validators, fourSites)(p)
+		p.blockInterval, p.alwaysBusy = chain.DefaultBlockInterval, true
+	}
+	once(t, 1, shape, func(w *world) {
+		crowd := w.gatherCrowd()
+		crowd.overdrafts, crowd.swapped = 0, 0
+		crowd.offer(1500, 4*time.Second)
+		began, first, runs := w.now, w.model.head().Height, 0
+		stop := w.drop(func(_, to *node, m *wire.Message) bool {
+			if to == w.nodes[0] && m.Run != nil {
+				runs++
+			}
+			return false
+		})
+		w.runFor(3 * time.Second)
+		stop()
+		ended, blocks := w.now, int(w.model.head().Height-first)
+		w.runFor(time.Second)
+		block, wait := ended.Sub(began)/time.Duration(blocks), crowd.wait(0.99, began, ended)
+		t.Logf("%d runs in %d blocks of %s, and a p99 of %s", runs, blocks, block, wait)
+		w.expect(runs > 0 && runs <= (blocks+1)*(validators-1), "%d blocks took %d runs", blocks, runs)
+		// A payment may wait for its node's beat, cross to its owner, just miss a run, and cross again.
+		w.expect(wait < 200*time.Millisecond+3*block, "the p99 is %s, with blocks %s apart", wait, block)
+	})
+}

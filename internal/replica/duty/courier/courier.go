@@ -74,7 +74,7 @@ func (c *Courier) Step() {
 		if !held || !s.Owner.AwaitsOwners() { // or each idle block's proposer would check the backlog for nothing
 			c.RunAndSend(s.Offerer.Next(round))
 		}
-		c.RunAndSend(s.Owner.NextBeat(c.Planner))
+		c.RunAndSend(s.Owner.NextBeat(round, c.Planner))
 	}
 }
 
@@ -86,7 +86,7 @@ func (c *Courier) worksOnLateBlock() bool {
 
 func (c *Courier) offeringRound() spread.Round {
 	h := c.Height.State
-	round := spread.Round{Due: h.Opens, NextDue: h.Opens.Add(c.BlockInterval()), Taken: h.Rounds == nil || c.Height.ProposalAt(h.Round()) != nil}
+	round := spread.Round{Due: h.Opens, NextDue: h.Opens.Add(c.BlockInterval()), Taken: h.Rounds == nil || c.Height.ProposalAt(h.Round()) != nil, Voted: len(h.Mine) > 0}
 	if c.PaymentsOverdue() {
 		round.Due = c.Now()
 	}

@@ -1,6 +1,8 @@
 package propose
 
 import (
+	"time"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/replica/spread"
@@ -85,7 +87,15 @@ func (p *Proposer) gathered() bool {
 		return p.Clock.Reached(p.turnBegan().Add(min(streamPatience, proposeBy-p.Spread.Streamer.TimeToEnd()))) && !p.Spread.Streamer.OutrunsLedger()
 	}
 	unready := p.Spread.Offerer.Owes() || (!p.Carrying() && p.Spread.Streamer.Unready(began))
-	return !unready || p.Clock.Reached(began.Add(checkPatience))
+	return !unready || p.Clock.Reached(began.Add(p.checkPatience()))
+}
+
+// checkPatience is how long to wait for payments to be checked. Those that are left out lose only the time to the next batch.
+func (p *Proposer) checkPatience() time.Duration {
+	if p.Spread.Runs.Lagging() {
+		return longestCheckWait
+	}
+	return min(max(p.BlockInterval(), chain.DefaultBlockInterval)/4, longestCheckWait)
 }
 
 // freshDue is when the present round's fresh batch is due. The one that ends a carry is due at once.

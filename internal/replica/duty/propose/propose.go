@@ -60,8 +60,8 @@ type Proposer struct {
 const (
 	// tipPatience is how long a proposer waits for its own ledger before it leaves the tip alone.
 	tipPatience = 500 * time.Millisecond
-	// checkPatience is how long it waits for a backlog of payments to be checked.
-	checkPatience = 250 * time.Millisecond
+	// longestCheckWait is how long it waits for a backlog of payments to be checked.
+	longestCheckWait = 250 * time.Millisecond
 	// It streams a backlog for up to streamPatience, since votes and the ledger's move take about as long whatever
 	// the batch. But it aims to propose by proposeBy, which leaves slower voters half a second.
 	streamPatience = 700 * time.Millisecond
