@@ -33,6 +33,7 @@ These twelve decisions shaped Kestrel most.
 - [group-model](group-model.md): a search of that rule, with weaker rules that fail.
 - [commits-for-notices](commits-for-notices.md): a saved commit in place of a notice, and how a restore takes it back.
 - [final-in-two-seconds](final-in-two-seconds.md): a proof for each block, pushed notices, and what each change gains.
+- [fast-blocks](fast-blocks.md): a block as soon as payments wait, what was counted in blocks, and the beats of a busy chain.
 - [changing-the-rules](changing-the-rules.md): how a change is proposed, approved and enacted.
 - [rules-by-batch](rules-by-batch.md): why the ledger's rules change by a batch of their own.
 - [replacing-the-anchors-key](replacing-the-anchors-key.md): who signs a hand-over, and how old receipts stay provable.
