@@ -119,6 +119,22 @@ func TestAnyOneFailureHoldsPaymentsForLittleOverASecond(t *testing.T) {
 	}
 }
 
+func TestANodeThatCannotGetAPaymentCommittedSaysSoWithinASecond(t *testing.T) {
+	t.Parallel()
+	for _, oneWay := range []bool{false, true} {
+		play(t, 3, acrossSites(10, false), func(w *world) {
+			d, isCutOff := w.beginDay(w.site(0)), func(n *node) bool { return statusOf(n).CutOff }
+			w.untilHealed(w.cut(w.site(0), oneWay, false))
+			w.runFor(time.Second)
+			for range 30 {
+				w.expect(slices.Equal(w.nodesWhere(isCutOff), w.site(0)), "%v say that they are cut off", w.nodesWhere(isCutOff))
+				w.runFor(100 * time.Millisecond)
+			}
+			d.crowd.stopped = true
+		})
+	}
+}
+
 func TestAProposerThatFreezesAtRestCostsAPaymentNoMore(t *testing.T) {
 	t.Parallel()
 	play(t, 5, acrossSites(10, false), func(w *world) {

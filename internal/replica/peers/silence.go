@@ -24,6 +24,8 @@ const (
 type listening struct {
 	// It has listened without a break from since until last.
 	since, last chain.Time
+	// alone says that it heard nothing then from a quorum, for as long as one of them would be waited for.
+	alone bool
 	// returned were missed for long, and have just been heard again.
 	returned []chain.Key
 }
@@ -53,7 +55,8 @@ func (t *Table) Listen(set *chain.Set) {
 		l.since = now
 	}
 	age := func(heard chain.Time) time.Duration { return now.Sub(max(heard, l.since)) }
-	usual, pulse := age(t.mostHeardSince(set)), t.Pulse(set)
+	usual, pulse := age(t.heardSince(set, isMostOf(set))), t.Pulse(set)
+	l.alone = age(t.heardSince(set, func(heard chain.Stake) bool { return !set.IsQuorum(set.Total() - heard) })) >= pulse+stallMargin
 	for _, v := range set.Members() {
 		p := t.byKey[v.Key]
 		if p == nil || !p.Up || p.Indirect {
@@ -68,8 +71,9 @@ func (t *Table) Listen(set *chain.Set) {
 	}
 }
 
-func (t *Table) mostHeardSince(set *chain.Set) chain.Time {
-	return chain.Time(set.Reached(isMostOf(set), func(i int) uint64 {
+// heardSince returns the latest time since which enough stake has been heard.
+func (t *Table) heardSince(set *chain.Set, enough func(chain.Stake) bool) chain.Time {
+	return chain.Time(set.Reached(enough, func(i int) uint64 {
 		key := set.At(i).Key
 		if key == t.self {
 			return uint64(t.clock.Now())
@@ -97,6 +101,17 @@ func (t *Table) hear(p *Peer) {
 		s.heldUntil, t.listening.returned = now.Add(s.wait.Limit()), append(t.listening.returned, p.Key)
 	}
 	p.Heard, s.missedAt = now, 0
+}
+
+// Alone reports that a whole quorum has just missed its pulse, so that the chain could be going on without this node.
+func (t *Table) Alone() bool {
+	return t.listening.alone && t.clock.Now().Sub(t.listening.last) <= stalledAfter
+}
+
+// MissedPulse reports that a validator has, and has not been heard since.
+func (t *Table) MissedPulse(key chain.Key) bool {
+	p := t.byKey[key]
+	return p != nil && p.silence.missedAt != 0
 }
 
 // TakeReturned returns the validators to tell that they were missed.

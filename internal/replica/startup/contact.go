@@ -76,10 +76,10 @@ func (m *Machine) stepContact(v *View) {
 	excused := c.unsettled > c.since() || (c.certified > c.since() && !set.MeetsEveryQuorum(deaf))
 	switch {
 	// If those apart are not a quorum, every block needs a validator in touch with this node, and no node is better placed.
-	case !c.cutOff && !excused && set.IsQuorum(apart):
+	case !c.cutOff && ((!excused && set.IsQuorum(apart)) || (v.Alone && c.unsettled <= c.since())):
 		c.cutOff = true
 		m.cfg.Log.Warn("cut off: sending clients to other nodes", "silent_stake", apart-deaf, "deaf_stake", deaf, "total_stake", set.Total())
-	case c.cutOff && (excused || m.inTouch(v, set)) && m.level(v):
+	case c.cutOff && !v.Alone && (excused || m.inTouch(v, set)) && m.level(v):
 		c.cutOff = false
 		m.cfg.Log.Info("no longer cut off", "fork", v.Fork, "height", v.Published)
 	}
@@ -115,7 +115,7 @@ func (m *Machine) reviewPeers(v *View) {
 		p := m.peer(key)
 		p.linked = true
 		// A peer that has never sent a status is no node, and has no clients to send away.
-		if p.heard <= since && p.status.Oldest > 0 && v.Now.Sub(p.told) >= tellEvery && len(m.out.Unheard) < toldAtOnce {
+		if (p.heard <= since || (v.MissedPulse != nil && v.MissedPulse(key))) && p.status.Oldest > 0 && v.Now.Sub(p.told) >= tellEvery && len(m.out.Unheard) < toldAtOnce {
 			p.told, m.out.Unheard = v.Now, append(m.out.Unheard, key)
 		}
 	}

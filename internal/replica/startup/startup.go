@@ -72,6 +72,9 @@ type View struct {
 	Tempo    chainstate.Tempo
 	// Valid is the best prevote quorum at the next height, if any.
 	Valid *chain.Certificate
+	// Alone says that a quorum has missed its pulse, and MissedPulse, if it is set, that one peer has.
+	Alone       bool
+	MissedPulse func(chain.Key) bool
 	// RoundEnds is when the last timeout of the present round runs out.
 	RoundEnds chain.Time
 	// Set decides the next height, and Registrations is the cursor of the set that is coming.

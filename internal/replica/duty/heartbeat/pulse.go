@@ -14,7 +14,7 @@ const listensFor, pulsesFor = 2 * time.Second, 3 * time.Second
 // keepPulse lets validators tell within a fraction of a second that one of them is lost. While blocks come, votes stand in for it.
 func (b *Heart) keepPulse() {
 	h := b.Height.State
-	if !b.Anchor.Allows(release.Pulses) || !b.Tree.InMesh() || h.Rounds == nil {
+	if !b.Anchor.Allows(release.Pulses) || !b.Tree.InMesh() {
 		return
 	}
 	for _, key := range b.Peers.TakeReturned() {
@@ -23,10 +23,10 @@ func (b *Heart) keepPulse() {
 	b.callIfUnanswered()
 	late := b.Now().Sub(h.Due)
 	// A holder of orphans may have its link full of them.
-	if late < listensFor && !b.Carrying() && !b.Progress.BringsOrphans() && b.Clock.Reached(h.Pause.Over) {
+	if late < listensFor && h.Rounds != nil && !b.Progress.BringsOrphans() && b.Clock.Reached(h.Pause.Over) {
 		b.Peers.Listen(h.Set)
 	}
-	if late >= pulsesFor || b.Carrying() || !h.Set.Has(b.Self) {
+	if late >= pulsesFor || !h.Set.Has(b.Self) {
 		return
 	}
 	pulse := b.Peers.Pulse(h.Set)
