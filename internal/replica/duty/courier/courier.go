@@ -90,6 +90,9 @@ func (c *Courier) offeringRound() spread.Round {
 	if c.PaymentsOverdue() {
 		round.Due = c.Now()
 	}
+	if c.Orphans.Replay.MayOwe() {
+		round.NextDue = h.Opens // this block may be an instalment, which a fresh batch follows at once
+	}
 	if c.Carrying() || h.Rounds == nil {
 		round.NextDue = c.Now() // this block may take only orphans
 	}
