@@ -143,7 +143,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 	}
 	n.env = &env{Mesh: links, ctx: ctx, chainID: n.chainID, key: &n.signing.statements, loop: n.loop, peers: config.Peers, lanes: newLanes(),
 		anchor: anchor.anchor}
-	n.env.startAcknowledging()
+	n.env.lines = n.loop.newLines(n.chainID, &n.signing.statements)
 	n.closers = append(n.closers, n.env.stop)
 
 	wiring := replica.Config{
@@ -179,6 +179,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 		n.tasks.Go(func() error { n.findSeed(ctx, address); return nil })
 	}
 	n.tasks.Go(func() error { <-anchor.surveyed; anchor.follow(ctx); return nil })
+	n.tasks.Go(func() error { <-anchor.surveyed; n.env.lines.Run(ctx); return nil })
 	n.tasks.Go(func() error { return n.markIfMisled(anchor.watchKey(ctx)) })
 	n.tasks.Go(func() error { return explain("the receipt index failed", n.history.Run(ctx)) })
 	n.tasks.Go(func() error { return explain("the node can't safely go on", n.loop.run(ctx)) })

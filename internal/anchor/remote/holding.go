@@ -87,7 +87,11 @@ func (h Holding) query() string {
 
 // Follow is Entries for a node, whose newest summary stands for so many entries. It also answers the roll call of an anchor that has just started.
 func (c *Client) Follow(ctx context.Context, h Holding, summarized uint64) (Page, error) {
-	return c.page(ctx, fmt.Sprintf("%s&wait=%s&summary=%d", h.Path(), PollWait, summarized))
+	path := fmt.Sprintf("%s&wait=%s&summary=%d", h.Path(), PollWait, summarized)
+	if c.members.sendsEntries.Load() {
+		path += "&lined=1"
+	}
+	return c.page(ctx, path)
 }
 
 // AcknowledgementsPath takes a holding from a node whose poll is still open.

@@ -36,7 +36,7 @@ import (
 )
 
 const (
-	// maxRequests leaves room for a read, a head, an acknowledgement and a proof from each member of the largest set.
+	// maxRequests leaves room for a read, a head, a line and a proof from each member of the largest set.
 	maxRequests = 4 * chain.MaxSetSize
 	// maxConnections leaves as many again idle.
 	maxConnections = 2 * maxRequests
@@ -73,6 +73,7 @@ type server struct {
 
 	validators, public *proofDesk
 	seats              seats
+	distances          distances
 }
 
 // Config is what an anchor is built from.
@@ -289,6 +290,7 @@ func (s *server) routes(from origin) http.Handler {
 		})
 	}
 	mux.Handle("POST /v1/log", s.answer(from, s.postLog))
+	mux.HandleFunc("POST "+remote.LinePath, s.serveLine)
 	mux.Handle(live.Path, s.group)
 	s.routeHealth(mux)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
@@ -376,10 +378,7 @@ func (s *server) onceInTurn(handle handler) handler {
 
 func (s *server) once(isReady func(*view) bool, handle handler) handler {
 	return func(r *http.Request) (any, error) {
-		began := time.Now()
-		for v := s.latest.Load(); !isReady(v) && time.Since(began) < service.CallPatience && r.Context().Err() == nil; v = s.latest.Load() {
-			_ = wait.ForOr(r.Context(), service.CallPatience-time.Since(began), v.stale)
-		}
+		s.await(r.Context(), service.CallPatience, isReady)
 		return handle(r)
 	}
 }

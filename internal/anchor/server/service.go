@@ -110,6 +110,15 @@ func (sh *shared) run(ctx context.Context, start func(s *service.Service, done f
 	return err
 }
 
+// await returns the first view that is ready, or else the latest once the time is up.
+func (sh *shared) await(ctx context.Context, patience time.Duration, isReady func(*view) bool) *view {
+	v := sh.latest.Load()
+	for began := time.Now(); !isReady(v) && time.Since(began) < patience && ctx.Err() == nil; v = sh.latest.Load() {
+		_ = wait.ForOr(ctx, patience-time.Since(began), v.stale)
+	}
+	return v
+}
+
 // fresh returns a view from after the group has confirmed that this member leads.
 func (sh *shared) fresh(ctx context.Context) (*view, error) {
 	err := sh.run(ctx, (*service.Service).Fresh)
@@ -138,7 +147,10 @@ func (s *server) keepTime(ctx context.Context) {
 		seen := s.latest.Load()
 		if s.with(ctx, func(service *service.Service) error {
 			rest = service.Tick()
-			recount.Do(func() { s.builds.Store(service.Builds()) })
+			recount.Do(func() {
+				s.builds.Store(service.Builds())
+				s.distances.review(service.Signers())
+			})
 			return nil
 		}) != nil {
 			return

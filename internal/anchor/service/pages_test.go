@@ -24,7 +24,7 @@ func TestReveal(t *testing.T) {
 		{entries: 3, lag: 4000 * ms, now: 3999 * ms, visible: 0, wait: 21 * ms},
 		{entries: 3, lag: 4000 * ms, now: 4010 * ms, visible: 2, wait: 10 * ms},
 	} {
-		if visible, wait := reveal(entries[:c.entries], c.lag, time.UnixMilli(0).Add(c.now)); len(visible) != c.visible || wait != c.wait {
+		if visible, wait := reveal(entries[:c.entries], c.lag, time.UnixMilli(0).Add(c.now), false); len(visible) != c.visible || wait != c.wait {
 			t.Errorf("%+v: got %d entries and a wait of %s", c, len(visible), wait)
 		}
 	}

@@ -87,7 +87,7 @@ func (c *readers) saved(set *chain.Set) uint64 {
 func (s *Service) copied() uint64 {
 	log := s.authority.Log()
 	count, anchored := log.Registrations(), log.Checkpoint().Cursor
-	for _, e := range slices.Backward(log.Entries(s.turn.readers.saved(s.signers()), math.MaxInt)) {
+	for _, e := range slices.Backward(log.Entries(s.turn.readers.saved(s.Signers()), math.MaxInt)) {
 		if count == anchored {
 			break
 		}

@@ -209,7 +209,7 @@ func (s *Service) goOnSigning() *command {
 	if s.token().IsNewTo(a.Log()) {
 		return commandFor(a.DraftStart(now, s.token(), s.state.Roll))
 	}
-	if set := s.signers(); s.state.Stage == Alone && set.IsQuorum(set.StakeOf(s.turn.readers.isUp)) {
+	if set := s.Signers(); s.state.Stage == Alone && set.IsQuorum(set.StakeOf(s.turn.readers.isUp)) {
 		s.log.Info("a quorum holds this log, so the anchor no longer signs alone")
 		return &command{Change: a.Draft(now), Stage: Signing}
 	}

@@ -65,7 +65,7 @@ func (s *Service) View() *View {
 		now.newest = notices[len(notices)-1]
 	}
 	if s.view == nil || s.view.standing != now {
-		s.signers() // nearly every wallet asks for this set, and the copy takes the cache along
+		s.Signers() // nearly every wallet asks for this set, and the copy takes the cache along
 		s.view = &View{standing: now, cfg: &s.cfg, key: a.Key(), log: log.Frozen(), notices: notices, gate: func(read func() error) error { return read() }}
 	}
 	return s.view

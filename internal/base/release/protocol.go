@@ -50,6 +50,8 @@ const (
 	Pulses Protocol = 8
 	// KeptCommits let a validator's saved commit stand in for a plain notice.
 	KeptCommits Protocol = 8
+	// Lines lead from each validator to each member of the anchor. With them a follower may publish before its leader.
+	Lines Protocol = 8
 
 	newest Protocol = 8
 )

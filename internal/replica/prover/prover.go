@@ -22,8 +22,8 @@ const (
 	repeatAfter = 1250 * time.Millisecond
 	// urgentRetry is shorter than a block, since the last moment before a deadline may hold none.
 	urgentRetry = 200 * time.Millisecond
-	// shortProof is the most blocks that a node sends again, in case the anchor has forgotten them.
-	shortProof = 8
+	// shortProof is the most blocks that a node sends again, in case the anchor has forgotten them. They last through an election.
+	shortProof = 32
 	// mostAhead is how many short proofs a node sends while it awaits the answer to another, which takes longer than a block.
 	mostAhead = 3
 	// slowProof is the time from which a proof twice as long could time out.
@@ -178,6 +178,9 @@ func (p *Prover) Failed(now chain.Time, count int, took time.Duration) {
 		p.proved, p.outage = 0, took < Timeout
 	}
 }
+
+// Forget takes the news that the anchor has lost what it accepted, and so begins the head's turn again.
+func (p *Prover) Forget() { p.proved, p.turn, p.aheadOf = 0, turn{}, 0 }
 
 // Skipped takes the news that the node has no certificates for the range.
 func (p *Prover) Skipped() { p.sending = Range{} }

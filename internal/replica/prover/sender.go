@@ -45,6 +45,9 @@ func NewSender(cfg SenderConfig) *Sender { return &Sender{cfg: cfg} }
 // Close says that the fork has been left, so nothing more is sent or counted.
 func (s *Sender) Close() { s.closed = true }
 
+// Forget is as in Prover.
+func (s *Sender) Forget() { s.turns.Forget() }
+
 // Step starts a proof if one is due.
 func (s *Sender) Step(v *View) {
 	blocks, wake := s.turns.Step(v)

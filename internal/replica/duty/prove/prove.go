@@ -83,6 +83,9 @@ func (p *Prover) Step() {
 	})
 }
 
+// ProveAgain follows an election at the anchor, whose new leader has none of the proofs that were not logged.
+func (p *Prover) ProveAgain() { p.sender.Forget() }
+
 // mayProve lets a follower stand in for validators that are gone, but only at the first level, which has few.
 func (p *Prover) mayProve() bool {
 	return !p.Tree.Role().Follows() || (p.Start.State().CutOff && p.Tree.Level() == 1)
