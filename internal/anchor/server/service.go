@@ -19,7 +19,9 @@ var errStopping = errors.New("the anchor is stopping")
 // lock, but for the disk's. So whoever waits for the lock can give up, and readers of the log see only views.
 type shared struct {
 	// lock holds the service while it is free. It is closed once the service is.
-	lock   chan *service.Service
+	lock chan *service.Service
+	// queue lets one caller at a time wait for the lock. The group does not queue, or a crowd would make it look like a slow disk.
+	queue  chan struct{}
 	latest atomic.Pointer[view]
 }
 
@@ -30,7 +32,7 @@ type view struct {
 }
 
 func share(s *service.Service) *shared {
-	sh := &shared{lock: make(chan *service.Service, 1)}
+	sh := &shared{lock: make(chan *service.Service, 1), queue: make(chan struct{}, 1)}
 	sh.latest.Store(&view{s.View(), make(chan struct{})})
 	sh.lock <- s
 	return sh
@@ -38,6 +40,17 @@ func share(s *service.Service) *shared {
 
 // with runs a job under the lock, unless ctx ends first.
 func (sh *shared) with(ctx context.Context, job func(*service.Service) error) error {
+	select {
+	case <-ctx.Done():
+		return errStopping
+	case sh.queue <- struct{}{}:
+		defer func() { <-sh.queue }()
+		return sh.next(ctx, job)
+	}
+}
+
+// next is with, ahead of the queue.
+func (sh *shared) next(ctx context.Context, job func(*service.Service) error) error {
 	select {
 	case <-ctx.Done():
 		return errStopping
@@ -162,7 +175,7 @@ func (s *server) keepTime(ctx context.Context) {
 // machine is the shared service as the group calls it.
 type machine struct{ *shared }
 
-func (m machine) do(job func(*service.Service) error) error { return m.with(context.Background(), job) }
+func (m machine) do(job func(*service.Service) error) error { return m.next(context.Background(), job) }
 
 func get[T any](m machine, read func(*service.Service) T) (value T) {
 	_ = m.do(func(s *service.Service) error { value = read(s); return nil }) // the group stops before the service does
