@@ -17,18 +17,17 @@ import (
 	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/base/statement"
 	"harbor.example/kestrel/internal/base/wait"
+	"harbor.example/kestrel/internal/replica/prover"
 )
 
-const (
-	provers = 3
-	// commitsApart is how much later than the first a validator may save a commit.
-	commitsApart = 30 * time.Millisecond
-)
+// commitsApart is how much later than the first a validator may save a commit.
+const commitsApart = 30 * time.Millisecond
 
 // A set is the callers, and the blocks that they are taken to commit.
 type set struct {
 	id      chain.Hash
 	callers []*caller
+	keys    []chain.Key
 
 	mu     sync.Mutex
 	blocks []block
@@ -45,6 +44,9 @@ type block struct {
 
 func startSet(ctx context.Context, c *anchortest.Chain) *set {
 	s := &set{id: c.ID}
+	for i := range *count {
+		s.keys = append(s.keys, c.Key(i).Public())
+	}
 	for i := range *count {
 		var urls []string
 		for m := range members {
@@ -70,16 +72,23 @@ func (s *set) commit(ctx context.Context, c *anchortest.Chain) {
 		s.mu.Lock()
 		s.blocks = append(s.blocks, block{Certificate: cert, committed: time.Now()})
 		s.mu.Unlock()
-		for place, i := range rand.Perm(*count) {
-			time.AfterFunc(rand.N(commitsApart), func() { s.callers[i].committed(ctx, cert.Header.Height, place < provers) })
+		for _, v := range s.callers {
+			time.AfterFunc(rand.N(commitsApart), func() { v.committed(ctx, cert.Header.Height) })
 		}
 	}
+}
+
+func (s *set) rota(turn uint64) (keys chain.Rota) {
+	for dice := rand.New(rand.NewPCG(turn, 0)); len(keys) < 8; {
+		keys = append(keys, s.keys[dice.IntN(len(s.keys))])
+	}
+	return keys
 }
 
 func (s *set) run(after, through chain.Height) (run []chain.Certificate) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, b := range s.blocks[min(after, through):min(through, after+anchor.MaxProof)] {
+	for _, b := range s.blocks[after:through] {
 		run = append(run, b.Certificate)
 	}
 	return run
@@ -128,9 +137,10 @@ type caller struct {
 	anchor *remote.Client
 	lines  *remote.Lines
 
-	state      sync.Mutex
-	held       remote.Holding
-	checkpoint chain.Height
+	state            sync.Mutex
+	held             remote.Holding
+	head, checkpoint chain.Height
+	turns            prover.Prover
 }
 
 func (v *caller) holding() remote.Holding {
@@ -142,7 +152,15 @@ func (v *caller) holding() remote.Holding {
 func (v *caller) start(ctx context.Context) {
 	v.lines = v.anchor.Lines(remote.LinesConfig{
 		ChainID: v.id, Key: statement.Local(v.key), Wanted: func() bool { return *lines && release.Protocol(*protocol) >= release.Lines },
-		Entries: func(entries []anchor.Entry) { v.take(remote.Page{Entries: entries}) }, NewLeader: func() {},
+		Entries: func(entries []anchor.Entry) { v.take(remote.Page{Entries: entries}) },
+		NewLeader: func() {
+			go func() {
+				v.state.Lock()
+				defer v.state.Unlock()
+				v.turns.Forget()
+				v.prove(ctx)
+			}()
+		},
 	})
 	go v.lines.Run(ctx)
 	go func() {
@@ -175,17 +193,34 @@ func (v *caller) take(page remote.Page) {
 	}
 }
 
-func (v *caller) committed(ctx context.Context, height chain.Height, proves bool) {
+func (v *caller) committed(ctx context.Context, height chain.Height) {
 	v.state.Lock()
-	if release.Protocol(*protocol) >= release.KeptCommits {
-		v.held.Kept = max(v.held.Kept, height)
+	defer v.state.Unlock()
+	if v.head = max(v.head, height); release.Protocol(*protocol) >= release.KeptCommits {
+		v.held.Kept = v.head
 		v.lines.Acknowledge(v.held)
 	}
-	checkpoint := v.checkpoint
-	v.state.Unlock()
-	if run := v.run(checkpoint, height); proves && len(run) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-		defer cancel()
-		_ = v.anchor.ProveAs(ctx, v.id, statement.Local(v.key), run) // the next block's proofs cover it
+	v.prove(ctx)
+}
+
+// prove must hold the lock. It takes turns as a node does.
+func (v *caller) prove(ctx context.Context) {
+	now := func() chain.Time { return chain.TimeOf(time.Now()) }
+	blocks, _ := v.turns.Step(&prover.View{
+		Now: now(), Self: v.key.Public(), Head: v.head, Checkpoint: v.checkpoint, PerSecond: int(time.Second / *interval),
+		Rota: v.rota, Present: func(chain.Key) bool { return true },
+	})
+	if blocks.Limit == 0 {
+		return
 	}
+	run, sent := v.run(blocks.From-1, min(v.head, blocks.From-1+chain.Height(blocks.Limit))), now()
+	go func() {
+		call, cancel := context.WithTimeout(ctx, prover.Timeout)
+		defer cancel()
+		err := v.anchor.ProveAs(call, v.id, statement.Local(v.key), run)
+		v.state.Lock()
+		defer v.state.Unlock()
+		v.turns.Answered(blocks, len(run), now(), now().Sub(sent), err == nil)
+		v.prove(ctx)
+	}()
 }

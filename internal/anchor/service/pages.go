@@ -8,6 +8,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
 )
 
@@ -132,17 +133,17 @@ func untilShown(e *anchor.Entry, lag time.Duration, now time.Time) time.Duration
 // noticeFor returns the highest notice that a node has yet to save once it has so many entries, or nil, and how much
 // longer one is hidden from it: by its simulated lag, or because its commit should do.
 func (v *View) noticeFor(r *Read, entries uint64) (_ *anchor.Notice, hidden time.Duration) {
-	saved, now := SavedBy(&r.Holding), chain.TimeOf(v.Now())
+	saved, lag, now := SavedBy(&r.Holding), v.Faults.Lag[r.Reader], chain.TimeOf(v.Now())
+	lacked := slices.DeleteFunc(slices.Clone(v.notices), func(p *authority.Pending) bool {
+		return entries < p.After.Len || p.IsSavedBy(saved) || (v.countsCommits && p.IsKeptBy(saved))
+	})
 	hidden = remote.MaxWait
-	for _, p := range slices.Backward(v.notices) {
-		if entries < p.After.Len || p.IsSavedBy(saved) || (v.countsCommits && p.IsKeptBy(saved)) {
-			continue
+	for _, p := range slices.Backward(lacked) {
+		left := min(p.Time.Add(lag).Sub(now), lag)
+		if v.countsCommits && p.CommitsAfter > 0 && r.Kept > 0 { // by the oldest, so a leader that is only slow sends few
+			left = max(left, min(lacked[0].Time.Add(commitPatience).Sub(now), commitPatience))
 		}
-		delay := v.Faults.Lag[r.Reader]
-		if v.countsCommits && p.CommitsAfter > 0 && r.Kept > 0 {
-			delay = max(delay, commitPatience)
-		}
-		if hidden = min(hidden, p.Time.Add(delay).Sub(now), delay); hidden <= 0 {
+		if hidden = min(hidden, left); hidden <= 0 {
 			return &p.Notice, 0
 		}
 	}

@@ -29,3 +29,12 @@ func TestReveal(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAProofWaitsForAPollWhoseReaderHasALine(t *testing.T) {
+	entries := []anchor.Entry{{Proof: new(chain.Header)}, {Proof: new(chain.Header)}, {Renewal: true}}
+	for count, want := range map[int]time.Duration{2: linedLinger, 3: 0} {
+		if _, wait := reveal(entries[:count], 0, time.UnixMilli(0), true); wait != want {
+			t.Errorf("%d entries wait for %s", count, wait)
+		}
+	}
+}

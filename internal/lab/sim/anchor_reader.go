@@ -21,12 +21,15 @@ type anchorReader struct {
 	anchorClient
 	// answering names a roll call whose outcome it has yet to read.
 	answering chain.Hash
+	// source is the process that sends it entries on a line, or nil.
+	source *memberLife
 }
 
 func (p *process) startReading() {
 	r := &anchorReader{process: p, anchorClient: anchorClient{p.w.group, p.w.dice.IntN(len(p.w.group.members))}}
 	p.reader = r
 	r.onLoop(0, r.poll)
+	r.onLoop(0, r.keepLines)
 	r.askHead()
 }
 
@@ -49,7 +52,7 @@ func (r *anchorReader) poll() {
 		r.onLoop(savePoll, r.poll)
 		return
 	}
-	read := &service.Read{Holding: r.replica.Poll.Holding(), ByNode: true, Limit: pick(r.w.dice, 4, remote.MaxPage), Summarized: r.replica.Poll.Feed.Summarized()}
+	read := &service.Read{Holding: r.replica.Poll.Holding(), ByNode: true, Lined: r.source != nil, Limit: pick(r.w.dice, 4, remote.MaxPage), Summarized: r.replica.Poll.Feed.Summarized()}
 	if read.Reader, read.Build = r.id, release.Running(); r.w.adversary.deniesNotice(r.process) {
 		read.Noted, read.Kept = 0, 0
 	}
@@ -184,10 +187,14 @@ func (r *anchorReader) acknowledge(held *remote.Holding) {
 		return
 	}
 	r.call(func(m *anchorMember, reply func(func())) {
-		if _, err := m.life.View().Check(&service.Read{Holding: *held}); err == nil {
-			_ = m.life.Acknowledge(held) // the next poll says it again
-		}
 		reply(func() {})
+		r.w.after(0, func() {
+			m.onceLevel(held.Len, 200*time.Millisecond, func(life *memberLife) {
+				if _, err := life.View().Check(&service.Read{Holding: *held}); err == nil {
+					_ = life.Acknowledge(held) // the next poll says it again
+				}
+			})
+		})
 	}, func(error) {})
 }
 

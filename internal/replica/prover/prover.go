@@ -5,6 +5,7 @@ package prover
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 	shortProof = 32
 	// mostAhead is how many short proofs a node sends while it awaits the answer to another, which takes longer than a block.
 	mostAhead = 3
+	// backlogPerTurn is how many unanchored blocks make turns come one block further apart.
+	backlogPerTurn = 8
 	// slowProof is the time from which a proof twice as long could time out.
 	slowProof = Timeout / 2
 )
@@ -38,6 +41,8 @@ type View struct {
 	Head, Checkpoint chain.Height
 	// Urgent says that a fork block is not anchored, or that a deadline is near.
 	Urgent bool
+	// PerSecond is how many blocks a second have lately come.
+	PerSecond int
 	// Rota returns the validators in the order drawn for a turn. One may come up several times.
 	Rota func(turn uint64) chain.Rota
 	// Present reports that a validator could take its turn.
@@ -62,6 +67,8 @@ type Prover struct {
 	aheadOf chain.Height
 	// headSince is when the turn's head came.
 	headSince chain.Time
+	// forgotten says that the anchor has a new leader, which no turn has served yet.
+	forgotten bool
 	// failed is when this node's latest proof was lost, refused or cut short, or 0.
 	failed   chain.Time
 	cutShort bool
@@ -103,8 +110,9 @@ func (p *Prover) Step(v *View) (_ Range, wake chain.Time) {
 	if now == p.turn && !more && !retries {
 		return Range{}, wake
 	}
-	p.turn, p.failed, p.cutShort = now, 0, false
-	if !more && !isMine(v, now) {
+	isSkipped := now.repeats == 0 && !retries && p.skips(v)
+	p.turn, p.failed, p.cutShort, p.forgotten = now, 0, false, false
+	if !more && (isSkipped || !isMine(v, now)) {
 		return Range{}, wake
 	}
 	if !more && (p.proved >= v.Head || v.Head <= v.Checkpoint+chain.Height(min(shortProof, p.limit))) {
@@ -123,7 +131,9 @@ func (p *Prover) sendAhead(v *View) Range {
 		return Range{}
 	}
 	p.aheadOf = v.Head
-	if !isMine(v, turn{head: v.Head}) {
+	isSkipped := p.skips(v)
+	p.forgotten = false
+	if isSkipped || !isMine(v, turn{head: v.Head}) {
 		return Range{}
 	}
 	p.ahead++
@@ -136,6 +146,12 @@ func (p *Prover) AheadEnded(now chain.Time, accepted chain.Height) {
 	if accepted > p.turn.head {
 		p.turn, p.headSince = turn{head: accepted}, now
 	}
+}
+
+// skips spaces turns out, up to a second apart, as the backlog makes each proof longer. Otherwise an anchor that is slow would get ever more bytes.
+func (p *Prover) skips(v *View) bool {
+	apart := max(min(int(v.Head-v.Checkpoint)/backlogPerTurn, v.PerSecond), 1)
+	return !v.Urgent && !p.forgotten && v.Head%(1<<(bits.Len(uint(apart))-1)) != 0 // nodes that differ a little still share some turns
 }
 
 // isMine reports whether this node proves in a turn. A follower does when the validators are gone.
@@ -152,6 +168,20 @@ func isMine(v *View, t turn) bool {
 		}
 	}
 	return true
+}
+
+// Answered takes the outcome of a proof of the first count blocks of a range.
+func (p *Prover) Answered(blocks Range, count int, now chain.Time, took time.Duration, accepted bool) {
+	switch {
+	case blocks.Ahead && accepted:
+		p.AheadEnded(now, blocks.From+chain.Height(count)-1)
+	case blocks.Ahead:
+		p.AheadEnded(now, 0)
+	case accepted:
+		p.Accepted(count, took)
+	default:
+		p.Failed(now, count, took)
+	}
 }
 
 // Accepted takes the news that the anchor accepted count blocks of the range.
@@ -180,7 +210,7 @@ func (p *Prover) Failed(now chain.Time, count int, took time.Duration) {
 }
 
 // Forget takes the news that the anchor has lost what it accepted, and so begins the head's turn again.
-func (p *Prover) Forget() { p.proved, p.turn, p.aheadOf = 0, turn{}, 0 }
+func (p *Prover) Forget() { p.proved, p.turn, p.aheadOf, p.forgotten = 0, turn{}, 0, true }
 
 // Skipped takes the news that the node has no certificates for the range.
 func (p *Prover) Skipped() { p.sending = Range{} }

@@ -198,3 +198,29 @@ func TestAProofThatWasLostAheadIsSentAgainInTurn(t *testing.T) {
 	p.Accepted(1, 0)
 	expect(t, p, v, Range{From: 11, Limit: anchor.MaxProof})
 }
+
+func TestABacklogOfFastBlocksBringsFewerTurns(t *testing.T) {
+	for perSecond, want := range map[int]int{1: 64, 10: 8} {
+		p, v, turns := &Prover{}, viewOf(1), 0
+		for v.PerSecond = perSecond; v.Head < 564; v.Head++ {
+			if blocks, _ := p.Step(v); blocks.Limit > 0 {
+				turns++
+				p.Skipped()
+			}
+		}
+		if turns != want {
+			t.Errorf("at %d blocks a second, 64 brought %d turns", perSecond, turns)
+		}
+	}
+}
+
+func TestANewLeaderGetsEveryUnloggedBlockAtOnce(t *testing.T) {
+	p, v := &Prover{}, viewOf(1)
+	v.Head, v.PerSecond = 96, 10
+	p.Step(v)
+	p.Accepted(86, 0)
+	v.Head++
+	expect(t, p, v, Range{})
+	p.Forget()
+	expect(t, p, v, Range{From: 11, Limit: anchor.MaxProof})
+}

@@ -104,16 +104,7 @@ func (s *Sender) send(blocks Range, run []chain.Certificate, custodians []anchor
 		}
 		now := s.cfg.Clock.Now()
 		s.cfg.Answered(err == nil)
-		switch {
-		case blocks.Ahead && err == nil:
-			s.turns.AheadEnded(now, run[len(run)-1].Header.Height)
-		case blocks.Ahead:
-			s.skip(blocks)
-		case err == nil:
-			s.turns.Accepted(len(run), now.Sub(sent))
-		default:
-			s.turns.Failed(now, len(run), now.Sub(sent))
-		}
+		s.turns.Answered(blocks, len(run), now, now.Sub(sent), err == nil)
 		if err != nil && now.Sub(s.warned) >= warnEvery {
 			s.warned = now
 			s.cfg.Log.Warn("the anchor did not take a proof", "from", run[0].Header.Height, "blocks", len(run), "cause", err)

@@ -3,6 +3,8 @@
 package prove
 
 import (
+	"time"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/replica/basis"
@@ -74,7 +76,8 @@ func (p *Prover) Step() {
 	last := p.Chain.LastKept(checkpoint)
 	p.sender.Step(&prover.View{
 		Now: p.Now(), Self: p.Self, Head: last.Height, Checkpoint: checkpoint.Height,
-		Urgent: checkpoint.Fork < p.Fork() || (p.Chain.Head().Cursor > checkpoint.Cursor && p.Admit.DeadlineNear(checkpoint.Cursor)),
+		Urgent:    checkpoint.Fork < p.Fork() || (p.Chain.Head().Cursor > checkpoint.Cursor && p.Admit.DeadlineNear(checkpoint.Cursor)),
+		PerSecond: int(p.Chain.Tempo().In(time.Second)),
 		// Turns draw from their own range of rotas.
 		Rota: func(turn uint64) chain.Rota {
 			return p.Anchor.Rota(p.Fork(), p.Chain.Head().SetCursor, chain.Height(turn)|1<<63)
@@ -93,7 +96,7 @@ func (p *Prover) mayProve() bool {
 
 // couldProve reports that a validator is there, and says that it has about as many of the unanchored batches as this node.
 func (p *Prover) couldProve(key chain.Key, anchored, kept chain.BatchRef) bool {
-	if p.Progress.Presence(key) == consensus.Gone || p.Peers.Excused(p.Height.Set, key) {
+	if p.Progress.Presence(key) == consensus.Gone || p.Peers.Excused(p.Height.Set, key) || p.Peers.Silent(p.Height.Set, key) {
 		return false
 	}
 	peer := p.Net.Find(key)
