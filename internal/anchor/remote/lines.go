@@ -43,7 +43,9 @@ type Lines struct {
 	all []*line
 	// newest is the last holding that was signed.
 	newest *Holding
+	// source sends the entries, and term is that of the last leader.
 	source *line
+	term   uint64
 }
 
 // Lines returns some that do nothing until they are run. A client has one set at most.
@@ -140,7 +142,8 @@ func (l *Lines) review() {
 	g := l.client.members
 	if g.electing.Store(len(open) > 0 && !isLed); leader == nil {
 		g.leader.Store(nil)
-	} else if g.leader.Swap(leader.member) != leader.member {
+	} else if g.leader.Swap(leader.member) != leader.member || l.term != term {
+		l.term = term
 		g.follow(leader.member)
 		leader.wake()
 		l.cfg.NewLeader()

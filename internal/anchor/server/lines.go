@@ -122,7 +122,7 @@ func (l *line) tell() {
 			told.Entries, hidden = v.News(l.reader, next)
 			rest, news = min(rest, hidden), v.stale
 		}
-		if rest <= 0 || told.Pong != 0 || told.Leads != last.Leads || told.Led != last.Led {
+		if rest <= 0 || told.Pong != 0 || told.Leads != last.Leads || told.Led != last.Led || told.Term != last.Term {
 			if extendDeadline(l.w); remote.WriteFrame(l.w, told) != nil || l.control.Flush() != nil {
 				return
 			}
