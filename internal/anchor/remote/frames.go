@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/internal/anchor"
@@ -37,13 +38,20 @@ type Said struct {
 
 // Told is a member's frame.
 type Told struct {
-	// Leads says that it is the leader of Term, and Led that it is or hears one.
+	// Signs says that its group has ended its roll call. Otherwise it may be an old backup, and the rest draws no call to it.
+	Signs bool `json:"signs,omitempty"`
+	// Leads says that it is the leader of Reign, and Led that it is or hears one.
 	Leads   bool           `json:"leads,omitempty"`
 	Led     bool           `json:"led,omitempty"`
-	Term    uint64         `json:"term,omitempty"`
+	Reign   Reign          `json:"reign"`
 	Entries []anchor.Entry `json:"entries,omitempty"`
 	Pong    uint64         `json:"pong,omitempty"`
 }
+
+// A Reign is the number of a group, and a term of that.
+type Reign [2]uint64
+
+func (r Reign) follows(other Reign) bool { return slices.Compare(r[:], other[:]) > 0 }
 
 // WriteFrame makes one write, and so one packet.
 func WriteFrame(w io.Writer, frame any) error {

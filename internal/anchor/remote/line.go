@@ -34,9 +34,9 @@ type lineState struct {
 	told   Told
 	toldAt time.Time
 	trips  []time.Duration
-	// said is the last holding that was sent, and saidIn the term of the leader that it was sent to.
+	// said is the last holding that was sent, and saidIn the reign of the leader that it was sent to.
 	said   *Holding
-	saidIn uint64
+	saidIn Reign
 	pinged time.Time
 	ping   uint64
 	wants  bool
@@ -155,8 +155,8 @@ func (l *line) next(isPing bool) (said Said, isNews bool) {
 			said.Trip = l.trip()
 		}
 	}
-	if l.told.Leads && (l.said != l.newest || l.saidIn != l.told.Term) {
-		said.Holding, l.saidIn = l.newest, l.told.Term
+	if l.told.Leads && (l.said != l.newest || l.saidIn != l.told.Reign) {
+		said.Holding, l.saidIn = l.newest, l.told.Reign
 	} else if l.said == nil {
 		said.Holding = l.newest
 	}

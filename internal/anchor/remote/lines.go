@@ -43,9 +43,9 @@ type Lines struct {
 	all []*line
 	// newest is the last holding that was signed.
 	newest *Holding
-	// source sends the entries, and term is that of the last leader.
+	// source sends the entries, and reign is that of the last leader.
 	source *line
-	term   uint64
+	reign  Reign
 }
 
 // Lines returns some that do nothing until they are run. A client has one set at most.
@@ -120,18 +120,18 @@ func (l *Lines) post(ctx context.Context, signed Holding) {
 // review must hold the lock. It follows each frame, and the end of each line.
 func (l *Lines) review() {
 	var leader, nearest *line
-	open := slices.DeleteFunc(slices.Clone(l.all), func(line *line) bool { return line.toldAt.IsZero() })
-	term, isLed := uint64(0), false
-	for _, line := range open {
-		if time.Since(line.toldAt) < sourcePatience {
-			term = max(term, line.told.Term)
+	var reign Reign
+	live := slices.DeleteFunc(slices.Clone(l.all), func(line *line) bool { return !line.told.Signs || time.Since(line.toldAt) >= sourcePatience })
+	for _, line := range live {
+		if line.told.Led && line.told.Reign.follows(reign) {
+			reign = line.told.Reign
 		}
 	}
-	for _, line := range open {
-		if !line.told.Led || line.told.Term != term || time.Since(line.toldAt) >= sourcePatience {
+	for _, line := range live {
+		if !line.told.Led || line.told.Reign != reign {
 			continue
 		}
-		if isLed = true; line.told.Leads {
+		if line.told.Leads {
 			leader = line
 		}
 		if nearest == nil || line.distance() < nearest.distance() {
@@ -140,10 +140,10 @@ func (l *Lines) review() {
 	}
 	l.takeEntriesFrom(nearest)
 	g := l.client.members
-	if g.electing.Store(len(open) > 0 && !isLed); leader == nil {
+	if g.electing.Store(len(live) > 0 && nearest == nil); leader == nil {
 		g.leader.Store(nil)
-	} else if g.leader.Swap(leader.member) != leader.member || l.term != term {
-		l.term = term
+	} else if g.leader.Swap(leader.member) != leader.member || l.reign != reign {
+		l.reign = reign
 		g.follow(leader.member)
 		leader.wake()
 		l.cfg.NewLeader()

@@ -111,8 +111,11 @@ func (l *line) tell() {
 	due := time.NewTimer(0)
 	defer due.Stop()
 	for ctx := l.r.Context(); ctx.Err() == nil; {
-		reign, v := l.reign.Load(), l.latest.Load()
-		told := remote.Told{Leads: reign.leads(), Led: reign.Leader != group.Seat{}, Term: l.group.Status().Term, Pong: l.ping.Swap(0)}
+		reign, v, member := l.reign.Load(), l.latest.Load(), l.group.Status()
+		told := remote.Told{
+			Signs: v.Stage.Signs(), Leads: reign.leads(), Led: reign.Leader != group.Seat{},
+			Reign: remote.Reign{member.Group.Number, member.Term}, Pong: l.ping.Swap(0),
+		}
 		rest, news := remote.BeatEvery-time.Since(spoke), (<-chan struct{})(nil)
 		if length := v.Log().Len(); !l.wantsEntries.Load() || next == 0 || next > length {
 			next = length - min(length, newsRepeated)
@@ -122,7 +125,7 @@ func (l *line) tell() {
 			told.Entries, hidden = v.News(l.reader, next)
 			rest, news = min(rest, hidden), v.stale
 		}
-		if rest <= 0 || told.Pong != 0 || told.Leads != last.Leads || told.Led != last.Led || told.Term != last.Term {
+		if rest <= 0 || told.Pong != 0 || told.Leads != last.Leads || told.Led != last.Led || told.Reign != last.Reign {
 			if extendDeadline(l.w); remote.WriteFrame(l.w, told) != nil || l.control.Flush() != nil {
 				return
 			}

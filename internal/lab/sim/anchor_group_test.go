@@ -337,7 +337,9 @@ func TestABackupFromBeforeTheGroupGrewJoinsIt(t *testing.T) {
 		first.putBack(first.oldDisks())
 		first.severed = true
 		first.start()
-		w.runFor(20 * time.Second)
+		w.runFor(time.Second)
+		w.nodes[0].process.reader.via = 0 // only a node that calls it can tell it of the others
+		w.runFor(19 * time.Second)
 		w.finalizeBlock()
 		w.expect(!first.life.View().Leads, "it still takes itself for the whole anchor")
 		first.severed = false
