@@ -338,7 +338,7 @@ func TestABackupFromBeforeTheGroupGrewJoinsIt(t *testing.T) {
 		first.severed = true
 		first.start()
 		w.runFor(time.Second)
-		w.nodes[0].process.reader.via = 0 // only a node that calls it can tell it of the others
+		each(w.nodes, func(n *node) { n.process.reader.via = 0 }) // it learns of the others from the entries that a quorum hands back
 		w.runFor(19 * time.Second)
 		w.finalizeBlock()
 		w.expect(!first.life.View().Leads, "it still takes itself for the whole anchor")
