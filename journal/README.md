@@ -32,6 +32,8 @@ These twelve decisions shaped Kestrel most.
 - [anchor-on-raft](anchor-on-raft.md): signing only what the group has committed.
 - [group-model](group-model.md): a search of that rule, with weaker rules that fail.
 - [commits-for-notices](commits-for-notices.md): a saved commit in place of a notice, and how a restore takes it back.
+- [lines-to-the-anchor](lines-to-the-anchor.md): cheap acknowledgements, followers that publish, and where the lead sits.
+- [elections-that-feed-themselves](elections-that-feed-themselves.md): why short timers collapsed the anchor among 150.
 - [final-in-two-seconds](final-in-two-seconds.md): a proof for each block, pushed notices, and what each change gains.
 - [fast-blocks](fast-blocks.md): a block as soon as payments wait, what was counted in blocks, and the beats of a busy chain.
 - [changing-the-rules](changing-the-rules.md): how a change is proposed, approved and enacted.
