@@ -138,7 +138,8 @@ type readings [members]reading
 
 func (g *processes) read() (all readings) {
 	for i := range all {
-		answer := must.Get(http.Get("http://" + own(i).String() + "/metrics"))
+		answer, err := http.Get("http://" + own(i).String() + "/metrics")
+		must.Do(err)
 		text := must.Get(io.ReadAll(answer.Body))
 		answer.Body.Close()
 		value := func(name string) float64 {

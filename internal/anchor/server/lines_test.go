@@ -107,7 +107,8 @@ func TestABadFrameEndsItsLine(t *testing.T) {
 	s.must(remote.WriteFrame(&frame, remote.Said{Holding: &forged}))
 	for name, bad := range map[string][]byte{"forged": frame.Bytes(), "too long": {0, 1, 0, 0}, "malformed": {0, 0, 0, 1, 0xff}} {
 		body, sayings := io.Pipe()
-		answer := must.Get(http.DefaultTransport.RoundTrip(must.Get(http.NewRequest(http.MethodPost, s.url+remote.LinePath, body))))
+		answer, err := http.DefaultTransport.RoundTrip(must.Get(http.NewRequest(http.MethodPost, s.url+remote.LinePath, body)))
+		s.must(err)
 		must.Get(sayings.Write(bad))
 		_ = remote.WriteFrame(sayings, remote.Said{Ping: 1}) // the line may have ended already
 		for told := new(remote.Told); remote.ReadFrame(answer.Body, remote.MaxPageBytes, told) == nil; {

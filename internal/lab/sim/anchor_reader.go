@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"time"
@@ -200,7 +201,7 @@ func (r *anchorReader) acknowledge(held *remote.Holding) {
 
 func (r *anchorReader) handBack(held remote.Holding) {
 	has, anchored := uint64(math.MaxUint64), r.replica.Anchor().Checkpoint()
-	if leader := r.g.leader(); leader != nil {
+	if leader := cmp.Or(r.g.members[r.via%len(r.g.members)].leaderInReach(), r.g.leader()); leader != nil {
 		has, anchored = leader.life.Length(), leader.life.View().Log().Checkpoint()
 	}
 	page, summary := r.replica.Poll.HandBack(held, has, handBackPage)
