@@ -8,7 +8,6 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/client/internal/nodes"
 )
 
@@ -50,14 +49,14 @@ func (c *Client) Statement(ctx context.Context, address chain.Key, from, until c
 		}
 		if final.time < needed && from <= now {
 			return fmt.Errorf("the ledger is anchored only up to %s, so payments before %s may be in blocks that are not anchored yet; ask again once they are",
-				book.Dated(final.time), book.Dated(needed))
+				dateText(final.time), dateText(needed))
 		}
 		return nil
 	})
 	if err != nil {
 		return Statement{}, err
 	} else if final.time < from {
-		return Statement{}, fmt.Errorf("the statement would open at %s, which has not come yet", book.Dated(from))
+		return Statement{}, fmt.Errorf("the statement would open at %s, which has not come yet", dateText(from))
 	}
 	book, err := c.provenBook(ctx, final.block.Height)
 	if err != nil {

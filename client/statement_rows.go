@@ -10,7 +10,6 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/client/internal/nodes"
 )
 
@@ -188,7 +187,7 @@ func (g *gathering) shortfall(ctx context.Context, node string, first chain.Heig
 	}
 	if dated >= g.since {
 		short = fmt.Errorf("the nodes that answered keep no payments from before block %d, of %s; start after that, or name a node that keeps more",
-			first, book.Dated(dated))
+			first, dateText(dated))
 	}
 	return short, err
 }

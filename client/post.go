@@ -1,0 +1,160 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/nodes"
+	"harbor.example/kestrel/client/internal/trust"
+	"harbor.example/kestrel/internal/payments/receiptproof"
+	"harbor.example/kestrel/tx"
+)
+
+// The order stays open after each of these, so mend the cause and repeat the call, or cancel the order.
+// Any other tx.Refusal that ends a call is wrapped in the same way as ErrFunds.
+var (
+	ErrFunds         error = tx.RefusedFunds
+	ErrNotSwitchedOn       = errors.New("the chain takes no transactions until protocol 8 is switched on; upgrade it first, and pay with the last release meanwhile")
+)
+
+// mostStepsAtOnce is about 2 MB on its way.
+const mostStepsAtOnce = 32
+
+// Submit sends a transaction that was signed elsewhere, such as from Wallet.Draft, and waits until it is proven that firm.
+// If it fails, another signing may still have paid the order, so ask Show.
+func (c *Client) Submit(ctx context.Context, t *tx.Signed, want Firmness) (Outcome, error) {
+	if err := want.check(); err != nil {
+		return Outcome{}, err
+	}
+	outcome, err := nodes.Persist(ctx, c.nodes, func(ctx context.Context, turn *nodes.Turn) (Outcome, error) {
+		return c.postOne(ctx, turn, t, want)
+	})
+	return outcome, explainRefusal(err, true)
+}
+
+// A provenReceipt is a node's word, and the proof if it says that the transaction has entered.
+type provenReceipt struct {
+	Status chain.Status        `json:"status"`
+	Reason chain.Reason        `json:"reason"`
+	Proof  *receiptproof.Proof `json:"proof"`
+}
+
+// check fails unless the node says that the transaction has entered that firmly.
+func (r *provenReceipt) check(want Firmness) error {
+	if r.Status == chain.StatusDropped {
+		return api.Refuse(api.CodeOrderClosed, "the transaction is dropped as %.20q, which says nothing of its order", r.Reason)
+	} else if !want.metBy(r.Status) {
+		return fmt.Errorf("it says that the transaction is %.20s %.20s", r.Status, r.Reason)
+	}
+	return nil
+}
+
+// postOne sends a transaction to one node, and gets its proof in the answer.
+func (c *Client) postOne(ctx context.Context, turn *nodes.Turn, t *tx.Signed, want Firmness) (Outcome, error) {
+	var said provenReceipt
+	answered := turn.Await(want.delay())
+	url := fmt.Sprintf("%s/v1/transactions?wait=%s&timeout=%dms&proof=true&headers=%d", turn.Node, want, turn.Hold.Milliseconds(), trust.HeadersInProof)
+	covers, err := c.nodes.Ask(ctx, url, turn.Hold, api.Transaction{Bytes: t.Bytes()}, &said)
+	if err = cmp.Or(c.unlessBehind(covers, err), said.check(want)); err != nil {
+		return Outcome{}, err
+	} else if said.Proof == nil {
+		return Outcome{}, fmt.Errorf("it says %s, and proves nothing", said.Status)
+	}
+	outcome, err := c.verifyEntered(ctx, turn.Node, said.Proof, t)
+	if err != nil {
+		return Outcome{}, nodes.Plain(err)
+	} else if !want.metBy(outcome.Receipt.Status) {
+		return Outcome{}, fmt.Errorf("it says %s, but proves only %s", want, outcome.Receipt.Status)
+	}
+	answered()
+	return outcome, nil
+}
+
+// unlessBehind does not count the refusal of a node that may lack money which this client has seen arrive.
+func (c *Client) unlessBehind(covers api.Coverage, err error) error {
+	if nodes.HasCode(err, api.CodeRefused) {
+		return cmp.Or(c.trust.ProvenFloor().Check(covers), err)
+	}
+	return err
+}
+
+// postSteps sends a node the steps that have not entered, as far as it takes them, and waits until it calls the last one final.
+// It sends more at once for as long as the link carries them quickly.
+func (c *Client) postSteps(ctx context.Context, turn *nodes.Turn, draft *tx.Draft, entered *tx.Steps) (refusal error) {
+	var missing []int
+	for step := range draft.Envelope().Steps {
+		if !entered.Has(step) {
+			missing = append(missing, step)
+		}
+	}
+	last := -1
+	for atOnce := 1; len(missing) > 0 && refusal == nil; {
+		some, began := missing[:min(atOnce, len(missing))], time.Now()
+		turn.Await(nodes.Upload)
+		answers := make([]error, len(some))
+		var posting sync.WaitGroup
+		for i, step := range some {
+			posting.Go(func() { answers[i] = c.postStep(ctx, turn.Node, draft, step) })
+		}
+		posting.Wait()
+		for i, step := range some {
+			if answers[i] == nil {
+				last = step
+			}
+		}
+		if missing, refusal = missing[len(some):], cmp.Or(answers...); time.Since(began) < c.nodes.Patience/4 {
+			atOnce = min(4*atOnce, mostStepsAtOnce)
+		}
+	}
+	if last < 0 {
+		return refusal
+	}
+	var said provenReceipt
+	turn.Await(nodes.Upload)
+	url := fmt.Sprintf("%s/v1/transactions/%s?wait=final&timeout=%dms", turn.Node, draft.ID(last), turn.Hold.Milliseconds())
+	return cmp.Or(nodes.Plain(c.nodes.Call(ctx, url, turn.Hold, nil, &said)), said.check(Final))
+}
+
+func (c *Client) postStep(ctx context.Context, node string, draft *tx.Draft, step int) error {
+	t, err := draft.Step(step)
+	if err != nil {
+		return nodes.Halt(err)
+	}
+	answers, covers, err := c.nodes.PostBulk(ctx, node+"/v1/transactions", nodes.Bulk{Type: api.TransactionsType, Body: api.AppendTransaction(nil, t.Bytes())}, 1)
+	if err == nil && answers[0].Error != nil {
+		err = answers[0].Error
+	}
+	return c.unlessBehind(covers, err)
+}
+
+// isSpent reports a node's word that a signing can't enter as the ledger is, for a reason that a newer proof will show.
+func isSpent(err error) bool {
+	refusal, refused := errors.AsType[*Refusal](err)
+	return refused && (slices.Contains([]api.Code{api.CodeOrderClosed, api.CodeExpired, api.CodeGone, api.CodeUnknownSender}, refusal.Code) ||
+		slices.Contains([]tx.Refusal{tx.RefusedIDTaken, tx.RefusedCutover, tx.RefusedMigrate, tx.RefusedUnconverted, tx.RefusedTime}, refusal.Refusal))
+}
+
+// explainRefusal leaves a *Refusal in an error only if nothing was signed, since a node may keep what it claims to refuse.
+func explainRefusal(err error, signed bool) error {
+	refusal, refused := errors.AsType[*Refusal](err)
+	switch {
+	case !refused:
+		return err
+	case refusal.Code == api.CodeNotSwitchedOn:
+		return ErrNotSwitchedOn
+	case !signed:
+		return err
+	case refusal.Code == api.CodeDatedAhead:
+		return fmt.Errorf("%w: %s", ErrFuture, refusal.Message)
+	case refusal.Refusal != "":
+		return fmt.Errorf("the nodes refuse the transaction, since %w; the order stays open, so repeat it under the same ID, or cancel it", refusal.Refusal)
+	}
+	return errors.New("the nodes refuse the transaction, and its order may still be open: " + refusal.Message)
+}
