@@ -63,7 +63,7 @@ func Main(args []string) int {
 		return Main(slices.Concat(args[:at], args[at+1:], []string{"--help"}))
 	}
 	if err != nil {
-		fmt.Fprintf(os.Stderr, "kestrel: %v (see --help)\n", err)
+		fmt.Fprintf(os.Stderr, "kestrel: %v (see --help)\n%s", err, adviseOnRemoved(args))
 		return 2
 	}
 	if err := command.Run(); err != nil {

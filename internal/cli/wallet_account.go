@@ -135,7 +135,7 @@ func printHistory(address chain.Key, page client.Page, whole bool) error {
 	for _, outcome := range outcomes {
 		p := outcome.Payment
 		amount, other := historyCells(address, outcome)
-		rows.add(statusWords[outcome.Receipt.Status].label, amount, other, p.Reference, clockTime(outcome.Receipt.Time), outcome.Receipt.ID)
+		rows.add(statusWords[outcome.Receipt.Status].label, amount, other, reference(transferOf(p).Reference), clockTime(outcome.Receipt.Time), outcome.Receipt.ID)
 	}
 	if len(outcomes) == 0 && page.More {
 		fmt.Println("This page has only payments to the account that never paid, which are left out.")
@@ -169,7 +169,7 @@ func historyCells(address chain.Key, outcome client.Outcome) (amount, other stri
 		sign, other = "", "itself: stops a payroll"
 	case p.Kind() == chain.KindVoid:
 		sign, other = "", "itself: cancels an order"
-	case p.Kind() == chain.KindDeposit && p.To == address:
+	case p.Kind() == chain.KindDeposit && !p.IsTransfer() && p.To == address:
 		sign, other = "+", "the anchor: a deposit"
 	case p.Kind() == chain.KindClaim && p.From == address:
 		other = "the anchor: a claim"

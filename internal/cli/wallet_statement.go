@@ -69,7 +69,7 @@ func (f *statementFlags) export(ctx context.Context, nodes *client.Client, addre
 	for _, line := range statement.Lines {
 		p := line.Payment
 		rows = append(rows, []string{
-			clockTime(line.Receipt.Time), string(line.Receipt.Status), p.From.String(), p.To.String(), decimal(p.Reference),
+			clockTime(line.Receipt.Time), string(line.Receipt.Status), p.From.String(), p.To.String(), reference(transferOf(p).Reference).String(),
 			decimal(line.Received), decimal(line.Sent), decimal(line.Fee), decimal(line.Balance), line.Receipt.ID.String(),
 		})
 	}

@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
-	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
@@ -36,7 +34,9 @@ type Migration struct {
 
 // A Finding sums up a key's past.
 type Finding struct {
-	// Count is the account's, and Imports are the records that it needs.
+	// Needed is false if the key has migrated before, or has no past.
+	Needed bool `json:"needed"`
+	// Count is the account's, and Imports are the records that it must have.
 	Count   uint64 `json:"count"`
 	Imports int    `json:"imports"`
 	// Lacking and Unowned count the payments that only TrustBooks covers: those that nothing shows, and those by nonce that no book has.
@@ -44,24 +44,32 @@ type Finding struct {
 	Unowned int    `json:"unowned"`
 }
 
-// Run migrates the key, unless it needs no migration. It may be killed, repeated or raced, but ends only while the key's payers pause.
+// Run migrates the key. It may be killed, repeated or raced, but ends only while the key's payers pause.
+// If the key has migrated, or has no past, it still imports what these books add.
 func (m *Migration) Run(ctx context.Context, w *client.Wallet) error {
-	if _, err := m.readBooks(); err != nil { // a slip in a path must not cost a conversion
+	b, err := m.readBooks() // a slip in a path must not cost a conversion
+	if err != nil {
 		return err
 	}
-	return w.Migrate(ctx, func(ctx context.Context, count uint64) ([]tx.Import, error) {
-		p, err := m.gather(ctx, count)
+	return w.Migrate(ctx, func(ctx context.Context, count uint64, needed bool) ([]tx.Import, error) {
+		if !needed && b.debts == nil {
+			return nil, nil
+		}
+		p, err := m.gather(ctx, count, m.TrustBooks || !needed)
 		if err != nil {
 			return nil, err
-		} else if len(p.unowned) > 0 && !m.TrustBooks {
+		} else if len(p.unowned) > 0 && needed && !m.TrustBooks {
 			last := p.unowned[len(p.unowned)-1]
 			return nil, fmt.Errorf("the key has paid by nonce, and %w: there are %d, and the last paid %d to %s with the nonce %d", ErrUnowned, len(p.unowned), last.Amount, last.To, last.Nonce)
 		}
-		imports := p.imports()
-		if m.Found != nil {
-			m.Found(Finding{count, len(imports), p.lacking, len(p.unowned)})
+		ended := p.endedByBooks()
+		if needed {
+			p.addEndedByLedger(ended)
 		}
-		return imports, nil
+		if m.Found != nil {
+			m.Found(Finding{needed, count, len(ended), p.lacking, len(p.unowned)})
+		}
+		return p.imports(ended), nil
 	})
 }
 
@@ -80,71 +88,40 @@ func (m *Migration) readBooks() (*books, error) {
 	return b, nil
 }
 
-// gather reads the books after the count was taken, since a wallet that still runs writes its book before it sends.
-func (m *Migration) gather(ctx context.Context, count uint64) (p *past, err error) {
-	b, err := m.readBooks()
+// gather ends once the account's count has stood still while it read, or a newer fact could stand in for one that is missing.
+func (m *Migration) gather(ctx context.Context, count uint64, mayLack bool) (p *past, _ error) {
+	for moved := error(nil); ; moved = client.ErrStillPaying {
+		b, err := m.readBooks() // after the count was taken, since a wallet that still runs writes its book before it sends
+		if err != nil {
+			return nil, err
+		}
+		lacks := m.Client.ReadPast(ctx, m.Payer, count, &m.proven, func() bool {
+			p = newPast(b, &m.proven, count)
+			return p.lacking == 0
+		})
+		if lacks != nil && !errors.Is(lacks, client.ErrNeedsArchive) {
+			return nil, errors.Join(lacks, moved)
+		}
+		switch view, err := m.Client.Records(ctx, m.Payer); {
+		case err != nil:
+			return nil, errors.Join(err, moved)
+		case view.Account.Sent() != count:
+			count = view.Account.Sent()
+		case p.known > count:
+			return nil, fmt.Errorf("the books and the nodes show %d payments, but the key has made only %d; is a book from a copy of this chain?", p.known, count)
+		case p.lacking > 0 && !mayLack:
+			return nil, fmt.Errorf("the books and the nodes lack %d of the key's %d payments: %w", p.lacking, count, lacks)
+		default:
+			p.closed = view.Account.NoPlain()
+			return p, nil
+		}
+	}
+}
+
+func (m *Migration) gatherNow(ctx context.Context) (*past, error) {
+	view, err := m.Client.Records(ctx, m.Payer)
 	if err != nil {
 		return nil, err
 	}
-	err = m.Client.ReadPast(ctx, m.Payer, count, &m.proven, func() bool {
-		p = newPast(b, &m.proven, count)
-		return p.lacking == 0
-	})
-	if !errors.Is(err, client.ErrNeedsArchive) {
-		return p, err
-	} else if m.TrustBooks {
-		return p, nil
-	}
-	return nil, fmt.Errorf("the books and the nodes lack %d of the key's %d payments: %w", p.lacking, count, err)
-}
-
-// gatherNow also reports whether plain payments are barred, so that the past can grow no more.
-func (m *Migration) gatherNow(ctx context.Context) (p *past, closed bool, err error) {
-	view, err := m.Client.Records(ctx, m.Payer)
-	if err != nil {
-		return nil, false, err
-	}
-	p, err = m.gather(ctx, view.Account.Sent())
-	return p, view.Account.NoPlain(), err
-}
-
-// imports returns a record for each undated order and each payroll that plain payments have touched.
-func (p *past) imports() (imports []tx.Import) {
-	ended, dated := map[chain.OrderKey]ending{}, map[chain.OrderKey]bool{}
-	for i := range p.debts {
-		switch d := &p.debts[i]; {
-		case d.Payroll != "" && d.State != "recorded": // with no date too, since the book refused a repeat that had lost its date
-			for _, placed := range []uint64{0, d.Placed} {
-				ended[client.OldPayroll(p.payer, d.Payroll, placed).Key] = ending{}
-			}
-		case d.Payroll != "":
-		case d.Placed != 0:
-			dated[chain.Order{Payer: p.payer, ID: d.ID, Placed: d.Placed}.Key()] = true
-		default:
-			if e, key := p.ofSingle(d), client.OldOrder(p.payer, d.ID, nil).Key; e.fate != Owed {
-				ended[key] = ended[key].or(e)
-			}
-		}
-	}
-	for key := range p.table {
-		if key.InSeries() {
-			ended[key.Stop()] = ending{}
-		} else if key != chain.ConversionKey && !dated[key] {
-			if e := p.byLedger(key); e.fate != Owed {
-				ended[key] = ended[key].or(e)
-			}
-		}
-	}
-	for _, key := range slices.SortedFunc(maps.Keys(ended), chain.OrderKey.Compare) {
-		old := tx.Import{Key: key}
-		if e := ended[key]; e.fate == Paid {
-			old.Terms = client.OldOrder(p.payer, "", new(e.transfer())).Terms
-		}
-		imports = append(imports, old)
-	}
-	return imports
-}
-
-func (t terms) transfer() tx.Transfer {
-	return tx.Transfer{To: t.To, Amount: t.Amount, Reference: tx.ShortReference(t.Reference)}
+	return m.gather(ctx, view.Account.Sent(), m.TrustBooks)
 }

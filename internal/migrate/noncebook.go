@@ -112,9 +112,9 @@ func (b *books) readPayrollFile(path, name string) error {
 	latest := map[row]debt{}
 	for _, r := range rows {
 		d := debt{Payroll: name, terms: termsOf(&r.Payment), Twin: r.Twin, State: "sent", Payment: &r.Payment}
-		if r.Receipt != nil && r.Receipt.Status.Paid() {
+		if r.Receipt != nil && r.Receipt.Status == chain.StatusFinal {
 			d.State = "paid"
-		} else if r.Receipt != nil {
+		} else if r.Receipt != nil && r.Receipt.Status.Settled() {
 			d.State = "lapsed"
 		}
 		latest[row{d.terms, d.Twin}] = d

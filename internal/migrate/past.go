@@ -20,8 +20,10 @@ type past struct {
 	// unowned are the payments by nonce that paid, and that no book has an order for. alike counts them by payee and amount.
 	unowned []chain.Payment
 	alike   map[terms]int
-	// lacking is how many of the account's count are not known.
-	lacking uint64
+	// known is how much of the account's count all these explain, and lacking what they leave.
+	known, lacking uint64
+	// closed says that plain payments are barred, so that none can be added.
+	closed bool
 }
 
 type record struct {
@@ -37,7 +39,7 @@ func newPast(b *books, proven *client.Past, count uint64) *past {
 	for _, o := range proven.Outcomes {
 		p.addOutcome(o)
 	}
-	for _, r := range slices.Concat(proven.Records, b.records) {
+	for _, r := range slices.AppendSeq(slices.Clone(b.records), maps.Keys(proven.Records)) {
 		p.add(record{OrderRecord: r})
 	}
 	known := p.transfers + uint64(len(b.nonces))
@@ -49,7 +51,7 @@ func newPast(b *books, proven *client.Past, count uint64) *past {
 	for _, records := range p.table {
 		known += uint64(len(records))
 	}
-	p.lacking = count - min(known, count)
+	p.known, p.lacking = known, count-min(known, count)
 	p.findUnowned()
 	return p
 }
@@ -89,8 +91,8 @@ func (p *past) findUnowned() {
 	for _, s := range p.strangers {
 		unowned[s.ID(p.chainID)] = s
 	}
-	for nonce, o := range p.users {
-		if o.Receipt.Status.Paid() && !o.Payment.IsVoid() && !p.nonces[nonce] {
+	for _, o := range p.users {
+		if o.Receipt.Status.Paid() && !o.Payment.IsVoid() {
 			unowned[o.Receipt.ID] = *o.Payment
 		}
 	}

@@ -19,14 +19,14 @@ var ErrNoPayroll = errors.New("no earlier wallet has begun a payroll of that nam
 
 // Rest returns the fate of each row of an old payroll's sheet. The key must have migrated, or an earlier wallet could still pay some.
 func (m *Migration) Rest(ctx context.Context, name string, placed uint64, sheet []tx.Transfer) ([]Fate, error) {
-	p, closed, err := m.gatherNow(ctx)
+	p, err := m.gatherNow(ctx)
 	if err != nil {
 		return nil, err
 	}
 	old := p.payroll(name, placed)
 	if !old.hasBegun() {
 		return nil, ErrNoPayroll
-	} else if !closed {
+	} else if !p.closed {
 		return nil, client.ErrMigrate
 	}
 	return old.fates(sheet)
@@ -137,10 +137,15 @@ func (p *payroll) fates(sheet []tx.Transfer) ([]Fate, error) {
 	if missing := p.readRounds(known) + p.readBooked(known); missing > 0 {
 		return nil, fmt.Errorf("%w: give the sheet with every row that has paid, as it was then", client.ErrPayrollChanged)
 	}
-	fates, cancelled := make([]Fate, len(rows)), p.wasCancelled()
+	fates, cancelled, booked := make([]Fate, len(rows)), p.wasCancelled(), map[row]bool{}
+	for _, d := range p.booked {
+		booked[row{d.terms, d.Twin}] = true
+	}
 	for i, r := range rows {
 		switch fates[i] = known[r]; {
 		case fates[i] > Dropped:
+		case p.lacking > 0 && !booked[r]: // the payer's word covers only what a book has
+			fates[i] = Doubtful
 		case cancelled:
 			fates[i] = Cancelled
 		case len(p.rounds) == 0 && p.alike[terms{To: r.To, Amount: r.Amount}] > 0: // a wallet that began a round had compared these

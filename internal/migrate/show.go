@@ -25,7 +25,7 @@ type Shown struct {
 
 // Show signs nothing. placed is the order's date, or 0.
 func (m *Migration) Show(ctx context.Context, id string, placed uint64) (Shown, error) {
-	p, _, err := m.gatherNow(ctx)
+	p, err := m.gatherNow(ctx)
 	if err != nil {
 		return Shown{}, err
 	}
