@@ -30,20 +30,40 @@ func (c *walletBalanceCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		reserved, err := reservedBy(ctx, nodes, address, account.Final.Account)
+		if err != nil {
+			return err
+		}
 		if c.JSON {
-			return printJSON(account)
+			return printJSON(struct {
+				client.Account
+				Reserved uint64 `json:"reserved,string,omitempty"`
+			}{account, reserved})
 		}
 		rows := newTable()
 		rows.add("account", address)
 		rows.add(statusWords[chain.StatusFinal].label, number(account.Final.Balance))
 		rows.add(statusWords[chain.StatusCommitted].label, number(account.Committed.Balance))
-		if account.Committed.Converted() {
-			rows.add("payments sent", account.Committed.Sent())
-		} else {
+		if reserved > 0 {
+			rows.add("reserved", number(reserved))
+		}
+		if !account.Committed.Converted() {
 			rows.add("next nonce", account.Committed.Nonce)
 		}
 		return rows.Flush()
 	})
+}
+
+// reservedBy returns what an account's open payrolls and grants hold besides its final balance.
+func reservedBy(ctx context.Context, nodes *client.Client, address chain.Key, final chain.Account) (uint64, error) {
+	if !final.NoPlain() {
+		return 0, nil
+	}
+	view, err := nodes.Records(ctx, address)
+	if err != nil {
+		return 0, err
+	}
+	return view.Reserved()
 }
 
 type walletHistoryCommand struct {
