@@ -30,7 +30,7 @@ func (c *walletBalanceCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		reserved, err := reservedBy(ctx, nodes, address, account.Final.Account)
+		reserved, err := reservedBy(ctx, nodes, address, account.Final)
 		if err != nil {
 			return err
 		}
