@@ -32,12 +32,15 @@ type errand struct {
 	progress func(Outcome)
 
 	now present
-	// mu guards the rest, since a node that is silent has its attempt overtaken by another's.
+	// mu guards from and open, since a node that is silent has its attempt overtaken by another's.
 	mu sync.Mutex
 	// from is a second before which a dated order has no record.
-	from   uint64
-	open   Outcome
-	signed *tx.Draft
+	from uint64
+	open Outcome
+	// signing is held while the key is asked, which may take long. It guards signed, and why the errand can't sign.
+	signing chan struct{}
+	signed  *tx.Draft
+	refusal error
 }
 
 // A finding is an outcome, and the proof that it came from.
@@ -47,7 +50,7 @@ type finding struct {
 }
 
 func (e *errand) run(ctx context.Context) (finding, error) {
-	e.now, e.from = e.client.present(ctx), e.order.envelope.Date
+	e.now, e.from, e.signing = e.client.present(ctx), e.order.envelope.Date, make(chan struct{}, 1)
 	found, err := nodes.Persist(ctx, e.client.nodes, e.attempt)
 	if err != nil {
 		found.Outcome = Outcome{record: e.open.record, State: e.open.State}
@@ -74,6 +77,7 @@ func (e *errand) attempt(ctx context.Context, turn *nodes.Turn) (finding, error)
 		} else if sent == sendings {
 			return finding{}, errors.Join(errors.New("its proof shows the order no further than before"), nodes.Plain(spent))
 		}
+		turn.Pause()
 		draft, err := e.sign(ctx, found.seen, spent != nil)
 		if err != nil {
 			return finding{}, err
@@ -127,10 +131,13 @@ func (e *errand) note(open Outcome, seen *sight) {
 
 // sign keeps the last signing, unless a node has found that spent and has a newer proof.
 func (e *errand) sign(ctx context.Context, seen *sight, renew bool) (*tx.Draft, error) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.signed != nil && (!renew || e.signed.Envelope().Since > seen.Second) {
-		return e.signed, nil
+	e.signing <- struct{}{}
+	defer func() { <-e.signing }()
+	if err := ctx.Err(); err != nil { // another attempt may have ended the call
+		return nil, err
+	}
+	if e.refusal != nil || e.signed != nil && (!renew || e.signed.Envelope().Since > seen.Second) {
+		return e.signed, nodes.Halt(e.refusal)
 	}
 	draft, err := e.client.draftOn(ctx, seen, e.order, e.steps)
 	if err != nil {
@@ -139,15 +146,15 @@ func (e *errand) sign(ctx context.Context, seen *sight, renew bool) (*tx.Draft, 
 		return e.signed, nil
 	}
 	if e.signed == nil && e.mayBegin != nil {
-		if err := e.mayBegin(ctx, seen); err != nil {
-			return nil, nodes.Halt(err)
-		}
+		e.refusal = e.mayBegin(ctx, seen)
 	}
-	if err := e.wallet.sign(ctx, draft); err != nil {
-		return nil, nodes.Halt(err)
+	if e.refusal == nil {
+		e.refusal = e.wallet.sign(ctx, draft)
 	}
-	e.signed = draft
-	return draft, nil
+	if e.refusal == nil {
+		e.signed = draft
+	}
+	return e.signed, nodes.Halt(e.refusal)
 }
 
 // draftOn takes since from the proof, and never from a clock or a caller's date. The loser of a race for an ID can then never enter.

@@ -48,7 +48,8 @@ func (s *subject) judgeLasting(seen *sight) (Outcome, error) {
 	switch {
 	case seen.cutover == tx.Never && (len(s.steps) == 0 || !s.steps[0].Migrates()):
 		return Outcome{}, forNow{ErrMigrate}
-	case seen.oldSeries, record.State == tx.Old && record.Terms == tx.Terms{}:
+	case seen.oldSeries && (record.State == tx.Unknown || record.State == tx.Open && s.steps != nil), // a cancel can still free its hold
+		record.State == tx.Old && record.Terms == tx.Terms{}:
 		return Outcome{}, fmt.Errorf("%w: %q", ErrOld, s.id)
 	case s.terms != tx.Terms{} && record.Terms != tx.Terms{} && s.terms != record.Terms:
 		return Outcome{}, fmt.Errorf("%w: %q", ErrKeyReused, s.id)

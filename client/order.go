@@ -107,7 +107,7 @@ func lasting(chainID chain.Hash, payer tx.Authority, id string) (*subject, error
 
 // setSteps gives the order its terms, and refuses one that no ledger takes.
 func (s *subject) setSteps(steps []tx.Step) error {
-	draft, err := s.draft(steps, s.envelope.Date, 0)
+	draft, err := s.draft(steps, tx.Never, 0) // the terms are the same in any window
 	if err == nil {
 		s.steps, s.terms = steps, draft.Envelope().Terms()
 	}

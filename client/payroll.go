@@ -71,12 +71,22 @@ func (w *Wallet) sheetOf(p *Payroll) (*sheet, error) {
 	sorted, places := tx.SortRows(p.Rows)
 	for i, row := range places {
 		s.stepOf[row] = uint8(i / tx.MaxOperations)
-		if i > 0 && sorted[i] == sorted[i-1] {
-			s.duplicates = append(s.duplicates, row)
+	}
+	s.duplicates = duplicatesIn(sorted, places)
+	return s, s.setSteps(tx.PayrollSteps(sorted))
+}
+
+// Duplicates returns the places of the rows that equal an earlier one.
+func Duplicates(rows []tx.Transfer) []int { return duplicatesIn(tx.SortRows(rows)) }
+
+func duplicatesIn(sorted []tx.Transfer, places []int) (duplicates []int) {
+	for i := 1; i < len(sorted); i++ {
+		if sorted[i] == sorted[i-1] {
+			duplicates = append(duplicates, places[i])
 		}
 	}
-	slices.Sort(s.duplicates)
-	return s, s.setSteps(tx.PayrollSteps(sorted))
+	slices.Sort(duplicates)
+	return duplicates
 }
 
 // name returns the payroll with no terms, so that whatever has begun under its name is found.

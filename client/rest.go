@@ -44,6 +44,8 @@ func (w *Wallet) Rest(ctx context.Context, p Payroll) (Payroll, error) {
 		switch {
 		case err != nil:
 			return Payroll{}, err
+		case found.seen.oldSeries || found.record.State == tx.Old:
+			return Payroll{}, fmt.Errorf("%w: %q", ErrOld, p.Name)
 		case p.Name == first && found.record.Terms == tx.Terms{}:
 			return Payroll{}, fmt.Errorf("%w: %q", ErrNoOrder, first)
 		case found.State == Unpaid, found.State != Cancelled && found.record.Terms == s.terms:
@@ -60,8 +62,6 @@ func (w *Wallet) endAndSubtract(ctx context.Context, s *sheet, rows []tx.Transfe
 	ended, err := w.cancel(ctx, s.name())
 	if err != nil {
 		return nil, err
-	} else if ended.record.State == tx.Old {
-		return nil, fmt.Errorf("%w: %q", ErrOld, s.id)
 	}
 	steps := &paidSteps{client: w.client, order: &s.envelope, record: ended.record, found: map[int][]tx.Transfer{}}
 	if ended.record.Terms == s.terms {

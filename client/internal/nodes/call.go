@@ -42,7 +42,7 @@ func (s *Set) Ask(ctx context.Context, url string, held time.Duration, body, int
 }
 
 func (s *Set) AskOnce(ctx context.Context, url string, held time.Duration, body, into any) (api.Coverage, error) {
-	ctx, watchdog, stop := s.watch(ctx, held, body)
+	ctx, watchdog, stop := s.watch(ctx, held)
 	defer stop()
 	response, covers, err := s.Open(ctx, url, body)
 	if err != nil {

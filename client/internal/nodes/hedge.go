@@ -11,7 +11,7 @@ const Silence = 300 * time.Millisecond
 // A Delay is a kind of call, whose answers take about equally long.
 type Delay int
 
-// An Upload's time depends on its size, so it is always given Patience.
+// An Upload's time depends on its size and the link, so it is given the turn's Hold, which grows.
 const (
 	Proof Delay = iota
 	Commit
@@ -28,12 +28,12 @@ const (
 // hedging is what a client has learned of its nodes' pace, and its budget for asking two at once.
 type hedging struct {
 	mu      sync.Mutex
-	usual   [Upload + 1]time.Duration
+	usual   [Upload]time.Duration
 	credits int
 }
 
-func newHedging(patience time.Duration) *hedging {
-	return &hedging{usual: [...]time.Duration{Commit: 250 * time.Millisecond, Finality: 500 * time.Millisecond, Upload: patience}, credits: mostCredits}
+func newHedging() *hedging {
+	return &hedging{usual: [...]time.Duration{Commit: 250 * time.Millisecond, Finality: 500 * time.Millisecond}, credits: mostCredits}
 }
 
 func (h *hedging) earn() {
@@ -74,9 +74,16 @@ type Turn struct {
 	silence *time.Timer
 }
 
+// Pause says that the attempt waits for no node, until its next Await.
+func (t *Turn) Pause() { t.silence.Stop() }
+
 // Await says that the attempt now waits for an answer. Call the result if that comes, and is good.
 func (t *Turn) Await(kind Delay) (answered func()) {
 	began := time.Now()
+	if kind == Upload {
+		t.silence.Reset(t.Hold + Silence)
+		return func() {}
+	}
 	t.silence.Reset(t.hedging.limit(kind))
 	return func() { t.hedging.learn(kind, time.Since(began)) }
 }

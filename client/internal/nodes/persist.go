@@ -1,6 +1,7 @@
 package nodes
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,7 +73,8 @@ func Persist[T any](ctx context.Context, s *Set, attempt func(context.Context, *
 		case e := <-ended:
 			e.silence.Stop()
 			if h, halts := errors.AsType[Halted](e.err); e.err == nil || halts && ctx.Err() == nil {
-				s.first.Store(uint64(slices.Index(s.URLs, e.Node)))
+				// A node that was gone round can win with the next one's work, so later calls start at that.
+				s.first.Store(uint64(slices.Index(s.URLs, cmp.Or(p.leading, e.try).Node)))
 				return e.value, h.error
 			} else if ctx.Err() == nil {
 				if err := p.fail(e.try, e.err); err != nil {

@@ -44,7 +44,7 @@ type link struct {
 
 // New calls nobody yet.
 func New(g *chain.Genesis, urls []string, witnesses int, patience time.Duration, web *http.Client) *Set {
-	l := &link{Genesis: g, Patience: patience, HTTP: web, chainID: g.ChainID(), depths: depths{nodes: map[string]*depth{}}, hedging: newHedging(patience)}
+	l := &link{Genesis: g, Patience: patience, HTTP: web, chainID: g.ChainID(), depths: depths{nodes: map[string]*depth{}}, hedging: newHedging()}
 	return &Set{link: l, URLs: urls, Witnesses: witnesses}
 }
 

@@ -34,10 +34,7 @@ type watchdog struct {
 }
 
 // watch returns the context of a call whose answer may take held longer to begin.
-func (s *Set) watch(ctx context.Context, held time.Duration, body any) (context.Context, watchdog, func()) {
-	if bulk, isBulk := body.(Bulk); isBulk {
-		held += s.Patience * time.Duration(len(bulk.Body)) / uploadPerPatience
-	}
+func (s *Set) watch(ctx context.Context, held time.Duration) (context.Context, watchdog, func()) {
 	ctx, end := context.WithTimeout(ctx, held+s.LongestStay(ctx))
 	ctx, cancel := context.WithCancelCause(ctx)
 	silence := time.AfterFunc(held+s.Patience, func() { cancel(silentFor(s.Patience)) })
