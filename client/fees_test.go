@@ -15,6 +15,7 @@ import (
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 	"harbor.example/kestrel/keys"
+	"harbor.example/kestrel/tx"
 )
 
 func TestWalletsFollowAChangeOfFees(t *testing.T) {
@@ -35,11 +36,11 @@ func TestWalletsFollowAChangeOfFees(t *testing.T) {
 	opening := pay(keys.Generate().Public())
 
 	newcomer := keys.Generate().Public()
-	preview := must.Get(payer.Preview(ctx, client.Payroll{Name: "wages", Placed: time.Now(), Orders: []client.Order{
+	preview := must.Get(payer.Preview(ctx, client.Payroll{Name: "wages", Placed: time.Now(), Rows: []tx.Transfer{
 		{To: bob, Amount: 1}, {To: newcomer, Amount: 2}, {To: newcomer, Amount: 3},
 	}}))
-	if preview.Fees.Uint64() != 120 {
-		t.Errorf("a seal and three rows, of which one opens an account, would pay %d in fees", preview.Fees)
+	if preview.Fees != 215 {
+		t.Errorf("a lasting record and three rows, of which one opens an account, would pay %d in fees", preview.Fees)
 	}
 	answering := func(answer string) string {
 		return through(t, net.URLs[0], func(path string, body []byte) []byte {

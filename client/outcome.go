@@ -30,7 +30,7 @@ type Outcome struct {
 	Receipt chain.Receipt `json:"receipt"`
 	// Payment is nil while the payment is pending or reverted. From a Wallet it is nil unless an earlier release ended the order.
 	Payment *chain.Payment `json:"payment,omitempty"`
-	// Transaction is the one that ended a Wallet's order, if its proof shows that.
+	// Transaction is the one that was looked up by its ID, or that ended a Wallet's order if the proof shows that.
 	Transaction *tx.Signed `json:"-"`
 	// Block is the one that the quorum or the anchor signed. The outcome was settled in it or before it.
 	Block *chain.Header `json:"block,omitempty"`

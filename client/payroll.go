@@ -76,9 +76,6 @@ func (w *Wallet) sheetOf(p *Payroll) (*sheet, error) {
 	return s, s.setSteps(tx.PayrollSteps(sorted))
 }
 
-// Duplicates returns the places of the rows that equal an earlier one.
-func Duplicates(rows []tx.Transfer) []int { return duplicatesIn(tx.SortRows(rows)) }
-
 func duplicatesIn(sorted []tx.Transfer, places []int) (duplicates []int) {
 	for i := 1; i < len(sorted); i++ {
 		if sorted[i] == sorted[i-1] {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/nodes"
 	"harbor.example/kestrel/client/internal/trust"
+	"harbor.example/kestrel/internal/base/ask"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 	"harbor.example/kestrel/tx"
 )
@@ -62,7 +64,7 @@ func (c *Client) postOne(ctx context.Context, turn *nodes.Turn, t *tx.Signed, wa
 	answered := turn.Await(want.delay())
 	url := fmt.Sprintf("%s/v1/transactions?wait=%s&timeout=%dms&proof=true&headers=%d", turn.Node, want, turn.Hold.Milliseconds(), trust.HeadersInProof)
 	covers, err := c.nodes.Ask(ctx, url, turn.Hold, api.Transaction{Bytes: t.Bytes()}, &said)
-	if err = cmp.Or(c.unlessBehind(covers, err), said.check(want)); err != nil {
+	if err = cmp.Or(c.weigh(covers, err), said.check(want)); err != nil {
 		return Outcome{}, err
 	} else if said.Proof == nil {
 		return Outcome{}, fmt.Errorf("it says %s, and proves nothing", said.Status)
@@ -77,10 +79,12 @@ func (c *Client) postOne(ctx context.Context, turn *nodes.Turn, t *tx.Signed, wa
 	return outcome, nil
 }
 
-// unlessBehind does not count the refusal of a node that may lack money which this client has seen arrive.
-func (c *Client) unlessBehind(covers api.Coverage, err error) error {
+// weigh counts a gateway's 413 as a refusal, and not that of a node which may lack money that this client has seen arrive.
+func (c *Client) weigh(covers api.Coverage, err error) error {
 	if nodes.HasCode(err, api.CodeRefused) {
 		return cmp.Or(c.trust.ProvenFloor().Check(covers), err)
+	} else if errors.Is(err, ask.Status(http.StatusRequestEntityTooLarge)) {
+		return api.Refuse(api.CodeTooLarge, "a gateway takes no post of its size; 1,000 transfers need a limit of 150 KB")
 	}
 	return err
 }
@@ -131,7 +135,7 @@ func (c *Client) postStep(ctx context.Context, node string, draft *tx.Draft, ste
 	if err == nil && answers[0].Error != nil {
 		err = answers[0].Error
 	}
-	return c.unlessBehind(covers, err)
+	return c.weigh(covers, err)
 }
 
 // isSpent reports a node's word that a signing can't enter as the ledger is, for a reason that a newer proof will show.

@@ -2,9 +2,13 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
+	"math"
 	"net/http"
+	"net/http/httptest"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -12,6 +16,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/nodes"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/payments/history/historytest"
 	"harbor.example/kestrel/keys"
 )
 
@@ -97,5 +102,34 @@ func TestOnlyAnAnswerRenewsTrustInTheAnchorsKey(t *testing.T) {
 	rested("in a client of the thief's node alone", all[1:], func(w *world, c *Client, id chain.Hash) {
 		w.with(func() { w.anchorDown = true })
 		w.believes(c.Each()["http://a"], id, false)
+	})
+}
+
+func TestAStatementShowsWhatTransactionsCostAndHold(t *testing.T) {
+	tell(t, "and no node can hide any of it", func(w *world) {
+		paid := w.pays(w.device(), w.made(7))
+		w.cancels(w.device(), invoice(8), Cancelled)
+		w.begins(wages("wages", 1001, 5), 1)
+		must.Get(w.device().CancelPayroll(w.soon(), Payroll{Name: "wages"}))
+		if fee, err := w.client().FeeOf(w.soon(), must.Get(w.client().Receipt(w.soon(), paid.Receipt.ID))); fee != 1 || err != nil {
+			w.Errorf("the payment's fee is %d: %v", fee, err)
+		}
+		w.set(func(f *faults) {
+			f.lie = func(_ *http.Request, answer *httptest.ResponseRecorder) {
+				rewrite(answer, func(fields map[string]json.RawMessage) { delete(fields, "postings") })
+			}
+		}, "a")
+		s := must.Get(w.client().Statement(w.soon(), payer.Public(), 0, math.MaxInt64))
+		var got [][4]uint64
+		for _, l := range append(s.Lines[:4:4], s.Lines[len(s.Lines)-1]) {
+			got = append(got, [4]uint64{l.Sent, l.Fee, l.Held, l.Freed})
+		}
+		if want := [][4]uint64{{7, 1}, {0, 1}, {5, 1000, 5}, {5}, {0, 1, 0, 5}}; !slices.Equal(got, want) || len(s.Lines) != 1003 || s.Opening != historytest.Balance {
+			w.Errorf("it opens at %d, and has %d lines such as %v", s.Opening, len(s.Lines), got)
+		}
+		w.set(func(f *faults) { f.down = true }, "b")
+		if s, err := w.client("a", "b").Statement(w.soon(), payer.Public(), 1, math.MaxInt64); err == nil {
+			w.Errorf("the liar's opens at %d", s.Opening)
+		}
 	})
 }

@@ -14,7 +14,6 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/nodes"
-	"harbor.example/kestrel/internal/payments/receiptproof"
 	"harbor.example/kestrel/tx"
 )
 
@@ -139,15 +138,11 @@ func (p *paidSteps) search(ctx context.Context, turn *nodes.Turn) (whole bool, e
 }
 
 func (p *paidSteps) fetch(ctx context.Context, node string, id chain.Hash) error {
-	var answer receiptproof.Transaction
-	if err := p.client.nodes.Call(ctx, fmt.Sprintf("%s/v1/transactions/%s/proof?headers=1", node, id), 0, nil, &answer); nodes.Lacks(err) {
-		return nil
-	} else if err != nil {
-		return nodes.Plain(err)
-	}
-	t, err := tx.Decode(p.order.Chain, answer.Bytes)
+	t, err := p.client.transactionAt(ctx, node, id)
 	if err == nil && t.Envelope().Terms() == p.record.Terms {
 		p.add(t.Step(), t.Envelope().Steps, t.Transfers())
+	} else if !nodes.Lacks(err) {
+		return nodes.Plain(err)
 	}
-	return err
+	return nil
 }

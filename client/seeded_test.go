@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"testing"
@@ -260,5 +261,9 @@ func (r *contest) judgeReaders(got []chain.Payment) {
 	})
 	if view := r.account(); view.Account.Balance != balance || must.Get(view.Reserved()) != 0 {
 		r.Errorf("the payer has %d and has reserved %d, and its entries leave %d", view.Account.Balance, must.Get(view.Reserved()), balance)
+	}
+	s, err := c.Statement(r.within(time.Minute), payer.Public(), 0, math.MaxInt64)
+	if err != nil || s.Opening != historytest.Balance || s.Closing != balance {
+		r.Errorf("the payer's statement goes from %d to %d: %v", s.Opening, s.Closing, err)
 	}
 }

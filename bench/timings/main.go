@@ -29,7 +29,7 @@ var (
 	sizes  = flag.String("wallets", "1000,4000000", "the numbers of wallets, with commas between")
 	warmup = flag.Duration("warmup", time.Minute, "how long the load runs first, to make history")
 	rows   = flag.String("payroll", "", "time only payrolls, of these numbers of rows, with commas between")
-	ways   = flag.String("by", "command,go,typescript", "the ways to pay a payroll; year pays twelve from one book, new-command and new-typescript pay new accounts, and TypeScript needs its client to be built")
+	ways   = flag.String("by", "command,go,typescript", "the ways to pay a payroll; new-command and new-typescript pay new accounts, and TypeScript needs its client to be built")
 )
 
 // A run is one size's cluster, and where its timings go.

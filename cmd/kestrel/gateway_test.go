@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -26,6 +27,7 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/internal/lab/slow"
+	"harbor.example/kestrel/tx"
 )
 
 func loneValidator(t *testing.T) *devnettest.Net {
@@ -50,39 +52,33 @@ func gateway(t *testing.T, target string, takes func(http.ResponseWriter, *http.
 	return server.URL
 }
 
-func payRows(t *testing.T, ctx context.Context, c *client.Client, payer, rows int, sealed func()) {
-	payroll := client.Payroll{Name: "march", Sending: func([]client.PayrollOutcome) error { sealed(); return nil }}
+func payRows(ctx context.Context, c *client.Client, payer, rows int) error {
+	payroll := client.Payroll{Name: "march"}
 	for i := range uint64(rows) {
-		payroll.Orders = append(payroll.Orders, client.Order{To: devnettest.Wallet(9).Public(), Amount: 1 + i, Reference: 1 + i})
+		payroll.Rows = append(payroll.Rows, tx.Transfer{To: devnettest.Wallet(9).Public(), Amount: 1, Reference: tx.ShortReference(i)})
 	}
 	ctx, cancel := context.WithTimeout(ctx, 40*time.Second)
 	defer cancel()
-	outcomes, err := must.Get(c.OpenWallet(devnettest.Wallet(payer), t.TempDir())).PayMany(ctx, payroll, client.Committed)
-	if err != nil || len(outcomes) != rows {
-		t.Fatalf("%d of %d rows have outcomes: %v", len(outcomes), rows, err)
-	}
-	for i, o := range outcomes {
-		if !o.Receipt.Status.Paid() {
-			t.Fatalf("row %d is %s", i, o.Receipt.Status)
-		}
-	}
+	_, err := c.Wallet(devnettest.Wallet(payer)).PayPayroll(ctx, payroll)
+	return err
 }
 
 func TestAPayrollKeepsToAGatewaysLimitOnBodies(t *testing.T) {
 	cluster(t)
 	kestrels := loneValidator(t)
-	for payer, refuse := range []func(http.ResponseWriter){
-		func(w http.ResponseWriter) { w.WriteHeader(http.StatusRequestEntityTooLarge) },
-		func(http.ResponseWriter) { panic(http.ErrAbortHandler) },
-	} {
-		limit := []int64{4 << 10, 16 << 10}[payer]
-		payRows(t, kestrels.Context, kestrels.Client(gateway(t, kestrels.URLs[0], func(w http.ResponseWriter, r *http.Request) bool {
+	behind := func(limit int64) *client.Client {
+		return kestrels.Client(gateway(t, kestrels.URLs[0], func(w http.ResponseWriter, r *http.Request) bool {
 			if r.ContentLength > limit {
-				refuse(w)
+				w.WriteHeader(http.StatusRequestEntityTooLarge)
 			}
 			return r.ContentLength > limit
-		})), payer, 300, func() {})
+		}))
 	}
+	if err := payRows(kestrels.Context, behind(16<<10), 0, 3000); err == nil || !strings.Contains(err.Error(), "need a limit of 150 KB") {
+		t.Errorf("a limit below one step gives %v", err)
+	}
+	must.Pass(t, payRows(kestrels.Context, behind(150_000), 0, 3000))
+	must.Pass(t, payRows(kestrels.Context, behind(150_000), 1, 1000))
 }
 
 func TestAPayrollKeepsToAGatewaysLimitOnCalls(t *testing.T) {
@@ -94,7 +90,7 @@ func TestAPayrollKeepsToAGatewaysLimitOnCalls(t *testing.T) {
 		t.Run(fmt.Sprint(status), func(t *testing.T) {
 			var served, refused atomic.Int64
 			limit := rate.NewLimiter(200, 20)
-			payRows(t, kestrels.Context, kestrels.Client(gateway(t, kestrels.URLs[0], func(w http.ResponseWriter, _ *http.Request) bool {
+			must.Pass(t, payRows(kestrels.Context, kestrels.Client(gateway(t, kestrels.URLs[0], func(w http.ResponseWriter, _ *http.Request) bool {
 				if limit.Allow() {
 					served.Add(1)
 					return false
@@ -102,8 +98,7 @@ func TestAPayrollKeepsToAGatewaysLimitOnCalls(t *testing.T) {
 				refused.Add(1)
 				w.WriteHeader(status)
 				return true
-			})), payer, 600, func() { kestrels.Hold() }) // or one proof of the final table would end a run after its first burst of calls
-			kestrels.Release()
+			})), payer, 20_000))
 			if t.Logf("%d calls were served, and %d refused", served.Load(), refused.Load()); refused.Load() > served.Load()/3 {
 				t.Error("the payroll did not back off")
 			}

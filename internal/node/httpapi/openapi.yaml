@@ -1241,6 +1241,7 @@ components:
       type: object
       required: [posting, receipt]
       properties:
+        entry: {$ref: "#/components/schemas/Payment"}
         posting: {$ref: "#/components/schemas/Posting"}
         receipt: {$ref: "#/components/schemas/Receipt"}
     Records:

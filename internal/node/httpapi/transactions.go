@@ -156,7 +156,7 @@ func postingsIn(rows []api.AccountPayment) []api.AccountPosting {
 	postings := make([]api.AccountPosting, 0, len(rows))
 	for i := range rows {
 		if posting, ok := tx.ReadPosting(&rows[i].Payment); ok {
-			postings = append(postings, api.AccountPosting{Posting: posting, Receipt: rows[i].Receipt})
+			postings = append(postings, api.AccountPosting{Entry: rows[i].Payment, Posting: posting, Receipt: rows[i].Receipt})
 		}
 	}
 	return postings

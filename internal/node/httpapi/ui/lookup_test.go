@@ -144,7 +144,7 @@ func TestThePageOfALargeChainInTrouble(t *testing.T) {
 	})
 	page := openTab(t, chromium, net.URLs[0])
 	c := net.Client(net.URLs[0])
-	old := must.Get(c.Wallet(devnettest.Wallet(0)).Sign(net.Context, client.Order{To: devnettest.Wallet(1).Public(), Amount: 5}))
+	old := net.Plain(devnettest.Wallet(0), client.Order{To: devnettest.Wallet(1).Public(), Amount: 5})
 	must.Pass(t, c.Send(net.Context, old)) // not waited for, since it may be pruned before its proof is read
 	page.see("#voting", fmt.Sprintf(`^%d of 150 validators voting.* more can fail`, up))
 	page.holds("150 rows", `() => document.querySelectorAll("#validators td:first-child").length === 150`)
