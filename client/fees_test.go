@@ -79,7 +79,8 @@ func TestWalletsFollowAChangeOfFees(t *testing.T) {
 	if fee, err := c.FeeOf(ctx, proven); fee != 105 {
 		t.Errorf("the payment that opened an account paid %d: %v", fee, err)
 	}
-	disbelieves(t, "does not lead to the ledger root", func(ctx context.Context) (any, error) { return net.Client(forgetful).FeeOf(ctx, proven) })
+	plain := must.Get(c.Settle(ctx, net.Plain(devnettest.Wallet(2), client.Order{To: bob, Amount: 1}), client.Final))
+	disbelieves(t, "does not lead to the ledger root", func(ctx context.Context) (any, error) { return net.Client(forgetful).FeeOf(ctx, plain) })
 
 	if _, err := c.Statement(ctx, collector, 0, math.MaxInt64); err == nil || !strings.Contains(err.Error(), "has no statement") {
 		t.Errorf("the statement of an earlier fee account gives %v", err)

@@ -91,7 +91,7 @@ func TestRowsShareTheirProofs(t *testing.T) {
 		"reordered rows":   {listing(func(rows []api.AccountPayment) { slices.Reverse(rows[second-1 : second+1]) }), "out of its place"},
 		"a repeated row":   {listing(func(rows []api.AccountPayment) { rows[second] = rows[second-1] }), "twice"},
 		"a row unproven":   {proving(func(p *receiptproof.Proof) { p.Rows.Results = p.Rows.Results[1:] }), "does not cover"},
-		"no opening fees":  {proving(func(p *receiptproof.Proof) { p.Rows.Results = strings.ReplaceAll(p.Rows.Results, "2", "1") }), "receipts root"},
+		"false results":    {proving(func(p *receiptproof.Proof) { p.Rows.Results = strings.ReplaceAll(p.Rows.Results, "1", "2") }), "receipts root"},
 		"a forged entry":   {proving(func(p *receiptproof.Proof) { p.Anchored.Time++ }), "not signed"},
 		"a retired anchor": {thief, "its proof does not hold"},
 	} {

@@ -12,7 +12,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/payments/history/historytest"
@@ -240,13 +239,13 @@ func (r *contest) judge() {
 func (r *contest) judgeReaders(got []chain.Payment) {
 	c := r.client("archive")
 	var credited []chain.Payment
-	must.Pass(r, c.Scan(r.within(time.Minute), payee, api.EndOf(chain.BatchRef{}).String(), must.Get(c.FinalCursor(r.soon())), func(page Page) error {
-		for _, o := range page.Outcomes {
+	must.Pass(r, c.Scan(r.within(time.Minute), payee, "", must.Get(c.FinalCursor(r.soon())), func(page Page) error {
+		for _, o := range slices.Backward(page.Outcomes) {
 			credited = append(credited, *o.Payment)
 		}
 		return nil
 	}))
-	if !slices.Equal(credited, got) {
+	if slices.Reverse(credited); !slices.Equal(credited, got) {
 		r.Errorf("the payee has credited %d of its %d payments", len(credited), len(got))
 	}
 	balance := uint64(historytest.Balance)

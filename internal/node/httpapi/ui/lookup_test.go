@@ -63,7 +63,7 @@ func TestLookingThingsUp(t *testing.T) {
 	page.holds("Tab pass the row of blocks", `() => document.activeElement.id === "query"`)
 
 	payer, payee := devnettest.Wallet(0), devnettest.Wallet(1).Public()
-	overdraft, err := net.Client().Wallet(payer).Pay(net.Context, client.Order{To: payee, Amount: 1 << 60, Reference: 42}, client.Final)
+	overdraft, err := net.Client().Settle(net.Context, net.Plain(payer, client.Order{To: payee, Amount: 1 << 60, Reference: 42}), client.Final)
 	must.Pass(t, err)
 	id := overdraft.Receipt.ID.String()
 	page.lookUp("“" + id[:30] + "\n " + id[30:] + "\u200b”.")
