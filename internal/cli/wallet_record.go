@@ -134,6 +134,7 @@ func (r record) forget(id string, placed time.Time) (err error) {
 	}
 	for _, path := range paths {
 		if gone := os.Remove(path); gone == nil {
+			_ = os.Remove(path + ".lock") // a killed command's is only litter
 			err = errors.Join(err, wholefile.SyncFolder(r.dir))
 		} else if _, missing := os.Lstat(path); missing == nil {
 			err = errors.Join(err, gone)
