@@ -57,6 +57,16 @@ func (r *payrollRun) preview(ctx context.Context) (preview *client.Preview, alik
 	if preview, err = r.Preview(ctx, r.payroll()); err == nil && preview.State == client.Unpaid {
 		alike, err = r.findRepeats(ctx)
 	}
+	if err != nil || alike.newest.IsZero() {
+		return preview, alike, err
+	}
+	// Those transfers may be the payroll's own, which its record shows only once they are final.
+	waiting, stop := context.WithTimeout(ctx, signingTimeout)
+	defer stop()
+	_, _ = r.nodes.Wait(waiting, alike.newest, client.Final) // if they are not, the doubt stands
+	if preview, err = r.Preview(ctx, r.payroll()); err == nil && preview.State != client.Unpaid {
+		alike = repeats{}
+	}
 	return preview, alike, err
 }
 

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/tx"
 )
@@ -76,13 +78,15 @@ type repeats struct {
 	// places say where those payments are, and unfinished is one of them that may still pay.
 	places     []string
 	unfinished string
+	// newest is the latest transaction with a like transfer, if there is one.
+	newest chain.Hash
 }
 
 // findRepeats does only what --repeated pay does not answer, if that is given.
 func (r *payrollRun) findRepeats(ctx context.Context) (found repeats, err error) {
 	notes, err := r.record.unfinished()
 	answered := given(r.Repeated) == payThem
-	var sent []mark
+	var sent []api.AccountPayment
 	if err == nil && !answered {
 		notes, sent, err = r.pastPayments(ctx)
 	}
@@ -111,8 +115,15 @@ func (r *payrollRun) findRepeats(ctx context.Context) (found repeats, err error)
 			found.unfinished = place
 		}
 	}
-	if len(rows) < len(r.file.rows) {
-		compare("the key's recent payments", sent)
+	if len(rows) < len(r.file.rows) && len(sent) > 0 {
+		own, marks := setOf((&note{Rows: marksOf(r.file.rows)}).marks()), make([]mark, len(sent))
+		for i, row := range slices.Backward(sent) {
+			marks[i] = markOf(transferOf(&row.Payment))
+			if paid, isTransfer := tx.ReadTransfer(&row.Payment); isTransfer && own.hasLike(marks[i]) {
+				found.newest = paid.Transaction
+			}
+		}
+		compare("the key's recent payments", marks)
 	}
 	found.rows = slices.Sorted(maps.Keys(rows))
 	return found, nil
@@ -124,15 +135,10 @@ func (r *payrollRun) continues(name string) bool {
 	return own == name || (strings.HasPrefix(own, name+"/") && strings.ReplaceAll(own[len(name):], "/rest", "") == "")
 }
 
-func (r *payrollRun) pastPayments(ctx context.Context) (notes []*note, sent []mark, err error) {
+func (r *payrollRun) pastPayments(ctx context.Context) (notes []*note, sent []api.AccountPayment, err error) {
 	if notes, err = r.record.notes(namedNotes, madeNotes, paidNotes); err != nil {
 		return nil, nil, err
 	}
-	payments, err := r.nodes.LatestSent(ctx, r.Address(), paymentsCompared)
-	for _, row := range payments {
-		if status := row.Receipt.Status; status.Paid() || !status.Decided() {
-			sent = append(sent, markOf(transferOf(&row.Payment)))
-		}
-	}
-	return notes, sent, err
+	sent, err = r.nodes.LatestSent(ctx, r.Address(), paymentsCompared)
+	return notes, slices.DeleteFunc(sent, func(row api.AccountPayment) bool { return row.Receipt.Status.Decided() && !row.Receipt.Status.Paid() }), err
 }
