@@ -1,10 +1,13 @@
 package cli_test
 
 import (
+	"encoding/csv"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -108,6 +111,16 @@ func TestAPayrollPaysOnlyWhatIsMeant(t *testing.T) {
 		}
 		s.says("wallet rest --file pay.csv --name june", "paid now 2")
 		s.hasFinal(payee, 1002)
+		lines := must.Get(csv.NewReader(strings.NewReader(s.says("wallet history --csv"))).ReadAll())
+		for i := 2; i < len(lines); i++ {
+			cell := func(name string) int { return must.Get(strconv.Atoi(lines[i][slices.Index(lines[0], name)])) }
+			if before := must.Get(strconv.Atoi(lines[i-1][8])); before-cell("sent")-cell("fee")-cell("held")+cell("freed") != cell("balance") {
+				t.Fatalf("in the statement, %v does not follow from %v", lines[i], lines[i-1])
+			}
+		}
+		if len(lines) != 2+1002+1 {
+			t.Errorf("the statement has %d lines; want one for each row, and one for the cancel", len(lines)-2)
+		}
 	})
 	run("a clerk who thinks better of paying duplicates", func(t *testing.T, s shell, payee string) {
 		s.write("pay.csv", payrollOf(columns, payee, 1, 2, 1)+payee+",2,\n")
