@@ -3,10 +3,9 @@ package nodes
 import (
 	"sync"
 	"time"
-)
 
-// Silence is how much longer than usual a node may take, before the next one is asked beside it.
-const Silence = 300 * time.Millisecond
+	"harbor.example/kestrel/internal/base/patience"
+)
 
 // A Delay is a kind of call, whose answers take about equally long.
 type Delay int
@@ -19,49 +18,30 @@ const (
 	Upload
 )
 
-// A client may go round a silent node ten times in a row, and then in one call of ten. So a slow cluster meets no storm of retries.
-const (
-	hedgeCost   = 10
-	mostCredits = 10 * hedgeCost
-)
-
 // hedging is what a client has learned of its nodes' pace, and its budget for asking two at once.
 type hedging struct {
-	mu      sync.Mutex
-	usual   [Upload]time.Duration
-	credits int
+	mu     sync.Mutex
+	waits  [Upload]patience.Wait
+	budget patience.Budget
 }
 
 func newHedging() *hedging {
-	return &hedging{usual: [...]time.Duration{Commit: 250 * time.Millisecond, Finality: 500 * time.Millisecond}, credits: mostCredits}
+	return &hedging{waits: [...]patience.Wait{
+		Proof:    patience.ForCall(0, LongestHold),
+		Commit:   patience.ForCall(250*time.Millisecond, LongestHold),
+		Finality: patience.ForCall(500*time.Millisecond, LongestHold),
+	}}
 }
 
-func (h *hedging) earn() {
+func (h *hedging) with(f func()) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.credits = min(h.credits+1, mostCredits)
+	f()
 }
 
 func (h *hedging) spend() (allowed bool) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if allowed = h.credits >= hedgeCost; allowed {
-		h.credits -= hedgeCost
-	}
+	h.with(func() { allowed = h.budget.Spend() })
 	return allowed
-}
-
-func (h *hedging) limit(kind Delay) time.Duration {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.usual[kind] + Silence
-}
-
-// learn lets one slow answer move the limit only a little.
-func (h *hedging) learn(kind Delay, took time.Duration) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.usual[kind] += min(took-h.usual[kind], 2*Silence) / 4
 }
 
 // A Turn is one attempt at one node.
@@ -77,13 +57,13 @@ type Turn struct {
 // Pause says that the attempt waits for no node, until its next Await.
 func (t *Turn) Pause() { t.silence.Stop() }
 
-// Await says that the attempt now waits for an answer. Call the result if that comes, and is good.
+// Await says that the attempt now waits for an answer. If that is late, the next node is asked too. Call the result if it comes, and is good.
 func (t *Turn) Await(kind Delay) (answered func()) {
-	began := time.Now()
 	if kind == Upload {
-		t.silence.Reset(t.Hold + Silence)
+		t.silence.Reset(t.Hold + patience.Silence)
 		return func() {}
 	}
-	t.silence.Reset(t.hedging.limit(kind))
-	return func() { t.hedging.learn(kind, time.Since(began)) }
+	began, wait := time.Now(), &t.hedging.waits[kind]
+	t.hedging.with(func() { t.silence.Reset(wait.Limit()) })
+	return func() { t.hedging.with(func() { wait.Observe(time.Since(began)) }) }
 }

@@ -13,6 +13,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/base/patience"
 )
 
 func three() *Set { return New(new(chain.Genesis), []string{"a", "b", "c"}, 2, time.Second, nil) }
@@ -106,11 +107,11 @@ func TestASilentNodeIsGoneRoundWithinABudget(t *testing.T) {
 				return turn.Node, ctx.Err()
 			})), attempts.Load()
 		}
-		if winner, asked := call(Silence - time.Millisecond); winner != "a" || asked != 1 {
+		if winner, asked := call(patience.Silence - time.Millisecond); winner != "a" || asked != 1 {
 			t.Errorf("%s won among %d", winner, asked)
 		}
 		began := time.Now()
-		if winner, _ := call(time.Minute); winner != "b" || time.Since(began) != Silence || s.InTurn()[0] != "b" {
+		if winner, _ := call(time.Minute); winner != "b" || time.Since(began) != patience.Silence || s.InTurn()[0] != "b" {
 			t.Errorf("%s won after %s, and the order is %v", winner, time.Since(began), s.InTurn())
 		}
 		var extra int32
@@ -139,7 +140,7 @@ func TestAPaceThatIsUsualIsNoSilence(t *testing.T) {
 				return nil, ctx.Err()
 			}))
 		}
-		if limit := s.hedging.limit(Finality); attempts.Load() != 1 || limit < 2*time.Second || limit > 2*time.Second+Silence {
+		if limit := s.hedging.waits[Finality].Limit(); attempts.Load() != 1 || limit < 2*time.Second || limit > 2*time.Second+patience.Silence {
 			t.Errorf("the last call asked %d nodes, and the limit is %s", attempts.Load(), limit)
 		}
 	})

@@ -110,7 +110,7 @@ type try struct {
 }
 
 func (s *Set) newPersistence() *persistence {
-	s.hedging.earn()
+	s.hedging.with(s.hedging.budget.Earn)
 	p := &persistence{Set: s, pace: s.NewPace(), began: time.Now(), last: map[string]error{}}
 	for _, node := range s.InTurn() {
 		p.idle = append(p.idle, &try{Turn: Turn{Node: node}, at: p.began})
