@@ -52,7 +52,7 @@ type contest struct {
 	said map[tx.Transfer]bool
 }
 
-// Invariants 1, 2 and 5 to 7 of docs/transactions.md.
+// docs/transactions.md lists the invariants, under "The wallet's loop".
 func TestRacingWalletsPayEachDebtOnce(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

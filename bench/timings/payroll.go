@@ -28,6 +28,10 @@ func (r *run) payrolls(rows int) {
 			r.byCommand(payees)
 		case "go":
 			r.inGo(keys.TestWallet(r.manifest.Family, rows+3), payees)
+		case "follower":
+			wallet := r.client(r.manifest.Nodes[2].API).Wallet(keys.TestWallet(r.manifest.Family, rows+2))
+			payroll := wages(payees)
+			r.time("Go: `PayPayroll`, through a follower", 1, func(int) { must.Get(wallet.PayPayroll(r.ctx, payroll)) })
 		case "typescript":
 			r.inTypeScript(keys.TestWallet(r.manifest.Family, rows+4), payees)
 		case "new-command":
@@ -83,12 +87,16 @@ func (r *run) byCommand(payees []chain.Key) {
 	r.payroll(", with no checksums", r.payer(rows+1), payees, chain.Key.String)
 }
 
-func (r *run) inGo(key *keys.Private, payees []chain.Key) {
-	c := r.client(r.nodes()...)
+func wages(payees []chain.Key) client.Payroll {
 	payroll := client.Payroll{Name: "wages"}
 	for _, payee := range payees {
 		payroll.Rows = append(payroll.Rows, tx.Transfer{To: payee, Amount: 10 + rand.Uint64N(90), Reference: tx.ShortReference(rand.Uint64())})
 	}
+	return payroll
+}
+
+func (r *run) inGo(key *keys.Private, payees []chain.Key) {
+	c, payroll := r.client(r.nodes()...), wages(payees)
 	r.time("Go: `PayPayroll`", 1, func(int) { must.Get(c.Wallet(key).PayPayroll(r.ctx, payroll)) })
 	r.time("Go: `PayPayroll` again, once it has paid", 1, func(int) { must.Get(c.Wallet(key).PayPayroll(r.ctx, payroll)) })
 	r.time("Go: `Statement`", 1, func(int) {
