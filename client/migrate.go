@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client/internal/nodes"
 	"harbor.example/kestrel/tx"
@@ -88,12 +89,27 @@ func (w *Wallet) convert(ctx context.Context, view *tx.View) error {
 	if !isHeld {
 		return errors.New("the key pays by nonce, and only a Wallet from a chain.Signer can convert it")
 	}
+	if err := w.client.checkSwitchedOn(ctx); err != nil { // or the key could pay with neither release
+		return err
+	}
 	conversion := chain.Conversion(w.Address(), view.Account.Nonce, view.Second)
 	conversion.Sign(w.client.ChainID(), held.signer)
 	if _, err := w.client.Settle(ctx, &conversion, Final); err != nil {
 		return fmt.Errorf("convert the key, which can't be done while another program goes on paying by nonce: %w", err)
 	}
 	return nil
+}
+
+// checkSwitchedOn posts no transaction, which only a chain that takes them calls malformed.
+func (c *Client) checkSwitchedOn(ctx context.Context) error {
+	_, err := nodes.Persist(ctx, c.nodes, func(ctx context.Context, turn *nodes.Turn) (bool, error) {
+		err := c.nodes.Call(ctx, turn.Node+"/v1/transactions", 0, api.Transaction{}, new(struct{}))
+		if nodes.HasCode(err, api.CodeMalformedPayment) {
+			return true, nil
+		}
+		return false, err
+	})
+	return explainRefusal(err, false)
 }
 
 // importAll sends the imports that the ledger lacks, so that a repeat costs nothing, and waits until they are final.

@@ -120,6 +120,7 @@ These twelve decisions shaped Kestrel most.
 - [answers-of-one-moment](answers-of-one-moment.md): a verdict comes from the evidence that is sent with it.
 - [one-verdict-for-both-wallets](one-verdict-for-both-wallets.md): one function rules on an order, in Go and TypeScript.
 - [sealed-payrolls](sealed-payrolls.md): the ledger chooses a payroll's sheet.
+- [migration](migration.md): how a key's past moves into the ledger, and what the commands keep.
 - [old-spans](old-spans.md): how a node proves an order that its table has long forgotten.
 - [transactions-in-the-ledger](transactions-in-the-ledger.md): how a batch holds a transaction, the trie of lasting records, and the rules that changed on the way.
 
