@@ -15,6 +15,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/keys"
 	"harbor.example/kestrel/tx"
 	"harbor.example/kestrel/tx/txtest"
@@ -299,4 +300,14 @@ func TestAnExportIsReadOnlyForItsOwnKeyAndChain(t *testing.T) {
 			t.Errorf("another key or chain gives %v", err)
 		}
 	}
+}
+
+func TestOpenOnlyABookShowsAnEarlySpelling(t *testing.T) {
+	h := made()
+	h.enters(h.order("cafe\u0301").Pay(h.payee, 1, 0, 1))
+	ended, wrong := map[chain.OrderKey]ending{}, error(nil)
+	if h.past().addEndedByLedger(ended); ended[client.OldOrder(h.payer, "cafe\u0301", nil).Key].fate != Paid {
+		wrong = errors.New("with no book, the plain spelling gets no record, and so pays again")
+	}
+	openbug.Expect(t, wrong)
 }
