@@ -103,6 +103,12 @@ func (w *world) serve(n *worldNode, r *http.Request, body []byte) *httptest.Resp
 		}
 		defer spread()
 		defer time.AfterFunc(blockTime/5, spread).Stop()
+	} else if plain := new(chain.Payment); r.URL.Path == "/v1/payments" && json.Unmarshal(body, plain) == nil {
+		w.with(func() {
+			if !n.deaf && !slices.Contains(w.waiting, *plain) {
+				w.seen, w.waiting = append(w.seen, *plain), append(w.waiting, *plain)
+			}
+		})
 	}
 	request, answer := httptest.NewRequestWithContext(r.Context(), r.Method, r.URL.String(), bytes.NewReader(body)), httptest.NewRecorder()
 	request.Header = r.Header
@@ -125,7 +131,8 @@ func postedIn(r *http.Request, body []byte) (*tx.Signed, bool) {
 	if r.Header.Get("Content-Type") != api.TransactionsType {
 		must.Do(json.Unmarshal(body, &posted))
 	}
-	return must.Get(tx.Parse(posted.Bytes)), true
+	t, err := tx.Parse(posted.Bytes)
+	return t, err == nil
 }
 
 func isLook(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/records") }
