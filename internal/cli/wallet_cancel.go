@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"harbor.example/kestrel/client"
-	"harbor.example/kestrel/tx"
 )
 
 type walletCancelCommand struct {
@@ -23,9 +22,8 @@ type cancel struct {
 	*note
 	isPayroll bool
 	state     client.State
-	// steps counts those of a payroll that paid before its cancel.
-	steps int
-	err   error
+	paidRows  int
+	err       error
 }
 
 // cancelTally sums up a cancel. Open orders may still pay.
@@ -34,7 +32,7 @@ type cancelTally struct {
 	Paid      int                     `json:"paid"`
 	Open      int                     `json:"open"`
 	Orders    map[string]client.State `json:"orders"`
-	// PaidRows had paid before a payroll's cancel. If its last step is among them, there may be up to 999 fewer.
+	// PaidRows adds up those of each shownOrder.
 	PaidRows int `json:"paid_rows,omitempty"`
 }
 
@@ -80,10 +78,13 @@ func (c *walletCancelCommand) find(ctx context.Context, p *payer, id string, isP
 func (c *cancel) run(ctx context.Context, p *payer) {
 	if c.isPayroll {
 		outcome, err := p.CancelPayroll(ctx, client.Payroll{Name: c.ID, Placed: c.Placed})
-		c.state, c.steps, c.err = outcome.State, outcome.Steps, err
+		c.state, c.err = outcome.State, err
 	} else {
 		outcome, err := p.CancelOrder(ctx, client.Order{Key: c.ID, Placed: c.Placed})
 		c.state, c.err = outcome.State, err
+	}
+	if c.err == nil {
+		c.paidRows, c.err = p.rowsBeforeCancel(ctx, c.note, c.state)
 	}
 	if errors.Is(c.err, client.ErrKeyReused) {
 		c.state = refused
@@ -105,9 +106,8 @@ func (c *walletCancelCommand) report(p *payer, cancels []cancel) (err error) {
 			words = "not cancelled: it is an earlier release's"
 		case o.state == unseen:
 			t.Open, words = t.Open+1, "not cancelled yet: it may pay"
-		case o.steps > 0:
-			t.Cancelled, t.PaidRows = t.Cancelled+1, t.PaidRows+o.steps*tx.MaxOperations
-			words = fmt.Sprintf("CANCELLED, after up to %s had paid; run its sheet again to see which", counted(o.steps*tx.MaxOperations, "row"))
+		case o.paidRows > 0:
+			t.Cancelled, t.PaidRows, words = t.Cancelled+1, t.PaidRows+o.paidRows, cancelledAfter(o.paidRows)
 		default:
 			t.Cancelled++
 		}
@@ -120,7 +120,7 @@ func (c *walletCancelCommand) report(p *payer, cancels []cancel) (err error) {
 	}
 	for _, o := range cancels {
 		if o.path != "" && o.err == nil {
-			err = errors.Join(err, p.record.close(o.note, o.state == client.Paid || o.steps > 0))
+			err = errors.Join(err, p.record.close(o.note, o.state == client.Paid || o.paidRows > 0))
 		}
 	}
 	switch {

@@ -104,7 +104,11 @@ func TestAPayrollPaysOnlyWhatIsMeant(t *testing.T) {
 	run("a cancel says that rows had paid", func(t *testing.T, s shell, payee string) {
 		s.write("pay.csv", longPayroll(payee, 1002))
 		s.isHalfPaid(net, "pay.csv", "june")
-		s.fails("wallet cancel --name june --record laptop", "CANCELLED, after up to 1,000 rows had paid", "too late")
+		for _, cancel := range []string{"june", "--name june"} {
+			s.fails("wallet cancel --record laptop "+cancel, "CANCELLED, after up to 1,000 rows had paid", "too late")
+		}
+		s.says("wallet show june --record laptop", "up to 1,000 rows had paid")
+		s.says("wallet pending --json", `"paid_rows": 1000`)
 		s.fails("wallet pay --file pay.csv --name june", "paid earlier 1,000", "cancelled 2", "wallet rest --name june")
 		if report := s.read("pay.outcomes.csv"); strings.Count(report, ",final,") != 1000 || !strings.Contains(report, ",1,1002,cancelled,") {
 			t.Errorf("the report ends %s", report[len(report)-300:])

@@ -41,6 +41,26 @@ type shownOrder struct {
 	*tx.Transfer
 	Rows     int    `json:"rows,omitempty"`
 	Reserved uint64 `json:"reserved,string,omitempty"`
+	// PaidRows had paid before a payroll's cancel, or up to 999 fewer if its last step was among them.
+	PaidRows int `json:"paid_rows,omitempty"`
+}
+
+// rowsBeforeCancel returns PaidRows for any order that is cancelled, since its ID may be a payroll's name.
+func (p *payer) rowsBeforeCancel(ctx context.Context, n *note, state client.State) (int, error) {
+	if state != client.Cancelled || !client.DateOfID(n.ID).IsZero() {
+		return 0, nil
+	}
+	key := chain.Order{Payer: p.Address(), ID: n.ID}.Key()
+	view, err := p.nodes.Records(ctx, p.Address(), key)
+	if err != nil {
+		return 0, fmt.Errorf("%q is cancelled, but if it is a payroll, some of its rows may have paid: %w", n.ID, err)
+	}
+	record, err := view.Order(key)
+	return record.Steps.Len() * tx.MaxOperations, err
+}
+
+func cancelledAfter(rows int) string {
+	return fmt.Sprintf("CANCELLED, after up to %s had paid; run its sheet again to see which", counted(rows, "row"))
 }
 
 // look asks the ledger about a note's order. A payroll's date is no part of its name.
@@ -59,11 +79,11 @@ func hasEnded(state client.State) bool {
 }
 
 // closeNote is for a command that has printed the state of another's order.
-func (p *payer) closeNote(n *note, state client.State) error {
-	if !hasEnded(state) {
+func (p *payer) closeNote(n *note, o shownOrder) error {
+	if !hasEnded(o.State) {
 		return nil
 	}
-	return p.record.close(n, state == client.Paid || n.Rows != nil)
+	return p.record.close(n, o.State == client.Paid || o.PaidRows > 0)
 }
 
 type walletShowCommand struct {
@@ -86,10 +106,13 @@ func (c *walletShowCommand) Run(ctx context.Context) error {
 		if transfers := show(outcome).Transfers; len(transfers) == 1 {
 			shown.Transfer = &transfers[0]
 		}
+		if shown.PaidRows, err = p.rowsBeforeCancel(ctx, n, shown.State); err != nil {
+			return err
+		}
 		if err := c.printOrders([]shownOrder{shown}, shown); err != nil || !noted {
 			return err
 		}
-		return p.closeNote(n, outcome.State)
+		return p.closeNote(n, shown)
 	})
 }
 
@@ -130,7 +153,7 @@ func (c *walletPendingCommand) Run(ctx context.Context) error {
 			err = c.printOrders(orders, orders)
 		}
 		for i := 0; i < len(notes) && err == nil; i++ {
-			err = p.closeNote(notes[i], orders[i].State)
+			err = p.closeNote(notes[i], orders[i])
 		}
 		return err
 	})
@@ -154,12 +177,13 @@ func (p *payer) lookAll(ctx context.Context, notes []*note) ([]shownOrder, error
 	for i, n := range notes {
 		looking.Go(func() error {
 			outcome, err := p.look(ctx, n)
-			if errors.Is(err, client.ErrKeyReused) {
+			paidRows, untold := p.rowsBeforeCancel(ctx, n, outcome.State)
+			if err = cmp.Or(err, untold); errors.Is(err, client.ErrKeyReused) {
 				outcome.State, err = refused, nil
 			} else if err != nil {
 				outcome.State = unseen
 			}
-			orders[i] = shownOrder{ID: n.ID, State: outcome.State, Placed: n.Placed, Transfer: n.Transfer, Rows: len(n.Rows) / markSize}
+			orders[i] = shownOrder{ID: n.ID, State: outcome.State, Placed: n.Placed, Transfer: n.Transfer, Rows: len(n.Rows) / markSize, PaidRows: paidRows}
 			return err
 		})
 	}
@@ -189,8 +213,14 @@ func (f *walletFlags) printOrders(orders []shownOrder, asJSON any) error {
 			what = "a payroll of " + counted(o.Rows, "row")
 		case o.ID == "":
 			what = fmt.Sprintf("a payroll from another device, which holds %s", number(o.Reserved))
+		case o.State == client.Unpaid && o.Placed.IsZero() && client.DateOfID(o.ID).IsZero():
+			what = "if the order had a --placed, give that"
 		}
-		rows.add(cmp.Or(o.ID, "?")+placedFlag(o.Placed), stateWords[o.State], what)
+		state := stateWords[o.State]
+		if o.PaidRows > 0 {
+			state = cancelledAfter(o.PaidRows)
+		}
+		rows.add(cmp.Or(o.ID, "?")+placedFlag(o.Placed), state, what)
 	}
 	return rows.Flush()
 }
