@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
 )
@@ -93,6 +96,25 @@ func TestAMigrationNeedsAllThatTheKeyCounts(t *testing.T) {
 		w.with(w.prune)
 		must.Pass(w, migrate(w.soon(), w.device()))
 		w.fails(w.device(), invoice(1), ErrOld)
+	})
+	tell(t, "from a table that is too large for one proof", func(w *world) {
+		var orders []chain.Payment
+		for amount := range uint64(20) {
+			orders = append(orders, w.plain(invoice(amount+1)))
+		}
+		w.enters(orders...)
+		w.with(w.prune)
+		w.set(func(f *faults) {
+			f.lie = func(r *http.Request, answer *httptest.ResponseRecorder) {
+				var first, last uint32
+				_, _ = fmt.Sscanf(r.FormValue("first")+" "+r.FormValue("last"), "%d-%d %d", &first, new(uint64), &last) // other calls have no range
+				if last-first > 1<<18 {
+					refuse(answer, api.CodeTooLarge, "")
+				}
+			}
+		})
+		must.Pass(w, migrate(w.soon(), w.device()))
+		w.fails(w.device(), invoice(20), ErrOld)
 	})
 	tell(t, "from an archive, once the table has forgotten too", func(w *world) {
 		w.enters(w.plain(invoice(1)))
