@@ -12,9 +12,6 @@ import (
 	"harbor.example/kestrel/tx"
 )
 
-// ErrFuture refuses an order whose date has not come.
-var ErrFuture = errors.New("the order is dated in the future")
-
 // dateSlack is how far ahead nodes take a date.
 const dateSlack = 30 * time.Second
 
@@ -24,8 +21,8 @@ type errand struct {
 	client *Client
 	order  *subject
 	want   Firmness
-	// wallet signs the steps, which are the order's or its cancel. It is nil if the errand only looks.
-	wallet *Wallet
+	// signer signs the steps, which are the order's or its cancel. It is nil if the errand only looks.
+	signer func(context.Context, *tx.Draft) error
 	steps  []tx.Step
 	// mayBegin, if set, can refuse before anything is signed. progress is told of each later record that is open.
 	mayBegin func(context.Context, *sight) error
@@ -69,7 +66,7 @@ func (e *errand) attempt(ctx context.Context, turn *nodes.Turn) (finding, error)
 	var spent error
 	for entered, sent := 0, 0; ; sent++ {
 		found, err := e.look(ctx, turn)
-		if err != nil || e.wallet == nil || found.State != Unpaid && found.State != Open {
+		if err != nil || e.signer == nil || found.State != Unpaid && found.State != Open {
 			return found, err
 		}
 		if steps := found.record.Steps.Len(); steps > entered {
@@ -104,7 +101,7 @@ func (e *errand) look(ctx context.Context, turn *nodes.Turn) (finding, error) {
 	}
 	outcome, verdict := e.order.judge(seen)
 	goesOn := outcome.State == Unpaid || outcome.State == Open
-	if errors.As(verdict, new(forNow)) || goesOn && e.wallet == nil {
+	if errors.As(verdict, new(forNow)) || goesOn && e.signer == nil {
 		if err := e.now.check(&seen.block); err != nil {
 			return finding{}, err
 		}
@@ -149,7 +146,7 @@ func (e *errand) sign(ctx context.Context, seen *sight, renew bool) (*tx.Draft, 
 		e.refusal = e.mayBegin(ctx, seen)
 	}
 	if e.refusal == nil {
-		e.refusal = e.wallet.sign(ctx, draft)
+		e.refusal = e.signer(ctx, draft)
 	}
 	if e.refusal == nil {
 		e.signed = draft

@@ -376,6 +376,7 @@ func TestWhatAnEarlierReleaseDidHolds(t *testing.T) {
 		w.runs(w.device(), payrollOf("wages", 3), ErrMigrate)
 		paid, ended := must.Get(device.place(w.soon(), invoice(1))), must.Get(device.place(w.soon(), invoice(2)))
 		imports := []tx.Import{{Key: paid.envelope.Key(), Terms: paid.terms}, {Key: ended.envelope.Key()}, {Key: must.Get(device.sheetOf(&Payroll{Name: "wages"})).series[0]}}
+		imports = append(imports, tx.Import{Key: chain.Order{Payer: payer.Public(), Series: "Lo\u0308hne"}.Key().Stop()})
 		slices.SortFunc(imports, func(a, b tx.Import) int { return a.Key.Compare(b.Key) })
 		if _, err := w.device("b", "c").Do(w.soon(), "miscounted", tx.Step{Migrate: &tx.Migrate{Count: 9, Second: 1}}); !errors.Is(err, tx.RefusedCount) {
 			w.Errorf("a wrong count gives %v", err)
@@ -386,6 +387,7 @@ func TestWhatAnEarlierReleaseDidHolds(t *testing.T) {
 		w.fails(w.device(), invoice(2), ErrOld)
 		w.runs(w.device(), payrollOf("wages", 3), ErrOld)
 		w.runs(w.device(), Payroll{Name: "wages", Placed: w.clock(), Rows: payrollOf("", 3).Rows}, ErrOld)
+		w.runs(w.device(), payrollOf("L\u00f6hne", 3), ErrOld)
 		if _, err := w.device().Rest(w.soon(), payrollOf("wages/rest", 3)); !errors.Is(err, ErrOld) {
 			w.Errorf("its rest gives %v", err)
 		}

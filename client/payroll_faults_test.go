@@ -16,7 +16,6 @@ import (
 	"testing"
 	"time"
 
-	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
@@ -97,7 +96,9 @@ func TestAPayrollThatAResetCarriedIsFinishedWithFewHeaders(t *testing.T) {
 	net.Hold()
 	must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{Key: payroll.Name, Transfers: payroll.Rows}, client.Committed))
 	height := must.Get(net.Status(ctx, 0)).Height
-	must.Pass(t, net.Await(ctx, []int{0}, func(s api.Status) bool { return s.Height >= height+depth }))
+	for c := net.Client(); must.Get(net.Status(ctx, 0)).Height < height+depth; time.Sleep(25 * time.Millisecond) { // an idle chain rests
+		must.Pass(t, c.Send(ctx, net.Plain(devnettest.Wallet(3), client.Order{To: devnettest.Wallet(2).Public()})))
+	}
 	net.Register()
 	net.AwaitFork(0, 1)
 	net.Release()

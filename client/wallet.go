@@ -95,7 +95,7 @@ func (w *Wallet) place(ctx context.Context, order Order) (*subject, error) {
 
 func (w *Wallet) errand(order *subject, steps []tx.Step) *errand {
 	order.envelope.MaxFee = cmp.Or(w.MaxFee, math.MaxUint64)
-	return &errand{client: w.client, order: order, want: Final, wallet: w, steps: steps}
+	return &errand{client: w.client, order: order, want: Final, signer: w.sign, steps: steps}
 }
 
 // carryOut is run for a caller to whom a cancel is a failure.
@@ -159,7 +159,7 @@ func (w *Wallet) Draft(ctx context.Context, order Order) (*tx.Draft, Outcome, er
 		return nil, Outcome{}, err
 	}
 	e := w.errand(s, nil)
-	e.wallet = nil
+	e.signer = nil
 	found, err := e.run(ctx)
 	if err != nil || found.State != Unpaid {
 		return nil, found.Outcome, err
