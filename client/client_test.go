@@ -19,6 +19,7 @@ import (
 	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/internal/lab/slow"
+	"harbor.example/kestrel/internal/payments/receiptproof"
 	"harbor.example/kestrel/keys"
 	"harbor.example/kestrel/tx"
 )
@@ -39,7 +40,7 @@ func TestThroughAReset(t *testing.T) {
 		t.Fatalf("with proofs held, got %+v", r)
 	}
 	id := before.Receipt.ID
-	stuck := net.Client(claiming(t, chain.StatusCommitted, fetchProof(t, net.URLs[3], id)))
+	stuck := net.Client(claiming(t, chain.StatusCommitted, receiptproof.Transaction{Proof: *fetchProof(t, net.URLs[3], id), Bytes: before.Transaction.Bytes()}))
 	if _, err := stuck.Wait(ctx, id, client.Committed); err != nil {
 		t.Fatalf("the certificate should count until the reset: %v", err)
 	}

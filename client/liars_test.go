@@ -50,7 +50,7 @@ func mock(t *testing.T, answers map[string]any) string {
 }
 
 // claiming is a node that says the same status of every payment, and offers one proof for it.
-func claiming(t *testing.T, status chain.Status, p *receiptproof.Proof) string {
+func claiming(t *testing.T, status chain.Status, p any) string {
 	return mock(t, map[string]any{"": chain.Receipt{Status: status}, "/proof": p})
 }
 

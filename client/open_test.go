@@ -3,10 +3,10 @@ package client
 import (
 	"encoding/json"
 	"fmt"
-	"math"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,7 +65,7 @@ func TestOpenADebtWithTwoNamesPaysTwice(t *testing.T) {
 }
 
 func TestOpenALoneNodeCanHideASponsorsFeeAndAnEqualDeposit(t *testing.T) {
-	tell(t, "from a statement", func(w *world) {
+	tell(t, "from a page", func(w *world) {
 		sponsor := keys.Generate()
 		w.pays(w.device(), Order{To: sponsor.Public(), Amount: 5})
 		w.pays(w.device(), Order{To: sponsor.Public(), Amount: 2})
@@ -74,7 +74,10 @@ func TestOpenALoneNodeCanHideASponsorsFeeAndAnEqualDeposit(t *testing.T) {
 		must.Get(w.client().Submit(w.soon(), txtest.Sign(envelope, tx.PayrollSteps(payrollOf("", 7).Rows), payer, sponsor)[0], Final))
 		w.set(func(f *faults) { f.down = true }, "b")
 		w.set(func(f *faults) {
-			f.lie = func(_ *http.Request, answer *httptest.ResponseRecorder) {
+			f.lie = func(r *http.Request, answer *httptest.ResponseRecorder) {
+				if strings.HasSuffix(r.URL.Path, "/body") { // or the batches would show it
+					answer.Body.Reset()
+				}
 				rewrite(answer, func(fields map[string]json.RawMessage) {
 					delete(fields, "postings")
 					if rows := []api.AccountPayment{}; json.Unmarshal(fields["payments"], &rows) == nil {
@@ -85,8 +88,8 @@ func TestOpenALoneNodeCanHideASponsorsFeeAndAnEqualDeposit(t *testing.T) {
 		}, "a")
 		c := w.client("a", "b")
 		var wrong error
-		if s, err := c.Statement(w.within(time.Minute), sponsor.Public(), 0, math.MaxInt64); err == nil && len(s.Lines) != 3 {
-			wrong = fmt.Errorf("it has %d of 3 lines", len(s.Lines))
+		if page, err := c.History(w.within(time.Minute), Query{Account: sponsor.Public(), FinalOnly: true}); err == nil && len(page.Outcomes) != 2 {
+			wrong = fmt.Errorf("it lists %d of 2 deposits", len(page.Outcomes))
 		}
 		openbug.Expect(w.T, wrong)
 	})

@@ -143,6 +143,12 @@ func TestAnOrderHasOneSetOfTerms(t *testing.T) {
 		}
 		w.hasPaid(7)
 	})
+	everyKind(t, "but others that a reset loses refuse nothing", func(w *world, order Order) {
+		w.commits(order)
+		time.AfterFunc(time.Second, func() { w.with(func() { w.reset(lost); w.unanchored = false }) })
+		must.Get(w.device().Pay(w.soon(), order.of(8), Committed))
+		w.hasPaid(8)
+	})
 	everyKind(t, "whose transfers pay together in any sequence, or not at all", func(w *world, order Order) {
 		split := func(amounts ...uint64) Order {
 			return Order{Key: order.Key, Placed: order.Placed, Transfers: payrollOf("", amounts...).Rows}
@@ -477,6 +483,15 @@ func TestOneBadNodeCostsOnlyTime(t *testing.T) {
 		w.shows(order, Paid)
 		w.cancels(w.device(), order, Paid)
 		w.hasPaid(7)
+	})
+	everyKind(t, "if it calls a commit final", func(w *world, order Order) {
+		w.with(func() { w.unanchored = true })
+		w.set(func(f *faults) {
+			f.lie = func(_ *http.Request, answer *httptest.ResponseRecorder) {
+				rewrite(answer, func(fields map[string]json.RawMessage) { fields["status"] = json.RawMessage(`"final"`) })
+			}
+		}, "a")
+		w.fails(w.device(), order, context.DeadlineExceeded)
 	})
 	tell(t, "if it gives the proof of another order", func(w *world) {
 		var first map[string]json.RawMessage
