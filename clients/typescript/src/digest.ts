@@ -1,6 +1,7 @@
 // The one hash under all others. A payroll or a statement takes half a million, so it allocates nothing but its result.
 
 import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { type Hex, maxUint64 } from "./shapes.js";
 
 const [fresh, hash, encoder] = [sha256.create(), sha256.create(), new TextEncoder()];
@@ -14,6 +15,13 @@ const nibbles = Uint16Array.from({ length: 128 }, (_, code) => {
   const nibble = Number.parseInt(String.fromCharCode(code), 16);
   return Number.isNaN(nibble) ? 256 : nibble;
 });
+
+/** Writes a number that fits so many bytes. */
+export const hexOf = (n: bigint | number, bytes: number): Hex => n.toString(16).padStart(2 * bytes, "0");
+
+/** Is digest for a tag and bytes that are not in hex. */
+export const digestBytes = (tag: string, bytes: Uint8Array): Hex =>
+  bytesToHex(sha256.create().update(encoder.encode(tag)).update(bytes).digest());
 
 export function digest(tag: string, values: Hex[] = [], numbers: (bigint | boolean)[] = []): Hex {
   const most = values.reduce((bytes, { length }) => bytes + length, 3 * tag.length + 8 * numbers.length);

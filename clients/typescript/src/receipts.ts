@@ -6,7 +6,6 @@ import { ensure, hasCode, messageOf, Refusal } from "./errors.js";
 import { retry, spent } from "./failover.js";
 import { paymentID } from "./hashes.js";
 import { sleep } from "./http.js";
-import { expiryOf } from "./kinds.js";
 import { cutOff, type Node } from "./node.js";
 import { termsFor } from "./outage.js";
 import { type Outcome, type Proven, verifyProof } from "./proof.js";
@@ -96,11 +95,6 @@ export class Wait {
   #shown?: Outcome;
   /** How long a node gets. Each node forwards what it is sent, so this grows when the cluster is slow. */
   #stayMs: number;
-  /** Whether some node, in the last round, said that the payment can enter no block as things stand. */
-  wasTurnedAway = false;
-  /** The nodes that said, in the last round, that revoked payments wait for so many nonces. */
-  readonly sawGap = new Map<Node, number>();
-  readonly id: Hex;
   /** The nodes whose history begins after the payment's nonce or order was used. */
   readonly #tooYoung = new Set<Node>();
   readonly #left = new Set<Node>();
@@ -111,7 +105,6 @@ export class Wait {
     private readonly signal: AbortSignal,
   ) {
     checkFirmness(wish.want);
-    this.id = wish.id;
     this.#taken = !wish.payment;
     this.#stayMs = chain.patienceMs;
   }
@@ -128,26 +121,9 @@ export class Wait {
     );
   }
 
-  /** Tries each node once. It returns nothing as soon as the payment is no longer wanted. */
-  round(isWanted = async () => true): Promise<Proven | undefined> {
-    this.wasTurnedAway = false;
-    this.sawGap.clear();
-    const visit = async (node: Node) => ((await isWanted()) ? this.#visit(node) : undefined);
-    return this.chain.nodes.sweep(this.signal, visit).catch((error: unknown) => {
-      throw this.#taken || this.wasTurnedAway ? new Error(messageOf(error)) : error;
-    });
-  }
-
   async #visit(node: Node): Promise<Proven> {
-    try {
-      await this.#send(node);
-      return await this.#poll(node);
-    } catch (error) {
-      if (hasCode(error, ...spent, "expired", "needs_conversion", "gone", "not_found")) this.wasTurnedAway = true;
-      const { payment } = this.wish;
-      if (hasCode(error, "unknown_sender") && payment && expiryOf(payment) < this.chain.nodes.now()) this.wasTurnedAway = true;
-      throw error;
-    }
+    await this.#send(node);
+    return this.#poll(node);
   }
 
   async #send(node: Node): Promise<void> {
@@ -182,8 +158,6 @@ export class Wait {
       ensure(!covers.cutOff, cutOff);
       if (onChange) await this.#showProgress(node, said);
       ensure(said.reason !== "given_up", "it is overloaded, and has given the payment up");
-      if (said.reason === "revoked_gap") this.sawGap.set(node, Number(said.gap || 1));
-      this.wasTurnedAway ||= said.reason === "needs_conversion";
       ensure(said.reason !== "needs_conversion", "the key has paid by nonce, and must be converted first");
       ensure(
         said.reason !== "revoked_gap" && said.reason !== "revoked_first",
