@@ -15,13 +15,13 @@ import { Listing } from "./listing.js";
 import { Members } from "./members.js";
 import { Node } from "./node.js";
 import { Patience } from "./patience.js";
-import type { Outcome, Proven } from "./proof.js";
 import { type PostingsPage, postingsAt } from "./postings.js";
-import { send } from "./sending.js";
-import type { Transaction } from "./transaction.js";
+import type { Outcome, Proven } from "./proof.js";
 import { checkFirmness, type Firmness, presentOutcome, Wait } from "./receipts.js";
 import { type Charged, feesOf, presentRules, type Rules } from "./rules.js";
+import { send } from "./sending.js";
 import { Anything, Hash, type Header, type Hex, type Holding, type Payment, parsePayment, shaped, toJSON } from "./shapes.js";
+import type { Transaction } from "./transaction.js";
 
 export interface Config {
   genesis: Genesis;
@@ -184,7 +184,12 @@ export class Client {
 
   /** Returns a page of the fees and holds of an account's anchored transactions, each proven, from one node's list. */
   async postings(account: Hex, query: Omit<HistoryQuery, "sentOnly"> = {}, options: CallOptions = {}): Promise<PostingsPage> {
-    const [{ chain }, address, asked, signal] = [this, shaped(Hash, account, "the address"), checkedQuery(query), signalOf(options)];
+    const [{ chain }, address, asked, signal] = [
+      this,
+      shaped(Hash, account, "the address"),
+      checkedQuery(query),
+      signalOf(options),
+    ];
     return retry(signal, () => chain.nodes.sweep(signal, (node) => postingsAt(chain, node, address, asked, signal)));
   }
 

@@ -85,7 +85,8 @@ export class Errand {
     const [{ chain }, { name }] = [this, this.question];
     const isAhead = () => name.date > chain.nodes.now() + aheadSeconds;
     if (isAhead()) await glance(chain, name.payer, this.signal); // which sets the clock right
-    if (isAhead()) throw new RangeError(`the order is placed at ${new Date(1000 * Number(name.date)).toISOString()}, which is still to come`);
+    if (isAhead())
+      throw new RangeError(`the order is placed at ${new Date(1000 * Number(name.date)).toISOString()}, which is still to come`);
     const since = name.made ? max(records.second, name.date) : records.second;
     const window = { since, expiry: since + orderLifeSeconds, cutover: name.date ? 0n : records.cutover };
     return new Draft({ ...name, ...window, chain: chain.genesis.chainID, maxFee }, steps);
@@ -128,13 +129,14 @@ export class Errand {
       const missing = numbers.flatMap((step) => all[step] ?? []);
       [left, lastWord, this.#sent] = [numbers.length, undefined, true];
       try {
-        const entry = all.length > 1 ? await this.#uploadAt(visit.node).send(visit, missing) : await this.#send(visit, missing, want);
+        const entry =
+          all.length > 1 ? await this.#uploadAt(visit.node).send(visit, missing) : await this.#send(visit, missing, want);
         // Only a payroll's record tells which of its steps have paid.
         if (entry && !name.isPayroll)
           return { state: entry.status !== "final" ? "committed" : cancels ? "cancelled" : "paid", block: entry.block, entry };
       } catch (error) {
         if (!(error instanceof Refusal)) throw error;
-        const isSpent = hasCode(error, "order_closed", "expired") || error.refusal === "cutover";
+        const isSpent = ["order_closed", "expired"].includes(error.code) || error.refusal === "cutover";
         if (isSpent && this.#signing && (await this.#signing.all) === all) this.#signing.isSpent = true;
         if (!isSpent && !passing.includes(error.refusal)) throw error;
         lastWord = new Error(error.message);
@@ -157,7 +159,10 @@ export class Errand {
     const signWith = async (draft: Draft) => {
       const all = draft.signedWith(await task.signer.sign(hexToBytes(draft.hash)));
       this.signal.throwIfAborted();
-      await task.onSending?.(this.question.name.key, all.map(({ id }) => id));
+      await task.onSending?.(
+        this.question.name.key,
+        all.map(({ id }) => id),
+      );
       return all;
     };
     try {

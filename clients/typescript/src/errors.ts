@@ -100,7 +100,9 @@ export class NoOrder extends Lasting {
 export class PayrollChanged extends Lasting {
   override name = "PayrollChanged";
   constructor(name: string, { to, amount, reference }: { to: string; amount: bigint; reference: bigint }) {
-    super(`${JSON.stringify(name)} has paid ${amount} to ${to} with reference ${reference}; keep that row in the sheet as it was`);
+    super(
+      `${JSON.stringify(name)} has paid ${amount} to ${to} with reference ${reference}; keep that row in the sheet as it was`,
+    );
   }
 }
 

@@ -115,7 +115,8 @@ export class Nodes {
         // Or calls that are too short to get past the first nodes would never reach the others.
         if (parent.aborted) this.startAt(waiting[0] ?? node);
         const verdict = this.verdict(failures);
-        if (!visitNext() && (!running || verdict instanceof Refusal)) reject(parent.aborted ? new Error(linesOf(failures)) : verdict);
+        if (!visitNext() && (!running || verdict instanceof Refusal))
+          reject(parent.aborted ? new Error(linesOf(failures)) : verdict);
       };
       const visitNext = (): boolean => {
         const signal = AbortSignal.any([parent, over.signal]);

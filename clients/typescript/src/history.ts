@@ -38,7 +38,8 @@ const Page = v.object({ payments: list(Placed), next: v.string(), more: v.boolea
 export const position = (seq: bigint, index: bigint) => (seq << 32n) + index;
 
 export const cursorAt = (seq: bigint, index: bigint, batch: string): string => `${seq}-${index}-${batch.slice(0, 16)}`;
-export const cursorOf = ({ place }: Pick<Proven, "place">): string => cursorAt(place?.seq ?? 0n, place?.index ?? 0n, place?.batch ?? "");
+export const cursorOf = ({ place }: Pick<Proven, "place">): string =>
+  cursorAt(place?.seq ?? 0n, place?.index ?? 0n, place?.batch ?? "");
 
 export function placeOfCursor(cursor: string): { seq: bigint; index: bigint } {
   const [, seq, index] = /^(\d{1,20})-(\d{1,10})-[0-9a-f]{16}$/.exec(cursor) ?? [];

@@ -3,7 +3,21 @@
 export type { Account } from "./accounts.js";
 export { exitOf, formatAddress, isExit, parseAddress } from "./address.js";
 export { type Balance, type CallOptions, Client, type Config, type WaitOptions } from "./client.js";
-export { Cancelled, Ended, GaveUp, KeyReused, MustMigrate, NeedsArchive, NoFunds, NoOrder, OldOrder, PayrollChanged, Refusal, Unknown, Unsettled } from "./errors.js";
+export {
+  Cancelled,
+  Ended,
+  GaveUp,
+  KeyReused,
+  MustMigrate,
+  NeedsArchive,
+  NoFunds,
+  NoOrder,
+  OldOrder,
+  PayrollChanged,
+  Refusal,
+  Unknown,
+  Unsettled,
+} from "./errors.js";
 export type { Claimed, Escrow } from "./escrow.js";
 export type { ChainEvent } from "./events.js";
 export { type Genesis, parseGenesis } from "./genesis.js";

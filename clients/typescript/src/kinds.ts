@@ -31,7 +31,8 @@ export const packKey = (key: OrderKey): Hex => hexOf(key / numbers, 3) + hexOf(k
 export function kindOf({ nonce }: Pick<Payment, "nonce">): Kind {
   if (nonce < anchorNonces) return "nonce";
   if (nonce > depositNonce && nonce >> 48n === depositNonce >> 48n) return "transfer";
-  if (nonce >= spareNonces && nonce < spareNonces + numbers) return spareKinds[Number((nonce - spareNonces) / spareNumbers)] ?? "spare";
+  if (nonce >= spareNonces && nonce < spareNonces + numbers)
+    return spareKinds[Number((nonce - spareNonces) / spareNumbers)] ?? "spare";
   if (nonce < orderNonces) return anchorKinds[Number((nonce - anchorNonces) >> 48n)] ?? "unknown";
   return orderKinds[Number((nonce - orderNonces) / numbers)] ?? "unknown";
 }
@@ -63,7 +64,7 @@ export const leadOf = (envelopeHash: Hex, step: number, expiry: bigint, key: Ord
 export function transferIn(row: Payment): { transaction: Hex; reference: bigint } | undefined {
   const [whole, transaction] = [row.signature.slice(0, 64), row.signature.slice(64)];
   const [reference, check] = [BigInt(`0x${whole}`), digest("kestrel/transfer/v1", [transaction, whole])];
-  const holds = row.expires === (BigInt(`0x${check.slice(0, 16)}`) % (1n << 53n) | (3n << 30n));
+  const holds = row.expires === ((BigInt(`0x${check.slice(0, 16)}`) % (1n << 53n)) | (3n << 30n));
   const isShown = row.reference === (reference > maxUint64 ? 0n : reference);
   return kindOf(row) === "transfer" && holds && isShown ? { transaction, reference } : undefined;
 }

@@ -54,7 +54,9 @@ const oldSpans = { mostBytes: 65 << 20, heldMs: 10_000 };
 export async function look(chain: Chain, visit: Visit, question: Question): Promise<Look> {
   const [{ node, signal }, { name }] = [visit, question];
   const [key, undated] = [orderKeyOf(name), orderKeyOf({ ...name, date: 0n })];
-  const former = name.isPayroll ? [...new Set([name.placed, 0n])].map((date) => formerPayrollKeyOf(name.payer, name.key, date)) : [];
+  const former = name.isPayroll
+    ? [...new Set([name.placed, 0n])].map((date) => formerPayrollKeyOf(name.payer, name.key, date))
+    : [];
   const ofID = name.made ? "" : `&orders=${[undated, ...former].map(formatKey).join()}&stamp=${formatKey(undated)}`;
   const ofDate = name.date ? `&dated=${formatKey(key)}&since=${name.date}` : "";
   const path = `/v1/accounts/${name.payer}/records?headers=${headersInProof}${ofID}${ofDate}`;
@@ -71,7 +73,10 @@ export async function look(chain: Chain, visit: Visit, question: Question): Prom
 function byRecord({ name, steps }: Question, records: Records, former: OrderKey[]): Pick<Look, "state" | "record"> {
   const record = records.order(orderKeyOf(name));
   if (record.state === "unknown" && former.some((key) => records.order(key).state === "old"))
-    throw new OldOrder(name.key, "may have been run before its key migrated; `kestrel wallet migrate --rest` lists the rows that it left");
+    throw new OldOrder(
+      name.key,
+      "may have been run before its key migrated; `kestrel wallet migrate --rest` lists the rows that it left",
+    );
   if (record.state === "old" && !record.terms)
     throw new OldOrder(name.key, "was used before its key migrated, and may have paid; see `kestrel wallet migrate --show`");
   if (steps && record.terms && record.terms !== termsOf(steps, name.placed)) throw new KeyReused(name.key, "with other terms");
@@ -85,22 +90,29 @@ async function byEntry(chain: Chain, { node, signal }: Visit, { name, steps, wan
   const [{ payment, status }, kind] = [entry, kindOf(entry.payment)];
   const plain = { id: entry.id, account: payment.from, key: keyOf(payment), cancels: kind === "void", transfers: [payment] };
   const did = kind === "order" || kind === "void" ? plain : readTransaction(decided.transaction ?? "");
-  ensure(entry.place && did.id === entry.id && did.account === name.payer && did.key === orderKeyOf(name), "it shows another order");
+  ensure(
+    entry.place && did.id === entry.id && did.account === name.payer && did.key === orderKeyOf(name),
+    "it shows another order",
+  );
   const isAlike = !steps || paying(did.transfers).root === steps.root;
-  if (!decided.anchored) return status === "committed" && !did.cancels && isAlike ? { state: "committed" as const, entry } : undefined;
+  if (!decided.anchored)
+    return status === "committed" && !did.cancels && isAlike ? { state: "committed" as const, entry } : undefined;
   if (!did.cancels && !isAlike) throw new KeyReused(name.key, describe(did.transfers));
   return { state: did.cancels ? "cancelled" : status === "final" ? "paid" : "dropped", entry } as const;
 }
 
 const describe = ([first, ...more]: Transfer[]) =>
-  first && !more.length ? `of ${first.amount} to ${first.to} with reference ${first.reference}` : `of ${more.length + 1} transfers`;
+  first && !more.length
+    ? `of ${first.amount} to ${first.to} with reference ${first.reference}`
+    : `of ${more.length + 1} transfers`;
 
 function byTable({ name, steps }: Question, { table, batch }: Answer, firstHeight: bigint): Pick<Look, "state"> {
   if (!table) throw new Refusal("gone", "it keeps no table of orders from the order's date", firstHeight);
   const { verdict } = new View(table, batch, name.payer).find(orderKeyOf(name), name.date);
   if (verdict === "barred" || verdict === "stopped")
     throw new OldOrder(name.key, "is dated before its key's conversion, so a payment by nonce may have paid it");
-  if (verdict === "paid" && steps) throw new Refusal("gone", "something has paid this order, and its terms are pruned", firstHeight);
+  if (verdict === "paid" && steps)
+    throw new Refusal("gone", "something has paid this order, and its terms are pruned", firstHeight);
   return { state: ({ open: "unpaid", paid: "paid", voided: "cancelled", failed: "dropped" } as const)[verdict] };
 }
 

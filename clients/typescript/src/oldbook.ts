@@ -67,9 +67,12 @@ export async function exportBook(client: Client, address: Hex, store?: Store): P
   };
   const book = read(NonceBook, name);
   const apart = [...texts].filter(([part, text]) => text && /^(-orders)?\./.test(part.slice(name.length)));
-  const claims = book.claims.map(({ payment }): Entry => ({ ...payment, key: `auto-${payment.signature.slice(0, 32)}`, state: "sent", payment }));
+  const claims = book.claims.map(
+    ({ payment }): Entry => ({ ...payment, key: `auto-${payment.signature.slice(0, 32)}`, state: "sent", payment }),
+  );
   // A payment that a wallet was only given to settle was filed under a made-up key, and its true order has another.
-  const isForeign = ({ key, payment }: Entry) => key.startsWith("auto-") && book.strangers.some(({ signature }) => signature === payment?.signature);
+  const isForeign = ({ key, payment }: Entry) =>
+    key.startsWith("auto-") && book.strangers.some(({ signature }) => signature === payment?.signature);
   const isForward = ({ payment: p }: Entry) => p?.to === account && !p.amount && p.reference === forward;
   const entries = [...claims, ...book.orders, ...apart.map(([part]) => read(Entry, part))].filter(
     (entry) => !entry.withdrawn && !isForeign(entry) && !isForward(entry),
@@ -81,9 +84,13 @@ export async function exportBook(client: Client, address: Hex, store?: Store): P
     chain,
     account,
     orders: entries.map(orderOf),
-    records: [...(records + later.map(({ record }) => record).join("")).matchAll(/(\w+)=(paid|failed|voided|stopped)/g)].map(recordOf),
+    records: [...(records + later.map(({ record }) => record).join("")).matchAll(/(\w+)=(paid|failed|voided|stopped)/g)].map(
+      recordOf,
+    ),
     nonces: outcomes
-      .filter(({ status, place, payment }) => place && (status === "final" || status === "dropped") && kindOf(payment) === "nonce")
+      .filter(
+        ({ status, place, payment }) => place && (status === "final" || status === "dropped") && kindOf(payment) === "nonce",
+      )
       .map(({ payment }) => payment.nonce),
   });
 }

@@ -59,13 +59,18 @@ const madeTail = /^.{0,6}(\d{10}-[a-z2-7]{16})$/;
 /** Returns the date in a made ID, or 0 for the caller's own. A made ID with a slip would be a new order, and pay again. */
 function dateIn(key: string, placed: bigint): bigint {
   const date = BigInt(/^auto-([1-9]\d{0,9})-[a-z2-7]{16}$/.exec(key)?.[1] ?? 0);
-  if (date && placed && placed !== date) throw new RangeError("placed is not the date in the key, which a wallet made; leave it out");
+  if (date && placed && placed !== date)
+    throw new RangeError("placed is not the date in the key, which a wallet made; leave it out");
   // An earlier release made them with no checksum.
   if (date && (placed || hasChecksum(key))) return date;
   const [, tail] = madeTail.exec(key) ?? [];
   if (!/^auto-\d/.test(key) && !nearlyMade.test(key) && !(tail && hasChecksum(`auto-${tail}`))) return 0n;
-  const advice = date ? `; if an earlier release made it, also give its date, ${new Date(1000 * Number(date)).toISOString()}` : "";
-  throw new RangeError(`the key ${JSON.stringify(key)} looks made by a wallet, but fails its checksum; check every letter${advice}`);
+  const advice = date
+    ? `; if an earlier release made it, also give its date, ${new Date(1000 * Number(date)).toISOString()}`
+    : "";
+  throw new RangeError(
+    `the key ${JSON.stringify(key)} looks made by a wallet, but fails its checksum; check every letter${advice}`,
+  );
 }
 
 export function nameOfOrder(payer: Hex, order: OrderName): Name {

@@ -12,7 +12,17 @@ import { type Name, type Row, transfersOf } from "./order.js";
 import { checkUnopened, unopenedOf } from "./payee.js";
 import { mostFee, presentRules } from "./rules.js";
 import { Bytes, Hash, list, max } from "./shapes.js";
-import { byTerms, mostSteps, orderKeyOf, paying, readTransaction, type Steps, type Transfer, termsOf, transfersInStep } from "./transaction.js";
+import {
+  byTerms,
+  mostSteps,
+  orderKeyOf,
+  paying,
+  readTransaction,
+  type Steps,
+  type Transfer,
+  termsOf,
+  transfersInStep,
+} from "./transaction.js";
 import type { LastingOrder } from "./trie.js";
 
 /** A Payroll is one order of many rows. Its name is its ID, and pays once for ever, so a recurring one needs its month. */
@@ -96,7 +106,9 @@ export class Sheet {
   #duplicates(): number[] {
     const repeats = ({ to, amount, reference }: Transfer, before?: Transfer) =>
       before?.to === to && before.amount === amount && (before.reference === reference || !before.reference);
-    return this.sorted.flatMap((transfer, i) => (repeats(transfer, this.sorted[i - 1]) ? transfer.row : [])).sort((a, b) => a - b);
+    return this.sorted
+      .flatMap((transfer, i) => (repeats(transfer, this.sorted[i - 1]) ? transfer.row : []))
+      .sort((a, b) => a - b);
   }
 
   /** Returns the caller's rows, less one for each that has paid. */
@@ -112,13 +124,18 @@ export class Sheet {
   }
 }
 
-const Postings = v.object({ postings: list(v.object({ posting: v.object({ transaction: Hash }) })), next: v.string(), more: v.boolean() });
+const Postings = v.object({
+  postings: list(v.object({ posting: v.object({ transaction: Hash }) })),
+  next: v.string(),
+  more: v.boolean(),
+});
 const Signed = v.object({ transaction: Bytes });
 
 /** Returns the rows that a payroll which has ended has paid. Its record's terms bear each step out, so they need no other proof. */
 export function paidRows(chain: Chain, name: Name, record: LastingOrder, signal: AbortSignal): Promise<Transfer[]> {
   const [found, key] = [new Map<number, Transfer[]>(), orderKeyOf(name)];
-  let wanted = record.state === "paid" ? mostSteps : Array.from({ length: mostSteps }).filter((_, step) => record.has(step)).length;
+  let wanted =
+    record.state === "paid" ? mostSteps : Array.from({ length: mostSteps }).filter((_, step) => record.has(step)).length;
   const search = async (node: Node) => {
     for (let cursor = "", more = true; found.size < wanted; ) {
       if (!more) throw new Refusal("gone", "it lacks some of the payroll's transactions");
@@ -127,7 +144,9 @@ export function paidRows(chain: Chain, name: Name, record: LastingOrder, signal:
       [cursor, more] = [`&cursor=${encodeURIComponent(said.next)}`, said.more];
       for (const { posting } of said.postings) {
         if (found.size >= wanted) break;
-        const read = readTransaction((await node.ask(`/v1/transactions/${posting.transaction}/proof`, Signed, signal)).said.transaction);
+        const read = readTransaction(
+          (await node.ask(`/v1/transactions/${posting.transaction}/proof`, Signed, signal)).said.transaction,
+        );
         if (read.key !== key || read.terms !== record.terms || !record.has(read.step)) continue;
         found.set(read.step, read.transfers);
         wanted = Math.min(wanted, read.steps);

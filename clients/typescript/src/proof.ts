@@ -68,7 +68,12 @@ export type SetTerms = Pick<Terms, "fork" | "checkpoint" | "required" | "cursor"
  * Returns what a proof shows. One with a certificate needs checked terms that are newer than it.
  * If its last batch is not the block's tip, it holds only once the caller has shown that it leads there.
  */
-export async function verifyProof(genesis: Genesis, proof: Proof, id: Hex, terms?: SetTerms): Promise<{ proven: Proven; last: BatchRef }> {
+export async function verifyProof(
+  genesis: Genesis,
+  proof: Proof,
+  id: Hex,
+  terms?: SetTerms,
+): Promise<{ proven: Proven; last: BatchRef }> {
   const { payment, batches, certificate, anchored, parent } = proof;
   const [batch] = batches;
   ensure(paymentID(genesis.chainID, payment) === id, "the proof is for another payment");

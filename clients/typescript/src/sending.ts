@@ -1,7 +1,7 @@
 // Giving signed transactions to one node, which holds its answer until they have entered.
 
-import * as v from "valibot";
 import { bytesToHex } from "@noble/hashes/utils.js";
+import * as v from "valibot";
 import { headersInProof } from "./ancestry.js";
 import type { Chain } from "./chain.js";
 import { ensure, Refusal } from "./errors.js";

@@ -87,7 +87,8 @@ function encodeStep(number: number, transfers: Transfer[]): Uint8Array {
 }
 
 /** Returns the short hash of an order's terms that its lasting record keeps. */
-export const termsOf = ({ root, encoded, total }: Steps, placed: bigint): Hex => shortTerms(root, [BigInt(encoded.length), total, placed, 0n]);
+export const termsOf = ({ root, encoded, total }: Steps, placed: bigint): Hex =>
+  shortTerms(root, [BigInt(encoded.length), total, placed, 0n]);
 const shortTerms = (root: Hex, figures: bigint[]) => digest("kestrel/terms/v1", [root], figures).slice(0, 32);
 
 const seriesHashOf = (payer: Hex, series: string, date: bigint) => digest("kestrel/series/v1", [payer, digest(series)], [date]);

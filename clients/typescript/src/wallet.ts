@@ -114,7 +114,9 @@ export class Wallet {
     const check = async (seen: Look) => {
       const { duplicates, needed, balance } = await sheet.preview(this.client.chain, seen, signal);
       if (duplicates.length && !payroll.payDuplicates && seen.state === "unpaid")
-        throw new RangeError(`rows[${duplicates[0]}] may be the same debt as another; if both are owed, give each a reference of its own`);
+        throw new RangeError(
+          `rows[${duplicates[0]}] may be the same debt as another; if both are owed, give each a reference of its own`,
+        );
       if (needed > balance) throw new NoFunds(sheet.name.key, `it needs ${needed} with its fees, and the wallet has ${balance}`);
     };
     const ending = await this.#errand(sheet, signal).run({ ...options, signer: this.signer, steps: sheet.steps, check });
@@ -160,7 +162,10 @@ export class Wallet {
     const { name, steps } = question;
     const ending = await this.#errand(question, signalOf(options)).run({ ...options, signer: this.signer, steps, check });
     if (ending.state === "cancelled") throw new Cancelled(name.key);
-    return { ...outcomeOf(name, ending), status: ending.state === "paid" ? "final" : ending.state === "dropped" ? "dropped" : "committed" };
+    return {
+      ...outcomeOf(name, ending),
+      status: ending.state === "paid" ? "final" : ending.state === "dropped" ? "dropped" : "committed",
+    };
   }
 
   #cancel(name: Name, options: PayOptions): Promise<Ending> {
@@ -169,7 +174,11 @@ export class Wallet {
 
   async #checkPayees(rows: Pick<Row, "to">[], signal: AbortSignal): Promise<void> {
     const typed = rows.map(({ to }) => to).filter((to) => !isExit(to) && to !== this.address && to !== this.#lastPayee);
-    await checkPayees(this.client.chain, typed.map((text) => ({ to: readAddress(text), typed: text })), signal);
+    await checkPayees(
+      this.client.chain,
+      typed.map((text) => ({ to: readAddress(text), typed: text })),
+      signal,
+    );
     this.#lastPayee = typed.at(-1) ?? this.#lastPayee;
   }
 
@@ -189,7 +198,8 @@ export class Wallet {
   }
 }
 
-const payrollSignal = ({ rows }: Payroll, { signal }: CallOptions) => signal ?? AbortSignal.timeout(60_000 + 10 * (rows?.length ?? 0));
+const payrollSignal = ({ rows }: Payroll, { signal }: CallOptions) =>
+  signal ?? AbortSignal.timeout(60_000 + 10 * (rows?.length ?? 0));
 
 function outcomeOf({ key }: Name, { state, block, entry, earlier }: Ending): OrderOutcome {
   if (!entry) return { key, state, block, earlier };
