@@ -10,7 +10,6 @@ import type { Signer } from "./key.js";
 import { orderLifeSeconds } from "./kinds.js";
 import { type Look, look, type Question } from "./look.js";
 import type { Node } from "./node.js";
-import type { Proven } from "./proof.js";
 import { send, Upload } from "./sending.js";
 import { type Hex, max, maxUint64 } from "./shapes.js";
 import { Draft, type Steps, type Transaction } from "./transaction.js";
@@ -120,17 +119,21 @@ export class Errand {
 
   async #attempt(visit: Visit, task: Task): Promise<Omit<Ending, "earlier">> {
     const [{ name, want }, cancels] = [this.question, task.steps !== this.question.steps];
-    for (let left = Number.POSITIVE_INFINITY, lastWord: unknown; ; ) {
-      const seen = await this.#look(visit);
-      if (!goesOn(seen)) return seen;
-      const numbers = [...task.steps.encoded.keys()].filter((step) => cancels || !seen.record?.has(step));
-      if (numbers.length >= left) throw lastWord ?? new Error("it says final, and its proof does not show that");
+    const upload = this.#uploads.get(visit.node) ?? new Upload();
+    this.#uploads.set(visit.node, upload);
+    // A node with too short a history can still take what was signed on an archive's proof.
+    const orBlind = (error: unknown) =>
+      hasCode(error, "gone") && this.#signing?.isSpent === false ? undefined : Promise.reject(error);
+    for (let left = Number.POSITIVE_INFINITY, lastWord = ""; ; ) {
+      const seen = await this.#look(visit).catch(orBlind);
+      if (seen && !goesOn(seen)) return seen;
+      const isMissing = (_: unknown, step: number) => cancels || !seen?.record?.has(step);
+      ensure(task.steps.encoded.filter(isMissing).length < left, lastWord);
       const all = await orGiveUp(this.#sign(seen, task), visit.signal, "the signer");
-      const missing = numbers.flatMap((step) => all[step] ?? []);
-      [left, lastWord, this.#sent] = [numbers.length, undefined, true];
+      const [missing, only] = [all.filter(isMissing), all.length === 1 && all[0]];
+      [left, lastWord, this.#sent] = [missing.length, "it says final, and its proof does not show that", true];
       try {
-        const entry =
-          all.length > 1 ? await this.#uploadAt(visit.node).send(visit, missing) : await this.#send(visit, missing, want);
+        const entry = await (only ? send(this.chain, visit, only, want) : upload.send(visit, missing));
         // Only a payroll's record tells which of its steps have paid.
         if (entry && !name.isPayroll)
           return { state: entry.status !== "final" ? "committed" : cancels ? "cancelled" : "paid", block: entry.block, entry };
@@ -139,39 +142,26 @@ export class Errand {
         const isSpent = ["order_closed", "expired"].includes(error.code) || error.refusal === "cutover";
         if (isSpent && this.#signing && (await this.#signing.all) === all) this.#signing.isSpent = true;
         if (!isSpent && !passing.includes(error.refusal)) throw error;
-        lastWord = new Error(error.message);
+        lastWord = error.message;
       }
     }
   }
 
-  #send(visit: Visit, [only]: Transaction[], want: Question["want"]): Promise<Proven> {
-    ensure(only, "its record is open, and lacks no step");
-    return send(this.chain, visit, only, want);
-  }
-
-  #uploadAt(node: Node): Upload {
-    const upload = this.#uploads.get(node) ?? new Upload();
-    this.#uploads.set(node, upload);
-    return upload;
-  }
-
-  async #sign(seen: Look, task: Task): Promise<Transaction[]> {
+  async #sign(seen: Look | undefined, task: Task): Promise<Transaction[]> {
     const signWith = async (draft: Draft) => {
       const all = draft.signedWith(await task.signer.sign(hexToBytes(draft.hash)));
       this.signal.throwIfAborted();
-      await task.onSending?.(
-        this.question.name.key,
-        all.map(({ id }) => id),
-      );
+      const ids = all.map(({ id }) => id);
+      await task.onSending?.(this.question.name.key, ids);
       return all;
     };
     try {
-      this.#checking ??= task.check?.(seen);
+      this.#checking ??= seen && task.check?.(seen);
       await this.#checking;
-      const draft = await this.draft(seen, task.steps, task.maxFee);
-      if (!this.#signing || (this.#signing.isSpent && this.#signing.hash !== draft.hash))
+      const draft = seen && (await this.draft(seen, task.steps, task.maxFee));
+      if (draft && (!this.#signing || (this.#signing.isSpent && this.#signing.hash !== draft.hash)))
         this.#signing = { hash: draft.hash, all: signWith(draft), isSpent: false };
-      return await this.#signing.all;
+      return (await this.#signing?.all) ?? [];
     } catch (cause) {
       throw new Unsigned("the order is not signed", { cause });
     }

@@ -63,6 +63,7 @@ function dateIn(key: string, placed: bigint): bigint {
     throw new RangeError("placed is not the date in the key, which a wallet made; leave it out");
   // An earlier release made them with no checksum.
   if (date && (placed || hasChecksum(key))) return date;
+  if (placed) return 0n;
   const [, tail] = madeTail.exec(key) ?? [];
   if (!/^auto-\d/.test(key) && !nearlyMade.test(key) && !(tail && hasChecksum(`auto-${tail}`))) return 0n;
   const advice = date

@@ -147,7 +147,7 @@ export function paidRows(chain: Chain, name: Name, record: LastingOrder, signal:
         const read = readTransaction(
           (await node.ask(`/v1/transactions/${posting.transaction}/proof`, Signed, signal)).said.transaction,
         );
-        if (read.key !== key || read.terms !== record.terms || !record.has(read.step)) continue;
+        if (read?.key !== key || read.terms !== record.terms || !record.has(read.step)) continue;
         found.set(read.step, read.transfers);
         wanted = Math.min(wanted, read.steps);
       }

@@ -29,7 +29,6 @@ import {
   type Hex,
   type Holding,
   max,
-  type OrdersProof,
   Payment,
   type Proof,
   type Terms,
@@ -223,11 +222,6 @@ export const continues = ({ since }: Terms, { log }: Terms): boolean =>
 export async function verifyBalance(genesis: Genesis, proof: BalanceProof, address: Hex): Promise<Holding & { block: Header }> {
   const block = await verifyTip(genesis, proof);
   return { ...verifyAccount(proof.account, proof.batch, address), block };
-}
-
-/** Returns what a proof shows of a payer's orders, and the anchored block at which that was so. */
-export async function verifyOrders(genesis: Genesis, proof: OrdersProof, payer: Hex): Promise<{ view: View; block: Header }> {
-  return { block: await verifyTip(genesis, proof), view: new View(proof.orders, proof.batch, payer) };
 }
 
 export async function verifyTip(genesis: Genesis, { batch, anchored }: Omit<BalanceProof, "account">): Promise<Header> {

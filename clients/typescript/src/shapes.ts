@@ -131,9 +131,6 @@ export type Proof = v.InferOutput<typeof Proof>;
 export const BalanceProof = v.object({ account: AccountProof, batch: Batch, anchored: v.optional(Entry) });
 export type BalanceProof = v.InferOutput<typeof BalanceProof>;
 
-export const OrdersProof = v.object({ orders: OrderProof, batch: Batch, anchored: v.optional(Entry) });
-export type OrdersProof = v.InferOutput<typeof OrdersProof>;
-
 export const LedgerRules = v.object({
   /** What each payment that pays costs its sender, on top of its amount. */
   fee: Uint,

@@ -136,7 +136,7 @@ export class Draft {
 const idOf = (e: Pick<Envelope, "chain" | "payer" | "id" | "date" | "expiry">, hash: Hex, step: number) =>
   paymentID(e.chain, leadOf(hash, step, e.expiry, e.date ? orderKeyOf(e) : 0n));
 
-/** Reads a transaction of any keyholders, and checks no signature. It gives no terms for one that does more than pay or cancel. */
+/** Reads a transaction of any keyholders, and checks no signature. It gives nothing for one that does more than pay or cancel. */
 export function readTransaction(bytes: Hex) {
   let at = 0;
   const take = (count: number | bigint) => {
@@ -166,7 +166,7 @@ export function readTransaction(bytes: Hex) {
     const code = Number(uint(1));
     if (code === opTransfer) transfers.push({ to: take(32), amount: uint(8), reference: uint(32) });
     else if (code === opCancel) read.cancels = true;
-    else return { ...read, terms: "", transfers: [] };
+    else return undefined;
   }
   const [leaf, path] = [digest("kestrel/step/v1", [bytes.slice(stepAt, at)]), [] as Hex[]];
   while (1n << BigInt(path.length) < steps) path.push(take(32));

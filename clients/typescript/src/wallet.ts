@@ -139,7 +139,8 @@ export class Wallet {
     for (let payroll: Payroll = first; ; ) {
       const sheet = this.#sheetOf(payroll);
       const seen = await this.#errand({ name: sheet.name }, signal).see();
-      if (payroll !== first && (seen.state === "unpaid" || sheet.began(seen.record))) return payroll;
+      if (payroll !== first && (seen.state === "unpaid" || (sheet.began(seen.record) && seen.state !== "cancelled")))
+        return payroll;
       // A slip in the name would otherwise pay the whole sheet again.
       if (payroll === first && !seen.record?.terms) throw new NoOrder(`no payroll named ${JSON.stringify(first.name)} has begun`);
       const { record } = seen.state === "open" ? await this.#cancel(sheet.name, { ...options, signal }) : seen;
@@ -155,7 +156,10 @@ export class Wallet {
     if (order.key === undefined && !this.#knowsTime) await glance(this.client.chain, this.address, signal);
     this.#knowsTime ||= order.key === undefined;
     const name = nameOfOrder(this.address, { ...order, key: order.key === undefined ? this.newId() : order.key });
-    return { question: { name, steps: paying(transfers.sort(byTerms)), want }, check: () => this.#checkPayees(rows, signal) };
+    return {
+      question: { name, steps: paying(transfers.sort(byTerms)), want, isNew: order.key === undefined },
+      check: () => this.#checkPayees(rows, signal),
+    };
   }
 
   async #pay(question: Question & Pick<Sheet, "steps">, options: PayOptions, check: () => Promise<void>): Promise<Result> {
@@ -193,8 +197,8 @@ export class Wallet {
     return new Sheet(nameOfPayroll(this.address, payroll), payroll.rows);
   }
 
-  #errand({ name, steps, want = "final" }: Omit<Question, "want"> & { want?: Firmness }, signal: AbortSignal): Errand {
-    return new Errand(this.client.chain, { name, steps, want }, signal);
+  #errand({ name, steps, want = "final", isNew }: Omit<Question, "want"> & { want?: Firmness }, signal: AbortSignal): Errand {
+    return new Errand(this.client.chain, { name, steps, want, isNew }, signal);
   }
 }
 

@@ -184,6 +184,21 @@ export const devices: Stories = {
     await s.paid("1");
   },
 
+  async "a step that is not its envelope's is not believed"(s) {
+    await s.wallet.pay(s.dated(1));
+    s.cluster.nodes[0].lying = true;
+    for (const step of ["0000000102", "000000020203", "0000000103"]) {
+      s.cluster.lie = (_, [status, said]) => {
+        const { decided } = said as { decided?: { transaction: string } };
+        return [
+          status,
+          { ...(said as object), decided: decided && { ...decided, transaction: decided.transaction.slice(0, 2 * 173) + step } },
+        ];
+      };
+      same((await s.open().pay(s.dated(1))).status, "final");
+    }
+  },
+
   async "a table that starts after the order's date is not believed"(s) {
     await s.wallet.pay(s.dated(1));
     await s.later(2 * 24 * 60 * minute);

@@ -5,7 +5,7 @@ import { formerPayrollKeyOf } from "../../src/transaction.js";
 import version4 from "../testdata/10d83d2.json" with { type: "json" };
 import version3 from "../testdata/bc27dc4.json" with { type: "json" };
 import { payer } from "./ledger.js";
-import { briefly, byNonce, fails, minute, order, plainly, type Scene, type Stories, same, to } from "./scene.js";
+import { briefly, byNonce, fails, order, plainly, type Scene, type Stories, same, to } from "./scene.js";
 
 interface Exported {
   orders: { id: string; state: string; payment?: { nonce: string } }[];
@@ -81,10 +81,9 @@ export const former: Stories = {
     await fails(s.wallet.pay(s.dated(1)), /^MustMigrate/);
     await fails(s.wallet.pay({ to, amount: 1n }), /^MustMigrate/);
     await s.enter(s.plainly(order(0, { reference: 1n }), "conversion"));
+    await s.wallet.pay({ to, amount: 2n });
     await fails(s.wallet.pay(s.dated(1)), /^OldOrder/);
     await fails(s.wallet.cancel(s.dated(1)), /^OldOrder/);
-    await s.later(minute);
-    await s.wallet.pay({ to, amount: 2n });
     await s.paid("1,0,2");
   },
 

@@ -31,7 +31,8 @@ export const names: Stories = {
     }
     await fails(s.wallet.pay(order(1, { key, placed: new Date(s.time.now - minute) })), /^RangeError.*not the date/);
     await s.wallet.pay(order(2, { key: "auto-loan" }));
-    await s.paid("1,2");
+    await s.wallet.pay(s.dated(3, { key: "auto-2027-01" }));
+    await s.paid("1,2,3");
   },
 
   async "a key that paid with a date is refused without, or with another"(s) {
