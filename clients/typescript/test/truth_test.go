@@ -194,7 +194,7 @@ func TestTheExampleAccountsForEveryFeeAndWait(t *testing.T) {
 		d.says("#payments", "paid 5")
 		page := must.Get(net.Client(net.URLs[d.wallet%len(net.URLs)]).History(net.Context, client.Query{Account: devnettest.Wallet(d.wallet).Public()}))
 		receipt := page.Outcomes[0].Receipt
-		paid, _ := tx.ReadTransfer(&page.Outcomes[0].Payment)
+		paid, _ := tx.ReadTransfer(page.Outcomes[0].Payment)
 		d.says("#orders", paid.Transaction.String())
 		d.await(fmt.Sprintf(`orders.textContent.includes(new Date(%d).toLocaleString())`, receipt.Time))
 	})

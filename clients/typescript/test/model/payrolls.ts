@@ -119,7 +119,7 @@ export const payrolls: Stories = {
     await s.enter(...others);
     await begin(s, rest);
     same((await s.open().rest(corrected)).name, "wages/rest");
-    await fails(s.open().rest(large(1600)), /^PayrollChanged/);
+    await fails(s.open().rest(large(2200)), /^PayrollChanged/);
     same((await s.open().rest(corrected)).name, "wages/rest/rest");
     const last = await s.open().rest(large(4001, "wages/rest"));
     same([last.name, last.rows.length], "wages/rest/rest,2001");
