@@ -1,6 +1,15 @@
 // Pays and cancels the listed orders, and shows them. Every tab and reload shows the same list.
 
-import { type Account, Cancelled, type Client, Ended, GaveUp, type OrderOutcome, type Wallet } from "../src/index.js";
+import {
+  type Account,
+  Cancelled,
+  type Client,
+  Ended,
+  GaveUp,
+  MustMigrate,
+  type OrderOutcome,
+  type Wallet,
+} from "../src/index.js";
 import { amountText, element, messageOf, part } from "./forms.js";
 import { closedKept, type Entry, isClosed, List } from "./list.js";
 import { type Action, isWanted, lacksAccount, remarksOn, signingMs, type View, viewOf } from "./views.js";
@@ -102,7 +111,8 @@ export class Orders {
     if (call.stop.signal.aborted) return;
     this.#calls.delete(key);
     this.#problems.set(key, problem);
-    if (lacksAccount(problem)) await this.#list.change(key, ({ state }) => (state === "unsent" ? { cancelAsked: false } : {}));
+    if (lacksAccount(problem) || problem instanceof MustMigrate)
+      await this.#list.change(key, ({ state }) => (state === "unsent" ? { cancelAsked: false } : {}));
   }
 
   async #advance(entry: Entry, signal: AbortSignal): Promise<void> {

@@ -49,6 +49,8 @@ export class Errand {
   /** The latest signing, which all nodes get until one says that it can't enter. */
   #signing: { hash: Hex; all: Promise<Transaction[]>; isSpent: boolean } | undefined;
   #sent = false;
+  /** Some node has no final account of the payer, which may never have been paid. */
+  #lacksAccount = false;
   readonly #uploads = new Map<Node, Upload>();
 
   constructor(
@@ -95,7 +97,7 @@ export class Errand {
     const { chain, signal } = this;
     const explain = async (error: unknown) => {
       if (error instanceof Unknown) throw new NeedsArchive(this.question.name.key, error);
-      if (!this.#sent && /^ {2}\S+ no_proof:/m.test(String(error))) await glance(chain, this.question.name.payer, signal);
+      if (this.#lacksAccount && !this.#sent && !(error instanceof Lasting)) await glance(chain, this.question.name.payer, signal);
       throw error;
     };
     return retry(signal, () => chain.nodes.race(signal, attempt).catch(explain));
@@ -103,6 +105,7 @@ export class Errand {
 
   async #look(visit: Visit): Promise<Look> {
     const seen = await look(this.chain, visit, this.question).catch((error: unknown) => {
+      this.#lacksAccount ||= hasCode(error, "no_proof");
       throw hasCode(error, "not_found") ? new Refusal("not_switched_on", "it knows no transactions; upgrade the chain") : error;
     });
     if (seen.bar) await this.#checkRecent(seen, visit.signal);

@@ -35,6 +35,14 @@ func (w worker) get(expression string) string {
 	return strings.TrimSpace(string(out))
 }
 
+// want holds an expression to a value, or to the start of an error.
+func (w worker) want(expression, want string) {
+	w.Helper()
+	if got := w.get(expression); got != want && !strings.HasPrefix(got, want+":") {
+		w.Errorf("%.300s\n got %.600s\nwant %s", expression, got, want)
+	}
+}
+
 func TestWorkersInNodeRepeatEachOthersOrders(t *testing.T) {
 	t.Parallel()
 	net := devnettest.Start(t, time.Minute)
