@@ -324,6 +324,7 @@ func TestTheExampleKeepsToItsNames(t *testing.T) {
 		d.node.set(losingPosts)
 		payNamed(d, "9", "wage")
 		d.lists("9 Sending")
+		d.node.set(outage)
 		order := client.Order{Key: "wage", Placed: time.Now(), To: devnettest.Wallet(100).Public(), Amount: 9}
 		must.Get(net.Client().Wallet(devnettest.Wallet(d.wallet)).Pay(net.Context, order, client.Final))
 		d.press("Cancel")
