@@ -20,8 +20,14 @@ const few = 16;
 
 /** Returns those that may have no account. */
 export async function unopenedOf(chain: Chain, payees: Payee[], signal: AbortSignal): Promise<Payee[]> {
-  const unopened = new Set(await unopenedAmong(chain, [...new Set(payees.map(({ to }) => to))], signal));
-  return payees.filter(({ to }) => unopened.has(to));
+  const unopened = new Set(
+    await unopenedAmong(
+      chain,
+      payees.map(({ to }) => to),
+      signal,
+    ),
+  );
+  return !unopened.size ? [] : payees.filter(({ to }) => unopened.has(to));
 }
 
 export async function checkPayees(chain: Chain, payees: Payee[], signal: AbortSignal): Promise<void> {

@@ -9,7 +9,7 @@ import { orderLifeSeconds } from "./kinds.js";
 import type { Look } from "./look.js";
 import type { Node } from "./node.js";
 import { type Name, type Row, transfersOf } from "./order.js";
-import { checkUnopened, unopenedOf } from "./payee.js";
+import { checkUnopened, type Payee, unopenedOf } from "./payee.js";
 import { mostFee, presentRules } from "./rules.js";
 import { Bytes, Hash, list, max } from "./shapes.js";
 import {
@@ -64,14 +64,16 @@ export interface Preview extends PayrollOutcome {
 export class Sheet {
   readonly steps: Steps;
   /** Each has its place among the caller's rows. */
-  readonly sorted: (Transfer & { row: number })[];
+  readonly sorted: (Transfer & Payee & { row: number })[];
 
   constructor(
     readonly name: Name,
     readonly rows: Row[],
   ) {
     const transfers = transfersOf(rows, "rows", mostSteps * transfersInStep);
-    this.sorted = transfers.map((transfer, row) => Object.assign(transfer, { row })).sort(byTerms);
+    this.sorted = transfers
+      .map(({ to, amount, reference }, row) => ({ to, amount, reference, row, typed: rows[row]?.to ?? to }))
+      .sort(byTerms);
     this.steps = paying(this.sorted);
   }
 
@@ -80,8 +82,10 @@ export class Sheet {
   }
 
   outcome({ state, record }: Pick<Look, "state" | "record">, earlier = true): PayrollOutcome {
-    const paid = this.began(record) || !record?.terms ? this.rows.map(() => false) : [];
-    for (const [i, { row }] of this.sorted.entries()) if (paid.length) paid[row] = !!record?.has(Math.floor(i / transfersInStep));
+    const paid = new Array<boolean>(this.began(record) || !record?.terms ? this.rows.length : 0).fill(state === "paid");
+    for (let step = 0; state !== "paid" && step * transfersInStep < paid.length; step++)
+      if (record?.has(step))
+        for (const { row } of this.sorted.slice(step * transfersInStep, (step + 1) * transfersInStep)) paid[row] = true;
     return { name: this.name.key, state, paid, earlier };
   }
 
@@ -89,8 +93,7 @@ export class Sheet {
   async preview(chain: Chain, seen: Look, signal: AbortSignal): Promise<Preview> {
     const [outcome, begins] = [this.outcome(seen), seen.state === "unpaid"];
     const due = begins || seen.state === "open" ? this.sorted.filter(({ row }) => !outcome.paid[row]) : [];
-    const payees = due.map(({ to, row }) => ({ to, typed: this.rows[row]?.to ?? "" }));
-    const [rules, strangers] = await Promise.all([presentRules(chain, signal), unopenedOf(chain, payees, signal)]);
+    const [rules, strangers] = await Promise.all([presentRules(chain, signal), unopenedOf(chain, due, signal)]);
     await checkUnopened(chain, strangers, signal);
     const unopened = new Set(strangers.map(({ to }) => to)).size;
     const expiry = new Date(1000 * Number(chain.nodes.now() + orderLifeSeconds));
@@ -107,7 +110,8 @@ export class Sheet {
     const repeats = ({ to, amount, reference }: Transfer, before?: Transfer) =>
       before?.to === to && before.amount === amount && (before.reference === reference || !before.reference);
     return this.sorted
-      .flatMap((transfer, i) => (repeats(transfer, this.sorted[i - 1]) ? transfer.row : []))
+      .filter((transfer, i) => repeats(transfer, this.sorted[i - 1]))
+      .map(({ row }) => row)
       .sort((a, b) => a - b);
   }
 

@@ -1,7 +1,7 @@
 // The bytes of a transaction: see docs/transactions.md.
 
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
-import { digest, digestBytes, hexOf } from "./digest.js";
+import { digest, digestBytes, hexOf, writeHex } from "./digest.js";
 import { ensure } from "./errors.js";
 import { merklePaths, merkleRoot, paymentID } from "./hashes.js";
 import { leadOf, numbers, type OrderKey, seriesFlag } from "./kinds.js";
@@ -50,7 +50,7 @@ export interface Transaction {
   bytes: Uint8Array;
 }
 
-const compare = <T>(a: T, b: T) => (a < b ? -1 : Number(a > b));
+const compare = <T>(a: T, b: T) => (a < b ? -1 : a === b ? 0 : 1);
 
 /** Orders transfers as steps have them, so that a sheet has the same terms in any order. */
 export const byTerms = (a: Transfer, b: Transfer): number =>
@@ -79,7 +79,7 @@ function encodeStep(number: number, transfers: Transfer[]): Uint8Array {
   for (const [i, { to, amount, reference }] of transfers.entries()) {
     const at = 4 + transferBytes * i;
     bytes[at] = opTransfer;
-    bytes.set(hexToBytes(to), at + 1);
+    writeHex(to, bytes, at + 1);
     view.setBigUint64(at + 33, amount);
     for (let end = at + transferBytes, rest = reference; rest; rest >>= 64n, end -= 8) view.setBigUint64(end - 8, rest);
   }
