@@ -121,7 +121,7 @@ export class Client {
   }
 
   idOf(payment: Payment): Hex {
-    return paymentID(this.genesis.chainID, checked(payment));
+    return paymentID(this.genesis.chainID, parsePayment(toJSON(payment)));
   }
 
   /** Returns the final balance with a proof. It needs the anchor, which says how recent the proof must be. */
@@ -209,16 +209,6 @@ export class Client {
     ).untilProven();
   }
 
-  /**
-   * Sends a plain payment, and sends it again elsewhere, until its outcome is proven that firm. Check its status.
-   * A Refusal means that no node took it in this call. After any other error it may yet pay, or may have paid:
-   * settle the same payment again, and never sign a new one for the same debt.
-   */
-  async settle(payment: Payment, want: Firmness, options: WaitOptions = {}): Promise<Proven> {
-    const wish = { id: this.idOf(payment), payment: checked(payment), want, onChange: options.onChange };
-    return new Wait(this.chain, wish, signalOf(options)).untilProven();
-  }
-
   /** Yields the chain's events and an account's, until the signal ends or the loop is left. */
   events(address: Hex, options: CallOptions = {}): AsyncGenerator<ChainEvent> {
     return events(this.chain, shaped(Hash, address, "the address"), options.signal ?? new AbortController().signal);
@@ -230,5 +220,3 @@ function checkedQuery({ limit = 100, ...query }: HistoryQuery): HistoryQuery & {
   if (!Number.isInteger(limit) || limit < 1 || limit > 1000) throw new RangeError(`the limit is ${limit}; want 1 to 1,000`);
   return { ...query, limit };
 }
-
-const checked = (payment: Payment): Payment => parsePayment(toJSON(payment));

@@ -7,7 +7,7 @@ const readingLastsMs = 60_000;
 
 const passing = ["overloaded", "not_ready", "cut_off", "internal", "no_proof"];
 /** A payment that gets one of these may have entered before the node's history begins. */
-export const spent = ["nonce_used", "order_closed", "key_converted"];
+const spent = ["nonce_used", "order_closed", "key_converted"];
 /** These refuse the caller, and so say nothing of the call. */
 const stranger = ["wrong_chain", "unauthorized"];
 /** These say only what one node lacks, so they are no witness of what the others have. */

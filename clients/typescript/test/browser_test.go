@@ -186,12 +186,12 @@ func TestPaying(t *testing.T) {
 		p.want(balance, "true")
 	})
 
-	run("what has no proof takes two nodes, and a refusal also that none has taken it", func(t *testing.T) {
+	run("what has no proof takes two nodes, and no refusal says that an order is unpaid", func(t *testing.T) {
 		liar := func(tell lie) string { return newLiar(t, net.URLs[0], tell).url }
 		site.connect(t, net, 6, liar(inflating), net.URLs[1]).givesUp(`client.account(wallet.address, options)`, "(?s)it says.*it says")
-		settle := fmt.Sprintf(`client.settle(kestrel.parsePayment(%q), "final", options)`, text(byNonce(net, 6, 0, 1)))
-		site.connect(t, net, 6, liar(refusing), liar(hangingUp)).givesUp(settle, "(?s)bad_signature.*Failed to fetch")
-		site.connect(t, net, 6, liar(refusing), newLiar(t, net.URLs[1], refusing).url, liar(showing("final", "{}"))).givesUp(settle, "after:\nbad_signature")
+		const pay = `wallet.pay({key: "a", to: bob, amount: 1n}, "final", options)`
+		site.connect(t, net, 6, liar(refusing), liar(hangingUp)).givesUp(pay, "(?s)bad_signature.*Failed to fetch")
+		site.connect(t, net, 6, liar(refusing), newLiar(t, net.URLs[1], refusing).url).wantError(`((options) => `+pay+`)({})`, "Unsettled", "bad_signature")
 	})
 
 	run("a lying node", func(t *testing.T) {

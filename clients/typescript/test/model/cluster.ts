@@ -3,7 +3,7 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { digest } from "../../src/digest.js";
 import { kindOf } from "../../src/kinds.js";
-import { type Payment, parsePayment, toJSON } from "../../src/shapes.js";
+import { type Payment, toJSON } from "../../src/shapes.js";
 import { type Block, idOf, Ledger, mayEnter, unopened } from "./ledger.js";
 import { type Answer, ModelNode, refusal, restMs } from "./node.js";
 import type { Time } from "./time.js";
@@ -199,7 +199,6 @@ export class Cluster {
 }
 
 function paymentsIn({ pathname }: URL, body: unknown): Payment[] {
-  if (pathname === "/v1/payments") return [parsePayment(String(body))];
   if (pathname !== "/v1/transactions") return [];
   if (!(body instanceof Uint8Array)) return [read(JSON.parse(String(body)).transaction)];
   const [all, lengths] = [[] as Payment[], new DataView(body.buffer)];
