@@ -138,7 +138,7 @@ export class Errand {
       try {
         const entry = await (only ? send(this.chain, visit, only, want) : upload.send(visit, missing));
         // Only a payroll's record tells which of its steps have paid.
-        if (entry && !name.isPayroll)
+        if (entry && !name.spellings)
           return { state: entry.status !== "final" ? "committed" : cancels ? "cancelled" : "paid", block: entry.block, entry };
       } catch (error) {
         if (!(error instanceof Refusal)) throw error;

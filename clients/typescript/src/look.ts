@@ -56,9 +56,8 @@ const oldSpans = { mostBytes: 65 << 20, heldMs: 10_000 };
 export async function look(chain: Chain, visit: Visit, question: Question): Promise<Look> {
   const [{ node, signal }, { name }] = [visit, question];
   const [key, undated] = [orderKeyOf(name), orderKeyOf({ ...name, date: 0n })];
-  const former = name.isPayroll
-    ? [...new Set([name.placed, 0n])].map((date) => formerPayrollKeyOf(name.payer, name.key, date))
-    : [];
+  const seriesOf = (spelling: string) => [name.placed, 0n].map((date) => formerPayrollKeyOf(name.payer, spelling, date));
+  const former = [...new Set(name.spellings?.flatMap(seriesOf))];
   const ofID = name.made ? "" : `&orders=${[undated, ...former].map(formatKey).join()}&stamp=${formatKey(undated)}`;
   const ofDate = name.date ? `&dated=${formatKey(key)}&since=${name.date}` : "";
   const path = `/v1/accounts/${name.payer}/records?headers=${headersInProof}${ofID}${ofDate}`;

@@ -26,7 +26,11 @@ export interface OrderName {
 export type Order = Partial<OrderName> & (Row | { transfers: Row[] });
 
 /** A Name is an order's part of its envelope, with the key as it is hashed. */
-export type Name = Pick<Envelope, "payer" | "id" | "date" | "made" | "placed"> & { key: string; isPayroll: boolean };
+export type Name = Pick<Envelope, "payer" | "id" | "date" | "made" | "placed"> & {
+  key: string;
+  /** Only a payroll has any. An early release signed its name as it was given. */
+  spellings?: string[];
+};
 
 const base32 = "abcdefghijklmnopqrstuvwxyz234567";
 const lettersOf = (bytes: Uint8Array) => Array.from(bytes, (byte) => base32[byte % 32]).join("");
@@ -77,14 +81,14 @@ function dateIn(key: string, placed: bigint): bigint {
 export function nameOfOrder(payer: Hex, order: OrderName): Name {
   const [key, placed] = [checkKey(order.key), secondOf(order.placed)];
   const own = dateIn(key, placed);
-  return { payer, key, id: digest(key), date: own || placed, made: !!own, placed: 0n, isPayroll: false };
+  return { payer, key, id: digest(key), date: own || placed, made: !!own, placed: 0n };
 }
 
 /** A payroll is a lasting order, whose date is only a part of its terms. */
 export function nameOfPayroll(payer: Hex, { name, placed }: { name: string; placed?: Date }): Name {
   const key = checkKey(name, "a payroll's name");
   if (dateIn(key, 0n)) throw new RangeError("a payroll's name can't be an ID that a wallet made");
-  return { payer, key, id: digest(key), date: 0n, made: false, placed: secondOf(placed), isPayroll: true };
+  return { payer, key, id: digest(key), date: 0n, made: false, placed: secondOf(placed), spellings: [key, name, key.normalize("NFD")] };
 }
 
 function checkWhole(name: string, n: bigint, bits: number): bigint {
