@@ -820,11 +820,13 @@ paths:
   /v1/batches/{id}/body:
     get:
       operationId: getBody
-      summary: The bytes that a batch's body_hash is the SHA-256 of, and then its transactions
-      parameters: [{$ref: "#/components/parameters/ID"}]
+      summary: The bytes that a batch's body_hash is the SHA-256 of
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - {name: attached, in: query, description: "With true, each of its transactions follows, after its length as a varint.", schema: {type: boolean, default: false}}
       responses:
         "200":
-          description: 161 bytes for each payment, in order. They are the payment, then 0 if it failed, 1 if it paid, or 2 if it paid the opening fee too. Each transaction follows, after its length as a varint.
+          description: 161 bytes for each payment, in order. They are the payment, then 0 if it failed, 1 if it paid, or 2 if it paid the opening fee too.
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Failure"}
   /v1/outlines/{after}:

@@ -27,6 +27,7 @@ var parameters = map[string][]string{
 	"/v1/accounts/{address}/orders":       {"since", "series", "first", "last", "records", "old"},
 	"/v1/accounts/{address}/unanchored":   {"from"},
 	"/v1/payments/{id}/proof":             {"headers", "rows"},
+	"/v1/batches/{id}/body":               {"attached"},
 	"/v1/batches/{id}/headers":            {"limit"},
 	"/v1/batches/{id}/listing":            {"from_reference", "to_reference"},
 	"/v1/events":                          {"account", "failed", "batches", "last_event_id"},
