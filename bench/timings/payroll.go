@@ -39,7 +39,7 @@ func (r *run) payrolls(rows int) {
 			r.payroll(", to new accounts", r.payer(rows+5), strangers(rows), keys.FormatAddress)
 		case "new-typescript":
 			r.liftRation()
-			r.inNode("`payMany`, to new accounts", keys.TestWallet(r.manifest.Family, rows+6), rows, r.sheet(strangers(rows), keys.FormatAddress))
+			r.inNode("`payPayroll`, to new accounts", keys.TestWallet(r.manifest.Family, rows+6), rows, r.sheet(strangers(rows), keys.FormatAddress))
 		default:
 			log.Panicf("there is no way to pay called %q", way)
 		}
@@ -108,9 +108,10 @@ func (r *run) inGo(key *keys.Private, payees []chain.Key) {
 
 func (r *run) inTypeScript(key *keys.Private, payees []chain.Key) {
 	sheet := r.sheet(payees, keys.FormatAddress)
-	r.inNode("`payMany`", key, len(payees), sheet)
-	r.inNode("`payMany` again, once it has paid", key, len(payees), sheet)
+	r.inNode("`payPayroll`", key, len(payees), sheet)
+	r.inNode("`payPayroll` again, once it has paid", key, len(payees), sheet)
 	r.inNode("all pages of `history`", key, len(payees))
+	r.inNode("100 payments, each final before the next", key, 100, "--single")
 }
 
 func (r *run) inNode(name string, key *keys.Private, rows int, sheet ...string) {
