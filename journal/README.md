@@ -104,6 +104,7 @@ These twelve decisions shaped Kestrel most.
 - [receipts](receipts.md): an index that a reset does not touch.
 - [orders-through-a-node](orders-through-a-node.md): orders from the door to their receipts.
 - [wallet-on-orders](wallet-on-orders.md): the Go wallet on orders, and why it shrank by only a ninth.
+- [typescript-transactions](typescript-transactions.md): the TypeScript wallet with no book, and what became of each of its old stories.
 - [typescript-orders](typescript-orders.md): the TypeScript wallet on orders.
 - [archive](archive.md): keeping every final payment.
 - [watchlists](watchlists.md): one subscription for a million addresses.

@@ -35,7 +35,10 @@ function takeOrders(client: Client, wallet: Wallet, orders: Orders): void {
       `it has no checksum in its capital letters, and ${doubt}, so a slip would go unnoticed. Get it from the payee with its capitals, or check every digit and enter ${formatAddress(address)}`,
     );
   }
+  // An ID holds the time, and the nodes' answers set a wrong clock right.
+  const knowsTime = hasAccount(client, wallet.address);
   onSubmit(element("pay"), async (field) => {
+    await knowsTime;
     const to = await field("to", readPayee);
     const amount = await field("amount", parseAmount);
     const reference = await field("reference", (text) => (text.trim() ? parseWhole(text) : 0n));
