@@ -48,7 +48,7 @@ Two gaps are left. New payees take a curve multiplication each, to catch an addr
 
 ## The old stories
 
-These are all the files in `bugs/` that name TypeScript, a browser or the example page. The titles in quotes are stories of `TestTheWalletsStories`, which plays the real library against a model of the ledger in virtual time. It then posts every transaction again, and checks what was paid.
+These are all the files in `bugs/` that name TypeScript, a browser or the example page. The titles in quotes are stories of `TestTheWalletsStories`, which plays the real library against a model of the ledger in virtual time. It then posts every transaction again, and checks what was paid. Of nine checks that were taken out of the wallet in turn, the stories caught seven, and two were added for the others.
 
 | What went wrong | Files | Now |
 |---|---|---|

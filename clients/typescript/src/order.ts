@@ -88,7 +88,15 @@ export function nameOfOrder(payer: Hex, order: OrderName): Name {
 export function nameOfPayroll(payer: Hex, { name, placed }: { name: string; placed?: Date }): Name {
   const key = checkKey(name, "a payroll's name");
   if (dateIn(key, 0n)) throw new RangeError("a payroll's name can't be an ID that a wallet made");
-  return { payer, key, id: digest(key), date: 0n, made: false, placed: secondOf(placed), spellings: [key, name, key.normalize("NFD")] };
+  return {
+    payer,
+    key,
+    id: digest(key),
+    date: 0n,
+    made: false,
+    placed: secondOf(placed),
+    spellings: [key, name, key.normalize("NFD")],
+  };
 }
 
 function checkWhole(name: string, n: bigint, bits: number): bigint {

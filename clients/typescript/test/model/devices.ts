@@ -1,6 +1,7 @@
 // Stories of several devices, of resets, and of nodes that have forgotten or lie. Each is played with all three kinds of order.
 
 import { briefly, type Debt, fails, minute, order, type Scene, type Stories, same } from "./scene.js";
+import { txOf } from "./transactions.js";
 
 const anyWay: Record<string, (s: Scene, debt: (n: number) => Debt) => Promise<void>> = {
   async "a key pays once, and only on its first terms"(s, debt) {
@@ -197,6 +198,17 @@ export const devices: Stories = {
       };
       same((await s.open().pay(s.dated(1))).status, "final");
     }
+  },
+
+  async "nor is a cancel that never entered, under the payment's proof"(s) {
+    const [cancel] = await s.lost((options) => s.wallet.cancel(s.dated(1), options));
+    await s.wallet.pay(s.dated(1));
+    s.cluster.nodes[0].lying = true;
+    s.cluster.lie = (_, [status, said]) => {
+      const { decided } = said as { decided?: object };
+      return [status, { ...(said as object), decided: { ...decided, transaction: cancel && txOf(cancel)?.bytes } }];
+    };
+    same((await s.open().pay(s.dated(1))).status, "final");
   },
 
   async "a table that starts after the order's date is not believed"(s) {

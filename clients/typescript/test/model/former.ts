@@ -104,8 +104,12 @@ export const former: Stories = {
   },
 
   async "an old payroll whose name was signed as it was given does not pay again"(s) {
-    await s.migrate([], ["January ", "fe\u0301vrier"].map((name) => formerPayrollKeyOf(payer, name, 0n)));
-    for (const name of ["January ", "f\u00e9vrier"]) await fails(s.wallet.payPayroll({ name, rows: [{ to, amount: 5n }] }), /^OldOrder/);
+    await s.migrate(
+      [],
+      ["January ", "fe\u0301vrier"].map((name) => formerPayrollKeyOf(payer, name, 0n)),
+    );
+    for (const name of ["January ", "f\u00e9vrier"])
+      await fails(s.wallet.payPayroll({ name, rows: [{ to, amount: 5n }] }), /^OldOrder/);
   },
 
   "a book of version 3 is exported whole, and not changed": (s) => isExportedWhole(s, version3),

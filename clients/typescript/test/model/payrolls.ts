@@ -2,6 +2,7 @@
 
 import type * as kestrel from "../../src/index.js";
 import { briefly, fails, order, type Scene, type Stories, same, to } from "./scene.js";
+import { txOf } from "./transactions.js";
 
 const sheet = (...amounts: number[]): kestrel.Payroll => ({
   name: "wages",
@@ -134,6 +135,15 @@ export const payrolls: Stories = {
     await fails(s.wallet.rest(sheet(5, 10)), /^PayrollChanged.* has paid 5 to/);
     await s.wallet.payPayroll(await s.wallet.rest(sheet(20, 5, 10, 5)));
     await s.paid("5,5,10,20");
+  },
+
+  async "a correction does not take a sheet that lost for the one that paid"(s) {
+    const [loser] = await s.lost((options) => s.wallet.payPayroll(sheet(10), options));
+    await s.wallet.payPayroll(sheet(20));
+    s.cluster.nodes[0].lying = true;
+    s.cluster.lie = (_, [status, said]) => [status, { ...(said as object), transaction: loser && txOf(loser)?.bytes }];
+    await s.wallet.payPayroll(await s.open().rest(sheet(10, 20)));
+    await s.paid("20,10");
   },
 
   async "a correction needs a payroll that has begun, and all of its paid steps"(s) {
