@@ -18,8 +18,12 @@ import (
 	"harbor.example/kestrel/tx"
 )
 
-// mostStepsAtOnce is about 2 MB on its way.
-const mostStepsAtOnce = 32
+const (
+	// mostStepsAtOnce is about 2 MB on its way.
+	mostStepsAtOnce = 32
+	// mostStepsWaiting is what a validator surely takes from a follower. It refuses more in silence, and those come again only after 2 s.
+	mostStepsWaiting = 64
+)
 
 // Submit sends a transaction that was signed elsewhere, such as from Wallet.Draft, and waits until it is proven that firm.
 // If it fails, another signing may still have paid the order, so ask Show.
@@ -81,12 +85,12 @@ func (c *Client) weigh(covers api.Coverage, err error) error {
 	return err
 }
 
-// postSteps sends a node the steps that have not entered, as far as it takes them, and waits until it calls the last one final.
+// postSteps sends a node the first steps that have not entered, as far as it takes them, and waits until it calls the last one final.
 // It sends more at once for as long as the link carries them quickly.
 func (c *Client) postSteps(ctx context.Context, turn *nodes.Turn, draft *tx.Draft, entered *tx.Steps) (refusal error) {
 	var missing []int
 	for step := range draft.Envelope().Steps {
-		if !entered.Has(step) {
+		if !entered.Has(step) && len(missing) < mostStepsWaiting {
 			missing = append(missing, step)
 		}
 	}
