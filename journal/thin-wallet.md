@@ -2,7 +2,7 @@
 
 ## The problem
 
-The wallet built payrolls, names and cancels out of plain payments, with a book, seals, rounds and guesses of dates. `client/` had 12,800 lines, and an ID could still pay twice with another date. [The ledger](transactions-in-the-ledger.md) now decides all of that, so the wallet only has to ask it. [The manual](../docs/transactions.md#the-wallets-loop) has the loop, and [wallet-stories](wallet-stories.md) what became of the old bugs.
+The wallet built payrolls, names and cancels out of plain payments, with a book, seals, rounds and guesses of dates. `client/` had 13,000 lines, and an ID could still pay twice with another date. [The ledger](transactions-in-the-ledger.md) now decides all of that, so the wallet only has to ask it. [The manual](../docs/transactions.md#the-wallets-loop) has the loop, and [wallet-stories](wallet-stories.md) what became of the old bugs.
 
 ## Two calls
 
