@@ -109,6 +109,36 @@ func TestCollectorsThatWithholdShardsAreReplaced(t *testing.T) {
 	})
 }
 
+func TestSmallRunsShareBundlesAndNeedNoOneCollector(t *testing.T) {
+	t.Parallel()
+	const validators = 40
+	shape := func(p *plan) {
+		referenceSet(validators, oneSite)(p)
+		p.gatherFrom, p.alwaysBusy, p.blockInterval = 8, true, chain.DefaultBlockInterval
+	}
+	once(t, 0, shape, func(w *world) {
+		crowd := w.gatherCrowd()
+		crowd.swapped, crowd.overdrafts = 0, 0
+		crowd.offer(1000, 500*time.Millisecond)
+		mute, began := w.nodes[0], w.now
+		w.drop(func(from, _ *node, m *wire.Message) bool { return from == mute && m.Collection != nil })
+		traffic := w.countFor(time.Second)
+		w.expect(traffic.perBlock(traffic.messages["runs"]) <= validators/2, "%s", traffic)
+		w.expect(crowd.wait(0.9, began, began.Add(500*time.Millisecond)) <= 500*time.Millisecond, "payments are slow")
+		w.expect(!slices.ContainsFunc(w.nodes, func(n *node) bool { return statusOf(n).Counters.RunsPulled > 0 }), "a run was pulled")
+	})
+}
+
+func TestCollectorsCostNoProposerItsTurn(t *testing.T) {
+	t.Parallel()
+	gathering(t, 40, func(w *world, _ *crowd) {
+		victim, noSetback := w.nodeOf(w.rota(0, w.model.head().Height+10)[0]), w.expectNoSetback()
+		w.drop(func(from, _ *node, m *wire.Message) bool { return from == victim && m.Post != nil })
+		w.commitBlocks(12)
+		noSetback()
+	})
+}
+
 func TestProtocol7HasNoCollectors(t *testing.T) {
 	t.Parallel()
 	once(t, 0, func(p *plan) { p.protocol, p.gatherFrom = release.Tracks-1, 1 }, func(w *world) {

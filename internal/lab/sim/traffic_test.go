@@ -59,6 +59,8 @@ func kindOf(m *wire.Message) string {
 	switch about := m.Subjects(); {
 	case m.Shard != nil:
 		return "shards"
+	case len(m.Run) > 0 || (m.Collection != nil && len(m.Collection.Runs) > 0):
+		return "runs"
 	case len(m.Votes) > 0:
 		return "votes"
 	case len(about) > 0:

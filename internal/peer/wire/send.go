@@ -51,7 +51,7 @@ func (b *Bundle) Over(s Share) Subject { return BundleShare{b, s} }
 func (s *Envelope) fill(m *Message)    { m.Envelope = s }
 func (Missed) fill(m *Message)         { m.Missed = true }
 func (s *Collection) fill(m *Message)  { m.Collection = s }
-func (s Posted) fill(m *Message)       { m.Post, m.Votes = s.Post, s.Votes }
+func (s Posted) fill(m *Message)       { m.Post, m.Votes = s.Post, s.Votes; s.Body.fill(m) }
 func (s *Probe) fill(m *Message)       { m.Probe = s }
 func (s Echo) fill(m *Message)         { m.Ping, m.Pong = s.Ping, s.Pong }
 func (s *Plea) fill(m *Message)        { m.Plea = s }

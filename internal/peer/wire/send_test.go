@@ -43,7 +43,7 @@ var samples = map[string]*Message{
 	"batchheaders":  About(BatchHeaders(full[[]chain.BatchHeader]())),
 	"refused":       About((*Refused)(full[*Want]())),
 	"collection":    About(full[*Collection]()),
-	"post":          About(full[Posted]()),
+	"post":          About(Posted{Post: full[*Post](), Votes: full[[]chain.Vote]()}),
 	"tracked":       About(full[*Part]().Over(Share{Shard: full[*shard.Shard](), Tracks: 4})),
 	"probe":         About(full[*Probe]()),
 	"spared":        News{Status: &Status{Spared: 3, Stamp: 4}}.Alone(),

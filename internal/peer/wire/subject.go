@@ -18,10 +18,11 @@ type Tree interface {
 
 // The subjects, besides *Envelope, *Collection, *Probe, *Report, *Survey, *Outline, *StandIns, *Want, *Plea, *Place and *Assurance.
 type (
-	// Posted is a post, and the votes that it is for.
+	// Posted is a post, and the votes or the run that it is for.
 	Posted struct {
 		*Post
 		Votes []chain.Vote
+		Body  Run
 	}
 	// An Echo measures a round trip.
 	Echo struct{ Ping, Pong chain.Time }
@@ -96,12 +97,12 @@ type Share struct {
 	Tracks Tracks
 }
 
-// Subjects returns what a message is about. An honest node's has one subject at most.
+// Subjects returns what a message is about. An honest node's has one subject at most, or a run and its post.
 // Several count as so many messages, which their sender could have put in any order.
 func (m *Message) Subjects() (all []Subject) {
 	all = addIf(all, m.Envelope != nil, m.Envelope)
 	all = addIf(all, m.Collection != nil, m.Collection)
-	all = addIf(all, m.Post != nil, Posted{m.Post, m.Votes})
+	all = addIf(all, m.Post != nil, Posted{m.Post, m.Votes, m.AsRun()})
 	all = addIf(all, m.Probe != nil, m.Probe)
 	all = addIf(all, m.Ping != 0 || m.Pong != 0, Echo{m.Ping, m.Pong})
 	all = addIf(all, m.Missed, Missed{})

@@ -56,14 +56,17 @@ type Post struct {
 	// Hasty says that others may be waiting for it, whether or not it makes a quorum.
 	Hasty    bool      `json:"hasty,omitempty"`
 	Bulletin *Bulletin `json:"bulletin,omitempty"`
+	// Run is for the run that comes with it.
+	Run *RunSeal `json:"run,omitempty"`
 }
 
-// A Collection is a collector's bundle of others' votes and bulletins.
+// A Collection is a collector's bundle of others' votes and bulletins, or of their runs.
 type Collection struct {
-	Pair      Pair       `json:"pair"`
-	Hasty     bool       `json:"hasty,omitempty"`
-	Sheets    []Sheet    `json:"sheets,omitempty"`
-	Bulletins []Bulletin `json:"bulletins,omitempty"`
+	Pair      Pair        `json:"pair"`
+	Hasty     bool        `json:"hasty,omitempty"`
+	Sheets    []Sheet     `json:"sheets,omitempty"`
+	Bulletins []Bulletin  `json:"bulletins,omitempty"`
+	Runs      []SignedRun `json:"runs,omitempty"`
 }
 
 // Weight is about its encoded size.
@@ -73,6 +76,9 @@ func (c *Collection) Weight() (size int) {
 	}
 	for i := range c.Bulletins {
 		size += c.Bulletins[i].Weight()
+	}
+	for i := range c.Runs {
+		size += 128 + len(c.Runs[i].Run.Body)
 	}
 	return size
 }
@@ -132,3 +138,32 @@ func (b *Bulletin) Statement(chainID chain.Hash) statement.Statement {
 
 // Weight is about its encoded size.
 func (b *Bulletin) Weight() int { return 88 + len(b.Status) }
+
+// A RunSeal makes a SignedRun of the run that it comes with.
+type RunSeal struct {
+	Stamp     Stamp           `json:"stamp"`
+	Signature chain.Signature `json:"signature"`
+}
+
+// A SignedRun is one that collectors can pass on, since its owner answers for what it holds.
+type SignedRun struct {
+	_         struct{} `cbor:",toarray"`
+	From      Tag
+	Stamp     Stamp
+	Run       Run
+	Signature chain.Signature
+}
+
+// Claim returns the check that the validator with this key sent the run.
+func (r *SignedRun) Claim(chainID chain.Hash, owner chain.Key) chain.Claim {
+	return chain.Claim{Key: owner, Digest: r.Statement(chainID).Digest(), Signature: r.Signature}
+}
+
+// Statement returns what the owner signs.
+func (r *SignedRun) Statement(chainID chain.Hash) statement.Statement {
+	var after chain.Hash
+	if r.Run.After != nil {
+		copy(after[:], r.Run.After[:])
+	}
+	return statement.Of("kestrel/sealed-run/v1", []chain.Hash{chainID, sha256.Sum256(r.Run.Body), after}, uint64(r.Stamp), uint64(r.Run.CutAt))
+}

@@ -31,7 +31,7 @@ func (m *Message) Priority() Priority {
 	switch {
 	case m.Piece != nil || m.Summary != nil || m.Outline != nil || (m.Batch != nil && m.Proposal == nil) || len(m.Commits) > 1:
 		return Bulk
-	case len(m.Run) > 0 || m.StandIns != nil || m.Bundle != nil || len(m.Handed) > 0 || len(m.Posts) > 0 || len(m.Payments) > smallData ||
+	case len(m.Run) > 0 || (m.Collection != nil && len(m.Collection.Runs) > 0) || m.StandIns != nil || m.Bundle != nil || len(m.Handed) > 0 || len(m.Posts) > 0 || len(m.Payments) > smallData ||
 		(m.Envelope != nil && m.Envelope.To != chain.Key{} && len(m.Envelope.Content) > smallData):
 		return ForLater
 	case len(m.Pulled) > 0 || (m.Pushed != nil && m.Pushed.Size() > smallData) ||

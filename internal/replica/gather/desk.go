@@ -30,6 +30,9 @@ type desk struct {
 	// dueAt is 0 while nothing waits.
 	dueAt chain.Time
 	hasty bool
+
+	runs      []wire.SignedRun
+	runsDueAt chain.Time
 }
 
 // A pile is the votes for one ballot.
@@ -96,6 +99,7 @@ func (g *Gatherer) sendDueBundles() {
 			g.cfg.SendAll(g.audience(pair.Tracks()), wire.About(&wire.Collection{Pair: pair, Sheets: []wire.Sheet{p.sheet.From(0)}}))
 		}
 		d.quorums = nil
+		g.sendDueRuns(pair)
 		if d.dueAt != 0 && g.cfg.Clock.Reached(d.dueAt) {
 			for _, bundle := range d.takeBundles(pair) {
 				g.cfg.SendAll(g.audience(pair.Tracks()), wire.About(bundle))
@@ -122,7 +126,7 @@ func (d *desk) takeBundles(pair wire.Pair) (bundles []*wire.Collection) {
 		bundle := withRoom(b.Weight())
 		bundle.Bulletins = append(bundle.Bulletins, b)
 	}
-	*d = desk{piles: d.piles}
+	d.unsent, d.bulletins, d.dueAt, d.hasty = nil, nil, 0, false
 	return bundles
 }
 

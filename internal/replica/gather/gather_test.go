@@ -57,6 +57,7 @@ type node struct {
 	site, checked       int
 	beatAt              chain.Time
 	votes               map[chain.Key][]chain.Vote
+	runs                int
 	complaints, accused []chain.Key
 }
 
@@ -145,9 +146,10 @@ func (n *node) sendAll(links []chain.Key, m *wire.Message) {
 func (n *node) receive(from chain.Key, m *wire.Message) {
 	n.cfg.Table.Hear(from, m.Status)
 	n.votes[from] = append(n.votes[from], m.Votes...)
+	n.runs += min(len(m.Run), 1)
 	switch {
 	case m.Post != nil:
-		n.OnPost(from, wire.Posted{Post: m.Post, Votes: m.Votes})
+		n.OnPost(from, wire.Posted{Post: m.Post, Votes: m.Votes, Body: m.AsRun()})
 	case m.Collection != nil:
 		n.OnCollection(from, m.Collection)
 	case m.Probe != nil:
@@ -279,6 +281,32 @@ func TestBothValuesOfAVoterCome(t *testing.T) {
 	c.run(2 * linger)
 	if votes := n.votes[liar.key.Public()]; len(votes) != 2 || !slices.Equal(n.accused, []chain.Key{liar.key.Public()}) {
 		t.Errorf("it has %d, and accuses %v", len(votes), n.accused)
+	}
+}
+
+func TestARunComesOnceAndOnlyAsItsOwnerSentIt(t *testing.T) {
+	c := evenCluster(1, runsFrom*gatherFrom+1)
+	n, owner := c.listener(), c.nodes[len(c.nodes)-1]
+	send := func(tracks wire.Tracks, m *wire.Message) { owner.sendAll(owner.takers(tracks), m) }
+	var bundle wire.Collection
+	c.loses = func(_, to *node, m *wire.Message) bool {
+		if to == n && m.Collection != nil && len(m.Collection.Runs) > 0 {
+			bundle = *m.Collection
+		}
+		return false
+	}
+	if owner.PostRun(wire.Run{Body: make([]byte, maxRun+1)}, send) || !owner.PostRun(wire.Run{Body: []byte{1}}, send) {
+		t.Fatal("only a small run should go on tracks")
+	}
+	c.run(2 * runLinger)
+	liar := n.collector(2 * int(bundle.Pair))
+	forged := bundle.Runs[0]
+	forged.Stamp, forged.Run.Body = forged.Stamp+1, []byte{2}
+	bundle.Runs = []wire.SignedRun{bundle.Runs[0], forged}
+	n.OnCollection(liar.key.Public(), &bundle)
+	c.run(tick)
+	if n.runs != 1 || len(n.complaints) != 1 {
+		t.Errorf("it took %d runs, and made %d complaints", n.runs, len(n.complaints))
 	}
 }
 

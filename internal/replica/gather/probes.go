@@ -77,6 +77,14 @@ func (g *Gatherer) sendProbes() {
 	}
 }
 
+// Check asks a validator straight if it has not been heard for some time, before collectors could cost it its turn.
+func (g *Gatherer) Check(key chain.Key, unheardFor time.Duration) {
+	v, p := g.find(key), g.cfg.Table.Get(key)
+	if g.Spared() != 0 && v != nil && g.cfg.Table.Serves(p) && g.cfg.Clock.Reached(max(p.Heard, v.sentAt).Add(unheardFor)) {
+		g.sendProbe(v)
+	}
+}
+
 func (g *Gatherer) sendProbe(v *validator) {
 	if !v.open {
 		v.askedAt = g.now()

@@ -22,7 +22,7 @@ const (
 	forgersBarredFor = 10 * time.Minute
 )
 
-// An item is a validator's vote, or else its bulletin, and the link that brought it.
+// An item is a validator's bulletin or run, or else its vote, and the link that brought it.
 type item struct {
 	from, link *validator
 	pair       wire.Pair
@@ -31,6 +31,7 @@ type item struct {
 	straight bool
 	vote     chain.Vote
 	bulletin *wire.Bulletin
+	run      *wire.SignedRun
 	// status is the bulletin's, once that has been checked.
 	status *wire.Status
 }
@@ -43,10 +44,13 @@ func (it *item) units() time.Duration {
 }
 
 func (it *item) claim(chainID chain.Hash) chain.Claim {
-	if it.bulletin == nil {
-		return it.vote.Claim(chainID, it.from.key)
+	switch {
+	case it.bulletin != nil:
+		return it.bulletin.Claim(chainID, it.from.key)
+	case it.run != nil:
+		return it.run.Claim(chainID, it.from.key)
 	}
-	return it.bulletin.Claim(chainID, it.from.key)
+	return it.vote.Claim(chainID, it.from.key)
 }
 
 // checks run one lot at a time, so that lots grow when the node is busy.
@@ -66,8 +70,12 @@ func (g *Gatherer) OnPost(sender chain.Key, m wire.Posted) {
 	for _, it.vote = range m.Votes[:min(len(m.Votes), votesPosted)] {
 		g.take(it)
 	}
-	it.bulletin = m.Bulletin
-	if it.bulletin != nil && it.bulletin.From == wire.TagOf(sender) {
+	switch tag := wire.TagOf(sender); {
+	case m.Bulletin != nil && m.Bulletin.From == tag:
+		it.bulletin = m.Bulletin
+		g.take(it)
+	case m.Run != nil:
+		it.run = &wire.SignedRun{From: tag, Stamp: m.Run.Stamp, Run: m.Body, Signature: m.Run.Signature}
 		g.take(it)
 	}
 }
@@ -90,6 +98,9 @@ func (g *Gatherer) OnCollection(collector chain.Key, m *wire.Collection) {
 		it.from, it.bulletin = g.byTag[m.Bulletins[i].From], &m.Bulletins[i]
 		g.take(it)
 	}
+	for i := range m.Runs {
+		g.take(item{from: g.byTag[m.Runs[i].From], link: link, pair: m.Pair, run: &m.Runs[i]})
+	}
 }
 
 func (g *Gatherer) take(it item) {
@@ -108,6 +119,9 @@ func (g *Gatherer) take(it item) {
 func (g *Gatherer) needsCheck(it item) bool {
 	if it.bulletin != nil {
 		return len(it.bulletin.Status) <= maxStatus && it.from.isNews(it.bulletin, g.now())
+	}
+	if it.run != nil {
+		return it.from.isNewRun(it.run, g.now())
 	}
 	kept, found := it.from.voteFor(&it.vote.Ballot)
 	if found {
@@ -168,8 +182,11 @@ func (g *Gatherer) open(lot []item, forged []bool) {
 		switch {
 		case forged[i] && !g.forgers.Has(g.now(), it.link.key):
 			g.forgers.Add(g.now(), it.link.key, forgersBarredFor)
-			g.cfg.Complain(it.link.key, errors.New("a vote or a bulletin is not signed by its sender"))
+			g.cfg.Complain(it.link.key, errors.New("a vote, a bulletin or a run is not signed by its sender"))
 		case forged[i] || !g.needsCheck(it):
+		case it.run != nil:
+			it.from.checked.spend(g.now(), checkCost)
+			g.openRun(it)
 		case it.bulletin == nil:
 			// The second value often comes after its height, whose tally would not see it.
 			if rival := it.from.keep(it.vote); rival != nil {

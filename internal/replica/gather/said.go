@@ -25,9 +25,11 @@ type said struct {
 	stamp wire.Stamp
 	// lag is how old its last answer to a probe seemed, which includes how the clocks differ.
 	lag time.Duration
-	// checked and collected bound the work that it can cause.
-	checked   allowance
-	collected [wire.Pairs]allowance
+	// runs are the stamps of its last few.
+	runs []wire.Stamp
+	// The rest bound the work that it can cause.
+	checked               allowance
+	collected, runsPosted [wire.Pairs]allowance
 }
 
 // An allowance runs at the speed of the clock.

@@ -38,6 +38,7 @@ func (c *Courier) SendToAll(m *wire.Message) {
 	case m == nil:
 	case m.Tracks != 0:
 		c.Net.Gatherer.PassOn(m)
+	case len(m.Run) > 0 && c.Net.Gatherer.PostRun(m.AsRun(), c.Net.SendOn):
 	default:
 		c.Net.Broadcast(m)
 	}

@@ -3,6 +3,7 @@ package heartbeat
 import (
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/peer/wire"
 )
@@ -25,6 +26,7 @@ func (b *Heart) keepPulse() {
 	// A holder of orphans may have its link full of them.
 	if late < listensFor && h.Rounds != nil && !b.Progress.BringsOrphans() && b.Clock.Reached(h.Pause.Over) {
 		b.Peers.Listen(h.Set)
+		b.checkProposers()
 	}
 	if late >= pulsesFor || !h.Set.Has(b.Self) {
 		return
@@ -33,5 +35,14 @@ func (b *Heart) keepPulse() {
 	if b.Clock.Reached(max(b.toldAt, h.Pause.Due).Add(pulse)) && !b.Peers.Remote(h.Set) {
 		b.Beat()
 		b.Clock.WakeAt(b.Now().Add(pulse))
+	}
+}
+
+// checkProposers leaves a round trip before they would count as silent. Asking everyone would swamp each validator that stalls.
+func (b *Heart) checkProposers() {
+	if h := b.Height; b.Net.Gatherer.InUse() {
+		for _, key := range []chain.Key{h.ProposerOf(h.Round()), h.RotaAt(h.Number + 1).Proposer(0)} {
+			b.Net.Gatherer.Check(key, 2*b.Peers.Pulse(h.Set))
+		}
 	}
 }
