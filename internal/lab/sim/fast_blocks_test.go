@@ -179,3 +179,30 @@ func TestEachOfManyOwnersCutsOneRunForEachQuickBlock(t *testing.T) {
 		w.expect(wait < 200*time.Millisecond+3*block, "the p99 is %s, with blocks %s apart", wait, block)
 	})
 }
+
+func TestTheRateAndNotOneSlowBlockMakesAQuickChainBusy(t *testing.T) {
+	needsFaultsTag(t)
+	t.Parallel()
+	// With this max_batch, a chain is busy from 1,024 payments in half a second.
+	shape := func(p *plan) { busyAtDefaultPace(p); p.maxBatch, p.extraWallets, p.bulky = 4096, 2000, true }
+	once(t, 1, shape, func(w *world) {
+		busy := func() bool { return statusOf(w.nodes[0]).Payments.Busy }
+		crowd := w.gatherCrowd()
+		crowd.overdrafts = 0
+		crowd.offer(800, 3*time.Second)
+		heal := w.drop(func(_, _ *node, m *wire.Message) bool { return len(m.Votes) > 0 })
+		w.runFor(1500 * time.Millisecond)
+		heal()
+		largest := 0
+		w.expect(!w.runUntil(4*time.Second, func() bool {
+			largest = max(largest, int(w.model.batch(w.model.head().Tip.ID).header.Count))
+			return busy()
+		}), "a stall made it busy")
+		w.expect(largest >= 1024, "the stall left only %d payments", largest)
+
+		crowd.rate = 3000
+		w.within(1500*time.Millisecond, "it turns busy", busy)
+		crowd.rate = 800
+		w.within(7*time.Second, "it turns quiet", func() bool { return !busy() })
+	})
+}
