@@ -144,7 +144,7 @@ func (a *Authority) NoticeFor(lost *anchor.Entry) *anchor.Notice {
 // DraftFinalAgain logs the block of a NoticeFor. It was final once, so it waits for no quorum. Unless the roll call was
 // skipped, that has brought back a notice at least as high, or else no quorum made the block final and this returns nil.
 func (a *Authority) DraftFinalAgain(now chain.Time, lost *anchor.Notice, skipped bool) *Change {
-	if !skipped && (a.mayFork() || a.announced.Block.Height < lost.Block.Height) {
+	if !skipped && (a.MayFork() || a.announced.Block.Height < lost.Block.Height) {
 		return nil
 	}
 	return a.draftProof(now, &Pending{Notice: *lost, Inherited: true})

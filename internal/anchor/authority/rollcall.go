@@ -47,7 +47,7 @@ func (s Sets) Quorum(has func(chain.Key) bool) bool {
 }
 
 func (s Sets) overAThird(has func(chain.Key) bool) bool {
-	return slices.ContainsFunc(s, func(set *chain.Set) bool { return set.StakeOf(has) > set.Total()/3 })
+	return slices.ContainsFunc(s, func(set *chain.Set) bool { return set.MeetsEveryQuorum(set.StakeOf(has)) })
 }
 
 // NewRollCall begins one for a log that was just loaded. A new chain needs one
@@ -182,7 +182,7 @@ func (c *RollCall) HasDiffered(key chain.Key) bool { return c.differ[key] != 0 }
 func (c *RollCall) Complete(listened time.Duration) bool {
 	return !c.isPast(c.owed, c.owedLineage) && !slices.ContainsFunc(c.needed(), func(set *chain.Set) bool {
 		agreed := set.StakeOf(c.HasAgreed)
-		return !set.IsQuorum(agreed) || (listened < RollCallTime && (agreed < set.Total() || c.Lacks()))
+		return !set.IsQuorum(agreed) || (listened < RollCallTime && (agreed < set.Voting() || c.Lacks()))
 	})
 }
 

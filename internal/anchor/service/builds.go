@@ -27,7 +27,7 @@ func (s *Service) Builds() (builds []api.Build) {
 		return nil
 	}
 	places := map[release.Build]int{}
-	for _, v := range s.Signers().Members() {
+	for _, v := range s.Signers().Voters() {
 		build := s.turn.readers.buildOf(v.Key)
 		i, listed := places[build]
 		if !listed {

@@ -122,7 +122,7 @@ func refusalBehind(p *authority.Pending) error {
 }
 
 func (s *Service) draftFinal() *authority.Change {
-	if p := s.authority.Pending(); p == nil || s.isHeld(p) || s.turn.proofsYield {
+	if p := s.authority.Pending(); p == nil || s.isHeld(p) || s.turn.proofsYield || s.lacksWitnesses() {
 		return nil
 	}
 	return s.authority.DraftFinal(s.now(), s.state.Stage == Alone)
@@ -149,6 +149,9 @@ func (s *Service) stalled() string {
 		return ""
 	}
 	saved, set := s.authority.NoticeSaved(p)
+	if set.IsQuorum(saved) && s.lacksWitnesses() {
+		return fmt.Sprintf("block %d is not final until more of the validators that voted before the rescue have saved that", p.Block.Height)
+	}
 	why := fmt.Sprintf("block %d is not final until over two-thirds of the stake has saved its notice, and %d of %d has; the rest may not reach the anchor",
 		p.Block.Height, saved, set.Total())
 	if p.Inherited {

@@ -40,6 +40,7 @@ func (s *Service) Hear(h *remote.Holding) (_ Poll, roll *chain.Hash, err error) 
 		}
 	}
 	s.authority.CountSaver(h.Reader, SavedBy(h))
+	s.noteAttendance(h)
 	return s.turn.readers.note(h), nil, nil
 }
 
@@ -54,6 +55,7 @@ func (s *Service) Acknowledge(h *remote.Holding) error {
 		return errCalling
 	}
 	s.authority.CountSaver(h.Reader, SavedBy(h))
+	s.noteAttendance(h)
 	return nil
 }
 

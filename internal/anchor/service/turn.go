@@ -26,9 +26,10 @@ type turn struct {
 	// inherited says that the roll call was an earlier leader's.
 	inherited bool
 	// call is the roll call. After its end, it goes on counting the validators that hold another history.
-	call    *call
-	readers readers
-	noted   noted
+	call       *call
+	readers    readers
+	noted      noted
+	suspending suspending
 	// nextNotice is the earliest that another plain notice may be signed.
 	nextNotice time.Time
 	copying    copying
@@ -221,6 +222,9 @@ func (s *Service) goOnSigning() *command {
 		return commandFor(change)
 	}
 	if change := s.draftRules(); change != nil {
+		return commandFor(change)
+	}
+	if change := s.draftSuspension(); change != nil {
 		return commandFor(change)
 	}
 	s.watchCopying()

@@ -52,6 +52,8 @@ const (
 	KeptCommits Protocol = 8
 	// Lines lead from each validator to each member of the anchor. With them a follower may publish before its leader.
 	Lines Protocol = 8
+	// Suspensions let the anchor suspend silent validators, and rescue a chain that has no quorum left.
+	Suspensions Protocol = 8
 
 	newest Protocol = 8
 )

@@ -42,7 +42,7 @@ func (m *Machine) worthJumpingBeyond(goal Goal) (seq uint64, ok bool) {
 	goneEverywhere := unclaimed && max(goal.Lacking, goal.Set.StakeOf(func(key chain.Key) bool {
 		p := m.Peers.Get(key)
 		return m.Peers.Serves(p) && tells(p)
-	})) == goal.Set.Total()
+	})) >= goal.Set.Voting()
 	between := m.Chain.Tempo().In(time.Duration(m.SnapshotEvery) * time.Second)
 	switch {
 	case goal.NoRoomForSnapshot:

@@ -140,7 +140,7 @@ func (n *Network) Want(cursors Cursors, former []uint64) {
 	n.cursors, n.former, n.wanted, n.member = cursors, former, map[chain.Key]bool{}, false
 	var others []chain.Validator
 	for _, cursor := range cursors {
-		for _, v := range n.cfg.SetAt(cursor).Members() {
+		for _, v := range n.cfg.SetAt(cursor).Seated() {
 			if v.Key == n.self {
 				n.member = true
 			} else if !n.wanted[v.Key] {
@@ -189,7 +189,7 @@ func (n *Network) formerMembers() (members []chain.Validator) {
 		}
 	}
 	for _, cursor := range n.former {
-		for _, v := range n.cfg.SetAt(cursor).Members() {
+		for _, v := range n.cfg.SetAt(cursor).Seated() {
 			list(v.Key)
 		}
 		// Some may have had their seats only in discarded blocks.

@@ -65,7 +65,7 @@ func (c *Config) relayQuota(a *assembly) int {
 		}
 		return 0
 	}
-	return 1 + int(2*uint64(min(a.layout.Count, shard.MaxCount))*stake(c.Self)/(uint64(set.Total())-stake(a.source)+1))
+	return 1 + int(2*uint64(min(a.layout.Count, shard.MaxCount))*stake(c.Self)/(uint64(set.Voting())-stake(a.source)+1))
 }
 
 // cutFinely refuses so few shards that every relay would send nearly all the bytes.

@@ -128,7 +128,7 @@ func (m *Machine) reviewPeers(v *View) {
 
 // apart returns the stake that this node doesn't hear or that doesn't hear it, and the second kind alone.
 func (m *Machine) apart(v *View, set *chain.Set) (apart, deaf chain.Stake) {
-	for _, member := range set.Members() {
+	for _, member := range set.Voters() {
 		switch p := m.peers[member.Key]; {
 		case member.Key == m.cfg.Self:
 		case p == nil || p.heard <= m.contact.since():
@@ -142,5 +142,5 @@ func (m *Machine) apart(v *View, set *chain.Set) (apart, deaf chain.Stake) {
 
 func (m *Machine) inTouch(v *View, set *chain.Set) bool {
 	apart, _ := m.apart(v, set)
-	return set.IsQuorum(set.Total() - apart)
+	return set.IsQuorum(set.Voting() - apart)
 }

@@ -81,7 +81,7 @@ func (w *Watch) lackedBlock() (block chain.Header, lacked bool) {
 func (w *Watch) unclaimed(block chain.Header) bool {
 	claims := func(p *network.Peer) bool { return p.Status.Held > w.Chain.Published().Tip.Seq }
 	gone := func(v chain.Validator) bool { return w.Progress.Presence(v.Key) == consensus.Gone }
-	return !slices.ContainsFunc(w.Net.Connected(), claims) && !slices.ContainsFunc(w.Anchor.SetAt(block.SetCursor).Members(), gone)
+	return !slices.ContainsFunc(w.Net.Connected(), claims) && !slices.ContainsFunc(w.Anchor.SetAt(block.SetCursor).Voters(), gone)
 }
 
 func (w *Watch) someCustodianIsHonest(carry chain.Header) bool {
