@@ -34,10 +34,11 @@ type Register struct {
 	keys map[chain.Key]record
 	now  time.Time
 	// listening is since when the leader has run without a pause, and heard over a third of the stake. No silence counts from before.
-	listening time.Time
+	listening   time.Time
+	hearsAThird bool
 	// progress is the required fork and the checkpoint's height, which have stood since movedAt.
 	progress anchor.Progress
-	movedAt time.Time
+	movedAt  time.Time
 	// listedAt and recalledAt are when this leader last posted a list, and last recalled suspended keys.
 	listedAt, recalledAt time.Time
 }
@@ -91,10 +92,11 @@ func (r *Register) look(now time.Time, log *anchor.Log) {
 	}
 	maps.DeleteFunc(r.keys, func(key chain.Key, _ record) bool { return !hasSeat[key] && !r.polls(key) })
 
-	if whole := log.SetListing(log.Required(), nil); paused || !whole.MeetsEveryQuorum(whole.StakeOf(r.polls)) {
+	whole := log.SetListing(log.Required(), nil)
+	if r.hearsAThird = whole.MeetsEveryQuorum(whole.StakeOf(r.polls)); paused || !r.hearsAThird {
 		r.listening = now
 	}
-	if progress := (anchor.Progress{Fork: log.Fork(), Height: log.Checkpoint().Height}); progress != r.progress {
+	if progress := (anchor.Progress{Fork: log.Fork(), Height: log.Checkpoint().Height}); paused || progress != r.progress {
 		r.progress, r.movedAt = progress, now
 	}
 }

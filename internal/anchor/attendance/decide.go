@@ -39,6 +39,8 @@ func (r *Register) Decide(now time.Time, date chain.Time, log *anchor.Log) Step 
 		return Step{}
 	case after == 0:
 		return r.post(log, nil)
+	case !r.hearsAThird && now.Sub(r.movedAt) >= RescueAfter:
+		return Step{Stuck: "no quorum is left, and the anchor hears no more than a third of the stake, which is too little to go on with"}
 	case r.lacksQuorum(log):
 		return r.rescue(log, r.list(log, date, func(key chain.Key, _ bool) anchor.Cause {
 			if r.polls(key) {
@@ -105,7 +107,9 @@ func (r *Register) causeOf(key chain.Key, listed bool, after time.Duration) anch
 // A new fork's set gets its time too, since joiners may start at the reset.
 func (r *Register) lacksQuorum(log *anchor.Log) bool {
 	set := log.SetAt(log.Required())
-	return !set.IsQuorum(set.StakeOf(func(key chain.Key) bool { return key != chain.Keyless && r.since(r.movedAt, r.keys[key].heard) < RescueAfter }))
+	return !set.IsQuorum(set.StakeOf(func(key chain.Key) bool {
+		return key != chain.Keyless && r.since(r.movedAt, r.keys[key].heard) < RescueAfter
+	}))
 }
 
 // needsTheSuspended reports that the chain stands still although its voters poll, and that a suspended key is back. On a halted chain that key

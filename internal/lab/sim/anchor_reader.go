@@ -115,6 +115,9 @@ func (m *anchorMember) servePassed(read *service.Read, done func(remote.Page, er
 		done(remote.Page{Roll: roll}, err)
 		return
 	}
+	if first.Stage.Signs() {
+		w.byKey[read.Reader][0].notePoll(read.Able)
+	}
 	giveUp, answered := w.now.Add(remote.PollWait), false
 	if !first.Stage.Signs() {
 		giveUp = w.now.Add(service.AnswerEvery)
