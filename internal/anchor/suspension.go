@@ -48,6 +48,33 @@ func (list Suspensions) Of(key chain.Key) *Suspension {
 	return nil
 }
 
+// Listing says why and since when a key is suspended. It is zero for one that is not.
+type Listing struct {
+	Suspended      Cause      `json:"suspended,omitempty"`
+	SuspendedSince chain.Time `json:"suspended_since,omitempty"`
+}
+
+// Listing returns a key's.
+func (list Suspensions) Listing(key chain.Key) Listing {
+	if s := list.Of(key); s != nil {
+		return Listing{s.Cause, s.Since}
+	}
+	return Listing{}
+}
+
+// Meaning completes the words "it is suspended, since".
+func (c Cause) Meaning() string {
+	switch c {
+	case Silent:
+		return "the anchor did not hear its node for suspend_after"
+	case Unable:
+		return "its node could not vote for suspend_after"
+	case Lost:
+		return "the anchor did not hear its node when no quorum was left"
+	}
+	return fmt.Sprintf("the anchor lists it as %.40q", c)
+}
+
 // Has reports that a key is listed.
 func (list Suspensions) Has(key chain.Key) bool { return list.Of(key) != nil }
 

@@ -46,6 +46,17 @@ func (r *run) awaitBlocks(ctx context.Context, step *Step) error {
 	})
 }
 
+// awaitSuspended waits until an anchored block leaves a node's key suspended.
+func (r *run) awaitSuspended(ctx context.Context, step *Step, node int) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, step.Within.Duration, fmt.Errorf("not suspended within %s", step.Within))
+	defer cancel()
+	return until(ctx, func() bool {
+		return ask(r.anchor, func(log *anchor.Log) bool {
+			return log.SuspendedAt(log.Checkpoint().Cursor).Has(r.cluster.Manifest.Nodes[node].Key)
+		})
+	})
+}
+
 // expectPace fails unless each block follows the last in time.
 func (r *run) expectPace(ctx context.Context, step *Step) error {
 	for end := time.Now().Add(step.For.Duration); time.Now().Before(end); {

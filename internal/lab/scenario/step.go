@@ -67,6 +67,7 @@ var actions = map[string]action{
 	"restore":             {run: onNodes((*run).restore), needs: "nodes|members", allows: "what"},
 	"hang-first-proposer": {run: (*run).hangFirstProposer, needs: "for"},
 	"corrupt":             {run: (*run).corrupt, needs: "nodes"},
+	"await-suspended":     {run: onNodes((*run).awaitSuspended), needs: "nodes within"},
 	"await-voting":        {run: onNodes((*run).awaitVoting), needs: "nodes|members|proposer within", allows: "whole_site"},
 
 	"power-cycle": {run: onNodes((*run).powerCycle), needs: "nodes|members|proposer", allows: "whole_site"},

@@ -758,6 +758,7 @@ paths:
                         key: {$ref: "#/components/schemas/Hex32"}
                         stake: {type: integer, format: int64}
                         linked: {type: boolean}
+                        keyless: {type: boolean, description: "It stands for the suspended validators, with a quarter of their stake, and never votes. The set's hash covers it."}
                         out_of_sight: {type: boolean, description: "It is hidden and this node is a sentry or a reserve, so it may be voting though voting is false."}
                         free_to_sign: {type: boolean, description: "Its own word, which is false while it is not linked."}
                         last_vote_height: {type: integer, description: "The last height of this fork at which its vote was seen or certified, or 0."}
@@ -773,6 +774,8 @@ paths:
                         stake: {type: integer, format: int64}
                         seated: {type: boolean}
                         able: {type: boolean, description: "This node hears it, and it could vote."}
+                        suspended: {type: string, description: "Why the key is suspended, if it is: silent, unable or lost."}
+                        suspended_since: {type: integer, format: int64, description: "When the anchor listed it, in Unix milliseconds."}
         default: {$ref: "#/components/responses/Failure"}
   /v1/blocks/{height}:
     get:
@@ -1570,6 +1573,10 @@ components:
         reincluding: {type: boolean, description: "Payments that a reset revoked are still being read, or are ready to enter a batch."}
         still_needed: {type: boolean, description: "The node has left the set, and must not stop yet."}
         lost_seat: {type: string, enum: [unseated, removed], description: "Why the node's key has no seat in the coming set, if it did not leave by itself."}
+        suspended: {type: string, description: "Why the node's key is suspended, as at /v1/validators."}
+        suspended_since: {type: integer, format: int64}
+        suspended_validators: {type: integer, description: How many validators the present set leaves out.}
+        keyless_stake: {type: integer, format: int64, description: The part of total_stake that stands for them.}
         may_stop: {type: boolean, description: "The node has left the set, and the validators have all that it held."}
         fork: {type: integer}
         height: {type: integer, description: The newest block announced to clients.}

@@ -227,6 +227,8 @@ func (o *Overview) judgeSeat(v verdict) {
 		"This node's key has stake, and has no seat in the coming set, since larger stakes fill it. Register more, or 0 to leave. To wait in line, %s.", acknowledging)
 	v.warn(news && o.LostSeat == replica.Removed, "removed",
 		"The anchor's operator has removed this node's key for good. To go on as a follower, %s.", acknowledging)
+	v.warn(o.Ready && o.Suspended != "", "suspended",
+		"This node's key is suspended, since %s. It comes back by itself once the node has been able to vote for 30 s.", o.Suspended.Meaning())
 }
 
 // judgePayments is silent while blocks have stopped, since that has a warning of its own and explains the rest.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/follow"
 	"harbor.example/kestrel/internal/replica/spread"
@@ -29,6 +30,8 @@ type Status struct {
 	StillNeeded bool     `json:"still_needed"`
 	MayStop     bool     `json:"may_stop"`
 	LostSeat    LostSeat `json:"lost_seat,omitempty"`
+	// Listing is of the node's own key, by every posted registration.
+	anchor.Listing
 	// SignerFault says that the signing record is another chain's or key's, or is ahead of the chain.
 	SignerFault string `json:"signer_fault,omitempty"`
 	// AnchorFault says that the anchor shows another history than the one that this node holds.
@@ -48,6 +51,9 @@ type Status struct {
 	Validators int         `json:"validators"`
 	Stake      chain.Stake `json:"stake"`
 	TotalStake chain.Stake `json:"total_stake"`
+	// KeylessStake is the part of that which stands for the suspended, and SuspendedValidators counts those.
+	KeylessStake        chain.Stake `json:"keyless_stake,omitempty"`
+	SuspendedValidators int         `json:"suspended_validators,omitempty"`
 	// Linked are the peers with a link of their own, and Peers counts them. Those heard through others are left out.
 	Linked []chain.Key `json:"-"`
 	Peers  int         `json:"peers"`
