@@ -44,7 +44,7 @@ type Register struct {
 }
 
 type record struct {
-	// seated is when the leader first saw the key in a set, and heard and able are the times of its last such polls.
+	// seated is when the leader first saw the key in a set, or last on the list. heard and able are the times of its last such polls.
 	seated, heard, able time.Time
 	// ableFrom begins its present run of able polls, or is zero.
 	ableFrom time.Time
@@ -80,11 +80,11 @@ func (r *Register) put(key chain.Key, is record) {
 func (r *Register) look(now time.Time, log *anchor.Log) {
 	paused := now.Sub(r.now) > longestPause
 	r.now = now
-	hasSeat := map[chain.Key]bool{}
+	hasSeat, listed := map[chain.Key]bool{}, log.SuspendedAt(log.Registrations())
 	for _, cursor := range []uint64{log.Required(), log.Registrations()} {
 		for _, v := range log.SetAt(cursor).Seated() {
 			hasSeat[v.Key] = true
-			if is := r.keys[v.Key]; is.seated.IsZero() {
+			if is := r.keys[v.Key]; is.seated.IsZero() || listed.Has(v.Key) {
 				is.seated = now
 				r.put(v.Key, is)
 			}

@@ -171,6 +171,7 @@ func (w *world) playStages(o Options, variation uint64) {
 		crowd.demandRecovery()
 	}
 	w.demandSettlement()
+	w.demandReturns()
 	w.stopLiars()
 	w.demandNormalWaits()
 	w.awaitLedgerRules()

@@ -92,6 +92,23 @@ func (m *model) readSuspensions(e *anchor.Entry) {
 	}
 }
 
+// demandReturns wants every honest validator back in the set, once all is healed.
+func (w *world) demandReturns() {
+	w.await("a suspension ends by itself", func() string {
+		for _, n := range w.nodesWhere((*node).honest) {
+			if slices.Contains(w.members.listed, n.id) || w.isSuspendedAt(n, w.model.head().SetCursor) {
+				return n.String() + " is suspended"
+			}
+		}
+		return ""
+	})
+}
+
+func (w *world) isSuspendedAt(n *node, cursor uint64) bool {
+	set := w.members.sets[cursor]
+	return !set.Has(n.id) && slices.ContainsFunc(set.Seated(), func(v chain.Validator) bool { return v.Key == n.id })
+}
+
 // notePoll follows a node's run of polls that a leader took, and in which it could vote.
 func (n *node) notePoll(able bool) {
 	switch now := n.w.now; {

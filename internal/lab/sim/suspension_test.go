@@ -20,8 +20,7 @@ func ofValidators(count int) func(*plan) {
 
 // suspended returns the nodes that the checkpoint's set leaves out.
 func (w *world) suspended() []*node {
-	set := w.members.sets[w.model.checkpoint().Cursor]
-	return w.nodesWhere(func(n *node) bool { return isMember(n) && !set.Has(n.id) })
+	return w.nodesWhere(func(n *node) bool { return w.isSuspendedAt(n, w.model.checkpoint().Cursor) })
 }
 
 func (w *world) awaitSuspended(limit time.Duration, nodes ...*node) {
@@ -140,7 +139,7 @@ func TestSuspendedValidatorsComeBackWithEmptyDisks(t *testing.T) {
 	}
 }
 
-// The liars keep their keys' votes for the rounds, and have honest validators cut off from the anchor in turns.
+// The liars play every trick, and have honest validators cut off from the anchor in turns.
 func TestAHostileThirdGainsNothingByGettingHonestKeysSuspended(t *testing.T) {
 	t.Parallel()
 	playWithGroup(t, 6, 3, func(p *plan) {
