@@ -41,9 +41,10 @@ func outageBy(harm func(*node) func()) fault {
 		if w.now < w.outageEnds {
 			return nil
 		}
-		lasts := choose(w.chooser, "lasts", w.dice.span(10*time.Second, 70*time.Second))
+		lasts := choose(w.chooser, "lasts", w.dice.span(15*time.Second, 70*time.Second))
 		w.outageEnds = w.now.Add(lasts - w.dice.span(0, 20*time.Second))
-		for _, n := range w.chooseNodes("on", shuffled(w.dice, w.nodes)[:w.dice.between(1, max(1, len(w.nodes)*6/10))]) {
+		staked := shuffled(w.dice, w.nodesWhere(isMember))
+		for _, n := range w.chooseNodes("on", staked[:len(staked)*pick(w.dice, 25, 40, 50, 50, 60)/100]) {
 			if n.running() && n.honest() {
 				w.after(lasts, w.untilHealed(harm(n)))
 			}
