@@ -1,13 +1,16 @@
 package chain
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // Keyless stands in a set for its suspended validators, with a quarter of their stake. It is no point of the curve, so nobody can
 // sign for it, and to whoever checks a certificate it is one more validator that did not vote.
 //
 // With a share s suspended, a quorum then needs over 2/3 - s/2 of the whole stake, out of 1 - s. So any two quorums share over a
 // third of the whole stake, whoever is suspended.
-var Keyless = Key{2}
+var Keyless = Key([]byte("kestrel/suspended" + strings.Repeat("\x00", 15)))
 
 // Suspending returns the set with the validators that match suspended. It returns the set itself if the rest could be no quorum.
 // Nobody may be suspended in it yet.

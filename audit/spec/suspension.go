@@ -6,7 +6,7 @@ import (
 )
 
 // Keyless stands for a set's suspended validators.
-var Keyless = Hash{2}
+var Keyless = Hash(append([]byte("kestrel/suspended"), make([]byte, 15)...))
 
 // Suspension is one line of the anchor's list.
 type Suspension struct {
