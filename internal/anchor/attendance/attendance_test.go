@@ -122,6 +122,17 @@ func TestASteadyOutageCostsOneReset(t *testing.T) {
 	l.want(1, anchor.Lost, 5, 6, 7, 8, 9)
 }
 
+func TestAChainThatStandsStillGetsAListOnlyIfThatHelps(t *testing.T) {
+	l := newLeader(t)
+	l.halted(time.Hour, 1, 9)
+	l.want(0, "")
+
+	l = newLeader(t)
+	l.unable = []int{0, 1, 2, 3}
+	l.halted(time.Hour, 0, 9)
+	l.want(0, anchor.Unable, 0, 1, 2, 3)
+}
+
 func TestFoundersMayStartAtAnyTime(t *testing.T) {
 	l := newLeader(t)
 	l.log = anchor.NewLog(l.Genesis)

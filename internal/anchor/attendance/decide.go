@@ -62,6 +62,10 @@ func (r *Register) Decide(now time.Time, date chain.Time, log *anchor.Log) Step 
 			return step
 		}
 	}
+	// A list has a deadline. While nothing becomes final it would bring a reset, which helps only if too few can vote.
+	if (r.standsStill(log) || log.Checkpoint().Fork < log.Fork()) && canGoOn(log.SetAt(log.Required()), r.isAble) {
+		return Step{}
+	}
 	list := r.list(log, date, func(key chain.Key, listed bool) anchor.Cause { return r.causeOf(key, listed, after) })
 	if log.Lists(list) || !canGoOn(log.SetListing(log.Registrations(), list), r.isAble) {
 		return Step{}
@@ -115,11 +119,15 @@ func (r *Register) lacksQuorum(log *anchor.Log) bool {
 // needsTheSuspended reports that the chain stands still although its voters poll, and that a suspended key is back. On a halted chain that key
 // may never be able to vote, and without it the bar may be out of reach. Liars that come back one by one can't cause a storm of resets.
 func (r *Register) needsTheSuspended(log *anchor.Log) bool {
-	rules, set := log.Rules(), log.SetAt(log.Required())
-	if r.since(r.movedAt) < max(RescueAfter, 3*rules.BlockInterval) || r.now.Sub(r.recalledAt) < rules.SuspendAfter {
+	set := log.SetAt(log.Required())
+	if !r.standsStill(log) || r.now.Sub(r.recalledAt) < log.Rules().SuspendAfter {
 		return false
 	}
 	return slices.ContainsFunc(set.Seated(), func(v chain.Validator) bool { return !set.Has(v.Key) && r.polls(v.Key) && log.HasStake(v.Key) })
+}
+
+func (r *Register) standsStill(log *anchor.Log) bool {
+	return r.since(r.movedAt) >= max(RescueAfter, 3*log.Rules().BlockInterval)
 }
 
 // rescue first posts the list, and then opens the fork.
