@@ -10,6 +10,7 @@ import (
 	"math"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/disk"
 )
 
@@ -82,6 +83,9 @@ type Holdings struct {
 	Noted   chain.Height
 	Fork    chain.Fork
 	Kept    chain.Height
+	// Roll is the last roll call that it can have answered, after which it must count for no earlier group.
+	// A record's sector has no room for it, so the node that inherits it saves it with its own promises.
+	Roll chain.Hash
 }
 
 // unknownHoldings are more than any node will have.
@@ -93,6 +97,9 @@ func (h Holdings) Covers(other Holdings) bool { return h == h.with(other) }
 func (h Holdings) with(other Holdings) Holdings {
 	if other.Fork > h.Fork || (other.Fork == h.Fork && other.Kept > h.Kept) {
 		h.Fork, h.Kept = other.Fork, other.Kept
+	}
+	if anchor.RollOutranks(other.Roll, h.Roll) {
+		h.Roll = other.Roll
 	}
 	h.Entries, h.Noted = max(h.Entries, other.Entries), max(h.Noted, other.Noted)
 	return h
@@ -137,7 +144,8 @@ func lostRecord() Record { return Record{Marks: Marks{Recovering: true, LostData
 func (stored *storedRecord) fields() []any {
 	r := &stored.Record
 	return []any{&stored.Version, &r.Last, &r.Lock, &r.Recovering, &r.FloorFork, &r.Floor, &r.LostData, &r.PriorLock, &stored.Owner, &r.Name, &r.NoVoids,
-		&r.Digest, &r.Prior, &r.First, &r.Replaces, &r.Displaced, &r.Inherits}
+		&r.Digest, &r.Prior, &r.First, &r.Replaces, &r.Displaced,
+		&r.Inherits.Entries, &r.Inherits.Noted, &r.Inherits.Fork, &r.Inherits.Kept}
 }
 
 func (stored storedRecord) sector() []byte {

@@ -79,7 +79,7 @@ func (k *Keeper) takeOver(a Application) Record {
 	if !k.sound() || !k.record.Shared() || k.lacks(a.Copy) { // a node that recovers still answers roll calls
 		next, held = k.judge(a), unknownHoldings
 	}
-	next.Inherits = next.Inherits.with(held)
+	next.Inherits = next.Inherits.with(held).with(Holdings{Roll: k.roll})
 	return next
 }
 

@@ -21,6 +21,7 @@ func (p *Poller) Begin() {
 
 // Step acknowledges each commit once it is saved. A roll call hears of no more, or its hand-backs would chase the chain.
 func (p *Poller) Step() {
+	p.Feed.Inherit(p.Ready.Start.InheritedRoll())
 	if !p.Feed.IsAnswering() {
 		p.keepCommits(p.Chain.Keeps)
 	}

@@ -49,11 +49,14 @@ func (p *Poller) Needed() bool {
 // Holding returns what the node can tell the anchor that it holds.
 func (p *Poller) Holding() remote.Holding {
 	h := remote.Holding{Len: p.Anchor.Len(), Hash: p.Anchor.Hash(), Saved: p.Copy.Saved(), Kept: p.Kept(), Able: p.able(), Roll: p.Feed.SavedRoll()}
+	if n := p.Feed.SavedNotice(); n != nil {
+		h.Noted = n.Block.Height
+	}
 	if p.Ready.Start.Inherits() {
 		h.Roll = chain.Hash{} // a restored anchor would take its answer for all that the key has acknowledged
 	}
-	if n := p.Feed.SavedNotice(); n != nil {
-		h.Noted = n.Block.Height
+	if roll := p.Ready.Start.InheritedRoll(); !roll.IsZero() && !p.Feed.HasOutcome(roll) { // with no roll call named, an earlier group would count it
+		h.Saved, h.Noted, h.Kept = 0, 0, 0
 	}
 	return h
 }

@@ -43,7 +43,7 @@ func (w *Watch) View() *startup.View {
 }
 
 func (w *Watch) saved() signer.Holdings {
-	held := signer.Holdings{Entries: w.Copy.Saved(), Fork: w.Anchor.Fork()}
+	held := signer.Holdings{Entries: w.Copy.Saved(), Fork: w.Anchor.Fork(), Roll: w.Feed.SavedRoll()}
 	if held.Entries == w.Anchor.Len() {
 		held.Noted, held.Kept = w.Anchor.Checkpoint().Height, w.Kept()
 	}
