@@ -23,7 +23,7 @@ These are single runs on a loaded machine, and the last four shared their cores 
 
 No one timer is to blame, since either side's alone brings it on. The leader was near its limit even when calm, at two requests for each validator and block. Then four loops each turned a pause into more load:
 
-1. **A call that meets no leader is repeated at all three members.** Over 90% of all answers in a collapse were `not_ready`, and followers were as busy as the leader. Heartbeats wait behind those calls, so the next leader looks dead too. This is why all three showed 0.6 core.
+1. **A call that meets no leader is repeated at all three members.** Over 80% of all answers in a collapse were `not_ready`, and followers were as busy as the leader. Heartbeats wait behind those calls, so the next leader looks dead too. This is why all three showed 0.6 core.
 2. **Every proof holds all the unanchored blocks.** The longer the pause, the longer each of 23 proofs a second, and each is sent again to each member.
 3. **A leader took its own stall for a slow disk or link,** and handed over the lead, with the load. In the group's simulation a stall of 700 ms in whoever leads brought 20 changes in 20 stalls, whatever the silence. A leader that woke from a stall also dropped all its calls, since no quorum seemed to have answered.
 4. **The group's own tasks queued for the service's lock behind every caller,** which looked like a slow disk too. This one was found by reading, and not measured by itself.
