@@ -99,8 +99,10 @@ func TestPaying(t *testing.T) {
 
 	run("a call ends with its own signal, and sends nothing afterwards", func(t *testing.T) {
 		p := site.connect(t, net, 4, net.URLs...)
-		p.get(`window.slow = new kestrel.Wallet(client, {...signer, sign: (id) => new Promise((resolve) => window.allow = () => resolve(signer.sign(id)))})`)
-		p.givesUp(`slow.pay({key: "a", to: bob, amount: 2n}, "final", options)`, "waiting for the signer")
+		p.wantError(`((stop) => new kestrel.Wallet(client, {...signer, sign: (hash) => new Promise((resolve) => {
+			window.allow = () => resolve(signer.sign(hash));
+			stop.abort();
+		})}).pay({key: "a", to: bob, amount: 2n}, "final", {signal: stop.signal}))(new AbortController())`, "GaveUp", "gave up")
 		p.want(`(allow(), wallet.pay({key: "b", to: bob, amount: 7n}))`+status, "final")
 		p.want(`wallet.outcome({key: "a"}).then((o) => o.state)`, "unpaid")
 	})
