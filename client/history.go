@@ -97,8 +97,8 @@ func (c *Client) historyAt(ctx context.Context, node string, q Query, known node
 // pageOf gives postings as the entries that they are. A node of an earlier release has none, and refuses their version.
 func (c *Client) pageOf(ctx context.Context, account string, q Query, query string) (page api.AccountHistory, covers api.Coverage, err error) {
 	if !q.postings {
-		for _, version := range []int{api.HistoryVersion, api.PostingsVersion} {
-			if covers, err = c.nodes.Ask(ctx, fmt.Sprintf("%s/payments?%s&version=%d", account, query, version), 0, nil, &page); !nodes.HasCode(err, api.CodeVersionNeeded) {
+		for _, version := range []int{api.PostingsVersion, api.HistoryVersion} {
+			if covers, err = c.nodes.Ask(ctx, fmt.Sprintf("%s/payments?%s&version=%d", account, query, version), 0, nil, &page); !nodes.HasCode(err, api.CodeBadRequest) {
 				break
 			}
 		}
