@@ -28,23 +28,24 @@ func withOutages(p plan) plan {
 	p.maxValidators = max(p.maxValidators, p.validators)
 	p.chaos += d.span(time.Minute, 3*time.Minute)
 	p.faultGap = max(p.faultGap, 4*time.Second)
-	p.faults = slices.DeleteFunc(p.faults, func(name string) bool { return name == "dead old set" })
-	for len(p.faults) == 0 || d.chance(0.8) {
+	// A rescue needs 20 s with one leader and no other reset, so other faults are few.
+	p.faults = slices.DeleteFunc(someOf(d, p.faults, 0.3), func(name string) bool { return name == "dead old set" })
+	for range 2*len(p.faults) + 2 {
 		p.faults = append(p.faults, pick(d, "long outage", "long outage", "long outage, and no disks", "long cut from the anchor", "long partition"))
 	}
 	return p
 }
 
-// outageBy outlasts the time that its fault is given. One comes at a time, or no third of the stake would be left.
+// outageBy outlasts the time that its fault is given. They seldom overlap, or no third of the stake would be left.
 func outageBy(harm func(*node) func()) fault {
 	return func(w *world) func() {
 		if w.now < w.outageEnds {
 			return nil
 		}
-		lasts := choose(w.chooser, "lasts", w.dice.span(15*time.Second, 70*time.Second))
-		w.outageEnds = w.now.Add(lasts - w.dice.span(0, 20*time.Second))
+		lasts := choose(w.chooser, "lasts", w.dice.span(18*time.Second, 60*time.Second))
+		w.outageEnds = w.now.Add(lasts + w.dice.span(-10*time.Second, 20*time.Second))
 		staked := shuffled(w.dice, w.nodesWhere(isMember))
-		for _, n := range w.chooseNodes("on", staked[:len(staked)*pick(w.dice, 25, 40, 50, 50, 60)/100]) {
+		for _, n := range w.chooseNodes("on", staked[:len(staked)*pick(w.dice, 25, 50, 50, 60)/100]) {
 			if n.running() && n.honest() {
 				w.after(lasts, w.untilHealed(harm(n)))
 			}
