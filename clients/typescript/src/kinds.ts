@@ -11,7 +11,7 @@ const anchorKinds = ["change", "deposit", "claim", "opening"] as const;
 const spareKinds = ["spare", "transaction", "posting"] as const;
 export type Kind = "nonce" | (typeof orderKinds | typeof anchorKinds | typeof spareKinds)[number] | "transfer" | "unknown";
 
-const [anchorNonces, orderNonces] = [1n << 50n, 1n << 51n];
+export const [anchorNonces, orderNonces] = [1n << 50n, 1n << 51n];
 const [depositNonce, spareNonces, spareNumbers] = [anchorNonces + (1n << 48n), orderNonces + (3n << 49n), 1n << 41n];
 const saltMask = (1n << 53n) - (1n << 32n);
 export const orderLifeSeconds = 1200n;

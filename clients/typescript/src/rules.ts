@@ -6,7 +6,7 @@ import { ensure } from "./errors.js";
 import { retry } from "./failover.js";
 import type { Genesis } from "./genesis.js";
 import { zero } from "./hashes.js";
-import { isByAnchor, kindOf } from "./kinds.js";
+import { anchorNonces, isByAnchor, kindOf } from "./kinds.js";
 import type { Node } from "./node.js";
 import { transactionFees } from "./postings.js";
 import { type Proven, verifyTip } from "./proof.js";
@@ -48,15 +48,13 @@ export const mostFee = ({ inForce, toCome }: Rules, by: Date, opens = false): bi
     .filter(({ date }, i) => date <= by.getTime() && toCome[i + 1]?.date !== date)
     .reduce((most, { rules }) => max(most, charge(rules, opens)), charge(inForce, opens));
 
-const firstChangeNonce = 1n << 50n;
-
 function bodyHash({ number, date, rules: r }: Change): Hex {
   const packed = (bytes: number, ...numbers: bigint[]) => {
     const digits = numbers.map((n) => hexOf(n, bytes)).join("");
     ensure(digits.length === 2 * bytes * numbers.length, "a rule is out of range");
     return digits;
   };
-  const entry = [zero, zero, packed(8, 0n, firstChangeNonce + number, 0n, date)];
+  const entry = [zero, zero, packed(8, 0n, anchorNonces + number, 0n, date)];
   const rules = [r.fee_account, packed(8, r.fee, r.opening_fee), packed(4, r.new_accounts, r.max_batch, r.order_table, 0n)];
   return digest("", [...entry, ...rules, "00"]);
 }

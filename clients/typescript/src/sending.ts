@@ -17,6 +17,8 @@ const BulkAnswer = v.object({ refused: list(v.object({ error: NodeError, places:
 const stayMs = 3000;
 /** So many full steps fit in a post of 1 MiB, and a node gives that so long to arrive. */
 const [stepsInPost, uploadMs] = [14, 15_000];
+/** A validator surely takes so many from a follower. It refuses more in silence, and those come again only after 2 s. */
+const mostStepsWaiting = 64;
 
 const waitFor = (want: Firmness) => `?wait=${want}&timeout=${stayMs}ms`;
 
@@ -48,7 +50,8 @@ export class Upload {
   #stepsInPost = stepsInPost;
 
   /** Posts those that the node lacks, and returns once it says that the last which it has is final. */
-  async send({ node, signal }: Visit, missing: Transaction[]): Promise<void> {
+  async send({ node, signal }: Visit, allMissing: Transaction[]): Promise<void> {
+    const missing = allMissing.slice(0, mostStepsWaiting);
     let refusal: Refusal | undefined;
     for (const due = missing.filter(({ id }) => !this.#taken.has(id)); due.length && !refusal; ) {
       const some = due.splice(0, this.#stepsInPost);

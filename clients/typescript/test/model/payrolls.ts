@@ -64,6 +64,13 @@ export const payrolls: Stories = {
     same([s.cluster.posted.length <= 27, await total(s)], "true,9000");
   },
 
+  async "a long payroll has at most 64 steps waiting"(s) {
+    s.cluster.ledger.deposit = 100_000n;
+    await s.enter();
+    same((await s.lost((options) => s.wallet.payPayroll(large(65_000), options))).length, "64");
+    same(count((await s.wallet.payPayroll(large(65_000))).paid), "65000");
+  },
+
   async "a payroll gets through a proxy that takes only short posts"(s) {
     s.cluster.mostBodyBytes = 100_000;
     await s.wallet.payPayroll(large(5000));
