@@ -2,7 +2,7 @@
 
 **The problem.** The wallet built names, cancels and payrolls out of plain payments, with a book, counts, guessed dates and seals. `src` had 7,466 lines at `3a79a525`, an ID could still pay twice under another date, and a payroll of 100,000 rows took 12 s.
 
-**The decision.** It runs the Go wallet's loop: look at one proof, judge, sign and send. `src` has 5,490 lines. Paying takes 878 of them (`order`, `look`, `errand`, `sending`, `payroll` and `wallet`), and 1,057 with a transaction's bytes, which Go keeps in `tx`. The first example's import fell from 74 to 57 KB.
+**The decision.** It runs the Go wallet's loop: look at one proof, judge, sign and send. `src` has 5,497 lines. Paying takes 889 of them (`order`, `look`, `errand`, `sending`, `payroll` and `wallet`), and 1,068 with a transaction's bytes, which Go keeps in `tx`. The first example's import fell from 74 to 57 KB.
 
 ## Choices
 
@@ -26,6 +26,8 @@
 | A repeat | 5.4 to 6.2 | 1.1 to 1.3 |
 | To new accounts | 15.0 to 17.4 | 7.0 to 9.2 |
 | The statement | 6.9 to 7.7 | 7.3 to 8.6 |
+
+These runs posted all 100 steps at once. The wallet has since kept at most 64 waiting, as Go's does, because a validator drops more from a follower for 2 s. That adds one wait for finality to such a payroll, and was not timed.
 
 One payment takes one block, and 14 ms of CPU with Node's start.
 
