@@ -104,3 +104,7 @@ On one machine the four joiners share their cores with the nodes that serve them
 On one machine 150 validators share 32 cores, and loopback has neither distance nor a price for a packet. The run is the reference cluster, with a client in each site, on a calm day: at a block a second, and with no least interval. It is repeated after each large change of the way to `final`.
 
 **Answer.** See [where the time goes](where-the-time-goes.md).
+
+## 11. Which way should payments take at 25,000 and 100,000 a second, and what does a lost site cost?
+
+Among 12, offers and owners give the same wait at 25,000, and differ only in packets, which cost nothing on loopback. Timers that were short enough among 12 have collapsed among 150. The runs use the machines of question 10.
