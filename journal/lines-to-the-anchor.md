@@ -35,6 +35,8 @@ Among three, a follower whose disk has an entry of the present term knows it to 
 
 A follower is now often ahead of its leader. So the leader's check that it is current also waits for all that it has synced, and it holds an acknowledgement for a moment if that names an entry which it has yet to apply.
 
+That missed the plain reads of the log and the status, which had never needed the check. A scenario's judge read the log just after its last block was final, and did not find the block. Those reads now wait for any command that is in flight.
+
 ## Where the lead sits
 
 Validators tell each member their round trip to it. A member's remoteness is the trip within which a quorum reaches it, plus its trip to the farthest member. At the reference's distances that is 140, 210 and 240 ms, and half of the difference is the gain. The lead moves for 40 ms that have held for 30 s. That time doubles with each move, since a leader's own load can lengthen its trips.

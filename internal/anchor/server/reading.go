@@ -106,6 +106,9 @@ func (s *server) getLog(r *http.Request) (any, error) {
 			return nil, err
 		}
 	}
+	if !read.ByNode {
+		s.level(r.Context())
+	}
 	held, err := s.check(r, read)
 	if err != nil {
 		return nil, err

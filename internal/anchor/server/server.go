@@ -383,7 +383,22 @@ func (s *server) once(isReady func(*view) bool, handle handler) handler {
 	}
 }
 
-func (s *server) getStatus(*http.Request) (any, error) { return s.status(), nil }
+func (s *server) getStatus(r *http.Request) (any, error) {
+	s.level(r.Context())
+	return s.status(), nil
+}
+
+// levelPatience lets a leader whose disk hangs still be read. It is about to lose the lead by then.
+const levelPatience = time.Second
+
+// level lets the leader apply what its followers may have published, before it says where the log ends.
+func (s *server) level(ctx context.Context) {
+	if reign := s.reign.Load(); reign.leads() && len(s.group.Status().Members) > 1 {
+		ctx, cancel := context.WithTimeout(ctx, levelPatience)
+		defer cancel()
+		_ = s.run(ctx, (*service.Service).Level) // its caller then goes by the latest view
+	}
+}
 
 // status takes no lock.
 func (s *server) status() remote.Status {

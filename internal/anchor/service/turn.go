@@ -106,6 +106,7 @@ func (s *Service) endTurn() {
 	for _, r := range t.requests {
 		r.done(ErrNotLeading)
 	}
+	t.reads.endLevelling(ErrNotLeading)
 	for _, done := range append(t.reads.asked, t.reads.waiting...) {
 		done(ErrNotLeading)
 	}
@@ -171,6 +172,7 @@ func (s *Service) landed(c *command) {
 	s.tellConfirmed()
 	task := t.inFlight
 	t.inFlight, t.landedAt = nil, s.clock.Steady()
+	t.reads.endLevelling(nil)
 	s.run(task)
 	s.advance()
 }
