@@ -337,7 +337,9 @@ func TestABackupFromBeforeTheGroupGrewJoinsIt(t *testing.T) {
 		first.putBack(first.oldDisks())
 		first.severed = true
 		first.start()
-		w.runFor(20 * time.Second)
+		w.runFor(time.Second)
+		each(w.nodes, func(n *node) { n.process.reader.via = 0 }) // it learns of the others from the entries that a quorum hands back
+		w.runFor(19 * time.Second)
 		w.finalizeBlock()
 		w.expect(!first.life.View().Leads, "it still takes itself for the whole anchor")
 		first.severed = false
