@@ -33,7 +33,7 @@ func TestAReadOfTheLeaderLacksNothingThatAFollowerHasPublished(t *testing.T) {
 		if has := read(); has <= had {
 			t.Errorf("read %d found %d entries, and a follower has more", i, has)
 		}
-		<-posted
+		leader.must(<-posted)
 	}
 }
 
