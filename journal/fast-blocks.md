@@ -46,6 +46,9 @@ The first version fell to 1 when one proposer dated a batch 10 s ahead, and ever
 | A reset of 8,851 blocks, among four real processes | The reset wait was 0.40 s, in one run on shared cores. |
 | A reset of 2,500, simulated in four sites | A fresh batch was final 0.4 s after the deadline. |
 | A validator that missed those 2,500 | It held them all and voted after 2.2 s. |
+| A replay of 2.5 million payments, in 863 orphans and in 87 | It ended 22.3 and 20.8 s after the holders' start, in one run each. |
+| The anchor's log after one day and after two | A member held 27.0 MB both times, and a node 25.8. A joiner read 17.4 and 17.5 MB. A year was not run, since it takes 130 GB. |
+| An idle devnet for 25 s, beside one with a block a second | Its disk grew by 376 KB against 361, and it took 3.1 s of CPU against 2.8, in one run each. |
 | A retained block | About 1.4 KB of a node's memory |
 
 **One cost did grow.** Each move of the ledger's head walked from the tip down to the final state, to see that it descended from that. With 2,500 blocks unanchored the walks took 45% of the simulator's time, and an hour without the anchor is 36,000. The store now remembers its last few answers.
@@ -68,3 +71,30 @@ At 50,000 a second offers collapsed, at 1.21 and 3.35, and owners took 0.40 and 
 
 A run is a packet to every node, and [that is what a large set can't afford](cost-of-a-message.md). Among 32 simulated validators, one run for each block halved the runs, from 1,662 to 865, and the p99 rose from 390 to 460 ms. So only large sets do that.
 A proposer also waited up to 250 ms for its checks of runs, which the logs of 150 machines showed it doing. That made sense when the next batch was a second away. It now waits a quarter of the interval.
+
+## Offers or owners
+
+A chain turned busy at one batch of 8,192 payments, and stayed so while its batches and the credit held came to three-quarters of that. Among 150 at 3,000 a second, one stall made it busy for good, and the typical wait to `final` rose from 510 to 644 ms. **Even the smallest run holds 64 of credit, so 150 owners always held enough.** It now counts the payments in runs, and where blocks are quick it goes by the payments of half a second.
+
+The first guess was to keep offers up to 40,000 a second, since they had matched owners among 12. Among 150 at 25,000 a second, the typical wait and the p99 were 1,037 and 6,345 ms with offers, and 816 and 1,589 with owners. So the line is at 16,000 a second. Nothing between those rates was measured.
+
+## Where it stands
+
+These are among 12 validators in four sites, on an otherwise idle machine, with the work on the anchor and the votes in place.
+
+| Load | p99 to `committed`, in seconds | Worst final wait |
+|---|---|---|
+| `calm-day` | 0.33, 0.34 | 0.45, 0.45 |
+| 100,000 a second | 0.91 | 1.75, with the first seconds in it; 1.04 after them |
+| The same with a block a second | 1.50 | 1.69 |
+
+At 100,000 a second a node took 1.57 cores, against 1.30 with a block a second. A block took a quarter of a second, and the target of 0.7 s is missed.
+
+## What was not taken
+
+| Idea | Result |
+|---|---|
+| Sending even 64 payments as a part, ahead of the proposer's own execution | A fifth fewer bytes. The p99 to `committed` was the same, and the worst final wait was 0.42 and 0.49 s. |
+| Machines that keep stalling give up their turns ([patch](alternatives/stalling-machines-stand-aside.patch)) | Among 150, most of the slowest blocks came from the tenth of the machines that were ever late. In the simulator, with 5 of 32 stalling for 200 to 400 ms, the slowest of 100 blocks took 270 ms against 303, since passing a turn over costs a hop too. With stalls of 300 to 550 ms it took 296 against 481. Longer stalls bring probation already, which leaves it a narrow band. It was not run on real machines. |
+| Proposing on the prevote quorum of the height before | Not built. By reasoning it gains one vote's crossing, about 55 ms among 150. It needs a second slot in the signing record, and a head that is not committed. |
+| The first node spreads | Not built. [Its copies](first-node-or-owner.md) cost checks, and at 100,000 a second the cores are what is short. |
