@@ -284,3 +284,28 @@ func TestBuildsWithNoPulseKeepTheirTime(t *testing.T) {
 		d.crowd.stopped = true
 	})
 }
+
+var siteValidators = flag.Int("site-validators", 40, "the size of the set that loses a site among collectors")
+
+func TestALargeSetAmongStallsLosesOnlyALostSitesTurns(t *testing.T) {
+	t.Parallel()
+	slow.NeedsFaultsTag(t)
+	play(t, 1, acrossSites(*siteValidators, false), func(w *world) {
+		w.runFor(4 * time.Second)
+		d := w.beginDay(w.site(0))
+		w.stallAtRandom(0.1, 100*time.Millisecond, 300*time.Millisecond)
+		w.runFor(*calmFor / 4)
+		t.Logf("calm: %d failed rounds, p99 %s", d.failedRounds(), d.crowd.wait(0.99, d.began, w.now-1500))
+		w.expectNoFailedRound()
+		w.awaitTurnOf(w.site(0))
+		d.began = w.now.Add(-time.Second)
+		heal := w.cut(w.site(0), false, true)
+		w.runFor(5 * time.Second)
+		heal()
+		w.runFor(5 * time.Second)
+		worst, others := d.worstWait(), slices.Concat(w.site(1), w.site(2), w.site(3))
+		t.Logf("the worst wait was %s, with %d failed rounds", worst, d.failedRounds())
+		w.expect(!slices.ContainsFunc(others, saysSlow), "a validator that was never away is on probation")
+		w.expect(worst <= 2*time.Second, "the worst wait was %s", worst)
+	})
+}
