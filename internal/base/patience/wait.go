@@ -42,3 +42,6 @@ func (w *Wait) Observe(took time.Duration) {
 
 // BackOff doubles the limit. It is for a false alarm, so that going round a peer that was there can't feed itself.
 func (w *Wait) BackOff() { w.extra += min(w.Limit(), w.Most-w.Limit()) }
+
+// ForgetAlarms undoes every BackOff.
+func (w *Wait) ForgetAlarms() { w.extra = 0 }

@@ -235,6 +235,23 @@ func TestShortStallsFailNoRound(t *testing.T) {
 	})
 }
 
+func TestAMachineThatKeepsStallingGivesUpItsTurns(t *testing.T) {
+	t.Parallel()
+	play(t, 2, acrossSites(10, false), func(w *world) {
+		d, robbed, aside := w.beginDay(w.site(0)), w.site(0)[:1], 0
+		for range 20 {
+			thaw := freeze(robbed)
+			w.runFor(750 * time.Millisecond)
+			thaw()
+			if w.runFor(time.Second); saysSlow(robbed[0]) {
+				aside++
+			}
+		}
+		w.expect(aside >= 19, "it stood aside after %d of 20 stalls", aside)
+		d.crowd.stopped = true
+	})
+}
+
 func TestAFailoverDoesNotFeedItselfOnStarvedCores(t *testing.T) {
 	t.Parallel()
 	play(t, 3, acrossSites(10, false), func(w *world) {

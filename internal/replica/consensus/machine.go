@@ -44,6 +44,8 @@ const (
 	Silent
 )
 
+func (p Presence) isAbsent() bool { return p == Gone || p == Silent }
+
 // A Judge answers what the machine can't tell from votes.
 type Judge interface {
 	// Proposed returns the block proposed in a round.
@@ -155,6 +157,9 @@ func (m *Machine) Step(now chain.Time, voting bool) (ballots []chain.Ballot, wak
 			m.lock = ballot // lines 38-39
 		}
 		ballots = append(ballots, ballot)
+		if m.passesOver && !m.leaving && m.mayPassOverNext() {
+			m.enter(m.at.Round + 1) // its nil prevote there gives this round up too
+		}
 	}
 	if m.at.Step == chain.Precommit || !voting {
 		m.leaving = m.leaving || m.wishJoined() || m.waitedOut(precommitted, &m.precommitsIn, precommitBy) // lines 47-48, 65-67
@@ -170,6 +175,13 @@ func (m *Machine) followRounds() {
 	if round > m.at.Round {
 		m.enter(round)
 	}
+}
+
+// mayPassOverNext lets a run of absent proposers cost one hop. It is three at most, and never takes in a long round.
+func (m *Machine) mayPassOverNext() bool {
+	next := m.at.Round + 1
+	_, proposed := m.judge.Proposed(next)
+	return next%4 != 3 && next%4 != 0 && !proposed && m.judge.ProposerPresence(next).isAbsent()
 }
 
 func (m *Machine) wishJoined() bool {
@@ -225,7 +237,7 @@ func (m *Machine) prevote() (value chain.Hash, decided bool) {
 	switch presence, short := m.judge.ProposerPresence(m.at.Round), m.isShort(); {
 	case presence == Streaming:
 		deadline = m.after(batchBy)
-	case (presence == Gone || presence == Silent) && short:
+	case presence.isAbsent() && short:
 		deadline, m.passesOver = m.now, m.judge.Prompt()
 	case presence == Lagging && short:
 		// It may lag only since a quorum has got ahead, which it hears of as late as this node did.

@@ -12,10 +12,13 @@ func newPromptRig(t *testing.T) *rig {
 	return r
 }
 
-func TestATurnIsPassedOverInOneHop(t *testing.T) {
+func TestUpToThreeTurnsArePassedOverInOneHop(t *testing.T) {
 	r := newPromptRig(t)
 	r.presence = Gone
-	r.expect(ballot(0, chain.Prevote, noBlock), ballot(0, chain.Precommit, noBlock))
+	r.expect(ballot(0, chain.Prevote, noBlock), ballot(1, chain.Prevote, noBlock), ballot(2, chain.Prevote, noBlock), ballot(2, chain.Precommit, noBlock))
+	r.expect()
+	r.wish(3, 1, 2, 3)
+	r.expect(ballot(3, chain.Prevote, noBlock), ballot(3, chain.Precommit, noBlock))
 }
 
 func TestAProposalIsGivenUpOnlyIfItsProposerIsSilentAndItsBatchIsNotComing(t *testing.T) {

@@ -26,7 +26,7 @@ type listening struct {
 	since, last chain.Time
 	// alone says that it heard nothing then from a quorum, for as long as one of them would be waited for.
 	alone bool
-	// returned were missed for long, and have just been heard again.
+	// returned were missed, and have just been heard again.
 	returned []chain.Key
 }
 
@@ -63,6 +63,9 @@ func (t *Table) Listen(set *chain.Set) {
 			continue
 		}
 		s := &p.silence
+		if p.Status.Slow && s.wait.Limit() > pulse+stallMargin && t.Excused(set, v.Key) {
+			s.wait.ForgetAlarms() // they were not false, since the others missed it too
+		}
 		s.wait.Least = pulse
 		if s.missedAt == 0 && age(p.Heard) >= max(s.wait.Limit(), usual+pulse) {
 			s.missedAt = now
@@ -89,16 +92,17 @@ func isMostOf(set *chain.Set) func(chain.Stake) bool {
 	return func(stake chain.Stake) bool { return stake > set.Total()/2 }
 }
 
-// hear notes a sign of life. A validator that was only a little late gets longer next time.
-// One that was really away stays silent here until it can have been told so, and have answered.
+// hear notes a sign of life. A validator that was only a little late gets longer next time, in case the fault was on the way.
+// One that was long away stays silent here until it can have been told so, and have answered.
 func (t *Table) hear(p *Peer) {
 	s, now := &p.silence, t.clock.Now()
-	switch {
-	case s.missedAt == 0:
-	case now.Sub(s.missedAt) < stallMargin:
-		s.wait.BackOff()
-	default:
-		s.heldUntil, t.listening.returned = now.Add(s.wait.Limit()), append(t.listening.returned, p.Key)
+	if s.missedAt != 0 {
+		t.listening.returned = append(t.listening.returned, p.Key)
+		if now.Sub(s.missedAt) < stallMargin {
+			s.wait.BackOff()
+		} else {
+			s.heldUntil = now.Add(s.wait.Limit())
+		}
 	}
 	p.Heard, s.missedAt = now, 0
 }
