@@ -206,6 +206,9 @@ func (m *Machine) nextVote() (chain.Step, chain.Hash, bool) {
 		patience = precommitBy // a quorum holds it, so it can be pulled
 	}
 	if m.passesOver || m.tally.set.MeetsEveryQuorum(m.tally.against(m.at.Round)) {
+		if m.at.Step == chain.Propose && m.judge.Prompt() {
+			return chain.Prevote, chain.Hash{}, true // a quorum of these spares the next proposer its wait for locks
+		}
 		return chain.Precommit, chain.Hash{}, true // lines 44-46
 	}
 	if m.at.Step == chain.Propose {
