@@ -42,6 +42,6 @@ From the loss to the next final payment:
 | Set-up | Seconds |
 |---|---|
 | `scenarios/half-lost.toml`: three of six validators and the anchor's leader freeze. One run, on a busy machine. | 25.7 |
-| The simulator: each pair of four sites among ten validators, with two of five members and the leader among them. Twelve runs, in virtual time. | 26.9 to 27.8 |
+| The simulator: each pair of four sites among ten validators, with two of five members and the leader among them. Twelve runs, in virtual time. | 27.2 to 28.0 |
 
 Of those seconds, 20 are the wait that tells an outage from a restart, and 4.5 are the new fork's wait for reports that the lost half never sends. An election of the anchor's leader adds its own time, since a new leader starts its count afresh.

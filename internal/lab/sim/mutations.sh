@@ -220,6 +220,10 @@ random 'batches are valid' -transactions
 mutate internal/payments/ledger/execute.go '!mixed.holds(i, e.effect)' 'false'
 random "a transaction's entries explain its balances" -transactions
 
+# Without the wait for a rescue's witnesses.
+mutate internal/anchor/service/notices.go ' || s.lacksWitnesses() {' ' {'
+directed TestNoBlockOfARescueIsFinalUntilItHasWitnesses 'the script'
+
 wait
 $patterns_only || cat "$scratch"/trial-*/verdict
 ! grep -rq --include=verdict ^MISSED "$scratch"

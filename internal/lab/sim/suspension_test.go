@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -268,4 +269,23 @@ func TestARestoreAtEachStepOfARescueKeepsEveryFinalBlock(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The half that was suspended returns as the voters go. The last but one goes just before the rescue, and may have answered a restored anchor.
+func TestNoBlockOfARescueIsFinalUntilItHasWitnesses(t *testing.T) {
+	t.Parallel()
+	needsFaultsTag(t)
+	playWithGroup(t, 2, 3, ofValidators(10), func(w *world, g *anchorGroup) {
+		w.lose(w.nodes[:5]...)
+		w.finalizePayment(rescueLimit)
+		w.lose(w.nodes[5:8]...)
+		each(w.nodes[:5], (*node).start)
+		w.runFor(attendance.RescueAfter - 2*time.Second)
+		w.lose(w.nodes[9])
+		w.runFor(rescueLimit)
+		w.expect(w.model.head().Fork == 2 && w.model.checkpoint().Fork == 1, "the head is of fork %d, and the checkpoint of %d", w.model.head().Fork, w.model.checkpoint().Fork)
+		w.expect(strings.Contains(g.leader().life.View().Stalled, "before the rescue"), "the anchor says %q", g.leader().life.View().Stalled)
+		w.nodes[9].start()
+		w.finalizePayment(rescueLimit)
+	})
 }
