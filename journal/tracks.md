@@ -28,6 +28,34 @@ A node then depends only on those that it chose itself, and can judge them by wh
 
 Votes need no second signature to be passed on, so a quorum is 72 bytes a voter. Statuses do, and they go at most every 400 ms, in a later bundle. A vote raises its sender's height in between.
 
+## Batches
+
+A shard used to go to a relay anywhere, and from there to all: two crossings. Now shard *i* goes on track *i*, so each site gets all of them and needs any half.
+
+| Option | Why not |
+|---|---|
+| The whole batch to two collectors a site | A collector would send 45 copies: 18 ms for 50 KB, and 90 ms for 250 KB. |
+| The proposer deals shards to the members of each site | It must then know the sites, and liars could claim a small one and withhold most of its shards. |
+| **The receivers' own collectors** | Chosen. They are measured and audited already. |
+
+The price is the proposer's link, since it sends twice the batch to each site. That takes 33 ms at 512 KiB, which is about what the second crossing costs, so larger ones keep the relays. Shards of 6 KB made 18 messages a block at 3,000 a second, so they are now 12 KB.
+
+## Runs and hand-overs
+
+On a busy chain each owner sends a run to all for each block, which is 149 packets again. They cross only once already, so here a collector saves packets and costs time.
+
+| Option | Messages a node a block, among 150 | What else |
+|---|---|---|
+| Straight | 149 | |
+| **On a pair of tracks, in bundles every 25 ms** | About 35 | Chosen for runs of up to 4 KiB. Among 100 simulated validators it made 33 of 94, and payments waited 10 ms longer. |
+| The same for runs of any size | About 60 | Worked out for 100,000 a second: a collector's link would be 40% full, and each run 40 ms later. So those go straight. |
+| One track and no twin | About 20 | A tenth of the reference's machines stall at any time, and each would hold up a whole site. Not built. |
+| Only 64 owners | 64, with no hop | They would have to be drawn by stake from the anchor's seed, or liars could buy the places, and every registration would then move all senders. Not built. It is the next thing to try at 100,000 a second. |
+
+Hand-overs stay straight. A node has about 20 for each block at 25,000 a second, each for another owner. A relay would have to gather them from all nodes before it saved a packet, and that wait is what the quick beats had just removed.
+
+Nothing audits collectors for runs. If both twins withhold them, their site pulls those runs after each proposal.
+
 ## What the review changed
 
 A reader attacked the design before it was built.
@@ -37,7 +65,15 @@ A reader attacked the design before it was built.
 - A collector could dole out a dead validator's saved statuses. A bulletin now counts only if it is under a second old by its sender's own clock, as the probes show that.
 - Reports no longer go through collectors, since a withheld one revokes receipts. A reset among 1,000 pays for that with messages from all to all.
 
-A wrong guess: two values of one voter were expected to meet in the tally. The second mostly comes in the later bundle, after its height, and the test of evidence failed. Now the check of a bundle finds it.
+## Wrong guesses
+
+Two values of one voter were expected to meet in the tally. The second mostly comes in the later bundle, after its height, and the test of evidence failed. Now the check of a bundle finds it.
+
+"Near" was first a quarter of the median round trip, or the nearest sixteenth of the set. Where all are about equally far, noise then chose the collectors anew with each measurement, and a block cost 350 messages among 150. Such a set now counts as one site, and a block costs 85. A wider radius for everyone cured that too, but cost scattered validators 13 ms a block.
+
+Two sites that lose only each other went through a third at once, and then stalled for 1 to 2 s when their links timed out. For a moment each took the other for gone, voted its proposer down, and dropped its votes, which then counted as seen. A link that ends by silence now leaves its validator a peer, if collectors still bring it.
+
+Stalled collectors were suspected when a phase of votes still took 55 to 70 ms on 150 machines. Given when each validator really voted, the median node had its quorum 8 to 11 ms after distance alone would have brought it, against 5 to 8 ms from all to all. The rest is the far site, which a quorum needs whenever a few of the nearer 70% are stalled.
 
 ## What each step gains
 
@@ -46,6 +82,25 @@ Single runs in the simulator, whose cores take no time for a message. So its tim
 | Among 150 | Writes a node a block | A block takes, ms |
 |---|---|---|
 | Four sites, straight | 319 | 150 |
-| Four sites, votes on tracks | 56 | 154 |
+| Four sites, votes on tracks, at 1,000 a second | 56 | 154 |
 | Scattered over 200 ms, straight | 314 | 143 |
 | Scattered, votes on tracks | 85 | 154 |
+
+Among 60 in four sites at 3,000 a second, with shards on tracks as well, a block took 118 ms, and the p99 to a commit was 290 ms. The first two rows above had 380.
+
+Real processes, 64 validators in four sites on one machine of 32 cores, at 3,000 a second for 22 s. Builds alternated, and the host starved both in the third pair. Runs were not on tracks yet.
+
+| | Before | Votes and shards on tracks |
+|---|---|---|
+| p99 to `committed`, s | 0.51, 0.44, 1.25 | 0.33, 0.33, 0.95 |
+| Worst final wait, s | 0.68, 0.59, 1.50 | 0.46, 0.45, 1.28 |
+| Blocks a second | 5.4, 6.1, 2.8 | 7.7, 7.6, 4.7 |
+| A validator's cores | 0.30, 0.29, 0.23 | 0.28, 0.28, 0.25 |
+| TCP segments for each validator, a second | 3,100, 3,400, 2,300 | 1,600, 1,600, 1,300 |
+
+On 150 machines, in one run each, a node's segments fell from 10,500 a second to 3,200, and its whole machine from 0.69 core to 0.45. A part arrived 21 ms after distance alone would have brought it, where it had been 45.
+
+## What is left
+
+- An idle link is pinged every 2 s, which is now about a third of a typical node's packets. A longer gap would also slow the test for a second process with the same key.
+- A collector takes about 6 ms from the first of its audience to the median one. Audiences of half the size would save 2 or 3 ms a phase, for twice the votes sent.
