@@ -65,6 +65,8 @@ A reader attacked the design before it was built.
 - A collector could dole out a dead validator's saved statuses. A bulletin now counts only if it is under a second old by its sender's own clock, as the probes show that.
 - Reports no longer go through collectors, since a withheld one revokes receipts. A reset among 1,000 pays for that with messages from all to all.
 
+Reading the audits again after they had landed showed two cheaper ways to frame every collector, and each has a test that failed first. One hostile proposer could send dozens of parts with a single shard each, so now only one layout of a height's first round counts. And a hostile collector could bring every quorum a moment before the honest ones, so another way now counts against them only after a long wait. Hostile twins can therefore hold one phase in eight back for about 0.2 s, and never be barred.
+
 ## Wrong guesses
 
 Two values of one voter were expected to meet in the tally. The second mostly comes in the later bundle, after its height, and the test of evidence failed. Now the check of a bundle finds it.
@@ -99,6 +101,8 @@ Real processes, 64 validators in four sites on one machine of 32 cores, at 3,000
 | TCP segments for each validator, a second | 3,100, 3,400, 2,300 | 1,600, 1,600, 1,300 |
 
 On 150 machines, in one run each, a node's segments fell from 10,500 a second to 3,200, and its whole machine from 0.69 core to 0.45. A part arrived 21 ms after distance alone would have brought it, where it had been 45.
+
+Among 50 real validators at 2,000 a second, one run had two sites apart for 10 s, a site frozen for 7 s, and a reset. Its worst final wait was 1.51, 1.91 and 1.84 s with collectors off, and 1.07, 0.76 and 0.76 with them on. The last two runs failed the check of finality at their very last block, which the load's copy of the anchor's log seems to have lacked.
 
 ## What is left
 

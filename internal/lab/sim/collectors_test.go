@@ -103,7 +103,7 @@ func TestCollectorsThatWithholdShardsAreReplaced(t *testing.T) {
 		w.drop(func(from, _ *node, m *wire.Message) bool {
 			return m.Shard != nil && slices.Contains(liars, from) && from.id != w.rota(0, m.Proposal.Header.Height)[0]
 		})
-		w.runFor(6 * time.Second)
+		w.runFor(12 * time.Second)
 		left := w.collectorsOf(listener)
 		w.expect(!slices.Contains(left, liars[0]) && !slices.Contains(left, liars[1]), "one is still a collector")
 	})

@@ -161,17 +161,6 @@ func (m *Message) asTree() Tree {
 // AsShare returns the message's shard.
 func (m *Message) AsShare() Share { return Share{m.Shard, m.Relay, m.Tracks} }
 
-// Layout returns that of the message's shard, which must have a cover.
-func (m *Message) Layout() shard.Layout {
-	switch {
-	case m.Part != nil:
-		return m.Part.Shards
-	case m.Bundle != nil:
-		return m.Bundle.Shards
-	}
-	return m.Proposal.Shards
-}
-
 // AsPart returns the fields of that subject.
 func (m *Message) AsPart() PartShare { return PartShare{m.Part, m.AsShare()} }
 

@@ -59,10 +59,15 @@ func (g *Gatherer) noteSheet(collector *validator, pair wire.Pair, sheet wire.Sh
 	}
 	switch a := g.auditOf(sheet.Ballot); {
 	case pair != pairOf(sheet.Position):
-		a.missed = a.missed || len(a.by) == 0
+		g.noteOtherWay(a)
 	case !slices.Contains(a.by, collector):
 		a.by = append(a.by, collector)
 	}
+}
+
+// noteOtherWay counts against the collectors only if the node had waited long. A liar could always be a moment quicker.
+func (g *Gatherer) noteOtherWay(a *audit) {
+	a.missed = a.missed || (len(a.by) == 0 && g.posts.voted == a.ballot.Position && g.now().Sub(g.posts.votedAt) >= g.RepeatAfter()*3/4)
 }
 
 // Committed takes the precommit that decided the height which this node was voting in.
@@ -72,7 +77,8 @@ func (g *Gatherer) Committed(ballot chain.Ballot) {
 	}
 	for _, ballot.Step = range []chain.Step{chain.Prevote, chain.Precommit} {
 		a := g.auditOf(ballot)
-		a.missed, a.dueAt = a.missed || len(a.by) == 0, g.now().Add(twinGrace)
+		g.noteOtherWay(a)
+		a.dueAt = g.now().Add(twinGrace)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/statement"
+	"harbor.example/kestrel/internal/peer/shard"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/alarm"
 	"harbor.example/kestrel/internal/replica/jobs/jobstest"
@@ -362,21 +363,92 @@ func TestALiarsFloodIsNotMultiplied(t *testing.T) {
 	}
 }
 
+// play has all vote on some heights, and calls each before every vote.
+func (c *cluster) play(heights chain.Height, each func(chain.Ballot)) {
+	for height := range heights {
+		for _, step := range []chain.Step{chain.Prevote, chain.Precommit} {
+			each(ballotAt(height, step))
+			c.allVote(ballotAt(height, step))
+			c.run(30 * time.Millisecond)
+		}
+		for _, n := range c.nodes {
+			n.Committed(ballotAt(height, chain.Precommit))
+		}
+	}
+	c.run(2 * time.Second)
+}
+
+func TestALiarThatIsQuickerFramesNoCollector(t *testing.T) {
+	c := evenCluster(1, 60)
+	n := c.listener()
+	c.play(3*wire.Pairs, func(ballot chain.Ballot) {
+		sheet := wire.Sheet{Ballot: ballot}
+		for _, voter := range c.nodes {
+			sheet.Add(wire.TagOf(voter.key.Public()), voter.vote(ballot).Signature)
+		}
+		n.post(n.vote(ballot))
+		n.OnCollection(n.collector(0).key.Public(), &wire.Collection{Sheets: []wire.Sheet{sheet}})
+	})
+	if n.failed.Len() > 0 {
+		t.Errorf("%d were barred", n.failed.Len())
+	}
+}
+
+func TestOneHostileTurnStarvesNoCollectorOut(t *testing.T) {
+	c := evenCluster(1, 60)
+	n := c.listener()
+	for i := range 100 {
+		part := &wire.Part{Height: 1 + chain.Height(i%2), Round: chain.Round(i % 2 * i), Shards: shard.Layout{Count: wire.TrackCount, Size: uint32(i)}}
+		n.PassOn(wire.About(part.Over(wire.Share{Shard: &shard.Shard{}, Tracks: wire.Track(0)})))
+	}
+	c.run(time.Second)
+	if n.failed.Len() > 0 {
+		t.Errorf("%d were barred", n.failed.Len())
+	}
+}
+
+func TestTwinsThatHoldEachQuorumBackAreReplaced(t *testing.T) {
+	c := evenCluster(1, 60)
+	n := c.listener()
+	pair := pairOf(ballotAt(0, chain.Prevote).Position)
+	twins := []*node{n.collector(2 * int(pair)), n.collector(2*int(pair) + 1)}
+	for turn := range chain.Height(mostQuorumsMissed) {
+		var held []func()
+		c.loses = func(from, to *node, m *wire.Message) bool {
+			holds := m.Collection != nil && m.Collection.Pair == pair
+			if holds {
+				held = append(held, func() { to.receive(from.key.Public(), m) })
+			}
+			return holds
+		}
+		ballot := ballotAt(turn*wire.Pairs, chain.Prevote)
+		for range 2 {
+			c.allVote(ballot)
+			c.run(repeatAfter + tick)
+		}
+		c.loses = nil
+		for _, arrive := range held {
+			arrive()
+		}
+		ballot.Step = chain.Precommit
+		c.allVote(ballot)
+		c.run(30 * time.Millisecond)
+		n.Committed(ballot)
+		c.run(2 * twinGrace)
+	}
+	for _, twin := range twins {
+		if !n.failed.Has(n.now(), twin.key.Public()) {
+			t.Error("one is not barred")
+		}
+	}
+}
+
 func TestOnlyCollectorsThatMissQuorumsAreReplaced(t *testing.T) {
 	c := evenCluster(1, 60)
 	n := c.listener()
 	before, mute := n.tracks, n.collector(0)
 	c.loses = func(from, _ *node, m *wire.Message) bool { return from == mute && m.Collection != nil }
-	for height := range chain.Height(3 * wire.Pairs) {
-		for _, step := range []chain.Step{chain.Prevote, chain.Precommit} {
-			c.allVote(ballotAt(height, step))
-			c.run(30 * time.Millisecond)
-		}
-		for _, other := range c.nodes {
-			other.Committed(ballotAt(height, chain.Precommit))
-		}
-	}
-	c.run(2 * time.Second)
+	c.play(3*wire.Pairs, func(chain.Ballot) {})
 	for track := range wire.TrackCount {
 		wasMute := before[track].collector == n.find(mute.key.Public())
 		if now := n.collector(track); now == mute || (n.failed.Has(n.now(), before[track].collector.key) != wasMute) || len(n.takers(wire.Track(track))) > 3 {

@@ -12,12 +12,13 @@ import (
 const (
 	// shardGrace is how long after the first shard of a layout the others may come.
 	shardGrace = 300 * time.Millisecond
-	// mostShardsMissed is more than hostile proposers, who can starve an honest collector, often get in a row.
-	mostShardsMissed = 6
+	// mostShardsMissed is more turns than hostile proposers, who can starve an honest collector, often get in a row.
+	mostShardsMissed = 12
 )
 
-// A delivery is the tracks on which a layout's shards have yet to come.
+// A delivery is the tracks on which the shards of a height's first layout have yet to come.
 type delivery struct {
+	at      chain.Position
 	layout  shard.Layout
 	awaited wire.Tracks
 	// dueAt is when it is judged. It is kept for a while after that, or a late shard would count against all the others.
@@ -30,15 +31,27 @@ func (g *Gatherer) PassOn(m *wire.Message) {
 	if g.collects(m.Tracks) {
 		g.cfg.SendAll(g.audience(m.Tracks), m)
 	}
-	if m.Shard == nil || !g.inUse {
+	at, layout := turnOf(m)
+	// Liars have some later round at most heights, and may send any number of parts.
+	if m.Shard == nil || !g.inUse || at.Round > 0 {
 		return
 	}
-	layout := m.Layout()
-	i := slices.IndexFunc(g.deliveries, func(d delivery) bool { return d.layout == layout })
+	i := slices.IndexFunc(g.deliveries, func(d delivery) bool { return d.at == at })
 	if i < 0 {
-		i, g.deliveries = len(g.deliveries), append(g.deliveries, delivery{layout: layout, awaited: wire.TracksOf(layout), dueAt: g.now().Add(shardGrace)})
+		i, g.deliveries = len(g.deliveries), append(g.deliveries, delivery{at: at, layout: layout, awaited: wire.TracksOf(layout), dueAt: g.now().Add(shardGrace)})
 	}
-	g.deliveries[i].awaited &^= m.Tracks
+	if d := &g.deliveries[i]; d.layout == layout {
+		d.awaited &^= m.Tracks
+	}
+}
+
+// turnOf takes a part or a proposal.
+func turnOf(m *wire.Message) (chain.Position, shard.Layout) {
+	if m.Part != nil {
+		return m.Part.Position(), m.Part.Shards
+	}
+	p := m.Proposal
+	return chain.Position{Fork: p.Header.Fork, Height: p.Header.Height, Round: p.Round, Step: chain.Propose}, p.Shards
 }
 
 func (g *Gatherer) concludeDeliveries() {

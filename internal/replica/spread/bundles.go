@@ -47,7 +47,7 @@ func (r *Runs) OnBundle(from chain.Key, m wire.BundleShare) (toAll *wire.Message
 		r.bundles[name] = b
 		r.charge(b, cost)
 	}
-	toAll, complete, err := r.collect(from, &b.assembly, m.Share)
+	toAll, complete, err := r.collect(from, &b.assembly, wire.Share{Shard: m.Shard, Relay: m.Relay})
 	if complete {
 		job = r.openBundle(b)
 	}
