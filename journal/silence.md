@@ -34,7 +34,7 @@ These are from the simulator, with the four sites' delays and the default pace. 
 | A site is mute | 0.44, 0.89 | 0.75, 0.99 |
 
 - A site that flaps four times makes one stall.
-- With a tenth of the nodes always stalled for 100 to 300 ms, no round failed in ten minutes among 10.
+- With a tenth of the nodes always stalled for 100 to 300 ms, no round failed in two runs of 20 s among 10, or in 5 s among 40 and among 150. An hour was not run.
 - With a site lost and the rest stalled half of the time, for up to 700 ms, 32 to 37 blocks took 7 to 14 failed rounds. The lost site has three turns in ten.
 - With those short stalls and a site lost, the wait was 1.24 and 1.47 s among 40, and 1.86 s among 150. Silence is found in 0.62 s there too. The rest comes of a quorum that can spare only one survivor in twenty, while two are stalled.
 
