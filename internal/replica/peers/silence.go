@@ -46,12 +46,14 @@ func (t *Table) Pulse(set *chain.Set) time.Duration { return t.Paced(set, Pulse,
 
 // Listen is for every step in which a set's validators owe a pulse. Each is measured against the time within which most
 // of the stake has been heard. Liars can't lengthen that, and it grows by itself if this node or the whole network is slow.
-func (t *Table) Listen(set *chain.Set) {
+func (t *Table) Listen(set *chain.Set, fork chain.Fork) {
 	l, now, before := &t.listening, t.clock.Now(), t.listening.last
 	if !t.clock.Every(&l.last, listenEvery) {
 		return
 	}
-	if now.Sub(before) > stalledAfter || t.Remote(set) {
+	// Those who have gone on to another fork may have left the set, and then keep no pulse.
+	leftBehind := t.IncludeHonest(func(p *Peer) bool { return p.Status.Fork > fork })
+	if now.Sub(before) > stalledAfter || t.Remote(set) || leftBehind {
 		l.since = now
 	}
 	age := func(heard chain.Time) time.Duration { return now.Sub(max(heard, l.since)) }

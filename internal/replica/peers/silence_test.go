@@ -20,7 +20,7 @@ func listen(n *Net, limit, gap time.Duration, speakers ...int) (took time.Durati
 				n.Hear(Key(i), nil)
 			}
 		}
-		if n.Listen(n.Set); n.Unheard(Key(1)) {
+		if n.Listen(n.Set, 0); n.Unheard(Key(1)) {
 			break
 		}
 		n.Clock.Set(n.Clock.Now().Add(tick))

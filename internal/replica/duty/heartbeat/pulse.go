@@ -25,7 +25,7 @@ func (b *Heart) keepPulse() {
 	late := b.Now().Sub(h.Due)
 	// A holder of orphans may have its link full of them.
 	if late < listensFor && h.Rounds != nil && !b.Progress.BringsOrphans() && b.Clock.Reached(h.Pause.Over) {
-		b.Peers.Listen(h.Set)
+		b.Peers.Listen(h.Set, b.Fork())
 		b.checkProposers()
 	}
 	if late >= pulsesFor || !h.Set.Has(b.Self) {
