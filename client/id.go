@@ -21,6 +21,8 @@ var ErrMistyped = errors.New("the ID looks made up by a wallet, but fails the ch
 const (
 	maxIDBytes     = 200
 	checksumLength = 4
+	// unknown is a character that this Unicode lacks, and that may be a mark which a later one moves or joins. Emoji and ideographs never are.
+	unknown = `[^\P{Cn}\x{1F000}-\x{10FFFF}]`
 )
 
 var (
@@ -28,6 +30,8 @@ var (
 	// nearlyMade is what a slip after the first word leaves of one, and madeTails what a slip in that word does.
 	nearlyMade = regexp.MustCompile(`^auto-[0-9]|(?i)^\W*auto.?-?(?:[0-9]{5}[0-9a-z]{4,6}|[0-9a-z]{4,6}[0-9]{5})[^0-9a-z]{0,2}[0-9a-z]{15,17}\W*$`)
 	madeTails  = regexp.MustCompile(`^.{0,6}([0-9]{10}-[a-z2-7]{16})$`)
+	// unsettled also has the joiner that Go's NFC, unlike any other, puts into a long run of marks.
+	unsettled = regexp.MustCompile(unknown + `(` + unknown + `|\pM)|\pM` + unknown + `|` + norm.GraphemeJoiner)
 )
 
 // NewID returns an ID for a new order. It holds the present time as its date, so it is all that a worker must store with a payout.
@@ -70,6 +74,8 @@ func isMistyped(id string) bool {
 func checkID(id string) error {
 	if id == "" || len(id) > maxIDBytes || !utf8.ValidString(id) || strings.ContainsFunc(id, unicode.IsControl) {
 		return fmt.Errorf("the ID or name is %.40q; want 1 to %d bytes of printable text", id, maxIDBytes)
+	} else if unsettled.MatchString(id) {
+		return fmt.Errorf("the ID or name %+.40q has marks or new characters that wallets may not spell alike", id)
 	}
 	return nil
 }

@@ -48,8 +48,8 @@ func (s *subject) judgeLasting(seen *sight) (Outcome, error) {
 	switch {
 	case seen.cutover == tx.Never && (len(s.steps) == 0 || !s.steps[0].Migrates()):
 		return Outcome{}, forNow{ErrMigrate}
-	case seen.oldSeries && (record.State == tx.Unknown || record.State == tx.Open && s.steps != nil), // a cancel can still free its hold
-		record.State == tx.Old && record.Terms == tx.Terms{}:
+	case (seen.oldSeries || record.State == tx.Old) && record.Terms == tx.Terms{},
+		seen.oldSeries && record.State == tx.Open && s.steps != nil: // a cancel can still free its hold
 		return Outcome{}, fmt.Errorf("%w: %q", ErrOld, s.id)
 	case s.terms != tx.Terms{} && record.Terms != tx.Terms{} && s.terms != record.Terms:
 		return Outcome{}, fmt.Errorf("%w: %q", ErrKeyReused, s.id)
@@ -84,6 +84,8 @@ func (s *subject) judgeDated(seen *sight) (Outcome, error) {
 		o.State = Cancelled
 	case seen.dated.Outcome == chain.OrderFailed:
 		o.State, o.Receipt.Status, o.Receipt.Reason = Dropped, chain.StatusDropped, chain.ReasonInsufficientFunds
+	case seen.oldSeries:
+		return Outcome{}, fmt.Errorf("%w: %q", ErrOld, s.id)
 	case seen.dated.Outcome == chain.OrderOpen, s.isNew:
 		o.State = Unpaid
 	default:

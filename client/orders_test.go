@@ -397,6 +397,15 @@ func TestWhatAnEarlierReleaseDidHolds(t *testing.T) {
 		if _, err := w.device().Rest(w.soon(), payrollOf("wages/rest", 3)); !errors.Is(err, ErrOld) {
 			w.Errorf("its rest gives %v", err)
 		}
+		neverUnpaid := func() {
+			if o, err := w.client().Show(w.soon(), payer.Public(), Order{Key: "wages"}); !errors.Is(err, ErrOld) {
+				w.Errorf("the old payroll is shown as %q, %v", o.State, err)
+			}
+			w.runs(w.device(), payrollOf("wages", 3), ErrOld)
+		}
+		neverUnpaid()
+		w.cancels(w.device(), Order{Key: "wages"}, Cancelled) // that is a single order's ID too
+		neverUnpaid()
 		w.pays(w.device(), invoice(4))
 		w.hasPaid(1, 4)
 	})
@@ -555,6 +564,7 @@ func TestABadOrderIsRefusedBeforeAnyCall(t *testing.T) {
 		for cause, order := range map[string]Order{
 			"printable":        invoice(1).as("\xff"),
 			"1 to 200 bytes":   invoice(1).as(" "),
+			"spell alike":      invoice(1).as("a" + strings.Repeat("\u0316", 31)),
 			"needs a key":      w.dated(1).as(""),
 			"after 1970":       invoice(1).on(time.Unix(0, 0)),
 			"another date":     w.made(1).on(w.clock().Add(-time.Hour)),

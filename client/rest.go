@@ -62,20 +62,9 @@ func (w *Wallet) endAndSubtract(ctx context.Context, s *sheet, rows []tx.Transfe
 	if err != nil {
 		return nil, err
 	}
-	steps := &paidSteps{client: w.client, order: &s.envelope, record: ended.record, found: map[int][]tx.Transfer{}}
-	if ended.record.Terms == s.terms {
-		for number, step := range s.steps {
-			steps.add(number, len(s.steps), step.Transfers)
-		}
-	}
-	if _, err := nodes.Persist(ctx, w.client.nodes, steps.search); err != nil {
+	paid, err := w.client.paidRows(ctx, s.subject, ended.record)
+	if err != nil {
 		return nil, err
-	}
-	paid := map[tx.Transfer]int{}
-	for _, transfers := range steps.found {
-		for _, row := range transfers {
-			paid[row]++
-		}
 	}
 	rest := slices.DeleteFunc(slices.Clone(rows), func(row tx.Transfer) bool { paid[row]--; return paid[row] >= 0 })
 	for row, missing := range paid {
@@ -86,7 +75,42 @@ func (w *Wallet) endAndSubtract(ctx context.Context, s *sheet, rows []tx.Transfe
 	return rest, nil
 }
 
-// paidSteps gathers what a payroll that has ended has paid. The record's terms commit to every step, so no node is believed.
+// PaidRows proves a payroll's state, and counts the rows that it has paid. It signs nothing.
+// It heeds no plain payment, so a name that an old order has taken is Cancelled, with no rows.
+func (c *Client) PaidRows(ctx context.Context, payer chain.Key, name string) (State, map[tx.Transfer]int, error) {
+	order, err := lasting(c.ChainID(), tx.Authority{Account: payer}, name)
+	if err != nil {
+		return "", nil, err
+	}
+	view, err := c.Records(ctx, payer, order.envelope.Key())
+	if err != nil {
+		return "", nil, err
+	}
+	record, _ := view.Order(order.envelope.Key()) // Records has checked that it is covered
+	paid, err := c.paidRows(ctx, order, record)
+	return map[tx.State]State{tx.Unknown: Unpaid, tx.Open: Open, tx.Done: Paid, tx.Cancelled: Cancelled, tx.Old: Cancelled}[record.State], paid, err
+}
+
+func (c *Client) paidRows(ctx context.Context, order *subject, record tx.Order) (map[tx.Transfer]int, error) {
+	steps := &paidSteps{client: c, order: &order.envelope, record: record, found: map[int][]tx.Transfer{}}
+	if record.Terms == order.terms {
+		for number, step := range order.steps {
+			steps.add(number, len(order.steps), step.Transfers)
+		}
+	}
+	if _, err := nodes.Persist(ctx, c.nodes, steps.search); err != nil {
+		return nil, err
+	}
+	paid := map[tx.Transfer]int{}
+	for _, transfers := range steps.found {
+		for _, row := range transfers {
+			paid[row]++
+		}
+	}
+	return paid, nil
+}
+
+// paidSteps gathers what a payroll has paid. The record's terms commit to every step, so no node is believed.
 type paidSteps struct {
 	client *Client
 	order  *tx.Envelope

@@ -58,11 +58,7 @@ func (w *Wallet) sheetOf(p *Payroll) (*sheet, error) {
 	if order.envelope.Placed, err = secondOf(p.Placed); err != nil {
 		return nil, err
 	}
-	for _, name := range slices.Compact([]string{order.id, p.Name, norm.NFD.String(order.id)}) { // an early release took names byte for byte
-		for _, date := range slices.Compact([]uint64{0, order.envelope.Placed}) {
-			order.series = append(order.series, chain.Order{Payer: w.Address(), Series: name, Placed: date}.Key().Stop())
-		}
-	}
+	order.addSeries(p.Name, order.envelope.Placed)
 	s := &sheet{subject: order, stepOf: make([]uint8, len(p.Rows))}
 	if len(p.Rows) == 0 {
 		return s, nil
@@ -80,6 +76,15 @@ func (w *Wallet) sheetOf(p *Payroll) (*sheet, error) {
 	}
 	slices.Sort(s.duplicates)
 	return s, s.setSteps(tx.PayrollSteps(sorted))
+}
+
+// addSeries has each look cover an earlier release's payroll of the order's name. One release took names byte for byte.
+func (s *subject) addSeries(given string, placed uint64) {
+	for _, name := range slices.Compact([]string{s.id, given, norm.NFD.String(s.id)}) {
+		for _, date := range slices.Compact([]uint64{0, placed}) {
+			s.series = append(s.series, chain.Order{Payer: s.envelope.Payer.Account, Series: name, Placed: date}.Key().Stop())
+		}
+	}
 }
 
 // name returns the payroll with no terms, so that whatever has begun under its name is found.

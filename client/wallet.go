@@ -177,6 +177,8 @@ func (c *Client) Show(ctx context.Context, payer chain.Key, order Order) (Outcom
 		if steps, err = order.steps(); err == nil {
 			err = s.setSteps(steps)
 		}
+	} else if err == nil {
+		s.addSeries(order.Key, s.envelope.Date) // it may be a payroll's name
 	}
 	if err != nil {
 		return Outcome{}, err

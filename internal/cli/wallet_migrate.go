@@ -136,7 +136,7 @@ type shownRest struct {
 func (c *walletMigrateCommand) writeRest(ctx context.Context, m *migrate.Migration, file *payrollFile) error {
 	stem := strings.TrimSuffix(c.Rest, filepath.Ext(c.Rest))
 	name := cmp.Or(c.Name, filepath.Base(stem))
-	fates, err := m.Rest(ctx, name, c.placed(), file.rows)
+	fates, next, err := m.Rest(ctx, name, c.placed(), file.rows)
 	if errors.Is(err, migrate.ErrNoPayroll) {
 		return fmt.Errorf("%w: %q; check its --name and --placed, and name its --book", err, name)
 	} else if err != nil {
@@ -149,7 +149,7 @@ func (c *walletMigrateCommand) writeRest(ctx context.Context, m *migrate.Migrati
 			unpaid = append(unpaid, file.rows[i])
 		}
 	}
-	shown := shownRest{"", client.PlainID(name) + "/rest", len(byFate[migrate.Paid]), len(unpaid), file.linesAt(byFate[migrate.Cancelled]), file.linesAt(byFate[migrate.Doubtful])}
+	shown := shownRest{"", next, len(byFate[migrate.Paid]), len(unpaid), file.linesAt(byFate[migrate.Cancelled]), file.linesAt(byFate[migrate.Doubtful])}
 	if unpaid != nil {
 		shown.File = stem + ".rest.csv"
 		if err := wholefile.Write(shown.File, 0o644, func(w io.Writer) error { return writeSheet(w, unpaid) }); err != nil {

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -150,9 +151,8 @@ func halfPaidPayroll(t *testing.T, old oldWallet, payee string) {
 	old.says("wallet migrate --rest june.csv", "paid 2 unpaid 2", "--name june/rest")
 	for _, paid := range []string{"paid now 2", "paid earlier 2"} {
 		old.says("wallet pay --file june.rest.csv --name june/rest", paid)
-		old.says("wallet migrate --rest june.csv", "paid 2 unpaid 2")
+		old.says("wallet migrate --rest june.csv", "paid 4 unpaid 0")
 	}
-	old.fails("wallet rest --file june.csv --name june/rest", "migrate --rest")
 	old.hasFinal(payee, 3123)
 }
 
@@ -308,4 +308,51 @@ func TestAMigrationCountsDatedTransactionsAndImportsNone(t *testing.T) {
 	s.says(rent+" --json", `"earlier": true`)
 	s.says("wallet pay "+payee+" 1 --id invoice-1000 --json", `"earlier": true`)
 	s.hasFinal(payee, 1014)
+}
+
+// oldPayroll gives a key the past of a payroll that has paid its row of 1.
+func oldPayroll(t *testing.T, net *devnettest.Net, s shell, payee, name string) {
+	key, to := s.key(), must.Get(keys.ParseAddress(payee))
+	row := chain.Order{Payer: key.Public(), Series: name, ID: fmt.Sprintf("%s/1/7/0/0", to)}.Pay(to, 1, 7, uint64(time.Now().Unix()))
+	row.Sign(net.Genesis.ChainID(), key)
+	must.Get(net.Client().Settle(net.Context, &row, client.Final))
+}
+
+func TestTheRestOfAnOldPayrollLeavesOutWhatThisReleaseHasPaid(t *testing.T) {
+	t.Parallel()
+	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{100}, BlockInterval: 200 * time.Millisecond, Wallets: 10})
+	t.Run("as its rest", func(t *testing.T) {
+		t.Parallel()
+		s, payee := newPayer(t, net, 0)
+		oldPayroll(t, net, s, payee, "june")
+		amounts := append([]int{1}, slices.Repeat([]int{2}, 1001)...)
+		s.write("june.csv", payrollOf(columns, payee, amounts...))
+		s.says("wallet migrate --rest june.csv", "paid 1 unpaid 1,001", "--name june/rest")
+		s.fails("wallet show june", "migrate --show")
+		late := s.isHalfPaid(net, "june.rest.csv --duplicates pay", "june/rest")
+		s.hasFinal(payee, 2001)
+		s.fails("wallet migrate --rest june.csv", "may still pay", "june/rest")
+		s.fails("wallet cancel --name june/rest", "too late")
+		late.deliver(t)
+
+		s.write("june.csv", payrollOf(columns, payee, append(amounts, 4)...))
+		s.fails("wallet rest --file june.csv --name june/rest --duplicates pay", "migrate --rest FILE")
+		s.says("wallet migrate --rest june.csv --name june/rest", "paid 1,001 unpaid 2", "--name june/rest/rest")
+		s.says("wallet pay --file june.rest.csv --name june/rest/rest --repeated pay", "paid now 2")
+		s.says("wallet migrate --rest june.csv", "paid 1,003 unpaid 0")
+		s.write("june.csv", payrollOf(columns, payee, amounts...))
+		s.fails("wallet migrate --rest june.csv", "lost or changed a row")
+		s.hasFinal(payee, 2007)
+	})
+	t.Run("under its own name, before its book turned up", func(t *testing.T) {
+		t.Parallel()
+		s, payee := newPayer(t, net, 1)
+		oldPayroll(t, net, s, payee, "may")
+		s.says("wallet migrate")
+		s.write("june.csv", payrollOf(columns, payee, 2))
+		s.says("wallet pay --file june.csv")
+		s.write("book.json", fmt.Sprintf(`{"format": "kestrel-book-export/1", "chain": %q, "account": %q, "orders": [
+			{"payroll": "june", "to": %q, "amount": "2", "reference": "7", "state": "sent"}]}`, net.Genesis.ChainID(), s.key().Public(), strings.ToLower(payee)))
+		s.says("wallet migrate --book book.json --rest june.csv", "paid 1 unpaid 0")
+	})
 }

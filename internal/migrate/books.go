@@ -103,19 +103,27 @@ type noncePage struct {
 }
 
 // noteNonces takes the page's word for the nonces only if it is sure. Earlier books also counted what a node had only said.
-func (b *books) noteNonces(p noncePage, sure bool, compared *uint64) {
+// It returns the nonce below which the book has seen all used, or has waived them.
+func (b *books) noteNonces(p noncePage, sure bool) (compared uint64) {
 	for _, s := range p.Strangers {
 		if s.Receipt.Status == chain.StatusFinal {
 			b.strangers, b.nonces[s.Payment.Nonce] = append(b.strangers, s.Payment), true
 		}
 	}
 	if !sure {
-		return
-	}
-	for ; *compared < p.Compared; *compared++ {
-		b.nonces[*compared] = true
+		return 0
 	}
 	for _, nonce := range p.Accounted {
 		b.nonces[nonce] = true
+	}
+	return p.Compared
+}
+
+// noteEnded takes in the nonces of a debt that has ended, if its book had compared them. A waived nonce is no such debt's.
+func (b *books) noteEnded(d *debt, compared uint64) {
+	for _, signed := range d.byNonce() {
+		if signed.Nonce < compared && (d.State == "paid" || d.State == "dropped" || d.State == "cancelled") {
+			b.nonces[signed.Nonce] = true
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"slices"
@@ -152,6 +153,31 @@ func TestWhatABookLastSawOnItsWayIsInDoubtOnceTheNodesHavePruned(t *testing.T) {
 	if lacking := h.past().lacking; lacking != 4 {
 		t.Errorf("it lacks %d payments; want the 4 that the book never saw final", lacking)
 	}
+}
+
+func TestAWaivedNonceIsStillLacking(t *testing.T) {
+	from := must.Get(filepath.Glob("testdata/10d83d2/wallet-record/*.book"))[0]
+	h, waiver := released(t, "10d83d2"), `{"compared":40}`
+	clear(h.proven.Outcomes)
+	h.count = 40
+	lacking, path := h.past().lacking, filepath.Join(t.TempDir(), filepath.Base(from))
+	text := must.Get(os.ReadFile(from))
+	sum := crc32.Update(crc32.ChecksumIEEE(logHeading.Find(text))+uint32(len(text)), crc32.IEEETable, []byte(waiver))
+	must.Pass(t, os.WriteFile(path, fmt.Appendf(text, "%08x %s\n", sum, waiver), 0o600))
+	must.Pass(t, h.read(path))
+	if now := h.past().lacking; now != lacking {
+		t.Errorf("it lacks %d payments after a waiver, and %d before", now, lacking)
+	}
+}
+
+// An old wallet could be told to count a payment by nonce as a row's, and only its book says so.
+func TestARowLikeAnUnownedPaymentIsInDoubtWithoutItsBook(t *testing.T) {
+	h := made()
+	june := run{h, "june"}
+	h.enters(chain.Payment{From: h.payer, To: h.payee, Amount: 1}, chain.Conversion(h.payer, 1, 1), june.seal(), june.pay(2, 0, 0))
+	h.wantFates(t, "june", "doubtful paid owed", 1, 2, 3)
+	h.debts = []debt{{Payroll: "june", terms: terms{To: h.payee, Amount: 1}, State: "lapsed"}}
+	h.wantFates(t, "june", "owed paid owed", 1, 2, 3)
 }
 
 func TestFormat5sSpellingIsImportedAsThePlainID(t *testing.T) {

@@ -40,12 +40,13 @@ func (b *books) readNonceBook(path string) error {
 		for _, id := range p.Withdrawn {
 			delete(latest, id)
 		}
-		b.noteNonces(p.noncePage, version == "4", &compared)
+		compared = max(compared, b.noteNonces(p.noncePage, version == "4"))
 	}
 	twins := map[debt]int{}
 	for _, o := range slices.SortedFunc(maps.Values(latest), func(a, b *nonceOrder) int { return cmp.Compare(a.Number, b.Number) }) {
 		if !o.Foreign {
 			b.noteUser(o.Payment, o.Receipt)
+			b.noteEnded(&o.debt, compared)
 			b.debts = append(b.debts, o.debts(twins)...)
 		}
 	}

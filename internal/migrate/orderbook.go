@@ -2,8 +2,6 @@ package migrate
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 
 	"harbor.example/kestrel/chain"
 )
@@ -29,8 +27,11 @@ func (b *books) readOrderBook(path string) (released string, err error) {
 			latest[d.ID] = d
 		}
 		b.records, released = append(b.records, p.Records...), cmp.Or(p.Released, released)
-		b.noteNonces(p.noncePage, true, &compared)
+		compared = max(compared, b.noteNonces(p.noncePage, true))
 	}
-	b.debts = slices.AppendSeq(b.debts, maps.Values(latest))
+	for _, d := range latest {
+		b.noteEnded(&d, compared)
+		b.debts = append(b.debts, d)
+	}
 	return released, err
 }

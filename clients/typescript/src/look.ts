@@ -5,7 +5,7 @@ import { headersInProof } from "./ancestry.js";
 import type { Chain } from "./chain.js";
 import { ensure, KeyReused, MustMigrate, OldOrder, Refusal } from "./errors.js";
 import type { Visit } from "./failover.js";
-import { formatKey, keyOf, kindOf, needsConversion, type OrderKey } from "./kinds.js";
+import { formatKey, keyOf, kindOf, needsConversion } from "./kinds.js";
 import type { Name } from "./order.js";
 import { type Proven, verifyTip } from "./proof.js";
 import { checkProof, type Firmness } from "./receipts.js";
@@ -56,7 +56,8 @@ const oldSpans = { mostBytes: 65 << 20, heldMs: 10_000 };
 export async function look(chain: Chain, visit: Visit, question: Question): Promise<Look> {
   const [{ node, signal }, { name }] = [visit, question];
   const [key, undated] = [orderKeyOf(name), orderKeyOf({ ...name, date: 0n })];
-  const seriesOf = (spelling: string) => [name.placed, 0n].map((date) => formerPayrollKeyOf(name.payer, spelling, date));
+  const seriesOf = (spelling: string) =>
+    [name.placed || name.date, 0n].map((date) => formerPayrollKeyOf(name.payer, spelling, date));
   const former = [...new Set(name.spellings?.flatMap(seriesOf))];
   const ofID = name.made ? "" : `&orders=${[undated, ...former].map(formatKey).join()}&stamp=${formatKey(undated)}`;
   const ofDate = name.date ? `&dated=${formatKey(key)}&since=${name.date}` : "";
@@ -64,20 +65,23 @@ export async function look(chain: Chain, visit: Visit, question: Question): Prom
   const { said, covers } = await visit.timed("look", node.ask(path, Answer, signal, name.date ? oldSpans : {}));
   const block = await chain.anchor.check(said, signal, verifyTip);
   const records = new Records(said.proof, said.batch, name.payer);
-  const found = name.date
+  const found: Pick<Look, "state" | "record" | "entry"> = name.date
     ? ((await byEntry(chain, visit, question, said)) ?? byTable(question, said, covers.first))
-    : byRecord(question, records, former);
-  const bar = found.state === "unpaid" ? barOf(name, records, said) : undefined;
-  return { block, records, ...found, bar };
-}
-
-function byRecord({ name, steps }: Question, records: Records, former: OrderKey[]): Pick<Look, "state" | "record"> {
-  const record = records.order(orderKeyOf(name));
-  if (record.state === "unknown" && former.some((key) => records.order(key).state === "old"))
+    : byRecord(question, records);
+  // A payroll that has begun beside an old one may be cancelled, and may not go on.
+  const wouldPay = found.state === "open" && question.steps;
+  const lacksRows = name.date ? found.state === "unpaid" : !found.record?.terms;
+  if ((wouldPay || lacksRows) && former.some((key) => records.order(key).state === "old"))
     throw new OldOrder(
       name.key,
       "may have been run before its key migrated; `kestrel wallet migrate --rest` lists the rows that it left",
     );
+  const bar = found.state === "unpaid" ? barOf(name, records, said) : undefined;
+  return { block, records, ...found, bar };
+}
+
+function byRecord({ name, steps }: Question, records: Records): Pick<Look, "state" | "record"> {
+  const record = records.order(orderKeyOf(name));
   if (record.state === "old" && !record.terms)
     throw new OldOrder(name.key, "was used before its key migrated, and may have paid; see `kestrel wallet migrate --show`");
   if (steps && record.terms && record.terms !== termsOf(steps, name.placed)) throw new KeyReused(name.key, "with other terms");

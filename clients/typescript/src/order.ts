@@ -28,7 +28,7 @@ export type Order = Partial<OrderName> & (Row | { transfers: Row[] });
 /** A Name is an order's part of its envelope, with the key as it is hashed. */
 export type Name = Pick<Envelope, "payer" | "id" | "date" | "made" | "placed"> & {
   key: string;
-  /** Only a payroll has any. An early release signed its name as it was given. */
+  /** Only what may be a payroll has any. An early release signed its name as it was given. */
   spellings?: string[];
 };
 
@@ -41,11 +41,16 @@ const hasChecksum = (key: string) => key === withChecksum(key.slice(0, -4));
 export const makeId = (second: bigint): string =>
   withChecksum(`auto-${second}-${lettersOf(crypto.getRandomValues(new Uint8Array(12)))}`);
 
+/** A character that this Unicode lacks may be a mark, which a later one moves or joins. Emoji and ideographs never are. */
+const unknown = String.raw`[^\P{Cn}\u{1F000}-\u{10FFFF}]`;
+const unsettled = new RegExp(String.raw`${unknown}(${unknown}|\p{M})|\p{M}${unknown}`, "u");
+
 /** Returns the spelling of a key or a payroll's name that wallets sign, and throws if it can't be one. */
 export function checkKey(key: string, what = "an order's key"): string {
   const plain = typeof key === "string" ? key.replace(/^\p{White_Space}+|\p{White_Space}+$/gu, "").normalize("NFC") : "";
   if (!plain || new TextEncoder().encode(plain).length > 200 || /[\p{Cc}\p{Cs}]/u.test(plain))
     throw new RangeError(`${what} must be a string of 1 to 200 bytes, with no control characters`);
+  if (unsettled.test(plain)) throw new RangeError(`${what} has marks or new characters that wallets may not spell alike`);
   return plain;
 }
 
@@ -88,16 +93,10 @@ export function nameOfOrder(payer: Hex, order: OrderName): Name {
 export function nameOfPayroll(payer: Hex, { name, placed }: { name: string; placed?: Date }): Name {
   const key = checkKey(name, "a payroll's name");
   if (dateIn(key, 0n)) throw new RangeError("a payroll's name can't be an ID that a wallet made");
-  return {
-    payer,
-    key,
-    id: digest(key),
-    date: 0n,
-    made: false,
-    placed: secondOf(placed),
-    spellings: [key, name, key.normalize("NFD")],
-  };
+  return { payer, key, id: digest(key), date: 0n, made: false, placed: secondOf(placed), spellings: spellingsOf(name) };
 }
+
+export const spellingsOf = (name: string): string[] => [checkKey(name), name, checkKey(name).normalize("NFD")];
 
 function checkWhole(name: string, n: bigint, bits: number): bigint {
   if (typeof n !== "bigint" || BigInt.asUintN(bits, n) !== n)

@@ -6,7 +6,17 @@ import { Cancelled, NoFunds, NoOrder, Refusal } from "./errors.js";
 import type { Signer } from "./key.js";
 import { kindOf } from "./kinds.js";
 import type { Look, Question, State } from "./look.js";
-import { makeId, type Name, nameOfOrder, nameOfPayroll, type Order, type OrderName, type Row, termsOfOrder } from "./order.js";
+import {
+  makeId,
+  type Name,
+  nameOfOrder,
+  nameOfPayroll,
+  type Order,
+  type OrderName,
+  type Row,
+  spellingsOf,
+  termsOfOrder,
+} from "./order.js";
 import { checkPayees } from "./payee.js";
 import { type Payroll, type PayrollOutcome, type Preview, paidRows, Sheet } from "./payroll.js";
 import type { Proven } from "./proof.js";
@@ -86,6 +96,8 @@ export class Wallet {
   async outcome(order: (OrderName & Order) | OrderName | string, options: CallOptions = {}): Promise<OrderOutcome> {
     const hasTerms = typeof order === "object" && ("to" in order || "transfers" in order);
     const [name, steps] = [this.#nameOf(order), hasTerms ? paying(termsOfOrder(order).transfers.sort(byTerms)) : undefined];
+    // A name alone may be a payroll's.
+    if (!steps && !name.made && typeof order === "object") name.spellings = spellingsOf(order.key);
     return outcomeOf(name, { ...(await this.#errand({ name, steps }, signalOf(options)).see()), earlier: true });
   }
 

@@ -150,6 +150,8 @@ func TestNoDebtOfTheLastReleasePaysAgain(t *testing.T) {
 	for _, ended := range []string{`pay("refund", 8n)`, `pay("too much", 1n << 60n)`, `wallet.payPayroll(payroll)`, `wallet.rest(payroll)`} {
 		w.want(ended, "OldOrder")
 	}
+	w.want(`wallet.outcome({key: "wages", placed})`, "OldOrder")
+	w.want(`wallet.cancel({key: "wages"}).then(() => wallet.payPayroll(payroll))`, "OldOrder")
 	w.want(`pay("invoice", 64n)`, "KeyReused")
 	wantReceived(t, net, 1055)
 
