@@ -24,6 +24,8 @@ type errand struct {
 	// signer signs the steps, which are the order's or its cancel. It is nil if the errand only looks.
 	signer func(context.Context, *tx.Draft) error
 	steps  []tx.Step
+	// unblock is told of a signing that waits for a gap in the key's nonces.
+	unblock func(context.Context, *tx.Draft) error
 	// mayBegin, if set, can refuse before anything is signed. progress is told of each later record that is open.
 	mayBegin func(context.Context, *sight) error
 	progress func(Outcome)
@@ -81,6 +83,8 @@ func (e *errand) attempt(ctx context.Context, turn *nodes.Turn) (finding, error)
 		}
 		proven, err := e.send(ctx, turn, draft, &found.record.Steps)
 		switch spent = err; {
+		case errors.Is(err, errRevokedGap):
+			return finding{}, errors.Join(err, nodes.Plain(e.unblock(ctx, draft)))
 		case err != nil && !isSpent(err):
 			return finding{}, err
 		case proven != nil:

@@ -27,6 +27,8 @@ const (
 // ErrStillPaying comes with the end of a context, if the account's count kept moving.
 var ErrStillPaying = errors.New("the key is still paying, so pause its other wallets and try again")
 
+var errUnconverted = errors.New("the key's conversion waits, perhaps for payments by nonce that a reset has revoked or that another program makes")
+
 // OldOrder returns the import for an undated order that an earlier release has ended. paid is nil unless it paid just that.
 func OldOrder(payer chain.Key, id string, paid *tx.Transfer) tx.Import {
 	old := tx.Import{Key: chain.Order{Payer: payer, ID: PlainID(id)}.Key()}
@@ -58,8 +60,8 @@ func (w *Wallet) Migrate(ctx context.Context, past func(ctx context.Context, cou
 			return errors.Join(err, setback)
 		}
 		if !view.Account.TakesOrders() {
-			if err := w.convert(ctx, view); err != nil {
-				return err
+			if setback = w.convert(ctx, view); setback != nil && !errors.Is(setback, errUnconverted) {
+				return setback
 			}
 			continue
 		}
@@ -94,7 +96,16 @@ func (w *Wallet) convert(ctx context.Context, view *tx.View) error {
 	}
 	conversion := chain.Conversion(w.Address(), view.Account.Nonce, view.Second)
 	conversion.Sign(w.client.ChainID(), held.signer)
-	if _, err := w.client.Settle(ctx, &conversion, Final); err != nil {
+	// A gap may show only later, once a replay has read the key's revoked payments.
+	ctx, cancel := context.WithTimeout(ctx, w.client.nodes.Absence())
+	defer cancel()
+	err := w.closeGap(ctx, blocked{"/v1/payments", &conversion, conversion.ID(w.client.ChainID()), view.Account.Nonce, view.Second})
+	if err == nil {
+		_, err = w.client.Settle(ctx, &conversion, Final)
+	}
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("%w: %w", errUnconverted, err)
+	} else if err != nil {
 		return fmt.Errorf("convert the key, which can't be done while another program goes on paying by nonce: %w", err)
 	}
 	return nil

@@ -48,6 +48,8 @@ type provenReceipt struct {
 func (r *provenReceipt) check(want Firmness) error {
 	if r.Status == chain.StatusDropped {
 		return api.Refuse(api.CodeOrderClosed, "the transaction is dropped as %.20q, which says nothing of its order", r.Reason)
+	} else if r.Reason == chain.ReasonRevokedGap {
+		return errRevokedGap
 	} else if !want.metBy(r.Status) {
 		return fmt.Errorf("it says that the transaction is %.20s %.20s", r.Status, r.Reason)
 	}

@@ -95,7 +95,7 @@ func (w *Wallet) place(ctx context.Context, order Order) (*subject, error) {
 
 func (w *Wallet) errand(order *subject, steps []tx.Step) *errand {
 	order.envelope.MaxFee = cmp.Or(w.MaxFee, math.MaxUint64)
-	return &errand{client: w.client, order: order, want: Final, signer: w.sign, steps: steps}
+	return &errand{client: w.client, order: order, want: Final, signer: w.sign, steps: steps, unblock: w.unblock}
 }
 
 // carryOut is run for a caller to whom a cancel is a failure.

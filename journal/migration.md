@@ -18,7 +18,6 @@ These options were only reasoned about:
 | The old books' horizons and counts | A waiver added what it had never seen. The records themselves are counted instead. |
 | Matching IDs to payments by nonce by their salt | 21 bits match by chance, and need the ID first. The command stops for a payment that no book owns, and a book's unpaid order that is like one gets a record with no terms. |
 | Reading TypeScript's stores in Go | Four more formats. That library exports one. |
-| Voiding the nonces that a revoked payment waits for, before a conversion | The conversion enters anyway once that payment expires. |
 
 ## Wrong guesses
 

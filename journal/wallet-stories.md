@@ -94,9 +94,9 @@ Stories: adopted-order-called-paid-unsaved, cancel-by-nonce-binds-nobody, cancel
 
 ## A gap before a revoked payment locked a key out
 
-Only a migration converts a key, and it closes the gap. A key whose revoked nonce payments were its first waits until they expire.
+The rewrite lost this, and two of the stories' scripts showed it. Now the Go wallet closes the gap again, in a migration and before a key's first order. TypeScript's waits until the revoked payments expire.
 
-Tests: Those of `Wallet.Migrate`.
+Tests: `TestAWalletClosesTheGapBeforeARevokedPayment`.
 
 Stories: blocked-payment-locks-wallet-out, conversion-ends-blocked-payments, first-nonce-gap-locks-wallet-out, long-gap-locks-wallet-out.
 

@@ -70,7 +70,7 @@ func (c *walletMigrateCommand) migrate(ctx context.Context, m *migrate.Migration
 			return
 		}
 		found = f
-		fmt.Fprintf(os.Stderr, "The key counts %s, and needs a record for %s.\n", counted(int(f.Count), "payment"), counted(f.Imports, "old order or payroll"))
+		fmt.Fprintf(os.Stderr, "The key counts %s, and its old orders and payrolls need %s.\n", counted(int(f.Count), "payment"), counted(f.Imports, "record"))
 		if untold := int(f.Lacking) + f.Unowned; f.Needed && untold > 0 {
 			fmt.Fprintf(os.Stderr, "On your word, it goes on without knowing the debts of %s.\n", counted(untold, "payment"))
 		}

@@ -315,7 +315,7 @@ func oldPayroll(t *testing.T, net *devnettest.Net, s shell, payee, name string) 
 	key, to := s.key(), must.Get(keys.ParseAddress(payee))
 	row := chain.Order{Payer: key.Public(), Series: name, ID: fmt.Sprintf("%s/1/7/0/0", to)}.Pay(to, 1, 7, uint64(time.Now().Unix()))
 	row.Sign(net.Genesis.ChainID(), key)
-	must.Get(net.Client().Settle(net.Context, &row, client.Final))
+	must.Get(net.Client().Settle(t.Context(), &row, client.Final))
 }
 
 func TestTheRestOfAnOldPayrollLeavesOutWhatThisReleaseHasPaid(t *testing.T) {

@@ -151,7 +151,7 @@ func TestASingleOrderPaysOnce(t *testing.T) {
 		date := uint64(client.DateOfID(id).Unix())
 		plain := chain.Order{Payer: s.key().Public(), ID: id, Placed: date}.Pay(to, 7, 0, date)
 		plain.Sign(net.Genesis.ChainID(), s.key())
-		must.Get(net.Client().Settle(net.Context, &plain, client.Final))
+		must.Get(net.Client().Settle(t.Context(), &plain, client.Final))
 		terms := sha256.Sum256(fmt.Appendln(nil, net.Genesis.ChainID(), s.key().Public(), "pay", to, 7, 0))
 		must.Pass(t, os.Mkdir(filepath.Join(s.dir, "wallet-record"), 0o700))
 		s.write(fmt.Sprintf("wallet-record/untold-%x-%s", terms[:12], id), "")
