@@ -107,6 +107,7 @@ These twelve decisions shaped Kestrel most.
 - [orders-through-a-node](orders-through-a-node.md): orders from the door to their receipts.
 - [thin-wallet](thin-wallet.md): the Go wallet as one loop of two calls, and why a payroll stalled at a follower.
 - [wallet-stories](wallet-stories.md): each story of the old wallets, and the test that tells it now.
+- [trying-to-pay-twice](trying-to-pay-twice.md): four wallets on one key under faults, and what a second reading found.
 - [wallet-on-orders](wallet-on-orders.md): the Go wallet on orders, and why it shrank by only a ninth.
 - [typescript-transactions](typescript-transactions.md): the TypeScript wallet with no book, and what became of each of its old stories.
 - [typescript-orders](typescript-orders.md): the TypeScript wallet on orders.
