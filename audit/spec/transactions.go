@@ -72,7 +72,9 @@ func (e *Envelope) Terms() []byte {
 func (t *Transaction) Cancels() bool { return len(t.Transfers) == 0 && t.Migration == nil }
 
 // Weight counts its operations, since it has one signature.
-func (t *Transaction) Weight() uint64 { return max(uint64(len(t.Transfers)), 1) + flag(t.Migration != nil) }
+func (t *Transaction) Weight() uint64 {
+	return max(uint64(len(t.Transfers)), 1) + flag(t.Migration != nil)
+}
 
 func (t *Transaction) stepBytes() []byte {
 	data := appendNumber(appendNumber(nil, t.Step, 2), t.Weight(), 2)
