@@ -63,7 +63,7 @@ func (w *Wallet) closeGap(ctx context.Context, b blocked) error {
 		return nil
 	}
 	for nonce := range uint64(gap) {
-		void := chain.NonceVoid(w.Address(), b.nonce+nonce, b.since)
+		void := chain.NonceVoid(w.payer.Account, b.nonce+nonce, b.since)
 		void.Sign(c.ChainID(), held.signer)
 		if err := c.Send(ctx, &void); err != nil {
 			return err

@@ -13,9 +13,9 @@ The wallets and the migration were rewritten on transactions. A tester that had 
 
 | Run | Debts | Paid | Calls | Wallets killed | Resets | Lies | Answers checked | Wrong |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
-| Before the fixes below | 72,188 | 67,864 | 1,488 | 151 | 7 | 2,752 | 231,296 | 0 |
+| The one run, before the fixes below | 72,188 | 67,864 | 1,488 | 151 | 7 | 2,752 | 231,296 | 0 |
 
-Nearly all of those debts are rows. The first run had 286 single orders, 25 old payrolls and 44 new ones. **It could not pay anything twice.** It left out payments by nonce, withdrawals, opening fees, and anything that takes a day.
+Nearly all of those debts are rows. It had 286 single orders, 25 old payrolls and 44 new ones. **It could not pay anything twice.** It left out payments by nonce, withdrawals, opening fees, and anything that takes a day.
 
 ## What reading found
 
@@ -32,6 +32,10 @@ The trial follows the guides. Each of these lies off that path, and has a test o
 The last was two old bugs that had come back. Their scripts showed it, when the scripts that drive a wallet were run again. The stories' map had named tests for them that told nothing of a gap.
 
 Our first fix for a gap at nonce 0 looked for the revoked payments at `/unanchored`. It passed against a stand-in and failed on real nodes, since only a node that had those blocks lists them. The wallet now goes by the receipt of the transaction that waits.
+
+## The audit
+
+One of the audit's keys now pays by nonce, converts and migrates before it makes lasting orders. In one run of 400 s with ten resets, its ledger agreed with every batch. That run failed on coverage, since it was short, and on moments of finality, which it read at a member that lagged. It was not repeated after that reading was mended.
 
 ## Left as it is
 
