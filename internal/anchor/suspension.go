@@ -159,10 +159,13 @@ func AreWitnesses(set *chain.Set, has func(chain.Key) bool) bool {
 	return !set.IsQuorum(others + set.Whole()/witnessShare)
 }
 
-// Relisted returns the sets that an unanchored reset to a cursor replaces by a change of the list alone. A restored anchor may hold a
-// roll call of any of them, whose quorum need share nobody with the new set's.
-func (l *Log) Relisted(cursor uint64) (sets []*chain.Set) {
+// Replaced returns the sets that an unanchored reset to a cursor replaces by a change of the list, or of the seats before their deadline.
+// A restored anchor may hold a roll call of any of them, whose quorum need share nobody with the new set's.
+func (l *Log) Replaced(cursor uint64) (sets []*chain.Set) {
 	checkpoint := l.Checkpoint()
+	if due := max(checkpoint.Cursor, l.Overdue()); due < cursor && !slices.Equal(l.SetAt(due).Seated(), l.SetAt(cursor).Seated()) {
+		sets = append(sets, l.SetAt(due))
+	}
 	lists := []Suspensions{l.SuspendedAt(cursor)}
 	for fork := checkpoint.Fork; fork <= l.Fork(); fork++ {
 		list := l.SuspendedAt(max(checkpoint.Cursor, l.terms(fork).Block.Cursor))

@@ -116,14 +116,14 @@ func (r *Register) isAble(key chain.Key) bool {
 	return r.polls(key) && !r.keys[key].ableFrom.IsZero()
 }
 
-// Witnessed reports that a block of the required fork may become final. If a reset has changed the list, the sets that it replaces
+// Witnessed reports that a block of the required fork may become final. After a rescue, or a reset that changed the list, the old sets
 // must first have witnesses that saved it. Any roll call that goes on without the reset, even beside this anchor, then meets one.
 func (r *Register) Witnessed(log *anchor.Log) bool {
 	if log.Checkpoint().Fork == log.Fork() {
 		return true
 	}
 	opening := log.Opening(log.Fork()).Index
-	return areWitnesses(log.Relisted(log.Required()), func(key chain.Key) bool { return r.keys[key].saved > opening })
+	return areWitnesses(log.Replaced(log.Required()), func(key chain.Key) bool { return r.keys[key].saved > opening })
 }
 
 func areWitnesses(sets []*chain.Set, has func(chain.Key) bool) bool {

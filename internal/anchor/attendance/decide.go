@@ -137,7 +137,7 @@ func (r *Register) rescue(log *anchor.Log, list anchor.Suspensions) Step {
 	case !canGoOn(next, r.polls):
 		return Step{Stuck: fmt.Sprintf("no quorum is left, and the validators that poll would be none after every registration, with a stake of %d in %d",
 			next.StakeOf(r.polls), next.Whole())}
-	case !anchor.AreWitnesses(set, r.polls) || !areWitnesses(append(log.Relisted(log.Registrations()), log.SetListing(log.Registrations(), log.SuspendedAt(log.Required()))), r.polls):
+	case !anchor.AreWitnesses(set, r.polls) || !areWitnesses(append(log.Replaced(log.Registrations()), log.SetListing(log.Registrations(), log.SuspendedAt(log.Required()))), r.polls):
 		return Step{Stuck: fmt.Sprintf("no quorum is left, and the validators that poll, with a stake of %d in %d, are too few to show that the rest have not gone on with a restored anchor",
 			set.StakeOf(r.polls), set.Voting())}
 	case !log.Lists(list):

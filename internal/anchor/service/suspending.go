@@ -73,7 +73,7 @@ func (s *Service) stuck() string {
 	return s.turn.suspending.stuck
 }
 
-// lacksWitnesses holds back the blocks of a reset that changed the list.
+// lacksWitnesses holds back all that rests on the set of a rescue, or of a reset that changed the list.
 func (s *Service) lacksWitnesses() bool {
 	return s.state.Stage != Alone && !s.turn.suspending.Witnessed(s.authority.Log())
 }

@@ -165,7 +165,7 @@ mutate internal/anchor/authority/epochs.go 'return now.Add(a.timing.overrun)' 'r
 directed TestNoChangeOfLeaderUndoesADeadline 'no deadline is undone'
 
 # Without the wait for a quorum to save a change of rules.
-mutate internal/anchor/service/enacting.go 'case s.turn.readers.saved(s.Signers()) <= last.Index:' 'case false:'
+mutate internal/anchor/service/enacting.go 'case s.savedByQuorum() <= last.Index:' 'case false:'
 directed TestAChangeOfRulesOutlivesARestoreAtEachStep 'a change of rules takes effect once'
 
 # Without the promise of the next epoch's length.
@@ -181,7 +181,7 @@ mutate internal/payments/store/rules.go 'amends && !slices.Contains(enacted, cha
 random 'only a quorum changes the rules' -rules
 
 # Without the wait for a quorum to save a movement.
-mutate internal/anchor/service/escrow.go 's.turn.readers.saved(s.Signers()))' 's.authority.Log().Len())'
+mutate internal/anchor/service/escrow.go 's.savedByQuorum())' 's.authority.Log().Len())'
 directed TestAMovementOutlivesARestoreAtEachStep 'no restore loses a confirmed movement'
 
 # Without the memory of deposits' IDs.
