@@ -8,14 +8,17 @@ Once [a commit stood in for the notice](commits-for-notices.md), each block cost
 
 ## What each step gains
 
-These are single runs of 8 to 10 s, on four cores of a machine that was doing other work. So the cores are upper bounds, and the waits are good to about 20 ms.
+Each row adds one step to the row above. A cell is the range of three runs of 5 or 6 s, or of six for the last row, on an idle machine of 32 cores. The cores include the kernel's share.
 
-| Step | Typical wait | The leader's cores | A follower's | Worst wait with the leader frozen |
+| Step | Typical wait, ms | Worst, ms | The leader's cores | A follower's |
 |---|---|---|---|---|
-| Notices, with no queue of proofs | 239 ms | 0.67 | 0.04 | |
-| Commits, posted | 160, 195 | 0.72, 0.74 | 0.05 | 1.67, 1.71 s |
-| Lines | 155, 156 | 0.35 | 0.10 | 1.04, 1.30 s |
-| And followers publish; [measured silence](elections-that-feed-themselves.md) | 130, 139 | 0.35 | 0.10 | 0.94, 1.06 s |
+| Notices, and proofs that queue for one another's answers | 675 to 785 | 1,288 to 1,471 | 0.50 to 0.65 | 0.05 |
+| No queue of proofs | 231 to 243 | 318 to 324 | 0.64 to 0.66 | 0.05 |
+| Commits, posted | 156 to 157 | 167 to 168 | 0.74 to 0.79 | 0.05 |
+| Lines | 154 to 156 | 164 to 172 | 0.35 to 0.44 | 0.09 to 0.13 |
+| Followers publish | 128 to 131 | 133 to 145 | 0.34 to 0.45 | 0.09 to 0.13 |
+
+With all steps, the worst wait was 1.11 to 1.15 s through a frozen leader, and 1.21 to 1.29 s through a killed one. A payment's wait for its commit comes on top. In single runs on a busy machine, a frozen leader cost 1.7 s before the lines, and 1.0 or 1.3 s with them and no [measured silence](elections-that-feed-themselves.md). Nobody has found out why a killed leader costs more. Until the followers notice, they say that they have a leader, so nodes post their acknowledgements, which may be the cause.
 
 A profile of the leader with lines is flat. Signatures take 0.08 core, system calls 0.05, and the polls that remain 0.04. So checking acknowledgements in batches, or gathering them by site, could save little, and either adds a wait. A node pays one signature and one packet for each block, where it paid two of each and two answers.
 
