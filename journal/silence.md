@@ -38,18 +38,30 @@ These are from the simulator, with the four sites' delays and the default pace. 
 - With a site lost and the rest stalled half of the time, for up to 700 ms, 32 to 37 blocks took 7 to 14 failed rounds. The lost site has three turns in ten.
 - With those short stalls and a site lost, the wait was 1.24 and 1.47 s among 40, and 1.86 s among 150. Silence is found in 0.62 s there too. The rest comes of a quorum that can spare only one survivor in twenty, while two are stalled.
 
-The first runs on real processes missed the target. Each scenario had four cores of a machine that ran eight at once, and the chain still went through owners at 3,000 a second, with three blocks a second and a median wait of 0.6 to 1 s.
+On real processes most bad days still miss 1.5 s. These are three runs each, among 12 on four cores, with eight scenarios at once on the machine. The host took most from the first run.
 
-| `bad-day-` | Worst final wait | Failed rounds | Elections |
+| Scenario | Worst final wait | Failed rounds, with the turns passed over | Elections |
 |---|---|---|---|
-| `mute-site` | 1.95, 2.08, 1.88 | 18 to 23 | 1 |
-| `sites-apart` | 1.72, 2.22, 1.95 | 1 | 0 |
-| `flapping` | 1.67, 2.10, 1.66 | 35 to 41 | 1 |
-| `lossy` | 1.67, 1.91, 1.62 | 1 | 0 |
-| `freezes` | 1.54, 1.49, 1.56 | 17 to 20 | 2 |
-| `site-lost` | 1.93, 1.79, 1.82 | 43 to 57 | 1 |
-| `site-lost-reset` | 1.51, 1.88, 1.23 | 28 to 35 | 1 |
-| `sites-apart-reset` | 2.22, 2.60, 2.40 | 1 | 0 |
+| `calm-day` | 0.78, 0.75, 0.72 | 1 | 0 |
+| `reset-short` | 1.08, 1.03, 1.03 | 1 | 0 |
+| `site-returns` | 1.26, 1.41, 1.27 | 78 to 83 | 0 |
+| `freezes` | 1.59, 1.40, 1.38 | 18 to 23 | 2 |
+| `anchor-leader` | 1.66, 1.54, 1.45 | 1 | 4 |
+| `slow-disks` | 1.71, 1.44, 1.29 | 33 to 40 | 0 |
+| `flapping` | 1.88, 1.59, 1.52 | 34 to 47 | 1 |
+| `mute-site` | 2.52, 1.66, 1.48 | 20 to 31 | 1 |
+| `site-lost` | 2.12, 1.82, 1.88 | 43 to 47 | 1 |
+| `lossy` | 2.23, 1.72, 1.77 | 1 | 0 |
+| `sites-apart` | 2.78, 1.68, 2.09 | 1 | 0 |
+| `site-lost-reset` | 1.90, 1.22, 2.08 | 19 to 31 | 1 |
+| `sites-apart-reset` | 2.00, 3.22, 2.52 | 1 | 0 |
+
+None had a reset that it did not force. An earlier build, whose chain went through owners at this rate, took 1.2 to 2.6 s in eight of these. The misses were not traced, so these causes are guesses:
+
+- A calm day already takes 0.75 s here, and a failure adds about 0.7.
+- Sets of 32 or fewer have no collectors, so two sites go through a third only once their links have timed out.
+- A restarted node gets no probation, and each of its turns costs 0.4 s until it is level. Three of six runs of `site-lost` were worst at the site's return.
+- The one failed round of each calm run may be the chain's first.
 
 ## What went wrong
 
