@@ -14,12 +14,12 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
@@ -59,7 +59,10 @@ func payRows(ctx context.Context, c *client.Client, payer, rows int) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 40*time.Second)
 	defer cancel()
-	_, err := c.Wallet(devnettest.Wallet(payer)).PayPayroll(ctx, payroll)
+	outcome, err := c.Wallet(devnettest.Wallet(payer)).PayPayroll(ctx, payroll)
+	if err == nil && !slices.Equal(outcome.Paid, slices.Repeat([]bool{true}, rows)) {
+		return fmt.Errorf("the payroll is %s, and not all of its %d rows have paid", outcome.State, rows)
+	}
 	return err
 }
 
@@ -88,19 +91,22 @@ func TestAPayrollKeepsToAGatewaysLimitOnCalls(t *testing.T) {
 	// Some gateways refuse with 503, as nginx does by default.
 	for payer, status := range []int{http.StatusTooManyRequests, http.StatusServiceUnavailable} {
 		t.Run(fmt.Sprint(status), func(t *testing.T) {
-			var served, refused atomic.Int64
-			limit := rate.NewLimiter(200, 20)
-			must.Pass(t, payRows(kestrels.Context, kestrels.Client(gateway(t, kestrels.URLs[0], func(w http.ResponseWriter, _ *http.Request) bool {
-				if limit.Allow() {
-					served.Add(1)
+			// A payroll makes too few calls to meet a usual rate, so the gateway shuts at its third post. A slow machine only lowers the count.
+			var posts, refused atomic.Int64
+			reopens := sync.OnceValue(func() time.Time { return time.Now().Add(2 * time.Second) })
+			must.Pass(t, payRows(kestrels.Context, kestrels.Client(gateway(t, kestrels.URLs[0], func(w http.ResponseWriter, r *http.Request) bool {
+				if r.Method == http.MethodPost {
+					posts.Add(1)
+				}
+				if now := time.Now(); posts.Load() < 3 || now.After(reopens()) {
 					return false
 				}
 				refused.Add(1)
 				w.WriteHeader(status)
 				return true
-			})), payer, 20_000))
-			if t.Logf("%d calls were served, and %d refused", served.Load(), refused.Load()); refused.Load() > served.Load()/3 {
-				t.Error("the payroll did not back off")
+			})), payer, 5000))
+			if t.Logf("%d calls were refused", refused.Load()); refused.Load() == 0 || refused.Load() > 40 {
+				t.Error("the payroll met no refusal, or did not back off")
 			}
 		})
 	}

@@ -333,6 +333,27 @@ func TestSavedBulletinsKeepNoDeadValidatorAlive(t *testing.T) {
 	}
 }
 
+func TestAHeldBackBulletinDoesNotReplaceANewerStatus(t *testing.T) {
+	c := evenCluster(1, 60)
+	n := c.listener()
+	sender := c.nodes[slices.IndexFunc(c.nodes, func(other *node) bool { return other != n && other.Spared() == n.Spared() })]
+	var last wire.Bulletin
+	c.loses = func(from, _ *node, m *wire.Message) bool {
+		if from == sender && m.Post != nil {
+			last = *m.Post.Bulletin
+		}
+		return from == sender
+	}
+	c.run(time.Second)
+	held, newer := last, sender.status()
+	n.receive(sender.key.Public(), wire.News{Status: newer}.Alone())
+	n.OnCollection(n.collector(0).key.Public(), &wire.Collection{Bulletins: []wire.Bulletin{held}})
+	c.run(tick)
+	if n.find(sender.key.Public()).stamp != held.Stamp || n.cfg.Table.Get(sender.key.Public()).Status.Stamp != newer.Stamp {
+		t.Error("the bulletin was not opened, or has replaced the status")
+	}
+}
+
 func TestCollectorsCanNotMakeAValidatorSeemSilent(t *testing.T) {
 	c := evenCluster(2, 60)
 	n := c.listener()
