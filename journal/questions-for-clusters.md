@@ -108,3 +108,5 @@ On one machine 150 validators share 32 cores, and loopback has neither distance 
 ## 11. Which way should payments take at 25,000 and 100,000 a second, and what does a lost site cost?
 
 Among 12, offers and owners give the same wait at 25,000, and differ only in packets, which cost nothing on loopback. Timers that were short enough among 12 have collapsed among 150. The runs use the machines of question 10.
+
+**Answer.** By owners, at 25,000; 100,000 was not run again. The lost site cost 3 s. See [where the time goes](where-the-time-goes.md#with-fast-blocks).

@@ -95,3 +95,95 @@ The last tenth were 9% in a, 4% in b, 21% in c, 64% in d.
 **The last were far away and robbed.** The host took up to 1.2 of their 2 cores, and a tenth of the machines lost over 0.7. So some node is always stalled for 100 to 300 ms, and the slowest 1% of blocks are those whose proposer was. The kernel and the tunnels cost more than the node's process does.
 
 **At 25,000 a second the limit is another.** A batch is executed only after its cut, and the next is cut only after its commit. Executing and storing took 30% of each block's time, while the Ledger lane was busy for 18% of the run, and the machines for 1.2 of their 2 cores.
+
+## With fast blocks
+
+These are on the default pace. The last three rows had other machines than the first five, and the host's theft differed from run to run, so small differences mean nothing.
+
+| Build and load | To `committed`, in ms: typical / slowest 1% | To `final` | Times the limit |
+|---|---|---|---|
+| `0851d866`, with saved commits and collectors, at 3,000 a second | 389 / 1,167 | 529 / 1,319 | 3.5 |
+| With the lines to the anchor. The chain had wrongly turned busy, which is mended. | 538 / 1,094 | 644 / 1,196 | 3.1 |
+| The same, with small batches sent as parts. The chain stayed quiet. | 386 / 877 | 510 / 1,017 | 2.7 |
+| That build at 25,000 a second, plain, by offers | 900 / 6,226 | 1,037 / 6,345 | 17 |
+| The same by owners | 688 / 1,495 | 816 / 1,589 | 4.2 |
+| `814056ea` at 3,000 a second | 362 / 756 | 477 / 869 | 2.3 |
+| The same again | 357 / 1,372 | 455 / 1,466 | 3.8 |
+| The same at 25,000 a second | 949 / 2,996 | 1,071 / 3,091 | 8.1 |
+
+The ledger was not checked in these runs. The typical payment is within 1.7 times its limit, and the slowest 1% are not within twice theirs. These are the tables of the first run of `814056ea`.
+
+| A payment | Milliseconds: typical / slowest 1% |
+|---|---|
+| From when it was due until its batch was cut | 152 / 434 |
+| From then until its client heard `committed` | 205 / 426 |
+| From then until it heard `final` | 118 / 155 |
+| In all, to `committed` | 362 / 756 |
+| In all, to `final` | 477 / 869 |
+
+| Milliseconds from a batch's cut: typical block / slowest 1% | The first | Half | A quorum | 90% | The last |
+|---|---|---|---|---|---|
+| Has the proposal | 11 / 70 | 67 / 160 | 75 / 172 | 96 / 190 | 131 / 365 |
+| Has the batch | 12 / 70 | 69 / 160 | 78 / 172 | 99 / 190 | 149 / 372 |
+| Has checked it | 12 / 70 | 73 / 166 | 84 / 178 | 103 / 198 | 174 / 407 |
+| Has executed and stored it | 27 / 233 | 81 / 302 | 100 / 319 | 114 / 323 | 214 / 470 |
+| Has signed a prevote | 29 / 236 | 82 / 303 | 101 / 320 | 116 / 325 | 216 / 483 |
+| Has a quorum's prevotes | 121 / 336 | 138 / 349 | 146 / 355 | 154 / 380 | 219 / 483 |
+| Has signed a precommit | 124 / 337 | 140 / 353 | 150 / 366 | 159 / 384 | 236 / 486 |
+| Has committed | 177 / 394 | 195 / 405 | 200 / 410 | 207 / 421 | 257 / 486 |
+| A member has the proof | 207 / 428 | | | | 207 / 428 |
+| A member has logged it | 273 / 481 | | | | 305 / 516 |
+| Has the anchor's entry | 288 / 494 | 311 / 521 | 324 / 535 | 339 / 550 | 373 / 624 |
+
+| From one commit to the next, at the first 90% of the validators | Mean milliseconds | Share |
+|---|---|---|
+| Waiting for the proposal | 77.6 | 36% |
+| Waiting for the batch | 3.0 | 1% |
+| Computing: signatures | 4.0 | 2% |
+| Computing and on disk: the batch | 15.6 | 7% |
+| On disk: the prevote | 1.2 | 1% |
+| Waiting for prevotes | 57.5 | 27% |
+| On disk: the lock and the precommit | 3.0 | 1% |
+| Waiting for precommits | 51.4 | 24% |
+
+| Most often in the last tenth to commit | Site | Share of blocks | Its machine's busy cores | Taken by the host |
+|---|---|---|---|---|
+| node27 | d | 76% | 0.41 | 1.15 |
+| node3 | d | 71% | 0.52 | 0.92 |
+| node118 | d | 68% | 0.47 | 0.20 |
+| node47 | d | 60% | 0.41 | 0.75 |
+| node124 | d | 52% | 0.37 | 0.16 |
+
+The last tenth were 13% in a, 5% in b, 15% in c, 65% in d.
+
+| A validator's machine, each second | Median | 90% | Most |
+|---|---|---|---|
+| The node's process, in cores | 0.27 | 0.34 | 0.43 |
+| Its loop, busy | 0.10 | 0.17 | 0.31 |
+| Its Ledger lane, busy | 0.04 | 0.07 | 0.14 |
+| Its Durable lane, busy | 0.03 | 0.08 | 0.20 |
+| Its Parallel lane, busy | 0.05 | 0.10 | 0.21 |
+| All programs, in cores | 0.20 | 0.27 | 0.36 |
+| The kernel, in cores | 0.23 | 0.31 | 0.42 |
+| Taken by the host, in cores | 0.10 | 0.67 | 1.15 |
+| Thousands of messages sent | 0.14 | 0.55 | 1.26 |
+| Thousands of TCP segments sent | 2.97 | 8.43 | 17.72 |
+| MB sent to peers | 0.12 | 5.17 | 14.59 |
+
+### What stands in the way
+
+- **The slowest 1% are a stalled proposer's.** In the second run, one proposer had lost 0.97 of its 2 cores to the host. It took 0.5 s to execute a batch of 1,160 entries, and no block came for 0.9 s. That one block made the run's p99. Nobody takes a turn from a validator that is slow and still heard.
+- **A block takes 213 ms, and the distances need 90.** The three near sites hold 70% of the stake, so a quorum needs the far site as soon as a twentieth of them is stalled. Given when each validator really voted, [votes arrive 8 to 11 ms after the distance alone would bring them](tracks.md). The rest is the batch: 75 ms until a quorum has the proposal, and 25 more to check and execute it.
+- **A payment waits for a whole block before its own,** since the next batch is cut only after the commit. Early proposals are not built.
+- **At 25,000 a second, execution still follows the cut.** A quorum had the proposal after 84 ms, and had executed it after 207. Executing the next batch while this one is voted on is not built. A profile of the earlier build was flat: signatures 16%, the Ledger lane 21%, links 15%, the loop 15%, and parsing transactions 7%. With half of the senders on transactions, it gained nothing that shows in the slowest 1%.
+
+### Through a fault
+
+Both are `814056ea` at 3,000 a second, and each client's check of the ledger passed.
+
+| Fault | Worst final wait | What happened |
+|---|---|---|
+| Proofs are held for 22 s, and a reset discards 82 blocks and 68,534 payments. | 1.25 s | The new fork's first block came 0.24 s after the deadline, and was anchored after 0.69. No receipt was revoked. |
+| Site `a`, with the anchor's leader, is cut off for 25 s, at a moment that was not aimed at a turn. | **2.99 s** | The anchor had a new leader after 0.7 s, and logged nothing for 1.1 s. Three clients heard no `final` for at most 1.36 s. The fourth had most of its nodes in the lost site, and heard none for 3.0 s, probably because the load leaves a silent stream no sooner. The three others waited longest when the site returned: 2.0 to 2.4 s. |
+
+An earlier try at the lost site was void, since the cut came before the load.
