@@ -146,6 +146,14 @@ func TestRestoresAtTenBlocksASecondKeepEveryFinalBlock(t *testing.T) {
 				w.within(wholeLimit, "the group is restored", g.isWhole)
 				w.finalizeBlock()
 			}
+			// This backup has all that the nodes have read, so nothing but their commits can hold the roll call up.
+			g.each((*anchorMember).takeBackup)
+			backedUp := w.model.checkpoint().Height
+			w.within(commitLimit, "a later block is final", func() bool { return w.model.checkpoint().Height > backedUp })
+			g.checks.mayLoseFrom, _ = w.copiedEntries()
+			onGroup((*anchorGroup).restoreAll)(w)()
+			w.within(wholeLimit, "the group is restored", g.isWhole)
+			w.finalizeBlock()
 			w.expect(w.counts["commit handed back"] > 0, "no commit was handed back")
 		})
 	}
