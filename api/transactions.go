@@ -79,9 +79,8 @@ type Postings struct {
 	RevertedMore bool             `json:"reverted_more,omitempty"`
 }
 
-// An AccountPosting is a posting, its entry, and the receipt of that.
+// An AccountPosting is a posting, and the receipt of its entry.
 type AccountPosting struct {
-	Entry   chain.Payment `json:"entry"`
 	Posting tx.Posting    `json:"posting"`
 	Receipt chain.Receipt `json:"receipt"`
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client/internal/book"
 	"harbor.example/kestrel/client/internal/nodes"
 )
 
@@ -19,7 +19,7 @@ var (
 	errStillReading = errors.New("its list is still being read")
 )
 
-// A gathering joins several nodes' lists of an account's final payments and postings, back to a time.
+// A gathering joins several nodes' lists of an account's final payments, back to a time.
 // Each row is proven, so no node can add one, and one that any node lists can't be hidden by another.
 type gathering struct {
 	*Client
@@ -35,8 +35,7 @@ type gathering struct {
 // A list is how far one node has been read.
 type list struct {
 	cursor string
-	// Its postings are read after its payments.
-	atPostings, ended bool
+	ended  bool
 	// limit is that of the next page. It grows while pages arrive, so a short span or a slow link costs little.
 	limit int
 	// short says why the node does not reach back far enough, if it does not.
@@ -150,7 +149,7 @@ func (g *gathering) read(ctx context.Context, node string) error {
 		if time.Now().After(end) {
 			return errStillReading
 		}
-		q := Query{Account: g.address, FinalOnly: true, NewestFirst: true, Cursor: l.cursor, Limit: max(l.limit, firstPage), postings: l.atPostings}
+		q := Query{Account: g.address, FinalOnly: true, NewestFirst: true, Cursor: l.cursor, Limit: max(l.limit, firstPage)}
 		l.limit = 0
 		page, err := g.historyAt(ctx, node, q, nodes.Floor{Final: g.block.Height}, g.proved)
 		if nodes.HasCode(err, api.CodeGone) {
@@ -168,15 +167,11 @@ func (g *gathering) read(ctx context.Context, node string) error {
 			}
 		}
 		if l.cursor = page.Next; !l.ended && !page.More {
-			short, err := g.shortfall(ctx, node, page.FromHeight)
-			if err != nil {
+			l.short, err = g.shortfall(ctx, node, page.FromHeight)
+			if l.ended = err == nil; err != nil {
 				l.cursor = q.Cursor
 				return err
 			}
-			l.ended, l.short = true, cmp.Or(short, l.short)
-		}
-		if l.ended && !l.atPostings {
-			*l = list{atPostings: true, short: l.short}
 		}
 	}
 	return nil
@@ -193,7 +188,7 @@ func (g *gathering) shortfall(ctx context.Context, node string, first chain.Heig
 	}
 	if dated >= g.since {
 		short = fmt.Errorf("the nodes that answered keep no payments from before block %d, of %s; start after that, or name a node that keeps more",
-			first, dateText(dated))
+			first, book.Dated(dated))
 	}
 	return short, err
 }

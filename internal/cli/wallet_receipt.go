@@ -7,19 +7,18 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
-	"harbor.example/kestrel/tx"
 )
 
 // reportOutcome prints an outcome, and fails unless it paid.
-func (f *walletFlags) reportOutcome(o shownOutcome) error {
-	if err := f.printOutcome(o); err != nil || o.Paid {
+func (f *walletFlags) reportOutcome(o client.Outcome) error {
+	if err := f.printOutcome(o); err != nil || o.Receipt.Status.Paid() {
 		return err
 	}
 	return errors.New("the payment did not pay")
 }
 
 type walletReceiptCommand struct {
-	ID   chain.Hash       `arg:"" help:"The ID of a payment or a transaction."`
+	ID   chain.Hash       `arg:"" help:"The payment's ID."`
 	Wait *client.Firmness `enum:"committed,final" placeholder:"STATUS" help:"Wait until the outcome is committed or final."`
 	walletFlags
 	chainFlags
@@ -42,25 +41,21 @@ func (c *walletReceiptCommand) Run(ctx context.Context) error {
 			}
 		}
 		if c.Wait == nil {
-			return c.printOutcome(show(outcome))
+			return c.printOutcome(outcome)
 		}
-		return c.reportOutcome(show(outcome))
+		return c.reportOutcome(outcome)
 	})
 }
 
 // shownOutcome is an outcome in JSON. Its flags spare a script from knowing all six statuses.
 type shownOutcome struct {
-	// ID is left out if an order's record is all the proof.
-	ID     chain.Hash   `json:"id,omitzero"`
+	ID     chain.Hash   `json:"id"`
 	Status chain.Status `json:"status"`
 	Reason chain.Reason `json:"reason,omitempty"`
 	Paid   bool         `json:"paid"`
 	// CanChange is false only for final and dropped.
 	CanChange bool           `json:"can_change"`
 	Payment   *chain.Payment `json:"payment,omitempty"`
-	// Payer and Transfers say what was to be paid, by a plain Payment or by a transaction.
-	Payer     *chain.Key    `json:"payer,omitempty"`
-	Transfers []tx.Transfer `json:"transfers,omitempty"`
 	// Fee is given only where it has been proven.
 	Fee      uint64      `json:"fee,string,omitempty"`
 	ProvenBy *shownBlock `json:"proven_by,omitempty"`
@@ -83,24 +78,10 @@ func show(o client.Outcome) shownOutcome {
 		ID: r.ID, Status: r.Status, Reason: r.Reason, Paid: r.Status.Paid(), CanChange: !r.Status.Settled(),
 		Payment: o.Payment, Fee: r.Fee, Order: o.Key, Earlier: o.Earlier, WaitsForNonce: o.WaitsForNonce,
 	}
-	switch t, p := o.Transaction, o.Payment; {
-	case t != nil:
-		shown.Payment, shown.Payer, shown.Transfers = nil, new(t.Payer()), t.Transfers()
-	case p != nil && p.Kind() != chain.KindSpare:
-		shown.Payer, shown.Transfers = &p.From, []tx.Transfer{transferOf(p)}
-	}
 	if o.Block != nil {
 		shown.ProvenBy = &shownBlock{o.Block.Fork, o.Block.Height, o.Block.Hash()}
 	}
 	return shown
-}
-
-// transferOf gives a transaction's transfer its whole reference.
-func transferOf(p *chain.Payment) tx.Transfer {
-	if paid, isTransfer := tx.ReadTransfer(p); isTransfer {
-		return paid.Transfer
-	}
-	return tx.Transfer{To: p.To, Amount: p.Amount, Reference: tx.ShortReference(p.Reference)}
 }
 
 // Only what can never change is in capitals.
@@ -123,44 +104,40 @@ func unwritten(err error) error {
 	return fmt.Errorf("%w: %w", errUnwritten, err)
 }
 
-func (f *walletFlags) printOutcome(o shownOutcome) error {
+func (f *walletFlags) printOutcome(o client.Outcome) error {
 	if f.JSON {
-		return unwritten(printJSON(o))
+		return unwritten(printJSON(show(o)))
 	}
-	words := statusWords[o.Status]
+	words := statusWords[o.Receipt.Status]
 	if _, err := fmt.Printf("%s\n%s\n", words.label, words.meaning); err != nil {
 		return unwritten(err)
 	}
 	rows := newTable()
-	if o.Reason != "" {
-		rows.add("  reason", o.Reason)
+	if o.Receipt.Reason != "" {
+		rows.add("  reason", o.Receipt.Reason)
 	}
 	if o.WaitsForNonce != nil {
 		rows.add("  waits for", fmt.Sprintf("a payment with nonce %d", *o.WaitsForNonce))
 	}
-	if !o.ID.IsZero() {
-		rows.add("  id", o.ID)
+	rows.add("  id", o.Receipt.ID)
+	if p := o.Payment; p != nil {
+		rows.add("  from", p.From)
+		rows.add("  to", p.To)
+		rows.add("  amount", number(p.Amount))
+		rows.add("  reference", p.Reference)
 	}
-	if o.Payer != nil {
-		rows.add("  from", o.Payer)
+	if o.Receipt.Fee > 0 {
+		rows.add("  fee", number(o.Receipt.Fee))
 	}
-	for _, t := range o.Transfers {
-		rows.add("  to", t.To)
-		rows.add("  amount", number(t.Amount))
-		rows.add("  reference", reference(t.Reference))
+	if o.Key != "" {
+		rows.add("  order", o.Key)
 	}
-	if o.Fee > 0 {
-		rows.add("  fee", number(o.Fee))
-	}
-	if o.Order != "" {
-		rows.add("  order", o.Order)
-	}
-	if o.ProvenBy != nil {
+	if o.Block != nil {
 		signer := "a quorum's certificate for"
-		if o.Status.Settled() {
+		if o.Receipt.Status.Settled() {
 			signer = "the anchor's signature on"
 		}
-		rows.add("  proven by", fmt.Sprintf("%s block %d of fork %d", signer, o.ProvenBy.Height, o.ProvenBy.Fork))
+		rows.add("  proven by", fmt.Sprintf("%s block %d of fork %d", signer, o.Block.Height, o.Block.Fork))
 	}
 	return rows.Flush()
 }

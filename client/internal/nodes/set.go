@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 )
 
@@ -39,12 +40,13 @@ type link struct {
 	names   sync.Map
 	clocks  clocks
 	depths  depths
-	hedging *hedging
+	posts   postSizes
 }
 
 // New calls nobody yet.
 func New(g *chain.Genesis, urls []string, witnesses int, patience time.Duration, web *http.Client) *Set {
-	l := &link{Genesis: g, Patience: patience, HTTP: web, chainID: g.ChainID(), depths: depths{nodes: map[string]*depth{}}, hedging: newHedging()}
+	l := &link{Genesis: g, Patience: patience, HTTP: web, chainID: g.ChainID(), depths: depths{nodes: map[string]*depth{}}}
+	l.posts.uplink.Store(api.MaxBulkPayments)
 	return &Set{link: l, URLs: urls, Witnesses: witnesses}
 }
 

@@ -80,19 +80,17 @@ export class Anchor {
   async check<P extends { anchored?: Entry | undefined }, T>(
     proof: P,
     signal: AbortSignal,
-    verify: (genesis: Genesis, proof: P) => Promise<T>,
+    verify: (genesis: Genesis, proof: P) => T,
   ): Promise<T> {
     const { anchored } = proof;
     if (anchored) await this.#learnKeys(signal);
     const key = this.keys.current;
     try {
-      const verified = await verify(this.#trust(), proof);
-      ensure(!anchored || this.keys.current === key, unsigned); // It may have been replaced meanwhile.
-      return verified;
+      return verify(this.#trust(), proof);
     } catch (error) {
       if (!anchored || messageOf(error) !== unsigned) throw error;
     }
-    if (!(await Promise.all(this.keys.all.map((old) => signedBy(this.#trust(old), anchored)))).includes(true)) {
+    if (!this.keys.all.some((old) => signedBy(this.#trust(old), anchored))) {
       this.#surveyedAt = never;
       await this.terms(signal).catch(() => {});
       ensure(this.keys.current !== key, unsigned);
@@ -169,9 +167,9 @@ export class Anchor {
     return within(signal, this.members.patience.ms, (signal) =>
       this.members.first(signal, async (get) => {
         const entry = fromJSON(Entry, await get(`/v1/first-proof?height=${height}&seq=${seq}`));
-        if (await signedBy(this.#trust(), entry)) return entry;
+        if (signedBy(this.#trust(), entry)) return entry;
         await this.#ask(get, signal, 0n, this.#last);
-        await verifyEntry(this.#trust(), entry);
+        verifyEntry(this.#trust(), entry);
         return entry;
       }),
     );
@@ -190,7 +188,7 @@ export class Anchor {
     }
     const restored = last && !continues(said, last) && (await this.#losesNothing(last, said, signal).catch(() => false));
     const line = this.keys.lineOf(said.handovers);
-    const terms = await verifyTerms(this.#trust(line.at(-1)), said, challenge, restored ? { ...last, log: said.since } : last);
+    const terms = verifyTerms(this.#trust(line.at(-1)), said, challenge, restored ? { ...last, log: said.since } : last);
     await this.keys.follow(line, signal);
     // Terms are worth no more than the nodes' word that their key still counts.
     this.#confirmedAt = isFresh(this.#surveyedAt) ? Math.min(askedAt, this.#surveyedAt) : askedAt;

@@ -79,14 +79,11 @@ type Member struct {
 	// stuckSince is since when a majority has been in touch with no leader, or zero.
 	stuckSince time.Time
 	resigned   bool
-	// moves counts the times that it has passed the lead to a member that is nearer to the validators.
-	moves int
 	// soughtSince is when it came to know the roster, until it first hears a majority of that.
 	soughtSince time.Time
 
 	stint
 	contacts contacts
-	silences map[string]*silence
 	chores   chores
 	mending  mending
 	out      Output
@@ -128,7 +125,7 @@ func Open(cfg Config, machine Machine, now time.Time) (*Member, *Store, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	m := &Member{cfg: cfg, now: now, log: &found.log, promised: found.promised, soughtSince: now, silences: map[string]*silence{}}
+	m := &Member{cfg: cfg, now: now, log: &found.log, promised: found.promised, soughtSince: now}
 	m.contacts = contacts{life: m.draw(), born: now, peers: map[string]*peer{}}
 	m.stint = stint{ticket: m.draw(), since: now}
 	m.adopt(found.log.agreed())
@@ -148,18 +145,15 @@ func (m *Member) enter(p phase) { m.phase, m.since = p, m.now }
 
 // Receive takes a message from another member.
 func (m *Member) Receive(now time.Time, msg Message) {
-	if m.setTime(now); msg.To != m.cfg.Name || msg.From == m.cfg.Name {
+	if m.now = now; msg.To != m.cfg.Name || msg.From == m.cfg.Name {
 		return
 	}
-	m.noteGap(msg)
 	switch {
 	case msg.Hello != nil:
 		m.Learn(msg.Hello.Known)
 		m.contacts.hear(now, msg.From, msg.Hello)
 	case msg.Raft != nil && m.node != nil && msg.Raft.Group == m.group:
 		m.receiveRaft(msg.From, msg.Raft.Data)
-	case msg.Synced != nil && m.node != nil && msg.Synced.Group == m.group:
-		m.node.leaderSynced.raise(*msg.Synced)
 	case msg.Request != nil:
 		m.do(supplyTask{to: msg.From, request: *msg.Request})
 	case msg.Piece != nil && msg.Piece.Nonce == gapNonce:
@@ -172,7 +166,7 @@ func (m *Member) Receive(now time.Time, msg Message) {
 
 // Tick tells the time.
 func (m *Member) Tick(now time.Time) {
-	m.setTime(now)
+	m.now = now
 	if m.isLeader() {
 		m.node.Tick()
 		m.retryBases()
@@ -188,7 +182,7 @@ func (m *Member) Copied(version uint64) { m.copied = max(m.copied, version) }
 
 // Output acts on all that has happened since the last call, and returns what must now be done.
 func (m *Member) Output(now time.Time) Output {
-	m.setTime(now)
+	m.now = now
 	m.dropHearsay()
 	m.noteStuck()
 	if m.known.isMajority(m.isInTouch) {

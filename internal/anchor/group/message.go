@@ -20,7 +20,6 @@ type Message struct {
 	// It holds one of these.
 	Hello   *hello       `json:"hello,omitempty"`
 	Raft    *raftMessage `json:"raft,omitempty"`
-	Synced  *synced      `json:"synced,omitempty"`
 	Request *part        `json:"request,omitempty"`
 	Piece   *part        `json:"piece,omitempty"`
 }

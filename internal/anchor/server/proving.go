@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"net/http"
-	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -65,20 +64,9 @@ func decodeProof(contentType string, body []byte, seats int) ([]remote.ProvedBlo
 	return run, nil
 }
 
-// An awaited answer is that to a proof which has been judged. It takes a round among the members, for which no other proof need wait.
-type awaited func() (remote.Checkpoint, error)
-
-func (s *server) postProof(r *http.Request) (any, error) {
-	answer, err := s.queueProof(r)
-	if err != nil {
-		return nil, err
-	}
-	return answer()
-}
-
-// queueProof has a desk for validators and one for anyone, so that no stream of
+// postProof has a desk for validators and one for anyone, so that no stream of
 // bad proofs from outside can hold a good one up past a deadline.
-func (s *server) queueProof(r *http.Request) (_ awaited, err error) {
+func (s *server) postProof(r *http.Request) (answer any, err error) {
 	client := intake.ClientOf(r)
 	header := r.Header.Get(remote.ProverHeader)
 	if header == "" {
@@ -104,7 +92,7 @@ func (s *server) queueProof(r *http.Request) (_ awaited, err error) {
 	return s.checkAt(s.validators, client, r, &v)
 }
 
-func (s *server) checkAt(desk *proofDesk, client intake.Client, r *http.Request, v *voucher) (awaited, error) {
+func (s *server) checkAt(desk *proofDesk, client intake.Client, r *http.Request, v *voucher) (any, error) {
 	metered := desk.waiting.Meter(client, r.Body)
 	defer metered.Release()
 	seats := s.latest.Load().Log().MostSeats()
@@ -124,8 +112,7 @@ func (s *server) checkAt(desk *proofDesk, client intake.Client, r *http.Request,
 	if desk.turns.Enter(r.Context(), intake.Client{Source: client.Source}) != nil { // stake buys room, but no more turns
 		return nil, errStopping
 	}
-	leave := sync.OnceFunc(desk.turns.Leave)
-	defer leave()
+	defer desk.turns.Leave()
 	blocks, err := decodeProof(r.Header.Get("Content-Type"), body, seats)
 	if errors.Is(err, errTooLong) {
 		return nil, err
@@ -137,23 +124,22 @@ func (s *server) checkAt(desk *proofDesk, client intake.Client, r *http.Request,
 	for _, block := range blocks {
 		run, custodians = append(run, block.Certificate), block.Custodians
 	}
-	return s.judge(r.Context(), leave, run, custodians...)
+	return s.prove(r.Context(), run, custodians...)
 }
 
-// judge checks signatures away from the lock. It leaves the desk before it waits for anything.
-func (s *server) judge(ctx context.Context, leave func(), run []chain.Certificate, custodians ...anchor.Custodian) (awaited, error) {
+// prove checks signatures away from the lock.
+func (s *server) prove(ctx context.Context, run []chain.Certificate, custodians ...anchor.Custodian) (remote.Checkpoint, error) {
 	var checker *anchor.Checker
 	if err := s.with(ctx, func(s *service.Service) (err error) {
 		checker, err = s.Checker()
 		return err
 	}); err != nil {
-		return nil, err
+		return remote.Checkpoint{}, err
 	}
 	proof, refusal := checker.Check(run, custodians...)
 	if refusal != nil { // a leader that was cut off may lack what the proof rests on
-		leave()
 		_, err := s.fresh(ctx)
-		return nil, cmp.Or(err, service.ProofRefusal(refusal))
+		return remote.Checkpoint{}, cmp.Or(err, service.ProofRefusal(refusal))
 	}
-	return begin(ctx, s.shared, func(s *service.Service, done func(remote.Checkpoint, error)) { s.Prove(proof, &run[len(run)-1], done) })
+	return call(ctx, s.shared, func(s *service.Service, done func(remote.Checkpoint, error)) { s.Prove(proof, &run[len(run)-1], done) })
 }

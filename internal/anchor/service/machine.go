@@ -131,7 +131,6 @@ func (s *Service) Apply(data []byte) error {
 	if err != nil {
 		return err
 	}
-	s.log.Debug("logged", "height", s.authority.Log().Checkpoint().Height)
 	if c.Change.Back != nil || s.publishedRoster().Version != listed {
 		s.learnRoster()
 	}

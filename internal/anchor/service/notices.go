@@ -17,8 +17,6 @@ const (
 	notePatience = 15 * time.Second
 	// noticesApart bounds how fast the log grows when there is no least time between blocks.
 	noticesApart = 100 * time.Millisecond
-	// noticesAhead may come sooner than that, so that a block which is a little early does not wait.
-	noticesAhead = 3
 )
 
 // ErrHeld refuses a proof while a simulated fault loses them.
@@ -89,7 +87,6 @@ func (s *Service) takeProof(proof anchor.Proof, newest *chain.Certificate) error
 		return ProofRefusal(err)
 	}
 	if isNews {
-		s.log.Debug("proof taken", "height", newest.Header.Height)
 		s.turn.readers.noteVotes(s.authority.Log().SetAt(newest.Header.SetCursor), newest.Signers)
 	}
 	return nil
@@ -102,13 +99,13 @@ func (s *Service) signPlain() {
 		return
 	}
 	if (s.untilNextNotice() <= 0 || s.state.Stage == Alone) && s.authority.SignPlain(now) {
-		t.nextNotice = s.clock.Steady().Add(noticesApart + min(max(s.untilNextNotice(), -noticesAhead*noticesApart), 0))
+		t.noticed = s.clock.Steady()
 	}
 	s.recountSavers()
 }
 
 func (s *Service) untilNextNotice() time.Duration {
-	return s.turn.nextNotice.Sub(s.clock.Steady())
+	return noticesApart - s.clock.since(s.turn.noticed)
 }
 
 func (s *Service) isHeld(p *authority.Pending) bool { return s.faults().HoldProofs && !p.Inherited }
@@ -122,7 +119,7 @@ func refusalBehind(p *authority.Pending) error {
 }
 
 func (s *Service) draftFinal() *authority.Change {
-	if p := s.authority.Pending(); p == nil || s.isHeld(p) || s.turn.proofsYield || s.lacksWitnesses() {
+	if p := s.authority.Pending(); p == nil || s.isHeld(p) || s.turn.proofsYield {
 		return nil
 	}
 	return s.authority.DraftFinal(s.now(), s.state.Stage == Alone)
@@ -134,7 +131,7 @@ func (s *Service) recountSavers() {
 	if p := s.authority.Pending(); t.noted.of != p {
 		t.noted = noted{of: p, since: s.clock.Steady()}
 		for key, poll := range t.readers.last {
-			s.authority.CountSaver(key, poll.saved)
+			s.authority.CountSaver(key, poll.entries, poll.noted)
 		}
 	}
 }
@@ -149,9 +146,6 @@ func (s *Service) stalled() string {
 		return ""
 	}
 	saved, set := s.authority.NoticeSaved(p)
-	if set.IsQuorum(saved) && s.lacksWitnesses() {
-		return fmt.Sprintf("block %d is not final until more of the validators that voted before the rescue have saved that", p.Block.Height)
-	}
 	why := fmt.Sprintf("block %d is not final until over two-thirds of the stake has saved its notice, and %d of %d has; the rest may not reach the anchor",
 		p.Block.Height, saved, set.Total())
 	if p.Inherited {

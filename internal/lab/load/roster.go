@@ -1,6 +1,7 @@
 package load
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -21,17 +22,11 @@ const (
 type roster struct {
 	urls  []string
 	crowd bool
-	nodes []nodeState
-}
-
-type nodeState struct {
-	shunned, lost atomic.Bool
-	// answeredAt is when it last answered a post.
-	answeredAt atomic.Int64
+	down  []atomic.Bool
 }
 
 func newRoster(urls []string, crowd bool) *roster {
-	return &roster{urls: urls, crowd: crowd, nodes: make([]nodeState, len(urls))}
+	return &roster{urls: urls, crowd: crowd, down: make([]atomic.Bool, len(urls))}
 }
 
 // pick returns a node that is up and not to be avoided; failing that one that is up; failing that any.
@@ -69,4 +64,21 @@ func (r *roster) deal(payments int) []int {
 	return nodes
 }
 
-func (r *roster) shunned(node int) bool { return r.nodes[node].shunned.Load() }
+func (r *roster) shunned(node int) bool { return r.down[node].Load() }
+
+// lose shuns a node until it says that it takes payments. A wallet that learns that
+// its node is gone or cut off does not wait for its payments to be overdue.
+func (r *run) lose(ctx context.Context, node int) {
+	if r.roster.down[node].Swap(true) {
+		return
+	}
+	r.with(func() { r.agenda.hasten(node, r.now(), r.slot) })
+	r.tasks.Go(func() {
+		for pause(ctx, shunFor) {
+			if status, err := r.client.Status(ctx, r.roster.urls[node]); err == nil && status.Ready && !status.CutOff {
+				r.roster.down[node].Store(false)
+				return
+			}
+		}
+	})
+}

@@ -30,9 +30,7 @@ func TestVoteSignedBeforeACrashGoesOutAgain(t *testing.T) {
 		heal()
 		victim.start()
 		w.awaitSent(func(from, _ *node, m *wire.Message) bool {
-			// A turn that is passed over has its nil precommit signed at once, which then stands in for the prevote.
-			passedOver := chain.Ballot{Position: chain.Position{Height: height, Round: lost.Round, Step: chain.Precommit}}
-			return from == victim && len(m.Votes) > 0 && (m.Votes[0] == *lost || (lost.Value.IsZero() && m.Votes[0].Ballot == passedOver))
+			return from == victim && len(m.Votes) > 0 && m.Votes[0] == *lost
 		})
 		w.commitBlocks(2)
 	})
@@ -106,7 +104,7 @@ func TestPrevoteQuorumShownToOneNodeRoundAfterRound(t *testing.T) {
 			for _, vote := range m.Votes {
 				highest = max(highest, vote.Round)
 				if vote.Step == chain.Prevote && !vote.Value.IsZero() && int(vote.Round)%4 != to.index {
-					return w.dice.chance(0.87) // each pulse repeats it
+					return w.dice.chance(0.7)
 				}
 			}
 			return m.Valid != nil || (m.Proposal != nil && m.Proposal.Evidence != nil)

@@ -83,9 +83,8 @@ func (w *world) relinkPair(a, b *node) {
 	if mayStay && pa.links[b.index] == pb {
 		return
 	}
-	timedOut := pa != nil && pb != nil && (pa.wanted[b.id] || pb.wanted[a.id]) && pa.links[b.index] == pb
-	pa.closeLink(b, timedOut)
-	pb.closeLink(a, timedOut)
+	pa.closeLink(b)
+	pb.closeLink(a)
 	if mayOpen {
 		pa.openLink(pb)
 		pb.openLink(pa)
@@ -99,16 +98,12 @@ func (p *process) openLink(peer *process) {
 	p.links[peer.index] = peer
 }
 
-func (p *process) closeLink(peer *node, timedOut bool) {
+func (p *process) closeLink(peer *node) {
 	if p == nil || p.links[peer.index] == nil {
 		return
 	}
 	p.links[peer.index] = nil
-	switch key := peer.id; {
-	case p.linkedTo(key):
-	case timedOut:
-		p.input(func() { p.replica.PeerSilent(key) })
-	default:
+	if key := peer.id; !p.linkedTo(key) {
 		p.input(func() { p.replica.PeerDown(key) })
 	}
 }
@@ -157,7 +152,7 @@ func (w *world) transmit(from *process, to *node, m *wire.Message) {
 		})
 	}
 	from.upload(m.Priority(), size, frame, func() {
-		w.after(w.delayBetween(from.node, to), deliver)
+		w.after(w.delay(), deliver)
 		if w.dice.chance(w.repeats) {
 			w.after(w.dice.span(0, 5*time.Second), deliver)
 		}

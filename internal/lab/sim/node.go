@@ -90,8 +90,6 @@ type node struct {
 	signatures signatures
 	// shown is the last receipt that it gave for each payment.
 	shown map[*payment]shownReceipt
-	// presentFrom and presentAt bound its newest run of polls that said it could vote.
-	presentFrom, presentAt chain.Time
 }
 
 type backup struct {

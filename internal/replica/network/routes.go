@@ -25,21 +25,27 @@ func (n *Network) Send(to chain.Key, m *wire.Message) {
 
 // Broadcast reaches every peer, linked or not. Followers get only reports, since the tree brings them the rest.
 func (n *Network) Broadcast(m *wire.Message) {
-	if m.Report != nil || !slices.ContainsFunc(n.connected, (*Peer).follows) {
+	switch {
+	case n.postBulletin(m):
+	case m.Report != nil || !slices.ContainsFunc(n.connected, (*Peer).follows):
 		n.cfg.Links.Broadcast(m)
-	} else {
-		n.sendWhere(m, func(p *Peer) bool { return !p.follows() })
+	default:
+		var links []chain.Key
+		for _, p := range n.connected {
+			if !p.Indirect && !p.follows() {
+				links = append(links, p.Key)
+			}
+		}
+		n.cfg.Links.SendAll(links, m)
 	}
 	n.sendOnceSigned(n.overlay.Broadcast(n.now(), m))
 }
 
 // SendToLinks reaches followers too, and no peer that is heard through others.
-func (n *Network) SendToLinks(m *wire.Message) { n.sendWhere(m, func(*Peer) bool { return true }) }
-
-func (n *Network) sendWhere(m *wire.Message, wants func(*Peer) bool) {
+func (n *Network) SendToLinks(m *wire.Message) {
 	var links []chain.Key
 	for _, p := range n.connected {
-		if !p.Indirect && wants(p) {
+		if !p.Indirect {
 			links = append(links, p.Key)
 		}
 	}

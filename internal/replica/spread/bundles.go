@@ -3,7 +3,6 @@ package spread
 import (
 	"errors"
 	"maps"
-	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/codec"
@@ -14,8 +13,8 @@ import (
 
 const (
 	maxBundleBytes = 2 * maxRunBytes
-	// bundlesWithin is how far a bundle's height may be from this node's.
-	bundlesWithin = 3 * time.Second
+	// bundleHeights is how far a bundle's height may be from this node's.
+	bundleHeights = 3
 )
 
 // bundleName is an announcement without its signature.
@@ -47,7 +46,7 @@ func (r *Runs) OnBundle(from chain.Key, m wire.BundleShare) (toAll *wire.Message
 		r.bundles[name] = b
 		r.charge(b, cost)
 	}
-	toAll, complete, err := r.collect(from, &b.assembly, wire.Share{Shard: m.Shard, Relay: m.Relay})
+	toAll, complete, err := r.collect(from, &b.assembly, m.Share)
 	if complete {
 		job = r.openBundle(b)
 	}
@@ -56,8 +55,7 @@ func (r *Runs) OnBundle(from chain.Key, m wire.BundleShare) (toAll *wire.Message
 
 func (r *Runs) isNear(announced *wire.Bundle) bool {
 	present := r.Turns.Present()
-	within := r.Chain.Tempo().BlocksIn(bundlesWithin)
-	return announced.Fork == present.Fork && announced.Height <= present.Height+within && announced.Height+within >= present.Height
+	return announced.Fork == present.Fork && announced.Height <= present.Height+bundleHeights && announced.Height+bundleHeights >= present.Height
 }
 
 // hasRoomFor counts the runs that a proposer sends again as if they were pulled.
